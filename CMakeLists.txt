@@ -1,0 +1,19 @@
+cmake_minimum_required(VERSION 3.25)
+project(zephyr VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+# g++ 12 reports false positives inside libstdc++ for -Wrestrict and -Wmaybe-uninitialized.
+# Designated initializers rely on default member values, so missing fields are intended.
+add_compile_options(-Wall -Wextra -Wshadow=local -Wnon-virtual-dtor -Wno-restrict
+                    -Wno-maybe-uninitialized -Wno-missing-field-initializers)
+
+include(CTest)
+include(cmake/dependencies.cmake)
+include(cmake/modules.cmake)
+
+foreach(module base wire link routing site forwarding directory session storage edge protocols
+               client relay testbed cli)
+  add_subdirectory(src/${module})
+endforeach()

@@ -1,0 +1,3 @@
+zephyr_add_module(base DEPENDS absl::flat_hash_map absl::flat_hash_set absl::node_hash_map
+                  absl::btree absl::inlined_vector absl::strings fmt::fmt spdlog::spdlog
+                  OpenSSL::Crypto tomlplusplus::tomlplusplus Threads::Threads)

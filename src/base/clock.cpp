@@ -1,0 +1,42 @@
+#include "base/clock.h"
+
+#include <algorithm>
+#include <fstream>
+
+namespace zephyr {
+namespace {
+
+Duration to_duration(const timespec& value) {
+  return std::chrono::seconds(value.tv_sec) + Duration(value.tv_nsec / 1000);
+}
+
+Duration read_clock(clockid_t clock) {
+  timespec value{};
+  clock_gettime(clock, &value);
+  return to_duration(value);
+}
+
+}  // namespace
+
+Clock::Clock(ClockConfig config) : config_(std::move(config)), start_(read_clock(CLOCK_BOOTTIME)) {}
+
+TimePoint Clock::get_time() const {
+  const Duration reading = read_clock(CLOCK_BOOTTIME);
+  const auto drift_us = static_cast<double>((reading - start_).count()) * config_.drift_ppm * 1e-6;
+  return TimePoint(reading + config_.offset + Duration(static_cast<int64_t>(drift_us)));
+}
+
+WallTime Clock::get_wall_time() const {
+  double offset_ms = 0;
+  if (!config_.wall_offset_file.empty()) {
+    std::ifstream(config_.wall_offset_file) >> offset_ms;
+  }
+  return std::chrono::system_clock::now() + from_milliseconds(offset_ms);
+}
+
+TimePoint Clock::convert_kernel_timestamp(const timespec& timestamp) const {
+  const Duration age = read_clock(CLOCK_REALTIME) - to_duration(timestamp);
+  return get_time() - std::max(age, Duration::zero());
+}
+
+}  // namespace zephyr

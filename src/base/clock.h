@@ -1,0 +1,37 @@
+#pragma once
+
+#include <ctime>
+#include <filesystem>
+
+#include "base/time.h"
+
+namespace zephyr {
+
+/// Distortions that let processes on one host behave as if each had its own clocks.
+struct ClockConfig {
+  Duration offset{};
+  double drift_ppm = 0;
+  /// If set, a text file whose number of milliseconds is added to every wall clock reading.
+  std::filesystem::path wall_offset_file;
+};
+
+/// The real clocks, for I/O code. Protocol cores receive the time as a parameter. Thread-safe.
+class Clock {
+ public:
+  explicit Clock(ClockConfig config = {});
+
+  /// Based on `CLOCK_BOOTTIME`, which advances during a suspend.
+  [[nodiscard]] TimePoint get_time() const;
+
+  /// For token expiry only, never for deadlines or leases.
+  [[nodiscard]] WallTime get_wall_time() const;
+
+  /// Converts an `SO_TIMESTAMPNS` receive timestamp. The result is never in the future.
+  [[nodiscard]] TimePoint convert_kernel_timestamp(const timespec& timestamp) const;
+
+ private:
+  ClockConfig config_;
+  Duration start_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,181 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/error.h"
+#include "base/frame.h"
+#include "base/stream_name.h"
+
+/// The messages between a relay's edge workers, which serve clients, and its core. Both
+/// directions are first-in first-out for each worker.
+namespace zephyr {
+
+using WorkerIndex = uint16_t;
+
+/// Sets the worker's number of viewers of a stream; 0 unsubscribes.
+struct SetViewerCount {
+  StreamName name;
+  uint32_t viewer_count = 0;
+};
+
+/// Asks the publisher of a subscribed stream for a keyframe. The core coalesces requests.
+struct RequestKeyframe {
+  StreamId stream{};
+};
+
+/// Starts a new generation. Answered by `TicketIssued` or `PublisherClosed`.
+struct RequestTicket {
+  PublisherId publisher{};
+  StreamName name;
+};
+
+struct PublishOptions {
+  bool record = true;
+  /// The publisher sets `PublishFrame::segment`; otherwise the core chooses the boundaries.
+  bool has_client_segments = false;
+  bool accepts_keyframe_requests = false;
+  /// A co-host feed: links prefer parity to retransmission.
+  bool prefers_low_delay = false;
+};
+
+/// Answered by `ClaimAccepted` or `PublisherClosed`. The edge has verified the publish token.
+struct ClaimStream {
+  PublisherId publisher{};
+  StreamName name;
+  Bytes ticket;
+  uint32_t attempt = 0;
+  PublishOptions options;
+};
+
+struct SegmentPosition {
+  uint32_t index = 0;
+  bool is_first_frame = false;
+  bool is_last_frame = false;
+};
+
+/// Valid after `ClaimAccepted`. The core checks the leases and stamps the stream and the epoch.
+struct PublishFrame {
+  PublisherId publisher{};
+  FrameSequence sequence;
+  TimePoint ingest_time;
+  MediaFrame media;
+  /// Empty for a frame that belongs to no client-chosen segment.
+  std::optional<SegmentPosition> segment;
+};
+
+/// Backfill: a whole encoded segment of the publisher's generation. Never sent live.
+struct UploadSegment {
+  PublisherId publisher{};
+  uint32_t index = 0;
+  SharedBytes bytes;
+};
+
+/// Releases a publisher in any state. No event for it follows.
+struct ClosePublisher {
+  PublisherId publisher{};
+  /// The broadcast is over, as opposed to a lost connection.
+  bool ends_stream = false;
+};
+
+/// Answered by `SegmentsListed`.
+struct ListSegments {
+  RequestId request{};
+  StreamName name;
+};
+
+/// Answered by `SegmentFetched`.
+struct FetchSegment {
+  RequestId request{};
+  StreamName name;
+  SegmentId id;
+};
+
+using EdgeCommand =
+    std::variant<SetViewerCount, RequestKeyframe, RequestTicket, ClaimStream, PublishFrame,
+                 UploadSegment, ClosePublisher, ListSegments, FetchSegment>;
+
+/// Frames and gaps of one stream arrive in `(epoch, sequence)` order without duplicates.
+struct FrameDelivered {
+  FramePtr frame;
+};
+
+struct GapReported {
+  Gap gap;
+};
+
+struct StreamStateChanged {
+  StreamId stream{};
+  Epoch epoch;
+  StreamState state = StreamState::unknown;
+};
+
+struct TicketIssued {
+  PublisherId publisher{};
+  /// Opaque and signed; valid at every edge.
+  Bytes ticket;
+};
+
+struct ClaimAccepted {
+  PublisherId publisher{};
+  Epoch epoch;
+  /// False if the deployment or the options disable recording: no acknowledgement will come.
+  bool is_recording = false;
+};
+
+enum class CloseReason : uint8_t {
+  /// A higher epoch holds the stream. The client must not reconnect with this ticket.
+  superseded,
+  /// This edge cannot reach a registrar quorum. The client should try another edge.
+  unavailable,
+  /// The token, the ticket or the request is invalid.
+  rejected,
+};
+
+/// The last event for a publisher.
+struct PublisherClosed {
+  PublisherId publisher{};
+  CloseReason reason = CloseReason::rejected;
+  std::string detail;
+};
+
+struct KeyframeRequested {
+  PublisherId publisher{};
+};
+
+/// The segment is synced in two regions and its extent is registered at a quorum.
+struct SegmentAcknowledged {
+  PublisherId publisher{};
+  SegmentId id;
+};
+
+struct SegmentInfo {
+  SegmentId id;
+  Duration duration{};
+  uint32_t size_bytes = 0;
+};
+
+struct SegmentsListed {
+  RequestId request{};
+  /// In id order.
+  Result<std::vector<SegmentInfo>> segments;
+};
+
+struct SegmentFetched {
+  RequestId request{};
+  Result<SharedBytes> bytes;
+};
+
+/// Sent to every worker. Native clients of an isolated edge move to another one.
+struct ConnectivityChanged {
+  bool is_isolated = false;
+};
+
+using CoreEvent =
+    std::variant<FrameDelivered, GapReported, StreamStateChanged, TicketIssued, ClaimAccepted,
+                 PublisherClosed, KeyframeRequested, SegmentAcknowledged, SegmentsListed,
+                 SegmentFetched, ConnectivityChanged>;
+
+}  // namespace zephyr

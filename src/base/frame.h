@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace zephyr {
+
+inline constexpr size_t max_frame_payload_bytes = size_t{8} << 20;
+
+enum class Track : uint8_t { video, audio };
+
+/// Payloads use the ISO BMFF sample format: length-prefixed NAL units for H.264 and HEVC, raw
+/// access units for AAC. `opaque` payloads are carried to native viewers only.
+enum class Codec : uint8_t { none, opaque, h264, hevc, av1, aac, opus, mp3 };
+
+/// The decoder configuration records (avcC, AudioSpecificConfig and so on) of both tracks.
+struct CodecConfiguration {
+  Codec video_codec = Codec::none;
+  Bytes video_record;
+  Codec audio_codec = Codec::none;
+  Bytes audio_record;
+
+  bool operator==(const CodecConfiguration&) const = default;
+};
+
+/// An access unit as its publisher produced it.
+struct MediaFrame {
+  Track track = Track::video;
+  /// A viewer can start here: a video keyframe or, in a stream without video, a periodic audio
+  /// frame.
+  bool is_keyframe = false;
+  Duration decode_time{};
+  Duration composition_offset{};
+  /// Set on every keyframe and on the first frame after a change, so it never expires.
+  std::shared_ptr<const CodecConfiguration> configuration;
+  SharedBytes payload;
+};
+
+/// A frame admitted to the backbone.
+struct Frame {
+  StreamId stream{};
+  Epoch epoch;
+  FrameSequence sequence;
+  /// When the frame reached the ingest edge, translated to this process's clock.
+  TimePoint ingest_time;
+  MediaFrame media;
+};
+
+using FramePtr = std::shared_ptr<const Frame>;
+
+enum class GapReason : uint8_t {
+  /// Lost in the backbone, or too old to present.
+  expired,
+  /// The backbone stopped carrying the stream because demand exceeded every path.
+  overload,
+  /// The viewer did not read fast enough.
+  slow_viewer,
+  /// Published while the viewer was changing edges.
+  failover,
+};
+
+/// Frames `first` to `last` inclusive that will not be delivered.
+struct Gap {
+  StreamId stream{};
+  Epoch epoch;
+  FrameSequence first;
+  FrameSequence last;
+  GapReason reason = GapReason::expired;
+};
+
+/// Ordered: records of one epoch merge by maximum.
+enum class StreamState : uint8_t { unknown, claimed, live, ended };
+
+/// What the directory knows of a stream. The greater record is the newer one.
+struct StreamRecord {
+  Epoch epoch;
+  StreamState state = StreamState::unknown;
+  NodeId ingest_node;
+
+  auto operator<=>(const StreamRecord&) const = default;
+};
+
+}  // namespace zephyr

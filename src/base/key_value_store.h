@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/time.h"
+
+namespace zephyr {
+
+struct KeyValueWrite {
+  std::string key;
+  /// Empty erases the key.
+  std::optional<Bytes> value;
+};
+
+/// A node's durable metadata. Each module uses its own versioned key prefix.
+class KeyValueStore {
+ public:
+  using Visitor = std::function<void(std::string_view key, ByteSpan value)>;
+  using CommitCallback = std::function<void(const Result<void>& result, TimePoint now)>;
+
+  virtual ~KeyValueStore() = default;
+
+  /// Visits the committed entries under `prefix` in key order. Blocks: for start-up only.
+  virtual void scan_prefix(std::string_view prefix, const Visitor& visitor) const = 0;
+
+  /// Applies `writes` atomically and in call order. `callback` runs on the caller's thread, after
+  /// this call has returned and the writes have been synced or have failed.
+  virtual void commit_writes(std::vector<KeyValueWrite> writes, CommitCallback callback) = 0;
+};
+
+}  // namespace zephyr

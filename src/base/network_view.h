@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "base/topology.h"
+
+namespace zephyr {
+
+/// What a node tells every other node about itself, in its site's link-state advertisement.
+struct NodeStatus {
+  BootId boot_id{};
+  /// The node's registrars have finished recovery, so it can be a directory root.
+  bool is_registrar_recovered = false;
+  /// The node's store has free space and a working disk.
+  bool is_store_writable = false;
+  /// False while the edge is full or draining.
+  bool is_accepting_clients = false;
+  /// Edge utilization, 0 to 100.
+  uint8_t edge_load_percent = 0;
+
+  bool operator==(const NodeStatus&) const = default;
+};
+
+/// One node's current knowledge of the overlay. It may be stale: use it for liveness and for
+/// speed, never for safety.
+class NetworkView {
+ public:
+  virtual ~NetworkView() = default;
+
+  [[nodiscard]] virtual NodeId get_local_node() const = 0;
+  [[nodiscard]] virtual const Topology& get_topology() const = 0;
+
+  /// Rises when the topology, reachability, a link's up/down state or base delay, a site's live
+  /// nodes, or a `NodeStatus` field other than the load changes.
+  [[nodiscard]] virtual uint64_t get_version() const = 0;
+
+  /// Empty unless the node is alive and its site is reachable.
+  [[nodiscard]] virtual std::optional<NodeStatus> find_node_status(NodeId node) const = 0;
+
+  /// Ascending; empty for an unreachable site. Valid until the version changes.
+  [[nodiscard]] virtual std::span<const NodeIndex> get_live_nodes(SiteId site) const = 0;
+
+  /// The live node that handles `stream` in `site`, by rendezvous hashing over node indexes.
+  [[nodiscard]] virtual std::optional<NodeId> find_stream_owner(SiteId site,
+                                                                StreamId stream) const = 0;
+
+  /// One-way delay of the best path from the local site; empty if `site` is unreachable.
+  [[nodiscard]] virtual std::optional<Duration> find_path_delay(SiteId site) const = 0;
+
+  /// The symmetric, rarely changing propagation delay of a link that is up in both directions.
+  /// Nodes that hold the same advertisements get the same value.
+  [[nodiscard]] virtual std::optional<Duration> find_base_link_delay(SiteId first,
+                                                                     SiteId second) const = 0;
+};
+
+}  // namespace zephyr

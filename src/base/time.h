@@ -1,0 +1,44 @@
+#pragma once
+
+#include <chrono>
+
+namespace zephyr {
+
+using namespace std::chrono_literals;
+
+using Duration = std::chrono::microseconds;
+
+/// Tag of one process's monotonic clock. Time points of two processes are not comparable.
+struct MonotonicClock {
+  using duration = Duration;
+};
+
+using TimePoint = std::chrono::time_point<MonotonicClock, Duration>;
+using WallTime = std::chrono::system_clock::time_point;
+
+/// The wake-up time of a component that has nothing scheduled.
+inline constexpr TimePoint never = TimePoint::max();
+
+/// A frame older than this is never presented.
+inline constexpr Duration frame_deadline = 500ms;
+
+/// Relays drop a frame at this age; the remainder covers the client connections.
+inline constexpr Duration relay_frame_deadline = 475ms;
+
+constexpr double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+constexpr double to_milliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+constexpr Duration from_seconds(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+constexpr Duration from_milliseconds(double milliseconds) {
+  return from_seconds(milliseconds / 1000);
+}
+
+}  // namespace zephyr

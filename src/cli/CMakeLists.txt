@@ -1,0 +1,6 @@
+find_package(CLI11 REQUIRED)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(zephyr ${sources})
+target_compile_definitions(zephyr PRIVATE ZEPHYR_VERSION="${PROJECT_VERSION}")
+target_link_libraries(zephyr PRIVATE zephyr_relay zephyr_testbed zephyr_client CLI11::CLI11)
+set_target_properties(zephyr PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -1,0 +1,1 @@
+zephyr_add_module(directory DEPENDS zephyr_wire)

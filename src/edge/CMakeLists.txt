@@ -1,0 +1,1 @@
+zephyr_add_module(edge DEPENDS zephyr_wire Boost::headers)

@@ -1,0 +1,1 @@
+zephyr_add_module(forwarding DEPENDS zephyr_link zephyr_routing zephyr_site)

@@ -1,0 +1,1 @@
+zephyr_add_module(link DEPENDS zephyr_wire)

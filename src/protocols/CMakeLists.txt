@@ -1,0 +1,1 @@
+zephyr_add_module(protocols DEPENDS zephyr_edge)

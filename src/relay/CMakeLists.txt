@@ -1,0 +1,1 @@
+zephyr_add_module(relay DEPENDS zephyr_forwarding zephyr_directory zephyr_session zephyr_storage zephyr_protocols)

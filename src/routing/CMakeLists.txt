@@ -1,0 +1,1 @@
+zephyr_add_module(routing DEPENDS zephyr_wire)

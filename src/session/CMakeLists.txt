@@ -1,0 +1,1 @@
+zephyr_add_module(session DEPENDS zephyr_wire)

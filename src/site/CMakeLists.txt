@@ -1,0 +1,1 @@
+zephyr_add_module(site DEPENDS zephyr_wire)

@@ -1,0 +1,1 @@
+zephyr_add_module(storage DEPENDS zephyr_wire)

@@ -1,0 +1,1 @@
+zephyr_add_module(testbed DEPENDS zephyr_client nlohmann_json::nlohmann_json)

@@ -1,0 +1,77 @@
+#include "wire/media_codec.h"
+
+namespace zephyr {
+namespace {
+
+constexpr uint64_t audio_flag = 1;
+constexpr uint64_t keyframe_flag = 2;
+constexpr uint64_t configuration_flag = 4;
+
+Codec read_codec(ByteReader& reader) {
+  const uint64_t value = reader.read_uint<1>();
+  return value <= std::to_underlying(Codec::mp3) ? static_cast<Codec>(value) : Codec::opaque;
+}
+
+/// Bounds a timestamp to 35 years, so that sums and differences of timestamps cannot overflow.
+Duration read_timestamp(ByteReader& reader) {
+  constexpr int64_t limit_us = int64_t{1} << 50;
+  const int64_t value_us = reader.read_signed_varint();
+  if (value_us > limit_us || value_us < -limit_us) {
+    reader.invalidate();
+  }
+  return Duration(value_us);
+}
+
+}  // namespace
+
+void write_epoch(ByteWriter& writer, const Epoch& epoch) {
+  writer.write_varint(epoch.generation);
+  writer.write_uint<8>(epoch.start_nonce);
+  writer.write_varint(epoch.attempt);
+  writer.write_uint<8>(epoch.connection_id);
+}
+
+Epoch read_epoch(ByteReader& reader) {
+  return {reader.read_varint(), reader.read_uint<8>(), static_cast<uint32_t>(reader.read_varint()),
+          reader.read_uint<8>()};
+}
+
+void write_media_header(ByteWriter& writer, const MediaFrame& frame) {
+  writer.write_uint<1>((frame.track == Track::audio ? audio_flag : 0) |
+                       (frame.is_keyframe ? keyframe_flag : 0) |
+                       (frame.configuration ? configuration_flag : 0));
+  writer.write_signed_varint(frame.decode_time.count());
+  writer.write_signed_varint(frame.composition_offset.count());
+  if (frame.configuration) {
+    writer.write_uint<1>(std::to_underlying(frame.configuration->video_codec));
+    writer.write_length_prefixed(frame.configuration->video_record);
+    writer.write_uint<1>(std::to_underlying(frame.configuration->audio_codec));
+    writer.write_length_prefixed(frame.configuration->audio_record);
+  }
+}
+
+Result<MediaFrame> parse_media_frame(const SharedBytes& bytes) {
+  ByteReader reader(bytes.get_span());
+  const uint64_t flags = reader.read_uint<1>();
+  MediaFrame frame{.track = (flags & audio_flag) != 0 ? Track::audio : Track::video,
+                   .is_keyframe = (flags & keyframe_flag) != 0,
+                   .decode_time = read_timestamp(reader),
+                   .composition_offset = read_timestamp(reader)};
+  if ((flags & configuration_flag) != 0) {
+    frame.configuration = std::make_shared<const CodecConfiguration>(
+        CodecConfiguration{read_codec(reader), to_bytes(reader.read_length_prefixed()),
+                           read_codec(reader), to_bytes(reader.read_length_prefixed())});
+  }
+  if (!reader.is_valid()) {
+    return make_error("media header is truncated or out of range in a {}-byte frame", bytes.size());
+  }
+  const size_t payload_size = reader.get_remaining().size();
+  if (payload_size > max_frame_payload_bytes) {
+    return make_error("frame payload has {} bytes; the limit is {}", payload_size,
+                      max_frame_payload_bytes);
+  }
+  frame.payload = bytes.get_slice(bytes.size() - payload_size);
+  return frame;
+}
+
+}  // namespace zephyr

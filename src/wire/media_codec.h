@@ -1,0 +1,19 @@
+#pragma once
+
+#include "base/byte_codec.h"
+#include "base/error.h"
+#include "base/frame.h"
+
+/// The frame encoding that the backbone, the native protocol and segments share.
+namespace zephyr {
+
+void write_epoch(ByteWriter& writer, const Epoch& epoch);
+Epoch read_epoch(ByteReader& reader);
+
+/// Writes everything but the payload, which the caller appends. Equal frames give equal bytes.
+void write_media_header(ByteWriter& writer, const MediaFrame& frame);
+
+/// Parses a media header and takes the remaining bytes as the payload, without copying them.
+Result<MediaFrame> parse_media_frame(const SharedBytes& bytes);
+
+}  // namespace zephyr
