@@ -1,0 +1,174 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/byte_codec.h"
+#include "base/frame.h"
+#include "testbed/scenario.h"
+
+/// What the clients of a run sent and received: the checker's input. Clients record facts and
+/// judge nothing but payload bytes. Every time is on the testbed's clock and counts from the start
+/// of the run. Each record has one writer thread.
+namespace zephyr {
+
+enum class FrameKind : uint8_t { delta, scheduled_keyframe, requested_keyframe };
+
+struct SentFrame {
+  /// Read just before the frame is handed to the client library.
+  uint64_t send_time_us : 38 = 0;
+  uint64_t payload_bytes : 24 = 0;
+  FrameKind kind : 2 = FrameKind::delta;
+
+  [[nodiscard]] Duration get_send_time() const { return Duration(send_time_us); }
+};
+
+/// One transmission of a whole segment on a session, as live frames or as backfill.
+struct SegmentRecord {
+  SegmentId id;
+  /// Of the content, by the same function as `ReplayedSegment::checksum`.
+  uint64_t checksum = 0;
+  /// When the last frame, or the backfill upload, was sent on this session.
+  Duration send_time{};
+  /// When this session received the acknowledgement.
+  std::optional<Duration> acknowledge_time;
+};
+
+enum class SessionCause : uint8_t {
+  /// The stream's first connection.
+  start,
+  /// A `switch_publisher` event.
+  network_switch,
+  /// The client library replaced a connection that had failed or was refused.
+  failover,
+};
+
+/// One publishing attempt at one edge, whether or not it was accepted.
+struct SessionHistory {
+  StreamIndex stream = 0;
+  NodeId edge;
+  SessionCause cause = SessionCause::start;
+  /// When the client began this attempt.
+  Duration connect_time{};
+  /// When the client read ACCEPTED. `epoch` is valid only if this is set.
+  std::optional<Duration> accept_time;
+  Epoch epoch;
+  /// The edge said that it acknowledges this session's segments.
+  bool is_recording = false;
+  /// Indexed by `FrameSequence`.
+  std::vector<SentFrame> frames;
+  std::vector<SegmentRecord> segments;
+};
+
+/// The planned life of a stream; equal on every machine.
+struct StreamHistory {
+  /// With the region prefix.
+  std::string name;
+  /// The site of the first session.
+  SiteId site{};
+  Duration start_time{};
+  /// Frames are generated until this time.
+  Duration stop_time{};
+};
+
+/// One entry of a `ViewerLog`.
+struct ViewerEvent {
+  enum class Type : uint8_t { frame, gap, edge };
+
+  Type type = Type::frame;
+  Duration time{};
+  Epoch epoch;
+  /// A frame has `first == last`.
+  FrameSequence first;
+  FrameSequence last;
+  bool is_intact = true;
+  std::optional<Duration> ingest_time;
+  GapReason gap_reason = GapReason::expired;
+  NodeId edge;
+};
+
+/// What the client library handed to a viewer, in call order. An intact frame that follows its
+/// predecessor takes 3 bytes.
+class ViewerLog {
+ public:
+  /// `is_intact`: the payload is the one of this stream, session and sequence. `ingest_time` is the
+  /// library's estimate; only battle viewers record it.
+  void record_frame(const Epoch& epoch, FrameSequence sequence, Duration time, bool is_intact,
+                    std::optional<Duration> ingest_time = std::nullopt);
+  void record_gap(const Gap& gap, Duration time);
+  /// The subscription was sent to `edge`: at the start, and after each failover.
+  void record_edge(NodeId edge, Duration time);
+
+  /// Replaces the contents of `events`.
+  void decode_events(std::vector<ViewerEvent>& events) const;
+
+  /// The encoded log, for history files.
+  Bytes& get_bytes() { return bytes_; }
+
+ private:
+  void write_header(uint8_t tag, Duration time);
+  void write_epoch_change(const Epoch& epoch);
+
+  Bytes bytes_;
+  Epoch epoch_;
+  FrameSequence next_sequence_;
+  Duration time_{};
+};
+
+struct TimeRange {
+  Duration begin{};
+  Duration end{};
+};
+
+/// One subscription. A viewer that changes streams, or watches a battle, has several.
+struct ViewerHistory {
+  /// Unique in the run; the subscriptions of one viewer share it.
+  uint32_t viewer_id = 0;
+  StreamIndex stream = 0;
+  SiteId site{};
+  Duration subscribe_time{};
+  /// When it unsubscribed, or stopped recording at the end of the run. The final subscriptions
+  /// stay for `viewer_drain_time` after the scenario's duration.
+  Duration leave_time{};
+  /// The viewer has two concurrent subscriptions with this flag, which it aligns.
+  bool is_battle_viewer = false;
+  /// When it did not read its socket because of `stall_viewers`.
+  std::vector<TimeRange> read_pauses;
+  ViewerLog log;
+};
+
+/// Long enough for the last frames to be delivered or reported as gaps.
+inline constexpr Duration viewer_drain_time = 1s;
+
+struct ReplayedSegment {
+  StreamIndex stream = 0;
+  SegmentId id;
+  uint64_t checksum = 0;
+};
+
+/// The result of one `replay` event at one of its sites: every segment of the group that could be
+/// listed and fetched. The checker compares it with the acknowledgements before `start_time`.
+struct ReplayHistory {
+  size_t group_index = 0;
+  SiteId site{};
+  Duration start_time{};
+  Duration end_time{};
+  std::vector<ReplayedSegment> segments;
+};
+
+struct History {
+  /// Indexed by `StreamIndex`; lists every stream of the scenario.
+  std::vector<StreamHistory> streams;
+  /// These hold the clients of this machine, in any order.
+  std::vector<SessionHistory> sessions;
+  std::vector<ViewerHistory> viewers;
+  std::vector<ReplayHistory> replays;
+  uint32_t connection_count = 0;
+  uint32_t max_subscriptions_per_connection = 0;
+  /// One sentence with the measured value for each way in which the harness fell behind.
+  std::vector<std::string> saturation_reasons;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,179 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/site_set.h"
+#include "base/topology.h"
+#include "testbed/link_model.h"
+
+/// A validated scenario file; see docs/scenarios.md. Defaults are filled in and names resolved: a
+/// `SiteId` is an index into `Scenario::sites`, and times count from the start of the run.
+namespace zephyr {
+
+/// Numbers the streams of all publisher groups in file order.
+using StreamIndex = uint32_t;
+
+struct ScenarioSite {
+  std::string name;
+  std::string region;
+  double latitude = 0;
+  double longitude = 0;
+  uint32_t node_count = 1;
+};
+
+struct ScenarioLink {
+  SiteId first{};
+  SiteId second{};
+  LinkConditions conditions;
+};
+
+struct PublisherGroup {
+  std::string name;
+  /// Stream `<name>-<n>` has the index `first_stream + n`.
+  StreamIndex first_stream = 0;
+  uint32_t count = 1;
+  std::vector<SiteId> sites;
+  double min_bitrate_kbps = 2000;
+  double max_bitrate_kbps = 4000;
+  double fps = 30;
+  Duration keyframe_interval = 2s;
+  double keyframe_ratio = 8;
+  bool honors_keyframe_requests = true;
+  Duration start{};
+  Duration ramp{};
+  Duration stop{};
+  bool record = true;
+};
+
+struct ViewerGroup {
+  /// Into `Scenario::publishers`.
+  size_t group_index = 0;
+  uint32_t count = 1;
+  std::vector<SiteId> sites;
+  double zipf_exponent = 0;
+  Duration start{};
+  Duration ramp{};
+  /// Empty: the viewer never changes streams.
+  std::optional<Duration> mean_watch;
+};
+
+struct Battle {
+  StreamIndex first_stream = 0;
+  StreamIndex second_stream = 0;
+  uint32_t viewer_count = 0;
+  std::vector<SiteId> sites;
+  Duration start{};
+  Duration ramp{};
+};
+
+enum class EventType : uint8_t {
+  set_link,
+  fail_link,
+  restore_link,
+  partition,
+  heal,
+  kill_site,
+  kill_node,
+  pause_site,
+  pause_node,
+  restart_site,
+  restart_node,
+  skew_clock,
+  // The load generator applies the remaining types.
+  switch_publisher,
+  stall_viewers,
+  replay,
+};
+
+enum class DiskState : uint8_t { kept, empty, stale };
+enum class OldSession : uint8_t { sending, silent, closed };
+
+/// Numbers both directions of every link: `2 * i` is `links[i]` from its first site to its second,
+/// and `2 * i + 1` is the reverse.
+using DirectionIndex = uint32_t;
+
+struct LinkSetting {
+  double LinkConditions::* field = nullptr;
+  double value = 0;
+};
+
+/// Each type uses the fields that its keys in the file determine.
+struct ScenarioEvent {
+  Duration time{};
+  EventType type = EventType::set_link;
+  /// Such as `fail_link sin-fra`, for progress output.
+  std::string description;
+
+  /// Link events, `partition` and `heal`.
+  std::vector<DirectionIndex> directions;
+  std::vector<LinkSetting> link_settings;
+
+  /// Site, node and clock events: every affected node.
+  std::vector<NodeId> nodes;
+  DiskState disk = DiskState::kept;
+  double offset_ms = 0;
+  /// Pauses and `stall_viewers`.
+  Duration duration{};
+
+  /// Workload events: an index into `Scenario::publishers`.
+  size_t group_index = 0;
+  uint32_t count = 0;
+  /// `to_sites` or `from_sites`.
+  std::vector<SiteId> sites;
+  Duration spread{};
+  OldSession old_session = OldSession::closed;
+
+  [[nodiscard]] bool is_workload_event() const { return type >= EventType::switch_publisher; }
+};
+
+struct Scenario {
+  std::string name;
+  uint64_t seed = 1;
+  Duration duration{};
+  std::vector<ScenarioSite> sites;
+  std::vector<ScenarioLink> links;
+  std::vector<PublisherGroup> publishers;
+  std::vector<ViewerGroup> viewers;
+  std::vector<Battle> battles;
+  /// Sorted by time, then by file order.
+  std::vector<ScenarioEvent> events;
+  /// The file's contents.
+  std::string source_text;
+
+  [[nodiscard]] const ScenarioSite& get_site(SiteId site) const {
+    return sites[std::to_underlying(site)];
+  }
+  [[nodiscard]] std::optional<SiteId> find_site(std::string_view site_name) const;
+  [[nodiscard]] SiteSet get_all_sites() const;
+  /// Every node, in ascending order.
+  [[nodiscard]] std::vector<NodeId> list_nodes() const;
+  [[nodiscard]] StreamIndex get_stream_count() const;
+  [[nodiscard]] const PublisherGroup& get_stream_group(StreamIndex stream) const;
+
+  [[nodiscard]] SiteId get_source_site(DirectionIndex direction) const {
+    return direction % 2 == 0 ? links[direction / 2].first : links[direction / 2].second;
+  }
+  [[nodiscard]] SiteId get_destination_site(DirectionIndex direction) const {
+    return get_source_site(direction ^ 1);
+  }
+
+  /// What relays are told: sites, link endpoints and capacities. The node addresses are empty.
+  [[nodiscard]] Topology make_topology() const;
+};
+
+/// Applies a link event, `partition` or `heal` to the model of one of `event.directions`.
+void apply_link_event(const ScenarioEvent& event, LinkModel& model);
+
+/// These throw `std::runtime_error` with the file name, the line and the key of the first error.
+Scenario load_scenario(const std::filesystem::path& path);
+Scenario parse_scenario(std::string_view text, const std::string& file_name);
+
+/// Parses one event, given as a JSON object without `at_s`. Throws like `parse_scenario`.
+ScenarioEvent parse_json_event(std::string_view json_text, const Scenario& scenario);
+
+}  // namespace zephyr
