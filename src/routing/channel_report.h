@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+
+namespace zephyr {
+
+/// The measurements of one node-to-node channel, in the outgoing direction.
+struct ChannelReport {
+  /// False before the first round trip, and after about 200 ms without acknowledgement progress.
+  /// Mere suspicion, which starts local repair, leaves it true.
+  bool is_up = false;
+  /// Smoothed one-way delay.
+  Duration delay{};
+  /// The minimum round-trip time over the last seconds.
+  Duration min_round_trip{};
+  Duration jitter{};
+  /// Datagram loss before repair, 0 to 1.
+  double loss_ratio = 0;
+  /// Offered IP bits per second over about the last 100 ms, with parity and retransmissions, and
+  /// with packets that the pacer dropped. Packets on a local-repair detour do not count.
+  double load_bps = 0;
+  /// Set only while the channel detects a bottleneck below its pacing limit: the delivery rate.
+  std::optional<double> bottleneck_bps;
+};
+
+}  // namespace zephyr
