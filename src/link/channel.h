@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/digest.h"
+#include "base/metrics.h"
+#include "link/channel_config.h"
+#include "link/channel_measurements.h"
+#include "link/packet.h"
+#include "wire/datagram.h"
+
+namespace zephyr {
+
+struct ChannelIdentity {
+  NodeId local_node;
+  BootId local_boot_id{};
+  NodeId neighbor;
+  /// The same on every node: `derive_key(cluster_secret, "link")`.
+  Digest link_secret{};
+};
+
+/// The sans-I/O, encrypted channel to one neighbor node; docs/links.md describes the protocol.
+/// Both nodes must create their end. Packets arrive in any order, and at most once while neither
+/// node restarts.
+///
+/// In each loop iteration the owner passes in every pending datagram, selecting the channel by
+/// `parse_datagram_header(datagram)->sender`, queues packets, and then calls `advance_time` on the
+/// channels whose `get_next_wakeup` is due. Only `advance_time` emits datagrams.
+class Channel {
+ public:
+  /// `sink` must outlive the channel.
+  Channel(const ChannelConfig& config, const ChannelIdentity& identity, double capacity_bps,
+          DatagramSink& sink, TimePoint now);
+  ~Channel();
+
+  /// Queues a packet, in any state. Returns false, and counts a drop, if the packet has expired or
+  /// the queue of its class is full.
+  bool send_packet(OutgoingPacket packet, TimePoint now);
+
+  /// Appends the packets that `datagram` completes to `packets`. `arrival_time` is the kernel's
+  /// receive timestamp. A forged, replayed or malformed datagram is counted and ignored.
+  void receive_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now,
+                        std::vector<ReceivedPacket>& packets);
+
+  /// Runs timers and transmits as much as pacing allows.
+  void advance_time(TimePoint now);
+
+  /// In the past if there is something to transmit.
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+
+  /// Offers each unexpired packet that is queued or unacknowledged to `reroute`, oldest first. If
+  /// that returns true, the channel abandons the packet; otherwise it keeps trying to deliver it.
+  /// `reroute` must not call this channel.
+  void reroute_pending_packets(absl::FunctionRef<bool(const OutgoingPacket&)> reroute,
+                               TimePoint now);
+
+  /// Sets the configured pacing rate: this channel's share of the link.
+  void set_capacity(double capacity_bps);
+
+  /// Changes only in `receive_datagram` and `advance_time`.
+  [[nodiscard]] ChannelState get_state() const;
+  [[nodiscard]] ChannelMeasurements get_measurements() const;
+  [[nodiscard]] NodeId get_neighbor() const;
+
+  /// Empty before the first handshake.
+  [[nodiscard]] std::optional<BootId> find_neighbor_boot_id() const;
+
+  /// `labels` identify the neighbor.
+  void collect_metrics(MetricsSink& sink, const MetricLabels& labels) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zephyr

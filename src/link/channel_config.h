@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace zephyr {
+
+/// How a channel repairs loss. journal/loss-recovery.md compares the modes.
+enum class RecoveryMode : uint8_t {
+  /// Retransmission only. It has the least overhead, but loses every packet whose last possible
+  /// transmission is lost; use it where all round trips are a small part of the deadline.
+  arq,
+  /// Like `hybrid`, with copies in place of parity. It needs no Reed-Solomon arithmetic, but
+  /// multiplies the traffic that has no time for a retransmission; use it for comparison.
+  duplicates,
+  /// Parity on all media and no media retransmission. It has the lowest tail latency, but the most
+  /// overhead; use it where latency matters more than capacity.
+  fec,
+  /// Retransmission while the deadline allows another, and parity on the last transmission.
+  hybrid,
+};
+
+struct ChannelConfig {
+  RecoveryMode recovery_mode = RecoveryMode::hybrid;
+  /// The probability of missing the deadline on this hop that parity is sized for, per datagram.
+  double target_residual_loss = 1e-6;
+  /// Parity is sized for the measured loss times this factor.
+  double loss_safety_factor = 1.5;
+  /// A parity block closes after this time, or after half the slack of its most urgent datagram.
+  Duration max_block_duration = 20ms;
+  /// Slack beyond one round trip that a retransmission needs: feedback delay and scheduling.
+  Duration retransmission_margin = 20ms;
+
+  /// Received data is acknowledged within this time.
+  Duration feedback_interval = 5ms;
+  /// An idle channel sends a report, which also serves as a probe, at this interval.
+  Duration idle_report_interval = 50ms;
+  /// Time without acknowledgement progress before the state becomes `suspect`, and `down`.
+  Duration suspect_timeout = 60ms;
+  Duration down_timeout = 200ms;
+
+  /// The clock offset changes no faster than two oscillators drift apart.
+  double max_clock_drift_ppm = 400;
+
+  /// Limit of the bytes waiting for their first transmission, per traffic class.
+  size_t max_queue_bytes = size_t{64} << 20;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace zephyr {
+
+enum class ChannelState : uint8_t {
+  /// No session with the neighbor yet, or no acknowledgement progress for `down_timeout`.
+  down,
+  /// No acknowledgement progress for `suspect_timeout`: time for local repair.
+  suspect,
+  /// The neighbor acknowledges datagrams, so both directions work.
+  up,
+};
+
+/// The outgoing direction of a channel. Rates are bits per second, IP headers included.
+struct ChannelMeasurements {
+  /// Smoothed, without the neighbor's feedback delay.
+  Duration round_trip_time{};
+  /// Half the minimum round trip of the last seconds; both ends measure nearly the same value.
+  Duration base_delay{};
+  /// Smoothed one-way delay, queueing on the link included. A one-way delay step shows here.
+  Duration delay{};
+  /// Mean deviation of the one-way delay.
+  Duration jitter{};
+  /// Share of datagrams lost, before repair. An outage does not count.
+  double loss_ratio = 0;
+  /// Mean number of consecutive datagrams lost.
+  double burst_length = 1;
+  /// Everything transmitted, retransmissions and parity included.
+  double sent_bps = 0;
+  /// Demand: control and media packets passed to `send_packet`, without replays and repair. It can
+  /// exceed the capacity.
+  double offered_bps = 0;
+  /// Retransmissions and parity, a part of `sent_bps`.
+  double repair_bps = 0;
+  /// Storage packets, a part of `sent_bps`. They yield to media.
+  double storage_bps = 0;
+  /// The pacing rate: the configured capacity or, if `is_capacity_degraded`, the lower measured
+  /// one, which rises by 5% per second.
+  double capacity_bps = 0;
+  bool is_capacity_degraded = false;
+  /// `capacity_bps - offered_bps - repair_bps`, at least 0.
+  double spare_capacity_bps = 0;
+  /// Time to transmit the queued control and media packets at `capacity_bps`.
+  Duration queue_delay{};
+};
+
+}  // namespace zephyr

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/bytes.h"
+#include "base/message_sender.h"
+#include "base/time.h"
+
+namespace zephyr {
+
+/// A channel splits packets at datagram boundaries, so every size fills datagrams equally well.
+/// Fragments of about 8 KB amortize per-packet headers and work.
+inline constexpr size_t max_packet_bytes = 16'000;
+
+/// A later deadline is reduced to this, so that it fits the wire format.
+inline constexpr Duration max_packet_lifetime = 60s;
+
+/// The neighbor receives `header` followed by `payload`: 1 to `max_packet_bytes` in total.
+struct OutgoingPacket {
+  TrafficClass traffic_class = TrafficClass::media;
+  /// On the local clock. The packet is not transmitted once it would reach the neighbor later.
+  TimePoint deadline;
+  /// The path delay from the neighbor to the packet's farthest destination. The channel schedules
+  /// and protects the packet so that it reaches the neighbor by `deadline - downstream_delay`.
+  Duration downstream_delay{};
+  /// Adds parity to the first transmission even if a retransmission would meet the deadline.
+  bool prefers_parity = false;
+  /// Replayed by local repair, so not counted in `ChannelMeasurements::offered_bps`.
+  bool is_replay = false;
+  absl::InlinedVector<uint8_t, 48> header;
+  SharedBytes payload;
+
+  [[nodiscard]] size_t get_size() const { return header.size() + payload.size(); }
+};
+
+struct ReceivedPacket {
+  TrafficClass traffic_class = TrafficClass::media;
+  /// Translated to the local clock, with a resolution of 64 us. It may have passed.
+  TimePoint deadline;
+  SharedBytes bytes;
+};
+
+}  // namespace zephyr
