@@ -1,5 +1,7 @@
 #include "base/topology.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -34,6 +36,28 @@ std::string Topology::format_node(NodeId node) const {
   const SiteSpec* site = find_site(node.site);
   return site != nullptr ? fmt::format("{}/{}", site->name, node.index)
                          : fmt::format("#{}/{}", std::to_underlying(node.site), node.index);
+}
+
+Result<NodeId> Topology::parse_node(std::string_view label) const {
+  const size_t separator = label.find('/');
+  const SiteSpec* site = find_site(label.substr(0, separator));
+  if (site == nullptr) {
+    return make_error(R"(node "{}" names an unknown site; defined sites: {})", label,
+                      format_site_names());
+  }
+  uint32_t index = 0;
+  if (separator != std::string_view::npos &&
+      (!absl::SimpleAtoi(std::string(label.substr(separator + 1)), &index) ||
+       index >= site->nodes.size())) {
+    return make_error(R"(node "{}" does not exist; expected {}/0 to {}/{})", label, site->name,
+                      site->name, site->nodes.size() - 1);
+  }
+  return NodeId{site->id, static_cast<NodeIndex>(index)};
+}
+
+std::string Topology::format_site_names() const {
+  return absl::StrJoin(sites, ", ",
+                       [](std::string* text, const SiteSpec& site) { text->append(site.name); });
 }
 
 double compute_distance_km(double first_latitude, double first_longitude, double second_latitude,

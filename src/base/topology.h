@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "base/ids.h"
 
 namespace zephyr {
@@ -64,6 +65,9 @@ struct Topology {
 
   /// Returns a label such as `sin/0`.
   [[nodiscard]] std::string format_node(NodeId node) const;
+  /// Reads such a label. A site name alone means its node 0.
+  [[nodiscard]] Result<NodeId> parse_node(std::string_view label) const;
+  [[nodiscard]] std::string format_site_names() const;
 
   bool operator==(const Topology&) const = default;
 };

@@ -1,0 +1,47 @@
+#include "base/file_io.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <fstream>
+#include <sstream>
+
+#include "base/error.h"
+
+namespace zephyr {
+
+std::string read_file(const std::filesystem::path& path) {
+  if (std::filesystem::is_directory(path)) {
+    throw_error("cannot read {}: {}", path.string(), std::strerror(EISDIR));
+  }
+  const std::ifstream file(path, std::ios::binary);
+  if (!file) {
+    throw_error("cannot read {}: {}", path.string(), std::strerror(errno));
+  }
+  std::ostringstream content;
+  content << file.rdbuf();
+  return std::move(content).str();
+}
+
+void write_file_atomically(const std::filesystem::path& path, std::string_view content,
+                           std::filesystem::perms permissions) {
+  const std::string temporary_path = fmt::format("{}.{}.tmp", path.string(), getpid());
+  const int descriptor = open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC,
+                              static_cast<mode_t>(permissions));
+  FILE* file = descriptor < 0 ? nullptr : fdopen(descriptor, "wb");
+  const bool is_written = file != nullptr &&
+                          std::fwrite(content.data(), 1, content.size(), file) == content.size() &&
+                          std::fflush(file) == 0 && fsync(descriptor) == 0 &&
+                          std::rename(temporary_path.c_str(), path.c_str()) == 0;
+  const int error_number = errno;
+  if (file != nullptr) {
+    std::fclose(file);
+  }
+  if (!is_written) {
+    std::remove(temporary_path.c_str());
+    throw_error("cannot write {}: {}", path.string(), std::strerror(error_number));
+  }
+}
+
+}  // namespace zephyr

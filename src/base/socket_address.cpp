@@ -1,0 +1,72 @@
+#include "base/socket_address.h"
+
+#include <absl/strings/numbers.h>
+#include <netdb.h>
+
+#include <array>
+#include <cassert>
+#include <cstring>
+
+namespace zephyr {
+
+Result<HostPort> parse_host_port(std::string_view text) {
+  const size_t separator = text.rfind(':');
+  uint32_t port = 0;
+  if (separator == std::string_view::npos || separator == 0 ||
+      !absl::SimpleAtoi(std::string(text.substr(separator + 1)), &port) || port > 65535) {
+    return make_error(R"(address "{}" is invalid; expected HOST:PORT with a port up to 65535)",
+                      text);
+  }
+  std::string_view host = text.substr(0, separator);
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  }
+  return HostPort{std::string(host), static_cast<uint16_t>(port)};
+}
+
+SocketAddress::SocketAddress(const sockaddr* address, socklen_t size) : size_(size) {
+  assert(size <= sizeof(storage_));
+  std::memcpy(&storage_, address, size);
+}
+
+Result<SocketAddress> SocketAddress::resolve(std::string_view text) {
+  const Result<HostPort> parts = parse_host_port(text);
+  if (!parts) {
+    return std::unexpected(parts.error());
+  }
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* results = nullptr;
+  const int status =
+      getaddrinfo(parts->host.c_str(), std::to_string(parts->port).c_str(), &hints, &results);
+  if (status != 0) {
+    return make_error(R"(cannot resolve "{}": {})", text, gai_strerror(status));
+  }
+  const SocketAddress address(results->ai_addr, results->ai_addrlen);
+  freeaddrinfo(results);
+  return address;
+}
+
+SocketAddress SocketAddress::from_socket(int descriptor) {
+  SocketAddress address;
+  address.size_ = sizeof(address.storage_);
+  getsockname(descriptor, reinterpret_cast<sockaddr*>(&address.storage_), &address.size_);
+  return address;
+}
+
+std::string SocketAddress::get_host() const {
+  std::array<char, NI_MAXHOST> host{};
+  getnameinfo(data(), size_, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return host.data();
+}
+
+bool SocketAddress::is_loopback() const {
+  const std::string host = get_host();
+  return host.starts_with("127.") || host == "::1";
+}
+
+std::string SocketAddress::to_string() const {
+  return get_family() == AF_INET6 ? fmt::format("[{}]:{}", get_host(), get_port())
+                                  : fmt::format("{}:{}", get_host(), get_port());
+}
+
+}  // namespace zephyr

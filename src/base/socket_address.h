@@ -1,0 +1,58 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+
+namespace zephyr {
+
+struct HostPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+/// Splits `host:port` or `[ipv6]:port`.
+Result<HostPort> parse_host_port(std::string_view text);
+
+/// An IPv4 or IPv6 address with a port.
+class SocketAddress {
+ public:
+  SocketAddress() = default;
+  SocketAddress(const sockaddr* address, socklen_t size);
+
+  /// Parses `host:port`. Blocks while a host name is resolved, and takes its first address.
+  static Result<SocketAddress> resolve(std::string_view text);
+
+  /// The address that a socket is bound to.
+  static SocketAddress from_socket(int descriptor);
+
+  [[nodiscard]] const sockaddr* data() const {
+    return reinterpret_cast<const sockaddr*>(&storage_);
+  }
+  [[nodiscard]] socklen_t size() const { return size_; }
+  [[nodiscard]] int get_family() const { return storage_.sin6_family; }
+  [[nodiscard]] uint16_t get_port() const { return ntohs(storage_.sin6_port); }
+  /// The numeric host, without brackets.
+  [[nodiscard]] std::string get_host() const;
+  [[nodiscard]] bool is_loopback() const;
+  [[nodiscard]] std::string to_string() const;
+
+  /// Converts to a Boost.Asio TCP or UDP endpoint.
+  template <typename Endpoint>
+  [[nodiscard]] Endpoint to_endpoint() const {
+    Endpoint endpoint;
+    __builtin_memcpy(endpoint.data(), data(), size_);
+    return endpoint;
+  }
+
+ private:
+  /// Also holds a `sockaddr_in`, whose family and port have the same offsets.
+  sockaddr_in6 storage_{};
+  socklen_t size_ = 0;
+};
+
+}  // namespace zephyr

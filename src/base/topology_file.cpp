@@ -1,0 +1,189 @@
+#include "base/topology_file.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/socket_address.h"
+
+namespace zephyr {
+namespace {
+
+constexpr int64_t format_version = 1;
+
+/// Site and region names appear in paths, labels and stream name prefixes.
+std::string read_identifier(TomlTable& table, std::string_view key) {
+  constexpr size_t max_length = 32;
+  std::string value = table.get_string(key);
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_';
+  };
+  if (value.empty() || value.size() > max_length || !std::ranges::all_of(value, is_allowed)) {
+    table.throw_key_error(key, fmt::format(R"(is "{}"; expected 1 to {} letters, digits, - or _)",
+                                           absl::CHexEscape(value), max_length));
+  }
+  return value;
+}
+
+NodeSpec read_node(TomlTable& table) {
+  NodeSpec node{
+      table.get_string("backbone_address"), table.find_string("native_address").value_or(""),
+      table.find_string("rtmp_url").value_or(""), table.find_string("http_url").value_or("")};
+  if (const Result<HostPort> address = parse_host_port(node.backbone_address); !address) {
+    table.throw_key_error("backbone_address", "is unusable: " + address.error().message);
+  }
+  table.reject_unknown_keys();
+  return node;
+}
+
+CellSpec read_cell(TomlTable& table, const Topology& topology) {
+  CellSpec cell{.region = table.get_string("region"),
+                .version = static_cast<uint32_t>(table.get_integer("version", 1, UINT32_MAX))};
+  if (std::ranges::count(topology.sites, cell.region, &SiteSpec::region) == 0) {
+    table.throw_key_error("region", fmt::format(R"(is "{}", which no site has)", cell.region));
+  }
+  if (std::ranges::count(topology.cells, cell.region, &CellSpec::region) != 0) {
+    table.throw_key_error("region", fmt::format(R"(repeats "{}")", cell.region));
+  }
+  for (const std::string& label : table.get_strings("members")) {
+    const Result<NodeId> member = topology.parse_node(label);
+    if (!member) {
+      table.throw_key_error("members", "is invalid: " + member.error().message);
+    }
+    if (std::ranges::count(cell.members, member->site, &NodeId::site) != 0) {
+      table.throw_key_error("members", fmt::format(R"(repeats the site of "{}")", label));
+    }
+    cell.members.push_back(*member);
+  }
+  if (cell.members.empty()) {
+    table.throw_key_error("members", R"(is empty; expected nodes such as "sin/0")");
+  }
+  table.reject_unknown_keys();
+  return cell;
+}
+
+}  // namespace
+
+const SiteSpec& resolve_site_name(const TomlTable& table, std::string_view key,
+                                  std::string_view name, const Topology& topology) {
+  const SiteSpec* site = topology.find_site(name);
+  if (site == nullptr) {
+    table.throw_key_error(
+        key, fmt::format(R"(names unknown site "{}"; defined sites: {})",
+                         absl::CHexEscape(std::string(name)), topology.format_site_names()));
+  }
+  return *site;
+}
+
+SiteSpec read_site_keys(TomlTable& table, const Topology& topology) {
+  if (topology.sites.size() == max_site_count) {
+    table.throw_key_error("name", fmt::format("exceeds the limit of {} sites", max_site_count));
+  }
+  const int64_t id =
+      table.find_integer("id", 0, max_site_count - 1).value_or(std::ssize(topology.sites));
+  SiteSpec site{.id = static_cast<SiteId>(id),
+                .name = read_identifier(table, "name"),
+                .region = read_identifier(table, "region"),
+                .latitude = table.get_number("latitude", -90, 90),
+                .longitude = table.get_number("longitude", -180, 180)};
+  if (topology.find_site(site.name) != nullptr) {
+    table.throw_key_error("name", fmt::format(R"(repeats "{}")", site.name));
+  }
+  if (const SiteSpec* other = topology.find_site(site.id)) {
+    table.throw_key_error("id", fmt::format(R"(is {}, the id of site "{}")", id, other->name));
+  }
+  return site;
+}
+
+LinkSpec read_link_keys(TomlTable& table, const Topology& topology) {
+  constexpr double max_capacity_mbps = 1e8;
+  const std::vector<std::string> names = table.get_strings("sites");
+  if (names.size() != 2 || names[0] == names[1]) {
+    table.throw_key_error("sites", "must name two different sites");
+  }
+  const LinkSpec link{resolve_site_name(table, "sites", names[0], topology).id,
+                      resolve_site_name(table, "sites", names[1], topology).id,
+                      table.get_number("capacity_mbps", 0.1, max_capacity_mbps)};
+  if (topology.find_link(link.first, link.second) != nullptr) {
+    table.throw_key_error("sites", fmt::format("repeats the link {}-{}", names[0], names[1]));
+  }
+  return link;
+}
+
+Topology read_topology_file(const std::filesystem::path& path) {
+  const toml::table document = read_toml_file(path);
+  TomlTable root(document);
+  root.find_integer("format_version", format_version, format_version);
+  Topology topology;
+  for (TomlTable& table : root.get_tables("sites")) {
+    SiteSpec site = read_site_keys(table, topology);
+    for (TomlTable& node_table : table.get_tables("nodes")) {
+      site.nodes.push_back(read_node(node_table));
+    }
+    if (site.nodes.empty() || site.nodes.size() > max_nodes_per_site) {
+      table.throw_key_error("nodes", fmt::format("has {} entries; expected 1 to {} [[sites.nodes]]",
+                                                 site.nodes.size(), max_nodes_per_site));
+    }
+    table.reject_unknown_keys();
+    topology.sites.push_back(std::move(site));
+  }
+  if (topology.sites.empty()) {
+    root.throw_key_error("sites", "is missing; expected at least one [[sites]] table");
+  }
+  for (TomlTable& table : root.get_tables("links")) {
+    topology.links.push_back(read_link_keys(table, topology));
+    table.reject_unknown_keys();
+  }
+  for (TomlTable& table : root.get_tables("cells")) {
+    topology.cells.push_back(read_cell(table, topology));
+  }
+  root.reject_unknown_keys();
+  return topology;
+}
+
+std::string format_topology(const Topology& topology) {
+  toml::array sites;
+  for (const SiteSpec& site : topology.sites) {
+    toml::array nodes;
+    for (const NodeSpec& node : site.nodes) {
+      nodes.push_back(toml::table{{"backbone_address", node.backbone_address},
+                                  {"native_address", node.native_address},
+                                  {"rtmp_url", node.rtmp_url},
+                                  {"http_url", node.http_url}});
+    }
+    sites.push_back(toml::table{{"id", int64_t{std::to_underlying(site.id)}},
+                                {"name", site.name},
+                                {"region", site.region},
+                                {"latitude", site.latitude},
+                                {"longitude", site.longitude},
+                                {"nodes", std::move(nodes)}});
+  }
+  toml::array links;
+  for (const LinkSpec& link : topology.links) {
+    links.push_back(toml::table{{"sites", toml::array{topology.find_site(link.first)->name,
+                                                      topology.find_site(link.second)->name}},
+                                {"capacity_mbps", link.capacity_mbps}});
+  }
+  toml::array cells;
+  for (const CellSpec& cell : topology.cells) {
+    toml::array members;
+    for (const NodeId member : cell.members) {
+      members.push_back(topology.format_node(member));
+    }
+    cells.push_back(toml::table{{"region", cell.region},
+                                {"version", int64_t{cell.version}},
+                                {"members", std::move(members)}});
+  }
+  std::ostringstream text;
+  text << toml::table{{"format_version", format_version},
+                      {"sites", std::move(sites)},
+                      {"links", std::move(links)},
+                      {"cells", std::move(cells)}}
+       << '\n';
+  return text.str();
+}
+
+}  // namespace zephyr

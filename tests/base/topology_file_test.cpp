@@ -1,0 +1,70 @@
+#include "base/topology_file.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include "base/file_io.h"
+
+namespace zephyr {
+namespace {
+
+Topology create_topology() {
+  return {.sites = {{SiteId{0}, "sin", "asia", 1.35, 103.82, {{"a:1", "a:2"}, {"[::1]:3"}}},
+                    {SiteId{7}, "fra", "europe", 50.11, 8.68, {{"b:1"}}}},
+          .links = {{SiteId{0}, SiteId{7}, 400}},
+          .cells = {{"asia", 2, {{SiteId{0}, 1}, {SiteId{7}, 0}}}}};
+}
+
+Topology read_topology_text(const std::string& text) {
+  const std::string path = fmt::format("{}/{}-topology.toml", testing::TempDir(), getpid());
+  write_file_atomically(path, text);
+  const absl::Cleanup remover = [&] { std::filesystem::remove(path); };
+  return read_topology_file(path);
+}
+
+void expect_error(const std::string& text, const std::string& expected) {
+  EXPECT_THAT([&] { read_topology_text(text); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(expected)));
+}
+
+const std::string one_site = R"([[sites]]
+name = "sin"
+region = "asia"
+latitude = 1
+longitude = 103.8
+nodes = [{backbone_address = "a:1"}]
+)";
+
+TEST(TopologyFileTest, RoundTrips) {
+  EXPECT_EQ(read_topology_text(format_topology(create_topology())), create_topology());
+}
+
+TEST(TopologyFileTest, AcceptsByteOrderMark) {
+  EXPECT_EQ(read_topology_text("\xEF\xBB\xBF" + one_site), read_topology_text(one_site));
+}
+
+TEST(TopologyFileTest, NamesLineAndCause) {
+  expect_error(one_site + "colour = 1\n", "topology.toml:7: sites[0].colour is an unknown key");
+  expect_error(one_site + "[[links]]\nsites = ['sin', 'sni']\n",
+               R"(:8: links[0].sites names unknown site "sni"; defined sites: sin)");
+  expect_error(one_site + one_site, R"(:8: sites[1].name repeats "sin")");
+  expect_error(one_site + "id = 255\n", "sites[0].id is 255; expected an integer from 0 to 254");
+  expect_error(one_site + "[[cells]]\nregion = 'asia'\nversion = 1\nmembers = ['sin/1']\n",
+               R"(node "sin/1" does not exist)");
+  expect_error("[[sites]\n", "topology.toml:1:");
+  expect_error("", "sites is missing");
+}
+
+TEST(TomlOverrideTest, SetsTypedAndBareValues) {
+  toml::table root;
+  apply_toml_override(root, "rtmp.listen=127.0.0.1:1935");
+  apply_toml_override(root, "edge.workers=4");
+  EXPECT_EQ(root["rtmp"]["listen"].value<std::string>(), "127.0.0.1:1935");
+  EXPECT_EQ(root["edge"]["workers"].value<int>(), 4);
+  EXPECT_THROW(apply_toml_override(root, "edge.workers.count=4"), std::runtime_error);
+  EXPECT_THROW(apply_toml_override(root, "edge.workers"), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace zephyr
