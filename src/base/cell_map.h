@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "base/network_view.h"
+#include "base/stream_name.h"
+#include "base/topology.h"
+
+namespace zephyr {
+
+inline constexpr size_t max_cell_size = 7;
+
+/// A majority of the members.
+inline size_t get_quorum_size(const CellSpec& cell) {
+  return cell.members.size() / 2 + 1;
+}
+
+bool is_cell_member(const CellSpec& cell, NodeId node);
+
+/// Orders the members by rendezvous hashing, highest rank first; identical on every node.
+std::vector<NodeId> rank_cell_members(const CellSpec& cell, StreamId stream);
+
+/// Maps stream names to registrar cells. A pure function of the topology, never of liveness.
+/// Construction is quadratic in the sites of a region: rebuild only when the topology changes.
+class CellMap {
+ public:
+  /// A region without an entry in `topology.cells` gets a derived cell of version 0: node 0 of the
+  /// five sites nearest to the region's center, or of three if the region has fewer than five
+  /// (borrowing the nearest other sites), or of one if the deployment has fewer than three.
+  explicit CellMap(const Topology& topology);
+
+  /// One cell per region, ordered by region name.
+  [[nodiscard]] std::span<const CellSpec> get_cells() const { return cells_; }
+
+  /// `<region>.<id>` is homed in that region's cell; any other name hashes to a cell.
+  [[nodiscard]] const CellSpec& get_home_cell(const StreamName& name) const;
+
+  /// The highest-ranked member of the home cell that is live and recovered in `view`.
+  [[nodiscard]] std::optional<NodeId> find_root(const StreamName& name,
+                                                const NetworkView& view) const;
+
+  /// Checks that a running deployment can move to `next` without breaking quorum intersection:
+  /// the regions stay the same, and a changed cell has a higher version and adds or replaces
+  /// exactly one member. Call it before applying a reloaded topology.
+  [[nodiscard]] Result<void> validate_change(const Topology& next) const;
+
+ private:
+  std::vector<CellSpec> cells_;
+  /// Parallel to `cells_`.
+  std::vector<uint64_t> region_hashes_;
+};
+
+}  // namespace zephyr

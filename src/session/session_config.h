@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.h"
+
+namespace zephyr {
+
+/// Every node of a deployment must use the same `max_lease`, `lease_wait_factor` and
+/// `boot_silence`.
+struct SessionConfig {
+  Duration heartbeat_interval = 100ms;
+  /// A lease lasts the round trip to the registrar plus this margin, up to `max_lease`.
+  Duration lease_margin = 500ms;
+  Duration max_lease = 900ms;
+  /// A registrar waits this multiple of a lease, which tolerates clock rates 5% apart.
+  double lease_wait_factor = 1.05;
+  /// Must exceed `max_lease * lease_wait_factor`, so that every vote of an earlier boot expires.
+  Duration boot_silence = 2s;
+
+  /// A request is resent once the registrar has answered a heartbeat this much newer.
+  Duration retransmission_delay = 150ms;
+  /// A ticket request, a claim or a session is closed after this long without a quorum.
+  Duration quorum_timeout = 5s;
+  /// A registrar discards an edge's votes this long after its lease expired.
+  Duration edge_timeout = 5s;
+  /// An edge stops resending a release after this time; longer than `edge_timeout`.
+  Duration release_timeout = 15s;
+  /// A quorum of registrars ends a session that has had no holder for this long.
+  Duration orphan_timeout = 10s;
+
+  /// Ticket requests, claims and releases at an edge; further ones are closed as `unavailable`.
+  size_t max_request_count = 500'000;
+  /// Unanswered requests per edge and registrar; further ones wait at the edge.
+  size_t max_in_flight_count = 2048;
+  /// Requests, answers, revocations or entries per message; further ones use the next message.
+  size_t max_batch_size = 512;
+  /// Names per registrar; it refuses further names, because it never deletes an epoch.
+  size_t max_stream_count = 20'000'000;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/edge_messages.h"
+
+namespace zephyr {
+
+/// Called from within the non-const functions of `Sessions`, and from the commit callbacks of its
+/// `KeyValueStore`. An implementation may call only the const functions of `Sessions`.
+class SessionListener {
+ public:
+  virtual ~SessionListener() = default;
+
+  virtual void handle_ticket_issued(TicketIssued event, TimePoint now) = 0;
+
+  /// A quorum has voted, so no lower epoch can admit another frame.
+  virtual void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint now) = 0;
+
+  /// The last event for the publisher. Never follows `Sessions::close_publisher`.
+  virtual void handle_publisher_closed(PublisherClosed event, TimePoint now) = 0;
+
+  /// A local registrar's record rose. A claim is reported on arrival, before the vote. Records
+  /// loaded from the local disk are not reported.
+  virtual void handle_record_change(const StreamName& name, const StreamRecord& record,
+                                    TimePoint now) = 0;
+
+  /// The node is isolated while it reaches a quorum of no cell. It starts as not isolated.
+  virtual void handle_isolation_change(bool is_isolated, TimePoint now) = 0;
+};
+
+}  // namespace zephyr

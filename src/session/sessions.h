@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/cell_map.h"
+#include "base/digest.h"
+#include "base/key_value_store.h"
+#include "base/message_sender.h"
+#include "base/metrics.h"
+#include "base/network_view.h"
+#include "session/session_config.h"
+#include "session/session_listener.h"
+
+namespace zephyr {
+
+class Claimant;
+class Registrar;
+struct SessionContext;
+
+/// Publisher sessions of one node: the claims of its edge, and its registrars. Sans-I/O; see
+/// docs/sessions.md. Outgoing messages are batched until the next `advance_time`.
+class Sessions {
+ public:
+  /// `boot_id` differs on every boot and seeds the nonces. `cluster_secret` signs tickets. Reads
+  /// the topology from `view` and the registrars' entries from `store`; calls no listener. The
+  /// references outlive this object, and `store` runs no callback after its destruction.
+  Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster_secret,
+           const NetworkView& view, MessageSender& sender, KeyValueStore& store,
+           SessionListener& listener, TimePoint now);
+  ~Sessions();
+
+  /// A publisher has one request at a time: a ticket request, then a claim, or only a claim.
+  void request_ticket(const RequestTicket& command, TimePoint now);
+  void claim_stream(const ClaimStream& command, TimePoint now);
+  /// Ignores an unknown or closed publisher.
+  void close_publisher(const ClosePublisher& command, TimePoint now);
+
+  /// Returns the epoch to stamp on a frame or a backfill upload, or nothing if the publisher is
+  /// not accepted or its leases have lapsed; they may resume. `now` must have been read after the
+  /// frame was. One hash lookup.
+  [[nodiscard]] std::optional<Epoch> find_leased_epoch(PublisherId publisher, TimePoint now) const;
+
+  /// The highest record that a local registrar knows for `stream`.
+  [[nodiscard]] std::optional<StreamRecord> find_record(StreamId stream) const;
+
+  /// Every local registrar votes; true on a node without one. For `NodeStatus`; poll it.
+  [[nodiscard]] bool is_recovered() const;
+
+  /// Recovered, and edges have claimed their current epochs here again. For `/healthz`.
+  [[nodiscard]] bool is_ready() const;
+
+  [[nodiscard]] bool is_isolated() const { return is_isolated_; }
+
+  /// Handles a `Service::session` message.
+  void handle_message(NodeId source, ByteSpan payload, TimePoint now);
+  /// A changed topology has passed `CellMap::validate_change`.
+  void handle_network_change(TimePoint now);
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  struct Cell;
+
+  Cell* find_cell(std::string_view region);
+  void adopt_membership(Cell& cell, const CellSpec& spec, TimePoint now);
+  void update_isolation(TimePoint now);
+
+  std::unique_ptr<SessionContext> context_;
+  Topology topology_;
+  CellMap cell_map_;
+  Digest ticket_key_;
+  /// Parallel to `cell_map_.get_cells()`.
+  std::vector<Cell> cells_;
+  /// Isolation is not evaluated before this time, while the links come up; then `never`.
+  TimePoint first_isolation_check_;
+  bool is_isolated_ = false;
+};
+
+}  // namespace zephyr
