@@ -1,0 +1,110 @@
+#pragma once
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "edge/write_scheduler.h"
+
+namespace zephyr {
+
+class Connection;
+class Worker;
+
+/// The protocol adapter of one connection, which owns it. It is destroyed after the connection
+/// closes, never during one of its own functions, and that releases its subscriptions and
+/// publications. All calls come from the connection's worker thread.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+
+  /// `data` is valid during the call. `arrival_time` is when it reached the kernel: the ingest
+  /// time of each frame that it completes. After a pause of the relay it is the start of the pause.
+  virtual void handle_data(ByteSpan data, TimePoint arrival_time) = 0;
+  /// See `Connection::set_timer`.
+  virtual void handle_timer(TimePoint /*now*/) {}
+  virtual void handle_status_change(const EdgeStatus& /*status*/) {}
+};
+
+/// Called from every worker thread.
+using HandlerFactory = std::function<std::unique_ptr<ConnectionHandler>(Connection&)>;
+
+/// A client's TCP connection. Frames wait in their streams, not here, until the socket can send
+/// them, so a slow viewer holds no queue and the deadline is checked at the write.
+class Connection final : public WriteTarget, public std::enable_shared_from_this<Connection> {
+ public:
+  /// A connection with more unwritten bytes from `send` is closed.
+  static constexpr size_t max_backlog_bytes = size_t{128} << 20;
+
+  /// Takes ownership of `descriptor`, a non-blocking socket.
+  Connection(Worker& worker, int descriptor);
+  ~Connection() override;
+
+  /// Creates the handler, and sets the timer to the handshake timeout.
+  void start(const HandlerFactory& create_handler);
+
+  /// Queues a message that is never dropped. It is written at the end of this event loop
+  /// iteration, ahead of frames that are not encoded yet, and never inside a frame.
+  void send(SharedBytes bytes);
+  void send(Bytes bytes) { send(SharedBytes(std::move(bytes))); }
+
+  /// Replaces the one-shot timer. Until the first call to this function or to `cancel_timer`, the
+  /// timer is the handshake timeout, which closes the connection.
+  void set_timer(Duration delay);
+  void cancel_timer();
+
+  /// Stops all calls to the handler and discards unwritten bytes.
+  void close();
+  /// Stops all calls to the handler, and closes once the peer has the bytes from `send`.
+  void close_after_sending();
+
+  void notify_status_change(const EdgeStatus& status);
+  void flush(TimePoint now) override;
+
+  [[nodiscard]] Worker& get_worker() const { return worker_; }
+  [[nodiscard]] bool is_open() const { return state_ == State::open; }
+  /// Bytes from `send`, and remainders of frames, that the kernel has not accepted yet.
+  [[nodiscard]] size_t get_backlog_bytes() const { return backlog_bytes_; }
+  /// For logs.
+  [[nodiscard]] std::string get_peer_address();
+
+ private:
+  enum class State : uint8_t { open, closing, closed };
+
+  void wait_for_input();
+  void read_input();
+  void start_timer(Duration delay, bool closes_connection);
+  /// These return false if the socket is full or has failed.
+  bool write_backlog();
+  bool write_frames(TimePoint now);
+  /// Returns the number of bytes that the kernel accepted.
+  size_t write_batch(const OutputBatch& batch);
+  bool is_kernel_queue_stale(TimePoint now);
+  void wait_for_writability();
+
+  Worker& worker_;
+  boost::asio::posix::stream_descriptor socket_;
+  boost::asio::steady_timer timer_;
+  uint64_t timer_generation_ = 0;
+  std::unique_ptr<ConnectionHandler> handler_;
+  State state_ = State::open;
+
+  /// When a read last emptied the socket.
+  TimePoint drained_time_;
+  TimePoint last_arrival_time_;
+
+  std::vector<SharedBytes> backlog_;
+  size_t backlog_bytes_ = 0;
+  bool is_waiting_for_writability_ = false;
+  /// The socket has held back frames that are still pending.
+  bool is_congested_ = false;
+  uint64_t written_bytes_ = 0;
+  /// `written_bytes_` at the last inspection of the kernel's send queue, and its time.
+  uint64_t checkpoint_bytes_ = 0;
+  TimePoint checkpoint_time_;
+};
+
+}  // namespace zephyr

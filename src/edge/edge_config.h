@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "base/error.h"
+#include "base/stream_name.h"
+#include "base/time.h"
+
+namespace zephyr {
+
+/// Decides whether `token` permits publishing a stream. Called from every worker thread. An error
+/// is sent to the client and logged, so it must not contain the token.
+using PublishAuthorizer = std::function<Result<void>(const StreamName&, std::string_view token)>;
+
+struct EdgeConfig {
+  size_t worker_count = 1;
+
+  /// If set, a fixed write-coalescing delay in place of the adaptive one.
+  std::optional<Duration> write_delay;
+  /// The adaptive delay of a saturated worker.
+  Duration max_write_delay = 100ms;
+
+  /// Limits for the whole edge; each worker gets an equal share. The excess is refused.
+  size_t max_connection_count = 100'000;
+  size_t max_viewer_count = 200'000;
+  size_t max_publisher_count = 100'000;
+
+  /// For a client to complete its protocol's handshake and send its first request.
+  Duration handshake_timeout = 10s;
+  /// A connection whose peer acknowledges nothing, keepalive probes included, is closed.
+  std::chrono::seconds unresponsive_peer_timeout = 30s;
+
+  /// If unset, every publisher is refused.
+  PublishAuthorizer authorize_publisher;
+};
+
+struct EdgeStatus {
+  /// The relay is about to stop.
+  bool is_draining = false;
+  /// The relay cannot reach the rest of the deployment.
+  bool is_isolated = false;
+};
+
+}  // namespace zephyr

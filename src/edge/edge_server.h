@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/edge_messages.h"
+#include "base/metrics.h"
+#include "edge/connection.h"
+#include "edge/edge_config.h"
+
+namespace zephyr {
+
+class Listener;
+
+/// The client-facing half of a relay: TCP listeners, worker threads and the queues between the
+/// workers and the core. Call every function from the core thread.
+class EdgeServer {
+ public:
+  /// `clock` outlives the server. A worker thread calls `notify_core` when commands become
+  /// available; the core thread then calls `consume_commands`.
+  EdgeServer(EdgeConfig config, const Clock& clock, std::function<void()> notify_core);
+  /// Calls `stop`.
+  ~EdgeServer();
+
+  /// Binds `address` (`host:port`, with `SO_REUSEADDR`) and returns the bound port, or throws.
+  /// Valid before `start`. `protocol` names the listener in errors.
+  uint16_t add_listener(const std::string& protocol, const std::string& address,
+                        HandlerFactory create_handler);
+
+  /// Starts the worker threads.
+  void start();
+  /// Joins the worker threads and closes every connection. Idempotent.
+  void stop();
+  /// Refuses new viewers and publishers, and asks clients that can change edges to do so.
+  void start_drain();
+
+  /// Passes every queued command to `handle_command`, in order for each worker.
+  void consume_commands(const std::function<void(WorkerIndex, EdgeCommand&&)>& handle_command);
+
+  /// Buffers `event` until `flush_events`.
+  void post_event(WorkerIndex worker, CoreEvent event);
+  /// Hands the buffered events to the workers. Call once per event loop iteration.
+  void flush_events();
+
+  [[nodiscard]] size_t get_worker_count() const { return workers_.size(); }
+  [[nodiscard]] size_t get_connection_count() const;
+  [[nodiscard]] size_t get_viewer_count() const;
+  [[nodiscard]] size_t get_publisher_count() const;
+  /// The workers' mean busy share, from 0 to 1.
+  [[nodiscard]] double get_utilization() const;
+  /// True while new viewers are refused because of load or limits.
+  [[nodiscard]] bool is_full() const;
+
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  void dispatch_connection(int descriptor, const HandlerFactory& create_handler);
+
+  EdgeConfig config_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+  std::vector<std::vector<CoreEvent>> buffered_events_;
+  std::vector<EdgeCommand> command_batch_;
+  /// Used by the first worker's thread only, which runs the listeners.
+  size_t next_worker_ = 0;
+};
+
+}  // namespace zephyr

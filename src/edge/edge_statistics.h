@@ -1,0 +1,52 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <span>
+
+#include "base/metrics.h"
+
+namespace zephyr {
+
+/// A value with one writing thread and any number of reading threads.
+class Statistic {
+ public:
+  void add(int64_t amount = 1) { set(get() + amount); }
+  void set(int64_t value) { value_.store(value, std::memory_order_relaxed); }
+  [[nodiscard]] int64_t get() const { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<int64_t> value_ = 0;
+};
+
+/// One worker's statistics; edge_statistics.cpp describes each.
+struct EdgeStatistics {
+  Statistic connections;
+  Statistic viewers;
+  Statistic publishers;
+  Statistic streams;
+  Statistic utilization_permille;
+  Statistic write_delay_us;
+  Statistic is_full;
+
+  Statistic received_bytes;
+  Statistic sent_bytes;
+  Statistic socket_writes;
+  Statistic published_frames;
+  Statistic delivered_frames;
+  Statistic gap_frames;
+  Statistic congestion_events;
+  Statistic refused_connections;
+  Statistic refused_viewers;
+  Statistic refused_publishers;
+  Statistic protocol_errors;
+  Statistic skipped_messages;
+  Statistic backlog_overflows;
+  Statistic paused_reads;
+  /// Written by the core thread.
+  Statistic dropped_events;
+};
+
+void collect_edge_metrics(std::span<const EdgeStatistics* const> workers, MetricsSink& sink);
+
+}  // namespace zephyr

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/circular_buffer.hpp>
+#include <functional>
+#include <memory>
+#include <variant>
+#include <vector>
+
+#include "base/edge_messages.h"
+#include "edge/edge_statistics.h"
+#include "edge/subscription.h"
+
+namespace zephyr {
+
+class StreamTable;
+
+/// A stream that a worker's viewers watch, with its frames and gaps that are within the deadline.
+class LiveStream {
+ public:
+  using Entry = std::variant<StreamFrame, Gap>;
+
+  /// The oldest entry is evicted beyond this count, which viewers that still need it see as a gap.
+  static constexpr size_t max_entry_count = 4096;
+
+  LiveStream(StreamTable& table, StreamName name);
+
+  void append_frame(FramePtr frame, TimePoint now);
+  void append_gap(const Gap& gap, TimePoint now);
+  void set_state(const Epoch& epoch, StreamState state, TimePoint now);
+  void evict_expired_entries(TimePoint now);
+
+  void add_viewer();
+  void remove_viewer();
+  /// Calls `subscription.schedule_write` at the next entry or state change.
+  void add_idle_subscription(Subscription& subscription) { idle_.push_back(subscription); }
+  void request_keyframe(TimePoint now);
+
+  /// Entries are indexed from the creation of this object.
+  [[nodiscard]] uint64_t get_begin_index() const { return begin_index_; }
+  [[nodiscard]] uint64_t get_end_index() const { return begin_index_ + entries_.size(); }
+  [[nodiscard]] const Entry& get_entry(uint64_t index) const {
+    return entries_[index - begin_index_];
+  }
+  /// Returns the index of the newest keyframe that a viewer can start from, if there is one.
+  [[nodiscard]] std::optional<uint64_t> find_start_index(TimePoint now) const;
+  /// The last position of the newest evicted entry.
+  [[nodiscard]] const std::optional<FramePosition>& get_evicted_position() const {
+    return evicted_position_;
+  }
+
+  [[nodiscard]] const StreamName& get_name() const { return name_; }
+  [[nodiscard]] const StreamStateChanged& get_state() const { return state_; }
+  /// Rises with each `set_state`; 0 before the first.
+  [[nodiscard]] uint64_t get_state_version() const { return state_version_; }
+  [[nodiscard]] EdgeStatistics& get_statistics() const;
+
+ private:
+  friend class StreamTable;
+
+  void append_entry(Entry entry, TimePoint expiry, TimePoint now);
+  void evict_oldest_entry();
+  void wake_idle_subscriptions(TimePoint expiry, TimePoint now);
+  Duration rebase_decode_time(const Frame& frame);
+
+  StreamTable& table_;
+  StreamName name_;
+  boost::circular_buffer<Entry> entries_;
+  uint64_t begin_index_ = 0;
+  std::optional<FramePosition> evicted_position_;
+  SubscriptionList idle_;
+
+  uint32_t viewer_count_ = 0;
+  uint32_t reported_viewer_count_ = 0;
+  bool is_report_pending_ = false;
+  TimePoint next_keyframe_request_time_ = TimePoint::min();
+
+  StreamStateChanged state_;
+  uint64_t state_version_ = 0;
+  std::optional<Epoch> frame_epoch_;
+  std::shared_ptr<const CodecConfiguration> configuration_;
+  Duration decode_time_offset_{};
+  Duration max_decode_time_{};
+  TimePoint last_ingest_time_;
+};
+
+/// The streams that one worker's viewers watch. Sans-I/O.
+class StreamTable {
+ public:
+  StreamTable(EdgeStatistics& statistics, std::function<void(EdgeCommand)> send_command);
+
+  /// Fails if another name with the same `StreamId` is in use.
+  Result<LiveStream*> open_stream(const StreamName& name);
+  [[nodiscard]] LiveStream* find_stream(StreamId id) const;
+
+  /// Sends the changed viewer counts and the keyframe requests, and deletes the streams that have
+  /// no viewer. Call once per event loop iteration.
+  void report_changes();
+  /// Frees the frames of streams that have stopped. Visits every stream, so call it rarely.
+  void evict_expired_entries(TimePoint now);
+
+ private:
+  friend class LiveStream;
+
+  void mark_changed(LiveStream& stream);
+
+  EdgeStatistics& statistics_;
+  std::function<void(EdgeCommand)> send_command_;
+  absl::flat_hash_map<StreamId, std::unique_ptr<LiveStream>> streams_;
+  std::vector<LiveStream*> changed_streams_;
+  std::vector<StreamId> keyframe_requests_;
+};
+
+}  // namespace zephyr

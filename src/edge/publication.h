@@ -1,0 +1,62 @@
+#pragma once
+
+#include "base/edge_messages.h"
+
+namespace zephyr {
+
+class Worker;
+
+/// Receives the core's answers, on the worker thread. Each function may destroy the publication.
+class PublicationListener {
+ public:
+  virtual ~PublicationListener() = default;
+
+  virtual void handle_ticket(const TicketIssued& event) = 0;
+  virtual void handle_claim_accepted(const ClaimAccepted& event) = 0;
+  /// The last call. The publication ignores whatever it is given afterwards.
+  virtual void handle_closed(const PublisherClosed& event) = 0;
+  virtual void handle_keyframe_request(const KeyframeRequested& /*event*/) {}
+  virtual void handle_segment_acknowledged(const SegmentAcknowledged& /*event*/) {}
+};
+
+/// An authorized publisher of one stream. Destruction releases it as a lost connection would.
+class Publication {
+ public:
+  /// Adapters call `Worker::open_publication`.
+  Publication(Worker& worker, PublisherId id, StreamName name, PublicationListener& listener);
+  ~Publication();
+  Publication(const Publication&) = delete;
+  Publication& operator=(const Publication&) = delete;
+
+  /// Starts a new generation. Ignored after an earlier `request_ticket` or `claim`.
+  void request_ticket();
+  /// `ticket` comes from `handle_ticket`, at any edge. Ignored after an earlier `claim`.
+  void claim(Bytes ticket, uint32_t attempt, const PublishOptions& options);
+
+  /// These are ignored unless `is_accepted`. `sequence` counts from 0 without holes.
+  void publish_frame(FrameSequence sequence, TimePoint ingest_time, MediaFrame media,
+                     std::optional<SegmentPosition> segment = std::nullopt);
+  void upload_segment(uint32_t index, SharedBytes bytes);
+
+  /// Tells viewers that the broadcast is over. No call to the listener follows.
+  void end_stream();
+
+  /// Called by the worker with the events that carry this publication's id.
+  void handle_event(const CoreEvent& event);
+
+  [[nodiscard]] bool is_accepted() const { return state_ == State::accepted; }
+  [[nodiscard]] const StreamName& get_name() const { return name_; }
+
+ private:
+  enum class State : uint8_t { idle, ticket_requested, claiming, accepted, closed };
+
+  void close(bool ends_stream);
+
+  Worker& worker_;
+  PublisherId id_;
+  StreamName name_;
+  PublicationListener& listener_;
+  State state_ = State::idle;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+#include <utility>
+
+#include "base/frame.h"
+
+namespace zephyr {
+
+enum class WireFormat : uint8_t { native, rtmp, flv };
+inline constexpr size_t wire_format_count = 3;
+
+/// A frame as one worker holds it for all its viewers of the stream.
+struct StreamFrame {
+  FramePtr frame;
+  /// The decode time, rebased so that it keeps rising across publisher sessions.
+  Duration continuous_decode_time{};
+  /// The configuration in effect; null if none is known. Equal configurations share one pointer.
+  std::shared_ptr<const CodecConfiguration> configuration;
+  mutable std::array<Bytes, wire_format_count> headers;
+
+  /// Returns the bytes that precede the payload in `format`. `write_header(Bytes&)` runs for the
+  /// first viewer only.
+  template <typename Function>
+  ByteSpan get_header(WireFormat format, Function&& write_header) const {
+    Bytes& header = headers[std::to_underlying(format)];
+    if (header.empty()) {
+      header.reserve(64);
+      std::forward<Function>(write_header)(header);
+    }
+    return header;
+  }
+};
+
+}  // namespace zephyr

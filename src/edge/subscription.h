@@ -1,0 +1,90 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <optional>
+
+#include "edge/output_batch.h"
+#include "edge/stream_frame.h"
+
+namespace zephyr {
+
+class LiveStream;
+class WriteTarget;
+
+/// Serializes what one viewer receives. Called immediately before the socket write, in delivery
+/// order. The functions must not create or destroy subscriptions, or call `Connection::send`.
+class ViewerEncoder {
+ public:
+  virtual ~ViewerEncoder() = default;
+
+  /// `frame` is within its deadline.
+  virtual void write_frame(const StreamFrame& frame, OutputBatch& output) = 0;
+  virtual void write_gap(const Gap& gap, OutputBatch& output) = 0;
+  virtual void write_stream_state(const Epoch& /*epoch*/, StreamState /*state*/,
+                                  OutputBatch& /*output*/) {}
+};
+
+struct FramePosition {
+  Epoch epoch;
+  FrameSequence sequence;
+
+  auto operator<=>(const FramePosition&) const = default;
+};
+
+struct SubscriptionOptions {
+  /// The last frame that the viewer received, or was told is lost, at another edge. Delivery
+  /// continues after it without waiting for a keyframe; missed frames are a `failover` gap.
+  std::optional<FramePosition> resume_after;
+  /// Exempts the viewer from write coalescing, as for a co-host feed.
+  bool prefers_low_delay = false;
+};
+
+/// One viewer of one stream: a cursor into the stream's recent frames, which all viewers share.
+/// Delivery starts at a keyframe, and so does each later publisher session. From its first frame
+/// on, the viewer gets every sequence number as a frame or in a gap. Destruction unsubscribes.
+class Subscription : public boost::intrusive::list_base_hook<
+                         boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  /// Adapters call `Worker::subscribe`. `target` and `encoder` outlive the subscription.
+  Subscription(LiveStream& stream, WriteTarget& target, ViewerEncoder& encoder,
+               const SubscriptionOptions& options, TimePoint now);
+  ~Subscription();
+  Subscription(const Subscription&) = delete;
+  Subscription& operator=(const Subscription&) = delete;
+
+  /// Asks the publisher for a keyframe; coalesced and rate-limited.
+  void request_keyframe(TimePoint now);
+
+  /// Called by the stream when an entry arrives for an idle subscription.
+  void schedule_write(TimePoint frame_expiry, TimePoint now);
+
+  /// Encodes pending entries until `output` holds `max_byte_count` bytes. Returns true if none
+  /// remains. `is_congested` says that the viewer's socket held them back.
+  bool write_pending(OutputBatch& output, size_t max_byte_count, bool is_congested, TimePoint now);
+
+ private:
+  void write_frame(const StreamFrame& entry, OutputBatch& output, bool is_congested, TimePoint now);
+  /// Returns false if the viewer is already past `position`. Otherwise enters its session.
+  bool try_enter_session(const FramePosition& position, OutputBatch& output);
+  /// Marks the frames from `next_` up to `end`, exclusive, as lost.
+  void skip_until(FrameSequence end, GapReason reason, OutputBatch& output);
+  void write_pending_gap(OutputBatch& output);
+
+  LiveStream& stream_;
+  WriteTarget& target_;
+  ViewerEncoder& encoder_;
+  uint64_t cursor_ = 0;
+  uint64_t state_version_ = 0;
+  /// The first frame that is neither delivered nor in a gap; empty before the first keyframe.
+  std::optional<FramePosition> next_;
+  std::optional<Gap> pending_gap_;
+  /// The reason for frames that are absent from the stream's entries or skipped to a keyframe.
+  GapReason skip_reason_ = GapReason::expired;
+  bool needs_keyframe_ = true;
+  bool prefers_low_delay_;
+};
+
+using SubscriptionList =
+    boost::intrusive::list<Subscription, boost::intrusive::constant_time_size<false>>;
+
+}  // namespace zephyr

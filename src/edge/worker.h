@@ -1,0 +1,122 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "base/clock.h"
+#include "edge/batch_queue.h"
+#include "edge/connection.h"
+#include "edge/live_stream.h"
+#include "edge/publication.h"
+
+namespace zephyr {
+
+/// Destroying the last copy cancels the request's callback.
+using RequestHandle = std::shared_ptr<void>;
+
+/// One thread that serves clients, and the services that protocol adapters use on that thread.
+class Worker {
+ public:
+  Worker(WorkerIndex index, const EdgeConfig& config, const Clock& clock,
+         std::function<void()> notify_core);
+  ~Worker();
+
+  /// Adds a viewer to `target`, usually a `Connection`. The stream need not be live yet. Fails if
+  /// the edge is full or draining. `encoder` outlives the subscription.
+  Result<std::unique_ptr<Subscription>> subscribe(WriteTarget& target, const StreamName& name,
+                                                  ViewerEncoder& encoder,
+                                                  const SubscriptionOptions& options = {});
+
+  /// Verifies `token`. The error's reason is `rejected` for an invalid token, and `unavailable`
+  /// if the edge is full or draining. `listener` outlives the publication.
+  std::expected<std::unique_ptr<Publication>, PublisherClosed> open_publication(
+      const StreamName& name, std::string_view token, PublicationListener& listener);
+
+  /// `callback` runs once, in a later event loop iteration, and may destroy the handle.
+  [[nodiscard]] RequestHandle list_segments(
+      const StreamName& name, std::function<void(Result<std::vector<SegmentInfo>>)> callback);
+  [[nodiscard]] RequestHandle fetch_segment(const StreamName& name, const SegmentId& id,
+                                            std::function<void(Result<SharedBytes>)> callback);
+
+  [[nodiscard]] TimePoint get_time() const { return clock_.get_time(); }
+  [[nodiscard]] const Clock& get_clock() const { return clock_; }
+  [[nodiscard]] const EdgeConfig& get_config() const { return config_; }
+  [[nodiscard]] const EdgeStatus& get_status() const { return status_; }
+  [[nodiscard]] EdgeStatistics& get_statistics() { return statistics_; }
+  [[nodiscard]] boost::asio::io_context& get_io_context() { return io_context_; }
+
+ private:
+  friend class Connection;
+  friend class EdgeServer;
+  friend class Publication;
+
+  // Called from other threads.
+  void start();
+  void stop();
+  void post_connection(int descriptor, const HandlerFactory& create_handler);
+  void post_events(std::vector<CoreEvent>& events);
+  void post_drain();
+
+  void run();
+  void flush_due_targets();
+  void wait_for_work();
+  void process_events();
+  void handle_event(CoreEvent& event, TimePoint now);
+  void complete_request(RequestId request, CoreEvent& event);
+  RequestHandle add_request(RequestId request, std::function<void(CoreEvent&)> callback);
+  void run_maintenance();
+  void notify_status_change();
+  void send_command(EdgeCommand command) { buffered_commands_.push_back(std::move(command)); }
+  /// Records that the thread is running, to detect pauses. Returns the time.
+  TimePoint record_activity();
+  /// Unique among the workers of a process.
+  uint64_t allocate_id();
+  [[nodiscard]] size_t get_share(size_t edge_limit) const;
+  [[nodiscard]] bool is_core_backlogged() const;
+
+  WorkerIndex index_;
+  const EdgeConfig& config_;
+  const Clock& clock_;
+  std::function<void()> notify_core_;
+  EdgeStatus status_;
+  EdgeStatistics statistics_;
+
+  boost::asio::io_context io_context_{1};
+  boost::asio::steady_timer maintenance_timer_{io_context_};
+  boost::asio::steady_timer flush_timer_{io_context_};
+  TimePoint flush_timer_time_ = never;
+
+  BatchQueue<EdgeCommand> commands_;
+  BatchQueue<CoreEvent> events_;
+  std::vector<EdgeCommand> buffered_commands_;
+  std::vector<CoreEvent> event_batch_;
+
+  WriteScheduler scheduler_;
+  StreamTable streams_;
+  absl::flat_hash_map<PublisherId, Publication*> publications_;
+  absl::flat_hash_map<RequestId, std::function<void(CoreEvent&)>> requests_;
+  absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_;
+  uint64_t next_id_ = 0;
+
+  /// Scratch space that the connections share.
+  OutputBatch output_;
+  Bytes read_buffer_;
+
+  TimePoint last_activity_time_;
+  /// The last interval in which the thread did not run although it had work.
+  TimePoint pause_start_time_;
+  TimePoint pause_end_time_;
+  TimePoint sample_time_;
+  Duration sample_cpu_time_{};
+  TimePoint next_eviction_time_;
+  int saturated_sample_count_ = 0;
+
+  std::thread thread_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <boost/intrusive/set.hpp>
+
+#include "edge/edge_config.h"
+#include "edge/subscription.h"
+
+namespace zephyr {
+
+class WriteScheduler;
+
+/// A client transport that carries subscriptions.
+class WriteTarget : public boost::intrusive::set_base_hook<
+                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  explicit WriteTarget(WriteScheduler& scheduler) : scheduler_(scheduler) {}
+  virtual ~WriteTarget() = default;
+
+  /// Called by the scheduler. Implementations call `collect_output`.
+  virtual void flush(TimePoint now) = 0;
+
+  /// Queues `subscription` for the next flush, which occurs after the coalescing delay and no
+  /// later than `latest_time`.
+  void add_ready_subscription(Subscription& subscription, TimePoint latest_time, TimePoint now);
+
+ protected:
+  /// Encodes the ready subscriptions' frames, round-robin, until `output` holds `max_byte_count`.
+  void collect_output(OutputBatch& output, size_t max_byte_count, bool is_congested, TimePoint now);
+  [[nodiscard]] bool has_ready_subscriptions() const { return !ready_subscriptions_.empty(); }
+
+  /// Schedules `flush` for `time`, unless it is already scheduled earlier.
+  void schedule_flush(TimePoint time);
+
+ private:
+  friend class WriteScheduler;
+
+  WriteScheduler& scheduler_;
+  SubscriptionList ready_subscriptions_;
+  TimePoint flush_time_;
+};
+
+/// Orders a worker's socket writes, and chooses how long frames wait to share one write.
+class WriteScheduler {
+ public:
+  explicit WriteScheduler(const EdgeConfig& config);
+
+  /// Adapts the delay to the worker's busy share, from 0 to 1, in the last sampling interval.
+  void record_utilization(double utilization);
+
+  /// Flushes the earliest target if it is due. Returns false if none is.
+  bool flush_next(TimePoint now);
+
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+  [[nodiscard]] Duration get_delay() const { return delay_; }
+  /// False if the delay is fixed or at its maximum.
+  [[nodiscard]] bool can_raise_delay() const { return is_adaptive_ && delay_ < max_delay_; }
+
+ private:
+  friend class WriteTarget;
+
+  struct FlushOrder {
+    bool operator()(const WriteTarget& left, const WriteTarget& right) const {
+      return left.flush_time_ < right.flush_time_;
+    }
+  };
+
+  bool is_adaptive_;
+  Duration max_delay_;
+  Duration delay_;
+  boost::intrusive::multiset<WriteTarget, boost::intrusive::compare<FlushOrder>,
+                             boost::intrusive::constant_time_size<false>>
+      targets_;
+};
+
+}  // namespace zephyr

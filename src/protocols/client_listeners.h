@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+
+#include "edge/edge_server.h"
+#include "protocols/http_router.h"
+
+namespace zephyr {
+
+/// Addresses have the form `host:port`; an empty one disables its listener.
+struct ClientListenerConfig {
+  std::string native_address;
+  std::string rtmp_address;
+  std::string http_address;
+};
+
+/// The bound ports; 0 for a disabled listener.
+struct ClientListenerPorts {
+  uint16_t native = 0;
+  uint16_t rtmp = 0;
+  uint16_t http = 0;
+};
+
+/// Adds a listener for each client protocol to `server`, or throws. The HTTP port serves the
+/// routes of `router`, followed by those of HTTP-FLV and HLS.
+ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListenerConfig& config,
+                                         HttpRouter router = {});
+
+}  // namespace zephyr

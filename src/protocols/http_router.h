@@ -1,0 +1,73 @@
+#pragma once
+
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "edge/connection.h"
+
+namespace zephyr {
+
+using HttpMethod = boost::beast::http::verb;
+using HttpStatus = boost::beast::http::status;
+using HttpRequest = boost::beast::http::request<boost::beast::http::string_body>;
+
+/// Every response also gets `Access-Control-Allow-Origin: *`.
+struct HttpResponse {
+  HttpStatus status = HttpStatus::ok;
+  std::string content_type;
+  SharedBytes body;
+  std::vector<std::pair<std::string, std::string>> headers;
+};
+
+HttpResponse make_text_response(HttpStatus status, std::string_view text,
+                                std::string content_type = "text/plain; charset=utf-8");
+
+/// One request and its response. It stays valid until `respond` returns or the connection closes.
+class HttpExchange {
+ public:
+  virtual ~HttpExchange() = default;
+
+  [[nodiscard]] virtual const HttpRequest& get_request() const = 0;
+  [[nodiscard]] virtual Connection& get_connection() const = 0;
+
+  /// Keeps `state`, such as a `RequestHandle`, alive as long as the exchange, so that a callback
+  /// which the state owns can refer to the exchange.
+  virtual void retain(std::shared_ptr<void> state) = 0;
+
+  /// Sends a complete response, during the route's handler or later.
+  virtual void respond(const HttpResponse& response) = 0;
+
+  /// Sends a 200 header whose body is whatever the connection writes until it closes.
+  virtual void start_streaming(const std::string& content_type) = 0;
+};
+
+/// `captures` are the percent-decoded texts that the pattern's wildcards matched. Called from
+/// every worker thread.
+using HttpHandler = std::function<void(HttpExchange&, const std::vector<std::string>& captures)>;
+
+/// The routes of the client HTTP port. Immutable once the workers have started.
+class HttpRouter {
+ public:
+  /// `pattern` is a path in which a segment may start with `*`, which matches one or more
+  /// characters of that segment: `/live/*.flv`. The first matching route wins.
+  void add_route(HttpMethod method, std::string pattern, HttpHandler handler);
+
+  /// Runs the matching handler, or responds with 404, 405 or to a CORS preflight.
+  void dispatch(HttpExchange& exchange) const;
+
+ private:
+  struct Route {
+    HttpMethod method;
+    std::string pattern;
+    HttpHandler handler;
+  };
+
+  std::vector<Route> routes_;
+};
+
+}  // namespace zephyr
