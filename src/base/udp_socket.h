@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <sys/socket.h>
+
+#include <ctime>
+#include <memory>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/socket_address.h"
+
+namespace zephyr {
+
+/// Consecutive datagrams from one source that the kernel delivered together (GRO).
+struct DatagramTrain {
+  SocketAddress source;
+  /// On `CLOCK_REALTIME`; see `Clock::convert_kernel_timestamp`.
+  timespec kernel_timestamp{};
+  /// Valid until the callback returns.
+  ByteSpan bytes;
+  /// The size of every datagram except the last, which may be shorter.
+  size_t segment_size = 0;
+
+  template <typename Function>
+  void for_each_datagram(Function&& function) const {
+    for (size_t offset = 0; offset < bytes.size(); offset += segment_size) {
+      function(bytes.subspan(offset, std::min(segment_size, bytes.size() - offset)));
+    }
+  }
+};
+
+struct UdpSocketCounters {
+  uint64_t sent_datagrams = 0;
+  /// Refused by the kernel: a full send buffer, an unreachable address or too small an MTU.
+  uint64_t unsent_datagrams = 0;
+  /// Drops at the full receive buffer; a train counts once.
+  uint64_t receive_buffer_drops = 0;
+};
+
+/// A non-blocking UDP socket that sends and receives in batches, with segmentation offload in both
+/// directions. Any event loop can wait on its descriptor. Not thread-safe.
+class UdpSocket {
+ public:
+  /// Throws if `address` cannot be bound. Port 0 selects a free port.
+  explicit UdpSocket(const SocketAddress& address);
+  /// Takes ownership of a bound UDP socket.
+  explicit UdpSocket(int descriptor);
+  ~UdpSocket();
+  UdpSocket(const UdpSocket&) = delete;
+  UdpSocket& operator=(const UdpSocket&) = delete;
+
+  /// Reads one batch of pending trains and returns their number; 0 means that none is pending.
+  /// `handle_train` may send on any socket, but must not receive.
+  size_t receive_trains(absl::FunctionRef<void(const DatagramTrain&)> handle_train);
+
+  /// Queues a datagram of 1 to 65,000 bytes and returns its memory, which the caller fills before
+  /// its next call on this socket. Consecutive datagrams of one size and destination form a train,
+  /// so callers group them by destination. A full queue is flushed first.
+  MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size);
+
+  void queue_datagram(const SocketAddress& destination, ByteSpan datagram);
+
+  /// Sends the queued datagrams. Those that the kernel refuses are counted and dropped.
+  void flush_datagrams();
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  [[nodiscard]] SocketAddress get_local_address() const;
+  [[nodiscard]] const UdpSocketCounters& get_counters() const { return counters_; }
+
+ private:
+  struct QueuedTrain {
+    SocketAddress destination;
+    size_t offset = 0;
+    size_t size = 0;
+    size_t segment_size = 0;
+    size_t segment_count = 0;
+
+    [[nodiscard]] bool can_append(const SocketAddress& address, size_t datagram_size) const;
+  };
+
+  int descriptor_;
+  std::unique_ptr<uint8_t[]> send_buffer_;
+  size_t queued_bytes_ = 0;
+  std::vector<QueuedTrain> trains_;
+  UdpSocketCounters counters_;
+};
+
+}  // namespace zephyr

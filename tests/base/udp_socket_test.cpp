@@ -1,0 +1,60 @@
+#include "base/udp_socket.h"
+
+#include <gmock/gmock.h>
+#include <poll.h>
+
+namespace zephyr {
+namespace {
+
+SocketAddress get_loopback_address() {
+  return get_value_or_throw(SocketAddress::resolve("127.0.0.1:0"));
+}
+
+std::vector<Bytes> receive_datagrams(UdpSocket& socket, size_t expected_count) {
+  std::vector<Bytes> datagrams;
+  pollfd descriptor{socket.get_descriptor(), POLLIN, 0};
+  while (datagrams.size() < expected_count && poll(&descriptor, 1, 5000) == 1) {
+    socket.receive_trains([&](const DatagramTrain& train) {
+      EXPECT_GT(train.kernel_timestamp.tv_sec, 0);
+      train.for_each_datagram([&](ByteSpan datagram) { datagrams.push_back(to_bytes(datagram)); });
+    });
+  }
+  return datagrams;
+}
+
+TEST(UdpSocketTest, PreservesBoundariesAndDestinationsAcrossTrains) {
+  UdpSocket sender(get_loopback_address());
+  std::array receivers{UdpSocket(get_loopback_address()), UdpSocket(get_loopback_address())};
+  std::array<std::vector<Bytes>, 2> expected;
+  for (size_t index = 0; index < 140; ++index) {
+    const size_t receiver_index = index > 100 ? index % 2 : 0;
+    const Bytes datagram(index > 70 && index % 7 < 2 ? index : 1400, static_cast<uint8_t>(index));
+    sender.queue_datagram(receivers[receiver_index].get_local_address(), datagram);
+    expected[receiver_index].push_back(datagram);
+  }
+  sender.flush_datagrams();
+  EXPECT_EQ(sender.get_counters().sent_datagrams, 140);
+  EXPECT_EQ(receive_datagrams(receivers[0], expected[0].size()), expected[0]);
+  EXPECT_EQ(receive_datagrams(receivers[1], expected[1].size()), expected[1]);
+}
+
+TEST(UdpSocketTest, CountsRefusedDatagramAndSendsTheRest) {
+  UdpSocket sender(get_loopback_address());
+  UdpSocket receiver(get_loopback_address());
+  const Bytes datagram(10, 1);
+  sender.queue_datagram(get_loopback_address(), datagram);  // Port 0 is not a valid destination.
+  sender.queue_datagram(receiver.get_local_address(), datagram);
+  sender.flush_datagrams();
+  EXPECT_EQ(sender.get_counters().unsent_datagrams, 1);
+  EXPECT_THAT(receive_datagrams(receiver, 1), testing::ElementsAre(datagram));
+}
+
+TEST(UdpSocketTest, NamesAddressThatIsInUse) {
+  const UdpSocket socket(get_loopback_address());
+  const SocketAddress address = socket.get_local_address();
+  EXPECT_THAT([&] { UdpSocket{address}; },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(address.to_string())));
+}
+
+}  // namespace
+}  // namespace zephyr
