@@ -1,1 +1,2 @@
-zephyr_add_module(storage DEPENDS zephyr_wire)
+pkg_check_modules(lmdb REQUIRED IMPORTED_TARGET lmdb)
+zephyr_add_module(storage DEPENDS zephyr_wire PkgConfig::lmdb absl::btree)

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/time.h"
+
+namespace zephyr {
+
+/// Queues `completion` for the core thread, which calls it with the current time. Thread-safe, and
+/// first-in first-out.
+using PostCompletion = std::function<void(std::function<void(TimePoint now)> completion)>;
+
+/// Runs blocking operations on a thread of its own. All that queue up during one batch form the
+/// next, so they can share a sync. Callers bound the queue. The destructor finishes it.
+template <typename Operation>
+class DiskThread {
+ public:
+  using BatchHandler = std::function<void(std::vector<Operation>& batch)>;
+
+  /// `name` has at most 15 characters.
+  DiskThread(const std::string& name, BatchHandler handler)
+      : handler_(std::move(handler)),
+        thread_([this](const std::stop_token& stop) { run_batches(stop); }) {
+    pthread_setname_np(thread_.native_handle(), name.c_str());
+  }
+
+  void submit_operation(Operation operation) {
+    {
+      const std::lock_guard lock(mutex_);
+      queue_.push_back(std::move(operation));
+    }
+    condition_.notify_one();
+  }
+
+ private:
+  void run_batches(const std::stop_token& stop) {
+    while (true) {
+      std::vector<Operation> batch;
+      {
+        std::unique_lock lock(mutex_);
+        if (!condition_.wait(lock, stop, [this] { return !queue_.empty(); })) {
+          return;
+        }
+        batch.swap(queue_);
+      }
+      handler_(batch);
+    }
+  }
+
+  BatchHandler handler_;
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  std::vector<Operation> queue_;
+  std::jthread thread_;
+};
+
+}  // namespace zephyr

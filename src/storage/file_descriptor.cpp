@@ -1,0 +1,38 @@
+#include "storage/file_descriptor.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+namespace zephyr {
+
+FileDescriptor::~FileDescriptor() {
+  if (is_open()) {
+    close(value_);
+  }
+}
+
+std::unexpected<Error> make_file_error(std::string_view operation,
+                                       const std::filesystem::path& path) {
+  const std::string reason = std::generic_category().message(errno);
+  return make_error("cannot {} {}: {}", operation, path.string(), reason);
+}
+
+Result<void> sync_directory(const std::filesystem::path& directory) {
+  const FileDescriptor file(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!file.is_open() || fsync(file.get_value()) != 0) {
+    return make_file_error("sync the directory", directory);
+  }
+  return {};
+}
+
+void create_synced_directory(const std::filesystem::path& directory) {
+  if (std::filesystem::is_directory(directory)) {
+    return;
+  }
+  const std::filesystem::path parent = std::filesystem::absolute(directory).parent_path();
+  create_synced_directory(parent);
+  std::filesystem::create_directory(directory);
+  get_value_or_throw(sync_directory(parent));
+}
+
+}  // namespace zephyr

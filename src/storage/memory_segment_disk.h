@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "storage/segment_disk.h"
+
+namespace zephyr {
+
+/// A `SegmentDisk` for tests and the simulator, with the same controls as `MemoryKeyValueStore`.
+class MemorySegmentDisk final : public SegmentDisk {
+ public:
+  struct Entry {
+    SegmentRecord record;
+    SharedBytes bytes;
+  };
+  using Entries = std::map<DiskLocation, Entry>;
+
+  void scan_segments(const Visitor& visitor) override;
+  void write_segment(SegmentRecord record, SharedBytes bytes, WriteCallback callback) override;
+  void read_segment(DiskRange range, ReadCallback callback) override;
+  void erase_segments(std::vector<DiskRange> ranges) override;
+  [[nodiscard]] bool is_writable() const override { return !is_full_; }
+
+  [[nodiscard]] bool has_pending_operations() const { return !pending_.empty(); }
+
+  /// Finishes the pending operations and runs their callbacks.
+  void complete_operations(TimePoint now);
+
+  /// Drops the pending operations and their callbacks. Call it when the simulated process ends.
+  void simulate_crash() { pending_.clear(); }
+
+  /// While full, every write fails.
+  void set_full(bool is_full) { is_full_ = is_full; }
+
+  /// Flips one bit of the stored copy. Returns false if the disk has no copy of `id`.
+  bool corrupt_segment(const SegmentId& id);
+
+  /// True if the disk has a copy of `id` whose checksum is valid.
+  [[nodiscard]] bool has_intact_segment(const SegmentId& id) const;
+
+  /// The durable state. Restoring an earlier value simulates a stale disk; `{}` an empty one.
+  [[nodiscard]] const Entries& get_snapshot() const { return entries_; }
+  void restore_snapshot(Entries entries) { entries_ = std::move(entries); }
+
+ private:
+  Entries entries_;
+  std::vector<std::function<void(TimePoint)>> pending_;
+  uint64_t next_location_ = 0;
+  bool is_full_ = false;
+};
+
+}  // namespace zephyr

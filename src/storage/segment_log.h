@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "storage/disk_thread.h"
+#include "storage/segment_disk.h"
+
+namespace zephyr {
+
+struct SegmentLogConfig {
+  /// The log refuses writes below this much free space, which keeps room for the metadata database.
+  uint64_t min_free_bytes = uint64_t{1} << 30;
+  /// A new log file starts after this size. Start-up verifies the newest file in full.
+  uint64_t max_file_bytes = uint64_t{256} << 20;
+};
+
+/// Opens the `SegmentDisk` of a real node: append-only files in `directory`, written with
+/// `O_DIRECT` by one thread and read by another. Creates `directory` if needed, and throws if it is
+/// unusable. `post` must stay callable until the disk is destroyed.
+std::unique_ptr<SegmentDisk> open_segment_log(const std::filesystem::path& directory,
+                                              const SegmentLogConfig& config, PostCompletion post);
+
+}  // namespace zephyr

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+
+#include "base/edge_messages.h"
+#include "base/key_value_store.h"
+#include "base/message_sender.h"
+#include "base/metrics.h"
+#include "base/network_view.h"
+#include "storage/segment_disk.h"
+#include "storage/storage_config.h"
+
+namespace zephyr {
+
+class StorageListener {
+ public:
+  virtual ~StorageListener() = default;
+
+  /// Never called for a publisher after `stop_recording`.
+  virtual void on_segment_acknowledged(const SegmentAcknowledged& event) = 0;
+  /// Each request gets exactly one of these.
+  virtual void on_segments_listed(SegmentsListed event) = 0;
+  virtual void on_segment_fetched(SegmentFetched event) = 0;
+};
+
+/// The sans-I/O recording subsystem of one node: recorder, store, extent index, repair and replay.
+/// `docs/storage.md` describes the protocol.
+class Storage {
+ public:
+  /// Scans `metadata` and `disk`. The references must outlive this object, and neither store may
+  /// run a callback after it is destroyed. `boot_id` seeds the request ids.
+  Storage(const StorageConfig& config, BootId boot_id, const NetworkView& view,
+          MessageSender& sender, KeyValueStore& metadata, SegmentDisk& disk,
+          StorageListener& listener, TimePoint now);
+  ~Storage();
+
+  /// Call it when a claim is accepted. Returns `ClaimAccepted::is_recording`. The three functions
+  /// below ignore a publisher that is not recording.
+  bool start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
+                       const PublishOptions& options, TimePoint now);
+
+  /// Call it for each frame that passed the lease check, even one too old to send live. A
+  /// client-chosen segment with a missing sequence number is discarded: the client uploads it.
+  void record_frame(const PublishFrame& frame, TimePoint now);
+
+  /// Call it after a lease check. Fails if the bytes are not a valid segment with this publisher's
+  /// generation, start nonce and `upload.index`; the caller then rejects the publisher.
+  Result<void> upload_segment(const UploadSegment& upload, TimePoint now);
+
+  /// Call it when the publisher closes or is closed. Complete segments are still replicated.
+  void stop_recording(PublisherId publisher, TimePoint now);
+
+  void list_segments(const ListSegments& request, TimePoint now);
+  void fetch_segment(const FetchSegment& request, TimePoint now);
+
+  /// Receives `Service::storage`.
+  void handle_message(NodeId source, ByteSpan payload, TimePoint now);
+  void handle_network_change(TimePoint now);
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+
+  /// For `NodeStatus::is_store_writable`; cheap.
+  [[nodiscard]] bool is_store_writable() const;
+
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace zephyr

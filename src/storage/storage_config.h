@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace zephyr {
+
+struct StorageConfig {
+  /// If false, this node records none of its publishers; it still stores, indexes and replays.
+  bool is_recording_enabled = true;
+  /// Where the edge chooses the boundaries, a segment ends at the first keyframe after this time.
+  Duration target_segment_duration = 2s;
+  /// Such a segment ends after this time even without a keyframe.
+  Duration max_segment_duration = 6s;
+  /// Unacknowledged segments that an ingest node holds; beyond this, new ones are dropped.
+  uint64_t max_pending_bytes = uint64_t{1} << 30;
+
+  /// An extent is deleted when the node has run for this long since the extent's last segment.
+  Duration retention_age = 72h;
+  /// Above this many stored bytes a node deletes its oldest extents. 0 sets no limit.
+  uint64_t retention_bytes = 0;
+
+  /// The copies of a store that has been unreachable for this long are rebuilt elsewhere.
+  Duration replacement_delay = 30s;
+  /// Each extent's copies are counted at this interval, besides after writes and failures.
+  Duration verification_interval = 1h;
+  /// The rate at which a store rereads its segments to find corruption. 0 disables scrubbing.
+  uint64_t scrub_bytes_per_second = uint64_t{8} << 20;
+  /// The pause between two scrub passes.
+  Duration scrub_pause = 6h;
+};
+
+}  // namespace zephyr

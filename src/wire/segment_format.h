@@ -1,0 +1,66 @@
+#pragma once
+
+#include <vector>
+
+#include "base/byte_codec.h"
+#include "base/error.h"
+#include "base/frame.h"
+
+/// The encoding of a recorded segment; `docs/storage.md` has the layout. Equal ids and frames give
+/// equal bytes, so a publisher's backfill matches what the edge built from the live frames.
+namespace zephyr {
+
+inline constexpr size_t max_segment_bytes = size_t{32} << 20;
+
+struct SegmentHeader {
+  SegmentId id;
+  uint32_t frame_count = 0;
+  /// From the first decode time to the estimated end of the last frame.
+  Duration duration{};
+  /// CRC32C of every other byte of the segment.
+  uint32_t checksum = 0;
+};
+
+struct Segment {
+  SegmentHeader header;
+  /// In publish order. The payloads share the parsed buffer.
+  std::vector<MediaFrame> frames;
+};
+
+/// Collects frames by reference and copies their payloads once, in `encode_segment`.
+class SegmentBuilder {
+ public:
+  /// Returns false and changes nothing if the segment would exceed `max_segment_bytes`.
+  [[nodiscard]] bool try_add_frame(const MediaFrame& frame);
+
+  /// Requires at least one frame. The builder keeps its frames.
+  [[nodiscard]] SharedBytes encode_segment(const SegmentId& id) const;
+
+  [[nodiscard]] const std::vector<MediaFrame>& get_frames() const { return frames_; }
+  /// An upper bound of the encoded size.
+  [[nodiscard]] size_t get_size_bound() const;
+
+ private:
+  std::vector<MediaFrame> frames_;
+  size_t frame_bytes_bound_ = 0;
+};
+
+/// Checks the version and the checksum, without decoding the frames.
+Result<SegmentHeader> verify_segment(ByteSpan bytes);
+
+/// Verifies the segment and decodes its frames.
+Result<Segment> parse_segment(const SharedBytes& bytes);
+
+/// The CRC32C (Castagnoli) of `bytes`.
+uint32_t compute_crc32c(ByteSpan bytes);
+
+void write_segment_id(ByteWriter& writer, const SegmentId& id);
+SegmentId read_segment_id(ByteReader& reader);
+
+/// Returns `GENERATION-NONCE-INDEX`, with the nonce in hexadecimal; safe in URLs and file names.
+std::string format_segment_id(const SegmentId& id);
+
+/// Reads the output of `format_segment_id`.
+Result<SegmentId> parse_segment_id(StreamId stream, std::string_view text);
+
+}  // namespace zephyr
