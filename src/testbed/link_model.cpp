@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/ids.h"
+#include "wire/datagram.h"
 
 namespace zephyr {
 

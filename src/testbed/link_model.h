@@ -7,9 +7,6 @@
 
 namespace zephyr {
 
-/// The IPv4 and UDP headers, which count against a link's capacity.
-inline constexpr size_t ip_udp_header_bytes = 28;
-
 /// One direction of a leased link. The fields are the `[[links]]` keys of a scenario file.
 struct LinkConditions {
   double delay_ms = 0;
