@@ -1,0 +1,114 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/digest.h"
+#include "base/frame.h"
+#include "base/message_sender.h"
+#include "base/metrics.h"
+#include "base/network_view.h"
+#include "base/site_set.h"
+#include "forwarding/backbone_config.h"
+#include "routing/router.h"
+#include "wire/datagram.h"
+
+namespace zephyr {
+
+struct BackboneIdentity {
+  NodeId local_node;
+  BootId boot_id{};
+  /// The same on every node: `derive_key(cluster_secret, "link")`.
+  Digest link_secret{};
+  uint64_t seed = 0;
+};
+
+/// Called only from `Backbone::advance_time`. An implementation may call any function of the
+/// backbone other than `advance_time` and `handle_datagram`.
+class BackboneListener {
+ public:
+  virtual ~BackboneListener() = default;
+
+  /// For `Service::directory`, `Service::session` and `Service::storage`.
+  virtual void handle_message(NodeId source, Service service, ByteSpan payload, TimePoint now) = 0;
+
+  /// Between `start_receiving` and `stop_receiving`, a stream's frames and gaps come in
+  /// `(epoch, sequence)` order, and cover each sequence number of an epoch exactly once.
+  virtual void handle_frame(const FramePtr& frame, TimePoint now) = 0;
+  virtual void handle_gap(const Gap& gap, TimePoint now) = 0;
+
+  /// `NetworkView::get_version` has risen.
+  virtual void handle_network_change(TimePoint now) = 0;
+};
+
+/// One node's part of the overlay: its channels, its router, and the media and message paths over
+/// them. Sans-I/O; docs/forwarding.md describes the protocol.
+///
+/// In each loop iteration the owner passes in *every* pending datagram, so that a node that was
+/// descheduled does not suspect its neighbors, then its own frames and messages, and then calls
+/// `advance_time`, which alone emits datagrams and calls the listener.
+class Backbone final : public MessageSender {
+ public:
+  /// `sink` and `listener` must outlive the backbone.
+  Backbone(const BackboneConfig& config, Topology topology, const BackboneIdentity& identity,
+           DatagramSink& sink, BackboneListener& listener, TimePoint now);
+  ~Backbone() override;
+
+  /// `arrival_time` is the kernel's receive timestamp. Invalid datagrams are counted and ignored.
+  void handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now);
+  void advance_time(TimePoint now);
+  /// In the past while there are datagrams to emit or listener calls to make.
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+
+  /// `topology` must contain the local node.
+  void set_topology(Topology topology, TimePoint now);
+  void set_local_status(const NodeStatus& status, TimePoint now);
+
+  void send_message(NodeId destination, Service service, Bytes payload, const SendOptions& options,
+                    TimePoint now) override;
+
+  /// At the ingest node: sends a frame to the stream's destinations and to this node's viewers.
+  /// Expired frames and skipped sequence numbers become gaps. A frame of an older epoch, or one
+  /// that repeats a sequence number, is ignored.
+  void send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now);
+
+  /// At the ingest node: releases the state of `send_frame` if its latest epoch is `epoch`, and
+  /// announces the last sequence number, so that viewers learn of a loss at the very end.
+  void finish_sending(StreamId stream, const Epoch& epoch, TimePoint now);
+
+  /// At the ingest node; may precede the first frame. `sites` includes the local site if another
+  /// of its nodes has viewers. An added site gets the recent frames that can still meet their
+  /// deadline. An empty set releases the state.
+  void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience, TimePoint now);
+
+  /// At the stream's owner node: the nodes of the site that get its packets. The local node's own
+  /// index is ignored. An empty list releases the state.
+  void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes);
+
+  /// At a node with viewers. Both are idempotent.
+  void start_receiving(StreamId stream, TimePoint now);
+  void stop_receiving(StreamId stream);
+
+  /// At the stream's owner node: forwards the first copy of each packet to `child` too, until
+  /// `remove_graft`. Returns false unless packets currently arrive here from another site, early
+  /// enough to reach `child` within the deadline.
+  bool try_add_graft(StreamId stream, SiteId child, TimePoint now);
+  void remove_graft(StreamId stream, SiteId child);
+
+  [[nodiscard]] const NetworkView& get_network_view() const;
+  [[nodiscard]] const Router& get_router() const;
+
+  /// The current tree of a stream that is ingested here; otherwise empty.
+  [[nodiscard]] RouteTree get_stream_tree(StreamId stream) const;
+
+  /// Per-stream entries of the ingest and egress tables; 0 at a node that only forwards.
+  [[nodiscard]] size_t get_stream_state_count() const;
+
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.h"
+#include "link/channel_config.h"
+#include "routing/router_config.h"
+
+namespace zephyr {
+
+struct ForwardingConfig {
+  /// Detours packets around a suspect channel and replays its unacknowledged ones.
+  bool enable_local_repair = true;
+  /// Lets an egress node request missing frames from the ingest node.
+  bool enable_source_repair = true;
+
+  /// Frames and messages are split into fragments of at most this size.
+  size_t max_fragment_bytes = 8000;
+  /// In a larger site the ingest node hands each packet to the stream's owner. That costs one
+  /// in-site hop, and saves a channel to every node of every linked site.
+  size_t max_direct_ingest_site_size = 4;
+  /// The most nodes of its own site that a node sends one packet to.
+  size_t site_fan_out = 8;
+
+  /// A new destination gets the recent frames that can arrive with this much time left for repair.
+  Duration history_slack = 100ms;
+  /// Source repair retransmits at most this share of the bytes ingested.
+  double source_repair_budget_ratio = 0.05;
+};
+
+struct BackboneConfig {
+  ForwardingConfig forwarding;
+  ChannelConfig channel;
+  RouterConfig router;
+};
+
+}  // namespace zephyr
