@@ -1,0 +1,277 @@
+#include "directory/directory.h"
+
+#include "directory/watch_timing.h"
+#include "wire/common_codec.h"
+
+// This file handles the directory's inputs; entry_update.cpp derives the outputs.
+namespace zephyr {
+namespace {
+
+/// Bounds the time that one `advance_time` takes from the media path.
+constexpr int max_updates_per_call = 512;
+
+std::optional<WatchLevel> parse_level(uint32_t value) {
+  return value <= std::to_underlying(WatchLevel::ingest)
+             ? std::optional(static_cast<WatchLevel>(value))
+             : std::nullopt;
+}
+
+}  // namespace
+
+Directory::Directory(BootId boot_id, const NetworkView& view, MessageSender& sender,
+                     DirectoryHost& host)
+    : view_(view), host_(host), outbox_(boot_id, view, sender), parent_selector_(view) {}
+
+void Directory::set_viewer_count(const StreamName& name, uint32_t viewer_count, TimePoint now) {
+  WatchEntry* entry = viewer_count > 0 ? ensure_entry(name, WatchLevel::node, now)
+                                       : find_mutable_entry(name.get_id(), WatchLevel::node);
+  if (entry != nullptr) {
+    entry->viewer_count = viewer_count;
+    entry->linger_end = now + viewer_linger;
+    schedule_entry(*entry, now);
+  }
+}
+
+void Directory::request_keyframe(StreamId stream, TimePoint now) {
+  WatchEntry* entry = find_mutable_entry(stream, WatchLevel::node);
+  if (entry != nullptr && !std::exchange(entry->needs_keyframe, true)) {
+    schedule_entry(*entry, now);
+  }
+}
+
+void Directory::handle_keyframe(StreamId stream, WatchLevel level) {
+  if (WatchEntry* entry = find_mutable_entry(stream, level)) {
+    entry->needs_keyframe = false;
+  }
+}
+
+void Directory::handle_registrar_record(StreamId stream, const StreamRecord& record,
+                                        TimePoint now) {
+  if (WatchEntry* entry = find_mutable_entry(stream, WatchLevel::root)) {
+    merge_record(*entry, record, true, now);
+    schedule_entry(*entry, now);
+  }
+}
+
+void Directory::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
+  const auto batch = parse_message<proto::directory::Batch>(payload);
+  if (!batch) {
+    ++invalid_message_count_;
+    return;
+  }
+  outbox_.handle_batch(source, *batch, now);
+  for (const proto::directory::Watch& watch : batch->watches()) {
+    handle_watch(source, BootId{batch->boot_id()}, watch, now);
+  }
+  for (const proto::directory::Record& record : batch->records()) {
+    handle_record(source, record, now);
+  }
+}
+
+void Directory::handle_watch(NodeId source, BootId boot_id, const proto::directory::Watch& watch,
+                             TimePoint now) {
+  const Result<StreamName> name = StreamName::parse(watch.name());
+  const std::optional<WatchLevel> level = parse_level(watch.level());
+  const std::optional<WatchLevel> sender_level = parse_level(watch.sender_level());
+  if (!name || !level || !sender_level || *level == WatchLevel::node) {
+    ++invalid_message_count_;
+    return;
+  }
+  const SiteSet sites = SiteSet::decode(to_byte_span(watch.sites()));
+  WatchEntry* entry =
+      sites.empty() ? find_mutable_entry(name->get_id(), *level) : ensure_entry(*name, *level, now);
+  if (entry == nullptr) {
+    return;
+  }
+  count_arrival(source, *entry, now);
+
+  SiteSet new_sites = sites;
+  for (const Watcher& watcher : entry->watchers) {
+    new_sites -= watcher.interest.sites;
+  }
+  const EntryAddress address{source, *sender_level, boot_id};
+  auto* watcher = std::ranges::find(entry->watchers, address, &Watcher::address);
+  if (watcher == entry->watchers.end()) {
+    watcher = &entry->watchers.emplace_back(Watcher{.address = address});
+  }
+  if (watch.generation() <= watcher->generation) {
+    return;
+  }
+  watcher->generation = watch.generation();
+  watcher->interest = {sites, watch.audience(), watch.needs_location()};
+  watcher->expiry = sites.empty() ? now : now + watch_lifetime;
+  entry->needs_keyframe |= watch.needs_keyframe();
+  schedule_entry(*entry, now);
+
+  if (!sites.empty() && entry->record.state != StreamState::unknown &&
+      (watch.record_digest() != compute_record_digest(entry->record) ||
+       (watch.needs_location() && entry->has_location))) {
+    send_record(*entry, *watcher, entry->record, entry->has_location, now);
+  }
+  if (*level == WatchLevel::site && *sender_level == WatchLevel::site) {
+    entry->unreported_grafts |= SiteSet::decode(to_byte_span(watch.grafted_sites()));
+    for (const SiteId site : new_sites - entry->unreported_grafts) {
+      if (host_.try_add_graft(name->get_id(), site, now)) {
+        entry->grafts.push_back({site, now + graft_lifetime});
+        entry->unreported_grafts.insert(site);
+        ++graft_count_;
+      }
+    }
+  }
+}
+
+void Directory::handle_record(NodeId source, const proto::directory::Record& message,
+                              TimePoint now) {
+  const std::optional<WatchLevel> level = parse_level(message.level());
+  if (WatchEntry* entry =
+          level ? find_mutable_entry(StreamId{message.stream()}, *level) : nullptr) {
+    merge_record(*entry, from_proto(message.record()), message.has_location(), now);
+    count_arrival(source, *entry, now);
+  }
+}
+
+void Directory::count_arrival(NodeId source, const WatchEntry& entry, TimePoint now) {
+  ++received_entry_count_;
+  const bool is_home =
+      entry.is_root_site || entry.is_ingest_site || entry.level >= WatchLevel::root;
+  if (is_home && source.site != view_.get_local_node().site) {
+    home_load_.record_entry(entry.name.get_id(), now);
+  }
+}
+
+void Directory::merge_record(WatchEntry& entry, const StreamRecord& record, bool has_location,
+                             TimePoint now) {
+  const auto order =
+      std::tie(record.epoch, record.state) <=> std::tie(entry.record.epoch, entry.record.state);
+  if (order < 0) {
+    return;
+  }
+  for (Watcher& watcher : entry.watchers) {
+    if (order > 0 || (has_location && watcher.interest.needs_location)) {
+      send_record(entry, watcher, record, has_location, now);
+    }
+  }
+  entry.has_location &= record.epoch == entry.record.epoch;
+  entry.record.epoch = record.epoch;
+  entry.record.state = record.state;
+  if (has_location) {
+    entry.is_ingest_site = record.ingest_node.site == view_.get_local_node().site;
+    entry.has_location = entry.level != WatchLevel::site || !entry.receivers.empty();
+    entry.reported.needs_location = false;
+  }
+  if (!entry.has_location) {
+    entry.record.ingest_node = {};
+  } else if (has_location) {
+    entry.record.ingest_node = record.ingest_node;
+  }
+  if (order > 0 && entry.level == WatchLevel::node) {
+    host_.handle_stream_state(entry.name.get_id(), record.epoch, record.state);
+  }
+}
+
+void Directory::send_record(const WatchEntry& entry, Watcher& watcher, const StreamRecord& record,
+                            bool has_location, TimePoint now) {
+  proto::directory::Record& message = outbox_.add_record(watcher.address.node, now);
+  message.set_stream(std::to_underlying(entry.name.get_id()));
+  message.set_level(std::to_underlying(watcher.address.level));
+  to_proto(record, message.mutable_record());
+  message.set_has_location(has_location);
+  watcher.interest.needs_location &= !has_location;
+}
+
+void Directory::handle_network_change() {
+  parent_selector_.handle_network_change();
+  unchecked_entries_.clear();
+  for (const auto& [wakeup, key] : schedule_) {
+    unchecked_entries_.push_back(key);
+  }
+}
+
+void Directory::advance_time(TimePoint now) {
+  for (int count = 0; count < max_updates_per_call && !unchecked_entries_.empty(); ++count) {
+    const auto [stream, level] = unchecked_entries_.back();
+    unchecked_entries_.pop_back();
+    if (WatchEntry* entry = find_mutable_entry(stream, level)) {
+      update_parent(*entry, now);
+    }
+  }
+  for (int count = 0;
+       count < max_updates_per_call && !schedule_.empty() && schedule_.begin()->first <= now;
+       ++count) {
+    update_entry(entries_.at(schedule_.begin()->second), now);
+  }
+  for (; !delayed_unwatches_.empty() && delayed_unwatches_.front().due_time <= now;
+       delayed_unwatches_.pop_front()) {
+    const DelayedUnwatch& unwatch = delayed_unwatches_.front();
+    if (view_.find_node_status(unwatch.parent.node)) {
+      add_watch(unwatch.name, unwatch.level, unwatch.parent, unwatch.generation, now);
+    }
+  }
+  outbox_.advance_time(now);
+}
+
+TimePoint Directory::get_next_wakeup() const {
+  if (!unchecked_entries_.empty()) {
+    return TimePoint::min();
+  }
+  return std::min({outbox_.get_next_wakeup(), schedule_.empty() ? never : schedule_.begin()->first,
+                   delayed_unwatches_.empty() ? never : delayed_unwatches_.front().due_time});
+}
+
+const WatchEntry* Directory::find_entry(StreamId stream, WatchLevel level) const {
+  const auto position = entries_.find(EntryKey{stream, level});
+  return position == entries_.end() ? nullptr : &position->second;
+}
+
+WatchEntry* Directory::find_mutable_entry(StreamId stream, WatchLevel level) {
+  return const_cast<WatchEntry*>(find_entry(stream, level));
+}
+
+WatchEntry* Directory::ensure_entry(const StreamName& name, WatchLevel level, TimePoint now) {
+  const StreamId stream = name.get_id();
+  if (WatchEntry* entry = find_mutable_entry(stream, level)) {
+    return entry;
+  }
+  if (entries_.size() == max_entry_count) {
+    ++refused_entry_count_;
+    return nullptr;
+  }
+  WatchEntry& entry = entries_[EntryKey{stream, level}];
+  entry.name = name;
+  entry.level = level;
+  if (level == WatchLevel::node) {
+    // The first viewer needs a keyframe, and the request is quickest as part of the first watch.
+    entry.needs_keyframe = true;
+    host_.set_receiving(stream, true, now);
+  } else if (level == WatchLevel::root) {
+    if (const std::optional<StreamRecord> record = host_.find_registrar_record(stream)) {
+      merge_record(entry, *record, true, now);
+    }
+  }
+  schedule_entry(entry, now);
+  update_parent(entry, now);
+  return &entry;
+}
+
+void Directory::schedule_entry(WatchEntry& entry, TimePoint wakeup) {
+  if (wakeup < entry.wakeup) {
+    const EntryKey key{entry.name.get_id(), entry.level};
+    schedule_.erase({entry.wakeup, key});
+    schedule_.emplace(wakeup, key);
+    entry.wakeup = wakeup;
+  }
+}
+
+void Directory::collect_metrics(MetricsSink& sink) const {
+  sink.add_gauge("directory_entries", "Watch entries held.", entries_.size());
+  sink.add_counter("directory_entries_received_total", "Watches and records received.",
+                   received_entry_count_);
+  sink.add_counter("directory_entries_refused_total", "Watches refused by the entry limit.",
+                   refused_entry_count_);
+  sink.add_counter("directory_invalid_messages_total", "Malformed directory messages.",
+                   invalid_message_count_);
+  sink.add_counter("directory_grafts_total", "Sites grafted onto a stream here.", graft_count_);
+  outbox_.collect_metrics(sink);
+}
+
+}  // namespace zephyr

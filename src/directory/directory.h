@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+
+#include "directory/directory_host.h"
+#include "directory/home_load_meter.h"
+#include "directory/outbox.h"
+#include "directory/parent_selector.h"
+#include "directory/watch_entry.h"
+
+namespace zephyr {
+
+/// One node's part of the subscription directory. Sans-I/O; see docs/directory.md.
+class Directory {
+ public:
+  /// Further streams are not watched until entries are released.
+  static constexpr size_t max_entry_count = 2'000'000;
+
+  /// The references outlive this object.
+  Directory(BootId boot_id, const NetworkView& view, MessageSender& sender, DirectoryHost& host);
+
+  /// Sets the number of viewers at this node.
+  void set_viewer_count(const StreamName& name, uint32_t viewer_count, TimePoint now);
+  /// For a stream with viewers at this node.
+  void request_keyframe(StreamId stream, TimePoint now);
+  /// Cancels the keyframe request that waits at `level` (`node` or `ingest`): a keyframe passed.
+  void handle_keyframe(StreamId stream, WatchLevel level);
+  /// Reports a change at a local registrar.
+  void handle_registrar_record(StreamId stream, const StreamRecord& record, TimePoint now);
+
+  void handle_message(NodeId source, ByteSpan payload, TimePoint now);
+  void handle_network_change();
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+
+  [[nodiscard]] const WatchEntry* find_entry(StreamId stream, WatchLevel level) const;
+  [[nodiscard]] size_t get_entry_count() const { return entries_.size(); }
+  /// Entries received from other sites as a stream's root site or ingest site.
+  [[nodiscard]] const HomeLoadMeter& get_home_load() const { return home_load_; }
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  using EntryKey = std::pair<StreamId, WatchLevel>;
+
+  /// An unwatch for a former parent, delayed until the new parent's path has been set up.
+  struct DelayedUnwatch {
+    TimePoint due_time;
+    StreamName name;
+    WatchLevel level;
+    EntryAddress parent;
+    uint64_t generation;
+  };
+
+  WatchEntry* find_mutable_entry(StreamId stream, WatchLevel level);
+  WatchEntry* ensure_entry(const StreamName& name, WatchLevel level, TimePoint now);
+  void schedule_entry(WatchEntry& entry, TimePoint wakeup);
+
+  void handle_watch(NodeId source, BootId boot_id, const proto::directory::Watch& watch,
+                    TimePoint now);
+  void handle_record(NodeId source, const proto::directory::Record& message, TimePoint now);
+  void count_arrival(NodeId source, const WatchEntry& entry, TimePoint now);
+  void merge_record(WatchEntry& entry, const StreamRecord& record, bool has_location,
+                    TimePoint now);
+  void send_record(const WatchEntry& entry, Watcher& watcher, const StreamRecord& record,
+                   bool has_location, TimePoint now);
+
+  /// Brings an entry's effects up to date, then schedules or releases it.
+  void update_entry(WatchEntry& entry, TimePoint now);
+  /// These three return when they next have work.
+  TimePoint update_site_media(WatchEntry& entry, const Interest& interest, TimePoint now);
+  TimePoint update_ingest(WatchEntry& entry, const Interest& interest, TimePoint now);
+  TimePoint report_interest(WatchEntry& entry, const Interest& interest, TimePoint now);
+  void update_parent(WatchEntry& entry, TimePoint now);
+  proto::directory::Watch& add_watch(const StreamName& name, WatchLevel level,
+                                     const EntryAddress& parent, uint64_t generation,
+                                     TimePoint now);
+
+  const NetworkView& view_;
+  DirectoryHost& host_;
+  DirectoryOutbox outbox_;
+  ParentSelector parent_selector_;
+  HomeLoadMeter home_load_;
+
+  absl::node_hash_map<EntryKey, WatchEntry> entries_;
+  /// Holds every entry once.
+  absl::btree_set<std::pair<TimePoint, EntryKey>> schedule_;
+  /// Entries whose parent has not been checked since the last network change, last one first.
+  std::vector<EntryKey> unchecked_entries_;
+  std::deque<DelayedUnwatch> delayed_unwatches_;
+  uint64_t next_generation_ = 1;
+
+  uint64_t received_entry_count_ = 0;
+  uint64_t refused_entry_count_ = 0;
+  uint64_t invalid_message_count_ = 0;
+  uint64_t graft_count_ = 0;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "base/frame.h"
+#include "base/site_set.h"
+
+namespace zephyr {
+
+/// What the directory needs from the rest of its node. No function calls back into the directory.
+class DirectoryHost {
+ public:
+  virtual ~DirectoryHost() = default;
+
+  /// The highest record that a local registrar holds.
+  [[nodiscard]] virtual std::optional<StreamRecord> find_registrar_record(
+      StreamId stream) const = 0;
+
+  /// At a node with viewers.
+  virtual void set_receiving(StreamId stream, bool is_receiving, TimePoint now) = 0;
+  virtual void handle_stream_state(StreamId stream, const Epoch& epoch, StreamState state) = 0;
+
+  /// At the stream's owner in a site.
+  virtual void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes,
+                                  TimePoint now) = 0;
+  virtual bool try_add_graft(StreamId stream, SiteId site, TimePoint now) = 0;
+  virtual void remove_graft(StreamId stream, SiteId site, TimePoint now) = 0;
+
+  /// At the ingest node, possibly before the publisher is accepted.
+  virtual void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
+                                TimePoint now) = 0;
+  virtual void request_publisher_keyframe(StreamId stream) = 0;
+};
+
+}  // namespace zephyr

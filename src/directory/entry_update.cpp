@@ -1,0 +1,201 @@
+#include "directory/directory.h"
+#include "directory/watch_timing.h"
+
+// Derives a directory entry's outputs: its report to its parent, and the media plane's state.
+namespace zephyr {
+namespace {
+
+/// Audiences only rank streams for shedding, so a change below a factor of 2 waits for a refresh.
+bool is_significant_change(uint32_t old_audience, uint32_t audience) {
+  return audience / 2 > old_audience || old_audience / 2 > audience;
+}
+
+Interest compute_interest(const WatchEntry& entry, SiteId local_site, TimePoint now) {
+  Interest interest{.audience = entry.viewer_count};
+  if (entry.level == WatchLevel::node && (entry.viewer_count > 0 || now < entry.linger_end)) {
+    interest.sites.insert(local_site);
+    interest.needs_location = true;
+  }
+  for (const Watcher& watcher : entry.watchers) {
+    constexpr uint32_t max_audience = 1'000'000'000;
+    interest.sites |= watcher.interest.sites;
+    interest.audience =
+        std::min<uint64_t>(uint64_t{interest.audience} + watcher.interest.audience, max_audience);
+    interest.needs_location |= watcher.interest.needs_location;
+  }
+  interest.needs_location &= !entry.has_location && entry.level < WatchLevel::root;
+  return interest;
+}
+
+template <typename Range>
+TimePoint find_earliest_expiry(const Range& items) {
+  TimePoint earliest = never;
+  for (const auto& item : items) {
+    earliest = std::min(earliest, item.expiry);
+  }
+  return earliest;
+}
+
+std::string encode_sites(const SiteSet& sites) {
+  return std::string(to_string_view(sites.encode()));
+}
+
+}  // namespace
+
+void Directory::update_entry(WatchEntry& entry, TimePoint now) {
+  const EntryKey key{entry.name.get_id(), entry.level};
+  const auto expired = std::ranges::remove_if(
+      entry.watchers, [now](const Watcher& watcher) { return watcher.expiry <= now; });
+  entry.watchers.erase(expired.begin(), expired.end());
+  const Interest interest = compute_interest(entry, view_.get_local_node().site, now);
+
+  TimePoint wakeup = find_earliest_expiry(entry.watchers);
+  if (entry.level == WatchLevel::node && entry.viewer_count == 0) {
+    wakeup = entry.linger_end;
+  } else if (entry.level == WatchLevel::site) {
+    wakeup = std::min(wakeup, update_site_media(entry, interest, now));
+  } else if (entry.level == WatchLevel::root) {
+    update_parent(entry, now);
+  } else if (entry.level == WatchLevel::ingest) {
+    wakeup = std::min(wakeup, update_ingest(entry, interest, now));
+  }
+  schedule_.erase({entry.wakeup, key});
+
+  if (interest.sites.empty() && entry.departed_sites.empty()) {
+    if (entry.parent) {
+      add_watch(entry.name, entry.level, *entry.parent, next_generation_++, now);
+    }
+    if (entry.level == WatchLevel::node) {
+      host_.set_receiving(key.first, false, now);
+    }
+    entries_.erase(key);
+    return;
+  }
+  entry.wakeup = entry.parent ? std::min(wakeup, report_interest(entry, interest, now)) : wakeup;
+  schedule_.emplace(entry.wakeup, key);
+}
+
+TimePoint Directory::update_site_media(WatchEntry& entry, const Interest& interest, TimePoint now) {
+  decltype(entry.receivers) receivers;
+  for (const Watcher& watcher : entry.watchers) {
+    if (watcher.address.level == WatchLevel::node) {
+      receivers.push_back(watcher.address.node.index);
+    }
+  }
+  std::ranges::sort(receivers);
+  receivers.erase(std::ranges::unique(receivers).begin(), receivers.end());
+  if (receivers != entry.receivers) {
+    entry.receivers = std::move(receivers);
+    host_.set_site_receivers(entry.name.get_id(), entry.receivers, now);
+  }
+  if (entry.receivers.empty()) {
+    entry.has_location = false;
+    entry.record.ingest_node = {};
+  }
+  std::erase_if(entry.grafts, [&](const SiteExpiry& graft) {
+    const bool is_over = graft.expiry <= now || !interest.sites.contains(graft.site);
+    if (is_over) {
+      host_.remove_graft(entry.name.get_id(), graft.site, now);
+    }
+    return is_over;
+  });
+  return find_earliest_expiry(entry.grafts);
+}
+
+TimePoint Directory::update_ingest(WatchEntry& entry, const Interest& interest, TimePoint now) {
+  SiteSet newly_departed = entry.reported.sites - interest.sites;
+  for (const SiteExpiry& departed : entry.departed_sites) {
+    newly_departed.erase(departed.site);
+  }
+  for (const SiteId site : newly_departed) {
+    entry.departed_sites.push_back({site, now + destination_linger});
+  }
+  std::erase_if(entry.departed_sites, [&](const SiteExpiry& departed) {
+    return departed.expiry <= now || interest.sites.contains(departed.site);
+  });
+  SiteSet destinations = interest.sites;
+  for (const SiteExpiry& departed : entry.departed_sites) {
+    destinations.insert(departed.site);
+  }
+  if (destinations != entry.reported.sites || interest.audience != entry.reported.audience) {
+    entry.reported = {destinations, interest.audience};
+    host_.set_destinations(entry.name.get_id(), destinations, interest.audience, now);
+  }
+
+  if (entry.needs_keyframe && now >= entry.report_budget_time) {
+    entry.needs_keyframe = false;
+    entry.report_budget_time = now + publisher_keyframe_interval;
+    host_.request_publisher_keyframe(entry.name.get_id());
+  }
+  return std::min(find_earliest_expiry(entry.departed_sites),
+                  entry.needs_keyframe ? entry.report_budget_time : never);
+}
+
+void Directory::update_parent(WatchEntry& entry, TimePoint now) {
+  const std::optional<ParentChoice> choice = parent_selector_.select_parent(entry);
+  const auto parent = choice.transform([](const ParentChoice& value) { return value.address; });
+  if (choice) {
+    entry.report_interval = choice->report_interval;
+  }
+  if (parent == entry.parent) {
+    return;
+  }
+  // Without a new parent the old one may be only suspected, so its watch is left to expire.
+  const bool has_ended =
+      entry.level == WatchLevel::root && entry.record.state == StreamState::ended;
+  if (entry.parent && (parent || has_ended)) {
+    delayed_unwatches_.push_back(
+        {now + parent_linger, entry.name, entry.level, *entry.parent, next_generation_++});
+  }
+  entry.parent = parent;
+  entry.is_root_site = parent && parent->level == WatchLevel::root;
+  entry.reported = {};
+  entry.report_budget_time = TimePoint::min();
+  schedule_entry(entry, now);
+}
+
+TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest, TimePoint now) {
+  const Duration refresh_phase(std::to_underlying(entry.name.get_id()) %
+                               (watch_refresh_interval / 2).count());
+  const Duration refresh_delay = watch_refresh_interval - refresh_phase;
+  TimePoint due_time = entry.report_time + refresh_delay;
+  if (entry.needs_keyframe || !(interest.sites - entry.reported.sites).empty() ||
+      (interest.needs_location && !entry.reported.needs_location)) {
+    due_time = now;
+  } else if (interest.sites != entry.reported.sites ||
+             is_significant_change(entry.reported.audience, interest.audience)) {
+    due_time = entry.report_time + lazy_report_delay;
+  }
+  // A burst of two reports passes at once; later ones are `report_interval` apart.
+  const TimePoint budget_time = std::max(entry.report_budget_time, now);
+  due_time = std::max(due_time, budget_time - entry.report_interval);
+  if (due_time > now) {
+    return due_time;
+  }
+
+  proto::directory::Watch& watch =
+      add_watch(entry.name, entry.level, *entry.parent, next_generation_++, now);
+  watch.set_sites(encode_sites(interest.sites));
+  watch.set_audience(interest.audience);
+  watch.set_grafted_sites(encode_sites(std::exchange(entry.unreported_grafts, {})));
+  watch.set_needs_keyframe(std::exchange(entry.needs_keyframe, false));
+  watch.set_needs_location(interest.needs_location);
+  watch.set_record_digest(compute_record_digest(entry.record));
+  entry.reported = interest;
+  entry.report_time = now;
+  entry.report_budget_time = budget_time + entry.report_interval;
+  return now + refresh_delay;
+}
+
+proto::directory::Watch& Directory::add_watch(const StreamName& name, WatchLevel level,
+                                              const EntryAddress& parent, uint64_t generation,
+                                              TimePoint now) {
+  proto::directory::Watch& watch = outbox_.add_watch(parent.node, now);
+  watch.set_name(name.get_text());
+  watch.set_level(std::to_underlying(parent.level));
+  watch.set_sender_level(std::to_underlying(level));
+  watch.set_generation(generation);
+  return watch;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,68 @@
+#include "directory/parent_selector.h"
+
+namespace zephyr {
+namespace {
+
+/// A site's children share a budget of one report per this interval, whatever their number, so a
+/// stream costs any site at most 16 reports in 2 s, plus each child's burst.
+constexpr Duration site_report_interval = 125ms;
+constexpr Duration ingest_report_interval = 200ms;
+constexpr Duration in_site_report_interval = 50ms;
+
+}  // namespace
+
+ParentSelector::ParentSelector(const NetworkView& view)
+    : view_(view), topology_(view.get_topology()), cell_map_(topology_) {}
+
+void ParentSelector::handle_network_change() {
+  trees_.clear();
+  if (topology_ != view_.get_topology()) {
+    topology_ = view_.get_topology();
+    cell_map_ = CellMap(topology_);
+  }
+}
+
+std::optional<ParentChoice> ParentSelector::select_parent(const WatchEntry& entry) {
+  switch (entry.level) {
+    case WatchLevel::node:
+      return choose_node(view_.find_stream_owner(view_.get_local_node().site, entry.name.get_id()),
+                         WatchLevel::site, {});
+    case WatchLevel::site:
+      return select_site_parent(entry.name);
+    case WatchLevel::root:
+      if (entry.record.state == StreamState::claimed || entry.record.state == StreamState::live) {
+        return choose_node(entry.record.ingest_node, WatchLevel::ingest, ingest_report_interval);
+      }
+      break;
+    case WatchLevel::ingest:
+      break;
+  }
+  return std::nullopt;
+}
+
+std::optional<ParentChoice> ParentSelector::select_site_parent(const StreamName& name) {
+  const std::optional<NodeId> root = cell_map_.find_root(name, view_);
+  const SiteId local_site = view_.get_local_node().site;
+  if (!root || root->site == local_site) {
+    return choose_node(root, WatchLevel::root, {});
+  }
+  const WatchTree& tree = trees_.try_emplace(root->site, view_, root->site).first->second;
+  // A site that reaches the root only over one-way links is in no tree and reports directly.
+  const SiteId parent = tree.find_parent(local_site).value_or(root->site);
+  return choose_node(view_.find_stream_owner(parent, name.get_id()), WatchLevel::site,
+                     site_report_interval * std::max<int>(tree.get_child_count(parent), 1));
+}
+
+std::optional<ParentChoice> ParentSelector::choose_node(std::optional<NodeId> node,
+                                                        WatchLevel level,
+                                                        Duration remote_interval) const {
+  const std::optional<NodeStatus> status = node ? view_.find_node_status(*node) : std::nullopt;
+  if (!status) {
+    return std::nullopt;
+  }
+  const bool is_local_site = node->site == view_.get_local_node().site;
+  return ParentChoice{{*node, level, status->boot_id},
+                      is_local_site ? in_site_report_interval : remote_interval};
+}
+
+}  // namespace zephyr

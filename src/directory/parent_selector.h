@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/cell_map.h"
+#include "directory/watch_entry.h"
+#include "directory/watch_tree.h"
+
+namespace zephyr {
+
+struct ParentChoice {
+  EntryAddress address;
+  /// The sustained interval between reports to this parent.
+  Duration report_interval{};
+};
+
+/// Decides where an entry reports to, from the current network view.
+class ParentSelector {
+ public:
+  explicit ParentSelector(const NetworkView& view);
+
+  void handle_network_change();
+
+  /// Empty at the ingest level, and while the parent is unknown or unreachable.
+  std::optional<ParentChoice> select_parent(const WatchEntry& entry);
+
+ private:
+  std::optional<ParentChoice> select_site_parent(const StreamName& name);
+  [[nodiscard]] std::optional<ParentChoice> choose_node(std::optional<NodeId> node,
+                                                        WatchLevel level,
+                                                        Duration remote_interval) const;
+
+  const NetworkView& view_;
+  Topology topology_;
+  CellMap cell_map_;
+  /// By root site; computed on demand.
+  std::map<SiteId, WatchTree> trees_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/frame.h"
+#include "base/site_set.h"
+#include "base/stream_name.h"
+
+namespace zephyr {
+
+/// Interest in a stream climbs through these levels, and records descend from `root`.
+enum class WatchLevel : uint8_t {
+  /// A node with local viewers.
+  node,
+  /// The stream's owner in a site that watches it or lies on a watcher's path.
+  site,
+  /// The stream's root registrar.
+  root,
+  /// The publisher's edge.
+  ingest,
+};
+
+/// An entry on some node. A restart changes `boot_id`, and so makes it a different one.
+struct EntryAddress {
+  NodeId node;
+  WatchLevel level = WatchLevel::node;
+  BootId boot_id{};
+
+  bool operator==(const EntryAddress&) const = default;
+};
+
+struct Interest {
+  SiteSet sites;
+  uint32_t audience = 0;
+  bool needs_location = false;
+};
+
+/// An entry one step further from the publisher.
+struct Watcher {
+  EntryAddress address;
+  uint64_t generation = 0;
+  Interest interest;
+  TimePoint expiry;
+};
+
+struct SiteExpiry {
+  SiteId site{};
+  TimePoint expiry;
+};
+
+/// One node's state for one stream at one level. It exists only while someone is interested.
+struct WatchEntry {
+  StreamName name;
+  WatchLevel level = WatchLevel::node;
+  TimePoint wakeup = never;
+
+  absl::InlinedVector<Watcher, 1> watchers;
+  bool needs_keyframe = false;
+
+  /// `record.ingest_node` is meaningful only if `has_location`.
+  StreamRecord record;
+  bool has_location = false;
+  /// The local site is the stream's root site or its ingest site; for statistics only.
+  bool is_root_site = false;
+  bool is_ingest_site = false;
+
+  std::optional<EntryAddress> parent;
+  /// What the parent was last told, or at the ingest level the media plane.
+  Interest reported;
+  TimePoint report_time;
+  /// The rate limit's interval, and its theoretical arrival time (GCRA).
+  Duration report_interval{};
+  TimePoint report_budget_time = TimePoint::min();
+
+  /// Node level: the local viewers, and how long the watch outlives the last one.
+  uint32_t viewer_count = 0;
+  TimePoint linger_end;
+
+  /// Site level: the nodes that the owner feeds, and the sites that it feeds through grafts.
+  absl::InlinedVector<NodeIndex, 8> receivers;
+  std::vector<SiteExpiry> grafts;
+  /// Sites grafted here or below since the last report, which sites above must not graft again.
+  SiteSet unreported_grafts;
+
+  /// Ingest level: destinations that no watcher names any more.
+  std::vector<SiteExpiry> departed_sites;
+};
+
+/// Identifies a record's epoch and state.
+inline uint32_t compute_record_digest(const StreamRecord& record) {
+  const Epoch& epoch = record.epoch;
+  uint64_t digest = std::to_underlying(record.state);
+  for (const uint64_t part :
+       {epoch.generation, epoch.start_nonce, uint64_t{epoch.attempt}, epoch.connection_id}) {
+    digest = mix_bits(digest) ^ part;
+  }
+  return static_cast<uint32_t>(mix_bits(digest));
+}
+
+}  // namespace zephyr

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace zephyr {
+
+/// A watch is repeated at half to all of this interval, depending on the stream.
+inline constexpr Duration watch_refresh_interval = 6s;
+/// Survives two lost refreshes.
+inline constexpr Duration watch_lifetime = 20s;
+/// The delay of a report that no viewer waits for: fewer sites, or another audience.
+inline constexpr Duration lazy_report_delay = 1s;
+
+/// A viewer who returns within this time finds the stream still flowing.
+inline constexpr Duration viewer_linger = 2s;
+/// A former parent keeps the watch this long, so that a change of parent interrupts nothing.
+inline constexpr Duration parent_linger = 2s;
+/// Ingest keeps an absent destination this long, because a new root's set starts out partial.
+inline constexpr Duration destination_linger = 5s;
+
+/// Longer than a report takes to reach ingest, and shorter than the lingers above together, so
+/// the grafting site receives the stream for as long as its graft lasts.
+inline constexpr Duration graft_lifetime = 4s;
+
+/// Publishers honor one request per 500 ms; the excess absorbs jitter on the client connection.
+inline constexpr Duration publisher_keyframe_interval = 510ms;
+
+}  // namespace zephyr
