@@ -22,10 +22,9 @@ class DirectoryHost {
   virtual void handle_stream_state(StreamId stream, const Epoch& epoch, StreamState state) = 0;
 
   /// At the stream's owner in a site.
-  virtual void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes,
-                                  TimePoint now) = 0;
+  virtual void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) = 0;
   virtual bool try_add_graft(StreamId stream, SiteId site, TimePoint now) = 0;
-  virtual void remove_graft(StreamId stream, SiteId site, TimePoint now) = 0;
+  virtual void remove_graft(StreamId stream, SiteId site) = 0;
 
   /// At the ingest node, possibly before the publisher is accepted.
   virtual void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,

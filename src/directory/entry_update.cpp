@@ -86,7 +86,7 @@ TimePoint Directory::update_site_media(WatchEntry& entry, const Interest& intere
   receivers.erase(std::ranges::unique(receivers).begin(), receivers.end());
   if (receivers != entry.receivers) {
     entry.receivers = std::move(receivers);
-    host_.set_site_receivers(entry.name.get_id(), entry.receivers, now);
+    host_.set_site_receivers(entry.name.get_id(), entry.receivers);
   }
   if (entry.receivers.empty()) {
     entry.has_location = false;
@@ -95,7 +95,7 @@ TimePoint Directory::update_site_media(WatchEntry& entry, const Interest& intere
   std::erase_if(entry.grafts, [&](const SiteExpiry& graft) {
     const bool is_over = graft.expiry <= now || !interest.sites.contains(graft.site);
     if (is_over) {
-      host_.remove_graft(entry.name.get_id(), graft.site, now);
+      host_.remove_graft(entry.name.get_id(), graft.site);
     }
     return is_over;
   });

@@ -1,0 +1,151 @@
+#include "relay/core/node_core.h"
+
+// Executes the edge workers' commands and routes the replies back to them.
+namespace zephyr {
+
+void NodeCore::handle_command(WorkerIndex worker, EdgeCommand&& command, TimePoint now) {
+  std::visit([&](auto& alternative) { execute_command(worker, alternative, now); }, command);
+}
+
+void NodeCore::execute_command(WorkerIndex worker, const SetViewerCount& command, TimePoint now) {
+  const uint32_t total =
+      fan_out_.set_viewer_count(command.name.get_id(), worker, command.viewer_count, now);
+  directory_.set_viewer_count(command.name, total, now);
+}
+
+void NodeCore::execute_command(WorkerIndex /*worker*/, const RequestKeyframe& command,
+                               TimePoint now) {
+  directory_.request_keyframe(command.stream, now);
+}
+
+void NodeCore::execute_command(WorkerIndex worker, const RequestTicket& command, TimePoint now) {
+  publishers_[command.publisher] = {.worker = worker, .name = command.name};
+  sessions_.request_ticket(command, now);
+}
+
+void NodeCore::execute_command(WorkerIndex worker, const ClaimStream& command, TimePoint now) {
+  publishers_[command.publisher] = {worker, command.name, command.options};
+  sessions_.claim_stream(command, now);
+}
+
+void NodeCore::execute_command(WorkerIndex /*worker*/, PublishFrame& command, TimePoint now) {
+  const std::optional<Epoch> epoch = sessions_.find_leased_epoch(command.publisher, now);
+  if (!epoch) {
+    ++unleased_frame_count_;
+    return;
+  }
+  const Publisher& publisher = publishers_.at(command.publisher);
+  const StreamId stream = publisher.name.get_id();
+  if (publisher.options.record) {
+    storage_.record_frame(command, now);
+  }
+  if (command.media.is_keyframe) {
+    directory_.handle_keyframe(stream, WatchLevel::ingest);
+  }
+  backbone_.send_frame(
+      std::make_shared<const Frame>(
+          Frame{stream, *epoch, command.sequence, command.ingest_time, std::move(command.media)}),
+      publisher.options.prefers_low_delay, now);
+}
+
+void NodeCore::execute_command(WorkerIndex /*worker*/, const UploadSegment& command,
+                               TimePoint now) {
+  if (!sessions_.find_leased_epoch(command.publisher, now)) {
+    return;
+  }
+  if (Result<void> result = storage_.upload_segment(command, now); !result) {
+    sessions_.close_publisher({command.publisher}, now);
+    handle_publisher_closed(
+        {command.publisher, CloseReason::rejected, std::move(result.error().message)}, now);
+  }
+}
+
+void NodeCore::execute_command(WorkerIndex /*worker*/, const ClosePublisher& command,
+                               TimePoint now) {
+  sessions_.close_publisher(command, now);
+  release_publisher(command.publisher, now);
+}
+
+void NodeCore::execute_command(WorkerIndex worker, const ListSegments& command, TimePoint now) {
+  request_workers_[command.request] = worker;
+  storage_.list_segments(command, now);
+}
+
+void NodeCore::execute_command(WorkerIndex worker, const FetchSegment& command, TimePoint now) {
+  request_workers_[command.request] = worker;
+  storage_.fetch_segment(command, now);
+}
+
+void NodeCore::handle_ticket_issued(TicketIssued event, TimePoint /*now*/) {
+  const PublisherId publisher = event.publisher;
+  post_publisher_event(publisher, std::move(event));
+}
+
+void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoint now) {
+  Publisher& publisher = publishers_.at(id);
+  publisher.epoch = epoch;
+  accepted_publishers_[publisher.name.get_id()] = id;
+  const bool is_recording =
+      storage_.start_recording(id, publisher.name, epoch, publisher.options, now);
+  events_.post_event(publisher.worker, ClaimAccepted{id, epoch, is_recording});
+}
+
+void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
+  const PublisherId publisher = event.publisher;
+  post_publisher_event(publisher, std::move(event));
+  release_publisher(publisher, now);
+}
+
+void NodeCore::release_publisher(PublisherId id, TimePoint now) {
+  const auto entry = publishers_.extract(id);
+  if (!entry || !entry.mapped().epoch) {
+    return;
+  }
+  const StreamId stream = entry.mapped().name.get_id();
+  storage_.stop_recording(id, now);
+  backbone_.finish_sending(stream, *entry.mapped().epoch, now);
+  const auto accepted = accepted_publishers_.find(stream);
+  if (accepted != accepted_publishers_.end() && accepted->second == id) {
+    accepted_publishers_.erase(accepted);
+  }
+}
+
+void NodeCore::request_publisher_keyframe(StreamId stream) {
+  const auto accepted = accepted_publishers_.find(stream);
+  if (accepted != accepted_publishers_.end() &&
+      publishers_.at(accepted->second).options.accepts_keyframe_requests) {
+    post_publisher_event(accepted->second, KeyframeRequested{accepted->second});
+  }
+}
+
+void NodeCore::handle_isolation_change(bool is_isolated, TimePoint /*now*/) {
+  events_.broadcast_event(ConnectivityChanged{is_isolated});
+}
+
+void NodeCore::on_segment_acknowledged(const SegmentAcknowledged& event) {
+  post_publisher_event(event.publisher, event);
+}
+
+void NodeCore::on_segments_listed(SegmentsListed event) {
+  const RequestId request = event.request;
+  post_reply(request, std::move(event));
+}
+
+void NodeCore::on_segment_fetched(SegmentFetched event) {
+  const RequestId request = event.request;
+  post_reply(request, std::move(event));
+}
+
+void NodeCore::post_publisher_event(PublisherId publisher, CoreEvent event) {
+  if (const auto position = publishers_.find(publisher); position != publishers_.end()) {
+    events_.post_event(position->second.worker, std::move(event));
+  }
+}
+
+void NodeCore::post_reply(RequestId request, CoreEvent event) {
+  if (const auto entry = request_workers_.extract(request)) {
+    events_.post_event(entry.mapped(), std::move(event));
+  }
+}
+
+}  // namespace zephyr

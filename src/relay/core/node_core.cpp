@@ -1,0 +1,138 @@
+#include "relay/core/node_core.h"
+
+// Connects the modules to each other; edge_commands.cpp connects them to the edge workers.
+namespace zephyr {
+
+NodeCore::NodeCore(const NodeCoreConfig& config, Topology topology, const NodeIdentity& identity,
+                   const NodeDevices& devices, TimePoint now)
+    : events_(devices.events),
+      fan_out_(devices.events),
+      backbone_(config.backbone, std::move(topology),
+                {.local_node = identity.node,
+                 .boot_id = identity.boot_id,
+                 .link_secret = derive_key(identity.cluster_secret, "link"),
+                 .seed = mix_bits(std::to_underlying(identity.boot_id))},
+                devices.datagrams, *this, now),
+      directory_(identity.boot_id, backbone_.get_network_view(), backbone_, *this),
+      sessions_(config.session, identity.boot_id, identity.cluster_secret,
+                backbone_.get_network_view(), backbone_, devices.metadata, *this, now),
+      storage_(config.storage, identity.boot_id, backbone_.get_network_view(), backbone_,
+               devices.metadata, devices.segments, *this, now) {}
+
+void NodeCore::advance_time(TimePoint now) {
+  // The backbone goes first: it delivers the messages that the other modules' timeouts wait for.
+  backbone_.advance_time(now);
+  sessions_.advance_time(now);
+  directory_.advance_time(now);
+  storage_.advance_time(now);
+
+  status_.is_registrar_recovered = sessions_.is_recovered();
+  status_.is_store_writable = storage_.is_store_writable();
+  if (status_ != advertised_status_) {
+    advertised_status_ = status_;
+    backbone_.set_local_status(status_, now);
+  }
+  if (backbone_.get_next_wakeup() <= now) {
+    backbone_.advance_time(now);
+  }
+}
+
+TimePoint NodeCore::get_next_wakeup() const {
+  return std::min({backbone_.get_next_wakeup(), sessions_.get_next_wakeup(),
+                   directory_.get_next_wakeup(), storage_.get_next_wakeup()});
+}
+
+Result<void> NodeCore::set_topology(Topology topology, TimePoint now) {
+  const NetworkView& view = backbone_.get_network_view();
+  if (topology.find_node(view.get_local_node()) == nullptr) {
+    return make_error("the new topology lacks this node, {}",
+                      view.get_topology().format_node(view.get_local_node()));
+  }
+  Result<void> validation = CellMap(view.get_topology()).validate_change(topology);
+  if (validation) {
+    backbone_.set_topology(std::move(topology), now);
+  }
+  return validation;
+}
+
+void NodeCore::set_edge_status(bool is_accepting_clients, uint8_t load_percent) {
+  status_.is_accepting_clients = is_accepting_clients;
+  status_.edge_load_percent = load_percent;
+}
+
+void NodeCore::collect_metrics(MetricsSink& sink) const {
+  backbone_.collect_metrics(sink);
+  directory_.collect_metrics(sink);
+  sessions_.collect_metrics(sink);
+  storage_.collect_metrics(sink);
+  sink.add_counter("unleased_frames_total", "Frames dropped because their session had no lease.",
+                   unleased_frame_count_);
+}
+
+void NodeCore::handle_message(NodeId source, Service service, ByteSpan payload, TimePoint now) {
+  if (service == Service::directory) {
+    directory_.handle_message(source, payload, now);
+  } else if (service == Service::session) {
+    sessions_.handle_message(source, payload, now);
+  } else if (service == Service::storage) {
+    storage_.handle_message(source, payload, now);
+  }
+}
+
+void NodeCore::handle_frame(const FramePtr& frame, TimePoint now) {
+  if (frame->media.is_keyframe) {
+    directory_.handle_keyframe(frame->stream, WatchLevel::node);
+  }
+  fan_out_.deliver_frame(frame, now);
+}
+
+void NodeCore::handle_gap(const Gap& gap, TimePoint /*now*/) {
+  fan_out_.deliver_gap(gap);
+}
+
+void NodeCore::handle_network_change(TimePoint now) {
+  sessions_.handle_network_change(now);
+  directory_.handle_network_change();
+  storage_.handle_network_change(now);
+}
+
+std::optional<StreamRecord> NodeCore::find_registrar_record(StreamId stream) const {
+  return sessions_.find_record(stream);
+}
+
+void NodeCore::set_receiving(StreamId stream, bool is_receiving, TimePoint now) {
+  if (is_receiving) {
+    backbone_.start_receiving(stream, now);
+  } else {
+    backbone_.stop_receiving(stream);
+    fan_out_.release_stream(stream);
+  }
+}
+
+void NodeCore::handle_stream_state(StreamId stream, const Epoch& epoch, StreamState state) {
+  fan_out_.deliver_state({stream, epoch, state});
+}
+
+void NodeCore::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) {
+  backbone_.set_site_receivers(stream, nodes);
+}
+
+bool NodeCore::try_add_graft(StreamId stream, SiteId site, TimePoint now) {
+  return backbone_.try_add_graft(stream, site, now);
+}
+
+void NodeCore::remove_graft(StreamId stream, SiteId site) {
+  backbone_.remove_graft(stream, site);
+}
+
+void NodeCore::set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
+                                TimePoint now) {
+  backbone_.set_destinations(stream, sites, audience, now);
+}
+
+void NodeCore::handle_record_change(const StreamName& name, const StreamRecord& record,
+                                    TimePoint now) {
+  directory_.handle_registrar_record(name.get_id(), record, now);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "directory/directory.h"
+#include "forwarding/backbone.h"
+#include "relay/core/core_event_sink.h"
+#include "relay/core/worker_fan_out.h"
+#include "session/sessions.h"
+#include "storage/storage.h"
+
+namespace zephyr {
+
+struct NodeCoreConfig {
+  BackboneConfig backbone;
+  SessionConfig session;
+  StorageConfig storage;
+};
+
+struct NodeIdentity {
+  NodeId node;
+  /// Also seeds the node's random choices.
+  BootId boot_id{};
+  Bytes cluster_secret;
+};
+
+/// A node's outputs. They outlive the core, and no store runs a callback after its destruction.
+struct NodeDevices {
+  DatagramSink& datagrams;
+  CoreEventSink& events;
+  KeyValueStore& metadata;
+  SegmentDisk& segments;
+};
+
+/// All of one node's protocol logic: backbone, directory, sessions and storage. Sans-I/O; the
+/// daemon and the simulator drive it. In each iteration the driver passes in every pending
+/// datagram, disk completion and command, and then calls `advance_time`.
+class NodeCore final : BackboneListener, DirectoryHost, SessionListener, StorageListener {
+ public:
+  NodeCore(const NodeCoreConfig& config, Topology topology, const NodeIdentity& identity,
+           const NodeDevices& devices, TimePoint now);
+
+  void handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
+    backbone_.handle_datagram(datagram, arrival_time, now);
+  }
+
+  /// `now` must have been read after the worker produced `command`.
+  void handle_command(WorkerIndex worker, EdgeCommand&& command, TimePoint now);
+
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+
+  /// Fails, and changes nothing, if `topology` lacks this node or changes the cells unsafely.
+  Result<void> set_topology(Topology topology, TimePoint now);
+  void set_edge_status(bool is_accepting_clients, uint8_t load_percent);
+
+  /// The registrars have recovered and the node reaches a quorum.
+  [[nodiscard]] bool is_healthy() const { return sessions_.is_ready() && !sessions_.is_isolated(); }
+
+  [[nodiscard]] const Backbone& get_backbone() const { return backbone_; }
+  [[nodiscard]] const Directory& get_directory() const { return directory_; }
+  [[nodiscard]] const Sessions& get_sessions() const { return sessions_; }
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  struct Publisher {
+    WorkerIndex worker = 0;
+    StreamName name;
+    PublishOptions options;
+    /// Set once the claim is accepted.
+    std::optional<Epoch> epoch;
+  };
+
+  void execute_command(WorkerIndex worker, const SetViewerCount& command, TimePoint now);
+  void execute_command(WorkerIndex worker, const RequestKeyframe& command, TimePoint now);
+  void execute_command(WorkerIndex worker, const RequestTicket& command, TimePoint now);
+  void execute_command(WorkerIndex worker, const ClaimStream& command, TimePoint now);
+  void execute_command(WorkerIndex worker, PublishFrame& command, TimePoint now);
+  void execute_command(WorkerIndex worker, const UploadSegment& command, TimePoint now);
+  void execute_command(WorkerIndex worker, const ClosePublisher& command, TimePoint now);
+  void execute_command(WorkerIndex worker, const ListSegments& command, TimePoint now);
+  void execute_command(WorkerIndex worker, const FetchSegment& command, TimePoint now);
+
+  void post_publisher_event(PublisherId publisher, CoreEvent event);
+  void post_reply(RequestId request, CoreEvent event);
+  void release_publisher(PublisherId publisher, TimePoint now);
+
+  // BackboneListener
+  void handle_message(NodeId source, Service service, ByteSpan payload, TimePoint now) override;
+  void handle_frame(const FramePtr& frame, TimePoint now) override;
+  void handle_gap(const Gap& gap, TimePoint now) override;
+  void handle_network_change(TimePoint now) override;
+
+  // DirectoryHost
+  [[nodiscard]] std::optional<StreamRecord> find_registrar_record(StreamId stream) const override;
+  void set_receiving(StreamId stream, bool is_receiving, TimePoint now) override;
+  void handle_stream_state(StreamId stream, const Epoch& epoch, StreamState state) override;
+  void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) override;
+  bool try_add_graft(StreamId stream, SiteId site, TimePoint now) override;
+  void remove_graft(StreamId stream, SiteId site) override;
+  void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
+                        TimePoint now) override;
+  void request_publisher_keyframe(StreamId stream) override;
+
+  // SessionListener
+  void handle_ticket_issued(TicketIssued event, TimePoint now) override;
+  void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint now) override;
+  void handle_publisher_closed(PublisherClosed event, TimePoint now) override;
+  void handle_record_change(const StreamName& name, const StreamRecord& record,
+                            TimePoint now) override;
+  void handle_isolation_change(bool is_isolated, TimePoint now) override;
+
+  // StorageListener
+  void on_segment_acknowledged(const SegmentAcknowledged& event) override;
+  void on_segments_listed(SegmentsListed event) override;
+  void on_segment_fetched(SegmentFetched event) override;
+
+  CoreEventSink& events_;
+  WorkerFanOut fan_out_;
+  absl::flat_hash_map<PublisherId, Publisher> publishers_;
+  absl::flat_hash_map<StreamId, PublisherId> accepted_publishers_;
+  absl::flat_hash_map<RequestId, WorkerIndex> request_workers_;
+  NodeStatus status_{.is_accepting_clients = true};
+  std::optional<NodeStatus> advertised_status_;
+  uint64_t unleased_frame_count_ = 0;
+
+  Backbone backbone_;
+  Directory directory_;
+  Sessions sessions_;
+  Storage storage_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,81 @@
+#include "relay/core/worker_fan_out.h"
+
+#include <algorithm>
+
+namespace zephyr {
+namespace {
+
+bool can_start_from(const std::vector<FramePtr>& frames, TimePoint now) {
+  return !frames.empty() && now < frames.front()->ingest_time + relay_frame_deadline;
+}
+
+}  // namespace
+
+uint32_t WorkerFanOut::set_viewer_count(StreamId stream_id, WorkerIndex worker,
+                                        uint32_t viewer_count, TimePoint now) {
+  if (viewer_count == 0 && !streams_.contains(stream_id)) {
+    return 0;
+  }
+  Stream& stream = streams_[stream_id];
+  auto* position = std::ranges::find(stream.workers, worker, &WorkerViewers::worker);
+  const bool is_new_worker = position == stream.workers.end();
+  if (!is_new_worker) {
+    stream.workers.erase(position);
+  }
+  if (viewer_count > 0) {
+    stream.workers.push_back({worker, viewer_count});
+  }
+  if (viewer_count > 0 && is_new_worker) {
+    if (stream.state) {
+      sink_.post_event(worker, *stream.state);
+    }
+    if (can_start_from(stream.recent_frames, now)) {
+      for (const FramePtr& frame : stream.recent_frames) {
+        sink_.post_event(worker, FrameDelivered{frame});
+      }
+    }
+  }
+  uint32_t total = 0;
+  for (const WorkerViewers& viewers : stream.workers) {
+    total += viewers.viewer_count;
+  }
+  return total;
+}
+
+void WorkerFanOut::deliver_frame(const FramePtr& frame, TimePoint now) {
+  const auto position = streams_.find(frame->stream);
+  if (position == streams_.end()) {
+    return;
+  }
+  std::vector<FramePtr>& recent = position->second.recent_frames;
+  if (frame->media.is_keyframe || !can_start_from(recent, now) ||
+      recent.size() == max_recent_frame_count) {
+    recent.clear();
+  }
+  if (frame->media.is_keyframe || !recent.empty()) {
+    recent.push_back(frame);
+  }
+  post_to_workers(position->second, FrameDelivered{frame});
+}
+
+void WorkerFanOut::deliver_gap(const Gap& gap) {
+  if (const auto position = streams_.find(gap.stream); position != streams_.end()) {
+    position->second.recent_frames.clear();
+    post_to_workers(position->second, GapReported{gap});
+  }
+}
+
+void WorkerFanOut::deliver_state(const StreamStateChanged& state) {
+  if (const auto position = streams_.find(state.stream); position != streams_.end()) {
+    position->second.state = state;
+    post_to_workers(position->second, state);
+  }
+}
+
+void WorkerFanOut::post_to_workers(const Stream& stream, const CoreEvent& event) {
+  for (const WorkerViewers& viewers : stream.workers) {
+    sink_.post_event(viewers.worker, event);
+  }
+}
+
+}  // namespace zephyr

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <vector>
+
+#include "relay/core/core_event_sink.h"
+
+namespace zephyr {
+
+/// Passes each watched stream's frames, gaps and state to the workers that have viewers of it.
+class WorkerFanOut {
+ public:
+  explicit WorkerFanOut(CoreEventSink& sink) : sink_(sink) {}
+
+  /// A worker's first viewer gets the state, and the frames since a keyframe that is still within
+  /// the deadline. Returns the node's number of viewers of the stream.
+  uint32_t set_viewer_count(StreamId stream, WorkerIndex worker, uint32_t viewer_count,
+                            TimePoint now);
+
+  /// The events of a stream are kept from `set_viewer_count` until this call.
+  void release_stream(StreamId stream) { streams_.erase(stream); }
+
+  void deliver_frame(const FramePtr& frame, TimePoint now);
+  void deliver_gap(const Gap& gap);
+  void deliver_state(const StreamStateChanged& state);
+
+ private:
+  /// Beyond this count a new worker waits for the next keyframe.
+  static constexpr size_t max_recent_frame_count = 256;
+
+  struct WorkerViewers {
+    WorkerIndex worker = 0;
+    uint32_t viewer_count = 0;
+  };
+
+  struct Stream {
+    absl::InlinedVector<WorkerViewers, 2> workers;
+    std::optional<StreamStateChanged> state;
+    /// Empty, or a keyframe and every frame after it.
+    std::vector<FramePtr> recent_frames;
+  };
+
+  void post_to_workers(const Stream& stream, const CoreEvent& event);
+
+  CoreEventSink& sink_;
+  absl::flat_hash_map<StreamId, Stream> streams_;
+};
+
+}  // namespace zephyr
