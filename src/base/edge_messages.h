@@ -155,6 +155,8 @@ struct SegmentInfo {
   SegmentId id;
   Duration duration{};
   uint32_t size_bytes = 0;
+  /// Stores in two regions reported a copy.
+  bool is_durable = false;
 };
 
 struct SegmentsListed {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -37,18 +38,24 @@ class DiskThread {
     condition_.notify_one();
   }
 
+  /// From now on the handler also gets an empty batch after each idle second.
+  void enable_idle_batches() { has_idle_batches_ = true; }
+
  private:
   void run_batches(const std::stop_token& stop) {
     while (true) {
       std::vector<Operation> batch;
       {
         std::unique_lock lock(mutex_);
-        if (!condition_.wait(lock, stop, [this] { return !queue_.empty(); })) {
+        condition_.wait_for(lock, stop, 1s, [this] { return !queue_.empty(); });
+        batch.swap(queue_);
+        if (batch.empty() && stop.stop_requested()) {
           return;
         }
-        batch.swap(queue_);
       }
-      handler_(batch);
+      if (!batch.empty() || has_idle_batches_) {
+        handler_(batch);
+      }
     }
   }
 
@@ -56,6 +63,7 @@ class DiskThread {
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::vector<Operation> queue_;
+  std::atomic<bool> has_idle_batches_ = false;
   std::jthread thread_;
 };
 

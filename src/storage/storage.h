@@ -62,6 +62,9 @@ class Storage {
   /// For `NodeStatus::is_store_writable`; cheap.
   [[nodiscard]] bool is_store_writable() const;
 
+  /// For the health check: a rolling restart keeps the index quorums if it waits for this.
+  [[nodiscard]] bool is_recovered() const;
+
   void collect_metrics(MetricsSink& sink) const;
 
  private:

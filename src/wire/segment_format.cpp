@@ -91,6 +91,10 @@ SharedBytes SegmentBuilder::encode_segment(const SegmentId& id) const {
   return SharedBytes(std::move(output));
 }
 
+uint32_t read_segment_checksum(ByteSpan bytes) {
+  return static_cast<uint32_t>(ByteReader(bytes.last(checksum_bytes)).read_uint<4>());
+}
+
 Result<SegmentHeader> verify_segment(ByteSpan bytes) {
   if (bytes.size() < header_bytes + checksum_bytes || bytes.size() > max_segment_bytes) {
     return make_error("segment has {} bytes; expected {} to {}", bytes.size(),
@@ -103,11 +107,10 @@ Result<SegmentHeader> verify_segment(ByteSpan bytes) {
   if (const uint64_t version = reader.read_uint<1>(); version != segment_version) {
     return make_error("segment has format version {}; expected {}", version, segment_version);
   }
-  const SegmentHeader header{
-      .id = read_segment_id(reader),
-      .frame_count = static_cast<uint32_t>(reader.read_uint<4>()),
-      .duration = Duration(reader.read_uint<8>()),
-      .checksum = static_cast<uint32_t>(ByteReader(bytes.last(checksum_bytes)).read_uint<4>())};
+  const SegmentHeader header{.id = read_segment_id(reader),
+                             .frame_count = static_cast<uint32_t>(reader.read_uint<4>()),
+                             .duration = Duration(reader.read_uint<8>()),
+                             .checksum = read_segment_checksum(bytes)};
   const uint32_t checksum = compute_crc32c(bytes.first(bytes.size() - checksum_bytes));
   if (checksum != header.checksum) {
     return make_error("segment has CRC32C {:08x}; expected {:08x}", checksum, header.checksum);

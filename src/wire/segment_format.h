@@ -48,6 +48,9 @@ class SegmentBuilder {
 /// Checks the version and the checksum, without decoding the frames.
 Result<SegmentHeader> verify_segment(ByteSpan bytes);
 
+/// Returns `SegmentHeader::checksum` of a valid segment without verifying it.
+uint32_t read_segment_checksum(ByteSpan bytes);
+
 /// Verifies the segment and decodes its frames.
 Result<Segment> parse_segment(const SharedBytes& bytes);
 

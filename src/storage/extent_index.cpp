@@ -1,0 +1,218 @@
+#include "storage/extent_index.h"
+
+#include "storage/index_client.h"
+#include "wire/segment_format.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// A registration that counted this node's vote before its restart has ended by then, so its other
+/// voters have the entry when the recovery asks them. The margin covers clock drift.
+constexpr Duration recovery_silence = registration_timeout + 500ms;
+constexpr Duration recovery_retry_interval = 1s;
+
+constexpr int page_entry_count = 1024;
+/// About 5 GB of memory. Beyond it new extents are refused, which withholds acknowledgements.
+constexpr size_t max_entry_count = 50'000'000;
+
+constexpr Duration expiry_interval = 1s;
+constexpr size_t expiry_batch_size = 4096;
+
+/// Holders register an extent at each verification, but that is written only once per interval.
+Duration get_refresh_interval(const StorageConfig& config) {
+  return config.retention_age / 4;
+}
+
+Duration get_entry_lifetime(const StorageConfig& config) {
+  return config.retention_age + get_refresh_interval(config) + 2 * config.verification_interval;
+}
+
+/// Memory keeps the entries, and a peer or a holder restores what a failed write loses.
+void ignore_commit_result(const Result<void>&, TimePoint) {}
+
+}  // namespace
+
+ExtentIndex::ExtentIndex(StorageContext& context, CellSpec cell, TimePoint now)
+    : context_(context),
+      cell_(std::move(cell)),
+      key_prefix_(fmt::format("storage/1/extent/{}:{}/", cell_.region.size(), cell_.region)) {
+  context_.metadata.scan_prefix(key_prefix_, [&](std::string_view key, ByteSpan value) {
+    ByteReader key_reader(to_byte_span(key.substr(key_prefix_.size())));
+    Entry& entry = entries_[get_extent_id(read_segment_id(key_reader))];
+    ByteReader reader(value);
+    entry.registered_uptime = Duration(reader.read_signed_varint());
+    while (!reader.get_remaining().empty()) {
+      entry.holders.insert(unpack_node_id(reader.read_uint<2>()));
+    }
+    entry.synced_holder_count = entry.holders.size();
+    context_.uptime.raise_uptime(entry.registered_uptime, now);
+  });
+}
+
+void ExtentIndex::start_replica(TimePoint now) {
+  schedule_recovery(now + recovery_silence);
+  expire_entries({}, now);
+}
+
+void ExtentIndex::change_cell(CellSpec cell, TimePoint now) {
+  cell_ = std::move(cell);
+  is_recovered_ = false;
+  schedule_recovery(now + recovery_silence);
+}
+
+void ExtentIndex::handle_register(const Caller& caller, const pb::RegisterExtent& request,
+                                  TimePoint now) {
+  const ExtentId id = get_extent_id(from_proto(request.extent().id()));
+  const bool is_full = entries_.size() >= max_entry_count && !entries_.contains(id);
+  overflow_count_ += is_full ? 1 : 0;
+  if (!is_recovered_ || is_full) {
+    context_.rpc.send_status(caller, pb::STATUS_UNAVAILABLE, now);
+    return;
+  }
+  Entry& entry = entries_[id];
+  const bool has_changed = merge_extent(entry, request.extent(), now);
+  pb::Response response;
+  response.set_status(pb::STATUS_OK);
+  to_proto(id, entry.holders, response.add_extents());
+  if (!has_changed && entry.synced_holder_count == entry.holders.size()) {
+    context_.rpc.send_response(caller, std::move(response), {}, now);
+    return;
+  }
+  const auto send_vote = [this, caller, id, response, holder_count = entry.holders.size()](
+                             const Result<void>& result, TimePoint time) {
+    const auto synced = entries_.find(id);
+    if (!result || synced == entries_.end()) {
+      context_.rpc.send_status(caller, pb::STATUS_UNAVAILABLE, time);
+      return;
+    }
+    synced->second.synced_holder_count = holder_count;
+    context_.rpc.send_response(caller, response, {}, time);
+  };
+  context_.metadata.commit_writes({encode_entry(id, entry)}, guard_callback(send_vote));
+}
+
+void ExtentIndex::handle_scan(const Caller& caller, const pb::ScanExtents& request,
+                              TimePoint now) const {
+  const SegmentId first = from_proto(request.first());
+  pb::Response response;
+  response.set_status(pb::STATUS_OK);
+  response.set_is_recovered(is_recovered_);
+  for (auto entry = entries_.lower_bound({first}); entry != entries_.end(); ++entry) {
+    if (request.is_single_stream() && entry->first.first_segment.stream != first.stream) {
+      break;
+    }
+    if (response.extents_size() == page_entry_count) {
+      to_proto(entry->first.first_segment, response.mutable_next());
+      break;
+    }
+    pb::Extent* extent = response.add_extents();
+    to_proto(entry->first, entry->second.holders, extent);
+    extent->set_age_us((context_.uptime.get_uptime(now) - entry->second.registered_uptime).count());
+  }
+  context_.rpc.send_response(caller, std::move(response), {}, now);
+}
+
+bool ExtentIndex::merge_extent(Entry& entry, const pb::Extent& extent, TimePoint now) const {
+  const size_t holder_count = entry.holders.size();
+  entry.holders.insert_all(get_holders(extent));
+  const Duration uptime = context_.uptime.get_uptime(now) - Duration(extent.age_us());
+  if (entry.holders.size() == holder_count &&
+      uptime - get_refresh_interval(context_.config) <= entry.registered_uptime) {
+    return false;
+  }
+  entry.registered_uptime = std::max(entry.registered_uptime, uptime);
+  return true;
+}
+
+void ExtentIndex::merge_page(const pb::Response& page, TimePoint now) {
+  std::vector<KeyValueWrite> writes;
+  for (const pb::Extent& extent : page.extents()) {
+    const ExtentId id = get_extent_id(from_proto(extent.id()));
+    if (Entry& entry = entries_[id]; merge_extent(entry, extent, now)) {
+      writes.push_back(encode_entry(id, entry));
+    }
+  }
+  if (!writes.empty()) {
+    context_.metadata.commit_writes(std::move(writes), ignore_commit_result);
+  }
+}
+
+void ExtentIndex::schedule_recovery(TimePoint time) {
+  context_.timers.schedule_timer(time,
+                                 guard_callback([this, round = ++recovery_round_](TimePoint now) {
+                                   if (round == recovery_round_) {
+                                     run_recovery_round(now);
+                                   }
+                                 }));
+}
+
+void ExtentIndex::run_recovery_round(TimePoint now) {
+  const size_t peer_count = cell_.members.size() - 1;
+  is_recovered_ = peer_count == 0;
+  const auto results = std::make_shared<std::vector<ScanResult>>();
+  const auto record_result = [this, results, peer_count, round = recovery_round_](ScanResult result,
+                                                                                  TimePoint time) {
+    if (round != recovery_round_ || is_recovered_) {
+      return;
+    }
+    results->push_back(result);
+    const bool is_round_over = results->size() == peer_count;
+    const size_t recovered_count = std::ranges::count(*results, ScanResult::recovered);
+    // The second rule ends a restart of the whole cell, in which no member is recovered yet.
+    is_recovered_ = recovered_count >= get_quorum_size(cell_) ||
+                    (is_round_over && std::ranges::count(*results, ScanResult::failed) == 0);
+    if (is_round_over && !is_recovered_) {
+      schedule_recovery(time + recovery_retry_interval);
+    }
+  };
+  for (const NodeId member : cell_.members) {
+    if (member != context_.view.get_local_node()) {
+      scan_member_extents(context_, cell_, member, std::nullopt,
+                          guard_callback([this](const pb::Response& page, TimePoint time) {
+                            merge_page(page, time);
+                          }),
+                          guard_callback(record_result), now);
+    }
+  }
+}
+
+void ExtentIndex::expire_entries(ExtentId first, TimePoint now) {
+  const Duration oldest_uptime =
+      context_.uptime.get_uptime(now) - get_entry_lifetime(context_.config);
+  std::vector<KeyValueWrite> writes;
+  auto entry = entries_.lower_bound(first);
+  for (size_t count = 0; count < expiry_batch_size && entry != entries_.end(); ++count) {
+    if (entry->second.registered_uptime < oldest_uptime) {
+      writes.push_back({format_key(entry->first), std::nullopt});
+      entry = entries_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+  if (!writes.empty()) {
+    context_.metadata.commit_writes(std::move(writes), ignore_commit_result);
+  }
+  const ExtentId next = entry == entries_.end() ? ExtentId{} : entry->first;
+  context_.timers.schedule_timer(
+      now + expiry_interval,
+      guard_callback([this, next](TimePoint time) { expire_entries(next, time); }));
+}
+
+std::string ExtentIndex::format_key(const ExtentId& id) const {
+  Bytes suffix;
+  ByteWriter writer(suffix);
+  write_segment_id(writer, id.first_segment);
+  return key_prefix_ + std::string(to_string_view(suffix));
+}
+
+KeyValueWrite ExtentIndex::encode_entry(const ExtentId& id, const Entry& entry) const {
+  Bytes value;
+  ByteWriter writer(value);
+  writer.write_signed_varint(entry.registered_uptime.count());
+  for (const NodeId node : entry.holders) {
+    writer.write_uint<2>(pack_node_id(node));
+  }
+  return {format_key(id), std::move(value)};
+}
+
+}  // namespace zephyr::storage

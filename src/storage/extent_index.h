@@ -1,0 +1,66 @@
+#pragma once
+
+#include "storage/storage_context.h"
+
+namespace zephyr::storage {
+
+/// This node's replica of one cell's index from extents to holders. Every boot and every change of
+/// the cell counts as amnesia: the replica merges its peers' entries before it votes.
+class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
+ public:
+  /// Loads the replica from the disk.
+  ExtentIndex(StorageContext& context, CellSpec cell, TimePoint now);
+
+  /// Starts the recovery and the expiry. Callbacks hold weak references, so the owner may drop the
+  /// replica at any time.
+  void start_replica(TimePoint now);
+
+  /// Adopts a new membership and recovers again.
+  void change_cell(CellSpec cell, TimePoint now);
+
+  void handle_register(const Caller& caller, const pb::RegisterExtent& request, TimePoint now);
+  void handle_scan(const Caller& caller, const pb::ScanExtents& request, TimePoint now) const;
+
+  [[nodiscard]] const CellSpec& get_cell() const { return cell_; }
+  [[nodiscard]] bool is_recovered() const { return is_recovered_; }
+  [[nodiscard]] size_t get_entry_count() const { return entries_.size(); }
+  [[nodiscard]] uint64_t get_overflow_count() const { return overflow_count_; }
+
+ private:
+  struct Entry {
+    HolderSet holders;
+    Duration registered_uptime = Duration::min();
+    /// The disk has at least this many of `holders`' insertions.
+    size_t synced_holder_count = 0;
+  };
+
+  /// Returns whether the entry changed enough to be written.
+  bool merge_extent(Entry& entry, const pb::Extent& extent, TimePoint now) const;
+  void merge_page(const pb::Response& page, TimePoint now);
+  void schedule_recovery(TimePoint time);
+  void run_recovery_round(TimePoint now);
+  void expire_entries(ExtentId first, TimePoint now);
+  [[nodiscard]] std::string format_key(const ExtentId& id) const;
+  [[nodiscard]] KeyValueWrite encode_entry(const ExtentId& id, const Entry& entry) const;
+
+  /// Wraps `function` so that it is skipped once this replica is destroyed.
+  template <typename Function>
+  auto guard_callback(Function function) {
+    return [self = weak_from_this(), function = std::move(function)](const auto&... arguments) {
+      if (!self.expired()) {
+        function(arguments...);
+      }
+    };
+  }
+
+  StorageContext& context_;
+  CellSpec cell_;
+  std::string key_prefix_;
+  absl::btree_map<ExtentId, Entry> entries_;
+  bool is_recovered_ = false;
+  /// Rises with each scheduled recovery round; answers to earlier rounds are ignored.
+  uint64_t recovery_round_ = 0;
+  uint64_t overflow_count_ = 0;
+};
+
+}  // namespace zephyr::storage

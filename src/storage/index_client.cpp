@@ -1,0 +1,130 @@
+#include "storage/index_client.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// Below this size, one lost disk can hold a quorum's only copy of an entry.
+constexpr size_t min_trusted_cell_size = 3;
+
+void to_proto(const CellSpec& cell, pb::Cell* output) {
+  output->set_region(cell.region);
+  output->set_version(cell.version);
+}
+
+/// Collects one answer from each member of a cell until the outcome is known.
+template <typename Value>
+class QuorumRound {
+ public:
+  using Callback = std::function<void(std::optional<Value>, TimePoint)>;
+
+  QuorumRound(const CellSpec& cell, Callback callback)
+      : missing_vote_count_(get_quorum_size(cell)),
+        tolerated_failure_count_(cell.members.size() - missing_vote_count_),
+        callback_(std::move(callback)) {}
+
+  Value& get_value() { return value_; }
+
+  void record_answer(bool is_vote, TimePoint now) {
+    if (callback_ && (is_vote ? --missing_vote_count_ == 0 : tolerated_failure_count_-- == 0)) {
+      std::exchange(callback_, {})(is_vote ? std::optional(value_) : std::nullopt, now);
+    }
+  }
+
+ private:
+  size_t missing_vote_count_;
+  size_t tolerated_failure_count_;
+  Callback callback_;
+  Value value_;
+};
+
+struct MemberScan {
+  NodeId member;
+  pb::Request request;
+  std::function<void(const pb::Response&, TimePoint)> handle_page;
+  std::function<void(ScanResult, TimePoint)> callback;
+  std::optional<BootId> boot_id;
+  bool is_recovered = true;
+};
+
+void request_page(StorageContext& context, const std::shared_ptr<MemberScan>& scan, TimePoint now) {
+  const auto handle_reply = [&context, scan](const Reply& reply, TimePoint time) {
+    // Pages from two boots of the member are not one consistent scan.
+    if (!reply.is_ok() || scan->boot_id.value_or(reply.boot_id) != reply.boot_id) {
+      scan->callback(ScanResult::failed, time);
+      return;
+    }
+    scan->boot_id = reply.boot_id;
+    scan->is_recovered &= reply.response.is_recovered();
+    scan->handle_page(reply.response, time);
+    if (!reply.response.has_next()) {
+      scan->callback(scan->is_recovered ? ScanResult::recovered : ScanResult::unrecovered, time);
+      return;
+    }
+    *scan->request.mutable_scan_extents()->mutable_first() = reply.response.next();
+    request_page(context, scan, time);
+  };
+  context.rpc.start_call(scan->member, scan->request, {}, {}, handle_reply, now);
+}
+
+}  // namespace
+
+void register_extent(StorageContext& context, const StreamName& name, const ExtentId& id,
+                     const HolderSet& holders,
+                     std::function<void(const std::optional<HolderSet>&, TimePoint)> callback,
+                     TimePoint now) {
+  const CellSpec& cell = context.cells.get_home_cell(name);
+  pb::Request request;
+  to_proto(cell, request.mutable_register_extent()->mutable_cell());
+  storage::to_proto(id, holders, request.mutable_register_extent()->mutable_extent());
+  const auto round = std::make_shared<QuorumRound<HolderSet>>(cell, std::move(callback));
+  const auto handle_reply = [round, deadline = now + registration_timeout](const Reply& reply,
+                                                                           TimePoint time) {
+    for (const pb::Extent& extent : reply.response.extents()) {
+      round->get_value().insert_all(get_holders(extent));
+    }
+    // A node that was paused reads replies after the deadline and before its timers fire.
+    round->record_answer(reply.is_ok() && time <= deadline, time);
+  };
+  for (const NodeId member : cell.members) {
+    context.rpc.start_call(member, request, {}, {.timeout = registration_timeout}, handle_reply,
+                           now);
+  }
+}
+
+void look_up_extents(StorageContext& context, const StreamName& name,
+                     std::function<void(std::optional<ExtentHolders>, TimePoint)> callback,
+                     TimePoint now) {
+  const CellSpec& cell = context.cells.get_home_cell(name);
+  if (cell.members.size() < min_trusted_cell_size) {
+    context.timers.schedule_timer(
+        now, [callback = std::move(callback)](TimePoint time) { callback(std::nullopt, time); });
+    return;
+  }
+  const auto round = std::make_shared<QuorumRound<ExtentHolders>>(cell, std::move(callback));
+  const auto merge_page = [round](const pb::Response& page, TimePoint) {
+    for (const pb::Extent& extent : page.extents()) {
+      round->get_value()[get_extent_id(from_proto(extent.id()))].insert_all(get_holders(extent));
+    }
+  };
+  const auto record_result = [round](ScanResult result, TimePoint time) {
+    round->record_answer(result == ScanResult::recovered, time);
+  };
+  for (const NodeId member : cell.members) {
+    scan_member_extents(context, cell, member, name.get_id(), merge_page, record_result, now);
+  }
+}
+
+void scan_member_extents(StorageContext& context, const CellSpec& cell, NodeId member,
+                         std::optional<StreamId> stream,
+                         std::function<void(const pb::Response& page, TimePoint)> handle_page,
+                         std::function<void(ScanResult, TimePoint)> callback, TimePoint now) {
+  const auto scan = std::make_shared<MemberScan>(MemberScan{
+      .member = member, .handle_page = std::move(handle_page), .callback = std::move(callback)});
+  pb::ScanExtents& request = *scan->request.mutable_scan_extents();
+  to_proto(cell, request.mutable_cell());
+  request.mutable_first()->set_stream(std::to_underlying(stream.value_or(StreamId{})));
+  request.set_is_single_stream(stream.has_value());
+  request_page(context, scan, now);
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "storage/file_descriptor.h"
+#include "storage/log_record.h"
+
+namespace zephyr::storage {
+
+/// One file of the segment log: a header block with the version and a random salt, then records.
+/// Every function blocks.
+class LogFile {
+ public:
+  using Visitor = std::function<void(const SegmentRecord& record, uint64_t offset)>;
+
+  /// Creates the file and syncs its directory entry.
+  static Result<LogFile> create_file(const std::filesystem::path& path);
+  static Result<LogFile> open_file(const std::filesystem::path& path);
+
+  /// Visits the records in order, skipping holes and damaged headers. With `verifies_segments` it
+  /// also erases the records whose segments are torn. Throws for another format version.
+  void scan_records(bool verifies_segments, const Visitor& visitor);
+
+  /// Buffers a record and returns its offset. After any error the caller abandons the file.
+  Result<uint64_t> append_record(const SegmentRecord& record, ByteSpan segment);
+  /// Writes the buffered records and syncs the file.
+  Result<void> sync_records();
+
+  /// Follows `SegmentDisk::read_segment`.
+  [[nodiscard]] Result<SharedBytes> read_segment(uint64_t offset, size_t segment_bytes) const;
+  /// Turns a record into a hole.
+  Result<void> erase_record(uint64_t offset, size_t segment_bytes);
+  Result<void> truncate_file(uint64_t size_bytes);
+
+  /// Includes the buffered records.
+  [[nodiscard]] uint64_t get_size() const { return written_bytes_ + buffered_bytes_; }
+
+ private:
+  LogFile(std::filesystem::path path, FileDescriptor file)
+      : path_(std::move(path)), file_(std::move(file)) {}
+
+  static Result<LogFile> open_with_flags(const std::filesystem::path& path, int flags);
+  /// Appends `bytes`, then zeros up to `padded_size` bytes in all.
+  Result<void> append_bytes(ByteSpan bytes, size_t padded_size);
+  Result<void> write_buffer();
+  /// Returns an empty range if the blocks are beyond the end or unreadable.
+  [[nodiscard]] Result<SharedBytes> read_blocks(uint64_t offset, size_t size) const;
+
+  std::filesystem::path path_;
+  FileDescriptor file_;
+  uint64_t salt_ = 0;
+  uint64_t written_bytes_ = 0;
+  std::shared_ptr<uint8_t[]> buffer_;
+  size_t buffered_bytes_ = 0;
+};
+
+}  // namespace zephyr::storage

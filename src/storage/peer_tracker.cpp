@@ -1,0 +1,53 @@
+#include "storage/peer_tracker.h"
+
+namespace zephyr::storage {
+
+PeerTracker::PeerTracker(const NetworkView& view, TimePoint now) : view_(view), start_time_(now) {
+  update_peers(now);
+}
+
+PeerTracker::Changes PeerTracker::update_peers(TimePoint now) {
+  Changes changes;
+  for (const NodeId node : list_all_nodes(view_.get_topology())) {
+    if (const auto status = view_.find_node_status(node)) {
+      Peer& peer = peers_.try_emplace(node, Peer{.boot_id = status->boot_id}).first->second;
+      peer.departure_time.reset();
+      if (std::exchange(peer.boot_id, status->boot_id) != status->boot_id) {
+        peer.restart_time = now;
+        changes.restarted_nodes.insert(node);
+      }
+    }
+  }
+  for (auto& [node, peer] : peers_) {
+    if (!peer.departure_time && !view_.find_node_status(node)) {
+      peer.departure_time = now;
+      changes.departed_nodes.insert(node);
+    }
+  }
+  return changes;
+}
+
+std::optional<Duration> PeerTracker::find_absence(NodeId node, TimePoint now) const {
+  if (node == view_.get_local_node() || view_.find_node_status(node)) {
+    return std::nullopt;
+  }
+  const auto peer = peers_.find(node);
+  return now - (peer == peers_.end() ? start_time_ : peer->second.departure_time.value_or(now));
+}
+
+TimePoint PeerTracker::get_restart_time(NodeId node) const {
+  const auto peer = peers_.find(node);
+  return peer == peers_.end() ? TimePoint::min() : peer->second.restart_time;
+}
+
+std::vector<NodeId> list_all_nodes(const Topology& topology) {
+  std::vector<NodeId> nodes;
+  for (const SiteSpec& site : topology.sites) {
+    for (size_t index = 0; index < site.nodes.size(); ++index) {
+      nodes.push_back({site.id, static_cast<NodeIndex>(index)});
+    }
+  }
+  return nodes;
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/network_view.h"
+#include "storage/extent.h"
+
+namespace zephyr::storage {
+
+/// Remembers since when each node has been unreachable, and when it was seen to restart.
+class PeerTracker {
+ public:
+  struct Changes {
+    /// Nodes with a new boot id: their disks may be empty or stale.
+    HolderSet restarted_nodes;
+    /// Nodes that became unreachable.
+    HolderSet departed_nodes;
+  };
+
+  PeerTracker(const NetworkView& view, TimePoint now);
+
+  Changes update_peers(TimePoint now);
+
+  /// Empty for a reachable node. A node that was never seen counts from this node's start.
+  [[nodiscard]] std::optional<Duration> find_absence(NodeId node, TimePoint now) const;
+
+  /// `TimePoint::min()` if no restart was seen.
+  [[nodiscard]] TimePoint get_restart_time(NodeId node) const;
+
+ private:
+  struct Peer {
+    BootId boot_id{};
+    std::optional<TimePoint> departure_time;
+    TimePoint restart_time = TimePoint::min();
+  };
+
+  const NetworkView& view_;
+  TimePoint start_time_;
+  absl::btree_map<NodeId, Peer> peers_;
+};
+
+/// Every configured node, ascending within each site.
+std::vector<NodeId> list_all_nodes(const Topology& topology);
+
+}  // namespace zephyr::storage

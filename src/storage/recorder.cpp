@@ -1,0 +1,87 @@
+#include "storage/recorder.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// Where the edge chooses the indexes, each attempt of a start gets a range of this size (48 days
+/// of segments), because a new edge does not know how far the previous one got.
+constexpr uint32_t indexes_per_attempt = uint32_t{1} << 21;
+constexpr uint32_t max_attempt = UINT32_MAX / indexes_per_attempt;
+
+}  // namespace
+
+bool Recorder::start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
+                               const PublishOptions& options) {
+  const bool has_two_regions = context_.cells.get_cells().size() >= 2;
+  if (!options.record || !context_.config.is_recording_enabled || !has_two_regions ||
+      (!options.has_client_segments && epoch.attempt > max_attempt)) {
+    return false;
+  }
+  Segmenter::Sink sink = [this, publisher](uint32_t index, const SegmentBuilder& segment,
+                                           TimePoint now) {
+    const SegmentId id = recordings_.at(publisher).get_segment_id(index);
+    submit_segment(publisher, id, segment.encode_segment(id), now);
+  };
+  std::unique_ptr<Segmenter> segmenter;
+  if (options.has_client_segments) {
+    segmenter = std::make_unique<ClientSegmenter>(std::move(sink), discarded_count_);
+  } else {
+    segmenter = std::make_unique<KeyframeSegmenter>(
+        context_.config, epoch.attempt * indexes_per_attempt, std::move(sink));
+  }
+  recordings_.try_emplace(publisher, Recording{name, epoch, std::move(segmenter),
+                                               std::make_shared<SessionPlacement>()});
+  return true;
+}
+
+void Recorder::record_frame(const PublishFrame& frame, TimePoint now) {
+  if (const auto recording = recordings_.find(frame.publisher); recording != recordings_.end()) {
+    recording->second.segmenter->add_frame(frame, now);
+  }
+}
+
+Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now) {
+  const auto recording = recordings_.find(upload.publisher);
+  if (recording == recordings_.end()) {
+    return {};
+  }
+  const auto segment = parse_segment(upload.bytes);
+  if (!segment) {
+    return make_error("uploaded segment {} is invalid: {}", upload.index, segment.error().message);
+  }
+  const SegmentId id = recording->second.get_segment_id(upload.index);
+  if (segment->header.id != id) {
+    return make_error("uploaded segment has id {}; expected {} of stream {}",
+                      format_segment_id(segment->header.id), format_segment_id(id),
+                      recording->second.name.get_text());
+  }
+  submit_segment(upload.publisher, id, upload.bytes, now);
+  return {};
+}
+
+void Recorder::stop_recording(PublisherId publisher, TimePoint now) {
+  if (const auto recording = recordings_.find(publisher); recording != recordings_.end()) {
+    recording->second.segmenter->finish_session(now);
+    recordings_.erase(recording);
+  }
+}
+
+void Recorder::submit_segment(PublisherId publisher, const SegmentId& id, SharedBytes bytes,
+                              TimePoint now) {
+  const Recording& recording = recordings_.at(publisher);
+  const auto acknowledge_segment = [this, publisher, id] {
+    if (recordings_.contains(publisher)) {
+      listener_.on_segment_acknowledged({publisher, id});
+    }
+  };
+  replicator_.replicate_segment({recording.name, id, std::move(bytes)}, recording.placement,
+                                acknowledge_segment, now);
+}
+
+void Recorder::collect_metrics(MetricsSink& sink) const {
+  sink.add_gauge("storage_recordings", "Publishers that this node records.", recordings_.size());
+  sink.add_counter("storage_discarded_segments_total",
+                   "Client-chosen segments that were incomplete or too large.", discarded_count_);
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,253 @@
+#include "storage/replayer.h"
+
+#include "storage/segment_transfer.h"
+#include "wire/segment_format.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// Requests beyond these limits fail at once.
+constexpr size_t max_active_listings = 1024;
+constexpr size_t max_waiting_fetches = 16384;
+/// Further fetches wait, which bounds the buffers.
+constexpr size_t max_active_fetches = 128;
+/// Further lookups are not cached.
+constexpr size_t max_cached_streams = 4096;
+constexpr Duration cache_lifetime = 30s;
+constexpr Duration fetch_timeout = 10s;
+constexpr Duration fetch_retry_delay = 250ms;
+
+}  // namespace
+
+void Replayer::look_up_locations(const StreamName& name,
+                                 std::function<void(const Locations&, TimePoint)> callback,
+                                 TimePoint now) {
+  const auto handle_result = [this, stream = name.get_id(), callback = std::move(callback)](
+                                 std::optional<ExtentHolders> extents, TimePoint time) {
+    if (!extents) {
+      ++missing_quorum_count_;
+      callback(nullptr, time);
+      return;
+    }
+    const auto locations = std::make_shared<const ExtentHolders>(std::move(*extents));
+    if (location_cache_.size() < max_cached_streams &&
+        location_cache_.insert_or_assign(stream, locations).second) {
+      context_.timers.schedule_timer(time + cache_lifetime,
+                                     [this, stream](TimePoint) { location_cache_.erase(stream); });
+    }
+    callback(locations, time);
+  };
+  look_up_extents(context_, name, handle_result, now);
+}
+
+void Replayer::list_segments(const ListSegments& request, TimePoint now) {
+  if (active_listing_count_ >= max_active_listings) {
+    ++overflow_count_;
+    listener_.on_segments_listed(
+        {request.request,
+         make_error("this edge is serving its limit of {} segment listings; retry later",
+                    max_active_listings)});
+    return;
+  }
+  ++active_listing_count_;
+  look_up_locations(
+      request.name,
+      [this, request](const Locations& locations, TimePoint time) {
+        query_holders(std::make_shared<Listing>(Listing{request, locations}), time);
+      },
+      now);
+}
+
+void Replayer::query_holders(const std::shared_ptr<Listing>& listing, TimePoint now) {
+  HolderSet holders;
+  if (listing->locations) {
+    for (const auto& [id, extent_holders] : *listing->locations) {
+      holders.insert_all(extent_holders);
+    }
+  } else {
+    holders.insert_all(list_all_nodes(context_.view.get_topology()));
+  }
+  listing->pending_count = holders.size();
+  for (const NodeId holder : holders) {
+    request_page(listing, holder, {.stream = listing->request.name.get_id()}, now);
+  }
+  if (holders.size() == 0) {
+    finish_listing(*listing);
+  }
+}
+
+void Replayer::request_page(const std::shared_ptr<Listing>& listing, NodeId holder,
+                            const SegmentId& first, TimePoint now) {
+  const auto handle_reply = [this, listing, holder](const Reply& reply, TimePoint time) {
+    for (const pb::ListedSegment& segment : reply.response.segments()) {
+      const SegmentInfo info{from_proto(segment.id()), Duration(segment.duration_us()),
+                             segment.size_bytes()};
+      ListedSegment& listed =
+          listing->segments.try_emplace(info.id, ListedSegment{info, holder}).first->second;
+      listed.info.is_durable |= context_.are_in_different_regions(holder, listed.first_holder);
+    }
+    if (reply.response.has_next()) {
+      request_page(listing, holder, from_proto(reply.response.next()), time);
+      return;
+    }
+    if (!reply.is_ok()) {
+      listing->silent_holders.insert(holder);
+    }
+    if (--listing->pending_count == 0) {
+      finish_listing(*listing);
+    }
+  };
+  pb::Request request;
+  to_proto(first, request.mutable_list_segments()->mutable_first());
+  context_.rpc.start_call(holder, std::move(request), {}, {}, handle_reply, now);
+}
+
+std::optional<std::pair<NodeId, NodeId>> Replayer::find_silent_pair(const Listing& listing) const {
+  const auto share_extent = [&](NodeId first, NodeId second) {
+    return !listing.locations || std::ranges::any_of(*listing.locations, [&](const auto& extent) {
+      return extent.second.contains(first) && extent.second.contains(second);
+    });
+  };
+  for (const NodeId first : listing.silent_holders) {
+    for (const NodeId second : listing.silent_holders) {
+      if (context_.are_in_different_regions(first, second) && share_extent(first, second)) {
+        return std::pair(first, second);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void Replayer::finish_listing(const Listing& listing) {
+  --active_listing_count_;
+  if (const auto pair = find_silent_pair(listing)) {
+    const Topology& topology = context_.view.get_topology();
+    ++failed_count_;
+    listener_.on_segments_listed(
+        {listing.request.request,
+         make_error(
+             "the segment list of stream {} could be incomplete because the stores {} and {} "
+             "both did not answer; retry later",
+             listing.request.name.get_text(), topology.format_node(pair->first),
+             topology.format_node(pair->second))});
+    return;
+  }
+  std::vector<SegmentInfo> segments;
+  segments.reserve(listing.segments.size());
+  for (const auto& [id, listed] : listing.segments) {
+    segments.push_back(listed.info);
+  }
+  listener_.on_segments_listed({listing.request.request, std::move(segments)});
+}
+
+void Replayer::fetch_segment(const FetchSegment& request, TimePoint now) {
+  if (active_fetch_count_ < max_active_fetches) {
+    start_fetch(request, now);
+  } else if (waiting_fetches_.size() < max_waiting_fetches) {
+    waiting_fetches_.push_back(request);
+  } else {
+    ++overflow_count_;
+    listener_.on_segment_fetched(
+        {request.request,
+         make_error("this edge has its limit of {} waiting segment requests; retry "
+                    "later",
+                    max_waiting_fetches)});
+  }
+}
+
+void Replayer::start_fetch(const FetchSegment& request, TimePoint now) {
+  ++active_fetch_count_;
+  const auto fetch = std::make_shared<Fetch>(Fetch{request, now + fetch_timeout});
+  // The name decides which stream a client may read.
+  fetch->request.id.stream = request.name.get_id();
+  const auto cached = location_cache_.find(request.name.get_id());
+  if (cached != location_cache_.end() &&
+      cached->second->contains(get_extent_id(fetch->request.id))) {
+    start_round(fetch, cached->second, now);
+  } else {
+    start_round_with_lookup(fetch, now);
+  }
+}
+
+void Replayer::start_round_with_lookup(const std::shared_ptr<Fetch>& fetch, TimePoint now) {
+  look_up_locations(
+      fetch->request.name,
+      [this, fetch](const Locations& locations, TimePoint time) {
+        fetch->is_proof_of_absence = true;
+        start_round(fetch, locations, time);
+      },
+      now);
+}
+
+void Replayer::start_round(const std::shared_ptr<Fetch>& fetch, const Locations& locations,
+                           TimePoint now) {
+  const NetworkView& view = context_.view;
+  if (!locations) {
+    fetch->holders = list_all_nodes(view.get_topology());
+  } else if (const auto extent = locations->find(get_extent_id(fetch->request.id));
+             extent != locations->end()) {
+    fetch->holders.assign(extent->second.begin(), extent->second.end());
+  }
+  std::erase_if(fetch->holders, [&](NodeId node) { return !context_.find_region(node); });
+  std::ranges::stable_sort(fetch->holders, std::greater(), [&](NodeId node) {
+    return std::pair(node != view.get_local_node(),
+                     view.find_path_delay(node.site).value_or(Duration::max()));
+  });
+  try_next_holder(fetch, now);
+}
+
+void Replayer::try_next_holder(const std::shared_ptr<Fetch>& fetch, TimePoint now) {
+  const FetchSegment& request = fetch->request;
+  if (!fetch->holders.empty()) {
+    const NodeId holder = fetch->holders.back();
+    fetch->holders.pop_back();
+    const auto handle_result = [this, fetch](pb::Status status, const SharedBytes& bytes,
+                                             TimePoint time) {
+      if (status == pb::STATUS_OK) {
+        finish_fetch(*fetch, bytes, time);
+        return;
+      }
+      fetch->is_proof_of_absence &= status == pb::STATUS_NOT_FOUND;
+      try_next_holder(fetch, time);
+    };
+    download_segment(context_, holder, request.id, handle_result, now);
+  } else if (fetch->is_proof_of_absence) {
+    finish_fetch(*fetch,
+                 make_error("stream {} has no segment {}", request.name.get_text(),
+                            format_segment_id(request.id)),
+                 now);
+  } else if (now >= fetch->deadline) {
+    finish_fetch(*fetch,
+                 make_error("no reachable store has segment {} of stream {}; retry later",
+                            format_segment_id(request.id), request.name.get_text()),
+                 now);
+  } else {
+    context_.timers.schedule_timer(now + fetch_retry_delay, [this, fetch](TimePoint time) {
+      start_round_with_lookup(fetch, time);
+    });
+  }
+}
+
+void Replayer::finish_fetch(const Fetch& fetch, Result<SharedBytes> bytes, TimePoint now) {
+  --active_fetch_count_;
+  ++(bytes ? fetched_count_ : failed_count_);
+  listener_.on_segment_fetched({fetch.request.request, std::move(bytes)});
+  if (!waiting_fetches_.empty()) {
+    const FetchSegment next = std::move(waiting_fetches_.front());
+    waiting_fetches_.pop_front();
+    start_fetch(next, now);
+  }
+}
+
+void Replayer::collect_metrics(MetricsSink& sink) const {
+  sink.add_counter("storage_replayed_segments_total", "Segments fetched for this node's clients.",
+                   fetched_count_);
+  sink.add_counter("storage_failed_replay_requests_total", "Listings and fetches that failed.",
+                   failed_count_);
+  sink.add_counter("storage_refused_replay_requests_total",
+                   "Listings and fetches refused at the concurrency limit.", overflow_count_);
+  sink.add_counter("storage_lookups_without_quorum_total", "Lookups that had to ask every store.",
+                   missing_quorum_count_);
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "storage/index_client.h"
+#include "storage/storage.h"
+
+namespace zephyr::storage {
+
+/// Lists and fetches a stream's segments for this node's clients, wherever they are stored.
+class Replayer {
+ public:
+  Replayer(StorageContext& context, StorageListener& listener)
+      : context_(context), listener_(listener) {}
+
+  void list_segments(const ListSegments& request, TimePoint now);
+  void fetch_segment(const FetchSegment& request, TimePoint now);
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  /// Empty if the index had no quorum, in which case any node may be a holder.
+  using Locations = std::shared_ptr<const ExtentHolders>;
+
+  struct ListedSegment {
+    SegmentInfo info;
+    NodeId first_holder;
+  };
+
+  struct Listing {
+    ListSegments request;
+    Locations locations;
+    absl::btree_map<SegmentId, ListedSegment> segments;
+    HolderSet silent_holders;
+    size_t pending_count = 0;
+  };
+
+  struct Fetch {
+    FetchSegment request;
+    TimePoint deadline;
+    /// The holders that this round has not tried yet; the nearest is last.
+    std::vector<NodeId> holders;
+    /// This round's holders come from a new lookup, and all that were tried said "not found".
+    bool is_proof_of_absence = false;
+  };
+
+  void look_up_locations(const StreamName& name,
+                         std::function<void(const Locations&, TimePoint)> callback, TimePoint now);
+  void query_holders(const std::shared_ptr<Listing>& listing, TimePoint now);
+  void request_page(const std::shared_ptr<Listing>& listing, NodeId holder, const SegmentId& first,
+                    TimePoint now);
+  void finish_listing(const Listing& listing);
+  /// Returns two silent holders of one extent in different regions, which could hide a segment.
+  [[nodiscard]] std::optional<std::pair<NodeId, NodeId>> find_silent_pair(
+      const Listing& listing) const;
+
+  void start_fetch(const FetchSegment& request, TimePoint now);
+  void start_round_with_lookup(const std::shared_ptr<Fetch>& fetch, TimePoint now);
+  void start_round(const std::shared_ptr<Fetch>& fetch, const Locations& locations, TimePoint now);
+  void try_next_holder(const std::shared_ptr<Fetch>& fetch, TimePoint now);
+  void finish_fetch(const Fetch& fetch, Result<SharedBytes> bytes, TimePoint now);
+
+  StorageContext& context_;
+  StorageListener& listener_;
+  /// Recent lookups; a fetch that misses with these looks the stream up again.
+  absl::btree_map<StreamId, Locations> location_cache_;
+  size_t active_listing_count_ = 0;
+  size_t active_fetch_count_ = 0;
+  std::deque<FetchSegment> waiting_fetches_;
+  uint64_t fetched_count_ = 0;
+  uint64_t failed_count_ = 0;
+  uint64_t overflow_count_ = 0;
+  uint64_t missing_quorum_count_ = 0;
+};
+
+}  // namespace zephyr::storage

@@ -1,0 +1,233 @@
+#include "storage/rpc_endpoint.h"
+
+#include "base/byte_codec.h"
+#include "wire/common_codec.h"
+
+namespace zephyr::storage {
+namespace {
+
+constexpr uint32_t protocol_version = 1;
+
+constexpr size_t min_window_bytes = size_t{256} << 10;
+constexpr size_t initial_window_bytes = size_t{8} << 20;
+constexpr size_t max_window_bytes = size_t{64} << 20;
+/// Replay and repair start no chunk above this, so new segments never queue far behind them.
+constexpr size_t background_window_bytes = size_t{4} << 20;
+
+/// Larger messages must not compete with live media.
+constexpr size_t max_control_message_bytes = size_t{4} << 10;
+
+/// A call without segment bytes waits this long for an unreachable node, because the view of a
+/// node that has just started is incomplete.
+constexpr Duration absence_timeout = 2s;
+
+}  // namespace
+
+RpcEndpoint::RpcEndpoint(BootId boot_id, const NetworkView& view, const PeerTracker& peers,
+                         MessageSender& sender, TimerQueue& timers, RequestHandler handler)
+    : boot_id_(boot_id),
+      view_(view),
+      peers_(peers),
+      sender_(sender),
+      timers_(timers),
+      handler_(std::move(handler)),
+      next_call_id_(mix_bits(std::to_underlying(boot_id)) >> 1) {}
+
+CallId RpcEndpoint::start_call(NodeId destination, pb::Request request, SharedBytes attachment,
+                               const CallOptions& options, ReplyCallback callback, TimePoint now) {
+  const auto id = static_cast<CallId>(next_call_id_++);
+  Call& call = calls_[id] = {.destination = destination,
+                             .attachment = std::move(attachment),
+                             .options = options,
+                             .callback = std::move(callback)};
+  call.envelope.set_version(protocol_version);
+  call.envelope.set_call_id(std::to_underlying(id));
+  *call.envelope.mutable_request() = std::move(request);
+  if (destination == view_.get_local_node()) {
+    call.options.transfer_bytes = 0;
+  }
+  if (call.options.transfer_bytes == 0) {
+    call.deadline = now + options.timeout;
+    transmit_request(id, now);
+  } else {
+    get_window(destination).queues[std::to_underlying(options.priority)].push_back(id);
+    fill_window(destination, now);
+  }
+  return id;
+}
+
+void RpcEndpoint::cancel_call(CallId id, TimePoint now) {
+  const auto node = calls_.extract(id);
+  if (node.empty()) {
+    return;
+  }
+  const Call& call = node.mapped();
+  timers_.cancel_timer(call.timer);
+  if (call.options.transfer_bytes == 0) {
+    return;
+  }
+  Window& window = get_window(call.destination);
+  window.in_flight_bytes -= call.deadline ? call.options.transfer_bytes : 0;
+  // Deferred, so that cancelling a transfer does not transmit its own queued chunks.
+  if (!std::exchange(window.is_fill_scheduled, true)) {
+    timers_.schedule_timer(now, [this, destination = call.destination](TimePoint time) {
+      get_window(destination).is_fill_scheduled = false;
+      fill_window(destination, time);
+    });
+  }
+}
+
+void RpcEndpoint::send_response(const Caller& caller, pb::Response response, SharedBytes attachment,
+                                TimePoint now) {
+  if (caller.node == view_.get_local_node()) {
+    timers_.schedule_timer(
+        now, [this, id = caller.call,
+              reply = Reply{std::move(response), std::move(attachment), boot_id_}](TimePoint time) {
+          finish_call(id, reply, time);
+        });
+    return;
+  }
+  pb::Envelope envelope;
+  envelope.set_version(protocol_version);
+  envelope.set_call_id(std::to_underlying(caller.call));
+  envelope.set_boot_id(std::to_underlying(boot_id_));
+  *envelope.mutable_response() = std::move(response);
+  send_envelope(caller.node, envelope, attachment.get_span(), now);
+}
+
+void RpcEndpoint::send_status(const Caller& caller, pb::Status status, TimePoint now) {
+  pb::Response response;
+  response.set_status(status);
+  send_response(caller, std::move(response), {}, now);
+}
+
+void RpcEndpoint::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
+  ByteReader reader(payload);
+  auto envelope = parse_message<pb::Envelope>(reader.read_length_prefixed());
+  if (!envelope || envelope->version() != protocol_version) {
+    ++invalid_message_count_;
+    return;
+  }
+  const auto id = static_cast<CallId>(envelope->call_id());
+  const SharedBytes attachment(nullptr, reader.get_remaining());
+  if (envelope->has_request()) {
+    handler_({source, id}, envelope->request(), attachment, now);
+    return;
+  }
+  const auto call = calls_.find(id);
+  if (call == calls_.end() || call->second.destination != source) {
+    return;
+  }
+  if (const size_t bytes = call->second.options.transfer_bytes; bytes != 0) {
+    if (Window& window = get_window(source); window.in_flight_bytes * 2 > window.limit_bytes) {
+      window.limit_bytes = std::min(window.limit_bytes + bytes / 4, max_window_bytes);
+    }
+  }
+  finish_call(id,
+              {std::move(*envelope->mutable_response()), attachment,
+               static_cast<BootId>(envelope->boot_id())},
+              now);
+}
+
+void RpcEndpoint::handle_departures(const HolderSet& nodes, TimePoint now) {
+  for (const auto& [id, call] : calls_) {
+    if (call.options.transfer_bytes != 0 && nodes.contains(call.destination)) {
+      timers_.schedule_timer(now, [this, id](TimePoint time) { finish_call(id, {}, time); });
+    }
+  }
+}
+
+void RpcEndpoint::collect_metrics(MetricsSink& sink) const {
+  sink.add_gauge("storage_calls", "Storage calls that await a response.", calls_.size());
+  sink.add_counter("storage_call_retries_total", "Storage requests sent again.", retry_count_);
+  sink.add_counter("storage_invalid_messages_total",
+                   "Storage messages that were malformed or of another version.",
+                   invalid_message_count_);
+}
+
+RpcEndpoint::Window& RpcEndpoint::get_window(NodeId destination) {
+  return windows_.try_emplace(destination, initial_window_bytes).first->second;
+}
+
+void RpcEndpoint::fill_window(NodeId destination, TimePoint now) {
+  Window& window = get_window(destination);
+  size_t limit_bytes = window.limit_bytes;
+  for (std::deque<CallId>& queue : window.queues) {
+    while (!queue.empty() && window.in_flight_bytes < limit_bytes) {
+      const auto call = calls_.find(queue.front());
+      queue.pop_front();
+      if (call != calls_.end()) {
+        window.in_flight_bytes += call->second.options.transfer_bytes;
+        call->second.deadline = now + call->second.options.timeout;
+        transmit_request(call->first, now);
+      }
+    }
+    limit_bytes = std::min(limit_bytes, background_window_bytes);
+  }
+}
+
+void RpcEndpoint::transmit_request(CallId id, TimePoint now) {
+  Call& call = calls_.at(id);
+  const bool is_transfer = call.options.transfer_bytes != 0;
+  const auto absence = peers_.find_absence(call.destination, now);
+  if (absence && (is_transfer || *absence >= absence_timeout)) {
+    call.deadline = now;
+  } else if (call.destination == view_.get_local_node()) {
+    timers_.schedule_timer(
+        now, [this, caller = Caller{call.destination, id}, request = call.envelope.request(),
+              attachment = call.attachment](TimePoint time) {
+          handler_(caller, request, attachment, time);
+        });
+  } else {
+    send_envelope(call.destination, call.envelope, call.attachment.get_span(), now);
+  }
+  call.timer = timers_.schedule_timer(
+      std::min(*call.deadline, now + get_retry_interval(call.destination, is_transfer)),
+      [this, id](TimePoint time) { retry_call(id, time); });
+}
+
+void RpcEndpoint::retry_call(CallId id, TimePoint now) {
+  const Call& call = calls_.at(id);
+  if (now >= *call.deadline) {
+    finish_call(id, {}, now);
+    return;
+  }
+  if (call.options.transfer_bytes != 0) {
+    if (Window& window = get_window(call.destination); now >= window.next_reduction_time) {
+      window.limit_bytes = std::max(window.limit_bytes / 2, min_window_bytes);
+      window.next_reduction_time = now + get_retry_interval(call.destination, true);
+    }
+  }
+  ++retry_count_;
+  transmit_request(id, now);
+}
+
+void RpcEndpoint::finish_call(CallId id, const Reply& reply, TimePoint now) {
+  if (const auto call = calls_.find(id); call != calls_.end()) {
+    const ReplyCallback callback = std::move(call->second.callback);
+    cancel_call(id, now);
+    callback(reply, now);
+  }
+}
+
+void RpcEndpoint::send_envelope(NodeId destination, const pb::Envelope& envelope,
+                                ByteSpan attachment, TimePoint now) {
+  const Bytes header = serialize_message(envelope);
+  Bytes payload;
+  payload.reserve(sizeof(uint64_t) + header.size() + attachment.size());
+  ByteWriter writer(payload);
+  writer.write_length_prefixed(header);
+  writer.write_bytes(attachment);
+  const bool is_bulk = !attachment.empty() || header.size() > max_control_message_bytes;
+  sender_.send_message(destination, Service::storage, std::move(payload),
+                       {.traffic_class = is_bulk ? TrafficClass::storage : TrafficClass::control,
+                        .lifetime = get_retry_interval(destination, true)},
+                       now);
+}
+
+Duration RpcEndpoint::get_retry_interval(NodeId destination, bool is_transfer) const {
+  // The links repair packet loss, so a retry is needed only after a failure or an overflow.
+  return (is_transfer ? 1s : 250ms) + 4 * view_.find_path_delay(destination.site).value_or(0ms);
+}
+
+}  // namespace zephyr::storage

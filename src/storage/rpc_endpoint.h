@@ -1,0 +1,115 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+
+#include "base/message_sender.h"
+#include "base/metrics.h"
+#include "storage/peer_tracker.h"
+#include "storage/timer_queue.h"
+
+namespace zephyr::storage {
+
+enum class CallId : uint64_t {};
+
+/// The order in which transfers to one node get its window.
+enum class TransferPriority : uint8_t { recording, replay, repair };
+
+struct CallOptions {
+  /// From the first transmission.
+  Duration timeout = 3s;
+  /// The segment bytes that the request or its response carries. A call with a nonzero value waits
+  /// for room in the destination's window, and fails as soon as the destination is unreachable.
+  size_t transfer_bytes = 0;
+  TransferPriority priority = TransferPriority::recording;
+};
+
+/// A call that fails gets the default value, whose status is `STATUS_UNAVAILABLE`.
+/// A remote reply's attachment is valid only while the callback runs.
+struct Reply {
+  pb::Response response;
+  SharedBytes attachment;
+  BootId boot_id{};
+
+  [[nodiscard]] bool is_ok() const { return response.status() == pb::STATUS_OK; }
+};
+
+/// Where to send the response to a request.
+struct Caller {
+  NodeId node;
+  CallId call{};
+};
+
+/// Request-response calls over unreliable messages, with retries and a congestion window for each
+/// destination. A request can be handled more than once, so every handler is idempotent. Calls to
+/// the local node share their attachments instead of copying them. Callers bound their own calls.
+class RpcEndpoint {
+ public:
+  using ReplyCallback = std::function<void(const Reply& reply, TimePoint now)>;
+  using RequestHandler = std::function<void(const Caller& caller, const pb::Request& request,
+                                            const SharedBytes& attachment, TimePoint now)>;
+
+  RpcEndpoint(BootId boot_id, const NetworkView& view, const PeerTracker& peers,
+              MessageSender& sender, TimerQueue& timers, RequestHandler handler);
+
+  /// `callback` runs once, after this function has returned, unless the call is cancelled.
+  CallId start_call(NodeId destination, pb::Request request, SharedBytes attachment,
+                    const CallOptions& options, ReplyCallback callback, TimePoint now);
+  /// Does nothing if the call has finished.
+  void cancel_call(CallId id, TimePoint now);
+
+  void send_response(const Caller& caller, pb::Response response, SharedBytes attachment,
+                     TimePoint now);
+  void send_status(const Caller& caller, pb::Status status, TimePoint now);
+
+  /// A remote request's attachment is valid only while its handler runs.
+  void handle_message(NodeId source, ByteSpan payload, TimePoint now);
+  void handle_departures(const HolderSet& nodes, TimePoint now);
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  struct Call {
+    NodeId destination;
+    pb::Envelope envelope;
+    SharedBytes attachment;
+    CallOptions options;
+    ReplyCallback callback;
+    /// Empty while the call waits for the window.
+    std::optional<TimePoint> deadline;
+    TimerQueue::TimerId timer;
+  };
+
+  struct Window {
+    size_t limit_bytes;
+    size_t in_flight_bytes = 0;
+    TimePoint next_reduction_time = TimePoint::min();
+    bool is_fill_scheduled = false;
+    /// Indexed by `TransferPriority`; may hold cancelled calls.
+    std::array<std::deque<CallId>, 3> queues;
+  };
+
+  Window& get_window(NodeId destination);
+  void fill_window(NodeId destination, TimePoint now);
+  void transmit_request(CallId id, TimePoint now);
+  void retry_call(CallId id, TimePoint now);
+  void finish_call(CallId id, const Reply& reply, TimePoint now);
+  void send_envelope(NodeId destination, const pb::Envelope& envelope, ByteSpan attachment,
+                     TimePoint now);
+  [[nodiscard]] Duration get_retry_interval(NodeId destination, bool is_transfer) const;
+
+  BootId boot_id_;
+  const NetworkView& view_;
+  const PeerTracker& peers_;
+  MessageSender& sender_;
+  TimerQueue& timers_;
+  RequestHandler handler_;
+  /// Starts at a value derived from the boot id, so a reply to an earlier boot matches no call.
+  uint64_t next_call_id_;
+  std::map<CallId, Call> calls_;
+  std::map<NodeId, Window> windows_;
+  uint64_t retry_count_ = 0;
+  uint64_t invalid_message_count_ = 0;
+};
+
+}  // namespace zephyr::storage

@@ -1,0 +1,282 @@
+#include "storage/segment_log.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <map>
+#include <variant>
+
+#include "storage/log_file.h"
+
+namespace zephyr {
+namespace {
+
+using storage::LogFile;
+
+/// A `DiskLocation` is a file number above this many bits of block index.
+constexpr int block_index_bits = 28;
+/// Bounds the delay of a write that is queued behind others.
+constexpr uint64_t max_group_bytes = uint64_t{64} << 20;
+
+DiskLocation pack_location(uint64_t file_number, uint64_t offset) {
+  return static_cast<DiskLocation>(file_number << block_index_bits |
+                                   offset / storage::log_block_bytes);
+}
+
+uint64_t get_file_number(DiskLocation location) {
+  return std::to_underlying(location) >> block_index_bits;
+}
+
+uint64_t get_file_offset(DiskLocation location) {
+  return std::to_underlying(location) % (uint64_t{1} << block_index_bits) *
+         storage::log_block_bytes;
+}
+
+class SegmentLog final : public SegmentDisk {
+ public:
+  SegmentLog(std::filesystem::path directory, const SegmentLogConfig& config, PostCompletion post)
+      : directory_(std::move(directory)),
+        config_(config),
+        post_(std::move(post)),
+        writer_("segment-write", [this](std::vector<Change>& batch) { apply_changes(batch); }),
+        reader_("segment-read", [this](std::vector<Read>& batch) { apply_reads(batch); }) {
+    create_synced_directory(directory_);
+  }
+
+  void scan_segments(const Visitor& visitor) override {
+    for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+      if (uint64_t number = 0; entry.path().extension() == ".log" &&
+                               absl::SimpleAtoi(entry.path().stem().string(), &number) &&
+                               entry.path() == get_path(number)) {
+        record_counts_[number] = 0;
+        file_number_ = std::max(file_number_, number);
+      }
+    }
+    std::vector<std::pair<SegmentRecord, DiskLocation>> records;
+    for (auto& [number, record_count] : record_counts_) {
+      // A file is synced before its successor exists, so only the newest can be torn or unsynced.
+      const bool is_newest = number == file_number_;
+      LogFile file = get_value_or_throw(LogFile::open_file(get_path(number)));
+      file.scan_records(is_newest, [&](const SegmentRecord& record, uint64_t offset) {
+        records.emplace_back(record, pack_location(number, offset));
+        ++record_count;
+      });
+      if (is_newest) {
+        get_value_or_throw(file.sync_records());
+      }
+    }
+    remove_empty_files();
+    update_writability(check_free_space(0));
+    writer_.enable_idle_batches();
+    // The visitor may erase segments, and from then on the writer thread owns the file table.
+    for (const auto& [record, location] : records) {
+      visitor(record, location);
+    }
+  }
+
+  void write_segment(SegmentRecord record, SharedBytes bytes, WriteCallback callback) override {
+    writer_.submit_operation(Write{std::move(record), std::move(bytes), std::move(callback)});
+  }
+
+  void read_segment(DiskRange range, ReadCallback callback) override {
+    reader_.submit_operation({range, std::move(callback)});
+  }
+
+  void erase_segments(std::vector<DiskRange> ranges) override {
+    writer_.submit_operation(std::move(ranges));
+  }
+
+  [[nodiscard]] bool is_writable() const override { return is_writable_; }
+
+ private:
+  struct Write {
+    SegmentRecord record;
+    SharedBytes bytes;
+    WriteCallback callback;
+  };
+  using Change = std::variant<Write, std::vector<DiskRange>>;
+
+  struct Read {
+    DiskRange range;
+    ReadCallback callback;
+  };
+
+  [[nodiscard]] std::filesystem::path get_path(uint64_t file_number) const {
+    return directory_ / fmt::format("{:010}.log", file_number);
+  }
+
+  void apply_changes(std::vector<Change>& batch) {
+    std::vector<Write> group;
+    uint64_t group_bytes = 0;
+    for (Change& change : batch) {
+      if (auto* write = std::get_if<Write>(&change)) {
+        group_bytes += write->bytes.size();
+        group.push_back(std::move(*write));
+      }
+      if (group_bytes >= max_group_bytes || (&change == &batch.back() && !group.empty())) {
+        commit_group(std::exchange(group, {}), std::exchange(group_bytes, 0));
+      }
+    }
+    for (const Change& change : batch) {
+      if (const auto* ranges = std::get_if<std::vector<DiskRange>>(&change)) {
+        erase_ranges(*ranges);
+      }
+    }
+    if (batch.empty() && !is_writable_) {
+      update_writability(append_group({}, 0));
+    }
+  }
+
+  void commit_group(std::vector<Write> group, uint64_t group_bytes) {
+    auto locations = append_group(group, group_bytes);
+    update_writability(locations);
+    post_([writes = std::move(group), locations = std::move(locations)](TimePoint now) {
+      for (size_t index = 0; index < writes.size(); ++index) {
+        writes[index].callback(locations ? Result<DiskLocation>((*locations)[index])
+                                         : std::unexpected(locations.error()),
+                               now);
+      }
+    });
+  }
+
+  /// Writes the records with one sync.
+  Result<std::vector<DiskLocation>> append_group(const std::vector<Write>& group,
+                                                 uint64_t group_bytes) {
+    Result<void> result = check_free_space(group_bytes);
+    if (result && (!file_ || file_->get_size() >= config_.max_file_bytes)) {
+      result = start_file();
+    }
+    if (!result) {
+      return std::unexpected(result.error());
+    }
+    const uint64_t synced_bytes = file_->get_size();
+    std::vector<DiskLocation> locations;
+    for (const Write& write : group) {
+      const auto offset = file_->append_record(write.record, write.bytes.get_span());
+      if (!offset) {
+        result = std::unexpected(offset.error());
+        break;
+      }
+      locations.push_back(pack_location(file_number_, *offset));
+    }
+    if (result = result ? file_->sync_records() : result; !result) {
+      // If this fails too, the scrubber and every read still verify the abandoned records.
+      std::ignore = file_->truncate_file(synced_bytes);
+      file_.reset();
+      return std::unexpected(result.error());
+    }
+    record_counts_[file_number_] += group.size();
+    return locations;
+  }
+
+  Result<void> start_file() {
+    file_.reset();
+    remove_empty_files();
+    record_counts_[++file_number_] = 0;
+    auto file = LogFile::create_file(get_path(file_number_));
+    if (!file) {
+      return std::unexpected(file.error());
+    }
+    file_ = std::move(*file);
+    return {};
+  }
+
+  [[nodiscard]] Result<void> check_free_space(uint64_t needed_bytes) const {
+    std::error_code error;
+    const uint64_t free_bytes = std::filesystem::space(directory_, error).available;
+    if (error) {
+      return make_error("cannot read the free space of {}: {}", directory_.string(),
+                        error.message());
+    }
+    // The margin keeps a nearly full disk from flapping between the two states.
+    const uint64_t margin_bytes = is_writable_ ? 0 : max_group_bytes;
+    if (free_bytes < config_.min_free_bytes + needed_bytes + margin_bytes) {
+      return make_error("{} has {} free bytes, and min_free_bytes is {}", directory_.string(),
+                        free_bytes, config_.min_free_bytes);
+    }
+    return {};
+  }
+
+  template <typename Value>
+  void update_writability(const Result<Value>& result) {
+    if (is_writable_.exchange(result.has_value()) != result.has_value()) {
+      if (result) {
+        spdlog::info("the segment log in {} accepts writes again", directory_.string());
+      } else {
+        spdlog::error("the segment log refuses writes: {}", result.error().message);
+      }
+      // Wakes the core thread, which advertises the new state.
+      post_([](TimePoint) {});
+    }
+  }
+
+  void erase_ranges(const std::vector<DiskRange>& ranges) {
+    for (const DiskRange& range : ranges) {
+      const uint64_t number = get_file_number(range.location);
+      --record_counts_.at(number);
+      auto file = LogFile::open_file(get_path(number));
+      const auto result =
+          file ? file->erase_record(get_file_offset(range.location), range.size_bytes)
+               : std::unexpected(file.error());
+      if (!result) {
+        spdlog::warn("an erased segment still occupies space: {}", result.error().message);
+      }
+    }
+    remove_empty_files();
+  }
+
+  void remove_empty_files() {
+    std::erase_if(record_counts_, [this](const auto& entry) {
+      const auto [number, record_count] = entry;
+      if (record_count != 0 || (file_ && number == file_number_)) {
+        return false;
+      }
+      std::error_code error;
+      std::filesystem::remove(get_path(number), error);
+      return !error;
+    });
+  }
+
+  void apply_reads(std::vector<Read>& batch) const {
+    for (Read& read : batch) {
+      post_([callback = std::move(read.callback), bytes = read_range(read.range)](TimePoint now) {
+        callback(bytes, now);
+      });
+    }
+  }
+
+  [[nodiscard]] Result<SharedBytes> read_range(const DiskRange& range) const {
+    const std::filesystem::path path = get_path(get_file_number(range.location));
+    const auto file = LogFile::open_file(path);
+    if (file) {
+      return file->read_segment(get_file_offset(range.location), range.size_bytes);
+    }
+    std::error_code error;
+    const bool is_deleted = !std::filesystem::exists(path, error) && !error;
+    return is_deleted ? Result<SharedBytes>(SharedBytes()) : std::unexpected(file.error());
+  }
+
+  const std::filesystem::path directory_;
+  const SegmentLogConfig config_;
+  const PostCompletion post_;
+  std::atomic<bool> is_writable_ = true;
+
+  // Owned by the writer thread once `scan_segments` has read the directory.
+  std::map<uint64_t, uint64_t> record_counts_;
+  uint64_t file_number_ = 0;
+  /// Each boot appends to a new file.
+  std::optional<LogFile> file_;
+
+  DiskThread<Change> writer_;
+  DiskThread<Read> reader_;
+};
+
+}  // namespace
+
+std::unique_ptr<SegmentDisk> open_segment_log(const std::filesystem::path& directory,
+                                              const SegmentLogConfig& config, PostCompletion post) {
+  return std::make_unique<SegmentLog>(directory, config, std::move(post));
+}
+
+}  // namespace zephyr

@@ -1,0 +1,246 @@
+#include "storage/segment_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "wire/segment_format.h"
+
+namespace zephyr::storage {
+namespace {
+
+constexpr std::string_view eviction_horizon_key = "storage/1/eviction_horizon";
+/// Beyond this a slow disk refuses writes, and the senders choose another store.
+constexpr uint64_t max_pending_write_bytes = uint64_t{512} << 20;
+constexpr Duration retention_interval = 1s;
+/// Bounds the work of one retention step on the core thread.
+constexpr int max_erased_extents_per_step = 256;
+constexpr Duration first_scrub_delay = 10s;
+/// A disk read costs at least as much as this many bytes.
+constexpr uint64_t min_scrub_cost_bytes = uint64_t{64} << 10;
+
+}  // namespace
+
+SegmentStore::SegmentStore(StorageContext& context, SegmentDisk& disk, ChangeCallback report_change,
+                           TimePoint now)
+    : context_(context),
+      disk_(disk),
+      report_change_(std::move(report_change)),
+      eviction_horizon_(
+          load_duration(context.metadata, eviction_horizon_key).value_or(Duration::min())) {
+  context_.uptime.raise_uptime(std::max<Duration>(eviction_horizon_, 0s), now);
+  disk_.scan_segments([&](const SegmentRecord& record, DiskLocation location) {
+    // A crash undid the erasure of the earlier, corrupt copy.
+    if (find_segment(record.id) != nullptr) {
+      remove_segment(record.id);
+    }
+    insert_segment(record, location);
+    context_.uptime.raise_uptime(record.recorded_uptime, now);
+  });
+  context_.timers.schedule_timer(now + retention_interval,
+                                 [this](TimePoint time) { apply_retention(time); });
+  if (context_.config.scrub_bytes_per_second != 0) {
+    context_.timers.schedule_timer(now + first_scrub_delay,
+                                   [this](TimePoint time) { scrub_segment({}, time); });
+  }
+}
+
+pb::Status SegmentStore::check_segment(const SegmentId& id, uint32_t size_bytes,
+                                       uint32_t checksum) const {
+  const StoredSegment* segment = find_segment(id);
+  if (segment == nullptr) {
+    return pb::STATUS_NOT_FOUND;
+  }
+  const bool is_equal = segment->checksum == checksum && segment->range.size_bytes == size_bytes;
+  return is_equal ? pb::STATUS_OK : pb::STATUS_CONFLICT;
+}
+
+bool SegmentStore::try_join_write(const SegmentId& id, uint32_t checksum, StatusCallback callback) {
+  const auto write = pending_writes_.find(id);
+  if (write == pending_writes_.end() || write->second.checksum != checksum) {
+    return false;
+  }
+  write->second.callbacks.push_back(std::move(callback));
+  return true;
+}
+
+void SegmentStore::write_segment(const SegmentRecord& record, SharedBytes bytes,
+                                 StatusCallback callback, TimePoint now) {
+  if (const pb::Status status = check_segment(record.id, record.size_bytes, record.checksum);
+      status != pb::STATUS_NOT_FOUND) {
+    callback(status, now);
+    return;
+  }
+  if (try_join_write(record.id, record.checksum, callback)) {
+    return;
+  }
+  if (!disk_.is_writable() || pending_writes_.contains(record.id) ||
+      pending_write_bytes_ + bytes.size() > max_pending_write_bytes) {
+    ++refused_write_count_;
+    callback(pb::STATUS_UNAVAILABLE, now);
+    return;
+  }
+  pending_writes_[record.id] = {record.checksum, {std::move(callback)}};
+  pending_write_bytes_ += record.size_bytes;
+  disk_.write_segment(record, std::move(bytes),
+                      [this, record](const Result<DiskLocation>& location, TimePoint time) {
+                        finish_write(record, location, time);
+                      });
+}
+
+void SegmentStore::finish_write(const SegmentRecord& record, const Result<DiskLocation>& location,
+                                TimePoint now) {
+  pending_write_bytes_ -= record.size_bytes;
+  const PendingWrite write = std::move(pending_writes_.extract(record.id).mapped());
+  if (location) {
+    insert_segment(record, *location);
+    report_change_(get_extent_id(record.id), ExtentChange::segment_written, now);
+  } else {
+    ++refused_write_count_;
+  }
+  for (const StatusCallback& callback : write.callbacks) {
+    callback(location ? pb::STATUS_OK : pb::STATUS_UNAVAILABLE, now);
+  }
+}
+
+void SegmentStore::load_segment(const SegmentId& id, LoadCallback callback, TimePoint now) {
+  const StoredSegment* segment = find_segment(id);
+  if (segment == nullptr) {
+    callback(pb::STATUS_NOT_FOUND, {}, now);
+    return;
+  }
+  disk_.read_segment(
+      segment->range, [this, id, expected = *segment, callback = std::move(callback)](
+                          const Result<SharedBytes>& bytes, TimePoint time) {
+        if (!bytes) {
+          callback(pb::STATUS_UNAVAILABLE, {}, time);
+          return;
+        }
+        const auto header = verify_segment(bytes->get_span());
+        if (header && header->id == id && header->checksum == expected.checksum) {
+          callback(pb::STATUS_OK, *bytes, time);
+          return;
+        }
+        // Retention or another read may have removed this copy in the meantime.
+        if (const StoredSegment* current = find_segment(id);
+            current != nullptr && current->range.location == expected.range.location) {
+          spdlog::warn("dropping the corrupt copy of segment {} of stream {}",
+                       format_segment_id(id), find_extent(get_extent_id(id))->name.get_text());
+          ++corrupt_segment_count_;
+          remove_segment(id);
+          report_change_(get_extent_id(id), ExtentChange::segment_lost, time);
+        }
+        callback(pb::STATUS_NOT_FOUND, {}, time);
+      });
+}
+
+bool SegmentStore::is_expired(Duration age, TimePoint now) const {
+  return age >= context_.config.retention_age ||
+         (context_.config.retention_bytes != 0 &&
+          context_.uptime.get_uptime(now) - age <= eviction_horizon_);
+}
+
+const StoredExtent* SegmentStore::find_extent(const ExtentId& id) const {
+  const auto extent = extents_.find(id);
+  return extent == extents_.end() ? nullptr : &extent->second;
+}
+
+void SegmentStore::collect_metrics(MetricsSink& sink) const {
+  sink.add_gauge("storage_stored_bytes", "Segment bytes on this node's disk.", stored_bytes_);
+  sink.add_gauge("storage_stored_segments", "Segments on this node's disk.", stored_segment_count_);
+  sink.add_gauge("storage_disk_writable", "0 while the disk is full or failing.", is_writable());
+  sink.add_counter("storage_refused_writes_total",
+                   "Segment writes that a full, failing or slow disk refused.",
+                   refused_write_count_);
+  sink.add_counter("storage_corrupt_segments_total", "Stored copies that failed their checksum.",
+                   corrupt_segment_count_);
+  sink.add_counter("storage_expired_extents_total", "Extents that retention deleted.",
+                   expired_extent_count_);
+}
+
+const StoredSegment* SegmentStore::find_segment(const SegmentId& id) const {
+  const StoredExtent* extent = find_extent(get_extent_id(id));
+  if (extent == nullptr) {
+    return nullptr;
+  }
+  const auto segment = extent->segments.find(id.index);
+  return segment == extent->segments.end() ? nullptr : &segment->second;
+}
+
+void SegmentStore::insert_segment(const SegmentRecord& record, DiskLocation location) {
+  const ExtentId id = get_extent_id(record.id);
+  StoredExtent& extent = extents_[id];
+  extent.name = record.name;
+  extent.segments[record.id.index] = {
+      {location, record.size_bytes}, record.checksum, record.duration, record.recorded_uptime};
+  extents_by_age_.erase({extent.newest_uptime, id});
+  extent.newest_uptime = std::max(extent.newest_uptime, record.recorded_uptime);
+  extents_by_age_.emplace(extent.newest_uptime, id);
+  stored_bytes_ += record.size_bytes;
+  ++stored_segment_count_;
+}
+
+void SegmentStore::remove_segment(const SegmentId& id) {
+  const DiskRange range = extents_.at(get_extent_id(id)).segments.extract(id.index).mapped().range;
+  stored_bytes_ -= range.size_bytes;
+  --stored_segment_count_;
+  disk_.erase_segments({range});
+}
+
+void SegmentStore::apply_retention(TimePoint now) {
+  const StorageConfig& config = context_.config;
+  const Duration previous_horizon = eviction_horizon_;
+  std::vector<DiskRange> ranges;
+  for (int count = 0; count < max_erased_extents_per_step && !extents_by_age_.empty(); ++count) {
+    const auto [newest_uptime, id] = *extents_by_age_.begin();
+    if (config.retention_bytes != 0 && stored_bytes_ > config.retention_bytes) {
+      eviction_horizon_ = std::max(eviction_horizon_, newest_uptime);
+    } else if (context_.uptime.get_uptime(now) - newest_uptime < config.retention_age) {
+      break;
+    }
+    for (const auto& [index, segment] : extents_.at(id).segments) {
+      ranges.push_back(segment.range);
+      stored_bytes_ -= segment.range.size_bytes;
+      --stored_segment_count_;
+    }
+    extents_.erase(id);
+    extents_by_age_.erase(extents_by_age_.begin());
+    ++expired_extent_count_;
+    report_change_(id, ExtentChange::erased, now);
+  }
+  if (eviction_horizon_ != previous_horizon) {
+    save_duration(context_.metadata, eviction_horizon_key, eviction_horizon_);
+  }
+  if (!ranges.empty()) {
+    disk_.erase_segments(std::move(ranges));
+  }
+  context_.timers.schedule_timer(now + retention_interval,
+                                 [this](TimePoint time) { apply_retention(time); });
+}
+
+void SegmentStore::scrub_segment(const SegmentId& first, TimePoint now) {
+  const ExtentId first_extent = get_extent_id(first);
+  for (auto extent = extents_.lower_bound(first_extent); extent != extents_.end(); ++extent) {
+    const auto& segments = extent->second.segments;
+    const auto segment = segments.lower_bound(extent->first == first_extent ? first.index : 0);
+    if (segment == segments.end()) {
+      continue;
+    }
+    SegmentId id = extent->first.first_segment;
+    id.index = segment->first;
+    SegmentId next = id;
+    next.start_nonce += ++next.index == 0 ? 1 : 0;
+    const Duration delay =
+        from_seconds(static_cast<double>(std::max<uint64_t>(segment->second.range.size_bytes,
+                                                            min_scrub_cost_bytes)) /
+                     context_.config.scrub_bytes_per_second);
+    const auto schedule_next = [this, next, delay](pb::Status, const SharedBytes&, TimePoint end) {
+      context_.timers.schedule_timer(end + delay,
+                                     [this, next](TimePoint time) { scrub_segment(next, time); });
+    };
+    load_segment(id, schedule_next, now);
+    return;
+  }
+  context_.timers.schedule_timer(now + context_.config.scrub_pause,
+                                 [this](TimePoint time) { scrub_segment({}, time); });
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "storage/segment_disk.h"
+#include "storage/storage_context.h"
+
+namespace zephyr::storage {
+
+struct StoredSegment {
+  DiskRange range;
+  uint32_t checksum = 0;
+  Duration duration{};
+  Duration recorded_uptime{};
+};
+
+struct StoredExtent {
+  StreamName name;
+  /// By segment index. Empty if every copy was corrupt.
+  absl::btree_map<uint32_t, StoredSegment> segments;
+  Duration newest_uptime = Duration::min();
+};
+
+enum class ExtentChange : uint8_t { segment_written, segment_lost, erased };
+
+/// The catalog of this node's segments, with deduplication, corruption checks and retention.
+class SegmentStore {
+ public:
+  using ChangeCallback = std::function<void(const ExtentId& id, ExtentChange change, TimePoint)>;
+  using StatusCallback = std::function<void(pb::Status status, TimePoint now)>;
+  using LoadCallback = std::function<void(pb::Status status, const SharedBytes&, TimePoint now)>;
+
+  SegmentStore(StorageContext& context, SegmentDisk& disk, ChangeCallback report_change,
+               TimePoint now);
+
+  /// `STATUS_OK` if these bytes are synced, `STATUS_CONFLICT` if other bytes are, and
+  /// `STATUS_NOT_FOUND` if none are.
+  [[nodiscard]] pb::Status check_segment(const SegmentId& id, uint32_t size_bytes,
+                                         uint32_t checksum) const;
+
+  /// Reports `STATUS_OK` once `bytes`, which the caller has verified, are synced. The callbacks of
+  /// this function and of `load_segment` may run before the function returns.
+  void write_segment(const SegmentRecord& record, SharedBytes bytes, StatusCallback callback,
+                     TimePoint now);
+
+  /// Reads and verifies a segment. A corrupt copy is dropped and reported as `STATUS_NOT_FOUND`.
+  void load_segment(const SegmentId& id, LoadCallback callback, TimePoint now);
+
+  /// Makes a later `write_segment` of the same bytes unnecessary: reports the result of the write
+  /// in progress. Returns false if there is none for these bytes.
+  bool try_join_write(const SegmentId& id, uint32_t checksum, StatusCallback callback);
+
+  /// True if retention deletes an extent whose newest segment has this age.
+  [[nodiscard]] bool is_expired(Duration age, TimePoint now) const;
+
+  [[nodiscard]] bool is_writable() const { return disk_.is_writable(); }
+  [[nodiscard]] const absl::btree_map<ExtentId, StoredExtent>& get_extents() const {
+    return extents_;
+  }
+  [[nodiscard]] const StoredExtent* find_extent(const ExtentId& id) const;
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  struct PendingWrite {
+    uint32_t checksum = 0;
+    std::vector<StatusCallback> callbacks;
+  };
+
+  [[nodiscard]] const StoredSegment* find_segment(const SegmentId& id) const;
+  void insert_segment(const SegmentRecord& record, DiskLocation location);
+  void remove_segment(const SegmentId& id);
+  void finish_write(const SegmentRecord& record, const Result<DiskLocation>& location,
+                    TimePoint now);
+  void apply_retention(TimePoint now);
+  /// Verifies the first segment at or after `first`, then continues at the configured rate.
+  void scrub_segment(const SegmentId& first, TimePoint now);
+
+  StorageContext& context_;
+  SegmentDisk& disk_;
+  ChangeCallback report_change_;
+  absl::btree_map<ExtentId, StoredExtent> extents_;
+  absl::btree_set<std::pair<Duration, ExtentId>> extents_by_age_;
+  /// The newest uptime of the last extent that the size limit deleted.
+  Duration eviction_horizon_;
+  absl::btree_map<SegmentId, PendingWrite> pending_writes_;
+  uint64_t pending_write_bytes_ = 0;
+  uint64_t stored_bytes_ = 0;
+  uint64_t stored_segment_count_ = 0;
+  uint64_t refused_write_count_ = 0;
+  uint64_t corrupt_segment_count_ = 0;
+  uint64_t expired_extent_count_ = 0;
+};
+
+}  // namespace zephyr::storage

@@ -1,0 +1,79 @@
+#include "storage/segmenter.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// Keyframes at the nominal interval still cut when timestamps are rounded or slightly early.
+constexpr Duration boundary_tolerance = 100ms;
+
+}  // namespace
+
+void ClientSegmenter::add_frame(const PublishFrame& frame, TimePoint now) {
+  const auto& position = frame.segment;
+  if (std::exchange(next_sequence_, frame.sequence + 1) != frame.sequence || !position) {
+    close_segment(false, now);
+  }
+  if (!position) {
+    return;
+  }
+  if (position->is_first_frame) {
+    close_segment(open_index_ == position->index - 1, now);
+    open_index_ = position->index;
+  }
+  if (open_index_ != position->index || !builder_.try_add_frame(frame.media)) {
+    close_segment(false, now);
+  } else if (position->is_last_frame) {
+    close_segment(true, now);
+  }
+}
+
+void ClientSegmenter::finish_session(TimePoint now) {
+  close_segment(false, now);
+}
+
+void ClientSegmenter::close_segment(bool is_complete, TimePoint now) {
+  if (!open_index_) {
+    return;
+  }
+  if (is_complete) {
+    sink_(*open_index_, builder_, now);
+  } else {
+    ++discarded_count_;
+  }
+  open_index_.reset();
+  builder_ = {};
+}
+
+void KeyframeSegmenter::add_frame(const PublishFrame& frame, TimePoint now) {
+  if (!builder_.get_frames().empty() && is_boundary(frame.media)) {
+    finish_session(now);
+  }
+  if (frame.media.configuration) {
+    configuration_ = frame.media.configuration;
+  }
+  if (!builder_.get_frames().empty() && builder_.try_add_frame(frame.media)) {
+    return;
+  }
+  finish_session(now);
+  MediaFrame first_frame = frame.media;
+  first_frame.configuration = configuration_;
+  // A frame is at most a quarter of the segment limit, so it fits an empty builder.
+  std::ignore = builder_.try_add_frame(first_frame);
+}
+
+void KeyframeSegmenter::finish_session(TimePoint now) {
+  if (!builder_.get_frames().empty()) {
+    sink_(next_index_++, std::exchange(builder_, {}), now);
+  }
+}
+
+bool KeyframeSegmenter::is_boundary(const MediaFrame& frame) const {
+  const Duration elapsed = frame.decode_time - builder_.get_frames().front().decode_time;
+  const bool has_new_configuration =
+      frame.configuration && (!configuration_ || *frame.configuration != *configuration_);
+  return std::chrono::abs(elapsed) >= config_.max_segment_duration ||
+         (frame.is_keyframe && (elapsed >= config_.target_segment_duration - boundary_tolerance ||
+                                has_new_configuration));
+}
+
+}  // namespace zephyr::storage

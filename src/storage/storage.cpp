@@ -1,0 +1,192 @@
+#include "storage/storage.h"
+
+#include "storage/extent_index.h"
+#include "storage/recorder.h"
+#include "storage/repairer.h"
+#include "storage/replayer.h"
+#include "storage/store_service.h"
+
+namespace zephyr {
+
+using namespace storage;
+
+struct Storage::Components {
+  Components(const StorageConfig& config, BootId boot_id, const NetworkView& view,
+             MessageSender& sender, KeyValueStore& metadata, SegmentDisk& disk,
+             StorageListener& listener, TimePoint now)
+      : topology(view.get_topology()),
+        context(config, boot_id, view, sender, metadata,
+                std::bind_front(&Components::handle_request, this), now),
+        selector(context),
+        store(context, disk, std::bind_front(&Repairer::handle_extent_change, &repairer), now),
+        service(context, store),
+        repairer(context, store, selector, now),
+        replicator(context, selector),
+        recorder(context, replicator, listener),
+        replayer(context, listener) {
+    update_indexes(now);
+  }
+
+  /// Keeps one replica for each cell of which this node is a member.
+  void update_indexes(TimePoint now) {
+    for (const CellSpec& cell : context.cells.get_cells()) {
+      const auto index = indexes.find(cell.region);
+      if (!is_cell_member(cell, context.view.get_local_node())) {
+        indexes.erase(cell.region);
+      } else if (index == indexes.end()) {
+        indexes.emplace(cell.region, std::make_shared<ExtentIndex>(context, cell, now))
+            .first->second->start_replica(now);
+      } else if (index->second->get_cell() != cell) {
+        index->second->change_cell(cell, now);
+      }
+    }
+  }
+
+  void reload_topology(TimePoint now) {
+    topology = context.view.get_topology();
+    const CellMap previous = std::exchange(context.cells, CellMap(topology));
+    if (!std::ranges::equal(previous.get_cells(), context.cells.get_cells())) {
+      update_indexes(now);
+      repairer.schedule_all_verifications(now);
+    }
+  }
+
+  /// Quorums of two memberships need not intersect, so a replica serves only its own version.
+  ExtentIndex* find_index(const pb::Cell& cell) {
+    const auto index = indexes.find(cell.region());
+    const bool is_match =
+        index != indexes.end() && index->second->get_cell().version == cell.version();
+    return is_match ? index->second.get() : nullptr;
+  }
+
+  void handle_request(const Caller& caller, const pb::Request& request,
+                      const SharedBytes& attachment, TimePoint now) {
+    switch (request.kind_case()) {
+      case pb::Request::kRegisterExtent:
+        if (ExtentIndex* index = find_index(request.register_extent().cell())) {
+          return index->handle_register(caller, request.register_extent(), now);
+        }
+        break;
+      case pb::Request::kScanExtents:
+        if (const ExtentIndex* index = find_index(request.scan_extents().cell())) {
+          return index->handle_scan(caller, request.scan_extents(), now);
+        }
+        break;
+      case pb::Request::kWriteChunk:
+        return service.handle_write(caller, request.write_chunk(), attachment, now);
+      case pb::Request::kReadChunk:
+        return service.handle_read(caller, request.read_chunk(), now);
+      case pb::Request::kListSegments:
+        return service.handle_list(caller, request.list_segments(), now);
+      case pb::Request::kGetInventory:
+        if (request.get_inventory().has_lost_segments()) {
+          repairer.schedule_verification(
+              get_extent_id(from_proto(request.get_inventory().extent())), now);
+        }
+        return service.handle_inventory(caller, request.get_inventory(), now);
+      case pb::Request::KIND_NOT_SET:
+        break;
+    }
+    context.rpc.send_status(caller, pb::STATUS_UNAVAILABLE, now);
+  }
+
+  /// The topology that `context.cells` was built from.
+  Topology topology;
+  StorageContext context;
+  StoreSelector selector;
+  SegmentStore store;
+  StoreService service;
+  Repairer repairer;
+  Replicator replicator;
+  Recorder recorder;
+  Replayer replayer;
+  /// By region.
+  std::map<std::string, std::shared_ptr<ExtentIndex>> indexes;
+};
+
+Storage::Storage(const StorageConfig& config, BootId boot_id, const NetworkView& view,
+                 MessageSender& sender, KeyValueStore& metadata, SegmentDisk& disk,
+                 StorageListener& listener, TimePoint now)
+    : components_(std::make_unique<Components>(config, boot_id, view, sender, metadata, disk,
+                                               listener, now)) {}
+
+Storage::~Storage() = default;
+
+bool Storage::start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
+                              const PublishOptions& options, TimePoint /*now*/) {
+  return components_->recorder.start_recording(publisher, name, epoch, options);
+}
+
+void Storage::record_frame(const PublishFrame& frame, TimePoint now) {
+  components_->recorder.record_frame(frame, now);
+}
+
+Result<void> Storage::upload_segment(const UploadSegment& upload, TimePoint now) {
+  return components_->recorder.upload_segment(upload, now);
+}
+
+void Storage::stop_recording(PublisherId publisher, TimePoint now) {
+  components_->recorder.stop_recording(publisher, now);
+}
+
+void Storage::list_segments(const ListSegments& request, TimePoint now) {
+  components_->replayer.list_segments(request, now);
+}
+
+void Storage::fetch_segment(const FetchSegment& request, TimePoint now) {
+  components_->replayer.fetch_segment(request, now);
+}
+
+void Storage::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
+  components_->context.rpc.handle_message(source, payload, now);
+}
+
+void Storage::handle_network_change(TimePoint now) {
+  StorageContext& context = components_->context;
+  if (context.view.get_topology() != components_->topology) {
+    components_->reload_topology(now);
+  }
+  const PeerTracker::Changes changes = context.peers.update_peers(now);
+  context.rpc.handle_departures(changes.departed_nodes, now);
+  components_->repairer.handle_peer_changes(changes, now);
+}
+
+void Storage::advance_time(TimePoint now) {
+  components_->context.timers.advance_time(now);
+}
+
+TimePoint Storage::get_next_wakeup() const {
+  return components_->context.timers.get_next_wakeup();
+}
+
+bool Storage::is_store_writable() const {
+  return components_->store.is_writable();
+}
+
+bool Storage::is_recovered() const {
+  return std::ranges::all_of(components_->indexes,
+                             [](const auto& index) { return index.second->is_recovered(); });
+}
+
+void Storage::collect_metrics(MetricsSink& sink) const {
+  components_->context.rpc.collect_metrics(sink);
+  components_->store.collect_metrics(sink);
+  components_->service.collect_metrics(sink);
+  components_->repairer.collect_metrics(sink);
+  components_->replicator.collect_metrics(sink);
+  components_->recorder.collect_metrics(sink);
+  components_->replayer.collect_metrics(sink);
+  uint64_t entry_count = 0;
+  uint64_t overflow_count = 0;
+  for (const auto& [region, index] : components_->indexes) {
+    entry_count += index->get_entry_count();
+    overflow_count += index->get_overflow_count();
+  }
+  sink.add_gauge("storage_index_entries", "Extents in this node's index replicas.", entry_count);
+  sink.add_gauge("storage_index_recovered", "1 once every local index replica votes.",
+                 is_recovered());
+  sink.add_counter("storage_refused_extents_total", "Extents that a full index refused.",
+                   overflow_count);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "base/cell_map.h"
+#include "storage/rpc_endpoint.h"
+#include "storage/storage_config.h"
+#include "storage/uptime_clock.h"
+
+namespace zephyr::storage {
+
+/// The services that all storage components of a node share.
+struct StorageContext {
+  StorageContext(const StorageConfig& storage_config, BootId boot_id,
+                 const NetworkView& network_view, MessageSender& sender,
+                 KeyValueStore& metadata_store, RpcEndpoint::RequestHandler handler, TimePoint now)
+      : config(storage_config),
+        view(network_view),
+        metadata(metadata_store),
+        cells(view.get_topology()),
+        peers(view, now),
+        uptime(metadata, timers, now),
+        rpc(boot_id, view, peers, sender, timers, std::move(handler)) {}
+
+  /// Empty for a node that is not in the topology. Valid until the topology changes.
+  [[nodiscard]] std::optional<std::string_view> find_region(NodeId node) const {
+    const SiteSpec* site = view.get_topology().find_site(node.site);
+    if (site == nullptr || node.index >= site->nodes.size()) {
+      return std::nullopt;
+    }
+    return site->region;
+  }
+
+  /// False if either node is not in the topology.
+  [[nodiscard]] bool are_in_different_regions(NodeId first, NodeId second) const {
+    const auto first_region = find_region(first);
+    const auto second_region = find_region(second);
+    return first_region && second_region && *first_region != *second_region;
+  }
+
+  const StorageConfig config;
+  const NetworkView& view;
+  KeyValueStore& metadata;
+  CellMap cells;
+  TimerQueue timers;
+  PeerTracker peers;
+  UptimeClock uptime;
+  RpcEndpoint rpc;
+};
+
+}  // namespace zephyr::storage

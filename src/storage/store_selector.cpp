@@ -1,0 +1,60 @@
+#include "storage/store_selector.h"
+
+namespace zephyr::storage {
+namespace {
+
+constexpr Duration avoidance_duration = 5s;
+/// Sites within this one-way delay of the nearest one share the load.
+constexpr Duration delay_tolerance = 10ms;
+
+}  // namespace
+
+std::optional<NodeId> StoreSelector::select_store(StreamId stream, std::optional<NodeId> other_copy,
+                                                  std::span<const NodeId> preferred,
+                                                  TimePoint now) const {
+  const auto is_eligible = [&](NodeId node) {
+    const auto status = context_.view.find_node_status(node);
+    return status && status->is_store_writable &&
+           (!other_copy || context_.are_in_different_regions(node, *other_copy));
+  };
+  const auto store = find_store(stream, preferred, [&](NodeId node) {
+    const auto end_time = avoidance_end_times_.find(node);
+    return (end_time == avoidance_end_times_.end() || end_time->second <= now) && is_eligible(node);
+  });
+  return store ? store : find_store(stream, preferred, is_eligible);
+}
+
+void StoreSelector::record_failure(NodeId store, TimePoint now) {
+  avoidance_end_times_[store] = now + avoidance_duration;
+}
+
+std::optional<NodeId> StoreSelector::find_store(
+    StreamId stream, std::span<const NodeId> preferred,
+    const std::function<bool(NodeId)>& is_usable) const {
+  if (const auto node = std::ranges::find_if(preferred, is_usable); node != preferred.end()) {
+    return *node;
+  }
+  const NetworkView& view = context_.view;
+  std::vector<std::pair<Duration, NodeId>> candidates;
+  for (const SiteSpec& site : view.get_topology().sites) {
+    const auto delay = view.find_path_delay(site.id);
+    for (const NodeIndex index : view.get_live_nodes(site.id)) {
+      if (delay && is_usable({site.id, index})) {
+        candidates.emplace_back(*delay, NodeId{site.id, index});
+      }
+    }
+  }
+  if (candidates.empty()) {
+    return std::nullopt;
+  }
+  const Duration max_delay = std::ranges::min(candidates).first + delay_tolerance;
+  return std::ranges::max(candidates, {},
+                          [&](const auto& candidate) {
+                            return std::pair(candidate.first <= max_delay,
+                                             mix_bits(std::to_underlying(stream) ^
+                                                      mix_bits(pack_node_id(candidate.second))));
+                          })
+      .second;
+}
+
+}  // namespace zephyr::storage

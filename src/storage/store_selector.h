@@ -1,0 +1,31 @@
+#pragma once
+
+#include "storage/storage_context.h"
+
+namespace zephyr::storage {
+
+/// Chooses the stores for new copies.
+class StoreSelector {
+ public:
+  explicit StoreSelector(const StorageContext& context) : context_(context) {}
+
+  /// Returns a reachable, writable store outside the region of `other_copy`: the first usable one
+  /// of `preferred`, or else one in a nearby site, spread by stream.
+  [[nodiscard]] std::optional<NodeId> select_store(StreamId stream,
+                                                   std::optional<NodeId> other_copy,
+                                                   std::span<const NodeId> preferred,
+                                                   TimePoint now) const;
+
+  /// Avoids a store for a while, because the view shows neither a slow disk nor a fresh failure.
+  void record_failure(NodeId store, TimePoint now);
+
+ private:
+  [[nodiscard]] std::optional<NodeId> find_store(
+      StreamId stream, std::span<const NodeId> preferred,
+      const std::function<bool(NodeId)>& is_usable) const;
+
+  const StorageContext& context_;
+  absl::btree_map<NodeId, TimePoint> avoidance_end_times_;
+};
+
+}  // namespace zephyr::storage

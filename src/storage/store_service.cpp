@@ -1,0 +1,203 @@
+#include "storage/store_service.h"
+
+#include "wire/segment_format.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// Requests beyond these two limits are refused.
+constexpr uint64_t max_upload_bytes = uint64_t{512} << 20;
+constexpr size_t max_load_count = 512;
+/// An upload is dropped after this long without a chunk.
+constexpr Duration upload_timeout = 10s;
+/// The oldest cached segment is evicted beyond this size.
+constexpr uint64_t max_cache_bytes = uint64_t{128} << 20;
+constexpr Duration cache_lifetime = 3s;
+constexpr int page_segment_count = 2048;
+
+}  // namespace
+
+void StoreService::handle_write(const Caller& caller, const pb::WriteChunk& request,
+                                const SharedBytes& chunk, TimePoint now) {
+  const auto respond = [this, caller](pb::Status status, TimePoint time) {
+    context_.rpc.send_status(caller, status, time);
+  };
+  const SegmentId id = from_proto(request.id());
+  if (const pb::Status status = store_.check_segment(id, request.size_bytes(), request.checksum());
+      status != pb::STATUS_NOT_FOUND) {
+    respond(status, now);
+    return;
+  }
+  if (store_.try_join_write(id, request.checksum(), respond)) {
+    return;
+  }
+  const Duration age(request.age_us());
+  if (age > 0s && store_.is_expired(age, now)) {
+    respond(pb::STATUS_EXPIRED, now);
+    return;
+  }
+  const auto bytes =
+      caller.node == context_.view.get_local_node()
+          ? chunk
+          : assemble_segment({caller.node, id, request.size_bytes(), request.checksum()},
+                             request.offset(), chunk.get_span(), now);
+  if (!bytes) {
+    respond(bytes.error(), now);
+    return;
+  }
+  const auto header = verify_segment(bytes->get_span());
+  const auto name = StreamName::parse(request.stream_name());
+  if (!header || header->id != id || !name || name->get_id() != id.stream || age < 0s) {
+    respond(pb::STATUS_INVALID, now);
+    return;
+  }
+  store_.write_segment({*name, id, request.size_bytes(), header->checksum, header->duration,
+                        context_.uptime.get_uptime(now) - age},
+                       *bytes, respond, now);
+}
+
+std::expected<SharedBytes, pb::Status> StoreService::assemble_segment(const UploadKey& key,
+                                                                      size_t offset, ByteSpan chunk,
+                                                                      TimePoint now) {
+  auto upload = uploads_.find(key);
+  if (upload == uploads_.end()) {
+    const size_t size = std::get<2>(key);
+    if (size > max_segment_bytes) {
+      return std::unexpected(pb::STATUS_INVALID);
+    }
+    if (!store_.is_writable() || upload_bytes_ + size > max_upload_bytes) {
+      ++overflow_count_;
+      return std::unexpected(pb::STATUS_UNAVAILABLE);
+    }
+    upload = uploads_.emplace(key, Upload{ChunkAssembly(size)}).first;
+    upload_bytes_ += size;
+  }
+  auto& [assembly, expiry_timer] = upload->second;
+  if (!assembly.try_add_chunk(offset, chunk)) {
+    erase_upload(key);
+    return std::unexpected(pb::STATUS_INVALID);
+  }
+  if (!assembly.is_complete()) {
+    context_.timers.cancel_timer(expiry_timer);
+    expiry_timer = context_.timers.schedule_timer(now + upload_timeout,
+                                                  [this, key](TimePoint) { erase_upload(key); });
+    return std::unexpected(pb::STATUS_INCOMPLETE);
+  }
+  SharedBytes bytes = assembly.get_bytes();
+  erase_upload(key);
+  return bytes;
+}
+
+void StoreService::erase_upload(const UploadKey& key) {
+  const auto upload = uploads_.extract(key);
+  context_.timers.cancel_timer(upload.mapped().expiry_timer);
+  upload_bytes_ -= upload.mapped().assembly.get_size();
+}
+
+void StoreService::handle_read(const Caller& caller, const pb::ReadChunk& request, TimePoint now) {
+  const SegmentId id = from_proto(request.id());
+  if (const auto cached = cache_.find(id); cached != cache_.end()) {
+    send_chunk({caller, request}, cached->second.bytes, now);
+  } else if (const auto load = loads_.find(id); load != loads_.end()) {
+    load->second.emplace_back(caller, request);
+  } else if (loads_.size() >= max_load_count) {
+    ++overflow_count_;
+    context_.rpc.send_status(caller, pb::STATUS_UNAVAILABLE, now);
+  } else {
+    loads_[id].emplace_back(caller, request);
+    store_.load_segment(
+        id,
+        [this, id](pb::Status status, const SharedBytes& bytes, TimePoint time) {
+          finish_load(id, status, bytes, time);
+        },
+        now);
+  }
+}
+
+void StoreService::finish_load(const SegmentId& id, pb::Status status, const SharedBytes& bytes,
+                               TimePoint now) {
+  const auto load = loads_.extract(id);
+  for (const Reader& reader : load.mapped()) {
+    if (status == pb::STATUS_OK) {
+      send_chunk(reader, bytes, now);
+    } else {
+      context_.rpc.send_status(reader.first, status, now);
+    }
+  }
+  if (status != pb::STATUS_OK) {
+    return;
+  }
+  const auto timer = context_.timers.schedule_timer(now + cache_lifetime,
+                                                    [this, id](TimePoint) { evict_segment(id); });
+  cache_[id] = {bytes, timer};
+  cache_by_expiry_[timer] = id;
+  cache_bytes_ += bytes.size();
+  while (cache_bytes_ > max_cache_bytes) {
+    evict_segment(cache_by_expiry_.begin()->second);
+  }
+}
+
+void StoreService::evict_segment(const SegmentId& id) {
+  const auto cached = cache_.extract(id);
+  context_.timers.cancel_timer(cached.mapped().expiry_timer);
+  cache_by_expiry_.erase(cached.mapped().expiry_timer);
+  cache_bytes_ -= cached.mapped().bytes.size();
+}
+
+void StoreService::send_chunk(const Reader& reader, const SharedBytes& bytes, TimePoint now) const {
+  const auto& [caller, request] = reader;
+  const size_t limit =
+      caller.node == context_.view.get_local_node() ? max_segment_bytes : chunk_bytes;
+  const size_t offset = std::min<size_t>(request.offset(), bytes.size());
+  pb::Response response;
+  response.set_status(pb::STATUS_OK);
+  response.set_size_bytes(bytes.size());
+  context_.rpc.send_response(caller, std::move(response),
+                             bytes.get_slice(offset, std::min(limit, bytes.size() - offset)), now);
+}
+
+void StoreService::handle_list(const Caller& caller, const pb::ListSegments& request,
+                               TimePoint now) const {
+  const SegmentId first = from_proto(request.first());
+  const auto& extents = store_.get_extents();
+  pb::Response response;
+  response.set_status(pb::STATUS_OK);
+  for (auto extent = extents.lower_bound(get_extent_id(first));
+       extent != extents.end() && extent->first.first_segment.stream == first.stream; ++extent) {
+    SegmentId id = extent->first.first_segment;
+    if (response.segments_size() >= page_segment_count) {
+      to_proto(id, response.mutable_next());
+      break;
+    }
+    for (const auto& [index, segment] : extent->second.segments) {
+      id.index = index;
+      pb::ListedSegment& listed = *response.add_segments();
+      to_proto(id, listed.mutable_id());
+      listed.set_duration_us(segment.duration.count());
+      listed.set_size_bytes(segment.range.size_bytes);
+    }
+  }
+  context_.rpc.send_response(caller, std::move(response), {}, now);
+}
+
+void StoreService::handle_inventory(const Caller& caller, const pb::GetInventory& request,
+                                    TimePoint now) const {
+  pb::Response response;
+  response.set_status(store_.is_expired(Duration(request.age_us()), now) ? pb::STATUS_EXPIRED
+                                                                         : pb::STATUS_OK);
+  if (const StoredExtent* extent =
+          store_.find_extent(get_extent_id(from_proto(request.extent())))) {
+    for (const auto& [index, segment] : extent->segments) {
+      response.add_segment_indexes(index);
+    }
+  }
+  context_.rpc.send_response(caller, std::move(response), {}, now);
+}
+
+void StoreService::collect_metrics(MetricsSink& sink) const {
+  sink.add_counter("storage_refused_chunks_total",
+                   "Chunk requests refused because a buffer or the disk was full.",
+                   overflow_count_);
+}
+
+}  // namespace zephyr::storage

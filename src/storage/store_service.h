@@ -1,0 +1,56 @@
+#pragma once
+
+#include "storage/segment_store.h"
+#include "storage/segment_transfer.h"
+
+namespace zephyr::storage {
+
+/// Answers the requests that other nodes, and this one, send to the local store.
+class StoreService {
+ public:
+  StoreService(StorageContext& context, SegmentStore& store) : context_(context), store_(store) {}
+
+  void handle_write(const Caller& caller, const pb::WriteChunk& request, const SharedBytes& chunk,
+                    TimePoint now);
+  void handle_read(const Caller& caller, const pb::ReadChunk& request, TimePoint now);
+  void handle_list(const Caller& caller, const pb::ListSegments& request, TimePoint now) const;
+  void handle_inventory(const Caller& caller, const pb::GetInventory& request, TimePoint now) const;
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  /// The sender, the id, the size and the checksum.
+  using UploadKey = std::tuple<NodeId, SegmentId, uint32_t, uint32_t>;
+
+  struct Upload {
+    ChunkAssembly assembly;
+    TimerQueue::TimerId expiry_timer;
+  };
+
+  /// Keeps a segment in memory while its chunks are requested one by one.
+  struct CachedSegment {
+    SharedBytes bytes;
+    TimerQueue::TimerId expiry_timer;
+  };
+
+  using Reader = std::pair<Caller, pb::ReadChunk>;
+
+  /// Returns the segment if `chunk` completes it, and otherwise the status to respond with.
+  std::expected<SharedBytes, pb::Status> assemble_segment(const UploadKey& key, size_t offset,
+                                                          ByteSpan chunk, TimePoint now);
+  void erase_upload(const UploadKey& key);
+  void finish_load(const SegmentId& id, pb::Status status, const SharedBytes& bytes, TimePoint now);
+  void evict_segment(const SegmentId& id);
+  void send_chunk(const Reader& reader, const SharedBytes& bytes, TimePoint now) const;
+
+  StorageContext& context_;
+  SegmentStore& store_;
+  std::map<UploadKey, Upload> uploads_;
+  uint64_t upload_bytes_ = 0;
+  std::map<SegmentId, std::vector<Reader>> loads_;
+  std::map<SegmentId, CachedSegment> cache_;
+  std::map<TimerQueue::TimerId, SegmentId> cache_by_expiry_;
+  uint64_t cache_bytes_ = 0;
+  uint64_t overflow_count_ = 0;
+};
+
+}  // namespace zephyr::storage
