@@ -36,8 +36,9 @@ using HandlerFactory = std::function<std::unique_ptr<ConnectionHandler>(Connecti
 /// them, so a slow viewer holds no queue and the deadline is checked at the write.
 class Connection final : public WriteTarget, public std::enable_shared_from_this<Connection> {
  public:
-  /// A connection with more unwritten bytes from `send` is closed.
+  /// A connection with more unwritten bytes or messages from `send` is closed.
   static constexpr size_t max_backlog_bytes = size_t{128} << 20;
+  static constexpr size_t max_backlog_count = size_t{1} << 18;
 
   /// Takes ownership of `descriptor`, a non-blocking socket.
   Connection(Worker& worker, int descriptor);
@@ -76,12 +77,13 @@ class Connection final : public WriteTarget, public std::enable_shared_from_this
 
   void wait_for_input();
   void read_input();
+  TimePoint compute_arrival_time(const msghdr& message, TimePoint now);
   void start_timer(Duration delay, bool closes_connection);
   /// These return false if the socket is full or has failed.
   bool write_backlog();
   bool write_frames(TimePoint now);
-  /// Returns the number of bytes that the kernel accepted.
-  size_t write_batch(const OutputBatch& batch);
+  /// Replaces the backlog by the part of `batch` that the kernel did not accept.
+  bool write_batch(const OutputBatch& batch);
   bool is_kernel_queue_stale(TimePoint now);
   void wait_for_writability();
 
@@ -93,8 +95,8 @@ class Connection final : public WriteTarget, public std::enable_shared_from_this
   State state_ = State::open;
 
   /// When a read last emptied the socket.
-  TimePoint drained_time_;
-  TimePoint last_arrival_time_;
+  TimePoint drained_time_ = TimePoint::min();
+  TimePoint last_arrival_time_ = TimePoint::min();
 
   std::vector<SharedBytes> backlog_;
   size_t backlog_bytes_ = 0;
@@ -104,7 +106,7 @@ class Connection final : public WriteTarget, public std::enable_shared_from_this
   uint64_t written_bytes_ = 0;
   /// `written_bytes_` at the last inspection of the kernel's send queue, and its time.
   uint64_t checkpoint_bytes_ = 0;
-  TimePoint checkpoint_time_;
+  TimePoint checkpoint_time_ = TimePoint::min();
 };
 
 }  // namespace zephyr

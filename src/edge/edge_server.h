@@ -21,7 +21,7 @@ class EdgeServer {
  public:
   /// `clock` outlives the server. A worker thread calls `notify_core` when commands become
   /// available; the core thread then calls `consume_commands`.
-  EdgeServer(EdgeConfig config, const Clock& clock, std::function<void()> notify_core);
+  EdgeServer(EdgeConfig config, const Clock& clock, const std::function<void()>& notify_core);
   /// Calls `stop`.
   ~EdgeServer();
 

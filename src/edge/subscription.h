@@ -64,6 +64,8 @@ class Subscription : public boost::intrusive::list_base_hook<
 
  private:
   void write_frame(const StreamFrame& entry, OutputBatch& output, bool is_congested, TimePoint now);
+  void skip_expired(const FramePosition& last, bool is_congested, OutputBatch& output);
+  void skip_gap(const Gap& gap, OutputBatch& output);
   /// Returns false if the viewer is already past `position`. Otherwise enters its session.
   bool try_enter_session(const FramePosition& position, OutputBatch& output);
   /// Marks the frames from `next_` up to `end`, exclusive, as lost.
@@ -75,12 +77,15 @@ class Subscription : public boost::intrusive::list_base_hook<
   ViewerEncoder& encoder_;
   uint64_t cursor_ = 0;
   uint64_t state_version_ = 0;
-  /// The first frame that is neither delivered nor in a gap; empty before the first keyframe.
+  /// The first frame that is neither delivered nor in a gap; empty before the first keyframe or
+  /// loss.
   std::optional<FramePosition> next_;
   std::optional<Gap> pending_gap_;
   /// The reason for frames that are absent from the stream's entries or skipped to a keyframe.
   GapReason skip_reason_ = GapReason::expired;
   bool needs_keyframe_ = true;
+  /// The current write has skipped frames, and no keyframe has followed them.
+  bool is_decoding_interrupted_ = false;
   bool prefers_low_delay_;
 };
 

@@ -65,11 +65,15 @@ class Worker {
   void run();
   void flush_due_targets();
   void wait_for_work();
+  void send_buffered_commands();
   void process_events();
   void handle_event(CoreEvent& event, TimePoint now);
   void complete_request(RequestId request, CoreEvent& event);
   RequestHandle add_request(RequestId request, std::function<void(CoreEvent&)> callback);
   void run_maintenance();
+  void sample_utilization(TimePoint now);
+  /// Explains why a client is refused, if it is.
+  [[nodiscard]] Result<void> check_admission(const Statistic& count, size_t edge_limit) const;
   void notify_status_change();
   void send_command(EdgeCommand command) { buffered_commands_.push_back(std::move(command)); }
   /// Records that the thread is running, to detect pauses. Returns the time.
@@ -109,12 +113,15 @@ class Worker {
 
   TimePoint last_activity_time_;
   /// The last interval in which the thread did not run although it had work.
-  TimePoint pause_start_time_;
-  TimePoint pause_end_time_;
+  TimePoint pause_start_time_ = TimePoint::min();
+  TimePoint pause_end_time_ = TimePoint::min();
   TimePoint sample_time_;
   Duration sample_cpu_time_{};
+  double utilization_ = 0;
   TimePoint next_eviction_time_;
   int saturated_sample_count_ = 0;
+  bool is_saturated_ = false;
+  bool is_stopping_ = false;
 
   std::thread thread_;
 };

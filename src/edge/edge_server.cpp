@@ -1,0 +1,121 @@
+#include "edge/edge_server.h"
+
+#include <algorithm>
+#include <cassert>
+
+#include "edge/listener.h"
+#include "edge/worker.h"
+
+namespace zephyr {
+namespace {
+
+size_t sum_statistic(const std::vector<std::unique_ptr<Worker>>& workers,
+                     Statistic EdgeStatistics::* member) {
+  size_t sum = 0;
+  for (const auto& worker : workers) {
+    sum += (worker->get_statistics().*member).get();
+  }
+  return sum;
+}
+
+}  // namespace
+
+EdgeServer::EdgeServer(EdgeConfig config, const Clock& clock,
+                       const std::function<void()>& notify_core)
+    : config_(std::move(config)), buffered_events_(config_.worker_count) {
+  assert(config_.worker_count > 0);
+  for (size_t index = 0; index < config_.worker_count; ++index) {
+    workers_.push_back(
+        std::make_unique<Worker>(static_cast<WorkerIndex>(index), config_, clock, notify_core));
+  }
+}
+
+EdgeServer::~EdgeServer() {
+  stop();
+}
+
+uint16_t EdgeServer::add_listener(const std::string& protocol, const std::string& address,
+                                  HandlerFactory create_handler) {
+  listeners_.push_back(std::make_unique<Listener>(
+      workers_.front()->get_io_context(), protocol, address, std::move(create_handler),
+      std::bind_front(&EdgeServer::dispatch_connection, this)));
+  return listeners_.back()->get_port();
+}
+
+void EdgeServer::dispatch_connection(int descriptor, const HandlerFactory& create_handler) {
+  workers_[next_worker_++ % workers_.size()]->post_connection(descriptor, create_handler);
+}
+
+void EdgeServer::start() {
+  for (const auto& worker : workers_) {
+    worker->start();
+  }
+}
+
+void EdgeServer::stop() {
+  for (const auto& worker : workers_) {
+    worker->stop();
+  }
+  listeners_.clear();
+}
+
+void EdgeServer::start_drain() {
+  for (const auto& worker : workers_) {
+    worker->post_drain();
+  }
+}
+
+void EdgeServer::consume_commands(
+    const std::function<void(WorkerIndex, EdgeCommand&&)>& handle_command) {
+  for (const auto& worker : workers_) {
+    worker->commands_.pop_all(command_batch_);
+    for (EdgeCommand& command : command_batch_) {
+      handle_command(worker->index_, std::move(command));
+    }
+    command_batch_.clear();
+  }
+}
+
+void EdgeServer::post_event(WorkerIndex worker, CoreEvent event) {
+  buffered_events_[worker].push_back(std::move(event));
+}
+
+void EdgeServer::flush_events() {
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    if (!buffered_events_[index].empty()) {
+      workers_[index]->post_events(buffered_events_[index]);
+    }
+  }
+}
+
+size_t EdgeServer::get_connection_count() const {
+  return sum_statistic(workers_, &EdgeStatistics::connections);
+}
+
+size_t EdgeServer::get_viewer_count() const {
+  return sum_statistic(workers_, &EdgeStatistics::viewers);
+}
+
+size_t EdgeServer::get_publisher_count() const {
+  return sum_statistic(workers_, &EdgeStatistics::publishers);
+}
+
+double EdgeServer::get_utilization() const {
+  const size_t sum = sum_statistic(workers_, &EdgeStatistics::utilization_permille);
+  return std::min(static_cast<double>(sum) / 1000 / static_cast<double>(workers_.size()), 1.0);
+}
+
+bool EdgeServer::is_full() const {
+  return sum_statistic(workers_, &EdgeStatistics::is_full) > 0;
+}
+
+void EdgeServer::collect_metrics(MetricsSink& sink) const {
+  std::vector<const EdgeStatistics*> statistics;
+  statistics.reserve(workers_.size());
+  for (const auto& worker : workers_) {
+    statistics.push_back(&worker->get_statistics());
+  }
+  collect_edge_metrics(statistics, sink);
+}
+
+}  // namespace zephyr

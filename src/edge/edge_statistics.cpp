@@ -1,0 +1,72 @@
+#include "edge/edge_statistics.h"
+
+#include <string>
+
+namespace zephyr {
+namespace {
+
+struct Description {
+  Statistic EdgeStatistics::* member;
+  std::string_view name;
+  std::string_view help;
+};
+
+using S = EdgeStatistics;
+
+constexpr Description summed_statistics[] = {
+    {&S::connections, "edge_connections", "Open client connections."},
+    {&S::viewers, "edge_viewers", "Subscriptions of viewers."},
+    {&S::publishers, "edge_publishers", "Publications in any state."},
+    {&S::streams, "edge_streams", "Streams with viewers, counted once per worker."},
+    {&S::received_bytes, "edge_received_bytes_total", "Bytes read from clients."},
+    {&S::sent_bytes, "edge_sent_bytes_total", "Bytes written to clients."},
+    {&S::socket_writes, "edge_socket_writes_total", "Write system calls on client sockets."},
+    {&S::published_frames, "edge_published_frames_total", "Frames read from publishers."},
+    {&S::delivered_frames, "edge_delivered_frames_total", "Frames written to viewers."},
+    {&S::gap_frames, "edge_gap_frames_total", "Frames reported to viewers as gaps."},
+    {&S::congestion_events, "edge_congestion_events_total",
+     "Times that a client's socket held back output."},
+    {&S::refused_connections, "edge_refused_connections_total",
+     "Connections closed at the connection limit."},
+    {&S::refused_viewers, "edge_refused_viewers_total",
+     "Viewers refused because the edge was full or draining."},
+    {&S::refused_publishers, "edge_refused_publishers_total",
+     "Publishers refused because of their token, or because the edge was full or draining."},
+    {&S::protocol_errors, "edge_protocol_errors_total",
+     "Connections closed because of invalid input or a handshake timeout."},
+    {&S::skipped_messages, "edge_skipped_messages_total",
+     "Media messages with an unsupported codec, packet type or track."},
+    {&S::backlog_overflows, "edge_backlog_overflows_total",
+     "Connections closed because they did not read their replies."},
+    {&S::paused_reads, "edge_paused_reads_total",
+     "Socket reads postponed because the queue to the core was full."},
+    {&S::dropped_events, "edge_dropped_events_total",
+     "Frames dropped because the queue to a worker was full."},
+};
+
+}  // namespace
+
+void collect_edge_metrics(std::span<const EdgeStatistics* const> workers, MetricsSink& sink) {
+  for (const Description& description : summed_statistics) {
+    double sum = 0;
+    for (const EdgeStatistics* worker : workers) {
+      sum += static_cast<double>((worker->*description.member).get());
+    }
+    if (description.name.ends_with("_total")) {
+      sink.add_counter(description.name, description.help, sum);
+    } else {
+      sink.add_gauge(description.name, description.help, sum);
+    }
+  }
+  for (size_t index = 0; index < workers.size(); ++index) {
+    const std::string label = std::to_string(index);
+    sink.add_gauge("edge_utilization_ratio", "A worker's share of one core.",
+                   static_cast<double>(workers[index]->utilization_permille.get()) / 1e3,
+                   {{"worker", label}});
+    sink.add_gauge("edge_write_delay_seconds", "A worker's write-coalescing delay.",
+                   static_cast<double>(workers[index]->write_delay_us.get()) / 1e6,
+                   {{"worker", label}});
+  }
+}
+
+}  // namespace zephyr

@@ -1,0 +1,70 @@
+#include "edge/listener.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/socket_address.h"
+
+namespace zephyr {
+namespace {
+
+using boost::asio::ip::tcp;
+
+constexpr int max_accepts_per_wakeup = 64;
+/// After a failure such as the descriptor limit, which would otherwise repeat in a busy loop.
+constexpr Duration accept_retry_delay = 500ms;
+
+}  // namespace
+
+Listener::Listener(boost::asio::io_context& io_context, std::string protocol,
+                   const std::string& address, HandlerFactory create_handler, Dispatcher dispatch)
+    : acceptor_(io_context),
+      retry_timer_(io_context),
+      protocol_(std::move(protocol)),
+      create_handler_(std::move(create_handler)),
+      dispatch_(std::move(dispatch)) {
+  const Result<SocketAddress> resolved = SocketAddress::resolve(address);
+  if (!resolved) {
+    throw_error("{}.listen: {}", protocol_, resolved.error().message);
+  }
+  try {
+    acceptor_ = tcp::acceptor(io_context, resolved->to_endpoint<tcp::endpoint>());
+    acceptor_.non_blocking(true);
+  } catch (const boost::system::system_error& error) {
+    throw_error("cannot listen on {}: {}; set {}.listen to another address", address,
+                error.code().message(), protocol_);
+  }
+  wait_for_connections();
+}
+
+void Listener::wait_for_connections() {
+  acceptor_.async_wait(tcp::acceptor::wait_read, [this](boost::system::error_code error) {
+    if (!error) {
+      accept_connections();
+    }
+  });
+}
+
+void Listener::accept_connections() {
+  for (int count = 0; count < max_accepts_per_wakeup; ++count) {
+    const int descriptor =
+        accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    if (descriptor >= 0) {
+      dispatch_(descriptor, create_handler_);
+    } else if (errno == EAGAIN) {
+      break;
+    } else if (errno != ECONNABORTED && errno != EINTR) {
+      spdlog::warn("cannot accept a {} connection: {}", protocol_,
+                   std::generic_category().message(errno));
+      retry_timer_.expires_after(accept_retry_delay);
+      retry_timer_.async_wait([this](boost::system::error_code error) {
+        if (!error) {
+          wait_for_connections();
+        }
+      });
+      return;
+    }
+  }
+  wait_for_connections();
+}
+
+}  // namespace zephyr

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+#include <string>
+
+#include "edge/connection.h"
+
+namespace zephyr {
+
+/// Accepts the TCP connections of one protocol.
+class Listener {
+ public:
+  /// Takes ownership of a non-blocking socket. The factory lives as long as the listener.
+  using Dispatcher = std::function<void(int descriptor, const HandlerFactory&)>;
+
+  /// Throws if `address` cannot be bound.
+  Listener(boost::asio::io_context& io_context, std::string protocol, const std::string& address,
+           HandlerFactory create_handler, Dispatcher dispatch);
+
+  [[nodiscard]] uint16_t get_port() const { return acceptor_.local_endpoint().port(); }
+
+ private:
+  void wait_for_connections();
+  void accept_connections();
+
+  boost::asio::ip::tcp::acceptor acceptor_;
+  boost::asio::steady_timer retry_timer_;
+  std::string protocol_;
+  HandlerFactory create_handler_;
+  Dispatcher dispatch_;
+};
+
+}  // namespace zephyr

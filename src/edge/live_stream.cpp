@@ -1,0 +1,209 @@
+#include "edge/live_stream.h"
+
+#include <algorithm>
+#include <cassert>
+
+namespace zephyr {
+namespace {
+
+/// Publishers honor at most one request in this interval.
+constexpr Duration keyframe_request_interval = 500ms;
+
+/// A joining viewer needs this much of a keyframe's deadline to receive it and the burst after it.
+constexpr Duration join_margin = 25ms;
+
+/// The least step of the continuous decode time between two sessions. It exceeds the usual
+/// interleaving error of audio and video, so both tracks keep rising.
+constexpr Duration min_session_time_step = 100ms;
+constexpr Duration max_session_time_step = 1h;
+
+constexpr size_t initial_entry_capacity = 16;
+
+/// Bounds the entries of a stream that delivers only gaps.
+constexpr size_t max_leading_gap_count = 16;
+
+}  // namespace
+
+LiveStream::LiveStream(StreamTable& table, StreamName name)
+    : table_(table), name_(std::move(name)), entries_(initial_entry_capacity) {}
+
+void LiveStream::append_frame(FramePtr frame, TimePoint now) {
+  const Duration decode_time = rebase_decode_time(*frame);
+  const auto& configuration = frame->media.configuration;
+  if (configuration && (!configuration_ || *configuration != *configuration_)) {
+    configuration_ = configuration;
+  }
+  const TimePoint expiry = frame->ingest_time + relay_frame_deadline;
+  append_entry(StreamFrame{std::move(frame), decode_time, configuration_}, expiry, now);
+}
+
+Duration LiveStream::rebase_decode_time(const Frame& frame) {
+  if (!frame_epoch_) {
+    decode_time_offset_ = std::max(-frame.media.decode_time, Duration::zero());
+  } else if (frame.epoch != *frame_epoch_) {
+    const auto step = std::chrono::floor<std::chrono::milliseconds>(std::clamp(
+        frame.ingest_time - last_ingest_time_, min_session_time_step, max_session_time_step));
+    decode_time_offset_ = max_decode_time_ + step - frame.media.decode_time;
+    configuration_ = nullptr;
+  }
+  frame_epoch_ = frame.epoch;
+  last_ingest_time_ = frame.ingest_time;
+  // The modulus keeps sums from overflowing, and is a multiple of FLV's 2^32 ms.
+  constexpr Duration modulus = std::chrono::milliseconds(int64_t{1} << 48);
+  const Duration decode_time =
+      std::max(frame.media.decode_time + decode_time_offset_, Duration::zero()) % modulus;
+  max_decode_time_ = std::max(max_decode_time_, decode_time);
+  return decode_time;
+}
+
+void LiveStream::append_gap(const Gap& gap, TimePoint now) {
+  append_entry(gap, never, now);
+}
+
+void LiveStream::append_entry(Entry entry, TimePoint expiry, TimePoint now) {
+  evict_expired_entries(now);
+  if (entries_.size() == max_entry_count) {
+    evict_oldest_entry();
+  } else if (entries_.full()) {
+    entries_.set_capacity(entries_.capacity() * 2);
+  }
+  entries_.push_back(std::move(entry));
+  wake_idle_subscriptions(expiry, now);
+}
+
+void LiveStream::set_state(const Epoch& epoch, StreamState state, TimePoint now) {
+  state_ = {name_.get_id(), epoch, state};
+  ++state_version_;
+  wake_idle_subscriptions(never, now);
+}
+
+void LiveStream::wake_idle_subscriptions(TimePoint expiry, TimePoint now) {
+  while (!idle_.empty()) {
+    Subscription& subscription = idle_.front();
+    idle_.pop_front();
+    subscription.schedule_write(expiry, now);
+  }
+}
+
+void LiveStream::evict_expired_entries(TimePoint now) {
+  // A gap has no time of its own, so it stays until the frame after it expires.
+  size_t expired_count = 0;
+  for (size_t index = 0; index < entries_.size(); ++index) {
+    if (const auto* entry = std::get_if<StreamFrame>(&entries_[index])) {
+      if (now - entry->frame->ingest_time <= relay_frame_deadline) {
+        break;
+      }
+      expired_count = index + 1;
+    } else if (index >= max_leading_gap_count) {
+      expired_count = index + 1 - max_leading_gap_count;
+    }
+  }
+  for (; expired_count > 0; --expired_count) {
+    evict_oldest_entry();
+  }
+}
+
+void LiveStream::evict_oldest_entry() {
+  if (const auto* entry = std::get_if<StreamFrame>(&entries_.front())) {
+    evicted_position_ = {entry->frame->epoch, entry->frame->sequence};
+  } else {
+    const Gap& gap = std::get<Gap>(entries_.front());
+    evicted_position_ = {gap.epoch, gap.last};
+  }
+  entries_.pop_front();
+  ++begin_index_;
+}
+
+std::optional<uint64_t> LiveStream::find_start_index(TimePoint now) const {
+  for (size_t index = entries_.size(); index-- > 0;) {
+    const auto* entry = std::get_if<StreamFrame>(&entries_[index]);
+    if (entry == nullptr || entry->frame->epoch != frame_epoch_ ||
+        now - entry->frame->ingest_time > relay_frame_deadline - join_margin) {
+      break;
+    }
+    if (entry->frame->media.is_keyframe) {
+      return begin_index_ + index;
+    }
+  }
+  return std::nullopt;
+}
+
+void LiveStream::add_viewer() {
+  ++viewer_count_;
+  get_statistics().viewers.add();
+  table_.mark_changed(*this);
+}
+
+void LiveStream::remove_viewer() {
+  assert(viewer_count_ > 0);
+  --viewer_count_;
+  get_statistics().viewers.add(-1);
+  table_.mark_changed(*this);
+}
+
+void LiveStream::request_keyframe(TimePoint now) {
+  if (now >= next_keyframe_request_time_) {
+    next_keyframe_request_time_ = now + keyframe_request_interval;
+    table_.keyframe_requests_.push_back(name_.get_id());
+  }
+}
+
+EdgeStatistics& LiveStream::get_statistics() const {
+  return table_.statistics_;
+}
+
+StreamTable::StreamTable(EdgeStatistics& statistics, std::function<void(EdgeCommand)> send_command)
+    : statistics_(statistics), send_command_(std::move(send_command)) {}
+
+Result<LiveStream*> StreamTable::open_stream(const StreamName& name) {
+  std::unique_ptr<LiveStream>& stream = streams_[name.get_id()];
+  if (!stream) {
+    stream = std::make_unique<LiveStream>(*this, name);
+    statistics_.streams.add();
+    mark_changed(*stream);
+  } else if (stream->get_name() != name) {
+    return make_error("stream name \"{}\" has the same id as another stream; choose another name",
+                      name.get_text());
+  }
+  return stream.get();
+}
+
+LiveStream* StreamTable::find_stream(StreamId id) const {
+  const auto iterator = streams_.find(id);
+  return iterator == streams_.end() ? nullptr : iterator->second.get();
+}
+
+void StreamTable::mark_changed(LiveStream& stream) {
+  if (!std::exchange(stream.is_report_pending_, true)) {
+    changed_streams_.push_back(&stream);
+  }
+}
+
+void StreamTable::report_changes() {
+  for (LiveStream* stream : changed_streams_) {
+    stream->is_report_pending_ = false;
+    if (stream->viewer_count_ != stream->reported_viewer_count_) {
+      stream->reported_viewer_count_ = stream->viewer_count_;
+      send_command_(SetViewerCount{stream->name_, stream->viewer_count_});
+    }
+    if (stream->viewer_count_ == 0) {
+      streams_.erase(stream->name_.get_id());
+      statistics_.streams.add(-1);
+    }
+  }
+  changed_streams_.clear();
+  for (const StreamId stream : keyframe_requests_) {
+    if (streams_.contains(stream)) {
+      send_command_(RequestKeyframe{stream});
+    }
+  }
+  keyframe_requests_.clear();
+}
+
+void StreamTable::evict_expired_entries(TimePoint now) {
+  for (const auto& [id, stream] : streams_) {
+    stream->evict_expired_entries(now);
+  }
+}
+
+}  // namespace zephyr

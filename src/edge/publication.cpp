@@ -1,0 +1,78 @@
+#include "edge/publication.h"
+
+#include "edge/worker.h"
+
+namespace zephyr {
+
+Publication::Publication(Worker& worker, PublisherId id, StreamName name,
+                         PublicationListener& listener)
+    : worker_(worker), id_(id), name_(std::move(name)), listener_(listener) {
+  worker_.publications_.emplace(id_, this);
+  worker_.statistics_.publishers.add();
+}
+
+Publication::~Publication() {
+  close(false);
+  worker_.publications_.erase(id_);
+  worker_.statistics_.publishers.add(-1);
+}
+
+void Publication::request_ticket() {
+  if (state_ == State::idle) {
+    state_ = State::ticket_requested;
+    worker_.send_command(RequestTicket{id_, name_});
+  }
+}
+
+void Publication::claim(Bytes ticket, uint32_t attempt, const PublishOptions& options) {
+  if (state_ == State::idle || state_ == State::ticket_requested) {
+    state_ = State::claiming;
+    worker_.send_command(ClaimStream{id_, name_, std::move(ticket), attempt, options});
+  }
+}
+
+void Publication::publish_frame(FrameSequence sequence, TimePoint ingest_time, MediaFrame media,
+                                std::optional<SegmentPosition> segment) {
+  if (is_accepted()) {
+    worker_.statistics_.published_frames.add();
+    worker_.send_command(PublishFrame{id_, sequence, ingest_time, std::move(media), segment});
+  }
+}
+
+void Publication::upload_segment(uint32_t index, SharedBytes bytes) {
+  if (is_accepted()) {
+    worker_.send_command(UploadSegment{id_, index, std::move(bytes)});
+  }
+}
+
+void Publication::end_stream() {
+  close(true);
+}
+
+void Publication::close(bool ends_stream) {
+  if (state_ != State::idle && state_ != State::closed) {
+    worker_.send_command(ClosePublisher{id_, ends_stream});
+  }
+  state_ = State::closed;
+}
+
+void Publication::handle_event(const CoreEvent& event) {
+  if (state_ == State::closed) {
+    return;
+  }
+  if (const auto* ticket = std::get_if<TicketIssued>(&event)) {
+    listener_.handle_ticket(*ticket);
+  } else if (const auto* accepted = std::get_if<ClaimAccepted>(&event)) {
+    state_ = State::accepted;
+    listener_.handle_claim_accepted(*accepted);
+  } else if (const auto* closed = std::get_if<PublisherClosed>(&event)) {
+    state_ = State::closed;
+    listener_.handle_closed(*closed);
+  } else if (const auto* request = std::get_if<KeyframeRequested>(&event)) {
+    listener_.handle_keyframe_request(*request);
+  } else {
+    listener_.handle_segment_acknowledged(std::get<SegmentAcknowledged>(event));
+  }
+}
+
+}  // namespace zephyr

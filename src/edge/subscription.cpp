@@ -1,0 +1,174 @@
+#include "edge/subscription.h"
+
+#include "edge/live_stream.h"
+#include "edge/write_scheduler.h"
+
+namespace zephyr {
+namespace {
+
+/// Coalescing ends this long before a frame expires, which covers a busy worker's lateness.
+constexpr Duration coalescing_margin = 75ms;
+
+}  // namespace
+
+Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncoder& encoder,
+                           const SubscriptionOptions& options, TimePoint now)
+    : stream_(stream),
+      target_(target),
+      encoder_(encoder),
+      prefers_low_delay_(options.prefers_low_delay) {
+  stream_.add_viewer();
+  if (options.resume_after) {
+    next_ = {options.resume_after->epoch, options.resume_after->sequence + 1};
+    needs_keyframe_ = false;
+    skip_reason_ = GapReason::failover;
+    cursor_ = stream_.get_begin_index();
+  } else if (const auto start_index = stream_.find_start_index(now)) {
+    cursor_ = *start_index;
+  } else {
+    cursor_ = stream_.get_end_index();
+    stream_.request_keyframe(now);
+  }
+  target_.add_ready_subscription(*this, now, now);
+}
+
+Subscription::~Subscription() {
+  stream_.remove_viewer();
+}
+
+void Subscription::request_keyframe(TimePoint now) {
+  stream_.request_keyframe(now);
+}
+
+void Subscription::schedule_write(TimePoint frame_expiry, TimePoint now) {
+  target_.add_ready_subscription(
+      *this, prefers_low_delay_ ? now : std::max(now, frame_expiry - coalescing_margin), now);
+}
+
+bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count, bool is_congested,
+                                 TimePoint now) {
+  if (cursor_ < stream_.get_begin_index()) {
+    cursor_ = stream_.get_begin_index();
+    skip_expired(*stream_.get_evicted_position(), is_congested, output);
+  }
+  const uint64_t end_index = stream_.get_end_index();
+  for (; cursor_ < end_index && output.get_byte_count() < max_byte_count; ++cursor_) {
+    const LiveStream::Entry& entry = stream_.get_entry(cursor_);
+    if (const auto* frame = std::get_if<StreamFrame>(&entry)) {
+      write_frame(*frame, output, is_congested, now);
+    } else {
+      skip_gap(std::get<Gap>(entry), output);
+    }
+  }
+  write_pending_gap(output);
+  if (std::exchange(is_decoding_interrupted_, false)) {
+    stream_.request_keyframe(now);
+  }
+  if (cursor_ < end_index) {
+    return false;
+  }
+  if (state_version_ != stream_.get_state_version()) {
+    state_version_ = stream_.get_state_version();
+    encoder_.write_stream_state(stream_.get_state().epoch, stream_.get_state().state, output);
+  }
+  stream_.add_idle_subscription(*this);
+  return true;
+}
+
+void Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bool is_congested,
+                               TimePoint now) {
+  const Frame& frame = *entry.frame;
+  const FramePosition position{frame.epoch, frame.sequence};
+  if (!next_) {
+    if (!frame.media.is_keyframe) {
+      is_decoding_interrupted_ = true;
+      return;
+    }
+    next_ = position;
+  }
+  if (now - frame.ingest_time > relay_frame_deadline) {
+    skip_expired(position, is_congested, output);
+    return;
+  }
+  if (!try_enter_session(position, output)) {
+    return;
+  }
+  if (needs_keyframe_ && !frame.media.is_keyframe) {
+    skip_until(frame.sequence + 1, skip_reason_, output);
+    return;
+  }
+  skip_until(frame.sequence, skip_reason_, output);
+  write_pending_gap(output);
+  if (frame.media.is_keyframe) {
+    is_decoding_interrupted_ = false;
+  }
+  needs_keyframe_ = false;
+  skip_reason_ = GapReason::expired;
+  next_->sequence = frame.sequence + 1;
+  encoder_.write_frame(entry, output);
+  stream_.get_statistics().delivered_frames.add();
+}
+
+void Subscription::skip_expired(const FramePosition& last, bool is_congested, OutputBatch& output) {
+  if (!next_) {
+    next_ = last;
+  }
+  if (!try_enter_session(last, output)) {
+    return;
+  }
+  if (is_congested) {
+    // Frames that the viewer cannot decode would only prolong the congestion.
+    needs_keyframe_ = true;
+    skip_reason_ = GapReason::slow_viewer;
+  }
+  skip_until(last.sequence + 1, skip_reason_, output);
+}
+
+void Subscription::skip_gap(const Gap& gap, OutputBatch& output) {
+  if (!next_) {
+    next_ = {gap.epoch, gap.first};
+  }
+  if (try_enter_session({gap.epoch, gap.last}, output)) {
+    skip_until(gap.first, skip_reason_, output);
+    skip_until(gap.last + 1, gap.reason, output);
+  }
+}
+
+bool Subscription::try_enter_session(const FramePosition& position, OutputBatch& output) {
+  if (position < *next_) {
+    return false;
+  }
+  if (position.epoch != next_->epoch) {
+    write_pending_gap(output);
+    next_ = {position.epoch, FrameSequence{}};
+    needs_keyframe_ = true;
+  }
+  return true;
+}
+
+void Subscription::skip_until(FrameSequence end, GapReason reason, OutputBatch& output) {
+  if (end <= next_->sequence) {
+    return;
+  }
+  if (pending_gap_ && pending_gap_->reason != reason) {
+    write_pending_gap(output);
+  }
+  if (!pending_gap_) {
+    pending_gap_ = Gap{stream_.get_name().get_id(), next_->epoch, next_->sequence, {}, reason};
+  }
+  pending_gap_->last = end - 1;
+  next_->sequence = end;
+  // A keyframe costs every viewer bandwidth, so neither a slow viewer nor an overload asks for one.
+  is_decoding_interrupted_ = reason == GapReason::expired || reason == GapReason::failover;
+}
+
+void Subscription::write_pending_gap(OutputBatch& output) {
+  if (pending_gap_) {
+    encoder_.write_gap(*pending_gap_, output);
+    stream_.get_statistics().gap_frames.add(
+        static_cast<int64_t>(pending_gap_->last - pending_gap_->first) + 1);
+    pending_gap_.reset();
+  }
+}
+
+}  // namespace zephyr

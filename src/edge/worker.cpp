@@ -1,0 +1,328 @@
+#include "edge/worker.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <boost/asio/post.hpp>
+
+namespace zephyr {
+namespace {
+
+constexpr size_t read_buffer_bytes = 256 << 10;
+
+/// The event loop alternates between at most this many I/O handlers and this long of writing.
+constexpr int max_handlers_per_iteration = 256;
+constexpr Duration max_write_time_per_iteration = 1ms;
+
+/// The worker stops reading its sockets while this many commands wait for the core.
+constexpr size_t max_queued_command_count = 100'000;
+/// Frames beyond this many queued events are dropped, which viewers see as gaps.
+constexpr size_t max_queued_event_count = 500'000;
+
+/// The maintenance timer keeps an idle worker active, so a longer inactivity is a pause.
+constexpr Duration maintenance_interval = 50ms;
+constexpr Duration min_pause_duration = 100ms;
+constexpr Duration eviction_interval = 5s;
+
+/// A worker refuses newcomers once it has been this busy for a second with no coalescing left to
+/// add, and until its utilization falls below the second value.
+constexpr double saturated_utilization = 0.9;
+constexpr double recovered_utilization = 0.8;
+constexpr int min_saturated_sample_count = 1s / maintenance_interval;
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+}
+
+}  // namespace
+
+Worker::Worker(WorkerIndex index, const EdgeConfig& config, const Clock& clock,
+               std::function<void()> notify_core)
+    : index_(index),
+      config_(config),
+      clock_(clock),
+      notify_core_(std::move(notify_core)),
+      scheduler_(config),
+      streams_(statistics_, [this](EdgeCommand command) { send_command(std::move(command)); }),
+      read_buffer_(read_buffer_bytes) {}
+
+Worker::~Worker() {
+  stop();
+}
+
+void Worker::start() {
+  thread_ = std::thread([this] { run(); });
+  pthread_setname_np(thread_.native_handle(), fmt::format("edge-{}", index_).c_str());
+}
+
+void Worker::stop() {
+  if (!thread_.joinable()) {
+    return;
+  }
+  io_context_.stop();
+  thread_.join();
+  // Pending handlers own the connections, which must be destroyed before this object's members.
+  io_context_.restart();
+  maintenance_timer_.cancel();
+  is_stopping_ = true;
+  while (statistics_.connections.get() > 0) {
+    for (const auto& [key, connection] : connections_) {
+      connection->close();
+    }
+    io_context_.poll();
+  }
+}
+
+void Worker::post_connection(int descriptor, const HandlerFactory& create_handler) {
+  boost::asio::post(io_context_, [this, descriptor, &create_handler] {
+    if (is_stopping_ || connections_.size() >= get_share(config_.max_connection_count)) {
+      statistics_.refused_connections.add();
+      ::close(descriptor);
+      return;
+    }
+    const auto connection = std::make_shared<Connection>(*this, descriptor);
+    connections_.emplace(connection.get(), connection);
+    connection->start(create_handler);
+  });
+}
+
+void Worker::post_events(std::vector<CoreEvent>& events) {
+  if (events_.get_size() >= max_queued_event_count) {
+    statistics_.dropped_events.add(static_cast<int64_t>(std::erase_if(
+        events, [](const CoreEvent& event) { return holds_alternative<FrameDelivered>(event); })));
+  }
+  if (events_.push_all(events)) {
+    boost::asio::post(io_context_, [] {});
+  }
+}
+
+void Worker::post_drain() {
+  boost::asio::post(io_context_, [this] {
+    status_.is_draining = true;
+    notify_status_change();
+  });
+}
+
+void Worker::run() {
+  last_activity_time_ = sample_time_ = next_eviction_time_ = get_time();
+  run_maintenance();
+  while (!io_context_.stopped()) {
+    wait_for_work();
+    for (int count = 0; count < max_handlers_per_iteration && io_context_.poll_one() > 0; ++count) {
+    }
+    send_buffered_commands();
+    process_events();
+    flush_due_targets();
+    send_buffered_commands();
+  }
+}
+
+void Worker::send_buffered_commands() {
+  streams_.report_changes();
+  if (!buffered_commands_.empty() && commands_.push_all(buffered_commands_)) {
+    notify_core_();
+  }
+}
+
+void Worker::wait_for_work() {
+  const TimePoint flush_time = scheduler_.get_next_wakeup();
+  const TimePoint now = record_activity();
+  if (flush_time <= now || events_.get_size() > 0) {
+    return;
+  }
+  if (flush_time < flush_timer_time_) {
+    flush_timer_time_ = flush_time;
+    flush_timer_.expires_after(flush_time - now);
+    flush_timer_.async_wait([this](boost::system::error_code error) {
+      if (!error) {
+        flush_timer_time_ = never;
+      }
+    });
+  }
+  io_context_.run_one();
+}
+
+void Worker::flush_due_targets() {
+  TimePoint now = get_time();
+  const TimePoint end_time = now + max_write_time_per_iteration;
+  while (now < end_time && scheduler_.flush_next(now)) {
+    now = get_time();
+  }
+}
+
+void Worker::process_events() {
+  events_.pop_all(event_batch_);
+  const TimePoint now = get_time();
+  for (CoreEvent& event : event_batch_) {
+    handle_event(event, now);
+  }
+  event_batch_.clear();
+}
+
+void Worker::handle_event(CoreEvent& event, TimePoint now) {
+  std::visit(
+      [&]<typename Event>(Event& content) {
+        if constexpr (std::is_same_v<Event, FrameDelivered>) {
+          if (LiveStream* stream = streams_.find_stream(content.frame->stream)) {
+            stream->append_frame(std::move(content.frame), now);
+          }
+        } else if constexpr (std::is_same_v<Event, GapReported>) {
+          if (LiveStream* stream = streams_.find_stream(content.gap.stream)) {
+            stream->append_gap(content.gap, now);
+          }
+        } else if constexpr (std::is_same_v<Event, StreamStateChanged>) {
+          if (LiveStream* stream = streams_.find_stream(content.stream)) {
+            stream->set_state(content.epoch, content.state, now);
+          }
+        } else if constexpr (std::is_same_v<Event, ConnectivityChanged>) {
+          status_.is_isolated = content.is_isolated;
+          notify_status_change();
+        } else if constexpr (requires { content.request; }) {
+          complete_request(content.request, event);
+        } else if (const auto iterator = publications_.find(content.publisher);
+                   iterator != publications_.end()) {
+          iterator->second->handle_event(event);
+        }
+      },
+      event);
+}
+
+void Worker::notify_status_change() {
+  for (const auto& [key, connection] : connections_) {
+    connection->notify_status_change(status_);
+  }
+}
+
+Result<void> Worker::check_admission(const Statistic& count, size_t edge_limit) const {
+  if (status_.is_draining) {
+    return make_error("this edge is draining; connect to another edge");
+  }
+  if (is_saturated_) {
+    return make_error("this edge is at its CPU limit; connect to another edge");
+  }
+  if (static_cast<size_t>(count.get()) >= get_share(edge_limit)) {
+    return make_error("this edge is at its limit of {}; connect to another edge", edge_limit);
+  }
+  return {};
+}
+
+Result<std::unique_ptr<Subscription>> Worker::subscribe(WriteTarget& target, const StreamName& name,
+                                                        ViewerEncoder& encoder,
+                                                        const SubscriptionOptions& options) {
+  if (auto admission = check_admission(statistics_.viewers, config_.max_viewer_count); !admission) {
+    statistics_.refused_viewers.add();
+    return std::unexpected(admission.error());
+  }
+  const Result<LiveStream*> stream = streams_.open_stream(name);
+  if (!stream) {
+    return std::unexpected(stream.error());
+  }
+  return std::make_unique<Subscription>(**stream, target, encoder, options, get_time());
+}
+
+std::expected<std::unique_ptr<Publication>, PublisherClosed> Worker::open_publication(
+    const StreamName& name, std::string_view token, PublicationListener& listener) {
+  const auto refuse = [this](CloseReason reason, std::string detail) {
+    statistics_.refused_publishers.add();
+    return std::unexpected(PublisherClosed{.reason = reason, .detail = std::move(detail)});
+  };
+  if (!config_.authorize_publisher) {
+    return refuse(CloseReason::rejected, "this edge accepts no publishers");
+  }
+  if (const auto authorization = config_.authorize_publisher(name, token); !authorization) {
+    return refuse(CloseReason::rejected, authorization.error().message);
+  }
+  if (const auto admission = check_admission(statistics_.publishers, config_.max_publisher_count);
+      !admission) {
+    return refuse(CloseReason::unavailable, admission.error().message);
+  }
+  return std::make_unique<Publication>(*this, PublisherId{allocate_id()}, name, listener);
+}
+
+RequestHandle Worker::list_segments(
+    const StreamName& name, std::function<void(Result<std::vector<SegmentInfo>>)> callback) {
+  const RequestId request{allocate_id()};
+  send_command(ListSegments{request, name});
+  return add_request(request, [callback = std::move(callback)](CoreEvent& event) {
+    callback(std::move(std::get<SegmentsListed>(event).segments));
+  });
+}
+
+RequestHandle Worker::fetch_segment(const StreamName& name, const SegmentId& id,
+                                    std::function<void(Result<SharedBytes>)> callback) {
+  const RequestId request{allocate_id()};
+  send_command(FetchSegment{request, name, id});
+  return add_request(request, [callback = std::move(callback)](CoreEvent& event) {
+    callback(std::move(std::get<SegmentFetched>(event).bytes));
+  });
+}
+
+RequestHandle Worker::add_request(RequestId request, std::function<void(CoreEvent&)> callback) {
+  requests_.emplace(request, std::move(callback));
+  return {this, [request](Worker* worker) { worker->requests_.erase(request); }};
+}
+
+void Worker::complete_request(RequestId request, CoreEvent& event) {
+  if (const auto node = requests_.extract(request)) {
+    node.mapped()(event);
+  }
+}
+
+void Worker::run_maintenance() {
+  const TimePoint now = record_activity();
+  sample_utilization(now);
+  if (now >= next_eviction_time_) {
+    next_eviction_time_ = now + eviction_interval;
+    streams_.evict_expired_entries(now);
+  }
+  maintenance_timer_.expires_after(maintenance_interval);
+  maintenance_timer_.async_wait([this](boost::system::error_code error) {
+    if (!error) {
+      run_maintenance();
+    }
+  });
+}
+
+void Worker::sample_utilization(TimePoint now) {
+  const Duration cpu_time = get_thread_cpu_time();
+  const double utilization = to_seconds(cpu_time - std::exchange(sample_cpu_time_, cpu_time)) /
+                             to_seconds(std::max(now - sample_time_, maintenance_interval));
+  sample_time_ = now;
+  // Keyframes make single samples noisy.
+  utilization_ += (utilization - utilization_) / 4;
+  scheduler_.record_utilization(utilization_);
+
+  const bool is_busy = utilization_ > saturated_utilization && !scheduler_.can_raise_delay();
+  saturated_sample_count_ = is_busy ? saturated_sample_count_ + 1 : 0;
+  is_saturated_ = is_saturated_ ? utilization_ > recovered_utilization
+                                : saturated_sample_count_ >= min_saturated_sample_count;
+  statistics_.utilization_permille.set(static_cast<int64_t>(utilization_ * 1000));
+  statistics_.write_delay_us.set(scheduler_.get_delay().count());
+  statistics_.is_full.set(check_admission(statistics_.viewers, config_.max_viewer_count) ? 0 : 1);
+}
+
+TimePoint Worker::record_activity() {
+  const TimePoint now = get_time();
+  if (now - last_activity_time_ >= min_pause_duration) {
+    pause_start_time_ = last_activity_time_;
+    pause_end_time_ = now;
+  }
+  last_activity_time_ = now;
+  return now;
+}
+
+uint64_t Worker::allocate_id() {
+  return ++next_id_ << 16 | index_;
+}
+
+size_t Worker::get_share(size_t edge_limit) const {
+  return (edge_limit + config_.worker_count - 1) / config_.worker_count;
+}
+
+bool Worker::is_core_backlogged() const {
+  return commands_.get_size() >= max_queued_command_count;
+}
+
+}  // namespace zephyr
