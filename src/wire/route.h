@@ -64,4 +64,13 @@ inline SiteSet collect_destinations(RouteSpan tree) {
   return destinations;
 }
 
+/// Keeps the root and the branches that lead to those destinations that are in `sites`.
+RouteTree prune_route(RouteSpan tree, const SiteSet& sites);
+
+/// Writes a count and two bytes per entry. `tree` is not empty.
+void write_route(ByteWriter& writer, RouteSpan tree);
+
+/// Invalidates `reader` unless the entries form one tree in preorder.
+RouteTree read_route(ByteReader& reader);
+
 }  // namespace zephyr

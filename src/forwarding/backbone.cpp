@@ -1,0 +1,211 @@
+#include "forwarding/backbone.h"
+
+#include "forwarding/media_egress.h"
+#include "forwarding/media_ingest.h"
+#include "forwarding/message_transport.h"
+#include "forwarding/packet_forwarder.h"
+#include "forwarding/peer_table.h"
+
+namespace zephyr {
+
+/// Connects the components and defers every call to the listener until `advance_time`.
+class Backbone::Implementation final : public PacketHandler {
+ public:
+  Implementation(const BackboneConfig& config, Topology topology, const BackboneIdentity& identity,
+                 DatagramSink& sink, MessageSender& sender, BackboneListener& listener,
+                 TimePoint now)
+      : router(config.router, std::move(topology), identity.local_node, identity.boot_id,
+               identity.seed, sender, now),
+        peers(config.channel,
+              {.local_node = identity.local_node,
+               .local_boot_id = identity.boot_id,
+               .link_secret = identity.link_secret},
+              router, sink, now),
+        forwarder(config.forwarding, router, peers, *this),
+        transport(config.forwarding, identity.boot_id, router, forwarder),
+        egress(config.forwarding, router, forwarder, sender),
+        ingest(config.forwarding, router, forwarder, egress),
+        listener_(listener) {}
+
+  void handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
+    const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
+    Channel* const channel = header ? peers.find_or_open_channel(header->sender, now) : nullptr;
+    if (channel == nullptr) {
+      ++foreign_datagram_count;
+      return;
+    }
+    channel->receive_datagram(datagram, arrival_time, now, received_packets_);
+    for (const ReceivedPacket& packet : received_packets_) {
+      forwarder.handle_packet(header->sender, packet, now);
+    }
+    received_packets_.clear();
+  }
+
+  void handle_local_packet(const Packet& packet, const Arrival& arrival, TimePoint now) override {
+    if (packet.prefix.type == BodyType::message_fragment) {
+      transport.handle_packet(packet, now);
+    } else {
+      egress.handle_packet(packet, arrival, now);
+    }
+  }
+
+  void advance_time(TimePoint now) {
+    for (const ReceivedMessage& message : transport.take_messages()) {
+      dispatch_message(message, now);
+    }
+    if (router.get_next_wakeup() <= now) {
+      router.advance_time(now);
+    }
+    notify_network_change(now);
+    egress.advance_time(now);
+    egress.dispatch_events([&](const MediaEvent& event) {
+      if (const auto* const frame = std::get_if<FramePtr>(&event)) {
+        listener_.handle_frame(*frame, now);
+      } else {
+        listener_.handle_gap(std::get<Gap>(event), now);
+      }
+    });
+    peers.advance_time([&](Channel& channel) { forwarder.replay_pending_packets(channel, now); },
+                       now);
+  }
+
+  [[nodiscard]] TimePoint get_next_wakeup() const {
+    if (transport.has_messages() || router.get_version() != notified_version_) {
+      return TimePoint::min();
+    }
+    return std::min({router.get_next_wakeup(), egress.get_next_wakeup(), peers.get_next_wakeup()});
+  }
+
+  Router router;
+  PeerTable peers;
+  PacketForwarder forwarder;
+  MessageTransport transport;
+  MediaEgress egress;
+  MediaIngest ingest;
+  uint64_t foreign_datagram_count = 0;
+
+ private:
+  void dispatch_message(const ReceivedMessage& message, TimePoint now) {
+    const ByteSpan payload = message.payload.get_span();
+    if (message.service == Service::link_state || message.service == Service::site) {
+      router.handle_message(message.source, message.service, payload, now);
+    } else if (message.service == Service::media_repair) {
+      ingest.handle_repair_request(message.source, payload, now);
+    } else {
+      // The listener must know the current view before it acts on a message.
+      notify_network_change(now);
+      listener_.handle_message(message.source, message.service, payload, now);
+    }
+  }
+
+  void notify_network_change(TimePoint now) {
+    if (const uint64_t version = router.get_version(); version != notified_version_) {
+      notified_version_ = version;
+      listener_.handle_network_change(now);
+    }
+  }
+
+  BackboneListener& listener_;
+  std::optional<uint64_t> notified_version_;
+  /// Reused for each datagram.
+  std::vector<ReceivedPacket> received_packets_;
+};
+
+Backbone::Backbone(const BackboneConfig& config, Topology topology,
+                   const BackboneIdentity& identity, DatagramSink& sink, BackboneListener& listener,
+                   TimePoint now)
+    : implementation_(std::make_unique<Implementation>(config, std::move(topology), identity, sink,
+                                                       *this, listener, now)) {}
+
+Backbone::~Backbone() = default;
+
+void Backbone::handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
+  implementation_->handle_datagram(datagram, arrival_time, now);
+}
+
+void Backbone::advance_time(TimePoint now) {
+  implementation_->advance_time(now);
+}
+
+TimePoint Backbone::get_next_wakeup() const {
+  return implementation_->get_next_wakeup();
+}
+
+void Backbone::set_topology(Topology topology, TimePoint now) {
+  implementation_->router.set_topology(std::move(topology), now);
+  implementation_->peers.apply_topology(now);
+}
+
+void Backbone::set_local_status(const NodeStatus& status, TimePoint now) {
+  implementation_->router.set_local_status(status, now);
+}
+
+void Backbone::send_message(NodeId destination, Service service, Bytes payload,
+                            const SendOptions& options, TimePoint now) {
+  implementation_->transport.send_message(destination, service, std::move(payload), options, now);
+}
+
+void Backbone::send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now) {
+  implementation_->ingest.send_frame(frame, prefers_low_delay, now);
+}
+
+void Backbone::finish_sending(StreamId stream, const Epoch& epoch, TimePoint now) {
+  implementation_->ingest.finish_sending(stream, epoch, now);
+}
+
+void Backbone::set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
+                                TimePoint now) {
+  implementation_->ingest.set_destinations(stream, sites, audience, now);
+}
+
+void Backbone::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) {
+  implementation_->egress.set_site_receivers(stream, nodes);
+}
+
+void Backbone::start_receiving(StreamId stream, TimePoint now) {
+  if (implementation_->egress.start_receiving(stream)) {
+    implementation_->ingest.send_history_locally(stream, now);
+  }
+}
+
+void Backbone::stop_receiving(StreamId stream) {
+  implementation_->egress.stop_receiving(stream);
+}
+
+bool Backbone::try_add_graft(StreamId stream, SiteId child, TimePoint now) {
+  return implementation_->egress.try_add_graft(stream, child, now);
+}
+
+void Backbone::remove_graft(StreamId stream, SiteId child) {
+  implementation_->egress.remove_graft(stream, child);
+}
+
+const NetworkView& Backbone::get_network_view() const {
+  return implementation_->router;
+}
+
+const Router& Backbone::get_router() const {
+  return implementation_->router;
+}
+
+RouteTree Backbone::get_stream_tree(StreamId stream) const {
+  return implementation_->ingest.get_stream_tree(stream);
+}
+
+size_t Backbone::get_stream_state_count() const {
+  return implementation_->ingest.get_stream_count() + implementation_->egress.get_stream_count();
+}
+
+void Backbone::collect_metrics(MetricsSink& sink) const {
+  sink.add_counter("foreign_datagrams_total",
+                   "Datagrams of another version, or from a node that is no neighbor.",
+                   implementation_->foreign_datagram_count);
+  implementation_->router.collect_metrics(sink);
+  implementation_->peers.collect_metrics(sink);
+  implementation_->forwarder.collect_metrics(sink);
+  implementation_->transport.collect_metrics(sink);
+  implementation_->egress.collect_metrics(sink);
+  implementation_->ingest.collect_metrics(sink);
+}
+
+}  // namespace zephyr

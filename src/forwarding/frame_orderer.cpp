@@ -1,0 +1,187 @@
+#include "forwarding/frame_orderer.h"
+
+#include <limits>
+
+#include "wire/media_codec.h"
+
+namespace zephyr {
+
+FrameOrderer::FrameOrderer(StreamId stream, std::vector<MediaEvent>& output)
+    : stream_(stream), output_(output) {}
+
+bool FrameOrderer::add_fragment(FrameFragment fragment, TimePoint ingest_time, TimePoint now) {
+  if (!admit_position(fragment.epoch, fragment.sequence, now)) {
+    return false;
+  }
+  SharedBytes content;
+  if (fragment.fragment.count == 1 && slots_.empty()) {
+    content = std::move(fragment.fragment.data);
+  } else {
+    Slot& slot = slots_.try_emplace(fragment.sequence, Slot{ingest_time}).first->second;
+    if (slot.count == 0) {
+      slot = {ingest_time};
+    }
+    auto* const buffer = std::get_if<FragmentBuffer>(&slot.content);
+    if (buffer == nullptr || !buffer->add_fragment(std::move(fragment.fragment))) {
+      return false;
+    }
+    if (!buffer->is_complete()) {
+      advance_time(now);
+      return true;
+    }
+    content = buffer->take_content();
+    ingest_time = slot.ingest_time;
+  }
+  if (Result<MediaFrame> media = parse_media_frame(content)) {
+    store_frame(std::make_shared<const Frame>(
+                    Frame{stream_, epoch_, fragment.sequence, ingest_time, std::move(*media)}),
+                now);
+  } else {
+    slots_[fragment.sequence] = {.ingest_time = ingest_time, .content = GapReason::expired};
+    advance_time(now);
+  }
+  return true;
+}
+
+void FrameOrderer::add_frame(FramePtr frame, TimePoint now) {
+  if (admit_position(frame->epoch, frame->sequence, now)) {
+    store_frame(std::move(frame), now);
+  }
+}
+
+void FrameOrderer::add_gap_notice(const GapNotice& notice, TimePoint time, TimePoint now) {
+  const FrameSequence end = notice.first + notice.count;
+  if (admit_position(notice.epoch, end, now) && end > *next_sequence_) {
+    const FrameSequence first = std::max(notice.first, *next_sequence_);
+    slots_.try_emplace(first, Slot{time, end - first, notice.reason});
+    advance_time(now);
+  }
+}
+
+void FrameOrderer::advance_time(TimePoint now) {
+  emit_slots({}, now);
+}
+
+TimePoint FrameOrderer::get_next_wakeup() const {
+  if (slots_.empty()) {
+    return never;
+  }
+  const auto& [sequence, slot] = *slots_.begin();
+  if (sequence > *next_sequence_) {
+    return slot.ingest_time + max_hold_age;
+  }
+  const TimePoint deadline = slot.ingest_time + relay_frame_deadline;
+  const auto second = std::next(slots_.begin());
+  return second == slots_.end() ? deadline
+                                : std::min(deadline, second->second.ingest_time + max_hold_age);
+}
+
+template <typename Visitor>
+void FrameOrderer::visit_missing_ranges(Visitor visitor) const {
+  FrameSequence first = std::max(reported_end_, next_sequence_.value_or(FrameSequence{}));
+  for (const auto& [sequence, slot] : slots_) {
+    const FrameSequence end =
+        sequence + (std::holds_alternative<FragmentBuffer>(slot.content) ? 1 : 0);
+    if (end > first && !visitor(FrameRange{first, end - first}, slot.ingest_time)) {
+      return;
+    }
+    first = std::max(first, sequence + slot.count);
+  }
+}
+
+std::vector<FrameRange> FrameOrderer::take_missing_ranges(TimePoint ingest_limit) {
+  std::vector<FrameRange> ranges;
+  visit_missing_ranges([&](FrameRange range, TimePoint ingest_time) {
+    if (ingest_time > ingest_limit) {
+      return false;
+    }
+    ranges.push_back(range);
+    return true;
+  });
+  if (!ranges.empty()) {
+    reported_end_ = ranges.back().first + ranges.back().count;
+  }
+  return ranges;
+}
+
+TimePoint FrameOrderer::find_oldest_missing_time() const {
+  TimePoint oldest = never;
+  visit_missing_ranges([&](FrameRange /*range*/, TimePoint ingest_time) {
+    oldest = ingest_time;
+    return false;
+  });
+  return oldest;
+}
+
+bool FrameOrderer::admit_position(const Epoch& epoch, FrameSequence sequence, TimePoint now) {
+  if (!next_sequence_) {
+    epoch_ = epoch;
+    next_sequence_ = sequence;
+  } else if (epoch > epoch_) {
+    emit_slots({std::numeric_limits<uint64_t>::max()}, now);
+    epoch_ = epoch;
+    next_sequence_ = reported_end_ = {};
+    is_start_open_ = false;
+  } else if (epoch == epoch_ && is_start_open_) {
+    next_sequence_ = std::min(*next_sequence_, sequence);
+  }
+  return epoch == epoch_ && sequence >= *next_sequence_;
+}
+
+void FrameOrderer::store_frame(FramePtr frame, TimePoint now) {
+  const FrameSequence sequence = frame->sequence;
+  const FrameSequence wait_from =
+      is_joining_ && frame->media.is_keyframe ? sequence : FrameSequence{};
+  if (sequence == *next_sequence_) {
+    emit_frame(std::move(frame), now);
+  } else {
+    const TimePoint ingest_time = frame->ingest_time;
+    slots_[sequence] = {.ingest_time = ingest_time, .content = std::move(frame)};
+  }
+  emit_slots(wait_from, now);
+}
+
+void FrameOrderer::emit_slots(FrameSequence wait_from, TimePoint now) {
+  while (!slots_.empty()) {
+    auto& [sequence, slot] = *slots_.begin();
+    const FrameSequence end = sequence + slot.count;
+    if (end <= *next_sequence_) {
+      slots_.erase(slots_.begin());
+      continue;
+    }
+    const bool follows_hole = sequence > *next_sequence_;
+    const bool is_blocked = follows_hole || std::holds_alternative<FragmentBuffer>(slot.content);
+    if (is_blocked && *next_sequence_ >= wait_from && slots_.size() <= max_slot_count &&
+        now < get_next_wakeup()) {
+      return;
+    }
+    if (follows_hole) {
+      emit_gap(sequence, GapReason::expired);
+    } else if (auto* const frame = std::get_if<FramePtr>(&slot.content)) {
+      emit_frame(std::move(*frame), now);
+    } else {
+      const auto* const reason = std::get_if<GapReason>(&slot.content);
+      emit_gap(end, reason != nullptr ? *reason : GapReason::expired);
+    }
+  }
+}
+
+void FrameOrderer::emit_frame(FramePtr frame, TimePoint now) {
+  const FrameSequence end = frame->sequence + 1;
+  if (now > frame->ingest_time + relay_frame_deadline) {
+    emit_gap(end, GapReason::expired);
+    return;
+  }
+  is_start_open_ = false;
+  is_joining_ = is_joining_ && !frame->media.is_keyframe;
+  next_sequence_ = end;
+  output_.emplace_back(std::move(frame));
+}
+
+void FrameOrderer::emit_gap(FrameSequence end, GapReason reason) {
+  is_start_open_ = false;
+  output_.emplace_back(Gap{stream_, epoch_, *next_sequence_, end - 1, reason});
+  next_sequence_ = end;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/frame.h"
+#include "forwarding/fragment_buffer.h"
+#include "wire/media_packet.h"
+
+namespace zephyr {
+
+using MediaEvent = std::variant<FramePtr, Gap>;
+
+struct FrameRange {
+  FrameSequence first;
+  uint64_t count = 0;
+
+  bool operator==(const FrameRange&) const = default;
+};
+
+/// Reassembles one stream and emits its frames and gaps in `(epoch, sequence)` order, each
+/// sequence number once. A missing frame delays the later ones for as long as they can wait.
+class FrameOrderer {
+ public:
+  /// A frame that waits for an earlier one is released at this age, which leaves the edge time to
+  /// write it before `relay_frame_deadline`.
+  static constexpr Duration max_hold_age = relay_frame_deadline - 15ms;
+  /// With more frames waiting, the oldest missing frame becomes a gap.
+  static constexpr size_t max_slot_count = 1024;
+
+  /// Appends events to `output`, which must outlive the orderer.
+  FrameOrderer(StreamId stream, std::vector<MediaEvent>& output);
+
+  /// Returns false for a duplicate, or if the frame's position has already been emitted.
+  bool add_fragment(FrameFragment fragment, TimePoint ingest_time, TimePoint now);
+  void add_frame(FramePtr frame, TimePoint now);
+  /// `time` is no earlier than the ingest time of the frames before `notice.first`.
+  void add_gap_notice(const GapNotice& notice, TimePoint time, TimePoint now);
+
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+
+  /// Returns the missing and incomplete frames that were ingested by `ingest_limit` and that no
+  /// earlier call returned.
+  std::vector<FrameRange> take_missing_ranges(TimePoint ingest_limit);
+
+  /// The lowest `ingest_limit` for which `take_missing_ranges` has a result, or `never`.
+  [[nodiscard]] TimePoint find_oldest_missing_time() const;
+
+  [[nodiscard]] const Epoch& get_epoch() const { return epoch_; }
+
+ private:
+  /// An incomplete frame, a complete frame or an announced gap.
+  struct Slot {
+    TimePoint ingest_time;
+    uint64_t count = 1;
+    std::variant<FragmentBuffer, FramePtr, GapReason> content;
+  };
+
+  /// Moves to a newer epoch if necessary. Returns false if `sequence` can no longer be emitted.
+  bool admit_position(const Epoch& epoch, FrameSequence sequence, TimePoint now);
+  void store_frame(FramePtr frame, TimePoint now);
+  /// Emits slots in order, and waits for no missing frame before `wait_from`.
+  void emit_slots(FrameSequence wait_from, TimePoint now);
+  void emit_frame(FramePtr frame, TimePoint now);
+  void emit_gap(FrameSequence end, GapReason reason);
+
+  /// Calls `visitor(range, ingest_time)`, until it returns false, for what is missing from
+  /// `reported_end_` on. A frame without any fragment has the ingest time of the next slot.
+  template <typename Visitor>
+  void visit_missing_ranges(Visitor visitor) const;
+
+  StreamId stream_;
+  std::vector<MediaEvent>& output_;
+  Epoch epoch_;
+  /// Empty until the first packet.
+  std::optional<FrameSequence> next_sequence_;
+  FrameSequence reported_end_;
+  /// Until the first event, an earlier frame may still become the starting point.
+  bool is_start_open_ = true;
+  /// Until the first keyframe, frames sent before the node joined look like missing ones.
+  bool is_joining_ = true;
+  std::map<FrameSequence, Slot> slots_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,279 @@
+#include "forwarding/media_egress.h"
+
+#include "wire/common_codec.h"
+
+namespace zephyr {
+namespace {
+
+/// A graft needs a packet this recent as evidence that the stream arrives.
+constexpr Duration max_graft_silence = 500ms;
+/// Time that a grafted path must leave for hop-by-hop repair.
+constexpr Duration min_graft_slack = 50ms;
+
+/// Local repair and link queues have delivered what they can by this age.
+constexpr Duration min_repair_age = 200ms;
+/// Feedback delay and scheduling, beyond the round trip of a retransmission.
+constexpr Duration retransmission_margin = 30ms;
+/// Keeps a request below `max_message_bytes`.
+constexpr int max_ranges_per_request = 2048;
+
+StreamId get_event_stream(const MediaEvent& event) {
+  const auto* const frame = std::get_if<FramePtr>(&event);
+  return frame != nullptr ? (*frame)->stream : std::get<Gap>(event).stream;
+}
+
+}  // namespace
+
+MediaEgress::MediaEgress(const ForwardingConfig& config, Router& router, PacketForwarder& forwarder,
+                         MessageSender& sender)
+    : config_(config),
+      router_(router),
+      forwarder_(forwarder),
+      sender_(sender),
+      local_node_(router.get_local_node()) {}
+
+void MediaEgress::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) {
+  Stream& state = streams_[stream];
+  state.site_receivers.clear();
+  std::ranges::remove_copy(nodes, std::back_inserter(state.site_receivers), local_node_.index);
+  update_stream_state(stream, state);
+}
+
+bool MediaEgress::start_receiving(StreamId stream) {
+  Stream& state = streams_[stream];
+  const bool was_receiving = std::exchange(state.has_local_viewers, true);
+  update_stream_state(stream, state);
+  return !was_receiving;
+}
+
+void MediaEgress::stop_receiving(StreamId stream) {
+  if (Stream* const state = find_stream(stream)) {
+    state->has_local_viewers = false;
+    update_stream_state(stream, *state);
+  }
+}
+
+bool MediaEgress::try_add_graft(StreamId stream, SiteId child, TimePoint now) {
+  Stream* const state = find_stream(stream);
+  const std::optional<Duration> delay = router_.find_path_delay(child);
+  if (state == nullptr || !state->last_arrival || !delay || child == local_node_.site ||
+      state->ingest_node.site == local_node_.site ||
+      now - *state->last_arrival > max_graft_silence ||
+      state->arrival_age + *delay + min_graft_slack > relay_frame_deadline) {
+    return false;
+  }
+  state->graft_children.insert(child);
+  update_stream_state(stream, *state);
+  return true;
+}
+
+void MediaEgress::remove_graft(StreamId stream, SiteId child) {
+  if (Stream* const state = find_stream(stream)) {
+    state->graft_children.erase(child);
+    update_stream_state(stream, *state);
+  }
+}
+
+void MediaEgress::handle_packet(const Packet& packet, const Arrival& arrival, TimePoint now) {
+  Stream* const stream = find_stream(packet.get_stream());
+  if (stream == nullptr) {
+    ++unsubscribed_count_;
+    return;
+  }
+  const Duration age = now - (packet.deadline - relay_frame_deadline);
+  stream->arrival_age = stream->last_arrival
+                            ? std::min(age, stream->arrival_age + (age - stream->arrival_age) / 16)
+                            : age;
+  stream->last_arrival = now;
+  stream->ingest_node = packet.prefix.source;
+
+  if (arrival.is_for_site && !stream->site_receivers.empty()) {
+    NodeList receivers;
+    std::ranges::copy_if(stream->site_receivers, std::back_inserter(receivers),
+                         [&](NodeIndex index) {
+                           const NodeId node{local_node_.site, index};
+                           return node != arrival.previous_hop && node != packet.prefix.source;
+                         });
+    forwarder_.send_to_site_nodes(receivers, packet, now);
+  }
+  if (stream->orderer) {
+    order_packet(*stream, packet, arrival.is_detoured, now);
+  }
+}
+
+void MediaEgress::handle_local_frame(const FramePtr& frame, TimePoint now) {
+  if (Stream* const stream = find_stream(frame->stream); stream != nullptr && stream->orderer) {
+    stream->ingest_node = local_node_;
+    stream->orderer->add_frame(frame, now);
+    schedule_wakeup(frame->stream, *stream);
+  }
+}
+
+void MediaEgress::handle_local_gap(StreamId stream, const GapNotice& notice, TimePoint now) {
+  if (Stream* const state = find_stream(stream); state != nullptr && state->orderer) {
+    state->orderer->add_gap_notice(notice, now, now);
+    schedule_wakeup(stream, *state);
+  }
+}
+
+void MediaEgress::dispatch_events(absl::FunctionRef<void(const MediaEvent&)> handle_event) {
+  dispatched_events_.swap(events_);
+  for (const MediaEvent& event : dispatched_events_) {
+    const Stream* const stream = find_stream(get_event_stream(event));
+    if (stream == nullptr || !stream->has_local_viewers) {
+      continue;
+    }
+    if (const auto* const gap = std::get_if<Gap>(&event)) {
+      gap_frame_count_ += gap->last - gap->first + 1;
+    } else {
+      ++delivered_frame_count_;
+    }
+    handle_event(event);
+  }
+  dispatched_events_.clear();
+}
+
+void MediaEgress::advance_time(TimePoint now) {
+  while (!timers_.empty() && timers_.top().first <= now) {
+    const auto [time, id] = timers_.top();
+    timers_.pop();
+    Stream* const stream = find_stream(id);
+    if (stream == nullptr || stream->wakeup != time) {
+      continue;
+    }
+    stream->wakeup = never;
+    if (stream->orderer) {
+      stream->orderer->advance_time(now);
+      if (const std::optional<Duration> repair_age = find_repair_age(*stream)) {
+        request_repair(id, *stream, now - *repair_age);
+      }
+      schedule_wakeup(id, *stream);
+    }
+  }
+  for (const auto& [ingest_node, request] : std::exchange(repair_requests_, {})) {
+    sender_.send_message(ingest_node, Service::media_repair, serialize_message(request),
+                         {.lifetime = relay_frame_deadline / 2, .use_two_paths = true}, now);
+  }
+}
+
+TimePoint MediaEgress::get_next_wakeup() const {
+  if (!events_.empty() || !repair_requests_.empty()) {
+    return TimePoint::min();
+  }
+  return timers_.empty() ? never : timers_.top().first;
+}
+
+void MediaEgress::collect_metrics(MetricsSink& sink) const {
+  sink.add_gauge("egress_streams", "Streams with viewers, site receivers or grafts at this node.",
+                 streams_.size());
+  sink.add_counter("egress_frames_total", "Frames passed to the edge.", delivered_frame_count_);
+  sink.add_counter("egress_gap_frames_total", "Frames reported to the edge as gaps.",
+                   gap_frame_count_);
+  sink.add_counter("egress_requested_frames_total", "Frames requested from their ingest node.",
+                   requested_frame_count_);
+  for (const auto& [reason, count] : {std::pair{"duplicate", duplicate_count_},
+                                      {"unsubscribed", unsubscribed_count_},
+                                      {"malformed", malformed_count_}}) {
+    sink.add_counter("egress_dropped_packets_total", "Media packets discarded at a destination.",
+                     count, {{"reason", reason}});
+  }
+}
+
+MediaEgress::Stream* MediaEgress::find_stream(StreamId stream) {
+  const auto position = streams_.find(stream);
+  return position == streams_.end() ? nullptr : &position->second;
+}
+
+void MediaEgress::update_stream_state(StreamId id, Stream& stream) {
+  if (stream.has_local_viewers || !stream.graft_children.empty()) {
+    if (!stream.orderer) {
+      stream.orderer = std::make_unique<FrameOrderer>(id, events_);
+    }
+    return;
+  }
+  // A later orderer starts anew, and must not follow the pending events of this one.
+  if (stream.orderer) {
+    std::erase_if(events_, [&](const MediaEvent& event) { return get_event_stream(event) == id; });
+    stream.orderer.reset();
+  }
+  if (stream.site_receivers.empty()) {
+    streams_.erase(id);
+  }
+}
+
+void MediaEgress::order_packet(Stream& stream, const Packet& packet, bool is_detoured,
+                               TimePoint now) {
+  const TimePoint ingest_time = std::min(now, packet.deadline - relay_frame_deadline);
+  if (packet.prefix.type == BodyType::gap_notice) {
+    if (const std::optional<GapNotice> notice = parse_gap_notice(packet.body)) {
+      stream.orderer->add_gap_notice(*notice, ingest_time, now);
+    } else {
+      ++malformed_count_;
+    }
+  } else if (std::optional<FrameFragment> fragment = parse_frame_fragment(packet.body)) {
+    if (stream.orderer->add_fragment(std::move(*fragment), ingest_time, now)) {
+      forward_to_grafts(stream, packet, now);
+    } else {
+      ++duplicate_count_;
+    }
+  } else {
+    ++malformed_count_;
+  }
+  // Replay is oldest first, so what is missing before a detoured packet died in the failed site.
+  if (is_detoured && config_.enable_source_repair) {
+    request_repair(packet.get_stream(), stream, ingest_time - 1ms);
+  }
+  schedule_wakeup(packet.get_stream(), stream);
+}
+
+void MediaEgress::forward_to_grafts(const Stream& stream, const Packet& packet, TimePoint now) {
+  if (stream.graft_children.empty()) {
+    return;
+  }
+  const RouteSpan tree =
+      router_.find_detour(stream.graft_children, {}, packet.prefix.flow_id, packet.deadline - now);
+  forwarder_.send_along_route(RouteTree(tree.begin(), tree.end()), packet, now);
+}
+
+void MediaEgress::schedule_wakeup(StreamId id, Stream& stream) {
+  TimePoint wakeup = stream.orderer->get_next_wakeup();
+  if (wakeup == never) {
+    return;
+  }
+  const TimePoint missing_time = stream.orderer->find_oldest_missing_time();
+  if (const std::optional<Duration> repair_age = find_repair_age(stream);
+      repair_age && missing_time != never) {
+    wakeup = std::min(wakeup, missing_time + *repair_age);
+  }
+  if (wakeup < stream.wakeup) {
+    stream.wakeup = wakeup;
+    timers_.emplace(wakeup, id);
+  }
+}
+
+std::optional<Duration> MediaEgress::find_repair_age(const Stream& stream) const {
+  const std::optional<Duration> delay = router_.find_path_delay(stream.ingest_node.site);
+  if (!config_.enable_source_repair || !delay || stream.ingest_node == local_node_) {
+    return std::nullopt;
+  }
+  // Waits until a hop-by-hop retransmission on any link of the path would have arrived.
+  const Duration age = std::max(min_repair_age, 3 * *delay + retransmission_margin);
+  return age + 2 * *delay <= FrameOrderer::max_hold_age ? std::optional(age) : std::nullopt;
+}
+
+void MediaEgress::request_repair(StreamId id, Stream& stream, TimePoint ingest_limit) {
+  for (const FrameRange& range : stream.orderer->take_missing_ranges(ingest_limit)) {
+    proto::media_repair::RepairRequest& request = repair_requests_[stream.ingest_node];
+    if (request.ranges_size() == max_ranges_per_request) {
+      return;
+    }
+    proto::media_repair::MissingFrames& missing = *request.add_ranges();
+    missing.set_stream(std::to_underlying(id));
+    to_proto(stream.orderer->get_epoch(), missing.mutable_epoch());
+    missing.set_first(range.first.value);
+    missing.set_count(range.count);
+    requested_frame_count_ += range.count;
+  }
+}
+
+}  // namespace zephyr

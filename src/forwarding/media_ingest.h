@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "forwarding/media_egress.h"
+#include "forwarding/packet_forwarder.h"
+
+namespace zephyr {
+
+/// The streams that enter the backbone at this node: their trees, recent frames and gap notices.
+/// `Backbone` documents the functions of the same names.
+class MediaIngest {
+ public:
+  /// The references must outlive the object. `egress` serves the viewers of this node.
+  MediaIngest(const ForwardingConfig& config, Router& router, PacketForwarder& forwarder,
+              MediaEgress& egress);
+
+  void send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now);
+  void finish_sending(StreamId stream, const Epoch& epoch, TimePoint now);
+  void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience, TimePoint now);
+
+  /// Passes the stream's recent frames, if it is ingested here, to the local egress.
+  void send_history_locally(StreamId stream, TimePoint now);
+
+  /// Source repair: sends the requested frames again, as far as deadline and budget allow.
+  void handle_repair_request(NodeId requester, ByteSpan payload, TimePoint now);
+
+  [[nodiscard]] RouteTree get_stream_tree(StreamId stream) const;
+  [[nodiscard]] size_t get_stream_count() const { return streams_.size(); }
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  struct Session {
+    Epoch epoch;
+    bool prefers_low_delay = false;
+    /// Each earlier frame has been sent or announced as a gap.
+    FrameSequence sent_end;
+    /// After the last frame passed in, which may have been too old to send.
+    FrameSequence seen_end;
+    /// Unexpired frames, oldest first.
+    std::vector<FramePtr> history;
+    /// These sites get no frames from `shed_first` on, and have not been told since `shed_since`.
+    SiteSet shed_sites;
+    FrameSequence shed_first;
+    TimePoint shed_since;
+  };
+
+  struct Stream {
+    StreamDemand demand;
+    Placement placement;
+    /// Empty before the first frame and after `finish_sending`.
+    std::optional<Session> session;
+  };
+
+  Stream& find_or_add_stream(StreamId stream);
+  void send_frame_along(RouteSpan tree, const Session& session, const Frame& frame, TimePoint now);
+  /// Tells every destination that the frames from `sent_end` to before `end` will not come.
+  void announce_gap(Stream& stream, FrameSequence end, TimePoint now);
+  /// Tells the shed sites of the frames that they have missed since the last notice.
+  void announce_shed_frames(Stream& stream, TimePoint now);
+  void send_gap_notice(StreamId stream, const SiteSet& sites, const GapNotice& notice,
+                       TimePoint now);
+  [[nodiscard]] bool can_arrive(const Frame& frame, SiteId site, Duration slack,
+                                TimePoint now) const;
+
+  ForwardingConfig config_;
+  Router& router_;
+  PacketForwarder& forwarder_;
+  MediaEgress& egress_;
+  NodeId local_node_;
+  absl::node_hash_map<StreamId, Stream> streams_;
+  double repair_budget_bytes_;
+
+  uint64_t frame_count_ = 0;
+  uint64_t expired_frame_count_ = 0;
+  uint64_t shed_frame_count_ = 0;
+  uint64_t history_frame_count_ = 0;
+  uint64_t repaired_frame_count_ = 0;
+  uint64_t refused_repair_count_ = 0;
+};
+
+}  // namespace zephyr

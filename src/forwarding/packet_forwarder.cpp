@@ -1,0 +1,313 @@
+#include "forwarding/packet_forwarder.h"
+
+#include <array>
+
+namespace zephyr {
+namespace {
+
+bool is_message(const Packet& packet) {
+  return packet.prefix.type == BodyType::message_fragment;
+}
+
+std::optional<Packet> parse_packet(TrafficClass traffic_class, TimePoint deadline,
+                                   SharedBytes body) {
+  ByteReader reader(body.get_span());
+  const BodyPrefix prefix = read_body_prefix(reader);
+  if (!reader.is_valid()) {
+    return std::nullopt;
+  }
+  return Packet{traffic_class, deadline, prefix, std::move(body)};
+}
+
+/// Empties `header` and returns a writer for it.
+ByteWriter start_header(Bytes& header) {
+  header.clear();
+  return ByteWriter(header);
+}
+
+}  // namespace
+
+PacketForwarder::PacketForwarder(const ForwardingConfig& config, Router& router, PeerTable& peers,
+                                 PacketHandler& handler)
+    : config_(config),
+      router_(router),
+      peers_(peers),
+      handler_(handler),
+      local_node_(router.get_local_node()) {}
+
+void PacketForwarder::handle_packet(NodeId previous_hop, const ReceivedPacket& received,
+                                    TimePoint now) {
+  ByteReader reader(received.bytes.get_span());
+  const OverlayHeader header = read_overlay_header(reader);
+  const std::optional<Packet> packet =
+      parse_packet(received.traffic_class, received.deadline,
+                   received.bytes.get_slice(received.bytes.size() - reader.get_remaining().size()));
+  const bool is_routed = header.mode == ForwardingMode::route;
+  if (!packet || (is_routed && header.route.front().site != local_node_.site)) {
+    ++malformed_count_;
+    return;
+  }
+  // An expired packet goes no farther, but a local viewer still learns of the gap from it.
+  expired_count_ += received.deadline < now ? 1 : 0;
+  if (is_routed) {
+    forward_route(header.route, header.excluded_links, *packet, previous_hop, now);
+    return;
+  }
+  send_to_site_nodes(header.nodes, *packet, now);
+  handler_.handle_local_packet(
+      *packet,
+      {.is_for_site = header.mode == ForwardingMode::site_owner, .previous_hop = previous_hop},
+      now);
+}
+
+void PacketForwarder::send_along_route(RouteSpan route, const Packet& packet, TimePoint now) {
+  if (route.empty()) {
+    ++unroutable_count_;
+    return;
+  }
+  if (!is_message(packet) &&
+      router_.get_live_nodes(local_node_.site).size() > config_.max_direct_ingest_site_size) {
+    const NodeId owner = find_preferred_node(local_node_.site, packet).value_or(local_node_);
+    if (Channel* const channel = peers_.find_working_channel(owner)) {
+      send_subtree(*channel, route, {}, packet, now);
+      return;
+    }
+  }
+  forward_route(route, {}, packet, local_node_, now);
+}
+
+void PacketForwarder::send_to_site_nodes(std::span<const NodeIndex> nodes, const Packet& packet,
+                                         TimePoint now) {
+  const size_t group_size = (nodes.size() + config_.site_fan_out - 1) / config_.site_fan_out;
+  while (!nodes.empty()) {
+    // The head of each group forwards to the rest of it, unless it does not respond.
+    const NodeId head{local_node_.site, nodes.front()};
+    const bool can_forward = peers_.find_working_channel(head) != nullptr;
+    const size_t count = can_forward ? std::min(group_size, nodes.size()) : 1;
+    ByteWriter writer = start_header(header_);
+    write_nodes_header(writer, nodes.subspan(1, count - 1));
+    send_with_header(peers_.find_or_open_channel(head, now), packet, {}, false, now);
+    nodes = nodes.subspan(count);
+  }
+}
+
+void PacketForwarder::send_to_neighbor(NodeId neighbor, const Packet& packet, TimePoint now) {
+  ByteWriter writer = start_header(header_);
+  write_nodes_header(writer, {});
+  send_with_header(peers_.find_or_open_channel(neighbor, now), packet, {}, false, now);
+}
+
+void PacketForwarder::replay_pending_packets(Channel& channel, TimePoint now) {
+  if (!config_.enable_local_repair) {
+    return;
+  }
+  ++local_repair_count_;
+  // A replay can fall back to this channel, which must not be called while it offers its packets.
+  std::vector<OutgoingPacket> pending_packets;
+  channel.reroute_pending_packets(
+      [&](const OutgoingPacket& pending) {
+        pending_packets.push_back(pending);
+        return false;
+      },
+      now);
+  for (const OutgoingPacket& pending : pending_packets) {
+    replay_packet(channel.get_neighbor(), pending, now);
+  }
+}
+
+void PacketForwarder::collect_metrics(MetricsSink& sink) const {
+  sink.add_counter("forwarding_sent_packets_total", "Packets passed to a channel.", sent_count_);
+  for (const auto& [reason, count] : {std::pair{"malformed", malformed_count_},
+                                      {"expired", expired_count_},
+                                      {"unroutable", unroutable_count_}}) {
+    sink.add_counter("forwarding_dropped_packets_total", "Packets that were not forwarded.", count,
+                     {{"reason", reason}});
+  }
+  sink.add_counter("forwarding_local_repairs_total", "Times that a working channel became suspect.",
+                   local_repair_count_);
+  sink.add_counter("forwarding_detoured_packets_total", "Packets sent around a failed link.",
+                   detoured_count_);
+  sink.add_counter("forwarding_replayed_packets_total",
+                   "Pending packets of a suspect channel that were offered to another one.",
+                   replayed_count_);
+}
+
+void PacketForwarder::forward_route(RouteSpan route, const ExcludedLinks& excluded_links,
+                                    const Packet& packet, NodeId previous_hop, TimePoint now) {
+  visit_children(route,
+                 [&](RouteSpan subtree) { forward_subtree(subtree, excluded_links, packet, now); });
+  if (route.front().is_destination) {
+    deliver_to_site(packet, {true, !excluded_links.empty(), previous_hop}, now);
+  }
+}
+
+void PacketForwarder::forward_subtree(RouteSpan subtree, const ExcludedLinks& excluded_links,
+                                      const Packet& packet, TimePoint now) {
+  const std::optional<NodeId> node = find_preferred_node(subtree.front().site, packet);
+  Channel* const channel = node ? peers_.find_or_open_channel(*node, now) : nullptr;
+  const bool is_working = channel != nullptr && channel->get_state() == ChannelState::up;
+  if (!is_working && try_working_channels(subtree, excluded_links, packet, now)) {
+    return;
+  }
+  // If no alternative serves every destination, the suspicion may still prove false.
+  if (channel != nullptr) {
+    send_subtree(*channel, subtree, excluded_links, packet, now);
+  } else {
+    ++unroutable_count_;
+  }
+}
+
+bool PacketForwarder::try_working_channels(RouteSpan subtree, const ExcludedLinks& excluded_links,
+                                           const Packet& packet, TimePoint now) {
+  // Any node of the next site can forward the packet, and hand it to the right node there.
+  if (Channel* const channel =
+          peers_.select_working_channel(subtree.front().site, packet.prefix.flow_id)) {
+    send_subtree(*channel, subtree, excluded_links, packet, now);
+    return true;
+  }
+  return try_detour(subtree, excluded_links, packet, now);
+}
+
+bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& excluded_links,
+                                 const Packet& packet, TimePoint now) {
+  if (!config_.enable_local_repair || excluded_links.size() == max_detour_count ||
+      packet.deadline <= now) {
+    return false;
+  }
+  ExcludedLinks all_excluded_links = excluded_links;
+  all_excluded_links.push_back({local_node_.site, subtree.front().site});
+  const SiteSet destinations = collect_destinations(subtree);
+  const Duration time_left = packet.deadline - now;
+  const RouteSpan cached_detour =
+      router_.find_detour(destinations, all_excluded_links, packet.prefix.flow_id, time_left);
+  if (cached_detour.empty()) {
+    return false;
+  }
+  const RouteTree detour(cached_detour.begin(), cached_detour.end());
+  ++detoured_count_;
+  visit_children(detour,
+                 [&](RouteSpan child) { forward_subtree(child, all_excluded_links, packet, now); });
+  return collect_destinations(detour) == destinations &&
+         !compute_route_delays(detour, time_left).has_late_destination;
+}
+
+void PacketForwarder::replay_packet(NodeId neighbor, const OutgoingPacket& pending, TimePoint now) {
+  ByteReader reader(pending.header);
+  const OverlayHeader header = read_overlay_header(reader);
+  const Packet packet = *parse_packet(pending.traffic_class, pending.deadline, pending.payload);
+  ++replayed_count_;
+  if (header.mode == ForwardingMode::nodes) {
+    send_to_site_nodes(header.nodes, packet, now);
+  } else if (header.mode == ForwardingMode::site_owner) {
+    broadcast_in_site(packet, now);
+  } else if (neighbor.site == local_node_.site) {
+    forward_route(header.route, header.excluded_links, packet, local_node_, now);
+  } else {
+    try_working_channels(header.route, header.excluded_links, packet, now);
+  }
+}
+
+void PacketForwarder::deliver_to_site(const Packet& packet, const Arrival& arrival, TimePoint now) {
+  const NodeId node = is_message(packet)
+                          ? packet.prefix.destination
+                          : find_preferred_node(local_node_.site, packet).value_or(local_node_);
+  if (node != local_node_) {
+    if (is_message(packet)) {
+      send_to_neighbor(node, packet, now);
+      return;
+    }
+    ByteWriter writer = start_header(header_);
+    write_site_owner_header(writer);
+    send_with_header(peers_.find_or_open_channel(node, now), packet, {}, false, now);
+    if (config_.enable_local_repair && peers_.find_working_channel(node) == nullptr) {
+      broadcast_in_site(packet, now);
+    }
+  }
+  // A former owner keeps serving its receivers until they have moved to the new one.
+  handler_.handle_local_packet(packet, arrival, now);
+}
+
+void PacketForwarder::broadcast_in_site(const Packet& packet, TimePoint now) {
+  NodeList nodes;
+  for (const NodeIndex index : router_.get_live_nodes(local_node_.site)) {
+    if (peers_.find_working_channel({local_node_.site, index}) != nullptr) {
+      nodes.push_back(index);
+    }
+  }
+  send_to_site_nodes(nodes, packet, now);
+}
+
+void PacketForwarder::send_subtree(Channel& channel, RouteSpan subtree,
+                                   const ExcludedLinks& excluded_links, const Packet& packet,
+                                   TimePoint now) {
+  Duration downstream_delay{};
+  if (subtree.size() > 1) {
+    const Duration link_delay =
+        router_.find_link_delay(local_node_.site, subtree.front().site).value_or(0ms);
+    downstream_delay = compute_route_delays(subtree, packet.deadline - now - link_delay).farthest;
+  }
+  ByteWriter writer = start_header(header_);
+  write_route_header(writer, subtree, excluded_links);
+  send_with_header(&channel, packet, downstream_delay, !excluded_links.empty(), now);
+}
+
+void PacketForwarder::send_with_header(Channel* channel, const Packet& packet,
+                                       Duration downstream_delay, bool is_replay, TimePoint now) {
+  if (channel == nullptr) {
+    ++unroutable_count_;
+    return;
+  }
+  ++sent_count_;
+  channel->send_packet({.traffic_class = packet.traffic_class,
+                        .deadline = packet.deadline,
+                        .downstream_delay = downstream_delay,
+                        .prefers_parity = packet.prefix.prefers_parity,
+                        .is_replay = is_replay,
+                        .header = {header_.begin(), header_.end()},
+                        .payload = packet.body},
+                       now);
+}
+
+std::optional<NodeId> PacketForwarder::find_preferred_node(SiteId site,
+                                                           const Packet& packet) const {
+  if (!is_message(packet)) {
+    return router_.find_stream_owner(site, packet.get_stream());
+  }
+  // Messages open no channels where an open one leads to the site.
+  const NodeId destination = packet.prefix.destination;
+  if (destination.site == site && peers_.find_working_channel(destination) != nullptr) {
+    return destination;
+  }
+  if (const Channel* const channel = peers_.select_working_channel(site, packet.prefix.flow_id)) {
+    return channel->get_neighbor();
+  }
+  const std::span<const NodeId> monitored = router_.get_monitored_peers();
+  const auto peer = std::ranges::find(monitored, site, &NodeId::site);
+  return peer == monitored.end() ? std::nullopt : std::optional(*peer);
+}
+
+PacketForwarder::RouteDelays PacketForwarder::compute_route_delays(RouteSpan route,
+                                                                   Duration time_left) const {
+  struct Ancestor {
+    SiteId site;
+    Duration delay;
+  };
+  // Indexed by depth. Each element is written before it is read.
+  std::array<Ancestor, max_route_depth + 1> ancestors;
+  ancestors[route.front().depth] = {route.front().site, 0ms};
+  RouteDelays delays;
+  for (const RouteEntry& entry : route.subspan(1)) {
+    const Ancestor& parent = ancestors[entry.depth - 1];
+    const Duration delay =
+        parent.delay + router_.find_link_delay(parent.site, entry.site).value_or(0ms);
+    ancestors[entry.depth] = {entry.site, delay};
+    if (entry.is_destination && delay > time_left) {
+      delays.has_late_destination = true;
+    } else if (entry.is_destination) {
+      delays.farthest = std::max(delays.farthest, delay);
+    }
+  }
+  return delays;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "forwarding/backbone_config.h"
+#include "forwarding/peer_table.h"
+#include "wire/overlay_packet.h"
+
+namespace zephyr {
+
+/// An overlay packet without its per-hop header.
+struct Packet {
+  TrafficClass traffic_class = TrafficClass::media;
+  TimePoint deadline;
+  /// The parsed start of `body`.
+  BodyPrefix prefix;
+  SharedBytes body;
+
+  [[nodiscard]] StreamId get_stream() const { return static_cast<StreamId>(prefix.flow_id); }
+};
+
+/// How a packet reached the node that it is for.
+struct Arrival {
+  /// The packet is for the whole site, so a stream's owner passes it on to the receivers.
+  bool is_for_site = false;
+  /// Local repair moved the packet, so an upstream link or site has just failed.
+  bool is_detoured = false;
+  NodeId previous_hop;
+};
+
+class PacketHandler {
+ public:
+  virtual ~PacketHandler() = default;
+
+  /// May send packets through the forwarder, but must not originate packets for the local node.
+  virtual void handle_local_packet(const Packet& packet, const Arrival& arrival, TimePoint now) = 0;
+};
+
+/// Moves packets along their source routes and within the site, and repairs routes around failed
+/// channels. It keeps no state about any route or stream.
+class PacketForwarder {
+ public:
+  /// The references must outlive the forwarder.
+  PacketForwarder(const ForwardingConfig& config, Router& router, PeerTable& peers,
+                  PacketHandler& handler);
+
+  void handle_packet(NodeId previous_hop, const ReceivedPacket& received, TimePoint now);
+
+  /// Originates a packet. `route` is rooted at the local site, and is not the router's memory.
+  void send_along_route(RouteSpan route, const Packet& packet, TimePoint now);
+
+  /// Sends a packet to other nodes of the local site, through a tree if they are many.
+  void send_to_site_nodes(std::span<const NodeIndex> nodes, const Packet& packet, TimePoint now);
+
+  /// Sends a packet on the channel to `neighbor`, in any state.
+  void send_to_neighbor(NodeId neighbor, const Packet& packet, TimePoint now);
+
+  /// Local repair: sends the pending packets of a channel that is no longer `up` another way.
+  void replay_pending_packets(Channel& channel, TimePoint now);
+
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  struct RouteDelays {
+    /// To the farthest destination that the packet can still reach.
+    Duration farthest{};
+    bool has_late_destination = false;
+  };
+
+  void forward_route(RouteSpan route, const ExcludedLinks& excluded_links, const Packet& packet,
+                     NodeId previous_hop, TimePoint now);
+  /// `subtree` is rooted at a linked site.
+  void forward_subtree(RouteSpan subtree, const ExcludedLinks& excluded_links, const Packet& packet,
+                       TimePoint now);
+  /// Returns true if every destination of `subtree` has been served without a failed channel.
+  bool try_working_channels(RouteSpan subtree, const ExcludedLinks& excluded_links,
+                            const Packet& packet, TimePoint now);
+  bool try_detour(RouteSpan subtree, const ExcludedLinks& excluded_links, const Packet& packet,
+                  TimePoint now);
+  void replay_packet(NodeId neighbor, const OutgoingPacket& pending, TimePoint now);
+  void deliver_to_site(const Packet& packet, const Arrival& arrival, TimePoint now);
+  /// Stands in for an owner that does not respond: only the owner knows the receivers.
+  void broadcast_in_site(const Packet& packet, TimePoint now);
+
+  void send_subtree(Channel& channel, RouteSpan subtree, const ExcludedLinks& excluded_links,
+                    const Packet& packet, TimePoint now);
+  /// Sends `header_` and the body.
+  void send_with_header(Channel* channel, const Packet& packet, Duration downstream_delay,
+                        bool is_replay, TimePoint now);
+
+  /// The node of `site` that should get `packet`.
+  [[nodiscard]] std::optional<NodeId> find_preferred_node(SiteId site, const Packet& packet) const;
+  [[nodiscard]] RouteDelays compute_route_delays(RouteSpan route, Duration time_left) const;
+
+  ForwardingConfig config_;
+  Router& router_;
+  PeerTable& peers_;
+  PacketHandler& handler_;
+  NodeId local_node_;
+  /// Reused for the header of each outgoing packet.
+  Bytes header_;
+
+  uint64_t sent_count_ = 0;
+  uint64_t malformed_count_ = 0;
+  uint64_t expired_count_ = 0;
+  uint64_t unroutable_count_ = 0;
+  uint64_t detoured_count_ = 0;
+  uint64_t replayed_count_ = 0;
+  uint64_t local_repair_count_ = 0;
+};
+
+}  // namespace zephyr

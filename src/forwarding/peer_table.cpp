@@ -1,0 +1,156 @@
+#include "forwarding/peer_table.h"
+
+#include <absl/container/inlined_vector.h>
+
+namespace zephyr {
+namespace {
+
+/// Reports follow a channel's own wake-ups, so they need no timer.
+constexpr Duration min_report_interval = 20ms;
+
+/// The pacing rate between two nodes of one site, whose network has no configured capacity.
+constexpr double in_site_capacity_bps = 25e9;
+
+}  // namespace
+
+PeerTable::PeerTable(const ChannelConfig& config, const ChannelIdentity& identity, Router& router,
+                     DatagramSink& sink, TimePoint now)
+    : config_(config), identity_(identity), router_(router), sink_(sink) {
+  apply_topology(now);
+}
+
+void PeerTable::apply_topology(TimePoint now) {
+  const size_t closed_count = std::erase_if(
+      peers_, [&](const Peer& peer) { return !is_neighbor(peer.channel->get_neighbor()); });
+  generation_ += closed_count;
+  channels_by_site_.clear();
+  for (const Peer& peer : peers_) {
+    index_channel(*peer.channel);
+  }
+  for (const NodeId node : router_.get_monitored_peers()) {
+    find_or_open_channel(node, now);
+  }
+}
+
+Channel* PeerTable::find_or_open_channel(NodeId node, TimePoint now) {
+  if (Channel* const channel = find_channel(node)) {
+    return channel;
+  }
+  if (!is_neighbor(node)) {
+    return nullptr;
+  }
+  // A reopened channel restarts its sequence numbers, so it must not derive the same keys.
+  ChannelIdentity identity = identity_;
+  identity.neighbor = node;
+  identity.local_boot_id =
+      static_cast<BootId>(std::to_underlying(identity_.local_boot_id) ^ mix_bits(generation_));
+  peers_.push_back(
+      {std::make_unique<Channel>(config_, identity, get_capacity_bps(node), sink_, now)});
+  index_channel(*peers_.back().channel);
+  return peers_.back().channel.get();
+}
+
+Channel* PeerTable::find_working_channel(NodeId node) const {
+  Channel* const channel = find_channel(node);
+  return channel != nullptr && channel->get_state() == ChannelState::up ? channel : nullptr;
+}
+
+Channel* PeerTable::select_working_channel(SiteId site, uint64_t flow_hash) const {
+  if (std::to_underlying(site) >= channels_by_site_.size()) {
+    return nullptr;
+  }
+  absl::InlinedVector<Channel*, 16> candidates;
+  for (Channel* const channel : channels_by_site_[std::to_underlying(site)]) {
+    if (channel != nullptr && channel->get_state() == ChannelState::up) {
+      candidates.push_back(channel);
+    }
+  }
+  return candidates.empty() ? nullptr : candidates[flow_hash % candidates.size()];
+}
+
+void PeerTable::advance_time(absl::FunctionRef<void(Channel&)> handle_failure, TimePoint now) {
+  absl::InlinedVector<Channel*, 4> failed_channels;
+  // The router can open channels while it handles a report, so iterators would dangle.
+  for (size_t index = 0, count = peers_.size(); index < count; ++index) {
+    Peer& peer = peers_[index];
+    if (peer.channel->get_next_wakeup() <= now) {
+      peer.channel->advance_time(now);
+    }
+    const ChannelState state = peer.channel->get_state();
+    const ChannelState last_state = std::exchange(peer.last_state, state);
+    if (last_state == ChannelState::up && state != ChannelState::up) {
+      failed_channels.push_back(peer.channel.get());
+    }
+    if ((state == ChannelState::down) != (last_state == ChannelState::down) ||
+        now >= peer.next_report) {
+      report_measurements(peer, now);
+    }
+  }
+  for (Channel* const channel : failed_channels) {
+    handle_failure(*channel);
+  }
+}
+
+TimePoint PeerTable::get_next_wakeup() const {
+  TimePoint wakeup = never;
+  for (const Peer& peer : peers_) {
+    const bool has_new_state = peer.channel->get_state() != peer.last_state;
+    wakeup = std::min(wakeup, has_new_state ? TimePoint::min() : peer.channel->get_next_wakeup());
+  }
+  return wakeup;
+}
+
+void PeerTable::collect_metrics(MetricsSink& sink) const {
+  sink.add_gauge("channels", "Open channels to neighbor nodes.", peers_.size());
+  for (const Peer& peer : peers_) {
+    const std::string neighbor = router_.get_topology().format_node(peer.channel->get_neighbor());
+    peer.channel->collect_metrics(sink, {{"neighbor", neighbor}});
+  }
+}
+
+bool PeerTable::is_neighbor(NodeId node) const {
+  const Topology& topology = router_.get_topology();
+  const SiteId local_site = identity_.local_node.site;
+  return node != identity_.local_node && topology.find_node(node) != nullptr &&
+         (node.site == local_site || topology.find_link(local_site, node.site) != nullptr);
+}
+
+Channel* PeerTable::find_channel(NodeId node) const {
+  const size_t site = std::to_underlying(node.site);
+  const bool is_indexed =
+      site < channels_by_site_.size() && node.index < channels_by_site_[site].size();
+  return is_indexed ? channels_by_site_[site][node.index] : nullptr;
+}
+
+double PeerTable::get_capacity_bps(NodeId node) const {
+  return node.site == identity_.local_node.site ? in_site_capacity_bps
+                                                : router_.get_channel_capacity_bps(node);
+}
+
+void PeerTable::index_channel(Channel& channel) {
+  const NodeId node = channel.get_neighbor();
+  const size_t site = std::to_underlying(node.site);
+  channels_by_site_.resize(std::max(channels_by_site_.size(), site + 1));
+  std::vector<Channel*>& channels = channels_by_site_[site];
+  channels.resize(std::max<size_t>(channels.size(), node.index + 1));
+  channels[node.index] = &channel;
+}
+
+void PeerTable::report_measurements(Peer& peer, TimePoint now) {
+  peer.next_report = now + min_report_interval;
+  Channel& channel = *peer.channel;
+  const ChannelMeasurements measurements = channel.get_measurements();
+  ChannelReport report{.is_up = channel.get_state() != ChannelState::down,
+                       .delay = measurements.delay,
+                       .min_round_trip = 2 * measurements.base_delay,
+                       .jitter = measurements.jitter,
+                       .loss_ratio = measurements.loss_ratio,
+                       .load_bps = measurements.offered_bps + measurements.repair_bps};
+  if (measurements.is_capacity_degraded) {
+    report.bottleneck_bps = measurements.capacity_bps;
+  }
+  router_.handle_channel_report(channel.get_neighbor(), report, now);
+  channel.set_capacity(get_capacity_bps(channel.get_neighbor()));
+}
+
+}  // namespace zephyr

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <vector>
+
+#include "link/channel.h"
+#include "routing/router.h"
+
+namespace zephyr {
+
+/// The channels to the nodes of the local site and of the linked sites. Opens them on demand, runs
+/// their timers and passes their measurements to the router.
+class PeerTable {
+ public:
+  /// `identity.neighbor` is ignored. `router` and `sink` must outlive the table.
+  PeerTable(const ChannelConfig& config, const ChannelIdentity& identity, Router& router,
+            DatagramSink& sink, TimePoint now);
+
+  /// Closes the channels that the router's topology no longer allows, and opens the monitored ones.
+  void apply_topology(TimePoint now);
+
+  /// Returns null if the topology allows no channel to `node`. Valid until `apply_topology`.
+  Channel* find_or_open_channel(NodeId node, TimePoint now);
+
+  /// Returns the open channel to `node` if its state is `up`; otherwise null.
+  [[nodiscard]] Channel* find_working_channel(NodeId node) const;
+
+  /// Returns one of the `up` channels to `site`, chosen by `flow_hash`; null if there is none.
+  [[nodiscard]] Channel* select_working_channel(SiteId site, uint64_t flow_hash) const;
+
+  /// Advances the channels that are due. Calls `handle_failure` for each that is no longer `up`,
+  /// after all states are current.
+  void advance_time(absl::FunctionRef<void(Channel&)> handle_failure, TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  struct Peer {
+    std::unique_ptr<Channel> channel;
+    ChannelState last_state = ChannelState::down;
+    TimePoint next_report;
+  };
+
+  [[nodiscard]] bool is_neighbor(NodeId node) const;
+  [[nodiscard]] Channel* find_channel(NodeId node) const;
+  [[nodiscard]] double get_capacity_bps(NodeId node) const;
+  void index_channel(Channel& channel);
+  void report_measurements(Peer& peer, TimePoint now);
+
+  ChannelConfig config_;
+  ChannelIdentity identity_;
+  Router& router_;
+  DatagramSink& sink_;
+  std::vector<Peer> peers_;
+  /// Indexed by site id and node index; null where no channel is open.
+  std::vector<std::vector<Channel*>> channels_by_site_;
+  /// Rises when channels are closed.
+  uint64_t generation_ = 0;
+};
+
+}  // namespace zephyr

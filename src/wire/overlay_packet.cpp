@@ -1,0 +1,131 @@
+#include "wire/overlay_packet.h"
+
+#include <cassert>
+
+namespace zephyr {
+namespace {
+
+constexpr uint64_t prefers_parity_flag = 0x80;
+/// Two varints below `max_fragment_count`.
+constexpr size_t max_position_bytes = 6;
+
+void write_first_byte(ByteWriter& writer, ForwardingMode mode, size_t excluded_link_count) {
+  writer.write_uint<1>(overlay_version << 4 | std::to_underlying(mode) << 2 | excluded_link_count);
+}
+
+SiteId read_site(ByteReader& reader) {
+  return static_cast<SiteId>(reader.read_uint<1>());
+}
+
+/// Removes up to `count` bytes from the front of `bytes` and returns them.
+ByteSpan take_front(ByteSpan& bytes, size_t count) {
+  const ByteSpan front = bytes.first(std::min(count, bytes.size()));
+  bytes = bytes.subspan(front.size());
+  return front;
+}
+
+}  // namespace
+
+void write_route_header(ByteWriter& writer, RouteSpan route, const ExcludedLinks& excluded_links) {
+  assert(excluded_links.size() <= max_detour_count);
+  write_first_byte(writer, ForwardingMode::route, excluded_links.size());
+  for (const DirectedLink& link : excluded_links) {
+    writer.write_uint<1>(std::to_underlying(link.from));
+    writer.write_uint<1>(std::to_underlying(link.to));
+  }
+  write_route(writer, route);
+}
+
+void write_site_owner_header(ByteWriter& writer) {
+  write_first_byte(writer, ForwardingMode::site_owner, 0);
+}
+
+void write_nodes_header(ByteWriter& writer, std::span<const NodeIndex> nodes) {
+  write_first_byte(writer, ForwardingMode::nodes, 0);
+  writer.write_length_prefixed(nodes);
+}
+
+OverlayHeader read_overlay_header(ByteReader& reader) {
+  const uint64_t first_byte = reader.read_uint<1>();
+  const uint64_t excluded_link_count = first_byte & 3;
+  OverlayHeader header{.mode = static_cast<ForwardingMode>(first_byte >> 2 & 3)};
+  if (first_byte >> 4 != overlay_version || header.mode > ForwardingMode::nodes ||
+      excluded_link_count > max_detour_count) {
+    reader.invalidate();
+  } else if (header.mode == ForwardingMode::route) {
+    for (uint64_t index = 0; index < excluded_link_count; ++index) {
+      header.excluded_links.push_back({read_site(reader), read_site(reader)});
+    }
+    header.route = read_route(reader);
+  } else if (header.mode == ForwardingMode::nodes) {
+    const ByteSpan nodes = reader.read_length_prefixed();
+    header.nodes.assign(nodes.begin(), nodes.end());
+    if (nodes.size() > max_nodes_per_site) {
+      reader.invalidate();
+    }
+  }
+  return header;
+}
+
+void write_body_prefix(ByteWriter& writer, const BodyPrefix& prefix) {
+  writer.write_uint<1>(std::to_underlying(prefix.type) |
+                       (prefix.prefers_parity ? prefers_parity_flag : 0));
+  writer.write_uint<2>(pack_node_id(prefix.source));
+  writer.write_uint<8>(prefix.flow_id);
+  if (prefix.type == BodyType::message_fragment) {
+    writer.write_uint<2>(pack_node_id(prefix.destination));
+  }
+}
+
+BodyPrefix read_body_prefix(ByteReader& reader) {
+  const uint64_t first_byte = reader.read_uint<1>();
+  BodyPrefix prefix{.type = static_cast<BodyType>(first_byte & ~prefers_parity_flag),
+                    .prefers_parity = (first_byte & prefers_parity_flag) != 0,
+                    .source = unpack_node_id(reader.read_uint<2>()),
+                    .flow_id = reader.read_uint<8>()};
+  if (prefix.type > BodyType::message_fragment) {
+    reader.invalidate();
+  } else if (prefix.type == BodyType::message_fragment) {
+    prefix.destination = unpack_node_id(reader.read_uint<2>());
+  }
+  return prefix;
+}
+
+BodyList build_fragment_bodies(ByteSpan body_head, ByteSpan content_head, ByteSpan content_tail,
+                               size_t max_fragment_bytes) {
+  const size_t content_size = content_head.size() + content_tail.size();
+  const size_t count =
+      std::max<size_t>(1, (content_size + max_fragment_bytes - 1) / max_fragment_bytes);
+  assert(count <= max_fragment_count);
+  const size_t fragment_size = (content_size + count - 1) / count;
+
+  // The reserved capacity keeps the earlier bodies' addresses valid while later ones are written.
+  const auto buffer = std::make_shared<Bytes>();
+  buffer->reserve(content_size + count * (body_head.size() + max_position_bytes));
+  ByteWriter writer(*buffer);
+  BodyList bodies;
+  for (size_t index = 0; index < count; ++index) {
+    const size_t offset = buffer->size();
+    writer.write_bytes(body_head);
+    writer.write_varint(count);
+    writer.write_varint(index);
+    const ByteSpan head = take_front(content_head, fragment_size);
+    writer.write_bytes(head);
+    writer.write_bytes(take_front(content_tail, fragment_size - head.size()));
+    bodies.emplace_back(buffer, ByteSpan(*buffer).subspan(offset));
+  }
+  return bodies;
+}
+
+Fragment read_fragment(ByteReader& reader, const SharedBytes& body) {
+  const uint64_t count = reader.read_varint();
+  const uint64_t index = reader.read_varint();
+  if (index >= count || count > max_fragment_count) {
+    reader.invalidate();
+  }
+  return {.index = static_cast<uint32_t>(index),
+          .count = static_cast<uint32_t>(count),
+          .data = body.get_slice(body.size() - reader.get_remaining().size())};
+}
+
+}  // namespace zephyr
