@@ -1,1 +1,1 @@
-zephyr_add_module(routing DEPENDS zephyr_wire)
+zephyr_add_module(routing DEPENDS zephyr_wire zephyr_site)

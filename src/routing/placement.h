@@ -23,7 +23,7 @@ struct Placement {
     RouteTree full_tree;
     SiteSet destinations;
     uint64_t graph_version = 0;
-    TimePoint last_review;
+    TimePoint last_path_change;
     TimePoint next_rebalance;
     /// Eligible time that is left before a displaced stream returns to its best path.
     Duration return_countdown = Duration::max();

@@ -1,0 +1,108 @@
+#include "routing/advertisement.h"
+
+#include <algorithm>
+
+#include "site/node_report.h"
+
+namespace zephyr {
+namespace {
+
+/// Compares two maps by key, and their values with `is_equivalent`.
+template <typename Map, typename Predicate>
+bool is_equivalent_map(const Map& first, const Map& second, Predicate is_equivalent) {
+  return std::ranges::equal(first, second, [&](const auto& left, const auto& right) {
+    return left.first == right.first && is_equivalent(left.second, right.second);
+  });
+}
+
+}  // namespace
+
+bool has_structural_difference(const Advertisement& first, const Advertisement& second) {
+  return !is_equivalent_map(first.nodes, second.nodes,
+                            [](const NodeStatus& left, const NodeStatus& right) {
+                              return !has_structural_difference(left, right);
+                            }) ||
+         !is_equivalent_map(first.links, second.links,
+                            [](const AdvertisedLink& left, const AdvertisedLink& right) {
+                              return left.is_up == right.is_up &&
+                                     left.base_delay == right.base_delay;
+                            });
+}
+
+bool is_urgent_change(const Advertisement& previous, const Advertisement& next) {
+  return has_structural_difference(previous, next) ||
+         !is_equivalent_map(previous.links, next.links,
+                            [](const AdvertisedLink& left, const AdvertisedLink& right) {
+                              return left.is_lossy == right.is_lossy;
+                            });
+}
+
+void to_proto(SiteId site, const AdvertisementStamp& stamp, proto::link_state::Stamp* output) {
+  output->set_site(std::to_underlying(site));
+  output->set_sequence(stamp.sequence);
+  output->set_boot_id(std::to_underlying(stamp.boot_id));
+}
+
+AdvertisementStamp from_proto(const proto::link_state::Stamp& stamp) {
+  return {stamp.sequence(), BootId{stamp.boot_id()}};
+}
+
+void to_proto(const Advertisement& advertisement, proto::link_state::Advertisement* output) {
+  to_proto(advertisement.site, advertisement.stamp, output->mutable_stamp());
+  for (const auto& [index, status] : advertisement.nodes) {
+    proto::link_state::Node* node = output->add_nodes();
+    node->set_index(index);
+    to_proto(status, node->mutable_status());
+  }
+  for (const auto& [neighbor, state] : advertisement.links) {
+    proto::link_state::Link* link = output->add_links();
+    link->set_neighbor(std::to_underlying(neighbor));
+    link->set_is_up(state.is_up);
+    link->set_is_withheld(state.is_withheld);
+    link->set_is_lossy(state.is_lossy);
+    link->set_delay_us(state.delay.count());
+    link->set_base_delay_us(state.base_delay.count());
+    link->set_jitter_us(state.jitter.count());
+    link->set_loss_ratio(state.loss_ratio);
+    link->set_load_bps(state.load_bps);
+    link->set_capacity_bps(state.capacity_bps);
+    link->set_shed_level(state.shed_level);
+  }
+}
+
+std::optional<Advertisement> from_proto(const proto::link_state::Advertisement& advertisement) {
+  if (advertisement.stamp().site() > max_site_count || advertisement.stamp().sequence() == 0 ||
+      advertisement.nodes().empty()) {
+    return std::nullopt;
+  }
+  Advertisement result{.site = static_cast<SiteId>(advertisement.stamp().site()),
+                       .stamp = from_proto(advertisement.stamp())};
+  for (const proto::link_state::Node& node : advertisement.nodes()) {
+    if (node.index() >= max_nodes_per_site) {
+      return std::nullopt;
+    }
+    result.nodes[node.index()] = from_proto(node.status());
+  }
+  for (const proto::link_state::Link& link : advertisement.links()) {
+    const std::array measurements{link.loss_ratio(), link.load_bps(), link.capacity_bps(),
+                                  link.shed_level()};
+    if (link.neighbor() > max_site_count || link.loss_ratio() > 1 ||
+        !std::ranges::all_of(measurements, is_valid_measurement)) {
+      return std::nullopt;
+    }
+    result.links[static_cast<SiteId>(link.neighbor())] = {
+        .is_up = link.is_up(),
+        .is_withheld = link.is_withheld(),
+        .is_lossy = link.is_lossy(),
+        .delay = Duration{link.delay_us()},
+        .base_delay = Duration{link.base_delay_us()},
+        .jitter = Duration{link.jitter_us()},
+        .loss_ratio = link.loss_ratio(),
+        .load_bps = link.load_bps(),
+        .capacity_bps = link.capacity_bps(),
+        .shed_level = link.shed_level()};
+  }
+  return result;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "base/network_view.h"
+#include "wire/link_state.pb.h"
+
+namespace zephyr {
+
+/// The outgoing direction of a link, as its sending site describes it.
+struct AdvertisedLink {
+  bool is_up = false;
+  bool is_withheld = false;
+  bool is_lossy = false;
+  Duration delay{};
+  /// Half the minimum round-trip time.
+  Duration base_delay{};
+  Duration jitter{};
+  float loss_ratio = 0;
+  float load_bps = 0;
+  float capacity_bps = 0;
+  /// Streams of lower `compute_shed_priority` may not use the link.
+  float shed_level = 0;
+
+  bool operator==(const AdvertisedLink&) const = default;
+};
+
+/// Orders the advertisements of one site. The boot id is the advertising node's.
+struct AdvertisementStamp {
+  uint64_t sequence = 0;
+  BootId boot_id{};
+
+  auto operator<=>(const AdvertisementStamp&) const = default;
+};
+
+struct Advertisement {
+  SiteId site{};
+  AdvertisementStamp stamp;
+  /// The live nodes.
+  std::map<NodeIndex, NodeStatus> nodes;
+  std::map<SiteId, AdvertisedLink> links;
+};
+
+using AdvertisementMap = std::map<SiteId, Advertisement>;
+
+/// True if the difference changes what a `NetworkView` reports under one version.
+bool has_structural_difference(const Advertisement& first, const Advertisement& second);
+
+/// True if `next` differs from `previous` in a way that must be flooded without delay: structurally
+/// or in a link's lossy state.
+bool is_urgent_change(const Advertisement& previous, const Advertisement& next);
+
+void to_proto(SiteId site, const AdvertisementStamp& stamp, proto::link_state::Stamp* output);
+AdvertisementStamp from_proto(const proto::link_state::Stamp& stamp);
+
+void to_proto(const Advertisement& advertisement, proto::link_state::Advertisement* output);
+/// Empty if a field is out of range.
+std::optional<Advertisement> from_proto(const proto::link_state::Advertisement& advertisement);
+
+}  // namespace zephyr

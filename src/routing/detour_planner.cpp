@@ -1,0 +1,190 @@
+#include "routing/detour_planner.h"
+
+#include <algorithm>
+
+namespace zephyr {
+namespace {
+
+/// Beyond either limit the detour cache is emptied.
+constexpr size_t max_exclusion_count = 256;
+constexpr size_t max_option_list_count = 16384;
+
+}  // namespace
+
+bool DetourPlanner::Exclusion::is_excluded(const GraphEdge& edge) const {
+  return std::ranges::any_of(links, [&](const DirectedLink& link) {
+    return std::minmax(link.from, link.to) == std::minmax(edge.from, edge.to);
+  });
+}
+
+RouteSpan DetourPlanner::find_detour(const SiteSet& destinations,
+                                     std::span<const DirectedLink> excluded_links,
+                                     uint64_t flow_hash, Duration time_left) {
+  drop_stale_caches();
+  Exclusion& exclusion = get_exclusion(excluded_links);
+  const auto [entry, is_new] = exclusion.options.try_emplace(destinations);
+  if (is_new) {
+    ++option_list_count_;
+    entry->second = compute_options(exclusion, destinations);
+  }
+  const std::vector<DetourOption>& options = entry->second;
+  if (options.empty()) {
+    return {};
+  }
+  absl::InlinedVector<double, 12> weights;
+  for (const DetourOption& option : options) {
+    weights.push_back(option.delay <= time_left ? option.weight : 0);
+  }
+  if (const auto index = select_weighted_index(weights, to_unit_interval(flow_hash))) {
+    return options[*index].tree;
+  }
+  return std::ranges::min_element(options, {}, &DetourOption::delay)->tree;
+}
+
+RouteSpan DetourPlanner::find_path(SiteId destination, size_t path_index) {
+  drop_stale_caches();
+  const auto [entry, is_new] = message_paths_.try_emplace(std::pair(destination, path_index));
+  if (is_new && graph_.get_reachable_sites().contains(destination)) {
+    const SitePath path = graph_.get_best_paths(destination).get_path(destination);
+    entry->second = path_index == 0 ? to_route_tree(path) : compute_second_path(path);
+  }
+  return entry->second;
+}
+
+void DetourPlanner::drop_stale_caches() {
+  if (graph_version_ != graph_.get_version() || exclusions_.size() > max_exclusion_count ||
+      option_list_count_ > max_option_list_count) {
+    graph_version_ = graph_.get_version();
+    exclusions_.clear();
+    option_list_count_ = 0;
+    message_paths_.clear();
+  }
+}
+
+DetourPlanner::Exclusion& DetourPlanner::get_exclusion(
+    std::span<const DirectedLink> excluded_links) {
+  const auto [entry, is_new] =
+      exclusions_.try_emplace(LinkList(excluded_links.begin(), excluded_links.end()));
+  Exclusion& exclusion = entry->second;
+  if (!is_new) {
+    return exclusion;
+  }
+  exclusion.links = entry->first;
+  for (const DirectedLink& link : exclusion.links) {
+    if (link.to != graph_.get_local_site()) {
+      (exclusion.suspected_sites.contains(link.to) ? exclusion.failed_sites
+                                                   : exclusion.suspected_sites)
+          .insert(link.to);
+    }
+    if (const GraphEdge* edge = graph_.find_edge(link.from, link.to)) {
+      exclusion.demand_bps = std::max(exclusion.demand_bps, edge->peak_load_bps);
+    }
+  }
+  const auto search_paths = [&](const SiteSet& non_transit_sites, bool uses_cost) {
+    return graph_.compute_shortest_paths([&](const GraphEdge& edge) {
+      return exclusion.is_excluded(edge) || non_transit_sites.contains(edge.from)
+                 ? std::nullopt
+                 : std::optional(uses_cost ? edge.cost : edge.state.delay);
+    });
+  };
+  exclusion.around_sites = search_paths(exclusion.suspected_sites, true);
+  exclusion.around_links = search_paths({}, true);
+  exclusion.fastest = search_paths(exclusion.failed_sites, false);
+  return exclusion;
+}
+
+std::vector<DetourPlanner::DetourOption> DetourPlanner::compute_options(
+    Exclusion& exclusion, const SiteSet& destinations) {
+  const SiteSet reachable = destinations & exclusion.around_links.get_reachable_sites();
+  if (reachable.empty()) {
+    return {};
+  }
+  const TreeBuilder empty_tree(graph_.get_local_site());
+  DetourOption preferred =
+      complete_option(empty_tree, exclusion.around_sites, exclusion, reachable, 1);
+  bool has_capacity = true;
+  visit_tree_edges(preferred.tree, [&](SiteId parent, size_t index) {
+    has_capacity &= graph_.find_edge(parent, preferred.tree[index].site)->spare_bps >=
+                    split_headroom_factor * exclusion.demand_bps;
+    return has_capacity;
+  });
+  std::vector<DetourOption> options;
+  if (!has_capacity) {
+    options = compute_split_options(exclusion, reachable);
+  }
+  if (options.empty()) {
+    options.push_back(std::move(preferred));
+  }
+  options.push_back(complete_option(empty_tree, exclusion.fastest, exclusion, reachable, 0));
+  return options;
+}
+
+std::vector<DetourPlanner::DetourOption> DetourPlanner::compute_split_options(
+    Exclusion& exclusion, const SiteSet& destinations) {
+  const SiteSet remote_sites = destinations - SiteSet{graph_.get_local_site()};
+  if (remote_sites.empty()) {
+    return {};
+  }
+  const ShortestPaths& paths =
+      exclusion.failed_sites.empty() ? exclusion.around_links : exclusion.around_sites;
+  const SiteSet candidates = remote_sites - exclusion.failed_sites;
+  SiteId target = std::ranges::min(candidates.empty() ? remote_sites : candidates, {},
+                                   [&](SiteId site) { return paths.get_vertex(site).cost; });
+  if (paths.is_reachable(target)) {
+    // Where the best detour rejoins the old route, the links beyond already carry this traffic.
+    const SitePath path = paths.get_path(target);
+    const auto* junction = std::ranges::find_if(
+        path, [&](SiteId site) { return exclusion.suspected_sites.contains(site); });
+    target = junction != path.end() ? *junction : target;
+  }
+  const auto [split, is_new] = exclusion.splits.try_emplace(target);
+  if (is_new) {
+    split->second = split_spare_capacity(graph_, target, [&](const GraphEdge& edge) {
+      return !exclusion.is_excluded(edge) && !exclusion.failed_sites.contains(edge.from);
+    });
+  }
+  std::vector<DetourOption> options;
+  double total_spare_bps = 0;
+  for (const WeightedPath& entry : split->second) {
+    TreeBuilder builder(graph_.get_local_site());
+    builder.extend_along(entry.path);
+    options.push_back(complete_option(builder, paths, exclusion, destinations, entry.spare_bps));
+    total_spare_bps += entry.spare_bps;
+    if (total_spare_bps >= split_headroom_factor * exclusion.demand_bps) {
+      break;
+    }
+  }
+  return options;
+}
+
+DetourPlanner::DetourOption DetourPlanner::complete_option(TreeBuilder builder,
+                                                           const ShortestPaths& paths,
+                                                           const Exclusion& exclusion,
+                                                           const SiteSet& destinations,
+                                                           double weight) const {
+  for (const SiteId site : destinations& paths.get_reachable_sites()) {
+    builder.extend_along(paths.get_path(site));
+  }
+  for (const SiteId site : destinations - paths.get_reachable_sites()) {
+    builder.extend_along(exclusion.around_links.get_path(site));
+  }
+  DetourOption option{.tree = builder.build_tree(destinations), .weight = weight};
+  option.delay = compute_tree_delay(graph_, option.tree);
+  return option;
+}
+
+RouteTree DetourPlanner::compute_second_path(const SitePath& first_path) {
+  if (first_path.size() < 2) {
+    return {};
+  }
+  const DirectedLink first_hop{first_path[0], first_path[1]};
+  const Exclusion& exclusion = get_exclusion({&first_hop, 1});
+  for (const ShortestPaths* paths : {&exclusion.around_sites, &exclusion.around_links}) {
+    if (paths->is_reachable(first_path.back())) {
+      return to_route_tree(paths->get_path(first_path.back()));
+    }
+  }
+  return {};
+}
+
+}  // namespace zephyr

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "routing/path_split.h"
+
+namespace zephyr {
+
+/// Computes and caches the routes that belong to no stream: detours for local repair and paths for
+/// messages. The caches last for one version of the graph.
+class DetourPlanner {
+ public:
+  explicit DetourPlanner(const NetworkGraph& graph) : graph_(graph) {}
+
+  /// See `Router::find_detour` and `Router::find_path`.
+  RouteSpan find_detour(const SiteSet& destinations, std::span<const DirectedLink> excluded_links,
+                        uint64_t flow_hash, Duration time_left);
+  RouteSpan find_path(SiteId destination, size_t path_index);
+
+ private:
+  struct DetourOption {
+    RouteTree tree;
+    Duration delay{};
+    /// 0 for an option that is used only if no other fits the time left.
+    double weight = 0;
+  };
+
+  using LinkList = absl::InlinedVector<DirectedLink, 4>;
+
+  /// The searches for one list of excluded links.
+  struct Exclusion {
+    LinkList links;
+    /// The far ends of `links`.
+    SiteSet suspected_sites;
+    /// Sites at the end of two of `links`, which have probably failed as a whole.
+    SiteSet failed_sites;
+    double demand_bps = 0;
+    ShortestPaths around_sites;
+    ShortestPaths around_links;
+    ShortestPaths fastest;
+    std::map<SiteId, std::vector<WeightedPath>> splits;
+    absl::flat_hash_map<SiteSet, std::vector<DetourOption>> options;
+
+    [[nodiscard]] bool is_excluded(const GraphEdge& edge) const;
+  };
+
+  void drop_stale_caches();
+  Exclusion& get_exclusion(std::span<const DirectedLink> excluded_links);
+  std::vector<DetourOption> compute_options(Exclusion& exclusion, const SiteSet& destinations);
+  std::vector<DetourOption> compute_split_options(Exclusion& exclusion,
+                                                  const SiteSet& destinations);
+  /// Extends `builder` to `destinations` along `paths`, or else around the excluded links only.
+  DetourOption complete_option(TreeBuilder builder, const ShortestPaths& paths,
+                               const Exclusion& exclusion, const SiteSet& destinations,
+                               double weight) const;
+  RouteTree compute_second_path(const SitePath& first_path);
+
+  const NetworkGraph& graph_;
+  uint64_t graph_version_ = 0;
+  std::map<LinkList, Exclusion> exclusions_;
+  size_t option_list_count_ = 0;
+  absl::flat_hash_map<std::pair<SiteId, size_t>, RouteTree> message_paths_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,96 @@
+#include "routing/link_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace zephyr {
+namespace {
+
+/// Smooths keyframe bursts out of the load.
+constexpr Duration load_time_constant = 100ms;
+
+/// A lossy link recovers after this long below the exit ratio; an idle link has few samples.
+constexpr Duration lossy_exit_delay = 1s;
+
+/// Keeps a degraded capacity estimate high enough to grow back in minutes.
+constexpr double min_capacity_fraction = 0.01;
+
+template <typename T>
+void update_beyond_threshold(T& advertised, T measured, T threshold) {
+  if (measured > advertised + threshold || measured < advertised - threshold) {
+    advertised = measured;
+  }
+}
+
+}  // namespace
+
+LinkMonitor::LinkMonitor(const RouterConfig& config)
+    : config_(config), damper_(config.flap_damper) {}
+
+const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
+                                               double configured_capacity_bps, TimePoint now) {
+  const Duration elapsed = now - last_update_.value_or(now);
+  last_update_ = now;
+  load_bps_ += (sample.load_bps - load_bps_) *
+               -std::expm1(-to_seconds(elapsed) / to_seconds(load_time_constant));
+  update_capacity(sample, configured_capacity_bps, elapsed);
+  link_.is_up = sample.is_up;
+  if (sample.is_up) {
+    update_lossy_state(sample.loss_ratio, now);
+    update_measurements(sample);
+  } else {
+    link_.load_bps = 0;
+  }
+  if (config_.placement_policy == PlacementPolicy::full) {
+    damper_.record_health(link_.is_up && !link_.is_lossy, now);
+    link_.is_withheld = damper_.is_withheld(now);
+    shed_controller_.record_utilization(load_bps_ / link_.capacity_bps, config_, now);
+    link_.shed_level = static_cast<float>(shed_controller_.get_level());
+  }
+  return link_;
+}
+
+void LinkMonitor::update_lossy_state(double loss_ratio, TimePoint now) {
+  if (loss_ratio > (link_.is_lossy ? config_.lossy_exit_ratio : config_.lossy_enter_ratio)) {
+    link_.is_lossy = true;
+    last_high_loss_ = now;
+  } else if (link_.is_lossy && now - last_high_loss_ >= lossy_exit_delay) {
+    link_.is_lossy = false;
+  }
+}
+
+void LinkMonitor::update_capacity(const LinkSample& sample, double configured_capacity_bps,
+                                  Duration elapsed) {
+  if (sample.is_bottlenecked) {
+    degraded_capacity_bps_ =
+        std::max(sample.delivered_bps, min_capacity_fraction * configured_capacity_bps);
+  } else if (degraded_capacity_bps_) {
+    *degraded_capacity_bps_ *= 1 + config_.capacity_growth_per_second * to_seconds(elapsed);
+  }
+  if (degraded_capacity_bps_ >= configured_capacity_bps) {
+    degraded_capacity_bps_.reset();
+  }
+  update_beyond_threshold<float>(link_.capacity_bps,
+                                 degraded_capacity_bps_.value_or(configured_capacity_bps),
+                                 degraded_capacity_bps_ ? 0.02 * link_.capacity_bps : 0);
+}
+
+void LinkMonitor::update_measurements(const LinkSample& sample) {
+  const Duration base_delay = std::max(sample.min_round_trip / 2, Duration{1});
+  update_beyond_threshold<Duration>(
+      link_.base_delay, base_delay,
+      link_.base_delay == Duration{} ? Duration{} : std::max<Duration>(2ms, base_delay / 10));
+  update_beyond_threshold<Duration>(
+      link_.delay, std::max(sample.delay, Duration{1}),
+      link_.delay == Duration{} ? Duration{} : std::max<Duration>(2ms, link_.delay / 25));
+  update_beyond_threshold<Duration>(link_.jitter, sample.jitter,
+                                    std::max<Duration>(2ms, link_.jitter / 2));
+  update_beyond_threshold<float>(link_.loss_ratio, std::min(sample.loss_ratio, 1.0),
+                                 std::max(0.005, 0.25 * link_.loss_ratio));
+  // The threshold shrinks with the spare capacity: only a busy link needs an exact load.
+  const double spare_bps = link_.capacity_bps - std::max<double>(link_.load_bps, load_bps_);
+  update_beyond_threshold<float>(link_.load_bps, load_bps_,
+                                 std::max(0.01 * link_.capacity_bps, 0.05 * spare_bps));
+}
+
+}  // namespace zephyr

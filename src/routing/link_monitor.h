@@ -1,0 +1,35 @@
+#pragma once
+
+#include "routing/advertisement.h"
+#include "routing/flap_damper.h"
+#include "routing/shed_controller.h"
+#include "site/node_report.h"
+
+namespace zephyr {
+
+/// Turns a site's measurements of one outgoing link into the values that it advertises. A value
+/// changes only when the measurement has moved far enough to matter for a routing decision.
+class LinkMonitor {
+ public:
+  explicit LinkMonitor(const RouterConfig& config);
+
+  const AdvertisedLink& update_link(const LinkSample& sample, double configured_capacity_bps,
+                                    TimePoint now);
+
+ private:
+  void update_lossy_state(double loss_ratio, TimePoint now);
+  void update_capacity(const LinkSample& sample, double configured_capacity_bps, Duration elapsed);
+  void update_measurements(const LinkSample& sample);
+
+  const RouterConfig& config_;
+  AdvertisedLink link_;
+  FlapDamper damper_;
+  ShedController shed_controller_;
+  std::optional<TimePoint> last_update_;
+  TimePoint last_high_loss_;
+  double load_bps_ = 0;
+  /// Empty while the link is believed to have its configured capacity.
+  std::optional<double> degraded_capacity_bps_;
+};
+
+}  // namespace zephyr

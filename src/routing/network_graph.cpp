@@ -1,0 +1,160 @@
+#include "routing/network_graph.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <queue>
+
+namespace zephyr {
+namespace {
+
+/// The processing and batching delay of one more relay.
+constexpr Duration hop_cost = 2ms;
+
+/// Loss below this ratio costs nothing: repair hides it, and its estimate is mostly noise.
+constexpr double free_loss_ratio = 0.01;
+
+/// A frame is late if any of its packets needs a repair; this is a typical packet count.
+constexpr double packets_per_frame = 8;
+
+/// The time to detect a loss, beyond the round trip of its retransmission.
+constexpr Duration loss_detection_delay = 50ms;
+
+/// Exceeds the delay of any path that fits the deadline.
+constexpr Duration withheld_cost = 1s;
+
+constexpr Duration peak_load_time_constant = 1s;
+
+const AdvertisedLink* find_link(const AdvertisementMap& advertisements, SiteId from, SiteId to) {
+  const auto advertisement = advertisements.find(from);
+  if (advertisement == advertisements.end()) {
+    return nullptr;
+  }
+  const auto link = advertisement->second.links.find(to);
+  return link == advertisement->second.links.end() ? nullptr : &link->second;
+}
+
+}  // namespace
+
+SitePath ShortestPaths::get_path(SiteId site) const {
+  SitePath path{site};
+  while (get_vertex(path.back()).parent != path.back()) {
+    path.push_back(get_vertex(path.back()).parent);
+  }
+  std::ranges::reverse(path);
+  return path;
+}
+
+NetworkGraph::NetworkGraph(const RouterConfig& config, SiteId local_site)
+    : config_(config), local_site_(local_site) {}
+
+void NetworkGraph::set_topology(const Topology& topology) {
+  slot_count_ = std::to_underlying(std::ranges::max(topology.sites, {}, &SiteSpec::id).id) + 1U;
+  edges_.clear();
+  for (const LinkSpec& link : topology.links) {
+    edges_.push_back({.from = link.first, .to = link.second});
+    edges_.push_back({.from = link.second, .to = link.first});
+  }
+  std::ranges::sort(edges_, {},
+                    [](const GraphEdge& edge) { return std::pair(edge.from, edge.to); });
+  edge_indexes_.assign(slot_count_ * slot_count_, no_edge);
+  first_edges_.assign(slot_count_ + 1, 0);
+  for (size_t index = 0; index < edges_.size(); ++index) {
+    GraphEdge& edge = edges_[index];
+    edge.index = static_cast<uint16_t>(index);
+    edge_indexes_[std::to_underlying(edge.from) * slot_count_ + std::to_underlying(edge.to)] =
+        edge.index;
+    ++first_edges_[std::to_underlying(edge.from) + 1U];
+  }
+  std::partial_sum(first_edges_.begin(), first_edges_.end(), first_edges_.begin());
+}
+
+void NetworkGraph::apply_advertisements(const AdvertisementMap& advertisements, TimePoint now) {
+  const double decay =
+      std::exp(-to_seconds(now - last_update_.value_or(now)) / to_seconds(peak_load_time_constant));
+  last_update_ = now;
+  for (GraphEdge& edge : edges_) {
+    const AdvertisedLink* forward = find_link(advertisements, edge.from, edge.to);
+    const AdvertisedLink* reverse = find_link(advertisements, edge.to, edge.from);
+    const double previous_load_bps = edge.is_usable ? edge.state.load_bps : 0;
+    edge.state = forward != nullptr ? *forward : AdvertisedLink{};
+    edge.is_usable = edge.state.is_up && reverse != nullptr && reverse->is_up;
+    edge.state.is_withheld |= reverse != nullptr && reverse->is_withheld;
+    edge.peak_load_bps = std::max({decay * edge.peak_load_bps, previous_load_bps,
+                                   edge.is_usable ? double{edge.state.load_bps} : 0});
+    edge.spare_bps = config_.target_utilization * edge.state.capacity_bps - edge.state.load_bps;
+    edge.cost = compute_cost(edge);
+  }
+  cheapest_paths_ = compute_shortest_paths([](const GraphEdge& edge) { return edge.cost; });
+  if (std::ranges::any_of(get_reachable_sites(), [&](SiteId site) {
+        return cheapest_paths_.get_vertex(site).delay > config_.max_path_delay;
+      })) {
+    fastest_paths_ =
+        compute_shortest_paths([](const GraphEdge& edge) { return edge.state.delay + hop_cost; });
+  }
+  sum_loads();
+  ++version_;
+}
+
+ShortestPaths NetworkGraph::compute_shortest_paths(EdgeWeight get_weight) const {
+  ShortestPaths paths;
+  paths.vertices_.resize(slot_count_);
+  paths.vertices_[std::to_underlying(local_site_)] = {.parent = local_site_, .cost = {}};
+  using Candidate = std::pair<Duration, SiteId>;
+  std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates;
+  candidates.emplace(Duration{}, local_site_);
+  while (!candidates.empty()) {
+    const SiteId site = candidates.top().second;
+    candidates.pop();
+    if (paths.is_reachable(site)) {
+      continue;
+    }
+    paths.reachable_sites_.insert(site);
+    const size_t slot = std::to_underlying(site);
+    const ShortestPaths::Vertex& origin = paths.vertices_[slot];
+    for (size_t index = first_edges_[slot]; index < first_edges_[slot + 1]; ++index) {
+      const GraphEdge& edge = edges_[index];
+      const std::optional<Duration> weight = edge.is_usable ? get_weight(edge) : std::nullopt;
+      ShortestPaths::Vertex& target = paths.vertices_[std::to_underlying(edge.to)];
+      if (weight && origin.cost + *weight < target.cost) {
+        target = {site, origin.cost + *weight, origin.delay + edge.state.delay};
+        candidates.emplace(target.cost, edge.to);
+      }
+    }
+  }
+  return paths;
+}
+
+Duration NetworkGraph::compute_cost(const GraphEdge& edge) const {
+  double loss_ratio = edge.state.loss_ratio;
+  if (edge.state.is_lossy) {
+    loss_ratio = std::max(loss_ratio, config_.lossy_enter_ratio);
+  }
+  if (config_.placement_policy != PlacementPolicy::full && edge.get_utilization() > 1) {
+    // These policies have no other way to react to overload.
+    loss_ratio = std::max(loss_ratio, 1 - 1 / edge.get_utilization());
+  }
+  const double repair_count = packets_per_frame * std::max(0.0, loss_ratio - free_loss_ratio);
+  const Duration repair_cost =
+      from_seconds(repair_count * to_seconds(2 * edge.state.base_delay + loss_detection_delay));
+  return edge.state.delay + hop_cost + repair_cost +
+         (edge.state.is_withheld ? withheld_cost : Duration{});
+}
+
+void NetworkGraph::sum_loads() {
+  displaced_load_bps_ = 0;
+  excess_load_bps_ = 0;
+  for (const GraphEdge& edge : edges_) {
+    if (!get_reachable_sites().contains(edge.from)) {
+      continue;
+    }
+    if (!edge.is_usable || edge.state.is_lossy) {
+      displaced_load_bps_ += edge.peak_load_bps;
+    } else if (edge.get_utilization() > config_.overload_utilization) {
+      excess_load_bps_ -= edge.spare_bps;
+    }
+  }
+  displaced_load_bps_ += excess_load_bps_;
+}
+
+}  // namespace zephyr

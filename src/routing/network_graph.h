@@ -1,0 +1,134 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/site_set.h"
+#include "routing/advertisement.h"
+#include "routing/router_config.h"
+
+namespace zephyr {
+
+/// Consecutive sites, both ends included.
+using SitePath = absl::InlinedVector<SiteId, 8>;
+
+/// One direction of a configured link.
+struct GraphEdge {
+  SiteId from{};
+  SiteId to{};
+  /// The position in `NetworkGraph::get_edges`.
+  uint16_t index = 0;
+  /// Both ends advertise the link as up.
+  bool is_usable = false;
+  /// The sending site's values; a link that either end withholds is withheld in both directions.
+  AdvertisedLink state;
+  Duration cost{};
+  /// The load of the last second or so: what a failed link carried before it failed.
+  double peak_load_bps = 0;
+  /// Capacity left below the target utilization; negative above it.
+  double spare_bps = 0;
+
+  [[nodiscard]] double get_utilization() const {
+    return state.capacity_bps > 0 ? state.load_bps / state.capacity_bps : 0;
+  }
+};
+
+/// The result of one run of Dijkstra's algorithm.
+class ShortestPaths {
+ public:
+  struct Vertex {
+    SiteId parent{};
+    Duration cost = Duration::max();
+    Duration delay{};
+  };
+
+  [[nodiscard]] bool is_reachable(SiteId site) const { return reachable_sites_.contains(site); }
+  [[nodiscard]] const SiteSet& get_reachable_sites() const { return reachable_sites_; }
+
+  /// These require a reachable site.
+  [[nodiscard]] const Vertex& get_vertex(SiteId site) const {
+    return vertices_[std::to_underlying(site)];
+  }
+  [[nodiscard]] SitePath get_path(SiteId site) const;
+
+ private:
+  friend class NetworkGraph;
+
+  std::vector<Vertex> vertices_;
+  SiteSet reachable_sites_;
+};
+
+/// The configured links with their advertised state and their costs, seen from the local site.
+class NetworkGraph {
+ public:
+  /// Returns an edge's weight, or nothing to leave the edge out.
+  using EdgeWeight = absl::FunctionRef<std::optional<Duration>(const GraphEdge&)>;
+
+  NetworkGraph(const RouterConfig& config, SiteId local_site);
+
+  /// Follow it with `apply_advertisements`.
+  void set_topology(const Topology& topology);
+  void apply_advertisements(const AdvertisementMap& advertisements, TimePoint now);
+
+  [[nodiscard]] uint64_t get_version() const { return version_; }
+  [[nodiscard]] SiteId get_local_site() const { return local_site_; }
+  [[nodiscard]] std::span<const GraphEdge> get_edges() const { return edges_; }
+
+  /// Null unless the link is configured. Constant time.
+  [[nodiscard]] const GraphEdge* find_edge(SiteId from, SiteId to) const {
+    const size_t row = std::to_underlying(from);
+    const size_t column = std::to_underlying(to);
+    if (row >= slot_count_ || column >= slot_count_) {
+      return nullptr;
+    }
+    const uint16_t index = edge_indexes_[row * slot_count_ + column];
+    return index == no_edge ? nullptr : &edges_[index];
+  }
+
+  /// Searches from the local site over usable edges.
+  [[nodiscard]] ShortestPaths compute_shortest_paths(EdgeWeight get_weight) const;
+
+  [[nodiscard]] const SiteSet& get_reachable_sites() const {
+    return cheapest_paths_.get_reachable_sites();
+  }
+
+  /// Returns the search that holds the best path to a reachable `site`: the cheapest path if it
+  /// fits the deadline, and otherwise the fastest.
+  [[nodiscard]] const ShortestPaths& get_best_paths(SiteId site) const {
+    return cheapest_paths_.get_vertex(site).delay <= config_.max_path_delay ? cheapest_paths_
+                                                                            : fastest_paths_;
+  }
+
+  /// The traffic that is looking for another path: the recent load of failed and lossy links, and
+  /// the excess of overloaded ones.
+  [[nodiscard]] double get_displaced_load_bps() const { return displaced_load_bps_; }
+  /// The load above the target utilization, summed over overloaded links.
+  [[nodiscard]] double get_excess_load_bps() const { return excess_load_bps_; }
+
+ private:
+  static constexpr uint16_t no_edge = UINT16_MAX;
+
+  [[nodiscard]] Duration compute_cost(const GraphEdge& edge) const;
+  void sum_loads();
+
+  const RouterConfig& config_;
+  SiteId local_site_;
+  uint64_t version_ = 0;
+  /// One more than the highest site id.
+  size_t slot_count_ = 0;
+  /// Sorted by `(from, to)`; the edges of site `n` start at `first_edges_[n]`.
+  std::vector<GraphEdge> edges_;
+  std::vector<uint16_t> first_edges_;
+  std::vector<uint16_t> edge_indexes_;
+  ShortestPaths cheapest_paths_;
+  ShortestPaths fastest_paths_;
+  std::optional<TimePoint> last_update_;
+  double displaced_load_bps_ = 0;
+  double excess_load_bps_ = 0;
+};
+
+}  // namespace zephyr

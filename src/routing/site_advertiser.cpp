@@ -1,0 +1,192 @@
+#include "routing/site_advertiser.h"
+
+#include <algorithm>
+
+namespace zephyr {
+namespace {
+
+constexpr Duration update_interval = 50ms;
+
+/// Bounds the rate of urgent advertisements, also when two nodes both claim to advertise the site.
+constexpr Duration min_urgent_interval = 10ms;
+
+/// Updates this far apart mean that the process was paused and the site may have dropped it.
+constexpr Duration pause_threshold = 400ms;
+constexpr Duration grace_period = 1s;
+
+constexpr Duration channel_report_lifetime = 1s;
+
+/// Smaller changes of a node's edge load are not advertised.
+constexpr int edge_load_threshold_percent = 5;
+
+LinkSample to_sample(const ChannelReport& report) {
+  return {
+      .is_up = report.is_up,
+      .delay = std::max(report.delay, Duration{}),
+      .min_round_trip = std::max(report.min_round_trip, Duration{}),
+      .jitter = report.jitter,
+      .loss_ratio = report.loss_ratio,
+      .load_bps = report.load_bps,
+      .delivered_bps = report.bottleneck_bps.value_or(report.load_bps * (1 - report.loss_ratio)),
+      .is_bottlenecked = report.bottleneck_bps.has_value()};
+}
+
+}  // namespace
+
+SiteAdvertiser::SiteAdvertiser(const RouterConfig& config, NodeId local_node, BootId boot_id,
+                               MessageSender& sender, LinkStateDatabase& database, TimePoint now)
+    : config_(config),
+      local_node_(local_node),
+      database_(database),
+      membership_(local_node, sender),
+      local_status_{.boot_id = boot_id},
+      update_time_(now),
+      last_update_(now),
+      grace_end_(now + grace_period) {}
+
+void SiteAdvertiser::set_topology(const Topology& topology, TimePoint now) {
+  site_node_count_ = topology.find_site(local_node_.site)->nodes.size();
+  std::erase_if(links_, [&](const auto& entry) {
+    return topology.find_link(local_node_.site, entry.first) == nullptr;
+  });
+  for (const SiteSpec& site : topology.sites) {
+    if (const LinkSpec* link = topology.find_link(local_node_.site, site.id)) {
+      links_.try_emplace(site.id, Link{.monitor = LinkMonitor(config_)})
+          .first->second.configured_capacity_bps = link->capacity_mbps * 1e6;
+    }
+  }
+  for (auto& [peer, channel] : channels_) {
+    if (topology.find_node(peer) == nullptr) {
+      handle_channel_report(peer, {}, now);
+    }
+  }
+  schedule_update(now);
+}
+
+void SiteAdvertiser::set_local_status(NodeStatus status, TimePoint now) {
+  status.boot_id = local_status_.boot_id;
+  if (has_structural_difference(status, local_status_)) {
+    schedule_update(now);
+  } else if (std::abs(status.edge_load_percent - local_status_.edge_load_percent) <
+             edge_load_threshold_percent) {
+    return;
+  }
+  local_status_ = status;
+}
+
+void SiteAdvertiser::handle_channel_report(NodeId peer, const ChannelReport& report,
+                                           TimePoint now) {
+  Channel& channel = channels_[peer];
+  if (channel.report.is_up != report.is_up) {
+    schedule_update(now);
+    if (peer.site == local_node_.site) {
+      membership_.handle_channel_state(peer.index, report.is_up, now);
+    }
+  }
+  channel = {report, now};
+}
+
+void SiteAdvertiser::handle_site_message(NodeIndex source, ByteSpan payload, TimePoint now) {
+  if (membership_.handle_message(source, payload, now)) {
+    schedule_update(now);
+  }
+}
+
+DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
+  if (now < update_time_) {
+    return DatabaseChange::none;
+  }
+  update_time_ = now + update_interval;
+  if (now - std::exchange(last_update_, now) > pause_threshold) {
+    grace_end_ = now + grace_period;
+    is_joined_ = false;
+    membership_.withdraw_report();
+  } else if (now >= grace_end_) {
+    expire_channels(now);
+  }
+  // A node joins once it can carry traffic, since streams move to it as soon as it is live.
+  NodeReport report = build_report();
+  is_joined_ =
+      is_joined_ || site_node_count_ == 1 || now >= grace_end_ ||
+      std::ranges::all_of(report.links, [](const auto& link) { return link.second.is_up; });
+  if (!is_joined_) {
+    return DatabaseChange::none;
+  }
+  const Advertisement* previous = database_.find_advertisement(local_node_.site);
+  const auto incumbent =
+      previous != nullptr ? std::optional(previous->stamp.boot_id) : std::nullopt;
+  membership_.publish_report(
+      std::move(report), membership_.select_advertiser(incumbent).value_or(local_node_.index), now);
+  // Every node runs the monitors, so that a successor inherits their damping and capacity state.
+  Advertisement next = build_advertisement(now);
+  if (membership_.select_advertiser(incumbent) != local_node_.index ||
+      (now < grace_end_ && membership_.get_reports().size() < site_node_count_)) {
+    return DatabaseChange::none;
+  }
+  Duration interval = config_.advertisement_refresh_interval;
+  if (incumbent != local_status_.boot_id || is_urgent_change(*previous, next)) {
+    interval = min_urgent_interval;
+  } else if (previous->links != next.links || previous->nodes != next.nodes) {
+    interval = config_.advertisement_interval;
+  }
+  if (last_origination_ && now < *last_origination_ + interval) {
+    update_time_ = std::min(update_time_, *last_origination_ + interval);
+    return DatabaseChange::none;
+  }
+  last_origination_ = now;
+  return database_.originate_advertisement(std::move(next), now);
+}
+
+double SiteAdvertiser::get_channel_load_bps(NodeId peer) const {
+  const auto channel = channels_.find(peer);
+  return channel == channels_.end() ? 0 : channel->second.report.load_bps;
+}
+
+void SiteAdvertiser::collect_metrics(MetricsSink& sink) const {
+  sink.add_gauge("site_live_nodes", "Nodes of this site from which this node holds a report.",
+                 membership_.get_reports().size());
+  sink.add_counter("site_invalid_messages_total", "Malformed node reports.",
+                   membership_.get_invalid_message_count());
+}
+
+void SiteAdvertiser::expire_channels(TimePoint now) {
+  std::erase_if(channels_, [&](const auto& entry) {
+    return entry.first.site != local_node_.site &&
+           now - entry.second.report_time > channel_report_lifetime;
+  });
+}
+
+NodeReport SiteAdvertiser::build_report() const {
+  NodeReport report{.status = local_status_};
+  std::vector<LinkSample> samples;
+  for (const auto& [neighbor, link] : links_) {
+    samples.clear();
+    for (auto channel = channels_.lower_bound({neighbor, 0});
+         channel != channels_.end() && channel->first.site == neighbor; ++channel) {
+      samples.push_back(to_sample(channel->second.report));
+    }
+    report.links[neighbor] = combine_samples(samples);
+  }
+  return report;
+}
+
+Advertisement SiteAdvertiser::build_advertisement(TimePoint now) {
+  Advertisement advertisement{.site = local_node_.site, .stamp{.boot_id = local_status_.boot_id}};
+  for (const auto& [node, report] : membership_.get_reports()) {
+    advertisement.nodes[node] = report.status;
+  }
+  std::vector<LinkSample> samples;
+  for (auto& [neighbor, link] : links_) {
+    samples.clear();
+    for (const auto& [node, report] : membership_.get_reports()) {
+      if (const auto sample = report.links.find(neighbor); sample != report.links.end()) {
+        samples.push_back(sample->second);
+      }
+    }
+    advertisement.links[neighbor] =
+        link.monitor.update_link(combine_samples(samples), link.configured_capacity_bps, now);
+  }
+  return advertisement;
+}
+
+}  // namespace zephyr

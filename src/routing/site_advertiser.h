@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+
+#include "routing/channel_report.h"
+#include "routing/link_monitor.h"
+#include "routing/link_state_database.h"
+#include "site/site_membership.h"
+
+namespace zephyr {
+
+/// Combines this node's channel reports into its report to the site and, on the node that
+/// advertises the site, all nodes' reports into the site's advertisement.
+class SiteAdvertiser {
+ public:
+  SiteAdvertiser(const RouterConfig& config, NodeId local_node, BootId boot_id,
+                 MessageSender& sender, LinkStateDatabase& database, TimePoint now);
+
+  void set_topology(const Topology& topology, TimePoint now);
+  void set_local_status(NodeStatus status, TimePoint now);
+  void handle_channel_report(NodeId peer, const ChannelReport& report, TimePoint now);
+  void handle_site_message(NodeIndex source, ByteSpan payload, TimePoint now);
+
+  /// Call it when another node's advertisement of the local site arrives.
+  void schedule_update(TimePoint now) { update_time_ = std::min(update_time_, now); }
+
+  DatabaseChange advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const { return update_time_; }
+
+  [[nodiscard]] const NodeStatus& get_local_status() const { return local_status_; }
+  [[nodiscard]] double get_channel_load_bps(NodeId peer) const;
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  struct Channel {
+    ChannelReport report;
+    TimePoint report_time;
+  };
+
+  struct Link {
+    double configured_capacity_bps = 0;
+    LinkMonitor monitor;
+  };
+
+  void expire_channels(TimePoint now);
+  [[nodiscard]] NodeReport build_report() const;
+  Advertisement build_advertisement(TimePoint now);
+
+  const RouterConfig& config_;
+  NodeId local_node_;
+  LinkStateDatabase& database_;
+  SiteMembership membership_;
+  NodeStatus local_status_;
+  size_t site_node_count_ = 1;
+  std::map<NodeId, Channel> channels_;
+  std::map<SiteId, Link> links_;
+  TimePoint update_time_;
+  TimePoint last_update_;
+  /// After a start or a pause, the node waits until this time for its channels to come up.
+  TimePoint grace_end_;
+  bool is_joined_ = false;
+  std::optional<TimePoint> last_origination_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,100 @@
+#include "site/node_report.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace zephyr {
+
+LinkSample combine_samples(std::span<const LinkSample> samples) {
+  // Gives the probes of an idle channel some weight.
+  constexpr double idle_weight_bps = 100e3;
+  LinkSample result;
+  double total_weight = 0;
+  double delay_s = 0;
+  double jitter_s = 0;
+  for (const LinkSample& sample : samples) {
+    if (!sample.is_up) {
+      continue;
+    }
+    const double weight = sample.load_bps + idle_weight_bps;
+    total_weight += weight;
+    delay_s += weight * to_seconds(sample.delay);
+    jitter_s += weight * to_seconds(sample.jitter);
+    result.loss_ratio += weight * sample.loss_ratio;
+    result.min_round_trip = result.is_up ? std::min(result.min_round_trip, sample.min_round_trip)
+                                         : sample.min_round_trip;
+    result.load_bps += sample.load_bps;
+    result.delivered_bps += sample.delivered_bps;
+    result.is_bottlenecked |= sample.is_bottlenecked;
+    result.is_up = true;
+  }
+  if (result.is_up) {
+    result.delay = from_seconds(delay_s / total_weight);
+    result.jitter = from_seconds(jitter_s / total_weight);
+    result.loss_ratio /= total_weight;
+  }
+  return result;
+}
+
+void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
+  output->set_boot_id(std::to_underlying(status.boot_id));
+  output->set_is_registrar_recovered(status.is_registrar_recovered);
+  output->set_is_store_writable(status.is_store_writable);
+  output->set_is_accepting_clients(status.is_accepting_clients);
+  output->set_edge_load_percent(status.edge_load_percent);
+}
+
+NodeStatus from_proto(const proto::site::NodeStatus& status) {
+  return {.boot_id = BootId{status.boot_id()},
+          .is_registrar_recovered = status.is_registrar_recovered(),
+          .is_store_writable = status.is_store_writable(),
+          .is_accepting_clients = status.is_accepting_clients(),
+          .edge_load_percent = static_cast<uint8_t>(std::min(status.edge_load_percent(), 100U))};
+}
+
+void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
+  to_proto(report.status, output->mutable_status());
+  for (const auto& [neighbor, sample] : report.links) {
+    proto::site::LinkSample* link = output->add_links();
+    link->set_neighbor(std::to_underlying(neighbor));
+    link->set_is_up(sample.is_up);
+    link->set_delay_us(sample.delay.count());
+    link->set_min_round_trip_us(sample.min_round_trip.count());
+    link->set_jitter_us(sample.jitter.count());
+    link->set_loss_ratio(static_cast<float>(sample.loss_ratio));
+    link->set_load_bps(static_cast<float>(sample.load_bps));
+    link->set_delivered_bps(static_cast<float>(sample.delivered_bps));
+    link->set_is_bottlenecked(sample.is_bottlenecked);
+  }
+}
+
+std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
+  NodeReport result{.status = from_proto(report.status())};
+  for (const proto::site::LinkSample& link : report.links()) {
+    if (link.neighbor() > max_site_count || !is_valid_measurement(link.loss_ratio()) ||
+        !is_valid_measurement(link.load_bps()) || !is_valid_measurement(link.delivered_bps())) {
+      return std::nullopt;
+    }
+    result.links[static_cast<SiteId>(link.neighbor())] = {
+        .is_up = link.is_up(),
+        .delay = Duration{link.delay_us()},
+        .min_round_trip = Duration{link.min_round_trip_us()},
+        .jitter = Duration{link.jitter_us()},
+        .loss_ratio = link.loss_ratio(),
+        .load_bps = link.load_bps(),
+        .delivered_bps = link.delivered_bps(),
+        .is_bottlenecked = link.is_bottlenecked()};
+  }
+  return result;
+}
+
+bool has_structural_difference(NodeStatus first, NodeStatus second) {
+  first.edge_load_percent = second.edge_load_percent;
+  return first != second;
+}
+
+bool is_valid_measurement(double value) {
+  return std::isfinite(value) && value >= 0;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "base/network_view.h"
+#include "wire/site.pb.h"
+
+namespace zephyr {
+
+/// The measurements of one or more outgoing channels to one linked site.
+struct LinkSample {
+  bool is_up = false;
+  Duration delay{};
+  Duration min_round_trip{};
+  Duration jitter{};
+  double loss_ratio = 0;
+  double load_bps = 0;
+  double delivered_bps = 0;
+  /// A channel has detected a bottleneck, so `delivered_bps` is the real capacity.
+  bool is_bottlenecked = false;
+};
+
+/// Sums the rates of the samples that are up and averages their delay and loss, weighted by load.
+LinkSample combine_samples(std::span<const LinkSample> samples);
+
+/// What a node tells the other nodes of its site.
+struct NodeReport {
+  NodeStatus status;
+  std::map<SiteId, LinkSample> links;
+};
+
+void to_proto(const NodeStatus& status, proto::site::NodeStatus* output);
+NodeStatus from_proto(const proto::site::NodeStatus& status);
+
+void to_proto(const NodeReport& report, proto::site::NodeReport* output);
+/// Empty if a field is out of range.
+std::optional<NodeReport> from_proto(const proto::site::NodeReport& report);
+
+/// True if the statuses differ in more than the edge load.
+bool has_structural_difference(NodeStatus first, NodeStatus second);
+
+/// True for a finite, non-negative number; checks measurements from the wire.
+bool is_valid_measurement(double value);
+
+}  // namespace zephyr

@@ -1,0 +1,115 @@
+#include "site/site_membership.h"
+
+#include <algorithm>
+
+#include "wire/common_codec.h"
+
+namespace zephyr {
+namespace {
+
+constexpr uint32_t protocol_version = 1;
+constexpr Duration broadcast_interval = 1s;
+
+bool has_structural_difference(const NodeReport& first, const NodeReport& second) {
+  return has_structural_difference(first.status, second.status) ||
+         !std::ranges::equal(first.links, second.links, [](const auto& left, const auto& right) {
+           return left.first == right.first && left.second.is_up == right.second.is_up;
+         });
+}
+
+/// Returns true if the report is new or differs structurally from the stored one.
+bool store_report(std::map<NodeIndex, NodeReport>& reports, NodeIndex node, NodeReport report) {
+  const auto [entry, is_new] = reports.try_emplace(node);
+  const bool is_changed = is_new || has_structural_difference(entry->second, report);
+  entry->second = std::move(report);
+  return is_changed;
+}
+
+}  // namespace
+
+SiteMembership::SiteMembership(NodeId local_node, MessageSender& sender)
+    : local_node_(local_node), sender_(sender) {}
+
+void SiteMembership::publish_report(NodeReport report, NodeIndex advertiser, TimePoint now) {
+  const bool is_broadcast =
+      store_report(reports_, local_node_.index, std::move(report)) || now >= next_broadcast_;
+  if (is_broadcast) {
+    next_broadcast_ = now + broadcast_interval;
+  }
+  const auto successor =
+      std::ranges::find_if(reports_, [&](const auto& entry) { return entry.first != advertiser; });
+  for (const auto& [node, peer] : peers_) {
+    const bool is_successor = successor != reports_.end() && successor->first == node;
+    if (peer.is_channel_up && (is_broadcast || node == advertiser || is_successor)) {
+      send_report(node, now);
+    }
+  }
+}
+
+void SiteMembership::withdraw_report() {
+  reports_.erase(local_node_.index);
+}
+
+bool SiteMembership::handle_channel_state(NodeIndex node, bool is_up, TimePoint now) {
+  Peer& peer = peers_[node];
+  if (std::exchange(peer.is_channel_up, is_up) == is_up) {
+    return false;
+  }
+  if (!is_up) {
+    return reports_.erase(node) > 0;
+  }
+  std::optional<NodeReport> report = std::exchange(peer.early_report, std::nullopt);
+  const bool is_changed = report && store_report(reports_, node, std::move(*report));
+  send_report(node, now);
+  return is_changed;
+}
+
+bool SiteMembership::handle_message(NodeIndex source, ByteSpan payload, TimePoint now) {
+  const auto message = parse_message<proto::site::NodeReport>(payload);
+  std::optional<NodeReport> report =
+      message && message->version() == protocol_version ? from_proto(*message) : std::nullopt;
+  if (!report || source == local_node_.index) {
+    ++invalid_message_count_;
+    return false;
+  }
+  Peer& peer = peers_[source];
+  if (peer.boot_id == report->status.boot_id && message->sequence() <= peer.sequence) {
+    return false;
+  }
+  peer.boot_id = report->status.boot_id;
+  peer.sequence = message->sequence();
+  if (!peer.is_channel_up) {
+    peer.early_report = std::move(report);
+    return false;
+  }
+  const bool is_changed = store_report(reports_, source, std::move(*report));
+  if (message->requests_reply()) {
+    send_report(source, now);
+  }
+  return is_changed;
+}
+
+std::optional<NodeIndex> SiteMembership::select_advertiser(std::optional<BootId> incumbent) const {
+  for (const auto& [node, report] : reports_) {
+    if (report.status.boot_id == incumbent) {
+      return node;
+    }
+  }
+  return reports_.empty() ? std::nullopt : std::optional(reports_.begin()->first);
+}
+
+void SiteMembership::send_report(NodeIndex destination, TimePoint now) {
+  const auto local_report = reports_.find(local_node_.index);
+  if (local_report == reports_.end()) {
+    return;
+  }
+  proto::site::NodeReport message;
+  to_proto(local_report->second, &message);
+  message.set_version(protocol_version);
+  message.set_sequence(++sequence_);
+  message.set_requests_reply(!reports_.contains(destination));
+  sender_.send_message({local_node_.site, destination}, Service::site, serialize_message(message),
+                       {}, now);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+
+#include "base/message_sender.h"
+#include "site/node_report.h"
+
+namespace zephyr {
+
+/// Tracks the live nodes of the local site and exchanges their reports. Another node is live while
+/// the channel to it is up and it has sent a report since.
+class SiteMembership {
+ public:
+  SiteMembership(NodeId local_node, MessageSender& sender);
+
+  /// Replaces the local report and sends it where it is due: to every node after a change of status
+  /// or link state and once per second, and otherwise to `advertiser` and its successor only.
+  void publish_report(NodeReport report, NodeIndex advertiser, TimePoint now);
+
+  /// Leaves the live set until the next `publish_report`.
+  void withdraw_report();
+
+  /// These return true if the live set, a node's status or a link's up/down state changed.
+  bool handle_channel_state(NodeIndex node, bool is_up, TimePoint now);
+  bool handle_message(NodeIndex source, ByteSpan payload, TimePoint now);
+
+  /// The reports of the live nodes, the local one included.
+  [[nodiscard]] const std::map<NodeIndex, NodeReport>& get_reports() const { return reports_; }
+
+  /// Returns the node that advertises the site: the one with boot id `incumbent` while it is live,
+  /// so that a restart elsewhere changes nothing, and otherwise the lowest live index.
+  [[nodiscard]] std::optional<NodeIndex> select_advertiser(std::optional<BootId> incumbent) const;
+
+  [[nodiscard]] uint64_t get_invalid_message_count() const { return invalid_message_count_; }
+
+ private:
+  struct Peer {
+    bool is_channel_up = false;
+    BootId boot_id{};
+    uint64_t sequence = 0;
+    /// Kept for a report that arrives before the local end of the channel is up.
+    std::optional<NodeReport> early_report;
+  };
+
+  void send_report(NodeIndex destination, TimePoint now);
+
+  NodeId local_node_;
+  MessageSender& sender_;
+  std::map<NodeIndex, Peer> peers_;
+  std::map<NodeIndex, NodeReport> reports_;
+  uint64_t sequence_ = 0;
+  TimePoint next_broadcast_ = TimePoint::min();
+  uint64_t invalid_message_count_ = 0;
+};
+
+}  // namespace zephyr
