@@ -1,0 +1,24 @@
+#include "protocols/client_listeners.h"
+
+#include "protocols/http_connection.h"
+#include "protocols/http_flv.h"
+#include "protocols/rtmp_connection.h"
+
+namespace zephyr {
+
+ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListenerConfig& config,
+                                         HttpRouter router) {
+  const auto add_listener = [&](const std::string& protocol, const std::string& address,
+                                HandlerFactory create_handler) -> uint16_t {
+    return address.empty() ? 0 : server.add_listener(protocol, address, std::move(create_handler));
+  };
+  add_http_flv_route(router);
+  const auto shared_router = std::make_shared<const HttpRouter>(std::move(router));
+  return {
+      .rtmp = add_listener("rtmp", config.rtmp_address, create_rtmp_handler),
+      .http = add_listener("http", config.http_address, [shared_router](Connection& connection) {
+        return create_http_handler(connection, shared_router);
+      })};
+}
+
+}  // namespace zephyr

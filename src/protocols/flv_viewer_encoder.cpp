@@ -1,0 +1,104 @@
+#include "protocols/flv_viewer_encoder.h"
+
+#include "protocols/amf0.h"
+
+namespace zephyr {
+namespace {
+
+std::string get_reason_name(GapReason reason) {
+  switch (reason) {
+    case GapReason::expired:
+      return "expired";
+    case GapReason::overload:
+      return "overload";
+    case GapReason::slow_viewer:
+      return "slow_viewer";
+    case GapReason::failover:
+      return "failover";
+  }
+  return "unknown";
+}
+
+Bytes serialize_record(Codec codec, ByteSpan record) {
+  Bytes body;
+  ByteWriter writer(body);
+  write_flv_media_header(writer, {.codec = codec, .is_configuration = true});
+  writer.write_bytes(record);
+  return body;
+}
+
+}  // namespace
+
+void FlvViewerEncoder::write_frame(const StreamFrame& frame, OutputBatch& output) {
+  if (!frame.configuration) {
+    return;
+  }
+  timestamp_ms_ = static_cast<uint32_t>(frame.continuous_decode_time / 1ms);
+  if (frame.configuration != configuration_ || frame.frame->epoch != epoch_) {
+    write_configuration(frame, output);
+  }
+  if (frame.frame->media.track == Track::video ? carries_video_ : carries_audio_) {
+    write_media_tag(frame, timestamp_ms_, output);
+  }
+}
+
+void FlvViewerEncoder::write_configuration(const StreamFrame& frame, OutputBatch& output) {
+  const CodecConfiguration& current = *frame.configuration;
+  carries_video_ = is_flv_codec(Track::video, current.video_codec);
+  carries_audio_ = is_flv_codec(Track::audio, current.audio_codec);
+  if (!configuration_) {
+    write_start(carries_video_, carries_audio_, output);
+    AmfObject metadata;
+    if (carries_video_) {
+      metadata.push_back(
+          {"videocodecid", static_cast<double>(get_flv_codec_id(current.video_codec))});
+    }
+    if (carries_audio_) {
+      metadata.push_back(
+          {"audiocodecid", static_cast<double>(get_flv_codec_id(current.audio_codec))});
+    }
+    write_tag(FlvTagType::script, 0, serialize_amf_values({"onMetaData", metadata}), output);
+  }
+
+  static const CodecConfiguration empty_configuration;
+  const CodecConfiguration& previous =
+      configuration_ && frame.frame->epoch == epoch_ ? *configuration_ : empty_configuration;
+  if (carries_video_ && current.video_record != previous.video_record) {
+    write_tag(FlvTagType::video, timestamp_ms_,
+              serialize_record(current.video_codec, current.video_record), output);
+  }
+  if (carries_audio_ && current.audio_codec != Codec::mp3 && !current.audio_record.empty() &&
+      current.audio_record != previous.audio_record) {
+    write_tag(FlvTagType::audio, timestamp_ms_,
+              serialize_record(current.audio_codec, current.audio_record), output);
+  }
+  configuration_ = frame.configuration;
+  epoch_ = frame.frame->epoch;
+}
+
+void FlvViewerEncoder::write_gap(const Gap& gap, OutputBatch& output) {
+  if (!configuration_) {
+    return;
+  }
+  const AmfObject properties = {{"generation", static_cast<double>(gap.epoch.generation)},
+                                {"attempt", static_cast<double>(gap.epoch.attempt)},
+                                {"first", static_cast<double>(gap.first.value)},
+                                {"last", static_cast<double>(gap.last.value)},
+                                {"reason", get_reason_name(gap.reason)}};
+  write_tag(FlvTagType::script, timestamp_ms_, serialize_amf_values({"onGap", properties}), output);
+}
+
+Bytes FlvViewerEncoder::serialize_media_header(const StreamFrame& frame) {
+  const MediaFrame& media = frame.frame->media;
+  const Codec codec = media.track == Track::video ? frame.configuration->video_codec
+                                                  : frame.configuration->audio_codec;
+  Bytes header;
+  header.reserve(8);
+  ByteWriter writer(header);
+  write_flv_media_header(writer, {.codec = codec,
+                                  .is_keyframe = media.is_keyframe,
+                                  .composition_offset = media.composition_offset});
+  return header;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,168 @@
+#include "protocols/http_connection.h"
+
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/write.hpp>
+#include <optional>
+#include <sstream>
+
+#include "edge/worker.h"
+
+namespace zephyr {
+namespace {
+
+namespace http = boost::beast::http;
+
+constexpr uint32_t max_header_bytes = 16 << 10;
+constexpr uint64_t max_body_bytes = 64 << 10;
+/// Bounds pipelined requests that wait for an earlier response.
+constexpr size_t max_unparsed_bytes = 128 << 10;
+/// A route that has not responded by then gets a 504 response.
+constexpr Duration response_timeout = 60s;
+constexpr Duration backlog_poll_interval = 5ms;
+
+class HttpConnection final : public ConnectionHandler, private HttpExchange {
+ public:
+  HttpConnection(Connection& connection, std::shared_ptr<const HttpRouter> router)
+      : connection_(connection), router_(std::move(router)) {}
+
+  void handle_data(ByteSpan data, TimePoint /*arrival_time*/) override {
+    if (state_ == State::streaming) {
+      return;
+    }
+    input_.append(to_string_view(data));
+    if (state_ == State::reading) {
+      parse_request();
+    }
+    if (input_.size() > max_unparsed_bytes) {
+      connection_.get_worker().get_statistics().protocol_errors.add();
+      connection_.close();
+    }
+  }
+
+  void handle_timer(TimePoint /*now*/) override {
+    if (state_ == State::reading) {
+      connection_.close_after_sending();
+    } else if (state_ == State::responding) {
+      respond(make_text_response(HttpStatus::gateway_timeout, "the request timed out\n"));
+    } else if (connection_.get_backlog_bytes() > 0) {
+      // A client that pipelines requests and reads nothing holds one response at most.
+      connection_.set_timer(backlog_poll_interval);
+    } else {
+      retained_states_.clear();
+      state_ = State::reading;
+      connection_.set_timer(connection_.get_worker().get_config().handshake_timeout);
+      parse_request();
+    }
+  }
+
+ private:
+  enum class State : uint8_t { reading, responding, responded, streaming };
+
+  void parse_request() {
+    if (!parser_) {
+      parser_ = std::make_unique<http::request_parser<http::string_body>>();
+      parser_->eager(true);
+      parser_->header_limit(max_header_bytes);
+      parser_->body_limit(max_body_bytes);
+    }
+    boost::system::error_code error;
+    while (!error && !input_.empty() && !parser_->is_done()) {
+      input_.erase(0, parser_->put(boost::asio::buffer(input_), error));
+    }
+    if (error && error != http::error::need_more) {
+      reject_request(error);
+    } else if (parser_->is_done()) {
+      request_ = parser_->release();
+      parser_.reset();
+      state_ = State::responding;
+      connection_.set_timer(response_timeout);
+      router_->dispatch(*this);
+    }
+  }
+
+  void reject_request(const boost::system::error_code& error) {
+    connection_.get_worker().get_statistics().protocol_errors.add();
+    request_ = {};
+    request_.keep_alive(false);
+    input_.clear();
+    state_ = State::responding;
+    respond(make_text_response(
+        HttpStatus::bad_request,
+        fmt::format("invalid HTTP request: {} (limits: {} header bytes, {} body bytes)\n",
+                    error.message(), max_header_bytes, max_body_bytes)));
+  }
+
+  [[nodiscard]] const HttpRequest& get_request() const override { return request_; }
+  [[nodiscard]] Connection& get_connection() const override { return connection_; }
+
+  void retain(std::shared_ptr<void> state) override {
+    retained_states_.push_back(std::move(state));
+  }
+
+  void respond(const HttpResponse& response) override {
+    if (state_ != State::responding) {
+      return;
+    }
+    http::response<http::empty_body> header(response.status, request_.version());
+    header.keep_alive(request_.keep_alive());
+    if (response.status != HttpStatus::no_content) {
+      header.content_length(response.body.size());
+    }
+    for (const auto& [name, value] : response.headers) {
+      header.set(name, value);
+    }
+    send_header(header, response.content_type);
+    if (request_.method() != HttpMethod::head) {
+      connection_.send(response.body);
+    }
+    state_ = State::responded;
+    if (request_.keep_alive()) {
+      // The caller may belong to a retained state, so the timer releases those.
+      connection_.set_timer(Duration::zero());
+    } else {
+      connection_.close_after_sending();
+    }
+  }
+
+  void start_streaming(const std::string& content_type) override {
+    http::response<http::empty_body> header(HttpStatus::ok, request_.version());
+    header.keep_alive(false);
+    header.set(http::field::cache_control, "no-store");
+    send_header(header, content_type);
+    state_ = State::streaming;
+    input_ = std::string();
+    connection_.cancel_timer();
+    if (request_.method() == HttpMethod::head) {
+      connection_.close_after_sending();
+    }
+  }
+
+  void send_header(http::response<http::empty_body>& header, const std::string& content_type) {
+    if (!content_type.empty()) {
+      header.set(http::field::content_type, content_type);
+    }
+    header.set(http::field::access_control_allow_origin, "*");
+    header.set("X-Content-Type-Options", "nosniff");
+    std::ostringstream text;
+    text << header.base();
+    connection_.send(to_bytes(to_byte_span(text.view())));
+  }
+
+  Connection& connection_;
+  std::shared_ptr<const HttpRouter> router_;
+  State state_ = State::reading;
+  std::string input_;
+  std::unique_ptr<http::request_parser<http::string_body>> parser_;
+  HttpRequest request_;
+  std::vector<std::shared_ptr<void>> retained_states_;
+};
+
+}  // namespace
+
+std::unique_ptr<ConnectionHandler> create_http_handler(Connection& connection,
+                                                       std::shared_ptr<const HttpRouter> router) {
+  return std::make_unique<HttpConnection>(connection, std::move(router));
+}
+
+}  // namespace zephyr

@@ -1,0 +1,54 @@
+#include "protocols/ingest_session.h"
+
+namespace zephyr {
+
+std::expected<std::unique_ptr<IngestSession>, PublisherClosed> IngestSession::start(
+    Worker& worker, const StreamName& name, std::string_view token, Callbacks callbacks) {
+  auto session = std::make_unique<IngestSession>(worker, std::move(callbacks));
+  auto publication = worker.open_publication(name, token, *session);
+  if (!publication) {
+    return std::unexpected(publication.error());
+  }
+  session->publication_ = std::move(*publication);
+  session->publication_->request_ticket();
+  return session;
+}
+
+void IngestSession::handle_ticket(const TicketIssued& event) {
+  ticket_ = event.ticket;
+  confirmation_time_ = worker_.get_time();
+  callbacks_.confirm_start();
+}
+
+Result<void> IngestSession::publish_frame(MediaFrame media, TimePoint ingest_time) {
+  if (publication_->is_accepted()) {
+    publication_->publish_frame(std::exchange(next_sequence_, next_sequence_ + 1), ingest_time,
+                                std::move(media));
+    return {};
+  }
+  if (ingest_time >= confirmation_time_) {
+    confirmation_time_ = never;
+    publication_->claim(std::move(ticket_), 0, {});
+  }
+  pending_bytes_ += sizeof(PendingFrame) + media.payload.size();
+  if (media.configuration) {
+    pending_bytes_ +=
+        media.configuration->video_record.size() + media.configuration->audio_record.size();
+  }
+  if (pending_bytes_ > max_pending_bytes) {
+    return make_error(
+        "more than {} bytes of media arrived before the claim was accepted; send in real time",
+        max_pending_bytes);
+  }
+  pending_frames_.push_back({std::move(media), ingest_time});
+  return {};
+}
+
+void IngestSession::handle_claim_accepted(const ClaimAccepted& /*event*/) {
+  for (PendingFrame& frame : std::exchange(pending_frames_, {})) {
+    publication_->publish_frame(std::exchange(next_sequence_, next_sequence_ + 1),
+                                frame.ingest_time, std::move(frame.media));
+  }
+}
+
+}  // namespace zephyr

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "edge/worker.h"
+
+namespace zephyr {
+
+/// Runs the ticket and claim steps for a publisher whose protocol has neither, such as RTMP.
+///
+/// The claim waits for a frame that arrives after the client was told to start. That round trip
+/// shows that the client was still connected after the ticket was read, so an edge that resumes
+/// from a pause cannot take a stream back for an abandoned connection.
+class IngestSession final : private PublicationListener {
+ public:
+  /// The limit on frames that wait for the claim; a publisher that exceeds it is closed.
+  static constexpr size_t max_pending_bytes = size_t{64} << 20;
+
+  struct Callbacks {
+    /// Tells the client to send media.
+    std::function<void()> confirm_start;
+    /// Closes the client's connection. No call follows.
+    std::function<void(const PublisherClosed&)> close;
+  };
+
+  static std::expected<std::unique_ptr<IngestSession>, PublisherClosed> start(
+      Worker& worker, const StreamName& name, std::string_view token, Callbacks callbacks);
+
+  IngestSession(Worker& worker, Callbacks callbacks)
+      : worker_(worker), callbacks_(std::move(callbacks)) {}
+
+  Result<void> publish_frame(MediaFrame media, TimePoint ingest_time);
+  void end_stream() { publication_->end_stream(); }
+
+ private:
+  struct PendingFrame {
+    MediaFrame media;
+    TimePoint ingest_time;
+  };
+
+  void handle_ticket(const TicketIssued& event) override;
+  void handle_claim_accepted(const ClaimAccepted& event) override;
+  void handle_closed(const PublisherClosed& event) override { callbacks_.close(event); }
+
+  Worker& worker_;
+  Callbacks callbacks_;
+  std::unique_ptr<Publication> publication_;
+  Bytes ticket_;
+  /// When the client was told to start; `never` before that and after the claim.
+  TimePoint confirmation_time_ = never;
+  std::vector<PendingFrame> pending_frames_;
+  size_t pending_bytes_ = 0;
+  FrameSequence next_sequence_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "edge/connection.h"
+#include "protocols/flv_viewer_encoder.h"
+
+namespace zephyr {
+
+/// The playing state of an RTMP connection.
+class RtmpViewer final : public FlvViewerEncoder {
+ public:
+  /// Subscribes and confirms the `play` command.
+  static Result<std::unique_ptr<RtmpViewer>> start(Connection& connection, const StreamName& name);
+
+ private:
+  void write_tag(FlvTagType type, uint32_t timestamp_ms, ByteSpan body,
+                 OutputBatch& output) override;
+  void write_media_tag(const StreamFrame& frame, uint32_t timestamp_ms,
+                       OutputBatch& output) override;
+
+  std::unique_ptr<Subscription> subscription_;
+};
+
+}  // namespace zephyr

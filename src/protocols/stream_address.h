@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/stream_name.h"
+
+namespace zephyr {
+
+struct StreamAddress {
+  StreamName name;
+  /// Empty if the address has none.
+  std::string token;
+};
+
+/// Parses `live/NAME`, as every protocol names a stream. Slashes may repeat, and a query with a
+/// `token` parameter may follow either segment, so an RTMP app and key are joined with a slash.
+/// Errors never repeat the query.
+Result<StreamAddress> parse_stream_address(std::string_view text);
+
+/// Replaces each `%XX` by its byte. Any other `%` stays.
+std::string decode_percent_encoding(std::string_view text);
+
+}  // namespace zephyr
