@@ -9,6 +9,7 @@
 #include "base/digest.h"
 #include "base/metrics.h"
 #include "link/channel_config.h"
+#include "link/channel_counters.h"
 #include "link/channel_measurements.h"
 #include "link/packet.h"
 #include "wire/datagram.h"
@@ -64,6 +65,7 @@ class Channel {
   /// Changes only in `receive_datagram` and `advance_time`.
   [[nodiscard]] ChannelState get_state() const;
   [[nodiscard]] ChannelMeasurements get_measurements() const;
+  [[nodiscard]] const ChannelCounters& get_counters() const;
   [[nodiscard]] NodeId get_neighbor() const;
 
   /// Empty before the first handshake.

@@ -32,6 +32,10 @@ struct ChannelConfig {
   Duration max_block_duration = 20ms;
   /// Slack beyond one round trip that a retransmission needs: feedback delay and scheduling.
   Duration retransmission_margin = 20ms;
+  /// With less slack than this beyond one round trip, a short scheduling delay makes a
+  /// retransmission late, so the first transmission gets light parity where that is cheap.
+  /// 0 disables it, which saves overhead but raises the tail latency.
+  Duration partial_parity_margin = 70ms;
 
   /// Received data is acknowledged within this time.
   Duration feedback_interval = 5ms;

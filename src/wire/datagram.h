@@ -33,11 +33,16 @@ void write_datagram_header(const DatagramHeader& header, MutableByteSpan datagra
 /// `sender` only to select the channel.
 std::optional<DatagramHeader> parse_datagram_header(ByteSpan datagram);
 
-/// Returns the non-negative value nearest to `reference` whose low `bit_count` bits are
+/// The signed distance from `reference` to the nearest value whose low `bit_count` bits are
 /// `truncated`.
-constexpr uint64_t expand_truncated_value(uint64_t truncated, int bit_count, uint64_t reference) {
+constexpr int64_t get_truncated_distance(uint64_t truncated, int bit_count, uint64_t reference) {
   const int shift = 64 - bit_count;
-  const int64_t distance = static_cast<int64_t>((truncated - reference) << shift) >> shift;
+  return static_cast<int64_t>((truncated - reference) << shift) >> shift;
+}
+
+/// The non-negative value nearest to `reference` whose low `bit_count` bits are `truncated`.
+constexpr uint64_t expand_truncated_value(uint64_t truncated, int bit_count, uint64_t reference) {
+  const int64_t distance = get_truncated_distance(truncated, bit_count, reference);
   const uint64_t value = reference + distance;
   return distance < 0 && value > reference ? truncated : value;
 }

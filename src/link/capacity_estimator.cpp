@@ -1,0 +1,98 @@
+#include "link/capacity_estimator.h"
+
+#include <cmath>
+
+namespace zephyr {
+namespace {
+
+constexpr Duration min_interval = 100ms;
+constexpr uint64_t min_interval_bytes = 50'000;
+constexpr Duration base_delay_period = 5s;
+constexpr Duration standing_queue_delay = 15ms;
+/// A congested interval delivers less than this share of what random loss alone would deliver.
+constexpr double congested_delivery_ratio = 0.96;
+/// The limit is this share of the measured capacity, so that the queue drains.
+constexpr double drain_factor = 0.93;
+constexpr double min_limit_bps = 1e6;
+constexpr Duration limit_hold_time = 2s;
+constexpr double limit_growth_per_second = 1.05;
+
+}  // namespace
+
+bool CapacityEstimator::add_sample(const DeliverySample& sample, TimePoint now) {
+  const Duration delay = sample.arrival_time - sample.send_time;
+  if (!interval_start_) {
+    interval_start_ = sample;
+    base_delay_.emplace(base_delay_period, delay, now);
+  }
+  base_delay_->add_sample(delay, now);
+  interval_min_delay_ = std::min(interval_min_delay_, delay);
+  if (sample.send_time - interval_start_->send_time < min_interval ||
+      sample.arrival_time <= interval_start_->arrival_time ||
+      sample.sent_bytes - interval_start_->sent_bytes < min_interval_bytes) {
+    return false;
+  }
+  const bool is_reduced = evaluate_interval(sample, now);
+  interval_start_ = sample;
+  interval_min_delay_ = Duration::max();
+  return is_reduced;
+}
+
+bool CapacityEstimator::evaluate_interval(const DeliverySample& end, TimePoint now) {
+  const DeliverySample& start = *interval_start_;
+  const double sent_bps = 8 * static_cast<double>(end.sent_bytes - start.sent_bytes) /
+                          to_seconds(end.send_time - start.send_time);
+  const double delivered_bps = 8 *
+                               static_cast<double>(end.delivered_bytes - start.delivered_bytes) /
+                               to_seconds(end.arrival_time - start.arrival_time);
+  const Interval interval{delivered_bps, delivered_bps / sent_bps};
+  if (start.send_time < reduction_time_) {
+    return false;  // These datagrams were sent before the limit applied.
+  }
+  const bool has_queue = interval_min_delay_ - base_delay_->get_minimum() > standing_queue_delay;
+  if (!has_queue) {
+    base_delivery_ratio_ +=
+        (std::clamp(interval.delivery_ratio, 0.5, 1.0) - base_delivery_ratio_) / 16;
+  }
+  if (!has_queue || interval.delivery_ratio > congested_delivery_ratio * base_delivery_ratio_) {
+    congested_interval_.reset();
+    unverified_reduction_.reset();
+    return false;
+  }
+  if (!congested_interval_) {
+    congested_interval_ = interval;  // One interval alone can be a delay step or a pause.
+    return false;
+  }
+  const Interval mean{(interval.delivered_bps + congested_interval_->delivered_bps) / 2,
+                      (interval.delivery_ratio + congested_interval_->delivery_ratio) / 2};
+  congested_interval_.reset();
+  return reduce_limit(mean, now);
+}
+
+bool CapacityEstimator::reduce_limit(const Interval& interval, TimePoint now) {
+  if (unverified_reduction_ &&
+      std::abs(interval.delivery_ratio - unverified_reduction_->delivery_ratio) <
+          (base_delivery_ratio_ - unverified_reduction_->delivery_ratio) / 2) {
+    // Sending less did not lower the loss: the cause is random loss together with a delay step.
+    limit_bps_ = std::numeric_limits<double>::infinity();
+    base_delay_.emplace(base_delay_period, interval_min_delay_, now);
+    base_delivery_ratio_ = interval.delivery_ratio;
+    unverified_reduction_.reset();
+    return false;
+  }
+  limit_bps_ =
+      std::max(drain_factor * interval.delivered_bps / base_delivery_ratio_, min_limit_bps);
+  reduction_time_ = now;
+  unverified_reduction_ = interval;
+  return true;
+}
+
+double CapacityEstimator::get_limit_bps(TimePoint now) const {
+  if (std::isinf(limit_bps_) || now < reduction_time_ + limit_hold_time) {
+    return limit_bps_;
+  }
+  return limit_bps_ *
+         std::pow(limit_growth_per_second, to_seconds(now - reduction_time_ - limit_hold_time));
+}
+
+}  // namespace zephyr

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <limits>
+#include <optional>
+
+#include "link/windowed_minimum.h"
+
+namespace zephyr {
+
+/// The cumulative state of the outgoing direction at the newest acknowledged datagram.
+struct DeliverySample {
+  TimePoint send_time;
+  /// On the neighbor's clock.
+  TimePoint arrival_time;
+  uint64_t sent_bytes = 0;
+  uint64_t delivered_bytes = 0;
+};
+
+/// Detects a real capacity below the configured one. The evidence is a standing queue together with
+/// a delivery rate below the send rate; random loss or a delay step shows only one of the two.
+class CapacityEstimator {
+ public:
+  /// Returns true if the sample lowered the limit.
+  bool add_sample(const DeliverySample& sample, TimePoint now);
+
+  /// Infinite while no reduction is remembered.
+  [[nodiscard]] double get_limit_bps(TimePoint now) const;
+
+ private:
+  /// The outcome of about 100 ms of transmission.
+  struct Interval {
+    double delivered_bps = 0;
+    /// Delivery rate over send rate.
+    double delivery_ratio = 1;
+  };
+
+  bool evaluate_interval(const DeliverySample& end, TimePoint now);
+  bool reduce_limit(const Interval& interval, TimePoint now);
+
+  std::optional<DeliverySample> interval_start_;
+  /// One-way delays here include the clock offset, which cancels in their difference.
+  Duration interval_min_delay_ = Duration::max();
+  std::optional<WindowedMinimum> base_delay_;
+  /// The delivery ratio while there is no queue, which random loss determines.
+  double base_delivery_ratio_ = 1;
+  std::optional<Interval> congested_interval_;
+
+  double limit_bps_ = std::numeric_limits<double>::infinity();
+  TimePoint reduction_time_ = TimePoint::min();
+  /// The cause of the last reduction, while no uncongested interval has confirmed its effect.
+  std::optional<Interval> unverified_reduction_;
+};
+
+}  // namespace zephyr

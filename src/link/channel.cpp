@@ -1,0 +1,210 @@
+#include "link/channel.h"
+
+#include <cassert>
+#include <cmath>
+
+#include "link/channel_metrics.h"
+#include "link/link_session.h"
+
+namespace zephyr {
+namespace {
+
+constexpr Duration rate_update_interval = 20ms;
+constexpr Duration rate_time_constant = 150ms;
+/// Keeps reports and control packets flowing whatever share the owner assigns.
+constexpr double min_capacity_bps = 100e3;
+
+/// The IP bytes that a packet occupies in full datagrams.
+size_t estimate_wire_bytes(size_t packet_size) {
+  return (packet_size + start_header_bytes) * get_wire_size(max_plaintext_bytes) /
+         max_continuation_bytes;
+}
+
+}  // namespace
+
+class Channel::Implementation {
+ public:
+  Implementation(const ChannelConfig& config, const ChannelIdentity& identity, DatagramSink& sink,
+                 TimePoint now)
+      : config_(config),
+        identity_(identity),
+        sink_(sink),
+        handshake_(identity, sink, now),
+        queue_(config.max_queue_bytes, counters_),
+        rate_update_time_(now),
+        next_wakeup_(now) {}
+
+ private:
+  friend class Channel;
+
+  void receive_hello(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
+    const auto result = handshake_.receive_hello(datagram, arrival_time);
+    if (!result) {
+      ++counters_.rejected_datagrams;
+      return;
+    }
+    if (const std::optional<SessionParameters>& parameters = *result) {
+      end_session();
+      session_.emplace(config_, identity_, sink_, queue_, counters_, *parameters, now);
+      neighbor_boot_id_ = parameters->neighbor_boot_id;
+      ++counters_.sessions;
+    }
+    next_wakeup_ = std::min(next_wakeup_, handshake_.get_next_wakeup());
+  }
+
+  void end_session() {
+    queue_.requeue_pending_packets();
+    session_.reset();
+  }
+
+  void update_rates(TimePoint now) {
+    const double elapsed_seconds = to_seconds(now - rate_update_time_);
+    const double weight = 1 - std::exp(-elapsed_seconds / to_seconds(rate_time_constant));
+    const auto update_rate = [&](double& rate_bps, uint64_t bytes) {
+      rate_bps += weight * (8 * static_cast<double>(bytes) / elapsed_seconds - rate_bps);
+    };
+    const ChannelCounters& previous = counters_at_rate_update_;
+    update_rate(rates_.sent_bps, counters_.sent_bytes - previous.sent_bytes);
+    update_rate(rates_.offered_bps, counters_.offered_bytes - previous.offered_bytes);
+    update_rate(rates_.storage_bps, counters_.storage_bytes - previous.storage_bytes);
+    update_rate(rates_.repair_bps, counters_.retransmitted_bytes - previous.retransmitted_bytes +
+                                       counters_.parity_bytes - previous.parity_bytes);
+    counters_at_rate_update_ = counters_;
+    rate_update_time_ = now;
+    capacity_limit_bps_ = session_ ? session_->get_capacity_limit_bps(now) : HUGE_VAL;
+  }
+
+  ChannelConfig config_;
+  ChannelIdentity identity_;
+  DatagramSink& sink_;
+  ChannelCounters counters_;
+  Handshake handshake_;
+  PacketQueue queue_;
+  std::optional<LinkSession> session_;
+  std::optional<BootId> neighbor_boot_id_;
+  double configured_capacity_bps_ = 0;
+  double capacity_limit_bps_ = HUGE_VAL;
+  /// Only its smoothed rates are set.
+  ChannelMeasurements rates_;
+  ChannelCounters counters_at_rate_update_;
+  TimePoint rate_update_time_;
+  TimePoint next_wakeup_;
+};
+
+Channel::Channel(const ChannelConfig& config, const ChannelIdentity& identity, double capacity_bps,
+                 DatagramSink& sink, TimePoint now)
+    : implementation_(std::make_unique<Implementation>(config, identity, sink, now)) {
+  set_capacity(capacity_bps);
+}
+
+Channel::~Channel() = default;
+
+bool Channel::send_packet(OutgoingPacket packet, TimePoint now) {
+  Implementation& self = *implementation_;
+  assert(packet.get_size() > 0 && packet.get_size() <= max_packet_bytes);
+  if (packet.deadline < now) {
+    ++self.counters_.expired_packets;
+    return false;
+  }
+  packet.deadline = std::min(packet.deadline, now + max_packet_lifetime);
+  if (!packet.is_replay && packet.traffic_class != TrafficClass::storage) {
+    self.counters_.offered_bytes += estimate_wire_bytes(packet.get_size());
+  }
+  if (self.session_) {
+    self.next_wakeup_ = std::min(self.next_wakeup_, self.session_->get_next_send_time());
+  }
+  return self.queue_.push_packet(std::move(packet));
+}
+
+void Channel::receive_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now,
+                               std::vector<ReceivedPacket>& packets) {
+  Implementation& self = *implementation_;
+  self.counters_.received_bytes += ip_udp_header_bytes + datagram.size();
+  const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
+  const bool is_from_neighbor = header && header->sender == self.identity_.neighbor;
+  if (is_from_neighbor && header->type == DatagramType::hello) {
+    self.receive_hello(datagram, arrival_time, now);
+  } else if (is_from_neighbor && self.session_ &&
+             self.session_->receive_datagram(*header, datagram, arrival_time, now, packets)) {
+    self.handshake_.confirm_session();
+    self.next_wakeup_ = std::min(self.next_wakeup_, self.session_->get_next_wakeup());
+  } else {
+    ++self.counters_.rejected_datagrams;
+  }
+}
+
+void Channel::advance_time(TimePoint now) {
+  Implementation& self = *implementation_;
+  self.handshake_.advance_time(now);
+  if (self.session_ && !self.handshake_.has_session()) {
+    self.end_session();
+  }
+  if (now - self.rate_update_time_ >= rate_update_interval) {
+    self.update_rates(now);
+    self.queue_.drop_expired_packets(now);
+  }
+  self.next_wakeup_ = self.handshake_.get_next_wakeup();
+  if (self.session_) {
+    self.session_->advance_time(get_measurements(), now);
+    self.next_wakeup_ = std::min(self.next_wakeup_, self.session_->get_next_wakeup());
+  }
+}
+
+TimePoint Channel::get_next_wakeup() const {
+  return implementation_->next_wakeup_;
+}
+
+void Channel::reroute_pending_packets(absl::FunctionRef<bool(const OutgoingPacket&)> reroute,
+                                      TimePoint now) {
+  implementation_->queue_.reroute_pending_packets(reroute, now);
+}
+
+void Channel::set_capacity(double capacity_bps) {
+  implementation_->configured_capacity_bps_ = std::max(capacity_bps, min_capacity_bps);
+}
+
+ChannelState Channel::get_state() const {
+  return implementation_->session_ ? implementation_->session_->get_state() : ChannelState::down;
+}
+
+ChannelMeasurements Channel::get_measurements() const {
+  const Implementation& self = *implementation_;
+  ChannelMeasurements measurements = self.rates_;
+  if (self.session_) {
+    const DelayEstimator& delay = self.session_->get_delay_estimator();
+    measurements.round_trip_time = delay.get_round_trip_time();
+    measurements.base_delay = delay.get_base_delay();
+    measurements.delay = delay.get_delay();
+    measurements.jitter = delay.get_jitter();
+    const LossModel loss = self.session_->get_loss();
+    measurements.loss_ratio = loss.loss_ratio;
+    measurements.burst_length = loss.burst_length;
+  }
+  measurements.is_capacity_degraded = self.capacity_limit_bps_ < self.configured_capacity_bps_;
+  measurements.capacity_bps = std::min(self.capacity_limit_bps_, self.configured_capacity_bps_);
+  measurements.spare_capacity_bps =
+      std::max(measurements.capacity_bps - measurements.offered_bps - measurements.repair_bps, 0.0);
+  const size_t queued_bytes = self.queue_.get_queued_bytes(TrafficClass::control) +
+                              self.queue_.get_queued_bytes(TrafficClass::media);
+  measurements.queue_delay =
+      from_seconds(8 * static_cast<double>(queued_bytes) / measurements.capacity_bps);
+  return measurements;
+}
+
+NodeId Channel::get_neighbor() const {
+  return implementation_->identity_.neighbor;
+}
+
+std::optional<BootId> Channel::find_neighbor_boot_id() const {
+  return implementation_->neighbor_boot_id_;
+}
+
+const ChannelCounters& Channel::get_counters() const {
+  return implementation_->counters_;
+}
+
+void Channel::collect_metrics(MetricsSink& sink, const MetricLabels& labels) const {
+  collect_channel_metrics(get_state(), get_measurements(), get_counters(), sink, labels);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,139 @@
+#include "link/handshake.h"
+
+#include "base/byte_codec.h"
+#include "wire/aead.h"
+
+namespace zephyr {
+namespace {
+
+constexpr Duration hello_interval = 50ms;
+constexpr Duration confirmation_timeout = 5s;
+
+void write_time(ByteWriter& writer, TimePoint time) {
+  writer.write_uint<8>(time.time_since_epoch().count());
+}
+
+TimePoint read_time(ByteReader& reader) {
+  return TimePoint(Duration(static_cast<int64_t>(reader.read_uint<8>())));
+}
+
+}  // namespace
+
+Handshake::Handshake(const ChannelIdentity& identity, DatagramSink& sink, TimePoint now)
+    : identity_(identity), sink_(sink), next_hello_time_(now) {
+  renew_nonce(now);
+}
+
+void Handshake::renew_nonce(TimePoint now) {
+  // The time distinguishes channels that one process creates for the same neighbor.
+  Bytes input = to_bytes(to_byte_span("nonce"));
+  ByteWriter writer(input);
+  writer.write_uint<8>(std::to_underlying(identity_.local_boot_id));
+  writer.write_uint<8>(unused_nonce_);
+  write_time(writer, now);
+  unused_nonce_ = ByteReader(compute_tag(input, identity_.neighbor)).read_uint<8>() | 1;
+}
+
+Digest Handshake::compute_tag(ByteSpan content, NodeId destination) const {
+  Bytes input = to_bytes(content);
+  ByteWriter(input).write_uint<2>(pack_node_id(destination));
+  return compute_hmac_sha256(identity_.link_secret, input);
+}
+
+Digest Handshake::derive_session_key(NodeId sender, const Hello& sender_hello,
+                                     const Hello& receiver_hello) const {
+  Bytes input = to_bytes(to_byte_span("session key"));
+  ByteWriter writer(input);
+  for (const Hello* hello : {&sender_hello, &receiver_hello}) {
+    writer.write_uint<8>(std::to_underlying(hello->boot_id));
+    writer.write_uint<8>(hello->nonce);
+  }
+  return compute_tag(input, sender);
+}
+
+Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datagram,
+                                                                  TimePoint arrival_time) {
+  ByteReader reader(datagram);
+  reader.read_bytes(datagram_header_bytes);
+  const Hello hello{.requests_reply = reader.read_uint<1>() != 0,
+                    .boot_id = static_cast<BootId>(reader.read_uint<8>()),
+                    .nonce = reader.read_uint<8>(),
+                    .send_time = read_time(reader),
+                    .echoed_nonce = reader.read_uint<8>(),
+                    .echoed_send_time = read_time(reader),
+                    .echoed_arrival_time = read_time(reader)};
+  const ByteSpan tag = reader.get_remaining();
+  const Digest expected_tag =
+      compute_tag(datagram.first(datagram.size() - tag.size()), identity_.local_node);
+  if (!is_equal_secret(tag, ByteSpan(expected_tag).first(aead_tag_bytes))) {
+    return make_error("the hello's tag does not match the cluster secret and this node's id");
+  }
+
+  Hello reply{.requests_reply = !session_,
+              .boot_id = identity_.local_boot_id,
+              .nonce = unused_nonce_,
+              .echoed_nonce = hello.nonce,
+              .echoed_send_time = hello.send_time,
+              .echoed_arrival_time = arrival_time};
+  if (session_ && hello.nonce == session_->echoed_nonce) {
+    reply.nonce = session_->nonce;
+  } else if (hello.echoed_nonce == unused_nonce_) {
+    reply.requests_reply = true;
+    session_ = reply;
+    is_confirmed_ = false;
+    confirmation_deadline_ = arrival_time + confirmation_timeout;
+    next_hello_time_ = arrival_time;
+    pending_reply_.reset();
+    renew_nonce(arrival_time);
+    return SessionParameters{
+        .neighbor_boot_id = hello.boot_id,
+        .send_key = derive_session_key(identity_.local_node, reply, hello),
+        .receive_key = derive_session_key(identity_.neighbor, hello, reply),
+        .first_sample = {.outgoing = hello.echoed_arrival_time - hello.echoed_send_time,
+                         .incoming = arrival_time - hello.send_time}};
+  }
+  if (hello.requests_reply) {
+    pending_reply_ = reply;
+  }
+  return std::nullopt;
+}
+
+void Handshake::send_hello(Hello hello, TimePoint now) {
+  Bytes content(datagram_header_bytes);
+  write_datagram_header({DatagramType::hello, identity_.local_node}, content);
+  ByteWriter writer(content);
+  writer.write_uint<1>(hello.requests_reply ? 1 : 0);
+  writer.write_uint<8>(std::to_underlying(identity_.local_boot_id));
+  writer.write_uint<8>(hello.nonce);
+  write_time(writer, now);
+  writer.write_uint<8>(hello.echoed_nonce);
+  write_time(writer, hello.echoed_send_time);
+  write_time(writer, hello.echoed_arrival_time);
+  const Digest tag = compute_tag(content, identity_.neighbor);
+  writer.write_bytes(ByteSpan(tag).first(aead_tag_bytes));
+  std::ranges::copy(content, sink_.allocate_datagram(identity_.neighbor, content.size()).begin());
+}
+
+void Handshake::advance_time(TimePoint now) {
+  if (pending_reply_) {
+    send_hello(*pending_reply_, now);
+    pending_reply_.reset();
+  }
+  if (is_confirmed_ || now < next_hello_time_) {
+    return;
+  }
+  if (session_ && now >= confirmation_deadline_) {
+    session_.reset();
+  }
+  send_hello(session_.value_or(Hello{.requests_reply = true, .nonce = unused_nonce_}), now);
+  next_hello_time_ = now + hello_interval;
+}
+
+TimePoint Handshake::get_next_wakeup() const {
+  if (pending_reply_) {
+    return pending_reply_->echoed_arrival_time;
+  }
+  return is_confirmed_ ? never : next_hello_time_;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+
+#include "base/error.h"
+#include "link/channel.h"
+#include "link/delay_estimator.h"
+
+namespace zephyr {
+
+struct SessionParameters {
+  BootId neighbor_boot_id{};
+  Digest send_key{};
+  Digest receive_key{};
+  DelaySample first_sample;
+};
+
+/// Agrees on session keys by exchanging nonces in authenticated hello datagrams. A hello starts a
+/// session only if it echoes a nonce that no session has used, so a replay changes nothing.
+class Handshake {
+ public:
+  Handshake(const ChannelIdentity& identity, DatagramSink& sink, TimePoint now);
+
+  /// Returns the parameters of a new session, nothing for a hello that starts none, or an error.
+  Result<std::optional<SessionParameters>> receive_hello(ByteSpan datagram, TimePoint arrival_time);
+
+  /// Called when the neighbor has used the session's keys; ends the periodic hellos.
+  void confirm_session() { is_confirmed_ = true; }
+
+  /// Sends the hellos that are due, and abandons a session that stays unconfirmed.
+  void advance_time(TimePoint now);
+
+  [[nodiscard]] bool has_session() const { return session_.has_value(); }
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+
+ private:
+  struct Hello {
+    bool requests_reply = false;
+    BootId boot_id{};
+    uint64_t nonce = 0;
+    TimePoint send_time;
+    /// From the hello that this one answers; 0 if there is none.
+    uint64_t echoed_nonce = 0;
+    TimePoint echoed_send_time;
+    TimePoint echoed_arrival_time;
+  };
+
+  void renew_nonce(TimePoint now);
+  void send_hello(Hello hello, TimePoint now);
+  [[nodiscard]] Digest compute_tag(ByteSpan content, NodeId destination) const;
+  [[nodiscard]] Digest derive_session_key(NodeId sender, const Hello& sender_hello,
+                                          const Hello& receiver_hello) const;
+
+  ChannelIdentity identity_;
+  DatagramSink& sink_;
+  uint64_t unused_nonce_ = 0;
+  /// The hello that identifies the current session.
+  std::optional<Hello> session_;
+  bool is_confirmed_ = false;
+  TimePoint confirmation_deadline_;
+  std::optional<Hello> pending_reply_;
+  TimePoint next_hello_time_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,143 @@
+#include "link/link_session.h"
+
+#include <boost/endian/conversion.hpp>
+
+namespace zephyr {
+namespace {
+
+/// While an acknowledgement is overdue.
+constexpr Duration probe_interval = 3ms;
+/// An idle link with more loss than this reports faster, to notice soon when the loss ends.
+constexpr double elevated_loss_ratio = 0.02;
+constexpr Duration elevated_loss_report_interval = 10ms;
+/// Added to the retransmission timeout for the neighbor's scheduling delay.
+constexpr Duration timeout_margin = 4ms;
+/// A timer that fires later than this means that the process was not running.
+constexpr Duration local_pause_threshold = 10ms;
+
+}  // namespace
+
+LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& identity,
+                         DatagramSink& sink, PacketQueue& queue, ChannelCounters& counters,
+                         const SessionParameters& parameters, TimePoint now)
+    : config_(config),
+      counters_(counters),
+      receive_aead_(parameters.receive_key),
+      delay_(config.max_clock_drift_ppm, parameters.first_sample, now),
+      sender_({config, identity, sink, queue, counters, delay_}, parameters.send_key, now),
+      failure_detector_(config, now),
+      report_writer_(config.feedback_interval),
+      decoder_(counters),
+      assembler_(counters),
+      last_report_time_(now - config.idle_report_interval),
+      timer_time_(now) {}
+
+bool LinkSession::receive_datagram(const DatagramHeader& header, ByteSpan datagram,
+                                   TimePoint arrival_time, TimePoint now,
+                                   std::vector<ReceivedPacket>& packets) {
+  if (datagram.size() <= datagram_header_bytes + aead_tag_bytes ||
+      datagram.size() > max_datagram_bytes) {
+    return false;
+  }
+  const uint64_t sequence =
+      expand_truncated_value(header.truncated_sequence, 32, report_writer_.get_end_sequence());
+  alignas(64) std::array<uint8_t, max_plaintext_bytes> buffer;
+  const MutableByteSpan plaintext(buffer.data(),
+                                  datagram.size() - datagram_header_bytes - aead_tag_bytes);
+  if (!receive_aead_.open_datagram(sequence, datagram, datagram_header_bytes, plaintext)) {
+    return false;
+  }
+  if (header.type != DatagramType::report) {
+    return report_writer_.record_datagram(sequence, true, arrival_time) &&
+           handle_symbol(header.type, plaintext, arrival_time, now, packets);
+  }
+  const std::optional<Report> report = parse_report(plaintext);
+  if (!report || report->end_sequence > sender_.get_history().get_next_sequence() ||
+      !report_writer_.record_datagram(sequence, report->requests_report, arrival_time)) {
+    return false;
+  }
+  handle_report(*report, arrival_time, now);
+  return true;
+}
+
+void LinkSession::handle_report(const Report& report, TimePoint arrival_time, TimePoint now) {
+  timer_time_ = std::min(timer_time_, now);
+  const HistoryUpdate update = sender_.get_history().handle_report(report);
+  if (update.is_progress) {
+    failure_detector_.record_progress(now);
+  }
+  if (const auto& sample = update.sample) {
+    delay_.add_sample({sample->arrival_time - sample->send_time, arrival_time - report.send_time},
+                      arrival_time);
+    counters_.capacity_reductions += capacity_.add_sample(*sample, now) ? 1 : 0;
+  }
+}
+
+bool LinkSession::handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint arrival_time,
+                                TimePoint now, std::vector<ReceivedPacket>& packets) {
+  if (plaintext.size() < block_header_bytes) {
+    return false;
+  }
+  const BlockHeader header{boost::endian::load_big_u24(plaintext.data()), plaintext[3],
+                           plaintext[4]};
+  const ByteSpan symbol = plaintext.subspan(block_header_bytes);
+  bool is_valid = true;
+  const auto assemble_symbol = [&](ByteSpan source) {
+    is_valid &= assembler_.add_symbol(source, delay_.get_clock_offset(), now, packets);
+  };
+  if (type == DatagramType::data) {
+    assemble_symbol(symbol);
+  }
+  if (header.block_id != 0 && !decoder_.add_symbol(header, symbol, arrival_time, assemble_symbol)) {
+    return false;
+  }
+  return is_valid;
+}
+
+TimePoint LinkSession::update_state(TimePoint now) {
+  const ChannelState previous_state = get_state();
+  const TimePoint next_time = failure_detector_.update_state(
+      sender_.get_history(), delay_.get_round_trip_time() + delay_.get_round_trip_deviation(), now);
+  if (get_state() != previous_state) {
+    ++(get_state() == ChannelState::down ? counters_.failures : counters_.suspicions);
+  }
+  return next_time;
+}
+
+TimePoint LinkSession::get_report_time() const {
+  Duration interval = config_.idle_report_interval;
+  if (failure_detector_.is_probing()) {
+    interval = probe_interval;
+  } else if (get_state() == ChannelState::up && get_loss().loss_ratio > elevated_loss_ratio) {
+    interval = elevated_loss_report_interval;
+  }
+  return std::min(last_report_time_ + interval, report_writer_.get_due_time());
+}
+
+void LinkSession::advance_time(const ChannelMeasurements& measurements, TimePoint now) {
+  if (now - timer_time_ > local_pause_threshold) {
+    failure_detector_.discount_local_pause(now - timer_time_, now);
+  }
+  SendHistory& history = sender_.get_history();
+  const Duration timeout = delay_.get_round_trip_time() + 4 * delay_.get_round_trip_deviation() +
+                           config_.feedback_interval + timeout_margin;
+  history.detect_timeouts(timeout, now);
+  update_state(now);
+  sender_.send_symbols(measurements, now);
+  // The report goes last: a shorter datagram ends a train, but does not need a train of its own.
+  if (now >= get_report_time()) {
+    const bool requests_report = failure_detector_.is_probing() || get_state() != ChannelState::up;
+    sender_.send_report(report_writer_.write_report(requests_report, now), requests_report, now);
+    last_report_time_ = now;
+    decoder_.expire_blocks(now - block_retention);
+    assembler_.expire_packets(now);
+  }
+  const TimePoint state_time = update_state(now);
+  timer_time_ = std::min({history.detect_timeouts(timeout, now), state_time, get_report_time()});
+}
+
+TimePoint LinkSession::get_next_wakeup() const {
+  return std::min({timer_time_, report_writer_.get_due_time(), sender_.get_next_wakeup()});
+}
+
+}  // namespace zephyr

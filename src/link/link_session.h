@@ -1,0 +1,60 @@
+#pragma once
+
+#include "link/failure_detector.h"
+#include "link/handshake.h"
+#include "link/packet_assembler.h"
+#include "link/parity_decoder.h"
+#include "link/session_sender.h"
+
+namespace zephyr {
+
+/// The state that one pair of session keys covers: sequence numbers, timers and estimates. A
+/// channel replaces it when the neighbor restarts.
+class LinkSession {
+ public:
+  /// The references must outlive the session.
+  LinkSession(const ChannelConfig& config, const ChannelIdentity& identity, DatagramSink& sink,
+              PacketQueue& queue, ChannelCounters& counters, const SessionParameters& parameters,
+              TimePoint now);
+
+  /// Returns false if the datagram is forged, replayed or malformed.
+  bool receive_datagram(const DatagramHeader& header, ByteSpan datagram, TimePoint arrival_time,
+                        TimePoint now, std::vector<ReceivedPacket>& packets);
+
+  void advance_time(const ChannelMeasurements& measurements, TimePoint now);
+
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+  /// When pacing lets a new packet leave.
+  [[nodiscard]] TimePoint get_next_send_time() const { return sender_.get_next_send_time(); }
+  [[nodiscard]] ChannelState get_state() const { return failure_detector_.get_state(); }
+  [[nodiscard]] const DelayEstimator& get_delay_estimator() const { return delay_; }
+  [[nodiscard]] LossModel get_loss() const {
+    return sender_.get_history().get_loss_estimator().get_estimate();
+  }
+  [[nodiscard]] double get_capacity_limit_bps(TimePoint now) const {
+    return capacity_.get_limit_bps(now);
+  }
+
+ private:
+  void handle_report(const Report& report, TimePoint arrival_time, TimePoint now);
+  bool handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint arrival_time, TimePoint now,
+                     std::vector<ReceivedPacket>& packets);
+  TimePoint update_state(TimePoint now);
+  [[nodiscard]] TimePoint get_report_time() const;
+
+  const ChannelConfig& config_;
+  ChannelCounters& counters_;
+  Aead receive_aead_;
+  DelayEstimator delay_;
+  CapacityEstimator capacity_;
+  SessionSender sender_;
+  FailureDetector failure_detector_;
+  ReportWriter report_writer_;
+  ParityDecoder decoder_;
+  PacketAssembler assembler_;
+  TimePoint last_report_time_;
+  /// The earliest timer, or the arrival of a report that has to be acted on.
+  TimePoint timer_time_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace zephyr {
+
+/// The two parameters of a Gilbert loss process.
+struct LossModel {
+  double loss_ratio = 0;
+  double burst_length = 1;
+};
+
+/// Estimates loss and burst length from the outcome of each datagram. Its memory is a number of
+/// bursts instead of a time, so it is equally precise on busy, idle, clean and lossy links.
+class LossEstimator {
+ public:
+  /// Called in sequence order.
+  void record_datagram(bool is_received, TimePoint send_time);
+
+  [[nodiscard]] LossModel get_estimate() const;
+
+  /// Assumes one more burst than was observed, so it is high while there are few observations.
+  [[nodiscard]] LossModel get_upper_estimate() const;
+
+ private:
+  void finish_burst(TimePoint send_time);
+  void scale_history(double factor);
+
+  double datagram_count_ = 0;
+  double lost_count_ = 0;
+  double burst_count_ = 0;
+  uint64_t lost_run_length_ = 0;
+  uint64_t received_run_length_ = 0;
+  TimePoint burst_start_time_;
+  TimePoint burst_end_time_;
+  TimePoint previous_burst_time_;
+  TimePoint next_aging_time_ = TimePoint::min();
+};
+
+}  // namespace zephyr

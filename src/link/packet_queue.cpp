@@ -1,0 +1,151 @@
+#include "link/packet_queue.h"
+
+#include <algorithm>
+
+namespace zephyr {
+namespace {
+
+PendingPacketPtr take_front(std::deque<PendingPacketPtr>& queue) {
+  PendingPacketPtr pending = std::move(queue.front());
+  queue.pop_front();
+  return pending;
+}
+
+}  // namespace
+
+bool PacketQueue::push_packet(OutgoingPacket packet) {
+  if (get_queued_bytes(packet.traffic_class) + packet.get_size() > max_bytes_per_class_) {
+    ++counters_.overflowed_packets;
+    return false;
+  }
+  PendingPacketPtr pending(new PendingPacket(std::move(packet)));
+  pending_.push_back(*pending);
+  enqueue_packet(std::move(pending));
+  return true;
+}
+
+void PacketQueue::enqueue_packet(PendingPacketPtr pending) {
+  const OutgoingPacket& packet = pending->packet;
+  queued_bytes_[std::to_underlying(packet.traffic_class)] += packet.get_size();
+  if (packet.traffic_class == TrafficClass::media) {
+    media_heap_.push_back(
+        {packet.deadline - packet.downstream_delay, media_count_++, std::move(pending)});
+    std::push_heap(media_heap_.begin(), media_heap_.end());
+  } else {
+    (packet.traffic_class == TrafficClass::control ? control_ : storage_)
+        .push_back(std::move(pending));
+  }
+}
+
+PendingPacketPtr PacketQueue::pop_media_heap() {
+  std::pop_heap(media_heap_.begin(), media_heap_.end());
+  PendingPacketPtr pending = std::move(media_heap_.back().pending);
+  media_heap_.pop_back();
+  return pending;
+}
+
+// A packet that is late for its farthest destination can still serve nearer ones, but must not
+// delay packets that can serve all of theirs.
+void PacketQueue::demote_late_media(TimePoint arrival_time) {
+  while (!media_heap_.empty() && media_heap_.front().target_time < arrival_time) {
+    late_media_.push_back(pop_media_heap());
+  }
+}
+
+PendingPacketPtr PacketQueue::dequeue_packet(TimePoint arrival_time) {
+  if (!control_.empty()) {
+    return take_front(control_);
+  }
+  demote_late_media(arrival_time);
+  if (!media_heap_.empty()) {
+    return pop_media_heap();
+  }
+  if (!late_media_.empty()) {
+    return take_front(late_media_);
+  }
+  return storage_.empty() ? nullptr : take_front(storage_);
+}
+
+bool PacketQueue::discard_if_obsolete(const PendingPacket& pending, size_t unsent_bytes,
+                                      TimePoint time) {
+  if (!pending.is_rerouted && pending.packet.deadline >= time) {
+    return false;
+  }
+  counters_.expired_packets += pending.is_rerouted ? 0 : 1;
+  queued_bytes_[std::to_underlying(pending.packet.traffic_class)] -= unsent_bytes;
+  return true;
+}
+
+std::optional<Symbol> PacketQueue::pop_symbol(TimePoint arrival_time) {
+  std::optional<Symbol> symbol(std::in_place);
+  while (symbol->has_room()) {
+    if (!current_) {
+      current_ = dequeue_packet(arrival_time);
+      current_offset_ = 0;
+      if (!current_) {
+        break;
+      }
+    }
+    const OutgoingPacket& packet = current_->packet;
+    if (discard_if_obsolete(*current_, packet.get_size() - current_offset_, arrival_time)) {
+      current_.reset();
+      continue;
+    }
+    const size_t slice_size = symbol->append_slice(current_, current_offset_);
+    queued_bytes_[std::to_underlying(packet.traffic_class)] -= slice_size;
+    counters_.storage_bytes += packet.traffic_class == TrafficClass::storage ? slice_size : 0;
+    current_offset_ += slice_size;
+    if (current_offset_ == packet.get_size()) {
+      current_.reset();
+    }
+  }
+  if (symbol->slices.empty()) {
+    symbol.reset();
+  } else {
+    symbol->id = next_symbol_id_++;
+  }
+  return symbol;
+}
+
+void PacketQueue::drop_expired_packets(TimePoint arrival_time) {
+  demote_late_media(arrival_time);
+  for (auto* queue : {&control_, &late_media_, &storage_}) {
+    while (!queue->empty() &&
+           discard_if_obsolete(*queue->front(), queue->front()->packet.get_size(), arrival_time)) {
+      queue->pop_front();
+    }
+  }
+}
+
+void PacketQueue::requeue_pending_packets() {
+  std::vector<PendingPacketPtr> packets;
+  for (PendingPacket& pending : pending_) {
+    packets.emplace_back(&pending);
+  }
+  control_.clear();
+  media_heap_.clear();
+  late_media_.clear();
+  storage_.clear();
+  current_.reset();
+  queued_bytes_ = {};
+  next_symbol_id_ = 0;
+  for (PendingPacketPtr& pending : packets) {
+    enqueue_packet(std::move(pending));
+  }
+}
+
+void PacketQueue::reroute_pending_packets(absl::FunctionRef<bool(const OutgoingPacket&)> reroute,
+                                          TimePoint now) {
+  for (auto entry = pending_.begin(); entry != pending_.end();) {
+    PendingPacket& pending = *entry++;
+    if (pending.packet.deadline < now) {
+      pending.unlink();
+    } else if (reroute(pending.packet)) {
+      pending.is_rerouted = true;
+      pending.unlink();
+      ++counters_.rerouted_packets;
+    }
+  }
+}
+
+}  // namespace zephyr

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "link/channel_counters.h"
+#include "link/symbol.h"
+
+namespace zephyr {
+
+/// Holds packets until their first transmission, and cuts them into symbols in priority order:
+/// control, media by earliest target time, media that has missed its target time, storage.
+class PacketQueue {
+ public:
+  PacketQueue(size_t max_bytes_per_class, ChannelCounters& counters)
+      : max_bytes_per_class_(max_bytes_per_class), counters_(counters) {}
+
+  /// Returns false if the queue of the packet's class is full.
+  bool push_packet(OutgoingPacket packet);
+
+  /// Returns the next symbol, for a datagram that reaches the neighbor at `arrival_time` or later.
+  /// Drops the packets that expire before then.
+  std::optional<Symbol> pop_symbol(TimePoint arrival_time);
+
+  /// Drops expired packets from the front of each queue, while nothing can be transmitted.
+  void drop_expired_packets(TimePoint arrival_time);
+
+  /// Queues every pending packet again, for a new session. Its symbols start from id 0.
+  void requeue_pending_packets();
+
+  /// See `Channel::reroute_pending_packets`.
+  void reroute_pending_packets(absl::FunctionRef<bool(const OutgoingPacket&)> reroute,
+                               TimePoint now);
+
+  /// Bytes that await their first transmission.
+  [[nodiscard]] size_t get_queued_bytes(TrafficClass traffic_class) const {
+    return queued_bytes_[std::to_underlying(traffic_class)];
+  }
+  [[nodiscard]] bool is_empty() const {
+    return queued_bytes_[0] + queued_bytes_[1] + queued_bytes_[2] == 0;
+  }
+
+ private:
+  struct MediaEntry {
+    TimePoint target_time;
+    uint64_t arrival_index = 0;
+    PendingPacketPtr pending;
+
+    /// Orders a max-heap by urgency.
+    bool operator<(const MediaEntry& other) const {
+      return std::tie(target_time, arrival_index) >
+             std::tie(other.target_time, other.arrival_index);
+    }
+  };
+
+  void enqueue_packet(PendingPacketPtr pending);
+  PendingPacketPtr dequeue_packet(TimePoint arrival_time);
+  PendingPacketPtr pop_media_heap();
+  void demote_late_media(TimePoint arrival_time);
+  /// If `pending` is expired or rerouted, removes its last `unsent_bytes` from the totals.
+  bool discard_if_obsolete(const PendingPacket& pending, size_t unsent_bytes, TimePoint time);
+
+  size_t max_bytes_per_class_;
+  ChannelCounters& counters_;
+  /// Every pending packet, oldest first.
+  boost::intrusive::list<PendingPacket, boost::intrusive::constant_time_size<false>> pending_;
+  std::deque<PendingPacketPtr> control_;
+  std::vector<MediaEntry> media_heap_;
+  std::deque<PendingPacketPtr> late_media_;
+  std::deque<PendingPacketPtr> storage_;
+  std::array<size_t, 3> queued_bytes_{};
+  /// The packet that the previous symbol left unfinished. Its parts use consecutive symbols.
+  PendingPacketPtr current_;
+  size_t current_offset_ = 0;
+  uint64_t media_count_ = 0;
+  uint32_t next_symbol_id_ = 0;
+};
+
+}  // namespace zephyr

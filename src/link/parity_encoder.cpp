@@ -1,0 +1,172 @@
+#include "link/parity_encoder.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "link/parity_sizing.h"
+#include "link/reed_solomon.h"
+
+namespace zephyr {
+namespace {
+
+/// Partial protection leaves this share of the losses to retransmission. It is omitted if it costs
+/// more than `max_partial_cost` parity symbols per expected loss, as in small blocks.
+constexpr double partial_residual_share = 0.02;
+constexpr double max_partial_cost = 3;
+/// Parity never exceeds the larger of these two, however long the bursts are.
+constexpr size_t max_parity_per_source = 3;
+constexpr size_t max_small_block_parity = 24;
+/// On a congested link, the limit of parity symbols per expected loss.
+constexpr double max_congested_cost = 2;
+/// Parity is spread over this many mean burst durations, if the slack allows.
+constexpr double spread_burst_count = 4;
+constexpr Duration max_spread = 100ms;
+/// Parity symbols that are due within this time leave together, to share a wake-up.
+constexpr Duration send_granularity = 1ms;
+
+}  // namespace
+
+LossModel ParityEncoder::get_design_loss() const {
+  return {std::min(conditions_.upper_loss.loss_ratio * config_.loss_safety_factor, 0.6),
+          conditions_.upper_loss.burst_length};
+}
+
+// Larger blocks need less parity per source; the field size limits sources plus parity.
+size_t ParityEncoder::get_max_source_count(Protection protection) const {
+  if (config_.recovery_mode == RecoveryMode::duplicates) {
+    return 1;
+  }
+  const double source_share = protection == Protection::partial
+                                  ? 0.95 - 1.4 * conditions_.measured_loss.loss_ratio
+                                  : 0.8 - 1.2 * get_design_loss().loss_ratio;
+  return static_cast<size_t>(std::max(source_share, 0.2) * max_block_symbols);
+}
+
+ParityEncoder::Placement ParityEncoder::add_source(Protection protection, ByteSpan symbol,
+                                                   uint64_t sequence, Duration slack,
+                                                   TimePoint now) {
+  OpenBlock& block = blocks_[std::to_underlying(protection)];
+  if (!block.outcome) {
+    last_block_id_ = last_block_id_ % max_block_id + 1;
+    block.id = last_block_id_;
+    block.outcome = std::make_shared<BlockOutcome>();
+    block.first_sequence = sequence;
+    block.open_time = now;
+  }
+  const size_t index = block.outcome->source_count++;
+  block.sources.resize(std::max(block.sources.size(), index + 1));
+  SymbolBuffer& buffer = block.sources[index];
+  std::fill(std::ranges::copy(symbol, buffer.begin()).out, buffer.end(), 0);
+  block.symbol_size = std::max(block.symbol_size, symbol.size());
+  block.last_sequence = sequence;
+  block.close_time =
+      std::min(block.close_time, now + std::min(config_.max_block_duration, slack / 2));
+  block.repair_deadline = std::min(block.repair_deadline, now + slack);
+
+  Placement placement{{block.id, static_cast<uint8_t>(index)}, block.outcome};
+  if (index + 1 >= get_max_source_count(protection)) {
+    close_block(protection, now);
+  }
+  return placement;
+}
+
+size_t ParityEncoder::choose_partial_parity_count(size_t source_count) const {
+  const LossModel& loss = conditions_.measured_loss;
+  const size_t affordable_count =
+      std::min(static_cast<size_t>(max_partial_cost * loss.loss_ratio * source_count),
+               max_block_symbols - source_count);
+  const size_t count = compute_parity_count(
+      loss, source_count, loss.loss_ratio * partial_residual_share, affordable_count + 1);
+  if (conditions_.is_congested) {
+    return 0;
+  }
+  const bool is_field_limited = affordable_count == max_block_symbols - source_count;
+  return count <= affordable_count || is_field_limited ? std::min(count, affordable_count) : 0;
+}
+
+size_t ParityEncoder::choose_full_parity_count(const OpenBlock& block, Duration spread) const {
+  const size_t source_count = block.outcome->source_count;
+  const LossModel loss = get_design_loss();
+  size_t max_count =
+      std::min(std::max(max_parity_per_source * source_count, max_small_block_parity),
+               max_block_symbols - source_count);
+  if (conditions_.is_congested) {
+    max_count = std::min(
+        max_count, static_cast<size_t>(max_congested_cost * loss.loss_ratio * source_count) + 1);
+  }
+  const size_t contiguous_count =
+      compute_parity_count(loss, source_count, config_.target_residual_loss, max_count);
+
+  // Other datagrams between the block's symbols shorten the bursts that the block experiences.
+  double spacing = conditions_.datagrams_per_second * to_seconds(spread) /
+                   static_cast<double>(std::max<size_t>(contiguous_count, 1));
+  if (source_count > 1) {
+    spacing = std::min(spacing, static_cast<double>(block.last_sequence - block.first_sequence) /
+                                    static_cast<double>(source_count - 1));
+  }
+  if (spacing <= 1) {
+    return contiguous_count;
+  }
+  return compute_parity_count(sample_loss_model(loss, spacing), source_count,
+                              config_.target_residual_loss, max_count);
+}
+
+void ParityEncoder::close_block(Protection protection, TimePoint now) {
+  OpenBlock& block = blocks_[std::to_underlying(protection)];
+  const size_t source_count = block.outcome->source_count;
+  Duration spread{};
+  size_t parity_count = 0;
+  if (protection == Protection::partial) {
+    parity_count = choose_partial_parity_count(source_count);
+  } else {
+    const Duration burst_duration =
+        from_seconds(conditions_.measured_loss.burst_length /
+                     std::max(conditions_.datagrams_per_second, 1000.0));
+    spread = std::chrono::duration_cast<Duration>(spread_burst_count * burst_duration);
+    spread = std::clamp(std::min(spread, (block.repair_deadline - now) / 2), Duration::zero(),
+                        max_spread);
+    parity_count = choose_full_parity_count(block, spread);
+  }
+  block.outcome->parity_count = parity_count;
+
+  if (parity_count > 0) {
+    const auto storage =
+        std::make_shared_for_overwrite<uint8_t[]>(parity_count * block.symbol_size);
+    std::vector<uint8_t*> sources(source_count);
+    std::vector<uint8_t*> parity(parity_count);
+    for (size_t index = 0; index < source_count; ++index) {
+      sources[index] = block.sources[index].data();
+    }
+    for (size_t index = 0; index < parity_count; ++index) {
+      parity[index] = &storage[static_cast<ptrdiff_t>(index * block.symbol_size)];
+      const Duration delay = spread * (index + 1) / parity_count;
+      scheduled_parity_.emplace(
+          now + delay - delay % send_granularity,
+          ParitySymbol{{block.id, static_cast<uint8_t>(index), static_cast<uint8_t>(source_count)},
+                       SharedBytes(storage, {parity[index], block.symbol_size}),
+                       block.outcome,
+                       block.open_time + block_retention / 2});
+    }
+    encode_parity(sources, parity, block.symbol_size);
+  }
+  block = {.sources = std::move(block.sources)};
+}
+
+std::optional<ParitySymbol> ParityEncoder::pop_parity(TimePoint now) {
+  for (const Protection protection : {Protection::full, Protection::partial}) {
+    if (blocks_[std::to_underlying(protection)].close_time <= now) {
+      close_block(protection, now);
+    }
+  }
+  if (scheduled_parity_.empty() || scheduled_parity_.begin()->first > now) {
+    return std::nullopt;
+  }
+  return std::move(scheduled_parity_.extract(scheduled_parity_.begin()).mapped());
+}
+
+TimePoint ParityEncoder::get_next_wakeup() const {
+  return std::min({blocks_[0].close_time, blocks_[1].close_time,
+                   scheduled_parity_.empty() ? never : scheduled_parity_.begin()->first});
+}
+
+}  // namespace zephyr

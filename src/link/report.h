@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "link/sequence_window.h"
+
+namespace zephyr {
+
+/// Acknowledges datagrams, carries timestamps and serves as a probe. Times are on the clock of the
+/// report's sender.
+struct Report {
+  bool requests_report = false;
+  TimePoint send_time;
+  /// One more than the largest sequence number received.
+  uint64_t end_sequence = 0;
+  /// From the arrival of that datagram to `send_time`.
+  Duration feedback_delay{};
+  /// One bit per sequence number; the last byte holds `end_sequence - 1`.
+  ByteSpan bitmap;
+
+  [[nodiscard]] uint64_t get_first_sequence() const {
+    return ((end_sequence + 7) / 8 - bitmap.size()) * 8;
+  }
+
+  /// `sequence` must be at least `get_first_sequence()` and below `end_sequence`.
+  [[nodiscard]] bool is_received(uint64_t sequence) const {
+    return (bitmap[(sequence - get_first_sequence()) / 8] >> (sequence % 8) & 1) != 0;
+  }
+};
+
+/// The result refers to `plaintext`.
+std::optional<Report> parse_report(ByteSpan plaintext);
+
+/// Records the arriving datagrams, rejects replays, and writes reports.
+class ReportWriter {
+ public:
+  explicit ReportWriter(Duration feedback_interval) : feedback_interval_(feedback_interval) {}
+
+  /// Returns false for a replay.
+  bool record_datagram(uint64_t sequence, bool requests_report, TimePoint arrival_time);
+
+  /// The result is valid until the next call.
+  ByteSpan write_report(bool requests_report, TimePoint now);
+
+  /// When the neighbor is due a report; `never` if it has requested none.
+  [[nodiscard]] TimePoint get_due_time() const { return due_time_; }
+  [[nodiscard]] uint64_t get_end_sequence() const { return window_.get_end(); }
+
+ private:
+  /// Each sequence number appears in this many reports, so that losing reports loses nothing.
+  static constexpr size_t repetition_count = 16;
+
+  Duration feedback_interval_;
+  SequenceWindow window_{16};
+  TimePoint largest_arrival_time_;
+  TimePoint due_time_ = never;
+  /// A ring with the `end_sequence` of the last reports.
+  std::array<uint64_t, repetition_count> reported_ends_{};
+  size_t report_count_ = 0;
+  size_t unreported_count_ = 0;
+  Bytes buffer_;
+};
+
+}  // namespace zephyr

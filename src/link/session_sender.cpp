@@ -1,0 +1,167 @@
+#include "link/session_sender.h"
+
+#include <boost/endian/conversion.hpp>
+
+namespace zephyr {
+namespace {
+
+/// With more queued media than this, the link has no capacity to spare for generous parity.
+constexpr Duration congested_queue_delay = 20ms;
+/// A symbol that has missed its target time still gets a block of this slack.
+constexpr Duration min_block_slack = 2ms;
+
+void write_block_header(const BlockHeader& header, uint8_t* output) {
+  boost::endian::store_big_u24(output, header.block_id);
+  output[3] = header.index;
+  output[4] = header.source_count;
+}
+
+}  // namespace
+
+SessionSender::SessionSender(const Dependencies& dependencies, const Digest& key, TimePoint now)
+    : dependencies_(dependencies), aead_(key), pacer_(now), encoder_(dependencies.config) {}
+
+template <typename Function>
+void SessionSender::send_datagram(DatagramType type, size_t plaintext_size, TimePoint now,
+                                  Function write_plaintext) {
+  const uint64_t sequence = history_.get_next_sequence();
+  const size_t wire_size = get_wire_size(plaintext_size);
+  const MutableByteSpan datagram = dependencies_.sink.allocate_datagram(
+      dependencies_.identity.neighbor, wire_size - ip_udp_header_bytes);
+  write_datagram_header({type, dependencies_.identity.local_node, static_cast<uint32_t>(sequence)},
+                        datagram);
+  write_plaintext(&datagram[datagram_header_bytes], history_.add_datagram(wire_size, now));
+  aead_.seal_datagram(sequence, datagram, datagram_header_bytes);
+  pacer_.consume_tokens(wire_size);
+  dependencies_.counters.sent_bytes += wire_size;
+}
+
+void SessionSender::send_report(ByteSpan report, bool requests_report, TimePoint now) {
+  dependencies_.counters.report_bytes += get_wire_size(report.size());
+  send_datagram(DatagramType::report, report.size(), now, [&](uint8_t* output, SentDatagram& sent) {
+    std::ranges::copy(report, output);
+    sent.requests_report = requests_report;
+  });
+}
+
+void SessionSender::send_symbols(const ChannelMeasurements& measurements, TimePoint now) {
+  pacer_.refill_tokens(measurements.capacity_bps, now);
+  const LossEstimator& loss = history_.get_loss_estimator();
+  encoder_.set_conditions(
+      {.measured_loss = loss.get_estimate(),
+       .upper_loss = loss.get_upper_estimate(),
+       .datagrams_per_second = measurements.sent_bps / (8 * get_wire_size(max_plaintext_bytes)),
+       .is_congested = measurements.queue_delay > congested_queue_delay});
+  while (pacer_.can_send() && send_next_symbol(now)) {
+  }
+}
+
+bool SessionSender::send_next_symbol(TimePoint now) {
+  PacketQueue& queue = dependencies_.queue;
+  if (retransmit_next_symbol(TrafficClass::control, now)) {
+    return true;
+  }
+  if (queue.get_queued_bytes(TrafficClass::control) == 0 &&
+      (send_next_parity(now) || retransmit_next_symbol(TrafficClass::media, now) ||
+       (queue.get_queued_bytes(TrafficClass::media) == 0 &&
+        retransmit_next_symbol(TrafficClass::storage, now)))) {
+    return true;
+  }
+  if (queue.is_empty()) {
+    return false;
+  }
+  if (auto symbol = queue.pop_symbol(now + dependencies_.delay.get_minimum_delay())) {
+    send_data(std::move(*symbol), now);
+  }
+  return true;
+}
+
+bool SessionSender::send_next_parity(TimePoint now) {
+  std::optional<ParitySymbol> parity = encoder_.pop_parity(now);
+  if (!parity) {
+    return false;
+  }
+  if (now > parity->expiry_time) {
+    history_.record_unsent_parity(*parity->outcome);
+    return true;
+  }
+  const size_t plaintext_size = block_header_bytes + parity->bytes.size();
+  dependencies_.counters.parity_bytes += get_wire_size(plaintext_size);
+  send_datagram(DatagramType::parity, plaintext_size, now,
+                [&](uint8_t* output, SentDatagram& sent) {
+                  write_block_header(parity->header, output);
+                  std::ranges::copy(parity->bytes.get_span(), output + block_header_bytes);
+                  sent.block = std::move(parity->outcome);
+                });
+  return true;
+}
+
+bool SessionSender::retransmit_next_symbol(TrafficClass traffic_class, TimePoint now) {
+  std::deque<Symbol>& symbols = history_.get_lost_symbols(traffic_class);
+  if (symbols.empty()) {
+    return false;
+  }
+  Symbol symbol = std::move(symbols.front());
+  symbols.pop_front();
+  if (symbol.is_rerouted()) {
+    return true;
+  }
+  if (symbol.deadline < now + dependencies_.delay.get_minimum_delay() ||
+      (dependencies_.config.recovery_mode == RecoveryMode::fec && symbol.has_only_media())) {
+    ++dependencies_.counters.expired_symbols;
+    return true;
+  }
+  dependencies_.counters.retransmitted_bytes += get_wire_size(block_header_bytes + symbol.size);
+  send_data(std::move(symbol), now);
+  return true;
+}
+
+Duration SessionSender::get_slack(TimePoint time, TimePoint now) const {
+  return time - (now + dependencies_.delay.get_delay() + 2 * dependencies_.delay.get_jitter());
+}
+
+std::optional<Protection> SessionSender::choose_protection(const Symbol& symbol,
+                                                           Duration slack) const {
+  const ChannelConfig& config = dependencies_.config;
+  if (config.recovery_mode == RecoveryMode::arq) {
+    return std::nullopt;
+  }
+  const Duration retransmission_slack = slack - dependencies_.delay.get_round_trip_time();
+  if (config.recovery_mode == RecoveryMode::fec || symbol.prefers_parity ||
+      retransmission_slack < config.retransmission_margin) {
+    return Protection::full;
+  }
+  if (config.recovery_mode == RecoveryMode::hybrid &&
+      retransmission_slack < config.partial_parity_margin) {
+    return Protection::partial;
+  }
+  return std::nullopt;
+}
+
+void SessionSender::send_data(Symbol symbol, TimePoint now) {
+  const uint64_t sequence = history_.get_next_sequence();
+  send_datagram(DatagramType::data, block_header_bytes + symbol.size, now,
+                [&](uint8_t* output, SentDatagram& sent) {
+                  const MutableByteSpan bytes(output + block_header_bytes, symbol.size);
+                  symbol.write_bytes(bytes.data());
+                  ParityEncoder::Placement placement;
+                  if (symbol.target_time != never) {
+                    const Duration slack = get_slack(symbol.target_time, now);
+                    if (const auto protection = choose_protection(symbol, slack)) {
+                      placement = encoder_.add_source(*protection, bytes, sequence,
+                                                      std::max(slack, min_block_slack), now);
+                    }
+                  }
+                  write_block_header(placement.header, output);
+                  sent.block = std::move(placement.outcome);
+                  sent.symbol = std::move(symbol);
+                });
+}
+
+TimePoint SessionSender::get_next_wakeup() const {
+  const bool has_backlog = !dependencies_.queue.is_empty() || history_.has_lost_symbols();
+  return std::max(pacer_.get_next_send_time(),
+                  has_backlog ? TimePoint::min() : encoder_.get_next_wakeup());
+}
+
+}  // namespace zephyr

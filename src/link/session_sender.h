@@ -1,0 +1,60 @@
+#pragma once
+
+#include "link/channel.h"
+#include "link/delay_estimator.h"
+#include "link/pacer.h"
+#include "link/packet_queue.h"
+#include "link/parity_encoder.h"
+#include "link/send_history.h"
+
+namespace zephyr {
+
+/// Transmits the datagrams of one session: chooses what is next, protects it, and encrypts it.
+class SessionSender {
+ public:
+  struct Dependencies {
+    const ChannelConfig& config;
+    const ChannelIdentity& identity;
+    DatagramSink& sink;
+    PacketQueue& queue;
+    ChannelCounters& counters;
+    const DelayEstimator& delay;
+  };
+
+  SessionSender(const Dependencies& dependencies, const Digest& key, TimePoint now);
+
+  /// Sends parity, retransmissions and new symbols as pacing allows.
+  void send_symbols(const ChannelMeasurements& measurements, TimePoint now);
+
+  /// A report is not delayed by pacing.
+  void send_report(ByteSpan report, bool requests_report, TimePoint now);
+
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+  [[nodiscard]] TimePoint get_next_send_time() const { return pacer_.get_next_send_time(); }
+  SendHistory& get_history() { return history_; }
+  [[nodiscard]] const SendHistory& get_history() const { return history_; }
+
+ private:
+  bool send_next_symbol(TimePoint now);
+  bool send_next_parity(TimePoint now);
+  bool retransmit_next_symbol(TrafficClass traffic_class, TimePoint now);
+  void send_data(Symbol symbol, TimePoint now);
+
+  /// How long the repair of a symbol that is sent now may take for it to arrive by `time`.
+  [[nodiscard]] Duration get_slack(TimePoint time, TimePoint now) const;
+  [[nodiscard]] std::optional<Protection> choose_protection(const Symbol& symbol,
+                                                            Duration slack) const;
+
+  /// `write_plaintext(uint8_t*, SentDatagram&)` fills the `plaintext_size` bytes and the record.
+  template <typename Function>
+  void send_datagram(DatagramType type, size_t plaintext_size, TimePoint now,
+                     Function write_plaintext);
+
+  Dependencies dependencies_;
+  Aead aead_;
+  Pacer pacer_;
+  ParityEncoder encoder_;
+  SendHistory history_;
+};
+
+}  // namespace zephyr

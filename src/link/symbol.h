@@ -1,0 +1,57 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+
+#include "link/packet.h"
+#include "link/symbol_format.h"
+
+namespace zephyr {
+
+/// A packet that is queued or unacknowledged. Its queue entry and its symbols keep it alive.
+struct PendingPacket
+    : boost::intrusive_ref_counter<PendingPacket, boost::thread_unsafe_counter>,
+      boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  explicit PendingPacket(OutgoingPacket outgoing) : packet(std::move(outgoing)) {}
+
+  OutgoingPacket packet;
+  /// Another channel has taken over.
+  bool is_rerouted = false;
+};
+
+using PendingPacketPtr = boost::intrusive_ptr<PendingPacket>;
+
+/// The sender's description of a symbol. It refers to the packets' bytes, which are copied only
+/// into the datagram.
+struct Symbol {
+  struct Slice {
+    PendingPacketPtr pending;
+    uint16_t offset = 0;
+    uint16_t size = 0;
+  };
+
+  uint32_t id = 0;
+  /// Serialized bytes.
+  uint16_t size = symbol_id_bytes;
+  /// The highest priority among the packets.
+  TrafficClass traffic_class = TrafficClass::storage;
+  bool prefers_parity = false;
+  /// The latest deadline among the packets.
+  TimePoint deadline = TimePoint::min();
+  /// When the most urgent media packet should reach the neighbor; `never` without media.
+  TimePoint target_time = never;
+  absl::InlinedVector<Slice, 3> slices;
+
+  /// Appends as much of `pending`, from `offset`, as fits, and returns that number of bytes.
+  size_t append_slice(const PendingPacketPtr& pending, size_t offset);
+
+  [[nodiscard]] bool has_room() const { return size + start_header_bytes < max_symbol_bytes; }
+  [[nodiscard]] bool has_only_media() const;
+  [[nodiscard]] bool is_rerouted() const;
+
+  /// Writes `size` bytes.
+  void write_bytes(uint8_t* output) const;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+
+#include "base/time.h"
+#include "wire/aead.h"
+#include "wire/datagram.h"
+
+// A symbol is the unit of retransmission and of parity: an id followed by records, each of which
+// holds a packet or a part of one. docs/link-protocol.md specifies the format.
+
+namespace zephyr {
+
+/// Starts the plaintext of a data or parity datagram.
+struct BlockHeader {
+  /// 0 in a data datagram that no parity covers.
+  uint32_t block_id = 0;
+  /// Among the block's source symbols, or among its parity symbols.
+  uint8_t index = 0;
+  /// 0 in a data datagram, which is sent before its block closes.
+  uint8_t source_count = 0;
+};
+
+inline constexpr uint32_t max_block_id = 0xff'ffff;
+inline constexpr size_t block_header_bytes = 5;
+inline constexpr size_t max_plaintext_bytes =
+    max_datagram_bytes - datagram_header_bytes - aead_tag_bytes;
+inline constexpr size_t max_symbol_bytes = max_plaintext_bytes - block_header_bytes;
+inline constexpr size_t symbol_id_bytes = 4;
+
+/// A record starts with a 2-bit kind and the 14-bit size of the whole packet; size 0 is padding.
+inline constexpr int record_size_bits = 14;
+/// The kind of a record that starts a packet is the packet's `TrafficClass`.
+inline constexpr unsigned continuation_kind = 3;
+inline constexpr size_t start_header_bytes = 5;
+inline constexpr size_t continuation_header_bytes = 4;
+inline constexpr size_t max_continuation_bytes =
+    max_symbol_bytes - symbol_id_bytes - continuation_header_bytes;
+
+/// A deadline travels as the low 24 bits of the sender's clock, in units of 64 us.
+inline constexpr int deadline_bits = 24;
+inline constexpr int deadline_unit_shift = 6;
+
+/// A receiver keeps a block's symbols this long; a sender emits no parity after half of it.
+inline constexpr Duration block_retention = 400ms;
+
+using SymbolBuffer = std::array<uint8_t, max_symbol_bytes>;
+
+/// The IP bytes of a datagram with `plaintext_size` bytes of plaintext.
+constexpr size_t get_wire_size(size_t plaintext_size) {
+  return ip_udp_header_bytes + datagram_header_bytes + plaintext_size + aead_tag_bytes;
+}
+
+}  // namespace zephyr
