@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Usage: scripts/install-packages.sh GROUP...
+# Installs the missing Debian 12 packages of each GROUP: build, test or lint.
+set -euo pipefail
+
+declare -A groups=(
+  [build]="g++ cmake ninja-build ccache mold pkg-config libboost1.81-dev libssl-dev libipsec-mb-dev
+    libisal-dev libprotobuf-dev protobuf-compiler liblmdb-dev libabsl-dev libtomlplusplus-dev
+    libcli11-dev libspdlog-dev libfmt-dev prometheus-cpp-dev zlib1g-dev libcurl4-openssl-dev
+    libcpp-jwt-dev nlohmann-json3-dev libavformat-dev libgtest-dev libgmock-dev librapidcheck-dev"
+  [test]="ffmpeg python3-pytest"
+  [lint]="git clang-format-19 clang-tidy-19 shellcheck flake8 mypy"
+)
+
+missing=()
+for group in "$@"; do
+  for package in ${groups[$group]}; do
+    if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
+      missing+=("$package")
+    fi
+  done
+done
+((${#missing[@]} > 0)) || exit 0
+
+apt=(env DEBIAN_FRONTEND=noninteractive apt-get -q)
+((EUID == 0)) || apt=(sudo "${apt[@]}")
+"${apt[@]}" update
+"${apt[@]}" install -y --no-install-recommends "${missing[@]}"

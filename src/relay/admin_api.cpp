@@ -1,0 +1,66 @@
+#include "relay/admin_api.h"
+
+#include "relay/admin_json.h"
+#include "relay/prometheus_sink.h"
+
+namespace zephyr {
+namespace {
+
+using nlohmann::json;
+
+AdminResponse make_json_response(const json& body, unsigned status = 200) {
+  return {status, body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
+}
+
+AdminResponse make_error_response(unsigned status, const std::string& message) {
+  return make_json_response({{"error", message}}, status);
+}
+
+}  // namespace
+
+void AdminApi::handle_request(std::string_view path, const AdminResponder& respond, TimePoint now) {
+  constexpr std::string_view streams_prefix = "/v1/streams/";
+  if (path == "/healthz") {
+    respond(make_json_response({{"healthy", core_.is_healthy()}}, core_.is_healthy() ? 200 : 503));
+  } else if (path == "/metrics") {
+    PrometheusSink sink;
+    collect_metrics_(sink);
+    respond({200, sink.format_text(), "text/plain; version=0.0.4; charset=utf-8"});
+  } else if (path == "/v1/network") {
+    respond(make_json_response(describe_network(core_)));
+  } else if (path == "/v1/stream-statistics") {
+    respond(make_json_response(describe_stream_statistics(core_)));
+  } else if (path.starts_with(streams_prefix)) {
+    handle_stream_request(path.substr(streams_prefix.size()), respond, now);
+  } else {
+    respond(make_error_response(404, "unknown path"));
+  }
+}
+
+void AdminApi::handle_stream_request(std::string_view path, const AdminResponder& respond,
+                                     TimePoint now) {
+  constexpr std::string_view segments_suffix = "/segments";
+  const bool is_segment_list = path.ends_with(segments_suffix);
+  path.remove_suffix(is_segment_list ? segments_suffix.size() : 0);
+  const Result<StreamName> name = StreamName::parse(path);
+  if (!name) {
+    respond(make_error_response(400, name.error().message));
+  } else if (is_segment_list) {
+    const RequestId request{next_request_++};
+    segment_requests_.emplace(request, respond);
+    core_.handle_command(worker_index, ListSegments{request, *name}, now);
+  } else if (const json stream = describe_stream(core_, *name); !stream.empty()) {
+    respond(make_json_response(stream));
+  } else {
+    respond(make_error_response(404, "this node holds nothing about " + name->get_text()));
+  }
+}
+
+void AdminApi::handle_segments_listed(const SegmentsListed& event) {
+  if (const auto request = segment_requests_.extract(event.request)) {
+    request.mapped()(event.segments ? make_json_response(describe_segments(*event.segments))
+                                    : make_error_response(503, event.segments.error().message));
+  }
+}
+
+}  // namespace zephyr

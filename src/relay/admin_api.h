@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "relay/admin_server.h"
+#include "relay/core/node_core.h"
+
+namespace zephyr {
+
+/// Answers the admin requests of docs/configuration.md, on the core thread.
+class AdminApi {
+ public:
+  /// The worker index under which this object sends commands to the core.
+  static constexpr WorkerIndex worker_index = UINT16_MAX;
+
+  AdminApi(NodeCore& core, std::function<void(MetricsSink&)> collect_metrics)
+      : core_(core), collect_metrics_(std::move(collect_metrics)) {}
+
+  void handle_request(std::string_view path, const AdminResponder& respond, TimePoint now);
+  void handle_segments_listed(const SegmentsListed& event);
+
+ private:
+  void handle_stream_request(std::string_view path, const AdminResponder& respond, TimePoint now);
+
+  NodeCore& core_;
+  std::function<void(MetricsSink&)> collect_metrics_;
+  absl::flat_hash_map<RequestId, AdminResponder> segment_requests_;
+  uint64_t next_request_ = uint64_t{worker_index} << 48;
+};
+
+}  // namespace zephyr

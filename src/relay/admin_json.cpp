@@ -1,0 +1,142 @@
+#include "relay/admin_json.h"
+
+namespace zephyr {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::array state_names{"unknown", "claimed", "live", "ended"};
+constexpr std::array level_names{"node", "site", "root", "ingest"};
+
+/// JSON numbers lose precision above 2^53.
+std::string format_hex(uint64_t value) {
+  return fmt::format("{:016x}", value);
+}
+
+json describe_site(const Topology& topology, SiteId id) {
+  const SiteSpec* site = topology.find_site(id);
+  return site != nullptr ? json(site->name) : json(nullptr);
+}
+
+json describe_sites(const Topology& topology, const auto& sites) {
+  json names = json::array();
+  for (const SiteId site : sites) {
+    names.push_back(describe_site(topology, site));
+  }
+  return names;
+}
+
+json describe_record(const Topology& topology, const StreamRecord& record, bool has_location) {
+  return {{"state", state_names.at(std::to_underlying(record.state))},
+          {"generation", record.epoch.generation},
+          {"attempt", record.epoch.attempt},
+          {"ingest_node", has_location ? json(topology.format_node(record.ingest_node)) : json()}};
+}
+
+json describe_nodes(const NetworkView& view, const SiteSpec& site) {
+  json nodes = json::array();
+  for (size_t index = 0; index < site.nodes.size(); ++index) {
+    const auto found = view.find_node_status({site.id, static_cast<NodeIndex>(index)});
+    const NodeStatus status = found.value_or(NodeStatus{});
+    nodes.push_back({{"index", index},
+                     {"alive", found.has_value()},
+                     {"registrar_recovered", status.is_registrar_recovered},
+                     {"store_writable", status.is_store_writable},
+                     {"accepting_clients", status.is_accepting_clients},
+                     {"edge_load_percent", status.edge_load_percent}});
+  }
+  return nodes;
+}
+
+}  // namespace
+
+json describe_network(const NodeCore& core) {
+  const NetworkView& view = core.get_backbone().get_network_view();
+  const Topology& topology = view.get_topology();
+  RoutingSnapshot snapshot = core.get_backbone().get_router().take_snapshot();
+  json sites = json::array();
+  for (const SiteSpec& site : topology.sites) {
+    const std::optional<Duration> delay = view.find_path_delay(site.id);
+    sites.push_back({{"name", site.name},
+                     {"region", site.region},
+                     {"latitude", site.latitude},
+                     {"longitude", site.longitude},
+                     {"nodes", describe_nodes(view, site)},
+                     {"path", describe_sites(topology, snapshot.best_paths[site.id])},
+                     {"path_delay_ms", delay ? json(to_milliseconds(*delay)) : json()}});
+  }
+  json links = json::array();
+  for (const LinkSnapshot& link : snapshot.links) {
+    links.push_back({{"from", describe_site(topology, link.from)},
+                     {"to", describe_site(topology, link.to)},
+                     {"up", link.is_up},
+                     {"withheld", link.is_withheld},
+                     {"lossy", link.is_lossy},
+                     {"shedding", link.is_shedding},
+                     {"delay_ms", to_milliseconds(link.delay)},
+                     {"jitter_ms", to_milliseconds(link.jitter)},
+                     {"cost_ms", to_milliseconds(link.cost)},
+                     {"loss_percent", link.loss_ratio * 100},
+                     {"load_mbps", link.load_bps / 1e6},
+                     {"capacity_mbps", link.capacity_bps / 1e6}});
+  }
+  return {{"node", topology.format_node(view.get_local_node())},
+          {"healthy", core.is_healthy()},
+          {"sites", std::move(sites)},
+          {"links", std::move(links)}};
+}
+
+json describe_stream_statistics(const NodeCore& core) {
+  json path_changes = json::object();
+  for (const auto& [change_count, stream_count] :
+       core.get_backbone().get_router().take_snapshot().stream_count_by_path_changes) {
+    path_changes[std::to_string(change_count)] = stream_count;
+  }
+  json home_messages = json::object();
+  for (const auto& [stream, peak] : core.get_directory().get_home_load().get_peaks()) {
+    home_messages[format_hex(std::to_underlying(stream))] = peak;
+  }
+  return {{"stream_count_by_path_changes", std::move(path_changes)},
+          {"home_directory_messages", std::move(home_messages)}};
+}
+
+json describe_stream(const NodeCore& core, const StreamName& name) {
+  const Topology& topology = core.get_backbone().get_network_view().get_topology();
+  json stream = json::object();
+  if (const std::optional<StreamRecord> record = core.get_sessions().find_record(name.get_id())) {
+    stream["registrar"] = describe_record(topology, *record, true);
+  }
+  for (size_t level = 0; level < level_names.size(); ++level) {
+    const WatchEntry* entry =
+        core.get_directory().find_entry(name.get_id(), static_cast<WatchLevel>(level));
+    if (entry != nullptr) {
+      stream["watches"][level_names.at(level)] = {
+          {"record", describe_record(topology, entry->record, entry->has_location)},
+          {"sites", describe_sites(topology, entry->reported.sites)},
+          {"audience", entry->reported.audience},
+          {"parent", entry->parent ? json(topology.format_node(entry->parent->node)) : json()}};
+    }
+  }
+  for (const RouteEntry& entry : core.get_backbone().get_stream_tree(name.get_id())) {
+    stream["tree"].push_back({{"site", describe_site(topology, entry.site)},
+                              {"depth", entry.depth},
+                              {"destination", entry.is_destination}});
+  }
+  return stream;
+}
+
+json describe_segments(const std::vector<SegmentInfo>& segments) {
+  json list = json::array();
+  for (const SegmentInfo& segment : segments) {
+    if (segment.is_durable) {
+      list.push_back({{"generation", segment.id.generation},
+                      {"start_nonce", format_hex(segment.id.start_nonce)},
+                      {"index", segment.id.index},
+                      {"duration_ms", to_milliseconds(segment.duration)},
+                      {"size_bytes", segment.size_bytes}});
+    }
+  }
+  return {{"segments", std::move(list)}};
+}
+
+}  // namespace zephyr

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "relay/core/node_core.h"
+
+/// The documents of the admin API.
+namespace zephyr {
+
+nlohmann::json describe_network(const NodeCore& core);
+nlohmann::json describe_stream_statistics(const NodeCore& core);
+/// Empty if the node holds nothing about the stream.
+nlohmann::json describe_stream(const NodeCore& core, const StreamName& name);
+/// Lists the durable ones only.
+nlohmann::json describe_segments(const std::vector<SegmentInfo>& segments);
+
+}  // namespace zephyr

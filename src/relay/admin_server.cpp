@@ -1,0 +1,115 @@
+#include "relay/admin_server.h"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+
+#include "base/digest.h"
+#include "base/time.h"
+
+namespace zephyr {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr Duration request_timeout = 10s;
+/// The pause after a failed accept, such as one at the descriptor limit.
+constexpr Duration accept_retry_delay = 100ms;
+
+struct AdminListener {
+  tcp::acceptor acceptor;
+  asio::steady_timer retry_timer;
+  Bytes token;
+  AdminHandler handler;
+};
+
+/// One request per connection.
+class AdminConnection : public std::enable_shared_from_this<AdminConnection> {
+ public:
+  AdminConnection(tcp::socket socket, std::shared_ptr<AdminListener> listener)
+      : stream_(std::move(socket)), listener_(std::move(listener)) {}
+
+  void read_request() {
+    stream_.expires_after(request_timeout);
+    http::async_read(stream_, buffer_, request_,
+                     [self = shared_from_this()](error_code error, size_t /*size*/) {
+                       if (!error) {
+                         self->handle_request();
+                       }
+                     });
+  }
+
+ private:
+  void handle_request() {
+    const std::string path = request_.target().substr(0, request_.target().find('?'));
+    const std::string expected = "Bearer " + std::string(to_string_view(listener_->token));
+    const std::string presented = request_[http::field::authorization];
+    if (!listener_->token.empty() && path != "/healthz" &&
+        !is_equal_secret(to_byte_span(presented), to_byte_span(expected))) {
+      response_.set(http::field::www_authenticate, "Bearer");
+      write_response({401, R"({"error": "expected the admin token as a bearer token"})"});
+    } else if (request_.method() != http::verb::get) {
+      response_.set(http::field::allow, "GET");
+      write_response({405, R"({"error": "expected the method GET"})"});
+    } else {
+      listener_->handler(path, [self = shared_from_this()](AdminResponse response) {
+        asio::post(self->stream_.get_executor(), [self, response = std::move(response)]() mutable {
+          self->write_response(std::move(response));
+        });
+      });
+    }
+  }
+
+  void write_response(AdminResponse response) {
+    response_.result(response.status);
+    response_.set(http::field::content_type, response.content_type);
+    response_.keep_alive(false);
+    response_.body() = std::move(response.body);
+    response_.prepare_payload();
+    stream_.expires_after(request_timeout);
+    http::async_write(stream_, response_, [self = shared_from_this()](error_code, size_t) {});
+  }
+
+  boost::beast::tcp_stream stream_;
+  std::shared_ptr<AdminListener> listener_;
+  boost::beast::flat_buffer buffer_;
+  http::request<http::empty_body> request_;
+  http::response<http::string_body> response_;
+};
+
+void accept_connections(const std::shared_ptr<AdminListener>& listener) {
+  listener->acceptor.async_accept([listener](error_code error, tcp::socket socket) {
+    if (error) {
+      listener->retry_timer.expires_after(accept_retry_delay);
+      listener->retry_timer.async_wait([listener](error_code) { accept_connections(listener); });
+      return;
+    }
+    std::make_shared<AdminConnection>(std::move(socket), listener)->read_request();
+    accept_connections(listener);
+  });
+}
+
+}  // namespace
+
+SocketAddress start_admin_server(asio::io_context& context, const SocketAddress& address,
+                                 Bytes token, AdminHandler handler) {
+  try {
+    const auto listener = std::make_shared<AdminListener>(
+        AdminListener{tcp::acceptor(context, address.to_endpoint<tcp::endpoint>()),
+                      asio::steady_timer(context), std::move(token), std::move(handler)});
+    accept_connections(listener);
+    return SocketAddress::from_socket(listener->acceptor.native_handle());
+  } catch (const boost::system::system_error& error) {
+    throw_error("cannot listen on admin.listen {}: {}", address.to_string(),
+                error.code().message());
+  }
+}
+
+}  // namespace zephyr

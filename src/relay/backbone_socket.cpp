@@ -1,0 +1,58 @@
+#include "relay/backbone_socket.h"
+
+#include <spdlog/spdlog.h>
+
+namespace zephyr {
+
+PeerAddresses resolve_peer_addresses(const Topology& topology, SiteId local_site) {
+  PeerAddresses peers;
+  for (const SiteSpec& site : topology.sites) {
+    if (site.id != local_site && topology.find_link(local_site, site.id) == nullptr) {
+      continue;
+    }
+    for (size_t index = 0; index < site.nodes.size(); ++index) {
+      const NodeId node{site.id, static_cast<NodeIndex>(index)};
+      if (const auto address = SocketAddress::resolve(site.nodes[index].backbone_address)) {
+        peers.emplace(node, *address);
+      } else {
+        spdlog::error("{} is unreachable until the next reload: {}", topology.format_node(node),
+                      address.error().message);
+      }
+    }
+  }
+  return peers;
+}
+
+TimePoint BackboneSocket::receive_datagrams(NodeCore& core, const Clock& clock) {
+  const TimePoint start_time = clock.get_time();
+  TimePoint now = start_time;
+  TimePoint arrival_time = TimePoint::min();
+  const auto handle_train = [&](const DatagramTrain& train) {
+    arrival_time = clock.convert_kernel_timestamp(train.kernel_timestamp);
+    now = std::max(now, arrival_time);
+    train.for_each_datagram(
+        [&](ByteSpan datagram) { core.handle_datagram(datagram, arrival_time, now); });
+  };
+  while (socket_.receive_trains(handle_train) > 0 && arrival_time < start_time) {
+  }
+  return now;
+}
+
+MutableByteSpan BackboneSocket::allocate_datagram(NodeId destination, size_t size) {
+  if (const auto peer = peers_.find(destination); peer != peers_.end()) {
+    return socket_.allocate_datagram(peer->second, size);
+  }
+  discard_buffer_.resize(size);
+  return discard_buffer_;
+}
+
+void BackboneSocket::collect_metrics(MetricsSink& sink) const {
+  const UdpSocketCounters& counters = socket_.get_counters();
+  sink.add_counter("udp_sent_datagrams_total", "Datagrams sent.", counters.sent_datagrams);
+  sink.add_counter("udp_unsent_datagrams_total", "Datagrams that the kernel refused.",
+                   counters.unsent_datagrams);
+  sink.add_counter("udp_receive_buffer_drops_total", "Drops at the full receive buffer.",
+                   counters.receive_buffer_drops);
+}
+
+}  // namespace zephyr

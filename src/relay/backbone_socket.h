@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/clock.h"
+#include "base/udp_socket.h"
+#include "relay/core/node_core.h"
+
+namespace zephyr {
+
+using PeerAddresses = absl::flat_hash_map<NodeId, SocketAddress>;
+
+/// Resolves the nodes of the local site and of its linked sites; blocks. A node whose name does not
+/// resolve is logged and left out, so that one missing host does not stop the others.
+PeerAddresses resolve_peer_addresses(const Topology& topology, SiteId local_site);
+
+/// The UDP socket between relays.
+class BackboneSocket final : public DatagramSink {
+ public:
+  BackboneSocket(const SocketAddress& address, PeerAddresses peers)
+      : socket_(address), peers_(std::move(peers)) {}
+
+  void set_peer_addresses(PeerAddresses peers) { peers_ = std::move(peers); }
+
+  /// Passes `core` every datagram that arrived before this call. Returns the time up to which
+  /// the socket has been drained, which is also the latest time that it passed to `core`.
+  TimePoint receive_datagrams(NodeCore& core, const Clock& clock);
+  MutableByteSpan allocate_datagram(NodeId destination, size_t size) override;
+  void flush_datagrams() { socket_.flush_datagrams(); }
+
+  [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  UdpSocket socket_;
+  PeerAddresses peers_;
+  /// Takes the datagrams for a node without an address.
+  Bytes discard_buffer_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,81 @@
+#include "relay/daemon.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <thread>
+
+#include "relay/relay.h"
+
+namespace zephyr {
+namespace {
+
+/// The lock lasts until the process exits.
+void lock_data_directory(const std::filesystem::path& directory) {
+  std::filesystem::create_directories(directory);
+  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+    throw_error("cannot lock data directory {}: {}", directory.string(),
+                errno == EWOULDBLOCK ? "another relay uses it" : std::strerror(errno));
+  }
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void handle_signals(boost::asio::signal_set& signals, const RelayArguments& arguments,
+                    Relay& relay) {
+  signals.async_wait([&](const boost::system::error_code& error, int signal) {
+    if (error) {
+      return;
+    }
+    if (signal != SIGHUP) {
+      relay.post_stop();
+    } else {
+      try {
+        relay.post_reload(load_relay_config(arguments));
+      } catch (const std::exception& failure) {
+        spdlog::error("reload refused; the running configuration stays: {}", failure.what());
+      }
+    }
+    handle_signals(signals, arguments, relay);
+  });
+}
+
+}  // namespace
+
+void run_daemon(const RelayArguments& arguments) {
+  lock_data_directory(arguments.data_directory);
+  raise_descriptor_limit();
+  const RelayConfig config = load_relay_config(arguments);
+
+  // Signals and admin connections have their own thread, so that neither can block the core.
+  boost::asio::io_context control_context;
+  boost::asio::signal_set signals(control_context, SIGINT, SIGTERM, SIGHUP);
+  Relay relay(config, arguments.data_directory);
+  handle_signals(signals, arguments, relay);
+  const SocketAddress admin_address =
+      start_admin_server(control_context, config.admin_address, config.admin_token,
+                         [&relay](std::string path, AdminResponder respond) {
+                           relay.post_admin_request(std::move(path), std::move(respond));
+                         });
+  const std::jthread control_thread([&control_context] { control_context.run(); });
+  const absl::Cleanup control_stopper = [&control_context] { control_context.stop(); };
+
+  spdlog::info("relay {} listens on ports native {}, RTMP {}, HTTP {}; admin http://{}",
+               config.topology.format_node(config.node), relay.get_ports().native,
+               relay.get_ports().rtmp, relay.get_ports().http, admin_address.to_string());
+  relay.run_until_stopped();
+  spdlog::info("relay stopped");
+}
+
+}  // namespace zephyr

@@ -1,0 +1,159 @@
+#include "relay/relay.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "base/digest.h"
+
+namespace zephyr {
+namespace {
+
+constexpr Duration status_interval = 100ms;
+/// Each change of the advertised load is flooded to every node, so it moves in steps.
+constexpr int load_step_percent = 10;
+
+}  // namespace
+
+Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
+    : config_(std::move(config)),
+      clock_(config_.clock),
+      token_verifier_(config_.token_policy),
+      socket_(config_.backbone_address,
+              resolve_peer_addresses(config_.topology, config_.node.site)),
+      metadata_(data_directory / "metadata", create_completion_poster()),
+      segments_(open_segment_log(data_directory / "segments", config_.segment_log,
+                                 create_completion_poster())),
+      edge_(create_edge_config(), clock_, [this] { tasks_.wake_core(); }),
+      ports_(add_client_listeners(edge_, config_.listeners)),
+      core_(config_.core, config_.topology,
+            {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
+            {socket_, *this, metadata_, *segments_}, clock_.get_time()),
+      admin_api_(core_,
+                 [this](MetricsSink& sink) {
+                   core_.collect_metrics(sink);
+                   edge_.collect_metrics(sink);
+                   socket_.collect_metrics(sink);
+                   sink.add_counter("core_busy_seconds_total", "Time the core thread worked.",
+                                    to_seconds(busy_time_));
+                 }),
+      next_status_time_(clock_.get_time()) {}
+
+Relay::~Relay() {
+  edge_.stop();
+}
+
+EdgeConfig Relay::create_edge_config() {
+  EdgeConfig edge = config_.edge;
+  edge.authorize_publisher = [this](const StreamName& name, std::string_view token) {
+    return token_verifier_.verify_token(token, TokenScope::publish, name, clock_.get_wall_time());
+  };
+  return edge;
+}
+
+PostCompletion Relay::create_completion_poster() {
+  return [this](CoreTaskQueue::Task task) { tasks_.post_task(std::move(task)); };
+}
+
+void Relay::run_until_stopped() {
+  edge_.start();
+  while (!is_stopped_) {
+    const TimePoint start_time = clock_.get_time();
+    run_iteration();
+    wait_for_work(start_time);
+  }
+}
+
+void Relay::run_iteration() {
+  tasks_.run_tasks(clock_);
+  edge_.consume_commands([this](WorkerIndex worker, EdgeCommand&& command) {
+    core_.handle_command(worker, std::move(command), clock_.get_time());
+  });
+  // Timeouts are judged at a time before the socket was drained. If the thread is descheduled in
+  // between, datagrams that it has not read are then not mistaken for silence.
+  const TimePoint now = socket_.receive_datagrams(core_, clock_);
+  update_edge_status(now);
+  core_.advance_time(now);
+  socket_.flush_datagrams();
+  edge_.flush_events();
+}
+
+void Relay::wait_for_work(TimePoint iteration_start) {
+  TimePoint now = clock_.get_time();
+  busy_time_ += now - iteration_start;
+  if (const Duration pause = iteration_start + config_.batch_interval - now; pause > 0us) {
+    std::this_thread::sleep_for(pause);
+    now = clock_.get_time();
+  }
+  const TimePoint wakeup =
+      std::clamp(core_.get_next_wakeup(), now, std::max(now, next_status_time_));
+  const timespec timeout{.tv_nsec = std::chrono::nanoseconds(wakeup - now).count()};
+  std::array descriptors{pollfd{tasks_.get_descriptor(), POLLIN, 0},
+                         pollfd{socket_.get_descriptor(), POLLIN, 0}};
+  ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
+  if (descriptors[0].revents != 0) {
+    tasks_.clear_wakeups();
+  }
+}
+
+void Relay::update_edge_status(TimePoint now) {
+  if (now < next_status_time_) {
+    return;
+  }
+  next_status_time_ = now + status_interval;
+  const bool is_draining = drain_deadline_ != never;
+  const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
+  core_.set_edge_status(!is_draining && !edge_.is_full(),
+                        load_percent - load_percent % load_step_percent);
+  is_stopped_ |= is_draining && (now >= drain_deadline_ ||
+                                 edge_.get_viewer_count() + edge_.get_publisher_count() == 0);
+}
+
+void Relay::post_admin_request(std::string path, AdminResponder respond) {
+  tasks_.post_task([this, path = std::move(path), respond = std::move(respond)](TimePoint now) {
+    admin_api_.handle_request(path, respond, now);
+  });
+}
+
+void Relay::post_reload(RelayConfig config) {
+  PeerAddresses peers = resolve_peer_addresses(config.topology, config_.node.site);
+  tasks_.post_task([this, config = std::move(config), peers = std::move(peers)](TimePoint now) {
+    const Result<void> result =
+        config.node != config_.node || config.cluster_secret != config_.cluster_secret
+            ? make_error("a change of node.name or of the cluster secret needs a restart")
+            : core_.set_topology(config.topology, now);
+    if (!result) {
+      spdlog::error("reload refused; the running configuration stays: {}", result.error().message);
+      return;
+    }
+    socket_.set_peer_addresses(peers);
+    token_verifier_.set_policy(config.token_policy);
+    spdlog::info("configuration reloaded");
+  });
+}
+
+void Relay::post_stop() {
+  tasks_.post_task([this](TimePoint now) {
+    is_stopped_ = drain_deadline_ != never;
+    drain_deadline_ = now + config_.drain_timeout;
+    next_status_time_ = now;
+    edge_.start_drain();
+  });
+}
+
+void Relay::post_event(WorkerIndex worker, CoreEvent event) {
+  if (worker == AdminApi::worker_index) {
+    admin_api_.handle_segments_listed(std::get<SegmentsListed>(event));
+  } else {
+    edge_.post_event(worker, std::move(event));
+  }
+}
+
+void Relay::broadcast_event(const CoreEvent& event) {
+  for (size_t worker = 0; worker < edge_.get_worker_count(); ++worker) {
+    edge_.post_event(static_cast<WorkerIndex>(worker), event);
+  }
+}
+
+}  // namespace zephyr

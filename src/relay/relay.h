@@ -1,0 +1,59 @@
+#pragma once
+
+#include "base/clock.h"
+#include "edge/edge_server.h"
+#include "relay/admin_api.h"
+#include "relay/backbone_socket.h"
+#include "relay/core_task_queue.h"
+#include "relay/relay_config.h"
+#include "storage/lmdb_key_value_store.h"
+
+namespace zephyr {
+
+/// One node's sockets, disks and threads around its `NodeCore`. The thread that calls
+/// `run_until_stopped` is the core thread; other threads call only the `post` functions.
+class Relay final : CoreEventSink {
+ public:
+  /// Opens the stores and binds the backbone and client sockets, or throws.
+  Relay(RelayConfig config, const std::filesystem::path& data_directory);
+  ~Relay() override;
+
+  void run_until_stopped();
+
+  void post_admin_request(std::string path, AdminResponder respond);
+  /// Applies the topology and the token policy of `config`. Resolves host names in the caller.
+  void post_reload(RelayConfig config);
+  /// The first call drains the clients and then stops; a second one stops at once.
+  void post_stop();
+
+  [[nodiscard]] const ClientListenerPorts& get_ports() const { return ports_; }
+
+ private:
+  void run_iteration();
+  void wait_for_work(TimePoint iteration_start);
+  void update_edge_status(TimePoint now);
+  [[nodiscard]] EdgeConfig create_edge_config();
+  [[nodiscard]] PostCompletion create_completion_poster();
+
+  void post_event(WorkerIndex worker, CoreEvent event) override;
+  void broadcast_event(const CoreEvent& event) override;
+
+  const RelayConfig config_;
+  Clock clock_;
+  CoreTaskQueue tasks_;
+  TokenVerifier token_verifier_;
+  BackboneSocket socket_;
+  LmdbKeyValueStore metadata_;
+  std::unique_ptr<SegmentDisk> segments_;
+  EdgeServer edge_;
+  ClientListenerPorts ports_;
+  NodeCore core_;
+  AdminApi admin_api_;
+
+  TimePoint next_status_time_;
+  TimePoint drain_deadline_ = never;
+  bool is_stopped_ = false;
+  Duration busy_time_{};
+};
+
+}  // namespace zephyr

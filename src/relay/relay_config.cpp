@@ -1,0 +1,194 @@
+#include "relay/relay_config.h"
+
+#include <thread>
+
+#include "base/secret_file.h"
+#include "base/topology_file.h"
+
+namespace zephyr {
+namespace {
+
+using std::filesystem::path;
+
+constexpr double max_duration_ms = 60'000;
+constexpr double max_duration_s = 1e10;
+
+/// Overwrites a default only if the key is present.
+template <typename Field, typename Value>
+void assign_if_present(Field& field, const std::optional<Value>& value) {
+  if (value) {
+    field = static_cast<Field>(*value);
+  }
+}
+
+void read_milliseconds(TomlTable& table, std::string_view key, Duration& field) {
+  assign_if_present(field, table.find_number(key, 0, max_duration_ms).transform(from_milliseconds));
+}
+
+void read_seconds(TomlTable& table, std::string_view key, Duration& field) {
+  assign_if_present(field, table.find_number(key, 0, max_duration_s).transform(from_seconds));
+}
+
+/// A path in a file starts at that file's directory, and one in `--set` at the working directory.
+path resolve_path(TomlTable& table, std::string_view key, const std::string& value) {
+  const toml::source_path_ptr& file = table.find_node(key)->source().path;
+  return file ? path(*file).parent_path() / value : path(value);
+}
+
+std::optional<path> find_path(TomlTable& table, std::string_view key) {
+  return table.find_string(key).transform(
+      [&](const std::string& value) { return resolve_path(table, key, value); });
+}
+
+SocketAddress read_listen_address(TomlTable& table, const std::string& default_address) {
+  const Result<SocketAddress> address =
+      SocketAddress::resolve(table.find_string("listen").value_or(default_address));
+  if (!address) {
+    table.throw_key_error("listen", "is unusable: " + address.error().message);
+  }
+  return *address;
+}
+
+/// An empty value disables the listener.
+std::string read_client_listener(TomlTable table, const std::string& default_address) {
+  const bool is_disabled = table.find_string("listen") == "";
+  table.reject_unknown_keys();
+  return is_disabled ? "" : read_listen_address(table, default_address).to_string();
+}
+
+void read_node(TomlTable table, const path& data_directory, RelayConfig& config) {
+  const std::optional<path> topology_file = find_path(table, "topology_file");
+  const path secret_file =
+      find_path(table, "secret_file").value_or(data_directory / cluster_secret_file_name);
+  const bool has_name = table.find_string("name").has_value();
+  read_seconds(table, "drain_timeout_s", config.drain_timeout);
+  table.reject_unknown_keys();
+  if (topology_file) {
+    config.topology = read_topology_file(*topology_file);
+    const Result<NodeId> node = config.topology.parse_node(table.get_string("name"));
+    if (!node) {
+      table.throw_key_error("name", "is invalid: " + node.error().message);
+    }
+    config.node = *node;
+  } else if (has_name) {
+    table.throw_key_error("name", "needs node.topology_file");
+  } else {
+    config.topology.sites = {{.name = "local", .region = "local", .nodes = {{"127.0.0.1:0"}}}};
+    ensure_secret_file(secret_file);
+  }
+  config.cluster_secret = read_secret_file(secret_file);
+}
+
+void read_auth(TomlTable table, RelayConfig& config) {
+  TokenPolicy& policy = config.token_policy;
+  assign_if_present(policy.allows_anonymous_publish, table.find_bool("anonymous_publish"));
+  assign_if_present(policy.allows_anonymous_play, table.find_bool("anonymous_play"));
+  if (const auto files = table.find_strings("token_key_files")) {
+    for (const std::string& file : *files) {
+      policy.keys.push_back(read_secret_file(resolve_path(table, "token_key_files", file)));
+    }
+  } else {
+    policy.keys = {derive_token_key(config.cluster_secret)};
+  }
+  table.reject_unknown_keys();
+}
+
+void read_admin(TomlTable table, RelayConfig& config) {
+  config.admin_address = read_listen_address(table, "127.0.0.1:7402");
+  assign_if_present(config.admin_token, find_path(table, "token_file").transform(read_secret_file));
+  table.reject_unknown_keys();
+  if (config.admin_token.empty() && !config.admin_address.is_loopback()) {
+    table.throw_key_error("listen", "is not a loopback address, so admin.token_file is required");
+  }
+}
+
+void read_backbone(TomlTable& root, RelayConfig& config) {
+  TomlTable backbone = root.get_table("backbone");
+  const SocketAddress own_address = get_value_or_throw(
+      SocketAddress::resolve(config.topology.find_node(config.node)->backbone_address));
+  const std::string host = own_address.is_loopback()              ? own_address.get_host()
+                           : own_address.get_family() == AF_INET6 ? "::"
+                                                                  : "0.0.0.0";
+  config.backbone_address =
+      read_listen_address(backbone, fmt::format("[{}]:{}", host, own_address.get_port()));
+  read_milliseconds(backbone, "batch_interval_ms", config.batch_interval);
+  backbone.reject_unknown_keys();
+
+  TomlTable link = root.get_table("link");
+  assign_if_present(config.core.backbone.channel.recovery_mode,
+                    link.find_choice("recovery_mode", {"arq", "duplicates", "fec", "hybrid"}));
+  link.reject_unknown_keys();
+
+  TomlTable routing = root.get_table("routing");
+  assign_if_present(
+      config.core.backbone.router.placement_policy,
+      routing.find_choice("placement_policy", {"shortest_path", "hysteresis", "full"}));
+  routing.reject_unknown_keys();
+
+  TomlTable forwarding = root.get_table("forwarding");
+  ForwardingConfig& settings = config.core.backbone.forwarding;
+  assign_if_present(settings.enable_local_repair, forwarding.find_bool("local_repair"));
+  assign_if_present(settings.enable_source_repair, forwarding.find_bool("source_repair"));
+  assign_if_present(settings.max_fragment_bytes,
+                    forwarding.find_integer("max_fragment_bytes", 500, 15'000));
+  forwarding.reject_unknown_keys();
+}
+
+void read_record(TomlTable table, RelayConfig& config) {
+  StorageConfig& storage = config.core.storage;
+  assign_if_present(storage.is_recording_enabled, table.find_bool("enabled"));
+  read_seconds(table, "retention_s", storage.retention_age);
+  read_seconds(table, "replacement_delay_s", storage.replacement_delay);
+  assign_if_present(storage.retention_bytes, table.find_integer("retention_bytes", 0, INT64_MAX));
+  assign_if_present(config.segment_log.min_free_bytes,
+                    table.find_integer("min_free_bytes", 0, INT64_MAX));
+  table.reject_unknown_keys();
+}
+
+void read_edge(TomlTable table, EdgeConfig& edge) {
+  constexpr int64_t max_count = 100'000'000;
+  // One core is left to the core thread.
+  edge.worker_count = std::max(std::thread::hardware_concurrency(), 2U) - 1;
+  assign_if_present(edge.worker_count, table.find_integer("workers", 1, 1024));
+  edge.write_delay = table.find_number("write_delay_ms", 0, 400).transform(from_milliseconds);
+  assign_if_present(edge.max_connection_count, table.find_integer("max_connections", 1, max_count));
+  assign_if_present(edge.max_viewer_count, table.find_integer("max_viewers", 1, max_count));
+  assign_if_present(edge.max_publisher_count, table.find_integer("max_publishers", 1, max_count));
+  table.reject_unknown_keys();
+}
+
+void read_clock(TomlTable table, ClockConfig& clock) {
+  assign_if_present(clock.offset,
+                    table.find_number("offset_ms", -1e12, 1e12).transform(from_milliseconds));
+  assign_if_present(clock.drift_ppm, table.find_number("drift_ppm", -1e5, 1e5));
+  assign_if_present(clock.wall_offset_file, find_path(table, "wall_offset_file"));
+  table.reject_unknown_keys();
+}
+
+}  // namespace
+
+RelayConfig load_relay_config(const RelayArguments& arguments) {
+  toml::table document;
+  if (!arguments.config_file.empty()) {
+    document = read_toml_file(arguments.config_file);
+  }
+  for (const std::string& assignment : arguments.overrides) {
+    apply_toml_override(document, assignment);
+  }
+  TomlTable root(document);
+  RelayConfig config;
+  read_node(root.get_table("node"), arguments.data_directory, config);
+  read_auth(root.get_table("auth"), config);
+  read_admin(root.get_table("admin"), config);
+  read_backbone(root, config);
+  config.listeners.native_address = read_client_listener(root.get_table("native"), "0.0.0.0:7401");
+  config.listeners.rtmp_address = read_client_listener(root.get_table("rtmp"), "0.0.0.0:1935");
+  config.listeners.http_address = read_client_listener(root.get_table("http"), "0.0.0.0:8080");
+  read_record(root.get_table("record"), config);
+  read_edge(root.get_table("edge"), config.edge);
+  read_clock(root.get_table("clock"), config.clock);
+  root.reject_unknown_keys();
+  return config;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/publish_token.h"
+#include "base/socket_address.h"
+#include "edge/edge_config.h"
+#include "protocols/client_listeners.h"
+#include "relay/core/node_core.h"
+#include "storage/segment_log.h"
+
+namespace zephyr {
+
+/// The arguments of `zephyr relay`.
+struct RelayArguments {
+  /// Empty for the defaults.
+  std::filesystem::path config_file;
+  std::filesystem::path data_directory = "zephyr-data";
+  /// Each has the form `KEY=VALUE`.
+  std::vector<std::string> overrides;
+};
+
+/// Everything that docs/configuration.md describes, validated, with the files it names read.
+struct RelayConfig {
+  Topology topology;
+  NodeId node;
+  Bytes cluster_secret;
+  TokenPolicy token_policy;
+
+  SocketAddress backbone_address;
+  ClientListenerConfig listeners;
+  SocketAddress admin_address;
+  /// If not empty, admin requests other than `/healthz` must present it.
+  Bytes admin_token;
+
+  /// The core thread starts an iteration at most this often, which fills its batches under load.
+  Duration batch_interval = 500us;
+  Duration drain_timeout = 3s;
+
+  ClockConfig clock;
+  NodeCoreConfig core;
+  EdgeConfig edge;
+  SegmentLogConfig segment_log;
+};
+
+/// Throws an error that names the key, and its file and line.
+RelayConfig load_relay_config(const RelayArguments& arguments);
+
+}  // namespace zephyr

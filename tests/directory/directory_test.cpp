@@ -1,0 +1,155 @@
+#include <gmock/gmock.h>
+
+#include "directory/directory_cluster.h"
+
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr SiteId get_site(int index) {
+  return static_cast<SiteId>(index);
+}
+
+/// Site 0 is the registrar; the links are 0-1, 1-2, 1-3, 0-4, 4-2 (slower) and 0-5.
+class DirectoryTest : public testing::Test {
+ public:
+  DirectoryCluster cluster{
+      6, 2, {{0, 1, 10ms}, {1, 2, 10ms}, {1, 3, 10ms}, {0, 4, 30ms}, {4, 2, 30ms}, {0, 5, 10ms}}};
+  const StreamName& name = cluster.get_name();
+  DirectoryNode& ingest = cluster.get_node(5);
+};
+
+TEST_F(DirectoryTest, DeliversEarlyViewersToTheIngestNode) {
+  cluster.set_viewer_count(2, 0, 3);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_node(2).state, StreamState::unknown);
+  cluster.publish_stream(5, 1);
+  cluster.run_for(50ms);
+  EXPECT_EQ(ingest.destinations, SiteSet{get_site(2)});
+  EXPECT_EQ(ingest.audience, 3);
+  EXPECT_EQ(cluster.get_node(2).state, StreamState::live);
+}
+
+TEST_F(DirectoryTest, StoresLocationOnlyAtWatchersAndNothingOffThePath) {
+  cluster.publish_stream(5, 1);
+  cluster.set_viewer_count(2, 0, 1);
+  cluster.run_for(1s);
+  const auto find_site_entry = [&](int site) {
+    return cluster.get_owner(site).directory.find_entry(name.get_id(), WatchLevel::site);
+  };
+  EXPECT_TRUE(find_site_entry(2)->has_location);
+  EXPECT_EQ(find_site_entry(2)->record.ingest_node.site, get_site(5));
+  EXPECT_EQ(find_site_entry(1)->record.state, StreamState::live);
+  EXPECT_EQ(find_site_entry(1)->record.ingest_node, NodeId{});
+  EXPECT_EQ(cluster.count_entries(3) + cluster.count_entries(4), 0);
+
+  cluster.set_viewer_count(3, 1, 1);
+  cluster.run_for(1s);
+  EXPECT_EQ(find_site_entry(3)->record.ingest_node.site, get_site(5));
+  EXPECT_FALSE(find_site_entry(1)->has_location);
+}
+
+TEST_F(DirectoryTest, CoalescesTheNodesOfASite) {
+  cluster.publish_stream(5, 1);
+  cluster.set_viewer_count(2, 0, 1);
+  cluster.set_viewer_count(2, 1, 4);
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.get_owner(2).receivers, ElementsAre(0, 1));
+  EXPECT_EQ(
+      cluster.get_owner(1).directory.find_entry(name.get_id(), WatchLevel::site)->watchers.size(),
+      1);
+  EXPECT_EQ(ingest.audience, 5);
+}
+
+TEST_F(DirectoryTest, ReleasesEverythingAfterTheLastViewer) {
+  cluster.publish_stream(5, 1);
+  cluster.set_viewer_count(2, 1, 1);
+  cluster.run_for(1s);
+  cluster.set_viewer_count(2, 1, 0);
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.get_node(2, 1).is_receiving);
+  cluster.run_for(7s);
+  EXPECT_FALSE(cluster.get_node(2, 1).is_receiving);
+  EXPECT_TRUE(ingest.destinations.empty());
+  for (int site = 0; site < 6; ++site) {
+    EXPECT_EQ(cluster.count_entries(site), 0) << site;
+  }
+}
+
+TEST_F(DirectoryTest, KeepsTheDestinationWhenAPathSiteFails) {
+  cluster.publish_stream(5, 1);
+  cluster.set_viewer_count(2, 0, 1);
+  cluster.run_for(1s);
+  cluster.fail_site(1);
+  cluster.run_for(60s);
+  EXPECT_EQ(ingest.destination_change_count, 1);
+  EXPECT_GT(cluster.count_entries(4), 0);
+}
+
+TEST_F(DirectoryTest, ExpiresTheWatchOfAFailedSite) {
+  cluster.publish_stream(5, 1);
+  cluster.set_viewer_count(3, 0, 1);
+  cluster.run_for(1s);
+  cluster.fail_site(3);
+  cluster.run_for(30s);
+  EXPECT_TRUE(ingest.destinations.empty());
+}
+
+TEST_F(DirectoryTest, MovesDestinationsToANewSession) {
+  cluster.publish_stream(5, 1);
+  cluster.set_viewer_count(2, 0, 1);
+  cluster.run_for(1s);
+  cluster.publish_stream(4, 2);
+  cluster.run_for(40ms);
+  EXPECT_EQ(cluster.get_node(4).destinations, SiteSet{get_site(2)});
+  cluster.run_for(8s);
+  EXPECT_TRUE(ingest.destinations.empty());
+}
+
+TEST_F(DirectoryTest, GraftsOnceAtTheNearestReceivingSite) {
+  cluster.publish_stream(5, 1);
+  cluster.set_viewer_count(0, 0, 1);
+  cluster.set_viewer_count(1, 0, 1);
+  cluster.run_for(5s);
+  cluster.set_viewer_count(3, 0, 1);
+  cluster.run_for(500ms);
+  EXPECT_EQ(cluster.get_owner(1).grafts, SiteSet{get_site(3)});
+  EXPECT_TRUE(cluster.get_owner(0).grafts.empty());
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.get_owner(1).grafts.empty());
+}
+
+TEST_F(DirectoryTest, ConvergesOverALossyReorderingNetwork) {
+  cluster.set_message_faults(0.3, 200ms);
+  cluster.publish_stream(5, 1);
+  for (const uint32_t viewer_count : {1, 0, 1, 0, 1}) {
+    cluster.set_viewer_count(2, 0, viewer_count);
+    cluster.set_viewer_count(3, 1, 1 - viewer_count);
+    cluster.run_for(2100ms);
+  }
+  cluster.run_for(40s);
+  EXPECT_EQ(ingest.destinations, SiteSet{get_site(2)});
+  EXPECT_EQ(cluster.get_node(2).state, StreamState::live);
+}
+
+TEST(DirectoryCelebrityTest, BoundsTheHomeLoadOfAStarOf90Sites) {
+  std::vector<TestLink> links;
+  for (int site = 1; site < 90; ++site) {
+    links.push_back({0, site, 10ms + site * 100us});
+  }
+  DirectoryCluster cluster(90, 4, links);
+  cluster.publish_stream(0, 1);
+  for (int step = 0; step < 1000; ++step) {
+    cluster.set_viewer_count(step % 90, step / 90 % 4, 1 + step);
+    cluster.request_keyframe(step % 90, step / 90 % 4);
+    cluster.run_for(4ms);
+  }
+  EXPECT_EQ(cluster.get_node(0).destinations.size(), 90);
+  EXPECT_LE(cluster.get_owner(0).directory.get_home_load().get_peaks().begin()->second, 32);
+  EXPECT_THAT(cluster.get_node(0).keyframe_request_count,
+              testing::AllOf(testing::Ge(4), testing::Le(8)));
+}
+
+}  // namespace
+}  // namespace zephyr
