@@ -1,5 +1,6 @@
 #include "protocols/client_listeners.h"
 
+#include "protocols/hls_routes.h"
 #include "protocols/http_connection.h"
 #include "protocols/http_flv.h"
 #include "protocols/rtmp_connection.h"
@@ -13,6 +14,7 @@ ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListene
     return address.empty() ? 0 : server.add_listener(protocol, address, std::move(create_handler));
   };
   add_http_flv_route(router);
+  add_hls_routes(router);
   const auto shared_router = std::make_shared<const HttpRouter>(std::move(router));
   return {
       .rtmp = add_listener("rtmp", config.rtmp_address, create_rtmp_handler),

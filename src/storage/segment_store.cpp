@@ -13,6 +13,8 @@ constexpr uint64_t max_pending_write_bytes = uint64_t{512} << 20;
 constexpr Duration retention_interval = 1s;
 /// Bounds the work of one retention step on the core thread.
 constexpr int max_erased_extents_per_step = 256;
+/// The two copies of a segment are written at slightly different times.
+constexpr Duration age_tolerance = 1s;
 constexpr Duration first_scrub_delay = 10s;
 /// A disk read costs at least as much as this many bytes.
 constexpr uint64_t min_scrub_cost_bytes = uint64_t{64} << 10;
@@ -135,7 +137,7 @@ void SegmentStore::load_segment(const SegmentId& id, LoadCallback callback, Time
 bool SegmentStore::is_expired(Duration age, TimePoint now) const {
   return age >= context_.config.retention_age ||
          (context_.config.retention_bytes != 0 &&
-          context_.uptime.get_uptime(now) - age <= eviction_horizon_);
+          context_.uptime.get_uptime(now) - age - age_tolerance <= eviction_horizon_);
 }
 
 const StoredExtent* SegmentStore::find_extent(const ExtentId& id) const {

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "base/edge_messages.h"
+
+namespace zephyr {
+
+/// Returns a complete media playlist (RFC 8216) of `segments`, which are in id order. A new
+/// publisher start or a missing index is marked as a discontinuity.
+std::string format_hls_playlist(std::span<const SegmentInfo> segments);
+
+}  // namespace zephyr

@@ -1,0 +1,187 @@
+#include "protocols/hls_transport_stream.h"
+
+#include <array>
+
+extern "C" {
+#include <libavformat/avformat.h>
+}
+
+namespace zephyr {
+namespace {
+
+/// Keeps slightly negative decode times, as B-frames produce, positive in every segment alike.
+constexpr Duration timestamp_offset = 10s;
+constexpr int io_buffer_bytes = 64 << 10;
+/// The muxer requires these, but the stream's own headers decide what a player uses.
+constexpr int nominal_sample_rate = 48000;
+constexpr int nominal_channel_count = 2;
+/// The channel count's position in an Opus identification header (RFC 7845).
+constexpr size_t opus_channel_count_offset = 9;
+/// Fixed, so that a track keeps its packet identifier when another one appears.
+constexpr int first_packet_identifier = 0x100;
+
+AVCodecID to_libav_codec(Codec codec) {
+  switch (codec) {
+    case Codec::h264:
+      return AV_CODEC_ID_H264;
+    case Codec::hevc:
+      return AV_CODEC_ID_HEVC;
+    case Codec::aac:
+      return AV_CODEC_ID_AAC;
+    case Codec::opus:
+      return AV_CODEC_ID_OPUS;
+    case Codec::mp3:
+      return AV_CODEC_ID_MP3;
+    default:
+      return AV_CODEC_ID_NONE;
+  }
+}
+
+template <typename Pointer>
+Pointer* check_allocation(Pointer* pointer) {
+  if (pointer == nullptr) {
+    throw std::bad_alloc();
+  }
+  return pointer;
+}
+
+Result<void> check_libav_code(int code) {
+  if (code >= 0) {
+    return {};
+  }
+  std::array<char, AV_ERROR_MAX_STRING_SIZE> text{};
+  av_strerror(code, text.data(), text.size());
+  return make_error("cannot write the segment as MPEG-TS: {}", text.data());
+}
+
+/// Muxes frames of one codec configuration.
+class TransportStreamMuxer {
+ public:
+  TransportStreamMuxer(const CodecConfiguration& configuration, Bytes& output)
+      : context_(check_allocation(avformat_alloc_context())),
+        packet_(check_allocation(av_packet_alloc())) {
+    context_->oformat = av_guess_format("mpegts", nullptr, nullptr);
+    context_->avoid_negative_ts = AVFMT_AVOID_NEG_TS_DISABLED;
+    const auto append_output = [](void* opaque, uint8_t* data, int size) {
+      auto& bytes = *static_cast<Bytes*>(opaque);
+      bytes.insert(bytes.end(), data, data + size);
+      return size;
+    };
+    context_->pb = check_allocation(
+        avio_alloc_context(static_cast<uint8_t*>(check_allocation(av_malloc(io_buffer_bytes))),
+                           io_buffer_bytes, 1, &output, nullptr, append_output, nullptr));
+    add_track(Track::video, configuration.video_codec, configuration.video_record);
+    add_track(Track::audio, configuration.audio_codec, configuration.audio_record);
+  }
+
+  TransportStreamMuxer(const TransportStreamMuxer&) = delete;
+  TransportStreamMuxer& operator=(const TransportStreamMuxer&) = delete;
+
+  ~TransportStreamMuxer() {
+    AVIOContext* io_context = context_->pb;
+    avformat_free_context(context_);
+    av_free(io_context->buffer);
+    avio_context_free(&io_context);
+    av_packet_free(&packet_);
+  }
+
+  Result<void> write_frames(std::span<const MediaFrame> frames) {
+    if (context_->nb_streams == 0) {
+      return {};
+    }
+    // Continuity counters restart in each segment, which the flag announces.
+    AVDictionary* options = nullptr;
+    av_dict_set(&options, "mpegts_flags", "initial_discontinuity", 0);
+    int code = avformat_write_header(context_, &options);
+    av_dict_free(&options);
+    for (auto frame = frames.begin(); code >= 0 && frame != frames.end(); ++frame) {
+      code = write_frame(*frame);
+    }
+    return check_libav_code(code < 0 ? code : av_write_trailer(context_));
+  }
+
+ private:
+  struct TrackState {
+    AVStream* stream = nullptr;
+    int64_t next_decode_time = INT64_MIN;
+  };
+
+  void add_track(Track track, Codec codec, const Bytes& record) {
+    const AVCodecID codec_id = to_libav_codec(codec);
+    const AVMediaType type = track == Track::video ? AVMEDIA_TYPE_VIDEO : AVMEDIA_TYPE_AUDIO;
+    if (avcodec_get_type(codec_id) != type) {
+      return;
+    }
+    AVStream* stream = check_allocation(avformat_new_stream(context_, nullptr));
+    stream->id = first_packet_identifier + std::to_underlying(track);
+    AVCodecParameters& parameters = *stream->codecpar;
+    parameters.codec_type = type;
+    parameters.codec_id = codec_id;
+    parameters.extradata = static_cast<uint8_t*>(
+        check_allocation(av_mallocz(record.size() + AV_INPUT_BUFFER_PADDING_SIZE)));
+    parameters.extradata_size = static_cast<int>(record.size());
+    std::ranges::copy(record, parameters.extradata);
+    if (track == Track::audio) {
+      const bool has_count = codec == Codec::opus && record.size() > opus_channel_count_offset;
+      parameters.sample_rate = nominal_sample_rate;
+      av_channel_layout_default(&parameters.ch_layout, has_count ? record[opus_channel_count_offset]
+                                                                 : nominal_channel_count);
+    }
+    tracks_[std::to_underlying(track)].stream = stream;
+  }
+
+  int write_frame(const MediaFrame& frame) {
+    TrackState& track = tracks_[std::to_underlying(frame.track)];
+    if (track.stream == nullptr || frame.payload.empty()) {
+      return 0;
+    }
+    if (const int code = av_new_packet(packet_, static_cast<int>(frame.payload.size())); code < 0) {
+      return code;
+    }
+    std::ranges::copy(frame.payload.get_span(), packet_->data);
+    const auto to_ticks = [&](Duration time) {
+      return av_rescale_q(time.count(), {1, Duration::period::den}, track.stream->time_base);
+    };
+    // The muxer refuses a decode time that does not rise or that exceeds the presentation time.
+    packet_->dts = std::max(to_ticks(frame.decode_time + timestamp_offset), track.next_decode_time);
+    packet_->pts = packet_->dts + std::max<int64_t>(to_ticks(frame.composition_offset), 0);
+    track.next_decode_time = packet_->dts + 1;
+    packet_->stream_index = track.stream->index;
+    packet_->flags = frame.is_keyframe || frame.track == Track::audio ? AV_PKT_FLAG_KEY : 0;
+    const int code = av_write_frame(context_, packet_);
+    av_packet_unref(packet_);
+    return code;
+  }
+
+  AVFormatContext* context_;
+  AVPacket* packet_;
+  std::array<TrackState, 2> tracks_;
+};
+
+}  // namespace
+
+Result<Bytes> mux_transport_stream(std::span<const MediaFrame> frames) {
+  Bytes output;
+  // Transport streams concatenate, so each run of frames with one configuration gets its own muxer.
+  auto first = std::ranges::find_if(
+      frames, [](const MediaFrame& frame) { return frame.configuration != nullptr; });
+  while (first != frames.end()) {
+    const CodecConfiguration& configuration = *first->configuration;
+    const auto last = std::find_if(first, frames.end(), [&](const MediaFrame& frame) {
+      return frame.configuration && *frame.configuration != configuration;
+    });
+    if (auto result = TransportStreamMuxer(configuration, output).write_frames({first, last});
+        !result) {
+      return std::unexpected(result.error());
+    }
+    first = last;
+  }
+  if (output.empty()) {
+    return make_error(
+        "the segment has no H.264, HEVC, AAC, MP3 or Opus track, so HLS cannot carry it; "
+        "use `zephyr replay`");
+  }
+  return output;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,218 @@
+#include "storage/storage_cluster.h"
+
+namespace zephyr {
+namespace {
+
+/// Publishing at site 0 stores at site 0 and in region r1.
+class RepairTest : public testing::Test {
+ protected:
+  void start_cluster(const StorageConfig& config = {}) {
+    cluster = std::make_unique<StorageCluster>(config);
+  }
+
+  /// Returns the site of the second copies.
+  size_t record_segments(uint32_t first_index, uint32_t count) {
+    for (uint32_t index = first_index; index < first_index + count; ++index) {
+      ids.push_back(cluster->upload_segment(0, name, index, 100'000));
+    }
+    cluster->run_for(1s);
+    EXPECT_EQ(cluster->acknowledged_ids.size(), ids.size());
+    return cluster->find_holders(ids.back()).back();
+  }
+
+  [[nodiscard]] size_t count_copies() const {
+    size_t copy_count = 0;
+    for (const SegmentId& id : ids) {
+      copy_count += cluster->find_holders(id).size();
+    }
+    return copy_count;
+  }
+
+  std::unique_ptr<StorageCluster> cluster;
+  StreamName name = make_stream_name("r2.show");
+  std::vector<SegmentId> ids;
+};
+
+TEST_F(RepairTest, RefillsEmptyStoreAtOnce) {
+  start_cluster();
+  const size_t remote_site = record_segments(120, 20);
+  cluster->run_for(60s);
+  for (const size_t site : {remote_site, size_t{0}}) {
+    cluster->wipe_node(site);
+    cluster->run_for(1s);
+    EXPECT_EQ(cluster->get_node(site).disk.get_snapshot().size(), 20);
+  }
+  EXPECT_TRUE(cluster->check_replay(1, name));
+}
+
+TEST_F(RepairTest, RefillsStaleStore) {
+  start_cluster();
+  const size_t site = record_segments(0, 5);
+  const auto snapshot = cluster->get_node(site).disk.get_snapshot();
+  record_segments(5, 5);
+  cluster->kill_node(site);
+  cluster->get_node(site).disk.restore_snapshot(snapshot);
+  cluster->start_node(site);
+  cluster->run_for(3s);
+  EXPECT_EQ(count_copies(), 20);
+  EXPECT_EQ(cluster->get_metric(0, "storage_repaired_segments_total"), 5);
+}
+
+TEST_F(RepairTest, ReplacesStoreOnlyAfterReplacementDelay) {
+  start_cluster();
+  const size_t site = record_segments(0, 10);
+  cluster->run_for(60s);
+  cluster->kill_node(site);
+  cluster->run_for(29s);
+  EXPECT_EQ(count_copies(), 20);
+  cluster->run_for(3s);
+  EXPECT_EQ(count_copies(), 30);
+  cluster->wipe_node(0);
+  EXPECT_TRUE(cluster->check_replay(1, name));
+}
+
+TEST_F(RepairTest, ReplacesCorruptCopyFoundByRead) {
+  start_cluster();
+  record_segments(0, 3);
+  cluster->run_for(60s);
+  ASSERT_TRUE(cluster->get_node(0).disk.corrupt_segment(ids[1]));
+  EXPECT_TRUE(cluster->check_replay(0, name));
+  cluster->run_for(1s);
+  EXPECT_TRUE(cluster->get_node(0).disk.has_intact_segment(ids[1]));
+  EXPECT_EQ(cluster->get_metric(0, "storage_corrupt_segments_total"), 1);
+}
+
+TEST_F(RepairTest, ReplacesCorruptCopyFoundByScrubbing) {
+  start_cluster({.scrub_pause = 30s});
+  const size_t site = record_segments(127, 2);
+  cluster->run_for(20s);
+  ASSERT_TRUE(cluster->get_node(site).disk.corrupt_segment(ids[1]));
+  cluster->run_for(31s);
+  EXPECT_EQ(count_copies(), 4);
+}
+
+TEST_F(RepairTest, CompletesSegmentWhoseIngestNodeDiedBetweenCopies) {
+  start_cluster();
+  cluster->get_node(0).is_disk_stalled = true;
+  const SegmentId id = cluster->upload_segment(0, name, 0);
+  cluster->run_for(500ms);
+  cluster->kill_node(0);
+  ASSERT_EQ(cluster->count_regions(id), 1);
+  cluster->run_for(35s);
+  EXPECT_EQ(cluster->count_regions(id), 2);
+}
+
+TEST_F(RepairTest, RetentionDeletesWholeExtentsAndTheirIndexEntries) {
+  start_cluster({.retention_age = 100s, .verification_interval = 10s});
+  record_segments(127, 2);
+  cluster->run_for(50s);
+  record_segments(129, 1);
+  cluster->run_for(55s);
+  EXPECT_TRUE(cluster->find_holders(ids[0]).empty());
+  EXPECT_EQ(cluster->list_segments(1, name)->size(), 2);
+  cluster->run_for(200s);
+  EXPECT_EQ(count_copies(), 0);
+  EXPECT_EQ(cluster->get_metric(6, "storage_index_entries"), 0);
+}
+
+TEST_F(RepairTest, RetentionCountsUptimeAcrossRestartsButNotDowntime) {
+  start_cluster({.retention_age = 200s});
+  const size_t remote_site = record_segments(0, 1);
+  cluster->run_for(125s);
+  cluster->kill_node(0);
+  cluster->kill_node(remote_site);
+  cluster->run_for(500s);
+  cluster->start_node(0);
+  cluster->start_node(remote_site);
+  cluster->run_for(60s);
+  EXPECT_EQ(count_copies(), 2);
+  cluster->run_for(30s);
+  EXPECT_EQ(count_copies(), 0);
+}
+
+TEST_F(RepairTest, RepairCopyKeepsItsAge) {
+  start_cluster({.retention_age = 100s});
+  const size_t site = record_segments(0, 1);
+  cluster->run_for(80s);
+  cluster->wipe_node(site);
+  cluster->run_for(5s);
+  EXPECT_EQ(count_copies(), 2);
+  cluster->run_for(20s);
+  EXPECT_EQ(count_copies(), 0);
+}
+
+TEST_F(RepairTest, SizeLimitDeletesOldestExtentAndRepairDoesNotRestoreIt) {
+  start_cluster({.retention_bytes = 350'000, .verification_interval = 10s});
+  const size_t remote_site = record_segments(0, 2);
+  cluster->run_for(5s);
+  // Only site 0 and one other store take the newer extent.
+  cluster->set_full(remote_site, true);
+  record_segments(128, 2);
+  cluster->set_full(remote_site, false);
+  cluster->run_for(60s);
+  EXPECT_EQ(cluster->find_holders(ids[0]), std::vector{remote_site});
+  EXPECT_EQ(cluster->count_regions(ids[2]), 2);
+  EXPECT_LE(cluster->get_metric(0, "storage_stored_bytes"), 350'000);
+  EXPECT_EQ(cluster->get_metric(remote_site, "storage_repaired_segments_total"), 0);
+}
+
+/// One random fault at a time, with continuous uploads over a lossy network.
+class RandomFaultTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomFaultTest, KeepsEveryAcknowledgedSegment) {
+  StorageCluster cluster({}, 3, 2, GetParam());
+  cluster.loss_ratio = 0.02;
+  cluster.duplicate_ratio = 0.02;
+  const std::array names = {make_stream_name("r0.first"), make_stream_name("second")};
+  const auto choose_running_site = [&] {
+    while (true) {
+      const size_t site = cluster.random() % cluster.get_site_count();
+      if (cluster.get_node(site).storage && !cluster.get_node(site).is_isolated) {
+        return site;
+      }
+    }
+  };
+  uint32_t next_index = 100;
+  const auto upload_for = [&](Duration duration) {
+    for (const TimePoint end_time = cluster.now + duration; cluster.now < end_time;) {
+      cluster.upload_segment(choose_running_site(), names[cluster.random() % 2], next_index++,
+                             cluster.random() % 100'000);
+      cluster.run_for(1ms * (cluster.random() % 3000));
+    }
+  };
+  for (int round = 0; round < 5; ++round) {
+    const size_t site = choose_running_site();
+    StorageCluster::Node& node = cluster.get_node(site);
+    const bool is_disk_emptied = cluster.random() % 2 == 0;
+    const auto metadata =
+        is_disk_emptied ? MemoryKeyValueStore::Entries{} : node.metadata.get_snapshot();
+    const auto segments = is_disk_emptied ? MemorySegmentDisk::Entries{} : node.disk.get_snapshot();
+    upload_for(5s);
+    cluster.upload_segment(choose_running_site(), names[0], next_index++);
+    cluster.run_for(1ms * (cluster.random() % 60));
+    const bool is_killed = cluster.random() % 3 != 0;
+    is_killed ? cluster.kill_node(site) : cluster.set_isolated(site, true);
+    upload_for(1s * (cluster.random() % 40));
+    ASSERT_TRUE(cluster.check_replay(choose_running_site(), names[round % 2]));
+    if (is_killed) {
+      node.metadata.restore_snapshot(metadata);
+      node.disk.restore_snapshot(segments);
+      cluster.start_node(site);
+    } else {
+      cluster.set_isolated(site, false);
+    }
+    cluster.run_for(25s);
+    for (const SegmentId& id : cluster.acknowledged_ids) {
+      ASSERT_GE(cluster.count_regions(id), 2) << "round " << round << ", segment " << id.index;
+    }
+  }
+  EXPECT_GT(cluster.acknowledged_ids.size(), 10);
+  for (const StreamName& name : names) {
+    EXPECT_TRUE(cluster.check_replay(choose_running_site(), name));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range<uint64_t>(0, 10));
+
+}  // namespace
+}  // namespace zephyr

@@ -1,0 +1,169 @@
+#include <gmock/gmock.h>
+
+#include "storage/storage_cluster.h"
+
+namespace zephyr {
+namespace {
+
+using testing::HasSubstr;
+
+/// The stream's cell is sites 6 to 8; publishing at site 0 stores at site 0 and in region r1.
+class ReplayTest : public testing::Test {
+ protected:
+  SegmentId record_segment(uint32_t index) {
+    const SegmentId id = cluster.upload_segment(0, name, index);
+    cluster.run_for(500ms);
+    EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
+    return id;
+  }
+
+  StorageCluster cluster;
+  StreamName name = make_stream_name("r2.show");
+};
+
+TEST_F(ReplayTest, SurvivesTheLossOfAnyOneSite) {
+  record_segment(0);
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.kill_node(site);
+    EXPECT_TRUE(cluster.check_replay((site + 1) % cluster.get_site_count(), name)) << site;
+    cluster.start_node(site);
+    cluster.run_for(3s);
+  }
+}
+
+TEST_F(ReplayTest, DoesNotTrustNotFoundFromEmptyHolder) {
+  const SegmentId id = record_segment(0);
+  cluster.wipe_node(0);
+  EXPECT_TRUE(cluster.fetch_segment(0, name, id));
+}
+
+TEST_F(ReplayTest, AsksEveryStoreWithoutQuorum) {
+  record_segment(0);
+  cluster.kill_node(6);
+  cluster.kill_node(7);
+  EXPECT_TRUE(cluster.check_replay(1, name));
+  EXPECT_GT(cluster.get_metric(1, "storage_lookups_without_quorum_total"), 0);
+}
+
+TEST_F(ReplayTest, FailsInsteadOfListingTooLittleWhenBothHoldersAreDown) {
+  const SegmentId id = record_segment(0);
+  for (const size_t site : cluster.find_holders(id)) {
+    cluster.kill_node(site);
+  }
+  EXPECT_THAT(cluster.list_segments(1, name).error().message, HasSubstr("could be incomplete"));
+  EXPECT_THAT(cluster.fetch_segment(1, name, id).error().message, HasSubstr("no reachable store"));
+}
+
+TEST_F(ReplayTest, ReportsUnknownStreamAndSegment) {
+  SegmentId id = record_segment(0);
+  EXPECT_TRUE(cluster.list_segments(1, make_stream_name("other"))->empty());
+  EXPECT_FALSE(cluster.fetch_segment(1, make_stream_name("other"), id));
+  id.index = 1;
+  EXPECT_THAT(cluster.fetch_segment(1, name, id).error().message, HasSubstr("has no segment"));
+}
+
+TEST_F(ReplayTest, FindsHolderRegisteredAfterCachedLookup) {
+  record_segment(0);
+  ASSERT_TRUE(cluster.check_replay(1, name));
+  const SegmentId id = cluster.upload_segment(8, name, 1);
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.fetch_segment(1, name, id));
+}
+
+TEST_F(ReplayTest, ListsAndRecoversIndexOfSeveralPages) {
+  constexpr uint32_t segment_count = 2500;
+  for (uint32_t index = 0; index < segment_count; ++index) {
+    cluster.upload_segment(0, name, index * 128, 10);
+  }
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.list_segments(1, name)->size(), segment_count);
+  cluster.wipe_node(6);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_metric(6, "storage_index_entries"), segment_count);
+}
+
+TEST_F(ReplayTest, MemberWithEmptyDiskDoesNotVoteBeforeCatchingUp) {
+  cluster.set_isolated(8, true);
+  record_segment(0);
+  // Sites 6 and 7 have the entry. Site 6 forgets it, and site 7 becomes unreachable.
+  cluster.wipe_node(6);
+  cluster.set_isolated(7, true);
+  cluster.set_isolated(8, false);
+  cluster.run_for(5s);
+  EXPECT_FALSE(cluster.get_node(6).storage->is_recovered());
+  EXPECT_TRUE(cluster.check_replay(1, name));
+}
+
+TEST_F(ReplayTest, VoteDoesNotOutliveVoterDisk) {
+  // Site 6 votes, loses its disk and recovers before site 7 gets the same registration.
+  cluster.filter = [](size_t source, size_t destination) -> std::optional<Duration> {
+    if (source < 6 && destination == 8) {
+      return std::nullopt;
+    }
+    return source < 6 && destination == 7 ? 4s : 0s;
+  };
+  cluster.upload_segment(0, name, 0);
+  cluster.run_for(200ms);
+  cluster.wipe_node(6);
+  cluster.filter = [](size_t source, size_t destination) {
+    return source < 6 && destination >= 6 ? std::nullopt : std::optional<Duration>(0s);
+  };
+  cluster.run_for(10s);
+  ASSERT_EQ(cluster.get_metric(7, "storage_index_entries"), 1);
+  ASSERT_EQ(cluster.get_metric(6, "storage_index_entries"), 0);
+  EXPECT_TRUE(cluster.acknowledged_ids.empty());
+}
+
+TEST_F(ReplayTest, RecoversFromRestartOfWholeClusterWithOneEmptyDisk) {
+  record_segment(0);
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.kill_node(site);
+  }
+  cluster.get_node(7).metadata.restore_snapshot({});
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.start_node(site);
+  }
+  cluster.run_for(2500ms);
+  EXPECT_EQ(cluster.get_metric(7, "storage_index_entries"), 1);
+  record_segment(1);
+  EXPECT_TRUE(cluster.check_replay(1, name));
+  EXPECT_EQ(cluster.get_metric(1, "storage_lookups_without_quorum_total"), 0);
+}
+
+TEST_F(ReplayTest, KeepsIndexWhileEveryMemberIsReplacedInTurn) {
+  record_segment(0);
+  CellSpec cell{.region = "r2"};
+  for (const size_t site : {6, 7, 8}) {
+    cell.members.push_back(StorageCluster::get_node_id(site));
+  }
+  for (const size_t site : {1, 2, 5}) {
+    ++cell.version;
+    cell.members.erase(cell.members.begin());
+    cell.members.push_back(StorageCluster::get_node_id(site));
+    cluster.topology.cells = {cell};
+    cluster.announce_change();
+    EXPECT_TRUE(cluster.check_replay(7, name));
+    cluster.run_for(3s);
+  }
+  record_segment(128);
+  EXPECT_TRUE(cluster.check_replay(8, name));
+  EXPECT_EQ(cluster.get_metric(8, "storage_lookups_without_quorum_total"), 0);
+}
+
+TEST(TwoSiteReplayTest, SurvivesLossOfOnlyRegistrar) {
+  for (size_t site = 0; site < 2; ++site) {
+    StorageCluster cluster({}, 2, 1);
+    const StreamName name = make_stream_name("r0.show");
+    cluster.upload_segment(0, name, 0);
+    cluster.run_for(1s);
+    ASSERT_EQ(cluster.acknowledged_ids.size(), 1);
+    cluster.kill_node(site);
+    EXPECT_TRUE(cluster.check_replay(1 - site, name));
+    cluster.wipe_node(site);
+    cluster.run_for(2100ms);
+    EXPECT_TRUE(cluster.check_replay(site, name));
+  }
+}
+
+}  // namespace
+}  // namespace zephyr

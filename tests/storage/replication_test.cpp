@@ -1,0 +1,168 @@
+#include <gmock/gmock.h>
+
+#include "storage/storage_cluster.h"
+
+namespace zephyr {
+namespace {
+
+using testing::HasSubstr;
+
+/// The stream's cell is sites 6 to 8; publishing at site 0 stores at site 0 and in region r1.
+class ReplicationTest : public testing::Test {
+ protected:
+  StorageCluster cluster;
+  StreamName name = make_stream_name("r2.show");
+};
+
+TEST_F(ReplicationTest, AcknowledgesTwoCopiesInDifferentRegionsAndReplaysFromEverySite) {
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(200ms);
+  ASSERT_TRUE(cluster.acknowledged_ids.contains(id));
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.find_holders(id).size(), 2);
+  EXPECT_EQ(cluster.count_regions(id), 2);
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    EXPECT_TRUE(cluster.check_replay(site, name));
+  }
+  EXPECT_TRUE(cluster.list_segments(4, name)->at(0).is_durable);
+}
+
+TEST_F(ReplicationTest, WithholdsAcknowledgementUntilSecondCopyIsSynced) {
+  const auto stall_disks = [&](bool is_stalled) {
+    for (size_t site = 3; site < 6; ++site) {
+      cluster.get_node(site).is_disk_stalled = is_stalled;
+    }
+  };
+  stall_disks(true);
+  cluster.upload_segment(0, name, 0);
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.acknowledged_ids.empty());
+  EXPECT_FALSE(cluster.list_segments(1, name)->at(0).is_durable);
+  stall_disks(false);
+  cluster.run_for(100ms);
+  EXPECT_EQ(cluster.acknowledged_ids.size(), 1);
+}
+
+TEST_F(ReplicationTest, WithholdsAcknowledgementUntilIndexQuorumHasSynced) {
+  cluster.get_node(6).is_disk_stalled = true;
+  cluster.get_node(7).metadata.set_full(true);
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.count_regions(id), 2);
+  EXPECT_TRUE(cluster.acknowledged_ids.empty());
+  cluster.get_node(7).metadata.set_full(false);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.acknowledged_ids.size(), 1);
+}
+
+TEST_F(ReplicationTest, WithholdsAcknowledgementWhileAllOtherRegionsAreFull) {
+  for (size_t site = 3; site < 9; ++site) {
+    cluster.set_full(site, true);
+  }
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(20s);
+  EXPECT_TRUE(cluster.acknowledged_ids.empty());
+  cluster.set_full(8, false);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.acknowledged_ids.size(), 1);
+  EXPECT_THAT(cluster.find_holders(id), testing::ElementsAre(0, 8));
+}
+
+TEST_F(ReplicationTest, ChoosesAnotherStoreWhenLocalDiskIsFull) {
+  cluster.set_full(0, true);
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(300ms);
+  EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
+  EXPECT_EQ(cluster.count_regions(id), 2);
+}
+
+TEST_F(ReplicationTest, FailsOverFromDeadStoreAndFromStalledDisk) {
+  const SegmentId first = cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  const SegmentId second = cluster.upload_segment(0, name, 1);
+  cluster.kill_node(cluster.find_holders(first).back());
+  cluster.run_for(500ms);
+  EXPECT_TRUE(cluster.acknowledged_ids.contains(second));
+  cluster.get_node(cluster.find_holders(second).back()).is_disk_stalled = true;
+  const SegmentId third = cluster.upload_segment(0, name, 2);
+  cluster.run_for(6s);
+  EXPECT_TRUE(cluster.acknowledged_ids.contains(third));
+  EXPECT_TRUE(cluster.check_replay(8, name));
+}
+
+TEST_F(ReplicationTest, AcknowledgesIdenticalUploadAgainAndRefusesDifferentBytes) {
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  cluster.acknowledged_ids.clear();
+  cluster.upload_segment(0, name, 0, 150'000, /*seed=*/5);
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.acknowledged_ids.empty());
+  EXPECT_EQ(cluster.get_metric(0, "storage_conflicting_segments_total"), 1);
+  cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
+  EXPECT_TRUE(cluster.check_replay(5, name));
+}
+
+TEST_F(ReplicationTest, RejectsUploadOfAnotherIdOrWithWrongChecksum) {
+  Storage& storage = *cluster.get_node(0).storage;
+  ASSERT_TRUE(storage.start_recording({}, name, {2, 9}, {}, cluster.now));
+  const SharedBytes foreign = make_segment({name.get_id(), 1, 9, 0}, 100);
+  EXPECT_THAT(storage.upload_segment({{}, 0, foreign}, cluster.now).error().message,
+              HasSubstr("expected 2-0000000000000009-0"));
+  EXPECT_THAT(
+      storage.upload_segment({{}, 0, foreign.get_slice(0, 90)}, cluster.now).error().message,
+      HasSubstr("CRC32C"));
+}
+
+TEST_F(ReplicationTest, FlushesEdgeChosenSegmentsOfEachAttemptUnderDistinctIds) {
+  for (uint32_t attempt = 0; attempt < 2; ++attempt) {
+    Storage& storage = *cluster.get_node(attempt).storage;
+    ASSERT_TRUE(storage.start_recording({}, name, {1, 1, attempt}, {}, cluster.now));
+    for (uint64_t index = 0; index < 3; ++index) {
+      storage.record_frame({.sequence = {index}, .media = make_keyframe(1s * index, 50, attempt)},
+                           cluster.now);
+    }
+    storage.stop_recording({}, cluster.now);
+  }
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.acknowledged_ids.empty()) << "no event may follow stop_recording";
+  EXPECT_EQ(cluster.list_segments(5, name)->size(), 4);
+}
+
+TEST_F(ReplicationTest, ToleratesLostAndDuplicatedMessages) {
+  cluster.loss_ratio = 0.15;
+  cluster.duplicate_ratio = 0.2;
+  for (uint32_t index = 0; index < 20; ++index) {
+    cluster.upload_segment(0, name, index, 600'000);
+  }
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.acknowledged_ids.size(), 20);
+  EXPECT_TRUE(cluster.check_replay(8, name));
+}
+
+TEST_F(ReplicationTest, CountsMalformedMessages) {
+  cluster.get_node(0).storage->handle_message({}, Bytes{3, 0xff, 0xff, 0xff}, cluster.now);
+  cluster.get_node(0).storage->handle_message({}, {}, cluster.now);
+  EXPECT_EQ(cluster.get_metric(0, "storage_invalid_messages_total"), 2);
+}
+
+TEST(RecordingLimitTest, DropsSegmentsBeyondPendingLimit) {
+  StorageCluster cluster({.max_pending_bytes = 400'000});
+  for (uint32_t index = 0; index < 3; ++index) {
+    cluster.upload_segment(0, make_stream_name("show"), index);
+  }
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.acknowledged_ids.size(), 2);
+  EXPECT_EQ(cluster.get_metric(0, "storage_dropped_segments_total"), 1);
+  EXPECT_EQ(cluster.get_metric(0, "storage_pending_bytes"), 0);
+}
+
+TEST(RecordingLimitTest, DoesNotRecordInOneRegion) {
+  StorageCluster cluster({}, 1, 3);
+  EXPECT_FALSE(cluster.get_node(0).storage->start_recording({}, make_stream_name("show"), {1, 1},
+                                                            {}, cluster.now));
+}
+
+}  // namespace
+}  // namespace zephyr

@@ -1,0 +1,156 @@
+#include "storage/segment_log.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+#include <map>
+
+#include "storage/disk_fixture.h"
+#include "storage/log_record.h"
+#include "storage/test_segments.h"
+
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+using testing::Key;
+
+constexpr size_t payload_bytes = 10'000;
+constexpr size_t record_bytes = storage::get_log_record_size(payload_bytes);
+
+class SegmentLogTest : public DiskFixture {
+ protected:
+  void reopen_log(const SegmentLogConfig& config = {.min_free_bytes = 0}) {
+    log.reset();
+    ranges.clear();
+    log = open_segment_log(directory, config, post);
+    log->scan_segments([&](const SegmentRecord& record, DiskLocation location) {
+      EXPECT_EQ(record.name, name);
+      EXPECT_EQ(record.recorded_uptime, -5s);
+      ranges[record.id.index] = {location, record.size_bytes};
+    });
+  }
+
+  SharedBytes make_bytes(uint32_t index, size_t size = payload_bytes) {
+    return make_segment({name.get_id(), 1, 2, index}, size);
+  }
+
+  Result<DiskLocation> write_segment(uint32_t index, size_t size = payload_bytes) {
+    const SharedBytes bytes = make_bytes(index, size);
+    const auto size_bytes = static_cast<uint32_t>(bytes.size());
+    std::optional<Result<DiskLocation>> result;
+    log->write_segment({name, {name.get_id(), 1, 2, index}, size_bytes, 0, 2s, -5s}, bytes,
+                       [&](const Result<DiskLocation>& location, TimePoint) { result = location; });
+    wait_until([&] { return result.has_value(); });
+    if (*result) {
+      ranges[index] = {**result, size_bytes};
+    }
+    return *result;
+  }
+
+  void write_three_segments() {
+    reopen_log();
+    for (uint32_t index = 0; index < 3; ++index) {
+      ASSERT_TRUE(write_segment(index));
+    }
+  }
+
+  SharedBytes read_segment(uint32_t index) {
+    std::optional<Result<SharedBytes>> result;
+    log->read_segment(ranges.at(index),
+                      [&](const Result<SharedBytes>& bytes, TimePoint) { result = bytes; });
+    wait_until([&] { return result.has_value(); });
+    return result->value();
+  }
+
+  void overwrite_bytes(size_t offset) {
+    std::fstream(first_file, std::ios::in | std::ios::out).seekp(offset).write("damage", 6);
+  }
+
+  const StreamName name = make_stream_name(std::string(StreamName::max_length, 'n'));
+  const std::filesystem::path first_file = directory / "0000000001.log";
+  std::unique_ptr<SegmentDisk> log;
+  std::map<uint32_t, DiskRange> ranges;
+};
+
+TEST_F(SegmentLogTest, ReadsSegmentsOfEverySizeAfterReopening) {
+  const std::array<size_t, 4> sizes = {0, 3770, max_frame_payload_bytes, payload_bytes};
+  reopen_log({.min_free_bytes = 0, .max_file_bytes = 1 << 20});
+  for (uint32_t index = 0; index < sizes.size(); ++index) {
+    ASSERT_TRUE(write_segment(index, sizes[index]));
+  }
+  reopen_log();
+  for (uint32_t index = 0; index < sizes.size(); ++index) {
+    EXPECT_EQ(read_segment(index), make_bytes(index, sizes[index]));
+  }
+}
+
+TEST_F(SegmentLogTest, DropsTruncatedLastRecord) {
+  write_three_segments();
+  std::filesystem::resize_file(first_file, std::filesystem::file_size(first_file) - 5000);
+  reopen_log();
+  EXPECT_THAT(ranges, ElementsAre(Key(0), Key(1)));
+}
+
+TEST_F(SegmentLogTest, TornRecordStaysDroppedOnceItsFileIsNotTheNewest) {
+  write_three_segments();
+  overwrite_bytes(storage::log_block_bytes + record_bytes + 5000);
+  reopen_log();
+  EXPECT_THAT(ranges, ElementsAre(Key(0), Key(2)));
+  ASSERT_TRUE(write_segment(3));
+  reopen_log();
+  EXPECT_THAT(ranges, ElementsAre(Key(0), Key(2), Key(3)));
+}
+
+TEST_F(SegmentLogTest, FindsRecordsAfterDamagedHeader) {
+  write_three_segments();
+  overwrite_bytes(storage::log_block_bytes + 3);
+  reopen_log();
+  EXPECT_THAT(ranges, ElementsAre(Key(1), Key(2)));
+}
+
+TEST_F(SegmentLogTest, ErasesRecordsAndRemovesEmptyFiles) {
+  write_three_segments();
+  log->erase_segments({ranges.at(1)});
+  reopen_log();
+  EXPECT_THAT(ranges, ElementsAre(Key(0), Key(2)));
+  log->erase_segments({ranges.at(0), ranges.at(2)});
+  log.reset();
+  EXPECT_TRUE(std::filesystem::is_empty(directory));
+}
+
+TEST_F(SegmentLogTest, ReportsDeletedFileAsLostBytes) {
+  write_three_segments();
+  std::filesystem::remove(first_file);
+  EXPECT_TRUE(read_segment(0).empty());
+}
+
+TEST_F(SegmentLogTest, RefusesWritesButServesReadsBelowFreeSpaceReserve) {
+  write_three_segments();
+  reopen_log({.min_free_bytes = uint64_t{1} << 60});
+  EXPECT_FALSE(log->is_writable());
+  EXPECT_THAT(write_segment(3).error().message, testing::HasSubstr("min_free_bytes"));
+  EXPECT_EQ(read_segment(2), make_bytes(2));
+}
+
+TEST_F(SegmentLogTest, RecoversFromPartialWrite) {
+  write_three_segments();
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  const rlimit limit{std::filesystem::file_size(first_file) + 4096, original_limit.rlim_max};
+  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+  const auto result = write_segment(3);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  std::signal(SIGXFSZ, original_handler);
+  EXPECT_FALSE(result);
+  wait_until([&] { return log->is_writable(); });
+  ASSERT_TRUE(write_segment(4));
+  reopen_log();
+  EXPECT_THAT(ranges, ElementsAre(Key(0), Key(1), Key(2), Key(4)));
+}
+
+}  // namespace
+}  // namespace zephyr
