@@ -33,8 +33,10 @@ struct SessionConfig {
   size_t max_request_count = 500'000;
   /// Unanswered requests per edge and registrar; further ones wait at the edge.
   size_t max_in_flight_count = 2048;
-  /// Requests, answers, revocations or entries per message; further ones use the next message.
+  /// Requests, answers, revocations or orphans per message; further ones use the next message.
   size_t max_batch_size = 512;
+  /// Entries per reply during recovery.
+  size_t max_page_bytes = size_t{128} << 10;
   /// Names per registrar; it refuses further names, because it never deletes an epoch.
   size_t max_stream_count = 20'000'000;
 };

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "base/cell_map.h"
-#include "base/digest.h"
 #include "base/key_value_store.h"
 #include "base/message_sender.h"
 #include "base/metrics.h"
@@ -61,18 +60,19 @@ class Sessions {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  struct Cell;
-
-  Cell* find_cell(std::string_view region);
-  void adopt_membership(Cell& cell, const CellSpec& spec, TimePoint now);
+  Registrar* find_registrar(std::string_view region);
+  /// Switches to `cell` if its version is higher. Returns false if it contradicts the current one.
+  bool adopt_membership(Registrar& registrar, const CellSpec& cell, TimePoint now);
   void update_isolation(TimePoint now);
 
-  std::unique_ptr<SessionContext> context_;
   Topology topology_;
   CellMap cell_map_;
-  Digest ticket_key_;
-  /// Parallel to `cell_map_.get_cells()`.
-  std::vector<Cell> cells_;
+  std::unique_ptr<SessionContext> context_;
+  std::unique_ptr<Claimant> claimant_;
+  /// One per cell, whether or not this node is a member.
+  std::vector<std::unique_ptr<Registrar>> registrars_;
+  /// The time of the last `advance_time`; `get_next_wakeup` returns it when output is waiting.
+  TimePoint last_advance_;
   /// Isolation is not evaluated before this time, while the links come up; then `never`.
   TimePoint first_isolation_check_;
   bool is_isolated_ = false;

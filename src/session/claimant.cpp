@@ -1,0 +1,347 @@
+#include "session/claimant.h"
+
+#include <cassert>
+
+namespace zephyr {
+namespace {
+
+std::pair<CloseReason, const char*> describe_refusal(session_proto::RefusalReason reason) {
+  switch (reason) {
+    case session_proto::REFUSAL_SUPERSEDED:
+      return {CloseReason::superseded, "a newer session has claimed the stream"};
+    case session_proto::REFUSAL_ENDED:
+      return {CloseReason::unavailable, "the registrars ended the session after its leases lapsed"};
+    case session_proto::REFUSAL_NAME_COLLISION:
+      return {CloseReason::rejected, "the name has the id of another stream; choose another name"};
+    case session_proto::REFUSAL_TABLE_FULL:
+      return {CloseReason::unavailable, "a registrar has reached max_stream_count"};
+    case session_proto::REFUSAL_WRONG_CELL:
+      return {CloseReason::unavailable, "the edge and a registrar have different sets of regions"};
+    default:
+      return {CloseReason::unavailable, "a registrar refused the request"};
+  }
+}
+
+}  // namespace
+
+Claimant::Claimant(SessionContext& context, const Digest& ticket_key)
+    : context_(context), ticket_key_(ticket_key) {
+  for (const CellSpec& spec : context.cell_map.get_cells()) {
+    set_membership(spec);
+  }
+}
+
+void Claimant::request_ticket(const RequestTicket& command, TimePoint now) {
+  if (Request* request = try_add_request(command.publisher, command.name, now)) {
+    request->epoch.start_nonce = context_.random();
+    set_target_level(*request, 0);
+  }
+}
+
+void Claimant::claim_stream(const ClaimStream& command, TimePoint now) {
+  const Result<Ticket> ticket = verify_ticket(command.ticket, command.name, ticket_key_);
+  if (!ticket) {
+    close_publisher({.publisher = command.publisher}, now);
+    report_closure({command.publisher, CloseReason::rejected, ticket.error().message}, now);
+  } else if (Request* request = try_add_request(command.publisher, command.name, now)) {
+    request->stage = Stage::claiming;
+    request->epoch = {ticket->generation, ticket->start_nonce, command.attempt, context_.random()};
+    set_target_level(*request, session_proto::PHASE_CLAIMED);
+  }
+}
+
+void Claimant::close_publisher(const ClosePublisher& command, TimePoint now) {
+  if (const auto publisher = publishers_.find(command.publisher); publisher != publishers_.end()) {
+    release_request(*publisher->second, command.ends_stream, now);
+  }
+}
+
+std::optional<Epoch> Claimant::find_leased_epoch(PublisherId publisher, TimePoint now) const {
+  const auto found = publishers_.find(publisher);
+  if (found == publishers_.end() || found->second->stage != Stage::accepted) {
+    return std::nullopt;
+  }
+  const Request& request = *found->second;
+  if (now >= request.cached_lease_expiry) {
+    request.cached_lease_expiry = std::max(
+        request.cached_lease_expiry, compute_quorum_expiry(request, session_proto::PHASE_CLAIMED));
+  }
+  if (now >= request.cached_lease_expiry) {
+    ++context_.counters.failed_lease_checks;
+    return std::nullopt;
+  }
+  return request.epoch;
+}
+
+Claimant::Request* Claimant::try_add_request(PublisherId publisher, const StreamName& name,
+                                             TimePoint now) {
+  if (publishers_.contains(publisher)) {
+    close_publisher({.publisher = publisher}, now);
+    report_closure({publisher, CloseReason::rejected, "the publisher already has a request"}, now);
+    return nullptr;
+  }
+  if (requests_.size() >= context_.config.max_request_count) {
+    ++context_.counters.overflows;
+    report_closure({publisher, CloseReason::unavailable,
+                    fmt::format("the edge has reached max_request_count ({})", requests_.size())},
+                   now);
+    return nullptr;
+  }
+  Cell& cell = cells_.at(context_.cell_map.get_home_cell(name).region);
+  const uint64_t id = next_request_id_++;
+  Request& request =
+      requests_[id] = {.id = id, .publisher = publisher, .name = name, .cell = &cell};
+  publishers_.emplace(publisher, &request);
+  cell.request_ids.insert(id);
+  cell.undecided_request_ids.insert(id);
+  cell.next_heartbeat = std::min(cell.next_heartbeat, now + context_.config.heartbeat_interval);
+  set_deadline(request, now + context_.config.quorum_timeout);
+  return &request;
+}
+
+void Claimant::erase_request(Request& request) {
+  const uint64_t id = request.id;
+  for (RegistrarChannel& channel : request.cell->channels) {
+    channel.remove_request(id);
+  }
+  request.cell->request_ids.erase(id);
+  request.cell->undecided_request_ids.erase(id);
+  deadlines_.erase({request.deadline, id});
+  requests_.erase(id);
+}
+
+void Claimant::set_target_level(Request& request, uint64_t level) {
+  request.target_level = level;
+  for (size_t index = 0; index < request.cell->channels.size(); ++index) {
+    if (!request.is_confirmed_by(index)) {
+      request.cell->channels[index].enqueue_request(request.id);
+    }
+  }
+  request.cell->needs_flush = true;
+}
+
+void Claimant::set_deadline(Request& request, TimePoint deadline) {
+  deadlines_.erase({request.deadline, request.id});
+  request.deadline = deadline;
+  deadlines_.emplace(deadline, request.id);
+}
+
+void Claimant::write_request(uint64_t request_id, session_proto::Request& output) const {
+  const Request& request = requests_.at(request_id);
+  output.set_id(request_id);
+  output.set_stream_name(request.name.get_text());
+  if (request.stage == Stage::reserving) {
+    output.mutable_reservation()->set_start_nonce(request.epoch.start_nonce);
+    output.mutable_reservation()->set_minimum_generation(request.target_level);
+  } else {
+    to_proto(request.epoch, output.mutable_claim()->mutable_epoch());
+    output.mutable_claim()->set_phase(static_cast<session_proto::Phase>(request.target_level));
+  }
+}
+
+void Claimant::set_membership(const CellSpec& spec) {
+  assert(!spec.members.empty() && spec.members.size() <= max_cell_size);
+  Cell& cell = cells_[spec.region];
+  std::vector<RegistrarChannel> channels;
+  std::vector<std::optional<size_t>> old_indexes;
+  for (const NodeId member : spec.members) {
+    const auto old = std::ranges::find(cell.channels, member, &RegistrarChannel::get_registrar);
+    const bool is_retained = old != cell.channels.end();
+    channels.push_back(is_retained ? *old : RegistrarChannel(context_, member));
+    old_indexes.push_back(is_retained ? std::optional<size_t>(old - cell.channels.begin())
+                                      : std::nullopt);
+  }
+  cell.spec = spec;
+  cell.channels = std::move(channels);
+  for (const uint64_t id : cell.request_ids) {
+    Request& request = requests_.at(id);
+    const auto old_levels = std::exchange(request.levels, {});
+    for (size_t index = 0; index < old_indexes.size(); ++index) {
+      request.levels[index] = old_indexes[index] ? old_levels[*old_indexes[index]] : 0;
+    }
+    set_target_level(request, request.target_level);
+  }
+}
+
+TimePoint Claimant::compute_quorum_expiry(const Request& request, uint64_t level) {
+  const Cell& cell = *request.cell;
+  std::array<TimePoint, max_cell_size> expiries;
+  for (size_t index = 0; index < max_cell_size; ++index) {
+    expiries[index] =
+        request.levels[index] >= level ? cell.channels[index].get_lease_expiry() : TimePoint::min();
+  }
+  std::ranges::sort(expiries, std::greater{});
+  return expiries[get_quorum_size(cell.spec) - 1];
+}
+
+void Claimant::handle_renewal(const std::string& region, NodeId source,
+                              const session_proto::Renewal& renewal, TimePoint now) {
+  Cell& cell = cells_.at(region);
+  const auto channel = std::ranges::find(cell.channels, source, &RegistrarChannel::get_registrar);
+  if (channel == cell.channels.end() || BootId{renewal.edge_boot_id()} != context_.boot_id) {
+    return;
+  }
+  const size_t member_index = channel - cell.channels.begin();
+  if (!channel->has_grant(renewal.grant())) {
+    if (!channel->try_switch_grant(renewal, next_request_id_)) {
+      return;
+    }
+    for (const uint64_t id : cell.request_ids) {
+      if (std::exchange(requests_.at(id).levels[member_index], 0) != 0) {
+        channel->enqueue_request(id);
+      }
+    }
+  }
+  cell.needs_flush = true;
+
+  const bool had_lease = channel->get_lease_expiry() > now;
+  channel->apply_renewal(renewal, [&](const auto& revocation) { handle_refusal(revocation, now); });
+  for (const session_proto::Refusal& refusal : renewal.refusals()) {
+    handle_refusal(refusal, now);
+  }
+  for (const session_proto::Answer& answer : renewal.answers()) {
+    handle_answer(cell, member_index, answer, now);
+  }
+  if (!had_lease && channel->get_lease_expiry() > now) {
+    // Deciding a request removes it from the set.
+    for (const uint64_t id : absl::btree_set<uint64_t>(cell.undecided_request_ids)) {
+      try_decide_request(requests_.at(id), now);
+    }
+  }
+}
+
+void Claimant::handle_answer(Cell& cell, size_t member_index, const session_proto::Answer& answer,
+                             TimePoint now) {
+  const auto found = requests_.find(answer.request_id());
+  if (found == requests_.end() || found->second.cell != &cell) {
+    return;
+  }
+  Request& request = found->second;
+  request.levels[member_index] = std::max(request.levels[member_index], answer.level());
+  if (request.is_confirmed_by(member_index)) {
+    cell.channels[member_index].remove_request(request.id);
+  }
+  if (request.stage == Stage::releasing) {
+    const auto levels = std::span(request.levels).first(cell.channels.size());
+    if (std::ranges::min(levels) >= request.target_level) {
+      erase_request(request);
+    }
+  } else if (request.stage != Stage::accepted) {
+    try_decide_request(request, now);
+  }
+}
+
+void Claimant::try_decide_request(Request& request, TimePoint now) {
+  if (compute_quorum_expiry(request, 1) <= now) {
+    return;
+  }
+  if (request.stage == Stage::claiming) {
+    request.stage = Stage::accepted;
+    request.cached_lease_expiry = compute_quorum_expiry(request, session_proto::PHASE_CLAIMED);
+    request.cell->undecided_request_ids.erase(request.id);
+    set_target_level(request, session_proto::PHASE_LIVE);
+    ++context_.counters.accepted_claims;
+    context_.listener.handle_claim_accepted(request.publisher, request.epoch, now);
+    return;
+  }
+  // A ticket needs its generation reserved at a quorum, so that every later ticket is higher.
+  // When the first answers agree, they are that quorum, and no second round trip is needed.
+  const uint64_t generation =
+      request.target_level != 0 ? request.target_level : std::ranges::max(request.levels);
+  if (compute_quorum_expiry(request, generation) > now) {
+    TicketIssued event{request.publisher, encode_ticket({generation, request.epoch.start_nonce},
+                                                        request.name, ticket_key_)};
+    release_request(request, false, now);
+    ++context_.counters.issued_tickets;
+    context_.listener.handle_ticket_issued(std::move(event), now);
+  } else if (request.target_level == 0) {
+    set_target_level(request, generation);
+  }
+}
+
+void Claimant::handle_refusal(const session_proto::Refusal& refusal, TimePoint now) {
+  const auto found = requests_.find(refusal.request_id());
+  if (found == requests_.end() || found->second.stage == Stage::releasing) {
+    return;
+  }
+  const auto [reason, detail] = describe_refusal(refusal.reason());
+  const PublisherId publisher = found->second.publisher;
+  release_request(found->second, false, now);
+  report_closure({publisher, reason, detail}, now);
+}
+
+void Claimant::handle_deadline(Request& request, TimePoint now) {
+  if (request.stage == Stage::releasing) {
+    erase_request(request);
+    return;
+  }
+  if (request.stage == Stage::accepted) {
+    request.cached_lease_expiry = std::max(
+        request.cached_lease_expiry, compute_quorum_expiry(request, session_proto::PHASE_CLAIMED));
+    const TimePoint deadline = request.cached_lease_expiry + context_.config.quorum_timeout;
+    if (deadline > now) {
+      set_deadline(request, deadline);
+      return;
+    }
+  }
+  PublisherClosed event{
+      request.publisher, CloseReason::unavailable,
+      fmt::format("no quorum of the registrars of region \"{}\" answered for {} s",
+                  request.cell->spec.region, to_seconds(context_.config.quorum_timeout))};
+  release_request(request, false, now);
+  report_closure(std::move(event), now);
+}
+
+void Claimant::release_request(Request& request, bool ends_stream, TimePoint now) {
+  publishers_.erase(request.publisher);
+  if (request.stage == Stage::reserving) {
+    erase_request(request);
+    return;
+  }
+  request.stage = Stage::releasing;
+  request.cell->undecided_request_ids.erase(request.id);
+  set_target_level(request,
+                   ends_stream ? session_proto::PHASE_ENDED : session_proto::PHASE_RELEASED);
+  set_deadline(request, now + context_.config.release_timeout);
+}
+
+void Claimant::report_closure(PublisherClosed event, TimePoint now) {
+  SessionCounters& counters = context_.counters;
+  counters.superseded_publishers += event.reason == CloseReason::superseded ? 1 : 0;
+  counters.unavailable_publishers += event.reason == CloseReason::unavailable ? 1 : 0;
+  counters.rejected_publishers += event.reason == CloseReason::rejected ? 1 : 0;
+  context_.listener.handle_publisher_closed(std::move(event), now);
+}
+
+void Claimant::advance_time(TimePoint now) {
+  while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
+    handle_deadline(requests_.at(deadlines_.begin()->second), now);
+  }
+  for (auto& [region, cell] : cells_) {
+    if (cell.request_ids.empty()) {
+      cell.next_heartbeat = never;
+    }
+    const bool is_heartbeat_due = cell.next_heartbeat <= now;
+    if (is_heartbeat_due) {
+      cell.next_heartbeat = now + context_.config.heartbeat_interval;
+    }
+    if (std::exchange(cell.needs_flush, false) || is_heartbeat_due) {
+      for (RegistrarChannel& channel : cell.channels) {
+        channel.flush_heartbeats(
+            cell.spec, is_heartbeat_due,
+            [this](uint64_t id, session_proto::Request& output) { write_request(id, output); },
+            now);
+      }
+    }
+  }
+}
+
+TimePoint Claimant::get_next_wakeup() const {
+  TimePoint wakeup = deadlines_.empty() ? never : deadlines_.begin()->first;
+  for (const auto& [region, cell] : cells_) {
+    wakeup = std::min(wakeup, cell.needs_flush ? immediately : cell.next_heartbeat);
+  }
+  return wakeup;
+}
+
+}  // namespace zephyr

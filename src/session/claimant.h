@@ -1,0 +1,95 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <map>
+
+#include "session/registrar_channel.h"
+#include "session/ticket.h"
+
+namespace zephyr {
+
+/// The edge's side of the protocol: collects quorums for tickets and claims, and checks leases.
+class Claimant {
+ public:
+  Claimant(SessionContext& context, const Digest& ticket_key);
+
+  void request_ticket(const RequestTicket& command, TimePoint now);
+  void claim_stream(const ClaimStream& command, TimePoint now);
+  void close_publisher(const ClosePublisher& command, TimePoint now);
+  [[nodiscard]] std::optional<Epoch> find_leased_epoch(PublisherId publisher, TimePoint now) const;
+
+  /// Keeps the votes and leases of the members that stay.
+  void set_membership(const CellSpec& spec);
+  void handle_renewal(const std::string& region, NodeId source,
+                      const session_proto::Renewal& renewal, TimePoint now);
+
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+  [[nodiscard]] size_t get_request_count() const { return requests_.size(); }
+
+ private:
+  struct Cell {
+    CellSpec spec;
+    /// Parallel to `spec.members`.
+    std::vector<RegistrarChannel> channels;
+    absl::btree_set<uint64_t> request_ids;
+    /// The tickets and claims that have no quorum yet.
+    absl::btree_set<uint64_t> undecided_request_ids;
+    TimePoint next_heartbeat = never;
+    bool needs_flush = false;
+  };
+
+  enum class Stage : uint8_t { reserving, claiming, accepted, releasing };
+
+  struct Request {
+    Stage stage = Stage::reserving;
+    /// Until this time a quorum's leases are known to hold.
+    mutable TimePoint cached_lease_expiry = TimePoint::min();
+    /// While reserving, only `start_nonce` is set.
+    Epoch epoch;
+    uint64_t id = 0;
+    PublisherId publisher{};
+    StreamName name;
+    Cell* cell = nullptr;
+    /// The level that each member should confirm: a generation while reserving (0 until a quorum
+    /// has answered), and a `session_proto::Phase` afterwards.
+    uint64_t target_level = 0;
+    /// What each member has confirmed under its current grant; 0 for nothing.
+    std::array<uint64_t, max_cell_size> levels{};
+    TimePoint deadline;
+
+    [[nodiscard]] bool is_confirmed_by(size_t member_index) const {
+      return levels[member_index] >= std::max<uint64_t>(target_level, 1);
+    }
+  };
+
+  Request* try_add_request(PublisherId publisher, const StreamName& name, TimePoint now);
+  void erase_request(Request& request);
+  void set_target_level(Request& request, uint64_t level);
+  void set_deadline(Request& request, TimePoint deadline);
+  void write_request(uint64_t request_id, session_proto::Request& output) const;
+
+  /// When the leases of the last quorum that confirmed `level` expire.
+  static TimePoint compute_quorum_expiry(const Request& request, uint64_t level);
+  void handle_answer(Cell& cell, size_t member_index, const session_proto::Answer& answer,
+                     TimePoint now);
+  void handle_refusal(const session_proto::Refusal& refusal, TimePoint now);
+  void handle_deadline(Request& request, TimePoint now);
+  void try_decide_request(Request& request, TimePoint now);
+  void release_request(Request& request, bool ends_stream, TimePoint now);
+  void report_closure(PublisherClosed event, TimePoint now);
+
+  SessionContext& context_;
+  Digest ticket_key_;
+  std::map<std::string, Cell, std::less<>> cells_;
+  std::map<uint64_t, Request> requests_;
+  /// The requests that are not releasing.
+  absl::flat_hash_map<PublisherId, Request*> publishers_;
+  absl::btree_set<std::pair<TimePoint, uint64_t>> deadlines_;
+  uint64_t next_request_id_ = 1;
+};
+
+}  // namespace zephyr

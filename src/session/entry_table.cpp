@@ -1,0 +1,106 @@
+#include "session/entry_table.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+namespace zephyr {
+namespace {
+
+constexpr Duration commit_retry_delay = 250ms;
+/// Bounds the time that the core thread spends serializing one commit.
+constexpr size_t max_commit_size = 8192;
+
+}  // namespace
+
+void to_proto(const RegistrarEntry& entry, session_proto::Entry* output) {
+  output->set_stream_name(entry.name.get_text());
+  to_proto(entry.record, output->mutable_record());
+  output->set_reserved_generation(entry.reserved_generation);
+}
+
+Result<RegistrarEntry> parse_entry(const session_proto::Entry& input) {
+  Result<StreamName> name = StreamName::parse(input.stream_name());
+  if (!name) {
+    return std::unexpected(name.error());
+  }
+  return RegistrarEntry{std::move(*name), from_proto(input.record()), input.reserved_generation()};
+}
+
+EntryTable::EntryTable(SessionContext& context, KeyValueStore& store, const std::string& region,
+                       SyncCallback on_synced)
+    : context_(context),
+      store_(store),
+      key_prefix_(fmt::format("session/1/{}/", region)),
+      on_synced_(std::move(on_synced)) {
+  store.scan_prefix(key_prefix_,
+                    [this](std::string_view key, ByteSpan value) { load_entry(key, value); });
+}
+
+// Skipping a damaged entry is safe: recovery treats every disk as possibly incomplete.
+void EntryTable::load_entry(std::string_view key, ByteSpan value) {
+  uint64_t id = 0;
+  const auto message = parse_message<session_proto::Entry>(value);
+  if (message && absl::SimpleHexAtoi(std::string(key.substr(key_prefix_.size())), &id)) {
+    if (Result<RegistrarEntry> entry = parse_entry(*message)) {
+      entries_.emplace_hint(entries_.end(), StreamId{id}, std::move(*entry));
+      return;
+    }
+  }
+  ++context_.counters.invalid_entries;
+}
+
+RegistrarEntry* EntryTable::find_entry(StreamId stream) {
+  const auto entry = entries_.find(stream);
+  return entry == entries_.end() ? nullptr : &entry->second;
+}
+
+std::expected<RegistrarEntry*, session_proto::RefusalReason> EntryTable::find_or_add_entry(
+    const StreamName& name) {
+  if (RegistrarEntry* entry = find_entry(name.get_id())) {
+    if (entry->name != name) {
+      return std::unexpected(session_proto::REFUSAL_NAME_COLLISION);
+    }
+    return entry;
+  }
+  return &(entries_[name.get_id()] = {.name = name});
+}
+
+void EntryTable::advance_time(TimePoint now) {
+  if (get_next_wakeup() > now) {
+    return;
+  }
+  std::vector<KeyValueWrite> writes;
+  session_proto::Entry message;
+  while (!changed_.empty() && writes.size() < max_commit_size) {
+    const StreamId stream = changed_.extract(changed_.begin()).value();
+    committing_.insert(stream);
+    to_proto(entries_.at(stream), &message);
+    writes.push_back({fmt::format("{}{:016x}", key_prefix_, std::to_underlying(stream)),
+                      serialize_message(message)});
+  }
+  store_.commit_writes(std::move(writes), [this](const Result<void>& result, TimePoint end_time) {
+    handle_commit(result, end_time);
+  });
+}
+
+void EntryTable::handle_commit(const Result<void>& result, TimePoint now) {
+  const absl::btree_set<StreamId> streams = std::exchange(committing_, {});
+  const bool had_failed_commit = std::exchange(has_failed_commit_, !result);
+  if (!result) {
+    if (!had_failed_commit) {
+      spdlog::error("the registrar cannot store {} entries and withholds its votes for them: {}",
+                    streams.size(), result.error().message);
+    }
+    ++context_.counters.failed_commits;
+    changed_.insert(streams.begin(), streams.end());
+    next_commit_ = now + commit_retry_delay;
+    return;
+  }
+  for (const StreamId stream : streams) {
+    if (is_synced(stream)) {
+      on_synced_(stream);
+    }
+  }
+}
+
+}  // namespace zephyr

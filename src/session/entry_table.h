@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <map>
+
+#include "base/key_value_store.h"
+#include "session/session_context.h"
+
+namespace zephyr {
+
+/// What a registrar remembers of one stream name. Both numbers only rise.
+struct RegistrarEntry {
+  StreamName name;
+  StreamRecord record;
+  /// The highest generation promised to a ticket request.
+  uint64_t reserved_generation = 0;
+  /// The start nonce of the last ticket request; detects its retransmission. Not stored.
+  uint64_t last_start_nonce = 0;
+};
+
+void to_proto(const RegistrarEntry& entry, session_proto::Entry* output);
+Result<RegistrarEntry> parse_entry(const session_proto::Entry& input);
+
+/// A registrar's entries and their group commit: one commit is in flight at a time, and the next
+/// one takes everything that changed meanwhile. Entries are never deleted.
+class EntryTable {
+ public:
+  using SyncCallback = std::function<void(StreamId stream)>;
+
+  /// Loads the entries of `region`. `on_synced` is called for each entry that becomes synced.
+  EntryTable(SessionContext& context, KeyValueStore& store, const std::string& region,
+             SyncCallback on_synced);
+
+  [[nodiscard]] const std::map<StreamId, RegistrarEntry>& get_entries() const { return entries_; }
+  [[nodiscard]] RegistrarEntry* find_entry(StreamId stream);
+
+  /// Fails if another name has the same id.
+  std::expected<RegistrarEntry*, session_proto::RefusalReason> find_or_add_entry(
+      const StreamName& name);
+
+  /// Schedules the entry for the next commit.
+  void mark_changed(StreamId stream) { changed_.insert(stream); }
+
+  [[nodiscard]] bool is_synced(StreamId stream) const {
+    return !changed_.contains(stream) && !committing_.contains(stream);
+  }
+  [[nodiscard]] bool is_fully_synced() const { return changed_.empty() && committing_.empty(); }
+
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const {
+    return changed_.empty() || !committing_.empty() ? never : next_commit_;
+  }
+
+ private:
+  void load_entry(std::string_view key, ByteSpan value);
+  void handle_commit(const Result<void>& result, TimePoint now);
+
+  SessionContext& context_;
+  KeyValueStore& store_;
+  std::string key_prefix_;
+  SyncCallback on_synced_;
+  std::map<StreamId, RegistrarEntry> entries_;
+  absl::btree_set<StreamId> changed_;
+  absl::btree_set<StreamId> committing_;
+  TimePoint next_commit_ = immediately;
+  bool has_failed_commit_ = false;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,165 @@
+#include "session/lease_table.h"
+
+namespace zephyr {
+namespace {
+
+/// Two boots of every possible node.
+constexpr size_t max_lease_count = 2 * max_site_count * max_nodes_per_site;
+
+session_proto::Refusal make_refusal(uint64_t request_id, session_proto::RefusalReason reason) {
+  session_proto::Refusal refusal;
+  refusal.set_request_id(request_id);
+  refusal.set_reason(reason);
+  return refusal;
+}
+
+template <typename Item>
+void move_batch(std::deque<Item>& queue, size_t max_count,
+                google::protobuf::RepeatedPtrField<Item>& output) {
+  for (; !queue.empty() && std::cmp_less(output.size(), max_count); queue.pop_front()) {
+    output.Add(std::move(queue.front()));
+  }
+}
+
+}  // namespace
+
+bool LeaseTable::renew_lease(const EdgeId& edge, const session_proto::Heartbeat& heartbeat,
+                             TimePoint now) {
+  if (!leases_.contains(edge)) {
+    if (leases_.size() >= max_lease_count) {
+      ++context_.counters.overflows;
+      return false;
+    }
+    session_proto::Grant& grant = leases_[edge].grant;
+    grant.set_registrar_boot_id(std::to_underlying(context_.boot_id));
+    grant.set_number(++context_.grant_count);
+  } else if (leases_.at(edge).last_sequence == heartbeat.sequence()) {
+    return false;
+  }
+  Lease& lease = get_changed_lease(edge);
+  const SessionConfig& config = context_.config;
+  const Duration duration = std::min(Duration(heartbeat.lease_us()), config.max_lease);
+  lease.last_sequence = heartbeat.sequence();
+  lease.heartbeat_time_us = std::max(lease.heartbeat_time_us, heartbeat.send_time_us());
+  lease.edge_expiry_us =
+      std::max(lease.edge_expiry_us, heartbeat.send_time_us() + duration.count());
+  lease.expiry = std::max(lease.expiry,
+                          now + std::chrono::ceil<Duration>(duration * config.lease_wait_factor));
+  next_expiry_ = std::min(next_expiry_, lease.expiry + config.edge_timeout);
+  if (is_same_grant(lease.grant, heartbeat.grant())) {
+    lease.has_reclaimed |= heartbeat.has_reclaimed();
+    acknowledge_revocations(lease, heartbeat.applied_revocation_count());
+  }
+  return true;
+}
+
+LeaseTable::Lease& LeaseTable::get_changed_lease(const EdgeId& edge) {
+  changed_edges_.insert(edge);
+  return leases_.at(edge);
+}
+
+void LeaseTable::add_answer(const EdgeId& edge, uint64_t request_id, uint64_t level) {
+  session_proto::Answer& answer = get_changed_lease(edge).answers.emplace_back();
+  answer.set_request_id(request_id);
+  answer.set_level(level);
+}
+
+void LeaseTable::add_refusal(const EdgeId& edge, uint64_t request_id,
+                             session_proto::RefusalReason reason) {
+  get_changed_lease(edge).refusals.push_back(make_refusal(request_id, reason));
+}
+
+void LeaseTable::revoke_vote(const EdgeId& edge, uint64_t request_id, StreamId stream,
+                             session_proto::RefusalReason reason) {
+  Lease& lease = get_changed_lease(edge);
+  // Later renewals do not move the deadline, because they carry this revocation.
+  lease.revocations.push_back({make_refusal(request_id, reason), stream, lease.expiry});
+  ++blocker_counts_[stream];
+  next_expiry_ = std::min(next_expiry_, lease.expiry);
+  ++context_.counters.revocations;
+}
+
+void LeaseTable::acknowledge_revocations(Lease& lease, uint64_t applied_count) {
+  while (!lease.revocations.empty() && lease.first_revocation_index < applied_count) {
+    const StreamId stream = lease.revocations.front().stream;
+    lease.revocations.pop_front();
+    ++lease.first_revocation_index;
+    if (lease.expired_revocation_count > 0) {
+      --lease.expired_revocation_count;
+    } else {
+      remove_blocker(stream);
+    }
+  }
+}
+
+void LeaseTable::remove_blocker(StreamId stream) {
+  if (--blocker_counts_.at(stream) == 0) {
+    blocker_counts_.erase(stream);
+    callbacks_.on_unblocked(stream);
+  }
+}
+
+bool LeaseTable::have_edges_reclaimed(TimePoint now) const {
+  return std::ranges::all_of(leases_, [&](const auto& item) {
+    return item.second.has_reclaimed || item.second.expiry <= now;
+  });
+}
+
+void LeaseTable::expire_leases(TimePoint now) {
+  if (next_expiry_ > now) {
+    return;
+  }
+  next_expiry_ = never;
+  for (auto item = leases_.begin(); item != leases_.end();) {
+    Lease& lease = item->second;
+    while (lease.expired_revocation_count < lease.revocations.size()) {
+      const Revocation& revocation = lease.revocations[lease.expired_revocation_count];
+      if (revocation.deadline > now) {
+        next_expiry_ = std::min(next_expiry_, revocation.deadline);
+        break;
+      }
+      ++lease.expired_revocation_count;
+      ++context_.counters.expired_revocations;
+      remove_blocker(revocation.stream);
+    }
+    const TimePoint removal_time = lease.expiry + context_.config.edge_timeout;
+    if (removal_time <= now) {
+      callbacks_.on_edge_removed(item->first, now);
+      changed_edges_.erase(item->first);
+      item = leases_.erase(item);
+    } else {
+      next_expiry_ = std::min(next_expiry_, removal_time);
+      ++item;
+    }
+  }
+}
+
+void LeaseTable::flush_renewals(const CellSpec& cell, TimePoint now) {
+  for (const EdgeId& edge : std::exchange(changed_edges_, {})) {
+    Lease& lease = leases_.at(edge);
+    do {
+      send_renewal(cell, edge, lease, now);
+    } while (!lease.answers.empty() || !lease.refusals.empty());
+  }
+}
+
+void LeaseTable::send_renewal(const CellSpec& cell, const EdgeId& edge, Lease& lease,
+                              TimePoint now) {
+  const size_t batch_size = context_.config.max_batch_size;
+  session_proto::Message message;
+  session_proto::Renewal& renewal = *message.mutable_renewal();
+  renewal.set_edge_boot_id(std::to_underlying(edge.boot_id));
+  *renewal.mutable_grant() = lease.grant;
+  renewal.set_heartbeat_time_us(lease.heartbeat_time_us);
+  renewal.set_lease_expiry_us(lease.edge_expiry_us);
+  renewal.set_revocation_count(lease.first_revocation_index + lease.revocations.size());
+  renewal.set_first_revocation_index(lease.first_revocation_index);
+  for (size_t index = 0; index < std::min(lease.revocations.size(), batch_size); ++index) {
+    *renewal.add_revocations() = lease.revocations[index].refusal;
+  }
+  move_batch(lease.answers, batch_size, *renewal.mutable_answers());
+  move_batch(lease.refusals, batch_size, *renewal.mutable_refusals());
+  context_.send_message(edge.node, cell, message, now);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "session/session_context.h"
+
+namespace zephyr {
+
+/// One boot of an edge.
+struct EdgeId {
+  NodeId node;
+  BootId boot_id{};
+
+  auto operator<=>(const EdgeId&) const = default;
+};
+
+/// A registrar's leases to edges, their revocations, and the renewals that carry every reply.
+class LeaseTable {
+ public:
+  struct Callbacks {
+    /// Every revoked holder of the stream has acknowledged or has outlived its lease.
+    std::function<void(StreamId stream)> on_unblocked;
+    /// The edge's grant has been discarded; its lease expired `edge_timeout` ago.
+    std::function<void(const EdgeId& edge, TimePoint now)> on_edge_removed;
+  };
+
+  LeaseTable(SessionContext& context, Callbacks callbacks)
+      : context_(context), callbacks_(std::move(callbacks)) {}
+
+  /// Extends the edge's lease and applies its acknowledgement. Returns false if the heartbeat is a
+  /// copy of the previous one or the table is full; its requests are then ignored.
+  bool renew_lease(const EdgeId& edge, const session_proto::Heartbeat& heartbeat, TimePoint now);
+
+  /// In these three functions, `edge` is in the table.
+  void add_answer(const EdgeId& edge, uint64_t request_id, uint64_t level);
+  void add_refusal(const EdgeId& edge, uint64_t request_id, session_proto::RefusalReason reason);
+  /// Blocks `stream` until the edge acknowledges or the lease that it holds now expires.
+  void revoke_vote(const EdgeId& edge, uint64_t request_id, StreamId stream,
+                   session_proto::RefusalReason reason);
+
+  [[nodiscard]] bool is_blocked(StreamId stream) const { return blocker_counts_.contains(stream); }
+
+  /// Every edge with a current lease has had its earlier requests answered under its grant.
+  [[nodiscard]] bool have_edges_reclaimed(TimePoint now) const;
+
+  void expire_leases(TimePoint now);
+  void flush_renewals(const CellSpec& cell, TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const {
+    return changed_edges_.empty() ? next_expiry_ : immediately;
+  }
+
+ private:
+  struct Revocation {
+    session_proto::Refusal refusal;
+    StreamId stream{};
+    TimePoint deadline;
+  };
+
+  struct Lease {
+    session_proto::Grant grant;
+    /// On the local clock; includes the drift allowance.
+    TimePoint expiry = TimePoint::min();
+    /// On the edge's clock.
+    int64_t heartbeat_time_us = std::numeric_limits<int64_t>::min();
+    int64_t edge_expiry_us = std::numeric_limits<int64_t>::min();
+    uint64_t last_sequence = 0;
+    bool has_reclaimed = false;
+    /// Unacknowledged, in deadline order; at most one per vote.
+    std::deque<Revocation> revocations;
+    uint64_t first_revocation_index = 0;
+    /// The number of leading `revocations` whose deadline has passed.
+    size_t expired_revocation_count = 0;
+    std::deque<session_proto::Answer> answers;
+    std::deque<session_proto::Refusal> refusals;
+  };
+
+  Lease& get_changed_lease(const EdgeId& edge);
+  void acknowledge_revocations(Lease& lease, uint64_t applied_count);
+  void remove_blocker(StreamId stream);
+  void send_renewal(const CellSpec& cell, const EdgeId& edge, Lease& lease, TimePoint now);
+
+  SessionContext& context_;
+  Callbacks callbacks_;
+  std::map<EdgeId, Lease> leases_;
+  /// The edges that get a renewal with the next flush.
+  absl::btree_set<EdgeId> changed_edges_;
+  /// The number of revocations per stream that are neither acknowledged nor expired.
+  absl::flat_hash_map<StreamId, uint32_t> blocker_counts_;
+  TimePoint next_expiry_ = never;
+};
+
+}  // namespace zephyr

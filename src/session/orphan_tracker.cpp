@@ -1,0 +1,47 @@
+#include "session/orphan_tracker.h"
+
+namespace zephyr {
+namespace {
+
+/// Together these bound the reports of a registrar that has lost every edge to 4,096 per second.
+constexpr Duration scan_interval = 1s;
+constexpr size_t max_scan_size = 4096;
+
+}  // namespace
+
+void OrphanTracker::add_orphan(StreamId stream, TimePoint now) {
+  if (orphans_.empty()) {
+    next_scan_ = now + timeout_;
+  }
+  orphans_[stream] = {.deadline = now + timeout_};
+}
+
+size_t OrphanTracker::record_report(StreamId stream, NodeId reporter, TimePoint now) {
+  const auto orphan = orphans_.find(stream);
+  if (orphan == orphans_.end() || orphan->second.deadline > now) {
+    return 0;
+  }
+  auto& reporters = orphan->second.reporters;
+  if (std::ranges::find(reporters, reporter) == reporters.end()) {
+    reporters.push_back(reporter);
+  }
+  return reporters.size();
+}
+
+std::vector<StreamId> OrphanTracker::collect_expired_orphans(TimePoint now) {
+  std::vector<StreamId> streams;
+  if (get_next_wakeup() > now) {
+    return streams;
+  }
+  next_scan_ = now + scan_interval;
+  auto orphan = orphans_.lower_bound(scan_position_);
+  for (size_t count = 0; count < max_scan_size && orphan != orphans_.end(); ++count, ++orphan) {
+    if (orphan->second.deadline <= now) {
+      streams.push_back(orphan->first);
+    }
+  }
+  scan_position_ = orphan == orphans_.end() ? StreamId{} : orphan->first;
+  return streams;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "base/cell_map.h"
+
+namespace zephyr {
+
+/// Tracks the sessions that are not ended and have no holder at this registrar. One registrar
+/// cannot tell a dead edge from its own partition, so ending a session takes a quorum's reports.
+class OrphanTracker {
+ public:
+  explicit OrphanTracker(Duration timeout) : timeout_(timeout) {}
+
+  /// Starts the stream's timeout, or starts it again.
+  void add_orphan(StreamId stream, TimePoint now);
+  void remove_orphan(StreamId stream) { orphans_.erase(stream); }
+  [[nodiscard]] bool is_empty() const { return orphans_.empty(); }
+
+  /// Records that the timeout has passed at `reporter`. Returns the number of members that have
+  /// reported the stream, or 0 unless the timeout has also passed locally.
+  size_t record_report(StreamId stream, NodeId reporter, TimePoint now);
+
+  /// Examines the next part of the table, if due, and returns the streams past their timeout.
+  std::vector<StreamId> collect_expired_orphans(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const { return orphans_.empty() ? never : next_scan_; }
+
+ private:
+  struct Orphan {
+    TimePoint deadline;
+    absl::InlinedVector<NodeId, max_cell_size> reporters;
+  };
+
+  Duration timeout_;
+  absl::btree_map<StreamId, Orphan> orphans_;
+  StreamId scan_position_{};
+  TimePoint next_scan_;
+};
+
+}  // namespace zephyr

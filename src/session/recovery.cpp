@@ -1,0 +1,73 @@
+#include "session/recovery.h"
+
+namespace zephyr {
+namespace {
+
+/// Before a peer that was unrecovered is asked for all of its entries again.
+constexpr Duration refetch_delay = 500ms;
+
+}  // namespace
+
+Recovery::Recovery(SessionContext& context, CellSpec cell, TimePoint start_time)
+    : context_(context), cell_(std::move(cell)), start_time_(start_time), nonce_(context.random()) {
+  for (const NodeId member : cell_.members) {
+    if (member != context.view.get_local_node()) {
+      peers_.push_back({.node = member, .next_request = start_time});
+    }
+  }
+}
+
+bool Recovery::accept_reply(NodeId source, const session_proto::StateReply& reply, TimePoint now) {
+  const auto peer = std::ranges::find(peers_, source, &Peer::node);
+  if (peer == peers_.end() || reply.request().nonce() != nonce_ ||
+      reply.request().first_stream() != peer->next_stream || peer->has_sent_recovered_state) {
+    return false;
+  }
+  peer->next_request = now;
+  if (peer->next_stream == 0) {
+    peer->boot_id = reply.boot_id();
+    peer->is_recovered = reply.is_recovered();
+  } else if (peer->boot_id != reply.boot_id() || (peer->is_recovered && !reply.is_recovered())) {
+    peer->next_stream = 0;
+    return false;
+  }
+  peer->next_stream = reply.next_stream();
+  if (reply.is_last_page()) {
+    peer->next_stream = 0;
+    peer->has_sent_state = true;
+    peer->has_sent_recovered_state = peer->is_recovered;
+    peer->next_request = peer->is_recovered ? never : now + refetch_delay;
+  }
+  return true;
+}
+
+bool Recovery::is_complete() const {
+  const auto recovered_count = std::ranges::count_if(peers_, &Peer::has_sent_recovered_state);
+  return has_started_ && (std::cmp_greater_equal(recovered_count, get_quorum_size(cell_)) ||
+                          std::ranges::all_of(peers_, &Peer::has_sent_state));
+}
+
+void Recovery::advance_time(TimePoint now) {
+  has_started_ = now >= start_time_;
+  for (Peer& peer : peers_) {
+    if (peer.next_request > now) {
+      continue;
+    }
+    const Duration delay = context_.view.find_path_delay(peer.node.site).value_or(0ms);
+    peer.next_request = now + 2 * delay + context_.config.heartbeat_interval;
+    session_proto::Message message;
+    message.mutable_state_request()->set_nonce(nonce_);
+    message.mutable_state_request()->set_first_stream(peer.next_stream);
+    context_.send_message(peer.node, cell_, message, now);
+  }
+}
+
+TimePoint Recovery::get_next_wakeup() const {
+  TimePoint wakeup = has_started_ ? never : start_time_;
+  for (const Peer& peer : peers_) {
+    wakeup = std::min(wakeup, peer.next_request);
+  }
+  return wakeup;
+}
+
+}  // namespace zephyr

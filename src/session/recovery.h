@@ -1,0 +1,43 @@
+#pragma once
+
+#include "session/session_context.h"
+
+namespace zephyr {
+
+/// Fetches the other members' entries for a registrar that has booted or joined its cell.
+class Recovery {
+ public:
+  /// Sends nothing before `start_time`, the end of the registrar's silence.
+  Recovery(SessionContext& context, CellSpec cell, TimePoint start_time);
+
+  /// Returns true if `reply` is the page that `source` was asked for; the caller merges it.
+  bool accept_reply(NodeId source, const session_proto::StateReply& reply, TimePoint now);
+
+  /// The silence is over, and every page has arrived from a quorum of recovered other members, or
+  /// from all other members.
+  [[nodiscard]] bool is_complete() const;
+
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+
+ private:
+  struct Peer {
+    NodeId node;
+    TimePoint next_request;
+    uint64_t next_stream = 0;
+    /// The peer's boot and state at the first page. A change restarts the transfer.
+    uint64_t boot_id = 0;
+    bool is_recovered = false;
+    bool has_sent_state = false;
+    bool has_sent_recovered_state = false;
+  };
+
+  SessionContext& context_;
+  CellSpec cell_;
+  TimePoint start_time_;
+  bool has_started_ = false;
+  uint64_t nonce_;
+  std::vector<Peer> peers_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,340 @@
+#include "session/registrar.h"
+
+#include <spdlog/spdlog.h>
+
+namespace zephyr {
+
+Registrar::Registrar(SessionContext& context, KeyValueStore& store, const CellSpec& cell,
+                     TimePoint now)
+    : context_(context),
+      table_(context, store, cell.region, [this](StreamId stream) { answer_requests(stream); }),
+      leases_(context, {.on_unblocked = [this](StreamId stream) { answer_requests(stream); },
+                        .on_edge_removed = [this](const EdgeId& edge,
+                                                  TimePoint time) { remove_edge(edge, time); }}),
+      orphans_(context.config.orphan_timeout) {
+  set_membership(cell, now);
+}
+
+void Registrar::set_membership(const CellSpec& cell, TimePoint now) {
+  const bool was_voting = is_voting();
+  cell_ = cell;
+  is_member_ = is_cell_member(cell, context_.view.get_local_node());
+  silence_end_ = now + context_.config.boot_silence;
+  if (is_member_ && !was_voting) {
+    recovery_.emplace(context_, cell_, silence_end_);
+  } else {
+    recovery_.reset();
+  }
+}
+
+void Registrar::handle_message(NodeId source, const session_proto::Message& message,
+                               TimePoint now) {
+  const bool is_outdated = message.cell().version() < cell_.version;
+  if (message.has_heartbeat() && is_voting()) {
+    const EdgeId edge{source, BootId{message.heartbeat().edge_boot_id()}};
+    if (leases_.renew_lease(edge, message.heartbeat(), now)) {
+      for (const session_proto::Request& request : message.heartbeat().requests()) {
+        handle_request(edge, request, now);
+      }
+    }
+  } else if (is_outdated) {
+    session_proto::Message announcement;
+    context_.send_message(source, cell_, announcement, now);
+  } else if (!is_member_ || !is_cell_member(cell_, source)) {
+    return;
+  } else if (message.has_state_request() && now >= silence_end_) {
+    send_state(source, message.state_request(), now);
+  } else if (message.has_state_reply() && recovery_ &&
+             recovery_->accept_reply(source, message.state_reply(), now)) {
+    for (const session_proto::Entry& entry : message.state_reply().entries()) {
+      merge_entry(entry, now);
+    }
+  } else if (message.has_orphans() && is_voting()) {
+    handle_orphans(source, message.orphans(), now);
+  } else if (message.has_updates() && is_voting()) {
+    for (const session_proto::Entry& entry : message.updates().entries()) {
+      merge_entry(entry, now);
+    }
+  }
+}
+
+void Registrar::handle_request(const EdgeId& edge, const session_proto::Request& request,
+                               TimePoint now) {
+  const Result<StreamName> name = StreamName::parse(request.stream_name());
+  if (!name || !(request.has_reservation() || request.has_claim())) {
+    ++context_.counters.invalid_messages;
+    return;
+  }
+  if (context_.cell_map.get_home_cell(*name).region != cell_.region) {
+    leases_.add_refusal(edge, request.id(), session_proto::REFUSAL_WRONG_CELL);
+    return;
+  }
+  if (get_entry_count() >= context_.config.max_stream_count && !table_.find_entry(name->get_id())) {
+    ++context_.counters.overflows;
+    leases_.add_refusal(edge, request.id(), session_proto::REFUSAL_TABLE_FULL);
+    return;
+  }
+  const auto entry = table_.find_or_add_entry(*name);
+  if (!entry) {
+    leases_.add_refusal(edge, request.id(), entry.error());
+  } else if (request.has_reservation()) {
+    handle_reservation({edge, request.id()}, **entry, request.reservation());
+  } else {
+    handle_claim({edge, request.id()}, **entry, request.claim(), now);
+  }
+}
+
+void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& entry,
+                                   const session_proto::Reservation& reservation) {
+  if (reservations_.size() >= context_.config.max_request_count) {
+    ++context_.counters.overflows;
+    return;
+  }
+  uint64_t generation = reservation.minimum_generation();
+  if (generation == 0 && entry.last_start_nonce != reservation.start_nonce()) {
+    generation = std::max(entry.reserved_generation, entry.record.epoch.generation) + 1;
+    entry.last_start_nonce = reservation.start_nonce();
+  }
+  const StreamId stream = entry.name.get_id();
+  if (generation > entry.reserved_generation) {
+    entry.reserved_generation = generation;
+    table_.mark_changed(stream);
+  }
+  reservations_.emplace(stream, requester);
+  answer_requests(stream);
+}
+
+void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
+                             const session_proto::Claim& claim, TimePoint now) {
+  const StreamId stream = entry.name.get_id();
+  const Epoch epoch = from_proto(claim.epoch());
+  const NodeId ingest_node = requester.edge.node;
+  if (claim.phase() >= session_proto::PHASE_RELEASED) {
+    const auto holder = holders_.find(stream);
+    if (holder != holders_.end() && holder->second.requester == requester) {
+      holders_.erase(holder);
+      orphans_.add_orphan(stream, now);
+    }
+    if (claim.phase() == session_proto::PHASE_ENDED) {
+      merge_record(entry, {epoch, StreamState::ended, ingest_node}, now);
+    }
+    leases_.add_answer(requester.edge, requester.request_id, claim.phase());
+    return;
+  }
+  if (epoch < entry.record.epoch) {
+    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_SUPERSEDED);
+    return;
+  }
+  if (epoch == entry.record.epoch && entry.record.state == StreamState::ended) {
+    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_ENDED);
+    return;
+  }
+  const bool is_live = claim.phase() == session_proto::PHASE_LIVE;
+  merge_record(entry, {epoch, is_live ? StreamState::live : StreamState::claimed, ingest_node},
+               now);
+  SessionHolder& holder = holders_.try_emplace(stream, SessionHolder{requester}).first->second;
+  holder.phase = std::max(holder.phase, claim.phase());
+  orphans_.remove_orphan(stream);
+  answer_requests(stream);
+}
+
+void Registrar::answer_requests(StreamId stream) {
+  if (!table_.is_synced(stream)) {
+    return;
+  }
+  auto reservation = reservations_.lower_bound(std::pair{stream, Requester{}});
+  while (reservation != reservations_.end() && reservation->first == stream) {
+    leases_.add_answer(reservation->second.edge, reservation->second.request_id,
+                       table_.find_entry(stream)->reserved_generation);
+    reservation = reservations_.erase(reservation);
+  }
+  const auto found = holders_.find(stream);
+  if (found != holders_.end() && !leases_.is_blocked(stream)) {
+    SessionHolder& holder = found->second;
+    holder.has_vote = true;
+    leases_.add_answer(holder.requester.edge, holder.requester.request_id, holder.phase);
+  }
+}
+
+void Registrar::merge_record(RegistrarEntry& entry, const StreamRecord& record, TimePoint now) {
+  if (record <= entry.record) {
+    return;
+  }
+  const StreamId stream = entry.name.get_id();
+  const bool is_new_epoch = record.epoch != entry.record.epoch;
+  entry.record = record;
+  // The step from CLAIMED to LIVE is not stored: the holder repeats it after a reboot.
+  if (is_new_epoch || record.state == StreamState::ended) {
+    table_.mark_changed(stream);
+    if (const auto holder = holders_.extract(stream)) {
+      const auto& [edge, request_id] = holder.mapped().requester;
+      const session_proto::RefusalReason reason =
+          is_new_epoch ? session_proto::REFUSAL_SUPERSEDED : session_proto::REFUSAL_ENDED;
+      if (holder.mapped().has_vote) {
+        leases_.revoke_vote(edge, request_id, stream, reason);
+      } else {
+        leases_.add_refusal(edge, request_id, reason);
+      }
+    }
+    if (record.state == StreamState::ended) {
+      orphans_.remove_orphan(stream);
+    } else {
+      orphans_.add_orphan(stream, now);
+    }
+  }
+  context_.listener.handle_record_change(entry.name, record, now);
+}
+
+RegistrarEntry* Registrar::merge_entry(const session_proto::Entry& input, TimePoint now) {
+  const Result<RegistrarEntry> remote = parse_entry(input);
+  RegistrarEntry* entry =
+      remote ? table_.find_or_add_entry(remote->name).value_or(nullptr) : nullptr;
+  if (entry == nullptr) {
+    ++context_.counters.invalid_entries;
+    return nullptr;
+  }
+  if (remote->reserved_generation > entry->reserved_generation) {
+    entry->reserved_generation = remote->reserved_generation;
+    table_.mark_changed(entry->name.get_id());
+  }
+  merge_record(*entry, remote->record, now);
+  return entry;
+}
+
+void Registrar::remove_edge(const EdgeId& edge, TimePoint now) {
+  absl::erase_if(reservations_, [&](const auto& item) { return item.second.edge == edge; });
+  for (auto holder = holders_.begin(); holder != holders_.end();) {
+    if (holder->second.requester.edge == edge) {
+      orphans_.add_orphan(holder->first, now);
+      holder = holders_.erase(holder);
+    } else {
+      ++holder;
+    }
+  }
+}
+
+void Registrar::send_state(NodeId destination, const session_proto::StateRequest& request,
+                           TimePoint now) {
+  session_proto::Message message;
+  session_proto::StateReply& reply = *message.mutable_state_reply();
+  *reply.mutable_request() = request;
+  reply.set_boot_id(std::to_underlying(context_.boot_id));
+  reply.set_is_recovered(is_recovered());
+  const auto& entries = table_.get_entries();
+  auto entry = entries.lower_bound(StreamId{request.first_stream()});
+  for (size_t size = 0; entry != entries.end() && size < context_.config.max_page_bytes; ++entry) {
+    session_proto::Entry* output = reply.add_entries();
+    to_proto(entry->second, output);
+    size += output->ByteSizeLong();
+  }
+  reply.set_is_last_page(entry == entries.end());
+  if (entry != entries.end()) {
+    reply.set_next_stream(std::to_underlying(entry->first));
+  }
+  context_.send_message(destination, cell_, message, now);
+}
+
+void Registrar::finish_recovery(TimePoint now) {
+  recovery_.reset();
+  for (const auto& [stream, entry] : table_.get_entries()) {
+    const StreamState state = entry.record.state;
+    if ((state == StreamState::claimed || state == StreamState::live) &&
+        !holders_.contains(stream)) {
+      orphans_.add_orphan(stream, now);
+    }
+  }
+  // Every edge that holds a session sends a heartbeat within one lease.
+  next_readiness_check_ = orphans_.is_empty() ? never : now + context_.config.max_lease;
+  spdlog::info("the registrar of region \"{}\" has recovered with {} streams", cell_.region,
+               get_entry_count());
+}
+
+void Registrar::handle_orphans(NodeId source, const session_proto::EntryList& orphans,
+                               TimePoint now) {
+  session_proto::Message message;
+  for (const session_proto::Entry& input : orphans.entries()) {
+    RegistrarEntry* entry = merge_entry(input, now);
+    if (entry != nullptr &&
+        (entry->record > from_proto(input.record()) || try_end_orphan(*entry, source, now))) {
+      to_proto(*entry, message.mutable_updates()->add_entries());
+    }
+  }
+  send_to_peers(message, now);
+}
+
+bool Registrar::try_end_orphan(RegistrarEntry& entry, NodeId reporter, TimePoint now) {
+  const StreamId stream = entry.name.get_id();
+  orphans_.record_report(stream, context_.view.get_local_node(), now);
+  if (orphans_.record_report(stream, reporter, now) < get_quorum_size(cell_)) {
+    return false;
+  }
+  merge_record(entry, {entry.record.epoch, StreamState::ended, entry.record.ingest_node}, now);
+  ++context_.counters.ended_orphans;
+  return true;
+}
+
+void Registrar::report_orphans(TimePoint now) {
+  session_proto::Message message;
+  for (const StreamId stream : orphans_.collect_expired_orphans(now)) {
+    RegistrarEntry& entry = *table_.find_entry(stream);
+    try_end_orphan(entry, context_.view.get_local_node(), now);
+    to_proto(entry, message.mutable_orphans()->add_entries());
+    if (std::cmp_equal(message.orphans().entries_size(), context_.config.max_batch_size)) {
+      send_to_peers(message, now);
+    }
+  }
+  send_to_peers(message, now);
+}
+
+void Registrar::send_to_peers(session_proto::Message& message, TimePoint now) {
+  if (message.body_case() == session_proto::Message::BODY_NOT_SET) {
+    return;
+  }
+  for (const NodeId member : cell_.members) {
+    if (member != context_.view.get_local_node()) {
+      context_.send_message(member, cell_, message, now);
+    }
+  }
+  message.clear_body();
+}
+
+std::optional<StreamRecord> Registrar::find_record(StreamId stream) const {
+  const auto entry = table_.get_entries().find(stream);
+  if (entry == table_.get_entries().end() || entry->second.record.state == StreamState::unknown) {
+    return std::nullopt;
+  }
+  return entry->second.record;
+}
+
+void Registrar::advance_time(TimePoint now) {
+  if (recovery_) {
+    recovery_->advance_time(now);
+    if (recovery_->is_complete() && table_.is_fully_synced()) {
+      finish_recovery(now);
+    }
+  }
+  if (next_readiness_check_ <= now) {
+    next_readiness_check_ =
+        leases_.have_edges_reclaimed(now) ? never : now + context_.config.heartbeat_interval;
+  }
+  if (is_voting()) {
+    report_orphans(now);
+  }
+  leases_.expire_leases(now);
+  leases_.flush_renewals(cell_, now);
+  table_.advance_time(now);
+}
+
+TimePoint Registrar::get_next_wakeup() const {
+  TimePoint wakeup =
+      std::min({table_.get_next_wakeup(), leases_.get_next_wakeup(), next_readiness_check_});
+  if (recovery_) {
+    const bool can_finish = recovery_->is_complete() && table_.is_fully_synced();
+    wakeup = std::min(wakeup, can_finish ? immediately : recovery_->get_next_wakeup());
+  } else if (is_member_) {
+    wakeup = std::min(wakeup, orphans_.get_next_wakeup());
+  }
+  return wakeup;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "session/entry_table.h"
+#include "session/lease_table.h"
+#include "session/orphan_tracker.h"
+#include "session/recovery.h"
+
+namespace zephyr {
+
+/// One request of one edge.
+struct Requester {
+  EdgeId edge;
+  uint64_t request_id = 0;
+
+  auto operator<=>(const Requester&) const = default;
+};
+
+/// The claimant of a stream's highest epoch.
+struct SessionHolder {
+  Requester requester;
+  session_proto::Phase phase = session_proto::PHASE_CLAIMED;
+  bool has_vote = false;
+};
+
+/// This node's part in one cell: a max-register per stream whose votes are backed by leases. On a
+/// node that is not a member, it only tells outdated senders the current membership.
+class Registrar {
+ public:
+  Registrar(SessionContext& context, KeyValueStore& store, const CellSpec& cell, TimePoint now);
+  Registrar(const Registrar&) = delete;
+  Registrar& operator=(const Registrar&) = delete;
+
+  [[nodiscard]] const CellSpec& get_cell() const { return cell_; }
+  void set_membership(const CellSpec& cell, TimePoint now);
+
+  /// Handles every message of the cell but renewals.
+  void handle_message(NodeId source, const session_proto::Message& message, TimePoint now);
+
+  [[nodiscard]] std::optional<StreamRecord> find_record(StreamId stream) const;
+  [[nodiscard]] size_t get_entry_count() const { return table_.get_entries().size(); }
+  [[nodiscard]] bool is_recovered() const { return !recovery_; }
+  [[nodiscard]] bool is_ready() const { return !recovery_ && next_readiness_check_ == never; }
+
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+
+ private:
+  [[nodiscard]] bool is_voting() const { return is_member_ && !recovery_; }
+
+  void handle_request(const EdgeId& edge, const session_proto::Request& request, TimePoint now);
+  void handle_reservation(const Requester& requester, RegistrarEntry& entry,
+                          const session_proto::Reservation& reservation);
+  void handle_claim(const Requester& requester, RegistrarEntry& entry,
+                    const session_proto::Claim& claim, TimePoint now);
+  /// Sends the vote and the reservations of `stream` that no longer wait for anything.
+  void answer_requests(StreamId stream);
+  /// Revokes the holder if `record` supersedes or ends its epoch.
+  void merge_record(RegistrarEntry& entry, const StreamRecord& record, TimePoint now);
+  RegistrarEntry* merge_entry(const session_proto::Entry& input, TimePoint now);
+  void remove_edge(const EdgeId& edge, TimePoint now);
+
+  void send_state(NodeId destination, const session_proto::StateRequest& request, TimePoint now);
+  void finish_recovery(TimePoint now);
+
+  void handle_orphans(NodeId source, const session_proto::EntryList& orphans, TimePoint now);
+  /// Returns true if the report completes a quorum and the session has been ended.
+  bool try_end_orphan(RegistrarEntry& entry, NodeId reporter, TimePoint now);
+  void report_orphans(TimePoint now);
+  void send_to_peers(session_proto::Message& message, TimePoint now);
+
+  SessionContext& context_;
+  CellSpec cell_;
+  bool is_member_ = false;
+  /// Until this time, leases from an earlier boot or membership may still be valid.
+  TimePoint silence_end_;
+  std::optional<Recovery> recovery_;
+  TimePoint next_readiness_check_ = never;
+  EntryTable table_;
+  LeaseTable leases_;
+  OrphanTracker orphans_;
+  absl::btree_map<StreamId, SessionHolder> holders_;
+  /// Ticket requests that wait for their entry to be synced.
+  absl::btree_set<std::pair<StreamId, Requester>> reservations_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,103 @@
+#include "session/registrar_channel.h"
+
+namespace zephyr {
+
+void RegistrarChannel::enqueue_request(uint64_t request_id) {
+  in_flight_requests_.erase(request_id);
+  unsent_requests_.insert(request_id);
+}
+
+void RegistrarChannel::remove_request(uint64_t request_id) {
+  in_flight_requests_.erase(request_id);
+  unsent_requests_.erase(request_id);
+}
+
+bool RegistrarChannel::try_switch_grant(const session_proto::Renewal& renewal,
+                                        uint64_t next_request_id) {
+  if (TimePoint(Duration(renewal.heartbeat_time_us())) < answered_heartbeat_time_) {
+    return false;
+  }
+  grant_ = renewal.grant();
+  lease_expiry_ = TimePoint::min();
+  applied_revocation_count_ = 0;
+  first_new_request_id_ = next_request_id;
+  return true;
+}
+
+void RegistrarChannel::apply_renewal(const session_proto::Renewal& renewal,
+                                     RevocationHandler handle_revocation) {
+  uint64_t index = renewal.first_revocation_index();
+  applied_revocation_count_ = std::max(applied_revocation_count_, index);
+  for (const session_proto::Refusal& revocation : renewal.revocations()) {
+    if (index++ == applied_revocation_count_) {
+      handle_revocation(revocation);
+      ++applied_revocation_count_;
+      needs_acknowledgement_ = true;
+    }
+  }
+  if (applied_revocation_count_ >= renewal.revocation_count()) {
+    lease_expiry_ = std::max(lease_expiry_, TimePoint(Duration(renewal.lease_expiry_us())));
+  }
+  answered_heartbeat_time_ =
+      std::max(answered_heartbeat_time_, TimePoint(Duration(renewal.heartbeat_time_us())));
+  schedule_retransmissions();
+}
+
+// Driven by renewals instead of a timer, so that a dead registrar receives only heartbeats.
+void RegistrarChannel::schedule_retransmissions() {
+  if (answered_heartbeat_time_ < next_retransmission_scan_) {
+    return;
+  }
+  next_retransmission_scan_ = answered_heartbeat_time_ + context_->config.heartbeat_interval / 2;
+  for (auto request = in_flight_requests_.begin(); request != in_flight_requests_.end();) {
+    if (request->second + context_->config.retransmission_delay <= answered_heartbeat_time_) {
+      unsent_requests_.insert(request->first);
+      request = in_flight_requests_.erase(request);
+      ++context_->counters.retransmitted_requests;
+    } else {
+      ++request;
+    }
+  }
+}
+
+void RegistrarChannel::flush_heartbeats(const CellSpec& cell, bool is_heartbeat_due,
+                                        RequestWriter write_request, TimePoint now) {
+  bool must_send = std::exchange(needs_acknowledgement_, false) || is_heartbeat_due;
+  while (std::exchange(must_send, false) || has_sendable_request()) {
+    session_proto::Message message;
+    session_proto::Heartbeat& heartbeat = *message.mutable_heartbeat();
+    heartbeat.set_edge_boot_id(std::to_underlying(context_->boot_id));
+    heartbeat.set_sequence(++sequence_);
+    heartbeat.set_send_time_us(now.time_since_epoch().count());
+    heartbeat.set_lease_us(compute_lease().count());
+    *heartbeat.mutable_grant() = grant_;
+    heartbeat.set_applied_revocation_count(applied_revocation_count_);
+    heartbeat.set_has_reclaimed(has_reclaimed());
+    while (has_sendable_request() &&
+           std::cmp_less(heartbeat.requests_size(), context_->config.max_batch_size)) {
+      const uint64_t request_id = unsent_requests_.extract(unsent_requests_.begin()).value();
+      in_flight_requests_.emplace(request_id, now);
+      write_request(request_id, *heartbeat.add_requests());
+    }
+    context_->send_message(registrar_, cell, message, now);
+  }
+}
+
+bool RegistrarChannel::has_sendable_request() const {
+  return !unsent_requests_.empty() &&
+         in_flight_requests_.size() < context_->config.max_in_flight_count;
+}
+
+bool RegistrarChannel::has_reclaimed() const {
+  return (unsent_requests_.empty() || *unsent_requests_.begin() >= first_new_request_id_) &&
+         (in_flight_requests_.empty() ||
+          in_flight_requests_.begin()->first >= first_new_request_id_);
+}
+
+Duration RegistrarChannel::compute_lease() const {
+  const SessionConfig& config = context_->config;
+  const Duration delay = context_->view.find_path_delay(registrar_.site).value_or(config.max_lease);
+  return std::min(2 * delay + config.lease_margin, config.max_lease);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <random>
+
+#include "base/cell_map.h"
+#include "base/message_sender.h"
+#include "base/network_view.h"
+#include "session/session_config.h"
+#include "session/session_listener.h"
+#include "wire/common_codec.h"
+#include "wire/session.pb.h"
+
+namespace zephyr {
+
+namespace session_proto = proto::session;
+
+inline constexpr uint32_t session_protocol_version = 1;
+
+/// The wake-up time of a component that has output to flush.
+inline constexpr TimePoint immediately = TimePoint::min();
+
+struct SessionCounters {
+  uint64_t issued_tickets = 0;
+  uint64_t accepted_claims = 0;
+  uint64_t superseded_publishers = 0;
+  uint64_t unavailable_publishers = 0;
+  uint64_t rejected_publishers = 0;
+  uint64_t failed_lease_checks = 0;
+  uint64_t retransmitted_requests = 0;
+  uint64_t revocations = 0;
+  uint64_t expired_revocations = 0;
+  uint64_t ended_orphans = 0;
+  uint64_t overflows = 0;
+  uint64_t failed_commits = 0;
+  uint64_t invalid_entries = 0;
+  uint64_t invalid_messages = 0;
+};
+
+/// What the parts of one `Sessions` object share.
+struct SessionContext {
+  SessionConfig config;
+  BootId boot_id{};
+  const NetworkView& view;
+  MessageSender& sender;
+  SessionListener& listener;
+  /// From the local topology. Maps names to regions; a cell's membership may be newer.
+  const CellMap& cell_map;
+  std::mt19937_64 random{std::to_underlying(boot_id)};
+  /// Numbers the grants of this boot.
+  uint64_t grant_count = 0;
+  SessionCounters counters;
+
+  /// Adds the protocol version and the membership of `cell`.
+  void send_message(NodeId destination, const CellSpec& cell, session_proto::Message& message,
+                    TimePoint now) const;
+};
+
+/// Returns nothing if the number of members is invalid.
+std::optional<CellSpec> parse_cell(const session_proto::Cell& cell);
+
+inline bool is_same_grant(const session_proto::Grant& left, const session_proto::Grant& right) {
+  return left.registrar_boot_id() == right.registrar_boot_id() && left.number() == right.number();
+}
+
+}  // namespace zephyr

@@ -1,0 +1,194 @@
+#include "session/sessions.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cassert>
+
+#include "session/claimant.h"
+#include "session/registrar.h"
+
+namespace zephyr {
+
+Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster_secret,
+                   const NetworkView& view, MessageSender& sender, KeyValueStore& store,
+                   SessionListener& listener, TimePoint now)
+    : topology_(view.get_topology()),
+      cell_map_(topology_),
+      context_(std::make_unique<SessionContext>(
+          SessionContext{config, boot_id, view, sender, listener, cell_map_})),
+      claimant_(std::make_unique<Claimant>(*context_, derive_key(cluster_secret, "ticket"))),
+      last_advance_(now),
+      first_isolation_check_(now + config.boot_silence) {
+  for (const CellSpec& cell : cell_map_.get_cells()) {
+    registrars_.push_back(std::make_unique<Registrar>(*context_, store, cell, now));
+  }
+}
+
+Sessions::~Sessions() = default;
+
+void Sessions::request_ticket(const RequestTicket& command, TimePoint now) {
+  claimant_->request_ticket(command, now);
+}
+
+void Sessions::claim_stream(const ClaimStream& command, TimePoint now) {
+  claimant_->claim_stream(command, now);
+}
+
+void Sessions::close_publisher(const ClosePublisher& command, TimePoint now) {
+  claimant_->close_publisher(command, now);
+}
+
+std::optional<Epoch> Sessions::find_leased_epoch(PublisherId publisher, TimePoint now) const {
+  return claimant_->find_leased_epoch(publisher, now);
+}
+
+std::optional<StreamRecord> Sessions::find_record(StreamId stream) const {
+  for (const auto& registrar : registrars_) {
+    if (auto record = registrar->find_record(stream)) {
+      return record;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Sessions::is_recovered() const {
+  return std::ranges::all_of(registrars_, &Registrar::is_recovered);
+}
+
+bool Sessions::is_ready() const {
+  return std::ranges::all_of(registrars_, &Registrar::is_ready);
+}
+
+Registrar* Sessions::find_registrar(std::string_view region) {
+  const auto found = std::ranges::find_if(
+      registrars_, [&](const auto& registrar) { return registrar->get_cell().region == region; });
+  return found == registrars_.end() ? nullptr : found->get();
+}
+
+bool Sessions::adopt_membership(Registrar& registrar, const CellSpec& cell, TimePoint now) {
+  const CellSpec& current = registrar.get_cell();
+  if (cell.version == current.version) {
+    return std::ranges::is_permutation(cell.members, current.members);
+  }
+  if (cell.version > current.version) {
+    spdlog::info("the cell of region \"{}\" changes to version {}", cell.region, cell.version);
+    registrar.set_membership(cell, now);
+    claimant_->set_membership(cell);
+  }
+  return true;
+}
+
+void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
+  const auto message = parse_message<session_proto::Message>(payload);
+  const bool is_supported = message && message->protocol_version() == session_protocol_version;
+  const std::optional<CellSpec> cell = is_supported ? parse_cell(message->cell()) : std::nullopt;
+  Registrar* registrar = cell ? find_registrar(cell->region) : nullptr;
+  if (registrar == nullptr || !adopt_membership(*registrar, *cell, now)) {
+    if (std::has_single_bit(++context_->counters.invalid_messages)) {
+      spdlog::warn("ignoring a session message from {}: {}", topology_.format_node(source),
+                   cell ? "its topology has different registrar cells"
+                        : "it is malformed or has another protocol version");
+    }
+  } else if (message->has_renewal()) {
+    claimant_->handle_renewal(cell->region, source, message->renewal(), now);
+  } else {
+    registrar->handle_message(source, *message, now);
+  }
+}
+
+void Sessions::handle_network_change(TimePoint now) {
+  if (topology_ != context_->view.get_topology()) {
+    topology_ = context_->view.get_topology();
+    cell_map_ = CellMap(topology_);
+    for (const CellSpec& cell : cell_map_.get_cells()) {
+      Registrar* registrar = find_registrar(cell.region);
+      assert(registrar != nullptr);
+      adopt_membership(*registrar, cell, now);
+    }
+  }
+  if (first_isolation_check_ == never) {
+    update_isolation(now);
+  }
+}
+
+void Sessions::update_isolation(TimePoint now) {
+  const auto is_reachable = [&](NodeId member) {
+    return context_->view.find_node_status(member).has_value();
+  };
+  const bool is_isolated = std::ranges::none_of(registrars_, [&](const auto& registrar) {
+    const CellSpec& cell = registrar->get_cell();
+    return std::cmp_greater_equal(std::ranges::count_if(cell.members, is_reachable),
+                                  get_quorum_size(cell));
+  });
+  if (std::exchange(is_isolated_, is_isolated) != is_isolated) {
+    context_->listener.handle_isolation_change(is_isolated, now);
+  }
+}
+
+void Sessions::advance_time(TimePoint now) {
+  last_advance_ = now;
+  if (first_isolation_check_ <= now) {
+    first_isolation_check_ = never;
+    update_isolation(now);
+  }
+  claimant_->advance_time(now);
+  for (const auto& registrar : registrars_) {
+    registrar->advance_time(now);
+  }
+}
+
+TimePoint Sessions::get_next_wakeup() const {
+  TimePoint wakeup = std::min(first_isolation_check_, claimant_->get_next_wakeup());
+  for (const auto& registrar : registrars_) {
+    wakeup = std::min(wakeup, registrar->get_next_wakeup());
+  }
+  return std::max(wakeup, last_advance_);
+}
+
+void Sessions::collect_metrics(MetricsSink& sink) const {
+  const SessionCounters& counters = context_->counters;
+  const auto add_counter = [&](std::string_view name, std::string_view help, uint64_t value,
+                               const MetricLabels& labels = {}) {
+    sink.add_counter(name, help, static_cast<double>(value), labels);
+  };
+  add_counter("session_tickets_total", "Tickets issued.", counters.issued_tickets);
+  add_counter("session_accepted_claims_total", "Claims accepted.", counters.accepted_claims);
+  for (const auto& [reason, count] : {std::pair{"superseded", counters.superseded_publishers},
+                                      {"unavailable", counters.unavailable_publishers},
+                                      {"rejected", counters.rejected_publishers}}) {
+    add_counter("session_closed_publishers_total", "Publishers closed by the session protocol.",
+                count, {{"reason", reason}});
+  }
+  add_counter("session_failed_lease_checks_total", "Frames refused because leases had lapsed.",
+              counters.failed_lease_checks);
+  add_counter("session_retransmitted_requests_total", "Requests resent to a registrar.",
+              counters.retransmitted_requests);
+  add_counter("session_revocations_total", "Votes revoked.", counters.revocations);
+  add_counter("session_expired_revocations_total", "Revocations that waited for a lease to expire.",
+              counters.expired_revocations);
+  add_counter("session_ended_orphans_total", "Sessions ended by a quorum for lack of a holder.",
+              counters.ended_orphans);
+  add_counter("session_overflows_total", "Requests refused or dropped by a full table.",
+              counters.overflows);
+  add_counter("session_failed_commits_total", "Failed writes of registrar entries.",
+              counters.failed_commits);
+  add_counter("session_invalid_entries_total", "Stored or received entries that were skipped.",
+              counters.invalid_entries);
+  add_counter("session_invalid_messages_total", "Malformed or contradictory messages.",
+              counters.invalid_messages);
+  sink.add_gauge("session_requests", "Ticket requests, claims and releases of this edge.",
+                 static_cast<double>(claimant_->get_request_count()));
+  sink.add_gauge("session_isolated", "1 while the node reaches a quorum of no cell.",
+                 is_isolated_ ? 1 : 0);
+  sink.add_gauge("registrar_recovered", "1 once every local registrar votes.",
+                 is_recovered() ? 1 : 0);
+  for (const auto& registrar : registrars_) {
+    const MetricLabels labels{{"region", registrar->get_cell().region}};
+    sink.add_gauge("registrar_entries", "Stream names that the local registrar stores.",
+                   static_cast<double>(registrar->get_entry_count()), labels);
+    sink.add_gauge("registrar_cell_version", "Version of the membership in use.",
+                   registrar->get_cell().version, labels);
+  }
+}
+
+}  // namespace zephyr
