@@ -10,9 +10,9 @@
 
 namespace zephyr {
 
-/// Decides whether `token` permits publishing a stream. Called from every worker thread. An error
+/// Decides whether `token` permits access to a stream. Called from every worker thread. An error
 /// is sent to the client and logged, so it must not contain the token.
-using PublishAuthorizer = std::function<Result<void>(const StreamName&, std::string_view token)>;
+using Authorizer = std::function<Result<void>(const StreamName&, std::string_view token)>;
 
 struct EdgeConfig {
   size_t worker_count = 1;
@@ -33,7 +33,9 @@ struct EdgeConfig {
   std::chrono::seconds unresponsive_peer_timeout = 30s;
 
   /// If unset, every publisher is refused.
-  PublishAuthorizer authorize_publisher;
+  Authorizer authorize_publisher;
+  /// Covers live viewing and replay. If unset, every viewer is permitted.
+  Authorizer authorize_viewer;
 };
 
 struct EdgeStatus {

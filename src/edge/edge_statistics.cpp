@@ -29,7 +29,7 @@ constexpr Description summed_statistics[] = {
     {&S::refused_connections, "edge_refused_connections_total",
      "Connections closed at the connection limit."},
     {&S::refused_viewers, "edge_refused_viewers_total",
-     "Viewers refused because the edge was full or draining."},
+     "Viewers refused because of their token, or because the edge was full or draining."},
     {&S::refused_publishers, "edge_refused_publishers_total",
      "Publishers refused because of their token, or because the edge was full or draining."},
     {&S::protocol_errors, "edge_protocol_errors_total",

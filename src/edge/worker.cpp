@@ -208,6 +208,15 @@ Result<void> Worker::check_admission(const Statistic& count, size_t edge_limit) 
   return {};
 }
 
+Result<void> Worker::authorize_viewer(const StreamName& name, std::string_view token) {
+  Result<void> result =
+      config_.authorize_viewer ? config_.authorize_viewer(name, token) : Result<void>();
+  if (!result) {
+    statistics_.refused_viewers.add();
+  }
+  return result;
+}
+
 Result<std::unique_ptr<Subscription>> Worker::subscribe(WriteTarget& target, const StreamName& name,
                                                         ViewerEncoder& encoder,
                                                         const SubscriptionOptions& options) {

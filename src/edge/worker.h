@@ -26,6 +26,9 @@ class Worker {
          std::function<void()> notify_core);
   ~Worker();
 
+  /// Adapters call this before `subscribe`, `list_segments` and `fetch_segment`.
+  Result<void> authorize_viewer(const StreamName& name, std::string_view token);
+
   /// Adds a viewer to `target`, usually a `Connection`. The stream need not be live yet. Fails if
   /// the edge is full or draining. `encoder` outlives the subscription.
   Result<std::unique_ptr<Subscription>> subscribe(WriteTarget& target, const StreamName& name,

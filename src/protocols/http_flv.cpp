@@ -58,9 +58,8 @@ class HttpFlvViewer final : public FlvViewerEncoder {
 };
 
 void start_playback(HttpExchange& exchange, const std::vector<std::string>& captures) {
-  const Result<StreamName> name = StreamName::parse(captures[0]);
+  const std::optional<StreamName> name = authorize_http_viewer(exchange, captures[0]);
   if (!name) {
-    exchange.respond(make_text_response(HttpStatus::bad_request, name.error().message));
     return;
   }
   const auto viewer = std::make_shared<HttpFlvViewer>();

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "edge/worker.h"
 #include "protocols/stream_address.h"
 
 namespace zephyr {
@@ -38,6 +39,31 @@ std::optional<std::vector<std::string>> match_pattern(const std::string& pattern
 HttpResponse make_text_response(HttpStatus status, std::string_view text,
                                 std::string content_type) {
   return {status, std::move(content_type), SharedBytes(to_bytes(to_byte_span(text)))};
+}
+
+std::string get_request_token(const HttpRequest& request) {
+  constexpr std::string_view scheme = "Bearer ";
+  const std::string_view authorization = request[boost::beast::http::field::authorization];
+  if (authorization.starts_with(scheme)) {
+    return std::string(authorization.substr(scheme.size()));
+  }
+  const std::string_view target = request.target();
+  return find_query_token(target.substr(std::min(target.find('?'), target.size())));
+}
+
+std::optional<StreamName> authorize_http_viewer(HttpExchange& exchange, std::string_view name) {
+  Result<StreamName> parsed_name = StreamName::parse(name);
+  if (!parsed_name) {
+    exchange.respond(make_text_response(HttpStatus::bad_request, parsed_name.error().message));
+    return std::nullopt;
+  }
+  const Result<void> authorization = exchange.get_connection().get_worker().authorize_viewer(
+      *parsed_name, get_request_token(exchange.get_request()));
+  if (!authorization) {
+    exchange.respond(make_text_response(HttpStatus::forbidden, authorization.error().message));
+    return std::nullopt;
+  }
+  return std::move(*parsed_name);
 }
 
 void HttpRouter::add_route(HttpMethod method, std::string pattern, HttpHandler handler) {

@@ -4,6 +4,7 @@
 #include <boost/beast/http/string_body.hpp>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -45,6 +46,12 @@ class HttpExchange {
   /// Sends a 200 header whose body is whatever the connection writes until it closes.
   virtual void start_streaming(const std::string& content_type) = 0;
 };
+
+/// Returns the request's bearer token, else its `token` query parameter, else an empty string.
+std::string get_request_token(const HttpRequest& request);
+
+/// Parses `name` and verifies the request's viewer token. On failure, responds with 400 or 403.
+std::optional<StreamName> authorize_http_viewer(HttpExchange& exchange, std::string_view name);
 
 /// `captures` are the percent-decoded texts that the pattern's wildcards matched. Called from
 /// every worker thread.

@@ -241,6 +241,10 @@ class RtmpConnection final : public ConnectionHandler {
   }
 
   void start_playing(const StreamAddress& address) {
+    if (const auto result = worker_.authorize_viewer(address.name, address.token); !result) {
+      close_with_error("NetStream.Play.Failed", result.error().message);
+      return;
+    }
     auto viewer = RtmpViewer::start(connection_, address.name);
     if (!viewer) {
       close_with_error("NetStream.Play.Failed", viewer.error().message);

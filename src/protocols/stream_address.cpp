@@ -16,12 +16,8 @@ Result<StreamAddress> parse_stream_address(std::string_view text) {
     if (!path_and_query.first.empty()) {
       segments.push_back(decode_percent_encoding(path_and_query.first));
     }
-    for (const std::string& parameter :
-         std::vector<std::string>(absl::StrSplit(path_and_query.second, absl::ByAnyChar("&?")))) {
-      constexpr std::string_view prefix = "token=";
-      if (parameter.starts_with(prefix)) {
-        token = decode_percent_encoding(parameter.substr(prefix.size()));
-      }
+    if (token.empty()) {
+      token = find_query_token(path_and_query.second);
     }
   }
   if (segments.size() != 2 || segments[0] != "live") {
@@ -35,6 +31,18 @@ Result<StreamAddress> parse_stream_address(std::string_view text) {
         StreamName::max_length);
   }
   return StreamAddress{std::move(*name), std::move(token)};
+}
+
+std::string find_query_token(std::string_view query) {
+  constexpr std::string_view prefix = "token=";
+  const std::vector<std::string> parameters =
+      absl::StrSplit(std::string(query), absl::ByAnyChar("&?"));
+  for (const std::string& parameter : parameters) {
+    if (parameter.starts_with(prefix)) {
+      return decode_percent_encoding(parameter.substr(prefix.size()));
+    }
+  }
+  return {};
 }
 
 std::string decode_percent_encoding(std::string_view text) {
