@@ -1,0 +1,163 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "forwarding/test_overlay.h"
+
+namespace zephyr {
+namespace {
+
+using ::testing::IsEmpty;
+
+/// Site 0 reaches sites 2 and 3 through site 1.
+const std::vector<TestLink> star_links = {
+    {0, 1, {.delay_ms = 40}}, {1, 2, {.delay_ms = 20}}, {1, 3, {.delay_ms = 30}}};
+
+TEST(MediaPathTest, DeliversEveryFrameOverLossyLinksWithItsIngestTime) {
+  const LinkConditions lossy{.delay_ms = 50, .jitter_ms = 2, .loss_percent = 2};
+  TestOverlay overlay({1, 1, 1}, {{0, 1, lossy}, {1, 2, lossy}});
+  overlay.start_stream(test_stream, make_node(0), {make_node(0), make_node(2)});
+  overlay.run_for(5s);
+  overlay.finish_streams();
+
+  for (const NodeId viewer : {make_node(0), make_node(2)}) {
+    EXPECT_EQ(overlay.get_log(viewer).sequences.size(), overlay.get_sent_frame_count());
+    EXPECT_LT(overlay.get_log(viewer).max_ingest_time_error, 5ms);
+  }
+}
+
+TEST(MediaPathTest, CrossesEachLinkOnceAndKeepsNoTransitState) {
+  TestOverlay overlay({1, 1, 1, 1}, star_links);
+  overlay.start_stream(test_stream, make_node(0), {make_node(2), make_node(3)});
+  overlay.run_for(3s);
+  EXPECT_EQ(overlay.get_backbone(make_node(1)).get_stream_state_count(), 0);
+  overlay.finish_streams();
+
+  EXPECT_EQ(overlay.get_log(make_node(2)).sequences.size(), overlay.get_sent_frame_count());
+  EXPECT_EQ(overlay.get_log(make_node(3)).sequences.size(), overlay.get_sent_frame_count());
+  EXPECT_LT(overlay.get_link(0, 1).get_counters().ip_bytes,
+            1.2 * 12'000 * overlay.get_sent_frame_count());
+}
+
+TEST(MediaPathTest, ReleasesAllStreamState) {
+  TestOverlay overlay({1, 1, 1, 1}, star_links);
+  overlay.start_stream(test_stream, make_node(0), {make_node(2)});
+  overlay.run_for(200ms);
+  overlay.finish_streams();
+  EXPECT_EQ(overlay.get_backbone(make_node(0)).get_stream_state_count(), 1);
+  EXPECT_EQ(overlay.get_backbone(make_node(2)).get_stream_state_count(), 1);
+
+  overlay.set_viewers(test_stream, {});
+  overlay.get_backbone(make_node(2)).stop_receiving(test_stream);
+  EXPECT_EQ(overlay.get_backbone(make_node(0)).get_stream_state_count(), 0);
+  EXPECT_EQ(overlay.get_backbone(make_node(2)).get_stream_state_count(), 0);
+}
+
+TEST(MediaPathTest, NewDestinationStartsAtRecentKeyframe) {
+  TestOverlay overlay({1, 1, 1, 1}, star_links);
+  overlay.start_stream(test_stream, make_node(0), {});
+  overlay.run_for(250ms);
+  overlay.set_viewers(test_stream, {make_node(0), make_node(2)});
+  overlay.run_for(500ms);
+  overlay.finish_streams();
+
+  EXPECT_EQ(overlay.get_log(make_node(0)).sequences.size(), overlay.get_sent_frame_count());
+  EXPECT_EQ(overlay.get_log(make_node(2)).sequences.size(), overlay.get_sent_frame_count());
+}
+
+TEST(MediaPathTest, CarriesFourMegabyteFrames) {
+  TestOverlay overlay({1, 1}, {{0, 1, {.delay_ms = 10, .loss_percent = 1}}});
+  overlay.start_stream(test_stream, make_node(0), {make_node(1)}, 4 << 20);
+  overlay.run_for(TestOverlay::frame_interval);
+  overlay.finish_streams();
+  EXPECT_EQ(overlay.get_log(make_node(1)).sequences.size(), 1);
+}
+
+TEST(MediaPathTest, ReportsFramesLostAtTheEndOfASession) {
+  TestOverlay overlay({1, 1}, {{0, 1, {.delay_ms = 10}}});
+  overlay.start_stream(test_stream, make_node(0), {make_node(1)});
+  overlay.run_for(500ms);
+  Backbone& ingest = overlay.get_backbone(make_node(0));
+  const TimePoint now = overlay.get_node_time(make_node(0));
+  const uint64_t sequence = overlay.get_sent_frame_count();
+  ingest.send_frame(make_test_frame(sequence, now - 1s), false, now);
+  overlay.finish_streams();
+
+  const StreamLog& log = overlay.get_log(make_node(1));
+  ASSERT_EQ(log.gaps.size(), 1);
+  EXPECT_EQ(log.gaps[0].first.value, sequence);
+  EXPECT_EQ(log.gaps[0].last.value, sequence);
+}
+
+TEST(MediaPathTest, FansOutInALargeSiteFromOneCopyOnTheLink) {
+  constexpr int node_count = 12;
+  TestOverlay overlay({6, node_count}, {{0, 1, {.delay_ms = 10}}});
+  std::vector<NodeId> viewers = {make_node(0, 1), make_node(0, 2)};
+  for (int index = 0; index < node_count; ++index) {
+    viewers.push_back(make_node(1, index));
+  }
+  const uint64_t idle_bytes = overlay.get_link(0, 1).get_counters().ip_bytes;
+  overlay.start_stream(test_stream, make_node(0, 1), viewers, 50'000);
+  overlay.run_for(1s);
+  overlay.finish_streams();
+
+  for (const NodeId viewer : viewers) {
+    EXPECT_EQ(overlay.get_log(viewer).sequences.size(), overlay.get_sent_frame_count());
+  }
+  EXPECT_LT(overlay.get_link(0, 1).get_counters().ip_bytes - idle_bytes,
+            1.3 * 50'000 * overlay.get_sent_frame_count());
+}
+
+TEST(MediaPathTest, GraftServesAChildUntilTheSourceDoes) {
+  TestOverlay overlay({1, 1, 1, 1}, star_links);
+  Backbone& parent = overlay.get_backbone(make_node(1));
+  const NodeId child = make_node(2);
+  overlay.start_stream(test_stream, make_node(0), {make_node(1)});
+  EXPECT_FALSE(parent.try_add_graft(test_stream, child.site, overlay.get_node_time(make_node(1))));
+  overlay.run_for(500ms);
+
+  overlay.get_backbone(child).start_receiving(test_stream, overlay.get_node_time(child));
+  ASSERT_TRUE(parent.try_add_graft(test_stream, child.site, overlay.get_node_time(make_node(1))));
+  overlay.run_for(500ms);
+  EXPECT_GE(overlay.get_log(child).sequences.size(), 13);
+
+  overlay.set_viewers(test_stream, {make_node(1), child});
+  overlay.run_for(500ms);
+  parent.remove_graft(test_stream, child.site);
+  overlay.run_for(500ms);
+  overlay.finish_streams();
+  EXPECT_THAT(overlay.get_log(child).gaps, IsEmpty());
+  EXPECT_EQ(overlay.get_log(child).sequences.back() + 1, overlay.get_sent_frame_count());
+}
+
+TEST(MediaPathTest, RefusesAGraftThatMissesTheDeadline) {
+  TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 240}}, {1, 2, {.delay_ms = 220}}});
+  overlay.start_stream(test_stream, make_node(0), {make_node(1)});
+  overlay.run_for(1s);
+  ASSERT_FALSE(overlay.get_log(make_node(1)).sequences.empty());
+  EXPECT_FALSE(
+      overlay.get_backbone(make_node(1))
+          .try_add_graft(test_stream, make_node(2).site, overlay.get_node_time(make_node(1))));
+}
+
+TEST(MediaPathTest, ReportsShedStreamsAsOverloadGaps) {
+  constexpr uint64_t stream_count = 10;
+  TestOverlay overlay({1, 1}, {{0, 1, {.delay_ms = 10, .capacity_mbps = 20}}});
+  for (uint64_t index = 0; index < stream_count; ++index) {
+    overlay.start_stream(StreamId{index}, make_node(0), {make_node(1)});
+  }
+  overlay.run_for(6s);
+
+  size_t shed_count = 0;
+  for (uint64_t index = 0; index < stream_count; ++index) {
+    const StreamLog& log = overlay.get_log(make_node(1), StreamId{index});
+    shed_count += !log.gaps.empty() && log.gaps.back().reason == GapReason::overload ? 1 : 0;
+    // Shed or not, the viewer has heard of every frame whose deadline has passed.
+    EXPECT_GE(log.next_sequence.value().value + 1s / TestOverlay::frame_interval,
+              overlay.get_sent_frame_count(StreamId{index}));
+  }
+  EXPECT_GE(shed_count, 3);
+  EXPECT_LT(shed_count, stream_count);
+}
+
+}  // namespace
+}  // namespace zephyr

@@ -1,0 +1,142 @@
+#include <gtest/gtest.h>
+
+#include "forwarding/test_overlay.h"
+
+namespace zephyr {
+namespace {
+
+constexpr uint64_t stream_count = 8;
+
+/// Site 0 reaches site 3 through site 1 or, more slowly, through site 2.
+std::vector<TestLink> make_diamond_links(double loss_percent = 0) {
+  return {{0, 1, {.delay_ms = 20}},
+          {1, 3, {.delay_ms = 20, .loss_percent = loss_percent}},
+          {0, 2, {.delay_ms = 40}},
+          {2, 3, {.delay_ms = 40}}};
+}
+
+void start_streams(TestOverlay& overlay, NodeId ingest_node, const std::vector<NodeId>& viewers) {
+  for (uint64_t index = 0; index < stream_count; ++index) {
+    overlay.start_stream(StreamId{index}, ingest_node, viewers);
+  }
+  overlay.run_for(1s);
+}
+
+/// Lets the streams continue, finishes them, and counts the frames that `viewer` did not get.
+uint64_t count_lost_frames(TestOverlay& overlay, NodeId viewer) {
+  overlay.run_for(1500ms);
+  overlay.finish_streams();
+  uint64_t lost_count = 0;
+  for (uint64_t index = 0; index < stream_count; ++index) {
+    const StreamLog& log = overlay.get_log(viewer, StreamId{index});
+    EXPECT_EQ(log.next_sequence.value().value, overlay.get_sent_frame_count(StreamId{index}));
+    lost_count += overlay.get_sent_frame_count(StreamId{index}) - log.sequences.size();
+  }
+  return lost_count;
+}
+
+TEST(LocalRepairTest, LosesNoFrameWhenTheFirstLinkFails) {
+  TestOverlay overlay({1, 1, 1, 1}, make_diamond_links());
+  start_streams(overlay, make_node(0), {make_node(1), make_node(3)});
+  overlay.set_link_failed(0, 1, true);
+  EXPECT_EQ(count_lost_frames(overlay, make_node(3)), 0);
+  EXPECT_EQ(count_lost_frames(overlay, make_node(1)), 0);
+  EXPECT_LT(overlay.get_log(make_node(3), StreamId{0}).max_stall, 250ms);
+}
+
+TEST(LocalRepairTest, LosesNoFrameWhenATransitLinkFailsInEitherDirection) {
+  for (const auto& [from, to] : {std::pair{1, 3}, {3, 1}}) {
+    TestOverlay overlay({1, 1, 1, 1}, make_diamond_links(),
+                        {.forwarding = {.enable_source_repair = false}});
+    start_streams(overlay, make_node(0), {make_node(3)});
+    overlay.get_link(from, to).set_failed(true);
+    EXPECT_EQ(count_lost_frames(overlay, make_node(3)), 0) << "failed from site " << from;
+  }
+}
+
+TEST(LocalRepairTest, LinkFailureLosesFramesWithoutIt) {
+  TestOverlay overlay(
+      {1, 1, 1, 1}, make_diamond_links(),
+      {.forwarding = {.enable_local_repair = false, .enable_source_repair = false}});
+  start_streams(overlay, make_node(0), {make_node(3)});
+  overlay.set_link_failed(1, 3, true);
+  EXPECT_GE(count_lost_frames(overlay, make_node(3)), 5 * stream_count);
+}
+
+TEST(LocalRepairTest, LosesNoFrameWhenALinkBetweenMultiNodeSitesFails) {
+  TestOverlay overlay({2, 3, 1, 2}, make_diamond_links());
+  start_streams(overlay, make_node(0), {make_node(3, 1)});
+  overlay.set_link_failed(0, 1, true);
+  EXPECT_EQ(count_lost_frames(overlay, make_node(3, 1)), 0);
+}
+
+TEST(LocalRepairTest, UsesAnotherNodeWhenATransitNodeDies) {
+  TestOverlay overlay({1, 3, 1}, {{0, 1, {.delay_ms = 20}}, {1, 2, {.delay_ms = 20}}});
+  start_streams(overlay, make_node(0), {make_node(2)});
+  overlay.kill_node(make_node(1, 1));
+  EXPECT_EQ(count_lost_frames(overlay, make_node(2)), 0);
+}
+
+TEST(LocalRepairTest, BridgesTheDeathOfAStreamOwner) {
+  TestOverlay overlay({1, 3}, {{0, 1, {.delay_ms = 20}}});
+  const NodeId owner = overlay.get_backbone(make_node(0))
+                           .get_network_view()
+                           .find_stream_owner(make_node(1).site, test_stream)
+                           .value();
+  const NodeId viewer = make_node(1, (owner.index + 1) % 3);
+  overlay.start_stream(test_stream, make_node(0), {viewer});
+  overlay.run_for(1s);
+  overlay.kill_node(owner);
+  const NetworkView& view = overlay.get_backbone(viewer).get_network_view();
+  while (view.find_stream_owner(viewer.site, test_stream) == owner) {
+    overlay.run_for(1ms);
+  }
+  overlay.set_viewers(test_stream, {viewer});
+  overlay.run_for(1s);
+  overlay.finish_streams();
+  EXPECT_EQ(overlay.get_log(viewer).sequences.size(), overlay.get_sent_frame_count());
+  EXPECT_LT(overlay.get_log(viewer).max_stall, 400ms);
+}
+
+TEST(LocalRepairTest, StopsDetouringTowardADeadSite) {
+  std::vector<TestLink> links = make_diamond_links();
+  links.push_back({1, 2, {.delay_ms = 1}});
+  links.push_back({0, 3, {.delay_ms = 10}});
+  TestOverlay overlay({1, 1, 1, 1}, links);
+  start_streams(overlay, make_node(0), {make_node(3)});
+  overlay.kill_node(make_node(3));
+  overlay.run_for(2s);
+
+  double detour_count = 0;
+  for (const int site : {0, 1, 2}) {
+    detour_count += overlay.read_metric(make_node(site), "forwarding_detoured_packets_total");
+  }
+  // Two fragments per frame and two detours per fragment, until the link state withdraws the site.
+  EXPECT_GT(detour_count, 0);
+  EXPECT_LT(detour_count, 2 * 2 * stream_count * (500ms / TestOverlay::frame_interval));
+}
+
+/// Site 1 acknowledges packets that its outgoing link has lost, and dies before it repairs them.
+uint64_t count_frames_lost_inside_a_site(const ForwardingConfig& config) {
+  TestOverlay overlay({1, 1, 1, 1}, make_diamond_links(), {.forwarding = config});
+  start_streams(overlay, make_node(0), {make_node(3)});
+  overlay.get_link(1, 3).set_failed(true);
+  overlay.run_for(35ms);
+  overlay.kill_node(make_node(1));
+  return count_lost_frames(overlay, make_node(3));
+}
+
+TEST(SourceRepairTest, RecoversFramesThatDiedInsideATransitSite) {
+  EXPECT_EQ(count_frames_lost_inside_a_site({}), 0);
+  EXPECT_GT(count_frames_lost_inside_a_site({.enable_source_repair = false}), 0);
+}
+
+TEST(SourceRepairTest, LeavesOrdinaryLossToTheLinks) {
+  TestOverlay overlay({1, 1, 1, 1}, make_diamond_links(1));
+  start_streams(overlay, make_node(0), {make_node(3)});
+  EXPECT_EQ(count_lost_frames(overlay, make_node(3)), 0);
+  EXPECT_EQ(overlay.read_metric(make_node(3), "egress_requested_frames_total"), 0);
+}
+
+}  // namespace
+}  // namespace zephyr
