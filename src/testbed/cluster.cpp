@@ -1,0 +1,289 @@
+#include "testbed/cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <sstream>
+#include <thread>
+
+#include "base/file_io.h"
+#include "base/publish_token.h"
+#include "base/secret_file.h"
+#include "base/topology_file.h"
+#include "testbed/admin_client.h"
+
+namespace zephyr {
+namespace {
+
+constexpr std::string_view description_file_name = "cluster.json";
+constexpr std::string_view config_file_name = "relay.toml";
+constexpr std::string_view wall_offset_file_name = "wall-offset-ms";
+constexpr int64_t max_clock_offset_ms = 10'000'000;
+/// A common tolerance of server oscillators.
+constexpr int64_t max_clock_drift_ppm = 50;
+constexpr size_t max_default_edge_workers = 4;
+
+std::string get_topology_file_name(const ScenarioSite& site) {
+  return fmt::format("topology-{}.toml", site.name);
+}
+
+}  // namespace
+
+std::string create_cluster_token(const std::filesystem::path& state_directory,
+                                 const StreamName& name, Duration lifetime) {
+  return create_token(
+      derive_token_key(read_secret_file(state_directory / cluster_secret_file_name)),
+      TokenScope::publish, name, Clock().get_wall_time() + lifetime);
+}
+
+Cluster::Cluster(const Scenario& scenario, ClusterLayout layout, ClusterOptions options)
+    : scenario_(scenario),
+      layout_(std::move(layout)),
+      options_(std::move(options)),
+      topology_(layout_.make_topology(scenario)) {
+  std::filesystem::create_directories(options_.state_directory);
+  std::filesystem::remove(options_.state_directory / description_file_name);
+  ensure_secret_file(options_.state_directory / cluster_secret_file_name);
+  start_emulator_and_write_topologies();
+  for (const NodeId id : scenario.list_nodes()) {
+    if (layout_.local_sites.contains(id.site)) {
+      nodes_.try_emplace(id, options_.state_directory /
+                                 fmt::format("{}-{}", scenario.get_site(id.site).name, id.index));
+    }
+  }
+  for (auto& [id, node] : nodes_) {
+    write_node_config(id, node);
+    start_node(node);
+  }
+}
+
+Cluster::~Cluster() {
+  std::error_code ignored_error;
+  std::filesystem::remove(options_.state_directory / description_file_name, ignored_error);
+  kill_relays();
+}
+
+void Cluster::start_emulator_and_write_topologies() {
+  std::map<SiteId, Topology> topologies;
+  for (const SiteId site : layout_.local_sites) {
+    topologies[site] = topology_;
+  }
+  // Each site addresses the nodes of a linked site through emulator ports of its own.
+  std::vector<EmulatorRoute> routes;
+  std::vector<std::string*> replaced_addresses;
+  for (DirectionIndex direction = 0; direction < 2 * scenario_.links.size(); ++direction) {
+    const auto entry = topologies.find(scenario_.get_source_site(direction));
+    if (entry == topologies.end()) {
+      continue;
+    }
+    const SiteId destination = scenario_.get_destination_site(direction);
+    for (NodeSpec& node : entry->second.sites[std::to_underlying(destination)].nodes) {
+      routes.push_back({direction, node.backbone_address});
+      replaced_addresses.push_back(&node.backbone_address);
+    }
+  }
+  if (options_.uses_emulator) {
+    emulator_ = std::make_unique<EmulatorProcess>(scenario_, routes,
+                                                  options_.state_directory / "emulator.log");
+    for (size_t index = 0; index < routes.size(); ++index) {
+      *replaced_addresses[index] = emulator_->get_route_addresses()[index];
+    }
+  }
+  for (const auto& [site, topology] : topologies) {
+    write_file_atomically(
+        options_.state_directory / get_topology_file_name(scenario_.get_site(site)),
+        format_topology(topology));
+  }
+}
+
+void Cluster::write_node_config(NodeId id, const Node& node) const {
+  const NodeAddress& address = layout_.nodes.at(id);
+  const auto make_listener = [&](PortRole role) {
+    return toml::table{{"listen", address.get_listen_address(role)}};
+  };
+  const uint64_t random = mix_bits(mix_bits(scenario_.seed) + pack_node_id(id));
+  const auto offset_ms = static_cast<int64_t>(random % max_clock_offset_ms);
+  const auto drift_ppm =
+      static_cast<int64_t>(mix_bits(random) % (2 * max_clock_drift_ppm + 1)) - max_clock_drift_ppm;
+  const auto worker_count = static_cast<int64_t>(
+      std::clamp<size_t>((std::thread::hardware_concurrency() + nodes_.size() / 2) / nodes_.size(),
+                         1, max_default_edge_workers));
+  std::ostringstream text;
+  text << toml::table{
+      {"node",
+       toml::table{{"name", topology_.format_node(id)},
+                   {"topology_file", "../" + get_topology_file_name(scenario_.get_site(id.site))},
+                   {"secret_file", fmt::format("../{}", cluster_secret_file_name)}}},
+      {"backbone", make_listener(PortRole::backbone)},
+      {"native", make_listener(PortRole::native)},
+      {"rtmp", make_listener(PortRole::rtmp)},
+      {"http", make_listener(PortRole::http)},
+      {"admin", make_listener(PortRole::admin)},
+      {"edge", toml::table{{"workers", worker_count}}},
+      {"clock", toml::table{{"offset_ms", offset_ms},
+                            {"drift_ppm", drift_ppm},
+                            {"wall_offset_file", wall_offset_file_name}}}};
+  write_file_atomically(node.directory / config_file_name, text.str() + "\n");
+  write_file_atomically(node.directory / wall_offset_file_name, "0\n");
+}
+
+void Cluster::start_node(Node& node) {
+  std::vector<std::string> arguments{get_own_executable(), "relay",
+                                     "--config",           node.directory / config_file_name,
+                                     "--data-dir",         node.disk.get_data_directory()};
+  for (const std::string& setting : options_.relay_settings) {
+    arguments.insert(arguments.end(), {"--set", setting});
+  }
+  node.process = std::make_unique<ChildProcess>(arguments, node.directory / "relay.log");
+  node.last_pid = node.process->get_pid();
+}
+
+void Cluster::reap_node(Node& node) {
+  if (node.process) {
+    node.process->kill_and_wait();
+    usage_.cpu_s += node.process->get_usage().cpu_s;
+    usage_.max_rss_mb = std::max(usage_.max_rss_mb, node.process->get_usage().max_rss_mb);
+    node.process.reset();
+    node.resume_time.reset();
+    node.death_time = clock_.get_time();
+  }
+}
+
+void Cluster::wait_until_ready(TimePoint deadline) {
+  for (const auto& [id, node] : nodes_) {
+    const uint16_t port = layout_.nodes.at(id).get_port(PortRole::admin);
+    while (true) {
+      for (const auto& [other_id, other] : nodes_) {
+        if (other.process->has_exited()) {
+          throw_error("relay {} {}", topology_.format_node(other_id),
+                      other.process->describe_exit());
+        }
+      }
+      const Result<std::string> reply = fetch_admin_page(port, "/healthz", 1s);
+      if (reply) {
+        break;
+      }
+      if (is_shutdown_requested()) {
+        throw_error("interrupted while the relays were starting");
+      }
+      if (clock_.get_time() >= deadline) {
+        throw_error("relay {} did not become healthy in time; see {}: {}",
+                    topology_.format_node(id), (node.directory / "relay.log").string(),
+                    reply.error().message);
+      }
+      std::this_thread::sleep_for(20ms);
+    }
+  }
+}
+
+void Cluster::write_description() {
+  nlohmann::ordered_json entries = nlohmann::ordered_json::array();
+  for (const auto& [id, node] : nodes_) {
+    const NodeSpec& spec = *topology_.find_node(id);
+    entries.push_back(
+        {{"site", scenario_.get_site(id.site).name},
+         {"index", id.index},
+         {"region", scenario_.get_site(id.site).region},
+         {"pid", node.last_pid},
+         {"native_address", spec.native_address},
+         {"rtmp_url", spec.rtmp_url},
+         {"http_url", spec.http_url},
+         {"admin_url", "http://" + layout_.nodes.at(id).get_listen_address(PortRole::admin)},
+         {"directory", std::filesystem::absolute(node.directory)}});
+  }
+  const nlohmann::ordered_json description{{"format_version", 1}, {"nodes", entries}};
+  write_file_atomically(
+      options_.state_directory / description_file_name,
+      description.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+  has_description_ = true;
+}
+
+void Cluster::apply_event(const ScenarioEvent& event) {
+  if (emulator_ && !event.directions.empty()) {
+    emulator_->apply_event(event);
+  }
+  // A site's nodes die together, before the wait for any one of them.
+  const bool is_kill = event.type == EventType::kill_site || event.type == EventType::kill_node;
+  const bool is_restart =
+      event.type == EventType::restart_site || event.type == EventType::restart_node;
+  for (auto& [id, node] : nodes_) {
+    if ((is_kill || is_restart) && node.process && std::ranges::count(event.nodes, id) != 0) {
+      node.process->send_signal(SIGKILL);
+    }
+  }
+  for (const NodeId id : event.nodes) {
+    if (const auto entry = nodes_.find(id); entry != nodes_.end()) {
+      apply_node_event(event, id, entry->second);
+    }
+  }
+  if (is_restart && has_description_) {
+    write_description();
+  }
+}
+
+void Cluster::apply_node_event(const ScenarioEvent& event, NodeId id, Node& node) {
+  if (event.type == EventType::skew_clock) {
+    node.wall_offset_ms += event.offset_ms;
+    write_file_atomically(node.directory / wall_offset_file_name,
+                          fmt::format("{}\n", node.wall_offset_ms));
+  } else if (event.type == EventType::pause_site || event.type == EventType::pause_node) {
+    if (node.process) {
+      node.process->send_signal(SIGSTOP);
+      node.resume_time = std::max(node.resume_time, {clock_.get_time() + event.duration});
+    }
+  } else {
+    reap_node(node);
+    if (event.type == EventType::restart_site || event.type == EventType::restart_node) {
+      spdlog::info("restarting {} with {}", topology_.format_node(id),
+                   node.disk.replace_data(event.disk, node.death_time));
+      start_node(node);
+    }
+  }
+}
+
+void Cluster::update_nodes() {
+  const TimePoint now = clock_.get_time();
+  for (auto& [id, node] : nodes_) {
+    if (!node.process) {
+      continue;
+    }
+    if (node.process->has_exited()) {
+      crashes_.push_back(
+          fmt::format("relay {} {}", topology_.format_node(id), node.process->describe_exit()));
+      spdlog::error("{}", crashes_.back());
+      reap_node(node);
+      continue;
+    }
+    if (node.resume_time && now >= *node.resume_time) {
+      node.resume_time.reset();
+      node.process->send_signal(SIGCONT);
+    }
+    if (options_.snapshot_nodes.contains(id)) {
+      node.disk.update_snapshots(now);
+    }
+  }
+}
+
+ProcessUsage Cluster::kill_relays() {
+  for (auto& [id, node] : nodes_) {
+    if (node.process) {
+      node.process->send_signal(SIGKILL);
+    }
+  }
+  for (auto& [id, node] : nodes_) {
+    reap_node(node);
+  }
+  return usage_;
+}
+
+std::vector<NodeId> Cluster::list_running_nodes() const {
+  std::vector<NodeId> running_nodes;
+  for (const auto& [id, node] : nodes_) {
+    if (node.process && !node.resume_time) {
+      running_nodes.push_back(id);
+    }
+  }
+  return running_nodes;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "base/clock.h"
+#include "base/stream_name.h"
+#include "testbed/cluster_layout.h"
+#include "testbed/emulator_process.h"
+#include "testbed/node_disk.h"
+
+namespace zephyr {
+
+struct ClusterOptions {
+  /// Holds the secret, the topologies, and each node's configuration, log and data.
+  std::filesystem::path state_directory;
+  /// `KEY=VALUE`, passed to every relay.
+  std::vector<std::string> relay_settings;
+  /// If false, linked sites exchange packets directly, and link events have no effect.
+  bool uses_emulator = true;
+  /// The nodes whose disks are copied periodically, for restarts with `disk = "stale"`.
+  std::set<NodeId> snapshot_nodes;
+};
+
+/// Returns a publish token that the relays of the cluster in `state_directory` accept.
+std::string create_cluster_token(const std::filesystem::path& state_directory,
+                                 const StreamName& name, Duration lifetime);
+
+/// The relay processes of this machine's sites, and the emulator of the links that leave them.
+/// Use it from one thread; the processes end with that thread.
+class Cluster {
+ public:
+  static constexpr Duration start_timeout = 60s;
+
+  /// Starts the processes. `scenario` must outlive the cluster.
+  Cluster(const Scenario& scenario, ClusterLayout layout, ClusterOptions options);
+  ~Cluster();
+
+  /// Waits until every local relay's `/healthz` answers 200. Throws if a relay exits, at
+  /// `deadline`, and on a shutdown signal.
+  void wait_until_ready(TimePoint deadline);
+
+  /// Writes `cluster.json`, now and after each restart.
+  void write_description();
+
+  /// Applies the part of a link, site, node or clock event that concerns this machine.
+  void apply_event(const ScenarioEvent& event);
+
+  /// Ends pauses, copies disks and notices exits. Call it every few milliseconds.
+  void update_nodes();
+
+  /// Kills every relay, and returns the CPU time of all relays and the peak memory of any one.
+  ProcessUsage kill_relays();
+
+  /// The local nodes that are neither dead nor paused.
+  [[nodiscard]] std::vector<NodeId> list_running_nodes() const;
+  /// One description for each relay that ended without being killed.
+  [[nodiscard]] const std::vector<std::string>& get_crashes() const { return crashes_; }
+  [[nodiscard]] const ClusterLayout& get_layout() const { return layout_; }
+  /// With the nodes' real addresses.
+  [[nodiscard]] const Topology& get_topology() const { return topology_; }
+  /// Null without an emulator.
+  [[nodiscard]] EmulatorProcess* get_emulator() { return emulator_.get(); }
+
+ private:
+  struct Node {
+    explicit Node(const std::filesystem::path& path) : directory(path), disk(path) {}
+
+    std::filesystem::path directory;
+    NodeDisk disk;
+    /// Null while the node is dead.
+    std::unique_ptr<ChildProcess> process;
+    pid_t last_pid = 0;
+    TimePoint death_time;
+    std::optional<TimePoint> resume_time;
+    double wall_offset_ms = 0;
+  };
+
+  void start_emulator_and_write_topologies();
+  void write_node_config(NodeId id, const Node& node) const;
+  void start_node(Node& node);
+  void reap_node(Node& node);
+  void apply_node_event(const ScenarioEvent& event, NodeId id, Node& node);
+
+  const Scenario& scenario_;
+  ClusterLayout layout_;
+  ClusterOptions options_;
+  Topology topology_;
+  Clock clock_;
+  std::unique_ptr<EmulatorProcess> emulator_;
+  std::map<NodeId, Node> nodes_;
+  ProcessUsage usage_;
+  std::vector<std::string> crashes_;
+  bool has_description_ = false;
+};
+
+}  // namespace zephyr

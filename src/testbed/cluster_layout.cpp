@@ -1,0 +1,143 @@
+#include "testbed/cluster_layout.h"
+
+#include <absl/strings/str_split.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/udp.hpp>
+
+#include "base/digest.h"
+
+namespace zephyr {
+namespace {
+
+constexpr uint16_t first_reservable_port = 10'000;
+/// The default start of net.ipv4.ip_local_port_range.
+constexpr uint16_t first_ephemeral_port = 32'768;
+
+template <typename Protocol>
+bool is_port_free(boost::asio::io_context& context, uint16_t port) {
+  typename Protocol::socket socket(context, Protocol::v4());
+  boost::system::error_code error;
+  return !socket.bind({boost::asio::ip::address_v4::loopback(), port}, error);
+}
+
+}  // namespace
+
+std::string NodeAddress::get_address(PortRole role) const {
+  return fmt::format("{}:{}", host, get_port(role));
+}
+
+std::string NodeAddress::get_listen_address(PortRole role) const {
+  return fmt::format("{}:{}", role == PortRole::admin ? "127.0.0.1" : listen_host, get_port(role));
+}
+
+std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
+                                      const Scenario& scenario) {
+  std::vector<HostSpec> hosts;
+  std::vector<size_t> automatic_hosts;
+  SiteSet unassigned_sites = scenario.get_all_sites();
+  for (const std::string& entry : entries) {
+    const size_t separator = entry.find('=');
+    HostSpec& host = hosts.emplace_back(entry.substr(0, separator));
+    if (host.address.empty() || host.address.contains(':')) {
+      throw_error(R"(--hosts entry "{}" is invalid; expected a host name or an IPv4 address, )"
+                  "without a port",
+                  entry);
+    }
+    if (separator == std::string::npos) {
+      automatic_hosts.push_back(hosts.size() - 1);
+      continue;
+    }
+    const std::vector<std::string> names = absl::StrSplit(entry.substr(separator + 1), '+');
+    for (const std::string& name : names) {
+      const std::optional<SiteId> site = scenario.find_site(name);
+      if (!site || !unassigned_sites.contains(*site)) {
+        throw_error(R"(--hosts names {} site "{}"; defined sites: {})",
+                    site ? "the repeated" : "unknown", name,
+                    scenario.make_topology().format_site_names());
+      }
+      unassigned_sites.erase(*site);
+      host.sites.insert(*site);
+    }
+  }
+  size_t dealt_count = 0;
+  for (const SiteId site : unassigned_sites) {
+    if (automatic_hosts.empty()) {
+      throw_error(R"(--hosts assigns site "{}" to no host)", scenario.get_site(site).name);
+    }
+    hosts[automatic_hosts[dealt_count++ % automatic_hosts.size()]].sites.insert(site);
+  }
+  if (dealt_count < automatic_hosts.size()) {
+    throw_error(R"(--hosts leaves no site for host "{}"; the scenario has {} sites)",
+                hosts[automatic_hosts[dealt_count]].address, scenario.sites.size());
+  }
+  return hosts;
+}
+
+Topology ClusterLayout::make_topology(const Scenario& scenario) const {
+  Topology topology = scenario.make_topology();
+  for (const auto& [node, address] : nodes) {
+    topology.sites[std::to_underlying(node.site)].nodes[node.index] = {
+        address.get_address(PortRole::backbone), address.get_address(PortRole::native),
+        "rtmp://" + address.get_address(PortRole::rtmp),
+        "http://" + address.get_address(PortRole::http)};
+  }
+  return topology;
+}
+
+ClusterLayout make_multi_host_layout(const Scenario& scenario, const std::vector<HostSpec>& hosts,
+                                     size_t host_index, uint16_t base_port) {
+  ClusterLayout layout{.local_sites = hosts.at(host_index).sites};
+  size_t port = base_port;
+  for (const NodeId node : scenario.list_nodes()) {
+    port += ports_per_node;
+    if (port + ports_per_node > UINT16_MAX) {
+      throw_error("--base-port {} leaves too few ports; each node needs {}", base_port,
+                  ports_per_node);
+    }
+    const auto host = std::ranges::find_if(
+        hosts, [&](const HostSpec& candidate) { return candidate.sites.contains(node.site); });
+    layout.nodes[node] = {host->address,
+                          host->address.starts_with("127.") ? host->address : "0.0.0.0",
+                          static_cast<uint16_t>(port)};
+  }
+  return layout;
+}
+
+ClusterLayout PortReservation::reserve_layout(const Scenario& scenario) {
+  constexpr size_t block_count = (first_ephemeral_port - first_reservable_port) / ports_per_node;
+  ClusterLayout layout{.local_sites = scenario.get_all_sites()};
+  const std::vector<NodeId> nodes = scenario.list_nodes();
+  const size_t first_block = generate_random_uint64() % block_count;
+  for (size_t offset = 0; offset < block_count && layout.nodes.size() < nodes.size(); ++offset) {
+    const uint16_t port =
+        first_reservable_port + (first_block + offset) % block_count * ports_per_node;
+    if (try_reserve_block(port)) {
+      layout.nodes.emplace(nodes[layout.nodes.size()], NodeAddress{"127.0.0.1", "127.0.0.1", port});
+    }
+  }
+  if (layout.nodes.size() < nodes.size()) {
+    throw_error("ports {} to {} have room for {} nodes; the scenario has {}", first_reservable_port,
+                first_ephemeral_port - 1, layout.nodes.size(), nodes.size());
+  }
+  return layout;
+}
+
+bool PortReservation::try_reserve_block(uint16_t first_port) {
+  using boost::asio::local::datagram_protocol;
+  datagram_protocol::socket lock(context_, datagram_protocol());
+  boost::system::error_code error;
+  if (lock.bind(fmt::format("{}zephyr-ports-{}", '\0', first_port), error)) {
+    return false;
+  }
+  for (uint16_t port = first_port; port < first_port + ports_per_node; ++port) {
+    if (!is_port_free<boost::asio::ip::tcp>(context_, port) ||
+        !is_port_free<boost::asio::ip::udp>(context_, port)) {
+      return false;
+    }
+  }
+  locks_.push_back(std::move(lock));
+  return true;
+}
+
+}  // namespace zephyr

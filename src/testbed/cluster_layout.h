@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/asio/local/datagram_protocol.hpp>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "testbed/scenario.h"
+
+namespace zephyr {
+
+/// Offsets in a node's block of consecutive ports.
+enum class PortRole : uint8_t { backbone, native, rtmp, http, admin, srt };
+
+inline constexpr uint16_t ports_per_node = 8;
+
+struct NodeAddress {
+  /// What other nodes and clients connect to.
+  std::string host;
+  std::string listen_host;
+  uint16_t first_port = 0;
+
+  [[nodiscard]] uint16_t get_port(PortRole role) const {
+    return first_port + std::to_underlying(role);
+  }
+  [[nodiscard]] std::string get_address(PortRole role) const;
+  /// The admin API always listens on loopback.
+  [[nodiscard]] std::string get_listen_address(PortRole role) const;
+};
+
+/// One machine of a run.
+struct HostSpec {
+  std::string address;
+  SiteSet sites;
+};
+
+/// Parses entries of the form `ADDRESS` or `ADDRESS=SITE+SITE`. Sites that no entry names are
+/// dealt in file order to the entries that name none. Throws unless each site gets one host.
+std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
+                                      const Scenario& scenario);
+
+/// Where the nodes of a scenario listen, and which of them this machine runs.
+struct ClusterLayout {
+  std::map<NodeId, NodeAddress> nodes;
+  SiteSet local_sites;
+
+  /// The scenario's topology with every node's real addresses.
+  [[nodiscard]] Topology make_topology(const Scenario& scenario) const;
+};
+
+/// The same addresses on every machine. The first block from `base_port` is left to the runners.
+ClusterLayout make_multi_host_layout(const Scenario& scenario, const std::vector<HostSpec>& hosts,
+                                     size_t host_index, uint16_t base_port);
+
+/// Keeps blocks of free loopback ports away from other testbeds for its lifetime, also while a
+/// node is down. The blocks lie below the kernel's ephemeral range, so no client takes them either.
+class PortReservation {
+ public:
+  /// Puts every node on this machine. Throws if too few ports are free.
+  ClusterLayout reserve_layout(const Scenario& scenario);
+
+ private:
+  bool try_reserve_block(uint16_t first_port);
+
+  boost::asio::io_context context_;
+  /// Each is bound to an abstract name, which the kernel releases when the process ends.
+  std::vector<boost::asio::local::datagram_protocol::socket> locks_;
+};
+
+}  // namespace zephyr
