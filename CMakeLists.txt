@@ -14,6 +14,6 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
 foreach(module base wire link routing site forwarding directory session storage edge protocols
-               client relay testbed cli)
+               client relay testbed simulator cli)
   add_subdirectory(src/${module})
 endforeach()

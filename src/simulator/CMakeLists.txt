@@ -1,0 +1,1 @@
+zephyr_add_module(simulator DEPENDS zephyr_node_core zephyr_testbed)

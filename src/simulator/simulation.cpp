@@ -1,0 +1,365 @@
+#include "simulator/simulation.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cassert>
+#include <csignal>
+
+#include "base/byte_codec.h"
+#include "routing/path_split.h"
+
+namespace zephyr {
+namespace {
+
+/// Like a socket's receive buffer, this bounds what a paused node finds when it resumes.
+constexpr size_t max_paused_inbox_size = 20000;
+
+constexpr Duration max_clock_offset = 1000h;
+
+/// The simulation that runs on this thread, for the abort handler.
+thread_local const Simulation* current_simulation = nullptr;
+
+void print_seed_on_abort(int /*signal*/) {
+  if (current_simulation != nullptr) {
+    std::array<char, 96> text{};
+    const char* end =
+        fmt::format_to_n(text.data(), text.size(), "simulation failed: seed {}, time {} us\n",
+                         current_simulation->get_seed(), current_simulation->get_time().count())
+            .out;
+    [[maybe_unused]] const ssize_t size = write(STDERR_FILENO, text.data(), end - text.data());
+  }
+}
+
+struct InFlightDatagram {
+  Duration arrival_time{};
+  uint64_t sequence = 0;
+  Bytes bytes;
+
+  bool operator>(const InFlightDatagram& other) const {
+    return std::pair(arrival_time, sequence) > std::pair(other.arrival_time, other.sequence);
+  }
+};
+
+struct DiskSnapshot {
+  MemoryKeyValueStore::Entries metadata;
+  MemorySegmentDisk::Entries segments;
+};
+
+}  // namespace
+
+/// A machine: its disks and address outlive the process, which is `core`.
+class Simulation::Node final : public DatagramSink, public CoreEventSink {
+ public:
+  Node(Simulation& simulation, NodeId node_id, Topology initial_topology)
+      : id(node_id), topology(std::move(initial_topology)), simulation_(simulation) {}
+
+  MutableByteSpan allocate_datagram(NodeId destination, size_t size) override {
+    return simulation_.transmit_datagram(*this, destination, size);
+  }
+  void post_event(WorkerIndex /*worker*/, CoreEvent event) override {
+    events.push_back(std::move(event));
+  }
+  void broadcast_event(const CoreEvent& event) override { events.push_back(event); }
+
+  InFlightDatagram pop_datagram() {
+    std::ranges::pop_heap(inbox, std::greater<>{});
+    InFlightDatagram datagram = std::move(inbox.back());
+    inbox.pop_back();
+    return datagram;
+  }
+
+  NodeId id;
+  Topology topology;
+  MemoryKeyValueStore metadata;
+  MemorySegmentDisk segments;
+  DiskSnapshot older_snapshot;
+  DiskSnapshot newer_snapshot;
+  SimulatedClock clock;
+  bool is_isolated = false;
+  /// A min-heap by arrival.
+  std::vector<InFlightDatagram> inbox;
+  std::vector<EdgeCommand> commands;
+  std::vector<CoreEvent> events;
+  Duration boot_time{};
+  Duration resume_time{};
+  Duration earliest_step{};
+  std::optional<Duration> next_step;
+  std::optional<Duration> disk_completion_time;
+  std::unique_ptr<NodeCore> core;
+
+ private:
+  Simulation& simulation_;
+};
+
+Simulation::Simulation(const SimulationConfig& config, const Scenario& scenario, uint64_t seed,
+                       SimulationListener& listener)
+    : config_(config),
+      seed_(seed),
+      listener_(listener),
+      random_(seed),
+      nodes_(scenario.sites.size()) {
+  current_simulation = this;
+  std::signal(SIGABRT, print_seed_on_abort);
+  for (DirectionIndex direction = 0; direction < 2 * scenario.links.size(); ++direction) {
+    links_.emplace_back(scenario.links[direction / 2].conditions, random_());
+    link_indexes_[{scenario.get_source_site(direction), scenario.get_destination_site(direction)}] =
+        direction;
+  }
+  const Topology topology = scenario.make_topology();
+  for (const NodeId node : scenario.list_nodes()) {
+    nodes_[std::to_underlying(node.site)].push_back(std::make_unique<Node>(*this, node, topology));
+  }
+  for (const NodeId node : scenario.list_nodes()) {
+    boot_node(get_node(node));
+  }
+  take_disk_snapshots();
+}
+
+Simulation::~Simulation() {
+  if (current_simulation == this) {
+    current_simulation = nullptr;
+  }
+}
+
+void Simulation::run_until(Duration time) {
+  current_simulation = this;
+  while (true) {
+    const Duration action_time = actions_.empty() ? Duration::max() : actions_.begin()->first;
+    const Duration step_time = steps_.empty() ? Duration::max() : steps_.begin()->first;
+    if (std::min(action_time, step_time) > time) {
+      break;
+    }
+    time_ = std::min(action_time, step_time);
+    if (action_time <= step_time) {
+      actions_.extract(actions_.begin()).mapped()();
+    } else {
+      step_node(get_node(steps_.extract(steps_.begin()).value().second));
+    }
+  }
+  time_ = std::max(time_, time);
+}
+
+void Simulation::schedule_action(Duration time, std::function<void()> action) {
+  actions_.emplace(std::max(time, time_), std::move(action));
+}
+
+void Simulation::submit_command(NodeId node_id, EdgeCommand command) {
+  if (Node& node = get_node(node_id); node.core) {
+    node.commands.push_back(std::move(command));
+    request_step(node, time_);
+  }
+}
+
+TimePoint Simulation::get_node_time(NodeId node) const {
+  return get_node(node).clock.get_reading(time_);
+}
+
+SimulatedClock& Simulation::get_clock(NodeId node) {
+  return get_node(node).clock;
+}
+
+void Simulation::kill_node(NodeId node_id) {
+  Node& node = get_node(node_id);
+  if (node.next_step) {
+    steps_.erase({*std::exchange(node.next_step, std::nullopt), node_id});
+  }
+  node.metadata.simulate_crash();
+  node.segments.simulate_crash();
+  node.core.reset();
+  node.commands.clear();
+  node.events.clear();
+  node.disk_completion_time.reset();
+  node.resume_time = time_;
+}
+
+void Simulation::restart_node(NodeId node_id, DiskState disk) {
+  kill_node(node_id);
+  Node& node = get_node(node_id);
+  if (disk != DiskState::kept) {
+    if (disk == DiskState::empty) {
+      node.older_snapshot = {};
+    }
+    node.newer_snapshot = node.older_snapshot;
+    node.metadata.restore_snapshot(node.older_snapshot.metadata);
+    node.segments.restore_snapshot(node.older_snapshot.segments);
+  }
+  boot_node(node);
+}
+
+void Simulation::pause_node(NodeId node_id, Duration duration) {
+  Node& node = get_node(node_id);
+  if (!node.core) {
+    return;
+  }
+  node.resume_time = std::max(node.resume_time, time_ + duration);
+  if (node.next_step) {
+    steps_.erase({*std::exchange(node.next_step, std::nullopt), node_id});
+  }
+  request_step(node, node.resume_time);
+}
+
+void Simulation::set_node_isolated(NodeId node, bool is_isolated) {
+  get_node(node).is_isolated = is_isolated;
+}
+
+void Simulation::apply_event(const ScenarioEvent& event) {
+  assert(!event.is_workload_event());
+  for (const DirectionIndex direction : event.directions) {
+    apply_link_event(event, links_[direction]);
+  }
+  for (const NodeId node : event.nodes) {
+    if (event.type == EventType::kill_site || event.type == EventType::kill_node) {
+      kill_node(node);
+    } else if (event.type == EventType::pause_site || event.type == EventType::pause_node) {
+      pause_node(node, event.duration);
+    } else if (event.type == EventType::restart_site || event.type == EventType::restart_node) {
+      restart_node(node, event.disk);
+    }
+  }
+}
+
+Result<void> Simulation::set_topology(NodeId node_id, const Topology& topology) {
+  Node& node = get_node(node_id);
+  Result<void> result =
+      node.core ? node.core->set_topology(topology, get_node_time(node_id)) : Result<void>{};
+  if (result) {
+    node.topology = topology;
+    request_step(node, time_);
+  }
+  return result;
+}
+
+LinkModel& Simulation::get_link(SiteId from, SiteId to) {
+  return links_[link_indexes_.at({from, to})];
+}
+
+MemoryKeyValueStore& Simulation::get_metadata_store(NodeId node) {
+  return get_node(node).metadata;
+}
+
+MemorySegmentDisk& Simulation::get_segment_disk(NodeId node) {
+  return get_node(node).segments;
+}
+
+const NodeCore* Simulation::find_core(NodeId node) const {
+  return get_node(node).core.get();
+}
+
+bool Simulation::is_paused(NodeId node) const {
+  return time_ < get_node(node).resume_time;
+}
+
+Simulation::Node& Simulation::get_node(NodeId node) const {
+  return *nodes_.at(std::to_underlying(node.site)).at(node.index);
+}
+
+void Simulation::boot_node(Node& node) {
+  const TimePoint reading{1h + Duration{random_() % max_clock_offset.count()}};
+  const double drift_ppm = config_.max_clock_drift_ppm * (2 * to_unit_interval(random_()) - 1);
+  node.clock = {reading, drift_ppm, time_};
+  node.boot_time = time_;
+  node.core =
+      std::make_unique<NodeCore>(config_.node, node.topology,
+                                 NodeIdentity{node.id, BootId{random_()},
+                                              to_bytes(compute_sha256(to_byte_span("simulation")))},
+                                 NodeDevices{node, node, node.metadata, node.segments}, reading);
+  request_step(node, time_);
+}
+
+void Simulation::step_node(Node& node) {
+  node.next_step.reset();
+  node.earliest_step = time_ + config_.step_interval;
+  const TimePoint now = node.clock.get_reading(time_);
+  while (!node.inbox.empty() && node.inbox.front().arrival_time <= time_) {
+    const InFlightDatagram datagram = node.pop_datagram();
+    if (datagram.arrival_time >= node.boot_time && !node.is_isolated) {
+      // The authentication tag at the end stands for all of the bytes.
+      ByteReader tag(ByteSpan(datagram.bytes).last(sizeof(uint64_t)));
+      trace_hash_ = mix_bits(trace_hash_ + tag.read_uint<8>() + pack_node_id(node.id)) ^
+                    datagram.arrival_time.count();
+      node.core->handle_datagram(datagram.bytes,
+                                 std::min(node.clock.get_reading(datagram.arrival_time), now), now);
+    }
+  }
+  if (node.disk_completion_time && *node.disk_completion_time <= time_) {
+    node.disk_completion_time.reset();
+    node.metadata.complete_operations(now);
+    node.segments.complete_operations(now);
+  }
+  for (EdgeCommand& command : node.commands) {
+    node.core->handle_command(0, std::move(command), now);
+  }
+  node.commands.clear();
+  node.core->advance_time(now);
+
+  if (!node.disk_completion_time &&
+      (node.metadata.has_pending_operations() || node.segments.has_pending_operations())) {
+    const Duration range = config_.max_disk_latency - config_.min_disk_latency;
+    node.disk_completion_time =
+        time_ + config_.min_disk_latency + Duration{random_() % (range.count() + 1)};
+  }
+  const TimePoint wakeup = std::clamp(node.core->get_next_wakeup(), now, now + 1h);
+  request_step(node,
+               std::min({node.clock.to_simulation_time(wakeup),
+                         node.disk_completion_time.value_or(Duration::max()),
+                         node.inbox.empty() ? Duration::max() : node.inbox.front().arrival_time}));
+  // A listener that kills the node empties the list.
+  for (size_t index = 0; index < node.events.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    const CoreEvent event = std::move(node.events[index]);
+    listener_.handle_core_event(node.id, event);
+  }
+  node.events.clear();
+}
+
+void Simulation::request_step(Node& node, Duration time) {
+  time = std::max({time, time_, node.earliest_step, node.resume_time});
+  if (!node.core || (node.next_step && *node.next_step <= time)) {
+    return;
+  }
+  if (node.next_step) {
+    steps_.erase({*node.next_step, node.id});
+  }
+  node.next_step = time;
+  steps_.emplace(time, node.id);
+}
+
+MutableByteSpan Simulation::transmit_datagram(const Node& source, NodeId destination, size_t size) {
+  std::optional<Duration> arrival_time;
+  if (!source.is_isolated && source.id.site == destination.site) {
+    arrival_time = time_ + config_.in_site_delay;
+  } else if (!source.is_isolated) {
+    LinkModel& link = get_link(source.id.site, destination.site);
+    if (const std::optional<TimePoint> arrival = link.transmit_packet(size, TimePoint{time_})) {
+      arrival_time = arrival->time_since_epoch();
+    }
+  }
+  Node& target = get_node(destination);
+  // Datagrams that reached a dead node are gone; those in flight may find it restarted.
+  while (!target.core && !target.inbox.empty() && target.inbox.front().arrival_time <= time_) {
+    target.pop_datagram();
+  }
+  if (!arrival_time || (is_paused(destination) && target.inbox.size() >= max_paused_inbox_size)) {
+    discard_buffer_.resize(size);
+    return discard_buffer_;
+  }
+  target.inbox.push_back({*arrival_time, ++datagram_count_, Bytes(size)});
+  const MutableByteSpan bytes = target.inbox.back().bytes;
+  std::ranges::push_heap(target.inbox, std::greater<>{});
+  request_step(target, *arrival_time);
+  return bytes;
+}
+
+void Simulation::take_disk_snapshots() {
+  for (const auto& site_nodes : nodes_) {
+    for (const std::unique_ptr<Node>& node : site_nodes) {
+      if (node->core) {
+        node->older_snapshot = std::exchange(
+            node->newer_snapshot, {node->metadata.get_snapshot(), node->segments.get_snapshot()});
+      }
+    }
+  }
+  schedule_action(time_ + config_.snapshot_interval, [this] { take_disk_snapshots(); });
+}
+
+}  // namespace zephyr
