@@ -33,8 +33,9 @@ void LossEstimator::record_datagram(bool is_received, TimePoint send_time) {
     finish_burst(send_time);
   }
   ++datagram_count_;
-  if (static_cast<double>(++received_run_length_) * burst_count_ >
-      improbable_run_intervals * datagram_count_) {
+  const auto run_length = static_cast<double>(++received_run_length_);
+  if (burst_count_ >= 1 &&
+      run_length * burst_count_ > improbable_run_intervals * (datagram_count_ - run_length)) {
     scale_history(0.5);
     received_run_length_ = 0;
   }

@@ -11,6 +11,9 @@ size_t Symbol::append_slice(const PendingPacketPtr& pending, size_t offset) {
   size += offset == 0 ? start_header_bytes : continuation_header_bytes;
   const size_t slice_size = std::min(packet.get_size() - offset, max_symbol_bytes - size);
   size += slice_size;
+  if (!has_room()) {
+    size = max_symbol_bytes;  // Padding keeps the datagrams of a train equal in size.
+  }
   slices.push_back({pending, static_cast<uint16_t>(offset), static_cast<uint16_t>(slice_size)});
   traffic_class = std::min(traffic_class, packet.traffic_class);
   deadline = std::max(deadline, packet.deadline);
@@ -32,6 +35,7 @@ bool Symbol::is_rerouted() const {
 }
 
 void Symbol::write_bytes(uint8_t* output) const {
+  uint8_t* const output_end = output + size;
   boost::endian::store_big_u32(output, id);
   output += symbol_id_bytes;
   for (const Slice& slice : slices) {
@@ -59,6 +63,7 @@ void Symbol::write_bytes(uint8_t* output) const {
                          packet.payload.data() + (end - header_size), output);
     }
   }
+  std::fill(output, output_end, 0);
 }
 
 }  // namespace zephyr

@@ -1,0 +1,59 @@
+// Compares the recovery modes on a chain of channels in virtual time, as a Markdown table.
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "link/simulated_path.h"
+
+int main(int argument_count, char** arguments) {
+  using namespace zephyr;
+  CLI::App application("Compares the link recovery modes in virtual time");
+  std::vector<double> delays_ms{20, 125, 30};
+  std::vector<std::string> mode_names{"arq", "duplicates", "fec", "hybrid"};
+  LinkConditions lossy{.loss_percent = 5, .capacity_mbps = 850};
+  bool is_loss_on_all_hops = false;
+  double pause_ms = 0;
+  PathWorkload workload;
+  double partial_margin_ms = to_milliseconds(workload.config.partial_parity_margin);
+  const std::map<std::string, RecoveryMode> modes{{"arq", RecoveryMode::arq},
+                                                  {"duplicates", RecoveryMode::duplicates},
+                                                  {"fec", RecoveryMode::fec},
+                                                  {"hybrid", RecoveryMode::hybrid}};
+  application.option_defaults()->always_capture_default();
+  application.add_option("--delays-ms", delays_ms, "One-way delay of each hop");
+  application.add_option("--modes", mode_names)->check(CLI::IsMember(modes));
+  application.add_option("--loss-percent", lossy.loss_percent, "On the longest hop");
+  application.add_flag("--all-hops", is_loss_on_all_hops, "Apply the loss to every hop");
+  application.add_option("--burst-packets", lossy.loss_burst_packets);
+  application.add_option("--burst-ms", lossy.loss_burst_ms);
+  application.add_option("--capacity-mbps", lossy.capacity_mbps);
+  application.add_option("--pause-ms", pause_ms, "Pause of the longest hop's receiver each second");
+  application.add_option("--partial-parity-margin-ms", partial_margin_ms);
+  application.add_option("--loss-safety-factor", workload.config.loss_safety_factor);
+  application.add_flag("--prefer-parity", workload.prefers_parity);
+  application.add_option("--streams", workload.stream_count)->check(CLI::PositiveNumber);
+  application.add_option("--seed", workload.seed);
+  CLI11_PARSE(application, argument_count, arguments);
+
+  workload.pause_duration = from_milliseconds(pause_ms);
+  workload.config.partial_parity_margin = from_milliseconds(partial_margin_ms);
+  for (const double delay_ms : delays_ms) {
+    LinkConditions& hop = workload.hops.emplace_back(lossy);
+    hop.delay_ms = delay_ms;
+    hop.jitter_ms = 0.5 + delay_ms / 30;
+    if (!is_loss_on_all_hops && delay_ms < std::ranges::max(delays_ms)) {
+      hop.loss_percent = 0;
+    }
+  }
+  fmt::print("| Mode | On time % | Decodable % | Overhead % | p50 ms | p99 ms |\n");
+  fmt::print("| --- | --- | --- | --- | --- | --- |\n");
+  for (const std::string& name : mode_names) {
+    workload.config.recovery_mode = modes.at(name);
+    const PathResult result = SimulatedPath(workload).run_workload();
+    fmt::print("| {} | {:.3f} | {:.3f} | {:.1f} | {:.0f} | {:.0f} |\n", name,
+               100 * result.on_time_ratio, 100 * result.decodable_ratio,
+               100 * result.overhead_ratio, to_milliseconds(result.median_latency),
+               to_milliseconds(result.p99_latency));
+  }
+}

@@ -1,0 +1,55 @@
+#include <gtest/gtest.h>
+
+#include "link/simulated_path.h"
+
+namespace zephyr {
+namespace {
+
+/// The long hop of `hop_delays_ms` is the second one.
+PathResult run_path(const std::vector<double>& hop_delays_ms, const LinkConditions& long_hop,
+                    PathWorkload workload) {
+  for (const double delay_ms : hop_delays_ms) {
+    workload.hops.push_back(workload.hops.size() == 1 ? long_hop : LinkConditions{});
+    workload.hops.back().delay_ms = delay_ms;
+    workload.hops.back().jitter_ms = delay_ms / 30;
+  }
+  workload.duration = 6s;
+  return SimulatedPath(std::move(workload)).run_workload();
+}
+
+TEST(LossRecoveryTest, HybridRepairsWhatRetransmissionAloneCannot) {
+  const auto run_mode = [](RecoveryMode mode) {
+    return run_path({20, 125, 30}, {.loss_percent = 5},
+                    {.config = {.recovery_mode = mode}, .stream_count = 60});
+  };
+  const PathResult hybrid = run_mode(RecoveryMode::hybrid);
+  EXPECT_EQ(hybrid.decodable_ratio, 1);
+  EXPECT_LT(hybrid.overhead_ratio, run_mode(RecoveryMode::duplicates).overhead_ratio);
+  EXPECT_LT(hybrid.overhead_ratio, run_mode(RecoveryMode::fec).overhead_ratio);
+  EXPECT_LT(run_mode(RecoveryMode::arq).decodable_ratio, 0.9);
+}
+
+TEST(LossRecoveryTest, RepairsWithoutTimeForAnyRetransmission) {
+  EXPECT_EQ(run_path({20, 125, 90, 40}, {.loss_percent = 2}, {.stream_count = 20}).decodable_ratio,
+            1);
+}
+
+TEST(LossRecoveryTest, RepairsBurstsOnSingleStream) {
+  EXPECT_EQ(
+      run_path({20, 125, 30}, {.loss_percent = 5, .loss_burst_packets = 4}, {.stream_count = 1})
+          .decodable_ratio,
+      1);
+}
+
+TEST(LossRecoveryTest, PreferringParityAvoidsTheRetransmissionDelay) {
+  const auto measure_p99 = [](bool prefers_parity) {
+    return run_path({10, 60}, {.loss_percent = 2},
+                    {.stream_count = 2, .prefers_parity = prefers_parity})
+        .p99_latency;
+  };
+  EXPECT_GT(measure_p99(false), 190ms);
+  EXPECT_LT(measure_p99(true), 110ms);
+}
+
+}  // namespace
+}  // namespace zephyr
