@@ -13,7 +13,7 @@ void FlapDamper::record_health(bool is_healthy, TimePoint now) {
     return;
   }
   const int64_t halving_count =
-      std::min<int64_t>((now - *recovery_time_) / config_.decay_interval, 32);
+      std::clamp<int64_t>((now - *recovery_time_ - hold_down_) / config_.decay_interval, 0, 32);
   hold_down_ = std::clamp(2 * hold_down_ / (int64_t{1} << halving_count), config_.initial_hold_down,
                           config_.max_hold_down);
   recovery_time_.reset();

@@ -21,7 +21,7 @@ enum class PlacementPolicy : uint8_t {
 struct FlapDamperConfig {
   Duration initial_hold_down = 2s;
   Duration max_hold_down = 60s;
-  /// Each period of this length without a failure halves the next hold-down.
+  /// Each period of this length in service without a failure halves the next hold-down.
   Duration decay_interval = 30s;
 };
 

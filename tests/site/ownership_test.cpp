@@ -1,0 +1,49 @@
+#include "site/ownership.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+
+namespace zephyr {
+namespace {
+
+TEST(OwnershipTest, SpreadsStreamsEvenlyAndMovesOnlyThoseOfALostNode) {
+  const std::vector<NodeIndex> all_nodes{0, 1, 2, 3};
+  const std::vector<NodeIndex> surviving_nodes{0, 1, 3};
+  std::array<int, 4> stream_counts{};
+  for (uint64_t stream = 0; stream < 8000; ++stream) {
+    const NodeIndex owner = *select_owner(all_nodes, StreamId{stream});
+    ++stream_counts.at(owner);
+    if (owner != 2) {
+      EXPECT_EQ(select_owner(surviving_nodes, StreamId{stream}), owner);
+    }
+  }
+  for (const int count : stream_counts) {
+    EXPECT_NEAR(count, 2000, 150);
+  }
+  EXPECT_EQ(select_owner({}, StreamId{1}), std::nullopt);
+}
+
+TEST(OwnershipTest, MonitoredPeersAreSymmetricAndRedundant) {
+  for (const auto& [first_size, second_size] : {std::pair(1, 5), {3, 2}, {11, 11}, {7, 100}}) {
+    const Topology topology{
+        .sites = {{.id = SiteId{0}, .nodes = std::vector<NodeSpec>(first_size)},
+                  {.id = SiteId{4}, .nodes = std::vector<NodeSpec>(second_size)},
+                  {.id = SiteId{5}, .nodes = std::vector<NodeSpec>(2)}},
+        .links = {{SiteId{0}, SiteId{4}, 100}}};
+    for (NodeIndex index = 0; index < second_size; ++index) {
+      const NodeId node{SiteId{4}, index};
+      const std::vector<NodeId> peers = select_monitored_peers(topology, node);
+      EXPECT_EQ(std::ranges::count(peers, SiteId{0}, &NodeId::site), std::min(first_size, 3));
+      EXPECT_EQ(std::ranges::count(peers, SiteId{4}, &NodeId::site), second_size - 1);
+      EXPECT_EQ(std::ranges::count(peers, SiteId{5}, &NodeId::site), 0);
+      for (const NodeId peer : peers) {
+        EXPECT_TRUE(std::ranges::binary_search(select_monitored_peers(topology, peer), node));
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace zephyr
