@@ -7,7 +7,7 @@ all:
 
 demo: all
 	scripts/install-packages.sh test
-	build/release/zephyr up scenarios/demo.toml --state-dir build/demo --workload
+	build/release/zephyr up scenarios/demo.toml --state-dir build/demo --demo
 
 test: all
 	scripts/install-packages.sh test

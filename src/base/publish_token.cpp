@@ -25,7 +25,8 @@ std::optional<nlohmann::json> read_signed_claims(std::string_view token, ByteSpa
     return std::nullopt;
   }
   const Digest digest = compute_hmac_sha256(key, to_byte_span(token.substr(0, claims_end)));
-  std::string signature = jwt::base64_encode(to_string_view(digest).data(), digest.size());
+  std::string signature =
+      jwt::base64_encode(reinterpret_cast<const char*>(digest.data()), digest.size());
   signature.resize(jwt::base64_uri_encode(signature.data(), signature.size()));
   if (!is_equal_secret(to_byte_span(signature), to_byte_span(token.substr(claims_end + 1)))) {
     return std::nullopt;

@@ -1,15 +1,12 @@
 #pragma once
 
+#include <boost/asio/io_context.hpp>
 #include <functional>
 #include <memory>
 #include <string>
 
 #include "base/bytes.h"
 #include "base/socket_address.h"
-
-namespace boost::asio {
-class io_context;
-}
 
 namespace zephyr {
 

@@ -11,6 +11,8 @@ namespace zephyr {
 namespace {
 
 constexpr Duration status_interval = 100ms;
+/// Loads change without a new view version.
+constexpr Duration candidate_load_interval = 500ms;
 /// Each change of the advertised load is flooded to every node, so it moves in steps.
 constexpr int load_step_percent = 10;
 
@@ -20,13 +22,14 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
     : config_(std::move(config)),
       clock_(config_.clock),
       token_verifier_(config_.token_policy),
+      edge_selection_(config_.node, *config_.topology.find_site(config_.node.site)),
       socket_(config_.backbone_address,
               resolve_peer_addresses(config_.topology, config_.node.site)),
       metadata_(data_directory / "metadata", create_completion_poster()),
       segments_(open_segment_log(data_directory / "segments", config_.segment_log,
                                  create_completion_poster())),
       edge_(create_edge_config(), clock_, [this] { tasks_.wake_core(); }),
-      ports_(add_client_listeners(edge_, config_.listeners)),
+      ports_(add_client_listeners(edge_, config_.listeners, edge_selection_.create_router())),
       core_(config_.core, config_.topology,
             {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
             {socket_, *this, metadata_, *segments_}, clock_.get_time()),
@@ -48,6 +51,9 @@ EdgeConfig Relay::create_edge_config() {
   EdgeConfig edge = config_.edge;
   edge.authorize_publisher = [this](const StreamName& name, std::string_view token) {
     return token_verifier_.verify_token(token, TokenScope::publish, name, clock_.get_wall_time());
+  };
+  edge.authorize_viewer = [this](const StreamName& name, std::string_view token) {
+    return token_verifier_.verify_token(token, TokenScope::play, name, clock_.get_wall_time());
   };
   return edge;
 }
@@ -77,6 +83,7 @@ void Relay::run_iteration() {
   core_.advance_time(now);
   socket_.flush_datagrams();
   edge_.flush_events();
+  update_edge_candidates(now);
 }
 
 void Relay::wait_for_work(TimePoint iteration_start) {
@@ -108,6 +115,18 @@ void Relay::update_edge_status(TimePoint now) {
                         load_percent - load_percent % load_step_percent);
   is_stopped_ |= is_draining && (now >= drain_deadline_ ||
                                  edge_.get_viewer_count() + edge_.get_publisher_count() == 0);
+}
+
+void Relay::update_edge_candidates(TimePoint now) {
+  const NetworkView& view = core_.get_backbone().get_network_view();
+  const bool is_isolated = core_.get_sessions().is_isolated();
+  const std::pair version{view.get_version(), is_isolated};
+  if (version != candidates_version_ || now >= next_candidates_time_) {
+    candidates_version_ = version;
+    next_candidates_time_ = now + candidate_load_interval;
+    edge_selection_.set_candidates(is_isolated ? std::vector<EdgeCandidate>()
+                                               : collect_edge_candidates(view));
+  }
 }
 
 void Relay::post_admin_request(std::string path, AdminResponder respond) {

@@ -5,6 +5,7 @@
 #include "relay/admin_api.h"
 #include "relay/backbone_socket.h"
 #include "relay/core_task_queue.h"
+#include "relay/edge_selection.h"
 #include "relay/relay_config.h"
 #include "storage/lmdb_key_value_store.h"
 
@@ -32,6 +33,7 @@ class Relay final : CoreEventSink {
   void run_iteration();
   void wait_for_work(TimePoint iteration_start);
   void update_edge_status(TimePoint now);
+  void update_edge_candidates(TimePoint now);
   [[nodiscard]] EdgeConfig create_edge_config();
   [[nodiscard]] PostCompletion create_completion_poster();
 
@@ -42,6 +44,7 @@ class Relay final : CoreEventSink {
   Clock clock_;
   CoreTaskQueue tasks_;
   TokenVerifier token_verifier_;
+  EdgeSelection edge_selection_;
   BackboneSocket socket_;
   LmdbKeyValueStore metadata_;
   std::unique_ptr<SegmentDisk> segments_;
@@ -51,6 +54,8 @@ class Relay final : CoreEventSink {
   AdminApi admin_api_;
 
   TimePoint next_status_time_;
+  TimePoint next_candidates_time_ = TimePoint::min();
+  std::pair<uint64_t, bool> candidates_version_;
   TimePoint drain_deadline_ = never;
   bool is_stopped_ = false;
   Duration busy_time_{};

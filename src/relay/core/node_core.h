@@ -55,7 +55,9 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void set_edge_status(bool is_accepting_clients, uint8_t load_percent);
 
   /// The registrars have recovered and the node reaches a quorum.
-  [[nodiscard]] bool is_healthy() const { return sessions_.is_ready() && !sessions_.is_isolated(); }
+  [[nodiscard]] bool is_healthy() const {
+    return sessions_.is_ready() && !sessions_.is_isolated() && storage_.is_recovered();
+  }
 
   [[nodiscard]] const Backbone& get_backbone() const { return backbone_; }
   [[nodiscard]] const Directory& get_directory() const { return directory_; }

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <random>
+#include <span>
+#include <vector>
+
+#include "base/network_view.h"
+
+namespace zephyr {
+
+/// A node that is alive, reachable and accepts clients.
+struct EdgeCandidate {
+  std::string site_name;
+  NodeId node;
+  NodeSpec addresses;
+  double latitude = 0;
+  double longitude = 0;
+  uint8_t load_percent = 0;
+};
+
+std::vector<EdgeCandidate> collect_edge_candidates(const NetworkView& view);
+
+/// Returns up to `count` edges for a client at the given position, best first. Edges about as near
+/// as the nearest one are drawn in proportion to their spare capacity, which spreads a flash crowd.
+/// No site appears twice before every site has appeared, so a failover leaves a failed site.
+std::vector<const EdgeCandidate*> rank_edges(std::span<const EdgeCandidate> candidates,
+                                             double latitude, double longitude, size_t count,
+                                             std::mt19937_64& random);
+
+}  // namespace zephyr

@@ -1,0 +1,83 @@
+#include "relay/edge_selection.h"
+
+#include <absl/strings/numbers.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/digest.h"
+#include "protocols/url_query.h"
+
+namespace zephyr {
+namespace {
+
+constexpr double default_edge_count = 4;
+constexpr double max_edge_count = 32;
+
+std::mt19937_64& get_thread_random() {
+  thread_local std::mt19937_64 random(generate_random_uint64());
+  return random;
+}
+
+Result<double> read_number(std::string_view target, std::string_view name, double fallback,
+                           double minimum, double maximum) {
+  const std::optional<std::string> text = find_query_parameter(target, name);
+  double value = fallback;
+  const bool is_valid =
+      (!text || absl::SimpleAtod(*text, &value)) && value >= minimum && value <= maximum;
+  if (!is_valid) {
+    return make_error("{} must be a number from {} to {}", name, minimum, maximum);
+  }
+  return value;
+}
+
+}  // namespace
+
+void EdgeSelection::set_candidates(std::vector<EdgeCandidate> candidates) {
+  candidates_ = std::make_shared<const std::vector<EdgeCandidate>>(std::move(candidates));
+}
+
+std::optional<NodeSpec> EdgeSelection::find_alternate_edge() const {
+  std::vector<EdgeCandidate> others = *candidates_.load();
+  std::erase_if(others, [this](const EdgeCandidate& edge) { return edge.node == local_node_; });
+  const auto edges = rank_edges(others, latitude_, longitude_, 1, get_thread_random());
+  return edges.empty() ? std::nullopt : std::optional(edges.front()->addresses);
+}
+
+HttpRouter EdgeSelection::create_router() const {
+  HttpRouter router;
+  router.add_route(HttpMethod::get, "/v1/edges", [this](HttpExchange& exchange, const auto&) {
+    exchange.respond(list_edges(exchange.get_request().target()));
+  });
+  return router;
+}
+
+HttpResponse EdgeSelection::list_edges(std::string_view target) const {
+  const Result<double> latitude = read_number(target, "latitude", latitude_, -90, 90);
+  const Result<double> longitude = read_number(target, "longitude", longitude_, -180, 180);
+  const Result<double> count = read_number(target, "count", default_edge_count, 1, max_edge_count);
+  for (const Result<double>* parameter : {&latitude, &longitude, &count}) {
+    if (!*parameter) {
+      return make_text_response(HttpStatus::bad_request, parameter->error().message);
+    }
+  }
+  const Candidates candidates = candidates_.load();
+  if (candidates->empty()) {
+    return make_text_response(HttpStatus::service_unavailable,
+                              "this node reaches no edge that accepts clients");
+  }
+  nlohmann::json edges = nlohmann::json::array();
+  for (const EdgeCandidate* edge : rank_edges(*candidates, *latitude, *longitude,
+                                              static_cast<size_t>(*count), get_thread_random())) {
+    edges.push_back({{"site", edge->site_name},
+                     {"index", edge->node.index},
+                     {"native_address", edge->addresses.native_address},
+                     {"rtmp_url", edge->addresses.rtmp_url},
+                     {"http_url", edge->addresses.http_url}});
+  }
+  HttpResponse response = make_text_response(
+      HttpStatus::ok, nlohmann::json{{"edges", std::move(edges)}}.dump(), "application/json");
+  response.headers.emplace_back("Cache-Control", "no-store");
+  return response;
+}
+
+}  // namespace zephyr

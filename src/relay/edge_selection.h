@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "protocols/http_router.h"
+#include "relay/edge_ranking.h"
+
+namespace zephyr {
+
+/// Offers edges to clients from a snapshot that the core thread updates. Thread-safe.
+class EdgeSelection {
+ public:
+  /// `local_site` is the position of a client that gives none.
+  EdgeSelection(NodeId local_node, const SiteSpec& local_site)
+      : local_node_(local_node), latitude_(local_site.latitude), longitude_(local_site.longitude) {}
+
+  void set_candidates(std::vector<EdgeCandidate> candidates);
+
+  /// A nearby node other than this one, for a client that this one refuses.
+  [[nodiscard]] std::optional<NodeSpec> find_alternate_edge() const;
+
+  /// Returns a router with `GET /v1/edges`, which refers to this object.
+  [[nodiscard]] HttpRouter create_router() const;
+
+ private:
+  using Candidates = std::shared_ptr<const std::vector<EdgeCandidate>>;
+
+  [[nodiscard]] HttpResponse list_edges(std::string_view target) const;
+
+  NodeId local_node_;
+  double latitude_;
+  double longitude_;
+  std::atomic<Candidates> candidates_{std::make_shared<const std::vector<EdgeCandidate>>()};
+};
+
+}  // namespace zephyr
