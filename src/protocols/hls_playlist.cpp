@@ -1,10 +1,18 @@
 #include "protocols/hls_playlist.h"
 
+#include <absl/strings/ascii.h>
+
 #include "wire/segment_format.h"
 
 namespace zephyr {
 
-std::string format_hls_playlist(std::span<const SegmentInfo> segments) {
+std::string format_hls_playlist(std::span<const SegmentInfo> segments, std::string_view token) {
+  std::string query = token.empty() ? "" : "?token=";
+  for (const unsigned char character : token) {
+    const bool is_unreserved =
+        absl::ascii_isalnum(character) || std::string_view("-._~").contains(character);
+    query += is_unreserved ? std::string(1, character) : fmt::format("%{:02X}", character);
+  }
   std::chrono::seconds target_duration = 1s;
   std::string entries;
   std::optional<SegmentId> expected_id;
@@ -14,8 +22,8 @@ std::string format_hls_playlist(std::span<const SegmentInfo> segments) {
     if (expected_id.value_or(segment.id) != segment.id) {
       entries += "#EXT-X-DISCONTINUITY\n";
     }
-    entries += fmt::format("#EXTINF:{:.3f},\n{}.ts\n", to_seconds(segment.duration),
-                           format_segment_id(segment.id));
+    entries += fmt::format("#EXTINF:{:.3f},\n{}.ts{}\n", to_seconds(segment.duration),
+                           format_segment_id(segment.id), query);
     expected_id = segment.id;
     ++expected_id->index;
   }

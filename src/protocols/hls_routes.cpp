@@ -15,9 +15,8 @@ void respond_with_error(HttpExchange& exchange, HttpStatus status, const Error& 
 }
 
 void serve_playlist(HttpExchange& exchange, const std::vector<std::string>& captures) {
-  const auto name = StreamName::parse(captures[0]);
+  const auto name = authorize_http_viewer(exchange, captures[0]);
   if (!name) {
-    respond_with_error(exchange, HttpStatus::bad_request, name.error());
     return;
   }
   const auto respond = [&exchange, name = *name](const SegmentList& segments) {
@@ -27,8 +26,9 @@ void serve_playlist(HttpExchange& exchange, const std::vector<std::string>& capt
       respond_with_error(exchange, HttpStatus::not_found,
                          {fmt::format("stream {} has no recording", name.get_text())});
     } else {
-      HttpResponse response = make_text_response(HttpStatus::ok, format_hls_playlist(*segments),
-                                                 "application/vnd.apple.mpegurl");
+      HttpResponse response = make_text_response(
+          HttpStatus::ok, format_hls_playlist(*segments, get_request_token(exchange.get_request())),
+          "application/vnd.apple.mpegurl");
       response.headers.emplace_back("Cache-Control", "no-cache");
       exchange.respond(response);
     }
@@ -58,13 +58,15 @@ void respond_with_segment(HttpExchange& exchange, const SharedBytes& bytes) {
   }
   exchange.respond({.content_type = "video/mp2t",
                     .body = SharedBytes(std::move(*body)),
-                    .headers = {{"Cache-Control", "max-age=3600, immutable"}}});
+                    .headers = {{"Cache-Control", "private, max-age=3600, immutable"}}});
 }
 
 void serve_segment(HttpExchange& exchange, const std::vector<std::string>& captures) {
-  const auto name = StreamName::parse(captures[0]);
-  const Result<SegmentId> id =
-      name ? parse_segment_id(name->get_id(), captures[1]) : std::unexpected(name.error());
+  const auto name = authorize_http_viewer(exchange, captures[0]);
+  if (!name) {
+    return;
+  }
+  const auto id = parse_segment_id(name->get_id(), captures[1]);
   if (!id) {
     respond_with_error(exchange, HttpStatus::bad_request, id.error());
     return;

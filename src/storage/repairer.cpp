@@ -188,8 +188,9 @@ void Repairer::start_repair(const VerificationPtr& verification, TimePoint now) 
   });
   verification->needs_retry = deferred_count != 0;
   // A holder that restarted is the one that lost the copies.
-  std::ranges::stable_sort(verification->answering_holders, std::greater(),
-                           [&](NodeId node) { return context_.peers.get_restart_time(node); });
+  std::ranges::sort(verification->answering_holders, std::greater(), [&](NodeId node) {
+    return std::pair(context_.peers.get_restart_time(node), node);
+  });
   const auto target =
       missing_indexes.empty()
           ? std::nullopt

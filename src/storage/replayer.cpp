@@ -189,9 +189,9 @@ void Replayer::start_round(const std::shared_ptr<Fetch>& fetch, const Locations&
     fetch->holders.assign(extent->second.begin(), extent->second.end());
   }
   std::erase_if(fetch->holders, [&](NodeId node) { return !context_.find_region(node); });
-  std::ranges::stable_sort(fetch->holders, std::greater(), [&](NodeId node) {
-    return std::pair(node != view.get_local_node(),
-                     view.find_path_delay(node.site).value_or(Duration::max()));
+  std::ranges::sort(fetch->holders, std::greater(), [&](NodeId node) {
+    return std::tuple(node != view.get_local_node(),
+                      view.find_path_delay(node.site).value_or(Duration::max()), node);
   });
   try_next_holder(fetch, now);
 }
