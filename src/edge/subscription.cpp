@@ -111,7 +111,8 @@ void Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bo
 
 void Subscription::skip_expired(const FramePosition& last, bool is_congested, OutputBatch& output) {
   if (!next_) {
-    next_ = last;
+    // The viewer's first frame was among the evicted ones, whose positions are no longer known.
+    next_ = {last.epoch, FrameSequence{}};
   }
   if (!try_enter_session(last, output)) {
     return;

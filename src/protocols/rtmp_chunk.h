@@ -37,6 +37,7 @@ struct RtmpMessage {
   SharedBytes body;
 };
 
+inline constexpr uint8_t rtmp_version = 3;
 inline constexpr size_t rtmp_handshake_size = 1536;
 /// The size of the chunks that this module writes. Its peer needs `set_chunk_size` first.
 inline constexpr size_t rtmp_output_chunk_size = 65536;

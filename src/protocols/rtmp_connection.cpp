@@ -13,8 +13,6 @@
 namespace zephyr {
 namespace {
 
-constexpr uint8_t rtmp_version = 3;
-
 /// The limit for every message until a publisher is authorized, and for commands afterwards.
 constexpr size_t max_command_bytes = 64 << 10;
 /// The allowance covers the media header.

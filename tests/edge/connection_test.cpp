@@ -1,0 +1,142 @@
+#include "edge/connection.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+
+#include "edge/loopback_core.h"
+#include "edge/worker.h"
+
+namespace zephyr {
+namespace {
+
+using boost::asio::ip::tcp;
+using DataHandler = std::function<void(Connection&, ByteSpan, TimePoint)>;
+
+class ConnectionTest : public testing::Test {
+ protected:
+  struct Handler final : ConnectionHandler {
+    Handler(Connection& owner, const DataHandler& callback)
+        : connection(owner), function(callback) {}
+    void handle_data(ByteSpan data, TimePoint arrival_time) override {
+      function(connection, data, arrival_time);
+    }
+    Connection& connection;
+    const DataHandler& function;
+  };
+
+  void start_server(EdgeConfig config, DataHandler handle_data) {
+    handle_data_ = std::move(handle_data);
+    core_.emplace(std::move(config));
+    port_ = core_->get_server().add_listener("test", "127.0.0.1:0", [this](Connection& connection) {
+      return std::make_unique<Handler>(connection, handle_data_);
+    });
+    core_->start();
+  }
+
+  tcp::socket connect_client() {
+    tcp::socket socket(io_context_);
+    socket.connect({boost::asio::ip::address_v4::loopback(), port_});
+    socket.set_option(tcp::no_delay(true));
+    return socket;
+  }
+
+  static Bytes read_until_closed(tcp::socket& socket) {
+    Bytes bytes;
+    boost::system::error_code error;
+    boost::asio::read(socket, boost::asio::dynamic_buffer(bytes), error);
+    return bytes;
+  }
+
+  boost::asio::io_context io_context_;
+  DataHandler handle_data_;
+  std::optional<LoopbackCore> core_;
+  uint16_t port_ = 0;
+};
+
+TEST_F(ConnectionTest, DeliversBacklogInOrderBeforeClosing) {
+  Bytes expected(16 << 20);
+  std::ranges::generate(expected, [index = uint64_t{0}]() mutable { return mix_bits(++index); });
+  const SharedBytes bytes(expected);
+  start_server({}, [bytes](Connection& connection, ByteSpan, TimePoint) {
+    // Short ranges are copied and long ones are shared; together they exceed `IOV_MAX`.
+    for (size_t offset = 0, size = 0; offset < bytes.size(); offset += size) {
+      size = std::min(size == 50 ? size_t{5000} : size_t{50}, bytes.size() - offset);
+      connection.send(bytes.get_slice(offset, size));
+    }
+    connection.close_after_sending();
+  });
+  tcp::socket client = connect_client();
+  boost::asio::write(client, boost::asio::buffer("x", 1));
+  ASSERT_TRUE(wait_until([&] { return core_->get_metric("edge_congestion_events_total") > 0; }));
+  EXPECT_TRUE(read_until_closed(client) == expected);
+}
+
+TEST_F(ConnectionTest, ClosesClientThatReadsNoReplies) {
+  start_server({}, [](Connection& connection, ByteSpan, TimePoint) {
+    const SharedBytes reply(Bytes(1 << 20));
+    for (size_t size = 0; size <= Connection::max_backlog_bytes; size += reply.size()) {
+      connection.send(reply);
+    }
+  });
+  tcp::socket client = connect_client();
+  boost::asio::write(client, boost::asio::buffer("x", 1));
+  EXPECT_TRUE(wait_until([&] { return core_->get_metric("edge_backlog_overflows_total") == 1; }));
+  EXPECT_TRUE(wait_until([&] { return core_->get_server().get_connection_count() == 0; }));
+}
+
+TEST_F(ConnectionTest, ClosesSilentClientAtHandshakeTimeout) {
+  start_server({.handshake_timeout = 50ms}, [](Connection&, ByteSpan, TimePoint) {});
+  tcp::socket client = connect_client();
+  EXPECT_TRUE(read_until_closed(client).empty());
+  EXPECT_EQ(core_->get_metric("edge_protocol_errors_total"), 1);
+}
+
+TEST_F(ConnectionTest, RefusesConnectionsBeyondLimit) {
+  start_server({.max_connection_count = 1}, [](Connection&, ByteSpan, TimePoint) {});
+  const tcp::socket admitted_client = connect_client();
+  tcp::socket refused_client = connect_client();
+  EXPECT_TRUE(read_until_closed(refused_client).empty());
+  EXPECT_EQ(core_->get_metric("edge_refused_connections_total"), 1);
+  EXPECT_EQ(core_->get_server().get_connection_count(), 1);
+}
+
+TEST_F(ConnectionTest, NeverDatesBacklogOfPausedWorkerLaterThanItArrived) {
+  std::atomic<bool> is_paused = false;
+  std::atomic<TimePoint> backlog_time = never;
+  start_server({}, [&](Connection&, ByteSpan data, TimePoint arrival_time) {
+    if (data.front() == 'p') {
+      is_paused = true;
+      is_paused.wait(true);
+    } else if (data.front() == 'a') {
+      backlog_time = arrival_time;
+    }
+  });
+  tcp::socket client = connect_client();
+  boost::asio::write(client, boost::asio::buffer("p", 1));
+  ASSERT_TRUE(wait_until([&] { return is_paused.load(); }));
+  boost::asio::write(client, boost::asio::buffer("a", 1));
+  const TimePoint sent_time = core_->get_clock().get_time();
+  std::this_thread::sleep_for(300ms);
+  // The kernel merges this byte with the first one and keeps only its timestamp.
+  boost::asio::write(client, boost::asio::buffer("b", 1));
+  is_paused = false;
+  is_paused.notify_all();
+  ASSERT_TRUE(wait_until([&] { return backlog_time.load() != never; }));
+  EXPECT_LE(backlog_time.load(), sent_time);
+  core_.reset();
+}
+
+TEST_F(ConnectionTest, NamesListenerWhoseAddressIsInUse) {
+  start_server({}, {});
+  LoopbackCore other_core({});
+  EXPECT_THAT(
+      [&] { other_core.get_server().add_listener("rtmp", fmt::format("127.0.0.1:{}", port_), {}); },
+      testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("set rtmp.listen")));
+}
+
+}  // namespace
+}  // namespace zephyr
