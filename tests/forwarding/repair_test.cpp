@@ -98,6 +98,23 @@ TEST(LocalRepairTest, BridgesTheDeathOfAStreamOwner) {
   EXPECT_LT(overlay.get_log(viewer).max_stall, 400ms);
 }
 
+TEST(LocalRepairTest, LosesNoFrameWhileATransitNodeIsPaused) {
+  for (const Duration duration : {100ms, 300ms, 1000ms}) {
+    TestOverlay overlay({1, 1, 1, 1}, make_diamond_links());
+    start_streams(overlay, make_node(0), {make_node(3)});
+    overlay.pause_node(make_node(1), duration);
+    EXPECT_EQ(count_lost_frames(overlay, make_node(3)), 0) << duration.count();
+  }
+}
+
+TEST(LocalRepairTest, PausedNodeOnTheOnlyPathCausesGapsButNoLateFrames) {
+  TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 20}}, {1, 2, {.delay_ms = 20}}});
+  start_streams(overlay, make_node(0), {make_node(2)});
+  overlay.pause_node(make_node(1), 800ms);
+  EXPECT_GT(count_lost_frames(overlay, make_node(2)), 0);
+  EXPECT_LT(overlay.get_log(make_node(2), StreamId{0}).max_ingest_time_error, 5ms);
+}
+
 TEST(LocalRepairTest, StopsDetouringTowardADeadSite) {
   std::vector<TestLink> links = make_diamond_links();
   links.push_back({1, 2, {.delay_ms = 1}});

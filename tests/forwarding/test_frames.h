@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstring>
+
 #include "base/frame.h"
 
 namespace zephyr {
@@ -10,10 +12,12 @@ inline constexpr Epoch second_epoch{.generation = 1, .start_nonce = 7, .attempt 
 
 /// Returns bytes that depend on `seed` and on their offset.
 inline Bytes make_test_bytes(uint64_t seed, size_t size) {
-  Bytes bytes(size);
-  for (size_t offset = 0; offset < size; ++offset) {
-    bytes[offset] = static_cast<uint8_t>(seed * 31 + offset + offset / 251);
+  Bytes bytes(size + sizeof(uint64_t));
+  for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
+    const uint64_t word = mix_bits(seed << 32 | offset);
+    std::memcpy(&bytes[offset], &word, sizeof(word));
   }
+  bytes.resize(size);
   return bytes;
 }
 

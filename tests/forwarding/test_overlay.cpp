@@ -85,7 +85,8 @@ struct TestOverlay::Node final : DatagramSink, BackboneListener {
 
   TestOverlay& overlay;
   NodeId id;
-  bool is_alive = true;
+  /// `never` for a dead node.
+  TimePoint resume_time;
   std::vector<Datagram> outgoing;
   std::vector<TestMessage> messages;
   std::map<StreamId, StreamLog> logs;
@@ -154,16 +155,23 @@ void TestOverlay::finish_streams() {
 void TestOverlay::run_for(Duration duration) {
   for (const TimePoint end = now_ + duration; now_ < end;) {
     while (!in_flight_.empty() && in_flight_.begin()->first <= now_) {
-      const Datagram datagram = std::move(in_flight_.extract(in_flight_.begin()).mapped());
-      if (Node& node = *nodes_.at(datagram.destination); node.is_alive) {
-        node.backbone.handle_datagram(datagram.bytes, get_node_time(node.id),
+      auto entry = in_flight_.extract(in_flight_.begin());
+      const Datagram& datagram = entry.mapped();
+      Node& node = *nodes_.at(datagram.destination);
+      if (node.resume_time <= now_) {
+        node.backbone.handle_datagram(datagram.bytes,
+                                      datagram.arrival_time + get_clock_offset(node.id),
                                       get_node_time(node.id));
+      } else if (node.resume_time != never) {
+        entry.key() = node.resume_time;
+        in_flight_.insert(std::move(entry));
       }
     }
     send_due_frames();
     TimePoint next = end;
     for (const auto& [id, node] : nodes_) {
-      if (!node->is_alive) {
+      if (node->resume_time > now_) {
+        next = std::min(next, node->resume_time);
         continue;
       }
       const TimePoint node_time = get_node_time(id);
@@ -183,7 +191,11 @@ void TestOverlay::run_for(Duration duration) {
 }
 
 void TestOverlay::kill_node(NodeId node) {
-  nodes_.at(node)->is_alive = false;
+  nodes_.at(node)->resume_time = never;
+}
+
+void TestOverlay::pause_node(NodeId node, Duration duration) {
+  nodes_.at(node)->resume_time = now_ + duration;
 }
 
 void TestOverlay::set_link_failed(int first, int second, bool is_failed) {
@@ -247,6 +259,7 @@ void TestOverlay::transmit_datagrams(Node& node) {
             : links_.at({node.id.site, datagram.destination.site})
                   .transmit_packet(datagram.bytes.size(), now_);
     if (arrival_time) {
+      datagram.arrival_time = *arrival_time;
       in_flight_.emplace(*arrival_time, std::move(datagram));
     }
   }

@@ -60,6 +60,8 @@ class TestOverlay {
   void run_for(Duration duration);
   /// The node neither sends nor receives from now on.
   void kill_node(NodeId node);
+  /// The node does not run for `duration`, and then reads the datagrams that have arrived.
+  void pause_node(NodeId node, Duration duration);
   void set_link_failed(int first, int second, bool is_failed);
 
   LinkModel& get_link(int from, int to);
@@ -77,6 +79,7 @@ class TestOverlay {
   struct Datagram {
     NodeId destination;
     Bytes bytes;
+    TimePoint arrival_time;
   };
   struct Publisher {
     NodeId node;
