@@ -15,6 +15,7 @@ constexpr int io_buffer_bytes = 64 << 10;
 /// The muxer requires these, but the stream's own headers decide what a player uses.
 constexpr int nominal_sample_rate = 48000;
 constexpr int nominal_channel_count = 2;
+constexpr int nominal_samples_per_frame = 1024;
 /// The channel count's position in an Opus identification header (RFC 7845).
 constexpr size_t opus_channel_count_offset = 9;
 /// Fixed, so that a track keeps its packet identifier when another one appears.
@@ -124,6 +125,7 @@ class TransportStreamMuxer {
     if (track == Track::audio) {
       const bool has_count = codec == Codec::opus && record.size() > opus_channel_count_offset;
       parameters.sample_rate = nominal_sample_rate;
+      parameters.frame_size = nominal_samples_per_frame;
       av_channel_layout_default(&parameters.ch_layout, has_count ? record[opus_channel_count_offset]
                                                                  : nominal_channel_count);
     }
