@@ -16,7 +16,7 @@ class Backbone::Implementation final : public PacketHandler {
                  TimePoint now)
       : router(config.router, std::move(topology), identity.local_node, identity.boot_id,
                identity.seed, sender, now),
-        peers(config.channel,
+        peers(config,
               {.local_node = identity.local_node,
                .local_boot_id = identity.boot_id,
                .link_secret = identity.link_secret},

@@ -14,6 +14,11 @@ struct ForwardingConfig {
   /// Lets an egress node request missing frames from the ingest node.
   bool enable_source_repair = true;
 
+  /// When a channel's loss rises above this ratio, local repair avoids the channel for
+  /// `loss_bypass_duration`, in which the sources hear of the loss. A ratio of 1 disables that.
+  double loss_bypass_ratio = 0.10;
+  Duration loss_bypass_duration = 600ms;
+
   /// Frames and messages are split into fragments of at most this size.
   size_t max_fragment_bytes = 8000;
   /// In a larger site the ingest node hands each packet to the stream's owner. That costs one

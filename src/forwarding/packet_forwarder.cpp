@@ -123,12 +123,12 @@ void PacketForwarder::collect_metrics(MetricsSink& sink) const {
     sink.add_counter("forwarding_dropped_packets_total", "Packets that were not forwarded.", count,
                      {{"reason", reason}});
   }
-  sink.add_counter("forwarding_local_repairs_total", "Times that a working channel became suspect.",
-                   local_repair_count_);
+  sink.add_counter("forwarding_local_repairs_total",
+                   "Times that a working channel became suspect or lossy.", local_repair_count_);
   sink.add_counter("forwarding_detoured_packets_total", "Packets sent around a failed link.",
                    detoured_count_);
   sink.add_counter("forwarding_replayed_packets_total",
-                   "Pending packets of a suspect channel that were offered to another one.",
+                   "Pending packets of a failed channel that were offered to another one.",
                    replayed_count_);
 }
 
@@ -145,7 +145,7 @@ void PacketForwarder::forward_subtree(RouteSpan subtree, const ExcludedLinks& ex
                                       const Packet& packet, TimePoint now) {
   const std::optional<NodeId> node = find_preferred_node(subtree.front().site, packet);
   Channel* const channel = node ? peers_.find_or_open_channel(*node, now) : nullptr;
-  const bool is_working = channel != nullptr && channel->get_state() == ChannelState::up;
+  const bool is_working = channel != nullptr && peers_.find_working_channel(*node) != nullptr;
   if (!is_working && try_working_channels(subtree, excluded_links, packet, now)) {
     return;
   }

@@ -56,7 +56,7 @@ class PacketForwarder {
   /// Sends a packet on the channel to `neighbor`, in any state.
   void send_to_neighbor(NodeId neighbor, const Packet& packet, TimePoint now);
 
-  /// Local repair: sends the pending packets of a channel that is no longer `up` another way.
+  /// Local repair: sends the pending packets of a channel that has stopped working another way.
   void replay_pending_packets(Channel& channel, TimePoint now);
 
   void collect_metrics(MetricsSink& sink) const;

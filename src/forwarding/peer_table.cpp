@@ -13,7 +13,7 @@ constexpr double in_site_capacity_bps = 25e9;
 
 }  // namespace
 
-PeerTable::PeerTable(const ChannelConfig& config, const ChannelIdentity& identity, Router& router,
+PeerTable::PeerTable(const BackboneConfig& config, const ChannelIdentity& identity, Router& router,
                      DatagramSink& sink, TimePoint now)
     : config_(config), identity_(identity), router_(router), sink_(sink) {
   apply_topology(now);
@@ -21,11 +21,11 @@ PeerTable::PeerTable(const ChannelConfig& config, const ChannelIdentity& identit
 
 void PeerTable::apply_topology(TimePoint now) {
   const size_t closed_count = std::erase_if(
-      peers_, [&](const Peer& peer) { return !is_neighbor(peer.channel->get_neighbor()); });
+      peers_, [&](const auto& peer) { return !is_neighbor(peer->channel->get_neighbor()); });
   generation_ += closed_count;
-  channels_by_site_.clear();
-  for (const Peer& peer : peers_) {
-    index_channel(*peer.channel);
+  peers_by_site_.clear();
+  for (const auto& peer : peers_) {
+    index_peer(*peer);
   }
   for (const NodeId node : router_.get_monitored_peers()) {
     find_or_open_channel(node, now);
@@ -33,8 +33,8 @@ void PeerTable::apply_topology(TimePoint now) {
 }
 
 Channel* PeerTable::find_or_open_channel(NodeId node, TimePoint now) {
-  if (Channel* const channel = find_channel(node)) {
-    return channel;
+  if (const Peer* const peer = find_peer(node)) {
+    return peer->channel.get();
   }
   if (!is_neighbor(node)) {
     return nullptr;
@@ -44,25 +44,26 @@ Channel* PeerTable::find_or_open_channel(NodeId node, TimePoint now) {
   identity.neighbor = node;
   identity.local_boot_id =
       static_cast<BootId>(std::to_underlying(identity_.local_boot_id) ^ mix_bits(generation_));
-  peers_.push_back(
-      {std::make_unique<Channel>(config_, identity, get_capacity_bps(node), sink_, now)});
-  index_channel(*peers_.back().channel);
-  return peers_.back().channel.get();
+  Peer& peer = *peers_.emplace_back(std::make_unique<Peer>());
+  peer.channel =
+      std::make_unique<Channel>(config_.channel, identity, get_capacity_bps(node), sink_, now);
+  index_peer(peer);
+  return peer.channel.get();
 }
 
 Channel* PeerTable::find_working_channel(NodeId node) const {
-  Channel* const channel = find_channel(node);
-  return channel != nullptr && channel->get_state() == ChannelState::up ? channel : nullptr;
+  const Peer* const peer = find_peer(node);
+  return peer != nullptr && peer->is_working() ? peer->channel.get() : nullptr;
 }
 
 Channel* PeerTable::select_working_channel(SiteId site, uint64_t flow_hash) const {
-  if (std::to_underlying(site) >= channels_by_site_.size()) {
+  if (std::to_underlying(site) >= peers_by_site_.size()) {
     return nullptr;
   }
   absl::InlinedVector<Channel*, 16> candidates;
-  for (Channel* const channel : channels_by_site_[std::to_underlying(site)]) {
-    if (channel != nullptr && channel->get_state() == ChannelState::up) {
-      candidates.push_back(channel);
+  for (const Peer* const peer : peers_by_site_[std::to_underlying(site)]) {
+    if (peer != nullptr && peer->is_working()) {
+      candidates.push_back(peer->channel.get());
     }
   }
   return candidates.empty() ? nullptr : candidates[flow_hash % candidates.size()];
@@ -72,13 +73,15 @@ void PeerTable::advance_time(absl::FunctionRef<void(Channel&)> handle_failure, T
   absl::InlinedVector<Channel*, 4> failed_channels;
   // The router can open channels while it handles a report, so iterators would dangle.
   for (size_t index = 0, count = peers_.size(); index < count; ++index) {
-    Peer& peer = peers_[index];
+    Peer& peer = *peers_[index];
+    const bool was_working = peer.last_state == ChannelState::up && !peer.bypass_end;
     if (peer.channel->get_next_wakeup() <= now) {
       peer.channel->advance_time(now);
+      update_loss_bypass(peer, now);
     }
     const ChannelState state = peer.channel->get_state();
     const ChannelState last_state = std::exchange(peer.last_state, state);
-    if (last_state == ChannelState::up && state != ChannelState::up) {
+    if (was_working && !peer.is_working()) {
       failed_channels.push_back(peer.channel.get());
     }
     if ((state == ChannelState::down) != (last_state == ChannelState::down) ||
@@ -93,18 +96,18 @@ void PeerTable::advance_time(absl::FunctionRef<void(Channel&)> handle_failure, T
 
 TimePoint PeerTable::get_next_wakeup() const {
   TimePoint wakeup = never;
-  for (const Peer& peer : peers_) {
-    const bool has_new_state = peer.channel->get_state() != peer.last_state;
-    wakeup = std::min(wakeup, has_new_state ? TimePoint::min() : peer.channel->get_next_wakeup());
+  for (const auto& peer : peers_) {
+    const bool has_new_state = peer->channel->get_state() != peer->last_state;
+    wakeup = std::min(wakeup, has_new_state ? TimePoint::min() : peer->channel->get_next_wakeup());
   }
   return wakeup;
 }
 
 void PeerTable::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("channels", "Open channels to neighbor nodes.", peers_.size());
-  for (const Peer& peer : peers_) {
-    const std::string neighbor = router_.get_topology().format_node(peer.channel->get_neighbor());
-    peer.channel->collect_metrics(sink, {{"neighbor", neighbor}});
+  for (const auto& peer : peers_) {
+    const std::string neighbor = router_.get_topology().format_node(peer->channel->get_neighbor());
+    peer->channel->collect_metrics(sink, {{"neighbor", neighbor}});
   }
 }
 
@@ -115,11 +118,10 @@ bool PeerTable::is_neighbor(NodeId node) const {
          (node.site == local_site || topology.find_link(local_site, node.site) != nullptr);
 }
 
-Channel* PeerTable::find_channel(NodeId node) const {
+PeerTable::Peer* PeerTable::find_peer(NodeId node) const {
   const size_t site = std::to_underlying(node.site);
-  const bool is_indexed =
-      site < channels_by_site_.size() && node.index < channels_by_site_[site].size();
-  return is_indexed ? channels_by_site_[site][node.index] : nullptr;
+  const bool is_indexed = site < peers_by_site_.size() && node.index < peers_by_site_[site].size();
+  return is_indexed ? peers_by_site_[site][node.index] : nullptr;
 }
 
 double PeerTable::get_capacity_bps(NodeId node) const {
@@ -127,13 +129,31 @@ double PeerTable::get_capacity_bps(NodeId node) const {
                                                 : router_.get_channel_capacity_bps(node);
 }
 
-void PeerTable::index_channel(Channel& channel) {
-  const NodeId node = channel.get_neighbor();
+void PeerTable::index_peer(Peer& peer) {
+  const NodeId node = peer.channel->get_neighbor();
   const size_t site = std::to_underlying(node.site);
-  channels_by_site_.resize(std::max(channels_by_site_.size(), site + 1));
-  std::vector<Channel*>& channels = channels_by_site_[site];
-  channels.resize(std::max<size_t>(channels.size(), node.index + 1));
-  channels[node.index] = &channel;
+  peers_by_site_.resize(std::max(peers_by_site_.size(), site + 1));
+  std::vector<Peer*>& site_peers = peers_by_site_[site];
+  site_peers.resize(std::max<size_t>(site_peers.size(), node.index + 1));
+  site_peers[node.index] = &peer;
+}
+
+void PeerTable::update_loss_bypass(Peer& peer, TimePoint now) const {
+  if (peer.bypass_end && now >= *peer.bypass_end) {
+    peer.bypass_end.reset();
+  }
+  if (!config_.forwarding.enable_local_repair ||
+      peer.channel->get_neighbor().site == identity_.local_node.site) {
+    return;
+  }
+  // The loss must halve before it can start another bypass: a link that routing keeps using in
+  // spite of its loss is the best one that there is.
+  const double threshold = config_.forwarding.loss_bypass_ratio / (peer.is_lossy ? 2 : 1);
+  const bool is_lossy = peer.channel->get_measurements().loss_ratio > threshold;
+  if (is_lossy && !peer.is_lossy) {
+    peer.bypass_end = now + config_.forwarding.loss_bypass_duration;
+  }
+  peer.is_lossy = is_lossy;
 }
 
 void PeerTable::report_measurements(Peer& peer, TimePoint now) {

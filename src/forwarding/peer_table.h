@@ -3,8 +3,10 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "forwarding/backbone_config.h"
 #include "link/channel.h"
 #include "routing/router.h"
 
@@ -15,7 +17,7 @@ namespace zephyr {
 class PeerTable {
  public:
   /// `identity.neighbor` is ignored. `router` and `sink` must outlive the table.
-  PeerTable(const ChannelConfig& config, const ChannelIdentity& identity, Router& router,
+  PeerTable(const BackboneConfig& config, const ChannelIdentity& identity, Router& router,
             DatagramSink& sink, TimePoint now);
 
   /// Closes the channels that the router's topology no longer allows, and opens the monitored ones.
@@ -24,13 +26,14 @@ class PeerTable {
   /// Returns null if the topology allows no channel to `node`. Valid until `apply_topology`.
   Channel* find_or_open_channel(NodeId node, TimePoint now);
 
-  /// Returns the open channel to `node` if its state is `up`; otherwise null.
+  /// Returns the open channel to `node` if it is working: `up`, and not bypassed after a sudden
+  /// rise in loss. Otherwise null.
   [[nodiscard]] Channel* find_working_channel(NodeId node) const;
 
-  /// Returns one of the `up` channels to `site`, chosen by `flow_hash`; null if there is none.
+  /// Returns one of the working channels to `site`, chosen by `flow_hash`; null if there is none.
   [[nodiscard]] Channel* select_working_channel(SiteId site, uint64_t flow_hash) const;
 
-  /// Advances the channels that are due. Calls `handle_failure` for each that is no longer `up`,
+  /// Advances the channels that are due. Calls `handle_failure` for each that has stopped working,
   /// after all states are current.
   void advance_time(absl::FunctionRef<void(Channel&)> handle_failure, TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
@@ -42,21 +45,29 @@ class PeerTable {
     std::unique_ptr<Channel> channel;
     ChannelState last_state = ChannelState::down;
     TimePoint next_report;
+    bool is_lossy = false;
+    /// Set while the channel is bypassed.
+    std::optional<TimePoint> bypass_end;
+
+    [[nodiscard]] bool is_working() const {
+      return !bypass_end && channel->get_state() == ChannelState::up;
+    }
   };
 
   [[nodiscard]] bool is_neighbor(NodeId node) const;
-  [[nodiscard]] Channel* find_channel(NodeId node) const;
+  [[nodiscard]] Peer* find_peer(NodeId node) const;
   [[nodiscard]] double get_capacity_bps(NodeId node) const;
-  void index_channel(Channel& channel);
+  void index_peer(Peer& peer);
+  void update_loss_bypass(Peer& peer, TimePoint now) const;
   void report_measurements(Peer& peer, TimePoint now);
 
-  ChannelConfig config_;
+  BackboneConfig config_;
   ChannelIdentity identity_;
   Router& router_;
   DatagramSink& sink_;
-  std::vector<Peer> peers_;
+  std::vector<std::unique_ptr<Peer>> peers_;
   /// Indexed by site id and node index; null where no channel is open.
-  std::vector<std::vector<Channel*>> channels_by_site_;
+  std::vector<std::vector<Peer*>> peers_by_site_;
   /// Rises when channels are closed.
   uint64_t generation_ = 0;
 };

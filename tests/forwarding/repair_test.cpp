@@ -70,6 +70,18 @@ TEST(LocalRepairTest, LosesNoFrameWhenALinkBetweenMultiNodeSitesFails) {
   EXPECT_EQ(count_lost_frames(overlay, make_node(3, 1)), 0);
 }
 
+TEST(LocalRepairTest, DetoursOnceWhenALinkBecomesLossy) {
+  for (const double bypass_ratio : {0.1, 1.0}) {
+    TestOverlay overlay({1, 1, 1, 1}, make_diamond_links(),
+                        {.forwarding = {.loss_bypass_ratio = bypass_ratio}});
+    start_streams(overlay, make_node(0), {make_node(3)});
+    overlay.get_link(1, 3).set_conditions({.delay_ms = 20, .loss_percent = 30});
+    EXPECT_EQ(count_lost_frames(overlay, make_node(3)), 0);
+    EXPECT_EQ(overlay.read_metric(make_node(1), "forwarding_local_repairs_total"),
+              bypass_ratio < 1 ? 1 : 0);
+  }
+}
+
 TEST(LocalRepairTest, UsesAnotherNodeWhenATransitNodeDies) {
   TestOverlay overlay({1, 3, 1}, {{0, 1, {.delay_ms = 20}}, {1, 2, {.delay_ms = 20}}});
   start_streams(overlay, make_node(0), {make_node(2)});
