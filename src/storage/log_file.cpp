@@ -3,7 +3,10 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "base/digest.h"
+#include "base/file_io.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -14,6 +17,10 @@ constexpr uint64_t log_version = 1;
 /// Magic, version and salt; their CRC32C follows.
 constexpr size_t file_header_bytes = 4 + 1 + 8;
 constexpr size_t write_buffer_bytes = size_t{8} << 20;
+
+std::filesystem::path get_summary_path(std::filesystem::path log_path) {
+  return log_path.replace_extension(".summary");
+}
 
 }  // namespace
 
@@ -67,6 +74,9 @@ void LogFile::scan_records(bool verifies_segments, const Visitor& visitor) {
     throw_error("{} has format version {}; this build reads version {}", path_.string(), version,
                 log_version);
   }
+  if (try_scan_summary(visitor)) {
+    return;
+  }
   off_t offset = log_block_bytes;
   while ((offset = lseek(file_.get_value(), offset, SEEK_DATA)) >= 0) {
     offset -= offset % log_block_bytes;
@@ -79,6 +89,7 @@ void LogFile::scan_records(bool verifies_segments, const Visitor& visitor) {
     }
     if (!verifies_segments ||
         verify_segment(get_value_or_throw(read_segment(offset, record->size_bytes)).get_span())) {
+      add_to_summary(offset, block.get_span().first(log_header_bytes));
       visitor(*record, offset);
     } else {
       get_value_or_throw(erase_record(offset, record->size_bytes));
@@ -88,11 +99,66 @@ void LogFile::scan_records(bool verifies_segments, const Visitor& visitor) {
   if (errno != ENXIO) {
     throw_error("{}", make_file_error("scan", path_).error().message);
   }
+  if (verifies_segments) {
+    get_value_or_throw(sync_records());
+  }
+  write_summary();
+}
+
+void LogFile::add_to_summary(uint64_t offset, ByteSpan header) {
+  ByteWriter writer(summary_);
+  writer.write_uint<8>(offset);
+  writer.write_bytes(header);
+}
+
+void LogFile::write_summary() const {
+  Bytes content;
+  ByteWriter writer(content);
+  writer.write_uint<8>(salt_);
+  writer.write_uint<4>(compute_crc32c(summary_));
+  writer.write_length_prefixed(summary_);
+  std::ofstream(get_summary_path(path_), std::ios::binary) << to_string_view(content);
+}
+
+bool LogFile::try_scan_summary(const Visitor& visitor) const {
+  const std::filesystem::path path = get_summary_path(path_);
+  const std::string content = std::filesystem::exists(path) ? read_file(path) : "";
+  ByteReader reader(to_byte_span(content));
+  const uint64_t salt = reader.read_uint<8>();
+  const uint64_t checksum = reader.read_uint<4>();
+  ByteReader entries(reader.read_length_prefixed());
+  if (!reader.is_valid() || salt != salt_ || checksum != compute_crc32c(entries.get_remaining())) {
+    return false;
+  }
+  // The summary never changes, so the holes tell which records have been erased.
+  off_t data_start = 0;
+  off_t data_end = 0;
+  while (entries.get_remaining().size() >= sizeof(uint64_t) + log_header_bytes) {
+    const auto offset = static_cast<off_t>(entries.read_uint<8>());
+    const auto record = parse_log_header(entries.read_bytes(log_header_bytes), salt_ + offset);
+    if (offset >= data_end) {
+      data_start = lseek(file_.get_value(), offset, SEEK_DATA);
+      data_end = lseek(file_.get_value(), data_start, SEEK_HOLE);
+    }
+    if (record && offset >= data_start && offset < data_end) {
+      visitor(*record, offset);
+    }
+  }
+  return true;
+}
+
+bool LogFile::remove_file(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::remove(get_summary_path(path), error);
+  std::filesystem::remove(path, error);
+  return !error;
 }
 
 Result<uint64_t> LogFile::append_record(const SegmentRecord& record, ByteSpan segment) {
   const uint64_t offset = get_size();
-  auto result = append_bytes(encode_log_header(record, salt_ + offset), log_header_bytes);
+  const Bytes header = encode_log_header(record, salt_ + offset);
+  add_to_summary(offset, header);
+  auto result = append_bytes(header, log_header_bytes);
   if (result) {
     result = append_bytes(segment, get_log_record_size(segment.size()) - log_header_bytes);
   }

@@ -6,7 +6,8 @@
 namespace zephyr::storage {
 
 /// One file of the segment log: a header block with the version and a random salt, then records.
-/// Every function blocks.
+/// A complete file also gets a summary file with a copy of the record headers, which only speeds up
+/// the scan. Every function blocks.
 class LogFile {
  public:
   using Visitor = std::function<void(const SegmentRecord& record, uint64_t offset)>;
@@ -15,14 +16,21 @@ class LogFile {
   static Result<LogFile> create_file(const std::filesystem::path& path);
   static Result<LogFile> open_file(const std::filesystem::path& path);
 
+  /// Removes the file and its summary. Returns false on failure.
+  static bool remove_file(const std::filesystem::path& path);
+
   /// Visits the records in order, skipping holes and damaged headers. With `verifies_segments` it
-  /// also erases the records whose segments are torn. Throws for another format version.
+  /// also erases the records whose segments are torn, and syncs the rest. Throws for another format
+  /// version.
   void scan_records(bool verifies_segments, const Visitor& visitor);
 
   /// Buffers a record and returns its offset. After any error the caller abandons the file.
   Result<uint64_t> append_record(const SegmentRecord& record, ByteSpan segment);
   /// Writes the buffered records and syncs the file.
   Result<void> sync_records();
+
+  /// Call it after the last sync. A failure only costs time at the next start.
+  void write_summary() const;
 
   /// Follows `SegmentDisk::read_segment`.
   [[nodiscard]] Result<SharedBytes> read_segment(uint64_t offset, size_t segment_bytes) const;
@@ -41,6 +49,9 @@ class LogFile {
   /// Appends `bytes`, then zeros up to `padded_size` bytes in all.
   Result<void> append_bytes(ByteSpan bytes, size_t padded_size);
   Result<void> write_buffer();
+  void add_to_summary(uint64_t offset, ByteSpan header);
+  /// Returns false, without visiting any record, unless the summary is intact.
+  [[nodiscard]] bool try_scan_summary(const Visitor& visitor) const;
   /// Returns an empty range if the blocks are beyond the end or unreadable.
   [[nodiscard]] Result<SharedBytes> read_blocks(uint64_t offset, size_t size) const;
 
@@ -50,6 +61,7 @@ class LogFile {
   uint64_t written_bytes_ = 0;
   std::shared_ptr<uint8_t[]> buffer_;
   size_t buffered_bytes_ = 0;
+  Bytes summary_;
 };
 
 }  // namespace zephyr::storage

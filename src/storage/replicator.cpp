@@ -44,6 +44,10 @@ void Replicator::advance_segment(const PendingPtr& pending, TimePoint now) {
   auto& copies = pending->copies;
   SessionPlacement& placement = *pending->placement;
   for (size_t index = 0; index < copies.size(); ++index) {
+    // A store that failed while the segment waited for another step may have lost its copy.
+    if (copies[index].is_synced && find_boot_id(*copies[index].store) != copies[index].boot_id) {
+      copies[index] = {};
+    }
     if (copies[index].store) {
       continue;
     }
@@ -73,7 +77,7 @@ void Replicator::advance_segment(const PendingPtr& pending, TimePoint now) {
 
 void Replicator::start_copy(const PendingPtr& pending, size_t copy_index, NodeId store,
                             TimePoint now) {
-  pending->copies[copy_index].store = store;
+  pending->copies[copy_index] = {store, find_boot_id(store)};
   const auto handle_status = [this, pending, copy_index, store](pb::Status status, TimePoint time) {
     if (pending->is_finished) {
       return;
@@ -124,6 +128,11 @@ void Replicator::schedule_retry(const PendingPtr& pending, Duration delay, TimeP
       advance_segment(pending, time);
     });
   }
+}
+
+std::optional<BootId> Replicator::find_boot_id(NodeId store) const {
+  const auto status = context_.view.find_node_status(store);
+  return status ? std::optional(status->boot_id) : std::nullopt;
 }
 
 void Replicator::finish_segment(PendingSegment& pending) {

@@ -30,6 +30,7 @@ class Replicator {
  private:
   struct Copy {
     std::optional<NodeId> store;
+    std::optional<BootId> boot_id;
     bool is_synced = false;
   };
 
@@ -50,6 +51,7 @@ class Replicator {
   void start_copy(const PendingPtr& pending, size_t copy_index, NodeId store, TimePoint now);
   void start_registration(const PendingPtr& pending, const HolderSet& holders, TimePoint now);
   void schedule_retry(const PendingPtr& pending, Duration delay, TimePoint now);
+  [[nodiscard]] std::optional<BootId> find_boot_id(NodeId store) const;
   void finish_segment(PendingSegment& pending);
   void report_conflict(const OutgoingSegment& segment);
 

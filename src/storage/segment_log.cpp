@@ -62,9 +62,6 @@ class SegmentLog final : public SegmentDisk {
         records.emplace_back(record, pack_location(number, offset));
         ++record_count;
       });
-      if (is_newest) {
-        get_value_or_throw(file.sync_records());
-      }
     }
     remove_empty_files();
     update_writability(check_free_space(0));
@@ -171,6 +168,9 @@ class SegmentLog final : public SegmentDisk {
   }
 
   Result<void> start_file() {
+    if (file_) {
+      file_->write_summary();
+    }
     file_.reset();
     remove_empty_files();
     record_counts_[++file_number_] = 0;
@@ -229,12 +229,8 @@ class SegmentLog final : public SegmentDisk {
   void remove_empty_files() {
     std::erase_if(record_counts_, [this](const auto& entry) {
       const auto [number, record_count] = entry;
-      if (record_count != 0 || (file_ && number == file_number_)) {
-        return false;
-      }
-      std::error_code error;
-      std::filesystem::remove(get_path(number), error);
-      return !error;
+      return record_count == 0 && !(file_ && number == file_number_) &&
+             LogFile::remove_file(get_path(number));
     });
   }
 

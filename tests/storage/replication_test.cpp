@@ -68,6 +68,17 @@ TEST_F(ReplicationTest, WithholdsAcknowledgementWhileAllOtherRegionsAreFull) {
   EXPECT_THAT(cluster.find_holders(id), testing::ElementsAre(0, 8));
 }
 
+TEST_F(ReplicationTest, DoesNotCountCopyThatWasLostBeforeAcknowledgement) {
+  cluster.get_node(0).is_disk_stalled = true;
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(500ms);
+  cluster.wipe_node(cluster.find_holders(id).at(0));
+  cluster.get_node(0).is_disk_stalled = false;
+  cluster.run_for(200ms);
+  EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
+  EXPECT_EQ(cluster.count_regions(id), 2);
+}
+
 TEST_F(ReplicationTest, ChoosesAnotherStoreWhenLocalDiskIsFull) {
   cluster.set_full(0, true);
   const SegmentId id = cluster.upload_segment(0, name, 0);

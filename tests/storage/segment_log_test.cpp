@@ -121,6 +121,22 @@ TEST_F(SegmentLogTest, ErasesRecordsAndRemovesEmptyFiles) {
   EXPECT_TRUE(std::filesystem::is_empty(directory));
 }
 
+TEST_F(SegmentLogTest, SummaryReflectsErasuresAndIsOptional) {
+  const std::filesystem::path summary_file = directory / "0000000001.summary";
+  write_three_segments();
+  reopen_log();
+  log->erase_segments({ranges.at(0), ranges.at(2)});
+  reopen_log();
+  EXPECT_THAT(ranges, ElementsAre(Key(1)));
+  std::filesystem::resize_file(summary_file, 300);
+  reopen_log();
+  EXPECT_THAT(ranges, ElementsAre(Key(1)));
+  // Only the rewritten summary still has this header.
+  overwrite_bytes(storage::log_block_bytes + record_bytes);
+  reopen_log();
+  EXPECT_EQ(read_segment(1), make_bytes(1));
+}
+
 TEST_F(SegmentLogTest, ReportsDeletedFileAsLostBytes) {
   write_three_segments();
   std::filesystem::remove(first_file);
