@@ -1,0 +1,294 @@
+#include "testbed/viewer_checker.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "testbed/wait_checker.h"
+
+namespace zephyr {
+namespace {
+
+/// What one viewer got of one frame.
+struct FrameOutcome {
+  enum class Status : uint8_t { absent, reported, unusable, on_time };
+
+  Status status = Status::absent;
+  GapReason gap_reason = GapReason::expired;
+  Duration receive_time{};
+};
+
+/// Whether a viewer can decode the next frame if it arrives.
+struct DecoderState {
+  /// By the rule of `decodable_ratio`: only a scheduled keyframe ends the effect of a loss.
+  bool is_decodable = false;
+  /// As in a real decoder: any keyframe does.
+  bool has_picture = false;
+  bool has_unrepaired_loss = false;
+
+  void add_frame(FrameKind kind, bool is_on_time, bool is_expected) {
+    has_unrepaired_loss &= kind != FrameKind::scheduled_keyframe;
+    has_unrepaired_loss |= is_expected && !is_on_time;
+    has_picture = is_on_time && (has_picture || kind != FrameKind::delta);
+    is_decodable = has_picture && !has_unrepaired_loss;
+  }
+};
+
+class ViewerChecker {
+ public:
+  ViewerChecker(const Scenario& scenario, const FaultTimeline& timeline,
+                const StreamEvidence& stream, Findings& findings)
+      : scenario_(scenario), timeline_(timeline), stream_(stream), findings_(findings) {
+    for (const AcceptedSession& session : stream.accepted_sessions) {
+      outcomes_.emplace_back(session.history->frames.size());
+      receiving_sites_.emplace_back(session.history->frames.size());
+    }
+  }
+
+  FrameCounts check_viewer(const ViewerHistory& viewer) {
+    viewer_ = &viewer;
+    viewer.log.decode_events(events_);
+    const ViewerExceptions exceptions(scenario_, timeline_, stream_, viewer, events_);
+    arrivals_.frames.clear();
+    arrivals_.decodable_times.clear();
+    arrivals_.picture_times.clear();
+    arrivals_.latest_start = std::max(viewer.subscribe_time, stream_.live_time) +
+                             stream_.group->keyframe_interval + join_allowance;
+    expected_begin_ = arrivals_.latest_start;
+    read_events();
+
+    FrameCounts counts;
+    for (size_t session = 0; session < outcomes_.size(); ++session) {
+      counts += count_frames(session, exceptions);
+    }
+    check_waits(stream_, viewer, exceptions, arrivals_, findings_);
+    return counts;
+  }
+
+  /// Charges each delivered frame once to each link of the initial minimum-delay tree.
+  void count_media_bytes() {
+    for (size_t session = 0; session < outcomes_.size(); ++session) {
+      const SessionHistory& history = *stream_.accepted_sessions[session].history;
+      std::map<SiteSet, uint64_t> bytes_by_sites;
+      for (size_t sequence = 0; sequence < history.frames.size(); ++sequence) {
+        bytes_by_sites[receiving_sites_[session][sequence]] += history.frames[sequence].payload_bytes;
+      }
+      const PathTree& tree = timeline_.get_phases().front().get_paths(history.edge.site);
+      for (const auto& [sites, bytes] : bytes_by_sites) {
+        SiteSet visited_sites;
+        for (SiteId site : sites) {
+          while (!visited_sites.contains(site) && tree.last_hop[std::to_underlying(site)]) {
+            visited_sites.insert(site);
+            const DirectionIndex hop = *tree.last_hop[std::to_underlying(site)];
+            findings_.media_bytes_by_link[hop / 2] += bytes;
+            site = scenario_.get_source_site(hop);
+          }
+        }
+      }
+    }
+  }
+
+ private:
+  void report_violation(Promise promise, Duration time, std::string detail) {
+    findings_.add_violation(promise, {time, stream_.index, viewer_->viewer_id, std::move(detail)});
+  }
+
+  void report_frame(Promise promise, const ViewerEvent& event, std::string_view problem) {
+    report_violation(promise, event.time,
+                     fmt::format("frame {} of session {} {}", event.first.value,
+                                 format_epoch(event.epoch), problem));
+  }
+
+  /// Fills `outcomes_` and `arrivals_.frames`.
+  void read_events() {
+    for (std::vector<FrameOutcome>& outcomes : outcomes_) {
+      std::ranges::fill(outcomes, FrameOutcome{});
+    }
+    const ViewerEvent* newest_frame = nullptr;
+    SiteId edge_site = viewer_->site;
+    for (const ViewerEvent& event : events_) {
+      if (event.type == ViewerEvent::Type::edge) {
+        edge_site = event.edge.site;
+        continue;
+      }
+      const std::optional<size_t> session = stream_.find_session(event.epoch);
+      if (event.type == ViewerEvent::Type::gap) {
+        if (session) {
+          mark_gap(event, outcomes_[*session]);
+        }
+      } else if (!session) {
+        report_frame(Promise::single_publisher, event, "belongs to no accepted session");
+      } else if (event.first.value >= outcomes_[*session].size()) {
+        report_frame(Promise::order, event, "was never sent");
+      } else {
+        if (newest_frame == nullptr || std::tie(event.epoch, event.first) >
+                                           std::tie(newest_frame->epoch, newest_frame->first)) {
+          newest_frame = &event;
+        } else {
+          report_frame(Promise::order, event,
+                       fmt::format("arrived after frame {} of session {}", newest_frame->first.value,
+                                   format_epoch(newest_frame->epoch)));
+        }
+        mark_frame(event, *session);
+        receiving_sites_[*session][event.first.value].insert(edge_site);
+      }
+    }
+  }
+
+  static void mark_gap(const ViewerEvent& gap, std::vector<FrameOutcome>& outcomes) {
+    for (size_t index = gap.first.value; index <= gap.last.value && index < outcomes.size();
+         ++index) {
+      if (outcomes[index].status == FrameOutcome::Status::absent) {
+        outcomes[index] = {FrameOutcome::Status::reported, gap.gap_reason};
+      }
+    }
+  }
+
+  void mark_frame(const ViewerEvent& event, size_t session_index) {
+    const AcceptedSession& session = stream_.accepted_sessions[session_index];
+    const SentFrame& sent = session.history->frames[event.first.value];
+    const Duration latency = event.time - sent.get_send_time();
+    findings_.latency.add_sample(latency);
+    findings_.delivered_bytes += sent.payload_bytes;
+    if (arrivals_.frames.empty()) {
+      expected_begin_ = std::min(expected_begin_, sent.get_send_time());
+    }
+    arrivals_.frames.push_back({event.time, session.history->connect_time});
+
+    if (sent.get_send_time() > session.fence_time) {
+      report_frame(Promise::single_publisher, event,
+                   fmt::format("was sent {:.1f} ms after a higher epoch had been accepted",
+                               to_milliseconds(sent.get_send_time() - session.fence_time)));
+    }
+    if (!event.is_intact) {
+      report_frame(Promise::order, event, "differs from the frame that was sent");
+    }
+    if (latency > frame_deadline) {
+      ++findings_.late_frame_count;
+      report_frame(Promise::deadline, event,
+                   fmt::format("was delivered {:.1f} ms after it was sent", to_milliseconds(latency)));
+    }
+    FrameOutcome& outcome = outcomes_[session_index][event.first.value];
+    if (outcome.status == FrameOutcome::Status::reported) {
+      report_frame(Promise::order, event, "was delivered after it had been reported as a gap");
+    }
+    if (outcome.status != FrameOutcome::Status::on_time) {
+      const bool is_on_time = event.is_intact && latency <= frame_deadline;
+      outcome.status = is_on_time ? FrameOutcome::Status::on_time : FrameOutcome::Status::unusable;
+      outcome.receive_time = event.time;
+    }
+  }
+
+  /// Judges each frame of a session that the viewer expects, and fills the rest of `arrivals_`.
+  FrameCounts count_frames(size_t session_index, const ViewerExceptions& exceptions) {
+    const AcceptedSession& session = stream_.accepted_sessions[session_index];
+    const std::vector<SentFrame>& frames = session.history->frames;
+    const std::vector<TimeRange> excused_ranges = exceptions.list_excused_send_times(session);
+    auto excused_range = excused_ranges.begin();
+    FrameCounts counts;
+    DecoderState decoder;
+    std::vector<size_t> unreported_sequences;
+    for (size_t sequence =
+             std::ranges::lower_bound(frames, expected_begin_, {}, &SentFrame::get_send_time) -
+             frames.begin();
+         sequence < frames.size(); ++sequence) {
+      const Duration send_time = frames[sequence].get_send_time();
+      if (send_time > viewer_->leave_time) {
+        break;
+      }
+      while (excused_range->end <= send_time) {
+        ++excused_range;
+      }
+      const bool is_due = send_time + frame_deadline <= viewer_->leave_time;
+      const bool is_expected = is_due && send_time < excused_range->begin;
+      const FrameOutcome& outcome = outcomes_[session_index][sequence];
+      const bool is_on_time = outcome.status == FrameOutcome::Status::on_time;
+      decoder.add_frame(frames[sequence].kind, is_on_time, is_expected);
+      if (decoder.is_decodable) {
+        arrivals_.decodable_times.push_back(outcome.receive_time);
+      }
+      if (decoder.has_picture) {
+        arrivals_.picture_times.push_back(outcome.receive_time);
+      }
+      if (!is_expected) {
+        findings_.excused_frame_count += is_due ? 1 : 0;
+        continue;
+      }
+      const FrameCounts frame_counts{1, is_on_time, decoder.is_decodable};
+      counts += frame_counts;
+      const size_t step = send_time / Findings::timeline_step;
+      findings_.frames_by_time.resize(std::max(findings_.frames_by_time.size(), step + 1));
+      findings_.frames_by_time[step] += frame_counts;
+      if (outcome.status == FrameOutcome::Status::reported) {
+        ++findings_.gap_frame_counts.at(std::to_underlying(outcome.gap_reason));
+      } else if (outcome.status == FrameOutcome::Status::absent &&
+                 send_time + viewer_drain_time <= viewer_->leave_time) {
+        unreported_sequences.push_back(sequence);
+      }
+    }
+    report_unreported_frames(*session.history, unreported_sequences);
+    return counts;
+  }
+
+  /// Adds one violation for each run of consecutive `sequences`.
+  void report_unreported_frames(const SessionHistory& session,
+                                const std::vector<size_t>& sequences) {
+    findings_.unreported_frame_count += sequences.size();
+    for (size_t first = 0, last = 0; first < sequences.size(); first = ++last) {
+      while (last + 1 < sequences.size() && sequences[last + 1] == sequences[last] + 1) {
+        ++last;
+      }
+      report_violation(
+          Promise::deadline, session.frames[sequences[first]].get_send_time(),
+          fmt::format("frames {} to {} of session {} were neither delivered nor reported as a gap",
+                      sequences[first], sequences[last], format_epoch(session.epoch)));
+    }
+  }
+
+  const Scenario& scenario_;
+  const FaultTimeline& timeline_;
+  const StreamEvidence& stream_;
+  Findings& findings_;
+  /// By accepted session and sequence, over all viewers.
+  std::vector<std::vector<SiteSet>> receiving_sites_;
+
+  // The current viewer; the buffers are reused.
+  const ViewerHistory* viewer_ = nullptr;
+  std::vector<ViewerEvent> events_;
+  std::vector<std::vector<FrameOutcome>> outcomes_;
+  ViewerArrivals arrivals_;
+  /// The send time of the first expected frame.
+  Duration expected_begin_{};
+};
+
+}  // namespace
+
+void check_viewers(const Scenario& scenario, const FaultTimeline& timeline,
+                   const StreamEvidence& stream, Findings& findings) {
+  if (stream.viewers.empty()) {
+    return;
+  }
+  ViewerChecker checker(scenario, timeline, stream, findings);
+  FrameCounts stream_counts;
+  for (const ViewerHistory* viewer : stream.viewers) {
+    const FrameCounts counts = checker.check_viewer(*viewer);
+    stream_counts += counts;
+    findings.frames_by_site[viewer->site] += counts;
+  }
+  checker.count_media_bytes();
+  findings.frames += stream_counts;
+  if (stream_counts.expected >= min_judged_stream_frames) {
+    check_on_time_ratio(stream_counts, "of the stream", {scenario.duration, stream.index}, findings);
+  }
+}
+
+void check_on_time_ratio(const FrameCounts& frames, std::string_view scope, Violation violation,
+                         Findings& findings) {
+  if (frames.get_on_time_ratio() < min_on_time_ratio) {
+    violation.detail = fmt::format("{} of {} expected frames {} were on time, a ratio of {:.5f}",
+                                   frames.on_time, frames.expected, scope, frames.get_on_time_ratio());
+    findings.add_violation(Promise::deadline, std::move(violation));
+  }
+}
+
+}  // namespace zephyr
