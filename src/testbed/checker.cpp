@@ -19,8 +19,9 @@ void validate_history(const Scenario& scenario, const History& history) {
   }
   const auto validate_client = [&](StreamIndex stream, SiteId site) {
     if (stream >= history.streams.size() || std::to_underlying(site) >= scenario.sites.size()) {
-      throw_error("the history names stream {} at site {}; the scenario has {} streams and {} sites",
-                  stream, std::to_underlying(site), history.streams.size(), scenario.sites.size());
+      throw_error(
+          "the history names stream {} at site {}; the scenario has {} streams and {} sites",
+          stream, std::to_underlying(site), history.streams.size(), scenario.sites.size());
     }
   };
   for (const SessionHistory& session : history.sessions) {
@@ -71,7 +72,8 @@ void check_replays_ran(const Scenario& scenario, const History& history,
       return replay.group_index == event.group_index && replay.start_time >= event.time;
     };
     if (event.type == EventType::replay && std::ranges::none_of(history.replays, matches_event) &&
-        std::ranges::none_of(event.sites, [&](SiteId site) { return missing_sites.contains(site); })) {
+        std::ranges::none_of(event.sites,
+                             [&](SiteId site) { return missing_sites.contains(site); })) {
       findings.add_violation(Promise::durability,
                              {.time = event.time, .detail = event.description + " did not run"});
     }
@@ -111,7 +113,8 @@ void measure_battle_skew(const std::vector<const ViewerHistory*>& subscriptions,
       other_stream = &estimates[index - 1];
     }
     if (other_stream != nullptr) {
-      findings.battle_skew.add_sample(std::chrono::abs(estimates[index].error - other_stream->error));
+      findings.battle_skew.add_sample(
+          std::chrono::abs(estimates[index].error - other_stream->error));
     }
   }
 }

@@ -55,6 +55,11 @@ class Cluster {
 
   /// The local nodes that are neither dead nor paused.
   [[nodiscard]] std::vector<NodeId> list_running_nodes() const;
+  /// These take a local node. The id is that of its latest process.
+  [[nodiscard]] pid_t get_pid(NodeId node) const { return nodes_.at(node).last_pid; }
+  [[nodiscard]] const std::filesystem::path& get_node_directory(NodeId node) const {
+    return nodes_.at(node).directory;
+  }
   /// One description for each relay that ended without being killed.
   [[nodiscard]] const std::vector<std::string>& get_crashes() const { return crashes_; }
   [[nodiscard]] const ClusterLayout& get_layout() const { return layout_; }

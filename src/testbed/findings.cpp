@@ -105,11 +105,11 @@ void Findings::merge_findings(const Findings& other) {
   for (size_t index = 0; index < gap_frame_counts.size(); ++index) {
     gap_frame_counts[index] += other.gap_frame_counts[index];
   }
-  for (const auto count : {&Findings::excused_frame_count, &Findings::late_frame_count,
-                           &Findings::unreported_frame_count, &Findings::delivered_bytes,
-                           &Findings::acknowledged_segment_count,
-                           &Findings::unacknowledged_segment_count,
-                           &Findings::replayed_segment_count, &Findings::missing_segment_count}) {
+  for (const auto count :
+       {&Findings::excused_frame_count, &Findings::late_frame_count,
+        &Findings::unreported_frame_count, &Findings::delivered_bytes,
+        &Findings::acknowledged_segment_count, &Findings::unacknowledged_segment_count,
+        &Findings::replayed_segment_count, &Findings::missing_segment_count}) {
     this->*count += other.*count;
   }
   for (const auto histogram :

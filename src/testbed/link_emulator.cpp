@@ -14,6 +14,7 @@
 
 #include "base/clock.h"
 #include "base/udp_socket.h"
+#include "testbed/wildcard_address.h"
 
 namespace zephyr {
 namespace {
@@ -40,13 +41,6 @@ struct Route {
   /// By send time.
   std::map<TimePoint, Batch> batches;
 };
-
-SocketAddress get_wildcard_address(const SocketAddress& target) {
-  const bool is_ipv4 = target.get_family() == AF_INET;
-  const char* loopback = is_ipv4 ? "127.0.0.1:0" : "[::1]:0";
-  const char* wildcard = is_ipv4 ? "0.0.0.0:0" : "[::]:0";
-  return get_value_or_throw(SocketAddress::resolve(target.is_loopback() ? loopback : wildcard));
-}
 
 TimePoint round_up_to_tick(TimePoint time) {
   const Duration remainder = time.time_since_epoch() % LinkEmulator::tick_interval;

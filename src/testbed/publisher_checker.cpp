@@ -81,8 +81,8 @@ SegmentMap collect_segments(const StreamEvidence& stream, Findings& findings) {
 }
 
 void check_replay(const StreamEvidence& stream, const SegmentMap& segments,
-                  const ReplayHistory& replay, const std::vector<ReplayedSegment>& replayed_segments,
-                  Findings& findings) {
+                  const ReplayHistory& replay,
+                  const std::vector<ReplayedSegment>& replayed_segments, Findings& findings) {
   std::map<SegmentId, uint64_t> checksums;
   for (const ReplayedSegment& replayed : replayed_segments) {
     checksums[replayed.id] = replayed.checksum;

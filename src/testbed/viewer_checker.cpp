@@ -71,7 +71,8 @@ class ViewerChecker {
       const SessionHistory& history = *stream_.accepted_sessions[session].history;
       std::map<SiteSet, uint64_t> bytes_by_sites;
       for (size_t sequence = 0; sequence < history.frames.size(); ++sequence) {
-        bytes_by_sites[receiving_sites_[session][sequence]] += history.frames[sequence].payload_bytes;
+        bytes_by_sites[receiving_sites_[session][sequence]] +=
+            history.frames[sequence].payload_bytes;
       }
       const PathTree& tree = timeline_.get_phases().front().get_paths(history.edge.site);
       for (const auto& [sites, bytes] : bytes_by_sites) {
@@ -126,8 +127,8 @@ class ViewerChecker {
           newest_frame = &event;
         } else {
           report_frame(Promise::order, event,
-                       fmt::format("arrived after frame {} of session {}", newest_frame->first.value,
-                                   format_epoch(newest_frame->epoch)));
+                       fmt::format("arrived after frame {} of session {}",
+                                   newest_frame->first.value, format_epoch(newest_frame->epoch)));
         }
         mark_frame(event, *session);
         receiving_sites_[*session][event.first.value].insert(edge_site);
@@ -165,8 +166,9 @@ class ViewerChecker {
     }
     if (latency > frame_deadline) {
       ++findings_.late_frame_count;
-      report_frame(Promise::deadline, event,
-                   fmt::format("was delivered {:.1f} ms after it was sent", to_milliseconds(latency)));
+      report_frame(
+          Promise::deadline, event,
+          fmt::format("was delivered {:.1f} ms after it was sent", to_milliseconds(latency)));
     }
     FrameOutcome& outcome = outcomes_[session_index][event.first.value];
     if (outcome.status == FrameOutcome::Status::reported) {
@@ -278,15 +280,17 @@ void check_viewers(const Scenario& scenario, const FaultTimeline& timeline,
   checker.count_media_bytes();
   findings.frames += stream_counts;
   if (stream_counts.expected >= min_judged_stream_frames) {
-    check_on_time_ratio(stream_counts, "of the stream", {scenario.duration, stream.index}, findings);
+    check_on_time_ratio(stream_counts, "of the stream", {scenario.duration, stream.index},
+                        findings);
   }
 }
 
 void check_on_time_ratio(const FrameCounts& frames, std::string_view scope, Violation violation,
                          Findings& findings) {
   if (frames.get_on_time_ratio() < min_on_time_ratio) {
-    violation.detail = fmt::format("{} of {} expected frames {} were on time, a ratio of {:.5f}",
-                                   frames.on_time, frames.expected, scope, frames.get_on_time_ratio());
+    violation.detail =
+        fmt::format("{} of {} expected frames {} were on time, a ratio of {:.5f}", frames.on_time,
+                    frames.expected, scope, frames.get_on_time_ratio());
     findings.add_violation(Promise::deadline, std::move(violation));
   }
 }

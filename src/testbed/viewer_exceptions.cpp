@@ -15,7 +15,8 @@ ViewerExceptions::ViewerExceptions(const Scenario& scenario, const FaultTimeline
     }
   }
   for (const TimeRange& pause : viewer.read_pauses) {
-    read_pauses_.push_back({pause.begin, pause.end + stream.group->keyframe_interval + join_allowance});
+    read_pauses_.push_back(
+        {pause.begin, pause.end + stream.group->keyframe_interval + join_allowance});
     change_times_.insert(change_times_.end(), {pause.begin, read_pauses_.back().end});
   }
   for (const FaultPhase& phase : timeline.get_phases()) {
@@ -47,8 +48,9 @@ std::vector<TimeRange> ViewerExceptions::split_range(TimeRange range) const {
 }
 
 bool ViewerExceptions::is_reading_paused(Duration time) const {
-  return std::ranges::any_of(
-      read_pauses_, [&](const TimeRange& pause) { return pause.begin <= time && time < pause.end; });
+  return std::ranges::any_of(read_pauses_, [&](const TimeRange& pause) {
+    return pause.begin <= time && time < pause.end;
+  });
 }
 
 bool ViewerExceptions::can_deliver(NodeId publisher_edge, Duration time) const {

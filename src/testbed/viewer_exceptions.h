@@ -26,7 +26,8 @@ class ViewerExceptions {
                    const std::vector<ViewerEvent>& events);
 
   /// The send times of the session's frames that the viewer does not expect, sorted by `begin`.
-  [[nodiscard]] std::vector<TimeRange> list_excused_send_times(const AcceptedSession& session) const;
+  [[nodiscard]] std::vector<TimeRange> list_excused_send_times(
+      const AcceptedSession& session) const;
 
   [[nodiscard]] WaitMeasurement measure_wait(TimeRange wait) const;
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 
 namespace zephyr {
 namespace {
@@ -10,7 +11,8 @@ namespace {
 class WaitChecker {
  public:
   WaitChecker(const StreamEvidence& stream, const ViewerHistory& viewer,
-              const ViewerExceptions& exceptions, const ViewerArrivals& arrivals, Findings& findings)
+              const ViewerExceptions& exceptions, const ViewerArrivals& arrivals,
+              Findings& findings)
       : stream_(stream),
         viewer_(viewer),
         exceptions_(exceptions),
@@ -96,7 +98,8 @@ class WaitChecker {
   /// From the start of a network switch to its first frame, a wait counts under `reconnect_ms`.
   [[nodiscard]] WaitMeasurement measure_wait_before_switch(TimeRange wait) const {
     if (!stream_.reconnects.empty()) {
-      const auto next = std::ranges::upper_bound(arrivals_.frames, wait.begin, {}, &FrameArrival::time);
+      const auto next =
+          std::ranges::upper_bound(arrivals_.frames, wait.begin, {}, &FrameArrival::time);
       for (const SessionHistory* session : stream_.reconnects) {
         if (session->cause == SessionCause::network_switch && next != arrivals_.frames.begin() &&
             session->connect_time > std::prev(next)->connect_time) {
@@ -109,8 +112,8 @@ class WaitChecker {
 
   void check_stall(TimeRange wait) {
     const WaitMeasurement measurement = measure_wait_before_switch(wait);
-    record_wait(measurement.has_edge_failure ? findings_.edge_failover_stall : findings_.stall, wait,
-                measurement.length);
+    record_wait(measurement.has_edge_failure ? findings_.edge_failover_stall : findings_.stall,
+                wait, measurement.length);
     if (measurement.length > (measurement.is_far_from_home ? max_reconnect : max_stall)) {
       findings_.add_violation(
           Promise::stall,

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <future>
+
+#include "testbed/cluster.h"
+#include "testbed/run_record.h"
+
+namespace zephyr {
+
+/// Collects the few report figures that only relays know, in the background.
+class RelayStatisticsCollector {
+ public:
+  /// Asks a running node for its figures, which replace earlier ones of the same process, and saves
+  /// its Prometheus metrics as `metrics.txt` in its directory.
+  void request_statistics(const Cluster& cluster, NodeId node);
+
+  /// Waits for the replies and adds them up. A node that did not answer gives a warning.
+  void add_to_measurements(RunMeasurements& measurements);
+
+ private:
+  /// By node and process id.
+  std::map<std::pair<NodeId, pid_t>, std::future<Result<std::string>>> replies_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,247 @@
+#include "testbed/run_record.h"
+
+#include <bit>
+
+#include "base/digest.h"
+#include "base/file_io.h"
+
+namespace zephyr {
+namespace {
+
+/// The magic and the format version. The file ends with the SHA-256 digest of all that precedes it.
+constexpr std::string_view file_header = "zephyr-history 1\n";
+
+// Each overload lists a type's fields once, for both `RecordWriter` and `RecordReader`.
+void visit_fields(auto& visit, NodeId& value) {
+  visit(value.site, value.index);
+}
+void visit_fields(auto& visit, Epoch& value) {
+  visit(value.generation, value.start_nonce, value.attempt, value.connection_id);
+}
+void visit_fields(auto& visit, SegmentId& value) {
+  visit(value.stream, value.generation, value.start_nonce, value.index);
+}
+void visit_fields(auto& visit, SegmentRecord& value) {
+  visit(value.id, value.checksum, value.send_time, value.acknowledge_time);
+}
+void visit_fields(auto& visit, SessionHistory& value) {
+  visit(value.stream, value.edge, value.cause, value.connect_time, value.accept_time, value.epoch,
+        value.is_recording, value.frames, value.segments);
+}
+void visit_fields(auto& visit, StreamHistory& value) {
+  visit(value.name, value.site, value.start_time, value.stop_time);
+}
+void visit_fields(auto& visit, TimeRange& value) {
+  visit(value.begin, value.end);
+}
+void visit_fields(auto& visit, ViewerHistory& value) {
+  visit(value.viewer_id, value.stream, value.site, value.subscribe_time, value.leave_time,
+        value.is_battle_viewer, value.read_pauses, value.log.get_bytes());
+}
+void visit_fields(auto& visit, ReplayedSegment& value) {
+  visit(value.stream, value.id, value.checksum);
+}
+void visit_fields(auto& visit, ReplayHistory& value) {
+  visit(value.group_index, value.site, value.start_time, value.end_time, value.segments);
+}
+void visit_fields(auto& visit, History& value) {
+  visit(value.streams, value.sessions, value.viewers, value.replays, value.connection_count,
+        value.max_subscriptions_per_connection, value.saturation_reasons);
+}
+void visit_fields(auto& visit, LinkCounters& value) {
+  visit(value.packet_count, value.ip_bytes, value.queue_drop_count, value.loss_drop_count,
+        value.failure_drop_count);
+}
+void visit_fields(auto& visit, EmulatorStatistics& value) {
+  visit(value.directions, value.lagging_packet_count, value.max_lag_ms, value.overflow_drop_count);
+}
+void visit_fields(auto& visit, RunMeasurements& value) {
+  visit(value.emulator, value.link_bytes_by_second, value.stream_count_by_path_changes,
+        value.home_directory_messages, value.relay_cpu_s, value.relay_max_rss_mb,
+        value.relay_settings, value.relay_crashes, value.warnings, value.clock_error_bounds_ms);
+}
+void visit_fields(auto& visit, RunRecord& value) {
+  visit(value.scenario_name, value.scenario_text, value.seed, value.start_time_s, value.sites,
+        value.history, value.measurements);
+}
+
+template <typename T>
+concept Integer = std::is_integral_v<T> || std::is_enum_v<T>;
+
+/// Eight bytes, stored as they are in memory.
+template <typename T>
+concept Word = std::same_as<T, double> || std::same_as<T, SentFrame>;
+
+class RecordWriter {
+ public:
+  explicit RecordWriter(Bytes& output) : writer_(output) {}
+
+  void operator()(auto&... values) { (write_value(values), ...); }
+
+ private:
+  template <typename T>
+  void write_value(T& value) {
+    if constexpr (Integer<T>) {
+      writer_.write_varint(static_cast<uint64_t>(value));
+    } else if constexpr (Word<T>) {
+      writer_.write_uint<8>(std::bit_cast<uint64_t>(value));
+    } else {
+      visit_fields(*this, value);
+    }
+  }
+  void write_value(Duration& value) { writer_.write_signed_varint(value.count()); }
+  void write_value(Bytes& value) { writer_.write_length_prefixed(value); }
+  void write_value(std::string& value) { writer_.write_length_prefixed(to_byte_span(value)); }
+  void write_value(SiteSet& value) { writer_.write_length_prefixed(value.encode()); }
+  void write_value(std::optional<Duration>& value) {
+    writer_.write_varint(value.has_value());
+    if (value) {
+      write_value(*value);
+    }
+  }
+  template <typename T>
+  void write_value(std::vector<T>& values) {
+    writer_.write_varint(values.size());
+    for (T& value : values) {
+      write_value(value);
+    }
+  }
+  void write_value(std::map<uint32_t, uint64_t>& values) {
+    writer_.write_varint(values.size());
+    for (auto& [key, value] : values) {
+      (*this)(key, value);
+    }
+  }
+
+  ByteWriter writer_;
+};
+
+class RecordReader {
+ public:
+  explicit RecordReader(ByteSpan input) : reader_(input) {}
+
+  void operator()(auto&... values) { (read_value(values), ...); }
+  [[nodiscard]] bool is_complete() const {
+    return reader_.is_valid() && reader_.get_remaining().empty();
+  }
+
+ private:
+  template <typename T>
+  void read_value(T& value) {
+    if constexpr (Integer<T>) {
+      value = static_cast<T>(reader_.read_varint());
+    } else if constexpr (Word<T>) {
+      value = std::bit_cast<T>(reader_.read_uint<8>());
+    } else {
+      visit_fields(*this, value);
+    }
+  }
+  void read_value(Duration& value) { value = Duration(reader_.read_signed_varint()); }
+  void read_value(Bytes& value) { value = to_bytes(reader_.read_length_prefixed()); }
+  void read_value(std::string& value) { value = to_string_view(reader_.read_length_prefixed()); }
+  void read_value(SiteSet& value) { value = SiteSet::decode(reader_.read_length_prefixed()); }
+  void read_value(std::optional<Duration>& value) {
+    if (reader_.read_varint() != 0) {
+      read_value(value.emplace());
+    }
+  }
+  template <typename T>
+  void read_value(std::vector<T>& values) {
+    for (uint64_t count = reader_.read_varint(); count > 0 && reader_.is_valid(); --count) {
+      read_value(values.emplace_back());
+    }
+  }
+  void read_value(std::map<uint32_t, uint64_t>& values) {
+    for (uint64_t count = reader_.read_varint(); count > 0 && reader_.is_valid(); --count) {
+      read_value(values[reader_.read_varint()]);
+    }
+  }
+
+  ByteReader reader_;
+};
+
+template <typename T>
+void append_elements(std::vector<T>& destination, std::vector<T>& source) {
+  std::ranges::move(source, std::back_inserter(destination));
+}
+
+void merge_measurements(RunMeasurements& merged, RunMeasurements& other) {
+  EmulatorStatistics& emulator = merged.emulator;
+  emulator.directions.resize(
+      std::max(emulator.directions.size(), other.emulator.directions.size()));
+  for (size_t index = 0; index < other.emulator.directions.size(); ++index) {
+    emulator.directions[index] += other.emulator.directions[index];
+  }
+  emulator.lagging_packet_count += other.emulator.lagging_packet_count;
+  emulator.overflow_drop_count += other.emulator.overflow_drop_count;
+  emulator.max_lag_ms = std::max(emulator.max_lag_ms, other.emulator.max_lag_ms);
+  // Only the machine of a direction's source site sees its packets.
+  merged.link_bytes_by_second.resize(emulator.directions.size());
+  for (size_t index = 0; index < other.link_bytes_by_second.size(); ++index) {
+    if (other.emulator.directions.at(index).packet_count > 0) {
+      merged.link_bytes_by_second[index] = std::move(other.link_bytes_by_second[index]);
+    }
+  }
+  for (const auto& [change_count, stream_count] : other.stream_count_by_path_changes) {
+    merged.stream_count_by_path_changes[change_count] += stream_count;
+  }
+  merged.home_directory_messages =
+      std::max(merged.home_directory_messages, other.home_directory_messages);
+  merged.relay_cpu_s += other.relay_cpu_s;
+  merged.relay_max_rss_mb = std::max(merged.relay_max_rss_mb, other.relay_max_rss_mb);
+  append_elements(merged.relay_crashes, other.relay_crashes);
+  append_elements(merged.warnings, other.warnings);
+  append_elements(merged.clock_error_bounds_ms, other.clock_error_bounds_ms);
+}
+
+}  // namespace
+
+void write_run_record(const std::filesystem::path& path, RunRecord& record) {
+  Bytes bytes = to_bytes(to_byte_span(file_header));
+  RecordWriter writer(bytes);
+  writer(record);
+  ByteWriter(bytes).write_bytes(compute_sha256(bytes));
+  write_file_atomically(path, to_string_view(bytes));
+}
+
+RunRecord read_run_record(const std::filesystem::path& path) {
+  const std::string text = read_file(path);
+  if (!text.starts_with(file_header) || text.size() < file_header.size() + sizeof(Digest)) {
+    throw_error("{} is not a history file of version 1; write one with `zephyr run --history`",
+                path.string());
+  }
+  const ByteSpan content = to_byte_span(text).first(text.size() - sizeof(Digest));
+  if (!std::ranges::equal(compute_sha256(content), to_byte_span(text).last(sizeof(Digest)))) {
+    throw_error("{} is truncated or corrupt: its checksum does not match", path.string());
+  }
+  RunRecord record;
+  RecordReader reader(content.subspan(file_header.size()));
+  reader(record);
+  if (!reader.is_complete()) {
+    throw_error("{} is malformed", path.string());
+  }
+  return record;
+}
+
+Result<void> merge_run_record(RunRecord& merged, RunRecord other) {
+  if (other.scenario_text != merged.scenario_text || other.seed != merged.seed ||
+      other.start_time_s != merged.start_time_s) {
+    return make_error("it is from a run with another scenario, seed or start time");
+  }
+  if (!(merged.sites & other.sites).empty()) {
+    return make_error("an earlier file covers the same sites");
+  }
+  merged.sites |= other.sites;
+  History& history = merged.history;
+  append_elements(history.sessions, other.history.sessions);
+  append_elements(history.viewers, other.history.viewers);
+  append_elements(history.replays, other.history.replays);
+  append_elements(history.saturation_reasons, other.history.saturation_reasons);
+  history.connection_count += other.history.connection_count;
+  history.max_subscriptions_per_connection = std::max(
+      history.max_subscriptions_per_connection, other.history.max_subscriptions_per_connection);
+  merge_measurements(merged.measurements, other.measurements);
+  return {};
+}
+
+}  // namespace zephyr

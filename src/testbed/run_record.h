@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+
+#include "testbed/history.h"
+#include "testbed/link_emulator.h"
+
+namespace zephyr {
+
+/// What the testbed measures besides the clients' histories. No promise depends on it.
+struct RunMeasurements {
+  /// `directions` is empty in a run without the emulator.
+  EmulatorStatistics emulator;
+  /// By `DirectionIndex`, then by second of the run: the IP bytes offered to the link.
+  std::vector<std::vector<uint64_t>> link_bytes_by_second;
+  /// From the relays: how many streams had each number of path changes.
+  std::map<uint32_t, uint64_t> stream_count_by_path_changes;
+  uint64_t home_directory_messages = 0;
+  double relay_cpu_s = 0;
+  double relay_max_rss_mb = 0;
+  std::vector<std::string> relay_settings;
+  std::vector<std::string> relay_crashes;
+  std::vector<std::string> warnings;
+  /// For each machine but the first: how far its run clock can be from the first machine's.
+  std::vector<double> clock_error_bounds_ms;
+};
+
+/// Everything that one machine recorded of a run.
+struct RunRecord {
+  std::string scenario_name;
+  std::string scenario_text;
+  uint64_t seed = 0;
+  /// Unix time; it tells runs of one scenario apart.
+  double start_time_s = 0;
+  /// The sites whose relays and clients the record covers.
+  SiteSet sites;
+  History history;
+  RunMeasurements measurements;
+};
+
+/// These throw errors that name `path`. `record` is not modified.
+void write_run_record(const std::filesystem::path& path, RunRecord& record);
+RunRecord read_run_record(const std::filesystem::path& path);
+
+/// Adds another machine's record of the same run to `merged`. Fails if the runs differ or the
+/// records share a site.
+Result<void> merge_run_record(RunRecord& merged, RunRecord other);
+
+}  // namespace zephyr
