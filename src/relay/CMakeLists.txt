@@ -5,4 +5,7 @@ target_link_libraries(zephyr_node_core PUBLIC zephyr_forwarding zephyr_directory
                                               zephyr_storage)
 
 find_package(prometheus-cpp REQUIRED)
-zephyr_add_module(relay DEPENDS zephyr_node_core zephyr_protocols prometheus-cpp::core)
+zephyr_add_module(relay DEPENDS zephyr_node_core zephyr_protocols prometheus-cpp::core
+                  zephyr_http_request)
+file(GLOB admin_sources CONFIGURE_DEPENDS admin/*.cpp)
+target_sources(zephyr_relay PRIVATE ${admin_sources})

@@ -4,12 +4,12 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <thread>
 
+#include "base/descriptor_limit.h"
 #include "relay/relay.h"
 
 namespace zephyr {
@@ -23,13 +23,6 @@ void lock_data_directory(const std::filesystem::path& directory) {
     throw_error("cannot lock data directory {}: {}", directory.string(),
                 errno == EWOULDBLOCK ? "another relay uses it" : std::strerror(errno));
   }
-}
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 void handle_signals(boost::asio::signal_set& signals, const RelayArguments& arguments,

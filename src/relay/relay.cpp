@@ -38,10 +38,17 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
                    core_.collect_metrics(sink);
                    edge_.collect_metrics(sink);
                    socket_.collect_metrics(sink);
+                   if (webhooks_) {
+                     webhooks_->collect_metrics(sink);
+                   }
                    sink.add_counter("core_busy_seconds_total", "Time the core thread worked.",
                                     to_seconds(busy_time_));
                  }),
-      next_status_time_(clock_.get_time()) {}
+      next_status_time_(clock_.get_time()) {
+  if (config_.webhook) {
+    webhooks_.emplace(*config_.webhook, config_.topology.format_node(config_.node), clock_);
+  }
+}
 
 Relay::~Relay() {
   edge_.stop();
@@ -80,6 +87,7 @@ void Relay::run_iteration() {
   // between, datagrams that it has not read are then not mistaken for silence.
   const TimePoint now = socket_.receive_datagrams(core_, clock_);
   update_edge_status(now);
+  admin_api_.get_tracer().advance_time(now);
   core_.advance_time(now);
   socket_.flush_datagrams();
   edge_.flush_events();
@@ -167,6 +175,16 @@ void Relay::post_event(WorkerIndex worker, CoreEvent event) {
   } else {
     edge_.post_event(worker, std::move(event));
   }
+}
+
+void Relay::handle_publication_event(const PublicationEvent& event) {
+  if (webhooks_) {
+    webhooks_->send_event(event);
+  }
+}
+
+void Relay::handle_admin_message(NodeId source, ByteSpan payload, TimePoint now) {
+  admin_api_.get_tracer().handle_message(source, payload, now);
 }
 
 void Relay::broadcast_event(const CoreEvent& event) {

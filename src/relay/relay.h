@@ -2,7 +2,7 @@
 
 #include "base/clock.h"
 #include "edge/edge_server.h"
-#include "relay/admin_api.h"
+#include "relay/admin/admin_api.h"
 #include "relay/backbone_socket.h"
 #include "relay/core_task_queue.h"
 #include "relay/edge_selection.h"
@@ -39,6 +39,8 @@ class Relay final : CoreEventSink {
 
   void post_event(WorkerIndex worker, CoreEvent event) override;
   void broadcast_event(const CoreEvent& event) override;
+  void handle_publication_event(const PublicationEvent& event) override;
+  void handle_admin_message(NodeId source, ByteSpan payload, TimePoint now) override;
 
   const RelayConfig config_;
   Clock clock_;
@@ -52,6 +54,7 @@ class Relay final : CoreEventSink {
   ClientListenerPorts ports_;
   NodeCore core_;
   AdminApi admin_api_;
+  std::optional<WebhookSender> webhooks_;
 
   TimePoint next_status_time_;
   TimePoint next_candidates_time_ = TimePoint::min();

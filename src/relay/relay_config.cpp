@@ -102,6 +102,22 @@ void read_admin(TomlTable table, RelayConfig& config) {
   }
 }
 
+void read_webhook(TomlTable table, RelayConfig& config) {
+  const std::optional<std::string> url = table.find_string("url");
+  const std::optional<path> secret_file = find_path(table, "secret_file");
+  table.reject_unknown_keys();
+  if (!url) {
+    return;
+  }
+  if (!url->starts_with("http://") && !url->starts_with("https://")) {
+    table.throw_key_error("url", "must start with http:// or https://");
+  }
+  if (!secret_file) {
+    table.throw_key_error("url", "needs webhook.secret_file");
+  }
+  config.webhook = {*url, read_secret_file(*secret_file)};
+}
+
 void read_backbone(TomlTable& root, RelayConfig& config) {
   TomlTable backbone = root.get_table("backbone");
   const SocketAddress own_address = get_value_or_throw(
@@ -180,6 +196,7 @@ RelayConfig load_relay_config(const RelayArguments& arguments) {
   read_node(root.get_table("node"), arguments.data_directory, config);
   read_auth(root.get_table("auth"), config);
   read_admin(root.get_table("admin"), config);
+  read_webhook(root.get_table("webhook"), config);
   read_backbone(root, config);
   config.listeners.native_address = read_client_listener(root.get_table("native"), "0.0.0.0:7401");
   config.listeners.rtmp_address = read_client_listener(root.get_table("rtmp"), "0.0.0.0:1935");

@@ -9,6 +9,7 @@
 #include "base/socket_address.h"
 #include "edge/edge_config.h"
 #include "protocols/client_listeners.h"
+#include "relay/admin/webhook_sender.h"
 #include "relay/core/node_core.h"
 #include "storage/segment_log.h"
 
@@ -35,6 +36,7 @@ struct RelayConfig {
   SocketAddress admin_address;
   /// If not empty, admin requests other than `/healthz` must present it.
   Bytes admin_token;
+  std::optional<WebhookConfig> webhook;
 
   /// The core thread starts an iteration at most this often, which fills its batches under load.
   Duration batch_interval = 500us;

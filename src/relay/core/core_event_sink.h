@@ -4,13 +4,37 @@
 
 namespace zephyr {
 
-/// Receives the core's events for the edge workers. It must not call back into the core.
+enum class PublicationEventType : uint8_t {
+  started,
+  /// The publisher ended the broadcast.
+  ended,
+  /// The publisher's connection was lost.
+  disconnected,
+  superseded,
+  /// The edge closed the session: it lost its quorum, or the publisher sent invalid data.
+  closed,
+  segment_acknowledged,
+};
+
+struct PublicationEvent {
+  PublicationEventType type = PublicationEventType::started;
+  StreamName name;
+  Epoch epoch;
+  uint32_t segment_index = 0;
+};
+
+/// Receives the core's events. It may call only the core's const functions and
+/// `send_admin_message`.
 class CoreEventSink {
  public:
   virtual ~CoreEventSink() = default;
 
   virtual void post_event(WorkerIndex worker, CoreEvent event) = 0;
   virtual void broadcast_event(const CoreEvent& event) = 0;
+
+  /// For a driver that serves operators.
+  virtual void handle_publication_event(const PublicationEvent& /*event*/) {}
+  virtual void handle_admin_message(NodeId /*source*/, ByteSpan /*payload*/, TimePoint /*now*/) {}
 };
 
 }  // namespace zephyr

@@ -63,7 +63,9 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const UploadSegment& comm
 void NodeCore::execute_command(WorkerIndex /*worker*/, const ClosePublisher& command,
                                TimePoint now) {
   sessions_.close_publisher(command, now);
-  release_publisher(command.publisher, now);
+  release_publisher(
+      command.publisher,
+      command.ends_stream ? PublicationEventType::ended : PublicationEventType::disconnected, now);
 }
 
 void NodeCore::execute_command(WorkerIndex worker, const ListSegments& command, TimePoint now) {
@@ -88,20 +90,25 @@ void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoi
   const bool is_recording =
       storage_.start_recording(id, publisher.name, epoch, publisher.options, now);
   events_.post_event(publisher.worker, ClaimAccepted{id, epoch, is_recording});
+  events_.handle_publication_event({PublicationEventType::started, publisher.name, epoch});
 }
 
 void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
   const PublisherId publisher = event.publisher;
+  const PublicationEventType cause = event.reason == CloseReason::superseded
+                                         ? PublicationEventType::superseded
+                                         : PublicationEventType::closed;
   post_publisher_event(publisher, std::move(event));
-  release_publisher(publisher, now);
+  release_publisher(publisher, cause, now);
 }
 
-void NodeCore::release_publisher(PublisherId id, TimePoint now) {
+void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, TimePoint now) {
   const auto entry = publishers_.extract(id);
   if (!entry || !entry.mapped().epoch) {
     return;
   }
   const StreamId stream = entry.mapped().name.get_id();
+  events_.handle_publication_event({cause, entry.mapped().name, *entry.mapped().epoch});
   storage_.stop_recording(id, now);
   backbone_.finish_sending(stream, *entry.mapped().epoch, now);
   const auto accepted = accepted_publishers_.find(stream);
@@ -123,7 +130,10 @@ void NodeCore::handle_isolation_change(bool is_isolated, TimePoint /*now*/) {
 }
 
 void NodeCore::on_segment_acknowledged(const SegmentAcknowledged& event) {
-  post_publisher_event(event.publisher, event);
+  const Publisher& publisher = publishers_.at(event.publisher);
+  events_.post_event(publisher.worker, event);
+  events_.handle_publication_event({PublicationEventType::segment_acknowledged, publisher.name,
+                                    *publisher.epoch, event.id.index});
 }
 
 void NodeCore::on_segments_listed(SegmentsListed event) {

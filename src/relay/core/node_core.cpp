@@ -76,6 +76,8 @@ void NodeCore::handle_message(NodeId source, Service service, ByteSpan payload, 
     sessions_.handle_message(source, payload, now);
   } else if (service == Service::storage) {
     storage_.handle_message(source, payload, now);
+  } else if (service == Service::admin) {
+    events_.handle_admin_message(source, payload, now);
   }
 }
 

@@ -52,6 +52,9 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
 
   /// Fails, and changes nothing, if `topology` lacks this node or changes the cells unsafely.
   Result<void> set_topology(Topology topology, TimePoint now);
+  void send_admin_message(NodeId destination, Bytes payload, TimePoint now) {
+    backbone_.send_message(destination, Service::admin, std::move(payload), {}, now);
+  }
   void set_edge_status(bool is_accepting_clients, uint8_t load_percent);
 
   /// The registrars have recovered and the node reaches a quorum.
@@ -62,6 +65,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   [[nodiscard]] const Backbone& get_backbone() const { return backbone_; }
   [[nodiscard]] const Directory& get_directory() const { return directory_; }
   [[nodiscard]] const Sessions& get_sessions() const { return sessions_; }
+  [[nodiscard]] const WorkerFanOut& get_fan_out() const { return fan_out_; }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -85,7 +89,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
 
   void post_publisher_event(PublisherId publisher, CoreEvent event);
   void post_reply(RequestId request, CoreEvent event);
-  void release_publisher(PublisherId publisher, TimePoint now);
+  void release_publisher(PublisherId publisher, PublicationEventType cause, TimePoint now);
 
   // BackboneListener
   void handle_message(NodeId source, Service service, ByteSpan payload, TimePoint now) override;

@@ -47,6 +47,8 @@ void WorkerFanOut::deliver_frame(const FramePtr& frame, TimePoint now) {
   if (position == streams_.end()) {
     return;
   }
+  ++position->second.statistics.frame_count;
+  position->second.statistics.frame_age = now - frame->ingest_time;
   std::vector<FramePtr>& recent = position->second.recent_frames;
   if (frame->media.is_keyframe || !can_start_from(recent, now) ||
       recent.size() == max_recent_frame_count) {
@@ -60,6 +62,10 @@ void WorkerFanOut::deliver_frame(const FramePtr& frame, TimePoint now) {
 
 void WorkerFanOut::deliver_gap(const Gap& gap) {
   if (const auto position = streams_.find(gap.stream); position != streams_.end()) {
+    DeliveryStatistics& statistics = position->second.statistics;
+    (gap.reason == GapReason::overload ? statistics.shed_frame_count
+                                       : statistics.expired_frame_count) +=
+        gap.last - gap.first + 1;
     position->second.recent_frames.clear();
     post_to_workers(position->second, GapReported{gap});
   }
@@ -70,6 +76,11 @@ void WorkerFanOut::deliver_state(const StreamStateChanged& state) {
     position->second.state = state;
     post_to_workers(position->second, state);
   }
+}
+
+std::optional<DeliveryStatistics> WorkerFanOut::find_statistics(StreamId stream) const {
+  const auto position = streams_.find(stream);
+  return position == streams_.end() ? std::nullopt : std::optional(position->second.statistics);
 }
 
 void WorkerFanOut::post_to_workers(const Stream& stream, const CoreEvent& event) {

@@ -10,6 +10,15 @@
 
 namespace zephyr {
 
+/// What a node has received of a stream since its first viewer arrived.
+struct DeliveryStatistics {
+  uint64_t frame_count = 0;
+  uint64_t expired_frame_count = 0;
+  uint64_t shed_frame_count = 0;
+  /// From ingest to this node, for the latest frame.
+  Duration frame_age{};
+};
+
 /// Passes each watched stream's frames, gaps and state to the workers that have viewers of it.
 class WorkerFanOut {
  public:
@@ -27,6 +36,8 @@ class WorkerFanOut {
   void deliver_gap(const Gap& gap);
   void deliver_state(const StreamStateChanged& state);
 
+  [[nodiscard]] std::optional<DeliveryStatistics> find_statistics(StreamId stream) const;
+
  private:
   /// Beyond this count a new worker waits for the next keyframe.
   static constexpr size_t max_recent_frame_count = 256;
@@ -39,6 +50,7 @@ class WorkerFanOut {
   struct Stream {
     absl::InlinedVector<WorkerViewers, 2> workers;
     std::optional<StreamStateChanged> state;
+    DeliveryStatistics statistics;
     /// Empty, or a keyframe and every frame after it.
     std::vector<FramePtr> recent_frames;
   };

@@ -1,4 +1,4 @@
-#include "relay/admin_json.h"
+#include "relay/admin/admin_json.h"
 
 namespace zephyr {
 namespace {
@@ -28,8 +28,7 @@ json describe_sites(const Topology& topology, const auto& sites) {
 
 json describe_record(const Topology& topology, const StreamRecord& record, bool has_location) {
   return {{"state", state_names.at(std::to_underlying(record.state))},
-          {"generation", record.epoch.generation},
-          {"attempt", record.epoch.attempt},
+          {"epoch", describe_epoch(record.epoch)},
           {"ingest_node", has_location ? json(topology.format_node(record.ingest_node)) : json()}};
 }
 
@@ -48,7 +47,62 @@ json describe_nodes(const NetworkView& view, const SiteSpec& site) {
   return nodes;
 }
 
+json describe_link(const Topology& topology, const LinkSnapshot& link) {
+  return {{"from", describe_site(topology, link.from)},
+          {"to", describe_site(topology, link.to)},
+          {"up", link.is_up},
+          {"withheld", link.is_withheld},
+          {"lossy", link.is_lossy},
+          {"shedding", link.is_shedding},
+          {"delay_ms", to_milliseconds(link.delay)},
+          {"jitter_ms", to_milliseconds(link.jitter)},
+          {"cost_ms", to_milliseconds(link.cost)},
+          {"loss_percent", link.loss_ratio * 100},
+          {"load_mbps", link.load_bps / 1e6},
+          {"capacity_mbps", link.capacity_bps / 1e6}};
+}
+
+/// The links of a tree in preorder, each with the delay and the cost of the path up to its far end,
+/// and the cost of the best path there.
+json describe_hops(const Topology& topology, RouteSpan tree, const RoutingSnapshot& snapshot) {
+  std::map<DirectedLink, LinkSnapshot> links;
+  for (const LinkSnapshot& link : snapshot.links) {
+    links[{link.from, link.to}] = link;
+  }
+  const auto sum_path = [&](const std::vector<SiteId>& path, Duration LinkSnapshot::* field) {
+    Duration sum{};
+    for (size_t index = 1; index < path.size(); ++index) {
+      sum += links[{path[index - 1], path[index]}].*field;
+    }
+    return to_milliseconds(sum);
+  };
+  json hops = json::array();
+  std::vector<SiteId> path;
+  for (const RouteEntry& entry : tree) {
+    path.resize(entry.depth - tree.front().depth);
+    path.push_back(entry.site);
+    if (path.size() > 1) {
+      json hop = describe_link(topology, links[{path[path.size() - 2], entry.site}]);
+      const auto best_path = snapshot.best_paths.find(entry.site);
+      hop["destination"] = entry.is_destination;
+      hop["path_delay_ms"] = sum_path(path, &LinkSnapshot::delay);
+      hop["path_cost_ms"] = sum_path(path, &LinkSnapshot::cost);
+      hop["best_path_cost_ms"] = sum_path(
+          best_path == snapshot.best_paths.end() ? path : best_path->second, &LinkSnapshot::cost);
+      hops.push_back(std::move(hop));
+    }
+  }
+  return hops;
+}
+
 }  // namespace
+
+json describe_epoch(const Epoch& epoch) {
+  return {{"generation", epoch.generation},
+          {"start_nonce", format_hex(epoch.start_nonce)},
+          {"attempt", epoch.attempt},
+          {"connection_id", format_hex(epoch.connection_id)}};
+}
 
 json describe_network(const NodeCore& core) {
   const NetworkView& view = core.get_backbone().get_network_view();
@@ -67,18 +121,7 @@ json describe_network(const NodeCore& core) {
   }
   json links = json::array();
   for (const LinkSnapshot& link : snapshot.links) {
-    links.push_back({{"from", describe_site(topology, link.from)},
-                     {"to", describe_site(topology, link.to)},
-                     {"up", link.is_up},
-                     {"withheld", link.is_withheld},
-                     {"lossy", link.is_lossy},
-                     {"shedding", link.is_shedding},
-                     {"delay_ms", to_milliseconds(link.delay)},
-                     {"jitter_ms", to_milliseconds(link.jitter)},
-                     {"cost_ms", to_milliseconds(link.cost)},
-                     {"loss_percent", link.loss_ratio * 100},
-                     {"load_mbps", link.load_bps / 1e6},
-                     {"capacity_mbps", link.capacity_bps / 1e6}});
+    links.push_back(describe_link(topology, link));
   }
   return {{"node", topology.format_node(view.get_local_node())},
           {"healthy", core.is_healthy()},
@@ -113,14 +156,20 @@ json describe_stream(const NodeCore& core, const StreamName& name) {
       stream["watches"][level_names.at(level)] = {
           {"record", describe_record(topology, entry->record, entry->has_location)},
           {"sites", describe_sites(topology, entry->reported.sites)},
+          {"receivers", entry->receivers},
           {"audience", entry->reported.audience},
           {"parent", entry->parent ? json(topology.format_node(entry->parent->node)) : json()}};
     }
   }
-  for (const RouteEntry& entry : core.get_backbone().get_stream_tree(name.get_id())) {
-    stream["tree"].push_back({{"site", describe_site(topology, entry.site)},
-                              {"depth", entry.depth},
-                              {"destination", entry.is_destination}});
+  if (const RouteTree tree = core.get_backbone().get_stream_tree(name.get_id()); !tree.empty()) {
+    stream["hops"] =
+        describe_hops(topology, tree, core.get_backbone().get_router().take_snapshot());
+  }
+  if (const auto delivery = core.get_fan_out().find_statistics(name.get_id())) {
+    stream["delivery"] = {{"frames", delivery->frame_count},
+                          {"expired_frames", delivery->expired_frame_count},
+                          {"shed_frames", delivery->shed_frame_count},
+                          {"frame_age_ms", to_milliseconds(delivery->frame_age)}};
   }
   return stream;
 }

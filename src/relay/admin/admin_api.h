@@ -2,7 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "relay/admin_server.h"
+#include "relay/admin/admin_server.h"
+#include "relay/admin/stream_tracer.h"
 #include "relay/core/node_core.h"
 
 namespace zephyr {
@@ -14,15 +15,18 @@ class AdminApi {
   static constexpr WorkerIndex worker_index = UINT16_MAX;
 
   AdminApi(NodeCore& core, std::function<void(MetricsSink&)> collect_metrics)
-      : core_(core), collect_metrics_(std::move(collect_metrics)) {}
+      : core_(core), tracer_(core), collect_metrics_(std::move(collect_metrics)) {}
 
   void handle_request(std::string_view path, const AdminResponder& respond, TimePoint now);
   void handle_segments_listed(const SegmentsListed& event);
+
+  StreamTracer& get_tracer() { return tracer_; }
 
  private:
   void handle_stream_request(std::string_view path, const AdminResponder& respond, TimePoint now);
 
   NodeCore& core_;
+  StreamTracer tracer_;
   std::function<void(MetricsSink&)> collect_metrics_;
   absl::flat_hash_map<RequestId, AdminResponder> segment_requests_;
   uint64_t next_request_ = uint64_t{worker_index} << 48;

@@ -7,6 +7,7 @@
 /// The documents of the admin API.
 namespace zephyr {
 
+nlohmann::json describe_epoch(const Epoch& epoch);
 nlohmann::json describe_network(const NodeCore& core);
 nlohmann::json describe_stream_statistics(const NodeCore& core);
 /// Empty if the node holds nothing about the stream.

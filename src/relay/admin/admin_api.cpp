@@ -1,7 +1,7 @@
-#include "relay/admin_api.h"
+#include "relay/admin/admin_api.h"
 
-#include "relay/admin_json.h"
-#include "relay/prometheus_sink.h"
+#include "relay/admin/admin_json.h"
+#include "relay/admin/prometheus_sink.h"
 
 namespace zephyr {
 namespace {
@@ -39,16 +39,25 @@ void AdminApi::handle_request(std::string_view path, const AdminResponder& respo
 
 void AdminApi::handle_stream_request(std::string_view path, const AdminResponder& respond,
                                      TimePoint now) {
-  constexpr std::string_view segments_suffix = "/segments";
-  const bool is_segment_list = path.ends_with(segments_suffix);
-  path.remove_suffix(is_segment_list ? segments_suffix.size() : 0);
-  const Result<StreamName> name = StreamName::parse(path);
+  const std::string_view name_text = path.substr(0, path.find('/'));
+  const std::string_view resource = path.substr(name_text.size());
+  const Result<StreamName> name = StreamName::parse(name_text);
   if (!name) {
     respond(make_error_response(400, name.error().message));
-  } else if (is_segment_list) {
+  } else if (resource == "/trace") {
+    tracer_.trace_stream(
+        *name,
+        [respond](const Result<json>& trace) {
+          respond(trace ? make_json_response(*trace)
+                        : make_error_response(503, trace.error().message));
+        },
+        now);
+  } else if (resource == "/segments") {
     const RequestId request{next_request_++};
     segment_requests_.emplace(request, respond);
     core_.handle_command(worker_index, ListSegments{request, *name}, now);
+  } else if (!resource.empty()) {
+    respond(make_error_response(404, "unknown path"));
   } else if (const json stream = describe_stream(core_, *name); !stream.empty()) {
     respond(make_json_response(stream));
   } else {

@@ -1,4 +1,4 @@
-#include "relay/admin_server.h"
+#include "relay/admin/admin_server.h"
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>

@@ -1,0 +1,52 @@
+#include "base/http/http_request.h"
+
+#include <absl/strings/ascii.h>
+#include <curl/curl.h>
+
+#include <memory>
+
+namespace zephyr {
+namespace {
+
+constexpr size_t max_body_bytes = size_t{64} << 20;
+constexpr size_t max_quoted_bytes = 300;
+
+size_t append_body(const char* data, size_t /*item_size*/, size_t size, std::string* body) {
+  body->append(data, size);
+  return body->size() <= max_body_bytes ? size : 0;
+}
+
+}  // namespace
+
+Result<std::string> send_http_request(const std::string& url, const HttpRequestOptions& options) {
+  const std::unique_ptr<CURL, void (*)(CURL*)> handle(curl_easy_init(), curl_easy_cleanup);
+  std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers(nullptr, curl_slist_free_all);
+  for (const std::string& header : options.headers) {
+    headers.reset(curl_slist_append(headers.release(), header.c_str()));
+  }
+  std::string body;
+  curl_easy_setopt(handle.get(), CURLOPT_URL, url.c_str());
+  curl_easy_setopt(handle.get(), CURLOPT_PROTOCOLS_STR, "http,https");
+  curl_easy_setopt(handle.get(), CURLOPT_PROXY, "");
+  curl_easy_setopt(handle.get(), CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle.get(), CURLOPT_TIMEOUT_MS, options.timeout / 1ms);
+  curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, headers.get());
+  curl_easy_setopt(handle.get(), CURLOPT_WRITEFUNCTION, append_body);
+  curl_easy_setopt(handle.get(), CURLOPT_WRITEDATA, &body);
+  if (options.body) {
+    curl_easy_setopt(handle.get(), CURLOPT_POSTFIELDS, options.body->c_str());
+  }
+  if (const CURLcode code = curl_easy_perform(handle.get()); code != CURLE_OK) {
+    return make_error("{}", curl_easy_strerror(code));
+  }
+  long status = 0;
+  curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &status);
+  if (status / 100 != 2) {
+    body.resize(std::min(body.size(), max_quoted_bytes));
+    std::erase_if(body, absl::ascii_iscntrl);
+    return make_error("HTTP status {}: {}", status, body);
+  }
+  return body;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,70 @@
+#include "base/file_io.h"
+#include "base/publish_token.h"
+#include "base/secret_file.h"
+#include "base/topology_file.h"
+#include "cli/command_registry.h"
+
+namespace zephyr {
+namespace {
+
+using std::filesystem::path;
+
+struct InitOptions {
+  path directory;
+  path topology_file;
+};
+
+void write_new_file(const path& file, std::string_view content,
+                    std::filesystem::perms permissions = std::filesystem::perms{0644}) {
+  const bool exists = std::filesystem::exists(file);
+  if (!exists) {
+    write_file_atomically(file, content, permissions);
+  }
+  fmt::print("{} {}\n", exists ? "kept " : "wrote", file.string());
+}
+
+void write_deployment(const InitOptions& options) {
+  std::optional<Topology> topology;
+  if (!options.topology_file.empty()) {
+    topology = read_topology_file(options.topology_file);
+  }
+  std::filesystem::create_directories(options.directory);
+  const path secret_file = options.directory / cluster_secret_file_name;
+  ensure_secret_file(secret_file);
+  const Bytes token_key = derive_token_key(read_secret_file(secret_file));
+  write_new_file(options.directory / "token.key", fmt::format("{}\n", to_string_view(token_key)),
+                 std::filesystem::perms{0600});
+
+  const auto format_config = [](std::string_view node_keys) {
+    return fmt::format(
+        "[node]\n{}secret_file = \"{}\"\n\n[auth]\ntoken_key_files = [\"token.key\"]\n", node_keys,
+        cluster_secret_file_name);
+  };
+  if (!topology) {
+    write_new_file(options.directory / "relay.toml", format_config(""));
+    return;
+  }
+  write_file_atomically(options.directory / "topology.toml", read_file(options.topology_file));
+  for (const SiteSpec& site : topology->sites) {
+    for (size_t index = 0; index < site.nodes.size(); ++index) {
+      write_new_file(
+          options.directory / fmt::format("relay-{}-{}.toml", site.name, index),
+          format_config(fmt::format("name = \"{}/{}\"\ntopology_file = \"topology.toml\"\n",
+                                    site.name, index)));
+    }
+  }
+}
+
+void define_init_command(CLI::App& command) {
+  const auto options = std::make_shared<InitOptions>();
+  command.description("Write a deployment's secrets and configuration; existing ones are kept");
+  command.add_option("directory", options->directory, "Output directory")->required();
+  command.add_option("--topology", options->topology_file,
+                     "Topology file, copied to the directory; default: a one-site deployment");
+  command.callback([options] { write_deployment(*options); });
+}
+
+const CommandRegistration registration{"init", define_init_command};
+
+}  // namespace
+}  // namespace zephyr

@@ -1,0 +1,159 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/http/http_request.h"
+#include "base/secret_file.h"
+#include "base/stream_name.h"
+#include "cli/command_registry.h"
+
+// `status`, `routes` and `trace`: each prints one document of a node's admin API.
+namespace zephyr {
+namespace {
+
+using nlohmann::json;
+
+struct InspectOptions {
+  std::string admin_url = "http://127.0.0.1:7402";
+  std::filesystem::path token_file;
+  bool prints_json = false;
+  std::string stream;
+};
+
+std::string get_text(const json& value) {
+  return value.is_string() ? value.get<std::string>() : "-";
+}
+
+std::string describe_link_state(const json& link) {
+  for (const char* flag : {"withheld", "shedding", "lossy"}) {
+    if (link.at("up") && link.at(flag)) {
+      return flag;
+    }
+  }
+  return link.at("up") ? "up" : "down";
+}
+
+constexpr auto link_header = "link            state     delay ms  loss %   load/capacity Mbit/s";
+
+std::string format_link(const json& link) {
+  return fmt::format("{:<15} {:<9} {:>8.1f} {:>7.2f} {:>11.1f}/{:<10.0f}",
+                     get_text(link.at("from")) + " > " + get_text(link.at("to")),
+                     describe_link_state(link), link.value("delay_ms", 0.0),
+                     link.value("loss_percent", 0.0), link.value("load_mbps", 0.0),
+                     link.value("capacity_mbps", 0.0));
+}
+
+void print_status(const json& network) {
+  fmt::print("node {} is {}\n\nsite     region               nodes up  accepting clients\n",
+             get_text(network.at("node")), network.at("healthy") ? "healthy" : "not healthy");
+  for (const json& site : network.at("sites")) {
+    const auto count_nodes = [&](const char* flag) {
+      return std::ranges::count_if(site.at("nodes"),
+                                   [&](const json& node) { return node.value(flag, false); });
+    };
+    fmt::print("{:<8} {:<20} {:>4}/{:<4} {}\n", get_text(site.at("name")),
+               get_text(site.at("region")), count_nodes("alive"), site.at("nodes").size(),
+               count_nodes("accepting_clients"));
+  }
+  fmt::print("\n{}\n", link_header);
+  for (const json& link : network.at("links")) {
+    fmt::print("{}\n", format_link(link));
+  }
+}
+
+void print_routes(const json& network) {
+  fmt::print("site     delay ms  best path from {}\n", get_text(network.at("node")));
+  for (const json& site : network.at("sites")) {
+    if (const json& delay = site.at("path_delay_ms"); delay.is_null()) {
+      fmt::print("{:<8} {:>8}  unreachable\n", get_text(site.at("name")), "-");
+    } else {
+      fmt::print("{:<8} {:>8.1f}  {}\n", get_text(site.at("name")), delay.get<double>(),
+                 fmt::join(site.at("path").get<std::vector<std::string>>(), " > "));
+    }
+  }
+}
+
+void print_trace(const json& trace) {
+  const json& record = trace.at("record");
+  if (record.is_null()) {
+    fmt::print("{} has never been published (root {})\n", get_text(trace.at("stream")),
+               get_text(trace.at("root")));
+    return;
+  }
+  fmt::print("{} is {} at {}, generation {} (root {})\n\n{}  choice\n",
+             get_text(trace.at("stream")), get_text(record.at("state")),
+             get_text(record.at("ingest_node")), record.at("epoch").value("generation", 0),
+             get_text(trace.at("root")), link_header);
+  for (const json& hop : trace.at("hops")) {
+    const double cost_ms = hop.at("path_cost_ms");
+    const double excess_ms = cost_ms - hop.at("best_path_cost_ms").get<double>();
+    fmt::print("{}  {}\n", format_link(hop),
+               excess_ms < 0.05 ? fmt::format("lowest cost, {:.1f} ms", cost_ms)
+                                : fmt::format("{:.1f} ms above the lowest cost: kept for stability "
+                                              "or moved for capacity",
+                                              excess_ms));
+  }
+  fmt::print("\nsite       frames   expired      shed  age ms\n");
+  for (const auto& [site, delivery] : trace.at("deliveries").items()) {
+    if (delivery.is_null()) {
+      fmt::print("{:<8} no viewer, or no answer\n", site);
+    } else {
+      fmt::print("{:<8} {:>8} {:>9} {:>9} {:>7.1f}\n", site, delivery.at("frames").dump(),
+                 delivery.at("expired_frames").dump(), delivery.at("shed_frames").dump(),
+                 delivery.value("frame_age_ms", 0.0));
+    }
+  }
+}
+
+std::shared_ptr<InspectOptions> define_inspect_command(CLI::App& command, const char* description,
+                                                       void (*print_document)(const json&)) {
+  auto options = std::make_shared<InspectOptions>();
+  command.description(description);
+  command.add_option("--admin-url", options->admin_url, "A node's admin URL")
+      ->envname("ZEPHYR_ADMIN_URL")
+      ->capture_default_str();
+  command.add_option("--token-file", options->token_file, "The node's admin.token_file");
+  command.add_flag("--json", options->prints_json, "Print the admin API's document");
+  command.callback([options, print_document] {
+    HttpRequestOptions request;
+    if (!options->token_file.empty()) {
+      request.headers.push_back(fmt::format("Authorization: Bearer {}",
+                                            to_string_view(read_secret_file(options->token_file))));
+    }
+    std::string url = options->admin_url.substr(0, options->admin_url.find_last_not_of('/') + 1);
+    url += options->stream.empty() ? "/v1/network" : "/v1/streams/" + options->stream + "/trace";
+    const Result<std::string> body = send_http_request(url, request);
+    if (!body) {
+      throw_error("GET {} failed: {}", url, body.error().message);
+    }
+    const json document = json::parse(*body);
+    options->prints_json ? fmt::print("{}\n", document.dump(2)) : print_document(document);
+  });
+  return options;
+}
+
+void define_status_command(CLI::App& command) {
+  define_inspect_command(command, "Show the sites and links as one node sees them", print_status);
+}
+
+void define_routes_command(CLI::App& command) {
+  define_inspect_command(command, "Show one node's best path to each site", print_routes);
+}
+
+void define_trace_command(CLI::App& command) {
+  const auto options =
+      define_inspect_command(command, "Show a stream's tree and where it lost frames", print_trace);
+  command.add_option("stream", options->stream, "Stream name")
+      ->required()
+      ->check([](const std::string& text) {
+        const Result<StreamName> name = StreamName::parse(text);
+        return name ? "" : name.error().message;
+      });
+}
+
+const CommandRegistration status_registration{"status", define_status_command};
+const CommandRegistration routes_registration{"routes", define_routes_command};
+const CommandRegistration trace_registration{"trace", define_trace_command};
+
+}  // namespace
+}  // namespace zephyr

@@ -1,0 +1,132 @@
+#include "relay/admin/stream_tracer.h"
+
+#include "relay/admin/admin_json.h"
+#include "wire/admin.pb.h"
+#include "wire/common_codec.h"
+
+namespace zephyr {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration query_timeout = 2s;
+/// Beyond this many open queries a new trace is refused.
+constexpr size_t max_query_count = 4096;
+
+}  // namespace
+
+struct StreamTracer::Trace {
+  StreamName name;
+  Callback callback;
+  json document;
+  int open_destination_count = 0;
+};
+
+void StreamTracer::trace_stream(const StreamName& name, Callback callback, TimePoint now) {
+  const Topology& topology = get_view().get_topology();
+  const std::optional<NodeId> root = CellMap(topology).find_root(name, get_view());
+  if (!root || queries_.size() >= max_query_count) {
+    callback(root ? make_error("{} queries are open; retry later", queries_.size())
+                  : make_error("no registrar of stream {} is reachable", name.get_text()));
+    return;
+  }
+  const auto trace = std::make_shared<Trace>(name, std::move(callback));
+  trace->document = {{"stream", name.get_text()},
+                     {"root", topology.format_node(*root)},
+                     {"record", nullptr},
+                     {"hops", json::array()},
+                     {"deliveries", json::object()}};
+  const auto handle_reply = [this, trace](json reply, TimePoint reply_time) {
+    if (reply.is_null()) {
+      trace->callback(make_error("root {} did not answer", trace->document["root"].dump()));
+      return;
+    }
+    const json record = trace->document["record"] = reply["registrar"];
+    const Result<NodeId> ingest_node = get_view().get_topology().parse_node(
+        record.is_object() && record["state"] != "ended" ? record.value("ingest_node", "") : "");
+    if (ingest_node) {
+      query_ingest(trace, *ingest_node, reply_time);
+    } else {
+      trace->callback(trace->document);
+    }
+  };
+  query_node(*root, name, handle_reply, now);
+}
+
+void StreamTracer::query_ingest(const TracePtr& trace, NodeId ingest_node, TimePoint now) {
+  const auto handle_reply = [this, trace](json reply, TimePoint reply_time) {
+    if (reply.is_null()) {
+      trace->callback(make_error("ingest node {} did not answer",
+                                 trace->document["record"]["ingest_node"].dump()));
+      return;
+    }
+    trace->document["hops"] = reply.value("hops", json::array());
+    const json& ingest = reply["watches"]["ingest"];
+    for (const json& name : ingest.is_object() ? ingest["sites"] : json::array()) {
+      const SiteSpec* site =
+          name.is_string() ? get_view().get_topology().find_site(name.get<std::string>()) : nullptr;
+      if (site == nullptr) {
+        continue;
+      }
+      trace->document["deliveries"][site->name] = nullptr;
+      if (const auto owner = get_view().find_stream_owner(site->id, trace->name.get_id())) {
+        query_destination(trace, *owner, true, reply_time);
+      }
+    }
+    if (trace->open_destination_count == 0) {
+      trace->callback(trace->document);
+    }
+  };
+  query_node(ingest_node, trace->name, handle_reply, now);
+}
+
+void StreamTracer::query_destination(const TracePtr& trace, NodeId node, bool is_owner,
+                                     TimePoint now) {
+  ++trace->open_destination_count;
+  const auto handle_reply = [this, trace, node, is_owner](json reply, TimePoint reply_time) {
+    const SiteSpec* site = get_view().get_topology().find_site(node.site);
+    const json receiver = reply["watches"]["site"]["receivers"][0];
+    if (site != nullptr && reply.contains("delivery")) {
+      trace->document["deliveries"][site->name] = reply["delivery"];
+    } else if (is_owner && receiver.is_number()) {
+      query_destination(trace, {node.site, receiver.get<NodeIndex>()}, false, reply_time);
+    }
+    if (--trace->open_destination_count == 0) {
+      trace->callback(trace->document);
+    }
+  };
+  query_node(node, trace->name, handle_reply, now);
+}
+
+void StreamTracer::query_node(NodeId node, const StreamName& name, ReplyHandler handler,
+                              TimePoint now) {
+  proto::admin::StreamQuery query;
+  query.set_query_id(next_query_id_++);
+  query.set_stream_name(name.get_text());
+  queries_[query.query_id()] = {now + query_timeout, std::move(handler)};
+  core_.send_admin_message(node, serialize_message(query), now);
+}
+
+void StreamTracer::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
+  auto message = parse_message<proto::admin::StreamQuery>(payload);
+  if (!message) {
+    return;
+  }
+  if (message->has_reply_json()) {
+    json reply = json::parse(message->reply_json(), nullptr, false);
+    if (const auto query = queries_.extract(message->query_id())) {
+      query.mapped().handler(reply.is_object() ? std::move(reply) : json(), now);
+    }
+  } else if (const Result<StreamName> name = StreamName::parse(message->stream_name())) {
+    message->set_reply_json(describe_stream(core_, *name).dump());
+    core_.send_admin_message(source, serialize_message(*message), now);
+  }
+}
+
+void StreamTracer::advance_time(TimePoint now) {
+  while (!queries_.empty() && queries_.begin()->second.deadline <= now) {
+    queries_.extract(queries_.begin()).mapped().handler(nullptr, now);
+  }
+}
+
+}  // namespace zephyr

@@ -1,0 +1,82 @@
+#include "relay/admin/webhook_sender.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/digest.h"
+#include "base/http/http_request.h"
+#include "relay/admin/admin_json.h"
+
+namespace zephyr {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t max_batch_size = 1000;
+constexpr int max_attempt_count = 5;
+constexpr Duration first_retry_delay = 250ms;
+constexpr Duration request_timeout = 3s;
+
+constexpr std::array event_names{"session.started",    "session.ended",  "session.disconnected",
+                                 "session.superseded", "session.closed", "segment.acknowledged"};
+
+}  // namespace
+
+WebhookSender::WebhookSender(WebhookConfig config, std::string node_name, const Clock& clock)
+    : config_(std::move(config)),
+      node_name_(std::move(node_name)),
+      clock_(clock),
+      thread_("webhooks", [this](const std::vector<json>& events) {
+        for (std::span rest = events; !rest.empty();) {
+          const size_t count = std::min(rest.size(), max_batch_size);
+          post_events(rest.first(count));
+          rest = rest.subspan(count);
+          pending_count_ -= count;
+        }
+      }) {}
+
+void WebhookSender::send_event(const PublicationEvent& event) {
+  if (pending_count_ >= max_pending_count) {
+    ++dropped_count_;
+    return;
+  }
+  json document = {{"type", event_names.at(std::to_underlying(event.type))},
+                   {"stream", event.name.get_text()},
+                   {"epoch", describe_epoch(event.epoch)}};
+  if (event.type == PublicationEventType::segment_acknowledged) {
+    document["segment_index"] = event.segment_index;
+  }
+  ++pending_count_;
+  thread_.submit_operation(std::move(document));
+}
+
+void WebhookSender::post_events(std::span<const json> events) {
+  const std::string body = json{{"node", node_name_}, {"events", events}}.dump();
+  for (int attempt = 0;; ++attempt) {
+    const int64_t time_s = clock_.get_wall_time().time_since_epoch() / 1s;
+    const Digest signature =
+        compute_hmac_sha256(config_.secret, to_byte_span(fmt::format("{}.{}", time_s, body)));
+    const Result<std::string> reply = send_http_request(
+        config_.url,
+        {{"Content-Type: application/json",
+          fmt::format("Zephyr-Signature: t={},sha256={:02x}", time_s, fmt::join(signature, ""))},
+         body,
+         request_timeout});
+    if (reply) {
+      return;
+    }
+    if (attempt + 1 == max_attempt_count || is_stopping_) {
+      spdlog::warn("dropped {} webhook events: {}", events.size(), reply.error().message);
+      dropped_count_ += events.size();
+      return;
+    }
+    std::this_thread::sleep_for(first_retry_delay * (1 << attempt));
+  }
+}
+
+void WebhookSender::collect_metrics(MetricsSink& sink) const {
+  sink.add_counter("webhook_events_dropped_total", "Webhook events that were not delivered.",
+                   dropped_count_);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,162 @@
+"""The directory's footprint, edge selection and the operator interfaces, on real relays."""
+
+import hashlib
+import hmac
+import http.server
+import json
+import re
+import signal
+import subprocess
+import threading
+import urllib.error
+import urllib.request
+
+import pytest
+
+
+def fetch_json(url):
+    """Return the decoded body, or None for status 404."""
+    try:
+        with urllib.request.urlopen(url, timeout=10) as response:
+            return json.load(response)
+    except urllib.error.HTTPError as error:
+        assert error.code == 404
+        return None
+
+
+@pytest.fixture
+def publish_stream(start_process):
+    def publish(rtmp_url, stream, token):
+        return start_process(
+            "ffmpeg -v quiet -nostdin -re -f lavfi -i testsrc=s=160x90:r=15 -c:v libx264"
+            " -preset ultrafast -tune zerolatency -g 15 -f flv".split()
+            + [f"{rtmp_url}/live/{stream}?token={token}"]
+        )
+
+    return publish
+
+
+def test_stream_state_stays_on_the_watch_path(
+    zephyr_binary, start_cluster, publish_stream, wait_until
+):
+    cluster = start_cluster("steady")
+    stream = "europe.footprint"
+    publish_stream(cluster.get_node("lon")["rtmp_url"], stream, cluster.create_token(stream))
+
+    def list_holders():
+        documents = {
+            node["site"]: fetch_json(f"{node['admin_url']}/v1/streams/{stream}")
+            for node in cluster.list_nodes()
+        }
+        return {site: document for site, document in documents.items() if document}
+
+    registrars = {"fra", "lon", "mad"}
+    with urllib.request.urlopen(
+        f"{cluster.get_node('gru')['http_url']}/live/{stream}.flv", timeout=30
+    ) as viewer:
+        assert len(viewer.read(10_000)) == 10_000
+        holders = list_holders()
+        assert registrars | {"gru"} <= set(holders) <= registrars | {"gru", "nyc"}
+        assert holders["gru"]["watches"]["site"]["record"]["ingest_node"] == "lon/0"
+        if "nyc" in holders:
+            assert holders["nyc"]["watches"]["site"]["record"]["ingest_node"] is None
+
+        def run_inspection(*arguments):
+            admin_url = cluster.get_node("cgk")["admin_url"]
+            return subprocess.check_output(
+                [zephyr_binary, *arguments, "--admin-url", admin_url], text=True
+            )
+
+        trace = json.loads(run_inspection("trace", stream, "--json"))
+        assert (trace["hops"][0]["from"], trace["hops"][-1]["to"]) == ("lon", "gru")
+        assert trace["deliveries"]["gru"]["frames"] > 0
+        assert f"{stream} is live at lon/0" in run_inspection("trace", stream)
+        assert re.search(r"^gru .* cgk > .*gru$", run_inspection("routes"), re.MULTILINE)
+        assert re.search(r"^sin > fra ", run_inspection("status"), re.MULTILINE)
+
+    wait_until(
+        lambda: all(set(document) <= {"registrar", "hops"} for document in list_holders().values()),
+        description="every watch is released",
+    )
+    assert set(list_holders()) == registrars
+
+
+def test_edge_selection_omits_dead_and_cut_off_nodes(start_cluster, wait_until):
+    cluster = start_cluster("small")
+
+    def list_sites():
+        url = f"{cluster.get_node('sin')['http_url']}/v1/edges?latitude=51.5&longitude=0"
+        return [edge["site"] for edge in fetch_json(url)["edges"]]
+
+    wait_until(lambda: set(list_sites()[:2]) == {"lon", "fra"} and len(list_sites()) == 4)
+    cluster.apply_fault(type="partition", sides=[["lon"], ["cgk", "sin", "fra"]])
+    wait_until(lambda: list_sites() == ["fra", "sin", "cgk"])
+    cluster.apply_fault(type="heal", sides=[["lon"], ["cgk", "sin", "fra"]])
+    cluster.apply_fault(type="kill_site", site="fra")
+    wait_until(lambda: list_sites() == ["lon", "sin", "cgk"])
+
+
+@pytest.fixture
+def webhook_receiver():
+    """Yield the URL and the list of (signature header, body) that it has received."""
+    requests = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            requests.append((self.headers["Zephyr-Signature"], body))
+            self.send_response(204)
+            self.end_headers()
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}/", requests
+        server.shutdown()
+
+
+def test_initialized_relay_reloads_and_reports_sessions(
+    zephyr_binary, start_process, publish_stream, wait_until, webhook_receiver, tmp_path
+):
+    webhook_url, requests = webhook_receiver
+    subprocess.check_call([zephyr_binary, "init", tmp_path])
+    config_path, log_path = tmp_path / "relay.toml", tmp_path / "relay.log"
+    with config_path.open("a") as config:
+        config.write(f'[webhook]\nurl = "{webhook_url}"\nsecret_file = "token.key"\n')
+    settings = [f"--set={name}.listen=127.0.0.1:0" for name in ("native", "rtmp", "http", "admin")]
+    with log_path.open("w") as log:
+        relay = start_process(
+            [zephyr_binary, "relay", "--config", config_path, "--data-dir", tmp_path / "data"]
+            + settings,
+            stderr=log,
+        )
+    rtmp_port = wait_until(lambda: re.search(r"RTMP (\d+)", log_path.read_text()))[1]
+    token = subprocess.check_output(
+        [zephyr_binary, "token", "--state-dir", tmp_path, "--publish", "show"], text=True
+    ).strip()
+
+    def list_events():
+        events = [event for _, body in requests for event in json.loads(body)["events"]]
+        return sorted((event["epoch"]["generation"], event["type"]) for event in events)
+
+    first = publish_stream(f"rtmp://127.0.0.1:{rtmp_port}", "show", token)
+    wait_until(lambda: list_events() == [(1, "session.started")])
+
+    valid_text = config_path.read_text()
+    for text, message in (("[edge]\nworker = 1", "edge.worker is an unknown"), ("", "reloaded")):
+        config_path.write_text(valid_text + text)
+        relay.send_signal(signal.SIGHUP)
+        wait_until(lambda: message in log_path.read_text())
+    assert first.poll() is None
+
+    publish_stream(f"rtmp://127.0.0.1:{rtmp_port}", "show", token)
+    expected = [(1, "session.started"), (1, "session.superseded"), (2, "session.started")]
+    wait_until(lambda: list_events() == expected)
+    secret = (tmp_path / "token.key").read_bytes().strip()
+    for header, body in requests:
+        time_s, signature = re.fullmatch(r"t=(\d+),sha256=(\w+)", header).groups()
+        signed = time_s.encode() + b"." + body
+        assert signature == hmac.new(secret, signed, hashlib.sha256).hexdigest()
+
+    relay.terminate()
+    assert relay.wait(timeout=30) == 0
+    assert token not in log_path.read_text()
