@@ -1,0 +1,114 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "client/edge_connection.h"
+
+namespace zephyr {
+
+struct ClientConfig {
+  ConnectionConfig connection;
+  /// Another connection to the same edge is opened beyond this number.
+  size_t max_channels_per_connection = 256;
+  /// An edge that failed is not chosen for this long, unless every edge has failed.
+  Duration failure_hold_down = 3s;
+  /// The wait before another attempt when every edge has failed.
+  Duration retry_delay = 200ms;
+};
+
+struct ClientStatistics {
+  uint64_t opened_connection_count = 0;
+  size_t max_channels_per_connection = 0;
+};
+
+/// Addresses of the form `host:port`, best first; shared because it rarely differs among viewers.
+using EdgeList = std::shared_ptr<const std::vector<std::string>>;
+
+EdgeList make_edge_list(std::vector<std::string> addresses);
+
+/// The connections and timers that publishers, viewers and replay readers share; it must outlive
+/// them. Sans-I/O and single-threaded; `TcpClient` drives it with real sockets and a real clock.
+class Client {
+ public:
+  /// The period at which `advance_time` is called.
+  static constexpr Duration tick_interval = 10ms;
+
+  Client(Transport& transport, ClientConfig config) : transport_(transport), config_(config) {}
+
+  void advance_time(TimePoint now);
+
+  /// Stops or resumes reading every socket, as a suspended application does.
+  void set_reading_paused(bool is_paused, TimePoint now);
+
+  /// The first edge from `first_index` on, wrapping around, that is not in its hold-down.
+  [[nodiscard]] std::optional<size_t> find_healthy_edge(const EdgeList& edges, size_t first_index,
+                                                        TimePoint now) const;
+
+  [[nodiscard]] const ClientConfig& get_config() const { return config_; }
+  [[nodiscard]] const ClientStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  friend class EdgeChannel;
+  friend class ClientTimer;
+
+  struct Edge {
+    EdgeConnection::Health health;
+    std::vector<std::unique_ptr<EdgeConnection>> connections;
+  };
+
+  /// Returns a connection that has room for one more channel.
+  EdgeConnection& acquire_connection(const std::string& address, TimePoint now);
+
+  Transport& transport_;
+  ClientConfig config_;
+  ClientStatistics statistics_;
+  std::map<std::string, Edge> edges_;
+  std::multimap<TimePoint, class ClientTimer*> timers_;
+  bool is_reading_paused_ = false;
+};
+
+/// A one-shot timer with the resolution `Client::tick_interval`. Destruction cancels it.
+class ClientTimer {
+ public:
+  ClientTimer(Client& client, std::function<void(TimePoint now)> callback)
+      : client_(client), callback_(std::move(callback)) {}
+  ClientTimer(const ClientTimer&) = delete;
+  ClientTimer& operator=(const ClientTimer&) = delete;
+  ~ClientTimer() { cancel_expiry(); }
+
+  /// Replaces any earlier expiry time.
+  void set_expiry(TimePoint time);
+  void cancel_expiry();
+
+ private:
+  friend class Client;
+
+  Client& client_;
+  std::function<void(TimePoint now)> callback_;
+  std::optional<std::multimap<TimePoint, ClientTimer*>::iterator> entry_;
+};
+
+/// One channel on a pooled connection. Destruction closes it.
+class EdgeChannel {
+ public:
+  EdgeChannel(Client& client, const std::string& address, ChannelListener& listener, TimePoint now)
+      : connection_(client.acquire_connection(address, now)),
+        id_(connection_.add_channel(listener)) {}
+  EdgeChannel(const EdgeChannel&) = delete;
+  EdgeChannel& operator=(const EdgeChannel&) = delete;
+  ~EdgeChannel();
+
+  void send_control(const proto::native::ClientMessage& message);
+
+  [[nodiscard]] ChannelId get_id() const { return id_; }
+  [[nodiscard]] ByteStream& get_stream() { return connection_.get_stream(); }
+  [[nodiscard]] const EdgeClock& get_clock() const { return connection_.get_clock(); }
+
+ private:
+  EdgeConnection& connection_;
+  ChannelId id_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "client/edge_clock.h"
+#include "client/transport.h"
+#include "wire/native_codec.h"
+
+namespace zephyr {
+
+struct ConnectionConfig {
+  /// The edge has failed after this much silence, plus the round trip.
+  Duration silence_timeout = 250ms;
+  /// A connection that has been silent for this long sends a ping, which a live edge answers.
+  Duration idle_ping_delay = 70ms;
+  /// The period of clock samples. The pings also tell the edge that the client exists.
+  Duration clock_ping_interval = 1s;
+  /// For the transport's handshake. `Client` doubles it while an edge keeps failing.
+  Duration connect_timeout = 400ms;
+};
+
+/// Receives the events of one channel. A callback may destroy its own channel.
+class ChannelListener {
+ public:
+  virtual ~ChannelListener() = default;
+
+  virtual void handle_control(const proto::native::EdgeMessage& message, TimePoint now) = 0;
+  /// A frame or a segment chunk. An error fails the connection.
+  virtual Result<void> handle_data(const NativeMessage& message, TimePoint /*now*/) {
+    return make_error("unexpected message of type {}", std::to_underlying(message.type));
+  }
+  /// The connection is dead; no other event follows.
+  virtual void handle_edge_failure(const Error& error, TimePoint now) = 0;
+  /// The edge is isolated or draining. Repeated while that lasts.
+  virtual void handle_edge_unavailable(TimePoint /*now*/) {}
+};
+
+/// One connection to an edge: channel dispatch, clock samples and failure detection.
+class EdgeConnection final : private ByteStreamListener {
+ public:
+  /// What the connections to one address know about it.
+  struct Health {
+    std::optional<TimePoint> failure_time;
+    uint32_t consecutive_failure_count = 0;
+  };
+
+  EdgeConnection(Transport& transport, const std::string& address, const ConnectionConfig& config,
+                 Health& health, TimePoint now);
+
+  ChannelId add_channel(ChannelListener& listener);
+  void remove_channel(ChannelId channel) { channels_.erase(channel); }
+
+  void advance_time(TimePoint now);
+
+  /// A paused connection does not judge silence.
+  void set_reading_paused(bool is_paused, TimePoint now);
+
+  [[nodiscard]] ByteStream& get_stream() { return *stream_; }
+  [[nodiscard]] const EdgeClock& get_clock() const { return clock_; }
+  [[nodiscard]] size_t get_channel_count() const { return channels_.size(); }
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
+  /// True once the connection has had no channel for long enough to be closed.
+  [[nodiscard]] bool is_expired(TimePoint now) const;
+
+ private:
+  void handle_connect(TimePoint now) override;
+  void handle_bytes(ByteSpan bytes, TimePoint now) override;
+  void handle_disconnect(const Error& error, TimePoint now) override;
+
+  Result<void> dispatch_message(const NativeMessage& message, TimePoint now);
+  Result<void> handle_connection_control(const proto::native::EdgeMessage& message, TimePoint now);
+  void send_ping(TimePoint now);
+  /// Calls `callback` for each channel in id order; it may remove channels.
+  void visit_channels(const auto& callback);
+
+  std::string address_;
+  ConnectionConfig config_;
+  Health& health_;
+  std::unique_ptr<ByteStream> stream_;
+  NativeMessageReader reader_;
+  EdgeClock clock_;
+  absl::flat_hash_map<ChannelId, ChannelListener*> channels_;
+  uint32_t last_channel_id_ = 0;
+  uint32_t pong_count_ = 0;
+
+  TimePoint open_time_;
+  TimePoint last_use_time_;
+  TimePoint last_receive_time_;
+  TimePoint last_ping_time_;
+  /// The first ping since `last_receive_time_`.
+  std::optional<TimePoint> unanswered_ping_time_;
+  std::optional<Duration> handshake_duration_;
+  bool is_reading_paused_ = false;
+  bool is_edge_unavailable_ = false;
+  bool has_failed_ = false;
+};
+
+}  // namespace zephyr

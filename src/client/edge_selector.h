@@ -1,0 +1,38 @@
+#pragma once
+
+#include "client/client.h"
+
+namespace zephyr {
+
+/// Chooses the edge for each attempt of one publisher, viewer or replay reader: the best-ranked
+/// healthy one at once or, when none is left, the next one in turn after `retry_delay`.
+class EdgeSelector {
+ public:
+  using ConnectCallback = std::function<void(const std::string& address, TimePoint now)>;
+
+  EdgeSelector(Client& client, EdgeList edges, ConnectCallback connect);
+
+  /// Calls `connect` for the best-ranked healthy edge, or for the best-ranked one if none is.
+  void connect_best_edge(TimePoint now);
+
+  /// Calls `connect`, now or after a delay, for an edge after the current one.
+  void connect_next_edge(TimePoint now);
+
+  /// The current attempt works, so the next failure is retried without a delay.
+  void record_success() { failure_count_ = 0; }
+
+  void set_edges(EdgeList edges);
+  void cancel_retry() { retry_timer_.cancel_expiry(); }
+
+  [[nodiscard]] bool has_healthy_alternative(TimePoint now) const;
+
+ private:
+  Client& client_;
+  EdgeList edges_;
+  ConnectCallback connect_;
+  ClientTimer retry_timer_;
+  size_t index_ = 0;
+  size_t failure_count_ = 0;
+};
+
+}  // namespace zephyr

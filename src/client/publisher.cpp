@@ -1,0 +1,342 @@
+#include "client/publisher.h"
+
+#include "wire/common_codec.h"
+
+namespace zephyr {
+namespace {
+
+constexpr size_t max_retired_session_count = 3;
+/// One chunk per tick is 26 Mbit/s, and a chunk delays a live frame by little even on a slow
+/// uplink.
+constexpr size_t backfill_chunk_bytes = size_t{32} << 10;
+
+}  // namespace
+
+/// One attempt at one edge.
+struct Publisher::Session final : ChannelListener {
+  Session(Publisher& owner, Attempt number, const std::string& address, TimePoint now)
+      : publisher(owner), attempt(number), channel(owner.client_, address, *this, now) {}
+
+  void handle_control(const proto::native::EdgeMessage& message, TimePoint now) override {
+    publisher.handle_control(*this, message, now);
+  }
+  void handle_edge_failure(const Error& error, TimePoint now) override {
+    publisher.handle_session_failure(*this, error, now);
+  }
+  void handle_edge_unavailable(TimePoint now) override {
+    publisher.handle_edge_unavailable(*this, now);
+  }
+
+  [[nodiscard]] SegmentId get_segment_id(uint32_t index) const {
+    return {publisher.name_.get_id(), epoch->generation, epoch->start_nonce, index};
+  }
+
+  Publisher& publisher;
+  Attempt attempt;
+  EdgeChannel channel;
+  /// Set once accepted.
+  std::optional<Epoch> epoch;
+  bool is_abandoned = false;
+  bool has_sent_end = false;
+
+  /// The open segment, if this session has carried every frame of it.
+  std::optional<uint32_t> live_segment;
+  TimePoint last_frame_time;
+
+  /// A position in the connection's output, and when it was appended.
+  uint64_t checkpoint_bytes = 0;
+  TimePoint checkpoint_time;
+  bool is_congested = false;
+};
+
+Publisher::Publisher(Client& client, StreamName name, EdgeList edges, PublisherListener& listener,
+                     PublisherConfig config)
+    : client_(client),
+      name_(std::move(name)),
+      listener_(listener),
+      config_(std::move(config)),
+      selector_(client, std::move(edges), std::bind_front(&Publisher::start_session, this)),
+      accept_timer_(client,
+                    [this](TimePoint now) {
+                      handle_session_failure(*current_,
+                                             {fmt::format("not accepted within {:.0f} ms",
+                                                          to_milliseconds(config_.accept_timeout))},
+                                             now);
+                    }),
+      backfill_timer_(client, std::bind_front(&Publisher::advance_backfill, this)),
+      backlog_(config_.segments) {}
+
+Publisher::~Publisher() = default;
+
+void Publisher::start_broadcast(TimePoint now) {
+  selector_.connect_best_edge(now);
+}
+
+void Publisher::switch_edge(EdgeList edges, HandoverMode mode, TimePoint now) {
+  if (!is_finished_) {
+    retire_current_session(mode);
+    selector_.set_edges(std::move(edges));
+    selector_.connect_best_edge(now);
+  }
+}
+
+void Publisher::end_broadcast(TimePoint now) {
+  is_ending_ = true;
+  backlog_.close_segment();
+  advance_backfill(now);
+}
+
+void Publisher::start_session(const std::string& address, TimePoint now) {
+  current_ =
+      sessions_.emplace_back(std::make_unique<Session>(*this, ++last_attempt_, address, now)).get();
+  accept_timer_.set_expiry(now + config_.accept_timeout);
+  listener_.handle_attempt_start(current_->attempt, address, now);
+  if (!ticket_.empty()) {
+    send_claim(*current_);
+    return;
+  }
+  proto::native::ClientMessage message;
+  message.mutable_request_ticket()->set_stream(name_.get_text());
+  message.mutable_request_ticket()->set_token(config_.token);
+  current_->channel.send_control(message);
+}
+
+void Publisher::send_claim(Session& session) {
+  proto::native::ClientMessage message;
+  proto::native::Claim& claim = *message.mutable_claim();
+  claim.set_stream(name_.get_text());
+  claim.set_token(config_.token);
+  claim.set_ticket(ticket_);
+  claim.set_attempt(session.attempt);
+  claim.set_record(config_.record);
+  claim.set_accepts_keyframe_requests(config_.accepts_keyframe_requests);
+  claim.set_prefers_low_delay(config_.prefers_low_delay);
+  session.channel.send_control(message);
+}
+
+void Publisher::handle_control(Session& session, const proto::native::EdgeMessage& message,
+                               TimePoint now) {
+  if (message.has_ticket() && ticket_.empty()) {
+    ticket_ = message.ticket().ticket();
+    send_claim(session);
+  } else if (message.has_accepted()) {
+    handle_accepted(session, message.accepted(), now);
+  } else if (message.has_keyframe_requested() && !session.is_abandoned) {
+    listener_.handle_keyframe_request();
+  } else if (message.has_segment_acknowledged() && session.epoch) {
+    const uint32_t index = message.segment_acknowledged().index();
+    backlog_.remove_segment(index);
+    listener_.handle_segment_acknowledged(session.attempt, session.get_segment_id(index), now);
+    if (is_ending_) {
+      advance_backfill(now);
+    }
+  } else if (message.has_closed()) {
+    const uint32_t reason = message.closed().reason();
+    const std::string& detail = message.closed().detail();
+    if (&session != current_ || session.has_sent_end ||
+        reason == std::to_underlying(CloseReason::unavailable)) {
+      handle_session_failure(session, {detail}, now);
+    } else {
+      const bool is_superseded = reason == std::to_underlying(CloseReason::superseded);
+      finish_broadcast(make_error("publisher of {} was {}: {}", name_.get_text(),
+                                  is_superseded ? "superseded" : "rejected", detail));
+    }
+  }
+}
+
+void Publisher::handle_accepted(Session& session, const proto::native::Accepted& accepted,
+                                TimePoint now) {
+  session.epoch = from_proto(accepted.epoch());
+  is_recording_ = is_recording_ || accepted.is_recording();
+  listener_.handle_accept(*session.epoch, accepted.is_recording(), now);
+  if (&session == current_) {
+    accept_timer_.cancel_expiry();
+    selector_.record_success();
+    backlog_.reset_upload_times();
+    // On the next tick, so that the session's first keyframe does not wait behind backfill.
+    backfill_timer_.set_expiry(now + Client::tick_interval);
+  }
+}
+
+void Publisher::handle_session_failure(Session& session, const Error& error, TimePoint now) {
+  const bool is_current = &session == current_;
+  if (session.has_sent_end) {
+    finish_broadcast({});
+    return;
+  }
+  remove_session(session, error);
+  if (is_current) {
+    selector_.connect_next_edge(now);
+  }
+}
+
+void Publisher::handle_edge_unavailable(Session& session, TimePoint now) {
+  if (&session == current_ && !session.has_sent_end && selector_.has_healthy_alternative(now)) {
+    retire_current_session(HandoverMode::keep_sending);
+    selector_.connect_next_edge(now);
+  }
+}
+
+void Publisher::retire_current_session(HandoverMode mode) {
+  if (current_ == nullptr) {
+    return;
+  }
+  // A session that has no ticket yet must not fetch one that differs from its successor's.
+  if (mode == HandoverMode::close || ticket_.empty()) {
+    remove_session(*current_, {"replaced by a session at another edge"});
+    return;
+  }
+  std::exchange(current_, nullptr)->is_abandoned = mode == HandoverMode::abandon;
+  accept_timer_.cancel_expiry();
+  upload_.reset();
+  if (sessions_.size() > max_retired_session_count) {
+    remove_session(*sessions_.front(), {"too many newer sessions"});
+  }
+}
+
+void Publisher::remove_session(Session& session, const Error& cause) {
+  if (&session == current_) {
+    current_ = nullptr;
+    accept_timer_.cancel_expiry();
+    upload_.reset();
+  }
+  listener_.handle_attempt_end(session.attempt, cause);
+  std::erase_if(sessions_, [&](const auto& entry) { return entry.get() == &session; });
+}
+
+void Publisher::finish_broadcast(const Result<void>& result) {
+  is_finished_ = true;
+  current_ = nullptr;
+  sessions_.clear();
+  selector_.cancel_retry();
+  accept_timer_.cancel_expiry();
+  backfill_timer_.cancel_expiry();
+  listener_.handle_finish(result);
+}
+
+Result<void> Publisher::send_frame(const MediaFrame& frame, TimePoint now, bool is_last_frame) {
+  if (frame.payload.size() > max_frame_payload_bytes) {
+    return make_error("frame payload has {} bytes; the limit is {}", frame.payload.size(),
+                      max_frame_payload_bytes);
+  }
+  if (is_ending_ || is_finished_) {
+    return {};
+  }
+  std::optional<SegmentPosition> position;
+  if (is_recording_) {
+    // A session that missed part of the open segment starts a new one as early as possible.
+    const bool needs_cut = current_ != nullptr && current_->epoch && !current_->live_segment;
+    position = backlog_.add_frame(frame, needs_cut);
+  }
+  if (position && is_last_frame) {
+    position->is_last_frame = true;
+    backlog_.close_segment();
+  }
+  for (const auto& session : sessions_) {
+    if (session->epoch && !session->is_abandoned) {
+      send_live_frame(*session, frame, position, now);
+    }
+  }
+  if (position && (position->is_first_frame || position->is_last_frame)) {
+    while (const std::optional<uint32_t> index = backlog_.evict_segment()) {
+      listener_.handle_segment_discarded(*index);
+    }
+    backfill_timer_.set_expiry(now);
+  }
+  return {};
+}
+
+void Publisher::send_live_frame(Session& session, const MediaFrame& frame,
+                                std::optional<SegmentPosition> position, TimePoint now) {
+  const bool was_congested = session.is_congested;
+  if (update_congestion(session, now)) {
+    session.live_segment.reset();
+    return;
+  }
+  // The first frame after a drop has no position, which makes the edge discard its open segment.
+  if (position && position->is_first_frame && !was_congested) {
+    complete_live_segment(session, now);
+    session.live_segment = position->index;
+  }
+  append_published_frame(
+      session.channel.get_stream().prepare_output(), session.channel.get_id(),
+      {session.channel.get_clock().estimate_arrival_time(now) + config_.uplink_allowance,
+       session.live_segment ? position : std::nullopt, frame});
+  session.last_frame_time = now;
+  listener_.handle_frame_sent(session.attempt);
+  if (position && position->is_last_frame) {
+    complete_live_segment(session, now);
+  }
+}
+
+bool Publisher::update_congestion(Session& session, TimePoint now) {
+  const ByteStream& stream = session.channel.get_stream();
+  if (stream.get_written_bytes() >= session.checkpoint_bytes) {
+    session.checkpoint_bytes = stream.get_appended_bytes();
+    session.checkpoint_time = now;
+  }
+  const bool is_congested = now - session.checkpoint_time > config_.max_send_backlog;
+  if (std::exchange(session.is_congested, is_congested) && !is_congested) {
+    listener_.handle_keyframe_request();
+  }
+  return is_congested;
+}
+
+void Publisher::complete_live_segment(Session& session, TimePoint now) {
+  const std::optional<uint32_t> index = std::exchange(session.live_segment, std::nullopt);
+  if (SegmentBacklog::Entry* entry = index ? backlog_.find_segment(*index) : nullptr) {
+    if (&session == current_) {
+      entry->upload_time = now + config_.acknowledgement_timeout;
+    }
+    listener_.handle_segment_sent(session.attempt, session.get_segment_id(*index), entry->frames,
+                                  session.last_frame_time);
+  }
+}
+
+void Publisher::advance_backfill(TimePoint now) {
+  const bool is_accepted = current_ != nullptr && current_->epoch;
+  if (is_ending_ && !is_finished_ && backlog_.get_segment_count() == 0) {
+    if (!is_accepted) {
+      finish_broadcast({});
+    } else if (!std::exchange(current_->has_sent_end, true)) {
+      proto::native::ClientMessage message;
+      message.mutable_close()->set_ends_stream(true);
+      current_->channel.send_control(message);
+    }
+  } else if (is_accepted) {
+    send_backfill_chunk(*current_, now);
+    backfill_timer_.set_expiry(
+        std::max(now + Duration(1), upload_ ? now : backlog_.get_next_upload_time()));
+  }
+}
+
+void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
+  ByteStream& stream = session.channel.get_stream();
+  // Live frames have priority: a chunk is added only to an almost empty queue.
+  if (stream.get_appended_bytes() - stream.get_written_bytes() > backfill_chunk_bytes) {
+    return;
+  }
+  if (!upload_) {
+    const std::optional<uint32_t> index = backlog_.find_due_segment(now);
+    if (!index) {
+      return;
+    }
+    upload_ = Upload{*index, backlog_.find_segment(*index)->frames.encode_segment(
+                                 session.get_segment_id(*index))};
+  }
+  const size_t size = std::min(backfill_chunk_bytes, upload_->remaining.size());
+  const SegmentChunk chunk{upload_->index, size == upload_->remaining.size(),
+                           upload_->remaining.get_span().first(size)};
+  append_segment_chunk(stream.prepare_output(), session.channel.get_id(), chunk);
+  upload_->remaining = upload_->remaining.get_slice(size);
+  if (chunk.is_last) {
+    upload_.reset();
+    if (SegmentBacklog::Entry* entry = backlog_.find_segment(chunk.index)) {
+      entry->upload_time = now + config_.acknowledgement_timeout;
+      listener_.handle_segment_sent(session.attempt, session.get_segment_id(chunk.index),
+                                    entry->frames, now);
+    }
+  }
+}
+
+}  // namespace zephyr

@@ -1,0 +1,138 @@
+#pragma once
+
+#include "client/edge_selector.h"
+#include "client/segment_backlog.h"
+
+namespace zephyr {
+
+struct PublisherConfig {
+  std::string token;
+  bool record = true;
+  bool accepts_keyframe_requests = true;
+  /// A co-host feed: links prefer parity to retransmission.
+  bool prefers_low_delay = false;
+
+  /// Time in the uplink's queues beyond this counts against a frame's deadline. It covers the
+  /// transmission of a keyframe on a slow uplink.
+  Duration uplink_allowance = 150ms;
+  /// While bytes this old are still unwritten, frames are recorded but not sent live.
+  Duration max_send_backlog = 400ms;
+  /// For an edge to accept an attempt, including the wait for the previous holder's lease.
+  Duration accept_timeout = 3s;
+  /// A segment that stays unacknowledged for this long is uploaded again.
+  Duration acknowledgement_timeout = 8s;
+  SegmentBacklogConfig segments;
+};
+
+/// Counts the publisher's sessions from 1; the `attempt` of their epochs.
+using Attempt = uint32_t;
+
+/// A callback must neither call nor destroy the publisher.
+class PublisherListener {
+ public:
+  virtual ~PublisherListener() = default;
+
+  /// The session is live. Viewers join it at its first keyframe, so produce one now.
+  virtual void handle_accept(const Epoch& epoch, bool is_recording, TimePoint now) = 0;
+  virtual void handle_keyframe_request() = 0;
+  /// The last call: the broadcast ended as requested, or was superseded or rejected.
+  virtual void handle_finish(const Result<void>& result) = 0;
+
+  /// The segment is synced in two regions. May be repeated for one id.
+  virtual void handle_segment_acknowledged(Attempt, const SegmentId&, TimePoint /*now*/) {}
+  /// The backlog overflowed, and the segment may be missing from the recording.
+  virtual void handle_segment_discarded(uint32_t /*index*/) {}
+
+  /// The remaining calls are for logs and histories.
+  virtual void handle_attempt_start(Attempt, const std::string& /*address*/, TimePoint /*now*/) {}
+  virtual void handle_attempt_end(Attempt, const Error& /*cause*/) {}
+  virtual void handle_frame_sent(Attempt) {}
+  /// `send_time` is that of the segment's last frame or last backfill chunk.
+  virtual void handle_segment_sent(Attempt, const SegmentId&, const SegmentBuilder&,
+                                   TimePoint /*send_time*/) {}
+};
+
+/// What `Publisher::switch_edge` does with the current session.
+enum class HandoverMode : uint8_t {
+  /// Make before break: it carries frames until its edge reports that it is superseded.
+  keep_sending,
+  /// Nothing more is sent on it, as when its network interface has disappeared.
+  abandon,
+  close,
+};
+
+/// One broadcast. It keeps its ticket, raises the attempt for each new session, fails over to
+/// other edges, and uploads unacknowledged segments again. Destruction acts as a lost connection.
+class Publisher {
+ public:
+  Publisher(Client& client, StreamName name, EdgeList edges, PublisherListener& listener,
+            PublisherConfig config);
+  ~Publisher();
+
+  void start_broadcast(TimePoint now);
+
+  /// Sends `frame` on the accepted sessions and records it. Frames before the first acceptance are
+  /// ignored. The payload must own its bytes, and keyframes must carry the configuration.
+  /// `is_last_frame` completes the segment without backfill. Fails for an oversized frame.
+  Result<void> send_frame(const MediaFrame& frame, TimePoint now, bool is_last_frame = false);
+
+  /// Starts a session at the best of `edges`, as after a change of network.
+  void switch_edge(EdgeList edges, HandoverMode mode, TimePoint now);
+
+  /// Waits for the outstanding acknowledgements, ends the stream and calls `handle_finish`.
+  void end_broadcast(TimePoint now);
+
+  /// For later attempts, when the first token is about to expire.
+  void set_token(std::string token) { config_.token = std::move(token); }
+
+  [[nodiscard]] size_t get_unacknowledged_count() const { return backlog_.get_segment_count(); }
+
+ private:
+  struct Session;
+
+  struct Upload {
+    uint32_t index = 0;
+    SharedBytes remaining;
+  };
+
+  void start_session(const std::string& address, TimePoint now);
+  void send_claim(Session& session);
+  void handle_control(Session& session, const proto::native::EdgeMessage& message, TimePoint now);
+  void handle_accepted(Session& session, const proto::native::Accepted& accepted, TimePoint now);
+  void handle_session_failure(Session& session, const Error& error, TimePoint now);
+  void handle_edge_unavailable(Session& session, TimePoint now);
+  void retire_current_session(HandoverMode mode);
+  void remove_session(Session& session, const Error& cause);
+  void finish_broadcast(const Result<void>& result);
+
+  void send_live_frame(Session& session, const MediaFrame& frame,
+                       std::optional<SegmentPosition> position, TimePoint now);
+  /// Tracks whether the uplink keeps up, and returns true if it does not.
+  bool update_congestion(Session& session, TimePoint now);
+  void complete_live_segment(Session& session, TimePoint now);
+  /// Sends a chunk of backfill if one is due, or ends the stream if nothing is outstanding.
+  void advance_backfill(TimePoint now);
+  void send_backfill_chunk(Session& session, TimePoint now);
+
+  Client& client_;
+  StreamName name_;
+  PublisherListener& listener_;
+  PublisherConfig config_;
+  EdgeSelector selector_;
+  ClientTimer accept_timer_;
+  ClientTimer backfill_timer_;
+  SegmentBacklog backlog_;
+
+  std::string ticket_;
+  Attempt last_attempt_ = 0;
+  /// Oldest first.
+  std::vector<std::unique_ptr<Session>> sessions_;
+  /// The newest session; null while waiting to retry.
+  Session* current_ = nullptr;
+  std::optional<Upload> upload_;
+  bool is_recording_ = false;
+  bool is_ending_ = false;
+  bool is_finished_ = false;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,105 @@
+#include "client/replay_reader.h"
+
+namespace zephyr {
+
+ReplayReader::ReplayReader(Client& client, StreamName name, EdgeList edges,
+                           ReplayListener& listener, ReplayConfig config)
+    : client_(client),
+      name_(std::move(name)),
+      listener_(listener),
+      config_(config),
+      selector_(client, std::move(edges), std::bind_front(&ReplayReader::send_request, this)),
+      request_timer_(client, [this](TimePoint now) {
+        handle_edge_failure(
+            {fmt::format("no answer within {:.0f} s", to_seconds(config_.request_timeout))}, now);
+      }) {}
+
+void ReplayReader::start_replay(TimePoint now) {
+  selector_.connect_best_edge(now);
+}
+
+void ReplayReader::send_request(const std::string& address, TimePoint now) {
+  channel_.emplace(client_, address, static_cast<ChannelListener&>(*this), now);
+  request_timer_.set_expiry(now + config_.request_timeout);
+  proto::native::ClientMessage message;
+  if (segments_) {
+    message.mutable_fetch_segment()->set_stream(name_.get_text());
+    to_proto((*segments_)[next_index_].id, message.mutable_fetch_segment()->mutable_key());
+  } else {
+    message.mutable_list_segments()->set_stream(name_.get_text());
+  }
+  channel_->send_control(message);
+}
+
+void ReplayReader::handle_control(const proto::native::EdgeMessage& message, TimePoint now) {
+  if (message.has_closed()) {
+    handle_edge_failure({message.closed().detail()}, now);
+  } else if (message.has_segment_list() && !segments_) {
+    segments_.emplace();
+    for (const auto& entry : message.segment_list().entries()) {
+      segments_->push_back({from_proto(name_.get_id(), entry.key()), Duration(entry.duration_us()),
+                            entry.size_bytes()});
+    }
+    start_next_request(now);
+  }
+}
+
+Result<void> ReplayReader::handle_data(const NativeMessage& message, TimePoint now) {
+  if (message.type != NativeMessageType::segment || !segments_) {
+    return ChannelListener::handle_data(message, now);
+  }
+  const Result<std::optional<uint32_t>> index = assemble_segment(received_, message.body);
+  if (!index) {
+    return std::unexpected(index.error());
+  }
+  if (!index->has_value()) {
+    return {};
+  }
+  const SegmentInfo& info = (*segments_)[next_index_];
+  const Result<SegmentHeader> header = verify_segment(received_);
+  if (!header) {
+    handle_edge_failure(header.error(), now);
+  } else if (header->id != info.id) {
+    handle_edge_failure({fmt::format("received segment {} instead of {}",
+                                     format_segment_id(header->id), format_segment_id(info.id))},
+                        now);
+  } else {
+    listener_.handle_segment(info, SharedBytes(std::move(received_)));
+    ++next_index_;
+    start_next_request(now);
+  }
+  return {};
+}
+
+void ReplayReader::handle_edge_failure(const Error& error, TimePoint now) {
+  close_request();
+  first_failure_time_ = first_failure_time_.value_or(now);
+  if (now - *first_failure_time_ < config_.retry_period) {
+    selector_.connect_next_edge(now);
+  } else if (segments_) {
+    listener_.handle_segment((*segments_)[next_index_++], std::unexpected(error));
+    start_next_request(now);
+  } else {
+    listener_.handle_finish(
+        make_error("cannot list the segments of {}: {}", name_.get_text(), error.message));
+  }
+}
+
+void ReplayReader::start_next_request(TimePoint now) {
+  close_request();
+  first_failure_time_.reset();
+  selector_.record_success();
+  if (next_index_ < segments_->size()) {
+    selector_.connect_best_edge(now);
+  } else {
+    listener_.handle_finish({});
+  }
+}
+
+void ReplayReader::close_request() {
+  channel_.reset();
+  request_timer_.cancel_expiry();
+  received_.clear();
+}
+
+}  // namespace zephyr

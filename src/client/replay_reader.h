@@ -1,0 +1,57 @@
+#pragma once
+
+#include "client/edge_selector.h"
+#include "wire/segment_format.h"
+
+namespace zephyr {
+
+struct ReplayConfig {
+  /// For one request at one edge.
+  Duration request_timeout = 15s;
+  /// A listing or a segment is given up once its attempts have failed for this long.
+  Duration retry_period = 10s;
+};
+
+/// A callback must neither call nor destroy the reader.
+class ReplayListener {
+ public:
+  virtual ~ReplayListener() = default;
+
+  /// In id order. `bytes` has a valid checksum and the listed id; an error names the last cause.
+  virtual void handle_segment(const SegmentInfo& info, const Result<SharedBytes>& bytes) = 0;
+  /// The last call. Fails if the segments could not be listed.
+  virtual void handle_finish(const Result<void>& result) = 0;
+};
+
+/// Lists the recorded segments of a stream and fetches them one after another.
+class ReplayReader final : private ChannelListener {
+ public:
+  ReplayReader(Client& client, StreamName name, EdgeList edges, ReplayListener& listener,
+               ReplayConfig config = {});
+
+  void start_replay(TimePoint now);
+
+ private:
+  void handle_control(const proto::native::EdgeMessage& message, TimePoint now) override;
+  Result<void> handle_data(const NativeMessage& message, TimePoint now) override;
+  void handle_edge_failure(const Error& error, TimePoint now) override;
+
+  void send_request(const std::string& address, TimePoint now);
+  void start_next_request(TimePoint now);
+  void close_request();
+
+  Client& client_;
+  StreamName name_;
+  ReplayListener& listener_;
+  ReplayConfig config_;
+  EdgeSelector selector_;
+  ClientTimer request_timer_;
+  std::optional<EdgeChannel> channel_;
+  /// Empty until listed.
+  std::optional<std::vector<SegmentInfo>> segments_;
+  size_t next_index_ = 0;
+  Bytes received_;
+  std::optional<TimePoint> first_failure_time_;
+};
+
+}  // namespace zephyr

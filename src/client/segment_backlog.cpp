@@ -1,0 +1,79 @@
+#include "client/segment_backlog.h"
+
+#include <cassert>
+
+namespace zephyr {
+
+std::optional<SegmentPosition> SegmentBacklog::add_frame(const MediaFrame& frame,
+                                                         bool cuts_at_keyframe) {
+  has_seen_keyframe_ = has_seen_keyframe_ || frame.is_keyframe;
+  if (!has_seen_keyframe_) {
+    return std::nullopt;
+  }
+  if (!open_.get_frames().empty()) {
+    const Duration elapsed =
+        std::chrono::abs(frame.decode_time - open_.get_frames().front().decode_time);
+    if (elapsed >= config_.max_segment_duration ||
+        (frame.is_keyframe && (cuts_at_keyframe || elapsed >= config_.min_segment_duration))) {
+      close_segment();
+    }
+  }
+  if (!open_.try_add_frame(frame)) {
+    close_segment();
+    const bool is_added = open_.try_add_frame(frame);
+    assert(is_added);
+  }
+  return SegmentPosition{.index = open_index_, .is_first_frame = open_.get_frames().size() == 1};
+}
+
+void SegmentBacklog::close_segment() {
+  if (!open_.get_frames().empty()) {
+    closed_bytes_ += open_.get_size_bound();
+    closed_.emplace(open_index_++, Entry{std::exchange(open_, {})});
+  }
+}
+
+std::optional<uint32_t> SegmentBacklog::evict_segment() {
+  if (closed_bytes_ <= config_.max_bytes) {
+    return std::nullopt;
+  }
+  const uint32_t index = closed_.begin()->first;
+  remove_segment(index);
+  return index;
+}
+
+void SegmentBacklog::remove_segment(uint32_t index) {
+  if (const auto node = closed_.extract(index)) {
+    closed_bytes_ -= node.mapped().frames.get_size_bound();
+  }
+}
+
+void SegmentBacklog::reset_upload_times() {
+  for (auto& [index, entry] : closed_) {
+    entry.upload_time = TimePoint::min();
+  }
+}
+
+SegmentBacklog::Entry* SegmentBacklog::find_segment(uint32_t index) {
+  const auto entry = closed_.find(index);
+  return entry == closed_.end() ? nullptr : &entry->second;
+}
+
+std::optional<uint32_t> SegmentBacklog::find_due_segment(TimePoint now) const {
+  for (const auto& [index, entry] : closed_) {
+    if (entry.upload_time <= now) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+TimePoint SegmentBacklog::get_next_upload_time() const {
+  TimePoint time = never;
+  for (const auto& [index, entry] : closed_) {
+    time = std::min(time, entry.upload_time);
+  }
+  return time;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/edge_messages.h"
+#include "wire/segment_format.h"
+
+namespace zephyr {
+
+struct SegmentBacklogConfig {
+  /// A segment ends before the first keyframe after this duration. With a keyframe every 2 s, the
+  /// boundaries fall on those keyframes despite timestamp jitter.
+  Duration min_segment_duration = 1800ms;
+  /// A segment ends even without a keyframe.
+  Duration max_segment_duration = 10s;
+  /// Beyond this the oldest unacknowledged segment is discarded.
+  size_t max_bytes = size_t{256} << 20;
+};
+
+/// Cuts a publisher's frames into segments and keeps each one until it is acknowledged.
+class SegmentBacklog {
+ public:
+  struct Entry {
+    SegmentBuilder frames;
+    /// When to upload the segment as backfill, unless an acknowledgement comes first.
+    TimePoint upload_time = TimePoint::min();
+  };
+
+  explicit SegmentBacklog(SegmentBacklogConfig config) : config_(config) {}
+
+  /// Returns the frame's position; empty before the first keyframe. A first frame closes the
+  /// previous segment. `cuts_at_keyframe` waives `min_segment_duration`.
+  std::optional<SegmentPosition> add_frame(const MediaFrame& frame, bool cuts_at_keyframe);
+  void close_segment();
+
+  /// Returns the index of a segment that had to be discarded, if `max_bytes` is exceeded.
+  std::optional<uint32_t> evict_segment();
+  void remove_segment(uint32_t index);
+
+  /// Makes every closed segment due for upload.
+  void reset_upload_times();
+
+  /// These cover closed segments only.
+  [[nodiscard]] Entry* find_segment(uint32_t index);
+  [[nodiscard]] std::optional<uint32_t> find_due_segment(TimePoint now) const;
+  [[nodiscard]] TimePoint get_next_upload_time() const;
+  [[nodiscard]] size_t get_segment_count() const { return closed_.size(); }
+
+ private:
+  SegmentBacklogConfig config_;
+  SegmentBuilder open_;
+  uint32_t open_index_ = 0;
+  bool has_seen_keyframe_ = false;
+  std::map<uint32_t, Entry> closed_;
+  size_t closed_bytes_ = 0;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,200 @@
+#include "client/tcp_client.h"
+
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+
+#include "base/socket_address.h"
+
+namespace zephyr {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr size_t read_buffer_bytes = size_t{256} << 10;
+/// Keeps a backlog in user space, where the publisher sees it and can drop frames.
+constexpr int max_unsent_kernel_bytes = 128 << 10;
+
+/// The socket state, which pending handlers keep alive after the stream's destruction.
+struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
+  TcpSocket(asio::io_context& context, const Clock& time_source, Bytes& buffer,
+            ByteStreamListener& stream_listener)
+      : socket(context), clock(time_source), read_buffer(buffer), listener(&stream_listener) {}
+
+  /// Returns a completion handler that does nothing once the stream is closed or has failed.
+  auto make_handler(auto callback) {
+    return [self = shared_from_this(), callback](const error_code& error, auto&&... results) {
+      if (self->listener != nullptr && error) {
+        self->report_error({error.message()});
+      } else if (self->listener != nullptr) {
+        callback(results...);
+      }
+    };
+  }
+
+  void post_callback(auto callback) {
+    asio::post(socket.get_executor(), std::bind_front(make_handler(callback), error_code()));
+  }
+
+  void report_error(const Error& error) {
+    std::exchange(listener, nullptr)->handle_disconnect(error, clock.get_time());
+  }
+
+  void start_connecting(const std::string& address) {
+    const Result<SocketAddress> resolved = SocketAddress::resolve(address);
+    if (!resolved) {
+      post_callback([this, error = resolved.error()] { report_error(error); });
+      return;
+    }
+    socket.async_connect(resolved->to_endpoint<tcp::endpoint>(),
+                         make_handler([this] { finish_connecting(); }));
+  }
+
+  void finish_connecting() {
+    socket.non_blocking(true);
+    socket.set_option(tcp::no_delay(true));
+    setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_kernel_bytes,
+               sizeof max_unsent_kernel_bytes);
+    is_connected = true;
+    listener->handle_connect(clock.get_time());
+    write_output();
+    schedule_read();
+  }
+
+  void schedule_read() {
+    if (is_connected && !is_reading_paused && !std::exchange(is_read_scheduled, true)) {
+      socket.async_wait(tcp::socket::wait_read, make_handler([this] { read_input(); }));
+    }
+  }
+
+  void read_input() {
+    is_read_scheduled = false;
+    if (is_reading_paused) {
+      return;
+    }
+    error_code error;
+    const size_t size = socket.read_some(asio::buffer(read_buffer), error);
+    if (error && error != asio::error::would_block) {
+      report_error({error == asio::error::eof ? "connection closed by the edge" : error.message()});
+      return;
+    }
+    if (size > 0) {
+      listener->handle_bytes(ByteSpan(read_buffer).first(size), clock.get_time());
+    }
+    if (listener != nullptr) {
+      schedule_read();
+    }
+  }
+
+  void schedule_write() {
+    if (!std::exchange(is_write_scheduled, true)) {
+      post_callback([this] { write_output(); });
+    }
+  }
+
+  void write_output() {
+    is_write_scheduled = true;
+    if (write_offset == writing.size()) {
+      writing.clear();
+      write_offset = 0;
+      std::swap(writing, pending);
+    }
+    if (writing.empty()) {
+      is_write_scheduled = false;
+      return;
+    }
+    socket.async_write_some(asio::buffer(writing) + write_offset, make_handler([this](size_t size) {
+                              write_offset += size;
+                              written_bytes += size;
+                              write_output();
+                            }));
+  }
+
+  tcp::socket socket;
+  const Clock& clock;
+  Bytes& read_buffer;
+  ByteStreamListener* listener;
+  /// `writing` is being written from `write_offset`; `pending` collects the bytes that follow it.
+  Bytes writing;
+  Bytes pending;
+  size_t write_offset = 0;
+  uint64_t written_bytes = 0;
+  bool is_connected = false;
+  bool is_reading_paused = false;
+  bool is_read_scheduled = false;
+  /// Initially true: the first write follows the handshake.
+  bool is_write_scheduled = true;
+};
+
+class TcpStream final : public ByteStream {
+ public:
+  explicit TcpStream(std::shared_ptr<TcpSocket> state) : state_(std::move(state)) {}
+  TcpStream(const TcpStream&) = delete;
+  TcpStream& operator=(const TcpStream&) = delete;
+  ~TcpStream() override {
+    state_->listener = nullptr;
+    const tcp::socket closed_socket = std::move(state_->socket);
+  }
+
+  Bytes& prepare_output() override {
+    state_->schedule_write();
+    return state_->pending;
+  }
+
+  [[nodiscard]] uint64_t get_appended_bytes() const override {
+    return state_->written_bytes + state_->writing.size() - state_->write_offset +
+           state_->pending.size();
+  }
+
+  [[nodiscard]] uint64_t get_written_bytes() const override { return state_->written_bytes; }
+
+  [[nodiscard]] bool has_pending_input() override {
+    pollfd descriptor{state_->socket.native_handle(), POLLIN, 0};
+    if (!state_->is_connected) {
+      descriptor.events = POLLOUT;
+    }
+    return poll(&descriptor, 1, 0) > 0;
+  }
+
+  void set_reading_paused(bool is_paused) override {
+    state_->is_reading_paused = is_paused;
+    state_->schedule_read();
+  }
+
+ private:
+  std::shared_ptr<TcpSocket> state_;
+};
+
+}  // namespace
+
+TcpTransport::TcpTransport(asio::io_context& context, const Clock& clock)
+    : context_(context), clock_(clock), read_buffer_(read_buffer_bytes) {}
+
+std::unique_ptr<ByteStream> TcpTransport::open_stream(const std::string& address,
+                                                      ByteStreamListener& listener) {
+  auto state = std::make_shared<TcpSocket>(context_, clock_, read_buffer_, listener);
+  state->start_connecting(address);
+  return std::make_unique<TcpStream>(std::move(state));
+}
+
+TcpClient::TcpClient(asio::io_context& context, ClientConfig config)
+    : transport_(context, clock_), client_(transport_, config), timer_(context) {
+  schedule_tick();
+}
+
+void TcpClient::schedule_tick() {
+  timer_.expires_after(Client::tick_interval);
+  timer_.async_wait([this](const error_code& error) {
+    if (!error) {
+      client_.advance_time(clock_.get_time());
+      schedule_tick();
+    }
+  });
+}
+
+}  // namespace zephyr

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "base/clock.h"
+#include "client/client.h"
+
+namespace zephyr {
+
+/// TCP streams on an event loop that one thread runs.
+class TcpTransport final : public Transport {
+ public:
+  TcpTransport(boost::asio::io_context& context, const Clock& clock);
+
+  std::unique_ptr<ByteStream> open_stream(const std::string& address,
+                                          ByteStreamListener& listener) override;
+
+ private:
+  boost::asio::io_context& context_;
+  const Clock& clock_;
+  /// Shared by all streams, so it stays in the processor's cache.
+  Bytes read_buffer_;
+};
+
+/// A `Client` with real sockets and its periodic timer. Callbacks run on the thread that runs
+/// `context`, which must not run after this object's destruction.
+class TcpClient {
+ public:
+  explicit TcpClient(boost::asio::io_context& context, ClientConfig config = {});
+
+  [[nodiscard]] Client& get_client() { return client_; }
+  [[nodiscard]] TimePoint get_time() const { return clock_.get_time(); }
+
+ private:
+  void schedule_tick();
+
+  Clock clock_;
+  TcpTransport transport_;
+  Client client_;
+  boost::asio::steady_timer timer_;
+};
+
+}  // namespace zephyr

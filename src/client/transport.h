@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/time.h"
+
+namespace zephyr {
+
+/// Never called from inside a `Transport` or `ByteStream` function, nor after the stream's
+/// destruction.
+class ByteStreamListener {
+ public:
+  virtual ~ByteStreamListener() = default;
+
+  virtual void handle_connect(TimePoint now) = 0;
+  virtual void handle_bytes(ByteSpan bytes, TimePoint now) = 0;
+  virtual void handle_disconnect(const Error& error, TimePoint now) = 0;
+};
+
+/// An ordered, reliable connection. Destruction closes it and discards unwritten bytes.
+class ByteStream {
+ public:
+  virtual ~ByteStream() = default;
+
+  /// Returns the buffer to append to. The bytes are written once control returns to the event loop.
+  virtual Bytes& prepare_output() = 0;
+
+  /// Totals since the start: bytes appended, and those of them that the kernel has accepted.
+  [[nodiscard]] virtual uint64_t get_appended_bytes() const = 0;
+  [[nodiscard]] virtual uint64_t get_written_bytes() const = 0;
+
+  /// True if an event is pending for the listener, as after this process was descheduled.
+  [[nodiscard]] virtual bool has_pending_input() = 0;
+
+  virtual void set_reading_paused(bool is_paused) = 0;
+};
+
+/// The client library's only access to the network.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  /// `address` has the form `host:port`. Bytes may be appended before the connection completes.
+  virtual std::unique_ptr<ByteStream> open_stream(const std::string& address,
+                                                  ByteStreamListener& listener) = 0;
+};
+
+}  // namespace zephyr

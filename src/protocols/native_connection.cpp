@@ -1,0 +1,56 @@
+#include "protocols/native_connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocols/native_session.h"
+
+namespace zephyr {
+namespace {
+
+/// Clients ping every second, so one that is silent for a whole period has vanished.
+constexpr Duration client_silence_period = 10s;
+
+class NativeHandler final : public ConnectionHandler, private NativeCarrier {
+ public:
+  explicit NativeHandler(Connection& connection)
+      : connection_(connection), session_(connection.get_worker(), connection, *this) {}
+
+  void handle_data(ByteSpan data, TimePoint arrival_time) override {
+    has_received_data_ = true;
+    const bool had_handshake = session_.has_completed_handshake();
+    if (const Result<void> result = session_.handle_bytes(data, arrival_time); !result) {
+      spdlog::info("closing native client {}: {}", connection_.get_peer_address(),
+                   result.error().message);
+      connection_.close_after_sending();
+    } else if (!had_handshake && session_.has_completed_handshake()) {
+      connection_.set_timer(client_silence_period);
+    }
+  }
+
+  void handle_timer(TimePoint /*now*/) override {
+    if (std::exchange(has_received_data_, false)) {
+      connection_.set_timer(client_silence_period);
+    } else {
+      connection_.close();
+    }
+  }
+
+  void handle_status_change(const EdgeStatus& /*status*/) override {
+    session_.handle_status_change();
+  }
+
+ private:
+  void send_message(Bytes message) override { connection_.send(std::move(message)); }
+
+  Connection& connection_;
+  NativeSession session_;
+  bool has_received_data_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<ConnectionHandler> create_native_handler(Connection& connection) {
+  return std::make_unique<NativeHandler>(connection);
+}
+
+}  // namespace zephyr

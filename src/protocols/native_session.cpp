@@ -1,0 +1,398 @@
+#include "protocols/native_session.h"
+
+#include "wire/common_codec.h"
+
+namespace zephyr {
+namespace {
+
+using proto::native::ClientMessage;
+using proto::native::EdgeMessage;
+
+constexpr size_t max_control_bytes = size_t{16} << 10;
+constexpr size_t max_channel_count = 4096;
+constexpr size_t max_request_count = 64;
+/// While a client is sending, it hears from the edge this often: its pings may be queued behind a
+/// large frame.
+constexpr Duration heartbeat_interval = 50ms;
+
+std::unexpected<PublisherClosed> make_refusal(CloseReason reason, std::string detail) {
+  return std::unexpected(PublisherClosed{.reason = reason, .detail = std::move(detail)});
+}
+
+Bytes encode_control(ChannelId channel, const EdgeMessage& message) {
+  Bytes bytes;
+  append_control_message(bytes, channel, message);
+  return bytes;
+}
+
+}  // namespace
+
+class NativeSession::ViewerChannel final : public ViewerEncoder {
+ public:
+  ViewerChannel(NativeCarrier& carrier, ChannelId channel) : carrier_(carrier), channel_(channel) {}
+
+  void write_frame(const StreamFrame& entry, OutputBatch& output) override {
+    const ByteSpan prefix = entry.get_header(WireFormat::native, [&](Bytes& header) {
+      append_delivered_frame_prefix(header, *entry.frame);
+    });
+    const SharedBytes& payload = entry.frame->media.payload;
+    const size_t body_size = prefix.size() + payload.size();
+    const NativeHeader header = encode_native_header(NativeMessageType::frame, channel_, body_size);
+    carrier_.write_envelope(header.size() + body_size, output);
+    output.append_copy(header);
+    output.append_copy(prefix);
+    output.append_shared(payload);
+  }
+
+  void write_gap(const Gap& gap, OutputBatch& output) override {
+    EdgeMessage message;
+    proto::native::GapReport& report = *message.mutable_gap();
+    to_proto(gap.epoch, report.mutable_epoch());
+    report.set_first(gap.first.value);
+    report.set_last(gap.last.value);
+    report.set_reason(std::to_underlying(gap.reason));
+    write_control(message, output);
+  }
+
+  void write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output) override {
+    EdgeMessage message;
+    to_proto(epoch, message.mutable_stream_status()->mutable_epoch());
+    message.mutable_stream_status()->set_state(std::to_underlying(state));
+    write_control(message, output);
+  }
+
+  std::unique_ptr<Subscription> subscription;
+
+ private:
+  void write_control(const EdgeMessage& message, OutputBatch& output) {
+    const Bytes bytes = encode_control(channel_, message);
+    carrier_.write_envelope(bytes.size(), output);
+    output.append_copy(bytes);
+  }
+
+  NativeCarrier& carrier_;
+  ChannelId channel_;
+};
+
+class NativeSession::PublisherChannel final : public PublicationListener {
+ public:
+  PublisherChannel(NativeSession& session, ChannelId channel)
+      : session_(session), channel_(channel) {}
+
+  Result<void> handle_frame(ByteSpan body, TimePoint arrival_time) {
+    Result<PublishedFrame> frame = parse_published_frame(SharedBytes(to_bytes(body)));
+    if (!frame) {
+      return std::unexpected(frame.error());
+    }
+    // The client's bound can only age a frame. It is kept within a sane distance of the present.
+    const TimePoint ingest_time =
+        std::clamp(frame->latest_ingest_time, arrival_time - 1min, arrival_time);
+    publication->publish_frame(std::exchange(next_sequence_, next_sequence_ + 1), ingest_time,
+                               std::move(frame->media), frame->segment);
+    return {};
+  }
+
+  Result<void> handle_segment_chunk(ByteSpan body) {
+    const Result<std::optional<uint32_t>> index = assemble_segment(upload_, body);
+    if (!index) {
+      return std::unexpected(index.error());
+    }
+    if (index->has_value()) {
+      publication->upload_segment(**index, SharedBytes(std::exchange(upload_, {})));
+    }
+    return {};
+  }
+
+  void handle_ticket(const TicketIssued& event) override {
+    EdgeMessage message;
+    message.mutable_ticket()->set_ticket(std::string(to_string_view(event.ticket)));
+    session_.send_control(channel_, message);
+  }
+
+  void handle_claim_accepted(const ClaimAccepted& event) override {
+    EdgeMessage message;
+    to_proto(event.epoch, message.mutable_accepted()->mutable_epoch());
+    message.mutable_accepted()->set_is_recording(event.is_recording);
+    session_.send_control(channel_, message);
+  }
+
+  void handle_closed(const PublisherClosed& event) override {
+    session_.send_closed(channel_, event.reason, event.detail);
+  }
+
+  void handle_keyframe_request(const KeyframeRequested& /*event*/) override {
+    EdgeMessage message;
+    message.mutable_keyframe_requested();
+    session_.send_control(channel_, message);
+  }
+
+  void handle_segment_acknowledged(const SegmentAcknowledged& event) override {
+    EdgeMessage message;
+    to_proto(event.id, message.mutable_segment_acknowledged());
+    session_.send_control(channel_, message);
+  }
+
+  std::unique_ptr<Publication> publication;
+
+ private:
+  NativeSession& session_;
+  ChannelId channel_;
+  FrameSequence next_sequence_;
+  Bytes upload_;
+};
+
+NativeSession::NativeSession(Worker& worker, WriteTarget& target, NativeCarrier& carrier)
+    : worker_(worker), target_(target), carrier_(carrier), reader_(max_control_bytes) {}
+
+NativeSession::~NativeSession() = default;
+
+Result<void> NativeSession::handle_bytes(ByteSpan bytes, TimePoint arrival_time) {
+  while (!bytes.empty()) {
+    const Result<std::optional<NativeMessage>> message = reader_.read_message(bytes);
+    Result<void> result;
+    if (!message) {
+      result = std::unexpected(message.error());
+    } else if (message->has_value()) {
+      result = handle_message(**message, arrival_time);
+    }
+    if (!result) {
+      send_closed(connection_channel, CloseReason::rejected, result.error().message);
+      return result;
+    }
+  }
+  if (!publishers_.empty() && worker_.get_time() - last_status_time_ >= heartbeat_interval) {
+    send_status();
+  }
+  return {};
+}
+
+Result<void> NativeSession::handle_message(const NativeMessage& message, TimePoint arrival_time) {
+  if (message.type != NativeMessageType::control) {
+    const auto entry = publishers_.find(message.channel);
+    if (entry == publishers_.end() && has_completed_handshake_) {
+      return {};  // Sent before the client learned that the channel was closed.
+    }
+    if (entry == publishers_.end() || !entry->second->publication->is_accepted()) {
+      return make_error("media on channel {} precedes its acceptance",
+                        std::to_underlying(message.channel));
+    }
+    return message.type == NativeMessageType::frame
+               ? entry->second->handle_frame(message.body, arrival_time)
+               : entry->second->handle_segment_chunk(message.body);
+  }
+  const auto control = parse_message<ClientMessage>(message.body);
+  if (!control) {
+    return make_error("control message of {} bytes is malformed", message.body.size());
+  }
+  if (message.channel == connection_channel || !has_completed_handshake_) {
+    return handle_connection_control(*control);
+  }
+  if (const auto result = handle_channel_control(message.channel, *control); !result) {
+    send_closed(message.channel, result.error().reason, result.error().detail);
+  }
+  return {};
+}
+
+Result<void> NativeSession::handle_connection_control(const ClientMessage& message) {
+  if (!has_completed_handshake_) {
+    if (message.hello().version() != native_protocol_version) {
+      return make_error("the first message must be a hello with version {}, not {}",
+                        native_protocol_version, message.hello().version());
+    }
+    has_completed_handshake_ = true;
+    send_status();
+  } else if (message.has_ping()) {
+    EdgeMessage reply;
+    proto::native::Pong& pong = *reply.mutable_pong();
+    pong.set_client_time(message.ping().client_time());
+    pong.set_edge_time(worker_.get_time().time_since_epoch().count());
+    send_control(connection_channel, reply);
+  }
+  return {};
+}
+
+std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
+    ChannelId channel, const ClientMessage& message) {
+  switch (message.body_case()) {
+    case ClientMessage::kSubscribe:
+      return open_viewer(channel, message.subscribe());
+    case ClientMessage::kRequestKeyframe:
+      if (const auto entry = viewers_.find(channel); entry != viewers_.end()) {
+        entry->second->subscription->request_keyframe(worker_.get_time());
+      }
+      return {};
+    case ClientMessage::kRequestTicket: {
+      const auto& request = message.request_ticket();
+      const auto publication = acquire_publication(channel, request.stream(), request.token());
+      if (!publication) {
+        return std::unexpected(publication.error());
+      }
+      (*publication)->request_ticket();
+      return {};
+    }
+    case ClientMessage::kClaim: {
+      const auto& claim = message.claim();
+      const auto publication = acquire_publication(channel, claim.stream(), claim.token());
+      if (!publication) {
+        return std::unexpected(publication.error());
+      }
+      (*publication)
+          ->claim(to_bytes(to_byte_span(claim.ticket())), claim.attempt(),
+                  {.record = claim.record(),
+                   .has_client_segments = true,
+                   .accepts_keyframe_requests = claim.accepts_keyframe_requests(),
+                   .prefers_low_delay = claim.prefers_low_delay()});
+      return {};
+    }
+    case ClientMessage::kListSegments:
+    case ClientMessage::kFetchSegment:
+      return start_request(channel, message);
+    case ClientMessage::kClose:
+      if (const auto entry = publishers_.find(channel);
+          entry != publishers_.end() && message.close().ends_stream()) {
+        entry->second->publication->end_stream();
+        return make_refusal(CloseReason::unavailable, "the broadcast has ended");
+      }
+      remove_channel(channel);
+      return {};
+    default:
+      return make_refusal(CloseReason::rejected, "this edge does not support the request");
+  }
+}
+
+std::expected<StreamName, PublisherClosed> NativeSession::validate_opening(
+    ChannelId channel, std::string_view stream) {
+  // This also keeps a claim that crosses a `Closed` from reopening its channel.
+  if (channel <= last_opened_channel_) {
+    return make_refusal(
+        CloseReason::rejected,
+        fmt::format("a new channel's id must exceed {}; it is {}",
+                    std::to_underlying(last_opened_channel_), std::to_underlying(channel)));
+  }
+  last_opened_channel_ = channel;
+  if (viewers_.size() + publishers_.size() >= max_channel_count) {
+    return make_refusal(
+        CloseReason::unavailable,
+        fmt::format("the connection has its limit of {} channels", max_channel_count));
+  }
+  Result<StreamName> name = StreamName::parse(stream);
+  if (!name) {
+    return make_refusal(CloseReason::rejected, name.error().message);
+  }
+  return std::move(*name);
+}
+
+std::expected<void, PublisherClosed> NativeSession::open_viewer(
+    ChannelId channel, const proto::native::Subscribe& request) {
+  const auto name = validate_opening(channel, request.stream());
+  if (!name) {
+    return std::unexpected(name.error());
+  }
+  SubscriptionOptions options{.prefers_low_delay = request.prefers_low_delay()};
+  if (request.has_resume_epoch()) {
+    options.resume_after = {from_proto(request.resume_epoch()), {request.resume_sequence()}};
+  }
+  auto viewer = std::make_unique<ViewerChannel>(carrier_, channel);
+  auto subscription = worker_.subscribe(target_, *name, *viewer, options);
+  if (!subscription) {
+    return make_refusal(CloseReason::unavailable, subscription.error().message);
+  }
+  viewer->subscription = std::move(*subscription);
+  viewers_.emplace(channel, std::move(viewer));
+  return {};
+}
+
+std::expected<Publication*, PublisherClosed> NativeSession::acquire_publication(
+    ChannelId channel, std::string_view stream, std::string_view token) {
+  if (const auto entry = publishers_.find(channel); entry != publishers_.end()) {
+    return entry->second->publication.get();
+  }
+  const auto name = validate_opening(channel, stream);
+  if (!name) {
+    return std::unexpected(name.error());
+  }
+  auto publisher = std::make_unique<PublisherChannel>(*this, channel);
+  auto publication = worker_.open_publication(*name, token, *publisher);
+  if (!publication) {
+    return std::unexpected(publication.error());
+  }
+  publisher->publication = std::move(*publication);
+  return publishers_.emplace(channel, std::move(publisher)).first->second->publication.get();
+}
+
+std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId channel,
+                                                                  const ClientMessage& message) {
+  const bool is_fetch = message.has_fetch_segment();
+  const auto name = validate_opening(
+      channel, is_fetch ? message.fetch_segment().stream() : message.list_segments().stream());
+  if (!name) {
+    return std::unexpected(name.error());
+  }
+  if (requests_.size() >= max_request_count) {
+    return make_refusal(
+        CloseReason::unavailable,
+        fmt::format("the connection has its limit of {} replay requests", max_request_count));
+  }
+  // Wraps `send_reply` with the handling that both requests share.
+  const auto make_callback = [&](auto send_reply) {
+    return [this, channel, send_reply](const auto& result) {
+      if (result) {
+        send_reply(*result);
+        remove_channel(channel);
+      } else {
+        send_closed(channel, CloseReason::unavailable, result.error().message);
+      }
+    };
+  };
+  if (is_fetch) {
+    const SegmentId id = from_proto(name->get_id(), message.fetch_segment().key());
+    requests_[channel] = worker_.fetch_segment(
+        *name, id, make_callback([this, channel, id](const SharedBytes& segment) {
+          Bytes reply;
+          append_segment_chunk(reply, channel, {id.index, true, segment.get_span()});
+          carrier_.send_message(std::move(reply));
+        }));
+    return {};
+  }
+  requests_[channel] = worker_.list_segments(
+      *name, make_callback([this, channel](const std::vector<SegmentInfo>& segments) {
+        EdgeMessage reply;
+        proto::native::SegmentList& list = *reply.mutable_segment_list();
+        for (const SegmentInfo& info : segments) {
+          proto::native::SegmentList::Entry& entry = *list.add_entries();
+          to_proto(info.id, entry.mutable_key());
+          entry.set_duration_us(info.duration.count());
+          entry.set_size_bytes(info.size_bytes);
+        }
+        send_control(channel, reply);
+      }));
+  return {};
+}
+
+void NativeSession::send_control(ChannelId channel, const EdgeMessage& message) {
+  carrier_.send_message(encode_control(channel, message));
+}
+
+void NativeSession::send_status() {
+  const EdgeStatus& status = worker_.get_status();
+  EdgeMessage message;
+  message.mutable_edge_status()->set_is_unavailable(status.is_draining || status.is_isolated);
+  send_control(connection_channel, message);
+  last_status_time_ = worker_.get_time();
+}
+
+void NativeSession::send_closed(ChannelId channel, CloseReason reason, const std::string& detail) {
+  EdgeMessage message;
+  message.mutable_closed()->set_reason(std::to_underlying(reason));
+  message.mutable_closed()->set_detail(detail);
+  send_control(channel, message);
+  remove_channel(channel);
+}
+
+void NativeSession::remove_channel(ChannelId channel) {
+  viewers_.erase(channel);
+  publishers_.erase(channel);
+  requests_.erase(channel);
+}
+
+}  // namespace zephyr

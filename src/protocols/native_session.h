@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "edge/worker.h"
+#include "wire/native_codec.h"
+
+namespace zephyr {
+
+/// The transport under a native session: plain TCP, or one that wraps each message.
+class NativeCarrier {
+ public:
+  virtual ~NativeCarrier() = default;
+
+  /// Queues one whole message.
+  virtual void send_message(Bytes message) = 0;
+  /// Writes whatever must precede a message of `size` bytes that is encoded into `output`.
+  virtual void write_envelope(size_t /*size*/, OutputBatch& /*output*/) {}
+};
+
+/// The edge's side of the native protocol for one connection; see docs/native-protocol.md.
+class NativeSession {
+ public:
+  /// `target` and `carrier` outlive the session.
+  NativeSession(Worker& worker, WriteTarget& target, NativeCarrier& carrier);
+  ~NativeSession();
+
+  /// After an error, which has been sent to the client, the caller closes the connection.
+  Result<void> handle_bytes(ByteSpan bytes, TimePoint arrival_time);
+  void handle_status_change() { send_status(); }
+
+  [[nodiscard]] bool has_completed_handshake() const { return has_completed_handshake_; }
+
+ private:
+  class ViewerChannel;
+  class PublisherChannel;
+
+  Result<void> handle_message(const NativeMessage& message, TimePoint arrival_time);
+  Result<void> handle_connection_control(const proto::native::ClientMessage& message);
+  /// An error closes only `channel`.
+  std::expected<void, PublisherClosed> handle_channel_control(
+      ChannelId channel, const proto::native::ClientMessage& message);
+
+  std::expected<void, PublisherClosed> open_viewer(ChannelId channel,
+                                                   const proto::native::Subscribe& request);
+  /// Returns the channel's publisher, opening it if `channel` is new.
+  std::expected<Publication*, PublisherClosed> acquire_publication(ChannelId channel,
+                                                                   std::string_view stream,
+                                                                   std::string_view token);
+  std::expected<void, PublisherClosed> start_request(ChannelId channel,
+                                                     const proto::native::ClientMessage& message);
+  /// Validates a message that opens `channel`.
+  std::expected<StreamName, PublisherClosed> validate_opening(ChannelId channel,
+                                                              std::string_view stream);
+
+  void send_control(ChannelId channel, const proto::native::EdgeMessage& message);
+  void send_status();
+  void send_closed(ChannelId channel, CloseReason reason, const std::string& detail);
+  void remove_channel(ChannelId channel);
+
+  Worker& worker_;
+  WriteTarget& target_;
+  NativeCarrier& carrier_;
+  NativeMessageReader reader_;
+  bool has_completed_handshake_ = false;
+  TimePoint last_status_time_;
+  ChannelId last_opened_channel_ = connection_channel;
+
+  absl::flat_hash_map<ChannelId, std::unique_ptr<ViewerChannel>> viewers_;
+  absl::flat_hash_map<ChannelId, std::unique_ptr<PublisherChannel>> publishers_;
+  absl::flat_hash_map<ChannelId, RequestHandle> requests_;
+};
+
+}  // namespace zephyr

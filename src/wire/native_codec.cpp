@@ -1,0 +1,206 @@
+#include "wire/native_codec.h"
+
+#include "base/byte_codec.h"
+#include "wire/media_codec.h"
+#include "wire/segment_format.h"
+
+namespace zephyr {
+namespace {
+
+constexpr size_t header_size = std::tuple_size_v<NativeHeader>;
+/// Room for the fields and the codec configuration that precede a payload.
+constexpr size_t max_prefix_bytes = size_t{128} << 10;
+/// A larger reassembly buffer is released after use.
+constexpr size_t retained_buffer_bytes = size_t{256} << 10;
+
+constexpr uint64_t has_segment_flag = 1;
+constexpr uint64_t first_frame_flag = 2;
+constexpr uint64_t last_frame_flag = 4;
+
+/// Appends a message whose body `write_body` writes.
+void append_message(Bytes& output, NativeMessageType type, ChannelId channel,
+                    const auto& write_body) {
+  const size_t start = output.size();
+  output.resize(start + header_size);
+  ByteWriter writer(output);
+  write_body(writer);
+  std::ranges::copy(encode_native_header(type, channel, output.size() - start - header_size),
+                    output.data() + start);
+}
+
+NativeMessage split_message(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  const auto type = static_cast<NativeMessageType>(reader.read_uint<1>());
+  return {type, static_cast<ChannelId>(reader.read_uint<4>()), bytes.subspan(header_size)};
+}
+
+Result<MediaFrame> parse_remaining_media(const ByteReader& reader, const SharedBytes& body) {
+  if (!reader.is_valid()) {
+    return make_error("frame message of {} bytes is truncated", body.size());
+  }
+  return parse_media_frame(body.get_slice(body.size() - reader.get_remaining().size()));
+}
+
+}  // namespace
+
+NativeHeader encode_native_header(NativeMessageType type, ChannelId channel, size_t body_size) {
+  NativeHeader header{std::to_underlying(type)};
+  for (size_t index = 0; index < 4; ++index) {
+    header[4 - index] = static_cast<uint8_t>(std::to_underlying(channel) >> (8 * index));
+    header[8 - index] = static_cast<uint8_t>(body_size >> (8 * index));
+  }
+  return header;
+}
+
+Result<std::optional<NativeMessage>> NativeMessageReader::read_message(ByteSpan& input) {
+  if (std::exchange(is_partial_complete_, false)) {
+    partial_.clear();
+    if (partial_.capacity() > retained_buffer_bytes) {
+      partial_.shrink_to_fit();
+    }
+  }
+  const bool has_header_in_input = partial_.empty() && input.size() >= header_size;
+  if (!has_header_in_input && !fill_partial(input, header_size)) {
+    return std::nullopt;
+  }
+  const Result<size_t> size = parse_message_size(has_header_in_input ? input : partial_);
+  if (!size) {
+    return std::unexpected(size.error());
+  }
+  if (partial_.empty() && input.size() >= *size) {
+    return split_message(std::exchange(input, input.subspan(*size)).first(*size));
+  }
+  if (!fill_partial(input, *size)) {
+    return std::nullopt;
+  }
+  is_partial_complete_ = true;
+  return split_message(partial_);
+}
+
+bool NativeMessageReader::fill_partial(ByteSpan& input, size_t size) {
+  const size_t count = std::min(input.size(), size - std::min(size, partial_.size()));
+  ByteWriter(partial_).write_bytes(input.first(count));
+  input = input.subspan(count);
+  return partial_.size() >= size;
+}
+
+Result<size_t> NativeMessageReader::parse_message_size(ByteSpan header) const {
+  ByteReader reader(header);
+  const uint64_t type = reader.read_uint<1>();
+  reader.read_uint<4>();
+  const uint64_t body_size = reader.read_uint<4>();
+  size_t limit = 0;
+  switch (static_cast<NativeMessageType>(type)) {
+    case NativeMessageType::control:
+      limit = max_control_bytes_;
+      break;
+    case NativeMessageType::frame:
+      limit = max_frame_payload_bytes + max_prefix_bytes;
+      break;
+    case NativeMessageType::segment:
+      limit = max_segment_bytes + max_prefix_bytes;
+      break;
+    default:
+      return make_error("unknown message type {}; the peer does not use the native protocol", type);
+  }
+  if (body_size > limit) {
+    return make_error("message of type {} has {} bytes; the limit is {}", type, body_size, limit);
+  }
+  return header_size + body_size;
+}
+
+void append_control_message(Bytes& output, ChannelId channel,
+                            const google::protobuf::MessageLite& message) {
+  append_message(output, NativeMessageType::control, channel, [&](ByteWriter& /*writer*/) {
+    const size_t start = output.size();
+    output.resize(start + message.ByteSizeLong());
+    message.SerializeWithCachedSizesToArray(output.data() + start);
+  });
+}
+
+void append_published_frame(Bytes& output, ChannelId channel, const PublishedFrame& frame) {
+  append_message(output, NativeMessageType::frame, channel, [&](ByteWriter& writer) {
+    writer.write_signed_varint(frame.latest_ingest_time.time_since_epoch().count());
+    if (frame.segment) {
+      writer.write_uint<1>(has_segment_flag |
+                           (frame.segment->is_first_frame ? first_frame_flag : 0) |
+                           (frame.segment->is_last_frame ? last_frame_flag : 0));
+      writer.write_uint<4>(frame.segment->index);
+    } else {
+      writer.write_uint<1>(0);
+    }
+    write_media_header(writer, frame.media);
+    writer.write_bytes(frame.media.payload.get_span());
+  });
+}
+
+Result<PublishedFrame> parse_published_frame(const SharedBytes& body) {
+  ByteReader reader(body.get_span());
+  PublishedFrame frame{.latest_ingest_time = decode_time_point(reader.read_signed_varint())};
+  if (const uint64_t flags = reader.read_uint<1>(); (flags & has_segment_flag) != 0) {
+    frame.segment =
+        SegmentPosition{static_cast<uint32_t>(reader.read_uint<4>()),
+                        (flags & first_frame_flag) != 0, (flags & last_frame_flag) != 0};
+  }
+  Result<MediaFrame> media = parse_remaining_media(reader, body);
+  if (!media) {
+    return std::unexpected(media.error());
+  }
+  frame.media = std::move(*media);
+  return frame;
+}
+
+void append_delivered_frame_prefix(Bytes& output, const Frame& frame) {
+  ByteWriter writer(output);
+  write_epoch(writer, frame.epoch);
+  writer.write_varint(frame.sequence.value);
+  writer.write_signed_varint(frame.ingest_time.time_since_epoch().count());
+  write_media_header(writer, frame.media);
+}
+
+Result<Frame> parse_delivered_frame(const SharedBytes& body) {
+  ByteReader reader(body.get_span());
+  Frame frame{.epoch = read_epoch(reader),
+              .sequence = {reader.read_varint()},
+              .ingest_time = decode_time_point(reader.read_signed_varint())};
+  Result<MediaFrame> media = parse_remaining_media(reader, body);
+  if (!media) {
+    return std::unexpected(media.error());
+  }
+  frame.media = std::move(*media);
+  return frame;
+}
+
+void append_segment_chunk(Bytes& output, ChannelId channel, const SegmentChunk& chunk) {
+  append_message(output, NativeMessageType::segment, channel, [&](ByteWriter& writer) {
+    writer.write_uint<4>(chunk.index);
+    writer.write_uint<1>(chunk.is_last ? 1 : 0);
+    writer.write_bytes(chunk.bytes);
+  });
+}
+
+Result<std::optional<uint32_t>> assemble_segment(Bytes& segment, ByteSpan body) {
+  ByteReader reader(body);
+  const SegmentChunk chunk{static_cast<uint32_t>(reader.read_uint<4>()), reader.read_uint<1>() != 0,
+                           reader.get_remaining()};
+  if (!reader.is_valid()) {
+    return make_error("segment message of {} bytes is truncated", body.size());
+  }
+  if (segment.size() + chunk.bytes.size() > max_segment_bytes) {
+    return make_error("segment {} exceeds the limit of {} bytes", chunk.index, max_segment_bytes);
+  }
+  ByteWriter(segment).write_bytes(chunk.bytes);
+  return chunk.is_last ? std::optional(chunk.index) : std::nullopt;
+}
+
+void to_proto(const SegmentId& id, proto::native::SegmentKey* output) {
+  output->set_generation(id.generation);
+  output->set_start_nonce(id.start_nonce);
+  output->set_index(id.index);
+}
+
+SegmentId from_proto(StreamId stream, const proto::native::SegmentKey& key) {
+  return {stream, key.generation(), key.start_nonce(), key.index()};
+}
+
+}  // namespace zephyr
