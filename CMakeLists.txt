@@ -17,3 +17,5 @@ foreach(module base wire link routing site forwarding directory session storage 
                client relay testbed simulator cli)
   add_subdirectory(src/${module})
 endforeach()
+
+include(cmake/packaging.cmake)

@@ -1,4 +1,4 @@
-.PHONY: all demo test test-sanitize lint clean
+.PHONY: all demo package test test-sanitize lint clean
 
 all:
 	scripts/install-packages.sh build
@@ -9,11 +9,20 @@ demo: all
 	scripts/install-packages.sh test
 	build/release/zephyr up scenarios/demo.toml --state-dir build/demo --demo
 
-test: all
-	scripts/install-packages.sh test
+package: all
+	scripts/install-packages.sh package
+	cpack --config build/release/CPackConfig.cmake -B build/packages
+
+test: all build/tools/usr/bin/promtool
+	scripts/install-packages.sh test package
 	cmake --build --preset release
 	ctest --preset release --parallel $$(nproc)
 	/usr/bin/python3 -m pytest tests/e2e
+
+# Unpacked, because installing the package would start a Prometheus server.
+build/tools/usr/bin/promtool: | all
+	mkdir -p build/tools
+	cd build/tools && apt-get download prometheus && dpkg-deb -x prometheus_*.deb .
 
 test-sanitize:
 	scripts/install-packages.sh build test

@@ -1,15 +1,5 @@
 # Libraries that several modules share. A library that one module uses is found in that module.
-find_package(Threads REQUIRED)
-find_package(PkgConfig REQUIRED)
-find_package(absl REQUIRED)
-find_package(fmt REQUIRED)
-find_package(spdlog REQUIRED)
-find_package(OpenSSL REQUIRED)
-find_package(Protobuf REQUIRED)
-find_package(Boost 1.81 REQUIRED)
-find_package(nlohmann_json REQUIRED)
-find_package(tomlplusplus REQUIRED)
-pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+include(${CMAKE_CURRENT_LIST_DIR}/client-dependencies.cmake)
 
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)

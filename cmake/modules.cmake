@@ -12,7 +12,7 @@ function(zephyr_add_module name)
     add_library(zephyr_${name} INTERFACE)
     set(scope INTERFACE)
   endif()
-  target_include_directories(zephyr_${name} ${scope} ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(zephyr_${name} ${scope} $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_link_libraries(zephyr_${name} ${scope} ${module_DEPENDS})
 
   file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)

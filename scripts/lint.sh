@@ -10,7 +10,7 @@ list_files() {
 
 paths=("${@:-.}")
 list_files '\.(cpp|h)$' | xargs -0 -r clang-format-19 --dry-run --Werror
-list_files '(\.sh|^\.ci/run)$' | xargs -0 -r shellcheck
+list_files '(\.sh|^\.ci/run|^packaging/debian/.*)$' | xargs -0 -r shellcheck
 list_files '\.py$' | xargs -0 -r /usr/bin/python3 -m flake8 --max-line-length 100
 list_files '\.py$' | { grep -zv '^tests/' || true; } | xargs -0 -r /usr/bin/python3 -m mypy --strict
 list_files '\.cpp$' | xargs -0 -r -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-19 --quiet -p build/release \

@@ -3,6 +3,5 @@ zephyr_add_module(base DEPENDS absl::flat_hash_map absl::flat_hash_set absl::nod
                   OpenSSL::Crypto tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json
                   Threads::Threads)
 
-find_package(CURL REQUIRED)
 add_library(zephyr_http_request STATIC http/http_request.cpp)
 target_link_libraries(zephyr_http_request PUBLIC zephyr_base PRIVATE CURL::libcurl)

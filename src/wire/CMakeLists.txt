@@ -11,7 +11,7 @@ foreach(schema ${schemas})
                              --cpp_out ${generated_directory} ${schema})
   target_sources(zephyr_schemas PRIVATE ${outputs})
 endforeach()
-target_include_directories(zephyr_schemas SYSTEM PUBLIC ${generated_directory})
+target_include_directories(zephyr_schemas SYSTEM PUBLIC $<BUILD_INTERFACE:${generated_directory}>)
 target_link_libraries(zephyr_schemas PUBLIC protobuf::libprotobuf-lite)
 
 find_library(ipsec_mb_library IPSec_MB REQUIRED)

@@ -1,0 +1,50 @@
+# Install rules and Debian packages. Component `relay` is the program; `client` is the library.
+include(GNUInstallDirs)
+include(CMakePackageConfigHelpers)
+
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME relay)
+install(TARGETS zephyr)
+install(FILES packaging/zephyr.service DESTINATION lib/systemd/system)
+install(FILES packaging/60-zephyr.conf DESTINATION lib/sysctl.d)
+install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/zephyr)
+install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/zephyr)
+install(FILES README.md CHANGELOG.md TYPE DOC)
+install(FILES LICENSE TYPE DOC RENAME copyright)
+install(DIRECTORY docs TYPE DOC)
+
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME client)
+set(include_directory ${CMAKE_INSTALL_INCLUDEDIR}/zephyr)
+set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/zephyr)
+foreach(library client wire schemas base http_request)
+  set_target_properties(zephyr_${library} PROPERTIES EXPORT_NAME ${library})
+  install(TARGETS zephyr_${library} EXPORT zephyr-targets INCLUDES DESTINATION ${include_directory})
+endforeach()
+target_compile_features(zephyr_client INTERFACE cxx_std_23)
+install(DIRECTORY src/base src/wire src/client ${PROJECT_BINARY_DIR}/generated/wire
+        DESTINATION ${include_directory} FILES_MATCHING PATTERN *.h)
+install(EXPORT zephyr-targets NAMESPACE zephyr:: DESTINATION ${package_directory})
+write_basic_package_version_file(zephyr-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES packaging/zephyr-config.cmake cmake/client-dependencies.cmake
+              ${PROJECT_BINARY_DIR}/zephyr-config-version.cmake
+        DESTINATION ${package_directory})
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "Zephyr maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Live-video backbone")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_RELAY_PACKAGE_NAME zephyr)
+set(CPACK_DEBIAN_RELAY_DESCRIPTION "The relay, its command-line clients and the testbed.")
+set(CPACK_DEBIAN_RELAY_PACKAGE_SECTION video)
+set(CPACK_DEBIAN_RELAY_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_RELAY_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_RELAY_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/postinst
+                                             ${PROJECT_SOURCE_DIR}/packaging/debian/prerm)
+set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME libzephyr-client-dev)
+set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The C++ publisher, viewer and replay library.")
+set(CPACK_DEBIAN_CLIENT_PACKAGE_SECTION libdevel)
+string(JOIN ", " CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS
+       libabsl-dev libboost1.81-dev libcurl4-openssl-dev libfmt-dev libipsec-mb-dev libisal-dev
+       libprotobuf-dev libspdlog-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev pkg-config)
+include(CPack)

@@ -1,0 +1,75 @@
+# Prometheus alert rules. The label `promise` names the promise of docs/guarantees.md that is at risk.
+groups:
+  - name: zephyr
+    rules:
+      - alert: ZephyrFramesMissDeadline
+        expr: >
+          rate(zephyr_egress_gap_frames_total[1m])
+          / (rate(zephyr_egress_frames_total[1m]) + rate(zephyr_egress_gap_frames_total[1m])) > 0.01
+        for: 1m
+        labels: {severity: critical, promise: deadline}
+        annotations:
+          summary: Over 1% of the frames for {{ $labels.instance }} do not arrive in time.
+      - alert: ZephyrStreamsShed
+        expr: rate(zephyr_ingest_shed_frames_total[1m]) > 0
+        labels: {severity: critical, promise: deadline}
+        annotations:
+          summary: "{{ $labels.instance }} sheds streams because demand exceeds every path."
+      - alert: ZephyrCoreThreadSaturated
+        expr: rate(zephyr_core_busy_seconds_total[1m]) > 0.8
+        for: 2m
+        labels: {severity: warning, promise: deadline}
+        annotations:
+          summary: The core thread of {{ $labels.instance }} is over 80% busy; add a node.
+      - alert: ZephyrEdgeSaturated
+        expr: avg by (instance) (zephyr_edge_utilization_ratio) > 0.8
+        for: 2m
+        labels: {severity: warning, promise: deadline}
+        annotations:
+          summary: The workers of {{ $labels.instance }} are over 80% busy; add a node.
+      - alert: ZephyrReceiveBufferOverflows
+        expr: rate(zephyr_udp_receive_buffer_drops_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning, promise: deadline}
+        annotations:
+          summary: "{{ $labels.instance }} drops datagrams; check net.core.rmem_max."
+      - alert: ZephyrLinkDown
+        expr: zephyr_routing_link_up == 0
+        for: 1m
+        labels: {severity: warning, promise: stall}
+        annotations:
+          summary: A link of {{ $labels.instance }} is down; another fault may leave no path.
+      - alert: ZephyrSiteUnreachable
+        expr: zephyr_routing_reachable_sites < scalar(max(max_over_time(zephyr_routing_reachable_sites[1h])))
+        for: 30s
+        labels: {severity: critical, promise: stall}
+        annotations:
+          summary: "{{ $labels.instance }} reaches fewer sites than within the last hour."
+      - alert: ZephyrNodeIsolated
+        expr: zephyr_session_isolated == 1
+        for: 30s
+        labels: {severity: critical, promise: single_publisher}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no registrar quorum and accepts no publisher."
+      - alert: ZephyrRegistrarNotRecovered
+        expr: zephyr_registrar_recovered == 0 or zephyr_storage_index_recovered == 0
+        for: 1m
+        labels: {severity: critical, promise: single_publisher}
+        annotations:
+          summary: The registrar at {{ $labels.instance }} does not vote; restart no other member.
+      - alert: ZephyrDiskNotWritable
+        expr: zephyr_storage_disk_writable == 0
+        for: 1m
+        labels: {severity: critical, promise: durability}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is full or failing.
+      - alert: ZephyrSegmentsNotDurable
+        expr: rate(zephyr_storage_dropped_segments_total[5m]) > 0
+        labels: {severity: critical, promise: durability}
+        annotations:
+          summary: "{{ $labels.instance }} dropped segments that it could not store in two regions."
+      - alert: ZephyrSegmentsCorrupt
+        expr: increase(zephyr_storage_corrupt_segments_total[1h]) > 0
+        labels: {severity: warning, promise: durability}
+        annotations:
+          summary: Stored copies at {{ $labels.instance }} failed their checksum; check its disk.

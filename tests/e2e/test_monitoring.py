@@ -1,0 +1,41 @@
+"""The Prometheus metrics of real relays, and the alert rules that read them."""
+
+import json
+import re
+import subprocess
+import urllib.request
+
+import pytest
+from conftest import SOURCE_DIRECTORY
+
+PROMTOOL = SOURCE_DIRECTORY / "build/tools/usr/bin/promtool"
+ALERT_RULES = SOURCE_DIRECTORY / "packaging/alerts.yml"
+
+
+def test_metrics_pass_promtool_and_cover_the_alert_rules(start_cluster):
+    cluster = start_cluster("small")
+    names = set()
+    for node in cluster.list_nodes():
+        with urllib.request.urlopen(f"{node['admin_url']}/metrics", timeout=10) as response:
+            metrics = response.read()
+        subprocess.run([PROMTOOL, "check", "metrics"], input=metrics, check=True)
+        names |= set(re.findall(r"^zephyr_\w+", metrics.decode(), re.MULTILINE))
+    assert set(re.findall(r"zephyr_\w+", ALERT_RULES.read_text())) - names == set()
+
+
+@pytest.mark.parametrize(("gaps_per_interval", "alert_count"), [(5, 0), (20, 1)])
+def test_deadline_alert_fires_above_one_percent(tmp_path, gaps_per_interval, alert_count):
+    query = 'count(ALERTS{promise="deadline", alertstate="firing"}) or vector(0)'
+    case = {
+        "interval": "15s",
+        "input_series": [
+            {"series": "zephyr_egress_frames_total", "values": "0+1000x20"},
+            {"series": "zephyr_egress_gap_frames_total", "values": f"0+{gaps_per_interval}x20"},
+        ],
+        "promql_expr_test": [
+            {"expr": query, "eval_time": "4m", "exp_samples": [{"value": alert_count}]}
+        ],
+    }
+    case_path = tmp_path / "case.json"
+    case_path.write_text(json.dumps({"rule_files": [str(ALERT_RULES)], "tests": [case]}))
+    assert subprocess.run([PROMTOOL, "test", "rules", case_path]).returncode == 0
