@@ -32,8 +32,8 @@ TEST(OwnershipTest, MonitoredPeersAreSymmetricAndRedundant) {
                   {.id = SiteId{4}, .nodes = std::vector<NodeSpec>(second_size)},
                   {.id = SiteId{5}, .nodes = std::vector<NodeSpec>(2)}},
         .links = {{SiteId{0}, SiteId{4}, 100}}};
-    for (NodeIndex index = 0; index < second_size; ++index) {
-      const NodeId node{SiteId{4}, index};
+    for (int index = 0; index < second_size; ++index) {
+      const NodeId node{SiteId{4}, static_cast<NodeIndex>(index)};
       const std::vector<NodeId> peers = select_monitored_peers(topology, node);
       EXPECT_EQ(std::ranges::count(peers, SiteId{0}, &NodeId::site), std::min(first_size, 3));
       EXPECT_EQ(std::ranges::count(peers, SiteId{4}, &NodeId::site), second_size - 1);
