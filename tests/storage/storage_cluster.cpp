@@ -1,5 +1,6 @@
 #include "storage/storage_cluster.h"
 
+#include "metric_sum.h"
 namespace zephyr {
 namespace {
 
@@ -8,19 +9,6 @@ constexpr Duration step_duration = 5ms;
 Duration get_delay(size_t first, size_t second) {
   return 5ms * static_cast<int64_t>(std::max(first, second) - std::min(first, second));
 }
-
-struct MetricFinder final : MetricsSink {
-  void add_counter(std::string_view name, std::string_view, double value,
-                   const MetricLabels&) override {
-    values[std::string(name)] = value;
-  }
-  void add_gauge(std::string_view name, std::string_view help, double value,
-                 const MetricLabels& labels) override {
-    add_counter(name, help, value, labels);
-  }
-
-  std::map<std::string, double> values;
-};
 
 }  // namespace
 
@@ -221,9 +209,7 @@ size_t StorageCluster::count_regions(const SegmentId& id) const {
 }
 
 double StorageCluster::get_metric(size_t site, std::string_view name) {
-  MetricFinder finder;
-  get_node(site).storage->collect_metrics(finder);
-  return finder.values.at(std::string(name));
+  return sum_metric(*get_node(site).storage, name);
 }
 
 }  // namespace zephyr

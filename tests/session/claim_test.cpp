@@ -1,0 +1,205 @@
+#include "session/session_fixture.h"
+
+namespace zephyr {
+namespace {
+
+using testing::HasSubstr;
+using ClaimTest = SessionFixture;
+
+TEST_F(ClaimTest, IssuesATicketAndAcceptsAClaimInOneRoundTripEach) {
+  const TimePoint start = cluster_.get_time();
+  ticket_ = cluster_.obtain_ticket(first_edge, "unprefixed");
+  EXPECT_LT(cluster_.get_time() - start, 30ms);
+  const PublisherId publisher = cluster_.claim_stream(second_edge, "unprefixed", ticket_, 7);
+  EXPECT_FALSE(cluster_.has_lease(publisher));
+  ASSERT_TRUE(cluster_.run_until_accepted(publisher, 30ms));
+  EXPECT_EQ(cluster_.get_history(publisher).epoch->generation, 1);
+  EXPECT_EQ(cluster_.get_history(publisher).epoch->attempt, 7);
+  EXPECT_EQ(cluster_.get_state(registrar_a, "unprefixed"), StreamState::claimed);
+  EXPECT_TRUE(keeps_lease_for(publisher, 30s));
+  EXPECT_EQ(cluster_.get_state(registrar_a, "unprefixed"), StreamState::live);
+  EXPECT_EQ(cluster_.get_state(first_edge, "unprefixed"), StreamState::unknown);
+}
+
+TEST_F(ClaimTest, TakesOverFromALiveHolderInTwoRoundTrips) {
+  for (const size_t edge : {first_edge, second_edge}) {
+    const PublisherId old_publisher = establish_session(first_edge, 2 * edge);
+    EXPECT_TRUE(cluster_.run_until_accepted(start_claim(edge, 2 * edge + 1), 50ms));
+    EXPECT_EQ(find_close_reason(old_publisher), CloseReason::superseded);
+  }
+}
+
+TEST_F(ClaimTest, TakesOverFromAReleasedSessionWithoutWaiting) {
+  cluster_.close_publisher(establish_session(first_edge, 0), false);
+  cluster_.run_for(20ms);
+  cluster_.isolate_node(first_edge);
+  EXPECT_TRUE(cluster_.run_until_accepted(start_claim(second_edge, 1), 30ms));
+}
+
+TEST_F(ClaimTest, ClosesAPausedHolderWhenItResumes) {
+  const PublisherId old_publisher = establish_session(first_edge, 0);
+  cluster_.pause_node(first_edge, 3s);
+  const PublisherId new_publisher = establish_session(second_edge, 1);
+  EXPECT_TRUE(keeps_lease_for(new_publisher, 4s));
+  EXPECT_EQ(find_close_reason(old_publisher), CloseReason::superseded);
+}
+
+TEST_F(ClaimTest, TakesOverWhenOnlyTheHoldersHeartbeatsGetThrough) {
+  establish_session(first_edge, 0);
+  for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
+    cluster_.set_link(registrar, first_edge, false);
+  }
+  EXPECT_TRUE(cluster_.run_until_accepted(start_claim(second_edge, 1), 600ms));
+}
+
+TEST_F(ClaimTest, RefusesADelayedAttempt) {
+  const PublisherId current_publisher = establish_session(second_edge, 2);
+  const PublisherId delayed_publisher = start_claim(first_edge, 1);
+  EXPECT_TRUE(keeps_lease_for(current_publisher, 1s));
+  EXPECT_EQ(find_close_reason(delayed_publisher), CloseReason::superseded);
+}
+
+TEST_F(ClaimTest, RejectsAnAlteredOrForeignTicket) {
+  Bytes altered_ticket = ticket_;
+  ++altered_ticket[8];
+  for (const PublisherId publisher : {cluster_.claim_stream(first_edge, stream, altered_ticket, 0),
+                                      cluster_.claim_stream(first_edge, stream, {}, 0),
+                                      cluster_.claim_stream(first_edge, "other", ticket_, 0)}) {
+    ASSERT_EQ(find_close_reason(publisher), CloseReason::rejected);
+    EXPECT_THAT(cluster_.get_history(publisher).closure->detail, HasSubstr("ticket"));
+  }
+}
+
+TEST_F(ClaimTest, RejectsANameWhoseIdCollides) {
+  session_proto::Entry entry;
+  entry.set_stream_name("home.earlier");
+  const std::string key = fmt::format("session/1/home/{:016x}",
+                                      std::to_underlying(StreamName::parse("late")->get_id()));
+  for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
+    cluster_.get_disk(registrar).restore_snapshot({{key, serialize_message(entry)}});
+    cluster_.restart_node(registrar);
+  }
+  const PublisherId publisher = cluster_.request_ticket(first_edge, "late");
+  cluster_.run_for(3s);
+  EXPECT_EQ(find_close_reason(publisher), CloseReason::rejected);
+}
+
+TEST_F(ClaimTest, ResumesTheSameEpochAfterALapse) {
+  const PublisherId publisher = establish_session(first_edge, 0);
+  cluster_.isolate_node(first_edge);
+  EXPECT_TRUE(cluster_.get_sessions(first_edge).is_isolated());
+  EXPECT_FALSE(keeps_lease_for(publisher, 600ms));
+  cluster_.run_for(3s);
+  cluster_.restore_links();
+  EXPECT_FALSE(cluster_.get_sessions(first_edge).is_isolated());
+  cluster_.run_for(150ms);
+  EXPECT_TRUE(keeps_lease_for(publisher, 20s));
+}
+
+TEST_F(ClaimTest, ClosesPublishersAsUnavailableWithoutAQuorum) {
+  const PublisherId accepted = establish_session(first_edge, 0);
+  cluster_.disconnect_node(first_edge, {registrar_a, registrar_b});
+  const PublisherId waiting = cluster_.request_ticket(first_edge, "other");
+  cluster_.run_for(6s);
+  EXPECT_EQ(find_close_reason(accepted), CloseReason::unavailable);
+  EXPECT_EQ(find_close_reason(waiting), CloseReason::unavailable);
+}
+
+TEST_F(ClaimTest, EndsTheStreamAndThenSendsNothing) {
+  cluster_.close_publisher(establish_session(first_edge, 0), true);
+  cluster_.run_for(50ms);
+  EXPECT_EQ(cluster_.get_state(registrar_c, stream), StreamState::ended);
+  EXPECT_EQ(cluster_.get_metric(first_edge, "session_requests"), 0);
+  const uint64_t message_count = cluster_.get_message_count();
+  cluster_.run_for(30s);
+  EXPECT_EQ(cluster_.get_message_count(), message_count);
+  EXPECT_EQ(cluster_.get_sessions(registrar_a).get_next_wakeup(), never);
+}
+
+TEST_F(ClaimTest, EndsTheSessionOfADeadEdgeByQuorum) {
+  establish_session(first_edge, 0);
+  cluster_.stop_node(first_edge);
+  cluster_.run_for(14s);
+  EXPECT_EQ(cluster_.get_state(registrar_a, stream), StreamState::live);
+  cluster_.run_for(4s);
+  for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
+    EXPECT_EQ(cluster_.get_state(registrar, stream), StreamState::ended);
+  }
+  establish_session(second_edge, 1);
+  EXPECT_EQ(cluster_.get_state(registrar_a, stream), StreamState::live);
+}
+
+TEST_F(ClaimTest, KeepsASessionThatOnlyOneRegistrarHasLost) {
+  const PublisherId publisher = establish_session(first_edge, 0);
+  cluster_.disconnect_node(first_edge, {registrar_c});
+  EXPECT_TRUE(keeps_lease_for(publisher, 40s));
+  EXPECT_EQ(cluster_.get_state(registrar_c, stream), StreamState::live);
+  cluster_.restore_links();
+  cluster_.run_for(300ms);
+  cluster_.stop_node(registrar_a);
+  EXPECT_TRUE(keeps_lease_for(publisher, 2s));
+}
+
+TEST_F(ClaimTest, WithholdsVotesButKeepsLeasesWhileDisksAreFull) {
+  const PublisherId live_publisher = establish_session(first_edge, 0);
+  const Bytes ticket = cluster_.obtain_ticket(second_edge, "other");
+  cluster_.get_disk(registrar_a).set_full(true);
+  cluster_.get_disk(registrar_b).set_full(true);
+  const PublisherId publisher = cluster_.claim_stream(second_edge, "other", ticket, 0);
+  EXPECT_TRUE(keeps_lease_for(live_publisher, 2s));
+  EXPECT_FALSE(cluster_.get_history(publisher).epoch);
+  cluster_.get_disk(registrar_a).set_full(false);
+  EXPECT_TRUE(cluster_.run_until_accepted(publisher, 300ms));
+}
+
+TEST_F(ClaimTest, CountsMalformedMessages) {
+  cluster_.get_sessions(registrar_a).handle_message({}, to_byte_span("\xff\xff"), {});
+  cluster_.get_sessions(registrar_a).handle_message({}, {}, {});
+  EXPECT_EQ(cluster_.get_metric(registrar_a, "session_invalid_messages_total"), 2);
+}
+
+class SmallLimitTest : public SessionFixture {
+ protected:
+  SmallLimitTest()
+      : SessionFixture({.max_request_count = 30,
+                        .max_in_flight_count = 8,
+                        .max_batch_size = 2,
+                        .max_stream_count = 21}) {}
+};
+
+TEST_F(SmallLimitTest, RevokesMoreSessionsThanFitOneRenewal) {
+  std::map<std::string, Bytes> tickets;
+  for (int index = 0; index < 20; ++index) {
+    const std::string name = fmt::format("stream{}", index);
+    tickets[name] = cluster_.obtain_ticket(first_edge, name);
+    ASSERT_TRUE(
+        cluster_.run_until_accepted(cluster_.claim_stream(first_edge, name, tickets[name], 0)));
+  }
+  // Without acknowledgements, every renewal repeats the first two revocations.
+  cluster_.set_delay_function([](size_t, size_t, const session_proto::Message& message) {
+    return std::optional<Duration>(message.heartbeat().applied_revocation_count() > 0 ? 1h : 10ms);
+  });
+  std::vector<PublisherId> publishers;
+  publishers.reserve(tickets.size());
+  for (const auto& [name, ticket] : tickets) {
+    publishers.push_back(cluster_.claim_stream(second_edge, name, ticket, 1));
+  }
+  for (const PublisherId publisher : publishers) {
+    EXPECT_TRUE(cluster_.run_until_accepted(publisher, 1s));
+  }
+}
+
+TEST_F(SmallLimitTest, ReportsFullTables) {
+  std::vector<PublisherId> publishers;
+  publishers.reserve(31);
+  for (int index = 0; index < 31; ++index) {
+    publishers.push_back(cluster_.request_ticket(first_edge, fmt::format("stream{}", index)));
+  }
+  cluster_.run_for(1s);
+  EXPECT_FALSE(cluster_.get_history(publishers[19]).ticket.empty());
+  EXPECT_THAT(cluster_.get_history(publishers[20]).closure->detail, HasSubstr("max_stream_count"));
+  EXPECT_THAT(cluster_.get_history(publishers[30]).closure->detail, HasSubstr("max_request_count"));
+}
+
+}  // namespace
+}  // namespace zephyr

@@ -1,0 +1,183 @@
+// Random schedules on an adversarial network. GoogleTest's --gtest_random_seed with --gtest_shuffle
+// and --gtest_repeat runs further seeds.
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "session/session_cluster.h"
+
+namespace zephyr {
+namespace {
+
+constexpr size_t node_count = 7;
+constexpr std::array<std::string_view, 2> stream_names{"home.phone", "unprefixed"};
+
+class RandomSchedule {
+ public:
+  explicit RandomSchedule(uint64_t seed)
+      : random_(seed),
+        members_(seed % 3 == 0 ? 5 : 3),
+        cluster_(node_count, members_.size(),
+                 {.max_batch_size = 1 + seed % 4, .max_page_bytes = 1}) {
+    std::iota(members_.begin(), members_.end(), 0);
+    cluster_.set_duplicate_percent(10);
+    cluster_.set_delay_function([this](size_t, size_t, const auto&) -> std::optional<Duration> {
+      const size_t percentile = draw_number(100);
+      if (percentile < 5) {
+        return std::nullopt;
+      }
+      return 1ms * draw_number(percentile < 8 ? 3000 : percentile < 20 ? 400 : 30);
+    });
+    for (size_t node = 0; node < node_count; ++node) {
+      cluster_.set_clock_rate(node, 0.977 + 0.046 * static_cast<double>(draw_number(2)));
+    }
+  }
+
+  void run_faults(Duration duration) {
+    const TimePoint end = cluster_.get_time() + duration;
+    while (cluster_.get_time() < end) {
+      cluster_.run_for(1ms * draw_number(300));
+      std::erase_if(damaged_nodes_, [&](size_t node) {
+        return cluster_.is_running(node) && cluster_.get_sessions(node).is_recovered();
+      });
+      if (draw_number(3) == 0) {
+        inject_fault(draw_number(node_count));
+      } else {
+        run_client_action(draw_number(node_count));
+      }
+    }
+  }
+
+  /// Ends every fault; the cell must then accept a new session.
+  void expect_recovery() {
+    cluster_.restore_links();
+    cluster_.set_delay_function({});
+    for (size_t node = 0; node < node_count; ++node) {
+      cluster_.get_disk(node).set_full(false);
+      if (!cluster_.is_running(node)) {
+        cluster_.restart_node(node);
+      }
+    }
+    cluster_.run_for(8s);
+    ASSERT_TRUE(cluster_.run_until_ready());
+    const Bytes ticket = cluster_.obtain_ticket(members_[0], stream_names[0]);
+    EXPECT_TRUE(cluster_.run_until_accepted(
+        cluster_.claim_stream(members_[1], stream_names[0], ticket, 0)));
+    cluster_.run_for(1s);
+    EXPECT_THAT(cluster_.get_violations(), testing::IsEmpty());
+  }
+
+ private:
+  size_t draw_number(size_t limit) { return random_() % limit; }
+
+  void run_client_action(size_t node) {
+    if (!cluster_.is_running(node)) {
+      cluster_.restart_node(node);
+      return;
+    }
+    const size_t action = draw_number(10);
+    if (action < 2 || starts_.empty()) {
+      starts_.push_back(cluster_.request_ticket(node, stream_names[draw_number(2)]));
+    } else if (action < 9 || claims_.empty()) {
+      // One of the last three starts, with an attempt that may be outdated.
+      const size_t age = draw_number(std::min<size_t>(starts_.size(), 3));
+      const PublisherHistory start = cluster_.get_history(starts_[starts_.size() - 1 - age]);
+      if (!start.ticket.empty()) {
+        claims_.push_back(cluster_.claim_stream(node, start.name.get_text(), start.ticket,
+                                                claims_.size() + draw_number(4)));
+      }
+    } else {
+      cluster_.close_publisher(claims_.back(), draw_number(2) == 0);
+    }
+  }
+
+  void inject_fault(size_t node) {
+    const size_t other = draw_number(node_count);
+    switch (draw_number(14)) {
+      case 0:
+        cluster_.stop_node(node);
+        break;
+      case 1:
+        restart_with_stale_disk(node);
+        break;
+      case 2:
+        cluster_.pause_node(node, 1ms * draw_number(3000));
+        break;
+      case 3:
+        cluster_.isolate_node(node);
+        break;
+      case 4:
+      case 5:
+        cluster_.disconnect_node(node, {other, draw_number(node_count)});
+        break;
+      case 6:
+        cluster_.set_link(node, other, false);
+        break;
+      case 7:
+        cluster_.get_disk(node).set_full(draw_number(3) == 0);
+        break;
+      case 8:
+        snapshots_[node] = cluster_.get_disk(node).get_snapshot();
+        break;
+      case 9:
+        replace_member(node);
+        break;
+      default:
+        cluster_.restore_links();
+    }
+  }
+
+  /// Stays within the fault limit: only a minority lacks data at one time.
+  void restart_with_stale_disk(size_t node) {
+    if (damaged_nodes_.size() < members_.size() / 2) {
+      damaged_nodes_.insert(node);
+      cluster_.get_disk(node).restore_snapshot(snapshots_[node]);
+    }
+    cluster_.restart_node(node);
+  }
+
+  /// Follows the operator's procedure: one change at a time, on a recovered cell. About half of
+  /// the other nodes keep their old topology.
+  void replace_member(size_t new_member) {
+    const auto is_recovered = [&](size_t node) {
+      return cluster_.is_running(node) && cluster_.get_sessions(node).is_recovered();
+    };
+    if (version_ > 1 || !damaged_nodes_.empty() || std::ranges::count(members_, new_member) != 0 ||
+        !std::ranges::all_of(members_, is_recovered)) {
+      return;
+    }
+    members_[draw_number(members_.size())] = new_member;
+    damaged_nodes_.insert(new_member);
+    ++version_;
+    for (size_t node = 0; node < node_count; ++node) {
+      if (node == new_member || draw_number(2) == 0) {
+        cluster_.reload_members(node, version_, members_);
+      }
+    }
+  }
+
+  std::mt19937_64 random_;
+  std::vector<size_t> members_;
+  uint32_t version_ = 1;
+  SessionCluster cluster_;
+  std::vector<PublisherId> starts_;
+  std::vector<PublisherId> claims_;
+  std::set<size_t> damaged_nodes_;
+  std::array<MemoryKeyValueStore::Entries, node_count> snapshots_;
+};
+
+TEST(RandomFaultTest, KeepsOneLeaseHolderAndRecovers) {
+  constexpr uint64_t seed_count = 40;
+  const uint64_t batch =
+      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+  for (uint64_t seed = batch * seed_count; seed < (batch + 1) * seed_count; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RandomSchedule schedule(seed);
+    schedule.run_faults(60s);
+    schedule.expect_recovery();
+  }
+}
+
+}  // namespace
+}  // namespace zephyr

@@ -1,0 +1,333 @@
+#include "session/session_cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/byte_codec.h"
+#include "metric_sum.h"
+
+namespace zephyr {
+namespace {
+
+constexpr Duration step_duration = 1ms;
+constexpr Duration default_delay = 10ms;
+
+NodeId to_node_id(size_t node) {
+  return {static_cast<SiteId>(node), 0};
+}
+
+}  // namespace
+
+class SessionCluster::Node final : public NetworkView,
+                                   public MessageSender,
+                                   public SessionListener {
+ public:
+  Node(SessionCluster& cluster, size_t index) : cluster_(cluster), index_(index) {}
+
+  NodeId get_local_node() const override { return to_node_id(index_); }
+  const Topology& get_topology() const override { return topology; }
+  uint64_t get_version() const override { return 0; }
+  std::optional<NodeStatus> find_node_status(NodeId node) const override {
+    const size_t other = std::to_underlying(node.site);
+    const bool is_reachable =
+        cluster_.is_running(other) && !cluster_.failed_links_.contains({index_, other});
+    return is_reachable ? std::optional(NodeStatus{}) : std::nullopt;
+  }
+  std::span<const NodeIndex> get_live_nodes(SiteId) const override { return {}; }
+  std::optional<NodeId> find_stream_owner(SiteId, StreamId) const override { return {}; }
+  std::optional<Duration> find_path_delay(SiteId) const override { return default_delay; }
+  std::optional<Duration> find_base_link_delay(SiteId, SiteId) const override { return {}; }
+
+  void send_message(NodeId destination_id, Service, Bytes payload, const SendOptions&,
+                    TimePoint) override {
+    assert(payload.size() <= max_message_bytes);
+    const size_t destination = std::to_underlying(destination_id.site);
+    ++cluster_.message_count_;
+    if (cluster_.failed_links_.contains({index_, destination})) {
+      return;
+    }
+    do {
+      const std::optional<Duration> delay =
+          cluster_.delay_function_
+              ? cluster_.delay_function_(index_, destination,
+                                         *parse_message<session_proto::Message>(payload))
+              : default_delay;
+      if (delay) {
+        cluster_.messages_.emplace(cluster_.now_ + *delay, Message{index_, destination, payload});
+      }
+    } while (cluster_.random_() % 100 < cluster_.duplicate_percent_);
+  }
+
+  void handle_ticket_issued(TicketIssued event, TimePoint) override {
+    PublisherHistory& history = cluster_.histories_[std::to_underlying(event.publisher)];
+    history.ticket = event.ticket;
+    const uint64_t generation = ByteReader(ByteSpan(event.ticket).subspan(1)).read_uint<8>();
+    if (generation <= history.earlier_generation) {
+      cluster_.violations_.push_back(fmt::format("ticket generation {} follows generation {}",
+                                                 generation, history.earlier_generation));
+    }
+    uint64_t& highest = cluster_.highest_generations_[history.name.get_id()];
+    highest = std::max(highest, generation);
+  }
+  void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint) override {
+    PublisherHistory& history = cluster_.histories_[std::to_underlying(publisher)];
+    history.epoch = epoch;
+    history.accept_time = cluster_.now_;
+    Epoch& highest = cluster_.highest_epochs_[history.name.get_id()];
+    highest = std::max(highest, epoch);
+    cluster_.accepted_publishers_.push_back(publisher);
+  }
+  void handle_publisher_closed(PublisherClosed event, TimePoint) override {
+    PublisherHistory& history = cluster_.histories_[std::to_underlying(event.publisher)];
+    if (std::exchange(history.is_gone, true)) {
+      cluster_.violations_.emplace_back("a closed publisher received PublisherClosed");
+    }
+    history.closure = std::move(event);
+  }
+  void handle_record_change(const StreamName& name, const StreamRecord& record,
+                            TimePoint) override {
+    if (sessions->find_record(name.get_id()) != record) {
+      cluster_.violations_.emplace_back("find_record differs from the reported record");
+    }
+  }
+  void handle_isolation_change(bool, TimePoint) override {}
+
+  Topology topology;
+  MemoryKeyValueStore disk;
+  std::optional<Sessions> sessions;
+  TimePoint clock;
+  double clock_rate = 1;
+  /// On the cluster's clock.
+  TimePoint pause_end;
+  std::vector<Message> inbox;
+
+ private:
+  SessionCluster& cluster_;
+  size_t index_;
+};
+
+SessionCluster::SessionCluster(size_t node_count, size_t member_count, SessionConfig config)
+    : config_(config) {
+  spdlog::set_level(spdlog::level::off);
+  Topology topology{.cells = {{.region = "home"}}};
+  for (size_t node = 0; node < node_count; ++node) {
+    topology.sites.push_back({.id = to_node_id(node).site,
+                              .name = fmt::format("site{}", node),
+                              .region = "home",
+                              .nodes = {{}}});
+    if (node < member_count) {
+      topology.cells[0].members.push_back(to_node_id(node));
+    }
+  }
+  for (size_t node = 0; node < node_count; ++node) {
+    nodes_.push_back(std::make_unique<Node>(*this, node));
+    nodes_.back()->topology = topology;
+  }
+  for (size_t node = 0; node < node_count; ++node) {
+    restart_node(node);
+  }
+}
+
+SessionCluster::~SessionCluster() = default;
+
+void SessionCluster::run_step() {
+  now_ += step_duration;
+  while (!messages_.empty() && messages_.begin()->first <= now_) {
+    Message message = std::move(messages_.extract(messages_.begin()).mapped());
+    if (is_running(message.destination)) {
+      nodes_[message.destination]->inbox.push_back(std::move(message));
+    }
+  }
+  for (const auto& node : nodes_) {
+    node->clock += std::chrono::round<Duration>(step_duration * node->clock_rate);
+  }
+  for (const auto& node : nodes_) {
+    if (!node->sessions || node->pause_end > now_) {
+      continue;
+    }
+    node->disk.complete_operations(node->clock);
+    for (const Message& message : std::exchange(node->inbox, {})) {
+      node->sessions->handle_message(to_node_id(message.source), message.payload, node->clock);
+    }
+    if (node->sessions->get_next_wakeup() <= node->clock) {
+      node->sessions->advance_time(node->clock);
+    }
+  }
+  check_leases();
+}
+
+void SessionCluster::check_leases() {
+  std::erase_if(accepted_publishers_, [&](PublisherId publisher) {
+    const PublisherHistory& history = get_history(publisher);
+    const bool is_violation =
+        *history.epoch < highest_epochs_.at(history.name.get_id()) && has_lease(publisher);
+    if (is_violation) {
+      violations_.push_back(fmt::format("node {} holds a superseded lease on {} at {} ms",
+                                        history.node, history.name.get_text(),
+                                        to_milliseconds(now_.time_since_epoch())));
+    }
+    return is_violation || history.is_gone;
+  });
+}
+
+void SessionCluster::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+}
+
+bool SessionCluster::run_until(const std::function<bool()>& condition, Duration timeout) {
+  for (const TimePoint end = now_ + timeout; now_ < end && !condition();) {
+    run_step();
+  }
+  return condition();
+}
+
+bool SessionCluster::run_until_ready() {
+  return run_until([&] {
+    return std::ranges::all_of(
+        nodes_, [](const auto& node) { return !node->sessions || node->sessions->is_ready(); });
+  });
+}
+
+bool SessionCluster::run_until_accepted(PublisherId publisher, Duration timeout) {
+  return run_until([&] { return get_history(publisher).epoch.has_value(); }, timeout);
+}
+
+void SessionCluster::stop_node(size_t node) {
+  nodes_[node]->disk.simulate_crash();
+  nodes_[node]->sessions.reset();
+  nodes_[node]->inbox.clear();
+  nodes_[node]->pause_end = now_;
+  for (PublisherHistory& history : histories_) {
+    history.is_gone |= history.node == node;
+  }
+  notify_network_change();
+}
+
+void SessionCluster::restart_node(size_t node) {
+  stop_node(node);
+  Node& state = *nodes_[node];
+  state.clock = TimePoint(Duration(random_() % 1'000'000'000'000));
+  state.sessions.emplace(config_, BootId{random_()}, to_byte_span("secret"), state, state,
+                         state.disk, state, state.clock);
+  notify_network_change();
+}
+
+void SessionCluster::pause_node(size_t node, Duration duration) {
+  nodes_[node]->pause_end = now_ + duration;
+}
+
+void SessionCluster::set_clock_rate(size_t node, double rate) {
+  nodes_[node]->clock_rate = rate;
+}
+
+void SessionCluster::reload_members(size_t node, uint32_t version,
+                                    const std::vector<size_t>& members) {
+  CellSpec& cell = nodes_[node]->topology.cells[0];
+  cell.version = version;
+  cell.members.clear();
+  std::ranges::transform(members, std::back_inserter(cell.members), to_node_id);
+  notify_network_change();
+}
+
+void SessionCluster::notify_network_change() {
+  for (const auto& node : nodes_) {
+    if (node->sessions) {
+      node->sessions->handle_network_change(node->clock);
+    }
+  }
+}
+
+void SessionCluster::set_link(size_t source, size_t destination, bool is_up) {
+  if (is_up) {
+    failed_links_.erase({source, destination});
+  } else if (source != destination) {
+    failed_links_.emplace(source, destination);
+  }
+  notify_network_change();
+}
+
+void SessionCluster::disconnect_node(size_t node, const std::vector<size_t>& others) {
+  for (const size_t other : others) {
+    set_link(node, other, false);
+    set_link(other, node, false);
+  }
+}
+
+void SessionCluster::isolate_node(size_t node) {
+  for (size_t other = 0; other < nodes_.size(); ++other) {
+    disconnect_node(node, {other});
+  }
+}
+
+void SessionCluster::restore_links() {
+  failed_links_.clear();
+  notify_network_change();
+}
+
+PublisherId SessionCluster::add_publisher(size_t node, std::string_view name) {
+  PublisherHistory history{.node = node, .name = get_value_or_throw(StreamName::parse(name))};
+  history.earlier_generation = highest_generations_[history.name.get_id()];
+  histories_.push_back(std::move(history));
+  return PublisherId{histories_.size() - 1};
+}
+
+PublisherId SessionCluster::request_ticket(size_t node, std::string_view name) {
+  const PublisherId publisher = add_publisher(node, name);
+  get_sessions(node).request_ticket({publisher, get_history(publisher).name}, nodes_[node]->clock);
+  return publisher;
+}
+
+PublisherId SessionCluster::claim_stream(size_t node, std::string_view name, Bytes ticket,
+                                         uint32_t attempt) {
+  const PublisherId publisher = add_publisher(node, name);
+  get_sessions(node).claim_stream(
+      {publisher, get_history(publisher).name, std::move(ticket), attempt}, nodes_[node]->clock);
+  return publisher;
+}
+
+Bytes SessionCluster::obtain_ticket(size_t node, std::string_view name) {
+  const PublisherId publisher = request_ticket(node, name);
+  if (!run_until([&] { return !get_history(publisher).ticket.empty(); })) {
+    throw_error("node {} issued no ticket for {}", node, name);
+  }
+  return get_history(publisher).ticket;
+}
+
+void SessionCluster::close_publisher(PublisherId publisher, bool ends_stream) {
+  PublisherHistory& history = histories_[std::to_underlying(publisher)];
+  if (!std::exchange(history.is_gone, true)) {
+    get_sessions(history.node)
+        .close_publisher({publisher, ends_stream}, nodes_[history.node]->clock);
+  }
+}
+
+bool SessionCluster::is_running(size_t node) const {
+  return nodes_[node]->sessions.has_value();
+}
+
+bool SessionCluster::has_lease(PublisherId publisher) const {
+  const Node& node = *nodes_[get_history(publisher).node];
+  return node.sessions && node.sessions->find_leased_epoch(publisher, node.clock);
+}
+
+const PublisherHistory& SessionCluster::get_history(PublisherId publisher) const {
+  return histories_[std::to_underlying(publisher)];
+}
+
+Sessions& SessionCluster::get_sessions(size_t node) {
+  return nodes_[node]->sessions.value();
+}
+
+MemoryKeyValueStore& SessionCluster::get_disk(size_t node) {
+  return nodes_[node]->disk;
+}
+
+StreamState SessionCluster::get_state(size_t node, std::string_view name) {
+  const StreamId stream = get_value_or_throw(StreamName::parse(name)).get_id();
+  return get_sessions(node).find_record(stream).value_or(StreamRecord{}).state;
+}
+
+double SessionCluster::get_metric(size_t node, std::string_view name) {
+  return sum_metric(get_sessions(node), name);
+}
+
+}  // namespace zephyr
