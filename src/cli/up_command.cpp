@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include "base/descriptor_limit.h"
+#include "cli/cluster_options.h"
 #include "cli/command_registry.h"
 #include "testbed/cluster.h"
 #include "testbed/demo_streams.h"
@@ -20,8 +22,8 @@ void print_nodes(const Cluster& cluster) {
   fmt::print("{:<10} {:<24} {:<24} {:<17} {}\n", "node", "RTMP", "HTTP", "native", "admin");
   for (const auto& [id, address] : cluster.get_layout().nodes) {
     const NodeSpec& node = *topology.find_node(id);
-    fmt::print("{:<10} {:<24} {:<24} {:<17} http://{}\n", topology.format_node(id), node.rtmp_url,
-               node.http_url, node.native_address, address.get_listen_address(PortRole::admin));
+    fmt::print("{:<10} {:<24} {:<24} {:<17} {}\n", topology.format_node(id), node.rtmp_url,
+               node.http_url, node.native_address, address.get_admin_url());
   }
 }
 
@@ -34,8 +36,7 @@ void run_cluster(UpOptions options) {
     const std::vector<NodeId> nodes = scenario.list_nodes();
     options.cluster.snapshot_nodes = {nodes.begin(), nodes.end()};
   }
-  PortReservation reservation;
-  Cluster cluster(scenario, reservation.reserve_layout(scenario), options.cluster);
+  Cluster cluster(scenario, options.cluster);
   cluster.wait_until_ready(Clock().get_time() + Cluster::start_timeout);
   cluster.write_description();
 
@@ -81,8 +82,7 @@ void define_up_command(CLI::App& command) {
       .add_option("--state-dir", options->cluster.state_directory,
                   "Directory for cluster.json, logs and data")
       ->required();
-  command.add_option("--set", options->cluster.relay_settings, "Relay setting KEY=VALUE")
-      ->allow_extra_args(false);
+  add_cluster_options(command, options->cluster);
   command.add_flag("--demo", options->runs_demo, "Publish live test streams with ffmpeg");
   command.add_flag("--no-disk-snapshots", options->skips_snapshots,
                    "Do not keep the copies that restarts with a stale disk need");

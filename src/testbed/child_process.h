@@ -54,7 +54,4 @@ std::string get_own_executable();
 void install_shutdown_handlers();
 bool is_shutdown_requested();
 
-/// Raises the soft limit on open descriptors to the hard limit; children inherit it.
-void raise_descriptor_limit();
-
 }  // namespace zephyr

@@ -7,10 +7,9 @@
 #include <thread>
 
 #include "base/file_io.h"
-#include "base/publish_token.h"
+#include "base/http/http_request.h"
 #include "base/secret_file.h"
 #include "base/topology_file.h"
-#include "testbed/admin_client.h"
 
 namespace zephyr {
 namespace {
@@ -29,27 +28,34 @@ std::string get_topology_file_name(const ScenarioSite& site) {
 
 }  // namespace
 
-std::string create_cluster_token(const std::filesystem::path& state_directory,
-                                 const StreamName& name, Duration lifetime) {
-  return create_token(
-      derive_token_key(read_secret_file(state_directory / cluster_secret_file_name)),
-      TokenScope::publish, name, Clock().get_wall_time() + lifetime);
+Bytes read_token_key(const std::filesystem::path& state_directory) {
+  return derive_token_key(read_secret_file(state_directory / cluster_secret_file_name));
 }
 
-Cluster::Cluster(const Scenario& scenario, ClusterLayout layout, ClusterOptions options)
+std::string create_cluster_token(const std::filesystem::path& state_directory, TokenScope scope,
+                                 const StreamName& name, Duration lifetime) {
+  return create_token(read_token_key(state_directory), scope, name,
+                      Clock().get_wall_time() + lifetime);
+}
+
+Cluster::Cluster(const Scenario& scenario, ClusterOptions options)
     : scenario_(scenario),
-      layout_(std::move(layout)),
+      layout_(options.hosts.entries.empty() ? ports_.reserve_layout(scenario)
+                                            : make_multi_host_layout(scenario, options.hosts)),
       options_(std::move(options)),
       topology_(layout_.make_topology(scenario)) {
   std::filesystem::create_directories(options_.state_directory);
   std::filesystem::remove(options_.state_directory / description_file_name);
-  ensure_secret_file(options_.state_directory / cluster_secret_file_name);
+  const std::filesystem::path secret_path = options_.state_directory / cluster_secret_file_name;
+  if (!options_.secret_file.empty()) {
+    write_file_atomically(secret_path, to_string_view(read_secret_file(options_.secret_file)),
+                          std::filesystem::perms{0600});
+  }
+  ensure_secret_file(secret_path);
   start_emulator_and_write_topologies();
-  for (const NodeId id : scenario.list_nodes()) {
-    if (layout_.local_sites.contains(id.site)) {
-      nodes_.try_emplace(id, options_.state_directory /
-                                 fmt::format("{}-{}", scenario.get_site(id.site).name, id.index));
-    }
+  for (const NodeId id : layout_.local_nodes) {
+    nodes_.try_emplace(id, options_.state_directory /
+                               fmt::format("{}-{}", scenario.get_site(id.site).name, id.index));
   }
   for (auto& [id, node] : nodes_) {
     write_node_config(id, node);
@@ -65,7 +71,7 @@ Cluster::~Cluster() {
 
 void Cluster::start_emulator_and_write_topologies() {
   std::map<SiteId, Topology> topologies;
-  for (const SiteId site : layout_.local_sites) {
+  for (const SiteId site : layout_.get_local_sites()) {
     topologies[site] = topology_;
   }
   // Each site addresses the nodes of a linked site through emulator ports of its own.
@@ -83,7 +89,7 @@ void Cluster::start_emulator_and_write_topologies() {
     }
   }
   if (options_.uses_emulator) {
-    emulator_ = std::make_unique<EmulatorProcess>(scenario_, routes,
+    emulator_ = std::make_unique<EmulatorProcess>(scenario_, layout_.local_nodes, routes,
                                                   options_.state_directory / "emulator.log");
     for (size_t index = 0; index < routes.size(); ++index) {
       *replaced_addresses[index] = emulator_->get_route_addresses()[index];
@@ -151,7 +157,7 @@ void Cluster::reap_node(Node& node) {
 
 void Cluster::wait_until_ready(TimePoint deadline) {
   for (const auto& [id, node] : nodes_) {
-    const uint16_t port = layout_.nodes.at(id).get_port(PortRole::admin);
+    const std::string url = layout_.nodes.at(id).get_admin_url() + "/healthz";
     while (true) {
       for (const auto& [other_id, other] : nodes_) {
         if (other.process->has_exited()) {
@@ -159,7 +165,7 @@ void Cluster::wait_until_ready(TimePoint deadline) {
                       other.process->describe_exit());
         }
       }
-      const Result<std::string> reply = fetch_admin_page(port, "/healthz", 1s);
+      const Result<std::string> reply = send_http_request(url, {.timeout = 1s});
       if (reply) {
         break;
       }
@@ -180,16 +186,15 @@ void Cluster::write_description() {
   nlohmann::ordered_json entries = nlohmann::ordered_json::array();
   for (const auto& [id, node] : nodes_) {
     const NodeSpec& spec = *topology_.find_node(id);
-    entries.push_back(
-        {{"site", scenario_.get_site(id.site).name},
-         {"index", id.index},
-         {"region", scenario_.get_site(id.site).region},
-         {"pid", node.last_pid},
-         {"native_address", spec.native_address},
-         {"rtmp_url", spec.rtmp_url},
-         {"http_url", spec.http_url},
-         {"admin_url", "http://" + layout_.nodes.at(id).get_listen_address(PortRole::admin)},
-         {"directory", std::filesystem::absolute(node.directory)}});
+    entries.push_back({{"site", scenario_.get_site(id.site).name},
+                       {"index", id.index},
+                       {"region", scenario_.get_site(id.site).region},
+                       {"pid", node.last_pid},
+                       {"native_address", spec.native_address},
+                       {"rtmp_url", spec.rtmp_url},
+                       {"http_url", spec.http_url},
+                       {"admin_url", layout_.nodes.at(id).get_admin_url()},
+                       {"directory", std::filesystem::absolute(node.directory)}});
   }
   const nlohmann::ordered_json description{{"format_version", 1}, {"nodes", entries}};
   write_file_atomically(
@@ -203,11 +208,9 @@ void Cluster::apply_event(const ScenarioEvent& event) {
     emulator_->apply_event(event);
   }
   // A site's nodes die together, before the wait for any one of them.
-  const bool is_kill = event.type == EventType::kill_site || event.type == EventType::kill_node;
-  const bool is_restart =
-      event.type == EventType::restart_site || event.type == EventType::restart_node;
   for (auto& [id, node] : nodes_) {
-    if ((is_kill || is_restart) && node.process && std::ranges::count(event.nodes, id) != 0) {
+    if ((event.is_kill_event() || event.is_restart_event()) && node.process &&
+        std::ranges::count(event.nodes, id) != 0) {
       node.process->send_signal(SIGKILL);
     }
   }
@@ -216,7 +219,7 @@ void Cluster::apply_event(const ScenarioEvent& event) {
       apply_node_event(event, id, entry->second);
     }
   }
-  if (is_restart && has_description_) {
+  if (event.is_restart_event() && has_description_) {
     write_description();
   }
 }
@@ -233,7 +236,7 @@ void Cluster::apply_node_event(const ScenarioEvent& event, NodeId id, Node& node
     }
   } else {
     reap_node(node);
-    if (event.type == EventType::restart_site || event.type == EventType::restart_node) {
+    if (event.is_restart_event()) {
       spdlog::info("restarting {} with {}", topology_.format_node(id),
                    node.disk.replace_data(event.disk, node.death_time));
       start_node(node);

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/clock.h"
-#include "base/stream_name.h"
+#include "base/publish_token.h"
 #include "testbed/cluster_layout.h"
 #include "testbed/emulator_process.h"
 #include "testbed/node_disk.h"
@@ -15,6 +15,9 @@ namespace zephyr {
 struct ClusterOptions {
   /// Holds the secret, the topologies, and each node's configuration, log and data.
   std::filesystem::path state_directory;
+  HostOptions hosts;
+  /// If set, the cluster secret is copied from it; otherwise a missing one is generated.
+  std::filesystem::path secret_file;
   /// `KEY=VALUE`, passed to every relay.
   std::vector<std::string> relay_settings;
   /// If false, linked sites exchange packets directly, and link events have no effect.
@@ -23,18 +26,19 @@ struct ClusterOptions {
   std::set<NodeId> snapshot_nodes;
 };
 
-/// Returns a publish token that the relays of the cluster in `state_directory` accept.
-std::string create_cluster_token(const std::filesystem::path& state_directory,
+/// The default key of the relays of the cluster in `state_directory`, and a token signed with it.
+Bytes read_token_key(const std::filesystem::path& state_directory);
+std::string create_cluster_token(const std::filesystem::path& state_directory, TokenScope scope,
                                  const StreamName& name, Duration lifetime);
 
-/// The relay processes of this machine's sites, and the emulator of the links that leave them.
+/// The relay processes of this machine, and the emulator of the links that leave them.
 /// Use it from one thread; the processes end with that thread.
 class Cluster {
  public:
   static constexpr Duration start_timeout = 60s;
 
   /// Starts the processes. `scenario` must outlive the cluster.
-  Cluster(const Scenario& scenario, ClusterLayout layout, ClusterOptions options);
+  Cluster(const Scenario& scenario, ClusterOptions options);
   ~Cluster();
 
   /// Waits until every local relay's `/healthz` answers 200. Throws if a relay exits, at
@@ -89,6 +93,7 @@ class Cluster {
   void apply_node_event(const ScenarioEvent& event, NodeId id, Node& node);
 
   const Scenario& scenario_;
+  PortReservation ports_;
   ClusterLayout layout_;
   ClusterOptions options_;
   Topology topology_;

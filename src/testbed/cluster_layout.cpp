@@ -23,12 +23,21 @@ bool is_port_free(boost::asio::io_context& context, uint16_t port) {
 
 }  // namespace
 
+std::string get_listen_host(const std::string& host) {
+  return host.starts_with("127.") ? host : "0.0.0.0";
+}
+
 std::string NodeAddress::get_address(PortRole role) const {
   return fmt::format("{}:{}", host, get_port(role));
 }
 
 std::string NodeAddress::get_listen_address(PortRole role) const {
-  return fmt::format("{}:{}", role == PortRole::admin ? "127.0.0.1" : listen_host, get_port(role));
+  return fmt::format("{}:{}", role == PortRole::admin ? "127.0.0.1" : get_listen_host(host),
+                     get_port(role));
+}
+
+std::string NodeAddress::get_admin_url() const {
+  return "http://" + get_listen_address(PortRole::admin);
 }
 
 std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
@@ -57,21 +66,33 @@ std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
                     scenario.make_topology().format_site_names());
       }
       unassigned_sites.erase(*site);
-      host.sites.insert(*site);
+      for (NodeIndex index = 0; index < scenario.get_site(*site).node_count; ++index) {
+        host.nodes.insert({*site, index});
+      }
     }
   }
-  size_t dealt_count = 0;
-  for (const SiteId site : unassigned_sites) {
-    if (automatic_hosts.empty()) {
-      throw_error(R"(--hosts assigns site "{}" to no host)", scenario.get_site(site).name);
-    }
-    hosts[automatic_hosts[dealt_count++ % automatic_hosts.size()]].sites.insert(site);
+  std::vector<NodeId> nodes = scenario.list_nodes();
+  std::erase_if(nodes, [&](NodeId node) { return !unassigned_sites.contains(node.site); });
+  if (automatic_hosts.empty() && !nodes.empty()) {
+    throw_error(R"(--hosts assigns site "{}" to no host)", scenario.get_site(nodes[0].site).name);
   }
-  if (dealt_count < automatic_hosts.size()) {
-    throw_error(R"(--hosts leaves no site for host "{}"; the scenario has {} sites)",
-                hosts[automatic_hosts[dealt_count]].address, scenario.sites.size());
+  if (nodes.size() < automatic_hosts.size()) {
+    throw_error("--hosts has {} hosts without named sites, but only {} nodes remain for them",
+                automatic_hosts.size(), nodes.size());
+  }
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    hosts[automatic_hosts[index * automatic_hosts.size() / nodes.size()]].nodes.insert(
+        nodes[index]);
   }
   return hosts;
+}
+
+SiteSet ClusterLayout::get_local_sites() const {
+  SiteSet sites;
+  for (const NodeId node : local_nodes) {
+    sites.insert(node.site);
+  }
+  return sites;
 }
 
 Topology ClusterLayout::make_topology(const Scenario& scenario) const {
@@ -85,35 +106,36 @@ Topology ClusterLayout::make_topology(const Scenario& scenario) const {
   return topology;
 }
 
-ClusterLayout make_multi_host_layout(const Scenario& scenario, const std::vector<HostSpec>& hosts,
-                                     size_t host_index, uint16_t base_port) {
-  ClusterLayout layout{.local_sites = hosts.at(host_index).sites};
-  size_t port = base_port;
+ClusterLayout make_multi_host_layout(const Scenario& scenario, const HostOptions& options) {
+  const std::vector<HostSpec> hosts = parse_host_list(options.entries, scenario);
+  if (options.local_index >= hosts.size()) {
+    throw_error("--host-index is {}; expected 0 to {}", options.local_index, hosts.size() - 1);
+  }
+  ClusterLayout layout{.local_nodes = hosts[options.local_index].nodes};
+  size_t port = options.base_port;
   for (const NodeId node : scenario.list_nodes()) {
     port += ports_per_node;
     if (port + ports_per_node > UINT16_MAX) {
-      throw_error("--base-port {} leaves too few ports; each node needs {}", base_port,
+      throw_error("--base-port {} leaves too few ports; each node needs {}", options.base_port,
                   ports_per_node);
     }
     const auto host = std::ranges::find_if(
-        hosts, [&](const HostSpec& candidate) { return candidate.sites.contains(node.site); });
-    layout.nodes[node] = {host->address,
-                          host->address.starts_with("127.") ? host->address : "0.0.0.0",
-                          static_cast<uint16_t>(port)};
+        hosts, [&](const HostSpec& candidate) { return candidate.nodes.contains(node); });
+    layout.nodes[node] = {host->address, static_cast<uint16_t>(port)};
   }
   return layout;
 }
 
 ClusterLayout PortReservation::reserve_layout(const Scenario& scenario) {
   constexpr size_t block_count = (first_ephemeral_port - first_reservable_port) / ports_per_node;
-  ClusterLayout layout{.local_sites = scenario.get_all_sites()};
   const std::vector<NodeId> nodes = scenario.list_nodes();
+  ClusterLayout layout{.local_nodes = {nodes.begin(), nodes.end()}};
   const size_t first_block = generate_random_uint64() % block_count;
   for (size_t offset = 0; offset < block_count && layout.nodes.size() < nodes.size(); ++offset) {
     const uint16_t port =
         first_reservable_port + (first_block + offset) % block_count * ports_per_node;
     if (try_reserve_block(port)) {
-      layout.nodes.emplace(nodes[layout.nodes.size()], NodeAddress{"127.0.0.1", "127.0.0.1", port});
+      layout.nodes.emplace(nodes[layout.nodes.size()], NodeAddress{"127.0.0.1", port});
     }
   }
   if (layout.nodes.size() < nodes.size()) {

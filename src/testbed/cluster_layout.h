@@ -2,6 +2,7 @@
 
 #include <boost/asio/local/datagram_protocol.hpp>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,10 +15,12 @@ enum class PortRole : uint8_t { backbone, native, rtmp, http, admin, srt };
 
 inline constexpr uint16_t ports_per_node = 8;
 
+/// Where a machine that others reach as `host` listens: all interfaces, unless `host` is loopback.
+std::string get_listen_host(const std::string& host);
+
 struct NodeAddress {
   /// What other nodes and clients connect to.
   std::string host;
-  std::string listen_host;
   uint16_t first_port = 0;
 
   [[nodiscard]] uint16_t get_port(PortRole role) const {
@@ -26,31 +29,43 @@ struct NodeAddress {
   [[nodiscard]] std::string get_address(PortRole role) const;
   /// The admin API always listens on loopback.
   [[nodiscard]] std::string get_listen_address(PortRole role) const;
+  [[nodiscard]] std::string get_admin_url() const;
 };
 
 /// One machine of a run.
 struct HostSpec {
   std::string address;
-  SiteSet sites;
+  std::set<NodeId> nodes;
 };
 
-/// Parses entries of the form `ADDRESS` or `ADDRESS=SITE+SITE`. Sites that no entry names are
-/// dealt in file order to the entries that name none. Throws unless each site gets one host.
+/// Parses entries of the form `ADDRESS` or `ADDRESS=SITE+SITE`. The nodes of the sites that no
+/// entry names are divided, in file order, into equal ranges for the entries that name none, so a
+/// site can span machines. Throws unless each node gets one host and each host a node.
 std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
                                       const Scenario& scenario);
+
+/// The machines of a cluster; all but `local_index` is equal on each of them.
+struct HostOptions {
+  /// See `parse_host_list`. Empty: the cluster is on this machine alone.
+  std::vector<std::string> entries;
+  size_t local_index = 0;
+  uint16_t base_port = 8000;
+};
 
 /// Where the nodes of a scenario listen, and which of them this machine runs.
 struct ClusterLayout {
   std::map<NodeId, NodeAddress> nodes;
-  SiteSet local_sites;
+  std::set<NodeId> local_nodes;
+
+  /// The sites with a node in `local_nodes`.
+  [[nodiscard]] SiteSet get_local_sites() const;
 
   /// The scenario's topology with every node's real addresses.
   [[nodiscard]] Topology make_topology(const Scenario& scenario) const;
 };
 
 /// The same addresses on every machine. The first block from `base_port` is left to the runners.
-ClusterLayout make_multi_host_layout(const Scenario& scenario, const std::vector<HostSpec>& hosts,
-                                     size_t host_index, uint16_t base_port);
+ClusterLayout make_multi_host_layout(const Scenario& scenario, const HostOptions& options);
 
 /// Keeps blocks of free loopback ports away from other testbeds for its lifetime, also while a
 /// node is down. The blocks lie below the kernel's ephemeral range, so no client takes them either.

@@ -29,8 +29,8 @@ std::string make_publish_url(const std::filesystem::path& state_directory, const
                              const std::string& name) {
   return fmt::format(
       "{}/live/{}?token={}", site.nodes.front().rtmp_url, name,
-      create_cluster_token(state_directory, get_value_or_throw(StreamName::parse(name)),
-                           token_lifetime));
+      create_cluster_token(state_directory, TokenScope::publish,
+                           get_value_or_throw(StreamName::parse(name)), token_lifetime));
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "testbed/relay_statistics.h"
 
 #include "base/file_io.h"
-#include "testbed/admin_client.h"
+#include "base/http/http_request.h"
 
 namespace zephyr {
 
@@ -9,15 +9,17 @@ void RelayStatisticsCollector::request_statistics(const Cluster& cluster, NodeId
   constexpr Duration timeout = 5s;
   replies_[{node, cluster.get_pid(node)}] = std::async(
       std::launch::async,
-      [timeout, port = cluster.get_layout().nodes.at(node).get_port(PortRole::admin),
+      [timeout, url = cluster.get_layout().nodes.at(node).get_admin_url(),
        label = cluster.get_topology().format_node(node),
        metrics_path = cluster.get_node_directory(node) / "metrics.txt"]() -> Result<std::string> {
-        Result<std::string> reply = fetch_admin_page(port, "/v1/stream-statistics", timeout);
+        Result<std::string> reply =
+            send_http_request(url + "/v1/stream-statistics", {.timeout = timeout});
         if (!reply) {
           return make_error("the figures of relay {} are missing: {}", label,
                             reply.error().message);
         }
-        if (const Result<std::string> metrics = fetch_admin_page(port, "/metrics", timeout)) {
+        if (const Result<std::string> metrics =
+                send_http_request(url + "/metrics", {.timeout = timeout})) {
           write_file_atomically(metrics_path, *metrics);
         }
         return reply;
@@ -25,9 +27,7 @@ void RelayStatisticsCollector::request_statistics(const Cluster& cluster, NodeId
 }
 
 void RelayStatisticsCollector::add_to_measurements(RunMeasurements& measurements) {
-  // The sum of a stream's peaks over a site's nodes is an upper bound of the site's peak.
-  std::map<std::pair<SiteId, std::string>, uint64_t> site_peaks;
-  std::map<std::pair<NodeId, std::string>, uint64_t> node_peaks;
+  std::map<std::pair<NodeId, uint64_t>, uint64_t> node_peaks;
   for (auto& [process, future] : std::exchange(replies_, {})) {
     const Result<std::string> reply = future.get();
     if (!reply) {
@@ -39,13 +39,12 @@ void RelayStatisticsCollector::add_to_measurements(RunMeasurements& measurements
       measurements.stream_count_by_path_changes[std::stoul(changes)] += count.get<uint64_t>();
     }
     for (const auto& [stream, count] : statistics.at("home_directory_messages").items()) {
-      uint64_t& peak = node_peaks[{process.first, stream}];
+      uint64_t& peak = node_peaks[{process.first, std::stoull(stream, nullptr, 16)}];
       peak = std::max(peak, count.get<uint64_t>());
     }
   }
   for (const auto& [key, peak] : node_peaks) {
-    measurements.home_directory_messages = std::max(
-        measurements.home_directory_messages, site_peaks[{key.first.site, key.second}] += peak);
+    measurements.home_load_peaks.push_back({key.first.site, StreamId{key.second}, peak});
   }
 }
 

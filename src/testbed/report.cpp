@@ -172,6 +172,26 @@ Report describe_links(const Scenario& scenario, const RunMeasurements& measureme
   return links;
 }
 
+/// The sum of a stream's peaks over a site's nodes is an upper bound of the site's peak.
+uint64_t compute_max_home_load(const std::vector<HomeLoadPeak>& node_peaks) {
+  std::map<std::pair<SiteId, StreamId>, uint64_t> site_peaks;
+  uint64_t max_count = 0;
+  for (const HomeLoadPeak& peak : node_peaks) {
+    max_count = std::max(max_count, site_peaks[{peak.site, peak.stream}] += peak.entry_count);
+  }
+  return max_count;
+}
+
+SiteSet find_missing_sites(const Scenario& scenario, const RunRecord& record) {
+  SiteSet sites;
+  for (const NodeId node : scenario.list_nodes()) {
+    if (std::ranges::find(record.nodes, node) == record.nodes.end()) {
+      sites.insert(node.site);
+    }
+  }
+  return sites;
+}
+
 void add_relay_figures(const RunMeasurements& measurements, Report& report) {
   std::map<uint32_t, uint64_t> histogram = measurements.stream_count_by_path_changes;
   histogram.erase(0);
@@ -190,7 +210,7 @@ void add_relay_figures(const RunMeasurements& measurements, Report& report) {
   report["rerouted_stream_count"] = total_streams;
   report["path_changes"] = {
       {"mean", divide_counts(total_changes, std::max<uint64_t>(total_streams, 1))}, {"p99", p99}};
-  report["home_directory_messages"] = measurements.home_directory_messages;
+  report["home_directory_messages"] = compute_max_home_load(measurements.home_load_peaks);
   report["relay_cpu_s"] = measurements.relay_cpu_s;
   report["relay_max_rss_mb"] = measurements.relay_max_rss_mb;
   report["relay_crashes"] = measurements.relay_crashes;
@@ -221,7 +241,7 @@ void add_harness_figures(const Scenario& scenario, const RunRecord& record, Repo
   bounds_ms.resize(2);
   report["clock_error_bound_ms"] = bounds_ms[0] + bounds_ms[1];
   report["missing_sites"] = Report::array();
-  for (const SiteId site : scenario.get_all_sites() - record.sites) {
+  for (const SiteId site : find_missing_sites(scenario, record)) {
     report["missing_sites"].push_back(scenario.get_site(site).name);
   }
   report["warnings"] = record.measurements.warnings;
@@ -231,7 +251,7 @@ void add_harness_figures(const Scenario& scenario, const RunRecord& record, Repo
 
 Report create_report(const Scenario& scenario, const RunRecord& record) {
   const Findings findings =
-      check_history(scenario, record.history, scenario.get_all_sites() - record.sites);
+      check_history(scenario, record.history, find_missing_sites(scenario, record));
   Report report{{"format_version", 1},
                 {"scenario", scenario.name},
                 {"seed", scenario.seed},
@@ -264,12 +284,13 @@ Verdict get_verdict(const Report& report) {
                                                                              : Verdict::passed;
 }
 
-void publish_report(const Report& report, const std::filesystem::path& path) {
+Verdict publish_report(const Report& report, const std::filesystem::path& path) {
   fmt::print("{}", format_summary(report));
   if (!path.empty()) {
     write_file_atomically(path,
                           report.dump(2, ' ', false, Report::error_handler_t::replace) + "\n");
   }
+  return get_verdict(report);
 }
 
 }  // namespace zephyr

@@ -9,8 +9,8 @@ namespace zephyr {
 
 using Report = nlohmann::ordered_json;
 
-/// Checks `record.history` and reports it together with `record.measurements`. Sites outside
-/// `record.sites` count as lost machines.
+/// Checks `record.history` and reports it together with `record.measurements`. A site with a node
+/// outside `record.nodes` counts as missing.
 Report create_report(const Scenario& scenario, const RunRecord& record);
 
 /// A page of text for a terminal.
@@ -27,7 +27,7 @@ enum class Verdict : uint8_t {
 /// The value is the exit code of `run` and `check`; other errors exit with 1.
 Verdict get_verdict(const Report& report);
 
-/// Prints the summary, and writes the report to `path` unless that is empty.
-void publish_report(const Report& report, const std::filesystem::path& path);
+/// Prints the summary, writes the report to `path` unless that is empty, and returns its verdict.
+Verdict publish_report(const Report& report, const std::filesystem::path& path);
 
 }  // namespace zephyr

@@ -2,7 +2,11 @@
 
 #include <poll.h>
 
+#include <bit>
+
 #include "base/byte_codec.h"
+#include "testbed/child_process.h"
+#include "testbed/cluster_layout.h"
 #include "testbed/wildcard_address.h"
 
 namespace zephyr {
@@ -10,6 +14,12 @@ namespace {
 
 constexpr uint8_t protocol_version = 1;
 constexpr Duration query_interval = 50ms;
+/// The start time is fixed this long before the start, which leaves time to plan the workload.
+constexpr Duration decision_lead_time = 3s;
+
+SocketAddress resolve_address(const std::string& host, uint16_t port) {
+  return get_value_or_throw(SocketAddress::resolve(fmt::format("{}:{}", host, port)));
+}
 
 /// A reply is its query with `run_time` filled in, and has the same size.
 struct TimeMessage {
@@ -71,36 +81,71 @@ Duration RunClockEstimator::compute_error_bound(TimePoint start_time) const {
   return bound;
 }
 
-RunClockServer::RunClockServer(const SocketAddress& address, uint64_t run_id, TimePoint start_time)
-    : socket_(address), thread_([this, run_id, start_time](const std::stop_token& stop) {
-        const Clock clock;
-        while (!stop.stop_requested()) {
-          receive_messages(socket_, run_id, [&](TimeMessage message, const SocketAddress& source) {
-            message.run_time = clock.get_time() - start_time;
-            send_message(socket_, source, run_id, message);
-          });
-        }
-      }) {}
+RunClock::RunClock(const std::string& server_host, uint16_t port, bool is_server,
+                   double start_time_s)
+    : run_id_(std::bit_cast<uint64_t>(start_time_s)),
+      planned_start_time_(clock_.get_time() + from_seconds(start_time_s) -
+                          std::chrono::floor<Duration>(clock_.get_wall_time().time_since_epoch())),
+      server_(resolve_address(server_host, port)),
+      socket_(is_server ? resolve_address(get_listen_host(server_host), port)
+                        : get_wildcard_address(server_)) {
+  if (const Duration delay = planned_start_time_ - clock_.get_time(); delay < decision_lead_time) {
+    throw_error("--start-time {} is {:.1f} s from now; allow time for every machine to start",
+                start_time_s, to_seconds(delay));
+  }
+  if (is_server) {
+    estimator_.add_sample(planned_start_time_, 0s, planned_start_time_);
+  }
+  thread_ = std::jthread([this, is_server](const std::stop_token& stop) {
+    is_server ? answer_queries(stop) : send_queries(stop);
+  });
+}
 
-RunClockClient::RunClockClient(const SocketAddress& server, uint64_t run_id)
-    : socket_(get_wildcard_address(server)),
-      thread_([this, server, run_id](const std::stop_token& stop) {
-        const Clock clock;
-        for (TimePoint query_time = clock.get_time(); !stop.stop_requested();) {
-          if (clock.get_time() >= query_time) {
-            query_time = clock.get_time() + query_interval;
-            send_message(socket_, server, run_id, {clock.get_time()});
-          }
-          receive_messages(socket_, run_id, [&](const TimeMessage& message, const SocketAddress&) {
-            const std::lock_guard lock(mutex_);
-            estimator_.add_sample(message.send_time, message.run_time, clock.get_time());
-          });
-        }
-      }) {}
+TimePoint RunClock::wait_for_start_time() const {
+  while (clock_.get_time() < find_start_time().value_or(planned_start_time_) - decision_lead_time) {
+    if (is_shutdown_requested()) {
+      throw_error("interrupted before --start-time");
+    }
+    std::this_thread::sleep_for(query_interval);
+  }
+  const std::optional<TimePoint> start_time = find_start_time();
+  if (!start_time) {
+    throw_error("the first host, {}, answered no time query; start it with the same --start-time",
+                server_.to_string());
+  }
+  return *start_time;
+}
 
-RunClockEstimator RunClockClient::get_estimator() const {
+Duration RunClock::compute_error_bound(TimePoint start_time) const {
   const std::lock_guard lock(mutex_);
-  return estimator_;
+  return estimator_.compute_error_bound(start_time);
+}
+
+std::optional<TimePoint> RunClock::find_start_time() const {
+  const std::lock_guard lock(mutex_);
+  return estimator_.find_start_time();
+}
+
+void RunClock::answer_queries(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    receive_messages(socket_, run_id_, [&](TimeMessage message, const SocketAddress& source) {
+      message.run_time = clock_.get_time() - planned_start_time_;
+      send_message(socket_, source, run_id_, message);
+    });
+  }
+}
+
+void RunClock::send_queries(const std::stop_token& stop) {
+  for (TimePoint query_time = clock_.get_time(); !stop.stop_requested();) {
+    if (clock_.get_time() >= query_time) {
+      query_time = clock_.get_time() + query_interval;
+      send_message(socket_, server_, run_id_, {clock_.get_time()});
+    }
+    receive_messages(socket_, run_id_, [&](const TimeMessage& message, const SocketAddress&) {
+      const std::lock_guard lock(mutex_);
+      estimator_.add_sample(message.send_time, message.run_time, clock_.get_time());
+    });
+  }
 }
 
 }  // namespace zephyr

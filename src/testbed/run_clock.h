@@ -37,27 +37,35 @@ class RunClockEstimator {
   std::map<int64_t, Sample> best_samples_;
 };
 
-class RunClockServer {
+/// This machine's view of run time 0. The first machine defines it and answers queries; every other
+/// machine queries it throughout the run.
+class RunClock {
  public:
-  /// `run_id` is equal on all machines of a run; queries with another one are ignored.
-  RunClockServer(const SocketAddress& address, uint64_t run_id, TimePoint start_time);
+  /// `start_time_s` is in Unix time. It also identifies the run: queries of other runs are ignored.
+  RunClock(const std::string& server_host, uint16_t port, bool is_server, double start_time_s);
+
+  /// By the local wall clock, which may be wrong.
+  [[nodiscard]] TimePoint get_planned_start_time() const { return planned_start_time_; }
+
+  /// Collects samples until shortly before the start. Throws if the server has not answered by
+  /// then.
+  [[nodiscard]] TimePoint wait_for_start_time() const;
+
+  /// See `RunClockEstimator::compute_error_bound`; 0 on the server.
+  [[nodiscard]] Duration compute_error_bound(TimePoint start_time) const;
 
  private:
+  void answer_queries(const std::stop_token& stop);
+  void send_queries(const std::stop_token& stop);
+  [[nodiscard]] std::optional<TimePoint> find_start_time() const;
+
+  Clock clock_;
+  uint64_t run_id_;
+  TimePoint planned_start_time_;
+  SocketAddress server_;
   UdpSocket socket_;
-  std::jthread thread_;
-};
-
-/// Queries the server throughout its lifetime.
-class RunClockClient {
- public:
-  RunClockClient(const SocketAddress& server, uint64_t run_id);
-
-  [[nodiscard]] RunClockEstimator get_estimator() const;
-
- private:
   mutable std::mutex mutex_;
   RunClockEstimator estimator_;
-  UdpSocket socket_;
   std::jthread thread_;
 };
 

@@ -55,13 +55,16 @@ void visit_fields(auto& visit, LinkCounters& value) {
 void visit_fields(auto& visit, EmulatorStatistics& value) {
   visit(value.directions, value.lagging_packet_count, value.max_lag_ms, value.overflow_drop_count);
 }
+void visit_fields(auto& visit, HomeLoadPeak& value) {
+  visit(value.site, value.stream, value.entry_count);
+}
 void visit_fields(auto& visit, RunMeasurements& value) {
   visit(value.emulator, value.link_bytes_by_second, value.stream_count_by_path_changes,
-        value.home_directory_messages, value.relay_cpu_s, value.relay_max_rss_mb,
-        value.relay_settings, value.relay_crashes, value.warnings, value.clock_error_bounds_ms);
+        value.home_load_peaks, value.relay_cpu_s, value.relay_max_rss_mb, value.relay_settings,
+        value.relay_crashes, value.warnings, value.clock_error_bounds_ms);
 }
 void visit_fields(auto& visit, RunRecord& value) {
-  visit(value.scenario_name, value.scenario_text, value.seed, value.start_time_s, value.sites,
+  visit(value.scenario_name, value.scenario_text, value.seed, value.start_time_s, value.nodes,
         value.history, value.measurements);
 }
 
@@ -92,7 +95,6 @@ class RecordWriter {
   void write_value(Duration& value) { writer_.write_signed_varint(value.count()); }
   void write_value(Bytes& value) { writer_.write_length_prefixed(value); }
   void write_value(std::string& value) { writer_.write_length_prefixed(to_byte_span(value)); }
-  void write_value(SiteSet& value) { writer_.write_length_prefixed(value.encode()); }
   void write_value(std::optional<Duration>& value) {
     writer_.write_varint(value.has_value());
     if (value) {
@@ -139,7 +141,6 @@ class RecordReader {
   void read_value(Duration& value) { value = Duration(reader_.read_signed_varint()); }
   void read_value(Bytes& value) { value = to_bytes(reader_.read_length_prefixed()); }
   void read_value(std::string& value) { value = to_string_view(reader_.read_length_prefixed()); }
-  void read_value(SiteSet& value) { value = SiteSet::decode(reader_.read_length_prefixed()); }
   void read_value(std::optional<Duration>& value) {
     if (reader_.read_varint() != 0) {
       read_value(value.emplace());
@@ -175,18 +176,17 @@ void merge_measurements(RunMeasurements& merged, RunMeasurements& other) {
   emulator.lagging_packet_count += other.emulator.lagging_packet_count;
   emulator.overflow_drop_count += other.emulator.overflow_drop_count;
   emulator.max_lag_ms = std::max(emulator.max_lag_ms, other.emulator.max_lag_ms);
-  // Only the machine of a direction's source site sees its packets.
   merged.link_bytes_by_second.resize(emulator.directions.size());
   for (size_t index = 0; index < other.link_bytes_by_second.size(); ++index) {
-    if (other.emulator.directions.at(index).packet_count > 0) {
-      merged.link_bytes_by_second[index] = std::move(other.link_bytes_by_second[index]);
-    }
+    std::vector<uint64_t>& sums = merged.link_bytes_by_second.at(index);
+    const std::vector<uint64_t>& addends = other.link_bytes_by_second[index];
+    sums.resize(std::max(sums.size(), addends.size()));
+    std::transform(addends.begin(), addends.end(), sums.begin(), sums.begin(), std::plus());
   }
   for (const auto& [change_count, stream_count] : other.stream_count_by_path_changes) {
     merged.stream_count_by_path_changes[change_count] += stream_count;
   }
-  merged.home_directory_messages =
-      std::max(merged.home_directory_messages, other.home_directory_messages);
+  append_elements(merged.home_load_peaks, other.home_load_peaks);
   merged.relay_cpu_s += other.relay_cpu_s;
   merged.relay_max_rss_mb = std::max(merged.relay_max_rss_mb, other.relay_max_rss_mb);
   append_elements(merged.relay_crashes, other.relay_crashes);
@@ -228,10 +228,10 @@ Result<void> merge_run_record(RunRecord& merged, RunRecord other) {
       other.start_time_s != merged.start_time_s) {
     return make_error("it is from a run with another scenario, seed or start time");
   }
-  if (!(merged.sites & other.sites).empty()) {
-    return make_error("an earlier file covers the same sites");
+  if (std::ranges::find_first_of(merged.nodes, other.nodes) != merged.nodes.end()) {
+    return make_error("an earlier file covers the same nodes");
   }
-  merged.sites |= other.sites;
+  append_elements(merged.nodes, other.nodes);
   History& history = merged.history;
   append_elements(history.sessions, other.history.sessions);
   append_elements(history.viewers, other.history.viewers);

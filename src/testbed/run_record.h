@@ -7,6 +7,13 @@
 
 namespace zephyr {
 
+/// The most directory entries for `stream` that one node of `site` received in any 2 s.
+struct HomeLoadPeak {
+  SiteId site{};
+  StreamId stream{};
+  uint64_t entry_count = 0;
+};
+
 /// What the testbed measures besides the clients' histories. No promise depends on it.
 struct RunMeasurements {
   /// `directions` is empty in a run without the emulator.
@@ -15,13 +22,13 @@ struct RunMeasurements {
   std::vector<std::vector<uint64_t>> link_bytes_by_second;
   /// From the relays: how many streams had each number of path changes.
   std::map<uint32_t, uint64_t> stream_count_by_path_changes;
-  uint64_t home_directory_messages = 0;
+  std::vector<HomeLoadPeak> home_load_peaks;
   double relay_cpu_s = 0;
   double relay_max_rss_mb = 0;
   std::vector<std::string> relay_settings;
   std::vector<std::string> relay_crashes;
   std::vector<std::string> warnings;
-  /// For each machine but the first: how far its run clock can be from the first machine's.
+  /// For each machine: how far its run clock can be from the first machine's.
   std::vector<double> clock_error_bounds_ms;
 };
 
@@ -32,8 +39,8 @@ struct RunRecord {
   uint64_t seed = 0;
   /// Unix time; it tells runs of one scenario apart.
   double start_time_s = 0;
-  /// The sites whose relays and clients the record covers.
-  SiteSet sites;
+  /// The nodes whose relays and clients the record covers.
+  std::vector<NodeId> nodes;
   History history;
   RunMeasurements measurements;
 };
@@ -43,7 +50,7 @@ void write_run_record(const std::filesystem::path& path, RunRecord& record);
 RunRecord read_run_record(const std::filesystem::path& path);
 
 /// Adds another machine's record of the same run to `merged`. Fails if the runs differ or the
-/// records share a site.
+/// records share a node.
 Result<void> merge_run_record(RunRecord& merged, RunRecord other);
 
 }  // namespace zephyr

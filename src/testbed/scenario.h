@@ -128,6 +128,12 @@ struct ScenarioEvent {
   Duration spread{};
   OldSession old_session = OldSession::closed;
 
+  [[nodiscard]] bool is_kill_event() const {
+    return type == EventType::kill_site || type == EventType::kill_node;
+  }
+  [[nodiscard]] bool is_restart_event() const {
+    return type == EventType::restart_site || type == EventType::restart_node;
+  }
   [[nodiscard]] bool is_workload_event() const { return type >= EventType::switch_publisher; }
 };
 

@@ -30,7 +30,7 @@ struct LoadProgress {
   uint64_t acknowledged_segment_count = 0;
 };
 
-/// Runs the publishers, viewers and workload events of `layout.local_sites` with the client
+/// Runs the publishers, viewers and workload events of `layout.local_nodes` with the client
 /// library, on threads of its own. The workload is a function of the scenario and its seed, so the
 /// machines of a run agree on it without communication.
 class LoadGenerator {

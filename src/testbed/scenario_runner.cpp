@@ -1,0 +1,196 @@
+#include "testbed/scenario_runner.h"
+
+#include <thread>
+
+#include "testbed/load/load_generator.h"
+#include "testbed/relay_statistics.h"
+#include "testbed/run_clock.h"
+
+namespace zephyr {
+namespace {
+
+constexpr Duration poll_interval = 2ms;
+constexpr Duration progress_interval = 5s;
+/// After the relays are healthy: the links take their first measurements, and the load generator
+/// plans its workload.
+constexpr Duration warm_up_time = 1s;
+/// A relay is asked for its figures this long before it is killed and before the streams end.
+constexpr Duration statistics_lead_time = 300ms;
+/// The checker assumes the scheduled times, so an event applied later than this distorts the run.
+constexpr Duration max_event_lag = 100ms;
+
+std::set<NodeId> list_stale_disk_nodes(const Scenario& scenario) {
+  std::set<NodeId> nodes;
+  for (const ScenarioEvent& event : scenario.events) {
+    if (event.disk == DiskState::stale) {
+      nodes.insert(event.nodes.begin(), event.nodes.end());
+    }
+  }
+  return nodes;
+}
+
+/// Drives a started cluster and its clients from run time 0 until the clients have finished.
+class ScenarioRunner {
+ public:
+  ScenarioRunner(const Scenario& scenario, Cluster& cluster, LoadOptions load_options)
+      : scenario_(scenario),
+        cluster_(cluster),
+        start_time_(load_options.start_time),
+        load_(scenario, cluster.get_layout(), std::move(load_options)) {
+    schedule_actions();
+  }
+
+  RunRecord run_to_completion() {
+    while (!actions_.empty() || !load_.is_finished()) {
+      if (is_shutdown_requested()) {
+        throw_error("the run was interrupted at {:.1f} s", to_seconds(get_run_time()));
+      }
+      while (!actions_.empty() && actions_.begin()->first <= get_run_time()) {
+        actions_.extract(actions_.begin()).mapped()();
+      }
+      cluster_.update_nodes();
+      std::this_thread::sleep_for(poll_interval);
+    }
+    return collect_record();
+  }
+
+ private:
+  [[nodiscard]] Duration get_run_time() const { return clock_.get_time() - start_time_; }
+
+  void schedule_actions() {
+    for (const ScenarioEvent& event : scenario_.events) {
+      if (event.is_kill_event() || event.is_restart_event()) {
+        actions_.emplace(event.time - statistics_lead_time,
+                         [this, &event] { request_statistics(event.nodes); });
+      }
+      actions_.emplace(event.time, [this, &event] { apply_event(event); });
+    }
+    actions_.emplace(scenario_.duration - statistics_lead_time,
+                     [this] { request_statistics(scenario_.list_nodes()); });
+    for (Duration time = progress_interval; time <= scenario_.duration; time += progress_interval) {
+      actions_.emplace(time, [this, time] { print_progress(time); });
+    }
+    if (cluster_.get_emulator() != nullptr) {
+      for (Duration time = 0s; time <= scenario_.duration; time += 1s) {
+        actions_.emplace(time, [this] { sample_links(); });
+      }
+    }
+  }
+
+  void apply_event(const ScenarioEvent& event) {
+    if (const Duration lag = get_run_time() - event.time; lag > max_event_lag) {
+      late_events_.push_back(
+          fmt::format("{} was applied {:.0f} ms late", event.description, to_milliseconds(lag)));
+    }
+    cluster_.apply_event(event);
+    fmt::print(stderr, "{:6.1f} s  {}\n", to_seconds(event.time), event.description);
+  }
+
+  void request_statistics(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : cluster_.list_running_nodes()) {
+      if (std::ranges::find(nodes, node) != nodes.end()) {
+        relay_statistics_.request_statistics(cluster_, node);
+      }
+    }
+  }
+
+  void sample_links() {
+    const std::vector<LinkCounters> previous = std::move(measurements_.emulator.directions);
+    measurements_.emulator = cluster_.get_emulator()->fetch_statistics();
+    measurements_.link_bytes_by_second.resize(previous.size());
+    for (size_t index = 0; index < previous.size(); ++index) {
+      measurements_.link_bytes_by_second[index].push_back(
+          measurements_.emulator.directions[index].ip_bytes - previous[index].ip_bytes);
+    }
+  }
+
+  void print_progress(Duration time) {
+    const LoadProgress progress = load_.get_progress();
+    const auto new_bytes = static_cast<double>(progress.received_bytes - last_received_bytes_);
+    last_received_bytes_ = progress.received_bytes;
+    fmt::print(stderr,
+               "{:6.1f} s  {} publishers, {} subscriptions, {:.3f} Gbit/s; frames: {} received, {} "
+               "in gaps; {} segments acknowledged\n",
+               to_seconds(time), progress.publisher_count, progress.subscription_count,
+               new_bytes * 8 / 1e9 / to_seconds(progress_interval), progress.received_frame_count,
+               progress.gap_frame_count, progress.acknowledged_segment_count);
+  }
+
+  RunRecord collect_record() {
+    const std::set<NodeId>& nodes = cluster_.get_layout().local_nodes;
+    History history = load_.take_history();
+    std::ranges::move(late_events_, std::back_inserter(history.saturation_reasons));
+    if (cluster_.get_emulator() != nullptr) {
+      measurements_.emulator = cluster_.get_emulator()->fetch_statistics();
+    }
+    relay_statistics_.add_to_measurements(measurements_);
+    const ProcessUsage usage = cluster_.kill_relays();
+    measurements_.relay_cpu_s = usage.cpu_s;
+    measurements_.relay_max_rss_mb = usage.max_rss_mb;
+    measurements_.relay_crashes = cluster_.get_crashes();
+    return {.scenario_name = scenario_.name,
+            .scenario_text = scenario_.source_text,
+            .seed = scenario_.seed,
+            .nodes = {nodes.begin(), nodes.end()},
+            .history = std::move(history),
+            .measurements = std::move(measurements_)};
+  }
+
+  const Scenario& scenario_;
+  Cluster& cluster_;
+  Clock clock_;
+  TimePoint start_time_;
+  LoadGenerator load_;
+  /// By run time; equal times keep their insertion order.
+  std::multimap<Duration, std::function<void()>> actions_;
+  RelayStatisticsCollector relay_statistics_;
+  RunMeasurements measurements_;
+  std::vector<std::string> late_events_;
+  uint64_t last_received_bytes_ = 0;
+};
+
+RunRecord run_workload(const Scenario& scenario, Cluster& cluster, const RunOptions& options,
+                       TimePoint start_time) {
+  cluster.write_description();
+  fmt::print(stderr, "running {} s of workload on {} local relays\n", to_seconds(scenario.duration),
+             cluster.get_layout().local_nodes.size());
+  RunRecord record = ScenarioRunner(scenario, cluster,
+                                    {.token_key = read_token_key(options.cluster.state_directory),
+                                     .start_time = start_time,
+                                     .thread_count = options.load_thread_count})
+                         .run_to_completion();
+  record.measurements.relay_settings = options.cluster.relay_settings;
+  return record;
+}
+
+RunRecord run_on_one_host(const Scenario& scenario, const RunOptions& options) {
+  const Clock clock;
+  Cluster cluster(scenario, options.cluster);
+  cluster.wait_until_ready(clock.get_time() + Cluster::start_timeout);
+  return run_workload(scenario, cluster, options, clock.get_time() + warm_up_time);
+}
+
+RunRecord run_host_share(const Scenario& scenario, const RunOptions& options) {
+  const HostOptions& hosts = options.cluster.hosts;
+  RunClock run_clock(parse_host_list(hosts.entries, scenario).front().address, hosts.base_port,
+                     hosts.local_index == 0, options.start_time_s);
+  Cluster cluster(scenario, options.cluster);
+  cluster.wait_until_ready(run_clock.get_planned_start_time() - warm_up_time);
+  const TimePoint start_time = run_clock.wait_for_start_time();
+
+  RunRecord record = run_workload(scenario, cluster, options, start_time);
+  record.start_time_s = options.start_time_s;
+  record.measurements.clock_error_bounds_ms = {
+      to_milliseconds(run_clock.compute_error_bound(start_time))};
+  return record;
+}
+
+}  // namespace
+
+RunRecord run_scenario(const Scenario& scenario, RunOptions options) {
+  options.cluster.snapshot_nodes = list_stale_disk_nodes(scenario);
+  return options.cluster.hosts.entries.empty() ? run_on_one_host(scenario, options)
+                                               : run_host_share(scenario, options);
+}
+
+}  // namespace zephyr
