@@ -7,7 +7,7 @@ ReplayReader::ReplayReader(Client& client, StreamName name, EdgeList edges,
     : client_(client),
       name_(std::move(name)),
       listener_(listener),
-      config_(config),
+      config_(std::move(config)),
       selector_(client, std::move(edges), std::bind_front(&ReplayReader::send_request, this)),
       request_timer_(client, [this](TimePoint now) {
         handle_edge_failure(
@@ -24,9 +24,11 @@ void ReplayReader::send_request(const std::string& address, TimePoint now) {
   proto::native::ClientMessage message;
   if (segments_) {
     message.mutable_fetch_segment()->set_stream(name_.get_text());
+    message.mutable_fetch_segment()->set_token(config_.token);
     to_proto((*segments_)[next_index_].id, message.mutable_fetch_segment()->mutable_key());
   } else {
     message.mutable_list_segments()->set_stream(name_.get_text());
+    message.mutable_list_segments()->set_token(config_.token);
   }
   channel_->send_control(message);
 }

@@ -6,6 +6,8 @@
 namespace zephyr {
 
 struct ReplayConfig {
+  /// A play token; needed only if the deployment requires viewer tokens.
+  std::string token;
   /// For one request at one edge.
   Duration request_timeout = 15s;
   /// A listing or a segment is given up once its attempts have failed for this long.

@@ -14,7 +14,7 @@ Viewer::Viewer(Client& client, StreamName name, EdgeList edges, ViewerListener& 
     : client_(client),
       name_(std::move(name)),
       listener_(listener),
-      config_(config),
+      config_(std::move(config)),
       selector_(client, std::move(edges), std::bind_front(&Viewer::subscribe_at_edge, this)) {}
 
 void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
@@ -23,6 +23,7 @@ void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
   proto::native::ClientMessage message;
   proto::native::Subscribe& subscribe = *message.mutable_subscribe();
   subscribe.set_stream(name_.get_text());
+  subscribe.set_token(config_.token);
   subscribe.set_prefers_low_delay(config_.prefers_low_delay);
   if (position_) {
     to_proto(position_->epoch, subscribe.mutable_resume_epoch());

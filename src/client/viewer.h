@@ -6,6 +6,8 @@
 namespace zephyr {
 
 struct ViewerConfig {
+  /// A play token; needed only if the deployment requires viewer tokens.
+  std::string token;
   /// An older frame becomes a gap. The difference from `frame_deadline` covers the error of the
   /// clock translation between relays.
   Duration max_frame_age = frame_deadline - 10ms;

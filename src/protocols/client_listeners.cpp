@@ -3,6 +3,7 @@
 #include "protocols/hls_routes.h"
 #include "protocols/http_connection.h"
 #include "protocols/http_flv.h"
+#include "protocols/native_connection.h"
 #include "protocols/rtmp_connection.h"
 
 namespace zephyr {
@@ -17,6 +18,7 @@ ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListene
   add_hls_routes(router);
   const auto shared_router = std::make_shared<const HttpRouter>(std::move(router));
   return {
+      .native = add_listener("native", config.native_address, create_native_handler),
       .rtmp = add_listener("rtmp", config.rtmp_address, create_rtmp_handler),
       .http = add_listener("http", config.http_address, [shared_router](Connection& connection) {
         return create_http_handler(connection, shared_router);

@@ -282,9 +282,20 @@ std::expected<StreamName, PublisherClosed> NativeSession::validate_opening(
   return std::move(*name);
 }
 
+std::expected<StreamName, PublisherClosed> NativeSession::validate_playback(ChannelId channel,
+                                                                            const auto& request) {
+  auto name = validate_opening(channel, request.stream());
+  if (name) {
+    if (const Result<void> result = worker_.authorize_viewer(*name, request.token()); !result) {
+      return make_refusal(CloseReason::rejected, result.error().message);
+    }
+  }
+  return name;
+}
+
 std::expected<void, PublisherClosed> NativeSession::open_viewer(
     ChannelId channel, const proto::native::Subscribe& request) {
-  const auto name = validate_opening(channel, request.stream());
+  const auto name = validate_playback(channel, request);
   if (!name) {
     return std::unexpected(name.error());
   }
@@ -323,8 +334,8 @@ std::expected<Publication*, PublisherClosed> NativeSession::acquire_publication(
 std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId channel,
                                                                   const ClientMessage& message) {
   const bool is_fetch = message.has_fetch_segment();
-  const auto name = validate_opening(
-      channel, is_fetch ? message.fetch_segment().stream() : message.list_segments().stream());
+  const auto name = is_fetch ? validate_playback(channel, message.fetch_segment())
+                             : validate_playback(channel, message.list_segments());
   if (!name) {
     return std::unexpected(name.error());
   }

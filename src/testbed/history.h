@@ -120,6 +120,8 @@ class ViewerLog {
 struct TimeRange {
   Duration begin{};
   Duration end{};
+
+  auto operator<=>(const TimeRange&) const = default;
 };
 
 /// One subscription. A viewer that changes streams, or watches a battle, has several.

@@ -1,0 +1,90 @@
+#include <absl/cleanup/cleanup.h>
+
+#include "base/descriptor_limit.h"
+#include "base/digest.h"
+#include "cli/cluster_options.h"
+#include "cli/command_registry.h"
+#include "testbed/report.h"
+#include "testbed/scenario_runner.h"
+
+namespace zephyr {
+namespace {
+
+struct RunCommandOptions {
+  std::filesystem::path scenario_path;
+  std::filesystem::path report_path;
+  std::filesystem::path history_path;
+  std::optional<uint64_t> seed;
+  RunOptions run;
+};
+
+/// Finds a mistyped output path before the run instead of after it.
+void check_parent_directory(const std::filesystem::path& path) {
+  if (path.has_parent_path() && !std::filesystem::is_directory(path.parent_path())) {
+    throw_error("cannot write {}: its directory does not exist", path.string());
+  }
+}
+
+RunRecord record_run(const Scenario& scenario, RunOptions options) {
+  std::filesystem::path temporary_directory;
+  if (options.cluster.state_directory.empty()) {
+    temporary_directory = std::filesystem::temp_directory_path() /
+                          fmt::format("zephyr-run-{:016x}", generate_random_uint64());
+    options.cluster.state_directory = temporary_directory;
+  }
+  const absl::Cleanup remove_temporary_directory = [&] {
+    std::error_code ignored_error;
+    std::filesystem::remove_all(temporary_directory, ignored_error);
+  };
+  return run_scenario(scenario, std::move(options));
+}
+
+void execute_run_command(const RunCommandOptions& options) {
+  Scenario scenario = load_scenario(options.scenario_path);
+  scenario.seed = options.seed.value_or(scenario.seed);
+  check_parent_directory(options.report_path);
+  check_parent_directory(options.history_path);
+  install_shutdown_handlers();
+  raise_descriptor_limit();
+
+  RunRecord record = record_run(scenario, options.run);
+  if (!options.history_path.empty()) {
+    write_run_record(options.history_path, record);
+  }
+  if (!options.run.cluster.hosts.entries.empty()) {
+    fmt::print("wrote {}; pass every machine's history to `zephyr check`\n",
+               options.history_path.string());
+    return;
+  }
+  const Verdict verdict = publish_report(create_report(scenario, record), options.report_path);
+  if (verdict != Verdict::passed) {
+    throw CLI::RuntimeError(std::to_underlying(verdict));
+  }
+}
+
+void define_run_command(CLI::App& command) {
+  command.description("Run a scenario's workload and events, and check every promise");
+  const auto options = std::make_shared<RunCommandOptions>();
+  command.add_option("scenario", options->scenario_path, "Scenario file")->required();
+  CLI::Option* report =
+      command.add_option("--report", options->report_path, "JSON report to write");
+  CLI::Option* history = command.add_option("--history", options->history_path,
+                                            "History file to write, for `zephyr check`");
+  command.add_option("--seed", options->seed, "Replaces the scenario's seed");
+  command.add_option(
+      "--state-dir", options->run.cluster.state_directory,
+      "Keep the relays' logs, metrics and data here; default: a temporary directory");
+  command.add_option("--load-threads", options->run.load_thread_count,
+                     "Threads of the load generator; default: derived from the workload");
+  CLI::Option* hosts = add_cluster_options(command, options->run.cluster);
+  CLI::Option* start_time = command.add_option("--start-time", options->run.start_time_s,
+                                               "Unix time at which the workload starts");
+  hosts->needs(history, start_time)->excludes(report);
+  start_time->needs(hosts);
+  command.callback([options] { execute_run_command(*options); });
+}
+
+const CommandRegistration registration("run", define_run_command);
+
+}  // namespace
+}  // namespace zephyr

@@ -1,0 +1,33 @@
+#include "testbed/load/load_context.h"
+
+namespace zephyr {
+namespace {
+
+/// Covers the wait for the start time and `skew_clock` events.
+constexpr Duration token_lifetime_margin = 24h;
+
+}  // namespace
+
+LoadContext::LoadContext(const Scenario& run_scenario, const ClusterLayout& layout,
+                         LoadOptions load_options)
+    : scenario(run_scenario), options(std::move(load_options)), workload(run_scenario) {
+  for (const auto& [node, address] : layout.nodes) {
+    nodes_.emplace(address.get_address(PortRole::native), node);
+    std::vector<std::string> addresses;
+    for (const NodeId edge : workload.rank_edges(node)) {
+      addresses.push_back(layout.nodes.at(edge).get_address(PortRole::native));
+    }
+    edge_lists_.emplace(node, make_edge_list(std::move(addresses)));
+  }
+}
+
+StreamName LoadContext::make_stream_name(StreamIndex stream) const {
+  return get_value_or_throw(StreamName::parse(workload.format_stream_name(stream)));
+}
+
+std::string LoadContext::make_token(TokenScope scope, const StreamName& name) const {
+  return create_token(options.token_key, scope, name,
+                      WallTime::clock::now() + scenario.duration + token_lifetime_margin);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/publish_token.h"
+#include "client/client.h"
+#include "testbed/load/load_generator.h"
+#include "testbed/load/workload.h"
+
+namespace zephyr {
+
+/// The immutable data that the threads of a load generator share.
+class LoadContext {
+ public:
+  LoadContext(const Scenario& run_scenario, const ClusterLayout& layout, LoadOptions load_options);
+
+  [[nodiscard]] StreamName make_stream_name(StreamIndex stream) const;
+  [[nodiscard]] std::string make_token(TokenScope scope, const StreamName& name) const;
+
+  /// The addresses of `Workload::rank_edges`.
+  [[nodiscard]] const EdgeList& get_edge_list(NodeId first_edge) const {
+    return edge_lists_.at(first_edge);
+  }
+  [[nodiscard]] NodeId get_node(const std::string& address) const { return nodes_.at(address); }
+  [[nodiscard]] Duration to_run_time(TimePoint time) const { return time - options.start_time; }
+
+  const Scenario& scenario;
+  const LoadOptions options;
+  const Workload workload;
+
+ private:
+  absl::flat_hash_map<NodeId, EdgeList> edge_lists_;
+  absl::flat_hash_map<std::string, NodeId> nodes_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,187 @@
+#include "testbed/load/load_generator.h"
+
+#include "testbed/load/load_publisher.h"
+#include "testbed/load/load_replay.h"
+#include "testbed/load/load_viewer.h"
+
+namespace zephyr {
+namespace {
+
+constexpr Duration max_finish_delay = 60s;
+constexpr size_t max_media_channels_per_connection = 64;
+constexpr size_t max_replays_per_connection = 8;
+
+/// About a third of what one thread can receive and verify.
+constexpr double frames_per_second_per_thread = 100'000;
+constexpr double kbps_per_thread = 3'000'000;
+
+/// Beyond these the load generator, and not the cluster, may have caused a missed deadline.
+constexpr Duration max_task_delay = 100ms;
+constexpr Duration max_busy_period = 250ms;
+
+size_t compute_thread_count(const LoadContext& context, const std::vector<StreamIndex>& streams) {
+  double thread_count = 0;
+  for (const StreamIndex stream : streams) {
+    thread_count += context.scenario.get_stream_group(stream).fps / frames_per_second_per_thread +
+                    context.workload.get_publishers()[stream].bitrate_kbps / kbps_per_thread;
+  }
+  return std::clamp<size_t>(static_cast<size_t>(std::ceil(thread_count)), 1,
+                            std::max(1U, std::thread::hardware_concurrency() / 2));
+}
+
+/// A thread of publishers and viewers. They use separate connections, as separate devices would.
+class MediaThread {
+ public:
+  explicit MediaThread(const LoadContext& context)
+      : thread(context),
+        publisher_pool_(thread.add_connection_pool(max_media_channels_per_connection)),
+        viewer_pool_(thread.add_connection_pool(max_media_channels_per_connection)) {}
+
+  void add_publisher(const PublisherPlan& plan) {
+    thread.add_client(std::make_unique<LoadPublisher>(thread, publisher_pool_, plan));
+  }
+
+  void add_viewer(ViewerPlan plan) {
+    Client& pool = plan.read_pauses.empty() ? viewer_pool_ : acquire_paused_pool(plan.read_pauses);
+    thread.add_client(std::make_unique<LoadViewer>(thread, pool, std::move(plan)));
+  }
+
+  LoadThread thread;
+
+ private:
+  /// Viewers with equal pauses share a pool, in which each has its own socket.
+  Client& acquire_paused_pool(const std::vector<TimeRange>& pauses) {
+    Client*& pool = paused_pools_[pauses];
+    if (pool == nullptr) {
+      pool = &thread.add_connection_pool(1);
+      for (const TimeRange& pause : pauses) {
+        thread.schedule_task(pause.begin, std::bind_front(&Client::set_reading_paused, pool, true));
+        thread.schedule_task(pause.end, std::bind_front(&Client::set_reading_paused, pool, false));
+      }
+    }
+    return *pool;
+  }
+
+  Client& publisher_pool_;
+  Client& viewer_pool_;
+  std::map<std::vector<TimeRange>, Client*> paused_pools_;
+};
+
+}  // namespace
+
+struct LoadGenerator::State {
+  State(const Scenario& scenario, const ClusterLayout& layout, LoadOptions options)
+      : context(scenario, layout, std::move(options)) {}
+
+  void add_media_clients(const std::function<bool(NodeId)>& is_local);
+  void add_replays(const std::function<bool(NodeId)>& is_local);
+
+  LoadContext context;
+  std::list<MediaThread> media_threads;
+  /// Replays are bulk transfers without a deadline, so their lag is not judged.
+  LoadThread replay_thread{context};
+  std::vector<LoadThread*> all_threads{&replay_thread};
+};
+
+void LoadGenerator::State::add_media_clients(const std::function<bool(NodeId)>& is_local) {
+  std::vector<ViewerPlan> viewers = context.workload.plan_viewers(is_local);
+  std::vector<const PublisherPlan*> publishers;
+  std::vector<StreamIndex> client_streams;
+  for (const PublisherPlan& plan : context.workload.get_publishers()) {
+    if (is_local(plan.edge) && plan.start_time < plan.stop_time) {
+      publishers.push_back(&plan);
+      client_streams.push_back(plan.stream);
+    }
+  }
+  std::ranges::transform(viewers, std::back_inserter(client_streams), &ViewerPlan::stream);
+
+  std::vector<MediaThread*> threads(context.options.thread_count > 0
+                                        ? context.options.thread_count
+                                        : compute_thread_count(context, client_streams));
+  for (MediaThread*& entry : threads) {
+    entry = &media_threads.emplace_back(context);
+    all_threads.push_back(&entry->thread);
+  }
+  for (const PublisherPlan* plan : publishers) {
+    threads[plan->stream % threads.size()]->add_publisher(*plan);
+  }
+  for (ViewerPlan& plan : viewers) {
+    MediaThread& thread = *threads[plan.viewer_id % threads.size()];
+    thread.add_viewer(std::move(plan));
+  }
+}
+
+void LoadGenerator::State::add_replays(const std::function<bool(NodeId)>& is_local) {
+  Client& pool = replay_thread.add_connection_pool(max_replays_per_connection);
+  for (const ScenarioEvent& event : context.scenario.events) {
+    for (const SiteId site : event.sites) {
+      if (event.type == EventType::replay && is_local({site})) {
+        replay_thread.add_client(
+            std::make_unique<LoadReplay>(replay_thread, pool, event, NodeId{site}));
+      }
+    }
+  }
+}
+
+LoadGenerator::LoadGenerator(const Scenario& scenario, const ClusterLayout& layout,
+                             LoadOptions options)
+    : state_(std::make_unique<State>(scenario, layout, std::move(options))) {
+  const auto is_local = [&](NodeId node) { return layout.local_nodes.contains(node); };
+  state_->add_media_clients(is_local);
+  state_->add_replays(is_local);
+  for (LoadThread* thread : state_->all_threads) {
+    thread->start_thread();
+  }
+}
+
+LoadGenerator::~LoadGenerator() = default;
+
+LoadProgress LoadGenerator::get_progress() const {
+  LoadProgress progress;
+  for (LoadThread* thread : state_->all_threads) {
+    const LoadCounters& counters = thread->get_counters();
+    progress.publisher_count += counters.publisher_count;
+    progress.subscription_count += counters.subscription_count;
+    progress.sent_frame_count += counters.sent_frame_count;
+    progress.received_frame_count += counters.received_frame_count;
+    progress.received_bytes += counters.received_bytes;
+    progress.gap_frame_count += counters.gap_frame_count;
+    progress.acknowledged_segment_count += counters.acknowledged_segment_count;
+  }
+  return progress;
+}
+
+bool LoadGenerator::is_finished() const {
+  const Duration overtime =
+      state_->replay_thread.get_run_time() - state_->context.scenario.duration;
+  return overtime >= max_finish_delay ||
+         (overtime >= viewer_drain_time &&
+          std::ranges::all_of(state_->all_threads, [](LoadThread* thread) {
+            return thread->get_counters().unfinished_client_count == 0;
+          }));
+}
+
+History LoadGenerator::take_history() {
+  History history{.streams = state_->context.workload.list_streams()};
+  for (LoadThread* thread : state_->all_threads) {
+    thread->stop_thread();
+    thread->export_history(history);
+  }
+  const auto check_lag = [&](Duration LoadThreadLag::* field, Duration limit,
+                             std::string_view description) {
+    Duration lag{};
+    for (const MediaThread& entry : state_->media_threads) {
+      lag = std::max(lag, entry.thread.get_lag().*field);
+    }
+    if (lag > limit) {
+      history.saturation_reasons.push_back(
+          fmt::format("a load generator thread {} {:.0f} ms; the limit is {:.0f} ms", description,
+                      to_milliseconds(lag), to_milliseconds(limit)));
+    }
+  };
+  check_lag(&LoadThreadLag::max_task_delay, max_task_delay, "was late by");
+  check_lag(&LoadThreadLag::max_busy_period, max_busy_period, "had a backlog for");
+  return history;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,67 @@
+#include "testbed/load/load_thread.h"
+
+#include <pthread.h>
+
+namespace zephyr {
+namespace {
+
+/// The frames that fall due within one interval share a write.
+constexpr Duration task_interval = 2ms;
+
+}  // namespace
+
+Client& LoadThread::add_connection_pool(size_t max_channels_per_connection) {
+  const ClientConfig config{.max_channels_per_connection = max_channels_per_connection};
+  return connection_pools_.emplace_back(std::make_unique<TcpClient>(io_context_, config))
+      ->get_client();
+}
+
+void LoadThread::add_client(std::unique_ptr<LoadClient> client) {
+  clients_.push_back(std::move(client));
+  ++counters_.unfinished_client_count;
+}
+
+void LoadThread::start_thread() {
+  thread_ = std::jthread([this] { run_event_loop(); });
+  pthread_setname_np(thread_.native_handle(), "load");
+}
+
+void LoadThread::stop_thread() {
+  io_context_.stop();
+  thread_ = {};
+}
+
+void LoadThread::run_event_loop() {
+  run_due_tasks();
+  while (io_context_.run_one() > 0) {
+    const Duration busy_start_time = get_run_time();
+    io_context_.poll();
+    lag_.max_busy_period = std::max(lag_.max_busy_period, get_run_time() - busy_start_time);
+  }
+}
+
+void LoadThread::run_due_tasks() {
+  const Duration run_time = get_run_time();
+  while (!tasks_.empty() && tasks_.begin()->first <= run_time) {
+    const auto entry = tasks_.extract(tasks_.begin());
+    const TimePoint now = clock_.get_time();
+    lag_.max_task_delay = std::max(lag_.max_task_delay, context_.to_run_time(now) - entry.key());
+    entry.mapped()(now);
+  }
+  task_timer_.expires_after(task_interval);
+  task_timer_.async_wait([this](const boost::system::error_code&) { run_due_tasks(); });
+}
+
+void LoadThread::export_history(History& history) {
+  for (const auto& client : clients_) {
+    client->export_history(history);
+  }
+  for (const auto& pool : connection_pools_) {
+    const ClientStatistics& statistics = pool->get_client().get_statistics();
+    history.connection_count += statistics.opened_connection_count;
+    history.max_subscriptions_per_connection = std::max<uint32_t>(
+        history.max_subscriptions_per_connection, statistics.max_channels_per_connection);
+  }
+}
+
+}  // namespace zephyr

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <thread>
+
+#include "client/tcp_client.h"
+#include "testbed/load/load_context.h"
+
+namespace zephyr {
+
+/// A publisher, viewer or replay of the workload. It lives on one `LoadThread`.
+class LoadClient {
+ public:
+  virtual ~LoadClient() = default;
+
+  /// Moves the client's records to `history`. Called once, after its thread has stopped.
+  virtual void export_history(History& history) = 0;
+};
+
+/// Written by one `LoadThread`; see `LoadProgress`.
+struct LoadCounters {
+  std::atomic<uint64_t> publisher_count = 0;
+  std::atomic<uint64_t> subscription_count = 0;
+  std::atomic<uint64_t> sent_frame_count = 0;
+  std::atomic<uint64_t> received_frame_count = 0;
+  std::atomic<uint64_t> received_bytes = 0;
+  std::atomic<uint64_t> gap_frame_count = 0;
+  std::atomic<uint64_t> acknowledged_segment_count = 0;
+  std::atomic<uint64_t> unfinished_client_count = 0;
+};
+
+/// How far one thread fell behind.
+struct LoadThreadLag {
+  /// The longest time by which a scheduled task was late.
+  Duration max_task_delay{};
+  /// The longest time for which the thread always had work pending; no input waited longer.
+  Duration max_busy_period{};
+};
+
+/// One event loop with its connections, clients and scheduled tasks. Only `get_counters` may be
+/// called from another thread between `start_thread` and `stop_thread`.
+class LoadThread {
+ public:
+  using Task = std::function<void(TimePoint now)>;
+
+  explicit LoadThread(const LoadContext& context) : context_(context) {}
+  ~LoadThread() { stop_thread(); }
+
+  /// Returns a connection pool that lives as long as the thread object.
+  Client& add_connection_pool(size_t max_channels_per_connection);
+  /// The client decrements `LoadCounters::unfinished_client_count` when it has finished.
+  void add_client(std::unique_ptr<LoadClient> client);
+
+  /// Runs `task` at the run time `time`. Tasks of equal times run in the order of these calls.
+  void schedule_task(Duration time, Task task) { tasks_.emplace(time, std::move(task)); }
+
+  void start_thread();
+  void stop_thread();
+  void export_history(History& history);
+
+  [[nodiscard]] const LoadContext& get_context() const { return context_; }
+  [[nodiscard]] LoadCounters& get_counters() { return counters_; }
+  [[nodiscard]] const LoadThreadLag& get_lag() const { return lag_; }
+  [[nodiscard]] Duration get_run_time() const { return context_.to_run_time(clock_.get_time()); }
+
+ private:
+  void run_event_loop();
+  void run_due_tasks();
+
+  const LoadContext& context_;
+  Clock clock_;
+  boost::asio::io_context io_context_{1};
+  boost::asio::steady_timer task_timer_{io_context_};
+  std::vector<std::unique_ptr<TcpClient>> connection_pools_;
+  std::vector<std::unique_ptr<LoadClient>> clients_;
+  std::multimap<Duration, Task> tasks_;
+  LoadCounters counters_;
+  LoadThreadLag lag_;
+  std::jthread thread_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <functional>
+#include <random>
+
+#include "base/stream_name.h"
+#include "testbed/history.h"
+
+/// The clients of a scenario as a pure function of the scenario and its seed.
+namespace zephyr {
+
+/// A SplitMix64 generator. Its 8 bytes of state allow one independent sequence per client.
+class ClientRandom {
+ public:
+  using result_type = uint64_t;
+
+  explicit ClientRandom(uint64_t seed) : state_(mix_bits(seed)) {}
+
+  static constexpr uint64_t min() { return 0; }
+  static constexpr uint64_t max() { return UINT64_MAX; }
+  uint64_t operator()() { return mix_bits(state_ += 0x9e3779b97f4a7c15); }
+
+  /// Uniform in [`low`, `high`).
+  double draw_real(double low, double high) {
+    return std::uniform_real_distribution(low, high)(*this);
+  }
+  Duration draw_duration(Duration limit) { return from_seconds(draw_real(0, to_seconds(limit))); }
+
+ private:
+  uint64_t state_;
+};
+
+struct PublisherSwitch {
+  Duration time{};
+  NodeId edge;
+  OldSession old_session = OldSession::closed;
+};
+
+struct PublisherPlan {
+  StreamIndex stream = 0;
+  /// The first edge. Its machine runs the publisher, also after a switch.
+  NodeId edge;
+  double bitrate_kbps = 0;
+  Duration start_time{};
+  Duration stop_time{};
+  bool is_battle_host = false;
+  std::vector<PublisherSwitch> switches;
+  ClientRandom random{0};
+};
+
+enum class ViewerRole : uint8_t { audience, battle_audience, battle_host };
+
+/// One subscription at a time; a battle viewer has two plans with one `viewer_id`.
+struct ViewerPlan {
+  uint32_t viewer_id = 0;
+  ViewerRole role = ViewerRole::audience;
+  NodeId edge;
+  Duration start_time{};
+  /// The first stream.
+  StreamIndex stream = 0;
+  /// Into `Scenario::viewers`; empty in a battle.
+  std::optional<size_t> viewer_group_index;
+  /// Sorted and disjoint.
+  std::vector<TimeRange> read_pauses;
+  ClientRandom random{0};
+};
+
+class Workload {
+ public:
+  /// `scenario` must outlive the workload.
+  explicit Workload(const Scenario& scenario);
+
+  /// Indexed by `StreamIndex`.
+  [[nodiscard]] const std::vector<PublisherPlan>& get_publishers() const { return publishers_; }
+
+  /// The plans of the viewers whose first edge satisfies `is_selected`.
+  [[nodiscard]] std::vector<ViewerPlan> plan_viewers(
+      const std::function<bool(NodeId)>& is_selected) const;
+
+  /// Draws by the popularity distribution of `Scenario::viewers[viewer_group_index]`.
+  StreamIndex draw_stream(size_t viewer_group_index, ClientRandom& random) const;
+
+  /// Has the region of the first publisher as its prefix.
+  [[nodiscard]] std::string format_stream_name(StreamIndex stream) const;
+  [[nodiscard]] std::vector<StreamHistory> list_streams() const;
+
+  /// The ranking that a client of `first_edge` fails over through: that node, others of its site,
+  /// then one node of each of the nearest sites.
+  [[nodiscard]] std::vector<NodeId> rank_edges(NodeId first_edge) const;
+
+ private:
+  enum class ClientKind : uint8_t { publisher, viewer };
+
+  [[nodiscard]] ClientRandom make_random(ClientKind kind, uint32_t index) const;
+  NodeId draw_edge(const std::vector<SiteId>& sites, ClientRandom& random) const;
+  void plan_switches(const ScenarioEvent& event);
+  /// `ordinal` numbers the viewers of the publisher group `group_index` in file order.
+  [[nodiscard]] std::vector<TimeRange> list_read_pauses(size_t group_index, uint32_t ordinal) const;
+
+  const Scenario& scenario_;
+  std::vector<PublisherPlan> publishers_;
+  /// By viewer group, then by rank of the stream.
+  std::vector<std::vector<double>> cumulative_popularity_;
+};
+
+}  // namespace zephyr
