@@ -13,5 +13,7 @@ list_files '\.(cpp|h)$' | xargs -0 -r clang-format-19 --dry-run --Werror
 list_files '(\.sh|^\.ci/run|^packaging/debian/.*)$' | xargs -0 -r shellcheck
 list_files '\.py$' | xargs -0 -r /usr/bin/python3 -m flake8 --max-line-length 100
 list_files '\.py$' | { grep -zv '^tests/' || true; } | xargs -0 -r /usr/bin/python3 -m mypy --strict
+# Clang reports a deprecated call inside libstdc++ 12's stable_sort; g++ checks our own calls.
 list_files '\.cpp$' | xargs -0 -r -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-19 --quiet -p build/release \
-  --extra-arg=-Wno-unknown-warning-option 2>&1 | { grep -v ' warnings\? generated\.$' || true; }
+  --extra-arg=-Wno-unknown-warning-option --extra-arg=-Wno-deprecated-declarations 2>&1 |
+  { grep -v ' warnings\? generated\.$' || true; }
