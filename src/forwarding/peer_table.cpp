@@ -72,6 +72,7 @@ Channel* PeerTable::select_working_channel(SiteId site, uint64_t flow_hash) cons
 void PeerTable::advance_time(absl::FunctionRef<void(Channel&)> handle_failure, TimePoint now) {
   absl::InlinedVector<Channel*, 4> failed_channels;
   // The router can open channels while it handles a report, so iterators would dangle.
+  // NOLINTNEXTLINE(modernize-loop-convert)
   for (size_t index = 0, count = peers_.size(); index < count; ++index) {
     Peer& peer = *peers_[index];
     const bool was_working = peer.last_state == ChannelState::up && !peer.bypass_end;

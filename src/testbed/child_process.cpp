@@ -24,7 +24,7 @@ std::atomic<bool> has_shutdown_signal = false;
 pid_t spawn_process(char* const* arguments, const char* log_path, int channel_descriptor) {
   const pid_t parent_pid = getpid();
   volatile int child_error = 0;
-  const pid_t pid = vfork();
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions): see above.
   if (pid == 0) {
     const int log = open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0644);
     const bool has_channel = channel_descriptor >= 0;

@@ -107,6 +107,7 @@ bool FaultPhase::reaches_quorum(SiteId site, const CellSpec& cell) const {
 
 FaultTimeline::FaultTimeline(const Scenario& scenario) {
   std::vector<LinkModel> directions;
+  directions.reserve(2 * scenario.links.size());
   for (DirectionIndex direction = 0; direction < 2 * scenario.links.size(); ++direction) {
     directions.emplace_back(scenario.links[direction / 2].conditions, 0);
   }

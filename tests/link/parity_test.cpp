@@ -59,7 +59,8 @@ double measure_residual_loss(const LossModel& model, size_t source_count, size_t
     size_t lost_count = 0;
     size_t lost_source_count = 0;
     for (size_t index = 0; index < source_count + parity_count; ++index) {
-      if (!link.transmit_packet(100, now += 1ms)) {
+      now += 1ms;
+      if (!link.transmit_packet(100, now)) {
         ++lost_count;
         lost_source_count += index < source_count ? 1 : 0;
       }
