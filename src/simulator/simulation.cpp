@@ -171,6 +171,7 @@ void Simulation::kill_node(NodeId node_id) {
   node.events.clear();
   node.disk_completion_time.reset();
   node.resume_time = time_;
+  listener_.handle_node_exit(node_id);
 }
 
 void Simulation::restart_node(NodeId node_id, DiskState disk) {

@@ -35,6 +35,9 @@ class SimulationListener {
   /// Called between event loop iterations, so it may call any function of the simulation other
   /// than `run_until` and `run_for`. Each node has one edge worker.
   virtual void handle_core_event(NodeId node, const CoreEvent& event) = 0;
+
+  /// The node's process was killed, and its clients' connections with it.
+  virtual void handle_node_exit(NodeId /*node*/) {}
 };
 
 /// Runs the `NodeCore` of every node of a scenario on one thread, with virtual time, clocks, links

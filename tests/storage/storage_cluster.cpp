@@ -1,6 +1,7 @@
 #include "storage/storage_cluster.h"
 
 #include "metric_sum.h"
+
 namespace zephyr {
 namespace {
 

@@ -1,0 +1,73 @@
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "cli/command_registry.h"
+#include "simulator/fault_campaign.h"
+
+namespace zephyr {
+namespace {
+
+struct SimulateOptions {
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 1;
+  unsigned job_count = std::thread::hardware_concurrency();
+};
+
+void run_seeds(const SimulateOptions& options) {
+  if (options.seed_count > 1) {
+    spdlog::set_level(spdlog::level::off);
+  }
+  std::atomic<uint64_t> next_index = 0;
+  std::mutex mutex;
+  CampaignCounters totals;
+  uint64_t failure_count = 0;
+  uint64_t trace_hash = 0;
+  const auto run_job = [&] {
+    for (uint64_t index = next_index++; index < options.seed_count; index = next_index++) {
+      const uint64_t seed = options.first_seed + index;
+      const CampaignResult result = run_fault_campaign(seed);
+      const std::lock_guard lock(mutex);
+      totals += result.counters;
+      trace_hash ^= result.trace_hash;
+      if (!result.violation.empty()) {
+        ++failure_count;
+        fmt::print(stderr, "seed {} failed {}\n", seed, result.violation);
+      }
+    }
+  };
+  std::vector<std::jthread> jobs;
+  while (jobs.size() < std::min<uint64_t>(options.job_count, options.seed_count)) {
+    jobs.emplace_back(run_job);
+  }
+  jobs.clear();
+  fmt::print(
+      "{} of {} seeds passed: {:.0f} simulated seconds, {} faults, {} sessions, {} frames "
+      "delivered, {} segments acknowledged, {} replayed; trace hash {:016x}\n",
+      options.seed_count - failure_count, options.seed_count, to_seconds(totals.simulated_time),
+      totals.fault_count, totals.accepted_session_count, totals.delivered_frame_count,
+      totals.acknowledged_segment_count, totals.replayed_segment_count, trace_hash);
+  if (failure_count != 0) {
+    throw CLI::RuntimeError(1);
+  }
+}
+
+void define_simulate_command(CLI::App& command) {
+  command.description("Check the promises under random faults in the deterministic simulator");
+  const auto options = std::make_shared<SimulateOptions>();
+  command.add_option("--seed", options->first_seed, "First seed")->capture_default_str();
+  command
+      .add_option("--count", options->seed_count, "Number of seeds; a single one logs its faults")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command.add_option("--jobs", options->job_count, "Threads; default: one per core")
+      ->check(CLI::PositiveNumber);
+  command.callback([options] { run_seeds(*options); });
+}
+
+const CommandRegistration registration("simulate", define_simulate_command);
+
+}  // namespace
+}  // namespace zephyr

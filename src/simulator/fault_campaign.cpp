@@ -1,0 +1,238 @@
+#include "simulator/fault_campaign.h"
+
+#include <spdlog/spdlog.h>
+
+#include "simulator/fault_injector.h"
+#include "simulator/random_scenario.h"
+#include "simulator/simulated_publisher.h"
+#include "simulator/simulated_viewers.h"
+
+namespace zephyr {
+namespace {
+
+constexpr int round_count = 2;
+constexpr Duration fault_phase_duration = 12s;
+/// Covers the longest hold-down of a flapping link and the repair that follows.
+constexpr Duration recovery_timeout = 90s;
+constexpr Duration poll_interval = 500ms;
+constexpr Duration replay_timeout = 30s;
+/// Two such clocks stay within the 5% that `SessionConfig::lease_wait_factor` allows.
+constexpr double extreme_drift_ppm = 23'000;
+
+SimulationConfig make_simulation_config(const NodeCoreConfig& node_config, RandomSource& random) {
+  SimulationConfig config{.node = node_config,
+                          .max_disk_latency = random.draw_duration(1ms, 300ms),
+                          .step_interval = 2ms,
+                          .snapshot_interval = 3s};
+  config.node.storage.scrub_pause = 5s;
+  config.node.storage.replacement_delay = random.draw_chance(50) ? 3s : 30s;
+  return config;
+}
+
+class FaultCampaign final : public SimulationListener {
+ public:
+  FaultCampaign(uint64_t seed, const NodeCoreConfig& node_config)
+      : random_(seed),
+        scenario_(generate_random_scenario(random_)),
+        nodes_(scenario_.list_nodes()),
+        has_extreme_drift_(random_.draw_chance(30)),
+        config_(make_simulation_config(node_config, random_)),
+        simulation_(config_, scenario_, seed, *this),
+        checker_(!has_extreme_drift_),
+        injector_(scenario_, has_extreme_drift_ ? extreme_drift_ppm : config_.max_clock_drift_ppm,
+                  simulation_, random_),
+        viewers_(simulation_, checker_) {
+    for (const char* name : {"region0.first", "region1.second", "unprefixed"}) {
+      publishers_.emplace_back(get_value_or_throw(StreamName::parse(name)),
+                               PublisherId{publishers_.size() << 32}, nodes_, simulation_, checker_,
+                               random_);
+    }
+  }
+
+  CampaignResult run_rounds() {
+    CampaignResult result;
+    try {
+      run_client_tick();
+      for (int round = 0; round < round_count; ++round) {
+        wait_for_recovery();
+        run_fault_phase();
+      }
+      wait_for_recovery();
+      replay_after_site_loss();
+    } catch (const std::exception& error) {
+      result.violation =
+          fmt::format("at {} s: {}", to_seconds(simulation_.get_time()), error.what());
+    }
+    result.counters = counters_;
+    result.counters.acknowledged_segment_count = checker_.get_acknowledgements().size();
+    result.counters.simulated_time = simulation_.get_time();
+    result.trace_hash = simulation_.get_trace_hash();
+    return result;
+  }
+
+  void handle_core_event(NodeId node, const CoreEvent& event) override {
+    counters_.accepted_session_count += std::holds_alternative<ClaimAccepted>(event) ? 1 : 0;
+    counters_.delivered_frame_count += std::holds_alternative<FrameDelivered>(event) ? 1 : 0;
+    const auto* fetched = std::get_if<SegmentFetched>(&event);
+    counters_.replayed_segment_count += fetched != nullptr && fetched->bytes ? 1 : 0;
+    for (SimulatedPublisher& publisher : publishers_) {
+      publisher.handle_core_event(event);
+    }
+    viewers_.handle_core_event(node, event);
+  }
+
+  void handle_node_exit(NodeId node) override {
+    for (SimulatedPublisher& publisher : publishers_) {
+      publisher.handle_node_exit(node);
+    }
+    viewers_.handle_node_exit(node);
+  }
+
+ private:
+  void run_client_tick() {
+    for (SimulatedPublisher& publisher : publishers_) {
+      publisher.send_frames();
+    }
+    simulation_.schedule_action(simulation_.get_time() + SimulatedPublisher::frame_interval,
+                                [this] { run_client_tick(); });
+  }
+
+  void run_fault_phase() {
+    spdlog::info("{:.3f} s: the faults start", to_seconds(simulation_.get_time()));
+    const Duration end_time = simulation_.get_time() + fault_phase_duration;
+    const size_t fault_percent = 5 + random_.draw_index(25);
+    while (simulation_.get_time() < end_time) {
+      const NodeId node = random_.draw_element(nodes_);
+      SimulatedPublisher& publisher = publishers_[random_.draw_index(publishers_.size())];
+      if (random_.draw_chance(fault_percent)) {
+        injector_.inject_fault();
+        ++counters_.fault_count;
+      } else if (random_.draw_chance(35)) {
+        publisher.switch_session();
+      } else if (random_.draw_chance(85)) {
+        viewers_.set_subscribed(node, publisher.get_name(), random_.draw_chance(75));
+      } else {
+        viewers_.start_replay(node, publisher.get_name(), 10, false);
+      }
+      if (injector_.has_lost_data()) {
+        viewers_.allow_incomplete_listings();
+      }
+      simulation_.run_for(random_.draw_duration(5ms, 500ms));
+    }
+    injector_.end_faults();
+  }
+
+  /// Returns what has not recovered since `start_time`, or nothing.
+  std::optional<std::string> find_recovery_problem(Duration start_time) {
+    for (const NodeId node : nodes_) {
+      if (!simulation_.find_core(node)->is_healthy() || simulation_.is_paused(node)) {
+        return fmt::format("node {} is not healthy", format_node(node));
+      }
+    }
+    for (const SimulatedPublisher& publisher : publishers_) {
+      const std::string& name = publisher.get_name().get_text();
+      const std::optional<Epoch> epoch = publisher.find_current_epoch();
+      if (!epoch || !publisher.is_acknowledged_until(start_time)) {
+        return fmt::format("{} has {}", name, epoch ? "unacknowledged segments" : "no session");
+      }
+      if (const auto node = viewers_.find_stalled_viewer(publisher.get_name().get_id(), *epoch)) {
+        return fmt::format("the viewer of {} at {} receives no frames", name, format_node(*node));
+      }
+    }
+    return find_missing_copy();
+  }
+
+  std::optional<std::string> find_missing_copy() {
+    std::map<SegmentId, std::set<std::string_view>> regions;
+    for (const NodeId node : nodes_) {
+      for (const auto& [location, entry] : simulation_.get_segment_disk(node).get_snapshot()) {
+        if (verify_segment(entry.bytes.get_span())) {
+          regions[entry.record.id].insert(scenario_.get_site(node.site).region);
+        }
+      }
+    }
+    for (const auto& [id, acknowledgement] : checker_.get_acknowledgements()) {
+      if (regions[id].empty()) {
+        throw_error("durability: no disk has segment {}, acknowledged at {} s",
+                    format_segment_id(id), to_seconds(acknowledgement.time));
+      }
+      if (regions[id].size() == 1) {
+        return fmt::format("segment {}, acknowledged at {} s, is stored only in {}",
+                           format_segment_id(id), to_seconds(acknowledgement.time),
+                           *regions[id].begin());
+      }
+    }
+    return std::nullopt;
+  }
+
+  void wait_for_recovery() {
+    const Duration start_time = simulation_.get_time();
+    wait_until_absent([&] { return find_recovery_problem(start_time); }, recovery_timeout);
+  }
+
+  void replay_after_site_loss() {
+    const SiteId lost_site = random_.draw_element(nodes_).site;
+    spdlog::info("{:.3f} s: kill {} and replay", to_seconds(simulation_.get_time()),
+                 scenario_.get_site(lost_site).name);
+    std::vector<NodeId> survivors;
+    for (const NodeId node : nodes_) {
+      node.site == lost_site ? simulation_.kill_node(node) : survivors.push_back(node);
+    }
+    for (SimulatedPublisher& publisher : publishers_) {
+      publisher.end_stream();
+      viewers_.start_replay(random_.draw_element(survivors), publisher.get_name(), 100, true);
+    }
+    const auto find_pending_request = [&]() -> std::optional<std::string> {
+      const size_t count = viewers_.get_pending_request_count();
+      return count == 0 ? std::nullopt
+                        : std::optional(fmt::format("{} replay requests are unanswered", count));
+    };
+    wait_until_absent(find_pending_request, replay_timeout);
+  }
+
+  void wait_until_absent(const std::function<std::optional<std::string>()>& find_problem,
+                         Duration timeout) {
+    const Duration end_time = simulation_.get_time() + timeout;
+    while (const std::optional<std::string> problem = find_problem()) {
+      if (simulation_.get_time() >= end_time) {
+        throw_error("liveness: after {} s without a fault, {}", to_seconds(timeout), *problem);
+      }
+      spdlog::debug("{:.3f} s: {}", to_seconds(simulation_.get_time()), *problem);
+      simulation_.run_for(poll_interval);
+    }
+  }
+
+  [[nodiscard]] std::string format_node(NodeId node) const {
+    return scenario_.make_topology().format_node(node);
+  }
+
+  RandomSource random_;
+  const Scenario scenario_;
+  const std::vector<NodeId> nodes_;
+  const bool has_extreme_drift_;
+  const SimulationConfig config_;
+  Simulation simulation_;
+  SafetyChecker checker_;
+  FaultInjector injector_;
+  SimulatedViewers viewers_;
+  std::deque<SimulatedPublisher> publishers_;
+  CampaignCounters counters_;
+};
+
+}  // namespace
+
+CampaignCounters& CampaignCounters::operator+=(const CampaignCounters& other) {
+  fault_count += other.fault_count;
+  accepted_session_count += other.accepted_session_count;
+  delivered_frame_count += other.delivered_frame_count;
+  acknowledged_segment_count += other.acknowledged_segment_count;
+  replayed_segment_count += other.replayed_segment_count;
+  simulated_time += other.simulated_time;
+  return *this;
+}
+
+CampaignResult run_fault_campaign(uint64_t seed, const NodeCoreConfig& node_config) {
+  return FaultCampaign(seed, node_config).run_rounds();
+}
+
+}  // namespace zephyr

@@ -1,0 +1,110 @@
+#include "simulator/safety_checker.h"
+
+#include "testbed/stream_evidence.h"
+#include "wire/segment_format.h"
+
+namespace zephyr {
+
+SharedBytes SafetyChecker::create_payload(StreamId stream, const Epoch& epoch,
+                                          FrameSequence sequence, size_t filler_bytes,
+                                          Duration time) {
+  Bytes payload;
+  ByteWriter(payload).write_varint(sent_frames_.size());
+  std::generate_n(std::back_inserter(payload), filler_bytes,
+                  [state = sent_frames_.size()]() mutable { return state = mix_bits(state + 1); });
+  sent_frames_.push_back({stream, epoch, sequence, time, epoch < accepted_epochs_[stream],
+                          SharedBytes(std::move(payload))});
+  return sent_frames_.back().payload;
+}
+
+void SafetyChecker::check_acceptance(StreamId stream, const Epoch& epoch) {
+  if (const Epoch previous = std::exchange(accepted_epochs_[stream], epoch); epoch <= previous) {
+    throw_error("single_publisher: session {} was accepted after session {}", format_epoch(epoch),
+                format_epoch(previous));
+  }
+}
+
+const SafetyChecker::SentFrame& SafetyChecker::check_payload(StreamId stream,
+                                                             const SharedBytes& payload) const {
+  const uint64_t index = ByteReader(payload.get_span()).read_varint();
+  if (index >= sent_frames_.size() || sent_frames_[index].payload != payload ||
+      sent_frames_[index].stream != stream) {
+    throw_error("order: a payload of {} bytes was never sent on its stream", payload.size());
+  }
+  const SentFrame& frame = sent_frames_[index];
+  if (frame.is_superseded) {
+    throw_error(
+        "single_publisher: frame {} of session {}, sent at {} s after a higher session was "
+        "accepted, was admitted",
+        frame.sequence.value, format_epoch(frame.epoch), to_seconds(frame.send_time));
+  }
+  return frame;
+}
+
+void SafetyChecker::check_position(NodeId node, StreamId stream, const Epoch& epoch,
+                                   FrameSequence first, FrameSequence last) {
+  auto& [current_epoch, next] =
+      next_positions_.try_emplace({node, stream}, epoch, first).first->second;
+  const FrameSequence expected = epoch == current_epoch ? next : FrameSequence{};
+  if (epoch < current_epoch || first != expected || last < first) {
+    throw_error("order: a viewer received frames {} to {} of session {}; expected frame {} of {}",
+                first.value, last.value, format_epoch(epoch), next.value,
+                format_epoch(current_epoch));
+  }
+  current_epoch = epoch;
+  next = last + 1;
+}
+
+void SafetyChecker::check_frame(NodeId node, const Frame& frame, Duration time) {
+  const SentFrame& sent = check_payload(frame.stream, frame.media.payload);
+  if (sent.epoch != frame.epoch || sent.sequence != frame.sequence) {
+    throw_error("order: frame {} of session {} arrived as frame {} of session {}",
+                sent.sequence.value, format_epoch(sent.epoch), frame.sequence.value,
+                format_epoch(frame.epoch));
+  }
+  if (checks_deadlines_ && time - sent.send_time > frame_deadline) {
+    throw_error("deadline: frame {} of session {} arrived after {} ms", frame.sequence.value,
+                format_epoch(frame.epoch), to_milliseconds(time - sent.send_time));
+  }
+  check_position(node, frame.stream, frame.epoch, frame.sequence, frame.sequence);
+}
+
+void SafetyChecker::check_gap(NodeId node, const Gap& gap) {
+  check_position(node, gap.stream, gap.epoch, gap.first, gap.last);
+}
+
+void SafetyChecker::check_acknowledgement(const SegmentId& id, const SharedBytes& bytes,
+                                          Duration time) {
+  acknowledgements_.try_emplace(id, Acknowledgement{bytes, time});
+  if (!bytes.empty()) {
+    check_segment(id, bytes);
+  }
+}
+
+void SafetyChecker::check_listing(StreamId stream, std::span<const SegmentInfo> segments,
+                                  Duration request_time) const {
+  for (const auto& [id, acknowledgement] : acknowledgements_) {
+    if (id.stream == stream && acknowledgement.time < request_time &&
+        !std::ranges::binary_search(segments, id, {}, &SegmentInfo::id)) {
+      throw_error("durability: a listing requested at {} s lacks segment {}, acknowledged at {} s",
+                  to_seconds(request_time), format_segment_id(id),
+                  to_seconds(acknowledgement.time));
+    }
+  }
+}
+
+void SafetyChecker::check_segment(const SegmentId& id, const SharedBytes& bytes) const {
+  const Result<Segment> segment = parse_segment(bytes);
+  const auto acknowledgement = acknowledgements_.find(id);
+  const bool has_expected_bytes = acknowledgement == acknowledgements_.end() ||
+                                  acknowledgement->second.bytes.empty() ||
+                                  acknowledgement->second.bytes == bytes;
+  if (!segment || segment->header.id != id || !has_expected_bytes) {
+    throw_error("durability: segment {} has wrong bytes", format_segment_id(id));
+  }
+  for (const MediaFrame& frame : segment->frames) {
+    std::ignore = check_payload(id.stream, frame.payload);
+  }
+}
+
+}  // namespace zephyr

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/edge_messages.h"
+
+namespace zephyr {
+
+/// Checks each event of a simulation against what its clients sent. The simulator orders all events
+/// exactly, so no rule has a tolerance. A `check_` function throws `std::runtime_error` on a
+/// violation; the message starts with the name of the promise.
+class SafetyChecker {
+ public:
+  /// `checks_deadlines` requires clocks that drift no faster than the links assume.
+  explicit SafetyChecker(bool checks_deadlines) : checks_deadlines_(checks_deadlines) {}
+
+  /// Records a frame that a session sends at `time`, and returns a payload that identifies it.
+  SharedBytes create_payload(StreamId stream, const Epoch& epoch, FrameSequence sequence,
+                             size_t filler_bytes, Duration time);
+
+  /// Accepted epochs must rise.
+  void check_acceptance(StreamId stream, const Epoch& epoch);
+
+  /// The next frame or gap of this viewer may have any position.
+  void reset_viewer(NodeId node, StreamId stream) { next_positions_.erase({node, stream}); }
+  /// Frames and gaps must cover consecutive positions; a frame must be intact and on time.
+  void check_frame(NodeId node, const Frame& frame, Duration time);
+  void check_gap(NodeId node, const Gap& gap);
+
+  /// `bytes` is empty if the edge chose the segment's boundaries.
+  void check_acknowledgement(const SegmentId& id, const SharedBytes& bytes, Duration time);
+  /// `segments` must include every segment of `stream` acknowledged before `request_time`.
+  void check_listing(StreamId stream, std::span<const SegmentInfo> segments,
+                     Duration request_time) const;
+  /// The segment must consist of admissible frames, and equal what was acknowledged under `id`.
+  void check_segment(const SegmentId& id, const SharedBytes& bytes) const;
+
+  struct Acknowledgement {
+    SharedBytes bytes;
+    Duration time{};
+  };
+  [[nodiscard]] const std::map<SegmentId, Acknowledgement>& get_acknowledgements() const {
+    return acknowledgements_;
+  }
+
+ private:
+  struct SentFrame {
+    StreamId stream{};
+    Epoch epoch;
+    FrameSequence sequence;
+    Duration send_time{};
+    /// A higher epoch had been accepted at `send_time`.
+    bool is_superseded = false;
+    SharedBytes payload;
+  };
+
+  /// Returns the frame that has `payload`, unless it is superseded or of another stream.
+  [[nodiscard]] const SentFrame& check_payload(StreamId stream, const SharedBytes& payload) const;
+  void check_position(NodeId node, StreamId stream, const Epoch& epoch, FrameSequence first,
+                      FrameSequence last);
+
+  bool checks_deadlines_;
+  std::vector<SentFrame> sent_frames_;
+  std::map<StreamId, Epoch> accepted_epochs_;
+  std::map<std::pair<NodeId, StreamId>, std::pair<Epoch, FrameSequence>> next_positions_;
+  std::map<SegmentId, Acknowledgement> acknowledgements_;
+};
+
+}  // namespace zephyr
