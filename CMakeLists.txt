@@ -18,4 +18,7 @@ foreach(module base wire link routing site forwarding directory session storage 
   add_subdirectory(src/${module})
 endforeach()
 
+add_library(zephyr::client ALIAS zephyr_client)
+add_subdirectory(examples/print_frames)
+
 include(cmake/packaging.cmake)

@@ -269,7 +269,7 @@ RequestHandle Worker::fetch_segment(const StreamName& name, const SegmentId& id,
 }
 
 RequestHandle Worker::add_request(RequestId request, std::function<void(CoreEvent&)> callback) {
-  requests_.emplace(request, std::move(callback));
+  requests_[request] = std::move(callback);
   return {this, [request](Worker* worker) { worker->requests_.erase(request); }};
 }
 

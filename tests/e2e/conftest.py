@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import pathlib
+import re
 import subprocess
 import time
 
@@ -54,6 +55,26 @@ class Cluster:
         )
 
 
+class Relay:
+    """A running one-site `zephyr relay`, configured by `zephyr init` in `directory`."""
+
+    def __init__(self, binary, process, directory):
+        self.binary = binary
+        self.process = process
+        self.directory = directory
+
+    def read_log(self):
+        return (self.directory / "relay.log").read_text()
+
+    def get_address(self, listener):
+        """Return host:port of a listener, named as in the log's first line."""
+        return "127.0.0.1:" + re.search(rf"{listener} (?:\S+:)?(\d+)", self.read_log())[1]
+
+    def create_token(self, stream):
+        arguments = [self.binary, "token", "--state-dir", self.directory, "--publish", stream]
+        return subprocess.check_output(arguments, text=True).strip()
+
+
 @pytest.fixture(scope="session")
 def zephyr_binary():
     return pathlib.Path(os.environ.get("ZEPHYR_BINARY", SOURCE_DIRECTORY / "build/release/zephyr"))
@@ -102,6 +123,41 @@ def start_cluster(zephyr_binary, start_process, tmp_path):
     for cluster in clusters:
         cluster.process.terminate()
         cluster.process.wait(timeout=30)
+
+
+@pytest.fixture
+def start_relay(zephyr_binary, start_process, tmp_path):
+    """start_relay("KEY=VALUE", ...) returns a listening Relay in tmp_path."""
+
+    def start(*settings, binary=zephyr_binary):
+        subprocess.check_call([binary, "init", tmp_path])
+        listeners = [f"{name}.listen=127.0.0.1:0" for name in ("native", "rtmp", "http", "admin")]
+        with (tmp_path / "relay.log").open("w") as log:
+            process = start_process(
+                [binary, "relay", "--config", tmp_path / "relay.toml"]
+                + ["--data-dir", tmp_path / "data"]
+                + [f"--set={setting}" for setting in (*listeners, "edge.workers=2", *settings)],
+                stderr=log,
+            )
+        relay = Relay(binary, process, tmp_path)
+        poll_until(lambda: "listens on" in relay.read_log(), description="the relay listens")
+        return relay
+
+    return start
+
+
+@pytest.fixture
+def publish_stream(start_process):
+    """publish_stream(rtmp_url, stream, token) starts ffmpeg with a small H.264 test picture."""
+
+    def publish(rtmp_url, stream, token):
+        return start_process(
+            "ffmpeg -v quiet -nostdin -re -f lavfi -i testsrc=s=160x90:r=15 -c:v libx264"
+            " -preset ultrafast -tune zerolatency -g 15 -f flv".split()
+            + [f"{rtmp_url}/live/{stream}?token={token}"]
+        )
+
+    return publish
 
 
 @pytest.fixture

@@ -24,18 +24,6 @@ def fetch_json(url):
         return None
 
 
-@pytest.fixture
-def publish_stream(start_process):
-    def publish(rtmp_url, stream, token):
-        return start_process(
-            "ffmpeg -v quiet -nostdin -re -f lavfi -i testsrc=s=160x90:r=15 -c:v libx264"
-            " -preset ultrafast -tune zerolatency -g 15 -f flv".split()
-            + [f"{rtmp_url}/live/{stream}?token={token}"]
-        )
-
-    return publish
-
-
 def test_stream_state_stays_on_the_watch_path(
     zephyr_binary, start_cluster, publish_stream, wait_until
 ):
@@ -115,40 +103,28 @@ def webhook_receiver():
 
 
 def test_initialized_relay_reloads_and_reports_sessions(
-    zephyr_binary, start_process, publish_stream, wait_until, webhook_receiver, tmp_path
+    start_relay, publish_stream, wait_until, webhook_receiver, tmp_path
 ):
     webhook_url, requests = webhook_receiver
-    subprocess.check_call([zephyr_binary, "init", tmp_path])
-    config_path, log_path = tmp_path / "relay.toml", tmp_path / "relay.log"
-    with config_path.open("a") as config:
-        config.write(f'[webhook]\nurl = "{webhook_url}"\nsecret_file = "token.key"\n')
-    settings = [f"--set={name}.listen=127.0.0.1:0" for name in ("native", "rtmp", "http", "admin")]
-    with log_path.open("w") as log:
-        relay = start_process(
-            [zephyr_binary, "relay", "--config", config_path, "--data-dir", tmp_path / "data"]
-            + settings,
-            stderr=log,
-        )
-    rtmp_port = wait_until(lambda: re.search(r"RTMP (\d+)", log_path.read_text()))[1]
-    token = subprocess.check_output(
-        [zephyr_binary, "token", "--state-dir", tmp_path, "--publish", "show"], text=True
-    ).strip()
+    relay = start_relay(f"webhook.url={webhook_url}", f"webhook.secret_file={tmp_path}/token.key")
+    config_path = tmp_path / "relay.toml"
+    rtmp_url, token = f"rtmp://{relay.get_address('RTMP')}", relay.create_token("show")
 
     def list_events():
         events = [event for _, body in requests for event in json.loads(body)["events"]]
         return sorted((event["epoch"]["generation"], event["type"]) for event in events)
 
-    first = publish_stream(f"rtmp://127.0.0.1:{rtmp_port}", "show", token)
+    first = publish_stream(rtmp_url, "show", token)
     wait_until(lambda: list_events() == [(1, "session.started")])
 
     valid_text = config_path.read_text()
     for text, message in (("[edge]\nworker = 1", "edge.worker is an unknown"), ("", "reloaded")):
         config_path.write_text(valid_text + text)
-        relay.send_signal(signal.SIGHUP)
-        wait_until(lambda: message in log_path.read_text())
+        relay.process.send_signal(signal.SIGHUP)
+        wait_until(lambda: message in relay.read_log())
     assert first.poll() is None
 
-    publish_stream(f"rtmp://127.0.0.1:{rtmp_port}", "show", token)
+    publish_stream(rtmp_url, "show", token)
     expected = [(1, "session.started"), (1, "session.superseded"), (2, "session.started")]
     wait_until(lambda: list_events() == expected)
     secret = (tmp_path / "token.key").read_bytes().strip()
@@ -157,6 +133,6 @@ def test_initialized_relay_reloads_and_reports_sessions(
         signed = time_s.encode() + b"." + body
         assert signature == hmac.new(secret, signed, hashlib.sha256).hexdigest()
 
-    relay.terminate()
-    assert relay.wait(timeout=30) == 0
-    assert token not in log_path.read_text()
+    relay.process.terminate()
+    assert relay.process.wait(timeout=30) == 0
+    assert token not in relay.read_log()

@@ -1,0 +1,46 @@
+"""The Debian packages, unpacked outside the checkout."""
+
+import re
+import subprocess
+
+import pytest
+from conftest import SOURCE_DIRECTORY
+
+
+@pytest.fixture(scope="module")
+def installed_prefix(zephyr_binary, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("packages")
+    config = zephyr_binary.parent / "CPackConfig.cmake"
+    subprocess.check_call(["cpack", "--config", config, "-B", directory])
+    packages = sorted(directory.glob("*.deb"))
+    assert [package.name.split("_")[0] for package in packages] == ["libzephyr-client-dev", "zephyr"]
+    for package in packages:
+        subprocess.check_call(["dpkg-deb", "--extract", package, directory / "root"])
+    return directory / "root/usr"
+
+
+def test_example_built_on_the_package_watches_the_packaged_relay(
+    installed_prefix, start_relay, publish_stream, start_process, tmp_path
+):
+    for path in (installed_prefix / "lib").rglob("*.cmake"):
+        assert str(SOURCE_DIRECTORY) not in path.read_text()
+    build_directory = tmp_path / "example"
+    subprocess.check_call(
+        ["cmake", "-S", SOURCE_DIRECTORY / "examples/print_frames", "-B", build_directory]
+        + [f"-DCMAKE_PREFIX_PATH={installed_prefix}"]
+    )
+    subprocess.check_call(["cmake", "--build", build_directory])
+
+    relay = start_relay(binary=installed_prefix / "bin/zephyr")
+    viewer = start_process(
+        [build_directory / "print_frames", "show", relay.get_address("native")],
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+    publish_stream(f"rtmp://{relay.get_address('RTMP')}", "show", relay.create_token("show"))
+    assert re.match(r"frame \d+: [1-9]\d* bytes", viewer.stdout.readline())
+
+
+def test_service_runs_unprivileged(installed_prefix):
+    unit = (installed_prefix / "lib/systemd/system/zephyr.service").read_text().splitlines()
+    assert {"User=zephyr", "NoNewPrivileges=yes"} <= set(unit)
