@@ -1,4 +1,4 @@
-.PHONY: all demo package test test-sanitize lint clean
+.PHONY: all demo package test test-sanitize bench lint clean
 
 all:
 	scripts/install-packages.sh build
@@ -29,6 +29,12 @@ test-sanitize:
 	cmake --preset sanitize
 	cmake --build --preset sanitize
 	ctest --preset sanitize --parallel $$(nproc)
+
+# Options go in BENCH_ARGS, such as BENCH_ARGS='--srs PATH'; see docs/performance.md.
+bench: all
+	scripts/install-packages.sh test
+	cmake --build --preset release --target rtmp_load
+	/usr/bin/python3 benchmarks/compare_servers.py $(BENCH_ARGS)
 
 lint: all
 	scripts/install-packages.sh lint

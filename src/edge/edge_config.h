@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/stream_name.h"
 #include "base/time.h"
+#include "base/topology.h"
 
 namespace zephyr {
 
@@ -36,6 +37,8 @@ struct EdgeConfig {
   Authorizer authorize_publisher;
   /// Covers live viewing and replay. If unset, every viewer is permitted.
   Authorizer authorize_viewer;
+  /// Chooses the edge that a refused client is sent to. Called from every worker thread.
+  std::function<std::optional<NodeSpec>()> find_alternate_edge = [] { return std::nullopt; };
 };
 
 struct EdgeStatus {

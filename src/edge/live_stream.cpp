@@ -28,6 +28,10 @@ LiveStream::LiveStream(StreamTable& table, StreamName name)
     : table_(table), name_(std::move(name)), entries_(initial_entry_capacity) {}
 
 void LiveStream::append_frame(FramePtr frame, TimePoint now) {
+  // After a quick resubscription, the core's replay can overlap frames that were still queued.
+  if (newest_position_ >= FramePosition{frame->epoch, frame->sequence}) {
+    return;
+  }
   const Duration decode_time = rebase_decode_time(*frame);
   const auto& configuration = frame->media.configuration;
   if (configuration && (!configuration_ || *configuration != *configuration_)) {
@@ -38,15 +42,15 @@ void LiveStream::append_frame(FramePtr frame, TimePoint now) {
 }
 
 Duration LiveStream::rebase_decode_time(const Frame& frame) {
-  if (!frame_epoch_) {
+  if (!newest_position_) {
     decode_time_offset_ = std::max(-frame.media.decode_time, Duration::zero());
-  } else if (frame.epoch != *frame_epoch_) {
+  } else if (frame.epoch != newest_position_->epoch) {
     const auto step = std::chrono::floor<std::chrono::milliseconds>(std::clamp(
         frame.ingest_time - last_ingest_time_, min_session_time_step, max_session_time_step));
     decode_time_offset_ = max_decode_time_ + step - frame.media.decode_time;
     configuration_ = nullptr;
   }
-  frame_epoch_ = frame.epoch;
+  newest_position_ = {frame.epoch, frame.sequence};
   last_ingest_time_ = frame.ingest_time;
   // The modulus keeps sums from overflowing, and is a multiple of FLV's 2^32 ms.
   constexpr Duration modulus = std::chrono::milliseconds(int64_t{1} << 48);
@@ -117,7 +121,7 @@ void LiveStream::evict_oldest_entry() {
 std::optional<uint64_t> LiveStream::find_start_index(TimePoint now) const {
   for (size_t index = entries_.size(); index-- > 0;) {
     const auto* entry = std::get_if<StreamFrame>(&entries_[index]);
-    if (entry == nullptr || entry->frame->epoch != frame_epoch_ ||
+    if (entry == nullptr || entry->frame->epoch != newest_position_->epoch ||
         now - entry->frame->ingest_time > relay_frame_deadline - join_margin) {
       break;
     }

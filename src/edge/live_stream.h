@@ -78,7 +78,7 @@ class LiveStream {
 
   StreamStateChanged state_;
   uint64_t state_version_ = 0;
-  std::optional<Epoch> frame_epoch_;
+  std::optional<FramePosition> newest_position_;
   std::shared_ptr<const CodecConfiguration> configuration_;
   Duration decode_time_offset_{};
   Duration max_decode_time_{};

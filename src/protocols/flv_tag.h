@@ -11,6 +11,8 @@ namespace zephyr {
 
 enum class FlvTagType : uint8_t { audio = 8, video = 9, script = 18 };
 
+/// Includes the size field that precedes the first tag.
+inline constexpr size_t flv_file_header_size = 13;
 inline constexpr size_t flv_tag_header_size = 11;
 
 /// What precedes the payload in the body of an audio or video tag.

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "edge/worker.h"
-#include "protocols/stream_address.h"
+#include "protocols/url_query.h"
 
 namespace zephyr {
 namespace {
@@ -47,8 +47,7 @@ std::string get_request_token(const HttpRequest& request) {
   if (authorization.starts_with(scheme)) {
     return std::string(authorization.substr(scheme.size()));
   }
-  const std::string_view target = request.target();
-  return find_query_token(target.substr(std::min(target.find('?'), target.size())));
+  return find_query_parameter(request.target(), "token").value_or("");
 }
 
 std::optional<StreamName> authorize_http_viewer(HttpExchange& exchange, std::string_view name) {

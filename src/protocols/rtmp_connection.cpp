@@ -62,10 +62,15 @@ class RtmpConnection final : public ConnectionHandler {
   }
 
   void handle_status_change(const EdgeStatus& status) override {
-    if (supports_reconnect_ && (status.is_draining || status.is_isolated)) {
-      connection_.send(serialize_rtmp_status(0, "status", "NetConnection.Connect.ReconnectRequest",
-                                             "this edge is draining or isolated"));
+    if (!supports_reconnect_ || !(status.is_draining || status.is_isolated)) {
+      return;
     }
+    AmfObject request = make_rtmp_status("status", "NetConnection.Connect.ReconnectRequest",
+                                         "this edge is draining or isolated");
+    if (const auto alternate = worker_.get_config().find_alternate_edge()) {
+      request.push_back({"tcUrl", fmt::format("{}/{}", alternate->rtmp_url, app_)});
+    }
+    connection_.send(serialize_rtmp_command(0, {"onStatus", 0.0, std::monostate(), request}));
   }
 
  private:

@@ -5,6 +5,8 @@
 #include <charconv>
 #include <vector>
 
+#include "protocols/url_query.h"
+
 namespace zephyr {
 
 Result<StreamAddress> parse_stream_address(std::string_view text) {
@@ -17,7 +19,7 @@ Result<StreamAddress> parse_stream_address(std::string_view text) {
       segments.push_back(decode_percent_encoding(path_and_query.first));
     }
     if (token.empty()) {
-      token = find_query_token(path_and_query.second);
+      token = find_query_parameter(part, "token").value_or("");
     }
   }
   if (segments.size() != 2 || segments[0] != "live") {
@@ -31,18 +33,6 @@ Result<StreamAddress> parse_stream_address(std::string_view text) {
         StreamName::max_length);
   }
   return StreamAddress{std::move(*name), std::move(token)};
-}
-
-std::string find_query_token(std::string_view query) {
-  constexpr std::string_view prefix = "token=";
-  const std::vector<std::string> parameters =
-      absl::StrSplit(std::string(query), absl::ByAnyChar("&?"));
-  for (const std::string& parameter : parameters) {
-    if (parameter.starts_with(prefix)) {
-      return decode_percent_encoding(parameter.substr(prefix.size()));
-    }
-  }
-  return {};
 }
 
 std::string decode_percent_encoding(std::string_view text) {

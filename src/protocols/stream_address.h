@@ -18,9 +18,6 @@ struct StreamAddress {
 /// Errors never repeat the query.
 Result<StreamAddress> parse_stream_address(std::string_view text);
 
-/// Returns the decoded `token` parameter of a URL query, or an empty string.
-std::string find_query_token(std::string_view query);
-
 /// Replaces each `%XX` by its byte. Any other `%` stays.
 std::string decode_percent_encoding(std::string_view text);
 

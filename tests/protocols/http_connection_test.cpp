@@ -64,7 +64,10 @@ class HttpConnectionTest : public testing::Test {
   }
 
   boost::asio::io_context io_context_;
-  LoopbackCore core_{{.authorize_publisher = check_token, .authorize_viewer = check_token}};
+  LoopbackCore core_{
+      {.authorize_publisher = check_token,
+       .authorize_viewer = check_token,
+       .find_alternate_edge = [] { return NodeSpec{.http_url = "http://other.invalid"}; }}};
   ClientListenerPorts ports_;
 };
 
@@ -101,6 +104,13 @@ TEST_F(HttpConnectionTest, AnswersEachKindOfRequestWithItsStatus) {
     EXPECT_THAT(response.substr(9), StartsWith(status)) << request.substr(0, 50);
     EXPECT_THAT(response, HasSubstr("Access-Control-Allow-Origin: *"));
   }
+}
+
+TEST_F(HttpConnectionTest, RedirectsViewerOfDrainingEdge) {
+  core_.get_server().start_drain();
+  EXPECT_THAT(fetch_response("GET /live/a.flv?token=t HTTP/1.0\r\n\r\n"),
+              AllOf(StartsWith("HTTP/1.0 307"),
+                    HasSubstr("Location: http://other.invalid/live/a.flv?token=t\r\n")));
 }
 
 TEST_F(HttpConnectionTest, StreamsAudioOnlyFlvToViewerThatArrivesEarly) {

@@ -1,0 +1,280 @@
+#!/usr/bin/env python3
+"""Measures viewers per core of server CPU for zephyr and its peers, alternately, on loopback."""
+
+import argparse
+import contextlib
+import dataclasses
+import functools
+import json
+import os
+import pathlib
+import resource
+import shlex
+import shutil
+import socket
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+
+BUILD_DIRECTORY = pathlib.Path(__file__).resolve().parents[1] / "build/release"
+NGINX_MODULE = pathlib.Path("/usr/lib/nginx/modules/ngx_rtmp_module.so")
+
+NGINX_CONFIG = """
+load_module {module};
+daemon off;
+master_process off;
+pid {directory}/nginx.pid;
+error_log stderr warn;
+events {{ worker_connections 15000; }}
+rtmp {{
+  access_log off;
+  server {{ listen 127.0.0.1:{rtmp_port}; chunk_size 60000; application live {{ live on; }} }}
+}}
+"""
+
+# The settings of SRS's conf/realtime.conf: a merged write every 100 ms.
+SRS_CONFIG = """
+rtmp {{ listen 127.0.0.1:{rtmp_port}; }}
+max_connections 15000;
+daemon off;
+pid {directory}/srs.pid;
+srs_log_tank console;
+srs_log_level warn;
+vhost __defaultVhost__ {{
+  tcp_nodelay on;
+  min_latency on;
+  play {{ gop_cache off; queue_length 10; mw_latency 100; }}
+  publish {{ mr off; }}
+}}
+"""
+
+
+@dataclasses.dataclass
+class Instance:
+    """The directory and ports of one server process."""
+
+    directory: pathlib.Path
+    rtmp_port: int
+    http_port: int
+    native_port: int
+
+
+CommandBuilder = Callable[[Instance], list[str]]
+Figures = dict[str, float]
+
+
+@dataclasses.dataclass
+class Workload:
+    stream_count: int
+    viewer_count: int
+    write_delay_ms: int | None  # None selects zephyr's adaptive delay.
+    worker_count: int = 1
+    uses_http: bool = False
+    measures_joins: bool = False
+
+
+WORKLOADS = {
+    "long-tail-110ms": Workload(200, 1000, 90),
+    "hot-40ms": Workload(1, 1000, 25),
+    "hot-110ms": Workload(1, 2000, 90),
+    "idle": Workload(1, 10, None),
+    "long-tail-adaptive": Workload(200, 1000, None),
+    "hot-adaptive": Workload(1, 2000, None),
+    "hot-110ms-flv": Workload(1, 2000, 90, uses_http=True),
+    "hot-110ms-8-workers": Workload(1, 16000, 90, worker_count=8),
+    "joins": Workload(1, 1, None, measures_joins=True),
+    "joins-flv": Workload(1, 1, None, uses_http=True, measures_joins=True),
+}
+DEFAULT_WORKLOADS = ["long-tail-110ms", "hot-40ms", "hot-110ms"]
+
+
+def build_zephyr_command(variant: list[str], workload: Workload, instance: Instance) -> list[str]:
+    binary = next((word for word in variant if "=" not in word), str(BUILD_DIRECTORY / "zephyr"))
+    keys = {
+        "rtmp.listen": f"127.0.0.1:{instance.rtmp_port}",
+        "http.listen": f"127.0.0.1:{instance.http_port}",
+        "native.listen": f"127.0.0.1:{instance.native_port}",
+        "admin.listen": "127.0.0.1:0",
+        "backbone.listen": "127.0.0.1:0",
+        "auth.anonymous_publish": "true",
+        "edge.workers": workload.worker_count,
+    }
+    if workload.write_delay_ms is not None:
+        keys["edge.write_delay_ms"] = workload.write_delay_ms
+    options = [f"--set={key}={value}" for key, value in keys.items()]
+    options += [f"--set={word}" for word in variant if "=" in word]
+    return [binary, "relay", f"--data-dir={instance.directory}", *options]
+
+
+def build_configured_command(binary: str, template: str, instance: Instance) -> list[str]:
+    path = instance.directory / "server.conf"
+    path.write_text(template.format(module=NGINX_MODULE, **vars(instance)))
+    return [binary, "-c", str(path)]
+
+
+def build_peer_command(template: str, instance: Instance) -> list[str]:
+    return shlex.split(template.format(**vars(instance)))
+
+
+def list_servers(arguments: argparse.Namespace, workload: Workload) -> dict[str, CommandBuilder]:
+    servers: dict[str, CommandBuilder] = {}
+    for variant in arguments.zephyr or ["zephyr"]:
+        label, *words = variant.split()
+        servers[label] = functools.partial(build_zephyr_command, words, workload)
+    if workload.uses_http or workload.worker_count > 1:
+        return servers
+    nginx = shutil.which("nginx", path=os.environ["PATH"] + ":/usr/sbin")
+    if nginx and NGINX_MODULE.exists() and not arguments.no_nginx:
+        servers["nginx-rtmp"] = functools.partial(build_configured_command, nginx, NGINX_CONFIG)
+    if arguments.srs:
+        servers["srs"] = functools.partial(build_configured_command, arguments.srs, SRS_CONFIG)
+    for peer in arguments.peer:
+        label, command = peer.split("=", 1)
+        servers[label] = functools.partial(build_peer_command, command)
+    return servers
+
+
+def find_free_ports(count: int) -> list[int]:
+    with contextlib.ExitStack() as stack:
+        listeners = (socket.create_server(("127.0.0.1", 0)) for _ in range(count))
+        return [stack.enter_context(listener).getsockname()[1] for listener in listeners]
+
+
+def wait_for_listener(server: subprocess.Popen[bytes], port: int, log_path: pathlib.Path) -> None:
+    deadline = time.monotonic() + 30
+    while server.poll() is None and time.monotonic() < deadline:
+        with contextlib.suppress(ConnectionError), socket.create_connection(("127.0.0.1", port)):
+            return
+        time.sleep(0.1)
+    raise SystemExit(f"the server does not listen on port {port}:\n{log_path.read_text()}")
+
+
+def read_cpu_seconds(pid: int) -> float:
+    """Return the user and system time of all threads."""
+    fields = pathlib.Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def read_resident_kb(pid: int) -> float:
+    pages = int(pathlib.Path(f"/proc/{pid}/statm").read_text().split()[1])
+    return pages * resource.getpagesize() / 1024
+
+
+def measure_server(
+    build_command: CommandBuilder, workload: Workload, clip: pathlib.Path, duration_s: float
+) -> Figures:
+    with contextlib.ExitStack() as stack:
+        directory = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        rtmp_port, http_port, native_port = find_free_ports(3)
+        instance = Instance(directory, rtmp_port, http_port, native_port)
+        log_path = directory / "server.log"
+        log = stack.enter_context(log_path.open("w"))
+        server = stack.enter_context(
+            subprocess.Popen(build_command(instance), stdout=log, stderr=log, cwd=directory)
+        )
+        stack.callback(server.kill)
+        wait_for_listener(server, rtmp_port, log_path)
+        time.sleep(2.5)  # A relay's registrar is silent for 2 s after it starts.
+        idle_kb = read_resident_kb(server.pid)
+
+        command = [str(BUILD_DIRECTORY / "bin/rtmp_load"), f"--rtmp=127.0.0.1:{rtmp_port}"]
+        command += [f"--clip={clip}", f"--duration-s={duration_s}"]
+        command += [f"--streams={workload.stream_count}", f"--viewers={workload.viewer_count}"]
+        command += [f"--threads={max(6, workload.viewer_count // 800)}"]
+        command += [f"--http=127.0.0.1:{http_port}"] if workload.uses_http else []
+        command += ["--joins"] if workload.measures_joins else []
+        load = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        assert load.stdout is not None
+        load.stdout.readline()
+        start_cpu_s = read_cpu_seconds(server.pid)
+        load.stdout.readline()
+        cpu_s = read_cpu_seconds(server.pid) - start_cpu_s
+        added_kb = read_resident_kb(server.pid) - idle_kb
+        output = load.communicate()[0]
+        if load.returncode != 0:
+            raise SystemExit(f"rtmp_load failed; the server's log:\n{log_path.read_text()}")
+    result: Figures = json.loads(output)
+    count = result["joins"] if workload.measures_joins else workload.viewer_count * duration_s
+    return result | {
+        "per_core": count / max(cpu_s, 0.01),
+        "cores": cpu_s / duration_s,
+        "kb_per_viewer": added_kb / workload.viewer_count,
+    }
+
+
+def encode_clip(path: pathlib.Path) -> None:
+    """Write 10 s of 2.9 Mbit/s H.264 and AAC with a keyframe every 2 s."""
+    command = (
+        "ffmpeg -nostdin -loglevel error -f lavfi -i testsrc2=size=1280x720:rate=30 -f lavfi"
+        " -i anoisesrc=sample_rate=44100:seed=1 -t 10 -c:v libx264 -preset veryfast -g 60 -bf 0"
+        " -sc_threshold 0 -b:v 2770k -maxrate 2770k -bufsize 2770k -c:a aac -ac 2 -b:a 128k"
+    )
+    subprocess.run([*command.split(), str(path)], check=True)
+
+
+def print_results(name: str, workload: Workload, results: dict[str, list[Figures]]) -> None:
+    unit = "joins/s" if workload.measures_joins else "viewers"
+    print(f"\n{name}: {workload.stream_count} streams, {workload.viewer_count} viewers\n")
+    print(
+        f"| Server | {unit} per core (range) | Cores | Gbit/s | Delay p50 / worst p99, ms"
+        " | KB per viewer | Missing / corrupt frames |\n" + "| --- " * 7 + "|"
+    )
+    for label, runs in results.items():
+        columns = {key: [run[key] for run in runs] for key in runs[0]}
+        median = {key: statistics.median(column) for key, column in columns.items()}
+        print(
+            f"| {label} | {median['per_core']:,.0f}"
+            f" ({min(columns['per_core']):,.0f}-{max(columns['per_core']):,.0f})"
+            f" | {median['cores']:.2f} | {median['gbps']:.2f}"
+            f" | {median['delay_ms_p50']:.1f} / {max(columns['delay_ms_p99']):.1f}"
+            f" | {median['kb_per_viewer']:.1f}"
+            f" | {sum(columns['missing_frames'])} / {sum(columns['corrupt_frames'])} |",
+            flush=True,
+        )
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workload", action="append", choices=WORKLOADS)
+    parser.add_argument("--viewers", type=int, help="replaces each workload's viewer count")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--duration-s", type=float, default=10)
+    parser.add_argument(
+        "--zephyr", action="append", metavar="'LABEL [BINARY] [KEY=VALUE]...'", help="a variant"
+    )
+    parser.add_argument("--no-nginx", action="store_true")
+    parser.add_argument("--srs", type=os.path.abspath, metavar="BINARY")
+    parser.add_argument(
+        "--peer",
+        action="append",
+        default=[],
+        metavar="LABEL=COMMAND",
+        help="a single-process server; COMMAND may use {rtmp_port} and {directory}",
+    )
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    clip = BUILD_DIRECTORY / "benchmark-clip.flv"
+    if not clip.exists():
+        encode_clip(clip)
+    for name in arguments.workload or DEFAULT_WORKLOADS:
+        workload = WORKLOADS[name]
+        workload.viewer_count = arguments.viewers or workload.viewer_count
+        servers = list_servers(arguments, workload)
+        results: dict[str, list[Figures]] = {label: [] for label in servers}
+        for _ in range(arguments.repeats):
+            for label, build_command in servers.items():
+                results[label].append(
+                    measure_server(build_command, workload, clip, arguments.duration_s)
+                )
+        print_results(name, workload, results)
+
+
+if __name__ == "__main__":
+    main()
