@@ -1,0 +1,51 @@
+#include "testbed/cluster_layout.h"
+
+#include <gmock/gmock.h>
+
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr SiteId hub{0};
+constexpr SiteId spoke{1};
+
+class ClusterLayoutTest : public testing::Test {
+ protected:
+  Scenario scenario{.sites = {{.name = "hub", .node_count = 3}, {.name = "spoke"}}};
+};
+
+TEST_F(ClusterLayoutTest, DividesSiteAmongHosts) {
+  const std::vector<HostSpec> hosts = parse_host_list({"a", "b"}, scenario);
+  EXPECT_THAT(hosts[0].nodes, ElementsAre(NodeId{hub, 0}, NodeId{hub, 1}));
+  EXPECT_THAT(hosts[1].nodes, ElementsAre(NodeId{hub, 2}, NodeId{spoke, 0}));
+}
+
+TEST_F(ClusterLayoutTest, GivesEveryMachineTheSameAddresses) {
+  const ClusterLayout first = make_multi_host_layout(scenario, {{"a=spoke", "b"}, 0});
+  const ClusterLayout second = make_multi_host_layout(scenario, {{"a=spoke", "b"}, 1});
+  EXPECT_THAT(first.local_nodes, ElementsAre(NodeId{spoke, 0}));
+  EXPECT_EQ(second.get_local_sites(), SiteSet{hub});
+  EXPECT_EQ(first.make_topology(scenario).sites, second.make_topology(scenario).sites);
+  EXPECT_EQ(first.nodes.at({hub, 0}).get_address(PortRole::backbone), "b:8008");
+  EXPECT_EQ(first.nodes.at({hub, 0}).get_admin_url(), "http://127.0.0.1:8012");
+}
+
+TEST_F(ClusterLayoutTest, RejectsInvalidHostOptions) {
+  const std::pair<HostOptions, std::string> cases[] = {
+      {{{"a=hub"}}, R"(site "spoke" to no host)"},
+      {{{"a=hub", "b=hub"}}, R"(repeated site "hub")"},
+      {{{"a=rim"}}, R"(unknown site "rim")"},
+      {{{"a:80"}}, "without a port"},
+      {{{"a=hub", "b", "c"}}, "only 1 nodes remain"},
+      {{{"a", "b"}, 2}, "--host-index is 2"},
+      {{{"a"}, 0, 65'520}, "too few ports"},
+  };
+  for (const auto& test_case : cases) {
+    EXPECT_THAT([&] { make_multi_host_layout(scenario, test_case.first); },
+                testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(test_case.second)));
+  }
+}
+
+}  // namespace
+}  // namespace zephyr

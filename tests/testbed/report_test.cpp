@@ -1,0 +1,103 @@
+#include "testbed/report.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include "base/file_io.h"
+#include "testbed/history_fixture.h"
+
+namespace zephyr {
+namespace {
+
+using testing::HasSubstr;
+
+class ReportTest : public HistoryFixture {
+ protected:
+  [[nodiscard]] RunRecord make_record() const {
+    return {.scenario_text = std::string(triangle_scenario),
+            .nodes = {sin, dxb, fra},
+            .history = history};
+  }
+
+  static Report make_report(const RunRecord& record) {
+    return create_report(make_scenario(), record);
+  }
+};
+
+TEST_F(ReportTest, FailsOnViolationAndNamesViewerStreamAndTime) {
+  deliver_frames(0, 100);
+  deliver_frames(99);
+  const Report report = make_report(make_record());
+  EXPECT_EQ(get_verdict(report), Verdict::failed);
+  EXPECT_EQ(report["promises"]["order"], false);
+  EXPECT_EQ(report["promises"]["deadline"], true);
+  EXPECT_THAT(format_summary(report), HasSubstr("4.060 s, asia.live-0, viewer 0: frame 99"));
+}
+
+TEST_F(ReportTest, PassesOnlyWithoutCrashOrSaturation) {
+  deliver_frames(0);
+  RunRecord record = make_record();
+  EXPECT_EQ(get_verdict(make_report(record)), Verdict::passed);
+  record.measurements.emulator = {.directions = {{.packet_count = 100}}, .lagging_packet_count = 1};
+  EXPECT_EQ(get_verdict(make_report(record)), Verdict::inconclusive);
+  record.measurements.relay_crashes.emplace_back("relay sin-0 exited");
+  EXPECT_EQ(get_verdict(make_report(record)), Verdict::failed);
+}
+
+TEST_F(ReportTest, IsInconclusiveWithoutExpectedFrames) {
+  history.viewers.clear();
+  EXPECT_EQ(get_verdict(make_report(make_record())), Verdict::inconclusive);
+}
+
+TEST_F(ReportTest, ComputesOverheadFromBothDirectionsOfBusiestLink) {
+  deliver_frames(0);
+  RunRecord record = make_record();
+  record.measurements.emulator.directions = {
+      {}, {}, {}, {}, {.ip_bytes = frame_count * 1100}, {.ip_bytes = frame_count * 150}};
+  const Report report = make_report(record);
+  EXPECT_EQ(report["busiest_link"], "sin-fra");
+  EXPECT_EQ(report["overhead_ratio"], 0.25);
+}
+
+TEST_F(ReportTest, MergesMachinesOfOneRunOnly) {
+  deliver_frames(0);
+  RunRecord first = make_record();
+  RunRecord second = first;
+  EXPECT_FALSE(merge_run_record(first, second));
+
+  first.nodes = {sin, dxb};
+  first.history.viewers.clear();
+  first.measurements = {.home_load_peaks = {{sin.site, StreamId{1}, 5}},
+                        .clock_error_bounds_ms = {0.5}};
+  second.nodes = {fra};
+  second.history.sessions.clear();
+  second.measurements = first.measurements;
+  EXPECT_EQ(make_report(first)["missing_sites"], Report({"fra"}));
+  RunRecord other_run = second;
+  other_run.start_time_s += 1;
+  EXPECT_FALSE(merge_run_record(first, other_run));
+
+  ASSERT_TRUE(merge_run_record(first, second));
+  const Report report = make_report(first);
+  EXPECT_EQ(report["frames"]["on_time"], frame_count);
+  EXPECT_EQ(report["home_directory_messages"], 10);
+  EXPECT_EQ(report["clock_error_bound_ms"], 1.0);
+}
+
+TEST_F(ReportTest, HistoryFilePreservesReportAndDetectsTruncation) {
+  const std::filesystem::path path = fmt::format("{}/{}.history", testing::TempDir(), getpid());
+  const absl::Cleanup remove_file = [&] { std::filesystem::remove(path); };
+  deliver_frames_with_gap(100, 125);
+  history.sessions[0].segments.push_back({{}, 7, 2s, 2300ms});
+  RunRecord record = make_record();
+  write_run_record(path, record);
+  EXPECT_EQ(make_report(read_run_record(path)), make_report(record));
+
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+  EXPECT_THAT([&] { read_run_record(path); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("truncated or corrupt")));
+}
+
+}  // namespace
+}  // namespace zephyr

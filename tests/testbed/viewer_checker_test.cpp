@@ -1,0 +1,166 @@
+#include <gmock/gmock.h>
+
+#include "testbed/history_fixture.h"
+
+namespace zephyr {
+namespace {
+
+using testing::Contains;
+using testing::ContainsRegex;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::StartsWith;
+
+using ViewerCheckerTest = HistoryFixture;
+
+TEST_F(ViewerCheckerTest, AcceptsCompleteDelivery) {
+  deliver_frames(0);
+  const Findings findings = run_checker();
+  EXPECT_THAT(list_violations(findings), IsEmpty());
+  EXPECT_EQ(findings.frames.expected, frame_count);
+  EXPECT_EQ(findings.frames.decodable, frame_count);
+  EXPECT_EQ(findings.latency.get_maximum(), normal_latency);
+  EXPECT_EQ(findings.stall.length, frame_interval);
+  EXPECT_EQ(findings.join.get_maximum(), normal_latency);
+}
+
+TEST_F(ViewerCheckerTest, RejectsDuplicate) {
+  deliver_frames(0, 100);
+  deliver_frames(99);
+  EXPECT_THAT(list_violations(run_checker()),
+              ElementsAre(ContainsRegex("^order: frame 99 .* arrived after frame 99 ")));
+}
+
+TEST_F(ViewerCheckerTest, RejectsReordering) {
+  deliver_frames(0, 100);
+  deliver_frame(101);
+  deliver_frame(100, normal_latency + frame_interval);
+  deliver_frames(102);
+  EXPECT_THAT(list_violations(run_checker()),
+              ElementsAre(ContainsRegex("^order: frame 100 .* arrived after frame 101 ")));
+}
+
+TEST_F(ViewerCheckerTest, RejectsLateFrame) {
+  deliver_frames(0, frame_count - 2);
+  deliver_frame(frame_count - 2, frame_deadline);
+  deliver_frame(frame_count - 1, frame_deadline + 1ms);
+  const Findings findings = run_checker();
+  EXPECT_THAT(list_violations(findings),
+              ElementsAre(ContainsRegex("^deadline: frame 249 .* delivered 501.0 ms after")));
+  EXPECT_EQ(findings.frames.on_time, frame_count - 1);
+}
+
+TEST_F(ViewerCheckerTest, RejectsUnreportedGap) {
+  deliver_frames(0, 110);
+  deliver_frames(112);
+  EXPECT_THAT(list_violations(run_checker()),
+              ElementsAre(ContainsRegex("^deadline: frames 110 to 111 .* nor reported")));
+}
+
+TEST_F(ViewerCheckerTest, RejectsCorruptFrame) {
+  deliver_frames(0, 100);
+  deliver_frame(100, normal_latency, 0, false);
+  deliver_frames(101);
+  const Findings findings = run_checker();
+  EXPECT_THAT(list_violations(findings),
+              ElementsAre(ContainsRegex("^order: frame 100 .* differs")));
+  EXPECT_EQ(findings.frames.on_time, frame_count - 1);
+}
+
+TEST_F(ViewerCheckerTest, RejectsFrameThatWasNeverSent) {
+  deliver_frames(0);
+  get_log().record_frame(history.sessions[0].epoch, {frame_count}, 10500ms, true);
+  EXPECT_THAT(list_violations(run_checker()), ElementsAre(ContainsRegex("^order: .* never sent")));
+}
+
+TEST_F(ViewerCheckerTest, RejectsOldSessionFrameAfterNewSession) {
+  add_session(dxb, SessionCause::network_switch, 4800ms, 5s);
+  deliver_frames(0, 124);
+  deliver_frame(0, normal_latency, 1);
+  deliver_frame(124, 150ms);
+  deliver_frames(1, frame_count, 1);
+  EXPECT_THAT(list_violations(run_checker()),
+              ElementsAre(ContainsRegex(R"(^order: frame 124 of session \(1.* of session \(2)")));
+}
+
+TEST_F(ViewerCheckerTest, RejectsFrameSentAfterTakeover) {
+  add_session(dxb, SessionCause::network_switch, 4800ms, 5s);
+  deliver_frames(0, 127);
+  deliver_frames(2, frame_count, 1);
+  EXPECT_THAT(list_violations(run_checker()),
+              Contains(ContainsRegex("^single_publisher: frame 126 .* sent 40.0 ms after")));
+}
+
+TEST_F(ViewerCheckerTest, RejectsStall) {
+  deliver_frames_with_gap(100, 125);
+  const Findings findings = run_checker();
+  EXPECT_THAT(list_violations(findings), Contains("stall: no frame arrived for 1040 ms"));
+  EXPECT_EQ(findings.stall.length, 1040ms);
+}
+
+TEST_F(ViewerCheckerTest, RejectsViewerThatReceivesNothing) {
+  const Findings findings = run_checker();
+  EXPECT_EQ(findings.frames.expected, frame_count - 2 * frames_per_second);
+  EXPECT_THAT(list_violations(findings), Contains("stall: no frame arrived for 8000 ms"));
+}
+
+TEST_F(ViewerCheckerTest, CountsFramesUntilNextScheduledKeyframeAsUndecodable) {
+  history.sessions[0].frames[115].kind = FrameKind::requested_keyframe;
+  deliver_frames_with_gap(110, 111);
+  const Findings findings = run_checker();
+  EXPECT_THAT(list_violations(findings), IsEmpty());
+  EXPECT_EQ(findings.frames.on_time, frame_count - 1);
+  EXPECT_EQ(findings.frames.decodable, frame_count - 15);
+  EXPECT_EQ(findings.freeze.length, 16 * frame_interval);
+  EXPECT_EQ(findings.picture_freeze.length, 6 * frame_interval);
+  EXPECT_DOUBLE_EQ(findings.compute_worst_second_ratio(), 24.0 / 25);
+}
+
+TEST_F(ViewerCheckerTest, RejectsReportedLossAboveOnePercent) {
+  deliver_frames_with_gap(110, 113);
+  EXPECT_THAT(list_violations(run_checker()),
+              testing::UnorderedElementsAre(ContainsRegex("^deadline: 247 of 250 .* overall"),
+                                            ContainsRegex("^deadline: 247 of 250 .* site fra")));
+}
+
+TEST_F(ViewerCheckerTest, ExcusesOnlyTimeWithoutHealthyPath) {
+  deliver_frames_with_gap(100, 150);
+  EXPECT_THAT(list_violations(run_checker(R"(
+      {at_s = 4, type = "partition", sides = [["sin", "dxb"], ["fra"]]},
+      {at_s = 6, type = "heal", sides = [["sin", "dxb"], ["fra"]]})")),
+              IsEmpty());
+  EXPECT_THAT(
+      list_violations(run_checker(R"({at_s = 4, type = "fail_link", sites = ["sin", "fra"]})")),
+      Contains(StartsWith("stall:")));
+}
+
+TEST_F(ViewerCheckerTest, CountsLossOfOwnEdgeAsFailoverStall) {
+  deliver_frames(0, 100);
+  get_log().record_edge(dxb, 4300ms);
+  get_log().record_gap({.epoch = history.sessions[0].epoch, .first = {100}, .last = {109}}, 4400ms);
+  deliver_frames(110);
+  const Findings findings = run_checker(R"({at_s = 4.1, type = "kill_site", site = "fra"})");
+  EXPECT_EQ(findings.edge_failover_stall.length, 11 * frame_interval);
+  EXPECT_EQ(findings.stall.length, frame_interval);
+  EXPECT_EQ(findings.frames.on_time, frame_count - 10);
+}
+
+TEST_F(ViewerCheckerTest, MeasuresReconnectFromNewConnection) {
+  add_session(dxb, SessionCause::network_switch, 4s, 5500ms);
+  deliver_frames(0, 100);
+  deliver_frames(0, frame_count, 1);
+  const Findings findings = run_checker();
+  EXPECT_THAT(list_violations(findings), IsEmpty());
+  EXPECT_EQ(findings.reconnect.get_maximum(), 1600ms);
+}
+
+TEST_F(ViewerCheckerTest, RejectsSlowReconnect) {
+  add_session(dxb, SessionCause::network_switch, 4s, 6s);
+  deliver_frames(0, 100);
+  deliver_frames(0, frame_count, 1);
+  EXPECT_THAT(list_violations(run_checker()),
+              ElementsAre(ContainsRegex("^single_publisher: .* for 2100 ms")));
+}
+
+}  // namespace
+}  // namespace zephyr
