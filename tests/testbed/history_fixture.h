@@ -50,8 +50,10 @@ class HistoryFixture : public testing::Test {
                            .epoch = {.generation = history.sessions.size() + 1}};
     for (Duration time = accept_time; time < 10s; time += frame_interval) {
       const bool is_keyframe = session.frames.size() % frames_per_second == 0;
-      session.frames.push_back({static_cast<uint64_t>(time.count()), frame_bytes,
-                                is_keyframe ? FrameKind::scheduled_keyframe : FrameKind::delta});
+      session.frames.push_back(
+          SentFrame{.send_time_us = static_cast<uint64_t>(time.count()),
+                    .payload_bytes = frame_bytes,
+                    .kind = is_keyframe ? FrameKind::scheduled_keyframe : FrameKind::delta});
     }
     history.sessions.push_back(std::move(session));
   }
