@@ -57,6 +57,7 @@ void EdgeServer::stop() {
     worker->stop();
   }
   listeners_.clear();
+  services_.clear();
 }
 
 void EdgeServer::start_drain() {
@@ -116,6 +117,9 @@ void EdgeServer::collect_metrics(MetricsSink& sink) const {
     statistics.push_back(&worker->get_statistics());
   }
   collect_edge_metrics(statistics, sink);
+  for (const auto& service : services_) {
+    service->collect_metrics(sink);
+  }
 }
 
 }  // namespace zephyr

@@ -15,6 +15,16 @@ namespace zephyr {
 
 class Listener;
 
+/// Serves clients that have no TCP connection, on the workers' threads.
+class EdgeService {
+ public:
+  /// Runs after the workers' threads have ended, and before the workers are destroyed.
+  virtual ~EdgeService() = default;
+
+  /// Called from the core thread.
+  virtual void collect_metrics(MetricsSink& sink) const = 0;
+};
+
 /// The client-facing half of a relay: TCP listeners, worker threads and the queues between the
 /// workers and the core. Call every function from the core thread.
 class EdgeServer {
@@ -29,6 +39,13 @@ class EdgeServer {
   /// Valid before `start`. `protocol` names the listener in errors.
   uint16_t add_listener(const std::string& protocol, const std::string& address,
                         HandlerFactory create_handler);
+
+  /// Valid before `start`.
+  void add_service(std::unique_ptr<EdgeService> service) {
+    services_.push_back(std::move(service));
+  }
+  /// For services, from any thread.
+  [[nodiscard]] Worker& get_worker(size_t index) const { return *workers_[index]; }
 
   /// Starts the worker threads.
   void start();
@@ -62,6 +79,7 @@ class EdgeServer {
   EdgeConfig config_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<std::unique_ptr<Listener>> listeners_;
+  std::vector<std::unique_ptr<EdgeService>> services_;
   std::vector<std::vector<CoreEvent>> buffered_events_;
   std::vector<EdgeCommand> command_batch_;
   /// Used by the first worker's thread only, which runs the listeners.

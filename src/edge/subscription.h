@@ -55,6 +55,8 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// Asks the publisher for a keyframe; coalesced and rate-limited.
   void request_keyframe(TimePoint now);
 
+  [[nodiscard]] const LiveStream& get_stream() const { return stream_; }
+
   /// Called by the stream when an entry arrives for an idle subscription.
   void schedule_write(TimePoint frame_expiry, TimePoint now);
 

@@ -51,6 +51,7 @@ class Worker {
   [[nodiscard]] const EdgeConfig& get_config() const { return config_; }
   [[nodiscard]] const EdgeStatus& get_status() const { return status_; }
   [[nodiscard]] EdgeStatistics& get_statistics() { return statistics_; }
+  [[nodiscard]] WriteScheduler& get_write_scheduler() { return scheduler_; }
   [[nodiscard]] boost::asio::io_context& get_io_context() { return io_context_; }
 
  private:

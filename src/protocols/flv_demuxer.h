@@ -2,7 +2,9 @@
 
 #include <optional>
 
+#include "protocols/counter_unwrapping.h"
 #include "protocols/flv_tag.h"
+#include "protocols/frame_builder.h"
 
 namespace zephyr {
 
@@ -10,11 +12,6 @@ namespace zephyr {
 /// metadata plays no part.
 class FlvDemuxer {
  public:
-  /// In a stream without video, an audio frame becomes a keyframe at this interval.
-  static constexpr Duration audio_keyframe_interval = 500ms;
-  /// A configuration record travels with every keyframe, so it has its own limit.
-  static constexpr size_t max_record_bytes = 64 << 10;
-
   /// Returns nothing for a configuration record and for a skipped tag. The frame's payload shares
   /// the memory of `body`.
   Result<std::optional<MediaFrame>> parse_tag(Track track, uint32_t timestamp_ms,
@@ -25,16 +22,9 @@ class FlvDemuxer {
   size_t take_skipped_count() { return std::exchange(skipped_count_, 0); }
 
  private:
-  void set_record(Track track, Codec codec, ByteSpan record);
-  bool prepare_video_frame(const FlvMediaPacket& packet);
-  bool prepare_audio_frame(Codec codec);
-  Duration unwrap_timestamp(uint32_t timestamp_ms);
-
-  std::shared_ptr<const CodecConfiguration> configuration_ = std::make_shared<CodecConfiguration>();
-  bool is_configuration_changed_ = false;
-  bool has_video_started_ = false;
-  std::optional<Duration> audio_keyframe_time_;
-  std::optional<int64_t> timestamp_ms_;
+  FrameBuilder builder_;
+  /// Encoders wrap at 2^31 or at 2^32; the signed 31-bit difference is right for both.
+  TimestampUnwrapper<31> timestamps_{1000};
   size_t skipped_count_ = 0;
 };
 

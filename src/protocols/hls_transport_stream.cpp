@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "protocols/opus_format.h"
+
 extern "C" {
 #include <libavformat/avformat.h>
 }
@@ -16,8 +18,6 @@ constexpr int io_buffer_bytes = 64 << 10;
 constexpr int nominal_sample_rate = 48000;
 constexpr int nominal_channel_count = 2;
 constexpr int nominal_samples_per_frame = 1024;
-/// The channel count's position in an Opus identification header (RFC 7845).
-constexpr size_t opus_channel_count_offset = 9;
 /// Fixed, so that a track keeps its packet identifier when another one appears.
 constexpr int first_packet_identifier = 0x100;
 
@@ -123,11 +123,11 @@ class TransportStreamMuxer {
     parameters.extradata_size = static_cast<int>(record.size());
     std::ranges::copy(record, parameters.extradata);
     if (track == Track::audio) {
-      const bool has_count = codec == Codec::opus && record.size() > opus_channel_count_offset;
       parameters.sample_rate = nominal_sample_rate;
       parameters.frame_size = nominal_samples_per_frame;
-      av_channel_layout_default(&parameters.ch_layout, has_count ? record[opus_channel_count_offset]
-                                                                 : nominal_channel_count);
+      av_channel_layout_default(&parameters.ch_layout, codec == Codec::opus
+                                                           ? get_opus_channel_count(record)
+                                                           : nominal_channel_count);
     }
     tracks_[std::to_underlying(track)].stream = stream;
   }

@@ -28,7 +28,8 @@ Result<void> IngestSession::publish_frame(MediaFrame media, TimePoint ingest_tim
   }
   if (ingest_time >= confirmation_time_) {
     confirmation_time_ = never;
-    publication_->claim(std::move(ticket_), 0, {});
+    publication_->claim(std::move(ticket_), 0,
+                        {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr});
   }
   pending_bytes_ += sizeof(PendingFrame) + media.payload.size();
   if (media.configuration) {
@@ -48,6 +49,12 @@ void IngestSession::handle_claim_accepted(const ClaimAccepted& /*event*/) {
   for (PendingFrame& frame : std::exchange(pending_frames_, {})) {
     publication_->publish_frame(std::exchange(next_sequence_, next_sequence_ + 1),
                                 frame.ingest_time, std::move(frame.media));
+  }
+}
+
+void IngestSession::handle_keyframe_request(const KeyframeRequested& /*event*/) {
+  if (callbacks_.request_keyframe) {
+    callbacks_.request_keyframe();
   }
 }
 

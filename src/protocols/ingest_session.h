@@ -22,6 +22,8 @@ class IngestSession final : private PublicationListener {
     std::function<void()> confirm_start;
     /// Closes the client's connection. No call follows.
     std::function<void(const PublisherClosed&)> close;
+    /// Unset if the protocol cannot ask for a keyframe.
+    std::function<void()> request_keyframe;
   };
 
   static std::expected<std::unique_ptr<IngestSession>, PublisherClosed> start(
@@ -29,6 +31,10 @@ class IngestSession final : private PublicationListener {
 
   IngestSession(Worker& worker, Callbacks callbacks)
       : worker_(worker), callbacks_(std::move(callbacks)) {}
+
+  /// Called from `confirm_start` for a client that sends without being told to: only a frame that
+  /// arrives `delay` later can have been sent after the ticket was read.
+  void delay_claim(Duration delay) { confirmation_time_ += delay; }
 
   Result<void> publish_frame(MediaFrame media, TimePoint ingest_time);
   void end_stream() { publication_->end_stream(); }
@@ -42,6 +48,7 @@ class IngestSession final : private PublicationListener {
   void handle_ticket(const TicketIssued& event) override;
   void handle_claim_accepted(const ClaimAccepted& event) override;
   void handle_closed(const PublisherClosed& event) override { callbacks_.close(event); }
+  void handle_keyframe_request(const KeyframeRequested& event) override;
 
   Worker& worker_;
   Callbacks callbacks_;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/byte_codec.h"
+#include "protocols/nal_units.h"
 
 namespace zephyr {
 namespace {
@@ -37,22 +38,44 @@ void write_units(ByteWriter& writer, const std::vector<ByteSpan>& units) {
   }
 }
 
-ParameterSets find_parameter_sets(bool is_hevc, size_t length_size, ByteSpan keyframe) {
+/// Parses what follows the fixed header of a record.
+ParameterSets read_parameter_sets(Codec codec, ByteReader& reader) {
   ParameterSets sets;
-  ByteReader reader(keyframe);
-  while (!reader.get_remaining().empty()) {
-    size_t size = 0;
-    for (const uint8_t byte : reader.read_bytes(length_size)) {
-      size = size << 8 | byte;
+  if (codec == Codec::hevc) {
+    for (uint64_t count = reader.read_uint<1>(); count > 0; --count) {
+      const auto type = static_cast<uint8_t>(reader.read_uint<1>() & 0x3f);
+      read_units(reader, reader.read_uint<2>(), sets[type]);
     }
-    const ByteSpan unit = reader.read_bytes(size);
-    if (unit.empty() || unit.size() > UINT16_MAX) {
-      continue;
+  } else {
+    read_units(reader, reader.read_uint<1>() & 0x1f, sets[h264_sps]);
+    read_units(reader, reader.read_uint<1>(), sets[h264_pps]);
+  }
+  return sets;
+}
+
+/// Copies the general profile, tier and level from `sps` into the header of an hvcC.
+void copy_hevc_profile(ByteSpan sps, MutableByteSpan header) {
+  constexpr size_t sps_profile_offset = 3;
+  constexpr size_t profile_size = 12;
+  size_t copied_count = 0;
+  for (size_t index = sps_profile_offset; index < sps.size() && copied_count < profile_size;
+       ++index) {
+    const bool is_emulation_prevention =
+        sps[index] == 3 && sps[index - 1] == 0 && sps[index - 2] == 0;
+    if (!is_emulation_prevention) {
+      header[++copied_count] = sps[index];
     }
-    const uint8_t type = is_hevc ? unit[0] >> 1 & 0x3f : unit[0] & 0x1f;
+  }
+}
+
+ParameterSets find_parameter_sets(Codec codec, size_t length_size, ByteSpan keyframe) {
+  const bool is_hevc = codec == Codec::hevc;
+  ParameterSets sets;
+  for (const ByteSpan unit : split_length_prefixed_units(keyframe, length_size)) {
+    const uint8_t type = get_nal_unit_type(codec, unit[0]);
     const bool is_parameter_set =
         is_hevc ? type >= hevc_vps && type <= hevc_pps : type == h264_sps || type == h264_pps;
-    if (is_parameter_set && sets[type].size() < max_unit_count) {
+    if (is_parameter_set && unit.size() <= UINT16_MAX && sets[type].size() < max_unit_count) {
       sets[type].push_back(unit);
     }
   }
@@ -68,29 +91,47 @@ bool contains_all(const std::vector<ByteSpan>& known, const std::vector<ByteSpan
 
 }  // namespace
 
+std::vector<ByteSpan> list_h264_units(ByteSpan record, const MediaFrame& frame) {
+  ByteReader reader(record);
+  const ByteSpan header = reader.read_bytes(avc_header_size);
+  if (!reader.is_valid()) {
+    return {};
+  }
+  std::vector<ByteSpan> units =
+      split_length_prefixed_units(frame.payload.get_span(), (header.back() & 3) + 1);
+  const auto is_sps = [](ByteSpan unit) {
+    return get_nal_unit_type(Codec::h264, unit[0]) == h264_sps;
+  };
+  if (frame.is_keyframe && std::ranges::none_of(units, is_sps)) {
+    ParameterSets sets = read_parameter_sets(Codec::h264, reader);
+    for (const uint8_t type : {h264_pps, h264_sps}) {
+      units.insert(units.begin(), sets[type].begin(), sets[type].end());
+    }
+    std::erase_if(units, [](ByteSpan unit) { return unit.empty(); });
+  }
+  return units;
+}
+
 std::optional<Bytes> update_decoder_record(Codec codec, ByteSpan record, ByteSpan keyframe) {
   if (codec != Codec::h264 && codec != Codec::hevc) {
     return std::nullopt;
   }
   const bool is_hevc = codec == Codec::hevc;
   static constexpr uint8_t empty_avc_record[] = {1, 0, 0, 0, 0xff, 0xe0, 0};
-  ByteReader reader(record.empty() && !is_hevc ? ByteSpan(empty_avc_record) : record);
-  Bytes output = to_bytes(reader.read_bytes(is_hevc ? hevc_header_size : avc_header_size));
-  ParameterSets sets;
-  if (is_hevc) {
-    for (uint64_t count = reader.read_uint<1>(); count > 0; --count) {
-      const auto type = static_cast<uint8_t>(reader.read_uint<1>() & 0x3f);
-      read_units(reader, reader.read_uint<2>(), sets[type]);
-    }
-  } else {
-    read_units(reader, reader.read_uint<1>() & 0x1f, sets[h264_sps]);
-    read_units(reader, reader.read_uint<1>(), sets[h264_pps]);
+  // 4:2:0 at 8 bits; decoders take the real format from the sequence parameter set.
+  static constexpr uint8_t empty_hevc_record[] = {1, 0,    0, 0,    0,    0,    0,    0, 0, 0, 0, 0,
+                                                  0, 0xf0, 0, 0xfc, 0xfd, 0xf8, 0xf8, 0, 0, 3, 0};
+  if (record.empty()) {
+    record = is_hevc ? ByteSpan(empty_hevc_record) : ByteSpan(empty_avc_record);
   }
+  ByteReader reader(record);
+  Bytes output = to_bytes(reader.read_bytes(is_hevc ? hevc_header_size : avc_header_size));
+  ParameterSets sets = read_parameter_sets(codec, reader);
   if (!reader.is_valid()) {
     return std::nullopt;
   }
 
-  ParameterSets in_band_sets = find_parameter_sets(is_hevc, (output.back() & 3) + 1, keyframe);
+  ParameterSets in_band_sets = find_parameter_sets(codec, (output.back() & 3) + 1, keyframe);
   // A lone picture parameter set may add to the known ones, so it must not replace them.
   if (!in_band_sets.contains(is_hevc ? hevc_sps : h264_sps)) {
     return std::nullopt;
@@ -108,6 +149,7 @@ std::optional<Bytes> update_decoder_record(Codec codec, ByteSpan record, ByteSpa
 
   ByteWriter writer(output);
   if (is_hevc) {
+    copy_hevc_profile(sets[hevc_sps].front(), output);
     writer.write_uint<1>(sets.size());
     for (const auto& [type, units] : sets) {
       writer.write_uint<1>(type);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "base/frame.h"
 
@@ -8,7 +9,11 @@ namespace zephyr {
 
 /// If an H.264 or HEVC `keyframe` carries parameter sets that `record` (avcC or hvcC) lacks,
 /// returns the record with them in place of its own. A viewer who joins at a later keyframe then
-/// decodes it although the encoder sent the parameter sets only once. An empty avcC is created.
+/// decodes it although the encoder sent the parameter sets only once. An empty record is created.
 std::optional<Bytes> update_decoder_record(Codec codec, ByteSpan record, ByteSpan keyframe);
+
+/// Returns the NAL units of an H.264 `frame`, none of them empty. A keyframe without parameter sets
+/// gets those of `record` (avcC) first.
+std::vector<ByteSpan> list_h264_units(ByteSpan record, const MediaFrame& frame);
 
 }  // namespace zephyr

@@ -1,0 +1,65 @@
+#include "protocols/frame_builder.h"
+
+#include <utility>
+
+#include "protocols/parameter_sets.h"
+
+namespace zephyr {
+
+std::optional<MediaFrame> FrameBuilder::build_frame(Codec codec, MediaFrame frame) {
+  if (!(frame.track == Track::video ? prepare_video_frame(codec, frame)
+                                    : prepare_audio_frame(codec, frame))) {
+    return std::nullopt;
+  }
+  if (configuration_->video_codec == Codec::none &&
+      (!audio_keyframe_time_ ||
+       std::chrono::abs(frame.decode_time - *audio_keyframe_time_) >= audio_keyframe_interval)) {
+    audio_keyframe_time_ = frame.decode_time;
+    frame.is_keyframe = true;
+  }
+  if (std::exchange(is_configuration_changed_, false) || frame.is_keyframe) {
+    frame.configuration = configuration_;
+  }
+  return frame;
+}
+
+bool FrameBuilder::prepare_video_frame(Codec codec, const MediaFrame& frame) {
+  if (frame.is_keyframe) {
+    const ByteSpan record =
+        codec == configuration_->video_codec ? ByteSpan(configuration_->video_record) : ByteSpan();
+    const auto updated_record = update_decoder_record(codec, record, frame.payload.get_span());
+    if (updated_record && updated_record->size() <= max_record_bytes) {
+      set_record(Track::video, codec, *updated_record);
+    }
+    has_video_started_ = codec == configuration_->video_codec;
+  }
+  return has_video_started_ && codec == configuration_->video_codec;
+}
+
+bool FrameBuilder::prepare_audio_frame(Codec codec, const MediaFrame& frame) {
+  // Only AAC cannot be decoded without a record.
+  if (codec != configuration_->audio_codec && codec != Codec::aac) {
+    set_record(Track::audio, codec, {});
+  }
+  first_audio_time_ = first_audio_time_.value_or(frame.decode_time);
+  const bool waits_for_video =
+      is_video_expected_ && configuration_->video_codec == Codec::none &&
+      std::chrono::abs(frame.decode_time - *first_audio_time_) < video_start_timeout;
+  return codec == configuration_->audio_codec && !waits_for_video;
+}
+
+void FrameBuilder::set_record(Track track, Codec codec, ByteSpan record) {
+  const bool is_video = track == Track::video;
+  if (codec == (is_video ? configuration_->video_codec : configuration_->audio_codec) &&
+      std::ranges::equal(record,
+                         is_video ? configuration_->video_record : configuration_->audio_record)) {
+    return;
+  }
+  CodecConfiguration updated = *configuration_;
+  (is_video ? updated.video_codec : updated.audio_codec) = codec;
+  (is_video ? updated.video_record : updated.audio_record) = to_bytes(record);
+  configuration_ = std::make_shared<const CodecConfiguration>(std::move(updated));
+  is_configuration_changed_ = true;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "base/frame.h"
+
+namespace zephyr {
+
+/// Tracks one publisher's codec configuration, and gives its frames the configuration and the
+/// keyframe flags that `MediaFrame` requires, whichever container they came in.
+class FrameBuilder {
+ public:
+  /// In a stream without video, an audio frame becomes a keyframe at this interval.
+  static constexpr Duration audio_keyframe_interval = 500ms;
+  /// How much audio is skipped while announced video has not started.
+  static constexpr Duration video_start_timeout = 2s;
+  /// A configuration record travels with every keyframe, so it has its own limit.
+  static constexpr size_t max_record_bytes = 64 << 10;
+
+  void set_record(Track track, Codec codec, ByteSpan record);
+
+  /// Announces video whose parameter sets are in band, so that the stream does not start as one
+  /// without video.
+  void expect_video() { is_video_expected_ = true; }
+  /// Skips video until the next keyframe, after a loss.
+  void interrupt_video() { has_video_started_ = false; }
+  [[nodiscard]] bool has_video_started() const { return has_video_started_; }
+
+  /// Returns nothing if `frame` cannot be decoded because nothing configures or starts its track.
+  std::optional<MediaFrame> build_frame(Codec codec, MediaFrame frame);
+
+ private:
+  bool prepare_video_frame(Codec codec, const MediaFrame& frame);
+  bool prepare_audio_frame(Codec codec, const MediaFrame& frame);
+
+  std::shared_ptr<const CodecConfiguration> configuration_ = std::make_shared<CodecConfiguration>();
+  bool is_configuration_changed_ = false;
+  bool is_video_expected_ = false;
+  bool has_video_started_ = false;
+  std::optional<Duration> first_audio_time_;
+  std::optional<Duration> audio_keyframe_time_;
+};
+
+}  // namespace zephyr

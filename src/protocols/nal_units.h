@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "base/frame.h"
+
+/// The NAL units of H.264 and HEVC access units.
+namespace zephyr {
+
+uint8_t get_nal_unit_type(Codec codec, uint8_t first_byte);
+
+/// Splits a payload in the sample format. Omits empty units and a truncated last one.
+std::vector<ByteSpan> split_length_prefixed_units(ByteSpan payload, size_t length_size);
+
+/// Splits an Annex B byte stream at its start codes. Omits empty units.
+std::vector<ByteSpan> split_annex_b_units(ByteSpan stream);
+
+/// Collects NAL units into the payload of a video frame, with 4-byte lengths.
+class AccessUnitBuilder {
+ public:
+  explicit AccessUnitBuilder(Codec codec) : codec_(codec) {}
+
+  /// Omits empty units and access unit delimiters, which the sample format does not need.
+  void append_unit(ByteSpan unit);
+
+  /// Returns a frame without timestamps, and starts the next one.
+  MediaFrame take_frame();
+
+ private:
+  Codec codec_;
+  Bytes payload_;
+  bool is_keyframe_ = false;
+};
+
+}  // namespace zephyr
