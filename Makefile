@@ -32,9 +32,10 @@ test-sanitize:
 
 # Options go in BENCH_ARGS, such as BENCH_ARGS='--srs PATH'; see docs/performance.md.
 bench: all
-	scripts/install-packages.sh test
+	scripts/install-packages.sh test bench
 	cmake --build --preset release --target rtmp_load
 	/usr/bin/python3 benchmarks/compare_servers.py $(BENCH_ARGS)
+	/usr/bin/python3 benchmarks/compare_transit.py
 
 lint: all
 	scripts/install-packages.sh lint

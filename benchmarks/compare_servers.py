@@ -204,14 +204,17 @@ def measure_server(
     }
 
 
-def encode_clip(path: pathlib.Path) -> None:
-    """Write 10 s of 2.9 Mbit/s H.264 and AAC with a keyframe every 2 s."""
+def ensure_clip() -> pathlib.Path:
+    """Return a file with 10 s of 2.9 Mbit/s H.264 and AAC with a keyframe every 2 s."""
+    path = BUILD_DIRECTORY / "benchmark-clip.flv"
     command = (
         "ffmpeg -nostdin -loglevel error -f lavfi -i testsrc2=size=1280x720:rate=30 -f lavfi"
         " -i anoisesrc=sample_rate=44100:seed=1 -t 10 -c:v libx264 -preset veryfast -g 60 -bf 0"
         " -sc_threshold 0 -b:v 2770k -maxrate 2770k -bufsize 2770k -c:a aac -ac 2 -b:a 128k"
     )
-    subprocess.run([*command.split(), str(path)], check=True)
+    if not path.exists():
+        subprocess.run([*command.split(), str(path)], check=True)
+    return path
 
 
 def print_results(name: str, workload: Workload, results: dict[str, list[Figures]]) -> None:
@@ -260,9 +263,7 @@ def main() -> None:
     arguments = parse_arguments()
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    clip = BUILD_DIRECTORY / "benchmark-clip.flv"
-    if not clip.exists():
-        encode_clip(clip)
+    clip = ensure_clip()
     for name in arguments.workload or DEFAULT_WORKLOADS:
         workload = WORKLOADS[name]
         workload.viewer_count = arguments.viewers or workload.viewer_count

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: scripts/install-packages.sh GROUP...
-# Installs the missing Debian 12 packages of each GROUP: build, test, package or lint.
+# Installs the missing Debian 12 packages of each GROUP: build, test, bench, package or lint.
 set -euo pipefail
 
 declare -A groups=(
@@ -9,6 +9,7 @@ declare -A groups=(
     libcli11-dev libspdlog-dev libfmt-dev prometheus-cpp-dev zlib1g-dev libcurl4-openssl-dev
     libcpp-jwt-dev nlohmann-json3-dev libavformat-dev libgtest-dev libgmock-dev librapidcheck-dev"
   [test]="ffmpeg python3-pytest"
+  [bench]="ethtool iproute2"
   [package]="dpkg-dev file"
   [lint]="git clang-format-19 clang-tidy-19 shellcheck flake8 mypy"
 )

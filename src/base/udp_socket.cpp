@@ -21,7 +21,7 @@ constexpr size_t max_queued_trains = 64;
 constexpr size_t send_queue_bytes = size_t{256} << 10;
 constexpr size_t receive_batch_trains = 8;
 constexpr size_t receive_slot_bytes = size_t{64} << 10;
-/// The kernel reduces this to net.core.rmem_max and net.core.wmem_max.
+/// Without CAP_NET_ADMIN the kernel reduces this to net.core.rmem_max and net.core.wmem_max.
 constexpr int kernel_buffer_bytes = 64 << 20;
 
 struct alignas(cmsghdr) ControlBuffer {
@@ -60,6 +60,8 @@ UdpSocket::UdpSocket(int descriptor)
     : descriptor_(descriptor),
       send_buffer_(std::make_unique_for_overwrite<uint8_t[]>(send_queue_bytes)) {
   set_option(descriptor_, SOL_SOCKET, SO_RCVBUF, kernel_buffer_bytes);
+  // Fails harmlessly in an unprivileged process.
+  setsockopt(descriptor_, SOL_SOCKET, SO_RCVBUFFORCE, &kernel_buffer_bytes, sizeof(int));
   set_option(descriptor_, SOL_SOCKET, SO_SNDBUF, kernel_buffer_bytes);
   set_option(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(descriptor_, SOL_SOCKET, SO_RXQ_OVFL, 1);

@@ -1,0 +1,224 @@
+#!/usr/bin/env python3
+"""Measures encrypted transit in Gbit/s per core for zephyr and srt-live-transmit, alternately.
+
+The middle of three processes is measured. With the path `veth` it runs in a network namespace of
+its own, behind a veth pair that segments every send in software.
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import functools
+import json
+import os
+import pathlib
+import secrets
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable
+
+import srt_chain
+from compare_servers import BUILD_DIRECTORY, ensure_clip, read_cpu_seconds
+from srt_chain import start_process
+
+SITES = ["ingest", "transit", "egress"]
+BACKBONE_PORT, RTMP_PORT, HTTP_PORT, ADMIN_PORT, SRT_PORT = 7400, 7410, 7420, 7430, 7440
+SRT_LATENCY_MS = 120
+
+
+@dataclasses.dataclass
+class Network:
+    endpoint_host: str = "127.0.0.1"
+    transit_host: str = "127.0.0.1"
+    transit_prefix: list[str] = dataclasses.field(default_factory=list)
+
+
+@dataclasses.dataclass
+class Measurement:
+    gbps: float
+    cores: float
+    median_delay_ms: float
+    lost_ratio: float
+
+
+def run_commands(prefix: list[str], *commands: str) -> None:
+    for command in commands:
+        subprocess.run(prefix + command.split(), check=True, stdout=subprocess.DEVNULL)
+
+
+def create_veth_network(stack: contextlib.ExitStack) -> Network:
+    holder = start_process(stack, ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"])
+    assert holder.stdout
+    holder.stdout.readline()
+    network = Network("10.0.0.1", "10.0.0.2", ["nsenter", "--net", "--target", str(holder.pid)])
+    run_commands([], f"ip link add name veth0 type veth peer name veth0 netns {holder.pid}")
+    stack.callback(run_commands, [], "ip link delete veth0")
+    ends = [([], network.endpoint_host), (network.transit_prefix, network.transit_host)]
+    for prefix, host in ends:
+        run_commands(
+            prefix,
+            "ethtool --features veth0 tso off tx-udp-segmentation off gro on",
+            f"ip address add {host}/24 dev veth0",
+            "ip link set veth0 up",
+            "ip link set lo up",
+        )
+    return network
+
+
+def format_topology(network: Network) -> str:
+    text = ""
+    for index, site in enumerate(SITES):
+        host = network.transit_host if site == "transit" else network.endpoint_host
+        text += f'[[sites]]\nname = "{site}"\nregion = "benchmark"\nlatitude = 0\nlongitude = 0\n'
+        text += f'[[sites.nodes]]\nbackbone_address = "{host}:{BACKBONE_PORT + index}"\n'
+    for link in zip(SITES, SITES[1:]):
+        text += f"[[links]]\nsites = {json.dumps(link)}\ncapacity_mbps = 25000\n"
+    return text
+
+
+def wait_until_healthy(admin_port: int) -> None:
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline:
+        with contextlib.suppress(OSError):
+            urllib.request.urlopen(f"http://127.0.0.1:{admin_port}/healthz").close()
+            return
+        time.sleep(0.1)
+    raise SystemExit(f"the relay with admin port {admin_port} is not healthy after 30 s")
+
+
+def measure_zephyr(
+    variant: list[str], arguments: argparse.Namespace, network: Network
+) -> Measurement:
+    binary = next((word for word in variant if "=" not in word), BUILD_DIRECTORY / "zephyr")
+    with contextlib.ExitStack() as stack:
+        directory = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        (directory / "topology.toml").write_text(format_topology(network))
+        (directory / "secret").write_text(secrets.token_hex())
+        relays = {}
+        for index, site in enumerate(SITES):
+            settings = [
+                f"node.name={site}/0",
+                f"node.topology_file={directory}/topology.toml",
+                f"node.secret_file={directory}/secret",
+                f"rtmp.listen=127.0.0.1:{RTMP_PORT + index}",
+                f"http.listen=127.0.0.1:{HTTP_PORT + index}",
+                f"admin.listen=127.0.0.1:{ADMIN_PORT + index}",
+                "native.listen=127.0.0.1:0",
+                "auth.anonymous_publish=true",
+                "edge.workers=2",
+                *(word for word in variant if "=" in word),
+            ]
+            prefix = network.transit_prefix if site == "transit" else []
+            command = [*prefix, binary, "relay", "--data-dir", directory / site]
+            relays[site] = start_process(stack, command + [f"--set={item}" for item in settings])
+        wait_until_healthy(ADMIN_PORT)
+
+        command = [BUILD_DIRECTORY / "bin/rtmp_load", f"--clip={ensure_clip()}", "--threads=3"]
+        command += [f"--rtmp=127.0.0.1:{RTMP_PORT}", f"--http=127.0.0.1:{HTTP_PORT + 2}"]
+        command += [f"--streams={arguments.streams}", f"--viewers={arguments.streams}"]
+        load = start_process(stack, command + [f"--duration-s={arguments.duration_s}"])
+        assert load.stdout
+        load.stdout.readline()
+        start_cpu_s = read_cpu_seconds(relays["transit"].pid)
+        load.stdout.readline()
+        cpu_s = read_cpu_seconds(relays["transit"].pid) - start_cpu_s
+        result = json.loads(load.stdout.read())
+    lost_count = result["missing_frames"] + result["corrupt_frames"]
+    return Measurement(
+        gbps=result["gbps"],
+        cores=cpu_s / arguments.duration_s,
+        median_delay_ms=result["delay_ms_p50"],
+        lost_ratio=lost_count / (result["frames"] + lost_count),
+    )
+
+
+def measure_srt(arguments: argparse.Namespace, network: Network) -> Measurement:
+    def format_url(host: str, port: int, mode: str) -> str:
+        return srt_chain.format_srt_url(f"{host}:{port}", mode, SRT_LATENCY_MS)
+
+    with contextlib.ExitStack() as stack:
+        receiver = stack.enter_context(srt_chain.bind_receiver())
+        host = network.transit_host
+        command = srt_chain.build_transmit_command(
+            format_url(host, SRT_PORT, "listener"), format_url(host, SRT_PORT + 1, "listener")
+        )
+        transit = start_process(stack, network.transit_prefix + command)
+        input_url = f"udp://127.0.0.1:{SRT_PORT + 2}?rcvbuf={srt_chain.SOCKET_BUFFER_BYTES}"
+        output_url = f"udp://127.0.0.1:{receiver.getsockname()[1]}"
+        for urls in [
+            (input_url, format_url(host, SRT_PORT, "caller")),
+            (format_url(host, SRT_PORT + 1, "caller"), output_url),
+        ]:
+            start_process(stack, srt_chain.build_transmit_command(*urls))
+        time.sleep(2)  # srt-live-transmit does not report that it is connected.
+        start_cpu_s = read_cpu_seconds(transit.pid)
+        result = srt_chain.run_stream(
+            SRT_PORT + 2, receiver, arguments.srt_mbps * 1e6, arguments.duration_s, keyframe_ratio=1
+        )
+        cpu_s = read_cpu_seconds(transit.pid) - start_cpu_s
+    return Measurement(
+        gbps=result.media_bytes * result.on_time_ratio * 8e-9 / arguments.duration_s,
+        cores=cpu_s / arguments.duration_s,
+        median_delay_ms=result.median_latency_ms,
+        lost_ratio=1 - result.on_time_ratio,
+    )
+
+
+def print_row(path: str, label: str, runs: list[Measurement]) -> None:
+    rates = [run.gbps / run.cores for run in runs]
+    print(
+        f"| {path} | {label} | {statistics.median(rates):.2f} ({min(rates):.2f}-{max(rates):.2f})"
+        f" | {statistics.median(run.gbps for run in runs):.2f}"
+        f" | {statistics.median(run.median_delay_ms for run in runs):.1f}"
+        f" | {100 * max(run.lost_ratio for run in runs):.3f} |",
+        flush=True,
+    )
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--path", action="append", choices=["veth", "loopback"])
+    parser.add_argument("--streams", type=int, default=700, help="of 2.9 Mbit/s, through zephyr")
+    parser.add_argument("--srt-mbps", type=float, default=300, help="0 omits SRT")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--duration-s", type=float, default=8)
+    parser.add_argument(
+        "--zephyr", action="append", metavar="'LABEL [BINARY] [KEY=VALUE]...'", help="a variant"
+    )
+    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    if not arguments.isolated:
+        # A private network namespace has every port free and leaves the host's interfaces alone.
+        options = ["--net"] if os.geteuid() == 0 else ["--net", "--map-root-user"]
+        os.execvp("unshare", ["unshare", *options, sys.executable, *sys.argv, "--isolated"])
+    run_commands([], "ip link set lo up")
+    candidates: dict[str, Callable[[argparse.Namespace, Network], Measurement]] = {
+        label: functools.partial(measure_zephyr, words)
+        for label, *words in map(str.split, arguments.zephyr or ["zephyr"])
+    }
+    if arguments.srt_mbps > 0 and shutil.which("srt-live-transmit"):
+        candidates["srt-live-transmit"] = measure_srt
+    print("| Path | Relay | Media Gbit/s per core (range) | Gbit/s | Delay p50, ms | Lost, % |")
+    print("| --- " * 6 + "|")
+    for path in arguments.path or ["veth", "loopback"]:
+        with contextlib.ExitStack() as stack:
+            network = create_veth_network(stack) if path == "veth" else Network()
+            results: dict[str, list[Measurement]] = {label: [] for label in candidates}
+            for _ in range(arguments.repeats):
+                for label, measure in candidates.items():
+                    results[label].append(measure(arguments, network))
+        for label, runs in results.items():
+            print_row(path, label, runs)
+
+
+if __name__ == "__main__":
+    main()
