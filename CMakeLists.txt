@@ -13,6 +13,7 @@ include(CTest)
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
+add_subdirectory(web)
 foreach(module base wire link routing site forwarding directory session storage edge protocols
                client relay testbed simulator cli)
   add_subdirectory(src/${module})

@@ -4,20 +4,22 @@
 set -euo pipefail
 
 declare -A groups=(
-  [build]="g++ cmake ninja-build ccache mold pkg-config libboost1.81-dev libssl-dev libipsec-mb-dev
+  [build]="g++ esbuild cmake ninja-build ccache mold pkg-config libboost1.81-dev libssl-dev libipsec-mb-dev
     libisal-dev libprotobuf-dev protobuf-compiler liblmdb-dev libabsl-dev libtomlplusplus-dev
     libcli11-dev libspdlog-dev libfmt-dev prometheus-cpp-dev zlib1g-dev libcurl4-openssl-dev
     libcpp-jwt-dev nlohmann-json3-dev libavformat-dev libgtest-dev libgmock-dev librapidcheck-dev"
-  [test]="ffmpeg python3-pytest"
   [bench]="ethtool iproute2"
+  [test]="ffmpeg python3-pytest python3-selenium python3-websockets chromium chromium-driver"
   [package]="dpkg-dev file"
-  [lint]="git clang-format-19 clang-tidy-19 shellcheck flake8 mypy"
+  [lint]="git clang-format-19 clang-tidy-19 shellcheck flake8 mypy npm"
 )
 
+# A package may provide another: NodeSource's nodejs provides npm, and conflicts with Debian's.
+installed=$(dpkg-query -W -f '${db:Status-Status} ${Package} ${Provides} \n' | grep '^installed')
 missing=()
 for group in "$@"; do
   for package in ${groups[$group]}; do
-    if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
+    if [[ ${installed//,/ } != *" $package "* ]]; then
       missing+=("$package")
     fi
   done

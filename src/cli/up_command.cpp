@@ -1,11 +1,11 @@
 #include <spdlog/spdlog.h>
 
 #include "base/descriptor_limit.h"
+#include "base/fault_socket.h"
 #include "cli/cluster_options.h"
 #include "cli/command_registry.h"
 #include "testbed/cluster.h"
 #include "testbed/demo_streams.h"
-#include "testbed/fault_socket.h"
 
 namespace zephyr {
 namespace {
@@ -36,6 +36,10 @@ void run_cluster(UpOptions options) {
     const std::vector<NodeId> nodes = scenario.list_nodes();
     options.cluster.snapshot_nodes = {nodes.begin(), nodes.end()};
   }
+  if (options.runs_demo) {
+    options.cluster.relay_settings.push_back("admin.fault_directory=" +
+                                             absolute(options.cluster.state_directory).string());
+  }
   Cluster cluster(scenario, options.cluster);
   cluster.wait_until_ready(Clock().get_time() + Cluster::start_timeout);
   cluster.write_description();
@@ -43,7 +47,7 @@ void run_cluster(UpOptions options) {
   print_nodes(cluster);
   std::vector<std::unique_ptr<ChildProcess>> encoders;
   if (options.runs_demo) {
-    encoders = start_demo_streams(scenario, cluster, options.cluster.state_directory);
+    encoders = start_demo_streams(cluster, options.cluster.state_directory);
   }
   fmt::print("\nThe cluster is ready. Press Ctrl-C to stop it.\n");
   std::fflush(stdout);

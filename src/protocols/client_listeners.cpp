@@ -5,6 +5,8 @@
 #include "protocols/http_flv.h"
 #include "protocols/native_connection.h"
 #include "protocols/rtmp_connection.h"
+#include "protocols/web_routes.h"
+#include "protocols/websocket_route.h"
 
 namespace zephyr {
 
@@ -16,6 +18,8 @@ ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListene
   };
   add_http_flv_route(router);
   add_hls_routes(router);
+  add_websocket_route(router);
+  add_web_routes(router);
   const auto shared_router = std::make_shared<const HttpRouter>(std::move(router));
   return {
       .native = add_listener("native", config.native_address, create_native_handler),

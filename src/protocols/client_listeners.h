@@ -22,7 +22,7 @@ struct ClientListenerPorts {
 };
 
 /// Adds a listener for each client protocol to `server`, or throws. The HTTP port serves the
-/// routes of `router`, followed by those of HTTP-FLV and HLS.
+/// routes of `router`, followed by those of HTTP-FLV, HLS, WebSocket and the browser pages.
 ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListenerConfig& config,
                                          HttpRouter router = {});
 

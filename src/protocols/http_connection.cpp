@@ -26,7 +26,11 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
   HttpConnection(Connection& connection, std::shared_ptr<const HttpRouter> router)
       : connection_(connection), router_(std::move(router)) {}
 
-  void handle_data(ByteSpan data, TimePoint /*arrival_time*/) override {
+  void handle_data(ByteSpan data, TimePoint arrival_time) override {
+    if (state_ == State::switched) {
+      successor_->handle_data(data, arrival_time);
+      return;
+    }
     if (state_ == State::streaming) {
       return;
     }
@@ -40,8 +44,10 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
     }
   }
 
-  void handle_timer(TimePoint /*now*/) override {
-    if (state_ == State::reading) {
+  void handle_timer(TimePoint now) override {
+    if (state_ == State::switched) {
+      successor_->handle_timer(now);
+    } else if (state_ == State::reading) {
       connection_.close_after_sending();
     } else if (state_ == State::responding) {
       respond(make_text_response(HttpStatus::gateway_timeout, "the request timed out\n"));
@@ -56,8 +62,14 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
     }
   }
 
+  void handle_status_change(const EdgeStatus& status) override {
+    if (state_ == State::switched) {
+      successor_->handle_status_change(status);
+    }
+  }
+
  private:
-  enum class State : uint8_t { reading, responding, responded, streaming };
+  enum class State : uint8_t { reading, responding, responded, streaming, switched };
 
   void parse_request() {
     if (!parser_) {
@@ -78,6 +90,11 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
       state_ = State::responding;
       connection_.set_timer(response_timeout);
       router_->dispatch(*this);
+      if (state_ == State::switched) {
+        request_ = {};
+        successor_->handle_data(to_byte_span(std::exchange(input_, {})),
+                                connection_.get_worker().get_time());
+      }
     }
   }
 
@@ -138,6 +155,19 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
     }
   }
 
+  void switch_protocol(const HttpHeaders& headers,
+                       std::unique_ptr<ConnectionHandler> handler) override {
+    http::response<http::empty_body> header(HttpStatus::switching_protocols, request_.version());
+    header.set(http::field::connection, "Upgrade");
+    for (const auto& [name, value] : headers) {
+      header.set(name, value);
+    }
+    send_header(header, "");
+    state_ = State::switched;
+    successor_ = std::move(handler);
+    connection_.set_timer(connection_.get_worker().get_config().handshake_timeout);
+  }
+
   void send_header(http::response<http::empty_body>& header, const std::string& content_type) {
     if (!content_type.empty()) {
       header.set(http::field::content_type, content_type);
@@ -156,6 +186,7 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
   std::unique_ptr<http::request_parser<http::string_body>> parser_;
   HttpRequest request_;
   std::vector<std::shared_ptr<void>> retained_states_;
+  std::unique_ptr<ConnectionHandler> successor_;
 };
 
 }  // namespace

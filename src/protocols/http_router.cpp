@@ -94,7 +94,7 @@ void HttpRouter::dispatch(HttpExchange& exchange) const {
 
   if (allowed_methods.empty()) {
     exchange.respond(make_text_response(HttpStatus::not_found,
-                                        "unknown path; a live stream is at /live/STREAM.flv\n"));
+                                        "unknown path; a live stream is at /live/STREAM\n"));
     return;
   }
   allowed_methods += "OPTIONS";

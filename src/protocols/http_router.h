@@ -17,12 +17,14 @@ using HttpMethod = boost::beast::http::verb;
 using HttpStatus = boost::beast::http::status;
 using HttpRequest = boost::beast::http::request<boost::beast::http::string_body>;
 
+using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
+
 /// Every response also gets `Access-Control-Allow-Origin: *`.
 struct HttpResponse {
   HttpStatus status = HttpStatus::ok;
   std::string content_type;
   SharedBytes body;
-  std::vector<std::pair<std::string, std::string>> headers;
+  HttpHeaders headers;
 };
 
 HttpResponse make_text_response(HttpStatus status, std::string_view text,
@@ -45,6 +47,11 @@ class HttpExchange {
 
   /// Sends a 200 header whose body is whatever the connection writes until it closes.
   virtual void start_streaming(const std::string& content_type) = 0;
+
+  /// Sends a 101 response, and passes the connection's later input and events to `handler`. The
+  /// connection's timer restarts with the handshake timeout. Call it during the route's handler.
+  virtual void switch_protocol(const HttpHeaders& headers,
+                               std::unique_ptr<ConnectionHandler> handler) = 0;
 };
 
 /// Returns the request's bearer token, else its `token` query parameter, else an empty string.

@@ -10,10 +10,22 @@ namespace {
 /// Clients ping every second, so one that is silent for a whole period has vanished.
 constexpr Duration client_silence_period = 10s;
 
-class NativeHandler final : public ConnectionHandler, private NativeCarrier {
+class TcpCarrier final : public NativeCarrier {
  public:
-  explicit NativeHandler(Connection& connection)
-      : connection_(connection), session_(connection.get_worker(), connection, *this) {}
+  explicit TcpCarrier(Connection& connection) : connection_(connection) {}
+
+  void send_message(Bytes message) override { connection_.send(std::move(message)); }
+
+ private:
+  Connection& connection_;
+};
+
+class NativeHandler final : public ConnectionHandler {
+ public:
+  NativeHandler(Connection& connection, std::unique_ptr<NativeCarrier> carrier)
+      : connection_(connection),
+        carrier_(std::move(carrier)),
+        session_(connection.get_worker(), connection, *carrier_) {}
 
   void handle_data(ByteSpan data, TimePoint arrival_time) override {
     has_received_data_ = true;
@@ -40,9 +52,8 @@ class NativeHandler final : public ConnectionHandler, private NativeCarrier {
   }
 
  private:
-  void send_message(Bytes message) override { connection_.send(std::move(message)); }
-
   Connection& connection_;
+  std::unique_ptr<NativeCarrier> carrier_;
   NativeSession session_;
   bool has_received_data_ = false;
 };
@@ -50,7 +61,12 @@ class NativeHandler final : public ConnectionHandler, private NativeCarrier {
 }  // namespace
 
 std::unique_ptr<ConnectionHandler> create_native_handler(Connection& connection) {
-  return std::make_unique<NativeHandler>(connection);
+  return create_carrier_handler(connection, std::make_unique<TcpCarrier>(connection));
+}
+
+std::unique_ptr<ConnectionHandler> create_carrier_handler(Connection& connection,
+                                                          std::unique_ptr<NativeCarrier> carrier) {
+  return std::make_unique<NativeHandler>(connection, std::move(carrier));
 }
 
 }  // namespace zephyr

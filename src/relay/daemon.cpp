@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/descriptor_limit.h"
+#include "relay/admin/dashboard.h"
 #include "relay/relay.h"
 
 namespace zephyr {
@@ -56,10 +57,13 @@ void run_daemon(const RelayArguments& arguments) {
   boost::asio::signal_set signals(control_context, SIGINT, SIGTERM, SIGHUP);
   Relay relay(config, arguments.data_directory);
   handle_signals(signals, arguments, relay);
+  Dashboard dashboard(config.admin_fault_directory);
   const SocketAddress admin_address =
       start_admin_server(control_context, config.admin_address, config.admin_token,
-                         [&relay](std::string path, AdminResponder respond) {
-                           relay.post_admin_request(std::move(path), std::move(respond));
+                         [&](AdminRequest request, AdminResponder respond) {
+                           if (!dashboard.try_handle_request(request, respond)) {
+                             relay.post_admin_request(std::move(request.path), std::move(respond));
+                           }
                          });
   const std::jthread control_thread([&control_context] { control_context.run(); });
   const absl::Cleanup control_stopper = [&control_context] { control_context.stop(); };

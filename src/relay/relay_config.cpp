@@ -96,6 +96,7 @@ void read_auth(TomlTable table, RelayConfig& config) {
 void read_admin(TomlTable table, RelayConfig& config) {
   config.admin_address = read_listen_address(table, "127.0.0.1:7402");
   assign_if_present(config.admin_token, find_path(table, "token_file").transform(read_secret_file));
+  config.admin_fault_directory = find_path(table, "fault_directory");
   table.reject_unknown_keys();
   if (config.admin_token.empty() && !config.admin_address.is_loopback()) {
     table.throw_key_error("listen", "is not a loopback address, so admin.token_file is required");

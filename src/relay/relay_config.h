@@ -36,6 +36,9 @@ struct RelayConfig {
   SocketAddress admin_address;
   /// If not empty, admin requests other than `/healthz` must present it.
   Bytes admin_token;
+  /// The state directory of a `zephyr up` whose emulated links the dashboard may fail. Unset by
+  /// default, since every admin client could then do so; see journal/dashboard.md.
+  std::optional<std::filesystem::path> admin_fault_directory;
   std::optional<WebhookConfig> webhook;
 
   /// The core thread starts an iteration at most this often, which fills its batches under load.

@@ -25,52 +25,72 @@ std::pair<const SiteSpec*, const SiteSpec*> find_most_distant_sites(const Topolo
   return pair;
 }
 
-std::string make_publish_url(const std::filesystem::path& state_directory, const SiteSpec& site,
-                             const std::string& name) {
-  return fmt::format(
-      "{}/live/{}?token={}", site.nodes.front().rtmp_url, name,
-      create_cluster_token(state_directory, TokenScope::publish,
-                           get_value_or_throw(StreamName::parse(name)), token_lifetime));
+std::string create_publish_token(const std::filesystem::path& state_directory,
+                                 const std::string& name) {
+  return create_cluster_token(state_directory, TokenScope::publish,
+                              get_value_or_throw(StreamName::parse(name)), token_lifetime);
+}
+
+std::string make_rtmp_url(const SiteSpec& site, const std::string& name) {
+  return fmt::format("{}/live/{}", site.nodes.front().rtmp_url, name);
+}
+
+std::string make_player_url(const SiteSpec& site, const std::string& name) {
+  return fmt::format("{}/live/{}", site.nodes.front().http_url, name);
 }
 
 }  // namespace
 
 std::vector<std::unique_ptr<ChildProcess>> start_demo_streams(
-    const Scenario& scenario, const Cluster& cluster,
-    const std::filesystem::path& state_directory) {
+    const Cluster& cluster, const std::filesystem::path& state_directory) {
   const auto [first, second] = find_most_distant_sites(cluster.get_topology());
   std::vector<std::unique_ptr<ChildProcess>> encoders;
-  const auto start_stream = [&](const SiteSpec& source, const SiteSpec& destination,
-                                const std::string& pattern) {
-    const std::string name = fmt::format("{}.{}", source.region, pattern);
+  const auto start_stream = [&](const SiteSpec& source, const std::string& id,
+                                std::string_view pattern, int tone_hz) {
+    std::string name = fmt::format("{}.{}", source.region, id);
     // ffmpeg's error messages contain the URL and its token, so its log is disabled.
     std::vector<std::string> arguments = absl::StrSplit(
         fmt::format("ffmpeg -loglevel quiet -re -f lavfi -i {}=size=640x360:rate=30 -re -f lavfi "
-                    "-i sine=frequency=440:beep_factor=2 -b:v 1M {}",
-                    pattern, encoder_options),
+                    "-i sine=frequency={}:beep_factor=2 -b:v 1M {}",
+                    pattern, tone_hz, encoder_options),
         ' ');
-    arguments.push_back(make_publish_url(state_directory, source, name));
+    arguments.push_back(make_rtmp_url(source, name) +
+                        "?token=" + create_publish_token(state_directory, name));
     encoders.push_back(std::make_unique<ChildProcess>(arguments, state_directory / "demo.log"));
-    fmt::print("\nWatch {} at {}, published at {}:\n  ffplay -fflags nobuffer {}/live/{}.flv\n",
-               name, destination.name, source.name, destination.nodes.front().http_url, name);
+    return name;
   };
-  start_stream(*first, *second, "testsrc2");
-  start_stream(*second, *first, "testsrc");
+  const std::string host_name = start_stream(*first, "host", "testsrc2", 440);
+  const std::string guest_name = start_stream(*second, "guest", "testsrc", 330);
+  const std::string own_name = first->region + ".my-stream";
 
-  const std::string name = first->region + ".my-stream";
-  fmt::print("\nPublish your own at {} (OBS takes the same URL), and watch it at {}:\n",
-             first->name, second->name);
-  fmt::print("  ffmpeg -re -i VIDEO_FILE {} '{}'\n  ffplay -fflags nobuffer {}/live/{}.flv\n",
-             encoder_options, make_publish_url(state_directory, *first, name),
-             second->nodes.front().http_url, name);
-  if (!scenario.links.empty()) {
-    fmt::print("\nFail a link while you watch:\n  {} fault --state-dir '{}' ", get_own_executable(),
-               state_directory.string());
-    fmt::print(R"('{{"type": "fail_link", "sites": ["{}", "{}"]}}')"
-               "\n",
-               scenario.get_site(scenario.links.front().first).name,
-               scenario.get_site(scenario.links.front().second).name);
-  }
+  fmt::print(
+      R"(
+Two streams are live: {host} from {first}, and {guest} from {second}.
+
+Open the dashboard, and cut a link of the stream's path while it plays:
+  http://{admin_address}/?stream={host}&site={second}
+
+Watch at {second}:
+  {host_url}
+  {host_url}?battle={guest}
+  ffplay -fflags nobuffer {host_url}.flv
+
+Go live at {first} from your camera, or from a file (OBS takes the same RTMP URL):
+  {own_page_url}/publish?token={token}
+  ffmpeg -re -i VIDEO_FILE {encoder_options} '{own_rtmp_url}?token={token}'
+and watch it at {second}:
+  {own_player_url}
+)",
+      fmt::arg("host", host_name), fmt::arg("guest", guest_name), fmt::arg("first", first->name),
+      fmt::arg("second", second->name),
+      fmt::arg("admin_address",
+               cluster.get_layout().nodes.at({second->id, 0}).get_listen_address(PortRole::admin)),
+      fmt::arg("host_url", make_player_url(*second, host_name)),
+      fmt::arg("own_page_url", make_player_url(*first, own_name)),
+      fmt::arg("own_rtmp_url", make_rtmp_url(*first, own_name)),
+      fmt::arg("own_player_url", make_player_url(*second, own_name)),
+      fmt::arg("token", create_publish_token(state_directory, own_name)),
+      fmt::arg("encoder_options", encoder_options));
   return encoders;
 }
 

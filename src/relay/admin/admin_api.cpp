@@ -4,19 +4,8 @@
 #include "relay/admin/prometheus_sink.h"
 
 namespace zephyr {
-namespace {
 
 using nlohmann::json;
-
-AdminResponse make_json_response(const json& body, unsigned status = 200) {
-  return {status, body.dump(-1, ' ', false, json::error_handler_t::replace) + "\n"};
-}
-
-AdminResponse make_error_response(unsigned status, const std::string& message) {
-  return make_json_response({{"error", message}}, status);
-}
-
-}  // namespace
 
 void AdminApi::handle_request(std::string_view path, const AdminResponder& respond, TimePoint now) {
   constexpr std::string_view streams_prefix = "/v1/streams/";

@@ -38,6 +38,7 @@ json describe_nodes(const NetworkView& view, const SiteSpec& site) {
     const auto found = view.find_node_status({site.id, static_cast<NodeIndex>(index)});
     const NodeStatus status = found.value_or(NodeStatus{});
     nodes.push_back({{"index", index},
+                     {"http_url", site.nodes[index].http_url},
                      {"alive", found.has_value()},
                      {"registrar_recovered", status.is_registrar_recovered},
                      {"store_writable", status.is_store_writable},

@@ -23,6 +23,25 @@ constexpr Duration request_timeout = 10s;
 /// The pause after a failed accept, such as one at the descriptor limit.
 constexpr Duration accept_retry_delay = 100ms;
 
+/// The dashboard embeds an edge's player, and no other page may embed the dashboard.
+constexpr std::string_view content_security_policy =
+    "default-src 'self'; frame-src *; img-src 'self' data:; base-uri 'none'; "
+    "frame-ancestors 'none'";
+
+/// Another site can point its own DNS name at loopback, which makes its page same-origin.
+bool is_rebindable_host(const std::string& host_header) {
+  const Result<HostPort> address = parse_host_port(host_header);
+  const std::string host = address ? address->host : host_header;
+  error_code error;
+  asio::ip::make_address(host, error);
+  return error && !host.empty() && host != "localhost";
+}
+
+/// Browsers send `Origin` with every POST and with every script's request to another origin.
+bool is_cross_origin(std::string_view origin, const std::string& host_header) {
+  return !origin.empty() && !origin.ends_with("://" + host_header);
+}
+
 struct AdminListener {
   tcp::acceptor acceptor;
   asio::steady_timer retry_timer;
@@ -48,18 +67,27 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection> {
 
  private:
   void handle_request() {
-    const std::string path = request_.target().substr(0, request_.target().find('?'));
+    const AdminRequest request{request_.method() == http::verb::post,
+                               request_.target().substr(0, request_.target().find('?'))};
+    const bool is_public = !request.is_post && (request.path == "/healthz" || request.path == "/" ||
+                                                request.path.starts_with(admin_asset_prefix));
     const std::string expected = "Bearer " + std::string(to_string_view(listener_->token));
     const std::string presented = request_[http::field::authorization];
-    if (!listener_->token.empty() && path != "/healthz" &&
+    const std::string host = request_[http::field::host];
+    if (!is_public && !listener_->token.empty() &&
         !is_equal_secret(to_byte_span(presented), to_byte_span(expected))) {
       response_.set(http::field::www_authenticate, "Bearer");
-      write_response({401, R"({"error": "expected the admin token as a bearer token"})"});
-    } else if (request_.method() != http::verb::get) {
-      response_.set(http::field::allow, "GET");
-      write_response({405, R"({"error": "expected the method GET"})"});
+      write_response(make_error_response(401, "expected the admin token as a bearer token"));
+    } else if (!is_public && listener_->token.empty() && is_rebindable_host(host)) {
+      write_response(make_error_response(
+          403, "without admin.token_file the Host header must be localhost or an IP address"));
+    } else if (is_cross_origin(request_[http::field::origin], host)) {
+      write_response(make_error_response(403, "the Origin header names another site"));
+    } else if (request_.method() != http::verb::get && !request.is_post) {
+      response_.set(http::field::allow, "GET, POST");
+      write_response(make_error_response(405, "expected the method GET or POST"));
     } else {
-      listener_->handler(path, [self = shared_from_this()](AdminResponse response) {
+      listener_->handler(request, [self = shared_from_this()](AdminResponse response) {
         asio::post(self->stream_.get_executor(), [self, response = std::move(response)]() mutable {
           self->write_response(std::move(response));
         });
@@ -70,6 +98,8 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection> {
   void write_response(AdminResponse response) {
     response_.result(response.status);
     response_.set(http::field::content_type, response.content_type);
+    response_.set("Content-Security-Policy", content_security_policy);
+    response_.set("X-Content-Type-Options", "nosniff");
     response_.keep_alive(false);
     response_.body() = std::move(response.body);
     response_.prepare_payload();
@@ -97,6 +127,14 @@ void accept_connections(const std::shared_ptr<AdminListener>& listener) {
 }
 
 }  // namespace
+
+AdminResponse make_json_response(const nlohmann::json& body, unsigned status) {
+  return {status, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"};
+}
+
+AdminResponse make_error_response(unsigned status, const std::string& message) {
+  return make_json_response({{"error", message}}, status);
+}
 
 SocketAddress start_admin_server(asio::io_context& context, const SocketAddress& address,
                                  Bytes token, AdminHandler handler) {

@@ -1,4 +1,4 @@
-#include "testbed/fault_socket.h"
+#include "base/fault_socket.h"
 
 #include <fcntl.h>
 #include <poll.h>

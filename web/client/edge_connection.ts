@@ -1,0 +1,118 @@
+import { EdgeClock } from "./edge_clock";
+import { type EdgeMessage, encodeHello, encodePing, parseEdgeMessage } from "./messages";
+
+const TICK_INTERVAL_MS = 50;
+/** The edge has failed when nothing arrives for this long after a ping, plus the round trip. */
+const PONG_TIMEOUT_MS = 300;
+/** Covers the TCP, TLS and WebSocket handshakes and the first pong. */
+const CONNECT_TIMEOUT_MS = 3000;
+const IDLE_PING_DELAY_MS = 100;
+const CLOCK_PING_INTERVAL_MS = 1000;
+/** The first samples are taken quickly, since page loading delays the very first one. */
+const INITIAL_PING_COUNT = 5;
+
+export interface EdgeConnectionListener {
+  handleOpen(): void;
+  handleMessage(message: EdgeMessage, nowMs: number): void;
+  /** The connection is closed; no other call follows. */
+  handleFailure(detail: string): void;
+}
+
+/** One WebSocket to an edge: the handshake, clock samples and failure detection. */
+export class EdgeConnection {
+  readonly clock = new EdgeClock();
+  private readonly socket: WebSocket;
+  private readonly timer = setInterval(() => {
+    this.checkLiveness();
+  }, TICK_INTERVAL_MS);
+  private lastReceiveTimeMs = performance.now();
+  private lastPingTimeMs = 0;
+  private pingCount = 0;
+  /** Counted in ticks, not read from the clock, so that a blocked page does not blame the edge. */
+  private silenceMs = 0;
+  private isAwaitingReply = true;
+
+  constructor(
+    edgeUrl: string,
+    private readonly listener: EdgeConnectionListener,
+  ) {
+    this.socket = new WebSocket(`${edgeUrl.replace(/^http/, "ws")}/v1/native`);
+    this.socket.binaryType = "arraybuffer";
+    this.socket.onopen = () => {
+      this.send(encodeHello());
+      // The pong precedes every frame, so each frame's ingest time can be translated.
+      this.sendPing(performance.now());
+      listener.handleOpen();
+    };
+    this.socket.onmessage = (event: MessageEvent<ArrayBuffer>) => {
+      this.receiveMessage(new Uint8Array(event.data));
+    };
+    this.socket.onclose = () => {
+      this.failConnection("the connection closed");
+    };
+  }
+
+  send(message: ArrayBuffer): void {
+    this.socket.send(message);
+  }
+
+  close(): void {
+    clearInterval(this.timer);
+    this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
+    this.socket.close();
+  }
+
+  private receiveMessage(bytes: Uint8Array): void {
+    const nowMs = performance.now();
+    this.lastReceiveTimeMs = nowMs;
+    this.isAwaitingReply = false;
+    this.silenceMs = 0;
+    // Hidden pages have their timers throttled, but not their messages.
+    this.sendPingIfDue(nowMs);
+    let message: EdgeMessage;
+    try {
+      message = parseEdgeMessage(bytes);
+    } catch (error) {
+      this.failConnection(`malformed message: ${String(error)}`);
+      return;
+    }
+    if (message.type === "pong") {
+      this.clock.addSample(message.clientTimeMs, message.edgeTimeMs, nowMs);
+    } else {
+      this.listener.handleMessage(message, nowMs);
+    }
+  }
+
+  private checkLiveness(): void {
+    this.silenceMs += this.isAwaitingReply ? TICK_INTERVAL_MS : 0;
+    const timeoutMs = Math.min(PONG_TIMEOUT_MS + this.clock.getRoundTripMs(), CONNECT_TIMEOUT_MS);
+    if (this.silenceMs > timeoutMs) {
+      this.failConnection(`no reply for ${this.silenceMs} ms`);
+    } else if (!this.isAwaitingReply) {
+      this.sendPingIfDue(performance.now());
+    }
+  }
+
+  private sendPingIfDue(nowMs: number): void {
+    const intervalMs =
+      this.pingCount < INITIAL_PING_COUNT ? TICK_INTERVAL_MS : CLOCK_PING_INTERVAL_MS;
+    if (
+      nowMs - this.lastPingTimeMs >= intervalMs ||
+      nowMs - this.lastReceiveTimeMs >= IDLE_PING_DELAY_MS
+    ) {
+      this.sendPing(nowMs);
+    }
+  }
+
+  private sendPing(nowMs: number): void {
+    this.send(encodePing(nowMs));
+    this.lastPingTimeMs = nowMs;
+    this.pingCount += 1;
+    this.isAwaitingReply = true;
+  }
+
+  private failConnection(detail: string): void {
+    this.close();
+    this.listener.handleFailure(detail);
+  }
+}

@@ -1,0 +1,52 @@
+/** An edge that failed is retried after this delay, or later. */
+const RETRY_DELAY_MS = 1000;
+const DISCOVERY_TIMEOUT_MS = 5000;
+
+/** The edges that a viewer may use: the configured ones, then those that /v1/edges ranks. */
+export class EdgeList {
+  /** Each edge's last failure, in order of preference. */
+  private failureTimesMs = new Map<string, number>();
+
+  constructor(private readonly configuredUrls: string[]) {
+    if (configuredUrls.length === 0) {
+      throw new RangeError("edgeUrls is empty; expected at least one edge's HTTP URL");
+    }
+    this.setDiscoveredUrls([]);
+  }
+
+  /** Replaces the discovered edges by the ones that `edgeUrl` offers, if it answers. */
+  async discoverEdges(edgeUrl: string): Promise<void> {
+    const reply = await fetch(`${edgeUrl}/v1/edges`, {
+      signal: AbortSignal.timeout(DISCOVERY_TIMEOUT_MS),
+    })
+      .then((response) => response.json() as Promise<{ edges: { http_url: string }[] }>)
+      .catch(() => undefined);
+    if (reply) {
+      const urls = reply.edges.map((edge) => edge.http_url);
+      // A page that was loaded over HTTPS cannot open a plain WebSocket.
+      const scheme = location.protocol === "https:" ? "https:" : "http";
+      this.setDiscoveredUrls(urls.filter((url) => url.startsWith(scheme)));
+    }
+  }
+
+  recordFailure(edgeUrl: string, nowMs: number): void {
+    this.failureTimesMs.set(edgeUrl, nowMs);
+  }
+
+  /** Returns the edge whose last failure is the oldest, and the time until it may be tried. */
+  selectEdge(nowMs: number): { edgeUrl: string; delayMs: number } {
+    const [edgeUrl, failureTimeMs] = [...this.failureTimesMs].reduce((best, entry) =>
+      entry[1] < best[1] ? entry : best,
+    );
+    return { edgeUrl, delayMs: Math.max(0, failureTimeMs + RETRY_DELAY_MS - nowMs) };
+  }
+
+  private setDiscoveredUrls(urls: string[]): void {
+    this.failureTimesMs = new Map(
+      [...this.configuredUrls, ...urls].map((url) => [
+        url,
+        this.failureTimesMs.get(url) ?? -Infinity,
+      ]),
+    );
+  }
+}

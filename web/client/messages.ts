@@ -1,0 +1,228 @@
+/** The viewer's messages of the native protocol. Field numbers are those of wire/native.proto. */
+import { ByteReader } from "./byte_reader";
+import {
+  ProtobufMessage,
+  encodeFixed64Field,
+  encodeMessageField,
+  encodeTextField,
+  encodeVarintField,
+} from "./protobuf";
+
+const PROTOCOL_VERSION = 1;
+const CONTROL_MESSAGE = 1;
+const FRAME_MESSAGE = 2;
+const HEADER_SIZE = 9;
+const CONNECTION_CHANNEL = 0;
+/** A connection carries one subscription. */
+const VIEWER_CHANNEL = 1;
+
+const AUDIO_FLAG = 1;
+const KEYFRAME_FLAG = 2;
+const CONFIGURATION_FLAG = 4;
+
+const CODECS = ["none", "opaque", "h264", "hevc", "av1", "aac", "opus", "mp3"] as const;
+const GAP_REASONS = ["expired", "overload", "slow_viewer", "failover"] as const;
+const STREAM_STATES = ["unknown", "claimed", "live", "ended"] as const;
+const CLOSE_REASON_REJECTED = 2n;
+
+export type Codec = (typeof CODECS)[number];
+export type GapReason = (typeof GAP_REASONS)[number];
+export type StreamState = (typeof STREAM_STATES)[number];
+
+/** A publisher session. Epochs compare lexicographically, and the greater one is the newer. */
+export type Epoch = [generation: bigint, startNonce: bigint, attempt: bigint, connectionId: bigint];
+
+export interface Position {
+  epoch: Epoch;
+  sequence: number;
+}
+
+/** A codec and its decoder configuration record, such as avcC or AudioSpecificConfig. */
+export interface TrackConfiguration {
+  codec: Codec;
+  record: Uint8Array;
+}
+
+export interface CodecConfiguration {
+  video: TrackConfiguration;
+  audio: TrackConfiguration;
+}
+
+export interface Frame extends Position {
+  track: "video" | "audio";
+  isKeyframe: boolean;
+  /** When the frame reached the ingest edge. `Viewer` translates it to `performance.now()`. */
+  ingestTimeMs: number;
+  decodeTimeMs: number;
+  compositionOffsetMs: number;
+  /** Set on every keyframe and on the first frame after a change. */
+  configuration?: CodecConfiguration;
+  payload: Uint8Array;
+}
+
+/** Frames `first` to `last` inclusive that will not be delivered. */
+export interface Gap {
+  epoch: Epoch;
+  first: number;
+  last: number;
+  reason: GapReason;
+}
+
+export interface Subscription {
+  stream: string;
+  token: string;
+  prefersLowDelay: boolean;
+  resumeAfter?: Position;
+}
+
+export type EdgeMessage =
+  | { type: "frame"; frame: Frame }
+  | { type: "gap"; gap: Gap }
+  | { type: "state"; state: StreamState }
+  | { type: "pong"; clientTimeMs: number; edgeTimeMs: number }
+  | { type: "edge_status"; isUnavailable: boolean }
+  | { type: "closed"; isRejected: boolean; detail: string }
+  | { type: "unknown" };
+
+/** Returns a negative number, zero or a positive number as `left` is older, equal or newer. */
+export function compareEpochs(left: Epoch, right: Epoch): number {
+  const differences = left.map((field, index) => Number(field - (right[index] ?? 0n)));
+  return differences.find((difference) => difference !== 0) ?? 0;
+}
+
+function encodeControl(channel: number, field: number, ...fields: number[][]): ArrayBuffer {
+  const body = encodeMessageField(field, ...fields);
+  const view = new DataView(new ArrayBuffer(HEADER_SIZE + body.length));
+  view.setUint8(0, CONTROL_MESSAGE);
+  view.setUint32(1, channel);
+  view.setUint32(5, body.length);
+  new Uint8Array(view.buffer).set(body, HEADER_SIZE);
+  return view.buffer;
+}
+
+export function encodeHello(): ArrayBuffer {
+  return encodeControl(CONNECTION_CHANNEL, 1, encodeVarintField(1, PROTOCOL_VERSION));
+}
+
+/** `timeMs` is not negative, so its zigzag encoding is twice its value. */
+export function encodePing(timeMs: number): ArrayBuffer {
+  return encodeControl(CONNECTION_CHANNEL, 2, encodeVarintField(1, 2 * Math.floor(timeMs * 1000)));
+}
+
+export function encodeSubscribe(subscription: Subscription): ArrayBuffer {
+  const fields = [
+    encodeTextField(1, subscription.stream),
+    encodeVarintField(4, subscription.prefersLowDelay),
+    encodeTextField(5, subscription.token),
+  ];
+  if (subscription.resumeAfter) {
+    const [generation, startNonce, attempt, connectionId] = subscription.resumeAfter.epoch;
+    fields.push(
+      encodeMessageField(
+        2,
+        encodeVarintField(1, generation),
+        encodeFixed64Field(2, startNonce),
+        encodeVarintField(3, attempt),
+        encodeFixed64Field(4, connectionId),
+      ),
+      encodeVarintField(3, subscription.resumeAfter.sequence),
+    );
+  }
+  return encodeControl(VIEWER_CHANNEL, 3, ...fields);
+}
+
+export function encodeKeyframeRequest(): ArrayBuffer {
+  return encodeControl(VIEWER_CHANNEL, 4);
+}
+
+/** Converts zigzag-encoded microseconds to milliseconds. */
+function decodeTime(value: bigint): number {
+  return Number((value >> 1n) ^ -(value & 1n)) / 1000;
+}
+
+function readTrackConfiguration(reader: ByteReader): TrackConfiguration {
+  return { codec: CODECS[reader.readByte()] ?? "opaque", record: reader.readLengthPrefixed() };
+}
+
+function readFrame(reader: ByteReader): Frame {
+  const epoch: Epoch = [
+    reader.readVarint(),
+    reader.readUint(8),
+    reader.readVarint(),
+    reader.readUint(8),
+  ];
+  const sequence = Number(reader.readVarint());
+  const ingestTimeMs = decodeTime(reader.readVarint());
+  const flags = reader.readByte();
+  return {
+    epoch,
+    sequence,
+    ingestTimeMs,
+    track: flags & AUDIO_FLAG ? "audio" : "video",
+    isKeyframe: (flags & KEYFRAME_FLAG) !== 0,
+    decodeTimeMs: decodeTime(reader.readVarint()),
+    compositionOffsetMs: decodeTime(reader.readVarint()),
+    configuration:
+      flags & CONFIGURATION_FLAG
+        ? { video: readTrackConfiguration(reader), audio: readTrackConfiguration(reader) }
+        : undefined,
+    payload: reader.readRemaining(),
+  };
+}
+
+function decodeGap(report: ProtobufMessage): Gap {
+  const epoch = report.getMessage(1);
+  return {
+    epoch: [epoch.getInteger(1), epoch.getInteger(2), epoch.getInteger(3), epoch.getInteger(4)],
+    first: Number(report.getInteger(2)),
+    last: Number(report.getInteger(3)),
+    reason: GAP_REASONS[Number(report.getInteger(4))] ?? "expired",
+  };
+}
+
+/** The decoder of each `EdgeMessage` field that a viewer receives. */
+const CONTROL_DECODERS = new Map<number, (body: ProtobufMessage) => EdgeMessage>([
+  [
+    1,
+    (pong) => ({
+      type: "pong",
+      clientTimeMs: decodeTime(pong.getInteger(1)),
+      edgeTimeMs: decodeTime(pong.getInteger(2)),
+    }),
+  ],
+  [2, (status) => ({ type: "edge_status", isUnavailable: status.getInteger(1) !== 0n })],
+  [3, (report) => ({ type: "gap", gap: decodeGap(report) })],
+  [
+    4,
+    (status) => ({
+      type: "state",
+      state: STREAM_STATES[Number(status.getInteger(2))] ?? "unknown",
+    }),
+  ],
+  [
+    10,
+    (closed) => ({
+      type: "closed",
+      isRejected: closed.getInteger(1) === CLOSE_REASON_REJECTED,
+      detail: closed.getText(2),
+    }),
+  ],
+]);
+
+/** Parses one WebSocket message, or throws a `RangeError`. */
+export function parseEdgeMessage(bytes: Uint8Array): EdgeMessage {
+  const reader = new ByteReader(bytes);
+  const [messageType] = reader.readBytes(HEADER_SIZE);
+  if (messageType === FRAME_MESSAGE) {
+    return { type: "frame", frame: readFrame(reader) };
+  }
+  if (messageType === CONTROL_MESSAGE) {
+    const message = new ProtobufMessage(reader.readRemaining());
+    for (const [field, decodeBody] of CONTROL_DECODERS) {
+      if (message.hasMessage(field)) {
+        return decodeBody(message.getMessage(field));
+      }
+    }
+  }
+  return { type: "unknown" };
+}

@@ -1,0 +1,88 @@
+/** WHIP (RFC 9725) and WHEP signaling. Edges are ICE-lite, so no candidates are trickled. */
+
+export interface WebRtcOptions {
+  edgeUrl: string;
+  stream: string;
+  token?: string;
+}
+
+export interface WebRtcSession {
+  peerConnection: RTCPeerConnection;
+  /** Resolves to why a track is not played or why the edge closed the session, if it says. */
+  fetchNotice: () => Promise<string>;
+  /** Closes the peer connection and ends the session at the edge. */
+  close: () => void;
+}
+
+/** Rejects with the edge's reason if it refuses the offer. */
+async function negotiateSession(
+  peerConnection: RTCPeerConnection,
+  protocol: "whip" | "whep",
+  { edgeUrl, stream, token }: WebRtcOptions,
+): Promise<WebRtcSession> {
+  const authorization: Record<string, string> = token ? { Authorization: `Bearer ${token}` } : {};
+  try {
+    await peerConnection.setLocalDescription();
+    const url = new URL(`/live/${encodeURIComponent(stream)}/${protocol}`, edgeUrl);
+    const response = await fetch(url, {
+      method: "POST",
+      headers: { "Content-Type": "application/sdp", ...authorization },
+      body: peerConnection.localDescription?.sdp,
+    });
+    const body = await response.text();
+    if (!response.ok) {
+      throw new Error(body);
+    }
+    await peerConnection.setRemoteDescription({ type: "answer", sdp: body });
+    const resourceUrl = new URL(response.headers.get("Location") ?? "", response.url);
+    const close = () => {
+      // If the request fails, the edge's timeout ends the session.
+      void fetch(resourceUrl, { method: "DELETE", headers: authorization, keepalive: true }).catch(
+        () => undefined,
+      );
+      peerConnection.close();
+    };
+    const fetchNotice = () =>
+      fetch(resourceUrl, { headers: authorization })
+        .then((reply) => (reply.ok ? reply.text() : ""))
+        .catch(() => "");
+    return { peerConnection, fetchNotice, close };
+  } catch (error) {
+    peerConnection.close();
+    throw error;
+  }
+}
+
+/** Publishes the tracks of `media` as H.264 and Opus. */
+export function publishWhip(media: MediaStream, options: WebRtcOptions): Promise<WebRtcSession> {
+  const peerConnection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+  for (const track of media.getTracks()) {
+    peerConnection.addTransceiver(track, { direction: "sendonly", streams: [media] });
+  }
+  return negotiateSession(peerConnection, "whip", options);
+}
+
+/** Plays a stream in `video`. */
+export function playWhep(video: HTMLVideoElement, options: WebRtcOptions): Promise<WebRtcSession> {
+  const peerConnection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+  const media = new MediaStream();
+  for (const kind of ["video", "audio"]) {
+    const { track } = peerConnection.addTransceiver(kind, { direction: "recvonly" }).receiver;
+    media.addTrack(track);
+  }
+  video.srcObject = media;
+  return negotiateSession(peerConnection, "whep", options);
+}
+
+/** Calls `onFailure` when the edge closes the session or becomes unreachable. */
+export function watchForFailure({ peerConnection }: WebRtcSession, onFailure: () => void): void {
+  const transport = peerConnection.getReceivers()[0]?.transport;
+  const checkState = () => {
+    const hasFailed = peerConnection.connectionState === "failed" || transport?.state === "closed";
+    if (hasFailed && peerConnection.signalingState !== "closed") {
+      onFailure();
+    }
+  };
+  peerConnection.addEventListener("connectionstatechange", checkState);
+  transport?.addEventListener("statechange", checkState);
+}

@@ -1,0 +1,66 @@
+/** The parts of the admin API that the dashboard reads. */
+
+export interface Site {
+  name: string;
+  region: string;
+  latitude: number;
+  longitude: number;
+  nodes: { alive: boolean; http_url: string; edge_load_percent: number }[];
+}
+
+/** One direction of a link. */
+export interface DirectedLink {
+  from: string;
+  to: string;
+  up: boolean;
+  withheld: boolean;
+  lossy: boolean;
+  shedding: boolean;
+  delay_ms: number;
+  loss_percent: number;
+  load_mbps: number;
+  capacity_mbps: number;
+}
+
+export interface Network {
+  node: string;
+  healthy: boolean;
+  sites: Site[];
+  links: DirectedLink[];
+}
+
+export interface Hop extends DirectedLink {
+  destination: boolean;
+  path_delay_ms: number;
+}
+
+export interface Trace {
+  record: { state: string; ingest_node: string } | null;
+  hops: Hop[];
+}
+
+const REQUEST_TIMEOUT_MS = 5000;
+const TOKEN_KEY = "admin_token";
+
+export class UnauthorizedError extends Error {}
+
+/** Keeps `token` for the requests of this browser tab. */
+export function storeAdminToken(token: string): void {
+  sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+/** Rejects with the relay's error message. */
+export async function requestJson<Reply>(path: string, method = "GET"): Promise<Reply> {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  const response = await fetch(path, {
+    method,
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  const reply: unknown = await response.json();
+  if (!response.ok) {
+    const { error } = reply as { error: string };
+    throw response.status === 401 ? new UnauthorizedError(error) : new Error(error);
+  }
+  return reply as Reply;
+}

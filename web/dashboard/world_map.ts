@@ -1,0 +1,128 @@
+import { getElement, setText } from "../pages/dom";
+import type { Hop, Site, Trace } from "./admin_client";
+import { KeyedChildren } from "./keyed_children";
+import { type LinkSummary, formatMeasurements, getLinkKey } from "./link_summary";
+import { enablePanAndZoom } from "./map_viewport";
+
+/** Above this count the links' labels would overlap, and appear on hover only. */
+const MAX_LABELED_LINK_COUNT = 24;
+/** A shorter link has no room for a label. */
+const MIN_LABELED_LENGTH_DEGREES = 35;
+/** How far a link's control point lies from its chord, relative to its length. */
+const CURVATURE = 0.12;
+
+interface Point {
+  x: number;
+  y: number;
+}
+
+/** An equirectangular projection, as in world.svg. */
+function projectSite(site?: Site): Point {
+  return { x: site?.longitude ?? 0, y: -(site?.latitude ?? 0) };
+}
+
+/** The curve is the same in both directions, and is drawn twice if it crosses the antimeridian. */
+function computeCurve(start: Point, end: Point): { path: string; middle: Point; length: number } {
+  const wrapDegrees = 360 * Math.round((end.x - start.x) / 360);
+  const [dx, dy] = [end.x - start.x - wrapDegrees, end.y - start.y];
+  const bend = CURVATURE * Math.sign(dx);
+  const control = { x: dx / 2 + dy * bend, y: dy / 2 - dx * bend };
+  const path = [...new Set([0, wrapDegrees])]
+    .map((shift) => `M${start.x + shift} ${start.y}q${control.x} ${control.y} ${dx} ${dy}`)
+    .join("");
+  const middleX = start.x + control.x / 2 + dx / 4;
+  const middle = {
+    x: middleX - 360 * Math.round(middleX / 360),
+    y: start.y + control.y / 2 + dy / 4,
+  };
+  return { path, middle, length: Math.hypot(dx, dy) };
+}
+
+function cloneShape(selector: string): SVGGElement {
+  return getElement(`#map defs ${selector}`, SVGGElement).cloneNode(true) as SVGGElement;
+}
+
+function moveMarker(shape: SVGGElement, { x, y }: Point): void {
+  getElement(".position", SVGGElement, shape).setAttribute("transform", `translate(${x} ${y})`);
+}
+
+/** Draws the sites, the links and one stream's tree. */
+export class WorldMap {
+  private sitesByName = new Map<string, Site>();
+  private readonly links: KeyedChildren<LinkSummary, SVGGElement>;
+  private readonly hops = new KeyedChildren(
+    getElement("#map-hops", SVGGElement),
+    (hop: Hop) => `${hop.from}/${hop.to}`,
+    () => cloneShape(".hop"),
+  );
+  private readonly sites = new KeyedChildren(
+    getElement("#map-sites", SVGGElement),
+    (site: Site) => site.name,
+    () => cloneShape(".site"),
+  );
+
+  constructor(onLinkClick: (key: string) => void) {
+    enablePanAndZoom(getElement("#map", SVGSVGElement));
+    this.links = new KeyedChildren(
+      getElement("#map-links", SVGGElement),
+      (link) => link.key,
+      (link) => {
+        const shape = cloneShape(".link");
+        shape.dataset.link = link.key;
+        shape.addEventListener("click", () => {
+          onLinkClick(link.key);
+        });
+        return shape;
+      },
+    );
+  }
+
+  drawNetwork(sites: Site[], links: LinkSummary[], trace?: Trace): void {
+    this.sitesByName = new Map(sites.map((site) => [site.name, site]));
+    const hops = trace?.hops ?? [];
+    this.links.updateChildren(links, (shape, link) => {
+      this.drawLink(shape, link, links.length <= MAX_LABELED_LINK_COUNT);
+    });
+    this.hops.updateChildren(hops, (shape, hop) => {
+      shape.dataset.link = getLinkKey(hop);
+      this.drawCurve(shape, hop.from, hop.to);
+    });
+    this.sites.updateChildren(sites, (shape, site) => {
+      const aliveCount = site.nodes.filter((node) => node.alive).length;
+      const loadPercent = Math.max(...site.nodes.map((node) => node.edge_load_percent));
+      shape.classList.toggle("dead", aliveCount === 0);
+      shape.classList.toggle("degraded", aliveCount < site.nodes.length);
+      shape.classList.toggle("ingest", trace?.record?.ingest_node.split("/")[0] === site.name);
+      shape.classList.toggle(
+        "destination",
+        hops.some((hop) => hop.destination && hop.to === site.name),
+      );
+      moveMarker(shape, projectSite(site));
+      setText("text", site.name, shape);
+      const nodes = `${aliveCount} of ${site.nodes.length} nodes alive`;
+      setText("title", `${site.name} (${site.region}): ${nodes}, edge load ${loadPercent}%`, shape);
+    });
+  }
+
+  private drawLink(shape: SVGGElement, link: LinkSummary, hasLabel: boolean): void {
+    const { middle, length } = this.drawCurve(shape, ...link.sites);
+    const [delay, loss, load] = formatMeasurements(link);
+    shape.dataset.state = link.state;
+    shape.style.setProperty("--utilization", String(Math.min(link.utilization, 1)));
+    shape.classList.toggle("labeled", hasLabel && length >= MIN_LABELED_LENGTH_DEGREES);
+    moveMarker(shape, middle);
+    setText("text", link.state === "down" ? "down" : `${delay} · ${loss}`, shape);
+    setText("title", `${link.sites.join(" – ")}: ${link.state}, ${delay}, ${loss}, ${load}`, shape);
+  }
+
+  private drawCurve(shape: SVGGElement, from: string, to: string) {
+    const curve = computeCurve(
+      projectSite(this.sitesByName.get(from)),
+      projectSite(this.sitesByName.get(to)),
+    );
+    for (const path of shape.querySelectorAll("path")) {
+      path.setAttribute("d", curve.path);
+    }
+    return curve;
+  }
+}

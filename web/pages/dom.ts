@@ -1,0 +1,46 @@
+/** Returns the first match of `selector`, which the page's markup guarantees to be a `type`. */
+export function getElement<Type extends Element>(
+  selector: string,
+  type: new () => Type,
+  root: ParentNode = document,
+): Type {
+  const element = root.querySelector(selector);
+  if (!(element instanceof type)) {
+    throw new TypeError(`selector ${selector} matches no ${type.name}`);
+  }
+  return element;
+}
+
+export function setText(selector: string, text: string, root: ParentNode = document): void {
+  getElement(selector, Element, root).textContent = text;
+}
+
+/** Returns a copy of the first element of the template `selector`. */
+export function cloneTemplate(selector: string): HTMLElement {
+  const template = getElement(selector, HTMLTemplateElement);
+  return getElement("*", HTMLElement, document.importNode(template.content, true));
+}
+
+/** Returns the stream name of a page at /live/STREAM or below. */
+export function getPageStream(): string {
+  return decodeURIComponent(location.pathname.split("/")[2] ?? "");
+}
+
+export function getQueryParameter(name: string): string | undefined {
+  return new URLSearchParams(location.search).get(name) ?? undefined;
+}
+
+/** Changes the page's URL without loading it. An empty `value` removes the parameter. */
+export function setQueryParameter(name: string, value: string): void {
+  const url = new URL(location.href);
+  if (value) {
+    url.searchParams.set(name, value);
+  } else {
+    url.searchParams.delete(name);
+  }
+  history.replaceState(null, "", url);
+}
+
+export function describeError(error: unknown): string {
+  return error instanceof Error ? error.message : String(error);
+}

@@ -1,0 +1,8 @@
+/** The page at an edge's root: opens the watch or publish page of a stream. */
+import { getElement } from "./dom";
+
+getElement("form", HTMLFormElement).addEventListener("submit", (event) => {
+  event.preventDefault();
+  const stream = encodeURIComponent(getElement("#stream", HTMLInputElement).value);
+  location.assign(`/live/${stream}${event.submitter?.id === "publish" ? "/publish" : ""}`);
+});

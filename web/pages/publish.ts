@@ -1,0 +1,73 @@
+/** The page at /live/STREAM/publish: goes live from the camera over WHIP. */
+import { type WebRtcSession, publishWhip, watchForFailure } from "../client/webrtc_session";
+import { describeError, getElement, getPageStream, getQueryParameter, setText } from "./dom";
+
+const stream = getPageStream();
+const preview = getElement(".picture", HTMLVideoElement);
+const tokenInput = getElement("#token", HTMLInputElement);
+const button = getElement("#toggle", HTMLButtonElement);
+let media: MediaStream | undefined;
+let session: WebRtcSession | undefined;
+
+/** An empty `text` means that the broadcast is live. */
+function setStatus(text: string): void {
+  setText(".status", text);
+  getElement(".panel", HTMLElement).classList.toggle("playing", text === "");
+  button.textContent = session ? "End broadcast" : "Go live";
+}
+
+function stopBroadcast(status: string): void {
+  session?.close();
+  session = undefined;
+  for (const track of media?.getTracks() ?? []) {
+    track.stop();
+  }
+  setStatus(status);
+}
+
+async function startBroadcast(): Promise<void> {
+  if (!isSecureContext) {
+    throw new Error("browsers offer the camera only on HTTPS and localhost");
+  }
+  setStatus("Opening the camera");
+  media = await navigator.mediaDevices.getUserMedia({
+    video: { width: 1280, height: 720, frameRate: 30 },
+    audio: true,
+  });
+  preview.srcObject = media;
+  const token = tokenInput.value.trim();
+  session = await publishWhip(media, { edgeUrl: location.origin, stream, token });
+  setStatus("Connecting");
+  const { peerConnection, fetchNotice } = session;
+  peerConnection.addEventListener("connectionstatechange", () => {
+    setStatus(peerConnection.connectionState === "connected" ? "" : peerConnection.connectionState);
+  });
+  watchForFailure(session, () => {
+    void fetchNotice().then((notice) => {
+      stopBroadcast(notice || "The connection to the edge failed");
+    });
+  });
+}
+
+document.title = `Go live: ${stream} · Zephyr`;
+setText(".stream-name", stream);
+getElement("#watch", HTMLAnchorElement).href = `/live/${encodeURIComponent(stream)}`;
+tokenInput.value = getQueryParameter("token") ?? "";
+
+button.addEventListener("click", () => {
+  if (session) {
+    stopBroadcast("The broadcast has ended");
+    return;
+  }
+  button.disabled = true;
+  startBroadcast()
+    .catch((error: unknown) => {
+      stopBroadcast(describeError(error));
+    })
+    .finally(() => {
+      button.disabled = false;
+    });
+});
+addEventListener("pagehide", () => {
+  stopBroadcast("The broadcast has ended");
+});

@@ -1,0 +1,73 @@
+/** The page at /live/STREAM. Its query parameters are listed in docs/browser.md. */
+import { FRAME_DEADLINE_MS } from "../client/viewer";
+import { DEFAULT_PLAYOUT_DELAY_MS } from "../player/websocket_player";
+import { getElement, getPageStream, getQueryParameter, setQueryParameter, setText } from "./dom";
+import type { StreamPanel } from "./stream_panel";
+import { WebSocketPanel } from "./websocket_panel";
+import { WhepPanel } from "./whep_panel";
+
+const STATISTICS_INTERVAL_MS = 500;
+
+const stream = getPageStream();
+const transportSelect = getElement("#transport", HTMLSelectElement);
+const delayInput = getElement("#delay", HTMLInputElement);
+const battleInput = getElement("#battle", HTMLInputElement);
+const soundInput = getElement("#sound", HTMLInputElement);
+let panels: StreamPanel[] = [];
+
+function applyControls(): void {
+  setText("#delay-text", `${delayInput.value} ms`);
+  for (const panel of panels) {
+    panel.setMuted(!soundInput.checked);
+    panel.setPlayoutDelay(delayInput.valueAsNumber);
+  }
+}
+
+function closePanels(): void {
+  for (const panel of panels.splice(0)) {
+    panel.close();
+  }
+}
+
+function openPanels(): void {
+  closePanels();
+  const usesWhep = transportSelect.value === "whep";
+  delayInput.disabled = usesWhep;
+  const token = getQueryParameter("token");
+  const sources = [{ stream, token }];
+  if (battleInput.value) {
+    sources.push({ stream: battleInput.value, token: getQueryParameter("battle_token") });
+  }
+  const Panel = usesWhep ? WhepPanel : WebSocketPanel;
+  panels = sources.map((source) => new Panel({ ...source, playoutDelayMs: +delayInput.value }));
+  applyControls();
+}
+
+document.title = `${stream} · Zephyr`;
+document.body.classList.toggle("embedded", getQueryParameter("embed") !== undefined);
+getElement("#publish", HTMLAnchorElement).href = `/live/${encodeURIComponent(stream)}/publish`;
+transportSelect.value = getQueryParameter("transport") === "whep" ? "whep" : "websocket";
+battleInput.value = getQueryParameter("battle") ?? "";
+delayInput.max = String(FRAME_DEADLINE_MS);
+delayInput.value = getQueryParameter("delay") ?? String(DEFAULT_PLAYOUT_DELAY_MS);
+
+for (const control of [transportSelect, battleInput, delayInput]) {
+  control.addEventListener("change", () => {
+    setQueryParameter(control.id, control.value);
+  });
+}
+transportSelect.addEventListener("change", openPanels);
+battleInput.addEventListener("change", openPanels);
+delayInput.addEventListener("input", applyControls);
+soundInput.addEventListener("change", applyControls);
+addEventListener("pageshow", openPanels);
+addEventListener("pagehide", closePanels);
+
+let lastUpdateTimeMs = performance.now();
+setInterval(() => {
+  const nowMs = performance.now();
+  for (const panel of panels) {
+    panel.updateStatistics(nowMs - lastUpdateTimeMs);
+  }
+  lastUpdateTimeMs = nowMs;
+}, STATISTICS_INTERVAL_MS);

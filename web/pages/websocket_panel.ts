@@ -1,0 +1,96 @@
+import type { Frame } from "../client/messages";
+import { WebSocketPlayer } from "../player/websocket_player";
+import { DelayChart } from "./delay_chart";
+import { describeError, getElement, setText } from "./dom";
+import { type PanelOptions, StreamPanel } from "./stream_panel";
+
+function createTotals() {
+  return { frameCount: 0, byteCount: 0, arrivalDelayMs: 0, pictureCount: 0, displayDelayMs: 0 };
+}
+
+export class WebSocketPanel extends StreamPanel {
+  private readonly player?: WebSocketPlayer;
+  private readonly chart = new DelayChart(getElement(".chart", HTMLCanvasElement, this.root));
+  /** Sums since the last update of the statistics. */
+  private totals = createTotals();
+  private gapCount = 0;
+  private lostFrameCount = 0;
+
+  constructor(options: PanelOptions) {
+    super("#websocket-panel", options.stream);
+    try {
+      this.player = this.createPlayer(options);
+    } catch (error) {
+      this.setStatus(`${describeError(error)}. Choose WebRTC instead.`);
+    }
+  }
+
+  setMuted(isMuted: boolean): void {
+    this.player?.setMuted(isMuted);
+  }
+
+  setPlayoutDelay(delayMs: number): void {
+    if (this.player) {
+      this.player.playoutDelayMs = delayMs;
+    }
+  }
+
+  updateStatistics(intervalMs: number): void {
+    const { totals } = this;
+    this.totals = createTotals();
+    this.setDuration("display-delay", totals.displayDelayMs / totals.pictureCount);
+    this.setDuration("arrival-delay", totals.arrivalDelayMs / totals.frameCount);
+    this.setRates(totals.pictureCount, totals.byteCount, intervalMs);
+    this.setStatistic("gaps", String(this.gapCount));
+    this.setStatistic("lost-frames", String(this.lostFrameCount));
+    this.chart.drawChart(this.player?.playoutDelayMs ?? 0);
+  }
+
+  override close(): void {
+    this.player?.close();
+    super.close();
+  }
+
+  private createPlayer(options: PanelOptions): WebSocketPlayer {
+    return new WebSocketPlayer(getElement(".picture", HTMLCanvasElement, this.root), {
+      ...options,
+      edgeUrls: [location.origin],
+      onFrame: (frame) => {
+        this.recordFrame(frame);
+      },
+      onPicture: (ingestTimeMs) => {
+        this.totals.pictureCount += 1;
+        this.totals.displayDelayMs += performance.now() - ingestTimeMs;
+      },
+      onGap: ({ first, last }) => {
+        this.gapCount += 1;
+        this.lostFrameCount += last - first + 1;
+        this.chart.addSample();
+      },
+      onStreamState: (state) => {
+        if (state === "ended") {
+          this.setStatus("The broadcast has ended");
+        }
+      },
+      onEdgeChange: (edgeUrl) => {
+        this.setStatistic("edge", new URL(edgeUrl).host);
+        this.setStatus("Waiting for the stream");
+      },
+      onError: (detail, isFinal) => {
+        this.setStatus(isFinal ? detail : `Reconnecting: ${detail}`);
+      },
+      onDecodeError: (detail) => {
+        setText(".warning", detail, this.root);
+      },
+    });
+  }
+
+  private recordFrame(frame: Frame): void {
+    const delayMs = performance.now() - frame.ingestTimeMs;
+    this.totals.frameCount += 1;
+    this.totals.byteCount += frame.payload.length;
+    this.totals.arrivalDelayMs += delayMs;
+    this.chart.addSample(delayMs);
+    this.setStatus("");
+  }
+}

@@ -1,0 +1,52 @@
+import { type Epoch, type Frame, compareEpochs } from "../client/messages";
+
+/** The minimum covers one to two windows, so it follows a publisher whose clock drifts. */
+const WINDOW_MS = 2000;
+/** Audio that reaches the ingest edge later than its video by more than this delays both. */
+const MAX_AUDIO_LAG_MS = 100;
+
+class WindowedMinimum {
+  private previous = Infinity;
+  private current = Infinity;
+  private windowEndMs = -Infinity;
+
+  addSample(value: number, timeMs: number): void {
+    if (timeMs >= this.windowEndMs) {
+      this.previous = this.current;
+      this.current = Infinity;
+      this.windowEndMs = timeMs + WINDOW_MS;
+    }
+    this.current = Math.min(this.current, value);
+  }
+
+  /** Returns negative infinity if the track has had no sample in the last window. */
+  getMinimum(timeMs: number): number {
+    return timeMs < this.windowEndMs + WINDOW_MS
+      ? Math.min(this.previous, this.current)
+      : -Infinity;
+  }
+}
+
+/**
+ * Maps a stream's media time to the time at which a frame would have reached the ingest edge
+ * without the publisher's jitter. Both tracks share the mapping, which keeps them synchronized, and
+ * streams that are presented at the same delay after it are aligned with each other.
+ */
+export class PlayoutClock {
+  private epoch?: Epoch;
+  private offsets = { video: new WindowedMinimum(), audio: new WindowedMinimum() };
+
+  /** Returns the local time that corresponds to the frame's decode time. */
+  mapFrame(frame: Frame): number {
+    if (!this.epoch || compareEpochs(frame.epoch, this.epoch) !== 0) {
+      this.epoch = frame.epoch;
+      this.offsets = { video: new WindowedMinimum(), audio: new WindowedMinimum() };
+    }
+    const timeMs = frame.ingestTimeMs;
+    this.offsets[frame.track].addSample(timeMs - frame.decodeTimeMs, timeMs);
+    const videoOffsetMs = this.offsets.video.getMinimum(timeMs);
+    const toleratedLagMs = Number.isFinite(videoOffsetMs) ? MAX_AUDIO_LAG_MS : 0;
+    const audioOffsetMs = this.offsets.audio.getMinimum(timeMs) - toleratedLagMs;
+    return frame.decodeTimeMs + Math.max(videoOffsetMs, audioOffsetMs);
+  }
+}

@@ -1,0 +1,54 @@
+import type { TrackConfiguration } from "../client/messages";
+import { isSameConfiguration } from "./decoder_config";
+
+/** A decoder that has more input queued is too slow for the stream, and is restarted. */
+const MAX_DECODE_QUEUE_SIZE = 64;
+
+export interface TrackDecoderOptions<Decoder> {
+  /** Returns a configured decoder that passes its errors to `handleError`, or throws. */
+  createDecoder: (track: TrackConfiguration, handleError: (error: Error) => void) => Decoder;
+  onError: (detail: string) => void;
+}
+
+/** Owns a WebCodecs decoder, and replaces it after an error or a change of configuration. */
+export class TrackDecoder<Decoder extends VideoDecoder | AudioDecoder> {
+  private decoder?: Decoder;
+  private track?: TrackConfiguration;
+
+  constructor(private readonly options: TrackDecoderOptions<Decoder>) {}
+
+  /** Returns the decoder for the next frame, or nothing if that must wait for a keyframe. */
+  acquireDecoder(track: TrackConfiguration, isKeyframe: boolean): Decoder | undefined {
+    if (
+      this.decoder?.state === "configured" &&
+      this.decoder.decodeQueueSize < MAX_DECODE_QUEUE_SIZE &&
+      isSameConfiguration(track, this.track)
+    ) {
+      return this.decoder;
+    }
+    this.close();
+    if (isKeyframe) {
+      this.track = track;
+      try {
+        this.decoder = this.options.createDecoder(track, (error) => {
+          this.handleError(error);
+        });
+      } catch (error) {
+        this.handleError(error as Error);
+      }
+    }
+    return this.decoder;
+  }
+
+  handleError(error: Error): void {
+    this.close();
+    this.options.onError(`cannot decode ${this.track?.codec ?? "the track"}: ${error.message}`);
+  }
+
+  close(): void {
+    if (this.decoder?.state === "configured") {
+      this.decoder.close();
+    }
+    this.decoder = undefined;
+  }
+}

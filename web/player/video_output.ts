@@ -1,0 +1,122 @@
+import type { Frame, TrackConfiguration } from "../client/messages";
+import { createVideoDecoderConfig } from "./decoder_config";
+import { TrackDecoder } from "./track_decoder";
+
+/** Frames wait encoded until this long before they are due: hardware decoders have few buffers. */
+const DECODE_LEAD_MS = 120;
+/** Beyond this count the oldest frame is decoded, or discarded, before its time. */
+const MAX_QUEUED_FRAME_COUNT = 256;
+const MAX_PICTURE_COUNT = 32;
+
+export interface VideoOutputListener {
+  /** The canvas shows the frame that reached the ingest edge at `ingestTimeMs`. */
+  onPicture: (ingestTimeMs: number) => void;
+  onError: (detail: string) => void;
+}
+
+interface QueuedFrame {
+  frame: Frame;
+  track: TrackConfiguration;
+  dueTimeMs: number;
+}
+
+/** Decodes video frames and draws each at its due time. */
+export class VideoOutput {
+  private readonly frames: QueuedFrame[] = [];
+  /** Decoded, in presentation order. A timestamp is a due time in microseconds. */
+  private readonly pictures: VideoFrame[] = [];
+  private readonly ingestTimesMs = new Map<number, number>();
+  private readonly decoder: TrackDecoder<VideoDecoder>;
+
+  constructor(
+    private readonly canvas: HTMLCanvasElement,
+    private readonly listener: VideoOutputListener,
+  ) {
+    this.decoder = new TrackDecoder({
+      createDecoder: (track, error) => {
+        const config = createVideoDecoderConfig(track);
+        const decoder = new VideoDecoder({ output: this.queuePicture.bind(this), error });
+        decoder.configure(config);
+        return decoder;
+      },
+      onError: listener.onError,
+    });
+  }
+
+  /** `dueTimeMs` corresponds to the frame's decode time. */
+  queueFrame(frame: Frame, track: TrackConfiguration, dueTimeMs: number): void {
+    this.frames.push({ frame, track, dueTimeMs });
+    this.decodeDueFrames(performance.now());
+  }
+
+  /** Draws the newest picture that is due, and discards the earlier ones. */
+  advanceTime(nowMs: number): void {
+    this.decodeDueFrames(nowMs);
+    const dueCount = this.pictures.findLastIndex(({ timestamp }) => timestamp <= nowMs * 1000) + 1;
+    const duePictures = this.pictures.splice(0, dueCount);
+    const picture = duePictures.at(-1);
+    if (picture) {
+      this.drawPicture(picture);
+    }
+    for (const duePicture of duePictures) {
+      duePicture.close();
+    }
+  }
+
+  close(): void {
+    this.decoder.close();
+    for (const picture of this.pictures.splice(0)) {
+      picture.close();
+    }
+  }
+
+  private decodeDueFrames(nowMs: number): void {
+    const dueCount =
+      this.frames.findLastIndex(({ dueTimeMs }) => dueTimeMs - DECODE_LEAD_MS <= nowMs) + 1;
+    const count = Math.max(dueCount, this.frames.length - MAX_QUEUED_FRAME_COUNT);
+    for (const { frame, track, dueTimeMs } of this.frames.splice(0, count)) {
+      const timestamp = Math.round((dueTimeMs + frame.compositionOffsetMs) * 1000);
+      this.rememberIngestTime(timestamp, frame.ingestTimeMs);
+      const type = frame.isKeyframe ? "key" : "delta";
+      try {
+        this.decoder
+          .acquireDecoder(track, frame.isKeyframe)
+          ?.decode(new EncodedVideoChunk({ type, timestamp, data: frame.payload }));
+      } catch (error) {
+        this.decoder.handleError(error as Error);
+      }
+    }
+  }
+
+  private rememberIngestTime(timestamp: number, ingestTimeMs: number): void {
+    this.ingestTimesMs.set(timestamp, ingestTimeMs);
+    const [oldestTimestamp = 0] = this.ingestTimesMs.keys();
+    if (this.ingestTimesMs.size > MAX_QUEUED_FRAME_COUNT) {
+      this.ingestTimesMs.delete(oldestTimestamp);
+    }
+  }
+
+  private queuePicture(picture: VideoFrame): void {
+    this.pictures.push(picture);
+    // A hidden page gets no animation frames, so nothing else releases its overdue pictures.
+    while (
+      this.pictures.length > MAX_PICTURE_COUNT ||
+      (this.pictures[1]?.timestamp ?? Infinity) <= performance.now() * 1000
+    ) {
+      this.pictures.shift()?.close();
+    }
+  }
+
+  private drawPicture(picture: VideoFrame): void {
+    const { displayWidth, displayHeight } = picture;
+    if (this.canvas.width !== displayWidth || this.canvas.height !== displayHeight) {
+      this.canvas.width = displayWidth;
+      this.canvas.height = displayHeight;
+    }
+    this.canvas.getContext("2d", { alpha: false })?.drawImage(picture, 0, 0);
+    const ingestTimeMs = this.ingestTimesMs.get(picture.timestamp);
+    if (ingestTimeMs !== undefined) {
+      this.listener.onPicture(ingestTimeMs);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+import type { CodecConfiguration, Frame } from "../client/messages";
+import { Viewer, type ViewerOptions } from "../client/viewer";
+import { AudioOutput } from "./audio_output";
+import { PlayoutClock } from "./playout_clock";
+import { VideoOutput } from "./video_output";
+
+/** Hides repairs on the longest paths and stays within the deadline; journal/browser-player.md. */
+export const DEFAULT_PLAYOUT_DELAY_MS = 400;
+
+export interface PlayerOptions extends ViewerOptions {
+  /** From ingest to presentation. Players with the same delay are aligned with each other. */
+  playoutDelayMs?: number;
+  /** The canvas shows the frame that reached the ingest edge at `ingestTimeMs`. */
+  onPicture?: (ingestTimeMs: number) => void;
+  /** The other track continues, and this one is tried again at its next keyframe. */
+  onDecodeError?: (detail: string) => void;
+}
+
+/** Plays a stream in a canvas with WebCodecs, at a steady delay after ingest. Starts muted. */
+export class WebSocketPlayer {
+  playoutDelayMs: number;
+  private readonly clock = new PlayoutClock();
+  private readonly video: VideoOutput;
+  private readonly audio: AudioOutput;
+  private readonly viewer: Viewer;
+  private configuration?: CodecConfiguration;
+  private animationRequest = 0;
+
+  constructor(canvas: HTMLCanvasElement, options: PlayerOptions) {
+    if (!("VideoDecoder" in window)) {
+      throw new Error("WebCodecs is unavailable; browsers offer it only on HTTPS and localhost");
+    }
+    this.playoutDelayMs = options.playoutDelayMs ?? DEFAULT_PLAYOUT_DELAY_MS;
+    this.video = new VideoOutput(canvas, {
+      onPicture: (ingestTimeMs) => options.onPicture?.(ingestTimeMs),
+      onError: (detail) => options.onDecodeError?.(detail),
+    });
+    this.audio = new AudioOutput((detail) => options.onDecodeError?.(detail));
+    this.viewer = new Viewer({
+      ...options,
+      onFrame: (frame, isDecodable) => {
+        this.queueFrame(frame, isDecodable);
+        options.onFrame?.(frame, isDecodable);
+      },
+    });
+    this.renderContinuously();
+  }
+
+  setMuted(isMuted: boolean): void {
+    this.audio.setMuted(isMuted);
+  }
+
+  close(): void {
+    cancelAnimationFrame(this.animationRequest);
+    this.viewer.close();
+    this.video.close();
+    this.audio.setMuted(true);
+  }
+
+  private queueFrame(frame: Frame, isDecodable: boolean): void {
+    this.configuration = frame.configuration ?? this.configuration;
+    const track = this.configuration?.[frame.track];
+    const dueTimeMs = this.clock.mapFrame(frame) + this.playoutDelayMs;
+    if (track && frame.track === "audio") {
+      this.audio.queueFrame(frame, track, dueTimeMs);
+    } else if (track && isDecodable) {
+      this.video.queueFrame(frame, track, dueTimeMs);
+    }
+  }
+
+  private renderContinuously(): void {
+    this.animationRequest = requestAnimationFrame(() => {
+      this.renderContinuously();
+    });
+    this.video.advanceTime(performance.now());
+  }
+}
