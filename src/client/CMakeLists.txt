@@ -1,1 +1,2 @@
-zephyr_add_module(client DEPENDS zephyr_wire Boost::headers)
+zephyr_add_module(client DEPENDS zephyr_wire zephyr_http_request Boost::headers
+                  TEST_DEPENDS zephyr_protocols)

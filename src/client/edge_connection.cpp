@@ -164,11 +164,13 @@ Result<void> EdgeConnection::handle_connection_control(const proto::native::Edge
     ++pong_count_;
     health_.consecutive_failure_count = 0;
   } else if (message.has_edge_status()) {
-    is_edge_unavailable_ = message.edge_status().is_unavailable();
+    edge_status_ = message.edge_status();
   }
-  if (is_edge_unavailable_) {
+  if (edge_status_.is_unavailable()) {
     health_.failure_time = now;
-    visit_channels([&](ChannelListener& listener) { listener.handle_edge_unavailable(now); });
+    visit_channels([&](ChannelListener& listener) {
+      listener.handle_edge_unavailable(edge_status_.alternate_address(), now);
+    });
   } else {
     health_.failure_time.reset();
   }

@@ -31,8 +31,9 @@ class ChannelListener {
   }
   /// The connection is dead; no other event follows.
   virtual void handle_edge_failure(const Error& error, TimePoint now) = 0;
-  /// The edge is isolated or draining. Repeated while that lasts.
-  virtual void handle_edge_unavailable(TimePoint /*now*/) {}
+  /// The edge is isolated or draining. Repeated while that lasts. `alternate_address` may be empty.
+  virtual void handle_edge_unavailable(const std::string& /*alternate_address*/,
+                                       TimePoint /*now*/) {}
 };
 
 /// One connection to an edge: channel dispatch, clock samples and failure detection.
@@ -79,6 +80,7 @@ class EdgeConnection final : private ByteStreamListener {
   std::unique_ptr<ByteStream> stream_;
   NativeMessageReader reader_;
   EdgeClock clock_;
+  proto::native::EdgeStatus edge_status_;
   absl::flat_hash_map<ChannelId, ChannelListener*> channels_;
   uint32_t last_channel_id_ = 0;
   uint32_t pong_count_ = 0;
@@ -91,7 +93,6 @@ class EdgeConnection final : private ByteStreamListener {
   std::optional<TimePoint> unanswered_ping_time_;
   std::optional<Duration> handshake_duration_;
   bool is_reading_paused_ = false;
-  bool is_edge_unavailable_ = false;
   bool has_failed_ = false;
 };
 

@@ -29,6 +29,19 @@ void EdgeSelector::connect_next_edge(TimePoint now) {
   }
 }
 
+void EdgeSelector::add_alternate_edge(const std::string& address) {
+  if (address.empty() || std::ranges::count(*edges_, address) > 0) {
+    return;
+  }
+  std::vector<std::string> addresses = *edges_;
+  if (addresses.size() >= max_edge_count) {
+    addresses.erase(addresses.end() - (index_ + 1 == addresses.size() ? 2 : 1));
+    index_ = std::min(index_, addresses.size() - 1);
+  }
+  addresses.insert(addresses.begin() + static_cast<std::ptrdiff_t>(index_) + 1, address);
+  edges_ = make_edge_list(std::move(addresses));
+}
+
 void EdgeSelector::set_edges(EdgeList edges) {
   edges_ = std::move(edges);
   index_ = 0;

@@ -8,6 +8,8 @@ namespace zephyr {
 /// healthy one at once or, when none is left, the next one in turn after `retry_delay`.
 class EdgeSelector {
  public:
+  static constexpr size_t max_edge_count = 32;
+
   using ConnectCallback = std::function<void(const std::string& address, TimePoint now)>;
 
   EdgeSelector(Client& client, EdgeList edges, ConnectCallback connect);
@@ -20,6 +22,10 @@ class EdgeSelector {
 
   /// The current attempt works, so the next failure is retried without a delay.
   void record_success() { failure_count_ = 0; }
+
+  /// Ranks an edge that the current one suggested directly after it. Ignores an empty or known
+  /// address. A list of `max_edge_count` loses its last other entry.
+  void add_alternate_edge(const std::string& address);
 
   void set_edges(EdgeList edges);
   void cancel_retry() { retry_timer_.cancel_expiry(); }

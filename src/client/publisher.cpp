@@ -23,8 +23,8 @@ struct Publisher::Session final : ChannelListener {
   void handle_edge_failure(const Error& error, TimePoint now) override {
     publisher.handle_session_failure(*this, error, now);
   }
-  void handle_edge_unavailable(TimePoint now) override {
-    publisher.handle_edge_unavailable(*this, now);
+  void handle_edge_unavailable(const std::string& alternate_address, TimePoint now) override {
+    publisher.handle_edge_unavailable(*this, alternate_address, now);
   }
 
   [[nodiscard]] SegmentId get_segment_id(uint32_t index) const {
@@ -135,6 +135,7 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
     const std::string& detail = message.closed().detail();
     if (&session != current_ || session.has_sent_end ||
         reason == std::to_underlying(CloseReason::unavailable)) {
+      selector_.add_alternate_edge(message.closed().alternate_address());
       handle_session_failure(session, {detail}, now);
     } else {
       const bool is_superseded = reason == std::to_underlying(CloseReason::superseded);
@@ -170,8 +171,13 @@ void Publisher::handle_session_failure(Session& session, const Error& error, Tim
   }
 }
 
-void Publisher::handle_edge_unavailable(Session& session, TimePoint now) {
-  if (&session == current_ && !session.has_sent_end && selector_.has_healthy_alternative(now)) {
+void Publisher::handle_edge_unavailable(Session& session, const std::string& alternate_address,
+                                        TimePoint now) {
+  if (&session != current_ || session.has_sent_end) {
+    return;
+  }
+  selector_.add_alternate_edge(alternate_address);
+  if (selector_.has_healthy_alternative(now)) {
     retire_current_session(HandoverMode::keep_sending);
     selector_.connect_next_edge(now);
   }

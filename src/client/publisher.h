@@ -34,7 +34,7 @@ class PublisherListener {
 
   /// The session is live. Viewers join it at its first keyframe, so produce one now.
   virtual void handle_accept(const Epoch& epoch, bool is_recording, TimePoint now) = 0;
-  virtual void handle_keyframe_request() = 0;
+  virtual void handle_keyframe_request() {}
   /// The last call: the broadcast ended as requested, or was superseded or rejected.
   virtual void handle_finish(const Result<void>& result) = 0;
 
@@ -100,7 +100,8 @@ class Publisher {
   void handle_control(Session& session, const proto::native::EdgeMessage& message, TimePoint now);
   void handle_accepted(Session& session, const proto::native::Accepted& accepted, TimePoint now);
   void handle_session_failure(Session& session, const Error& error, TimePoint now);
-  void handle_edge_unavailable(Session& session, TimePoint now);
+  void handle_edge_unavailable(Session& session, const std::string& alternate_address,
+                               TimePoint now);
   void retire_current_session(HandoverMode mode);
   void remove_session(Session& session, const Error& cause);
   void finish_broadcast(const Result<void>& result);

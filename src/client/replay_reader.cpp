@@ -34,7 +34,11 @@ void ReplayReader::send_request(const std::string& address, TimePoint now) {
 }
 
 void ReplayReader::handle_control(const proto::native::EdgeMessage& message, TimePoint now) {
-  if (message.has_closed()) {
+  if (is_rejection(message)) {
+    close_request();
+    listener_.handle_finish(
+        make_error("replay of {} was rejected: {}", name_.get_text(), message.closed().detail()));
+  } else if (message.has_closed()) {
     handle_edge_failure({message.closed().detail()}, now);
   } else if (message.has_segment_list() && !segments_) {
     segments_.emplace();

@@ -21,7 +21,7 @@ class ReplayListener {
 
   /// In id order. `bytes` has a valid checksum and the listed id; an error names the last cause.
   virtual void handle_segment(const SegmentInfo& info, const Result<SharedBytes>& bytes) = 0;
-  /// The last call. Fails if the segments could not be listed.
+  /// The last call. Fails if the segments could not be listed or an edge rejected the token.
   virtual void handle_finish(const Result<void>& result) = 0;
 };
 

@@ -6,8 +6,59 @@ namespace zephyr {
 namespace {
 
 constexpr Duration keyframe_request_interval = 500ms;
+/// A handover waits this long for the draining edge to deliver what the new one skipped, and ends
+/// at once beyond `max_held_frame_count`.
+constexpr Duration max_hold_time = 100ms;
+constexpr size_t max_held_frame_count = 64;
+/// An unavailable edge that has delivered no frame for this long is left without a handover.
+constexpr Duration max_draining_silence = 400ms;
 
 }  // namespace
+
+/// The subscription at one edge.
+struct Viewer::Source final : ChannelListener {
+  Source(Viewer& owner, const std::string& address, TimePoint now)
+      : viewer(owner), channel(owner.client_, address, *this, now) {}
+
+  void handle_control(const proto::native::EdgeMessage& message, TimePoint now) override {
+    viewer.handle_control(*this, message, now);
+  }
+
+  Result<void> handle_data(const NativeMessage& message, TimePoint now) override {
+    if (message.type == NativeMessageType::segment) {
+      return ChannelListener::handle_data(message, now);
+    }
+    Result<Frame> frame = parse_delivered_frame(SharedBytes(nullptr, message.body));
+    if (!frame) {
+      return std::unexpected(frame.error());
+    }
+    const EdgeClock& clock = channel.get_clock();
+    const TimePoint expiry_time =
+        clock.get_earliest_local_time(frame->ingest_time) + viewer.config_.max_frame_age;
+    frame->stream = viewer.name_.get_id();
+    frame->ingest_time = clock.estimate_local_time(frame->ingest_time);
+    if (message.type == NativeMessageType::decode_only_frame) {
+      viewer.sequencer_.add_decode_only_frame(*frame, now);
+    } else {
+      viewer.handle_frame(*this, {std::move(*frame), expiry_time}, now);
+    }
+    return {};
+  }
+
+  void handle_edge_failure(const Error& error, TimePoint now) override {
+    viewer.handle_source_failure(*this, error, now);
+  }
+
+  void handle_edge_unavailable(const std::string& alternate_address, TimePoint now) override {
+    if (this == viewer.source_.get()) {
+      viewer.handle_edge_unavailable(alternate_address, now);
+    }
+  }
+
+  Viewer& viewer;
+  EdgeChannel channel;
+  std::optional<TimePoint> last_frame_time;
+};
 
 Viewer::Viewer(Client& client, StreamName name, EdgeList edges, ViewerListener& listener,
                ViewerConfig config)
@@ -15,108 +66,114 @@ Viewer::Viewer(Client& client, StreamName name, EdgeList edges, ViewerListener& 
       name_(std::move(name)),
       listener_(listener),
       config_(std::move(config)),
-      selector_(client, std::move(edges), std::bind_front(&Viewer::subscribe_at_edge, this)) {}
+      selector_(client, std::move(edges), std::bind_front(&Viewer::subscribe_at_edge, this)),
+      sequencer_(name_.get_id(), listener),
+      handover_timer_(client, std::bind_front(&Viewer::complete_handover, this)) {}
+
+Viewer::~Viewer() = default;
 
 void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
-  channel_.emplace(client_, address, static_cast<ChannelListener&>(*this), now);
-  has_frame_from_edge_ = false;
+  source_ = std::make_unique<Source>(*this, address, now);
   proto::native::ClientMessage message;
   proto::native::Subscribe& subscribe = *message.mutable_subscribe();
   subscribe.set_stream(name_.get_text());
   subscribe.set_token(config_.token);
   subscribe.set_prefers_low_delay(config_.prefers_low_delay);
-  if (position_) {
-    to_proto(position_->epoch, subscribe.mutable_resume_epoch());
-    subscribe.set_resume_sequence((position_->sequence - 1).value);
+  if (const auto& position = sequencer_.get_position()) {
+    to_proto(position->epoch, subscribe.mutable_resume_epoch());
+    subscribe.set_resume_sequence((position->sequence - 1).value);
+  } else {
+    subscribe.set_uses_fast_start(config_.uses_fast_start);
   }
-  channel_->send_control(message);
+  source_->channel.send_control(message);
   listener_.handle_edge_change(address, now);
 }
 
-void Viewer::handle_control(const proto::native::EdgeMessage& message, TimePoint now) {
-  if (message.has_gap()) {
+void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& message,
+                            TimePoint now) {
+  // During a handover, the draining edge may still deliver what the new edge lacks.
+  if (message.has_gap() && (!draining_source_ || &source == draining_source_.get())) {
     const proto::native::GapReport& gap = message.gap();
-    const Epoch epoch = from_proto(gap.epoch());
-    if (!position_) {
-      position_ = Position{epoch, {gap.first()}};
-    }
-    if (enter_epoch(epoch)) {
-      const bool is_known_reason = gap.reason() <= std::to_underlying(GapReason::failover);
-      report_gap_before(FrameSequence{gap.last()} + 1,
-                        is_known_reason ? static_cast<GapReason>(gap.reason()) : GapReason::expired,
-                        now);
-    }
+    const bool is_known_reason = gap.reason() <= std::to_underlying(GapReason::failover);
+    sequencer_.add_gap(from_proto(gap.epoch()), {gap.first()}, {gap.last()},
+                       is_known_reason ? static_cast<GapReason>(gap.reason()) : GapReason::expired,
+                       now);
   } else if (message.has_stream_status()) {
     const proto::native::StreamStatus& status = message.stream_status();
     if (status.state() <= std::to_underlying(StreamState::ended)) {
       listener_.handle_stream_state(from_proto(status.epoch()),
                                     static_cast<StreamState>(status.state()));
     }
+  } else if (is_rejection(message)) {
+    complete_handover(now);
+    source_.reset();
+    selector_.cancel_retry();
+    listener_.handle_rejection({fmt::format("viewer of {} was rejected: {}", name_.get_text(),
+                                            message.closed().detail())});
   } else if (message.has_closed()) {
-    handle_edge_failure({message.closed().detail()}, now);
+    selector_.add_alternate_edge(message.closed().alternate_address());
+    handle_source_failure(source, {message.closed().detail()}, now);
   }
 }
 
-Result<void> Viewer::handle_data(const NativeMessage& message, TimePoint now) {
-  if (message.type != NativeMessageType::frame) {
-    return ChannelListener::handle_data(message, now);
+void Viewer::handle_frame(Source& source, ReceivedFrame received, TimePoint now) {
+  const bool is_first_frame = !std::exchange(source.last_frame_time, now);
+  if (!draining_source_) {
+    selector_.record_success();
+    sequencer_.add_frame(received, is_first_frame ? GapReason::failover : GapReason::expired, now);
+    if (!sequencer_.is_decodable()) {
+      request_keyframe(now);
+    }
+    return;
   }
-  Result<Frame> frame = parse_delivered_frame(SharedBytes(nullptr, message.body));
-  if (!frame) {
-    return std::unexpected(frame.error());
+  if (&source == draining_source_.get()) {
+    sequencer_.add_frame(received, GapReason::expired, now);
+  } else {
+    if (held_frames_.empty()) {
+      handover_timer_.set_expiry(now + max_hold_time);
+    }
+    SharedBytes& payload = received.frame.media.payload;
+    payload = SharedBytes(to_bytes(payload.get_span()));
+    held_frames_.push_back(std::move(received));
   }
-  if (!position_) {
-    position_ = Position{frame->epoch, frame->sequence};
+  if (!held_frames_.empty() && (held_frames_.size() > max_held_frame_count ||
+                                !sequencer_.would_skip_frames(held_frames_.front().frame))) {
+    complete_handover(now);
   }
-  if (!enter_epoch(frame->epoch) || frame->sequence < position_->sequence) {
-    return {};
-  }
-  const bool is_first_from_edge = !std::exchange(has_frame_from_edge_, true);
-  selector_.record_success();
-  report_gap_before(frame->sequence, is_first_from_edge ? GapReason::failover : GapReason::expired,
-                    now);
-
-  const EdgeClock& clock = channel_->get_clock();
-  if (now - clock.get_earliest_local_time(frame->ingest_time) > config_.max_frame_age) {
-    report_gap_before(frame->sequence + 1, GapReason::expired, now);
-    return {};
-  }
-  position_->sequence = frame->sequence + 1;
-  frame->stream = name_.get_id();
-  frame->ingest_time = clock.estimate_local_time(frame->ingest_time);
-  is_decodable_ = is_decodable_ || frame->media.is_keyframe;
-  if (!is_decodable_) {
-    request_keyframe(now);
-  }
-  listener_.handle_frame(*frame, is_decodable_, now);
-  return {};
 }
 
-void Viewer::handle_edge_failure(const Error& error, TimePoint now) {
-  channel_.reset();
+void Viewer::handle_source_failure(Source& source, const Error& error, TimePoint now) {
+  if (&source == draining_source_.get()) {
+    complete_handover(now);
+    return;
+  }
+  source_.reset();
+  held_frames_.clear();
+  handover_timer_.cancel_expiry();
   listener_.handle_edge_error(error);
   selector_.connect_next_edge(now);
 }
 
-void Viewer::handle_edge_unavailable(TimePoint now) {
-  if (selector_.has_healthy_alternative(now)) {
-    handle_edge_failure({"the edge is isolated or draining"}, now);
+void Viewer::handle_edge_unavailable(const std::string& alternate_address, TimePoint now) {
+  selector_.add_alternate_edge(alternate_address);
+  if (!selector_.has_healthy_alternative(now)) {
+    return;
+  }
+  const Error error{"the edge is isolated or draining"};
+  if (!draining_source_ && source_->last_frame_time > now - max_draining_silence) {
+    draining_source_ = std::move(source_);
+    listener_.handle_edge_error(error);
+    selector_.connect_next_edge(now);
+  } else {
+    handle_source_failure(*source_, error, now);
   }
 }
 
-bool Viewer::enter_epoch(const Epoch& epoch) {
-  if (epoch > position_->epoch) {
-    position_ = Position{epoch, {}};
-    is_decodable_ = false;
-  }
-  return epoch == position_->epoch;
-}
-
-void Viewer::report_gap_before(FrameSequence end, GapReason reason, TimePoint now) {
-  if (position_->sequence < end) {
-    const FrameSequence first = std::exchange(position_->sequence, end);
-    is_decodable_ = false;
-    listener_.handle_gap({name_.get_id(), position_->epoch, first, end - 1, reason}, now);
+void Viewer::complete_handover(TimePoint now) {
+  draining_source_.reset();
+  handover_timer_.cancel_expiry();
+  for (const ReceivedFrame& received : std::exchange(held_frames_, {})) {
+    sequencer_.add_frame(received, GapReason::failover, now);
   }
 }
 
@@ -125,7 +182,7 @@ void Viewer::request_keyframe(TimePoint now) {
     next_keyframe_request_time_ = now + keyframe_request_interval;
     proto::native::ClientMessage message;
     message.mutable_request_keyframe();
-    channel_->send_control(message);
+    source_->channel.send_control(message);
   }
 }
 

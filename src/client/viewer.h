@@ -2,6 +2,7 @@
 
 #include "base/stream_name.h"
 #include "client/edge_selector.h"
+#include "client/frame_sequencer.h"
 
 namespace zephyr {
 
@@ -13,52 +14,33 @@ struct ViewerConfig {
   Duration max_frame_age = frame_deadline - 10ms;
   /// A co-host feed: the edge does not coalesce its writes.
   bool prefers_low_delay = false;
-};
-
-/// A callback must not destroy the viewer.
-class ViewerListener {
- public:
-  virtual ~ViewerListener() = default;
-
-  /// Frames and gaps come in `(epoch, sequence)` order, each sequence of an epoch exactly once.
-  /// `frame.ingest_time` is on the local clock. The payload is valid only during the call.
-  /// `is_decodable` is false from a gap or a new epoch until the next keyframe.
-  virtual void handle_frame(const Frame& frame, bool is_decodable, TimePoint now) = 0;
-  virtual void handle_gap(const Gap& gap, TimePoint now) = 0;
-
-  virtual void handle_stream_state(const Epoch& /*epoch*/, StreamState /*state*/) {}
-  /// The subscription was sent to `address`: at the start, and after each failover.
-  virtual void handle_edge_change(const std::string& /*address*/, TimePoint /*now*/) {}
-  /// Informational: the viewer fails over by itself.
-  virtual void handle_edge_error(const Error& /*error*/) {}
+  /// The first picture does not wait for a keyframe if the edge already carries the stream. Off by
+  /// default because the application must implement `handle_decode_only_frame`, and the burst of up
+  /// to one keyframe interval needs a fast downlink. Turn it on for feeds that change streams
+  /// often; see journal/fast-start.md.
+  bool uses_fast_start = false;
 };
 
 /// A subscription that survives edge failures and publisher sessions. It waits for a stream that
 /// has not started. Destruction unsubscribes.
-class Viewer final : private ChannelListener {
+class Viewer {
  public:
   Viewer(Client& client, StreamName name, EdgeList edges, ViewerListener& listener,
          ViewerConfig config = {});
+  ~Viewer();
 
   void start_watching(TimePoint now) { selector_.connect_best_edge(now); }
 
  private:
-  /// The first frame that has been neither delivered nor reported.
-  struct Position {
-    Epoch epoch;
-    FrameSequence sequence;
-  };
-
-  void handle_control(const proto::native::EdgeMessage& message, TimePoint now) override;
-  Result<void> handle_data(const NativeMessage& message, TimePoint now) override;
-  void handle_edge_failure(const Error& error, TimePoint now) override;
-  void handle_edge_unavailable(TimePoint now) override;
+  struct Source;
 
   void subscribe_at_edge(const std::string& address, TimePoint now);
-  /// Returns false for an older epoch; a newer one becomes the current one.
-  bool enter_epoch(const Epoch& epoch);
-  /// Reports the frames from the position up to, not including, `end`.
-  void report_gap_before(FrameSequence end, GapReason reason, TimePoint now);
+  void handle_control(Source& source, const proto::native::EdgeMessage& message, TimePoint now);
+  void handle_frame(Source& source, ReceivedFrame received, TimePoint now);
+  void handle_source_failure(Source& source, const Error& error, TimePoint now);
+  void handle_edge_unavailable(const std::string& alternate_address, TimePoint now);
+  /// Closes the draining source and delivers the held frames.
+  void complete_handover(TimePoint now);
   void request_keyframe(TimePoint now);
 
   Client& client_;
@@ -66,11 +48,15 @@ class Viewer final : private ChannelListener {
   ViewerListener& listener_;
   ViewerConfig config_;
   EdgeSelector selector_;
-  std::optional<EdgeChannel> channel_;
-  std::optional<Position> position_;
+  FrameSequencer sequencer_;
+  /// The newest subscription; null while waiting to retry.
+  std::unique_ptr<Source> source_;
+  /// Make before break: a draining edge keeps delivering until `source_` continues its sequence.
+  std::unique_ptr<Source> draining_source_;
+  /// The frames of `source_` that are ahead of the draining source.
+  std::vector<ReceivedFrame> held_frames_;
+  ClientTimer handover_timer_;
   TimePoint next_keyframe_request_time_ = TimePoint::min();
-  bool is_decodable_ = false;
-  bool has_frame_from_edge_ = false;
 };
 
 }  // namespace zephyr

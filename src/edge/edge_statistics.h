@@ -35,6 +35,7 @@ struct EdgeStatistics {
   Statistic published_frames;
   Statistic delivered_frames;
   Statistic gap_frames;
+  Statistic fast_start_misses;
   Statistic congestion_events;
   Statistic refused_connections;
   Statistic refused_viewers;

@@ -12,11 +12,6 @@ constexpr Duration keyframe_request_interval = 500ms;
 /// A joining viewer needs this much of a keyframe's deadline to receive it and the burst after it.
 constexpr Duration join_margin = 25ms;
 
-/// The least step of the continuous decode time between two sessions. It exceeds the usual
-/// interleaving error of audio and video, so both tracks keep rising.
-constexpr Duration min_session_time_step = 100ms;
-constexpr Duration max_session_time_step = 1h;
-
 constexpr size_t initial_entry_capacity = 16;
 
 /// Bounds the entries of a stream that delivers only gaps.
@@ -32,32 +27,12 @@ void LiveStream::append_frame(FramePtr frame, TimePoint now) {
   if (newest_position_ >= FramePosition{frame->epoch, frame->sequence}) {
     return;
   }
-  const Duration decode_time = rebase_decode_time(*frame);
-  const auto& configuration = frame->media.configuration;
-  if (configuration && (!configuration_ || *configuration != *configuration_)) {
-    configuration_ = configuration;
+  if (group_of_pictures_) {
+    group_of_pictures_->append_frame(frame);
   }
+  newest_position_ = {frame->epoch, frame->sequence};
   const TimePoint expiry = frame->ingest_time + relay_frame_deadline;
-  append_entry(StreamFrame{std::move(frame), decode_time, configuration_}, expiry, now);
-}
-
-Duration LiveStream::rebase_decode_time(const Frame& frame) {
-  if (!newest_position_) {
-    decode_time_offset_ = std::max(-frame.media.decode_time, Duration::zero());
-  } else if (frame.epoch != newest_position_->epoch) {
-    const auto step = std::chrono::floor<std::chrono::milliseconds>(std::clamp(
-        frame.ingest_time - last_ingest_time_, min_session_time_step, max_session_time_step));
-    decode_time_offset_ = max_decode_time_ + step - frame.media.decode_time;
-    configuration_ = nullptr;
-  }
-  newest_position_ = {frame.epoch, frame.sequence};
-  last_ingest_time_ = frame.ingest_time;
-  // The modulus keeps sums from overflowing, and is a multiple of FLV's 2^32 ms.
-  constexpr Duration modulus = std::chrono::milliseconds(int64_t{1} << 48);
-  const Duration decode_time =
-      std::max(frame.media.decode_time + decode_time_offset_, Duration::zero()) % modulus;
-  max_decode_time_ = std::max(max_decode_time_, decode_time);
-  return decode_time;
+  append_entry(frame_builder_.build_frame(std::move(frame)), expiry, now);
 }
 
 void LiveStream::append_gap(const Gap& gap, TimePoint now) {
@@ -130,6 +105,20 @@ std::optional<uint64_t> LiveStream::find_start_index(TimePoint now) const {
     }
   }
   return std::nullopt;
+}
+
+std::vector<FramePtr> LiveStream::request_fast_start(TimePoint now) {
+  if (!group_of_pictures_) {
+    group_of_pictures_.emplace();
+  }
+  const std::vector<FramePtr>& frames = group_of_pictures_->get_frames();
+  const auto* newest = entries_.empty() ? nullptr : std::get_if<StreamFrame>(&entries_.back());
+  if (frames.empty() || newest == nullptr ||
+      now - newest->frame->ingest_time > relay_frame_deadline - join_margin) {
+    get_statistics().fast_start_misses.add();
+    return {};
+  }
+  return frames;
 }
 
 void LiveStream::add_viewer() {

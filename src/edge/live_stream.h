@@ -10,6 +10,7 @@
 
 #include "base/edge_messages.h"
 #include "edge/edge_statistics.h"
+#include "edge/group_of_pictures.h"
 #include "edge/subscription.h"
 
 namespace zephyr {
@@ -37,6 +38,10 @@ class LiveStream {
   void add_idle_subscription(Subscription& subscription) { idle_.push_back(subscription); }
   void request_keyframe(TimePoint now);
 
+  /// Returns the frames from the latest keyframe through the newest entry, if a viewer can start
+  /// with that entry; otherwise none.
+  std::vector<FramePtr> request_fast_start(TimePoint now);
+
   /// Entries are indexed from the creation of this object.
   [[nodiscard]] uint64_t get_begin_index() const { return begin_index_; }
   [[nodiscard]] uint64_t get_end_index() const { return begin_index_ + entries_.size(); }
@@ -62,7 +67,6 @@ class LiveStream {
   void append_entry(Entry entry, TimePoint expiry, TimePoint now);
   void evict_oldest_entry();
   void wake_idle_subscriptions(TimePoint expiry, TimePoint now);
-  Duration rebase_decode_time(const Frame& frame);
 
   StreamTable& table_;
   StreamName name_;
@@ -79,10 +83,9 @@ class LiveStream {
   StreamStateChanged state_;
   uint64_t state_version_ = 0;
   std::optional<FramePosition> newest_position_;
-  std::shared_ptr<const CodecConfiguration> configuration_;
-  Duration decode_time_offset_{};
-  Duration max_decode_time_{};
-  TimePoint last_ingest_time_;
+  StreamFrameBuilder frame_builder_;
+  /// Kept from the first fast start request on, so other streams pay nothing for it.
+  std::optional<GroupOfPictures> group_of_pictures_;
 };
 
 /// The streams that one worker's viewers watch. Sans-I/O.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <utility>
 
 #include "base/frame.h"
@@ -30,6 +31,22 @@ struct StreamFrame {
     }
     return header;
   }
+};
+
+/// Tracks the codec configuration and the continuous decode time of one stream.
+class StreamFrameBuilder {
+ public:
+  /// Takes the stream's frames in delivery order.
+  StreamFrame build_frame(FramePtr frame);
+
+ private:
+  Duration rebase_decode_time(const Frame& frame);
+
+  std::optional<Epoch> epoch_;
+  std::shared_ptr<const CodecConfiguration> configuration_;
+  Duration decode_time_offset_{};
+  Duration max_decode_time_{};
+  TimePoint last_ingest_time_;
 };
 
 }  // namespace zephyr

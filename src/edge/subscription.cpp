@@ -23,6 +23,8 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
     needs_keyframe_ = false;
     skip_reason_ = GapReason::failover;
     cursor_ = stream_.get_begin_index();
+  } else if (options.uses_fast_start && try_fast_start(now)) {
+    needs_keyframe_ = false;
   } else if (const auto start_index = stream_.find_start_index(now)) {
     cursor_ = *start_index;
   } else {
@@ -30,6 +32,17 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
     stream_.request_keyframe(now);
   }
   target_.add_ready_subscription(*this, now, now);
+}
+
+bool Subscription::try_fast_start(TimePoint now) {
+  decode_only_frames_ = stream_.request_fast_start(now);
+  if (decode_only_frames_.empty()) {
+    return false;
+  }
+  next_ = {decode_only_frames_.back()->epoch, decode_only_frames_.back()->sequence};
+  cursor_ = stream_.get_end_index() - 1;
+  decode_only_frames_.pop_back();
+  return true;
 }
 
 Subscription::~Subscription() {
@@ -47,6 +60,9 @@ void Subscription::schedule_write(TimePoint frame_expiry, TimePoint now) {
 
 bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count, bool is_congested,
                                  TimePoint now) {
+  if (!decode_only_frames_.empty() && !write_decode_only_frames(output, max_byte_count)) {
+    return false;
+  }
   if (cursor_ < stream_.get_begin_index()) {
     cursor_ = stream_.get_begin_index();
     skip_expired(*stream_.get_evicted_position(), is_congested, output);
@@ -73,6 +89,18 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count, boo
   }
   stream_.add_idle_subscription(*this);
   return true;
+}
+
+bool Subscription::write_decode_only_frames(OutputBatch& output, size_t max_byte_count) {
+  if (decode_only_cursor_ == decode_only_frames_.size()) {
+    decode_only_frames_ = std::vector<FramePtr>();
+    return true;
+  }
+  while (decode_only_cursor_ < decode_only_frames_.size() &&
+         output.get_byte_count() < max_byte_count) {
+    encoder_.write_decode_only_frame({decode_only_frames_[decode_only_cursor_++]}, output);
+  }
+  return decode_only_cursor_ == decode_only_frames_.size();
 }
 
 void Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bool is_congested,

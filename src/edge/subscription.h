@@ -19,6 +19,8 @@ class ViewerEncoder {
 
   /// `frame` is within its deadline.
   virtual void write_frame(const StreamFrame& frame, OutputBatch& output) = 0;
+  /// Only with `SubscriptionOptions::uses_fast_start`. `frame` may be past its deadline.
+  virtual void write_decode_only_frame(const StreamFrame& /*frame*/, OutputBatch& /*output*/) {}
   virtual void write_gap(const Gap& gap, OutputBatch& output) = 0;
   virtual void write_stream_state(const Epoch& /*epoch*/, StreamState /*state*/,
                                   OutputBatch& /*output*/) {}
@@ -37,6 +39,9 @@ struct SubscriptionOptions {
   std::optional<FramePosition> resume_after;
   /// Exempts the viewer from write coalescing, as for a co-host feed.
   bool prefers_low_delay = false;
+  /// If possible, delivery starts at the newest frame, preceded by the rest of its group of
+  /// pictures as decode-only frames.
+  bool uses_fast_start = false;
 };
 
 /// One viewer of one stream: a cursor into the stream's recent frames, which all viewers share.
@@ -65,6 +70,9 @@ class Subscription : public boost::intrusive::list_base_hook<
   bool write_pending(OutputBatch& output, size_t max_byte_count, bool is_congested, TimePoint now);
 
  private:
+  bool try_fast_start(TimePoint now);
+  /// Returns true if none remains.
+  bool write_decode_only_frames(OutputBatch& output, size_t max_byte_count);
   void write_frame(const StreamFrame& entry, OutputBatch& output, bool is_congested, TimePoint now);
   void skip_expired(const FramePosition& last, bool is_congested, OutputBatch& output);
   void skip_gap(const Gap& gap, OutputBatch& output);
@@ -77,6 +85,9 @@ class Subscription : public boost::intrusive::list_base_hook<
   LiveStream& stream_;
   WriteTarget& target_;
   ViewerEncoder& encoder_;
+  /// Released one write after the last of them, since an `OutputBatch` only refers to payloads.
+  std::vector<FramePtr> decode_only_frames_;
+  size_t decode_only_cursor_ = 0;
   uint64_t cursor_ = 0;
   uint64_t state_version_ = 0;
   /// The first frame that is neither delivered nor in a gap; empty before the first keyframe or

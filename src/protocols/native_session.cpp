@@ -19,6 +19,10 @@ std::unexpected<PublisherClosed> make_refusal(CloseReason reason, std::string de
   return std::unexpected(PublisherClosed{.reason = reason, .detail = std::move(detail)});
 }
 
+std::string find_alternate_address(const Worker& worker) {
+  return worker.get_config().find_alternate_edge().value_or(NodeSpec{}).native_address;
+}
+
 Bytes encode_control(ChannelId channel, const EdgeMessage& message) {
   Bytes bytes;
   append_control_message(bytes, channel, message);
@@ -32,16 +36,11 @@ class NativeSession::ViewerChannel final : public ViewerEncoder {
   ViewerChannel(NativeCarrier& carrier, ChannelId channel) : carrier_(carrier), channel_(channel) {}
 
   void write_frame(const StreamFrame& entry, OutputBatch& output) override {
-    const ByteSpan prefix = entry.get_header(WireFormat::native, [&](Bytes& header) {
-      append_delivered_frame_prefix(header, *entry.frame);
-    });
-    const SharedBytes& payload = entry.frame->media.payload;
-    const size_t body_size = prefix.size() + payload.size();
-    const NativeHeader header = encode_native_header(NativeMessageType::frame, channel_, body_size);
-    carrier_.write_envelope(header.size() + body_size, output);
-    output.append_copy(header);
-    output.append_copy(prefix);
-    output.append_shared(payload);
+    write_media(NativeMessageType::frame, entry, output);
+  }
+
+  void write_decode_only_frame(const StreamFrame& entry, OutputBatch& output) override {
+    write_media(NativeMessageType::decode_only_frame, entry, output);
   }
 
   void write_gap(const Gap& gap, OutputBatch& output) override {
@@ -64,6 +63,19 @@ class NativeSession::ViewerChannel final : public ViewerEncoder {
   std::unique_ptr<Subscription> subscription;
 
  private:
+  void write_media(NativeMessageType type, const StreamFrame& entry, OutputBatch& output) {
+    const ByteSpan prefix = entry.get_header(WireFormat::native, [&](Bytes& header) {
+      append_delivered_frame_prefix(header, *entry.frame);
+    });
+    const SharedBytes& payload = entry.frame->media.payload;
+    const size_t body_size = prefix.size() + payload.size();
+    const NativeHeader header = encode_native_header(type, channel_, body_size);
+    carrier_.write_envelope(header.size() + body_size, output);
+    output.append_copy(header);
+    output.append_copy(prefix);
+    output.append_shared(payload);
+  }
+
   void write_control(const EdgeMessage& message, OutputBatch& output) {
     const Bytes bytes = encode_control(channel_, message);
     carrier_.write_envelope(bytes.size(), output);
@@ -167,6 +179,9 @@ Result<void> NativeSession::handle_bytes(ByteSpan bytes, TimePoint arrival_time)
 }
 
 Result<void> NativeSession::handle_message(const NativeMessage& message, TimePoint arrival_time) {
+  if (message.type == NativeMessageType::decode_only_frame) {
+    return make_error("a client must not send decode-only frames");
+  }
   if (message.type != NativeMessageType::control) {
     const auto entry = publishers_.find(message.channel);
     if (entry == publishers_.end() && has_completed_handshake_) {
@@ -299,7 +314,8 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
   if (!name) {
     return std::unexpected(name.error());
   }
-  SubscriptionOptions options{.prefers_low_delay = request.prefers_low_delay()};
+  SubscriptionOptions options{.prefers_low_delay = request.prefers_low_delay(),
+                              .uses_fast_start = request.uses_fast_start()};
   if (request.has_resume_epoch()) {
     options.resume_after = {from_proto(request.resume_epoch()), {request.resume_sequence()}};
   }
@@ -387,7 +403,11 @@ void NativeSession::send_control(ChannelId channel, const EdgeMessage& message) 
 void NativeSession::send_status() {
   const EdgeStatus& status = worker_.get_status();
   EdgeMessage message;
-  message.mutable_edge_status()->set_is_unavailable(status.is_draining || status.is_isolated);
+  proto::native::EdgeStatus& body = *message.mutable_edge_status();
+  if (status.is_draining || status.is_isolated) {
+    body.set_is_unavailable(true);
+    body.set_alternate_address(find_alternate_address(worker_));
+  }
   send_control(connection_channel, message);
   last_status_time_ = worker_.get_time();
 }
@@ -396,6 +416,9 @@ void NativeSession::send_closed(ChannelId channel, CloseReason reason, const std
   EdgeMessage message;
   message.mutable_closed()->set_reason(std::to_underlying(reason));
   message.mutable_closed()->set_detail(detail);
+  if (reason == CloseReason::unavailable) {
+    message.mutable_closed()->set_alternate_address(find_alternate_address(worker_));
+  }
   send_control(channel, message);
   remove_channel(channel);
 }

@@ -32,6 +32,8 @@ class ChildProcess {
   /// Reaps the process if it has ended.
   bool has_exited();
 
+  /// True once the process has been reaped with exit code 0.
+  [[nodiscard]] bool has_succeeded() const { return wait_status_ == 0; }
   [[nodiscard]] pid_t get_pid() const { return pid_; }
   /// Complete once the process has been reaped.
   [[nodiscard]] const ProcessUsage& get_usage() const { return usage_; }

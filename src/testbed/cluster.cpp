@@ -145,6 +145,7 @@ void Cluster::start_node(Node& node) {
 }
 
 void Cluster::reap_node(Node& node) {
+  node.restart_disk.reset();
   if (node.process) {
     node.process->kill_and_wait();
     usage_.cpu_s += node.process->get_usage().cpu_s;
@@ -234,14 +235,21 @@ void Cluster::apply_node_event(const ScenarioEvent& event, NodeId id, Node& node
       node.process->send_signal(SIGSTOP);
       node.resume_time = std::max(node.resume_time, {clock_.get_time() + event.duration});
     }
+  } else if (event.is_graceful && node.process) {
+    node.process->send_signal(SIGTERM);
+    node.restart_disk = event.disk;
   } else {
     reap_node(node);
     if (event.is_restart_event()) {
-      spdlog::info("restarting {} with {}", topology_.format_node(id),
-                   node.disk.replace_data(event.disk, node.death_time));
-      start_node(node);
+      restart_node(id, node, event.disk);
     }
   }
+}
+
+void Cluster::restart_node(NodeId id, Node& node, DiskState disk) {
+  spdlog::info("restarting {} with {}", topology_.format_node(id),
+               node.disk.replace_data(disk, node.death_time));
+  start_node(node);
 }
 
 void Cluster::update_nodes() {
@@ -250,7 +258,14 @@ void Cluster::update_nodes() {
     if (!node.process) {
       continue;
     }
-    if (node.process->has_exited()) {
+    if (node.restart_disk && node.process->has_exited() && node.process->has_succeeded()) {
+      const DiskState disk = *node.restart_disk;
+      reap_node(node);
+      restart_node(id, node, disk);
+      if (has_description_) {
+        write_description();
+      }
+    } else if (node.process->has_exited()) {
       crashes_.push_back(
           fmt::format("relay {} {}", topology_.format_node(id), node.process->describe_exit()));
       spdlog::error("{}", crashes_.back());

@@ -83,12 +83,15 @@ class Cluster {
     pid_t last_pid = 0;
     TimePoint death_time;
     std::optional<TimePoint> resume_time;
+    /// Set while the node drains for a graceful restart.
+    std::optional<DiskState> restart_disk;
     double wall_offset_ms = 0;
   };
 
   void start_emulator_and_write_topologies();
   void write_node_config(NodeId id, const Node& node) const;
   void start_node(Node& node);
+  void restart_node(NodeId id, Node& node, DiskState disk);
   void reap_node(Node& node);
   void apply_node_event(const ScenarioEvent& event, NodeId id, Node& node);
 

@@ -62,6 +62,8 @@ void apply_node_event(const ScenarioEvent& event, std::map<NodeId, Duration>& re
       recovery_times[node] = Duration::max();
     } else if (event.type == EventType::pause_site || event.type == EventType::pause_node) {
       recovery_times[node] = std::max(recovery_times[node], event.time + event.duration);
+    } else if (event.is_graceful) {
+      recovery_times.erase(node);
     } else if (event.type == EventType::restart_site || event.type == EventType::restart_node) {
       // Restarting a running node kills it first, which is a failure of its clients' edge.
       recovery_times[node] = event.time + (recovery_times[node] > event.time ? 0ms : 1ms);

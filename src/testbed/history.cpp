@@ -9,7 +9,7 @@ namespace {
 // An entry starts with a varint. If its low bit is 0, the entry is an intact frame with the next
 // sequence number, and the other bits are the time since the previous entry. Otherwise the other
 // bits are one of these tags, and a signed time difference follows.
-enum Tag : uint8_t { tag_epoch, tag_frame, tag_gap, tag_edge };
+enum Tag : uint8_t { tag_epoch, tag_frame, tag_gap, tag_edge, tag_decode_only_frame };
 
 constexpr uint8_t intact_flag = 1;
 constexpr uint8_t ingest_time_flag = 2;
@@ -46,6 +46,15 @@ void ViewerLog::record_frame(const Epoch& epoch, FrameSequence sequence, Duratio
     }
   }
   next_sequence_ = sequence + 1;
+}
+
+void ViewerLog::record_decode_only_frame(const Epoch& epoch, FrameSequence sequence, Duration time,
+                                         bool is_intact) {
+  write_epoch_change(epoch);
+  write_header(tag_decode_only_frame, time);
+  ByteWriter writer(bytes_);
+  writer.write_varint(sequence.value);
+  writer.write_uint<1>(is_intact ? intact_flag : 0);
 }
 
 void ViewerLog::record_gap(const Gap& gap, Duration time) {
@@ -94,6 +103,10 @@ void ViewerLog::decode_events(std::vector<ViewerEvent>& events) const {
       event.first = {reader.read_varint()};
       event.last = {reader.read_varint()};
       event.gap_reason = static_cast<GapReason>(reader.read_uint<1>());
+    } else if (tag == tag_decode_only_frame) {
+      event.type = ViewerEvent::Type::decode_only_frame;
+      event.first = event.last = {reader.read_varint()};
+      event.is_intact = reader.read_uint<1>() == intact_flag;
     } else if (tag == tag_edge) {
       event.type = ViewerEvent::Type::edge;
       event.edge = unpack_node_id(reader.read_uint<2>());

@@ -75,7 +75,7 @@ struct StreamHistory {
 
 /// One entry of a `ViewerLog`.
 struct ViewerEvent {
-  enum class Type : uint8_t { frame, gap, edge };
+  enum class Type : uint8_t { frame, gap, edge, decode_only_frame };
 
   Type type = Type::frame;
   Duration time{};
@@ -97,6 +97,9 @@ class ViewerLog {
   /// library's estimate; only battle viewers record it.
   void record_frame(const Epoch& epoch, FrameSequence sequence, Duration time, bool is_intact,
                     std::optional<Duration> ingest_time = std::nullopt);
+  /// A frame of a fast start, which the viewer does not present.
+  void record_decode_only_frame(const Epoch& epoch, FrameSequence sequence, Duration time,
+                                bool is_intact);
   void record_gap(const Gap& gap, Duration time);
   /// The subscription was sent to `edge`: at the start, and after each failover.
   void record_edge(NodeId edge, Duration time);

@@ -60,6 +60,7 @@ struct ViewerGroup {
   Duration ramp{};
   /// Empty: the viewer never changes streams.
   std::optional<Duration> mean_watch;
+  bool uses_fast_start = false;
 };
 
 struct Battle {
@@ -116,6 +117,8 @@ struct ScenarioEvent {
   /// Site, node and clock events: every affected node.
   std::vector<NodeId> nodes;
   DiskState disk = DiskState::kept;
+  /// A restart that lets the relay drain first. It excuses nothing that a failure would.
+  bool is_graceful = false;
   double offset_ms = 0;
   /// Pauses and `stall_viewers`.
   Duration duration{};

@@ -123,6 +123,8 @@ class EventReader {
       const size_t choice = table_.find_choice("disk", disk_names).value_or(0);
       event_.disk = static_cast<DiskState>(choice);
       event_.description += fmt::format(" disk={}", disk_names[choice]);
+      event_.is_graceful = table_.find_bool("graceful").value_or(false);
+      event_.description += event_.is_graceful ? " graceful" : "";
     } else if (type == EventType::skew_clock) {
       constexpr double max_offset_ms = 1e12;
       event_.offset_ms = table_.get_number("offset_ms", -max_offset_ms, max_offset_ms);

@@ -105,6 +105,7 @@ class ViewerChecker {
     for (std::vector<FrameOutcome>& outcomes : outcomes_) {
       std::ranges::fill(outcomes, FrameOutcome{});
     }
+    decode_only_end_.reset();
     const ViewerEvent* newest_frame = nullptr;
     SiteId edge_site = viewer_->site;
     for (const ViewerEvent& event : events_) {
@@ -121,6 +122,8 @@ class ViewerChecker {
         report_frame(Promise::single_publisher, event, "belongs to no accepted session");
       } else if (event.first.value >= outcomes_[*session].size()) {
         report_frame(Promise::order, event, "was never sent");
+      } else if (event.type == ViewerEvent::Type::decode_only_frame) {
+        mark_decode_only_frame(event, *session);
       } else {
         if (newest_frame == nullptr || std::tie(event.epoch, event.first) >
                                            std::tie(newest_frame->epoch, newest_frame->first)) {
@@ -143,6 +146,20 @@ class ViewerChecker {
         outcomes[index] = {FrameOutcome::Status::reported, gap.gap_reason};
       }
     }
+  }
+
+  void mark_decode_only_frame(const ViewerEvent& event, size_t session_index) {
+    const AcceptedSession& session = stream_.accepted_sessions[session_index];
+    const SentFrame& sent = session.history->frames[event.first.value];
+    if (!event.is_intact || !arrivals_.frames.empty() ||
+        sent.get_send_time() > session.fence_time) {
+      report_frame(Promise::order, event,
+                   "is decode-only, and is corrupt, fenced or after a presented frame");
+    }
+    const bool is_decodable = sent.kind != FrameKind::delta ||
+                              decode_only_end_ == std::pair(session_index, event.first.value);
+    decode_only_end_ = is_decodable ? std::optional(std::pair(session_index, event.first.value + 1))
+                                    : std::nullopt;
   }
 
   void mark_frame(const ViewerEvent& event, size_t session_index) {
@@ -205,6 +222,7 @@ class ViewerChecker {
       const bool is_expected = is_due && send_time < excused_range->begin;
       const FrameOutcome& outcome = outcomes_[session_index][sequence];
       const bool is_on_time = outcome.status == FrameOutcome::Status::on_time;
+      decoder.has_picture |= decode_only_end_ == std::pair(session_index, sequence);
       decoder.add_frame(frames[sequence].kind, is_on_time, is_expected);
       if (decoder.is_decodable) {
         arrivals_.decodable_times.push_back(outcome.receive_time);
@@ -259,6 +277,8 @@ class ViewerChecker {
   std::vector<ViewerEvent> events_;
   std::vector<std::vector<FrameOutcome>> outcomes_;
   ViewerArrivals arrivals_;
+  /// The session and sequence after a complete run of decode-only frames from a keyframe.
+  std::optional<std::pair<size_t, uint64_t>> decode_only_end_;
   /// The send time of the first expected frame.
   Duration expected_begin_{};
 };

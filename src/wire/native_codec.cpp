@@ -95,6 +95,7 @@ Result<size_t> NativeMessageReader::parse_message_size(ByteSpan header) const {
       limit = max_control_bytes_;
       break;
     case NativeMessageType::frame:
+    case NativeMessageType::decode_only_frame:
       limit = max_frame_payload_bytes + max_prefix_bytes;
       break;
     case NativeMessageType::segment:

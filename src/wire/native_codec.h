@@ -27,6 +27,8 @@ enum class NativeMessageType : uint8_t {
   frame = 2,
   /// A `SegmentChunk`: backfill toward the edge, replay toward the client.
   segment = 3,
+  /// Fast start: a delivered `Frame` that the viewer decodes but does not present.
+  decode_only_frame = 4,
 };
 
 struct NativeMessage {
@@ -68,6 +70,12 @@ constexpr TimePoint decode_time_point(int64_t microseconds) {
 
 void append_control_message(Bytes& output, ChannelId channel,
                             const google::protobuf::MessageLite& message);
+
+/// True if `message` closes its channel for a reason that another edge would give too.
+inline bool is_rejection(const proto::native::EdgeMessage& message) {
+  return message.has_closed() &&
+         message.closed().reason() == std::to_underlying(CloseReason::rejected);
+}
 
 /// A frame from a publisher. The edge numbers the frames of a session in order of arrival.
 struct PublishedFrame {

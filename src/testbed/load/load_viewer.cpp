@@ -20,22 +20,22 @@ void LoadViewer::start_subscription(StreamIndex stream, TimePoint now) {
                             .subscribe_time = time,
                             .is_battle_viewer = plan_.role == ViewerRole::battle_audience,
                             .read_pauses = plan_.read_pauses});
+  const Scenario& scenario = context_.scenario;
+  const ViewerGroup* group =
+      plan_.viewer_group_index ? &scenario.viewers[*plan_.viewer_group_index] : nullptr;
   const StreamName name = context_.make_stream_name(stream);
   viewer_.emplace(client_, name, context_.get_edge_list(plan_.edge),
                   static_cast<ViewerListener&>(*this),
                   ViewerConfig{.token = context_.make_token(TokenScope::play, name),
-                               .prefers_low_delay = plan_.role == ViewerRole::battle_host});
+                               .prefers_low_delay = plan_.role == ViewerRole::battle_host,
+                               .uses_fast_start = group != nullptr && group->uses_fast_start});
   viewer_->start_watching(now);
   ++thread_.get_counters().subscription_count;
 
-  const Scenario& scenario = context_.scenario;
   Duration change_time = scenario.duration;
-  if (plan_.viewer_group_index) {
-    if (const std::optional<Duration> mean =
-            scenario.viewers[*plan_.viewer_group_index].mean_watch) {
-      change_time =
-          time + from_seconds(std::exponential_distribution(1 / to_seconds(*mean))(plan_.random));
-    }
+  if (group != nullptr && group->mean_watch) {
+    std::exponential_distribution watch_time_s(1 / to_seconds(*group->mean_watch));
+    change_time = time + from_seconds(watch_time_s(plan_.random));
   }
   if (change_time < scenario.duration) {
     thread_.schedule_task(change_time, [this](TimePoint task_time) {
@@ -68,6 +68,12 @@ void LoadViewer::handle_frame(const Frame& frame, bool /*is_decodable*/, TimePoi
   thread_.get_counters().received_bytes += frame.media.payload.size();
 }
 
+void LoadViewer::handle_decode_only_frame(const Frame& frame, TimePoint now) {
+  ViewerHistory& subscription = subscriptions_.back();
+  subscription.log.record_decode_only_frame(frame.epoch, frame.sequence, context_.to_run_time(now),
+                                            verify_synthetic_payload(subscription.stream, frame));
+}
+
 void LoadViewer::handle_gap(const Gap& gap, TimePoint now) {
   subscriptions_.back().log.record_gap(gap, context_.to_run_time(now));
   thread_.get_counters().gap_frame_count += gap.last - gap.first + 1;
@@ -80,6 +86,10 @@ void LoadViewer::handle_edge_change(const std::string& address, TimePoint now) {
 void LoadViewer::handle_edge_error(const Error& error) {
   spdlog::debug("{:.3f} s: viewer {} fails over: {}", to_seconds(thread_.get_run_time()),
                 plan_.viewer_id, error.message);
+}
+
+void LoadViewer::handle_rejection(const Error& error) {
+  spdlog::warn("{}", error.message);
 }
 
 void LoadViewer::export_history(History& history) {

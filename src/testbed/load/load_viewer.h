@@ -18,9 +18,11 @@ class LoadViewer final : public LoadClient, private ViewerListener {
   void end_subscription(Duration time);
 
   void handle_frame(const Frame& frame, bool is_decodable, TimePoint now) override;
+  void handle_decode_only_frame(const Frame& frame, TimePoint now) override;
   void handle_gap(const Gap& gap, TimePoint now) override;
   void handle_edge_change(const std::string& address, TimePoint now) override;
   void handle_edge_error(const Error& error) override;
+  void handle_rejection(const Error& error) override;
 
   LoadThread& thread_;
   const LoadContext& context_;

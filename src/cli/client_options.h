@@ -1,0 +1,35 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "base/stream_name.h"
+#include "client/edge_discovery.h"
+
+namespace zephyr {
+
+/// The options that `publish`, `watch` and `replay` share.
+struct ClientOptions {
+  void add_to_command(CLI::App& command);
+
+  /// These throw for an invalid name or address, and if discovery fails.
+  [[nodiscard]] StreamName parse_stream_name() const;
+  [[nodiscard]] EdgeList resolve_edges() const;
+
+  std::string stream_name;
+  std::string token;
+  std::vector<std::string> edge_addresses{"127.0.0.1:7401"};
+  std::string discovery_url;
+  std::optional<std::pair<double, double>> location;
+};
+
+/// Logs the failures of a client that retries, each distinct message once until `clear_errors`.
+class RetryLog {
+ public:
+  void log_error(const Error& error);
+  void clear_errors() { messages_.clear(); }
+
+ private:
+  std::set<std::string> messages_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,156 @@
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/signal_set.hpp>
+
+#include "cli/client_options.h"
+#include "cli/command_registry.h"
+#include "cli/flv_input.h"
+#include "client/publisher.h"
+#include "client/tcp_client.h"
+
+namespace zephyr {
+namespace {
+
+struct PublishOptions {
+  ClientOptions client;
+  std::filesystem::path input_path;
+  bool record = true;
+  uint32_t timeout_s = 30;
+};
+
+class PublishCommand final : private PublisherListener {
+ public:
+  explicit PublishCommand(const PublishOptions& options)
+      : timeout_(options.timeout_s),
+        input_(context_, options.input_path, std::bind_front(&PublishCommand::handle_input, this)),
+        publisher_(tcp_client_.get_client(), options.client.parse_stream_name(),
+                   options.client.resolve_edges(), *this,
+                   {.token = options.client.token,
+                    .record = options.record,
+                    .accepts_keyframe_requests = false}) {}
+
+  void run_broadcast() {
+    signals_.async_wait([this](const boost::system::error_code& /*error*/, int /*signal*/) {
+      signals_.clear();  // A second signal ends the process.
+      end_broadcast();
+    });
+    start_timeout("no edge accepted the stream");
+    publisher_.start_broadcast(tcp_client_.get_time());
+    context_.run();
+    get_value_or_throw(result_);
+    spdlog::info("published {} frames; {} segments acknowledged", frame_count_,
+                 acknowledged_indexes_.size());
+    if (discarded_segment_count_ > 0) {
+      throw_error("{} segments overflowed the backlog and may be missing from the recording",
+                  discarded_segment_count_);
+    }
+  }
+
+ private:
+  void start_timeout(std::string problem) {
+    timeout_timer_.expires_after(timeout_);
+    timeout_timer_.async_wait(
+        [this, problem = std::move(problem)](const boost::system::error_code& error) {
+          if (!error) {
+            throw_error("{} within {} s", problem, timeout_.count());
+          }
+        });
+  }
+
+  /// A file is paced by its timestamps; a pipe is live, so its writer sets the pace.
+  void handle_input(std::optional<MediaFrame> frame) {
+    if (!frame) {
+      end_broadcast();
+      return;
+    }
+    if (!time_origin_) {
+      time_origin_ = tcp_client_.get_time() - frame->decode_time;
+    }
+    pacing_timer_.expires_after(input_.is_regular_file()
+                                    ? *time_origin_ + frame->decode_time - tcp_client_.get_time()
+                                    : Duration::zero());
+    pacing_timer_.async_wait([this, frame = std::move(*frame)](const boost::system::error_code&) {
+      if (!is_ending_) {
+        get_value_or_throw(publisher_.send_frame(frame, tcp_client_.get_time()));
+        ++frame_count_;
+        input_.read_frame();
+      }
+    });
+  }
+
+  void end_broadcast() {
+    if (!std::exchange(is_ending_, true)) {
+      start_timeout("the last segments were not acknowledged");
+      publisher_.end_broadcast(tcp_client_.get_time());
+    }
+  }
+
+  void handle_attempt_start(Attempt /*attempt*/, const std::string& address,
+                            TimePoint /*now*/) override {
+    edge_address_ = address;
+  }
+
+  void handle_attempt_end(Attempt /*attempt*/, const Error& cause) override {
+    retry_log_.log_error(cause);
+  }
+
+  void handle_accept(const Epoch& /*epoch*/, bool is_recording, TimePoint /*now*/) override {
+    spdlog::info("live at {}; {}", edge_address_, is_recording ? "recording" : "not recording");
+    retry_log_.clear_errors();
+    if (!std::exchange(has_started_, true) && !is_ending_) {
+      timeout_timer_.cancel();
+      input_.read_frame();
+    }
+  }
+
+  void handle_segment_acknowledged(Attempt /*attempt*/, const SegmentId& id,
+                                   TimePoint /*now*/) override {
+    acknowledged_indexes_.insert(id.index);
+  }
+
+  void handle_segment_discarded(uint32_t /*index*/) override { ++discarded_segment_count_; }
+
+  void handle_finish(const Result<void>& result) override {
+    result_ = result;
+    context_.stop();
+  }
+
+  std::chrono::seconds timeout_;
+  boost::asio::io_context context_;
+  boost::asio::signal_set signals_{context_, SIGINT, SIGTERM};
+  boost::asio::steady_timer timeout_timer_{context_};
+  boost::asio::steady_timer pacing_timer_{context_};
+  TcpClient tcp_client_{context_};
+  FlvInput input_;
+  Publisher publisher_;
+  RetryLog retry_log_;
+  std::string edge_address_;
+  /// The local time of decode time 0.
+  std::optional<TimePoint> time_origin_;
+  uint64_t frame_count_ = 0;
+  std::set<uint32_t> acknowledged_indexes_;
+  uint64_t discarded_segment_count_ = 0;
+  bool has_started_ = false;
+  bool is_ending_ = false;
+  Result<void> result_;
+};
+
+void define_publish_command(CLI::App& command) {
+  command.description("Publish an FLV file or pipe over the native protocol");
+  const auto options = std::make_shared<PublishOptions>();
+  options->client.add_to_command(command);
+  command.add_option("input", options->input_path, "FLV file, or - for the standard input")
+      ->required();
+  command.add_flag("!--no-record", options->record, "Do not record the stream");
+  command
+      .add_option("--timeout-s", options->timeout_s,
+                  "Seconds to wait for the first edge, and for the last acknowledgements")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command.callback([options] { PublishCommand(*options).run_broadcast(); });
+}
+
+const CommandRegistration registration("publish", define_publish_command);
+
+}  // namespace
+}  // namespace zephyr

@@ -1,0 +1,37 @@
+#include "client/edge_discovery.h"
+
+#include <absl/strings/strip.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/http/http_request.h"
+
+namespace zephyr {
+
+Result<EdgeList> discover_edges(const std::string& http_url,
+                                std::optional<ClientLocation> location) {
+  std::string url = std::string(absl::StripSuffix(http_url, "/")) + "/v1/edges";
+  if (location) {
+    url += fmt::format("?latitude={}&longitude={}", location->latitude, location->longitude);
+  }
+  const Result<std::string> body = send_http_request(url, {});
+  if (!body) {
+    return make_error("cannot discover edges at {}: {}", url, body.error().message);
+  }
+  std::vector<std::string> addresses;
+  try {
+    const auto document = nlohmann::json::parse(*body);
+    for (const nlohmann::json& edge : document.at("edges")) {
+      addresses.push_back(edge.at("native_address").get<std::string>());
+    }
+  } catch (const nlohmann::json::exception& error) {
+    return make_error("{} did not return an edge list: {}", url, error.what());
+  }
+  std::erase(addresses, "");
+  if (addresses.empty()) {
+    return make_error("no edge listed by {} has a native_address in the topology", url);
+  }
+  return make_edge_list(std::move(addresses));
+}
+
+}  // namespace zephyr

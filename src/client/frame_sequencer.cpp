@@ -1,0 +1,64 @@
+#include "client/frame_sequencer.h"
+
+namespace zephyr {
+
+void FrameSequencer::add_frame(const ReceivedFrame& received, GapReason skip_reason,
+                               TimePoint now) {
+  const Frame& frame = received.frame;
+  if (!position_) {
+    position_ = Position{frame.epoch, frame.sequence};
+    is_decodable_ = position_ == decode_only_end_;
+  }
+  if (!enter_epoch(frame.epoch) || frame.sequence < position_->sequence) {
+    return;
+  }
+  report_gap_before(frame.sequence, skip_reason, now);
+  if (now > received.expiry_time) {
+    report_gap_before(frame.sequence + 1, GapReason::expired, now);
+    return;
+  }
+  position_->sequence = frame.sequence + 1;
+  is_decodable_ = is_decodable_ || frame.media.is_keyframe;
+  listener_.handle_frame(frame, is_decodable_, now);
+}
+
+void FrameSequencer::add_gap(const Epoch& epoch, FrameSequence first, FrameSequence last,
+                             GapReason reason, TimePoint now) {
+  if (!position_) {
+    position_ = Position{epoch, first};
+  }
+  if (enter_epoch(epoch)) {
+    report_gap_before(last + 1, reason, now);
+  }
+}
+
+void FrameSequencer::add_decode_only_frame(const Frame& frame, TimePoint now) {
+  if (!position_ &&
+      (frame.media.is_keyframe || decode_only_end_ == Position{frame.epoch, frame.sequence})) {
+    decode_only_end_ = Position{frame.epoch, frame.sequence + 1};
+    listener_.handle_decode_only_frame(frame, now);
+  }
+}
+
+bool FrameSequencer::would_skip_frames(const Frame& frame) const {
+  return position_ && Position{frame.epoch, frame.sequence} >
+                          std::max(*position_, Position{frame.epoch, FrameSequence{}});
+}
+
+bool FrameSequencer::enter_epoch(const Epoch& epoch) {
+  if (epoch > position_->epoch) {
+    position_ = Position{epoch, {}};
+    is_decodable_ = false;
+  }
+  return epoch == position_->epoch;
+}
+
+void FrameSequencer::report_gap_before(FrameSequence end, GapReason reason, TimePoint now) {
+  if (position_->sequence < end) {
+    const FrameSequence first = std::exchange(position_->sequence, end);
+    is_decodable_ = false;
+    listener_.handle_gap({stream_, position_->epoch, first, end - 1, reason}, now);
+  }
+}
+
+}  // namespace zephyr

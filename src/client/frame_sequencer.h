@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+
+#include "client/viewer_listener.h"
+
+namespace zephyr {
+
+/// A frame from an edge, with its times translated to the local clock.
+struct ReceivedFrame {
+  Frame frame;
+  /// After this time the frame becomes a gap.
+  TimePoint expiry_time;
+};
+
+/// Merges what any number of edges deliver for one stream into one sequence without duplicates,
+/// reordering, late frames or unreported holes.
+class FrameSequencer {
+ public:
+  /// The first frame that has been neither delivered nor reported.
+  struct Position {
+    Epoch epoch;
+    FrameSequence sequence;
+
+    auto operator<=>(const Position&) const = default;
+  };
+
+  FrameSequencer(StreamId stream, ViewerListener& listener)
+      : stream_(stream), listener_(listener) {}
+
+  /// Frames that `received` skips become a gap with `skip_reason`.
+  void add_frame(const ReceivedFrame& received, GapReason skip_reason, TimePoint now);
+  void add_gap(const Epoch& epoch, FrameSequence first, FrameSequence last, GapReason reason,
+               TimePoint now);
+  /// Ignored once the sequence has a position.
+  void add_decode_only_frame(const Frame& frame, TimePoint now);
+
+  /// True if `add_frame` would report a gap before `frame`.
+  [[nodiscard]] bool would_skip_frames(const Frame& frame) const;
+  /// Empty before the first frame or gap.
+  [[nodiscard]] const std::optional<Position>& get_position() const { return position_; }
+  [[nodiscard]] bool is_decodable() const { return is_decodable_; }
+
+ private:
+  /// Returns false for an older epoch; a newer one becomes the current one.
+  bool enter_epoch(const Epoch& epoch);
+  /// Reports the frames from the position up to, not including, `end`.
+  void report_gap_before(FrameSequence end, GapReason reason, TimePoint now);
+
+  StreamId stream_;
+  ViewerListener& listener_;
+  std::optional<Position> position_;
+  /// The frame after the last decode-only frame.
+  std::optional<Position> decode_only_end_;
+  bool is_decodable_ = false;
+};
+
+}  // namespace zephyr

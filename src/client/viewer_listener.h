@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/error.h"
+#include "base/frame.h"
+
+namespace zephyr {
+
+/// A callback must not destroy the viewer.
+class ViewerListener {
+ public:
+  virtual ~ViewerListener() = default;
+
+  /// Frames and gaps come in `(epoch, sequence)` order, each sequence of an epoch exactly once.
+  /// `frame.ingest_time` is on the local clock. The payload is valid only during the call.
+  /// `is_decodable` is false from a gap or a new epoch until the next keyframe.
+  virtual void handle_frame(const Frame& frame, bool is_decodable, TimePoint now) = 0;
+  virtual void handle_gap(const Gap& gap, TimePoint now) = 0;
+
+  /// Fast start only: the frames since the latest keyframe, before the first `handle_frame`.
+  /// They may be past their deadline, so decode them but never present them.
+  virtual void handle_decode_only_frame(const Frame& /*frame*/, TimePoint /*now*/) {}
+
+  virtual void handle_stream_state(const Epoch& /*epoch*/, StreamState /*state*/) {}
+  /// The subscription was sent to `address`: at the start, and after each failover.
+  virtual void handle_edge_change(const std::string& /*address*/, TimePoint /*now*/) {}
+  /// Informational: the viewer fails over by itself.
+  virtual void handle_edge_error(const Error& /*error*/) {}
+  /// The last call: an edge rejected the request, as for an invalid token.
+  virtual void handle_rejection(const Error& /*error*/) {}
+};
+
+}  // namespace zephyr

@@ -1,0 +1,43 @@
+#include "edge/stream_frame.h"
+
+#include <algorithm>
+
+namespace zephyr {
+namespace {
+
+/// The least step of the continuous decode time between two sessions. It exceeds the usual
+/// interleaving error of audio and video, so both tracks keep rising.
+constexpr Duration min_session_time_step = 100ms;
+constexpr Duration max_session_time_step = 1h;
+
+}  // namespace
+
+StreamFrame StreamFrameBuilder::build_frame(FramePtr frame) {
+  const Duration decode_time = rebase_decode_time(*frame);
+  const auto& configuration = frame->media.configuration;
+  if (configuration && (!configuration_ || *configuration != *configuration_)) {
+    configuration_ = configuration;
+  }
+  return {std::move(frame), decode_time, configuration_};
+}
+
+Duration StreamFrameBuilder::rebase_decode_time(const Frame& frame) {
+  if (!epoch_) {
+    decode_time_offset_ = std::max(-frame.media.decode_time, Duration::zero());
+  } else if (frame.epoch != *epoch_) {
+    const auto step = std::chrono::floor<std::chrono::milliseconds>(std::clamp(
+        frame.ingest_time - last_ingest_time_, min_session_time_step, max_session_time_step));
+    decode_time_offset_ = max_decode_time_ + step - frame.media.decode_time;
+    configuration_ = nullptr;
+  }
+  epoch_ = frame.epoch;
+  last_ingest_time_ = frame.ingest_time;
+  // The modulus keeps sums from overflowing, and is a multiple of FLV's 2^32 ms.
+  constexpr Duration modulus = std::chrono::milliseconds(int64_t{1} << 48);
+  const Duration decode_time =
+      std::max(frame.media.decode_time + decode_time_offset_, Duration::zero()) % modulus;
+  max_decode_time_ = std::max(max_decode_time_, decode_time);
+  return decode_time;
+}
+
+}  // namespace zephyr
