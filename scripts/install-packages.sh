@@ -9,7 +9,7 @@ declare -A groups=(
     libcli11-dev libspdlog-dev libfmt-dev prometheus-cpp-dev zlib1g-dev libcurl4-openssl-dev
     libcpp-jwt-dev nlohmann-json3-dev libavformat-dev libgtest-dev libgmock-dev librapidcheck-dev"
   [bench]="ethtool iproute2"
-  [test]="ffmpeg python3-pytest python3-selenium python3-websockets chromium chromium-driver"
+  [test]="ffmpeg openssl python3-pytest python3-selenium python3-websockets chromium chromium-driver"
   [package]="dpkg-dev file"
   [lint]="git clang-format-19 clang-tidy-19 shellcheck flake8 mypy npm"
 )
