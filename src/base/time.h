@@ -25,6 +25,12 @@ inline constexpr Duration frame_deadline = 500ms;
 /// Relays drop a frame at this age; the remainder covers the client connections.
 inline constexpr Duration relay_frame_deadline = 475ms;
 
+/// Returns the first multiple of `interval` after `time`. Periodic timers that use it expire
+/// together, and so share one wake-up of the thread.
+constexpr TimePoint get_next_multiple(TimePoint time, Duration interval) {
+  return time + interval - (time.time_since_epoch() % interval + interval) % interval;
+}
+
 constexpr double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }

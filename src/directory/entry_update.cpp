@@ -158,13 +158,14 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
   const Duration refresh_phase(std::to_underlying(entry.name.get_id()) %
                                (watch_refresh_interval / 2).count());
   const Duration refresh_delay = watch_refresh_interval - refresh_phase;
-  TimePoint due_time = entry.report_time + refresh_delay;
+  TimePoint due_time =
+      get_next_multiple(entry.report_time + refresh_delay, lazy_report_granularity);
   if (entry.needs_keyframe || !(interest.sites - entry.reported.sites).empty() ||
       (interest.needs_location && !entry.reported.needs_location)) {
     due_time = now;
   } else if (interest.sites != entry.reported.sites ||
              is_significant_change(entry.reported.audience, interest.audience)) {
-    due_time = entry.report_time + lazy_report_delay;
+    due_time = get_next_multiple(entry.report_time + lazy_report_delay, lazy_report_granularity);
   }
   // A burst of two reports passes at once; later ones are `report_interval` apart.
   const TimePoint budget_time = std::max(entry.report_budget_time, now);
@@ -184,7 +185,7 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
   entry.reported = interest;
   entry.report_time = now;
   entry.report_budget_time = budget_time + entry.report_interval;
-  return now + refresh_delay;
+  return get_next_multiple(now + refresh_delay, lazy_report_granularity);
 }
 
 proto::directory::Watch& Directory::add_watch(const StreamName& name, WatchLevel level,

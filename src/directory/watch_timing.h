@@ -10,6 +10,8 @@ inline constexpr Duration watch_refresh_interval = 6s;
 inline constexpr Duration watch_lifetime = 20s;
 /// The delay of a report that no viewer waits for: fewer sites, or another audience.
 inline constexpr Duration lazy_report_delay = 1s;
+/// Refreshes and lazy reports are due at multiples of this interval, so that they share batches.
+inline constexpr Duration lazy_report_granularity = 200ms;
 
 /// A viewer who returns within this time finds the stream still flowing.
 inline constexpr Duration viewer_linger = 2s;

@@ -134,6 +134,7 @@ void PacketForwarder::collect_metrics(MetricsSink& sink) const {
 
 void PacketForwarder::forward_route(RouteSpan route, const ExcludedLinks& excluded_links,
                                     const Packet& packet, NodeId previous_hop, TimePoint now) {
+  peers_.record_traffic(now);
   visit_children(route,
                  [&](RouteSpan subtree) { forward_subtree(subtree, excluded_links, packet, now); });
   if (route.front().is_destination) {

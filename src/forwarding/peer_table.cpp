@@ -8,6 +8,8 @@ namespace {
 /// Reports follow a channel's own wake-ups, so they need no timer.
 constexpr Duration min_report_interval = 20ms;
 
+constexpr Duration dormancy_delay = 3s;
+
 /// The pacing rate between two nodes of one site, whose network has no configured capacity.
 constexpr double in_site_capacity_bps = 25e9;
 
@@ -15,7 +17,7 @@ constexpr double in_site_capacity_bps = 25e9;
 
 PeerTable::PeerTable(const BackboneConfig& config, const ChannelIdentity& identity, Router& router,
                      DatagramSink& sink, TimePoint now)
-    : config_(config), identity_(identity), router_(router), sink_(sink) {
+    : config_(config), identity_(identity), router_(router), sink_(sink), last_traffic_time_(now) {
   apply_topology(now);
 }
 
@@ -71,11 +73,15 @@ Channel* PeerTable::select_working_channel(SiteId site, uint64_t flow_hash) cons
 
 void PeerTable::advance_time(absl::FunctionRef<void(Channel&)> handle_failure, TimePoint now) {
   absl::InlinedVector<Channel*, 4> failed_channels;
+  const bool is_dormant = now - last_traffic_time_ > dormancy_delay;
   // The router can open channels while it handles a report, so iterators would dangle.
   // NOLINTNEXTLINE(modernize-loop-convert)
   for (size_t index = 0, count = peers_.size(); index < count; ++index) {
     Peer& peer = *peers_[index];
     const bool was_working = peer.last_state == ChannelState::up && !peer.bypass_end;
+    if (std::exchange(peer.is_dormant, is_dormant) != is_dormant) {
+      peer.channel->set_dormant(is_dormant);
+    }
     if (peer.channel->get_next_wakeup() <= now) {
       peer.channel->advance_time(now);
       update_loss_bypass(peer, now);

@@ -33,6 +33,9 @@ class PeerTable {
   /// Returns one of the working channels to `site`, chosen by `flow_hash`; null if there is none.
   [[nodiscard]] Channel* select_working_channel(SiteId site, uint64_t flow_hash) const;
 
+  /// Call it for each packet that follows a route. Without any for a while, the node is dormant.
+  void record_traffic(TimePoint now) { last_traffic_time_ = now; }
+
   /// Advances the channels that are due. Calls `handle_failure` for each that has stopped working,
   /// after all states are current.
   void advance_time(absl::FunctionRef<void(Channel&)> handle_failure, TimePoint now);
@@ -46,6 +49,7 @@ class PeerTable {
     ChannelState last_state = ChannelState::down;
     TimePoint next_report;
     bool is_lossy = false;
+    bool is_dormant = false;
     /// Set while the channel is bypassed.
     std::optional<TimePoint> bypass_end;
 
@@ -70,6 +74,7 @@ class PeerTable {
   std::vector<std::vector<Peer*>> peers_by_site_;
   /// Rises when channels are closed.
   uint64_t generation_ = 0;
+  TimePoint last_traffic_time_;
 };
 
 }  // namespace zephyr

@@ -82,6 +82,7 @@ class Channel::Implementation {
   PacketQueue queue_;
   std::optional<LinkSession> session_;
   std::optional<BootId> neighbor_boot_id_;
+  bool is_dormant_ = false;
   double configured_capacity_bps_ = 0;
   double capacity_limit_bps_ = HUGE_VAL;
   /// Only its smoothed rates are set.
@@ -145,7 +146,7 @@ void Channel::advance_time(TimePoint now) {
   }
   self.next_wakeup_ = self.handshake_.get_next_wakeup();
   if (self.session_) {
-    self.session_->advance_time(get_measurements(), now);
+    self.session_->advance_time(get_measurements(), self.is_dormant_, now);
     self.next_wakeup_ = std::min(self.next_wakeup_, self.session_->get_next_wakeup());
   }
 }
@@ -161,6 +162,11 @@ void Channel::reroute_pending_packets(absl::FunctionRef<bool(const OutgoingPacke
 
 void Channel::set_capacity(double capacity_bps) {
   implementation_->configured_capacity_bps_ = std::max(capacity_bps, min_capacity_bps);
+}
+
+void Channel::set_dormant(bool is_dormant) {
+  implementation_->is_dormant_ = is_dormant;
+  implementation_->next_wakeup_ = TimePoint::min();
 }
 
 ChannelState Channel::get_state() const {

@@ -62,6 +62,9 @@ class Channel {
   /// Sets the configured pacing rate: this channel's share of the link.
   void set_capacity(double capacity_bps);
 
+  /// While both ends are dormant, the channel is probed at `dormant_report_interval`.
+  void set_dormant(bool is_dormant);
+
   /// Changes only in `receive_datagram` and `advance_time`.
   [[nodiscard]] ChannelState get_state() const;
   [[nodiscard]] ChannelMeasurements get_measurements() const;

@@ -28,7 +28,7 @@ void FailureDetector::discount_local_pause(Duration duration, TimePoint now) {
 }
 
 TimePoint FailureDetector::update_state(const SendHistory& history, Duration round_trip_time,
-                                        TimePoint now) {
+                                        Duration report_interval, TimePoint now) {
   if (state_ == ChannelState::down) {
     return never;
   }
@@ -39,7 +39,7 @@ TimePoint FailureDetector::update_state(const SendHistory& history, Duration rou
   const TimePoint probe_time =
       std::min(add_duration(request_stall_start, answer_margin),
                add_duration(get_stall_start(history.get_oldest_unanswered_time()),
-                            config_.idle_report_interval + answer_margin));
+                            report_interval + answer_margin));
   if (now < probe_time) {
     return probe_time;
   }

@@ -21,8 +21,9 @@ class FailureDetector {
   /// Keeps `duration`, in which this process did not run, from counting as silence.
   void discount_local_pause(Duration duration, TimePoint now);
 
-  /// Returns when to call again.
-  TimePoint update_state(const SendHistory& history, Duration round_trip_time, TimePoint now);
+  /// Returns when to call again. `report_interval` is that of the neighbor's unrequested reports.
+  TimePoint update_state(const SendHistory& history, Duration round_trip_time,
+                         Duration report_interval, TimePoint now);
 
   [[nodiscard]] ChannelState get_state() const { return state_; }
 

@@ -53,7 +53,7 @@ bool LinkSession::receive_datagram(const DatagramHeader& header, ByteSpan datagr
   }
   const std::optional<Report> report = parse_report(plaintext);
   if (!report || report->end_sequence > sender_.get_history().get_next_sequence() ||
-      !report_writer_.record_datagram(sequence, report->requests_report, arrival_time)) {
+      !report_writer_.record_datagram(sequence, report->flags.requests_report, arrival_time)) {
     return false;
   }
   handle_report(*report, arrival_time, now);
@@ -62,6 +62,7 @@ bool LinkSession::receive_datagram(const DatagramHeader& header, ByteSpan datagr
 
 void LinkSession::handle_report(const Report& report, TimePoint arrival_time, TimePoint now) {
   timer_time_ = std::min(timer_time_, now);
+  received_flags_ = report.flags;
   const HistoryUpdate update = sender_.get_history().handle_report(report);
   if (update.is_progress) {
     failure_detector_.record_progress(now);
@@ -97,7 +98,10 @@ bool LinkSession::handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint
 TimePoint LinkSession::update_state(TimePoint now) {
   const ChannelState previous_state = get_state();
   const TimePoint next_time = failure_detector_.update_state(
-      sender_.get_history(), delay_.get_round_trip_time() + delay_.get_round_trip_deviation(), now);
+      sender_.get_history(), delay_.get_round_trip_time() + delay_.get_round_trip_deviation(),
+      received_flags_.uses_dormant_interval ? config_.dormant_report_interval
+                                            : config_.idle_report_interval,
+      now);
   if (get_state() != previous_state) {
     ++(get_state() == ChannelState::down ? counters_.failures : counters_.suspicions);
   }
@@ -105,16 +109,22 @@ TimePoint LinkSession::update_state(TimePoint now) {
 }
 
 TimePoint LinkSession::get_report_time() const {
-  Duration interval = config_.idle_report_interval;
+  const bool is_up = get_state() == ChannelState::up;
+  TimePoint time = get_next_multiple(last_report_time_, config_.idle_report_interval);
   if (failure_detector_.is_probing()) {
-    interval = probe_interval;
-  } else if (get_state() == ChannelState::up && get_loss().loss_ratio > elevated_loss_ratio) {
-    interval = elevated_loss_report_interval;
+    time = last_report_time_ + probe_interval;
+  } else if (is_up && sent_flags_.uses_dormant_interval && is_dormant_ &&
+             received_flags_.is_dormant) {
+    time = get_next_multiple(last_report_time_, config_.dormant_report_interval);
+  } else if (is_up && get_loss().loss_ratio > elevated_loss_ratio) {
+    time = last_report_time_ + elevated_loss_report_interval;
   }
-  return std::min(last_report_time_ + interval, report_writer_.get_due_time());
+  return std::min(time, report_writer_.get_due_time());
 }
 
-void LinkSession::advance_time(const ChannelMeasurements& measurements, TimePoint now) {
+void LinkSession::advance_time(const ChannelMeasurements& measurements, bool is_dormant,
+                               TimePoint now) {
+  is_dormant_ = is_dormant;
   if (now - timer_time_ > local_pause_threshold) {
     failure_detector_.discount_local_pause(now - timer_time_, now);
   }
@@ -126,8 +136,12 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, TimePoin
   sender_.send_symbols(measurements, now);
   // The report goes last: a shorter datagram ends a train, but does not need a train of its own.
   if (now >= get_report_time()) {
-    const bool requests_report = failure_detector_.is_probing() || get_state() != ChannelState::up;
-    sender_.send_report(report_writer_.write_report(requests_report, now), requests_report, now);
+    sent_flags_ = {
+        .requests_report = failure_detector_.is_probing() || get_state() != ChannelState::up,
+        .is_dormant = is_dormant_,
+        .uses_dormant_interval = is_dormant_ && received_flags_.is_dormant};
+    sender_.send_report(report_writer_.write_report(sent_flags_, now), sent_flags_.requests_report,
+                        now);
     last_report_time_ = now;
     decoder_.expire_blocks(now - block_retention);
     assembler_.expire_packets(now);

@@ -21,7 +21,7 @@ class LinkSession {
   bool receive_datagram(const DatagramHeader& header, ByteSpan datagram, TimePoint arrival_time,
                         TimePoint now, std::vector<ReceivedPacket>& packets);
 
-  void advance_time(const ChannelMeasurements& measurements, TimePoint now);
+  void advance_time(const ChannelMeasurements& measurements, bool is_dormant, TimePoint now);
 
   [[nodiscard]] TimePoint get_next_wakeup() const;
   /// When pacing lets a new packet leave.
@@ -53,6 +53,10 @@ class LinkSession {
   ParityDecoder decoder_;
   PacketAssembler assembler_;
   TimePoint last_report_time_;
+  bool is_dormant_ = false;
+  /// The flags of the last report in each direction.
+  ReportFlags sent_flags_;
+  ReportFlags received_flags_;
   /// The earliest timer, or the arrival of a report that has to be acted on.
   TimePoint timer_time_;
 };

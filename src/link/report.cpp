@@ -1,5 +1,7 @@
 #include "link/report.h"
 
+#include <bitset>
+
 #include "base/byte_codec.h"
 
 namespace zephyr {
@@ -13,7 +15,8 @@ constexpr size_t max_unreported_count = 2048;
 
 std::optional<Report> parse_report(ByteSpan plaintext) {
   ByteReader reader(plaintext);
-  const Report report{.requests_report = reader.read_uint<1>() != 0,
+  const std::bitset<3> flags(reader.read_uint<1>());
+  const Report report{.flags = {flags[0], flags[1], flags[2]},
                       .send_time = TimePoint(Duration(reader.read_signed_varint())),
                       .end_sequence = reader.read_varint(),
                       .feedback_delay = Duration(reader.read_signed_varint()),
@@ -40,11 +43,12 @@ bool ReportWriter::record_datagram(uint64_t sequence, bool requests_report,
   return true;
 }
 
-ByteSpan ReportWriter::write_report(bool requests_report, TimePoint now) {
+ByteSpan ReportWriter::write_report(ReportFlags flags, TimePoint now) {
   const uint64_t end_sequence = window_.get_end();
   buffer_.clear();
   ByteWriter writer(buffer_);
-  writer.write_uint<1>(requests_report ? 1 : 0);
+  writer.write_uint<1>((flags.requests_report ? 1 : 0) | (flags.is_dormant ? 2 : 0) |
+                       (flags.uses_dormant_interval ? 4 : 0));
   writer.write_signed_varint(now.time_since_epoch().count());
   writer.write_varint(end_sequence);
   writer.write_signed_varint(end_sequence > 0 ? (now - largest_arrival_time_).count() : 0);

@@ -9,10 +9,18 @@
 
 namespace zephyr {
 
+struct ReportFlags {
+  bool requests_report = false;
+  /// The sender's node forwards no traffic.
+  bool is_dormant = false;
+  /// The sender's next report may take `dormant_report_interval`.
+  bool uses_dormant_interval = false;
+};
+
 /// Acknowledges datagrams, carries timestamps and serves as a probe. Times are on the clock of the
 /// report's sender.
 struct Report {
-  bool requests_report = false;
+  ReportFlags flags;
   TimePoint send_time;
   /// One more than the largest sequence number received.
   uint64_t end_sequence = 0;
@@ -43,7 +51,7 @@ class ReportWriter {
   bool record_datagram(uint64_t sequence, bool requests_report, TimePoint arrival_time);
 
   /// The result is valid until the next call.
-  ByteSpan write_report(bool requests_report, TimePoint now);
+  ByteSpan write_report(ReportFlags flags, TimePoint now);
 
   /// When the neighbor is due a report; `never` if it has requested none.
   [[nodiscard]] TimePoint get_due_time() const { return due_time_; }

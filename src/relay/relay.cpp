@@ -10,11 +10,11 @@
 namespace zephyr {
 namespace {
 
+/// The core thread is busy while its iterations are fewer than this many batch intervals apart.
+constexpr int busy_interval_count = 2;
 constexpr Duration status_interval = 100ms;
 /// Loads change without a new view version.
 constexpr Duration candidate_load_interval = 500ms;
-/// Each change of the advertised load is flooded to every node, so it moves in steps.
-constexpr int load_step_percent = 10;
 
 }  // namespace
 
@@ -98,7 +98,11 @@ void Relay::run_iteration() {
 void Relay::wait_for_work(TimePoint iteration_start) {
   TimePoint now = clock_.get_time();
   busy_time_ += now - iteration_start;
-  if (const Duration pause = iteration_start + config_.batch_interval - now; pause > 0us) {
+  // Work that arrives rarely fills no batch, and the pause would cost it a second context switch.
+  const bool is_busy = iteration_start - std::exchange(last_iteration_start_, iteration_start) <
+                       busy_interval_count * config_.batch_interval;
+  if (const Duration pause = iteration_start + config_.batch_interval - now;
+      is_busy && pause > 0us) {
     std::this_thread::sleep_for(pause);
     now = clock_.get_time();
   }
@@ -117,11 +121,10 @@ void Relay::update_edge_status(TimePoint now) {
   if (now < next_status_time_) {
     return;
   }
-  next_status_time_ = now + status_interval;
+  next_status_time_ = get_next_multiple(now, status_interval);
   const bool is_draining = drain_deadline_ != never;
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
-  core_.set_edge_status(!is_draining && !edge_.is_full(),
-                        load_percent - load_percent % load_step_percent);
+  core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent);
   is_stopped_ |= is_draining && (now >= drain_deadline_ ||
                                  edge_.get_viewer_count() + edge_.get_publisher_count() == 0);
 }

@@ -15,6 +15,24 @@ bool is_equivalent_map(const Map& first, const Map& second, Predicate is_equival
   });
 }
 
+/// Above this utilization placement depends on the exact load.
+constexpr double busy_utilization = 0.6;
+constexpr double significant_utilization_change = 0.1;
+constexpr double significant_loss_change = 0.03;
+constexpr Duration significant_delay_change = 10ms;
+constexpr int significant_edge_load_change_percent = 20;
+
+bool is_similar_link(const AdvertisedLink& first, const AdvertisedLink& second) {
+  const bool is_busy =
+      std::max(first.load_bps, second.load_bps) > busy_utilization * first.capacity_bps;
+  return first.is_withheld == second.is_withheld && first.shed_level == second.shed_level &&
+         first.capacity_bps == second.capacity_bps &&
+         std::abs(first.load_bps - second.load_bps) <=
+             (is_busy ? 0 : significant_utilization_change * first.capacity_bps) &&
+         std::abs(first.loss_ratio - second.loss_ratio) <= significant_loss_change &&
+         std::chrono::abs(first.delay - second.delay) <= significant_delay_change;
+}
+
 }  // namespace
 
 bool has_structural_difference(const Advertisement& first, const Advertisement& second) {
@@ -34,6 +52,15 @@ bool is_urgent_change(const Advertisement& previous, const Advertisement& next) 
          !is_equivalent_map(previous.links, next.links,
                             [](const AdvertisedLink& left, const AdvertisedLink& right) {
                               return left.is_lossy == right.is_lossy;
+                            });
+}
+
+bool is_significant_change(const Advertisement& previous, const Advertisement& next) {
+  return !is_equivalent_map(previous.links, next.links, is_similar_link) ||
+         !is_equivalent_map(previous.nodes, next.nodes,
+                            [](const NodeStatus& left, const NodeStatus& right) {
+                              return std::abs(left.edge_load_percent - right.edge_load_percent) <
+                                     significant_edge_load_change_percent;
                             });
 }
 

@@ -50,6 +50,10 @@ bool has_structural_difference(const Advertisement& first, const Advertisement& 
 /// or in a link's lossy state.
 bool is_urgent_change(const Advertisement& previous, const Advertisement& next);
 
+/// True if `next`, which is no urgent change of `previous`, is likely to change a placement or the
+/// choice of an edge. Other differences are measurement noise or slow drift.
+bool is_significant_change(const Advertisement& previous, const Advertisement& next);
+
 void to_proto(SiteId site, const AdvertisementStamp& stamp, proto::link_state::Stamp* output);
 AdvertisementStamp from_proto(const proto::link_state::Stamp& stamp);
 

@@ -25,15 +25,6 @@ constexpr Duration withheld_cost = 1s;
 
 constexpr Duration peak_load_time_constant = 1s;
 
-const AdvertisedLink* find_link(const AdvertisementMap& advertisements, SiteId from, SiteId to) {
-  const auto advertisement = advertisements.find(from);
-  if (advertisement == advertisements.end()) {
-    return nullptr;
-  }
-  const auto link = advertisement->second.links.find(to);
-  return link == advertisement->second.links.end() ? nullptr : &link->second;
-}
-
 }  // namespace
 
 SitePath ShortestPaths::get_path(SiteId site) const {
@@ -52,8 +43,11 @@ void NetworkGraph::set_topology(const Topology& topology) {
   slot_count_ = std::to_underlying(std::ranges::max(topology.sites, {}, &SiteSpec::id).id) + 1U;
   edges_.clear();
   for (const LinkSpec& link : topology.links) {
-    edges_.push_back({.from = link.first, .to = link.second});
-    edges_.push_back({.from = link.second, .to = link.first});
+    const double capacity_bps = link.capacity_mbps * 1e6;
+    edges_.push_back(
+        {.from = link.first, .to = link.second, .configured_capacity_bps = capacity_bps});
+    edges_.push_back(
+        {.from = link.second, .to = link.first, .configured_capacity_bps = capacity_bps});
   }
   std::ranges::sort(edges_, {},
                     [](const GraphEdge& edge) { return std::pair(edge.from, edge.to); });
@@ -67,19 +61,35 @@ void NetworkGraph::set_topology(const Topology& topology) {
     ++first_edges_[std::to_underlying(edge.from) + 1U];
   }
   std::partial_sum(first_edges_.begin(), first_edges_.end(), first_edges_.begin());
+  advertised_links_.assign(edges_.size(), {});
+  applied_stamps_.assign(slot_count_, {});
+}
+
+void NetworkGraph::copy_advertised_links(const Advertisement& advertisement) {
+  const size_t slot = std::to_underlying(advertisement.site);
+  if (slot >= slot_count_ ||
+      std::exchange(applied_stamps_[slot], advertisement.stamp) == advertisement.stamp) {
+    return;
+  }
+  for (size_t index = first_edges_[slot]; index < first_edges_[slot + 1]; ++index) {
+    const auto link = advertisement.links.find(edges_[index].to);
+    advertised_links_[index] = link != advertisement.links.end() ? link->second : AdvertisedLink{};
+  }
 }
 
 void NetworkGraph::apply_advertisements(const AdvertisementMap& advertisements, TimePoint now) {
   const double decay =
       std::exp(-to_seconds(now - last_update_.value_or(now)) / to_seconds(peak_load_time_constant));
   last_update_ = now;
+  for (const auto& [site, advertisement] : advertisements) {
+    copy_advertised_links(advertisement);
+  }
   for (GraphEdge& edge : edges_) {
-    const AdvertisedLink* forward = find_link(advertisements, edge.from, edge.to);
-    const AdvertisedLink* reverse = find_link(advertisements, edge.to, edge.from);
+    const AdvertisedLink& reverse = advertised_links_[find_edge(edge.to, edge.from)->index];
     const double previous_load_bps = edge.is_usable ? edge.state.load_bps : 0;
-    edge.state = forward != nullptr ? *forward : AdvertisedLink{};
-    edge.is_usable = edge.state.is_up && reverse != nullptr && reverse->is_up;
-    edge.state.is_withheld |= reverse != nullptr && reverse->is_withheld;
+    edge.state = advertised_links_[edge.index];
+    edge.is_usable = edge.state.is_up && reverse.is_up;
+    edge.state.is_withheld |= reverse.is_withheld;
     edge.peak_load_bps = std::max({decay * edge.peak_load_bps, previous_load_bps,
                                    edge.is_usable ? double{edge.state.load_bps} : 0});
     edge.spare_bps = config_.target_utilization * edge.state.capacity_bps - edge.state.load_bps;

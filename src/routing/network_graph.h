@@ -22,6 +22,7 @@ struct GraphEdge {
   SiteId to{};
   /// The position in `NetworkGraph::get_edges`.
   uint16_t index = 0;
+  double configured_capacity_bps = 0;
   /// Both ends advertise the link as up.
   bool is_usable = false;
   /// The sending site's values; a link that either end withholds is withheld in both directions.
@@ -113,6 +114,7 @@ class NetworkGraph {
   static constexpr uint16_t no_edge = UINT16_MAX;
 
   [[nodiscard]] Duration compute_cost(const GraphEdge& edge) const;
+  void copy_advertised_links(const Advertisement& advertisement);
   void sum_loads();
 
   const RouterConfig& config_;
@@ -124,6 +126,10 @@ class NetworkGraph {
   std::vector<GraphEdge> edges_;
   std::vector<uint16_t> first_edges_;
   std::vector<uint16_t> edge_indexes_;
+  /// By edge index: what the sending site advertises.
+  std::vector<AdvertisedLink> advertised_links_;
+  /// By site id: the advertisement that `advertised_links_` holds.
+  std::vector<AdvertisementStamp> applied_stamps_;
   ShortestPaths cheapest_paths_;
   ShortestPaths fastest_paths_;
   std::optional<TimePoint> last_update_;

@@ -31,7 +31,11 @@ struct RouterConfig {
 
   /// The shortest interval between advertisements that announce no failure.
   Duration advertisement_interval = 100ms;
-  Duration advertisement_refresh_interval = 10s;
+  /// Every advertisement crosses every link, so a site's sustained intervals are these times the
+  /// number of sites: for significant changes, and for all others.
+  Duration significant_interval_per_site = 6ms;
+  Duration routine_interval_per_site = 100ms;
+  Duration advertisement_refresh_interval = 30s;
   /// A node compares its database with one peer's at this interval.
   Duration digest_interval = 1s;
 

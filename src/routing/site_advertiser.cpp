@@ -10,6 +10,9 @@ constexpr Duration update_interval = 50ms;
 /// Bounds the rate of urgent advertisements, also when two nodes both claim to advertise the site.
 constexpr Duration min_urgent_interval = 10ms;
 
+/// This many significant changes pass at `advertisement_interval`, which covers one mass reroute.
+constexpr int origination_burst_count = 20;
+
 /// Updates this far apart mean that the process was paused and the site may have dropped it.
 constexpr Duration pause_threshold = 400ms;
 constexpr Duration grace_period = 1s;
@@ -17,7 +20,7 @@ constexpr Duration grace_period = 1s;
 constexpr Duration channel_report_lifetime = 1s;
 
 /// Smaller changes of a node's edge load are not advertised.
-constexpr int edge_load_threshold_percent = 5;
+constexpr int edge_load_threshold_percent = 10;
 
 LinkSample to_sample(const ChannelReport& report) {
   return {
@@ -46,6 +49,7 @@ SiteAdvertiser::SiteAdvertiser(const RouterConfig& config, NodeId local_node, Bo
 
 void SiteAdvertiser::set_topology(const Topology& topology, TimePoint now) {
   site_node_count_ = topology.find_site(local_node_.site)->nodes.size();
+  site_count_ = static_cast<int>(topology.sites.size());
   std::erase_if(links_, [&](const auto& entry) {
     return topology.find_link(local_node_.site, entry.first) == nullptr;
   });
@@ -96,7 +100,7 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   if (now < update_time_) {
     return DatabaseChange::none;
   }
-  update_time_ = now + update_interval;
+  update_time_ = get_next_multiple(now, update_interval);
   if (now - std::exchange(last_update_, now) > pause_threshold) {
     grace_end_ = now + grace_period;
     is_joined_ = false;
@@ -123,18 +127,34 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
       (now < grace_end_ && membership_.get_reports().size() < site_node_count_)) {
     return DatabaseChange::none;
   }
-  Duration interval = config_.advertisement_refresh_interval;
-  if (incumbent != local_status_.boot_id || is_urgent_change(*previous, next)) {
-    interval = min_urgent_interval;
-  } else if (previous->links != next.links || previous->nodes != next.nodes) {
-    interval = config_.advertisement_interval;
-  }
-  if (last_origination_ && now < *last_origination_ + interval) {
-    update_time_ = std::min(update_time_, *last_origination_ + interval);
+  if (const TimePoint due_time = get_origination_time(previous, next); now < due_time) {
+    update_time_ = std::min(update_time_, due_time);
     return DatabaseChange::none;
   }
   last_origination_ = now;
+  const Duration sustained_interval = site_count_ * config_.significant_interval_per_site;
+  origination_budget_time_ = std::clamp(origination_budget_time_, now,
+                                        now + origination_burst_count * sustained_interval) +
+                             sustained_interval;
   return database_.originate_advertisement(std::move(next), now);
+}
+
+TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
+                                               const Advertisement& next) const {
+  if (!last_origination_) {
+    return TimePoint::min();
+  }
+  if (previous->stamp.boot_id != local_status_.boot_id || is_urgent_change(*previous, next)) {
+    return *last_origination_ + min_urgent_interval;
+  }
+  if (is_significant_change(*previous, next)) {
+    return std::max(*last_origination_ + config_.advertisement_interval,
+                    origination_budget_time_ - origination_burst_count * site_count_ *
+                                                   config_.significant_interval_per_site);
+  }
+  const bool is_changed = previous->links != next.links || previous->nodes != next.nodes;
+  return *last_origination_ + (is_changed ? site_count_ * config_.routine_interval_per_site
+                                          : config_.advertisement_refresh_interval);
 }
 
 double SiteAdvertiser::get_channel_load_bps(NodeId peer) const {

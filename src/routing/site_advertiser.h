@@ -45,6 +45,9 @@ class SiteAdvertiser {
   void expire_channels(TimePoint now);
   [[nodiscard]] NodeReport build_report() const;
   Advertisement build_advertisement(TimePoint now);
+  /// When `next` may replace the site's advertisement `previous`, which is null before the first.
+  [[nodiscard]] TimePoint get_origination_time(const Advertisement* previous,
+                                               const Advertisement& next) const;
 
   const RouterConfig& config_;
   NodeId local_node_;
@@ -52,6 +55,7 @@ class SiteAdvertiser {
   SiteMembership membership_;
   NodeStatus local_status_;
   size_t site_node_count_ = 1;
+  int site_count_ = 1;
   std::map<NodeId, Channel> channels_;
   std::map<SiteId, Link> links_;
   TimePoint update_time_;
@@ -60,6 +64,8 @@ class SiteAdvertiser {
   TimePoint grace_end_;
   bool is_joined_ = false;
   std::optional<TimePoint> last_origination_;
+  /// The theoretical arrival time (GCRA) of the rate limit on significant changes.
+  TimePoint origination_budget_time_ = TimePoint::min();
 };
 
 }  // namespace zephyr

@@ -1,6 +1,8 @@
 #include "site/site_membership.h"
 
 #include <algorithm>
+#include <cmath>
+#include <ranges>
 
 #include "wire/common_codec.h"
 
@@ -8,13 +10,32 @@ namespace zephyr {
 namespace {
 
 constexpr uint32_t protocol_version = 1;
-constexpr Duration broadcast_interval = 1s;
+constexpr Duration broadcast_interval = 3s;
 
 bool has_structural_difference(const NodeReport& first, const NodeReport& second) {
   return has_structural_difference(first.status, second.status) ||
          !std::ranges::equal(first.links, second.links, [](const auto& left, const auto& right) {
            return left.first == right.first && left.second.is_up == right.second.is_up;
          });
+}
+
+/// The advertised load is the sum over the nodes, so each node's part must be nearly exact.
+bool is_similar_sample(const LinkSample& first, const LinkSample& second) {
+  constexpr double load_tolerance_ratio = 0.01;
+  constexpr double load_tolerance_bps = 200e3;
+  constexpr double loss_tolerance = 0.01;
+  constexpr Duration delay_tolerance = 2ms;
+  return !first.is_bottlenecked && !second.is_bottlenecked &&
+         std::abs(first.load_bps - second.load_bps) <=
+             load_tolerance_ratio * first.load_bps + load_tolerance_bps &&
+         std::abs(first.loss_ratio - second.loss_ratio) <= loss_tolerance &&
+         std::chrono::abs(first.delay - second.delay) <= delay_tolerance;
+}
+
+bool is_similar_report(const NodeReport& first, const NodeReport& second) {
+  return first.status == second.status &&
+         std::ranges::equal(first.links | std::views::values, second.links | std::views::values,
+                            is_similar_sample);
 }
 
 /// Returns true if the report is new or differs structurally from the stored one.
@@ -36,6 +57,11 @@ void SiteMembership::publish_report(NodeReport report, NodeIndex advertiser, Tim
   if (is_broadcast) {
     next_broadcast_ = now + broadcast_interval;
   }
+  const NodeReport& local_report = reports_.at(local_node_.index);
+  if (!is_broadcast && is_similar_report(published_report_, local_report)) {
+    return;
+  }
+  published_report_ = local_report;
   const auto successor =
       std::ranges::find_if(reports_, [&](const auto& entry) { return entry.first != advertiser; });
   for (const auto& [node, peer] : peers_) {

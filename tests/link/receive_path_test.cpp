@@ -33,7 +33,7 @@ TEST(ReportTest, DescribesReceivedDatagrams) {
     writer.record_datagram(sequence, true, TimePoint(Duration(sequence)));
   }
   EXPECT_EQ(writer.get_due_time(), TimePoint(5ms));
-  const auto report = parse_report(writer.write_report(false, TimePoint(109us)));
+  const auto report = parse_report(writer.write_report({}, TimePoint(109us)));
   ASSERT_TRUE(report);
   EXPECT_EQ(report->end_sequence, 10);
   EXPECT_EQ(report->feedback_delay, 100us);

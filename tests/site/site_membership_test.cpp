@@ -49,12 +49,14 @@ TEST_F(SiteMembershipTest, IgnoresReorderedAndMalformedReports) {
   EXPECT_EQ(second.get_invalid_message_count(), 1);
 }
 
-TEST_F(SiteMembershipTest, SendsRoutineReportsOnlyToTheAdvertiser) {
+TEST_F(SiteMembershipTest, SendsChangedMeasurementsOnlyToTheAdvertiser) {
   for (const NodeIndex node : {1, 2, 3}) {
     first.handle_channel_state(node, true, now);
   }
-  first.publish_report({}, 2, now);
-  first.publish_report({}, 2, now + 50ms);
+  first.publish_report({.links = {{SiteId{1}, {.load_bps = 100e6}}}}, 2, now);
+  first.publish_report({.links = {{SiteId{1}, {.load_bps = 100.5e6}}}}, 2, now + 50ms);
+  EXPECT_EQ(first_sender.payloads[2].size(), 1);
+  first.publish_report({.links = {{SiteId{1}, {.load_bps = 102e6}}}}, 2, now + 100ms);
   EXPECT_EQ(first_sender.payloads[2].size(), 2);
   EXPECT_EQ(first_sender.payloads[3].size(), 1);
 }
