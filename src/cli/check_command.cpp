@@ -1,4 +1,5 @@
 #include "cli/command_registry.h"
+#include "testbed/load/workload.h"
 #include "testbed/report.h"
 
 namespace zephyr {
@@ -19,6 +20,7 @@ void check_histories(const CheckOptions& options) {
   }
   Scenario scenario = parse_scenario(merged.scenario_text, merged.scenario_name);
   scenario.seed = merged.seed;
+  merged.history.streams = Workload(scenario).list_streams();
   if (const size_t node_count = scenario.list_nodes().size();
       merged.nodes.size() < node_count && !options.allows_missing_sites) {
     throw_error(

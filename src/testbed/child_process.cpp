@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -47,7 +46,7 @@ pid_t spawn_process(char* const* arguments, const char* log_path, int channel_de
   return pid;
 }
 
-/// `wait4` would report the parent's peak, which a `vfork` child inherits.
+/// `getrusage` would report the parent's peak, which a `vfork` child inherits.
 double read_peak_rss_mb(pid_t pid) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
   double kibibytes = 0;
@@ -57,6 +56,19 @@ double read_peak_rss_mb(pid_t pid) {
     }
   }
   return kibibytes * 1024 / 1e6;
+}
+
+double read_run_queue_wait_s(pid_t pid) {
+  double total_ns = 0;
+  std::error_code error;
+  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), error), end;
+       task != end; task.increment(error)) {
+    double run_ns = 0;
+    double wait_ns = 0;
+    std::ifstream(task->path() / "schedstat") >> run_ns >> wait_ns;
+    total_ns += wait_ns;
+  }
+  return total_ns / 1e9;
 }
 
 }  // namespace
@@ -83,9 +95,21 @@ ChildProcess::~ChildProcess() {
 
 void ChildProcess::send_signal(int signal_number) {
   if (!wait_status_) {
-    usage_.max_rss_mb = std::max(usage_.max_rss_mb, read_peak_rss_mb(pid_));
     kill(pid_, signal_number);
   }
+}
+
+const ProcessUsage& ChildProcess::measure_usage() {
+  clockid_t cpu_clock = 0;
+  timespec cpu_time{};
+  if (!wait_status_ && clock_getcpuclockid(pid_, &cpu_clock) == 0 &&
+      clock_gettime(cpu_clock, &cpu_time) == 0) {
+    usage_.cpu_s =
+        static_cast<double>(cpu_time.tv_sec) + static_cast<double>(cpu_time.tv_nsec) / 1e9;
+    usage_.run_queue_wait_s = std::max(usage_.run_queue_wait_s, read_run_queue_wait_s(pid_));
+    usage_.max_rss_mb = std::max(usage_.max_rss_mb, read_peak_rss_mb(pid_));
+  }
+  return usage_;
 }
 
 void ChildProcess::kill_and_wait() {
@@ -100,11 +124,8 @@ bool ChildProcess::has_exited() {
 
 void ChildProcess::reap_process(int options) {
   int status = 0;
-  rusage usage{};
-  if (!wait_status_ && TEMP_FAILURE_RETRY(wait4(pid_, &status, options, &usage)) == pid_) {
+  if (!wait_status_ && TEMP_FAILURE_RETRY(waitpid(pid_, &status, options)) == pid_) {
     wait_status_ = status;
-    usage_.cpu_s = static_cast<double>(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
-                   static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
   }
 }
 

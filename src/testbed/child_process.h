@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -11,7 +12,15 @@ namespace zephyr {
 
 struct ProcessUsage {
   double cpu_s = 0;
+  /// How long its threads were runnable without a processor.
+  double run_queue_wait_s = 0;
   double max_rss_mb = 0;
+
+  void add_usage(const ProcessUsage& other) {
+    cpu_s += other.cpu_s;
+    run_queue_wait_s += other.run_queue_wait_s;
+    max_rss_mb = std::max(max_rss_mb, other.max_rss_mb);
+  }
 };
 
 /// A program in its own process group. The kernel kills it when the thread that started it ends,
@@ -35,8 +44,8 @@ class ChildProcess {
   /// True once the process has been reaped with exit code 0.
   [[nodiscard]] bool has_succeeded() const { return wait_status_ == 0; }
   [[nodiscard]] pid_t get_pid() const { return pid_; }
-  /// Complete once the process has been reaped.
-  [[nodiscard]] const ProcessUsage& get_usage() const { return usage_; }
+  /// Since the start. Once the process has been reaped, returns the last measurement.
+  const ProcessUsage& measure_usage();
   /// The exit status and the end of the log. Valid once the process has been reaped.
   [[nodiscard]] std::string describe_exit() const;
 

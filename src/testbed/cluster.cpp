@@ -66,7 +66,12 @@ Cluster::Cluster(const Scenario& scenario, ClusterOptions options)
 Cluster::~Cluster() {
   std::error_code ignored_error;
   std::filesystem::remove(options_.state_directory / description_file_name, ignored_error);
-  kill_relays();
+  // The relays end in parallel, before each destructor waits for its own.
+  for (auto& [id, node] : nodes_) {
+    if (node.process) {
+      node.process->send_signal(SIGKILL);
+    }
+  }
 }
 
 void Cluster::start_emulator_and_write_topologies() {
@@ -147,9 +152,7 @@ void Cluster::start_node(Node& node) {
 void Cluster::reap_node(Node& node) {
   node.restart_disk.reset();
   if (node.process) {
-    node.process->kill_and_wait();
-    usage_.cpu_s += node.process->get_usage().cpu_s;
-    usage_.max_rss_mb = std::max(usage_.max_rss_mb, node.process->get_usage().max_rss_mb);
+    ended_usage_.add_usage(node.process->measure_usage());
     node.process.reset();
     node.resume_time.reset();
     node.death_time = clock_.get_time();
@@ -282,16 +285,14 @@ void Cluster::update_nodes() {
   }
 }
 
-ProcessUsage Cluster::kill_relays() {
+ProcessUsage Cluster::measure_usage() {
+  ProcessUsage usage = ended_usage_;
   for (auto& [id, node] : nodes_) {
     if (node.process) {
-      node.process->send_signal(SIGKILL);
+      usage.add_usage(node.process->measure_usage());
     }
   }
-  for (auto& [id, node] : nodes_) {
-    reap_node(node);
-  }
-  return usage_;
+  return usage;
 }
 
 std::vector<NodeId> Cluster::list_running_nodes() const {

@@ -54,8 +54,8 @@ class Cluster {
   /// Ends pauses, copies disks and notices exits. Call it every few milliseconds.
   void update_nodes();
 
-  /// Kills every relay, and returns the CPU time of all relays and the peak memory of any one.
-  ProcessUsage kill_relays();
+  /// The sum over all relay processes so far, ended ones included.
+  ProcessUsage measure_usage();
 
   /// The local nodes that are neither dead nor paused.
   [[nodiscard]] std::vector<NodeId> list_running_nodes() const;
@@ -103,7 +103,7 @@ class Cluster {
   Clock clock_;
   std::unique_ptr<EmulatorProcess> emulator_;
   std::map<NodeId, Node> nodes_;
-  ProcessUsage usage_;
+  ProcessUsage ended_usage_;
   std::vector<std::string> crashes_;
   bool has_description_ = false;
 };

@@ -1,7 +1,8 @@
 #include "testbed/report.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
-#include <numeric>
 
 #include "base/file_io.h"
 #include "testbed/checker.h"
@@ -211,7 +212,10 @@ void add_relay_figures(const RunMeasurements& measurements, Report& report) {
   report["path_changes"] = {
       {"mean", divide_counts(total_changes, std::max<uint64_t>(total_streams, 1))}, {"p99", p99}};
   report["home_directory_messages"] = compute_max_home_load(measurements.home_load_peaks);
-  report["relay_cpu_s"] = measurements.relay_cpu_s;
+  report["relay_cpu_s"] = absl::c_accumulate(measurements.relay_cpu_s_by_second, 0.0);
+  report["relay_wait_s"] = absl::c_accumulate(measurements.relay_wait_s_by_second, 0.0);
+  report["relay_cpu_s_by_second"] = measurements.relay_cpu_s_by_second;
+  report["relay_wait_s_by_second"] = measurements.relay_wait_s_by_second;
   report["relay_max_rss_mb"] = measurements.relay_max_rss_mb;
   report["relay_crashes"] = measurements.relay_crashes;
 }

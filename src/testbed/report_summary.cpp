@@ -112,6 +112,10 @@ class SummaryWriter {
     write_row("cost", "{:.3f} Gbit/s egress, {:.1f} s relay CPU, {:.0f} MB peak relay memory",
               get_number("/egress_gbps"), get_number("/relay_cpu_s"),
               get_number("/relay_max_rss_mb"));
+    if (get_number("/relay_wait_s") > get_number("/relay_cpu_s") / 2) {
+      write_row("contention", "relay threads waited {:.1f} s for a processor",
+                get_number("/relay_wait_s"));
+    }
     write_row("clients", "{:.0f} streams and {:.0f} subscriptions on {:.0f} connections",
               get_number("/clients/streams"), get_number("/clients/subscriptions"),
               get_number("/clients/connections"));

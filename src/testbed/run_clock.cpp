@@ -16,6 +16,8 @@ constexpr uint8_t protocol_version = 1;
 constexpr Duration query_interval = 50ms;
 /// The start time is fixed this long before the start, which leaves time to plan the workload.
 constexpr Duration decision_lead_time = 3s;
+/// A machine that has not reported running clients for this long has finished, or is lost.
+constexpr Duration busy_timeout = 1s;
 
 SocketAddress resolve_address(const std::string& host, uint16_t port) {
   return get_value_or_throw(SocketAddress::resolve(fmt::format("{}:{}", host, port)));
@@ -25,6 +27,8 @@ SocketAddress resolve_address(const std::string& host, uint16_t port) {
 struct TimeMessage {
   TimePoint send_time;
   Duration run_time{};
+  /// In a query: the sender's clients are running. In a reply: those of any machine are.
+  bool is_busy = false;
 };
 
 void send_message(UdpSocket& socket, const SocketAddress& destination, uint64_t run_id,
@@ -35,6 +39,7 @@ void send_message(UdpSocket& socket, const SocketAddress& destination, uint64_t 
   writer.write_uint<8>(run_id);
   writer.write_uint<8>(message.send_time.time_since_epoch().count());
   writer.write_uint<8>(message.run_time.count());
+  writer.write_uint<1>(message.is_busy);
   socket.queue_datagram(destination, bytes);
   socket.flush_datagrams();
 }
@@ -48,7 +53,7 @@ void receive_messages(UdpSocket& socket, uint64_t run_id, auto handle_message) {
     const bool is_same_run =
         reader.read_uint<1>() == protocol_version && reader.read_uint<8>() == run_id;
     const TimeMessage message{TimePoint(Duration(reader.read_uint<8>())),
-                              Duration(reader.read_uint<8>())};
+                              Duration(reader.read_uint<8>()), reader.read_uint<1>() != 0};
     if (is_same_run && reader.is_valid()) {
       handle_message(message, train.source);
     }
@@ -121,6 +126,17 @@ Duration RunClock::compute_error_bound(TimePoint start_time) const {
   return estimator_.compute_error_bound(start_time);
 }
 
+void RunClock::wait_for_other_hosts() {
+  is_busy_ = false;
+  while (is_peer_busy() && !is_shutdown_requested()) {
+    std::this_thread::sleep_for(query_interval);
+  }
+}
+
+bool RunClock::is_peer_busy() const {
+  return clock_.get_time() < peer_busy_time_.load() + busy_timeout;
+}
+
 std::optional<TimePoint> RunClock::find_start_time() const {
   const std::lock_guard lock(mutex_);
   return estimator_.find_start_time();
@@ -130,6 +146,10 @@ void RunClock::answer_queries(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     receive_messages(socket_, run_id_, [&](TimeMessage message, const SocketAddress& source) {
       message.run_time = clock_.get_time() - planned_start_time_;
+      if (message.is_busy) {
+        peer_busy_time_ = clock_.get_time();
+      }
+      message.is_busy = is_busy_ || is_peer_busy();
       send_message(socket_, source, run_id_, message);
     });
   }
@@ -139,9 +159,13 @@ void RunClock::send_queries(const std::stop_token& stop) {
   for (TimePoint query_time = clock_.get_time(); !stop.stop_requested();) {
     if (clock_.get_time() >= query_time) {
       query_time = clock_.get_time() + query_interval;
-      send_message(socket_, server_, run_id_, {clock_.get_time()});
+      send_message(socket_, server_, run_id_,
+                   {.send_time = clock_.get_time(), .is_busy = is_busy_});
     }
     receive_messages(socket_, run_id_, [&](const TimeMessage& message, const SocketAddress&) {
+      if (message.is_busy) {
+        peer_busy_time_ = clock_.get_time();
+      }
       const std::lock_guard lock(mutex_);
       estimator_.add_sample(message.send_time, message.run_time, clock_.get_time());
     });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -8,8 +9,8 @@
 #include "base/clock.h"
 #include "base/udp_socket.h"
 
-/// Gives the machines of a run one time base. The first machine answers time queries over UDP, and
-/// nothing else passes between runners.
+/// Gives the machines of a run one time base. The first machine answers time queries over UDP.
+/// Nothing but times and a busy flag passes between runners.
 namespace zephyr {
 
 /// Estimates when the server's run time 0 is on the local clock.
@@ -54,9 +55,14 @@ class RunClock {
   /// See `RunClockEstimator::compute_error_bound`; 0 on the server.
   [[nodiscard]] Duration compute_error_bound(TimePoint start_time) const;
 
+  /// Declares this machine's clients finished, and waits until no machine reports unfinished ones,
+  /// since they may still read segments from this machine's relays.
+  void wait_for_other_hosts();
+
  private:
   void answer_queries(const std::stop_token& stop);
   void send_queries(const std::stop_token& stop);
+  [[nodiscard]] bool is_peer_busy() const;
   [[nodiscard]] std::optional<TimePoint> find_start_time() const;
 
   Clock clock_;
@@ -64,6 +70,9 @@ class RunClock {
   TimePoint planned_start_time_;
   SocketAddress server_;
   UdpSocket socket_;
+  std::atomic<bool> is_busy_ = true;
+  /// When a message last said that another machine's clients are running.
+  std::atomic<TimePoint> peer_busy_time_;
   mutable std::mutex mutex_;
   RunClockEstimator estimator_;
   std::jthread thread_;

@@ -28,9 +28,6 @@ void visit_fields(auto& visit, SessionHistory& value) {
   visit(value.stream, value.edge, value.cause, value.connect_time, value.accept_time, value.epoch,
         value.is_recording, value.frames, value.segments);
 }
-void visit_fields(auto& visit, StreamHistory& value) {
-  visit(value.name, value.site, value.start_time, value.stop_time);
-}
 void visit_fields(auto& visit, TimeRange& value) {
   visit(value.begin, value.end);
 }
@@ -45,7 +42,7 @@ void visit_fields(auto& visit, ReplayHistory& value) {
   visit(value.group_index, value.site, value.start_time, value.end_time, value.segments);
 }
 void visit_fields(auto& visit, History& value) {
-  visit(value.streams, value.sessions, value.viewers, value.replays, value.connection_count,
+  visit(value.sessions, value.viewers, value.replays, value.connection_count,
         value.max_subscriptions_per_connection, value.saturation_reasons);
 }
 void visit_fields(auto& visit, LinkCounters& value) {
@@ -60,8 +57,9 @@ void visit_fields(auto& visit, HomeLoadPeak& value) {
 }
 void visit_fields(auto& visit, RunMeasurements& value) {
   visit(value.emulator, value.link_bytes_by_second, value.stream_count_by_path_changes,
-        value.home_load_peaks, value.relay_cpu_s, value.relay_max_rss_mb, value.relay_settings,
-        value.relay_crashes, value.warnings, value.clock_error_bounds_ms);
+        value.home_load_peaks, value.relay_cpu_s_by_second, value.relay_wait_s_by_second,
+        value.relay_max_rss_mb, value.relay_settings, value.relay_crashes, value.warnings,
+        value.clock_error_bounds_ms);
 }
 void visit_fields(auto& visit, RunRecord& value) {
   visit(value.scenario_name, value.scenario_text, value.seed, value.start_time_s, value.nodes,
@@ -166,28 +164,30 @@ void append_elements(std::vector<T>& destination, std::vector<T>& source) {
   std::ranges::move(source, std::back_inserter(destination));
 }
 
+template <typename T>
+void add_elements(std::vector<T>& sums, const std::vector<T>& addends) {
+  sums.resize(std::max(sums.size(), addends.size()));
+  for (size_t index = 0; index < addends.size(); ++index) {
+    sums[index] += addends[index];
+  }
+}
+
 void merge_measurements(RunMeasurements& merged, RunMeasurements& other) {
   EmulatorStatistics& emulator = merged.emulator;
-  emulator.directions.resize(
-      std::max(emulator.directions.size(), other.emulator.directions.size()));
-  for (size_t index = 0; index < other.emulator.directions.size(); ++index) {
-    emulator.directions[index] += other.emulator.directions[index];
-  }
+  add_elements(emulator.directions, other.emulator.directions);
   emulator.lagging_packet_count += other.emulator.lagging_packet_count;
   emulator.overflow_drop_count += other.emulator.overflow_drop_count;
   emulator.max_lag_ms = std::max(emulator.max_lag_ms, other.emulator.max_lag_ms);
   merged.link_bytes_by_second.resize(emulator.directions.size());
   for (size_t index = 0; index < other.link_bytes_by_second.size(); ++index) {
-    std::vector<uint64_t>& sums = merged.link_bytes_by_second.at(index);
-    const std::vector<uint64_t>& addends = other.link_bytes_by_second[index];
-    sums.resize(std::max(sums.size(), addends.size()));
-    std::transform(addends.begin(), addends.end(), sums.begin(), sums.begin(), std::plus());
+    add_elements(merged.link_bytes_by_second.at(index), other.link_bytes_by_second[index]);
   }
   for (const auto& [change_count, stream_count] : other.stream_count_by_path_changes) {
     merged.stream_count_by_path_changes[change_count] += stream_count;
   }
   append_elements(merged.home_load_peaks, other.home_load_peaks);
-  merged.relay_cpu_s += other.relay_cpu_s;
+  add_elements(merged.relay_cpu_s_by_second, other.relay_cpu_s_by_second);
+  add_elements(merged.relay_wait_s_by_second, other.relay_wait_s_by_second);
   merged.relay_max_rss_mb = std::max(merged.relay_max_rss_mb, other.relay_max_rss_mb);
   append_elements(merged.relay_crashes, other.relay_crashes);
   append_elements(merged.warnings, other.warnings);

@@ -23,7 +23,9 @@ struct RunMeasurements {
   /// From the relays: how many streams had each number of path changes.
   std::map<uint32_t, uint64_t> stream_count_by_path_changes;
   std::vector<HomeLoadPeak> home_load_peaks;
-  double relay_cpu_s = 0;
+  /// By second of the run, summed over the relays; see `ProcessUsage`.
+  std::vector<double> relay_cpu_s_by_second;
+  std::vector<double> relay_wait_s_by_second;
   double relay_max_rss_mb = 0;
   std::vector<std::string> relay_settings;
   std::vector<std::string> relay_crashes;
@@ -45,7 +47,8 @@ struct RunRecord {
   RunMeasurements measurements;
 };
 
-/// These throw errors that name `path`. `record` is not modified.
+/// These throw errors that name `path`. `record` is not modified. The file omits
+/// `history.streams`, which `Workload::list_streams` derives from the scenario and the seed.
 void write_run_record(const std::filesystem::path& path, RunRecord& record);
 RunRecord read_run_record(const std::filesystem::path& path);
 

@@ -70,6 +70,10 @@ class ScenarioRunner {
     for (Duration time = progress_interval; time <= scenario_.duration; time += progress_interval) {
       actions_.emplace(time, [this, time] { print_progress(time); });
     }
+    actions_.emplace(0s, [this] { last_usage_ = cluster_.measure_usage(); });
+    for (Duration time = 1s; time < scenario_.duration + 1s; time += 1s) {
+      actions_.emplace(time, [this] { sample_relay_usage(); });
+    }
     if (cluster_.get_emulator() != nullptr) {
       for (Duration time = 0s; time <= scenario_.duration; time += 1s) {
         actions_.emplace(time, [this] { sample_links(); });
@@ -92,6 +96,14 @@ class ScenarioRunner {
         relay_statistics_.request_statistics(cluster_, node);
       }
     }
+  }
+
+  void sample_relay_usage() {
+    const ProcessUsage previous = std::exchange(last_usage_, cluster_.measure_usage());
+    measurements_.relay_cpu_s_by_second.push_back(last_usage_.cpu_s - previous.cpu_s);
+    measurements_.relay_wait_s_by_second.push_back(last_usage_.run_queue_wait_s -
+                                                   previous.run_queue_wait_s);
+    measurements_.relay_max_rss_mb = last_usage_.max_rss_mb;
   }
 
   void sample_links() {
@@ -124,9 +136,6 @@ class ScenarioRunner {
       measurements_.emulator = cluster_.get_emulator()->fetch_statistics();
     }
     relay_statistics_.add_to_measurements(measurements_);
-    const ProcessUsage usage = cluster_.kill_relays();
-    measurements_.relay_cpu_s = usage.cpu_s;
-    measurements_.relay_max_rss_mb = usage.max_rss_mb;
     measurements_.relay_crashes = cluster_.get_crashes();
     return {.scenario_name = scenario_.name,
             .scenario_text = scenario_.source_text,
@@ -146,6 +155,7 @@ class ScenarioRunner {
   RelayStatisticsCollector relay_statistics_;
   RunMeasurements measurements_;
   std::vector<std::string> late_events_;
+  ProcessUsage last_usage_;
   uint64_t last_received_bytes_ = 0;
 };
 
@@ -182,6 +192,7 @@ RunRecord run_host_share(const Scenario& scenario, const RunOptions& options) {
   record.start_time_s = options.start_time_s;
   record.measurements.clock_error_bounds_ms = {
       to_milliseconds(run_clock.compute_error_bound(start_time))};
+  run_clock.wait_for_other_hosts();
   return record;
 }
 
