@@ -60,6 +60,8 @@ struct ViewerGroup {
   Duration ramp{};
   /// Empty: the viewer never changes streams.
   std::optional<Duration> mean_watch;
+  /// The viewers take the streams in turn as their first, each at a site other than the stream's.
+  bool is_remote_round_robin = false;
   bool uses_fast_start = false;
 };
 

@@ -134,6 +134,11 @@ ViewerGroup read_viewer_group(TomlTable& table, const Scenario& scenario,
   group.ramp = find_duration(table, "ramp_s").value_or(Duration::zero());
   group.mean_watch =
       table.find_number("mean_watch_s", 0.001, max_scenario_duration_s).transform(from_seconds);
+  group.is_remote_round_robin = table.find_bool("remote_round_robin").value_or(false);
+  if (group.is_remote_round_robin &&
+      std::ranges::count(group.sites, group.sites.front()) == std::ssize(group.sites)) {
+    table.throw_key_error("remote_round_robin", "needs at least two different sites");
+  }
   group.uses_fast_start = table.find_bool("fast_start").value_or(group.uses_fast_start);
   table.reject_unknown_keys();
   return group;

@@ -86,7 +86,14 @@ std::vector<ViewerPlan> Workload::plan_viewers(
       ViewerPlan plan = draw_viewer(group, ViewerRole::audience);
       plan.viewer_group_index = index;
       plan.read_pauses = list_read_pauses(group.group_index, viewer_counts[group.group_index]++);
-      const StreamIndex stream = draw_stream(index, plan.random);
+      StreamIndex stream = draw_stream(index, plan.random);
+      if (group.is_remote_round_robin) {
+        const PublisherGroup& publishers = scenario_.publishers[group.group_index];
+        stream = publishers.first_stream + count % publishers.count;
+        while (plan.edge.site == publishers_[stream].edge.site) {
+          plan.edge = draw_edge(group.sites, plan.random);
+        }
+      }
       add_plan(std::move(plan), stream);
     }
   }

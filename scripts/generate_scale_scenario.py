@@ -1,0 +1,169 @@
+#!/usr/bin/python3
+"""Print a scenario with a fixed load per node, on the sites and links of celebrity.toml.
+
+Each node adds 250 streams of 16 kbit/s at 5 fps, 1,000 Zipf-distributed viewers of them, half a
+recorded stream of 2-4 Mbit/s with two remote viewers, and ten viewers of the celebrity.
+"""
+
+import argparse
+import collections
+import functools
+import heapq
+import json
+import math
+import pathlib
+import tomllib
+from typing import Any
+
+Table = dict[str, Any]
+
+TOPOLOGY_PATH = pathlib.Path(__file__).resolve().parents[1] / "scenarios/celebrity.toml"
+STREAMS_PER_NODE = 250
+VIEWERS_PER_NODE = 1000
+NODES_PER_RECORDED_STREAM = 2
+VIEWERS_PER_RECORDED_STREAM = 2
+CELEBRITY_VIEWERS_PER_NODE = 10
+SWITCHES_PER_NODE = 5
+# A replay of every recording would exceed one machine's network.
+MAX_REPLAYED_STREAMS = 10
+MAX_NODES_PER_SITE = 100
+LINK_CAPACITY_MBPS = 10_000
+FAILED_TRUNK = ["sin", "fra"]
+FAILED_HUB = "nyc"
+CELEBRITY_SITE = "cgk"
+# The cost of one subscription and of one recorded stream's hop, in hops of a 16 kbit/s stream.
+VIEWER_COST = 1.5
+RECORDED_HOP_COST = 100.0
+
+
+def select_sites(topology: Table, site_count: int) -> list[str]:
+    """Return the best connected sites, which include the ends of all intercontinental links."""
+    degrees = collections.Counter(name for link in topology["links"] for name in link["sites"])
+    selected = [name for name, degree in degrees.items() if degree >= 8]
+    while len(selected) < site_count:
+        link_counts = collections.Counter(
+            name
+            for link in topology["links"]
+            for name, other in (link["sites"], link["sites"][::-1])
+            if other in selected and name not in selected
+        )
+        selected.append(link_counts.most_common(1)[0][0])
+    return selected
+
+
+def compute_parents(links: list[Table], source: str) -> dict[str, str]:
+    """Return each site's parent in the minimum-delay tree of source, nearest site first."""
+    parents: dict[str, str] = {}
+    queue = [(0.0, source, source)]
+    while queue:
+        delay_ms, site, parent = heapq.heappop(queue)
+        if site in parents:
+            continue
+        parents[site] = parent
+        for link in links:
+            if site in link["sites"]:
+                neighbor = link["sites"][1 - link["sites"].index(site)]
+                heapq.heappush(queue, (delay_ms + link["delay_ms"], neighbor, site))
+    del parents[source]
+    return parents
+
+
+@functools.cache
+def estimate_hop_cost(subtree_size: int, site_count: int, node_count: int) -> float:
+    """Return the cost of one source site's streams on the link into subtree_size sites."""
+    ranks = range(1, STREAMS_PER_NODE * node_count + 1)
+    share = subtree_size / site_count
+    top_viewer_count = VIEWERS_PER_NODE * node_count * share / sum(1 / rank for rank in ranks)
+    watched_count = sum(1 - math.exp(-top_viewer_count / rank) for rank in ranks)
+    recorded_count = node_count / NODES_PER_RECORDED_STREAM * (1 - (1 - share) ** 2)
+    return (watched_count + RECORDED_HOP_COST * recorded_count) / site_count
+
+
+def estimate_site_costs(names: list[str], links: list[Table], node_count: int) -> dict[str, float]:
+    costs = dict.fromkeys(names, VIEWER_COST * VIEWERS_PER_NODE * node_count / len(names))
+    for source in names:
+        subtree_sizes = dict.fromkeys(names, 1)
+        for site, parent in reversed(compute_parents(links, source).items()):
+            subtree_sizes[parent] += subtree_sizes[site]
+            for end in (site, parent):
+                costs[end] += estimate_hop_cost(subtree_sizes[site], len(names), node_count) / 2
+    return costs
+
+
+def allocate_nodes(names: list[str], links: list[Table], node_count: int) -> dict[str, int]:
+    """Size each site for its clients and transit, before and after the faults."""
+    surviving_links = [
+        link for link in links if link["sites"] != FAILED_TRUNK and FAILED_HUB not in link["sites"]
+    ]
+    phases = [estimate_site_costs(names, phase, node_count) for phase in (links, surviving_links)]
+    counts = dict.fromkeys(names, 1)
+    for _ in range(node_count - len(names)):
+        busiest_site = max(
+            (name for name in names if counts[name] < MAX_NODES_PER_SITE),
+            key=lambda name: max(costs[name] for costs in phases) / counts[name],
+        )
+        counts[busiest_site] += 1
+    return counts
+
+
+def create_workload(node_count: int) -> dict[str, list[Table]]:
+    recorded_count = node_count // NODES_PER_RECORDED_STREAM
+    replayed_count = min(MAX_REPLAYED_STREAMS, recorded_count // 2)
+    recorded_groups = {"recorded": recorded_count - replayed_count, "replayed": replayed_count}
+    publishers: list[Table] = [
+        dict(group="tail", count=STREAMS_PER_NODE * node_count, bitrate_kbps=16, fps=5)
+        | dict(start_s=5, ramp_s=20, record=False),
+        dict(group="star", sites=[CELEBRITY_SITE], bitrate_kbps=4000, start_s=55),
+    ]
+    viewers: list[Table] = [
+        dict(group="tail", count=VIEWERS_PER_NODE * node_count, zipf_exponent=1.0)
+        | dict(start_s=20, ramp_s=20, mean_watch_s=60),
+        dict(group="star", count=CELEBRITY_VIEWERS_PER_NODE * node_count, start_s=55, ramp_s=2),
+    ]
+    for group, count in recorded_groups.items():
+        publishers.append(dict(group=group, count=count, start_s=10, ramp_s=10))
+        viewers.append(
+            dict(group=group, count=VIEWERS_PER_RECORDED_STREAM * count, remote_round_robin=True)
+            | dict(start_s=20, ramp_s=10)
+        )
+    events: list[Table] = [
+        dict(at_s=60, type="fail_link", sites=FAILED_TRUNK),
+        dict(at_s=65, type="kill_site", site=FAILED_HUB),
+        dict(at_s=70, type="switch_publisher", group="tail", count=SWITCHES_PER_NODE * node_count)
+        | dict(to_sites=["cgk", "dxb", "gru", "lon"], spread_s=2, old_session="silent"),
+        dict(at_s=80, type="replay", group="replayed", from_sites=["fra"]),
+    ]
+    return {"publishers": publishers, "viewers": viewers, "events": events}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", type=int, default=1000)
+    parser.add_argument("--sites", type=int, default=90, choices=range(12, 91), metavar="12..90")
+    arguments = parser.parse_args()
+    if not arguments.sites <= arguments.nodes <= MAX_NODES_PER_SITE * arguments.sites:
+        parser.error(f"--nodes must be 1 to {MAX_NODES_PER_SITE} times --sites")
+
+    topology = tomllib.loads(TOPOLOGY_PATH.read_text())
+    names = select_sites(topology, arguments.sites)
+    links = [
+        link | {"capacity_mbps": LINK_CAPACITY_MBPS}
+        for link in topology["links"]
+        if set(link["sites"]) <= set(names)
+    ]
+    counts = allocate_nodes(names, links, arguments.nodes)
+    sites = [
+        site | {"nodes": counts[site["name"]]} for site in topology["sites"] if site["name"] in names
+    ]
+
+    print(f"# Output of scripts/{parser.prog} --nodes {arguments.nodes} --sites {arguments.sites}")
+    print(f'name = "scale-{arguments.nodes}"\nduration_s = 80')
+    for key, tables in ({"sites": sites, "links": links} | create_workload(arguments.nodes)).items():
+        print(f"\n{key} = [")
+        for table in tables:
+            print("  {" + ", ".join(f"{k} = {json.dumps(v)}" for k, v in table.items()) + "},")
+        print("]")
+
+
+if __name__ == "__main__":
+    main()
