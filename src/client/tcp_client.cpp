@@ -17,6 +17,8 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr size_t read_buffer_bytes = size_t{256} << 10;
+/// Enough to empty a kernel receive buffer, so that no input waits longer than one loop iteration.
+constexpr int max_reads_per_event = 32;
 /// Keeps a backlog in user space, where the publisher sees it and can drop frames.
 constexpr int max_unsent_kernel_bytes = 128 << 10;
 
@@ -74,21 +76,22 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
 
   void read_input() {
     is_read_scheduled = false;
-    if (is_reading_paused) {
-      return;
+    size_t size = read_buffer.size();
+    for (int count = 0;
+         count < max_reads_per_event && size == read_buffer.size() && !is_reading_paused; ++count) {
+      error_code error;
+      size = socket.read_some(asio::buffer(read_buffer), error);
+      if (error && error != asio::error::would_block) {
+        report_error(
+            {error == asio::error::eof ? "connection closed by the edge" : error.message()});
+      } else if (size > 0) {
+        listener->handle_bytes(ByteSpan(read_buffer).first(size), clock.get_time());
+      }
+      if (listener == nullptr) {
+        return;
+      }
     }
-    error_code error;
-    const size_t size = socket.read_some(asio::buffer(read_buffer), error);
-    if (error && error != asio::error::would_block) {
-      report_error({error == asio::error::eof ? "connection closed by the edge" : error.message()});
-      return;
-    }
-    if (size > 0) {
-      listener->handle_bytes(ByteSpan(read_buffer).first(size), clock.get_time());
-    }
-    if (listener != nullptr) {
-      schedule_read();
-    }
+    schedule_read();
   }
 
   void schedule_write() {

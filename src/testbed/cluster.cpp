@@ -213,7 +213,7 @@ void Cluster::apply_event(const ScenarioEvent& event) {
   }
   // A site's nodes die together, before the wait for any one of them.
   for (auto& [id, node] : nodes_) {
-    if ((event.is_kill_event() || event.is_restart_event()) && node.process &&
+    if ((event.is_kill_event() || event.is_restart_event()) && !event.is_graceful && node.process &&
         std::ranges::count(event.nodes, id) != 0) {
       node.process->send_signal(SIGKILL);
     }

@@ -12,12 +12,11 @@ constexpr size_t max_media_channels_per_connection = 64;
 constexpr size_t max_replays_per_connection = 8;
 
 /// About a third of what one thread can receive and verify.
-constexpr double frames_per_second_per_thread = 100'000;
-constexpr double kbps_per_thread = 3'000'000;
+constexpr double frames_per_second_per_thread = 50'000;
+constexpr double kbps_per_thread = 2'000'000;
 
-/// Beyond these the load generator, and not the cluster, may have caused a missed deadline.
+/// Beyond this the load generator, and not the cluster, may have caused a missed deadline.
 constexpr Duration max_task_delay = 100ms;
-constexpr Duration max_busy_period = 250ms;
 
 size_t compute_thread_count(const LoadContext& context, const std::vector<StreamIndex>& streams) {
   double thread_count = 0;
@@ -167,20 +166,15 @@ History LoadGenerator::take_history() {
     thread->stop_thread();
     thread->export_history(history);
   }
-  const auto check_lag = [&](Duration LoadThreadLag::* field, Duration limit,
-                             std::string_view description) {
-    Duration lag{};
-    for (const MediaThread& entry : state_->media_threads) {
-      lag = std::max(lag, entry.thread.get_lag().*field);
-    }
-    if (lag > limit) {
-      history.saturation_reasons.push_back(
-          fmt::format("a load generator thread {} {:.0f} ms; the limit is {:.0f} ms", description,
-                      to_milliseconds(lag), to_milliseconds(limit)));
-    }
-  };
-  check_lag(&LoadThreadLag::max_task_delay, max_task_delay, "was late by");
-  check_lag(&LoadThreadLag::max_busy_period, max_busy_period, "had a backlog for");
+  Duration delay{};
+  for (const MediaThread& entry : state_->media_threads) {
+    delay = std::max(delay, entry.thread.get_max_task_delay());
+  }
+  if (delay > max_task_delay) {
+    history.saturation_reasons.push_back(
+        fmt::format("a load generator thread was late by {:.0f} ms; the limit is {:.0f} ms",
+                    to_milliseconds(delay), to_milliseconds(max_task_delay)));
+  }
   return history;
 }
 

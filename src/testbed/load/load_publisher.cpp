@@ -129,6 +129,10 @@ void LoadPublisher::send_frame(TimePoint now) {
 void LoadPublisher::handle_accept(const Epoch& epoch, bool is_recording, TimePoint now) {
   SessionHistory& session = get_session(epoch.attempt);
   session.accept_time = context_.to_run_time(now);
+  spdlog::debug("{:.3f} s: attempt {} of stream {} was accepted at {} after {:.0f} ms",
+                to_seconds(*session.accept_time), epoch.attempt, plan_.stream,
+                context_.scenario.get_site(session.edge.site).name,
+                to_milliseconds(*session.accept_time - session.connect_time));
   session.epoch = epoch;
   session.is_recording = is_recording;
   positions_.push_back({.attempt = epoch.attempt});

@@ -22,7 +22,10 @@ void LoadThread::add_client(std::unique_ptr<LoadClient> client) {
 }
 
 void LoadThread::start_thread() {
-  thread_ = std::jthread([this] { run_event_loop(); });
+  thread_ = std::jthread([this] {
+    run_due_tasks();
+    io_context_.run();
+  });
   pthread_setname_np(thread_.native_handle(), "load");
 }
 
@@ -31,21 +34,12 @@ void LoadThread::stop_thread() {
   thread_ = {};
 }
 
-void LoadThread::run_event_loop() {
-  run_due_tasks();
-  while (io_context_.run_one() > 0) {
-    const Duration busy_start_time = get_run_time();
-    io_context_.poll();
-    lag_.max_busy_period = std::max(lag_.max_busy_period, get_run_time() - busy_start_time);
-  }
-}
-
 void LoadThread::run_due_tasks() {
   const Duration run_time = get_run_time();
   while (!tasks_.empty() && tasks_.begin()->first <= run_time) {
     const auto entry = tasks_.extract(tasks_.begin());
     const TimePoint now = clock_.get_time();
-    lag_.max_task_delay = std::max(lag_.max_task_delay, context_.to_run_time(now) - entry.key());
+    max_task_delay_ = std::max(max_task_delay_, context_.to_run_time(now) - entry.key());
     entry.mapped()(now);
   }
   task_timer_.expires_after(task_interval);

@@ -30,14 +30,6 @@ struct LoadCounters {
   std::atomic<uint64_t> unfinished_client_count = 0;
 };
 
-/// How far one thread fell behind.
-struct LoadThreadLag {
-  /// The longest time by which a scheduled task was late.
-  Duration max_task_delay{};
-  /// The longest time for which the thread always had work pending; no input waited longer.
-  Duration max_busy_period{};
-};
-
 /// One event loop with its connections, clients and scheduled tasks. Only `get_counters` may be
 /// called from another thread between `start_thread` and `stop_thread`.
 class LoadThread {
@@ -61,11 +53,12 @@ class LoadThread {
 
   [[nodiscard]] const LoadContext& get_context() const { return context_; }
   [[nodiscard]] LoadCounters& get_counters() { return counters_; }
-  [[nodiscard]] const LoadThreadLag& get_lag() const { return lag_; }
+  /// The longest time by which a task was late. Each loop iteration empties the sockets and runs
+  /// the due tasks, so this also bounds how long input waited.
+  [[nodiscard]] Duration get_max_task_delay() const { return max_task_delay_; }
   [[nodiscard]] Duration get_run_time() const { return context_.to_run_time(clock_.get_time()); }
 
  private:
-  void run_event_loop();
   void run_due_tasks();
 
   const LoadContext& context_;
@@ -76,7 +69,7 @@ class LoadThread {
   std::vector<std::unique_ptr<LoadClient>> clients_;
   std::multimap<Duration, Task> tasks_;
   LoadCounters counters_;
-  LoadThreadLag lag_;
+  Duration max_task_delay_{};
   std::jthread thread_;
 };
 

@@ -75,6 +75,11 @@ void LoadViewer::handle_decode_only_frame(const Frame& frame, TimePoint now) {
 }
 
 void LoadViewer::handle_gap(const Gap& gap, TimePoint now) {
+  spdlog::debug(
+      "{:.3f} s: viewer {} at {} misses frames {} to {} of attempt {} of stream {}; reason {}",
+      to_seconds(context_.to_run_time(now)), plan_.viewer_id,
+      context_.scenario.get_site(plan_.edge.site).name, gap.first.value, gap.last.value,
+      gap.epoch.attempt, subscriptions_.back().stream, std::to_underlying(gap.reason));
   subscriptions_.back().log.record_gap(gap, context_.to_run_time(now));
   thread_.get_counters().gap_frame_count += gap.last - gap.first + 1;
 }
