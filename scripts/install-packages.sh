@@ -7,7 +7,8 @@ declare -A groups=(
   [build]="g++ esbuild cmake ninja-build ccache mold pkg-config libboost1.81-dev libssl-dev libipsec-mb-dev
     libisal-dev libprotobuf-dev protobuf-compiler liblmdb-dev libabsl-dev libtomlplusplus-dev
     libcli11-dev libspdlog-dev libfmt-dev prometheus-cpp-dev zlib1g-dev libcurl4-openssl-dev
-    libcpp-jwt-dev nlohmann-json3-dev libavformat-dev libgtest-dev libgmock-dev librapidcheck-dev"
+    libcpp-jwt-dev nlohmann-json3-dev libavformat-dev libsrt-gnutls-dev libsrtp2-dev
+    libgtest-dev libgmock-dev librapidcheck-dev"
   [bench]="ethtool iproute2"
   [test]="ffmpeg openssl python3-pytest python3-selenium python3-websockets chromium chromium-driver"
   [package]="dpkg-dev file"

@@ -1,6 +1,12 @@
 pkg_check_modules(libav REQUIRED IMPORTED_TARGET libavformat libavcodec libavutil)
 zephyr_add_module(protocols DEPENDS zephyr_edge zephyr_wire zephyr_web_assets PkgConfig::libav)
 
+file(GLOB datagram_sources CONFIGURE_DEPENDS srt/*.cpp webrtc/*.cpp)
+target_sources(zephyr_protocols PRIVATE ${datagram_sources})
+# Debian's libavformat loads the GnuTLS build of libsrt; a process must not hold a second build.
+pkg_check_modules(datagram_libraries REQUIRED IMPORTED_TARGET srt libsrtp2)
+target_link_libraries(zephyr_protocols PUBLIC PkgConfig::datagram_libraries OpenSSL::SSL)
+
 add_executable(rtmp_load EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/benchmarks/edge/rtmp_load.cpp)
 target_link_libraries(rtmp_load PRIVATE zephyr_protocols nlohmann_json::nlohmann_json)
 set_target_properties(rtmp_load PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

@@ -5,6 +5,7 @@
 #include "protocols/http_flv.h"
 #include "protocols/native_connection.h"
 #include "protocols/rtmp_connection.h"
+#include "protocols/srt/srt_service.h"
 #include "protocols/web_routes.h"
 #include "protocols/websocket_route.h"
 
@@ -21,12 +22,13 @@ ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListene
   add_websocket_route(router);
   add_web_routes(router);
   const auto shared_router = std::make_shared<const HttpRouter>(std::move(router));
-  return {
-      .native = add_listener("native", config.native_address, create_native_handler),
-      .rtmp = add_listener("rtmp", config.rtmp_address, create_rtmp_handler),
-      .http = add_listener("http", config.http_address, [shared_router](Connection& connection) {
-        return create_http_handler(connection, shared_router);
-      })};
+  return {.native = add_listener("native", config.native_address, create_native_handler),
+          .rtmp = add_listener("rtmp", config.rtmp_address, create_rtmp_handler),
+          .http = add_listener("http", config.http_address,
+                               [shared_router](Connection& connection) {
+                                 return create_http_handler(connection, shared_router);
+                               }),
+          .srt = config.srt.address.empty() ? uint16_t{0} : add_srt_service(server, config.srt)};
 }
 
 }  // namespace zephyr

@@ -4,6 +4,7 @@
 
 #include "edge/edge_server.h"
 #include "protocols/http_router.h"
+#include "protocols/srt/srt_config.h"
 
 namespace zephyr {
 
@@ -12,6 +13,7 @@ struct ClientListenerConfig {
   std::string native_address;
   std::string rtmp_address;
   std::string http_address;
+  SrtConfig srt;
 };
 
 /// The bound ports; 0 for a disabled listener.
@@ -19,6 +21,7 @@ struct ClientListenerPorts {
   uint16_t native = 0;
   uint16_t rtmp = 0;
   uint16_t http = 0;
+  uint16_t srt = 0;
 };
 
 /// Adds a listener for each client protocol to `server`, or throws. The HTTP port serves the

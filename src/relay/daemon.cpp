@@ -68,9 +68,10 @@ void run_daemon(const RelayArguments& arguments) {
   const std::jthread control_thread([&control_context] { control_context.run(); });
   const absl::Cleanup control_stopper = [&control_context] { control_context.stop(); };
 
-  spdlog::info("relay {} listens on ports native {}, RTMP {}, HTTP {}; admin http://{}",
+  spdlog::info("relay {} listens on ports native {}, RTMP {}, HTTP {}, SRT {}; admin http://{}",
                config.topology.format_node(config.node), relay.get_ports().native,
-               relay.get_ports().rtmp, relay.get_ports().http, admin_address.to_string());
+               relay.get_ports().rtmp, relay.get_ports().http, relay.get_ports().srt,
+               admin_address.to_string());
   relay.run_until_stopped();
   spdlog::info("relay stopped");
 }

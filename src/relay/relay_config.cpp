@@ -51,9 +51,20 @@ SocketAddress read_listen_address(TomlTable& table, const std::string& default_a
 
 /// An empty value disables the listener.
 std::string read_client_listener(TomlTable table, const std::string& default_address) {
-  const bool is_disabled = table.find_string("listen") == "";
+  const bool is_disabled = table.find_string("listen").value_or(default_address).empty();
   table.reject_unknown_keys();
   return is_disabled ? "" : read_listen_address(table, default_address).to_string();
+}
+
+void read_srt(TomlTable table, ClientListenerConfig& listeners) {
+  SrtConfig& srt = listeners.srt;
+  assign_if_present(
+      srt.latency,
+      table.find_number("latency_ms", 1, max_duration_ms).transform(from_milliseconds));
+  if (const std::optional<path> file = find_path(table, "passphrase_file")) {
+    srt.passphrase = to_string_view(read_secret_file(*file));
+  }
+  srt.address = read_client_listener(std::move(table), listeners.rtmp_address);
 }
 
 void read_node(TomlTable table, const path& data_directory, RelayConfig& config) {
@@ -202,6 +213,7 @@ RelayConfig load_relay_config(const RelayArguments& arguments) {
   config.listeners.native_address = read_client_listener(root.get_table("native"), "0.0.0.0:7401");
   config.listeners.rtmp_address = read_client_listener(root.get_table("rtmp"), "0.0.0.0:1935");
   config.listeners.http_address = read_client_listener(root.get_table("http"), "0.0.0.0:8080");
+  read_srt(root.get_table("srt"), config.listeners);
   read_record(root.get_table("record"), config);
   read_edge(root.get_table("edge"), config.edge);
   read_clock(root.get_table("clock"), config.clock);

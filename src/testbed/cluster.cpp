@@ -129,6 +129,7 @@ void Cluster::write_node_config(NodeId id, const Node& node) const {
       {"native", make_listener(PortRole::native)},
       {"rtmp", make_listener(PortRole::rtmp)},
       {"http", make_listener(PortRole::http)},
+      {"srt", make_listener(PortRole::srt)},
       {"admin", make_listener(PortRole::admin)},
       {"edge", toml::table{{"workers", worker_count}}},
       {"clock", toml::table{{"offset_ms", offset_ms},
@@ -197,6 +198,7 @@ void Cluster::write_description() {
                        {"native_address", spec.native_address},
                        {"rtmp_url", spec.rtmp_url},
                        {"http_url", spec.http_url},
+                       {"srt_url", "srt://" + layout_.nodes.at(id).get_address(PortRole::srt)},
                        {"admin_url", layout_.nodes.at(id).get_admin_url()},
                        {"directory", std::filesystem::absolute(node.directory)}});
   }

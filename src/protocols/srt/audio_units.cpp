@@ -1,0 +1,81 @@
+#include "protocols/srt/audio_units.h"
+
+#include <array>
+#include <optional>
+
+#include "base/byte_codec.h"
+#include "protocols/counter_unwrapping.h"
+#include "protocols/opus_format.h"
+
+namespace zephyr {
+namespace {
+
+constexpr std::array<int, 13> aac_sample_rates = {96000, 88200, 64000, 48000, 44100, 32000, 24000,
+                                                  22050, 16000, 12000, 11025, 8000,  7350};
+constexpr int aac_samples_per_unit = 1024;
+constexpr size_t adts_header_size = 7;
+constexpr size_t adts_checksum_size = 2;
+
+/// ISO/IEC 14496-3, section 1.A.2.2.
+std::optional<AudioUnit> read_adts_unit(ByteReader& reader) {
+  const uint64_t header = reader.read_uint<adts_header_size>();
+  const size_t checksum_size = (header >> 40 & 1) == 0 ? adts_checksum_size : 0;
+  const uint64_t object_type = (header >> 38 & 3) + 1;
+  const uint64_t rate_index = header >> 34 & 0xf;
+  const uint64_t channel_configuration = header >> 30 & 7;
+  const size_t size = header >> 13 & 0x1fff;
+  const bool has_single_block = (header & 3) == 0;
+  if (header >> 44 != 0xfff || rate_index >= aac_sample_rates.size() || !has_single_block ||
+      size <= adts_header_size + checksum_size) {
+    return std::nullopt;
+  }
+  reader.read_bytes(checksum_size);
+  AudioUnit unit{reader.read_bytes(size - adts_header_size - checksum_size),
+                 convert_ticks(aac_samples_per_unit, aac_sample_rates[rate_index])};
+  ByteWriter(unit.record)
+      .write_uint<2>(object_type << 11 | rate_index << 7 | channel_configuration << 3);
+  return unit;
+}
+
+/// A control header with the packet's size precedes each packet.
+std::optional<AudioUnit> read_opus_unit(ByteReader& reader) {
+  const uint64_t header = reader.read_uint<2>();
+  if (header >> 5 != 0x3ff) {
+    return std::nullopt;
+  }
+  size_t size = 0;
+  for (uint64_t part = 0xff; part == 0xff; size += part) {
+    part = reader.read_uint<1>();
+  }
+  const size_t trim_field_count = (header >> 4 & 1) + (header >> 3 & 1);
+  reader.read_bytes(2 * trim_field_count);
+  if (const bool has_extension = (header & 4) != 0; has_extension) {
+    reader.read_bytes(reader.read_uint<1>());
+  }
+  const ByteSpan payload = reader.read_bytes(size);
+  if (payload.empty()) {
+    return std::nullopt;
+  }
+  return AudioUnit{payload, get_opus_packet_duration(payload)};
+}
+
+}  // namespace
+
+std::vector<AudioUnit> read_audio_units(Codec codec, ByteSpan& stream) {
+  std::vector<AudioUnit> units;
+  while (!stream.empty()) {
+    ByteReader reader(stream);
+    std::optional<AudioUnit> unit =
+        codec == Codec::aac ? read_adts_unit(reader) : read_opus_unit(reader);
+    if (!reader.is_valid()) {
+      break;
+    }
+    stream = unit ? reader.get_remaining() : ByteSpan();
+    if (unit) {
+      units.push_back(std::move(*unit));
+    }
+  }
+  return units;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,124 @@
+#include "protocols/srt/srt_publisher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+namespace zephyr {
+namespace {
+
+constexpr int max_messages_per_read = 256;
+constexpr int32_t max_sequence_number = 0x7fffffff;
+
+SRT_TRACEBSTATS get_socket_statistics(SRTSOCKET socket) {
+  SRT_TRACEBSTATS statistics{};
+  srt_bstats(socket, &statistics, 0);
+  return statistics;
+}
+
+}  // namespace
+
+SrtPublisher::SrtPublisher(Worker& worker, SRTSOCKET socket, std::function<void()> handle_close)
+    : worker_(worker),
+      socket_(socket),
+      handle_close_(std::move(handle_close)),
+      last_message_time_(worker.get_time()),
+      last_frame_time_(last_message_time_) {}
+
+SrtPublisher::~SrtPublisher() {
+  srt_close(socket_);
+}
+
+void SrtPublisher::start_publishing(const StreamAddress& address) {
+  stream_name_ = address.name.get_text();
+  if (get_socket_statistics(socket_).msRcvTsbPdDelay == 0) {
+    close_connection("the publisher sends no timestamps (tsbpdmode is off), which deadlines need");
+    return;
+  }
+  auto ingest = IngestSession::start(
+      worker_, address.name, address.token,
+      {.confirm_start = [this] { confirm_start(); },
+       .close = [this](const PublisherClosed& event) { close_connection(event.detail); }});
+  if (ingest) {
+    ingest_ = std::move(*ingest);
+  } else {
+    close_connection(ingest.error().detail);
+  }
+}
+
+void SrtPublisher::confirm_start() {
+  // A message is delivered the receive latency and one path delay after it was sent.
+  const SRT_TRACEBSTATS statistics = get_socket_statistics(socket_);
+  ingest_->delay_claim(from_milliseconds(statistics.msRcvTsbPdDelay + statistics.msRTT));
+}
+
+bool SrtPublisher::read_messages() {
+  std::array<char, SRT_LIVE_MAX_PLSIZE> buffer;
+  for (int count = 0; handle_close_ && count < max_messages_per_read; ++count) {
+    SRT_MSGCTRL control = srt_msgctrl_default;
+    const int size = srt_recvmsg2(socket_, buffer.data(), buffer.size(), &control);
+    if (size == SRT_ERROR && srt_getlasterror(nullptr) == SRT_EASYNCRCV) {
+      return false;
+    }
+    if (size <= 0) {
+      // libsrt reports a shutdown and a timeout alike, but only a shutdown closely follows data.
+      const bool is_shutdown = worker_.get_time() - last_message_time_ < peer_idle_timeout / 2;
+      if (is_shutdown) {
+        ingest_->end_stream();
+      }
+      close_connection(is_shutdown ? "the publisher disconnected" : "the publisher timed out");
+    } else if (const auto result = publish_message(
+                   to_byte_span({buffer.data(), static_cast<size_t>(size)}), control);
+               !result) {
+      worker_.get_statistics().protocol_errors.add();
+      close_connection(result.error().message);
+    }
+  }
+  return handle_close_ != nullptr;
+}
+
+Result<void> SrtPublisher::publish_message(ByteSpan message, const SRT_MSGCTRL& control) {
+  // `srctime` is the scheduled delivery time, so a backlog from a pause of the relay keeps its age.
+  // It is 0 once the connection is broken; the previous message's time is then a lower bound.
+  if (control.srctime != 0) {
+    const Duration age(std::max<int64_t>(srt_time_now() - control.srctime, 0));
+    last_message_time_ = std::max(last_message_time_, worker_.get_time() - age);
+  }
+  if (control.pktseq != expected_sequence_.value_or(control.pktseq)) {
+    demuxer_.handle_loss();
+  }
+  expected_sequence_ = control.pktseq == max_sequence_number ? 0 : control.pktseq + 1;
+
+  Result<std::vector<MediaFrame>> frames = demuxer_.parse_data(message);
+  EdgeStatistics& statistics = worker_.get_statistics();
+  statistics.received_bytes.add(static_cast<int64_t>(message.size()));
+  statistics.skipped_messages.add(static_cast<int64_t>(demuxer_.take_skipped_count()));
+  if (!frames) {
+    return std::unexpected(frames.error());
+  }
+  for (MediaFrame& frame : *frames) {
+    last_frame_time_ = last_message_time_;
+    if (auto result = ingest_->publish_frame(std::move(frame), last_message_time_); !result) {
+      return result;
+    }
+  }
+  return {};
+}
+
+void SrtPublisher::check_media_timeout() {
+  const auto timeout = worker_.get_config().unresponsive_peer_timeout;
+  if (worker_.get_time() - last_frame_time_ > timeout) {
+    close_connection(
+        fmt::format("no H.264, HEVC, AAC or Opus frame arrived for {} s", timeout.count()));
+  }
+}
+
+void SrtPublisher::close_connection(std::string_view reason) {
+  if (handle_close_) {
+    // SRT's shutdown message has no field for a reason.
+    spdlog::info("closing the SRT connection of stream {}: {}", stream_name_, reason);
+    std::exchange(handle_close_, nullptr)();
+  }
+}
+
+}  // namespace zephyr

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <srt/srt.h>
+
+#include "protocols/ingest_session.h"
+#include "protocols/srt/transport_stream_demuxer.h"
+#include "protocols/stream_address.h"
+
+namespace zephyr {
+
+/// One SRT connection, on its worker's thread. Destruction closes the socket.
+class SrtPublisher {
+ public:
+  /// libsrt reports a peer as lost after this much silence.
+  static constexpr Duration peer_idle_timeout = 5s;
+
+  /// `handle_close` runs once and must not destroy this object.
+  SrtPublisher(Worker& worker, SRTSOCKET socket, std::function<void()> handle_close);
+  ~SrtPublisher();
+  SrtPublisher(const SrtPublisher&) = delete;
+  SrtPublisher& operator=(const SrtPublisher&) = delete;
+
+  void start_publishing(const StreamAddress& address);
+
+  /// Publishes a bounded number of messages. Returns true if the socket may hold more.
+  bool read_messages();
+
+  /// Closes a connection that has sent no frame within the edge's timeout.
+  void check_media_timeout();
+
+ private:
+  Result<void> publish_message(ByteSpan message, const SRT_MSGCTRL& control);
+  void confirm_start();
+  void close_connection(std::string_view reason);
+
+  Worker& worker_;
+  SRTSOCKET socket_;
+  std::function<void()> handle_close_;
+  std::unique_ptr<IngestSession> ingest_;
+  TransportStreamDemuxer demuxer_;
+  std::optional<int32_t> expected_sequence_;
+  TimePoint last_message_time_;
+  TimePoint last_frame_time_;
+  std::string stream_name_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,230 @@
+#include "protocols/srt/srt_service.h"
+
+#include <spdlog/spdlog.h>
+#include <srt/access_control.h>
+
+#include <atomic>
+#include <boost/asio/post.hpp>
+
+#include "base/socket_address.h"
+#include "protocols/srt/srt_publisher.h"
+#include "protocols/srt/srt_stream_id.h"
+
+namespace zephyr {
+namespace {
+
+/// libsrt runs one thread for each connection.
+constexpr size_t max_connection_count = 2000;
+constexpr int listen_backlog = 128;
+constexpr size_t max_stream_id_bytes = 512;
+constexpr int64_t poll_timeout_ms = 200;
+constexpr Duration timeout_check_interval = 1s;
+
+/// Initializes libsrt, which counts its users, and owns the listening socket and the poller.
+class SrtListener {
+ public:
+  SrtListener() {
+    // Its messages about refused handshakes would let any client fill the log.
+    srt_setloglevel(LOG_CRIT);
+    srt_startup();
+    socket = srt_create_socket();
+    poller = srt_epoll_create();
+  }
+  SrtListener(const SrtListener&) = delete;
+  SrtListener& operator=(const SrtListener&) = delete;
+
+  ~SrtListener() {
+    srt_epoll_release(poller);
+    srt_close(socket);
+    srt_cleanup();
+  }
+
+  /// Accepted sockets inherit the options.
+  template <typename Value>
+  void set_option(SRT_SOCKOPT option, const Value& value) const {
+    srt_setsockflag(socket, option, &value, sizeof(value));
+  }
+
+  SRTSOCKET socket;
+  int poller;
+};
+
+/// libsrt's sockets are not descriptors, so one thread polls them and notifies the workers, which
+/// read. A socket's id selects its worker.
+class SrtService final : public EdgeService {
+ public:
+  SrtService(EdgeServer& server, const SrtConfig& config)
+      : server_(server), publishers_(server.get_worker_count()) {
+    const SocketAddress address = get_value_or_throw(SocketAddress::resolve(config.address));
+    listener_.set_option(SRTO_RCVSYN, false);
+    listener_.set_option(SRTO_REUSEADDR, false);
+    listener_.set_option(SRTO_RCVLATENCY, static_cast<int32_t>(config.latency / 1ms));
+    listener_.set_option(SRTO_PEERIDLETIMEO,
+                         static_cast<int32_t>(SrtPublisher::peer_idle_timeout / 1ms));
+    if (srt_setsockflag(listener_.socket, SRTO_PASSPHRASE, config.passphrase.data(),
+                        static_cast<int>(config.passphrase.size())) == SRT_ERROR) {
+      throw_error("srt.passphrase_file holds {} characters; the limit is 79",
+                  config.passphrase.size());
+    }
+    srt_listen_callback(
+        listener_.socket,
+        [](void* service, SRTSOCKET socket, int, const sockaddr*, const char* stream_id) {
+          return static_cast<SrtService*>(service)->admit_handshake(socket, stream_id) ? 0 : -1;
+        },
+        this);
+    if (srt_bind(listener_.socket, address.data(), static_cast<int>(address.size())) == SRT_ERROR ||
+        srt_listen(listener_.socket, listen_backlog) == SRT_ERROR) {
+      throw_error("cannot listen on UDP {}: {}; set srt.listen to another address", config.address,
+                  srt_getlasterror_str());
+    }
+    const int events = SRT_EPOLL_IN;
+    srt_epoll_add_usock(listener_.poller, listener_.socket, &events);
+    thread_ = std::jthread([this](const std::stop_token& stop) { poll_sockets(stop); });
+  }
+
+  [[nodiscard]] uint16_t get_port() const {
+    sockaddr_in6 address{};
+    int size = sizeof(address);
+    srt_getsockname(listener_.socket, reinterpret_cast<sockaddr*>(&address), &size);
+    return ntohs(address.sin6_port);
+  }
+
+  void collect_metrics(MetricsSink& sink) const override {
+    sink.add_gauge("srt_connections", "Open SRT connections.",
+                   static_cast<double>(connection_count_));
+    sink.add_counter("srt_refused_handshakes_total",
+                     "SRT callers refused because of their stream id, their token or a limit.",
+                     static_cast<double>(refused_handshake_count_));
+  }
+
+ private:
+  using PublisherTable = absl::flat_hash_map<SRTSOCKET, std::unique_ptr<SrtPublisher>>;
+
+  /// Runs on a thread of libsrt. The handshake is the only chance to tell a caller a reason.
+  bool admit_handshake(SRTSOCKET socket, std::string_view stream_id) {
+    const auto refuse = [&](int code, std::string_view reason) {
+      spdlog::debug("refusing an SRT caller: {}", reason);
+      ++refused_handshake_count_;
+      srt_setrejectreason(socket, code);
+      return false;
+    };
+    const Result<StreamAddress> address = parse_srt_stream_id(stream_id);
+    if (!address) {
+      return refuse(SRT_REJX_BAD_REQUEST, address.error().message);
+    }
+    const Authorizer& authorize = server_.get_worker(0).get_config().authorize_publisher;
+    if (!authorize || !authorize(address->name, address->token)) {
+      return refuse(SRT_REJX_UNAUTHORIZED, "the token is missing or invalid");
+    }
+    if (connection_count_ >= max_connection_count || server_.is_full()) {
+      return refuse(SRT_REJX_OVERLOAD, "this edge is full or draining");
+    }
+    return true;
+  }
+
+  void poll_sockets(const std::stop_token& stop) {
+    const Clock& clock = server_.get_worker(0).get_clock();
+    TimePoint next_check_time = clock.get_time();
+    std::array<SRT_EPOLL_EVENT, 256> events;
+    while (!stop.stop_requested()) {
+      const int count =
+          srt_epoll_uwait(listener_.poller, events.data(), events.size(), poll_timeout_ms);
+      for (const auto& event : std::span(events).first(std::clamp<int>(count, 0, events.size()))) {
+        if (event.fd == listener_.socket) {
+          accept_connection();
+        } else {
+          // The worker subscribes again after it has read, so each socket has one pending task.
+          srt_epoll_remove_usock(listener_.poller, event.fd);
+          post_read(event.fd);
+        }
+      }
+      if (connection_count_ > 0 && clock.get_time() >= next_check_time) {
+        next_check_time = clock.get_time() + timeout_check_interval;
+        post_timeout_checks();
+      }
+    }
+  }
+
+  void accept_connection() {
+    const SRTSOCKET socket = srt_accept(listener_.socket, nullptr, nullptr);
+    if (socket == SRT_INVALID_SOCK) {
+      return;
+    }
+    std::array<char, max_stream_id_bytes + 1> stream_id{};
+    int size = stream_id.size();
+    srt_getsockflag(socket, SRTO_STREAMID, stream_id.data(), &size);
+    const Result<StreamAddress> address = parse_srt_stream_id(stream_id.data());
+    if (!address) {
+      srt_close(socket);
+      return;
+    }
+    ++connection_count_;
+    post_task(socket, [this, socket, address](Worker& worker, PublisherTable& table) {
+      table[socket] =
+          std::make_unique<SrtPublisher>(worker, socket, [this, socket] { post_removal(socket); });
+      table[socket]->start_publishing(*address);
+      post_read(socket);
+    });
+  }
+
+  void post_read(SRTSOCKET socket) {
+    post_task(socket, [this, socket](Worker& /*worker*/, PublisherTable& table) {
+      const auto iterator = table.find(socket);
+      if (iterator == table.end()) {
+        return;
+      }
+      const int events = SRT_EPOLL_IN | SRT_EPOLL_ERR;
+      if (iterator->second->read_messages()) {
+        post_read(socket);
+      } else {
+        srt_epoll_add_usock(listener_.poller, socket, &events);
+      }
+    });
+  }
+
+  void post_removal(SRTSOCKET socket) {
+    post_task(socket, [this, socket](Worker& /*worker*/, PublisherTable& table) {
+      connection_count_ -= table.erase(socket);
+    });
+  }
+
+  void post_timeout_checks() {
+    for (size_t index = 0; index < publishers_.size(); ++index) {
+      post_task(index, [](Worker& /*worker*/, PublisherTable& table) {
+        for (const auto& [socket, publisher] : table) {
+          // A socket that broke while it was unsubscribed raises no event.
+          publisher->read_messages();
+          publisher->check_media_timeout();
+        }
+      });
+    }
+  }
+
+  /// Runs `task` on the worker that `key`, a socket or a worker index, selects.
+  template <typename Task>
+  void post_task(size_t key, Task task) {
+    const size_t index = key % publishers_.size();
+    Worker& worker = server_.get_worker(index);
+    boost::asio::post(worker.get_io_context(), [&worker, &table = publishers_[index],
+                                                task = std::move(task)] { task(worker, table); });
+  }
+
+  EdgeServer& server_;
+  std::atomic<size_t> connection_count_ = 0;
+  std::atomic<uint64_t> refused_handshake_count_ = 0;
+  SrtListener listener_;
+  /// By worker index; each table belongs to its worker's thread.
+  std::vector<PublisherTable> publishers_;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+uint16_t add_srt_service(EdgeServer& server, const SrtConfig& config) {
+  auto service = std::make_unique<SrtService>(server, config);
+  const uint16_t port = service->get_port();
+  server.add_service(std::move(service));
+  return port;
+}
+
+}  // namespace zephyr

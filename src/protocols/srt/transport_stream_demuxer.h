@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/byte_codec.h"
+#include "base/error.h"
+#include "protocols/counter_unwrapping.h"
+#include "protocols/frame_builder.h"
+
+namespace zephyr {
+
+/// Turns MPEG-TS (ISO/IEC 13818-1) into frames: the first H.264 or HEVC stream and the first AAC or
+/// Opus stream of the first program. Sans-I/O; libavformat's demuxer needs a blocking reader.
+class TransportStreamDemuxer {
+ public:
+  static constexpr size_t packet_size = 188;
+
+  /// Returns the frames that `data` completes; it may start and end within a packet. A video frame
+  /// whose PES packet declares no length is complete when the next one starts.
+  Result<std::vector<MediaFrame>> parse_data(ByteSpan data);
+
+  /// Discards incomplete frames, and video up to the next keyframe.
+  void handle_loss();
+
+  /// Returns the number of PES packets and frames skipped since the last call.
+  size_t take_skipped_count() { return std::exchange(skipped_count_, 0); }
+
+ private:
+  struct ElementaryStream {
+    uint16_t pid = null_pid;
+    Codec codec = Codec::none;
+    std::optional<uint8_t> continuity_counter;
+    /// The PES packet in progress; empty until the start of the next one.
+    Bytes packet;
+    bool is_random_access_point = false;
+  };
+
+  static constexpr uint16_t null_pid = 0x1fff;
+  static constexpr int64_t ticks_per_second = 90'000;
+
+  Result<void> parse_packet(ByteSpan packet);
+  void append_section(Bytes& section, bool is_start, ByteSpan payload);
+  void parse_association_table(ByteReader& reader);
+  void parse_program_map(ByteReader& reader);
+  /// Returns false for a duplicate.
+  bool check_continuity(Track track, uint8_t counter, bool is_announced_discontinuity);
+  void discard_packet(Track track);
+  Result<void> complete_packet(Track track);
+  Result<void> add_video_frame(ByteSpan payload, Duration decode_time, Duration presentation_time);
+  void add_audio_frames(ByteSpan payload, Duration presentation_time);
+  void add_frame(Codec codec, MediaFrame frame);
+  ElementaryStream& get_stream(Track track) { return streams_[std::to_underlying(track)]; }
+
+  Bytes partial_packet_;
+  Bytes association_section_;
+  Bytes map_section_;
+  uint16_t map_pid_ = null_pid;
+  std::array<ElementaryStream, 2> streams_;
+  /// The start of an audio unit that continues in the next PES packet, and its time.
+  Bytes partial_audio_unit_;
+  Duration next_audio_time_{};
+  TimestampUnwrapper<33> timestamps_{ticks_per_second};
+  FrameBuilder builder_;
+  std::vector<MediaFrame> frames_;
+  size_t skipped_count_ = 0;
+};
+
+}  // namespace zephyr

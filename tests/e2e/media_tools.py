@@ -1,0 +1,62 @@
+"""Encodes, receives and decodes real media for the protocol tests."""
+
+import subprocess
+import urllib.request
+
+FRAME_RATE = 25
+FFMPEG = ["ffmpeg", "-nostdin", "-loglevel", "error"]
+
+
+def encode_clip(path, pattern, size):
+    """Write 40 s of H.264 with B-frames and one keyframe a second, and AAC."""
+    subprocess.run(
+        FFMPEG
+        + ["-f", "lavfi", "-i", f"{pattern}=size={size}:rate={FRAME_RATE}"]
+        + ["-f", "lavfi", "-i", "sine", "-t", "40", "-pix_fmt", "yuv420p"]
+        + ["-c:v", "libx264", "-preset", "veryfast", "-bf", "2", "-g", str(FRAME_RATE)]
+        + ["-sc_threshold", "0", "-c:a", "aac", path],
+        check=True,
+    )
+    return path
+
+
+def build_decode_command(source, *options):
+    """Return a command that prints each decoded frame's checksum and stops at any error."""
+    output_options = ["-fps_mode", "passthrough", "-autoscale", "0", "-f", "framecrc", "-"]
+    return FFMPEG + ["-xerror", "-err_detect", "explode", "-i", source, *options, *output_options]
+
+
+def parse_checksums(output, stream_index=0):
+    rows = [line.split(",") for line in output.splitlines() if not line.startswith("#")]
+    return [row[5].strip() for row in rows if int(row[0]) == stream_index]
+
+
+def decode_video(path):
+    return parse_checksums(subprocess.check_output(build_decode_command(path, "-an"), text=True))
+
+
+class FlvViewer:
+    """Reads HTTP-FLV tag by tag, and keeps the bytes."""
+
+    def __init__(self, cluster, site, stream):
+        url = f"{cluster.get_node(site)['http_url']}/live/{stream}.flv"
+        self.response = urllib.request.urlopen(url, timeout=30)
+        self.data = b""
+        self.video_records = []
+        self.video_timestamps_ms = []
+
+    def read_tag(self):
+        if not self.data:
+            self.data = self.response.read(13)
+        header = self.response.read(11)
+        body = self.response.read(int.from_bytes(header[1:4], "big") + 4)
+        self.data += header + body
+        if header[0] == 9 and body[1] == 0:
+            self.video_records.append(body)
+        elif header[0] == 9:
+            self.video_timestamps_ms.append(int.from_bytes(header[7:8] + header[4:7], "big"))
+
+    def read_video_frames(self, frame_count):
+        expected_count = len(self.video_timestamps_ms) + frame_count
+        while len(self.video_timestamps_ms) < expected_count:
+            self.read_tag()

@@ -1,0 +1,133 @@
+"""Publishes MPEG-TS over SRT with ffmpeg against running relays."""
+
+import json
+import signal
+import subprocess
+import urllib.parse
+import urllib.request
+
+import pytest
+from media_tools import (
+    FFMPEG,
+    FRAME_RATE,
+    FlvViewer,
+    build_decode_command,
+    decode_video,
+    encode_clip,
+    parse_checksums,
+)
+
+STREAM = "europe.show"
+TIMESTAMP_WRAP_S = 2**33 / 90_000
+
+
+@pytest.fixture(scope="module")
+def clip(tmp_path_factory):
+    return encode_clip(tmp_path_factory.mktemp("srt") / "clip.flv", "testsrc2", "320x180")
+
+
+@pytest.fixture
+def start_publisher(start_process, clip):
+    def start(srt_url, stream_id, *options):
+        return start_process(
+            FFMPEG
+            + ["-loglevel", "warning", "-re", "-i", clip, "-c", "copy", *options]
+            + ["-pes_payload_size", "0", "-f", "mpegts", "-srt_streamid", stream_id, srt_url],
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+
+    return start
+
+
+def format_stream_id(token):
+    return f"#!::r=live/{STREAM},m=publish,token={token}"
+
+
+def check_playback(url, clip, duration_s):
+    """Decode duration_s of url, and compare it with consecutive frames of clip."""
+    result = subprocess.run(
+        build_decode_command(url, "-t", str(duration_s)), capture_output=True, text=True, timeout=60
+    )
+    assert (result.returncode, result.stderr) == (0, "")
+    checksums = parse_checksums(result.stdout)
+    expected_checksums = decode_video(clip)
+    assert len(checksums) >= (duration_s - 1) * FRAME_RATE
+    first_index = expected_checksums.index(checksums[0])
+    assert checksums == expected_checksums[first_index:][: len(checksums)]
+    assert len(parse_checksums(result.stdout, stream_index=1)) >= (duration_s - 1) * 40
+
+
+def test_stream_crosses_timestamp_wrap_and_is_recorded(
+    start_cluster, start_publisher, clip, wait_until
+):
+    cluster = start_cluster("small")
+    start_publisher(
+        cluster.get_node("lon")["srt_url"],
+        format_stream_id(cluster.create_token(STREAM)),
+        *["-output_ts_offset", str(TIMESTAMP_WRAP_S - 5)],
+    )
+    node = cluster.get_node("cgk")
+    check_playback(f"{node['http_url']}/live/{STREAM}.flv", clip, duration_s=6)
+    segments_url = f"{node['admin_url']}/v1/streams/{STREAM}/segments"
+    wait_until(lambda: len(json.load(urllib.request.urlopen(segments_url))["segments"]) >= 2)
+    check_playback(f"{node['http_url']}/replay/{STREAM}/index.m3u8", clip, duration_s=3)
+
+
+def test_frozen_publisher_loses_stream_to_new_one(start_cluster, start_publisher):
+    cluster = start_cluster("small")
+    token = cluster.create_token(STREAM)
+    viewer = FlvViewer(cluster, "cgk", STREAM)
+    old_publisher = start_publisher(cluster.get_node("lon")["srt_url"], format_stream_id(token))
+    viewer.read_video_frames(1)
+    old_publisher.send_signal(signal.SIGSTOP)
+    new_publisher = start_publisher(
+        cluster.get_node("fra")["srt_url"], f"live/{STREAM}?token={token}"
+    )
+    while len(viewer.video_records) < 2:
+        viewer.read_tag()
+    old_publisher.send_signal(signal.SIGCONT)
+    viewer.read_video_frames(2 * FRAME_RATE)
+    assert old_publisher.wait(timeout=30) != 0
+    assert new_publisher.poll() is None
+    assert len(viewer.video_records) == 2
+    assert viewer.video_timestamps_ms == sorted(set(viewer.video_timestamps_ms))
+
+
+def test_relay_checks_token_and_passphrase(start_relay, start_publisher, clip, tmp_path):
+    passphrase = "p" * 32
+    (tmp_path / "passphrase").write_text(passphrase)
+    relay = start_relay(f"srt.passphrase_file={tmp_path / 'passphrase'}")
+    plain_url = f"srt://{relay.get_address('SRT')}"
+    url = f"{plain_url}?passphrase={passphrase}"
+    token = relay.create_token(STREAM)
+    for refused_url, stream_id in [
+        (url, format_stream_id(relay.create_token("other"))),
+        (url, f"#!::r=live/{STREAM},m=request,token={token}"),
+        (plain_url, format_stream_id(token)),
+    ]:
+        assert "failed" in start_publisher(refused_url, stream_id).communicate(timeout=30)[1]
+
+    start_publisher(url, urllib.parse.quote(f"{format_stream_id(token)},vendor_name=x", safe=""))
+    check_playback(f"http://{relay.get_address('HTTP')}/live/{STREAM}.flv", clip, duration_s=2)
+    assert token not in relay.read_log()
+
+
+def test_hevc_and_opus_replay_as_published(start_cluster, start_process, wait_until, tmp_path):
+    source = tmp_path / "source.ts"
+    subprocess.check_call(
+        FFMPEG
+        + f"-f lavfi -i testsrc2=size=320x180:rate={FRAME_RATE} -f lavfi -i sine -t 12".split()
+        + "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=25:open-gop=0".split()
+        + ["-c:a", "libopus", source]
+    )
+    cluster = start_cluster("small")
+    node = cluster.get_node("fra")
+    start_process(
+        FFMPEG
+        + ["-readrate", "2", "-i", source, "-c", "copy", "-f", "mpegts", "-srt_streamid"]
+        + [format_stream_id(cluster.create_token(STREAM)), node["srt_url"]]
+    )
+    segments_url = f"{node['admin_url']}/v1/streams/{STREAM}/segments"
+    wait_until(lambda: len(json.load(urllib.request.urlopen(segments_url))["segments"]) >= 2)
+    check_playback(f"{node['http_url']}/replay/{STREAM}/index.m3u8", source, duration_s=3)
