@@ -1,4 +1,4 @@
-// Runs a scenario in the simulator and prints its cost and delivery for each second.
+// Runs a scenario in the simulator and prints its cost and delivery over time.
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -17,6 +17,7 @@ struct Options {
   uint32_t node_factor = 1;
   uint32_t viewer_factor = 1;
   uint32_t load_divisor = 1;
+  int row_interval_ms = 1000;
   bool is_idle = false;
   std::vector<std::string> metric_names;
   /// Pairs of sites, such as `sin-fra`.
@@ -52,7 +53,7 @@ Scenario load_scaled_scenario(const Options& options) {
   return scenario;
 }
 
-/// Prints a row for each second. Rates are per second, and metrics are increases per node.
+/// Prints a row for each interval. The metrics are increases per node.
 void run_workload(SimulatedWorkload& workload, const Options& options) {
   const Simulation& simulation = workload.get_simulation();
   const std::vector<NodeId> nodes = workload.get_scenario().list_nodes();
@@ -62,8 +63,10 @@ void run_workload(SimulatedWorkload& workload, const Options& options) {
       fmt::join(options.link_names, " "), fmt::join(options.metric_names, " "));
   std::vector<LinkCounters> previous_links(simulation.get_links().size());
   std::vector<double> previous_metrics(options.metric_names.size());
-  for (Duration time = 1s - SimulatedWorkload::start_delay;
-       time <= workload.get_scenario().duration; time += 1s) {
+  const Duration interval = std::chrono::milliseconds(options.row_interval_ms);
+  const double interval_s = to_seconds(interval);
+  for (Duration time = interval - SimulatedWorkload::start_delay;
+       time <= workload.get_scenario().duration; time += interval) {
     const DeliveryCounts previous_counts = workload.get_counts();
     const std::clock_t start = std::clock();
     workload.run_until(time);
@@ -78,16 +81,16 @@ void run_workload(SimulatedWorkload& workload, const Options& options) {
       const Scenario& scenario = workload.get_scenario();
       load_percents[scenario.get_site(scenario.get_source_site(index)).name + "-" +
                     scenario.get_site(scenario.get_destination_site(index)).name] =
-          8e-4 * (counters.ip_bytes - previous.ip_bytes) /
+          8e-4 / interval_s * (counters.ip_bytes - previous.ip_bytes) /
           simulation.get_links()[index].get_conditions().capacity_mbps;
       drop_count += counters.queue_drop_count - previous.queue_drop_count;
     }
     const auto healthy_count = std::ranges::count_if(nodes, [&](NodeId node) {
       return simulation.find_core(node) != nullptr && simulation.find_core(node)->is_healthy();
     });
-    fmt::print("{:4} {:5} {:7.3f} {:9.3f} {:7} {:8} {:7}", time / 1s, healthy_count,
-               100 * cpu_s / node_count, 8e-6 * max_link_bytes, drop_count,
-               workload.get_counts().on_time_count - previous_counts.on_time_count,
+    fmt::print("{:5.1f} {:5} {:7.3f} {:9.3f} {:7} {:8} {:7}", to_seconds(time), healthy_count,
+               100 * cpu_s / interval_s / node_count, 8e-6 * max_link_bytes / interval_s,
+               drop_count, workload.get_counts().on_time_count - previous_counts.on_time_count,
                workload.get_counts().missed_count - previous_counts.missed_count);
     for (const std::string& name : options.link_names) {
       fmt::print(" {:4.0f}", load_percents.at(name));
@@ -142,6 +145,8 @@ int main(int argc, char** argv) {
       .add_option("--policy", options.config.node.backbone.router.placement_policy,
                   "Placement policy")
       ->transform(CLI::CheckedTransformer(policies));
+  application.add_option("--row-interval-ms", options.row_interval_ms, "Time per row")
+      ->check(CLI::PositiveNumber);
   application.add_flag("--idle", options.is_idle, "Omits the clients and events");
   application
       .add_option("--link", options.link_names, "Adds a column with the load of FROM-TO in percent")

@@ -8,6 +8,9 @@ namespace {
 /// Reports follow a channel's own wake-ups, so they need no timer.
 constexpr Duration min_report_interval = 20ms;
 
+/// A channel asks for the pacing rate that sends its backlog in this time.
+constexpr Duration backlog_drain_time = 100ms;
+
 constexpr Duration dormancy_delay = 3s;
 
 /// The pacing rate between two nodes of one site, whose network has no configured capacity.
@@ -167,12 +170,16 @@ void PeerTable::report_measurements(Peer& peer, TimePoint now) {
   peer.next_report = now + min_report_interval;
   Channel& channel = *peer.channel;
   const ChannelMeasurements measurements = channel.get_measurements();
-  ChannelReport report{.is_up = channel.get_state() != ChannelState::down,
-                       .delay = measurements.delay,
-                       .min_round_trip = 2 * measurements.base_delay,
-                       .jitter = measurements.jitter,
-                       .loss_ratio = measurements.loss_ratio,
-                       .load_bps = measurements.offered_bps + measurements.repair_bps};
+  ChannelReport report{
+      .is_up = channel.get_state() != ChannelState::down,
+      .delay = measurements.delay,
+      .min_round_trip = 2 * measurements.base_delay,
+      .jitter = measurements.jitter,
+      .loss_ratio = measurements.loss_ratio,
+      .load_bps = measurements.offered_bps + measurements.repair_bps,
+      .demand_bps = measurements.sent_bps + measurements.capacity_bps *
+                                                to_seconds(measurements.queue_delay) /
+                                                to_seconds(backlog_drain_time)};
   if (measurements.is_capacity_degraded) {
     report.bottleneck_bps = measurements.capacity_bps;
   }

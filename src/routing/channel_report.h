@@ -21,6 +21,8 @@ struct ChannelReport {
   /// Offered IP bits per second over about the last 100 ms, with parity and retransmissions, and
   /// with packets that the pacer dropped. Packets on a local-repair detour do not count.
   double load_bps = 0;
+  /// The pacing rate that the channel needs: all that it sends, plus its backlog.
+  double demand_bps = 0;
   /// Set only while the channel detects a bottleneck below its pacing limit: the delivery rate.
   std::optional<double> bottleneck_bps;
 };

@@ -43,11 +43,8 @@ void NetworkGraph::set_topology(const Topology& topology) {
   slot_count_ = std::to_underlying(std::ranges::max(topology.sites, {}, &SiteSpec::id).id) + 1U;
   edges_.clear();
   for (const LinkSpec& link : topology.links) {
-    const double capacity_bps = link.capacity_mbps * 1e6;
-    edges_.push_back(
-        {.from = link.first, .to = link.second, .configured_capacity_bps = capacity_bps});
-    edges_.push_back(
-        {.from = link.second, .to = link.first, .configured_capacity_bps = capacity_bps});
+    edges_.push_back({.from = link.first, .to = link.second});
+    edges_.push_back({.from = link.second, .to = link.first});
   }
   std::ranges::sort(edges_, {},
                     [](const GraphEdge& edge) { return std::pair(edge.from, edge.to); });

@@ -22,7 +22,6 @@ struct GraphEdge {
   SiteId to{};
   /// The position in `NetworkGraph::get_edges`.
   uint16_t index = 0;
-  double configured_capacity_bps = 0;
   /// Both ends advertise the link as up.
   bool is_usable = false;
   /// The sending site's values; a link that either end withholds is withheld in both directions.

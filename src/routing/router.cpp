@@ -162,23 +162,7 @@ std::optional<Duration> Router::find_link_delay(SiteId from, SiteId to) const {
 }
 
 double Router::get_channel_capacity_bps(NodeId peer) const {
-  const Components& self = *components_;
-  const GraphEdge* edge = self.graph.find_edge(self.local_node.site, peer.site);
-  if (edge == nullptr) {
-    return 0;
-  }
-  const double capacity_bps = edge->configured_capacity_bps;
-  const double sender_count = std::max<size_t>(get_live_nodes(self.local_node.site).size(), 1);
-  const double receiver_count = std::max<size_t>(get_live_nodes(peer.site).size(), 1);
-  if (sender_count * receiver_count == 1) {
-    return capacity_bps;
-  }
-  const double own_load_bps = self.advertiser.get_channel_load_bps(peer);
-  const double link_load_bps = std::max<double>(edge->state.load_bps, own_load_bps);
-  const double share_bps = link_load_bps > capacity_bps
-                               ? own_load_bps * capacity_bps / link_load_bps
-                               : own_load_bps + (capacity_bps - link_load_bps) / sender_count;
-  return std::max(share_bps, capacity_bps / (sender_count * receiver_count));
+  return components_->advertiser.get_channel_capacity_bps(peer);
 }
 
 uint64_t Router::get_graph_version() const {

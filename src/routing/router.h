@@ -91,8 +91,8 @@ class Router final : public NetworkView {
   /// The current one-way delay of a link, or the last known one while it is down. Constant time.
   [[nodiscard]] std::optional<Duration> find_link_delay(SiteId from, SiteId to) const;
 
-  /// The pacing limit of the channel to `peer` in a linked site: its load plus this node's part of
-  /// the link's unused configured capacity, and at least an equal share.
+  /// The pacing limit of the channel to `peer` in a linked site: the link's configured capacity,
+  /// divided by demand among the site's nodes and then among this node's channels.
   [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
 
   /// Rises when an advertisement changes; a cache of routes or link delays is valid until then.

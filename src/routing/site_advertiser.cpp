@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "routing/capacity_share.h"
+
 namespace zephyr {
 namespace {
 
@@ -22,7 +24,7 @@ constexpr Duration channel_report_lifetime = 1s;
 /// Smaller changes of a node's edge load are not advertised.
 constexpr int edge_load_threshold_percent = 10;
 
-LinkSample to_sample(const ChannelReport& report) {
+LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
   return {
       .is_up = report.is_up,
       .delay = std::max(report.delay, Duration{}),
@@ -31,6 +33,7 @@ LinkSample to_sample(const ChannelReport& report) {
       .loss_ratio = report.loss_ratio,
       .load_bps = report.load_bps,
       .delivered_bps = report.bottleneck_bps.value_or(report.load_bps * (1 - report.loss_ratio)),
+      .demand_ratio = report.demand_bps / capacity_bps,
       .is_bottlenecked = report.bottleneck_bps.has_value()};
 }
 
@@ -157,9 +160,25 @@ TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
                                           : config_.advertisement_refresh_interval);
 }
 
-double SiteAdvertiser::get_channel_load_bps(NodeId peer) const {
-  const auto channel = channels_.find(peer);
-  return channel == channels_.end() ? 0 : channel->second.report.load_bps;
+double SiteAdvertiser::get_channel_capacity_bps(NodeId peer) const {
+  const auto link = links_.find(peer.site);
+  if (link == links_.end()) {
+    return 0;
+  }
+  const double capacity_bps = link->second.configured_capacity_bps;
+  CapacityShare node_share;
+  for (const auto& [node, report] : membership_.get_reports()) {
+    if (const auto sample = report.links.find(peer.site); sample != report.links.end()) {
+      node_share.add_demand(sample->second.demand_ratio * capacity_bps, node == local_node_.index);
+    }
+  }
+  CapacityShare channel_share;
+  for (const auto& [node, channel] : list_channels(peer.site)) {
+    if (channel.report.is_up || node == peer) {
+      channel_share.add_demand(channel.report.demand_bps, node == peer);
+    }
+  }
+  return channel_share.compute_share_bps(node_share.compute_share_bps(capacity_bps));
 }
 
 void SiteAdvertiser::collect_metrics(MetricsSink& sink) const {
@@ -181,9 +200,8 @@ NodeReport SiteAdvertiser::build_report() const {
   std::vector<LinkSample> samples;
   for (const auto& [neighbor, link] : links_) {
     samples.clear();
-    for (auto channel = channels_.lower_bound({neighbor, 0});
-         channel != channels_.end() && channel->first.site == neighbor; ++channel) {
-      samples.push_back(to_sample(channel->second.report));
+    for (const auto& [peer, channel] : list_channels(neighbor)) {
+      samples.push_back(to_sample(channel.report, link.configured_capacity_bps));
     }
     report.links[neighbor] = combine_samples(samples);
   }

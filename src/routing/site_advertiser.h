@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 
 #include "routing/channel_report.h"
 #include "routing/link_monitor.h"
@@ -28,7 +29,8 @@ class SiteAdvertiser {
   [[nodiscard]] TimePoint get_next_wakeup() const { return update_time_; }
 
   [[nodiscard]] const NodeStatus& get_local_status() const { return local_status_; }
-  [[nodiscard]] double get_channel_load_bps(NodeId peer) const;
+  /// See `Router::get_channel_capacity_bps`.
+  [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -42,6 +44,11 @@ class SiteAdvertiser {
     LinkMonitor monitor;
   };
 
+  /// The entries of `channels_` that lead to `site`.
+  [[nodiscard]] auto list_channels(SiteId site) const {
+    return std::ranges::subrange(channels_.lower_bound({site, 0}),
+                                 channels_.lower_bound({site, max_nodes_per_site}));
+  }
   void expire_channels(TimePoint now);
   [[nodiscard]] NodeReport build_report() const;
   Advertisement build_advertisement(TimePoint now);

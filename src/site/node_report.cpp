@@ -25,6 +25,7 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
                                          : sample.min_round_trip;
     result.load_bps += sample.load_bps;
     result.delivered_bps += sample.delivered_bps;
+    result.demand_ratio += sample.demand_ratio;
     result.is_bottlenecked |= sample.is_bottlenecked;
     result.is_up = true;
   }
@@ -64,6 +65,7 @@ void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
     link->set_loss_ratio(static_cast<float>(sample.loss_ratio));
     link->set_load_bps(static_cast<float>(sample.load_bps));
     link->set_delivered_bps(static_cast<float>(sample.delivered_bps));
+    link->set_demand_ratio(static_cast<float>(sample.demand_ratio));
     link->set_is_bottlenecked(sample.is_bottlenecked);
   }
 }
@@ -72,7 +74,8 @@ std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
   NodeReport result{.status = from_proto(report.status())};
   for (const proto::site::LinkSample& link : report.links()) {
     if (link.neighbor() > max_site_count || !is_valid_measurement(link.loss_ratio()) ||
-        !is_valid_measurement(link.load_bps()) || !is_valid_measurement(link.delivered_bps())) {
+        !is_valid_measurement(link.load_bps()) || !is_valid_measurement(link.delivered_bps()) ||
+        !is_valid_measurement(link.demand_ratio())) {
       return std::nullopt;
     }
     result.links[static_cast<SiteId>(link.neighbor())] = {
@@ -83,6 +86,7 @@ std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
         .loss_ratio = link.loss_ratio(),
         .load_bps = link.load_bps(),
         .delivered_bps = link.delivered_bps(),
+        .demand_ratio = link.demand_ratio(),
         .is_bottlenecked = link.is_bottlenecked()};
   }
   return result;

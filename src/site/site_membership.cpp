@@ -38,6 +38,17 @@ bool is_similar_report(const NodeReport& first, const NodeReport& second) {
                             is_similar_sample);
 }
 
+/// Every node divides a link's capacity by the nodes' demands, so all must hear of a change that
+/// is large in relation to an equal share.
+bool has_similar_demands(const NodeReport& first, const NodeReport& second, size_t node_count) {
+  constexpr double tolerance_ratio = 0.15;
+  return std::ranges::equal(
+      first.links | std::views::values, second.links | std::views::values,
+      [&](const LinkSample& left, const LinkSample& right) {
+        return std::abs(left.demand_ratio - right.demand_ratio) * node_count <= tolerance_ratio;
+      });
+}
+
 /// Returns true if the report is new or differs structurally from the stored one.
 bool store_report(std::map<NodeIndex, NodeReport>& reports, NodeIndex node, NodeReport report) {
   const auto [entry, is_new] = reports.try_emplace(node);
@@ -52,12 +63,14 @@ SiteMembership::SiteMembership(NodeId local_node, MessageSender& sender)
     : local_node_(local_node), sender_(sender) {}
 
 void SiteMembership::publish_report(NodeReport report, NodeIndex advertiser, TimePoint now) {
-  const bool is_broadcast =
-      store_report(reports_, local_node_.index, std::move(report)) || now >= next_broadcast_;
+  const bool is_changed = store_report(reports_, local_node_.index, std::move(report));
+  const NodeReport& local_report = reports_.at(local_node_.index);
+  const bool is_broadcast = is_changed || now >= next_broadcast_ ||
+                            !has_similar_demands(broadcast_report_, local_report, reports_.size());
   if (is_broadcast) {
     next_broadcast_ = now + broadcast_interval;
+    broadcast_report_ = local_report;
   }
-  const NodeReport& local_report = reports_.at(local_node_.index);
   if (!is_broadcast && is_similar_report(published_report_, local_report)) {
     return;
   }

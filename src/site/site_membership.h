@@ -13,9 +13,9 @@ class SiteMembership {
  public:
   SiteMembership(NodeId local_node, MessageSender& sender);
 
-  /// Replaces the local report and sends it where it is due: to every node after a change of status
-  /// or link state and every 3 s, and after a change of the measurements to `advertiser` and its
-  /// successor only.
+  /// Replaces the local report and sends it where it is due: to every node after a change of
+  /// status, link state or demand and every 3 s, and after a change of the measurements to
+  /// `advertiser` and its successor only.
   void publish_report(NodeReport report, NodeIndex advertiser, TimePoint now);
 
   /// Leaves the live set until the next `publish_report`.
@@ -49,8 +49,9 @@ class SiteMembership {
   MessageSender& sender_;
   std::map<NodeIndex, Peer> peers_;
   std::map<NodeIndex, NodeReport> reports_;
-  /// The last report that `publish_report` sent.
+  /// The last reports that `publish_report` sent to any node, and to all.
   NodeReport published_report_;
+  NodeReport broadcast_report_;
   uint64_t sequence_ = 0;
   TimePoint next_broadcast_ = TimePoint::min();
   uint64_t invalid_message_count_ = 0;
