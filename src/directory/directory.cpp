@@ -53,6 +53,16 @@ void Directory::handle_registrar_record(StreamId stream, const StreamRecord& rec
   }
 }
 
+void Directory::request_handover(StreamId stream, NodeId previous_node, const StreamRecord& record,
+                                 TimePoint now) {
+  if (view_.find_node_status(previous_node)) {
+    proto::directory::Record& message = outbox_.add_record(previous_node, now);
+    message.set_stream(std::to_underlying(stream));
+    message.set_level(std::to_underlying(WatchLevel::ingest));
+    to_proto(record, message.mutable_record());
+  }
+}
+
 void Directory::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
   const auto batch = parse_message<proto::directory::Batch>(payload);
   if (!batch) {
@@ -125,7 +135,11 @@ void Directory::handle_record(NodeId source, const proto::directory::Record& mes
   const std::optional<WatchLevel> level = parse_level(message.level());
   if (WatchEntry* entry =
           level ? find_mutable_entry(StreamId{message.stream()}, *level) : nullptr) {
-    merge_record(*entry, from_proto(message.record()), message.has_location(), now);
+    if (entry->level == WatchLevel::ingest) {
+      hand_over_destinations(*entry, from_proto(message.record()), now);
+    } else {
+      merge_record(*entry, from_proto(message.record()), message.has_location(), now);
+    }
     count_arrival(source, *entry, now);
   }
 }

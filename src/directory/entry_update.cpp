@@ -131,6 +131,23 @@ TimePoint Directory::update_ingest(WatchEntry& entry, const Interest& interest, 
                   entry.needs_keyframe ? entry.report_budget_time : never);
 }
 
+void Directory::hand_over_destinations(WatchEntry& entry, const StreamRecord& record,
+                                       TimePoint now) {
+  // Every registrar asks; the first request is served.
+  if (record.epoch <= entry.record.epoch) {
+    return;
+  }
+  entry.record.epoch = record.epoch;
+  const EntryAddress successor{record.ingest_node, WatchLevel::ingest};
+  const Interest interest = compute_interest(entry, view_.get_local_node().site, now);
+  proto::directory::Watch& watch =
+      add_watch(entry.name, entry.level, successor, next_generation_++, now);
+  watch.set_sites(encode_sites(interest.sites));
+  watch.set_audience(interest.audience);
+  delayed_unwatches_.push_back(
+      {now + parent_linger, entry.name, entry.level, successor, next_generation_++});
+}
+
 void Directory::update_parent(WatchEntry& entry, TimePoint now) {
   const std::optional<ParentChoice> choice = parent_selector_.select_parent(entry);
   const auto parent = choice.transform([](const ParentChoice& value) { return value.address; });

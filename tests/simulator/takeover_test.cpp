@@ -1,0 +1,105 @@
+// Publisher takeovers on the twelve-site topology, with every module of the core.
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulation.h"
+
+namespace zephyr {
+namespace {
+
+constexpr uint64_t stream_count = 12;
+constexpr Duration frame_interval = 33ms;
+
+class TakeoverTest : public testing::Test, public SimulationListener {
+ protected:
+  struct Session {
+    NodeId node;
+    bool is_accepted = false;
+    FrameSequence next_sequence;
+  };
+
+  static StreamName get_name(PublisherId publisher) {
+    return *StreamName::parse(
+        fmt::format("southeast-asia.{}", std::to_underlying(publisher) % stream_count));
+  }
+
+  NodeId get_node(std::string_view site) const { return {*scenario_.find_site(site), 0}; }
+
+  /// Starts a session of every stream, with the stream's ticket if it has one.
+  void start_sessions(std::string_view site) {
+    for (uint64_t index = 0; index < stream_count; ++index) {
+      const PublisherId publisher{sessions_.size()};
+      sessions_[publisher].node = get_node(site);
+      if (tickets_.contains(get_name(publisher).get_id())) {
+        send_claim(publisher);
+      } else {
+        simulation_.submit_command(get_node(site), RequestTicket{publisher, get_name(publisher)});
+      }
+    }
+  }
+
+  void send_claim(PublisherId publisher) {
+    const StreamName name = get_name(publisher);
+    simulation_.submit_command(
+        sessions_[publisher].node,
+        ClaimStream{publisher, name, tickets_[name.get_id()],
+                    static_cast<uint32_t>(std::to_underlying(publisher) / stream_count)});
+  }
+
+  void send_frames_for(Duration duration) {
+    for (Duration time{}; time < duration; time += frame_interval) {
+      for (auto& [publisher, session] : sessions_) {
+        if (session.is_accepted) {
+          simulation_.submit_command(
+              session.node,
+              PublishFrame{publisher,
+                           std::exchange(session.next_sequence, session.next_sequence + 1),
+                           simulation_.get_node_time(session.node),
+                           {.payload = SharedBytes(Bytes(100))}});
+        }
+      }
+      simulation_.run_for(frame_interval);
+    }
+  }
+
+  void handle_core_event(NodeId node, const CoreEvent& event) override {
+    if (const auto* issued = std::get_if<TicketIssued>(&event)) {
+      tickets_[get_name(issued->publisher).get_id()] = issued->ticket;
+      send_claim(issued->publisher);
+    } else if (const auto* accepted = std::get_if<ClaimAccepted>(&event)) {
+      sessions_[accepted->publisher].is_accepted = true;
+    } else if (const auto* delivered = std::get_if<FrameDelivered>(&event)) {
+      if (delivered->frame->epoch.attempt == 1) {
+        first_frames_.try_emplace({node, delivered->frame->stream}, delivered->frame->sequence);
+      }
+    }
+  }
+
+  Scenario scenario_ = load_scenario(ZEPHYR_SOURCE_DIR "/scenarios/publisher-switch.toml");
+  Simulation simulation_{{.step_interval = 1ms}, scenario_, 1, *this};
+  std::map<PublisherId, Session> sessions_;
+  std::map<StreamId, Bytes> tickets_;
+  /// For each viewer, the first frame that it received of the second session.
+  std::map<std::pair<NodeId, StreamId>, FrameSequence> first_frames_;
+};
+
+TEST_F(TakeoverTest, LosesNoFrameWhenTheRootFailsDuringATakeover) {
+  simulation_.run_until(4s);
+  for (const NodeId node : scenario_.list_nodes()) {
+    for (uint64_t index = 0; index < stream_count; ++index) {
+      simulation_.submit_command(node, SetViewerCount{get_name(PublisherId{index}), 1});
+    }
+  }
+  start_sessions("sin");
+  send_frames_for(8s);
+  simulation_.kill_node(get_node("cgk"));
+  start_sessions("bkk");
+  send_frames_for(2s);
+  EXPECT_EQ(first_frames_.size(), stream_count * (scenario_.sites.size() - 1));
+  for (const auto& [viewer, sequence] : first_frames_) {
+    EXPECT_EQ(sequence.value, 0) << "at " << scenario_.get_site(viewer.first.site).name;
+  }
+}
+
+}  // namespace
+}  // namespace zephyr
