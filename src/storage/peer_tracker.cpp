@@ -11,7 +11,7 @@ PeerTracker::Changes PeerTracker::update_peers(TimePoint now) {
   for (const NodeId node : list_all_nodes(view_.get_topology())) {
     if (const auto status = view_.find_node_status(node)) {
       Peer& peer = peers_.try_emplace(node, Peer{.boot_id = status->boot_id}).first->second;
-      peer.departure_time.reset();
+      changes.has_returned_node |= std::exchange(peer.departure_time, std::nullopt).has_value();
       if (std::exchange(peer.boot_id, status->boot_id) != status->boot_id) {
         peer.restart_time = now;
         changes.restarted_nodes.insert(node);

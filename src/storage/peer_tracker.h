@@ -15,6 +15,8 @@ class PeerTracker {
     HolderSet restarted_nodes;
     /// Nodes that became unreachable.
     HolderSet departed_nodes;
+    /// An unreachable node became reachable.
+    bool has_returned_node = false;
   };
 
   PeerTracker(const NetworkView& view, TimePoint now);

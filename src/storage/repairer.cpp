@@ -43,6 +43,13 @@ void Repairer::handle_extent_change(const ExtentId& id, ExtentChange change, Tim
 
 void Repairer::handle_peer_changes(const PeerTracker::Changes& changes, TimePoint now) {
   schedule_holders_of(changes.restarted_nodes, now);
+  if (changes.has_returned_node) {
+    for (const auto& [id, state] : states_) {
+      if (state.has_lost_segments || state.is_verifying) {
+        schedule_verification(id, now);
+      }
+    }
+  }
   if (changes.departed_nodes.size() == 0) {
     return;
   }
@@ -172,6 +179,8 @@ void Repairer::record_inventory(Verification& verification, NodeId holder, const
     verification.is_expired = true;
   } else if (context_.peers.find_absence(holder, now) < context_.config.replacement_delay) {
     verification.has_unanswered_holder = true;
+  } else {
+    verification.has_absent_holder = true;
   }
 }
 
@@ -254,7 +263,9 @@ void Repairer::finish_verification(const Verification& verification, TimePoint n
     state->second.is_verifying = false;
     const bool has_unreported_loss =
         verification.has_lost_segments && verification.has_unanswered_holder;
-    state->second.has_lost_segments |= has_unreported_loss;
+    // A holder that was only paused returns with the same boot id, and has the remaining copy.
+    state->second.has_lost_segments |=
+        has_unreported_loss || (verification.has_lost_segments && verification.has_absent_holder);
     const bool needs_retry =
         verification.needs_retry || has_unreported_loss || !verification.missing_indexes.empty();
     deferred_verification_count_ += needs_retry ? 1 : 0;

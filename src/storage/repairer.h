@@ -46,6 +46,8 @@ class Repairer {
     bool is_expired = false;
     /// A holder that did not answer is expected back.
     bool has_unanswered_holder = false;
+    /// A holder has been unreachable for `replacement_delay`.
+    bool has_absent_holder = false;
     bool needs_retry = false;
   };
   using VerificationPtr = std::shared_ptr<Verification>;

@@ -91,6 +91,21 @@ TEST_F(RepairTest, ReplacesCorruptCopyFoundByScrubbing) {
   EXPECT_EQ(count_copies(), 4);
 }
 
+TEST_F(RepairTest, ReportsCorruptCopyToHolderThatReturnsAfterReplacementDelay) {
+  start_cluster({.scrub_pause = 60s});
+  const size_t site = record_segments(0, 1);
+  cluster->run_for(20s);
+  ASSERT_TRUE(cluster->get_node(site).disk.corrupt_segment(ids[0]));
+  cluster->get_node(0).is_paused = true;
+  cluster->set_isolated(0, true);
+  cluster->run_for(60s);
+  ASSERT_EQ(cluster->get_metric(site, "storage_corrupt_segments_total"), 1);
+  cluster->get_node(0).is_paused = false;
+  cluster->set_isolated(0, false);
+  cluster->run_for(5s);
+  EXPECT_EQ(cluster->count_regions(ids[0]), 2);
+}
+
 TEST_F(RepairTest, CompletesSegmentWhoseIngestNodeDiedBetweenCopies) {
   start_cluster();
   cluster->get_node(0).is_disk_stalled = true;

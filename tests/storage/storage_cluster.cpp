@@ -87,7 +87,7 @@ void StorageCluster::run_for(Duration duration) {
         node->metadata.complete_operations(now);
         node->disk.complete_operations(now);
       }
-      if (node->storage) {
+      if (node->storage && !node->is_paused) {
         node->storage->advance_time(now);
       }
     }
@@ -135,7 +135,7 @@ void StorageCluster::set_full(size_t site, bool is_full) {
 
 void StorageCluster::announce_change() {
   for (const auto& node : nodes_) {
-    if (node->storage) {
+    if (node->storage && !node->is_paused) {
       node->storage->handle_network_change(now);
     }
   }

@@ -42,6 +42,8 @@ class StorageCluster {
     size_t site;
     BootId boot_id{};
     bool is_isolated = false;
+    /// Runs no timer and sees no change of the view; set it while `is_isolated`.
+    bool is_paused = false;
     bool is_disk_stalled = false;
     MemoryKeyValueStore metadata;
     MemorySegmentDisk disk;
