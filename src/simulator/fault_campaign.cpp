@@ -16,8 +16,6 @@ constexpr Duration fault_phase_duration = 12s;
 constexpr Duration recovery_timeout = 90s;
 constexpr Duration poll_interval = 500ms;
 constexpr Duration replay_timeout = 30s;
-/// Two such clocks stay within the 5% that `SessionConfig::lease_wait_factor` allows.
-constexpr double extreme_drift_ppm = 23'000;
 
 SimulationConfig make_simulation_config(const NodeCoreConfig& node_config, RandomSource& random) {
   SimulationConfig config{.node = node_config,
@@ -35,12 +33,8 @@ class FaultCampaign final : public SimulationListener {
       : random_(seed),
         scenario_(generate_random_scenario(random_)),
         nodes_(scenario_.list_nodes()),
-        has_extreme_drift_(random_.draw_chance(30)),
-        config_(make_simulation_config(node_config, random_)),
-        simulation_(config_, scenario_, seed, *this),
-        checker_(!has_extreme_drift_),
-        injector_(scenario_, has_extreme_drift_ ? extreme_drift_ppm : config_.max_clock_drift_ppm,
-                  simulation_, random_),
+        simulation_(make_simulation_config(node_config, random_), scenario_, seed, *this),
+        injector_(scenario_, simulation_, checker_, random_),
         viewers_(simulation_, checker_) {
     for (const char* name : {"region0.first", "region1.second", "unprefixed"}) {
       publishers_.emplace_back(get_value_or_throw(StreamName::parse(name)),
@@ -209,8 +203,6 @@ class FaultCampaign final : public SimulationListener {
   RandomSource random_;
   const Scenario scenario_;
   const std::vector<NodeId> nodes_;
-  const bool has_extreme_drift_;
-  const SimulationConfig config_;
   Simulation simulation_;
   SafetyChecker checker_;
   FaultInjector injector_;

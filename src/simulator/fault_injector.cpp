@@ -8,16 +8,24 @@ namespace {
 constexpr Duration min_fault_duration = 20ms;
 /// Longer than every timeout of the session protocol but that of orphans.
 constexpr Duration max_fault_duration = 8s;
+/// Two such clocks stay within the 5% that `SessionConfig::lease_wait_factor` allows.
+constexpr double extreme_drift_ppm = 23'000;
+/// Half of a delay difference becomes clock offset error, which the deadline margin must cover.
+constexpr Duration max_asymmetry = 2 * (frame_deadline - relay_frame_deadline);
+/// Covers a channel's handshake and the first measurement of its clock offset.
+constexpr Duration settling_time = 3s;
 
 }  // namespace
 
-FaultInjector::FaultInjector(const Scenario& scenario, double max_drift_ppm, Simulation& simulation,
-                             RandomSource& random)
+FaultInjector::FaultInjector(const Scenario& scenario, Simulation& simulation,
+                             SafetyChecker& checker, RandomSource& random)
     : scenario_(scenario),
       nodes_(scenario.list_nodes()),
-      max_drift_ppm_(max_drift_ppm),
       simulation_(simulation),
-      random_(random) {}
+      checker_(checker),
+      random_(random),
+      drift_ppm_(random.draw_chance(30) ? extreme_drift_ppm
+                                        : SimulationConfig().max_clock_drift_ppm) {}
 
 void FaultInjector::inject_fault() {
   static constexpr std::array faults{
@@ -59,7 +67,17 @@ void FaultInjector::start_dead_nodes(const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) {
     if (simulation_.find_core(node) == nullptr) {
       simulation_.restart_node(node);
+      settling_end_times_[node.site] = simulation_.get_time() + settling_time;
     }
+  }
+  check_clock_assumptions();
+}
+
+void FaultInjector::check_clock_assumptions() {
+  if (std::ranges::any_of(asymmetric_sites_, [&](SiteId site) {
+        return settling_end_times_[site] > simulation_.get_time();
+      })) {
+    checker_.stop_checking_deadlines();
   }
 }
 
@@ -136,15 +154,29 @@ void FaultInjector::degrade_link() {
   degraded.jitter_ms = to_milliseconds(random_.draw_duration(1ms, 600ms));
   degraded.reorder_percent = random_.draw_real(0, 50);
   link.set_conditions(degraded);
+  std::vector<std::multiset<SiteId>::iterator> ends;
+  if (from_milliseconds(degraded.jitter_ms) > max_asymmetry) {
+    ends = {asymmetric_sites_.insert(source), asymmetric_sites_.insert(destination)};
+    check_clock_assumptions();
+  }
+  const auto restore_link = [this, &link, original, ends] {
+    link.set_conditions(original);
+    for (const auto end : ends) {
+      asymmetric_sites_.erase(end);
+    }
+  };
   register_fault(fmt::format("set {:.0f}% loss and {:.0f} ms jitter between", degraded.loss_percent,
                              degraded.jitter_ms),
-                 {{source}, {destination}}, [&link, original] { link.set_conditions(original); });
+                 {{source}, {destination}}, restore_link);
 }
 
 void FaultInjector::skew_clock_rate() {
   const NodeId node = random_.draw_element(nodes_);
-  const double drift_ppm = random_.draw_chance(50) ? max_drift_ppm_ : -max_drift_ppm_;
+  const double drift_ppm = random_.draw_chance(50) ? drift_ppm_ : -drift_ppm_;
   simulation_.get_clock(node).set_drift(drift_ppm, simulation_.get_time());
+  if (drift_ppm_ == extreme_drift_ppm) {
+    checker_.stop_checking_deadlines();
+  }
   register_fault(fmt::format("set a drift of {} ppm at", drift_ppm), {node}, [this, node] {
     simulation_.get_clock(node).set_drift(0, simulation_.get_time());
   });

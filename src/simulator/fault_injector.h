@@ -1,6 +1,7 @@
 #pragma once
 
 #include "simulator/random_source.h"
+#include "simulator/safety_checker.h"
 #include "simulator/simulation.h"
 
 namespace zephyr {
@@ -9,8 +10,7 @@ namespace zephyr {
 /// only one site loses durable data: that is the limit within which acknowledged segments survive.
 class FaultInjector {
  public:
-  /// `max_drift_ppm` bounds the clock rates that clock faults set.
-  FaultInjector(const Scenario& scenario, double max_drift_ppm, Simulation& simulation,
+  FaultInjector(const Scenario& scenario, Simulation& simulation, SafetyChecker& checker,
                 RandomSource& random);
 
   /// Starts one fault, which ends by itself or with `end_faults`.
@@ -31,6 +31,7 @@ class FaultInjector {
   void degrade_link();
   void skew_clock_rate();
 
+  void check_clock_assumptions();
   void start_dead_nodes(const std::vector<NodeId>& nodes);
   /// One node, one site or, rarely, a random subset or all of the nodes.
   std::vector<NodeId> draw_nodes();
@@ -42,9 +43,15 @@ class FaultInjector {
 
   const Scenario& scenario_;
   const std::vector<NodeId> nodes_;
-  double max_drift_ppm_;
   Simulation& simulation_;
+  SafetyChecker& checker_;
   RandomSource& random_;
+  /// The drift that clock faults set.
+  const double drift_ppm_;
+  /// By site: when its channels have finished measuring their clock offsets.
+  std::map<SiteId, Duration> settling_end_times_;
+  /// The ends of the links whose directions currently have different delays.
+  std::multiset<SiteId> asymmetric_sites_;
   std::optional<SiteId> lossy_site_;
   std::map<uint64_t, std::function<void()>> undo_functions_;
   uint64_t next_fault_id_ = 0;

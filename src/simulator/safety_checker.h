@@ -14,8 +14,8 @@ namespace zephyr {
 /// violation; the message starts with the name of the promise.
 class SafetyChecker {
  public:
-  /// `checks_deadlines` requires clocks that drift no faster than the links assume.
-  explicit SafetyChecker(bool checks_deadlines) : checks_deadlines_(checks_deadlines) {}
+  /// Call it when a fault breaks what deadlines assume: see "Clocks" in docs/simulator.md.
+  void stop_checking_deadlines() { checks_deadlines_ = false; }
 
   /// Records a frame that a session sends at `time`, and returns a payload that identifies it.
   SharedBytes create_payload(StreamId stream, const Epoch& epoch, FrameSequence sequence,
@@ -62,7 +62,7 @@ class SafetyChecker {
   void check_position(NodeId node, StreamId stream, const Epoch& epoch, FrameSequence first,
                       FrameSequence last);
 
-  bool checks_deadlines_;
+  bool checks_deadlines_ = true;
   std::vector<SentFrame> sent_frames_;
   std::map<StreamId, Epoch> accepted_epochs_;
   std::map<std::pair<NodeId, StreamId>, std::pair<Epoch, FrameSequence>> next_positions_;

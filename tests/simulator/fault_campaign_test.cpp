@@ -1,0 +1,50 @@
+#include "simulator/fault_campaign.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+namespace zephyr {
+namespace {
+
+class FaultCampaignTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  FaultCampaignTest() { spdlog::set_level(spdlog::level::off); }
+
+  /// Returns the violation of the first failing seed; empty if none of 50 fails.
+  static std::string find_violation(const NodeCoreConfig& config) {
+    std::string violation;
+    for (uint64_t seed = 1; seed <= 50 && violation.empty(); ++seed) {
+      violation = run_fault_campaign(seed, config).violation;
+    }
+    return violation;
+  }
+};
+
+TEST_P(FaultCampaignTest, KeepsEveryPromise) {
+  const CampaignResult result = run_fault_campaign(GetParam());
+  EXPECT_EQ(result.violation, "") << "reproduce with: zephyr simulate --seed " << GetParam();
+  EXPECT_GT(result.counters.fault_count, 0);
+  EXPECT_GT(result.counters.delivered_frame_count, 0);
+  EXPECT_GT(result.counters.replayed_segment_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FaultCampaignTest, testing::Range<uint64_t>(1, 25));
+
+TEST_F(FaultCampaignTest, RepeatsExactlyForOneSeed) {
+  const uint64_t trace_hash = run_fault_campaign(1).trace_hash;
+  EXPECT_EQ(run_fault_campaign(1).trace_hash, trace_hash);
+  EXPECT_NE(run_fault_campaign(2).trace_hash, trace_hash);
+}
+
+TEST_F(FaultCampaignTest, DetectsRegistrarsThatDoNotWaitForLeases) {
+  EXPECT_THAT(find_violation({.session = {.lease_wait_factor = 0}}),
+              testing::HasSubstr("single_publisher: "));
+}
+
+TEST_F(FaultCampaignTest, DetectsStoresThatDeleteSegments) {
+  EXPECT_THAT(find_violation({.storage = {.retention_age = 5s}}),
+              testing::HasSubstr("durability: "));
+}
+
+}  // namespace
+}  // namespace zephyr
