@@ -11,6 +11,12 @@ constexpr Duration base_delay_period = 5s;
 constexpr Duration standing_queue_delay = 15ms;
 /// A congested interval delivers less than this share of what random loss alone would deliver.
 constexpr double congested_delivery_ratio = 0.96;
+/// A queue that drops less than this in an interval is evidence only if it is this deep: a host on
+/// the path that is short of CPU for a moment builds a shallower one.
+constexpr double min_dropped_bytes = 8000;
+constexpr Duration deep_queue_delay = 150ms;
+/// Delivering this multiple of the measured capacity without a queue disproves the measurement.
+constexpr double disproof_factor = 1.2;
 /// The limit is this share of the measured capacity, so that the queue drains.
 constexpr double drain_factor = 0.93;
 constexpr double min_limit_bps = 1e6;
@@ -40,19 +46,23 @@ bool CapacityEstimator::add_sample(const DeliverySample& sample, TimePoint now) 
 
 bool CapacityEstimator::evaluate_interval(const DeliverySample& end, TimePoint now) {
   const DeliverySample& start = *interval_start_;
-  const double sent_bps = 8 * static_cast<double>(end.sent_bytes - start.sent_bytes) /
-                          to_seconds(end.send_time - start.send_time);
-  const double delivered_bps = 8 *
-                               static_cast<double>(end.delivered_bytes - start.delivered_bytes) /
-                               to_seconds(end.arrival_time - start.arrival_time);
+  const auto sent_bytes = static_cast<double>(end.sent_bytes - start.sent_bytes);
+  const auto delivered_bytes = static_cast<double>(end.delivered_bytes - start.delivered_bytes);
+  const double sent_bps = 8 * sent_bytes / to_seconds(end.send_time - start.send_time);
+  const double delivered_bps =
+      8 * delivered_bytes / to_seconds(end.arrival_time - start.arrival_time);
   const Interval interval{delivered_bps, delivered_bps / sent_bps};
   if (start.send_time < reduction_time_) {
     return false;  // These datagrams were sent before the limit applied.
   }
-  const bool has_queue = interval_min_delay_ - base_delay_->get_minimum() > standing_queue_delay;
+  const Duration queue_delay = interval_min_delay_ - base_delay_->get_minimum();
+  const bool has_queue = queue_delay > standing_queue_delay;
   if (!has_queue) {
     base_delivery_ratio_ +=
         (std::clamp(interval.delivery_ratio, 0.5, 1.0) - base_delivery_ratio_) / 16;
+    if (delivered_bps > disproof_factor * limit_bps_ / drain_factor) {
+      limit_bps_ = std::numeric_limits<double>::infinity();
+    }
   }
   if (!has_queue || interval.delivery_ratio > congested_delivery_ratio * base_delivery_ratio_) {
     congested_interval_.reset();
@@ -61,6 +71,10 @@ bool CapacityEstimator::evaluate_interval(const DeliverySample& end, TimePoint n
   }
   if (!congested_interval_) {
     congested_interval_ = interval;  // One interval alone can be a delay step or a pause.
+    return false;
+  }
+  if (queue_delay < deep_queue_delay &&
+      base_delivery_ratio_ * sent_bytes - delivered_bytes < min_dropped_bytes) {
     return false;
   }
   const Interval mean{(interval.delivered_bps + congested_interval_->delivered_bps) / 2,

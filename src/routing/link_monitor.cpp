@@ -12,6 +12,10 @@ constexpr Duration load_time_constant = 100ms;
 /// A lossy link recovers after this long below the exit ratio; an idle link has few samples.
 constexpr Duration lossy_exit_delay = 1s;
 
+/// A channel detects a bottleneck within this time, so a load that exceeds the estimate for longer
+/// disproves it.
+constexpr Duration bottleneck_detection_time = 700ms;
+
 /// Keeps a degraded capacity estimate high enough to grow back in minutes.
 constexpr double min_capacity_fraction = 0.01;
 
@@ -67,7 +71,11 @@ void LinkMonitor::update_capacity(const LinkSample& sample, double configured_ca
   } else if (degraded_capacity_bps_) {
     *degraded_capacity_bps_ *= 1 + config_.capacity_growth_per_second * to_seconds(elapsed);
   }
-  if (degraded_capacity_bps_ >= configured_capacity_bps) {
+  const bool exceeds_estimate =
+      !sample.is_bottlenecked && sample.delivered_bps > degraded_capacity_bps_.value_or(HUGE_VAL);
+  excess_duration_ = exceeds_estimate ? excess_duration_ + elapsed : Duration{};
+  if (degraded_capacity_bps_ >= configured_capacity_bps ||
+      excess_duration_ > bottleneck_detection_time) {
     degraded_capacity_bps_.reset();
   }
   update_beyond_threshold<float>(link_.capacity_bps,

@@ -30,6 +30,8 @@ class LinkMonitor {
   double load_bps_ = 0;
   /// Empty while the link is believed to have its configured capacity.
   std::optional<double> degraded_capacity_bps_;
+  /// How long the link has delivered more than that.
+  Duration excess_duration_{};
 };
 
 }  // namespace zephyr

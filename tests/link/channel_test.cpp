@@ -286,6 +286,28 @@ TEST_F(ChannelTest, DetectsSilentCapacityDropAndRaisesTheEstimateAgain) {
   EXPECT_FALSE(get_sender().get_measurements().is_capacity_degraded);
 }
 
+TEST_F(ChannelTest, LiftsTheCapacityLimitOnceTheLinkDeliversMore) {
+  start_link({.delay_ms = 40, .capacity_mbps = 200});
+  run_traffic(40, 1s);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 20; });
+  run_traffic(40, 600ms);
+  EXPECT_TRUE(get_sender().get_measurements().is_capacity_degraded);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 200; });
+  run_traffic(40, 10s);
+  EXPECT_FALSE(get_sender().get_measurements().is_capacity_degraded);
+}
+
+TEST_F(ChannelTest, DoesNotMistakeADelayRampForCapacityDrop) {
+  start_link({.delay_ms = 20, .capacity_mbps = 200});
+  run_traffic(20, 1s);
+  for (int step = 0; step < 50; ++step) {
+    change_conditions([](LinkConditions& conditions) { conditions.delay_ms += 2; });
+    run_traffic(20, 10ms);
+  }
+  run_traffic(20, 500ms);
+  EXPECT_FALSE(get_sender().get_measurements().is_capacity_degraded);
+}
+
 TEST_F(ChannelTest, DoesNotMistakeLossWithDelayStepForCapacityDrop) {
   start_link({.delay_ms = 20, .capacity_mbps = 200});
   run_traffic(50, 1s);
