@@ -65,8 +65,7 @@ class Backbone::Implementation final : public PacketHandler {
         listener_.handle_gap(std::get<Gap>(event), now);
       }
     });
-    peers.advance_time([&](Channel& channel) { forwarder.replay_pending_packets(channel, now); },
-                       now);
+    peers.advance_time(forwarder, now);
   }
 
   [[nodiscard]] TimePoint get_next_wakeup() const {

@@ -11,6 +11,8 @@ namespace zephyr {
 struct ForwardingConfig {
   /// Detours packets around a suspect channel and replays its unacknowledged ones.
   bool enable_local_repair = true;
+  /// Sends the last retransmission after a long loss burst on a detour too. Needs local repair.
+  bool enable_second_path = true;
   /// Lets an egress node request missing frames from the ingest node.
   bool enable_source_repair = true;
 

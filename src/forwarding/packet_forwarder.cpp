@@ -19,6 +19,12 @@ std::optional<Packet> parse_packet(TrafficClass traffic_class, TimePoint deadlin
   return Packet{traffic_class, deadline, prefix, std::move(body)};
 }
 
+std::pair<OverlayHeader, Packet> parse_pending_packet(const OutgoingPacket& pending) {
+  ByteReader reader(pending.header);
+  return {read_overlay_header(reader),
+          *parse_packet(pending.traffic_class, pending.deadline, pending.payload)};
+}
+
 /// Empties `header` and returns a writer for it.
 ByteWriter start_header(Bytes& header) {
   header.clear();
@@ -102,16 +108,16 @@ void PacketForwarder::replay_pending_packets(Channel& channel, TimePoint now) {
     return;
   }
   ++local_repair_count_;
-  // A replay can fall back to this channel, which must not be called while it offers its packets.
-  std::vector<OutgoingPacket> pending_packets;
-  channel.reroute_pending_packets(
-      [&](const OutgoingPacket& pending) {
-        pending_packets.push_back(pending);
-        return false;
-      },
-      now);
-  for (const OutgoingPacket& pending : pending_packets) {
+  for (const OutgoingPacket& pending : channel.list_pending_packets(now)) {
     replay_packet(channel.get_neighbor(), pending, now);
+  }
+}
+
+void PacketForwarder::send_on_second_path(const OutgoingPacket& pending, TimePoint now) {
+  const auto [header, packet] = parse_pending_packet(pending);
+  if (config_.enable_second_path && header.mode == ForwardingMode::route &&
+      header.route.front().site != local_node_.site) {
+    try_detour(header.route, header.excluded_links, packet, now);
   }
 }
 
@@ -193,9 +199,7 @@ bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& exclude
 }
 
 void PacketForwarder::replay_packet(NodeId neighbor, const OutgoingPacket& pending, TimePoint now) {
-  ByteReader reader(pending.header);
-  const OverlayHeader header = read_overlay_header(reader);
-  const Packet packet = *parse_packet(pending.traffic_class, pending.deadline, pending.payload);
+  const auto [header, packet] = parse_pending_packet(pending);
   ++replayed_count_;
   if (header.mode == ForwardingMode::nodes) {
     send_to_site_nodes(header.nodes, packet, now);

@@ -39,7 +39,7 @@ class PacketHandler {
 
 /// Moves packets along their source routes and within the site, and repairs routes around failed
 /// channels. It keeps no state about any route or stream.
-class PacketForwarder {
+class PacketForwarder final : public RepairHandler {
  public:
   /// The references must outlive the forwarder.
   PacketForwarder(const ForwardingConfig& config, Router& router, PeerTable& peers,
@@ -56,8 +56,8 @@ class PacketForwarder {
   /// Sends a packet on the channel to `neighbor`, in any state.
   void send_to_neighbor(NodeId neighbor, const Packet& packet, TimePoint now);
 
-  /// Local repair: sends the pending packets of a channel that has stopped working another way.
-  void replay_pending_packets(Channel& channel, TimePoint now);
+  void replay_pending_packets(Channel& channel, TimePoint now) override;
+  void send_on_second_path(const OutgoingPacket& pending, TimePoint now) override;
 
   void collect_metrics(MetricsSink& sink) const;
 

@@ -74,9 +74,10 @@ Channel* PeerTable::select_working_channel(SiteId site, uint64_t flow_hash) cons
   return candidates.empty() ? nullptr : candidates[flow_hash % candidates.size()];
 }
 
-void PeerTable::advance_time(absl::FunctionRef<void(Channel&)> handle_failure, TimePoint now) {
+void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
   absl::InlinedVector<Channel*, 4> failed_channels;
   const bool is_dormant = now - last_traffic_time_ > dormancy_delay;
+  std::vector<OutgoingPacket> second_path_packets;
   // The router can open channels while it handles a report, so iterators would dangle.
   // NOLINTNEXTLINE(modernize-loop-convert)
   for (size_t index = 0, count = peers_.size(); index < count; ++index) {
@@ -88,6 +89,11 @@ void PeerTable::advance_time(absl::FunctionRef<void(Channel&)> handle_failure, T
     if (peer.channel->get_next_wakeup() <= now) {
       peer.channel->advance_time(now);
       update_loss_bypass(peer, now);
+      std::vector<OutgoingPacket> packets = peer.channel->take_second_path_packets();
+      // The packets of a channel that does not work are replayed anyway.
+      if (peer.is_working()) {
+        std::ranges::move(packets, std::back_inserter(second_path_packets));
+      }
     }
     const ChannelState state = peer.channel->get_state();
     const ChannelState last_state = std::exchange(peer.last_state, state);
@@ -100,7 +106,10 @@ void PeerTable::advance_time(absl::FunctionRef<void(Channel&)> handle_failure, T
     }
   }
   for (Channel* const channel : failed_channels) {
-    handle_failure(*channel);
+    repair_handler.replay_pending_packets(*channel, now);
+  }
+  for (const OutgoingPacket& packet : second_path_packets) {
+    repair_handler.send_on_second_path(packet, now);
   }
 }
 

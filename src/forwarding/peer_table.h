@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <memory>
 #include <optional>
 #include <vector>
@@ -11,6 +9,18 @@
 #include "routing/router.h"
 
 namespace zephyr {
+
+/// Moves packets off a channel that may not deliver them.
+class RepairHandler {
+ public:
+  virtual ~RepairHandler() = default;
+
+  /// Sends the pending packets of a channel that has stopped working another way.
+  virtual void replay_pending_packets(Channel& channel, TimePoint now) = 0;
+
+  /// Sends a copy of a packet from `Channel::take_second_path_packets` around its link.
+  virtual void send_on_second_path(const OutgoingPacket& pending, TimePoint now) = 0;
+};
 
 /// The channels to the nodes of the local site and of the linked sites. Opens them on demand, runs
 /// their timers and passes their measurements to the router.
@@ -36,9 +46,8 @@ class PeerTable {
   /// Call it for each packet that follows a route. Without any for a while, the node is dormant.
   void record_traffic(TimePoint now) { last_traffic_time_ = now; }
 
-  /// Advances the channels that are due. Calls `handle_failure` for each that has stopped working,
-  /// after all states are current.
-  void advance_time(absl::FunctionRef<void(Channel&)> handle_failure, TimePoint now);
+  /// Advances the channels that are due. Calls `repair_handler` after all states are current.
+  void advance_time(RepairHandler& repair_handler, TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
   void collect_metrics(MetricsSink& sink) const;

@@ -155,9 +155,12 @@ TimePoint Channel::get_next_wakeup() const {
   return implementation_->next_wakeup_;
 }
 
-void Channel::reroute_pending_packets(absl::FunctionRef<bool(const OutgoingPacket&)> reroute,
-                                      TimePoint now) {
-  implementation_->queue_.reroute_pending_packets(reroute, now);
+std::vector<OutgoingPacket> Channel::list_pending_packets(TimePoint now) const {
+  return implementation_->queue_.list_pending_packets(now);
+}
+
+std::vector<OutgoingPacket> Channel::take_second_path_packets() {
+  return implementation_->queue_.take_second_path_packets();
 }
 
 void Channel::set_capacity(double capacity_bps) {

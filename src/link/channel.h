@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <memory>
 #include <optional>
 #include <vector>
@@ -53,11 +51,13 @@ class Channel {
   /// In the past if there is something to transmit.
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
-  /// Offers each unexpired packet that is queued or unacknowledged to `reroute`, oldest first. If
-  /// that returns true, the channel abandons the packet; otherwise it keeps trying to deliver it.
-  /// `reroute` must not call this channel.
-  void reroute_pending_packets(absl::FunctionRef<bool(const OutgoingPacket&)> reroute,
-                               TimePoint now);
+  /// The unexpired packets that are queued or unacknowledged, oldest first.
+  [[nodiscard]] std::vector<OutgoingPacket> list_pending_packets(TimePoint now) const;
+
+  /// The packets that `advance_time` has found lost in a long burst, with time for one more
+  /// transmission only. Parity cannot cover a second such burst, so the owner also sends them on
+  /// another path. Each packet is returned once.
+  std::vector<OutgoingPacket> take_second_path_packets();
 
   /// Sets the configured pacing rate: this channel's share of the link.
   void set_capacity(double capacity_bps);

@@ -21,7 +21,7 @@ struct ChannelCounters {
 
   uint64_t overflowed_packets = 0;
   uint64_t expired_packets = 0;
-  uint64_t rerouted_packets = 0;
+  uint64_t second_path_packets = 0;
   /// Lost, and too old for a retransmission.
   uint64_t expired_symbols = 0;
   uint64_t recovered_symbols = 0;

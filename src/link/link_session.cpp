@@ -131,7 +131,8 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, bool is_
   SendHistory& history = sender_.get_history();
   const Duration timeout = delay_.get_round_trip_time() + 4 * delay_.get_round_trip_deviation() +
                            config_.feedback_interval + timeout_margin;
-  history.detect_timeouts(timeout, now);
+  const TimePoint urgent_target_time = now + delay_.get_delay() + config_.suspect_timeout;
+  history.detect_timeouts(timeout, urgent_target_time, now);
   update_state(now);
   sender_.send_symbols(measurements, now);
   // The report goes last: a shorter datagram ends a train, but does not need a train of its own.
@@ -147,7 +148,8 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, bool is_
     assembler_.expire_packets(now);
   }
   const TimePoint state_time = update_state(now);
-  timer_time_ = std::min({history.detect_timeouts(timeout, now), state_time, get_report_time()});
+  timer_time_ = std::min(
+      {history.detect_timeouts(timeout, urgent_target_time, now), state_time, get_report_time()});
 }
 
 TimePoint LinkSession::get_next_wakeup() const {

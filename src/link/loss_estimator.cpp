@@ -1,6 +1,7 @@
 #include "link/loss_estimator.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace zephyr {
 namespace {
@@ -12,6 +13,10 @@ constexpr Duration min_history = 200ms;
 constexpr double aging_factor = 0.97;
 /// A loss-free run of this many mean burst intervals has probability e^-8: the loss has fallen.
 constexpr double improbable_run_intervals = 8;
+/// The loss has risen once this multiple of the burst rate explains the recent bursts e^14 times
+/// better. That takes 8 bursts or more, and a steady link has under one false alarm in 10^6 bursts.
+constexpr double rise_factor = 6;
+constexpr double rise_log_likelihood_threshold = 14;
 /// A burst that is this long in both time and datagrams is an outage.
 constexpr Duration min_outage_duration = 60ms;
 constexpr uint64_t min_outage_datagrams = 16;
@@ -20,6 +25,18 @@ constexpr double min_datagram_count = 50;
 constexpr double assumed_burst_length = 3;
 
 }  // namespace
+
+void LossEstimator::Counts::add_burst(double lost_run_length, double received_run_length) {
+  datagram_count += lost_run_length + received_run_length;
+  lost_count += lost_run_length;
+  ++burst_count;
+}
+
+void LossEstimator::Counts::scale_counts(double factor) {
+  datagram_count *= factor;
+  lost_count *= factor;
+  burst_count *= factor;
+}
 
 void LossEstimator::record_datagram(bool is_received, TimePoint send_time) {
   if (!is_received) {
@@ -32,15 +49,17 @@ void LossEstimator::record_datagram(bool is_received, TimePoint send_time) {
   if (lost_run_length_ > 0) {
     finish_burst(send_time);
   }
-  ++datagram_count_;
+  ++history_.datagram_count;
   const auto run_length = static_cast<double>(++received_run_length_);
-  if (burst_count_ >= 1 &&
-      run_length * burst_count_ > improbable_run_intervals * (datagram_count_ - run_length)) {
-    scale_history(0.5);
+  if (history_.burst_count >= 1 &&
+      run_length * history_.burst_count >
+          improbable_run_intervals * (history_.datagram_count - run_length)) {
+    history_.scale_counts(0.5);
     received_run_length_ = 0;
+    rise_log_likelihood_ = 0;
   }
   if (send_time >= next_aging_time_) {
-    scale_history(aging_factor);
+    history_.scale_counts(aging_factor);
     next_aging_time_ = send_time + 1s;
   }
 }
@@ -50,31 +69,39 @@ void LossEstimator::finish_burst(TimePoint send_time) {
       burst_end_time_ - burst_start_time_ < min_outage_duration) {
     const double elapsed_share =
         to_seconds(send_time - previous_burst_time_) / to_seconds(min_history);
-    scale_history(1 - std::clamp(elapsed_share, 0.0, 1 / history_burst_count));
-    datagram_count_ += static_cast<double>(lost_run_length_);
-    lost_count_ += static_cast<double>(lost_run_length_);
-    ++burst_count_;
+    history_.scale_counts(1 - std::clamp(elapsed_share, 0.0, 1 / history_burst_count));
+    history_.add_burst(static_cast<double>(lost_run_length_), 0);
+    detect_loss_rise();
     previous_burst_time_ = send_time;
     received_run_length_ = 0;
   }
   lost_run_length_ = 0;
 }
 
-void LossEstimator::scale_history(double factor) {
-  datagram_count_ *= factor;
-  lost_count_ *= factor;
-  burst_count_ *= factor;
+void LossEstimator::detect_loss_rise() {
+  if (rise_log_likelihood_ == 0) {
+    recent_ = {};
+  }
+  const auto distance = static_cast<double>(received_run_length_);
+  recent_.add_burst(static_cast<double>(lost_run_length_), distance);
+  const double expected_bursts = distance * history_.burst_count / history_.datagram_count;
+  rise_log_likelihood_ = std::max(
+      rise_log_likelihood_ + std::log(rise_factor) - (rise_factor - 1) * expected_bursts, 0.0);
+  if (rise_log_likelihood_ > rise_log_likelihood_threshold) {
+    history_ = recent_;
+    rise_log_likelihood_ = 0;
+  }
 }
 
 LossModel LossEstimator::get_estimate() const {
-  return {lost_count_ / std::max(datagram_count_, min_datagram_count),
-          burst_count_ > 0 ? lost_count_ / burst_count_ : 1};
+  return {history_.lost_count / std::max(history_.datagram_count, min_datagram_count),
+          history_.burst_count > 0 ? history_.lost_count / history_.burst_count : 1};
 }
 
 LossModel LossEstimator::get_upper_estimate() const {
-  const double lost_count = lost_count_ + assumed_burst_length;
-  return {lost_count / std::max(datagram_count_ + assumed_burst_length, min_datagram_count),
-          lost_count / (burst_count_ + 1)};
+  const double lost_count = history_.lost_count + assumed_burst_length;
+  return {lost_count / std::max(history_.datagram_count + assumed_burst_length, min_datagram_count),
+          lost_count / (history_.burst_count + 1)};
 }
 
 }  // namespace zephyr

@@ -25,12 +25,23 @@ class LossEstimator {
   [[nodiscard]] LossModel get_upper_estimate() const;
 
  private:
-  void finish_burst(TimePoint send_time);
-  void scale_history(double factor);
+  struct Counts {
+    double datagram_count = 0;
+    double lost_count = 0;
+    double burst_count = 0;
 
-  double datagram_count_ = 0;
-  double lost_count_ = 0;
-  double burst_count_ = 0;
+    void add_burst(double lost_run_length, double received_run_length);
+    void scale_counts(double factor);
+  };
+
+  void finish_burst(TimePoint send_time);
+  /// A CUSUM test on the distances between bursts. Restarts the history at a rise in their rate.
+  void detect_loss_rise();
+
+  Counts history_;
+  /// Since `rise_log_likelihood_` was last 0.
+  Counts recent_;
+  double rise_log_likelihood_ = 0;
   uint64_t lost_run_length_ = 0;
   uint64_t received_run_length_ = 0;
   TimePoint burst_start_time_;

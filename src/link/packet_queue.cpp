@@ -66,12 +66,12 @@ PendingPacketPtr PacketQueue::dequeue_packet(TimePoint arrival_time) {
   return storage_.empty() ? nullptr : take_front(storage_);
 }
 
-bool PacketQueue::discard_if_obsolete(const PendingPacket& pending, size_t unsent_bytes,
-                                      TimePoint time) {
-  if (!pending.is_rerouted && pending.packet.deadline >= time) {
+bool PacketQueue::discard_if_expired(const PendingPacket& pending, size_t unsent_bytes,
+                                     TimePoint time) {
+  if (pending.packet.deadline >= time) {
     return false;
   }
-  counters_.expired_packets += pending.is_rerouted ? 0 : 1;
+  ++counters_.expired_packets;
   queued_bytes_[std::to_underlying(pending.packet.traffic_class)] -= unsent_bytes;
   return true;
 }
@@ -87,7 +87,7 @@ std::optional<Symbol> PacketQueue::pop_symbol(TimePoint arrival_time) {
       }
     }
     const OutgoingPacket& packet = current_->packet;
-    if (discard_if_obsolete(*current_, packet.get_size() - current_offset_, arrival_time)) {
+    if (discard_if_expired(*current_, packet.get_size() - current_offset_, arrival_time)) {
       current_.reset();
       continue;
     }
@@ -111,7 +111,7 @@ void PacketQueue::drop_expired_packets(TimePoint arrival_time) {
   demote_late_media(arrival_time);
   for (auto* queue : {&control_, &late_media_, &storage_}) {
     while (!queue->empty() &&
-           discard_if_obsolete(*queue->front(), queue->front()->packet.get_size(), arrival_time)) {
+           discard_if_expired(*queue->front(), queue->front()->packet.get_size(), arrival_time)) {
       queue->pop_front();
     }
   }
@@ -134,18 +134,25 @@ void PacketQueue::requeue_pending_packets() {
   }
 }
 
-void PacketQueue::reroute_pending_packets(absl::FunctionRef<bool(const OutgoingPacket&)> reroute,
-                                          TimePoint now) {
-  for (auto entry = pending_.begin(); entry != pending_.end();) {
-    PendingPacket& pending = *entry++;
-    if (pending.packet.deadline < now) {
-      pending.unlink();
-    } else if (reroute(pending.packet)) {
-      pending.is_rerouted = true;
-      pending.unlink();
-      ++counters_.rerouted_packets;
+void PacketQueue::request_second_path(const Symbol& symbol) {
+  for (const Symbol::Slice& slice : symbol.slices) {
+    PendingPacket& pending = *slice.pending;
+    if (pending.packet.traffic_class == TrafficClass::media &&
+        !std::exchange(pending.has_second_path, true)) {
+      second_path_packets_.push_back(pending.packet);
+      ++counters_.second_path_packets;
     }
   }
+}
+
+std::vector<OutgoingPacket> PacketQueue::list_pending_packets(TimePoint now) const {
+  std::vector<OutgoingPacket> packets;
+  for (const PendingPacket& pending : pending_) {
+    if (pending.packet.deadline >= now) {
+      packets.push_back(pending.packet);
+    }
+  }
+  return packets;
 }
 
 }  // namespace zephyr

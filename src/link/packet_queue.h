@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <deque>
 #include <optional>
 #include <vector>
@@ -31,9 +29,14 @@ class PacketQueue {
   /// Queues every pending packet again, for a new session. Its symbols start from id 0.
   void requeue_pending_packets();
 
-  /// See `Channel::reroute_pending_packets`.
-  void reroute_pending_packets(absl::FunctionRef<bool(const OutgoingPacket&)> reroute,
-                               TimePoint now);
+  /// Adds the media packets of `symbol` to the result of `take_second_path_packets`.
+  void request_second_path(const Symbol& symbol);
+
+  /// See the functions of `Channel`.
+  [[nodiscard]] std::vector<OutgoingPacket> list_pending_packets(TimePoint now) const;
+  std::vector<OutgoingPacket> take_second_path_packets() {
+    return std::exchange(second_path_packets_, {});
+  }
 
   /// Bytes that await their first transmission.
   [[nodiscard]] size_t get_queued_bytes(TrafficClass traffic_class) const {
@@ -60,8 +63,8 @@ class PacketQueue {
   PendingPacketPtr dequeue_packet(TimePoint arrival_time);
   PendingPacketPtr pop_media_heap();
   void demote_late_media(TimePoint arrival_time);
-  /// If `pending` is expired or rerouted, removes its last `unsent_bytes` from the totals.
-  bool discard_if_obsolete(const PendingPacket& pending, size_t unsent_bytes, TimePoint time);
+  /// If `pending` has expired, removes its last `unsent_bytes` from the totals.
+  bool discard_if_expired(const PendingPacket& pending, size_t unsent_bytes, TimePoint time);
 
   size_t max_bytes_per_class_;
   ChannelCounters& counters_;
@@ -71,6 +74,7 @@ class PacketQueue {
   std::vector<MediaEntry> media_heap_;
   std::deque<PendingPacketPtr> late_media_;
   std::deque<PendingPacketPtr> storage_;
+  std::vector<OutgoingPacket> second_path_packets_;
   std::array<size_t, 3> queued_bytes_{};
   /// The packet that the previous symbol left unfinished. Its parts use consecutive symbols.
   PendingPacketPtr current_;

@@ -11,7 +11,7 @@ namespace {
 
 /// Partial protection leaves this share of the losses to retransmission. It is omitted if it costs
 /// more than `max_partial_cost` parity symbols per expected loss, as in small blocks.
-constexpr double partial_residual_share = 0.02;
+constexpr double partial_residual_share = 0.005;
 constexpr double max_partial_cost = 3;
 /// Parity never exceeds the larger of these two, however long the bursts are.
 constexpr size_t max_parity_per_source = 3;
@@ -104,11 +104,15 @@ size_t ParityEncoder::choose_full_parity_count(const OpenBlock& block, Duration 
     spacing = std::min(spacing, static_cast<double>(block.last_sequence - block.first_sequence) /
                                     static_cast<double>(source_count - 1));
   }
-  if (spacing <= 1) {
-    return contiguous_count;
+  const LossModel block_loss = spacing > 1 ? sample_loss_model(loss, spacing) : loss;
+  if (block_loss.burst_length > static_cast<double>(max_count)) {
+    // No affordable parity covers such bursts; it would only delay the retransmissions.
+    return std::min(max_count,
+                    static_cast<size_t>(conditions_.measured_loss.loss_ratio * source_count) + 1);
   }
-  return compute_parity_count(sample_loss_model(loss, spacing), source_count,
-                              config_.target_residual_loss, max_count);
+  return spacing > 1 ? compute_parity_count(block_loss, source_count, config_.target_residual_loss,
+                                            max_count)
+                     : contiguous_count;
 }
 
 void ParityEncoder::close_block(Protection protection, TimePoint now) {

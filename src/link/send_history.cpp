@@ -7,11 +7,28 @@ namespace {
 
 /// An overtaken datagram counts as lost in the statistics only after this time.
 constexpr Duration max_reordering_window = 20ms;
-/// Only this many datagrams after the newest acknowledged one time out. Longer silence is more
-/// likely a paused neighbor or a failed link, where retransmitting everything would be waste.
+/// Beyond this many datagrams after the newest acknowledged one, only urgent ones time out. Longer
+/// silence is more likely a paused neighbor or a failed link, where retransmissions are waste.
 constexpr uint64_t max_tail_timeout_count = 64;
+/// A run of this many lost datagrams is a long burst. It takes whole packets, so sending them on a
+/// second path costs little more than the lost bytes.
+constexpr uint64_t long_burst_length = 8;
 /// An unanswered datagram is forgotten, and its symbol retransmitted, after this time.
 constexpr Duration max_history_age = 3s;
+
+/// Whether the lost datagram `sequence` is part of a run of `long_burst_length` losses.
+bool is_in_long_burst(const Report& report, uint64_t sequence) {
+  uint64_t first = sequence;
+  uint64_t end = sequence + 1;
+  while (end - first < long_burst_length && first > report.get_first_sequence() &&
+         !report.is_received(first - 1)) {
+    --first;
+  }
+  while (end - first < long_burst_length && end < report.end_sequence && !report.is_received(end)) {
+    ++end;
+  }
+  return end - first == long_burst_length;
+}
 
 }  // namespace
 
@@ -49,6 +66,9 @@ HistoryUpdate SendHistory::handle_report(const Report& report) {
       resolve_datagram(*datagram, true);
     } else if (lateness >= reordering_window_) {
       datagram->is_overtaken = true;
+      if (datagram->symbol) {
+        datagram->symbol->is_burst_loss = is_in_long_burst(report, sequence);
+      }
       resolve_datagram(*datagram, false);
     }
   }
@@ -109,18 +129,24 @@ void SendHistory::update_block(BlockOutcome& block) {
   }
 }
 
-TimePoint SendHistory::detect_timeouts(Duration timeout, TimePoint now) {
+TimePoint SendHistory::detect_timeouts(Duration timeout, TimePoint urgent_target_time,
+                                       TimePoint now) {
   while (!datagrams_.empty() && now - datagrams_.front().send_time > max_history_age) {
     retire_oldest_datagram(false);
   }
-  const uint64_t end = std::min(get_next_sequence(), acknowledged_end_ + max_tail_timeout_count);
-  for (timeout_cursor_ = std::max(timeout_cursor_, first_sequence_); timeout_cursor_ < end;
-       ++timeout_cursor_) {
+  for (timeout_cursor_ = std::max(timeout_cursor_, first_sequence_);
+       timeout_cursor_ < get_next_sequence(); ++timeout_cursor_) {
     SentDatagram& datagram = datagrams_[timeout_cursor_ - first_sequence_];
     if ((datagram.symbol || datagram.block) && datagram.send_time + timeout > now) {
       return datagram.send_time + timeout;
     }
-    resolve_datagram(datagram, false);
+    if (timeout_cursor_ < acknowledged_end_ + max_tail_timeout_count ||
+        (datagram.symbol && datagram.symbol->target_time < urgent_target_time)) {
+      if (datagram.symbol) {
+        datagram.symbol->is_burst_loss = true;
+      }
+      resolve_datagram(datagram, false);
+    }
   }
   return never;
 }

@@ -103,13 +103,15 @@ bool SessionSender::retransmit_next_symbol(TrafficClass traffic_class, TimePoint
   }
   Symbol symbol = std::move(symbols.front());
   symbols.pop_front();
-  if (symbol.is_rerouted()) {
-    return true;
-  }
   if (symbol.deadline < now + dependencies_.delay.get_minimum_delay() ||
       (dependencies_.config.recovery_mode == RecoveryMode::fec && symbol.has_only_media())) {
     ++dependencies_.counters.expired_symbols;
     return true;
+  }
+  if (symbol.is_burst_loss && symbol.target_time != never &&
+      get_slack(symbol.target_time, now) <
+          dependencies_.delay.get_round_trip_time() + dependencies_.config.partial_parity_margin) {
+    dependencies_.queue.request_second_path(symbol);
   }
   dependencies_.counters.retransmitted_bytes += get_wire_size(block_header_bytes + symbol.size);
   send_data(std::move(symbol), now);

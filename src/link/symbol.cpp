@@ -30,10 +30,6 @@ bool Symbol::has_only_media() const {
   });
 }
 
-bool Symbol::is_rerouted() const {
-  return std::ranges::all_of(slices, [](const Slice& slice) { return slice.pending->is_rerouted; });
-}
-
 void Symbol::write_bytes(uint8_t* output) const {
   uint8_t* const output_end = output + size;
   boost::endian::store_big_u32(output, id);

@@ -16,8 +16,8 @@ struct PendingPacket
   explicit PendingPacket(OutgoingPacket outgoing) : packet(std::move(outgoing)) {}
 
   OutgoingPacket packet;
-  /// Another channel has taken over.
-  bool is_rerouted = false;
+  /// The packet has been offered to another path after a burst loss.
+  bool has_second_path = false;
 };
 
 using PendingPacketPtr = boost::intrusive_ptr<PendingPacket>;
@@ -37,6 +37,8 @@ struct Symbol {
   /// The highest priority among the packets.
   TrafficClass traffic_class = TrafficClass::storage;
   bool prefers_parity = false;
+  /// The latest transmission was lost in a long burst.
+  bool is_burst_loss = false;
   /// The latest deadline among the packets.
   TimePoint deadline = TimePoint::min();
   /// When the most urgent media packet should reach the neighbor; `never` without media.
@@ -48,7 +50,6 @@ struct Symbol {
 
   [[nodiscard]] bool has_room() const { return size + start_header_bytes < max_symbol_bytes; }
   [[nodiscard]] bool has_only_media() const;
-  [[nodiscard]] bool is_rerouted() const;
 
   /// Writes `size` bytes.
   void write_bytes(uint8_t* output) const;

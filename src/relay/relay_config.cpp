@@ -156,6 +156,7 @@ void read_backbone(TomlTable& root, RelayConfig& config) {
   TomlTable forwarding = root.get_table("forwarding");
   ForwardingConfig& settings = config.core.backbone.forwarding;
   assign_if_present(settings.enable_local_repair, forwarding.find_bool("local_repair"));
+  assign_if_present(settings.enable_second_path, forwarding.find_bool("second_path"));
   assign_if_present(settings.enable_source_repair, forwarding.find_bool("source_repair"));
   assign_if_present(settings.max_fragment_bytes,
                     forwarding.find_integer("max_fragment_bytes", 500, 15'000));

@@ -145,6 +145,28 @@ TEST(LocalRepairTest, StopsDetouringTowardADeadSite) {
   EXPECT_LT(detour_count, 2 * 2 * stream_count * (500ms / TestOverlay::frame_interval));
 }
 
+/// The direct link has time for one retransmission. Outages that are too short for a suspicion hit
+/// the first transmission of some frames, and one round trip later their retransmission.
+uint64_t count_frames_lost_to_two_bursts(const ForwardingConfig& config) {
+  TestOverlay overlay(
+      {1, 1, 1}, {{0, 1, {.delay_ms = 125}}, {0, 2, {.delay_ms = 70}}, {2, 1, {.delay_ms = 70}}},
+      {.forwarding = config, .channel = {.recovery_mode = RecoveryMode::arq}});
+  start_streams(overlay, make_node(0), {make_node(1)});
+  for (const auto& [outage, interval] : {std::pair{20ms, 235ms}, {35ms, 0ms}}) {
+    overlay.get_link(0, 1).set_failed(true);
+    overlay.run_for(outage);
+    overlay.get_link(0, 1).set_failed(false);
+    overlay.run_for(interval);
+  }
+  return count_lost_frames(overlay, make_node(1));
+}
+
+TEST(SecondPathTest, RecoversFramesWhoseLastRetransmissionIsLostInABurst) {
+  EXPECT_EQ(count_frames_lost_to_two_bursts({.loss_bypass_ratio = 1}), 0);
+  EXPECT_GT(count_frames_lost_to_two_bursts({.enable_second_path = false, .loss_bypass_ratio = 1}),
+            0);
+}
+
 /// Site 1 acknowledges packets that its outgoing link has lost, and dies before it repairs them.
 uint64_t count_frames_lost_inside_a_site(const ForwardingConfig& config) {
   TestOverlay overlay({1, 1, 1, 1}, make_diamond_links(), {.forwarding = config});

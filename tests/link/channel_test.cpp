@@ -12,6 +12,7 @@ namespace zephyr {
 namespace {
 
 using testing::ElementsAre;
+using testing::IsEmpty;
 
 /// The content is a function of `id`, which the first four bytes hold.
 Bytes make_content(uint32_t id, size_t size) {
@@ -21,6 +22,12 @@ Bytes make_content(uint32_t id, size_t size) {
     bytes.push_back(static_cast<uint8_t>(mix_bits(uint64_t{id} << 32 | bytes.size())));
   }
   return bytes;
+}
+
+std::vector<size_t> list_sizes(const std::vector<OutgoingPacket>& packets) {
+  std::vector<size_t> sizes;
+  std::ranges::transform(packets, std::back_inserter(sizes), &OutgoingPacket::get_size);
+  return sizes;
 }
 
 class ChannelTest : public testing::Test {
@@ -247,7 +254,7 @@ TEST_F(ChannelTest, DoesNotBlameNeighborForLocalPause) {
   EXPECT_EQ(get_sender().get_counters().suspicions, 0);
 }
 
-TEST_F(ChannelTest, OffersExactlyTheUnacknowledgedPacketsForRerouting) {
+TEST_F(ChannelTest, ListsExactlyTheUnacknowledgedPackets) {
   start_link({.delay_ms = 10});
   send_packet(5000);
   link->run_for(50ms);
@@ -259,17 +266,34 @@ TEST_F(ChannelTest, OffersExactlyTheUnacknowledgedPacketsForRerouting) {
   send_packet(5003, TrafficClass::media, 20ms);
   link->run_for(100ms);
   send_packet(5004);
-  std::vector<size_t> offered_sizes;
-  get_sender().reroute_pending_packets(
-      [&](const OutgoingPacket& packet) {
-        offered_sizes.push_back(packet.get_size());
-        return packet.get_size() != 5002;
-      },
-      link->ends[0].to_local_time(link->get_time()));
-  EXPECT_THAT(offered_sizes, ElementsAre(5001, 5002, 5004));
-  link->ends[0].outgoing_model.set_failed(false);
-  link->run_for(1s);
-  EXPECT_THAT(received_ids, ElementsAre(0, 2));
+  EXPECT_THAT(
+      list_sizes(get_sender().list_pending_packets(link->ends[0].to_local_time(link->get_time()))),
+      ElementsAre(5001, 5002, 5004));
+}
+
+TEST_F(ChannelTest, RequestsSecondPathOnlyForLastRetransmissionAfterLongBurst) {
+  start_link({.delay_ms = 50});
+  const auto lose_packet = [&](size_t size, Duration lifetime) {
+    link->ends[0].outgoing_model.set_failed(true);
+    send_packet(size, TrafficClass::media, lifetime);
+    link->run_for(2ms);
+    link->ends[0].outgoing_model.set_failed(false);
+    send_packet(100);
+    link->run_for(1s);
+    return list_sizes(get_sender().take_second_path_packets());
+  };
+  EXPECT_THAT(lose_packet(14'000, 475ms), IsEmpty());
+  EXPECT_THAT(lose_packet(3000, 260ms), IsEmpty());
+  EXPECT_THAT(lose_packet(14'000, 260ms), ElementsAre(14'000));
+  expect_exactly_once_delivery();
+}
+
+TEST_F(ChannelTest, NoticesSuddenLossWithinOneRoundTripAndFewBursts) {
+  start_link({.delay_ms = 40, .loss_percent = 0.2});
+  run_traffic(40, 5s);
+  change_conditions([](LinkConditions& conditions) { conditions.loss_percent = 30; });
+  run_traffic(40, 130ms);
+  EXPECT_GT(get_sender().get_measurements().loss_ratio, 0.1);
 }
 
 TEST_F(ChannelTest, DetectsSilentCapacityDropAndRaisesTheEstimateAgain) {
