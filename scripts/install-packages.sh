@@ -10,7 +10,7 @@ declare -A groups=(
     libcpp-jwt-dev nlohmann-json3-dev libavformat-dev libsrt-gnutls-dev libsrtp2-dev
     libgtest-dev libgmock-dev librapidcheck-dev"
   [bench]="ethtool iproute2"
-  [test]="ffmpeg openssl python3-pytest python3-selenium python3-websockets chromium chromium-driver"
+  [test]="ffmpeg openssl python3-pytest python3-selenium chromium chromium-driver"
   [package]="dpkg-dev file"
   [lint]="git clang-format-19 clang-tidy-19 shellcheck flake8 mypy npm"
 )

@@ -9,6 +9,7 @@ import subprocess
 import time
 
 import pytest
+from browser import Browser
 
 SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
 SCENARIO_DIRECTORY = SOURCE_DIRECTORY / "scenarios"
@@ -46,6 +47,9 @@ class Cluster:
     def create_token(self, stream):
         return self.run_command("token", "--publish", stream).strip()
 
+    def create_publish_url(self, site, stream):
+        return f"{self.get_node(site)['rtmp_url']}/live/{stream}?token={self.create_token(stream)}"
+
     def apply_fault(self, **event):
         self.run_command("fault", json.dumps(event))
 
@@ -70,8 +74,8 @@ class Relay:
         """Return host:port of a listener, named as in the log's first line."""
         return "127.0.0.1:" + re.search(rf"{listener} (?:\S+:)?(\d+)", self.read_log())[1]
 
-    def create_token(self, stream):
-        arguments = [self.binary, "token", "--state-dir", self.directory, "--publish", stream]
+    def create_token(self, stream, scope="publish"):
+        arguments = [self.binary, "token", "--state-dir", self.directory, f"--{scope}", stream]
         return subprocess.check_output(arguments, text=True).strip()
 
 
@@ -158,6 +162,14 @@ def publish_stream(start_process):
         )
 
     return publish
+
+
+@pytest.fixture
+def browser():
+    """Headless Chromium. A script error on any page fails the test."""
+    with Browser() as instance:
+        yield instance
+        assert instance.list_script_errors() == []
 
 
 @pytest.fixture

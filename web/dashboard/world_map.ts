@@ -10,6 +10,8 @@ const MAX_LABELED_LINK_COUNT = 24;
 const MIN_LABELED_LENGTH_DEGREES = 35;
 /** How far a link's control point lies from its chord, relative to its length. */
 const CURVATURE = 0.12;
+/** Along the curve, from 0 to 1. Links that cross tend to do so at the middle. */
+const LABEL_POSITION = 0.36;
 
 interface Point {
   x: number;
@@ -22,7 +24,7 @@ function projectSite(site?: Site): Point {
 }
 
 /** The curve is the same in both directions, and is drawn twice if it crosses the antimeridian. */
-function computeCurve(start: Point, end: Point): { path: string; middle: Point; length: number } {
+function computeCurve(start: Point, end: Point): { path: string; label: Point; length: number } {
   const wrapDegrees = 360 * Math.round((end.x - start.x) / 360);
   const [dx, dy] = [end.x - start.x - wrapDegrees, end.y - start.y];
   const bend = CURVATURE * Math.sign(dx);
@@ -30,12 +32,11 @@ function computeCurve(start: Point, end: Point): { path: string; middle: Point; 
   const path = [...new Set([0, wrapDegrees])]
     .map((shift) => `M${start.x + shift} ${start.y}q${control.x} ${control.y} ${dx} ${dy}`)
     .join("");
-  const middleX = start.x + control.x / 2 + dx / 4;
-  const middle = {
-    x: middleX - 360 * Math.round(middleX / 360),
-    y: start.y + control.y / 2 + dy / 4,
-  };
-  return { path, middle, length: Math.hypot(dx, dy) };
+  const controlWeight = 2 * LABEL_POSITION * (1 - LABEL_POSITION);
+  const labelX = start.x + controlWeight * control.x + LABEL_POSITION ** 2 * dx;
+  const labelY = start.y + controlWeight * control.y + LABEL_POSITION ** 2 * dy;
+  const label = { x: labelX - 360 * Math.round(labelX / 360), y: labelY };
+  return { path, label, length: Math.hypot(dx, dy) };
 }
 
 function cloneShape(selector: string): SVGGElement {
@@ -105,12 +106,12 @@ export class WorldMap {
   }
 
   private drawLink(shape: SVGGElement, link: LinkSummary, hasLabel: boolean): void {
-    const { middle, length } = this.drawCurve(shape, ...link.sites);
+    const { label, length } = this.drawCurve(shape, ...link.sites);
     const [delay, loss, load] = formatMeasurements(link);
     shape.dataset.state = link.state;
     shape.style.setProperty("--utilization", String(Math.min(link.utilization, 1)));
     shape.classList.toggle("labeled", hasLabel && length >= MIN_LABELED_LENGTH_DEGREES);
-    moveMarker(shape, middle);
+    moveMarker(shape, label);
     setText("text", link.state === "down" ? "down" : `${delay} · ${loss}`, shape);
     setText("title", `${link.sites.join(" – ")}: ${link.state}, ${delay}, ${loss}, ${load}`, shape);
   }

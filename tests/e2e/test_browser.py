@@ -1,0 +1,134 @@
+"""Plays and publishes in headless Chromium, against real relays."""
+
+import statistics
+import urllib.error
+import urllib.request
+
+import pytest
+from display_probe import FRAME_RATE, DisplayProbe, encode_marked_clip, publish_clip
+
+STREAM = "southeast-asia.host"
+SECOND_STREAM = "europe.guest"
+CLIP_DURATION_S = 60
+
+START_VIEWER_SCRIPT = """
+const [options, done] = arguments;
+window.events = [];
+import("/web/zephyr.js").then(({ Viewer }) => {
+  new Viewer({
+    ...options,
+    onFrame: ({ sequence }) => events.push({ type: "frame", first: sequence, last: sequence }),
+    onGap: ({ first, last }) => events.push({ type: "gap", first, last }),
+    onEdgeChange: (url) => events.push({ type: "edge", url }),
+  });
+  done();
+});
+"""
+
+
+@pytest.fixture(scope="module")
+def clip(tmp_path_factory):
+    path = tmp_path_factory.mktemp("clip") / "clip.flv"
+    return encode_marked_clip(path, CLIP_DURATION_S, 192, 108, "-g 15 -profile:v baseline")
+
+
+@pytest.fixture(scope="module")
+def b_frame_clip(tmp_path_factory):
+    path = tmp_path_factory.mktemp("clip") / "clip.flv"
+    return encode_marked_clip(path, CLIP_DURATION_S, 256, 144, "-g 15 -bf 2")
+
+
+def open_player(browser, cluster, site, query=""):
+    browser.get(f"{cluster.get_node(site)['http_url']}/live/{STREAM}?{query}")
+    return DisplayProbe(browser)
+
+
+def test_early_viewer_plays_in_sync_and_follows_new_session(
+    start_cluster, browser, clip, b_frame_clip, wait_until
+):
+    cluster = start_cluster("small")
+    probe = open_player(browser, cluster, "lon")
+    browser.select_element("#sound").click()
+    wait_until(lambda: browser.read_texts(".status") == ["Waiting for the stream"])
+
+    with publish_clip(b_frame_clip, cluster.create_publish_url("cgk", STREAM)):
+        # Audio that played on arrival, or at its own delay, would be over 200 ms away.
+        wait_until(lambda: sum(abs(offset) < 60 for offset in probe.list_audio_offsets_ms()) >= 2)
+        indexes = [index for index, _ in probe.list_pictures()]
+        assert indexes == sorted(indexes)
+        wait_until(lambda: "ms" in browser.read_texts("[data-statistic=display-delay]")[0])
+
+        with publish_clip(clip, cluster.create_publish_url("sin", STREAM)):
+            wait_until(lambda: browser.select_element(".picture").get_property("width") == 192)
+    assert browser.read_texts(".warning") == [""]
+
+
+def test_battle_aligns_streams_from_two_continents(start_cluster, browser, clip, wait_until):
+    cluster = start_cluster("small")
+    # The remote stream now arrives at least 150 ms after the local one.
+    for sites in (["cgk", "lon"], ["cgk", "fra"], ["sin", "lon"], ["sin", "fra"]):
+        cluster.apply_fault(type="set_link", sites=sites, delay_ms=150, loss_percent=0)
+    urls = [
+        cluster.create_publish_url("cgk", STREAM),
+        cluster.create_publish_url("lon", SECOND_STREAM),
+    ]
+    probe = open_player(browser, cluster, "lon", f"battle={SECOND_STREAM}")
+
+    def is_aligned():
+        skews_ms = probe.list_battle_skews_ms()[-FRAME_RATE:]
+        return len(skews_ms) == FRAME_RATE and statistics.median(skews_ms) <= 1000 / FRAME_RATE
+
+    with publish_clip(clip, *urls):
+        wait_until(is_aligned, timeout_s=CLIP_DURATION_S)
+
+
+def test_viewer_module_fails_over_from_paused_edge(start_cluster, browser, clip, wait_until):
+    cluster = start_cluster("small")
+    edge_url = cluster.get_node("lon")["http_url"]
+    # The page has another origin than the edge, and the alternate edge is discovered.
+    browser.get(cluster.get_node("sin")["http_url"])
+    browser.execute_async_script(START_VIEWER_SCRIPT, {"edgeUrls": [edge_url], "stream": STREAM})
+
+    def count_frames(is_at_first_edge):
+        events = browser.execute_script("return events")
+        changes = [index for index, event in enumerate(events) if event["type"] == "edge"]
+        if not changes or (events[changes[-1]]["url"] == edge_url) != is_at_first_edge:
+            return 0
+        return sum(event["type"] == "frame" for event in events[changes[-1]:])
+
+    with publish_clip(clip, cluster.create_publish_url("cgk", STREAM)):
+        wait_until(lambda: count_frames(is_at_first_edge=True) > FRAME_RATE)
+        cluster.apply_fault(type="pause_node", site="lon", node=0, duration_s=CLIP_DURATION_S)
+        wait_until(lambda: count_frames(is_at_first_edge=False) > FRAME_RATE)
+    ranges = [event for event in browser.execute_script("return events") if "first" in event]
+    assert [event["first"] for event in ranges[1:]] == [event["last"] + 1 for event in ranges[:-1]]
+
+
+def test_player_needs_viewer_token(start_relay, browser, clip, wait_until):
+    relay = start_relay("auth.anonymous_play=false")
+    page_url = f"http://{relay.get_address('HTTP')}/live/{STREAM}"
+    browser.get(page_url)
+    wait_until(lambda: "token" in browser.read_texts(".status")[0])
+
+    token = relay.create_token(STREAM, scope="play")
+    browser.get(f"{page_url}?token={token}")
+    probe = DisplayProbe(browser)
+    rtmp_url = f"rtmp://{relay.get_address('RTMP')}/live/{STREAM}"
+    with publish_clip(clip, f"{rtmp_url}?token={relay.create_token(STREAM)}"):
+        wait_until(probe.list_pictures)
+    assert token not in relay.read_log()
+
+
+def test_pages_treat_names_as_text(start_relay, browser, wait_until):
+    http_url = f"http://{start_relay().get_address('HTTP')}"
+    browser.get(http_url)
+    browser.select_element("#stream").send_keys(f"{STREAM}\n")
+    wait_until(lambda: browser.read_texts(".stream-name") == [STREAM])
+
+    browser.get(f"{http_url}/live/{STREAM}?battle=<b>bold</b>")
+    wait_until(lambda: "stream name" in "".join(browser.read_texts(".status")))
+    assert browser.read_texts(".stream-name") == [STREAM, "<b>bold</b>"]
+    for path, status in (("/live/%3Cb%3E", 400), ("/web/absent.js", 404)):
+        with pytest.raises(urllib.error.HTTPError) as error:
+            urllib.request.urlopen(http_url + path)
+        assert error.value.code == status

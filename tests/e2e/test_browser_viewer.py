@@ -1,0 +1,75 @@
+"""Checks the browser client's own guards, with messages that a correct edge would not send."""
+
+import struct
+
+# Replaces the WebSocket and the clock, feeds the messages to a viewer, and returns its events.
+RUN_VIEWER_SCRIPT = """
+const [messages, done] = arguments;
+const events = [];
+performance.now = () => 1000;
+window.WebSocket = class {
+  constructor() {
+    queueMicrotask(() => {
+      this.onopen();
+      messages.forEach((bytes) => this.onmessage?.({ data: new Uint8Array(bytes).buffer }));
+      done(events);
+    });
+  }
+  send() {}
+  close() {}
+};
+import("/web/zephyr.js").then(({ Viewer }) => new Viewer({
+  edgeUrls: [location.origin],
+  stream: "show",
+  onFrame: ({ epoch, sequence }, isDecodable) =>
+    events.push(`frame ${epoch[0]}/${sequence}${isDecodable ? "" : " undecodable"}`),
+  onGap: ({ epoch, first, last }) => events.push(`gap ${epoch[0]}/${first}-${last}`),
+  onError: (detail) => events.push(detail.split(": ")[1]),
+}));
+"""
+CLIENT_TIME_MS = 1000
+EDGE_TIME_MS = 5000
+
+
+def encode_varint(value):
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_varint(value >> 7)
+
+
+def encode_time(time_ms):
+    return encode_varint(2 * 1000 * time_ms)
+
+
+def encode_message(message_type, body):
+    return list(struct.pack(">BII", message_type, 1, len(body)) + body)
+
+
+def encode_pong():
+    pong = b"\x08" + encode_time(CLIENT_TIME_MS) + b"\x10" + encode_time(EDGE_TIME_MS)
+    return encode_message(1, bytes([0x0A, len(pong)]) + pong)
+
+
+def encode_frame(generation, sequence, age_ms=100, is_keyframe=False):
+    epoch = encode_varint(generation) + bytes(17)
+    header = bytes([2 * is_keyframe, 0, 0])
+    position = epoch + encode_varint(sequence)
+    return encode_message(2, position + encode_time(EDGE_TIME_MS - age_ms) + header + b"payload")
+
+
+def test_viewer_enforces_order_and_deadline(start_relay, browser):
+    browser.get(f"http://{start_relay().get_address('HTTP')}")
+    steps = [
+        (encode_pong(), []),
+        (encode_frame(1, 7, is_keyframe=True), ["frame 1/7"]),
+        (encode_frame(1, 7), []),
+        (encode_frame(1, 8, age_ms=495), ["frame 1/8"]),
+        (encode_frame(1, 9, age_ms=505), ["gap 1/9-9"]),
+        (encode_frame(1, 12), ["gap 1/10-11", "frame 1/12 undecodable"]),
+        (encode_frame(1, 11), []),
+        (encode_frame(2, 0, is_keyframe=True), ["frame 2/0"]),
+        (encode_frame(1, 13), []),
+        (encode_message(9, b"a later version's message"), []),
+        (encode_frame(2, 1)[:20], ["malformed message"]),
+        (encode_frame(2, 2), []),
+    ]
+    events = browser.execute_async_script(RUN_VIEWER_SCRIPT, [message for message, _ in steps])
+    assert events == [event for _, expected_events in steps for event in expected_events]
