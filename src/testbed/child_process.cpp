@@ -99,13 +99,18 @@ void ChildProcess::send_signal(int signal_number) {
   }
 }
 
-const ProcessUsage& ChildProcess::measure_usage() {
+std::optional<double> read_process_cpu_s(pid_t pid) {
   clockid_t cpu_clock = 0;
   timespec cpu_time{};
-  if (!wait_status_ && clock_getcpuclockid(pid_, &cpu_clock) == 0 &&
-      clock_gettime(cpu_clock, &cpu_time) == 0) {
-    usage_.cpu_s =
-        static_cast<double>(cpu_time.tv_sec) + static_cast<double>(cpu_time.tv_nsec) / 1e9;
+  if (clock_getcpuclockid(pid, &cpu_clock) != 0 || clock_gettime(cpu_clock, &cpu_time) != 0) {
+    return std::nullopt;
+  }
+  return static_cast<double>(cpu_time.tv_sec) + static_cast<double>(cpu_time.tv_nsec) / 1e9;
+}
+
+const ProcessUsage& ChildProcess::measure_usage() {
+  if (const std::optional<double> cpu_s = wait_status_ ? std::nullopt : read_process_cpu_s(pid_)) {
+    usage_.cpu_s = *cpu_s;
     usage_.run_queue_wait_s = std::max(usage_.run_queue_wait_s, read_run_queue_wait_s(pid_));
     usage_.max_rss_mb = std::max(usage_.max_rss_mb, read_peak_rss_mb(pid_));
   }

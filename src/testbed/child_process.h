@@ -58,6 +58,9 @@ class ChildProcess {
   ProcessUsage usage_;
 };
 
+/// The user and system time of any process; nothing if it does not exist.
+std::optional<double> read_process_cpu_s(pid_t pid);
+
 /// The path of the running `zephyr` binary.
 std::string get_own_executable();
 
