@@ -53,7 +53,7 @@ Scenario load_scaled_scenario(const Options& options) {
   return scenario;
 }
 
-/// Prints a row for each interval. The metrics are increases per node.
+/// Prints a row for each interval. The metrics are the mean and largest increase of a node.
 void run_workload(SimulatedWorkload& workload, const Options& options) {
   const Simulation& simulation = workload.get_simulation();
   const std::vector<NodeId> nodes = workload.get_scenario().list_nodes();
@@ -62,7 +62,7 @@ void run_workload(SimulatedWorkload& workload, const Options& options) {
       "time_s healthy_nodes cpu_percent_per_node max_link_mbps queue_drops on_time missed {} {}\n",
       fmt::join(options.link_names, " "), fmt::join(options.metric_names, " "));
   std::vector<LinkCounters> previous_links(simulation.get_links().size());
-  std::vector<double> previous_metrics(options.metric_names.size());
+  std::map<std::pair<std::string, NodeId>, double> previous_metrics;
   const Duration interval = std::chrono::milliseconds(options.row_interval_ms);
   const double interval_s = to_seconds(interval);
   for (Duration time = interval - SimulatedWorkload::start_delay;
@@ -95,9 +95,17 @@ void run_workload(SimulatedWorkload& workload, const Options& options) {
     for (const std::string& name : options.link_names) {
       fmt::print(" {:4.0f}", load_percents.at(name));
     }
-    for (size_t index = 0; index < previous_metrics.size(); ++index) {
-      const double sum = workload.sum_metric(options.metric_names[index]);
-      fmt::print(" {:10.2f}", (sum - std::exchange(previous_metrics[index], sum)) / node_count);
+    for (const std::string& name : options.metric_names) {
+      double sum = 0;
+      double maximum = 0;
+      for (const NodeId node : nodes) {
+        const double value = workload.get_metric(node, name);
+        const double increase =
+            std::max(value - std::exchange(previous_metrics[{name, node}], value), 0.0);
+        sum += increase;
+        maximum = std::max(maximum, increase);
+      }
+      fmt::print(" {:8.1f}/{:<6.0f}", sum / node_count, maximum);
     }
     fmt::print("\n");
     static_cast<void>(std::fflush(stdout));

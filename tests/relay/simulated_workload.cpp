@@ -254,14 +254,20 @@ uint32_t SimulatedWorkload::get_home_directory_message_count() const {
   return max_count;
 }
 
-double SimulatedWorkload::sum_metric(std::string_view name) const {
+double SimulatedWorkload::get_metric(NodeId node, std::string_view name) const {
   MetricAccumulator accumulator(name);
-  for (const NodeId node : scenario_.list_nodes()) {
-    if (const NodeCore* core = simulation_.find_core(node)) {
-      core->collect_metrics(accumulator);
-    }
+  if (const NodeCore* core = simulation_.find_core(node)) {
+    core->collect_metrics(accumulator);
   }
   return accumulator.sum;
+}
+
+double SimulatedWorkload::sum_metric(std::string_view name) const {
+  double sum = 0;
+  for (const NodeId node : scenario_.list_nodes()) {
+    sum += get_metric(node, name);
+  }
+  return sum;
 }
 
 bool SimulatedWorkload::is_measured(NodeId node, StreamIndex stream) const {

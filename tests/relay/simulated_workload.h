@@ -51,7 +51,8 @@ class SimulatedWorkload final : SimulationListener {
   [[nodiscard]] Duration get_max_stall() const;
   /// The most directory entries for one stream that one site received in 2 s as its home.
   [[nodiscard]] uint32_t get_home_directory_message_count() const;
-  /// Sums a metric over its labels and the running nodes.
+  /// Sums a metric over its labels; 0 for a dead node.
+  [[nodiscard]] double get_metric(NodeId node, std::string_view name) const;
   [[nodiscard]] double sum_metric(std::string_view name) const;
 
  private:
