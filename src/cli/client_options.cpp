@@ -14,10 +14,11 @@ constexpr size_t max_remembered_message_count = 64;
 void ClientOptions::add_to_command(CLI::App& command) {
   command.add_option("stream", stream_name, "Stream name")->required();
   command.add_option("--token", token, "Access token; see `zephyr token`")->envname("ZEPHYR_TOKEN");
-  CLI::Option* edges =
-      command.add_option("--edge", edge_addresses, "Native address HOST:PORT; repeat for failover")
-          ->allow_extra_args(false)
-          ->capture_default_str();
+  CLI::Option* edges = command
+                           .add_option("--edge", edge_addresses,
+                                       "Native address [tls://]HOST:PORT; repeat for failover")
+                           ->allow_extra_args(false)
+                           ->capture_default_str();
   CLI::Option* discovery =
       command
           .add_option("--discover", discovery_url, "HTTP URL of any edge, which ranks the edges")
@@ -25,6 +26,7 @@ void ClientOptions::add_to_command(CLI::App& command) {
   command.add_option("--location", location, "LATITUDE,LONGITUDE of this client")
       ->delimiter(',')
       ->needs(discovery);
+  command.add_option("--ca-file", ca_file, "PEM certificates to trust in place of the system's");
 }
 
 StreamName ClientOptions::parse_stream_name() const {
@@ -33,14 +35,20 @@ StreamName ClientOptions::parse_stream_name() const {
 
 EdgeList ClientOptions::resolve_edges() const {
   if (!discovery_url.empty()) {
-    return get_value_or_throw(discover_edges(discovery_url, location.transform([](auto degrees) {
+    const auto to_location = [](auto degrees) {
       return ClientLocation{degrees.first, degrees.second};
-    })));
+    };
+    return get_value_or_throw(
+        discover_edges(discovery_url, location.transform(to_location), ca_file));
   }
   for (const std::string& address : edge_addresses) {
-    get_value_or_throw(parse_host_port(address));
+    get_value_or_throw(parse_host_port(remove_tls_prefix(address)));
   }
   return make_edge_list(edge_addresses);
+}
+
+TlsContext ClientOptions::load_tls_context() const {
+  return ca_file.empty() ? nullptr : get_value_or_throw(load_tls_client_context(ca_file));
 }
 
 void RetryLog::log_error(const Error& error) {

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/stream_name.h"
+#include "base/tls_session.h"
 #include "client/edge_discovery.h"
 
 namespace zephyr {
@@ -11,14 +12,16 @@ namespace zephyr {
 struct ClientOptions {
   void add_to_command(CLI::App& command);
 
-  /// These throw for an invalid name or address, and if discovery fails.
+  /// These throw for an invalid name, address or file, and if discovery fails.
   [[nodiscard]] StreamName parse_stream_name() const;
   [[nodiscard]] EdgeList resolve_edges() const;
+  [[nodiscard]] TlsContext load_tls_context() const;
 
   std::string stream_name;
   std::string token;
   std::vector<std::string> edge_addresses{"127.0.0.1:7401"};
   std::string discovery_url;
+  std::filesystem::path ca_file;
   std::optional<std::pair<double, double>> location;
 };
 

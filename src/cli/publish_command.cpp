@@ -22,6 +22,7 @@ class PublishCommand final : private PublisherListener {
  public:
   explicit PublishCommand(const PublishOptions& options)
       : timeout_(options.timeout_s),
+        tcp_client_(context_, {}, options.client.load_tls_context()),
         input_(context_, options.input_path, std::bind_front(&PublishCommand::handle_input, this)),
         publisher_(tcp_client_.get_client(), options.client.parse_stream_name(),
                    options.client.resolve_edges(), *this,
@@ -120,7 +121,7 @@ class PublishCommand final : private PublisherListener {
   boost::asio::signal_set signals_{context_, SIGINT, SIGTERM};
   boost::asio::steady_timer timeout_timer_{context_};
   boost::asio::steady_timer pacing_timer_{context_};
-  TcpClient tcp_client_{context_};
+  TcpClient tcp_client_;
   FlvInput input_;
   Publisher publisher_;
   RetryLog retry_log_;

@@ -18,6 +18,7 @@ class ReplayCommand final : private ReplayListener {
  public:
   explicit ReplayCommand(const ReplayOptions& options)
       : options_(options),
+        tcp_client_(context_, {}, options.client.load_tls_context()),
         reader_(tcp_client_.get_client(), options.client.parse_stream_name(),
                 options.client.resolve_edges(), *this, {.token = options.client.token}) {}
 
@@ -66,7 +67,7 @@ class ReplayCommand final : private ReplayListener {
 
   const ReplayOptions& options_;
   boost::asio::io_context context_;
-  TcpClient tcp_client_{context_};
+  TcpClient tcp_client_;
   ReplayReader reader_;
   std::optional<FlvOutput> output_;
   uint64_t segment_count_ = 0;

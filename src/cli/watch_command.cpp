@@ -25,6 +25,7 @@ class WatchCommand final : private ViewerListener {
  public:
   explicit WatchCommand(const WatchOptions& options)
       : options_(options),
+        tcp_client_(context_, {}, options.client.load_tls_context()),
         viewer_(tcp_client_.get_client(), options.client.parse_stream_name(),
                 options.client.resolve_edges(), *this,
                 {.token = options.client.token, .uses_fast_start = options.uses_fast_start}) {
@@ -111,7 +112,7 @@ class WatchCommand final : private ViewerListener {
   const WatchOptions& options_;
   boost::asio::io_context context_;
   boost::asio::signal_set signals_{context_, SIGINT, SIGTERM};
-  TcpClient tcp_client_{context_};
+  TcpClient tcp_client_;
   ClientTimer duration_timer_{tcp_client_.get_client(), [this](TimePoint) { context_.stop(); }};
   ClientTimer end_timer_{tcp_client_.get_client(), [this](TimePoint) { context_.stop(); }};
   Viewer viewer_;

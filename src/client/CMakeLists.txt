@@ -1,2 +1,1 @@
-zephyr_add_module(client DEPENDS zephyr_wire zephyr_http_request Boost::headers
-                  TEST_DEPENDS zephyr_protocols)
+zephyr_add_module(client DEPENDS zephyr_wire zephyr_http_request Boost::headers)

@@ -23,7 +23,8 @@ struct ClientStatistics {
   size_t max_channels_per_connection = 0;
 };
 
-/// Addresses of the form `host:port`, best first; shared because it rarely differs among viewers.
+/// Addresses of the form `[tls://]host:port`, best first; shared because it rarely differs among
+/// viewers.
 using EdgeList = std::shared_ptr<const std::vector<std::string>>;
 
 EdgeList make_edge_list(std::vector<std::string> addresses);

@@ -8,13 +8,13 @@
 
 namespace zephyr {
 
-Result<EdgeList> discover_edges(const std::string& http_url,
-                                std::optional<ClientLocation> location) {
+Result<EdgeList> discover_edges(const std::string& http_url, std::optional<ClientLocation> location,
+                                const std::string& ca_file) {
   std::string url = std::string(absl::StripSuffix(http_url, "/")) + "/v1/edges";
   if (location) {
     url += fmt::format("?latitude={}&longitude={}", location->latitude, location->longitude);
   }
-  const Result<std::string> body = send_http_request(url, {});
+  const Result<std::string> body = send_http_request(url, {.ca_file = ca_file});
   if (!body) {
     return make_error("cannot discover edges at {}: {}", url, body.error().message);
   }
@@ -27,9 +27,13 @@ Result<EdgeList> discover_edges(const std::string& http_url,
   } catch (const nlohmann::json::exception& error) {
     return make_error("{} did not return an edge list: {}", url, error.what());
   }
-  std::erase(addresses, "");
+  const std::string_view required_prefix = url.starts_with("https://") ? tls_address_prefix : "";
+  std::erase_if(addresses, [&](const std::string& address) {
+    return address.empty() || !address.starts_with(required_prefix);
+  });
   if (addresses.empty()) {
-    return make_error("no edge listed by {} has a native_address in the topology", url);
+    return make_error("no edge listed by {} has a native_address of the form {}HOST:PORT", url,
+                      required_prefix);
   }
   return make_edge_list(std::move(addresses));
 }

@@ -11,8 +11,10 @@ struct ClientLocation {
 };
 
 /// Asks `GET /v1/edges` of the edge at `http_url` for the best edges. Without `location`, they are
-/// ranked from that edge's own site. Blocks, so call it off the thread that runs the `Client`.
+/// ranked from that edge's own site. An HTTPS URL yields TLS addresses only.
+/// Blocks, so call it off the thread that runs the `Client`.
 Result<EdgeList> discover_edges(const std::string& http_url,
-                                std::optional<ClientLocation> location = std::nullopt);
+                                std::optional<ClientLocation> location = std::nullopt,
+                                const std::string& ca_file = "");
 
 }  // namespace zephyr

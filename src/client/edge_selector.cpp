@@ -30,7 +30,9 @@ void EdgeSelector::connect_next_edge(TimePoint now) {
 }
 
 void EdgeSelector::add_alternate_edge(const std::string& address) {
-  if (address.empty() || std::ranges::count(*edges_, address) > 0) {
+  const bool is_downgrade =
+      (*edges_)[index_].starts_with(tls_address_prefix) && !address.starts_with(tls_address_prefix);
+  if (address.empty() || is_downgrade || std::ranges::count(*edges_, address) > 0) {
     return;
   }
   std::vector<std::string> addresses = *edges_;

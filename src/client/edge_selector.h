@@ -24,7 +24,8 @@ class EdgeSelector {
   void record_success() { failure_count_ = 0; }
 
   /// Ranks an edge that the current one suggested directly after it. Ignores an empty or known
-  /// address. A list of `max_edge_count` loses its last other entry.
+  /// address, and a plain one from a TLS edge. A list of `max_edge_count` loses its last other
+  /// entry.
   void add_alternate_edge(const std::string& address);
 
   void set_edges(EdgeList edges);

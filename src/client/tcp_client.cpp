@@ -47,11 +47,15 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
     std::exchange(listener, nullptr)->handle_disconnect(error, clock.get_time());
   }
 
-  void start_connecting(const std::string& address) {
-    const Result<SocketAddress> resolved = SocketAddress::resolve(address);
+  /// `tls_context` is null for plain TCP.
+  void start_connecting(std::string_view host_port, const TlsContext& tls_context) {
+    const Result<SocketAddress> resolved = SocketAddress::resolve(host_port);
     if (!resolved) {
       post_callback([this, error = resolved.error()] { report_error(error); });
       return;
+    }
+    if (tls_context) {
+      tls.emplace(tls_context, parse_host_port(host_port)->host);
     }
     socket.async_connect(resolved->to_endpoint<tcp::endpoint>(),
                          make_handler([this] { finish_connecting(); }));
@@ -63,9 +67,44 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
     setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_kernel_bytes,
                sizeof max_unsent_kernel_bytes);
     is_connected = true;
-    listener->handle_connect(clock.get_time());
-    write_output();
-    schedule_read();
+    if (tls) {
+      decrypt_input({});
+    } else {
+      listener->handle_connect(clock.get_time());
+    }
+    if (listener != nullptr) {
+      write_output();
+      schedule_read();
+    }
+  }
+
+  void decrypt_input(ByteSpan input) {
+    const bool was_established = tls->is_established();
+    plaintext.clear();
+    if (const Result<void> result = tls->decrypt(input, plaintext, tls_output); !result) {
+      report_error(result.error());
+      return;
+    }
+    if (!was_established || !tls_output.empty()) {
+      schedule_write();
+    }
+    if (!was_established && tls->is_established()) {
+      listener->handle_connect(clock.get_time());
+    }
+    if (!plaintext.empty() && listener != nullptr) {
+      listener->handle_bytes(plaintext, clock.get_time());
+    }
+  }
+
+  /// Moves the pending bytes, encrypted if necessary, to the empty `writing`.
+  Result<void> take_pending_output() {
+    std::swap(writing, tls ? tls_output : pending);
+    if (!tls || !tls->is_established()) {
+      return {};
+    }
+    Result<void> result = tls->encrypt(pending, writing);
+    pending.clear();
+    return result;
   }
 
   void schedule_read() {
@@ -84,6 +123,8 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
       if (error && error != asio::error::would_block) {
         report_error(
             {error == asio::error::eof ? "connection closed by the edge" : error.message()});
+      } else if (size > 0 && tls) {
+        decrypt_input(ByteSpan(read_buffer).first(size));
       } else if (size > 0) {
         listener->handle_bytes(ByteSpan(read_buffer).first(size), clock.get_time());
       }
@@ -105,7 +146,10 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
     if (write_offset == writing.size()) {
       writing.clear();
       write_offset = 0;
-      std::swap(writing, pending);
+      if (const Result<void> result = take_pending_output(); !result) {
+        report_error(result.error());
+        return;
+      }
     }
     if (writing.empty()) {
       is_write_scheduled = false;
@@ -126,6 +170,10 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
   Bytes writing;
   Bytes pending;
   size_t write_offset = 0;
+  std::optional<TlsSession> tls;
+  /// The session's own records, which precede `pending`.
+  Bytes tls_output;
+  Bytes plaintext;
   uint64_t written_bytes = 0;
   bool is_connected = false;
   bool is_reading_paused = false;
@@ -175,18 +223,27 @@ class TcpStream final : public ByteStream {
 
 }  // namespace
 
-TcpTransport::TcpTransport(asio::io_context& context, const Clock& clock)
-    : context_(context), clock_(clock), read_buffer_(read_buffer_bytes) {}
+TcpTransport::TcpTransport(asio::io_context& context, const Clock& clock, TlsContext tls_context)
+    : context_(context),
+      clock_(clock),
+      tls_context_(std::move(tls_context)),
+      read_buffer_(read_buffer_bytes) {}
 
 std::unique_ptr<ByteStream> TcpTransport::open_stream(const std::string& address,
                                                       ByteStreamListener& listener) {
   auto state = std::make_shared<TcpSocket>(context_, clock_, read_buffer_, listener);
-  state->start_connecting(address);
+  const bool is_tls = address.starts_with(tls_address_prefix);
+  if (is_tls && !tls_context_) {
+    tls_context_ = get_value_or_throw(load_tls_client_context({}));
+  }
+  state->start_connecting(remove_tls_prefix(address), is_tls ? tls_context_ : nullptr);
   return std::make_unique<TcpStream>(std::move(state));
 }
 
-TcpClient::TcpClient(asio::io_context& context, ClientConfig config)
-    : transport_(context, clock_), client_(transport_, config), timer_(context) {
+TcpClient::TcpClient(asio::io_context& context, ClientConfig config, TlsContext tls_context)
+    : transport_(context, clock_, std::move(tls_context)),
+      client_(transport_, config),
+      timer_(context) {
   schedule_tick();
 }
 

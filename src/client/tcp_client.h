@@ -4,14 +4,15 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "base/clock.h"
+#include "base/tls_session.h"
 #include "client/client.h"
 
 namespace zephyr {
 
-/// TCP streams on an event loop that one thread runs.
+/// TCP and TLS streams on an event loop that one thread runs.
 class TcpTransport final : public Transport {
  public:
-  TcpTransport(boost::asio::io_context& context, const Clock& clock);
+  TcpTransport(boost::asio::io_context& context, const Clock& clock, TlsContext tls_context);
 
   std::unique_ptr<ByteStream> open_stream(const std::string& address,
                                           ByteStreamListener& listener) override;
@@ -19,6 +20,7 @@ class TcpTransport final : public Transport {
  private:
   boost::asio::io_context& context_;
   const Clock& clock_;
+  TlsContext tls_context_;
   /// Shared by all streams, so it stays in the processor's cache.
   Bytes read_buffer_;
 };
@@ -27,7 +29,9 @@ class TcpTransport final : public Transport {
 /// `context`, which must not run after this object's destruction.
 class TcpClient {
  public:
-  explicit TcpClient(boost::asio::io_context& context, ClientConfig config = {});
+  /// `tls_context` is from `load_tls_client_context`; null trusts the system's certificates.
+  explicit TcpClient(boost::asio::io_context& context, ClientConfig config = {},
+                     TlsContext tls_context = nullptr);
 
   [[nodiscard]] Client& get_client() { return client_; }
   [[nodiscard]] TimePoint get_time() const { return clock_.get_time(); }

@@ -9,6 +9,14 @@
 
 namespace zephyr {
 
+/// Precedes `host:port` in the address of an edge's TLS listener.
+inline constexpr std::string_view tls_address_prefix = "tls://";
+
+/// Returns the `host:port` of an edge's address.
+constexpr std::string_view remove_tls_prefix(std::string_view address) {
+  return address.substr(address.starts_with(tls_address_prefix) ? tls_address_prefix.size() : 0);
+}
+
 /// Never called from inside a `Transport` or `ByteStream` function, nor after the stream's
 /// destruction.
 class ByteStreamListener {
@@ -43,7 +51,8 @@ class Transport {
  public:
   virtual ~Transport() = default;
 
-  /// `address` has the form `host:port`. Bytes may be appended before the connection completes.
+  /// `address` has the form `[tls://]host:port`. Bytes may be appended before the connection
+  /// completes.
   virtual std::unique_ptr<ByteStream> open_stream(const std::string& address,
                                                   ByteStreamListener& listener) = 0;
 };

@@ -42,6 +42,10 @@ class RecordingViewer final : public WriteTarget, public ViewerEncoder {
     covered_sequences.push_back(frame.sequence.value);
   }
 
+  void write_decode_only_frame(const StreamFrame& entry, OutputBatch& /*output*/) override {
+    events.push_back(fmt::format("decode {}", entry.frame->sequence.value));
+  }
+
   void write_gap(const Gap& gap, OutputBatch& /*output*/) override {
     constexpr const char* reasons[] = {"expired", "overload", "slow", "failover"};
     events.push_back(fmt::format("{}:{}-{} {}", gap.epoch.generation, gap.first.value,
@@ -129,6 +133,39 @@ TEST(SubscriptionTest, StartsAtKeyframeWithoutReportingEarlierFrames) {
   worker.deliver_frame(1, 6, keyframe);
   worker.deliver_frame(1, 7);
   EXPECT_THAT(viewer.events, ElementsAre("1:6", "1:7"));
+}
+
+TEST(SubscriptionTest, FastStartSendsExpiredFramesAsDecodeOnly) {
+  VirtualWorker worker;
+  worker.add_viewer({.uses_fast_start = true});
+  worker.deliver_frame(1, 0, keyframe);
+  worker.deliver_frame(1, 1);
+  worker.advance_time(1s);
+  worker.deliver_frame(1, 2);
+  worker.commands.clear();
+  const RecordingViewer& viewer = worker.add_viewer({.uses_fast_start = true});
+  worker.deliver_frame(1, 3);
+  EXPECT_THAT(viewer.events, ElementsAre("decode 0", "decode 1", "1:2", "1:3"));
+  EXPECT_EQ(worker.count_keyframe_requests(), 0);
+  EXPECT_THAT(worker.add_viewer().events, IsEmpty());
+}
+
+TEST(SubscriptionTest, FastStartNeedsCompleteAndCurrentGroupOfPictures) {
+  VirtualWorker worker;
+  worker.add_viewer({.uses_fast_start = true});
+  const auto expect_no_start = [&] {
+    EXPECT_THAT(worker.add_viewer({.uses_fast_start = true}).events, IsEmpty());
+  };
+  worker.deliver_frame(1, 0, keyframe);
+  worker.advance_time(1s);
+  expect_no_start();
+  worker.deliver_frame(1, 2);
+  expect_no_start();
+  worker.deliver_frame(1, 3, keyframe);
+  worker.advance_time(1s);
+  worker.deliver_frame(1, 4,
+                       {.payload = SharedBytes(Bytes(GroupOfPictures::max_payload_bytes + 1))});
+  expect_no_start();
 }
 
 TEST(SubscriptionTest, JoinsAtRecentKeyframeAndOtherwiseRequestsOne) {

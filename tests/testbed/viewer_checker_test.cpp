@@ -24,6 +24,20 @@ TEST_F(ViewerCheckerTest, AcceptsCompleteDelivery) {
   EXPECT_EQ(findings.join.get_maximum(), normal_latency);
 }
 
+TEST_F(ViewerCheckerTest, JoinsAtDeltaFrameOnlyAfterCompleteFastStart) {
+  const auto measure_join = [&](std::initializer_list<uint64_t> decode_only_sequences) {
+    get_log() = {};
+    for (const uint64_t sequence : decode_only_sequences) {
+      get_log().record_decode_only_frame(history.sessions[0].epoch, {sequence}, 200ms, true);
+    }
+    deliver_frames(3);
+    return run_checker().join.get_maximum();
+  };
+  EXPECT_EQ(measure_join({0, 1, 2}), 3 * frame_interval + normal_latency);
+  EXPECT_EQ(measure_join({0, 2}), 1s + normal_latency);
+  EXPECT_EQ(measure_join({1, 2}), 1s + normal_latency);
+}
+
 TEST_F(ViewerCheckerTest, RejectsDuplicate) {
   deliver_frames(0, 100);
   deliver_frames(99);

@@ -33,6 +33,9 @@ Result<std::string> send_http_request(const std::string& url, const HttpRequestO
   curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(handle.get(), CURLOPT_WRITEFUNCTION, append_body);
   curl_easy_setopt(handle.get(), CURLOPT_WRITEDATA, &body);
+  if (!options.ca_file.empty()) {
+    curl_easy_setopt(handle.get(), CURLOPT_CAINFO, options.ca_file.c_str());
+  }
   if (options.body) {
     curl_easy_setopt(handle.get(), CURLOPT_POSTFIELDS, options.body->c_str());
   }

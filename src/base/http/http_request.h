@@ -15,6 +15,8 @@ struct HttpRequestOptions {
   /// If set, the method is POST.
   std::optional<std::string> body;
   Duration timeout = 10s;
+  /// PEM certificates to trust; empty for those of the system.
+  std::string ca_file;
 };
 
 /// Sends one HTTP or HTTPS request, without a proxy or redirects, and returns the body of a 2xx

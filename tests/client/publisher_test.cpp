@@ -1,0 +1,198 @@
+#include "client/publisher.h"
+
+#include "client/scripted_edges.h"
+
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Key;
+
+class PublisherTest : public ScriptedEdgeTest, private PublisherListener {
+ protected:
+  static constexpr Duration frame_interval = 100ms;
+  static constexpr size_t frames_per_segment = 20;
+
+  void start_publisher(std::vector<std::string> addresses, PublisherConfig config = {}) {
+    publisher.emplace(client, name, make_edge_list(std::move(addresses)),
+                      static_cast<PublisherListener&>(*this), std::move(config));
+    publisher->start_broadcast(now);
+    advance_time();
+  }
+
+  void start_live_publisher(PublisherConfig config = {}) {
+    start_publisher({"a", "b"}, std::move(config));
+    send_control("a", [](auto& message) { message.mutable_ticket()->set_ticket("ticket"); });
+    advance_time();
+    accept_claim("a");
+  }
+
+  void accept_claim(const std::string& address) {
+    const proto::native::Claim& claim = edges[address].requests.back().claim();
+    EXPECT_EQ(claim.ticket(), "ticket");
+    send_control(address, [&](auto& message) {
+      to_proto(Epoch{1, 7, claim.attempt()}, message.mutable_accepted()->mutable_epoch());
+      message.mutable_accepted()->set_is_recording(true);
+    });
+  }
+
+  void acknowledge_segment(const std::string& address, uint32_t index) {
+    send_control(address,
+                 [&](auto& message) { message.mutable_segment_acknowledged()->set_index(index); });
+    advance_time();
+  }
+
+  void send_frames(size_t count) {
+    for (; count > 0; --count) {
+      const MediaFrame& frame = sent_frames.emplace_back(MediaFrame{
+          .is_keyframe = sent_frames.size() % frames_per_segment == 0,
+          .decode_time = frame_interval * std::ssize(sent_frames),
+          .payload = SharedBytes(Bytes(3000, static_cast<uint8_t>(sent_frames.size())))});
+      ASSERT_TRUE(publisher->send_frame(frame, now));
+      advance_time(frame_interval);
+    }
+  }
+
+  Bytes encode_expected_segment(uint32_t index) {
+    SegmentBuilder builder;
+    for (size_t offset = 0; offset < frames_per_segment; ++offset) {
+      EXPECT_TRUE(builder.try_add_frame(sent_frames.at(index * frames_per_segment + offset)));
+    }
+    return to_bytes(builder.encode_segment({name.get_id(), 1, 7, index}).get_span());
+  }
+
+  std::optional<Publisher> publisher;
+  std::vector<MediaFrame> sent_frames;
+  std::optional<Result<void>> result;
+  std::vector<uint32_t> discarded_indexes;
+  size_t keyframe_request_count = 0;
+
+ private:
+  void handle_accept(const Epoch& /*epoch*/, bool /*is_recording*/, TimePoint /*now*/) override {}
+  void handle_keyframe_request() override { ++keyframe_request_count; }
+  void handle_finish(const Result<void>& outcome) override { result = outcome; }
+  void handle_segment_discarded(uint32_t index) override { discarded_indexes.push_back(index); }
+};
+
+TEST_F(PublisherTest, SendsNothingBeforeAcceptance) {
+  start_publisher({"a"});
+  send_frames(3);
+  EXPECT_THAT(edges["a"].frames, IsEmpty());
+}
+
+TEST_F(PublisherTest, BoundsIngestTimeOnEdgeClock) {
+  start_live_publisher({.uplink_allowance = 30ms});
+  const TimePoint send_time = now;
+  send_frames(1);
+  EXPECT_EQ(edges["a"].frames.at(0).latest_ingest_time,
+            send_time + ScriptedEdge::clock_offset + 30ms);
+}
+
+TEST_F(PublisherTest, FailoverKeepsTicketAndBackfillsOnlyUnacknowledgedSegments) {
+  start_live_publisher();
+  send_frames(2 * frames_per_segment + 5);
+  acknowledge_segment("a", 0);
+  reset_connection("a");
+  EXPECT_EQ(edges["b"].requests.at(0).claim().attempt(), 2);
+  accept_claim("b");
+  send_frames(frames_per_segment);
+  ASSERT_THAT(edges["b"].segments, ElementsAre(Key(1), Key(2)));
+  EXPECT_EQ(edges["b"].segments[1], encode_expected_segment(1));
+  EXPECT_EQ(edges["b"].segments[2], encode_expected_segment(2));
+  // Backfill is never sent as live frames, and the edge is given no partial segment.
+  ASSERT_EQ(edges["b"].frames.size(), frames_per_segment);
+  EXPECT_FALSE(edges["b"].frames.front().segment);
+  EXPECT_EQ(edges["b"].frames.back().segment.value().index, 3);
+}
+
+TEST_F(PublisherTest, UploadsAgainAfterAcknowledgementTimeout) {
+  start_live_publisher({.acknowledgement_timeout = 1s});
+  send_frames(frames_per_segment + 9);
+  EXPECT_THAT(edges["a"].segments, IsEmpty());
+  send_frames(2);
+  EXPECT_THAT(edges["a"].segments, ElementsAre(Key(0)));
+}
+
+TEST_F(PublisherTest, TriesNextEdgeAfterAcceptTimeout) {
+  start_publisher({"a", "b"}, {.accept_timeout = 1s});
+  advance_time(1s);
+  EXPECT_TRUE(edges["b"].requests.at(0).has_request_ticket());
+}
+
+TEST_F(PublisherTest, KeepsSendingToDrainingEdgeUntilSuperseded) {
+  start_live_publisher();
+  start_draining("a");
+  send_frames(2);
+  accept_claim("b");
+  send_closed("a", CloseReason::superseded);
+  send_frames(3);
+  EXPECT_EQ(edges["a"].frames.size(), 2);
+  EXPECT_EQ(edges["b"].frames.size(), 3);
+  EXPECT_FALSE(result);
+}
+
+TEST_F(PublisherTest, AbandonedSessionSendsNothing) {
+  start_live_publisher();
+  publisher->switch_edge(make_edge_list({"c"}), HandoverMode::abandon, now);
+  send_frames(2);
+  EXPECT_THAT(edges["a"].frames, IsEmpty());
+  EXPECT_TRUE(edges["a"].requests.back().has_claim());
+  EXPECT_EQ(edges["c"].requests.at(0).claim().attempt(), 2);
+}
+
+TEST_F(PublisherTest, NeverReclaimsAfterAnotherPublisherTakesOver) {
+  start_live_publisher();
+  send_closed("a", CloseReason::superseded);
+  advance_time(5s);
+  EXPECT_THAT(result.value().error().message, HasSubstr("superseded"));
+  EXPECT_EQ(edges["b"].connection_count, 0);
+}
+
+TEST_F(PublisherTest, FollowsRedirectOfFullEdge) {
+  start_publisher({"a"});
+  send_closed("a", CloseReason::unavailable, "c");
+  EXPECT_TRUE(edges["c"].requests.at(0).has_request_ticket());
+}
+
+TEST_F(PublisherTest, EndsStreamOnlyAfterLastAcknowledgement) {
+  start_live_publisher();
+  send_frames(5);
+  publisher->end_broadcast(now);
+  advance_time(1s);
+  EXPECT_THAT(edges["a"].segments, ElementsAre(Key(0)));
+  EXPECT_FALSE(edges["a"].requests.back().has_close());
+  acknowledge_segment("a", 0);
+  EXPECT_TRUE(edges["a"].requests.back().close().ends_stream());
+  send_closed("a", CloseReason::unavailable);
+  EXPECT_TRUE(result.value());
+}
+
+TEST_F(PublisherTest, RecordsButDoesNotSendLiveWhileUplinkIsCongested) {
+  start_live_publisher();
+  client.set_reading_paused(true, now);  // Disables the silence timeout.
+  edges["a"].is_paused = true;
+  send_frames(frames_per_segment - 1);
+  edges["a"].is_paused = false;
+  send_frames(5);
+  EXPECT_LT(edges["a"].frames.size(), 12);
+  EXPECT_EQ(keyframe_request_count, 1);
+  EXPECT_EQ(edges["a"].segments[0], encode_expected_segment(0));
+}
+
+TEST_F(PublisherTest, ReportsSegmentsThatOverflowBacklog) {
+  start_live_publisher({.segments = {.max_bytes = 150'000}});
+  send_frames(4 * frames_per_segment + 1);
+  EXPECT_THAT(discarded_indexes, ElementsAre(0, 1));
+}
+
+TEST_F(PublisherTest, RefusesOversizedFrame) {
+  start_live_publisher();
+  const auto outcome =
+      publisher->send_frame({.payload = SharedBytes(Bytes(max_frame_payload_bytes + 1))}, now);
+  EXPECT_THAT(outcome.error().message, HasSubstr("the limit is 8388608"));
+}
+
+}  // namespace
+}  // namespace zephyr

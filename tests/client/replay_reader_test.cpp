@@ -1,0 +1,75 @@
+#include "client/replay_reader.h"
+
+#include "client/scripted_edges.h"
+
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class ReplayReaderTest : public ScriptedEdgeTest, private ReplayListener {
+ protected:
+  ReplayReaderTest() {
+    reader.start_replay(now);
+    advance_time();
+  }
+
+  void send_list(uint32_t segment_count) {
+    send_control("a", [&](auto& message) {
+      for (uint32_t index = 0; index < segment_count; ++index) {
+        message.mutable_segment_list()->add_entries()->mutable_key()->set_index(index);
+      }
+    });
+    advance_time();
+  }
+
+  void send_segment(const std::string& address, uint32_t index, bool is_corrupt = false) {
+    SegmentBuilder builder;
+    ASSERT_TRUE(builder.try_add_frame({.is_keyframe = true, .payload = SharedBytes(Bytes(100))}));
+    Bytes segment = to_bytes(builder.encode_segment({name.get_id(), 0, 0, index}).get_span());
+    segment[segment.size() / 2] ^= is_corrupt ? 1 : 0;
+    Bytes message;
+    append_segment_chunk(message, edges[address].channel, {index, true, segment});
+    send_bytes(address, message);
+    advance_time();
+  }
+
+  std::vector<std::string> events;
+  ReplayReader reader{
+      client, name, make_edge_list({"a", "b"}), *this, {.request_timeout = 1s, .retry_period = 1s}};
+
+ private:
+  void handle_segment(const SegmentInfo& info, const Result<SharedBytes>& bytes) override {
+    events.push_back(bytes ? std::to_string(info.id.index) : bytes.error().message);
+  }
+  void handle_finish(const Result<void>& result) override {
+    events.push_back(result ? "finished" : result.error().message);
+  }
+};
+
+TEST_F(ReplayReaderTest, FetchesCorruptOrWrongSegmentFromAnotherEdge) {
+  send_list(2);
+  send_segment("a", 0, true);
+  EXPECT_THAT(events, IsEmpty());
+  send_segment("b", 0);
+  send_segment("a", 0);
+  send_segment("b", 1);
+  EXPECT_THAT(events, ElementsAre("0", "1", "finished"));
+}
+
+TEST_F(ReplayReaderTest, ReportsSegmentThatNoEdgeDelivers) {
+  send_list(1);
+  advance_time(3s);
+  EXPECT_THAT(events, ElementsAre("no answer within 1 s", "finished"));
+}
+
+TEST_F(ReplayReaderTest, StopsAfterRejection) {
+  send_closed("a", CloseReason::rejected);
+  EXPECT_THAT(events, ElementsAre(HasSubstr("rejected: scripted cause")));
+  EXPECT_EQ(edges["b"].connection_count, 0);
+}
+
+}  // namespace
+}  // namespace zephyr

@@ -1,0 +1,239 @@
+#include "client/viewer.h"
+
+#include "client/scripted_edges.h"
+
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct ScriptedFrame {
+  uint64_t sequence = 0;
+  bool is_keyframe = false;
+  uint64_t generation = 1;
+  Duration age{};
+  NativeMessageType type = NativeMessageType::frame;
+};
+
+/// Records a frame as `GENERATION:SEQUENCE` and a gap as `GENERATION:FIRST-LAST`.
+class ViewerTest : public ScriptedEdgeTest, private ViewerListener {
+ protected:
+  void start_viewer(std::vector<std::string> addresses, ViewerConfig config = {}) {
+    viewer.emplace(client, name, make_edge_list(std::move(addresses)),
+                   static_cast<ViewerListener&>(*this), std::move(config));
+    viewer->start_watching(now);
+    advance_time();
+  }
+
+  void send_frame(const std::string& address, const ScriptedFrame& script) {
+    Bytes body;
+    append_delivered_frame_prefix(body,
+                                  {.epoch = {script.generation},
+                                   .sequence = {script.sequence},
+                                   .ingest_time = now + ScriptedEdge::clock_offset - script.age,
+                                   .media = {.is_keyframe = script.is_keyframe}});
+    body.push_back(static_cast<uint8_t>(script.sequence));
+    Bytes bytes = to_bytes(encode_native_header(script.type, edges[address].channel, body.size()));
+    bytes.insert(bytes.end(), body.begin(), body.end());
+    send_bytes(address, bytes);
+  }
+
+  void send_gap(const std::string& address, uint64_t first, uint64_t last) {
+    send_control(address, [&](auto& message) {
+      to_proto(Epoch{1}, message.mutable_gap()->mutable_epoch());
+      message.mutable_gap()->set_first(first);
+      message.mutable_gap()->set_last(last);
+    });
+  }
+
+  void start_handover() {
+    start_viewer({"a", "b"});
+    send_frame("a", {0, true});
+    start_draining("a");
+  }
+
+  std::optional<Viewer> viewer;
+  std::vector<std::string> events;
+  Duration last_frame_age{};
+
+ private:
+  void handle_frame(const Frame& frame, bool is_decodable, TimePoint time) override {
+    EXPECT_THAT(to_bytes(frame.media.payload.get_span()), ElementsAre(frame.sequence.value));
+    last_frame_age = time - frame.ingest_time;
+    events.push_back(fmt::format("{}:{}{}", frame.epoch.generation, frame.sequence.value,
+                                 is_decodable ? "" : " undecodable"));
+  }
+  void handle_gap(const Gap& gap, TimePoint /*now*/) override {
+    events.push_back(
+        fmt::format("{}:{}-{}", gap.epoch.generation, gap.first.value, gap.last.value));
+  }
+  void handle_decode_only_frame(const Frame& frame, TimePoint /*now*/) override {
+    events.push_back(fmt::format("decode {}", frame.sequence.value));
+  }
+  void handle_rejection(const Error& error) override { events.push_back(error.message); }
+};
+
+TEST_F(ViewerTest, DropsDuplicatesAndReportsHoles) {
+  start_viewer({"a"});
+  for (const ScriptedFrame& frame : {ScriptedFrame{5, true}, {5, true}, {4}, {8}, {7}, {9, true}}) {
+    send_frame("a", frame);
+  }
+  EXPECT_THAT(events, ElementsAre("1:5", "1:6-7", "1:8 undecodable", "1:9"));
+  advance_time();
+  EXPECT_TRUE(edges["a"].requests.back().has_request_keyframe());
+}
+
+TEST_F(ViewerTest, TurnsLateFrameIntoGap) {
+  start_viewer({"a"});
+  send_frame("a", {.sequence = 0, .is_keyframe = true, .age = 490ms});
+  EXPECT_EQ(last_frame_age, 490ms);
+  send_frame("a", {.sequence = 1, .age = 491ms});
+  EXPECT_THAT(events, ElementsAre("1:0", "1:1-1"));
+}
+
+TEST_F(ViewerTest, NeverReturnsToOlderSession) {
+  start_viewer({"a"});
+  send_frame("a", {0, true, 1});
+  send_frame("a", {2, true, 2});
+  send_frame("a", {1, false, 1});
+  send_gap("a", 2, 9);
+  send_frame("a", {3, false, 2});
+  EXPECT_THAT(events, ElementsAre("1:0", "2:0-1", "2:2", "2:3"));
+}
+
+TEST_F(ViewerTest, StaysAtIdleEdgeThatAnswersPings) {
+  start_viewer({"a", "b"});
+  advance_time(5s);
+  EXPECT_EQ(edges["b"].connection_count, 0);
+}
+
+TEST_F(ViewerTest, ResumesAtNextEdgeAfterSilenceTimeout) {
+  start_viewer({"a", "b"});
+  send_frame("a", {7, true});
+  edges["a"].is_paused = true;
+  advance_time(240ms);
+  EXPECT_EQ(edges["b"].connection_count, 0);
+  advance_time(30ms);
+  ASSERT_EQ(edges["b"].requests.size(), 1);
+  EXPECT_EQ(edges["b"].requests[0].subscribe().resume_sequence(), 7);
+  send_frame("b", {7, true});
+  send_frame("b", {8});
+  EXPECT_THAT(events, ElementsAre("1:7", "1:8"));
+}
+
+TEST_F(ViewerTest, DoesNotBlameEdgeWhileReadingIsPaused) {
+  start_viewer({"a", "b"});
+  client.set_reading_paused(true, now);
+  edges["a"].is_paused = true;
+  advance_time(5s);
+  EXPECT_EQ(edges["b"].connection_count, 0);
+}
+
+TEST_F(ViewerTest, RetriesOnlyEdgeAfterDelay) {
+  start_viewer({"a"});
+  reset_connection("a");
+  EXPECT_EQ(edges["a"].connection_count, 1);
+  advance_time(client.get_config().retry_delay);
+  EXPECT_EQ(edges["a"].connection_count, 2);
+}
+
+TEST_F(ViewerTest, FailsOverOnMalformedMessage) {
+  start_viewer({"a", "b"});
+  send_bytes("a", Bytes(20, 0xff));
+  EXPECT_EQ(edges["b"].connection_count, 1);
+}
+
+TEST_F(ViewerTest, FollowsRedirectOfFullEdge) {
+  start_viewer({"a", "b"});
+  send_closed("a", CloseReason::unavailable, "c");
+  EXPECT_EQ(edges["b"].connection_count, 0);
+  send_frame("c", {0, true});
+  EXPECT_THAT(events, ElementsAre("1:0"));
+}
+
+TEST_F(ViewerTest, IgnoresRedirectFromTlsToPlainTcp) {
+  start_viewer({"tls://a"});
+  send_closed("tls://a", CloseReason::unavailable, "b");
+  advance_time(1s);
+  EXPECT_EQ(edges["b"].connection_count, 0);
+}
+
+TEST_F(ViewerTest, StopsAfterRejection) {
+  start_viewer({"a", "b"}, {.token = "expired"});
+  EXPECT_EQ(edges["a"].requests[0].subscribe().token(), "expired");
+  send_closed("a", CloseReason::rejected);
+  advance_time(1s);
+  EXPECT_THAT(events, ElementsAre(HasSubstr("rejected: scripted cause")));
+  EXPECT_EQ(edges["b"].connection_count, 0);
+}
+
+TEST_F(ViewerTest, HandoverTakesSkippedFramesFromDrainingEdge) {
+  start_handover();
+  send_gap("b", 1, 2);
+  send_frame("b", {3});
+  send_frame("b", {4});
+  send_frame("a", {1});
+  send_frame("a", {2});
+  EXPECT_THAT(events, ElementsAre("1:0", "1:1", "1:2", "1:3", "1:4"));
+  advance_time();
+  EXPECT_TRUE(edges["a"].requests.back().has_close());
+}
+
+TEST_F(ViewerTest, HandoverReportsGapWhenDrainingEdgeStalls) {
+  start_handover();
+  send_frame("b", {3, true});
+  advance_time(100ms);
+  EXPECT_THAT(events, ElementsAre("1:0", "1:1-2", "1:3"));
+}
+
+TEST_F(ViewerTest, HandoverSurvivesFailureOfEitherEdge) {
+  start_viewer({"a", "b", "c"});
+  send_frame("a", {0, true});
+  start_draining("a");
+  reset_connection("b");
+  send_frame("a", {1});
+  send_frame("c", {3, true});
+  reset_connection("a");
+  EXPECT_THAT(events, ElementsAre("1:0", "1:1", "1:2-2", "1:3"));
+}
+
+TEST_F(ViewerTest, LeavesDrainingEdgeOnlyForAnAlternative) {
+  start_viewer({"a"});
+  start_draining("a");
+  EXPECT_EQ(edges["a"].requests.size(), 1);
+  start_draining("a", "b");
+  EXPECT_EQ(edges["b"].requests.size(), 1);
+}
+
+TEST_F(ViewerTest, FastStartMakesFirstDeltaFrameDecodable) {
+  constexpr auto decode_only = NativeMessageType::decode_only_frame;
+  start_viewer({"a"}, {.uses_fast_start = true});
+  EXPECT_TRUE(edges["a"].requests[0].subscribe().uses_fast_start());
+  send_frame("a", {4, true, 1, 2s, decode_only});
+  send_frame("a", {5, false, 1, 1s, decode_only});
+  send_frame("a", {6});
+  send_frame("a", {7, true, 1, 0s, decode_only});
+  EXPECT_THAT(events, ElementsAre("decode 4", "decode 5", "1:6"));
+}
+
+TEST_F(ViewerTest, IncompleteFastStartIsUndecodable) {
+  start_viewer({"a"}, {.uses_fast_start = true});
+  send_frame("a", {4, true, 1, 2s, NativeMessageType::decode_only_frame});
+  send_frame("a", {6});
+  EXPECT_THAT(events, ElementsAre("decode 4", "1:6 undecodable"));
+}
+
+TEST_F(ViewerTest, DestructionUnsubscribesAndLaterClosesConnection) {
+  start_viewer({"a"});
+  viewer.reset();
+  send_frame("a", {0, true});
+  advance_time(3s);
+  EXPECT_THAT(events, IsEmpty());
+  EXPECT_TRUE(edges["a"].requests.back().has_close());
+  EXPECT_EQ(edges["a"].listener, nullptr);
+}
+
+}  // namespace
+}  // namespace zephyr
