@@ -1,14 +1,11 @@
 #include "edge/connection.h"
 
-#include <linux/sockios.h>
 #include <netinet/tcp.h>
-#include <sys/ioctl.h>
-#include <sys/socket.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
 #include <boost/asio/post.hpp>
-#include <climits>
 #include <cstring>
 
 #include "base/socket_address.h"
@@ -22,35 +19,20 @@ constexpr size_t max_batch_bytes = 256 << 10;
 /// After a congestion, little is committed until the socket has proved that it drains.
 constexpr size_t max_congested_batch_bytes = 32 << 10;
 
-/// A socket is congested if it has not sent bytes that it accepted this long ago.
-constexpr Duration max_kernel_queue_age = 100ms;
-/// A congested socket counts as writable when fewer bytes than this are unsent.
-constexpr int congested_unsent_bytes = 1024;
-
 /// Every socket that holds data from a pause is read within this time after it.
 constexpr Duration pause_recovery_time = 250ms;
-constexpr Duration read_pause = 2ms;
 /// How long a closing connection waits for the peer's end of stream after its own.
 constexpr Duration linger_timeout = 3s;
 
-void set_option(int descriptor, int level, int option, int value) {
-  setsockopt(descriptor, level, option, &value, sizeof(value));
-}
-
 }  // namespace
 
-Connection::Connection(Worker& worker, int descriptor)
+Connection::Connection(Worker& worker, int descriptor, const TlsContext& tls_context)
     : WriteTarget(worker.scheduler_),
       worker_(worker),
-      socket_(worker.io_context_, descriptor),
+      socket_(descriptor),
+      tls_(tls_context ? std::make_unique<TlsSession>(tls_context) : nullptr),
+      writer_(descriptor, worker.statistics_),
       timer_(worker.io_context_) {
-  const auto timeout_s = static_cast<int>(worker.config_.unresponsive_peer_timeout.count());
-  set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, std::max(timeout_s / 3, 1));
-  set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, std::max(timeout_s / 6, 1));
-  set_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, timeout_s * 1000);
   worker_.statistics_.connections.add();
 }
 
@@ -62,49 +44,70 @@ Connection::~Connection() {
 void Connection::start(const HandlerFactory& create_handler) {
   start_timer(worker_.config_.handshake_timeout, true);
   handler_ = create_handler(*this);
-  wait_for_input();
+  if (!worker_.poller_.add_socket(socket_.get_value(), *this)) {
+    worker_.statistics_.refused_connections.add();
+    close();
+  }
 }
 
-void Connection::wait_for_input() {
-  socket_.async_wait(
-      boost::asio::posix::descriptor_base::wait_read,
-      [self = shared_from_this()](boost::system::error_code) { self->read_input(); });
-}
-
-void Connection::read_input() {
+void Connection::handle_readable() {
   if (state_ == State::closed) {
     return;
   }
-  if (worker_.is_core_backlogged()) {
-    worker_.statistics_.paused_reads.add();
-    auto timer = std::make_shared<boost::asio::steady_timer>(worker_.io_context_, read_pause);
-    timer->async_wait(
-        [self = shared_from_this(), timer](boost::system::error_code) { self->read_input(); });
-    return;
-  }
-
-  iovec vector{worker_.read_buffer_.data(), worker_.read_buffer_.size()};
+  Bytes& buffer = worker_.buffers_.input;
+  iovec vector{buffer.data(), buffer.size()};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
   msghdr message{.msg_iov = &vector,
                  .msg_iovlen = 1,
                  .msg_control = control.data(),
                  .msg_controllen = control.size()};
-  const ssize_t size = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
+  const ssize_t size = recvmsg(socket_.get_value(), &message, MSG_DONTWAIT);
   if (size == 0 || (size < 0 && errno != EAGAIN && errno != EINTR)) {
+    close();
+  }
+  if (size <= 0 || !is_open()) {
+    return;
+  }
+  const TimePoint now = worker_.record_activity();
+  const TimePoint arrival_time = compute_arrival_time(message, now);
+  if (static_cast<size_t>(size) < buffer.size()) {
+    drained_time_ = now;
+  } else {
+    worker_.has_unread_input_ = true;
+  }
+  worker_.statistics_.received_bytes.add(size);
+  if (tls_) {
+    handle_ciphertext(ByteSpan(buffer).first(size), arrival_time);
+  } else {
+    handler_->handle_data(ByteSpan(buffer).first(size), arrival_time);
+  }
+}
+
+void Connection::handle_ciphertext(ByteSpan ciphertext, TimePoint arrival_time) {
+  Bytes& plaintext = worker_.buffers_.decrypted_input;
+  Bytes& reply = worker_.buffers_.encrypted_output;
+  plaintext.clear();
+  reply.clear();
+  const bool was_established = tls_->is_established();
+  Result<void> result = tls_->decrypt(ciphertext, plaintext, reply);
+  writer_.write_bytes(reply);
+  if (result && was_established && !reply.empty() && !has_written_everything()) {
+    result = make_error("the client provokes TLS alerts and does not read them");
+  }
+  if (!result) {
+    worker_.statistics_.protocol_errors.add();
+    spdlog::debug("closing the connection of {}: {}", get_peer_address(), result.error().message);
     close();
     return;
   }
-  if (size > 0 && is_open()) {
-    const TimePoint now = worker_.record_activity();
-    const TimePoint arrival_time = compute_arrival_time(message, now);
-    if (static_cast<size_t>(size) < vector.iov_len) {
-      drained_time_ = now;
-    }
-    worker_.statistics_.received_bytes.add(size);
-    handler_->handle_data(ByteSpan(worker_.read_buffer_).first(size), arrival_time);
+  if (get_backlog_bytes() > 0) {
+    schedule_flush(TimePoint::min());
   }
-  if (state_ != State::closed) {
-    wait_for_input();
+  if (!plaintext.empty()) {
+    handler_->handle_data(plaintext, arrival_time);
+  }
+  if (tls_->is_closed_by_peer()) {
+    close_after_sending();
   }
 }
 
@@ -129,13 +132,14 @@ void Connection::send(SharedBytes bytes) {
   if (!is_open() || bytes.empty()) {
     return;
   }
-  if (backlog_bytes_ + bytes.size() > max_backlog_bytes || backlog_.size() >= max_backlog_count) {
+  if (get_backlog_bytes() + bytes.size() > max_backlog_bytes ||
+      messages_.size() >= max_backlog_count) {
     worker_.statistics_.backlog_overflows.add();
     close();
     return;
   }
-  backlog_bytes_ += bytes.size();
-  backlog_.push_back(std::move(bytes));
+  message_bytes_ += bytes.size();
+  messages_.push_back(std::move(bytes));
   schedule_flush(TimePoint::min());
 }
 
@@ -143,34 +147,58 @@ void Connection::flush(TimePoint now) {
   if (state_ == State::closed || is_waiting_for_writability_) {
     return;
   }
-  if (!write_backlog() || (is_open() && !write_frames(now))) {
-    wait_for_writability();
-  } else if (state_ == State::closing) {
-    shutdown(socket_.native_handle(), SHUT_WR);
-    start_timer(linger_timeout, true);
+  writer_.write_remainder(worker_.buffers_.output);
+  if (has_written_everything() && write_messages() &&
+      (is_open() ? write_frames(now) : write_end_of_stream())) {
+    return;
+  }
+  if (writer_.has_failed()) {
+    close();
+  } else if (state_ != State::closed) {
+    worker_.statistics_.congestion_events.add();
+    is_congested_ = true;
+    set_waiting_for_writability(true);
   }
 }
 
-bool Connection::write_backlog() {
-  if (backlog_.empty()) {
+bool Connection::write_messages() {
+  if (message_bytes_ == 0 || (tls_ && !tls_->is_established())) {
     return true;
   }
-  OutputBatch& batch = worker_.output_;
-  batch.clear();
-  for (const SharedBytes& bytes : backlog_) {
-    batch.append_shared(bytes);
+  // Encryption copies, so it takes a bounded part of the messages at a time.
+  const size_t max_byte_count = tls_ ? max_batch_bytes : message_bytes_;
+  OutputBatch& batch = worker_.buffers_.output;
+  while (message_bytes_ > 0 && has_written_everything()) {
+    batch.clear();
+    auto message = messages_.begin();
+    for (; message != messages_.end() && batch.get_byte_count() + message->size() <= max_byte_count;
+         ++message) {
+      batch.append_shared(*message);
+    }
+    const size_t prefix_size = max_byte_count - batch.get_byte_count();
+    if (message != messages_.end()) {
+      batch.append_shared(*message, 0, prefix_size);
+    }
+    message_bytes_ -= batch.get_byte_count();
+    if (!write_batch(batch) && state_ == State::closed) {
+      return false;
+    }
+    if (message != messages_.end()) {
+      *message = message->get_slice(prefix_size);
+    }
+    messages_ = {std::make_move_iterator(message), std::make_move_iterator(messages_.end())};
   }
-  return write_batch(batch);
+  return has_written_everything();
 }
 
 bool Connection::write_frames(TimePoint now) {
   if (!has_ready_subscriptions()) {
     return true;
   }
-  if (is_kernel_queue_stale(now)) {
+  if (writer_.is_kernel_queue_stale(now)) {
     return false;
   }
-  OutputBatch& batch = worker_.output_;
+  OutputBatch& batch = worker_.buffers_.output;
   batch.clear();
   collect_output(batch, is_congested_ ? max_congested_batch_bytes : max_batch_bytes, is_congested_,
                  now);
@@ -186,82 +214,52 @@ bool Connection::write_frames(TimePoint now) {
 }
 
 bool Connection::write_batch(const OutputBatch& batch) {
-  std::span<const OutputBatch::Segment> segments = batch.get_segments();
-  size_t offset = 0;
-  while (!segments.empty()) {
-    std::array<iovec, IOV_MAX> vectors;
-    const size_t count = std::min(segments.size(), vectors.size());
-    for (size_t index = 0; index < count; ++index) {
-      const ByteSpan span = batch.get_span(segments[index]);
-      vectors[index] = {const_cast<uint8_t*>(span.data()), span.size()};
-    }
-    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = count};
-    const ssize_t result = sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (result < 0 && errno != EAGAIN && errno != EINTR) {
-      close();
-      return false;
-    }
-    offset = std::max<ssize_t>(result, 0);
-    written_bytes_ += offset;
-    worker_.statistics_.sent_bytes.add(static_cast<int64_t>(offset));
-    worker_.statistics_.socket_writes.add();
-    size_t completed_count = 0;
-    for (; completed_count < count && offset >= segments[completed_count].size; ++completed_count) {
-      offset -= segments[completed_count].size;
-    }
-    segments = segments.subspan(completed_count);
-    if (completed_count < count) {
-      break;
-    }
+  ConnectionBuffers& buffers = worker_.buffers_;
+  if (!tls_) {
+    writer_.write_batch(batch, buffers.repeated_batch.find_file(batch));
+    return has_written_everything();
   }
-
-  // The segments may refer to the old backlog.
-  std::vector<SharedBytes> remainder;
-  backlog_bytes_ = 0;
-  for (const OutputBatch::Segment& segment : segments) {
-    remainder.push_back(
-        segment.owner != nullptr
-            ? segment.owner->get_slice(segment.offset + offset, segment.size - offset)
-            : SharedBytes(to_bytes(batch.get_span(segment).subspan(offset))));
-    backlog_bytes_ += remainder.back().size();
-    offset = 0;
-  }
-  backlog_ = std::move(remainder);
-  return backlog_.empty();
-}
-
-bool Connection::is_kernel_queue_stale(TimePoint now) {
-  if (now < checkpoint_time_ + max_kernel_queue_age) {
+  batch.copy_to(buffers.contiguous_output);
+  buffers.encrypted_output.clear();
+  if (!tls_->encrypt(buffers.contiguous_output, buffers.encrypted_output)) {
+    close();
     return false;
   }
-  int unsent_bytes = 0;
-  ioctl(socket_.native_handle(), SIOCOUTQNSD, &unsent_bytes);
-  if (unsent_bytes >= congested_unsent_bytes && written_bytes_ - unsent_bytes < checkpoint_bytes_) {
-    return true;
-  }
-  checkpoint_bytes_ = written_bytes_;
-  checkpoint_time_ = now;
-  return false;
+  writer_.write_bytes(buffers.encrypted_output);
+  return has_written_everything();
 }
 
-void Connection::wait_for_writability() {
-  if (state_ == State::closed) {
-    return;
+bool Connection::write_end_of_stream() {
+  if (tls_) {
+    Bytes alert;
+    tls_->close(alert);
+    writer_.write_bytes(alert);
+    if (!has_written_everything()) {
+      return false;
+    }
   }
-  worker_.statistics_.congestion_events.add();
-  is_congested_ = true;
-  is_waiting_for_writability_ = true;
-  // The kernel signals writability below half of this limit.
-  set_option(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 * congested_unsent_bytes);
-  socket_.async_wait(boost::asio::posix::descriptor_base::wait_write,
-                     [self = shared_from_this()](boost::system::error_code) {
-                       if (self->state_ != State::closed) {
-                         self->is_waiting_for_writability_ = false;
-                         set_option(self->socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT,
-                                    0);
-                         self->schedule_flush(TimePoint::min());
-                       }
-                     });
+  shutdown(socket_.get_value(), SHUT_WR);
+  start_timer(linger_timeout, true);
+  return true;
+}
+
+bool Connection::has_written_everything() const {
+  return writer_.get_remainder_bytes() == 0;
+}
+
+void Connection::handle_writable() {
+  if (state_ != State::closed) {
+    set_waiting_for_writability(false);
+    schedule_flush(TimePoint::min());
+  }
+}
+
+void Connection::set_waiting_for_writability(bool is_waiting) {
+  is_waiting_for_writability_ = is_waiting;
+  // The kernel signals writability below half of this limit; 0 restores its default.
+  const int limit = is_waiting ? 2 * SocketWriter::congested_unsent_bytes : 0;
+  setsockopt(socket_.get_value(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limit, sizeof(limit));
+  worker_.poller_.set_reports_writability(socket_.get_value(), *this, is_waiting);
 }
 
 void Connection::set_timer(Duration delay) {
@@ -302,8 +300,7 @@ void Connection::close() {
   state_ = State::closed;
   ++timer_generation_;
   timer_.cancel();
-  boost::system::error_code ignored_error;
-  socket_.close(ignored_error);  // NOLINT(bugprone-unused-return-value): it is `ignored_error`.
+  socket_ = FileDescriptor();
   boost::asio::post(worker_.io_context_, [self = shared_from_this()] {
     self->handler_.reset();
     self->worker_.connections_.erase(self.get());
@@ -330,7 +327,7 @@ std::string Connection::get_peer_address() {
   sockaddr_in6 storage{};
   socklen_t size = sizeof(storage);
   auto* address = reinterpret_cast<sockaddr*>(&storage);
-  if (getpeername(socket_.native_handle(), address, &size) != 0) {
+  if (getpeername(socket_.get_value(), address, &size) != 0) {
     return "a disconnected peer";
   }
   return SocketAddress(address, size).to_string();

@@ -1,12 +1,16 @@
 #pragma once
 
-#include <boost/asio/posix/stream_descriptor.hpp>
+#include <sys/socket.h>
+
 #include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "base/tls_session.h"
+#include "edge/socket_poller.h"
+#include "edge/socket_writer.h"
 #include "edge/write_scheduler.h"
 
 namespace zephyr {
@@ -32,16 +36,18 @@ class ConnectionHandler {
 /// Called from every worker thread.
 using HandlerFactory = std::function<std::unique_ptr<ConnectionHandler>(Connection&)>;
 
-/// A client's TCP connection. Frames wait in their streams, not here, until the socket can send
-/// them, so a slow viewer holds no queue and the deadline is checked at the write.
-class Connection final : public WriteTarget, public std::enable_shared_from_this<Connection> {
+/// A client's TCP or TLS connection. Frames wait in their streams, not here, until the socket can
+/// send them, so a slow viewer holds no queue and the deadline is checked at the write.
+class Connection final : public WriteTarget,
+                         private SocketListener,
+                         public std::enable_shared_from_this<Connection> {
  public:
   /// A connection with more unwritten bytes or messages from `send` is closed.
   static constexpr size_t max_backlog_bytes = size_t{128} << 20;
   static constexpr size_t max_backlog_count = size_t{1} << 18;
 
-  /// Takes ownership of `descriptor`, a non-blocking socket.
-  Connection(Worker& worker, int descriptor);
+  /// Takes ownership of `descriptor`, a non-blocking socket. `tls_context` is null for plain TCP.
+  Connection(Worker& worker, int descriptor, const TlsContext& tls_context);
   ~Connection() override;
 
   /// Creates the handler, and sets the timer to the handshake timeout.
@@ -68,45 +74,48 @@ class Connection final : public WriteTarget, public std::enable_shared_from_this
   [[nodiscard]] Worker& get_worker() const { return worker_; }
   [[nodiscard]] bool is_open() const { return state_ == State::open; }
   /// Bytes from `send`, and remainders of frames, that the kernel has not accepted yet.
-  [[nodiscard]] size_t get_backlog_bytes() const { return backlog_bytes_; }
+  [[nodiscard]] size_t get_backlog_bytes() const {
+    return message_bytes_ + writer_.get_remainder_bytes();
+  }
   /// For logs.
   [[nodiscard]] std::string get_peer_address();
 
  private:
   enum class State : uint8_t { open, closing, closed };
 
-  void wait_for_input();
-  void read_input();
+  void handle_readable() override;
+  void handle_writable() override;
+  void handle_ciphertext(ByteSpan ciphertext, TimePoint arrival_time);
   TimePoint compute_arrival_time(const msghdr& message, TimePoint now);
   void start_timer(Duration delay, bool closes_connection);
+
   /// These return false if the socket is full or has failed.
-  bool write_backlog();
+  bool write_messages();
   bool write_frames(TimePoint now);
-  /// Replaces the backlog by the part of `batch` that the kernel did not accept.
   bool write_batch(const OutputBatch& batch);
-  bool is_kernel_queue_stale(TimePoint now);
-  void wait_for_writability();
+  bool write_end_of_stream();
+  [[nodiscard]] bool has_written_everything() const;
+  void set_waiting_for_writability(bool is_waiting);
 
+  // The members that a write of frames uses come first, to share cache lines.
   Worker& worker_;
-  boost::asio::posix::stream_descriptor socket_;
-  boost::asio::steady_timer timer_;
-  uint64_t timer_generation_ = 0;
-  std::unique_ptr<ConnectionHandler> handler_;
+  FileDescriptor socket_;
   State state_ = State::open;
-
-  /// When a read last emptied the socket.
-  TimePoint drained_time_ = TimePoint::min();
-  TimePoint last_arrival_time_ = TimePoint::min();
-
-  std::vector<SharedBytes> backlog_;
-  size_t backlog_bytes_ = 0;
   bool is_waiting_for_writability_ = false;
   /// The socket has held back frames that are still pending.
   bool is_congested_ = false;
-  uint64_t written_bytes_ = 0;
-  /// `written_bytes_` at the last inspection of the kernel's send queue, and its time.
-  uint64_t checkpoint_bytes_ = 0;
-  TimePoint checkpoint_time_ = TimePoint::min();
+  std::unique_ptr<TlsSession> tls_;
+  size_t message_bytes_ = 0;
+  SocketWriter writer_;
+  /// The bytes from `send` that `writer_` has not got yet.
+  std::vector<SharedBytes> messages_;
+
+  boost::asio::steady_timer timer_;
+  uint64_t timer_generation_ = 0;
+  std::unique_ptr<ConnectionHandler> handler_;
+  /// When a read last emptied the socket.
+  TimePoint drained_time_ = TimePoint::min();
+  TimePoint last_arrival_time_ = TimePoint::min();
 };
 
 }  // namespace zephyr

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/stream_name.h"
 #include "base/time.h"
+#include "base/tls_session.h"
 #include "base/topology.h"
 
 namespace zephyr {
@@ -32,6 +33,9 @@ struct EdgeConfig {
   Duration handshake_timeout = 10s;
   /// A connection whose peer acknowledges nothing, keepalive probes included, is closed.
   std::chrono::seconds unresponsive_peer_timeout = 30s;
+
+  /// The certificate of the TLS listeners, until `EdgeServer::set_tls_context`.
+  TlsContext tls_context;
 
   /// If unset, every publisher is refused.
   Authorizer authorize_publisher;

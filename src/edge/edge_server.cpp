@@ -34,16 +34,19 @@ EdgeServer::~EdgeServer() {
   stop();
 }
 
-uint16_t EdgeServer::add_listener(const std::string& protocol, const std::string& address,
-                                  HandlerFactory create_handler) {
+uint16_t EdgeServer::add_listener(const std::string& key, const std::string& address,
+                                  HandlerFactory create_handler, bool uses_tls) {
+  assert(!uses_tls || config_.tls_context);
   listeners_.push_back(std::make_unique<Listener>(
-      workers_.front()->get_io_context(), protocol, address, std::move(create_handler),
-      std::bind_front(&EdgeServer::dispatch_connection, this)));
+      workers_.front()->get_io_context(), key, address, config_, std::move(create_handler),
+      std::bind_front(&EdgeServer::dispatch_connection, this, uses_tls)));
   return listeners_.back()->get_port();
 }
 
-void EdgeServer::dispatch_connection(int descriptor, const HandlerFactory& create_handler) {
-  workers_[next_worker_++ % workers_.size()]->post_connection(descriptor, create_handler);
+void EdgeServer::dispatch_connection(bool uses_tls, int descriptor,
+                                     const HandlerFactory& create_handler) {
+  workers_[next_worker_++ % workers_.size()]->post_connection(
+      descriptor, create_handler, uses_tls ? tls_context_.load() : nullptr);
 }
 
 void EdgeServer::start() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -36,9 +37,11 @@ class EdgeServer {
   ~EdgeServer();
 
   /// Binds `address` (`host:port`, with `SO_REUSEADDR`) and returns the bound port, or throws.
-  /// Valid before `start`. `protocol` names the listener in errors.
-  uint16_t add_listener(const std::string& protocol, const std::string& address,
-                        HandlerFactory create_handler);
+  /// Valid before `start`. `key` names the listener in errors. TLS needs `config.tls_context`.
+  uint16_t add_listener(const std::string& key, const std::string& address,
+                        HandlerFactory create_handler, bool uses_tls = false);
+  /// Applies to later connections. `context` is not null.
+  void set_tls_context(TlsContext context) { tls_context_ = std::move(context); }
 
   /// Valid before `start`.
   void add_service(std::unique_ptr<EdgeService> service) {
@@ -74,9 +77,10 @@ class EdgeServer {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  void dispatch_connection(int descriptor, const HandlerFactory& create_handler);
+  void dispatch_connection(bool uses_tls, int descriptor, const HandlerFactory& create_handler);
 
   EdgeConfig config_;
+  std::atomic<TlsContext> tls_context_{config_.tls_context};
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::vector<std::unique_ptr<EdgeService>> services_;

@@ -21,6 +21,8 @@ constexpr Description summed_statistics[] = {
     {&S::received_bytes, "edge_received_bytes_total", "Bytes read from clients."},
     {&S::sent_bytes, "edge_sent_bytes_total", "Bytes written to clients."},
     {&S::socket_writes, "edge_socket_writes_total", "Write system calls on client sockets."},
+    {&S::zero_copy_writes, "edge_zero_copy_writes_total",
+     "Socket writes that shared their pages with other viewers."},
     {&S::published_frames, "edge_published_frames_total", "Frames read from publishers."},
     {&S::delivered_frames, "edge_delivered_frames_total", "Frames written to viewers."},
     {&S::gap_frames, "edge_gap_frames_total", "Frames reported to viewers as gaps."},

@@ -32,6 +32,7 @@ struct EdgeStatistics {
   Statistic received_bytes;
   Statistic sent_bytes;
   Statistic socket_writes;
+  Statistic zero_copy_writes;
   Statistic published_frames;
   Statistic delivered_frames;
   Statistic gap_frames;

@@ -1,5 +1,6 @@
 #include "edge/listener.h"
 
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include "base/socket_address.h"
@@ -13,26 +14,41 @@ constexpr int max_accepts_per_wakeup = 64;
 /// After a failure such as the descriptor limit, which would otherwise repeat in a busy loop.
 constexpr Duration accept_retry_delay = 500ms;
 
+/// Accepted sockets inherit the options of the listening socket.
+void set_connection_options(int descriptor, const EdgeConfig& config) {
+  const auto set_option = [descriptor](int level, int option, int value) {
+    setsockopt(descriptor, level, option, &value, sizeof(value));
+  };
+  const auto timeout_s = static_cast<int>(config.unresponsive_peer_timeout.count());
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, std::max(timeout_s / 3, 1));
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, std::max(timeout_s / 6, 1));
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, timeout_s * 1000);
+}
+
 }  // namespace
 
-Listener::Listener(boost::asio::io_context& io_context, std::string protocol,
-                   const std::string& address, HandlerFactory create_handler, Dispatcher dispatch)
+Listener::Listener(boost::asio::io_context& io_context, std::string key, const std::string& address,
+                   const EdgeConfig& config, HandlerFactory create_handler, Dispatcher dispatch)
     : acceptor_(io_context),
       retry_timer_(io_context),
-      protocol_(std::move(protocol)),
+      key_(std::move(key)),
       create_handler_(std::move(create_handler)),
       dispatch_(std::move(dispatch)) {
   const Result<SocketAddress> resolved = SocketAddress::resolve(address);
   if (!resolved) {
-    throw_error("{}.listen: {}", protocol_, resolved.error().message);
+    throw_error("{}: {}", key_, resolved.error().message);
   }
   try {
     acceptor_ = tcp::acceptor(io_context, resolved->to_endpoint<tcp::endpoint>());
     acceptor_.non_blocking(true);
   } catch (const boost::system::system_error& error) {
-    throw_error("cannot listen on {}: {}; set {}.listen to another address", address,
-                error.code().message(), protocol_);
+    throw_error("cannot listen on {}: {}; set {} to another address", address,
+                error.code().message(), key_);
   }
+  set_connection_options(acceptor_.native_handle(), config);
   wait_for_connections();
 }
 
@@ -53,7 +69,7 @@ void Listener::accept_connections() {
     } else if (errno == EAGAIN) {
       break;
     } else if (errno != ECONNABORTED && errno != EINTR) {
-      spdlog::warn("cannot accept a {} connection: {}", protocol_,
+      spdlog::warn("cannot accept a connection on {}: {}", key_,
                    std::generic_category().message(errno));
       retry_timer_.expires_after(accept_retry_delay);
       retry_timer_.async_wait([this](boost::system::error_code error) {

@@ -15,9 +15,9 @@ class Listener {
   /// Takes ownership of a non-blocking socket. The factory lives as long as the listener.
   using Dispatcher = std::function<void(int descriptor, const HandlerFactory&)>;
 
-  /// Throws if `address` cannot be bound.
-  Listener(boost::asio::io_context& io_context, std::string protocol, const std::string& address,
-           HandlerFactory create_handler, Dispatcher dispatch);
+  /// Throws if `address` cannot be bound. `key` names the listener's configuration key in errors.
+  Listener(boost::asio::io_context& io_context, std::string key, const std::string& address,
+           const EdgeConfig& config, HandlerFactory create_handler, Dispatcher dispatch);
 
   [[nodiscard]] uint16_t get_port() const { return acceptor_.local_endpoint().port(); }
 
@@ -27,7 +27,7 @@ class Listener {
 
   boost::asio::ip::tcp::acceptor acceptor_;
   boost::asio::steady_timer retry_timer_;
-  std::string protocol_;
+  std::string key_;
   HandlerFactory create_handler_;
   Dispatcher dispatch_;
 };

@@ -32,6 +32,23 @@ void OutputBatch::append_shared(const SharedBytes& bytes, size_t offset, size_t 
   byte_count_ += count;
 }
 
+size_t OutputBatch::fill_vectors(size_t first_index, Vectors& vectors) const {
+  const size_t count = std::min(segments_.size() - first_index, vectors.size());
+  for (size_t index = 0; index < count; ++index) {
+    const ByteSpan span = get_span(segments_[first_index + index]);
+    vectors[index] = {const_cast<uint8_t*>(span.data()), span.size()};
+  }
+  return count;
+}
+
+void OutputBatch::copy_to(Bytes& bytes) const {
+  bytes.clear();
+  for (const Segment& segment : segments_) {
+    const ByteSpan span = get_span(segment);
+    bytes.insert(bytes.end(), span.begin(), span.end());
+  }
+}
+
 void OutputBatch::clear() {
   segments_.clear();
   copies_.clear();

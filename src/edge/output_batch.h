@@ -1,5 +1,9 @@
 #pragma once
 
+#include <sys/uio.h>
+
+#include <array>
+#include <climits>
 #include <vector>
 
 #include "base/bytes.h"
@@ -16,6 +20,8 @@ class OutputBatch {
     size_t size = 0;
   };
 
+  using Vectors = std::array<iovec, IOV_MAX>;
+
   void append_copy(ByteSpan bytes);
 
   /// Appends a range of `bytes` without copying it or changing its reference count. The object
@@ -26,8 +32,14 @@ class OutputBatch {
 
   void clear();
 
+  /// Describes the segments from `first_index` on, as far as they fit. Returns their number.
+  size_t fill_vectors(size_t first_index, Vectors& vectors) const;
+  /// Replaces the content of `bytes` by that of the batch.
+  void copy_to(Bytes& bytes) const;
+
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] const std::vector<Segment>& get_segments() const { return segments_; }
+  [[nodiscard]] const Bytes& get_copies() const { return copies_; }
   [[nodiscard]] ByteSpan get_span(const Segment& segment) const {
     const ByteSpan whole = segment.owner != nullptr ? segment.owner->get_span() : ByteSpan(copies_);
     return whole.subspan(segment.offset, segment.size);

@@ -4,11 +4,16 @@
 #include <unistd.h>
 
 #include <boost/asio/post.hpp>
+#include <csignal>
 
 namespace zephyr {
 namespace {
 
-constexpr size_t read_buffer_bytes = 256 << 10;
+/// A worker that coalesces writes also runs only this many times per delay. Each wake-up, its own
+/// and the core's, then serves many sockets with warm caches.
+constexpr int iterations_per_write_delay = 25;
+constexpr Duration min_batch_interval = 250us;
+constexpr Duration max_batch_interval = 4ms;
 
 /// The event loop alternates between at most this many I/O handlers and this long of writing.
 constexpr int max_handlers_per_iteration = 256;
@@ -16,6 +21,7 @@ constexpr Duration max_write_time_per_iteration = 1ms;
 
 /// The worker stops reading its sockets while this many commands wait for the core.
 constexpr size_t max_queued_command_count = 100'000;
+constexpr Duration read_pause = 2ms;
 /// Frames beyond this many queued events are dropped, which viewers see as gaps.
 constexpr size_t max_queued_event_count = 500'000;
 
@@ -45,8 +51,7 @@ Worker::Worker(WorkerIndex index, const EdgeConfig& config, const Clock& clock,
       clock_(clock),
       notify_core_(std::move(notify_core)),
       scheduler_(config),
-      streams_(statistics_, [this](EdgeCommand command) { send_command(std::move(command)); }),
-      read_buffer_(read_buffer_bytes) {}
+      streams_(statistics_, [this](EdgeCommand command) { send_command(std::move(command)); }) {}
 
 Worker::~Worker() {
   stop();
@@ -75,17 +80,19 @@ void Worker::stop() {
   }
 }
 
-void Worker::post_connection(int descriptor, const HandlerFactory& create_handler) {
-  boost::asio::post(io_context_, [this, descriptor, &create_handler] {
-    if (is_stopping_ || connections_.size() >= get_share(config_.max_connection_count)) {
-      statistics_.refused_connections.add();
-      ::close(descriptor);
-      return;
-    }
-    const auto connection = std::make_shared<Connection>(*this, descriptor);
-    connections_.emplace(connection.get(), connection);
-    connection->start(create_handler);
-  });
+void Worker::post_connection(int descriptor, const HandlerFactory& create_handler,
+                             TlsContext tls_context) {
+  boost::asio::post(
+      io_context_, [this, descriptor, &create_handler, tls_context = std::move(tls_context)] {
+        if (is_stopping_ || connections_.size() >= get_share(config_.max_connection_count)) {
+          statistics_.refused_connections.add();
+          ::close(descriptor);
+          return;
+        }
+        const auto connection = std::make_shared<Connection>(*this, descriptor, tls_context);
+        connections_.emplace(connection.get(), connection);
+        connection->start(create_handler);
+      });
 }
 
 void Worker::post_events(std::vector<CoreEvent>& events) {
@@ -106,17 +113,40 @@ void Worker::post_drain() {
 }
 
 void Worker::run() {
+  // `sendfile` has no flag that suppresses this signal.
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
   last_activity_time_ = sample_time_ = next_eviction_time_ = get_time();
   run_maintenance();
   while (!io_context_.stopped()) {
-    wait_for_work();
+    const TimePoint start_time = record_activity();
     for (int count = 0; count < max_handlers_per_iteration && io_context_.poll_one() > 0; ++count) {
     }
+    read_sockets();
     send_buffered_commands();
     process_events();
     flush_due_targets();
     send_buffered_commands();
+    wait_for_work(start_time);
   }
+}
+
+void Worker::read_sockets() {
+  has_unread_input_ = false;
+  if (is_core_backlogged()) {
+    statistics_.paused_reads.add();
+    std::this_thread::sleep_for(read_pause);
+  } else if (poller_.dispatch_events()) {
+    has_unread_input_ = true;
+  }
+}
+
+Duration Worker::get_batch_interval() const {
+  const Duration interval = scheduler_.get_delay() / iterations_per_write_delay;
+  return interval < min_batch_interval ? Duration::zero() : std::min(interval, max_batch_interval);
 }
 
 void Worker::send_buffered_commands() {
@@ -126,12 +156,21 @@ void Worker::send_buffered_commands() {
   }
 }
 
-void Worker::wait_for_work() {
+void Worker::wait_for_work(TimePoint iteration_start) {
   const TimePoint flush_time = scheduler_.get_next_wakeup();
   const TimePoint now = record_activity();
-  if (flush_time <= now || events_.get_size() > 0) {
+  const Duration interval = get_batch_interval();
+  if (flush_time <= iteration_start + interval || flush_time <= now || has_unread_input_) {
     return;
   }
+  if (interval > Duration::zero()) {
+    std::this_thread::sleep_for(iteration_start + interval - now);
+    return;
+  }
+  if (events_.get_size() > 0) {
+    return;
+  }
+  poller_.request_wakeup();
   if (flush_time < flush_timer_time_) {
     flush_timer_time_ = flush_time;
     flush_timer_.expires_after(flush_time - now);
@@ -147,7 +186,8 @@ void Worker::wait_for_work() {
 void Worker::flush_due_targets() {
   TimePoint now = get_time();
   const TimePoint end_time = now + max_write_time_per_iteration;
-  while (now < end_time && scheduler_.flush_next(now)) {
+  const Duration lookahead = get_batch_interval();
+  while (now < end_time && scheduler_.flush_next(now, lookahead)) {
     now = get_time();
   }
 }

@@ -62,13 +62,17 @@ class Worker {
   // Called from other threads.
   void start();
   void stop();
-  void post_connection(int descriptor, const HandlerFactory& create_handler);
+  void post_connection(int descriptor, const HandlerFactory& create_handler,
+                       TlsContext tls_context);
   void post_events(std::vector<CoreEvent>& events);
   void post_drain();
 
   void run();
+  void read_sockets();
   void flush_due_targets();
-  void wait_for_work();
+  void wait_for_work(TimePoint iteration_start);
+  /// The time between two iterations of the event loop; 0 if it runs at every event.
+  [[nodiscard]] Duration get_batch_interval() const;
   void send_buffered_commands();
   void process_events();
   void handle_event(CoreEvent& event, TimePoint now);
@@ -98,6 +102,7 @@ class Worker {
   boost::asio::steady_timer maintenance_timer_{io_context_};
   boost::asio::steady_timer flush_timer_{io_context_};
   TimePoint flush_timer_time_ = never;
+  SocketPoller poller_{io_context_};
 
   BatchQueue<EdgeCommand> commands_;
   BatchQueue<CoreEvent> events_;
@@ -111,9 +116,9 @@ class Worker {
   absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_;
   uint64_t next_id_ = 0;
 
-  /// Scratch space that the connections share.
-  OutputBatch output_;
-  Bytes read_buffer_;
+  ConnectionBuffers buffers_;
+  /// A read filled the buffer, or not every ready socket was read.
+  bool has_unread_input_ = false;
 
   TimePoint last_activity_time_;
   /// The last interval in which the thread did not run although it had work.

@@ -10,6 +10,12 @@ constexpr double high_utilization = 0.5;
 constexpr double low_utilization = 0.3;
 constexpr Duration min_delay = 1ms;
 
+/// A worker completes about this many writes in one slot.
+constexpr Duration slot_duration = 1ms;
+constexpr size_t max_slot_target_count = 100;
+/// An earlier write coalesces less, so under overload the advance must not grow further.
+constexpr int max_advance_divisor = 4;
+
 }  // namespace
 
 void WriteTarget::add_ready_subscription(Subscription& subscription, TimePoint latest_time,
@@ -37,8 +43,7 @@ void WriteTarget::schedule_flush(TimePoint time) {
     unlink();
   }
   flush_time_ = time;
-  // New times are usually the latest, which makes the hint exact.
-  scheduler_.targets_.insert(scheduler_.targets_.end(), *this);
+  scheduler_.add_target(*this);
 }
 
 WriteScheduler::WriteScheduler(const EdgeConfig& config)
@@ -57,18 +62,41 @@ void WriteScheduler::record_utilization(double utilization) {
   }
 }
 
-bool WriteScheduler::flush_next(TimePoint now) {
-  if (get_next_wakeup() > now) {
-    return false;
+void WriteScheduler::add_target(WriteTarget& target) {
+  // The bound keeps the arithmetic on `TimePoint::min()` from overflowing.
+  const TimePoint time = std::max(target.flush_time_, TimePoint::min() + 1h);
+  const TimePoint latest_slot = std::chrono::floor<std::chrono::milliseconds>(time);
+  const auto latest = slots_.try_emplace(latest_slot).first;
+  // A large audience starts early, so that its last viewer is served on time.
+  auto slot = latest;
+  while (slot->second.added_count >= max_slot_target_count) {
+    if (latest_slot - slot->first >= delay_ / max_advance_divisor) {
+      slot = latest;
+      break;
+    }
+    slot = slots_.try_emplace(slot, slot->first - slot_duration);
   }
-  WriteTarget& target = *targets_.begin();
-  target.unlink();
-  target.flush(now);
-  return true;
+  ++slot->second.added_count;
+  slot->second.targets.push_back(target);
+}
+
+bool WriteScheduler::flush_next(TimePoint now, Duration lookahead) {
+  while (get_next_wakeup() <= now + lookahead) {
+    auto& targets = slots_.begin()->second.targets;
+    if (targets.empty()) {
+      slots_.erase(slots_.begin());
+      continue;
+    }
+    WriteTarget& target = targets.front();
+    targets.pop_front();
+    target.flush(now);
+    return true;
+  }
+  return false;
 }
 
 TimePoint WriteScheduler::get_next_wakeup() const {
-  return targets_.empty() ? never : targets_.begin()->flush_time_;
+  return slots_.empty() ? never : slots_.begin()->first;
 }
 
 }  // namespace zephyr

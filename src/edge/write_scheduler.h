@@ -1,6 +1,7 @@
 #pragma once
 
-#include <boost/intrusive/set.hpp>
+#include <boost/intrusive/list.hpp>
+#include <map>
 
 #include "edge/edge_config.h"
 #include "edge/subscription.h"
@@ -10,7 +11,7 @@ namespace zephyr {
 class WriteScheduler;
 
 /// A client transport that carries subscriptions.
-class WriteTarget : public boost::intrusive::set_base_hook<
+class WriteTarget : public boost::intrusive::list_base_hook<
                         boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   explicit WriteTarget(WriteScheduler& scheduler) : scheduler_(scheduler) {}
@@ -47,8 +48,8 @@ class WriteScheduler {
   /// Adapts the delay to the worker's busy share, from 0 to 1, in the last sampling interval.
   void record_utilization(double utilization);
 
-  /// Flushes the earliest target if it is due. Returns false if none is.
-  bool flush_next(TimePoint now);
+  /// Flushes the earliest target if it is due within `lookahead`. Returns false if none is.
+  bool flush_next(TimePoint now, Duration lookahead = {});
 
   [[nodiscard]] TimePoint get_next_wakeup() const;
   [[nodiscard]] Duration get_delay() const { return delay_; }
@@ -58,18 +59,19 @@ class WriteScheduler {
  private:
   friend class WriteTarget;
 
-  struct FlushOrder {
-    bool operator()(const WriteTarget& left, const WriteTarget& right) const {
-      return left.flush_time_ < right.flush_time_;
-    }
+  /// The targets that are due in one millisecond, in the order of their arrival, which keeps a
+  /// stream's viewers together.
+  struct Slot {
+    boost::intrusive::list<WriteTarget, boost::intrusive::constant_time_size<false>> targets;
+    size_t added_count = 0;
   };
+
+  void add_target(WriteTarget& target);
 
   bool is_adaptive_;
   Duration max_delay_;
   Duration delay_;
-  boost::intrusive::multiset<WriteTarget, boost::intrusive::compare<FlushOrder>,
-                             boost::intrusive::constant_time_size<false>>
-      targets_;
+  std::map<TimePoint, Slot> slots_;
 };
 
 }  // namespace zephyr

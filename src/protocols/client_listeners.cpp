@@ -13,18 +13,26 @@ namespace zephyr {
 
 ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListenerConfig& config,
                                          HttpRouter router) {
-  const auto add_listener = [&](const std::string& protocol, const std::string& address,
-                                HandlerFactory create_handler) -> uint16_t {
-    return address.empty() ? 0 : server.add_listener(protocol, address, std::move(create_handler));
+  const auto add_listener = [&](const std::string& protocol, const TcpAddresses& addresses,
+                                const HandlerFactory& create_handler) {
+    TcpPorts ports;
+    if (!addresses.plain.empty()) {
+      ports.plain = server.add_listener(protocol + ".listen", addresses.plain, create_handler);
+    }
+    if (!addresses.tls.empty()) {
+      ports.tls =
+          server.add_listener(protocol + ".tls_listen", addresses.tls, create_handler, true);
+    }
+    return ports;
   };
   add_http_flv_route(router);
   add_hls_routes(router);
   add_websocket_route(router);
   add_web_routes(router);
   const auto shared_router = std::make_shared<const HttpRouter>(std::move(router));
-  return {.native = add_listener("native", config.native_address, create_native_handler),
-          .rtmp = add_listener("rtmp", config.rtmp_address, create_rtmp_handler),
-          .http = add_listener("http", config.http_address,
+  return {.native = add_listener("native", config.native, create_native_handler),
+          .rtmp = add_listener("rtmp", config.rtmp, create_rtmp_handler),
+          .http = add_listener("http", config.http,
                                [shared_router](Connection& connection) {
                                  return create_http_handler(connection, shared_router);
                                }),

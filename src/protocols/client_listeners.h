@@ -9,18 +9,28 @@
 namespace zephyr {
 
 /// Addresses have the form `host:port`; an empty one disables its listener.
+struct TcpAddresses {
+  std::string plain;
+  std::string tls;
+};
+
 struct ClientListenerConfig {
-  std::string native_address;
-  std::string rtmp_address;
-  std::string http_address;
+  TcpAddresses native;
+  TcpAddresses rtmp;
+  TcpAddresses http;
   SrtConfig srt;
 };
 
 /// The bound ports; 0 for a disabled listener.
+struct TcpPorts {
+  uint16_t plain = 0;
+  uint16_t tls = 0;
+};
+
 struct ClientListenerPorts {
-  uint16_t native = 0;
-  uint16_t rtmp = 0;
-  uint16_t http = 0;
+  TcpPorts native;
+  TcpPorts rtmp;
+  TcpPorts http;
   uint16_t srt = 0;
 };
 

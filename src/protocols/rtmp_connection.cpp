@@ -250,7 +250,7 @@ class RtmpConnection final : public ConnectionHandler {
     }
     auto viewer = RtmpViewer::start(connection_, address.name);
     if (!viewer) {
-      close_with_error("NetStream.Play.Failed", viewer.error().message);
+      refuse_with_redirect("NetStream.Play.Failed", viewer.error().message);
       return;
     }
     viewer_ = std::move(*viewer);
@@ -269,6 +269,10 @@ class RtmpConnection final : public ConnectionHandler {
     };
     auto ingest =
         IngestSession::start(worker_, address.name, address.token, {confirm_start, close});
+    if (!ingest && ingest.error().reason == CloseReason::unavailable) {
+      refuse_with_redirect(get_close_code(ingest.error().reason), ingest.error().detail);
+      return;
+    }
     if (!ingest) {
       close(ingest.error());
       return;
@@ -291,6 +295,14 @@ class RtmpConnection final : public ConnectionHandler {
     viewer_.reset();
     last_media_time_ = worker_.get_time();
     connection_.set_timer(worker_.get_config().unresponsive_peer_timeout);
+  }
+
+  /// RTMP has no redirect that common clients follow, so the reason names the alternate edge.
+  void refuse_with_redirect(const std::string& code, const std::string& reason) {
+    const auto alternate = worker_.get_config().find_alternate_edge();
+    close_with_error(code, alternate && !alternate->rtmp_url.empty()
+                               ? fmt::format("{}, such as {}", reason, alternate->rtmp_url)
+                               : reason);
   }
 
   void close_with_error(const std::string& code, const std::string& description) {

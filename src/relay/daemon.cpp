@@ -68,10 +68,14 @@ void run_daemon(const RelayArguments& arguments) {
   const std::jthread control_thread([&control_context] { control_context.run(); });
   const absl::Cleanup control_stopper = [&control_context] { control_context.stop(); };
 
+  const ClientListenerPorts& ports = relay.get_ports();
+  if (config.edge.tls_context) {
+    spdlog::info("relay accepts TLS on ports native-TLS {}, RTMPS {}, HTTPS {}", ports.native.tls,
+                 ports.rtmp.tls, ports.http.tls);
+  }
   spdlog::info("relay {} listens on ports native {}, RTMP {}, HTTP {}, SRT {}; admin http://{}",
-               config.topology.format_node(config.node), relay.get_ports().native,
-               relay.get_ports().rtmp, relay.get_ports().http, relay.get_ports().srt,
-               admin_address.to_string());
+               config.topology.format_node(config.node), ports.native.plain, ports.rtmp.plain,
+               ports.http.plain, ports.srt, admin_address.to_string());
   relay.run_until_stopped();
   spdlog::info("relay stopped");
 }

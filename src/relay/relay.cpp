@@ -160,6 +160,9 @@ void Relay::post_reload(RelayConfig config) {
     }
     socket_.set_peer_addresses(peers);
     token_verifier_.set_policy(config.token_policy);
+    if (config.edge.tls_context) {
+      edge_.set_tls_context(config.edge.tls_context);
+    }
     spdlog::info("configuration reloaded");
   });
 }

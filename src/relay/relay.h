@@ -22,7 +22,8 @@ class Relay final : CoreEventSink {
   void run_until_stopped();
 
   void post_admin_request(std::string path, AdminResponder respond);
-  /// Applies the topology and the token policy of `config`. Resolves host names in the caller.
+  /// Applies the topology, the token policy and the certificate of `config`. Resolves host names in
+  /// the caller.
   void post_reload(RelayConfig config);
   /// The first call drains the clients and then stops; a second one stops at once.
   void post_stop();

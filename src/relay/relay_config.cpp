@@ -40,20 +40,51 @@ std::optional<path> find_path(TomlTable& table, std::string_view key) {
       [&](const std::string& value) { return resolve_path(table, key, value); });
 }
 
-SocketAddress read_listen_address(TomlTable& table, const std::string& default_address) {
+SocketAddress read_listen_address(TomlTable& table, const std::string& default_address,
+                                  std::string_view key = "listen") {
   const Result<SocketAddress> address =
-      SocketAddress::resolve(table.find_string("listen").value_or(default_address));
+      SocketAddress::resolve(table.find_string(key).value_or(default_address));
   if (!address) {
-    table.throw_key_error("listen", "is unusable: " + address.error().message);
+    table.throw_key_error(key, "is unusable: " + address.error().message);
   }
   return *address;
 }
 
 /// An empty value disables the listener.
-std::string read_client_listener(TomlTable table, const std::string& default_address) {
-  const bool is_disabled = table.find_string("listen").value_or(default_address).empty();
+std::string read_client_listener(TomlTable& table, const std::string& default_address,
+                                 std::string_view key = "listen") {
+  const bool is_disabled = table.find_string(key).value_or(default_address).empty();
+  return is_disabled ? "" : read_listen_address(table, default_address, key).to_string();
+}
+
+TcpAddresses read_tcp_listeners(TomlTable table, const std::string& default_address,
+                                const TlsContext& tls_context) {
+  TcpAddresses addresses{read_client_listener(table, default_address),
+                         read_client_listener(table, "", "tls_listen")};
   table.reject_unknown_keys();
-  return is_disabled ? "" : read_listen_address(table, default_address).to_string();
+  if (!addresses.tls.empty() && !tls_context) {
+    table.throw_key_error("tls_listen", "needs tls.certificate_file and tls.key_file");
+  }
+  return addresses;
+}
+
+/// Returns null if no certificate is configured.
+TlsContext read_tls(TomlTable table) {
+  const std::optional<path> certificate_file = find_path(table, "certificate_file");
+  const std::optional<path> key_file = find_path(table, "key_file");
+  table.reject_unknown_keys();
+  if (!certificate_file && !key_file) {
+    return nullptr;
+  }
+  if (!certificate_file) {
+    table.throw_key_error("key_file", "needs tls.certificate_file");
+  }
+  const Result<TlsContext> context =
+      load_tls_server_context(*certificate_file, key_file.value_or(*certificate_file));
+  if (!context) {
+    table.throw_key_error("certificate_file", "is unusable: " + context.error().message);
+  }
+  return *context;
 }
 
 void read_srt(TomlTable table, ClientListenerConfig& listeners) {
@@ -64,7 +95,8 @@ void read_srt(TomlTable table, ClientListenerConfig& listeners) {
   if (const std::optional<path> file = find_path(table, "passphrase_file")) {
     srt.passphrase = to_string_view(read_secret_file(*file));
   }
-  srt.address = read_client_listener(std::move(table), listeners.rtmp_address);
+  srt.address = read_client_listener(table, listeners.rtmp.plain);
+  table.reject_unknown_keys();
 }
 
 void read_node(TomlTable table, const path& data_directory, RelayConfig& config) {
@@ -211,9 +243,12 @@ RelayConfig load_relay_config(const RelayArguments& arguments) {
   read_admin(root.get_table("admin"), config);
   read_webhook(root.get_table("webhook"), config);
   read_backbone(root, config);
-  config.listeners.native_address = read_client_listener(root.get_table("native"), "0.0.0.0:7401");
-  config.listeners.rtmp_address = read_client_listener(root.get_table("rtmp"), "0.0.0.0:1935");
-  config.listeners.http_address = read_client_listener(root.get_table("http"), "0.0.0.0:8080");
+  const TlsContext tls_context = read_tls(root.get_table("tls"));
+  config.edge.tls_context = tls_context;
+  config.listeners.native =
+      read_tcp_listeners(root.get_table("native"), "0.0.0.0:7401", tls_context);
+  config.listeners.rtmp = read_tcp_listeners(root.get_table("rtmp"), "0.0.0.0:1935", tls_context);
+  config.listeners.http = read_tcp_listeners(root.get_table("http"), "0.0.0.0:8080", tls_context);
   read_srt(root.get_table("srt"), config.listeners);
   read_record(root.get_table("record"), config);
   read_edge(root.get_table("edge"), config.edge);

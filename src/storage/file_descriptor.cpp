@@ -5,12 +5,6 @@
 
 namespace zephyr {
 
-FileDescriptor::~FileDescriptor() {
-  if (is_open()) {
-    close(value_);
-  }
-}
-
 std::unexpected<Error> make_file_error(std::string_view operation,
                                        const std::filesystem::path& path) {
   const std::string reason = std::generic_category().message(errno);

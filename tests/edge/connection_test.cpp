@@ -5,8 +5,10 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
+#include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 
+#include "base/test_certificate.h"
 #include "edge/loopback_core.h"
 #include "edge/worker.h"
 
@@ -30,10 +32,14 @@ class ConnectionTest : public testing::Test {
 
   void start_server(EdgeConfig config, DataHandler handle_data) {
     handle_data_ = std::move(handle_data);
+    const bool uses_tls = config.tls_context != nullptr;
     core_.emplace(std::move(config));
-    port_ = core_->get_server().add_listener("test", "127.0.0.1:0", [this](Connection& connection) {
-      return std::make_unique<Handler>(connection, handle_data_);
-    });
+    port_ = core_->get_server().add_listener(
+        "test", "127.0.0.1:0",
+        [this](Connection& connection) {
+          return std::make_unique<Handler>(connection, handle_data_);
+        },
+        uses_tls);
     core_->start();
   }
 
@@ -57,22 +63,77 @@ class ConnectionTest : public testing::Test {
   uint16_t port_ = 0;
 };
 
-TEST_F(ConnectionTest, DeliversBacklogInOrderBeforeClosing) {
-  Bytes expected(16 << 20);
-  std::ranges::generate(expected, [index = uint64_t{0}]() mutable { return mix_bits(++index); });
-  const SharedBytes bytes(expected);
-  start_server({}, [bytes](Connection& connection, ByteSpan, TimePoint) {
+Bytes generate_bytes(size_t size) {
+  Bytes bytes(size);
+  std::ranges::generate(bytes, [index = uint64_t{size}]() mutable { return mix_bits(++index); });
+  return bytes;
+}
+
+DataHandler reply_in_slices(const Bytes& reply) {
+  return [bytes = SharedBytes(reply)](Connection& connection, ByteSpan, TimePoint) {
     // Short ranges are copied and long ones are shared; together they exceed `IOV_MAX`.
     for (size_t offset = 0, size = 0; offset < bytes.size(); offset += size) {
       size = std::min(size == 50 ? size_t{5000} : size_t{50}, bytes.size() - offset);
       connection.send(bytes.get_slice(offset, size));
     }
     connection.close_after_sending();
-  });
+  };
+}
+
+TEST_F(ConnectionTest, DeliversBacklogInOrderBeforeClosing) {
+  const Bytes expected = generate_bytes(16 << 20);
+  start_server({}, reply_in_slices(expected));
   tcp::socket client = connect_client();
   boost::asio::write(client, boost::asio::buffer("x", 1));
   ASSERT_TRUE(wait_until([&] { return core_->get_metric("edge_congestion_events_total") > 0; }));
   EXPECT_TRUE(read_until_closed(client) == expected);
+}
+
+TEST_F(ConnectionTest, DeliversBacklogOverTlsBeforeClosureAlert) {
+  const TestCertificate certificate;
+  const Bytes expected = generate_bytes(16 << 20);
+  start_server(
+      {.tls_context =
+           load_tls_server_context(certificate.certificate_file, certificate.key_file).value()},
+      reply_in_slices(expected));
+  boost::asio::ssl::context context(boost::asio::ssl::context::tls_client);
+  boost::asio::ssl::stream<tcp::socket> client(connect_client(), context);
+  client.handshake(boost::asio::ssl::stream_base::client);
+  boost::asio::write(client, boost::asio::buffer("x", 1));
+  ASSERT_TRUE(wait_until([&] { return core_->get_metric("edge_congestion_events_total") > 0; }));
+  Bytes bytes;
+  boost::system::error_code error;
+  boost::asio::read(client, boost::asio::dynamic_buffer(bytes), error);
+  EXPECT_EQ(error, boost::asio::error::eof);
+  EXPECT_TRUE(bytes == expected);
+
+  tcp::socket plain_client = connect_client();
+  boost::asio::write(plain_client, boost::asio::buffer("GET / HTTP/1.1\r\n\r\n"));
+  read_until_closed(plain_client);
+  EXPECT_EQ(core_->get_metric("edge_protocol_errors_total"), 1);
+}
+
+TEST_F(ConnectionTest, SharedPagesKeepTheirBytesUntilEachClientReadsThem) {
+  // The replies exceed a socket's buffers, so `sendfile` also accepts a part of some.
+  const std::array replies{SharedBytes(generate_bytes(20'001)), SharedBytes(generate_bytes(20'002)),
+                           SharedBytes(generate_bytes(6'000'000))};
+  start_server({}, [&](Connection& connection, ByteSpan data, TimePoint) {
+    connection.send(replies[data.front()]);
+    connection.close_after_sending();
+  });
+  constexpr size_t audience_size = 2 * RepeatedBatchCache::min_repeat_count;
+  std::vector<tcp::socket> clients;
+  for (size_t index = 0; index < replies.size() * audience_size; ++index) {
+    clients.push_back(connect_client());
+    boost::asio::write(clients.back(), boost::asio::buffer(Bytes(1, index / audience_size)));
+    clients.back().wait(tcp::socket::wait_read);
+  }
+  for (size_t index = 0; index < clients.size(); ++index) {
+    EXPECT_TRUE(SharedBytes(read_until_closed(clients[index])) == replies[index / audience_size]);
+  }
+  EXPECT_EQ(core_->get_metric("edge_zero_copy_writes_total"),
+            replies.size() * (audience_size - RepeatedBatchCache::min_repeat_count + 1));
+  core_.reset();
 }
 
 TEST_F(ConnectionTest, ClosesClientThatReadsNoReplies) {
@@ -134,7 +195,9 @@ TEST_F(ConnectionTest, NamesListenerWhoseAddressIsInUse) {
   start_server({}, {});
   LoopbackCore other_core({});
   EXPECT_THAT(
-      [&] { other_core.get_server().add_listener("rtmp", fmt::format("127.0.0.1:{}", port_), {}); },
+      [&] {
+        other_core.get_server().add_listener("rtmp.listen", fmt::format("127.0.0.1:{}", port_), {});
+      },
       testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("set rtmp.listen")));
 }
 

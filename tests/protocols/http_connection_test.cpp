@@ -36,9 +36,8 @@ class HttpConnectionTest : public testing::Test {
   HttpConnectionTest() {
     HttpRouter router;
     router.add_route(HttpMethod::get, "/count/*.txt", count_segments);
-    ports_ = add_client_listeners(core_.get_server(),
-                                  {.rtmp_address = "127.0.0.1:0", .http_address = "127.0.0.1:0"},
-                                  std::move(router));
+    ports_ = add_client_listeners(
+        core_.get_server(), {.rtmp = {"127.0.0.1:0"}, .http = {"127.0.0.1:0"}}, std::move(router));
     core_.start();
   }
 
@@ -49,7 +48,7 @@ class HttpConnectionTest : public testing::Test {
 
   tcp::socket send_request(const std::string& request) {
     tcp::socket socket(io_context_);
-    socket.connect({boost::asio::ip::address_v4::loopback(), ports_.http});
+    socket.connect({boost::asio::ip::address_v4::loopback(), ports_.http.plain});
     boost::asio::write(socket, boost::asio::buffer(request));
     return socket;
   }
@@ -120,9 +119,9 @@ TEST_F(HttpConnectionTest, StreamsAudioOnlyFlvToViewerThatArrivesEarly) {
   EXPECT_THAT(header, AllOf(StartsWith("HTTP/1.1 200"), HasSubstr("video/x-flv")));
   ASSERT_TRUE(wait_until([&] { return core_.get_subscribed_worker_count("a") == 1; }));
 
-  RtmpClient publisher(io_context_,
-                       SocketAddress::resolve(fmt::format("127.0.0.1:{}", ports_.rtmp)).value(),
-                       "live");
+  RtmpClient publisher(
+      io_context_, SocketAddress::resolve(fmt::format("127.0.0.1:{}", ports_.rtmp.plain)).value(),
+      "live");
   publisher.publish("a");
   publisher.send_media(RtmpMessageType::audio, 0, aac_header_tag);
   publisher.send_media(RtmpMessageType::audio, 0x12345678, aac_frame_tag);
