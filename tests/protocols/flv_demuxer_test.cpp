@@ -184,7 +184,9 @@ TEST(FlvTagTest, KeepsPayloadWithinCorruptedTags) {
       tag[*rc::gen::inRange<size_t>(0, tag.size())] = *rc::gen::arbitrary<uint8_t>();
       tag.resize(*rc::gen::inRange<size_t>(tag.size() / 2, tag.size() + 1));
       const auto frame = demuxer.parse_tag(Track::video, 0, SharedBytes(tag));
-      RC_ASSERT(!frame || !*frame || (*frame)->payload.size() < tag.size());
+      if (frame && *frame) {
+        RC_ASSERT((*frame)->payload.size() < tag.size());
+      }
     }
   }));
 }
