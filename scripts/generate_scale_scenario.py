@@ -153,12 +153,15 @@ def main() -> None:
     ]
     counts = allocate_nodes(names, links, arguments.nodes)
     sites = [
-        site | {"nodes": counts[site["name"]]} for site in topology["sites"] if site["name"] in names
+        site | {"nodes": counts[site["name"]]}
+        for site in topology["sites"]
+        if site["name"] in names
     ]
+    document = {"sites": sites, "links": links} | create_workload(arguments.nodes)
 
     print(f"# Output of scripts/{parser.prog} --nodes {arguments.nodes} --sites {arguments.sites}")
     print(f'name = "scale-{arguments.nodes}"\nduration_s = 80')
-    for key, tables in ({"sites": sites, "links": links} | create_workload(arguments.nodes)).items():
+    for key, tables in document.items():
         print(f"\n{key} = [")
         for table in tables:
             print("  {" + ", ".join(f"{k} = {json.dumps(v)}" for k, v in table.items()) + "},")

@@ -103,7 +103,8 @@ def test_machines_run_their_shares_and_check_merges_them(zephyr_binary, start_pr
     assert report["segments"]["replayed"] > 0
     assert report["clock_error_bound_ms"] > 0
 
-    result = subprocess.run([zephyr_binary, "check", *histories[:2]], capture_output=True, text=True)
+    command = [zephyr_binary, "check", *histories[:2]]
+    result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 1
     assert "cover 4 of 5 nodes" in result.stderr
 
