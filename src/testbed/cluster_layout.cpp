@@ -66,8 +66,8 @@ std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
                     scenario.make_topology().format_site_names());
       }
       unassigned_sites.erase(*site);
-      for (NodeIndex index = 0; index < scenario.get_site(*site).node_count; ++index) {
-        host.nodes.insert({*site, index});
+      for (uint32_t index = 0; index < scenario.get_site(*site).node_count; ++index) {
+        host.nodes.insert({*site, static_cast<NodeIndex>(index)});
       }
     }
   }
