@@ -43,7 +43,7 @@ class NetworkView {
   /// Ascending; empty for an unreachable site. Valid until the version changes.
   [[nodiscard]] virtual std::span<const NodeIndex> get_live_nodes(SiteId site) const = 0;
 
-  /// The live node that handles `stream` in `site`, by rendezvous hashing over node indexes.
+  /// The live node that handles `stream` in `site`.
   [[nodiscard]] virtual std::optional<NodeId> find_stream_owner(SiteId site,
                                                                 StreamId stream) const = 0;
 

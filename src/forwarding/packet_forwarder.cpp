@@ -153,7 +153,8 @@ void PacketForwarder::forward_subtree(RouteSpan subtree, const ExcludedLinks& ex
   const std::optional<NodeId> node = find_preferred_node(subtree.front().site, packet);
   Channel* const channel = node ? peers_.find_or_open_channel(*node, now) : nullptr;
   const bool is_working = channel != nullptr && peers_.find_working_channel(*node) != nullptr;
-  if (!is_working && try_working_channels(subtree, excluded_links, packet, now)) {
+  const bool has_failed = channel != nullptr && channel->find_neighbor_boot_id().has_value();
+  if (!is_working && try_working_channels(subtree, excluded_links, packet, has_failed, now)) {
     return;
   }
   // If no alternative serves every destination, the suspicion may still prove false.
@@ -165,14 +166,18 @@ void PacketForwarder::forward_subtree(RouteSpan subtree, const ExcludedLinks& ex
 }
 
 bool PacketForwarder::try_working_channels(RouteSpan subtree, const ExcludedLinks& excluded_links,
-                                           const Packet& packet, TimePoint now) {
+                                           const Packet& packet, bool suspects_link,
+                                           TimePoint now) {
   // Any node of the next site can forward the packet, and hand it to the right node there.
-  if (Channel* const channel =
-          peers_.select_working_channel(subtree.front().site, packet.prefix.flow_id)) {
+  Channel* const channel =
+      peers_.select_working_channel(subtree.front().site, packet.prefix.flow_id);
+  if (channel != nullptr) {
     send_subtree(*channel, subtree, excluded_links, packet, now);
-    return true;
   }
-  return try_detour(subtree, excluded_links, packet, now);
+  // An idle channel notices a failure of the whole link one round trip later than a busy one.
+  const bool is_detoured =
+      (channel == nullptr || suspects_link) && try_detour(subtree, excluded_links, packet, now);
+  return channel != nullptr || is_detoured;
 }
 
 bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& excluded_links,
@@ -208,7 +213,7 @@ void PacketForwarder::replay_packet(NodeId neighbor, const OutgoingPacket& pendi
   } else if (neighbor.site == local_node_.site) {
     forward_route(header.route, header.excluded_links, packet, local_node_, now);
   } else {
-    try_working_channels(header.route, header.excluded_links, packet, now);
+    try_working_channels(header.route, header.excluded_links, packet, true, now);
   }
 }
 

@@ -74,8 +74,9 @@ class PacketForwarder final : public RepairHandler {
   void forward_subtree(RouteSpan subtree, const ExcludedLinks& excluded_links, const Packet& packet,
                        TimePoint now);
   /// Returns true if every destination of `subtree` has been served without a failed channel.
+  /// `suspects_link` is false if the preferred channel is merely new.
   bool try_working_channels(RouteSpan subtree, const ExcludedLinks& excluded_links,
-                            const Packet& packet, TimePoint now);
+                            const Packet& packet, bool suspects_link, TimePoint now);
   bool try_detour(RouteSpan subtree, const ExcludedLinks& excluded_links, const Packet& packet,
                   TimePoint now);
   void replay_packet(NodeId neighbor, const OutgoingPacket& pending, TimePoint now);

@@ -42,7 +42,7 @@ struct ChannelConfig {
   /// An idle channel sends a report, which also serves as a probe, at this interval.
   Duration idle_report_interval = 50ms;
   /// The same while both nodes are dormant; see journal/idle-control-cost.md.
-  Duration dormant_report_interval = 250ms;
+  Duration dormant_report_interval = 400ms;
   /// Time without acknowledgement progress before the state becomes `suspect`, and `down`.
   Duration suspect_timeout = 60ms;
   Duration down_timeout = 200ms;

@@ -36,7 +36,8 @@ bool is_similar_link(const AdvertisedLink& first, const AdvertisedLink& second) 
 }  // namespace
 
 bool has_structural_difference(const Advertisement& first, const Advertisement& second) {
-  return !is_equivalent_map(first.nodes, second.nodes,
+  return first.configured_node_count != second.configured_node_count ||
+         !is_equivalent_map(first.nodes, second.nodes,
                             [](const NodeStatus& left, const NodeStatus& right) {
                               return !has_structural_difference(left, right);
                             }) ||
@@ -76,6 +77,7 @@ AdvertisementStamp from_proto(const proto::link_state::Stamp& stamp) {
 
 void to_proto(const Advertisement& advertisement, proto::link_state::Advertisement* output) {
   to_proto(advertisement.site, advertisement.stamp, output->mutable_stamp());
+  output->set_configured_node_count(advertisement.configured_node_count);
   for (const auto& [index, status] : advertisement.nodes) {
     proto::link_state::Node* node = output->add_nodes();
     node->set_index(index);
@@ -99,11 +101,12 @@ void to_proto(const Advertisement& advertisement, proto::link_state::Advertiseme
 
 std::optional<Advertisement> from_proto(const proto::link_state::Advertisement& advertisement) {
   if (advertisement.stamp().site() > max_site_count || advertisement.stamp().sequence() == 0 ||
-      advertisement.nodes().empty()) {
+      advertisement.nodes().empty() || advertisement.configured_node_count() > max_nodes_per_site) {
     return std::nullopt;
   }
   Advertisement result{.site = static_cast<SiteId>(advertisement.stamp().site()),
-                       .stamp = from_proto(advertisement.stamp())};
+                       .stamp = from_proto(advertisement.stamp()),
+                       .configured_node_count = advertisement.configured_node_count()};
   for (const proto::link_state::Node& node : advertisement.nodes()) {
     if (node.index() >= max_nodes_per_site) {
       return std::nullopt;

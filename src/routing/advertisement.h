@@ -39,6 +39,8 @@ struct Advertisement {
   /// The live nodes.
   std::map<NodeIndex, NodeStatus> nodes;
   std::map<SiteId, AdvertisedLink> links;
+  /// Advertised so that all nodes agree on stream owners while their topologies differ.
+  uint32_t configured_node_count = 0;
 };
 
 using AdvertisementMap = std::map<SiteId, Advertisement>;

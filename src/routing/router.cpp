@@ -40,6 +40,7 @@ struct Router::Components {
       std::vector<NodeIndex>& nodes = live_nodes[std::to_underlying(site.id)];
       const Advertisement* advertisement = database.find_advertisement(site.id);
       if (advertisement != nullptr && graph.get_reachable_sites().contains(site.id)) {
+        configured_node_counts[std::to_underlying(site.id)] = advertisement->configured_node_count;
         for (const auto& [index, status] : advertisement->nodes) {
           if (index < site.nodes.size()) {
             nodes.push_back(index);
@@ -63,6 +64,7 @@ struct Router::Components {
   uint64_t view_version = 0;
   /// By site id. Before the local site has an advertisement, it holds the local node alone.
   std::array<std::vector<NodeIndex>, max_site_count + 1> live_nodes;
+  std::array<uint32_t, max_site_count + 1> configured_node_counts{};
 };
 
 Router::Router(RouterConfig config, Topology topology, NodeId local_node, BootId boot_id,
@@ -243,7 +245,8 @@ std::span<const NodeIndex> Router::get_live_nodes(SiteId site) const {
 }
 
 std::optional<NodeId> Router::find_stream_owner(SiteId site, StreamId stream) const {
-  const std::optional<NodeIndex> owner = select_owner(get_live_nodes(site), stream);
+  const std::optional<NodeIndex> owner = select_owner(
+      get_live_nodes(site), components_->configured_node_counts[std::to_underlying(site)], stream);
   return owner ? std::optional(NodeId{site, *owner}) : std::nullopt;
 }
 

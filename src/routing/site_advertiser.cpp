@@ -209,7 +209,9 @@ NodeReport SiteAdvertiser::build_report() const {
 }
 
 Advertisement SiteAdvertiser::build_advertisement(TimePoint now) {
-  Advertisement advertisement{.site = local_node_.site, .stamp{.boot_id = local_status_.boot_id}};
+  Advertisement advertisement{.site = local_node_.site,
+                              .stamp{.boot_id = local_status_.boot_id},
+                              .configured_node_count = site_node_count_};
   for (const auto& [node, report] : membership_.get_reports()) {
     advertisement.nodes[node] = report.status;
   }

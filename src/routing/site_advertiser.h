@@ -61,7 +61,7 @@ class SiteAdvertiser {
   LinkStateDatabase& database_;
   SiteMembership membership_;
   NodeStatus local_status_;
-  size_t site_node_count_ = 1;
+  uint32_t site_node_count_ = 1;
   int site_count_ = 1;
   std::map<NodeId, Channel> channels_;
   std::map<SiteId, Link> links_;

@@ -1,22 +1,31 @@
 #include "site/ownership.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace zephyr {
 namespace {
 
-/// Indexes pair when they are equal or adjacent modulo the size of the smaller site.
-bool is_partner(size_t first_index, size_t second_index, size_t smaller_size) {
-  const size_t distance =
-      (first_index % smaller_size + smaller_size - second_index % smaller_size) % smaller_size;
-  return distance <= 1 || distance == smaller_size - 1;
+/// Nodes pair when the centers of their hash ranges, on a circle, are at most the wider range
+/// apart. That includes every pair of overlapping ranges.
+bool is_partner(int first_index, int first_size, int second_index, int second_size) {
+  const int circumference = 2 * first_size * second_size;
+  const int distance =
+      std::abs((2 * first_index + 1) * second_size - (2 * second_index + 1) * first_size);
+  return std::min(distance, circumference - distance) <= 2 * std::max(first_size, second_size);
 }
 
 }  // namespace
 
-std::optional<NodeIndex> select_owner(std::span<const NodeIndex> live_nodes, StreamId stream) {
+std::optional<NodeIndex> select_owner(std::span<const NodeIndex> live_nodes,
+                                      size_t configured_node_count, StreamId stream) {
   if (live_nodes.empty()) {
     return std::nullopt;
+  }
+  const auto range_index = static_cast<NodeIndex>(
+      (mix_bits(std::to_underlying(stream)) >> 32) * configured_node_count >> 32);
+  if (std::ranges::binary_search(live_nodes, range_index)) {
+    return range_index;
   }
   constexpr uint64_t golden_ratio = 0x9e3779b97f4a7c15;
   return std::ranges::max(live_nodes, {}, [stream](NodeIndex index) {
@@ -34,7 +43,7 @@ std::vector<NodeId> select_monitored_peers(const Topology& topology, NodeId node
     }
     for (size_t index = 0; index < site.nodes.size(); ++index) {
       if (is_local ? index != node.index
-                   : is_partner(node.index, index, std::min(local_size, site.nodes.size()))) {
+                   : is_partner(node.index, local_size, index, site.nodes.size())) {
         peers.push_back({site.id, static_cast<NodeIndex>(index)});
       }
     }
