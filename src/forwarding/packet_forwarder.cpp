@@ -109,7 +109,9 @@ void PacketForwarder::replay_pending_packets(Channel& channel, TimePoint now) {
   }
   ++local_repair_count_;
   for (const OutgoingPacket& pending : channel.list_pending_packets(now)) {
-    replay_packet(channel.get_neighbor(), pending, now);
+    if (!pending.is_duplicate) {
+      replay_packet(channel, pending, now);
+    }
   }
 }
 
@@ -153,8 +155,7 @@ void PacketForwarder::forward_subtree(RouteSpan subtree, const ExcludedLinks& ex
   const std::optional<NodeId> node = find_preferred_node(subtree.front().site, packet);
   Channel* const channel = node ? peers_.find_or_open_channel(*node, now) : nullptr;
   const bool is_working = channel != nullptr && peers_.find_working_channel(*node) != nullptr;
-  const bool has_failed = channel != nullptr && channel->find_neighbor_boot_id().has_value();
-  if (!is_working && try_working_channels(subtree, excluded_links, packet, has_failed, now)) {
+  if (!is_working && try_working_channels(channel, subtree, excluded_links, packet, now)) {
     return;
   }
   // If no alternative serves every destination, the suspicion may still prove false.
@@ -165,19 +166,25 @@ void PacketForwarder::forward_subtree(RouteSpan subtree, const ExcludedLinks& ex
   }
 }
 
-bool PacketForwarder::try_working_channels(RouteSpan subtree, const ExcludedLinks& excluded_links,
-                                           const Packet& packet, bool suspects_link,
-                                           TimePoint now) {
+bool PacketForwarder::try_working_channels(const Channel* preferred_channel, RouteSpan subtree,
+                                           const ExcludedLinks& excluded_links,
+                                           const Packet& packet, TimePoint now) {
   // Any node of the next site can forward the packet, and hand it to the right node there.
-  Channel* const channel =
+  Channel* const sibling =
       peers_.select_working_channel(subtree.front().site, packet.prefix.flow_id);
-  if (channel != nullptr) {
-    send_subtree(*channel, subtree, excluded_links, packet, now);
-  }
-  // An idle channel notices a failure of the whole link one round trip later than a busy one.
+  // A sibling that is idle notices a failure of the whole link one round trip later.
+  const bool has_failed =
+      preferred_channel != nullptr && preferred_channel->find_neighbor_boot_id().has_value();
   const bool is_detoured =
-      (channel == nullptr || suspects_link) && try_detour(subtree, excluded_links, packet, now);
-  return channel != nullptr || is_detoured;
+      (sibling == nullptr || has_failed) && try_detour(subtree, excluded_links, packet, now);
+  // A channel that is up has failed by its loss, which its siblings share.
+  if (sibling == nullptr || (is_detoured && preferred_channel->get_state() == ChannelState::up)) {
+    return is_detoured;
+  }
+  Packet copy = packet;
+  copy.is_duplicate = is_detoured;
+  send_subtree(*sibling, subtree, excluded_links, copy, now);
+  return true;
 }
 
 bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& excluded_links,
@@ -203,17 +210,18 @@ bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& exclude
          !compute_route_delays(detour, time_left).has_late_destination;
 }
 
-void PacketForwarder::replay_packet(NodeId neighbor, const OutgoingPacket& pending, TimePoint now) {
+void PacketForwarder::replay_packet(const Channel& channel, const OutgoingPacket& pending,
+                                    TimePoint now) {
   const auto [header, packet] = parse_pending_packet(pending);
   ++replayed_count_;
   if (header.mode == ForwardingMode::nodes) {
     send_to_site_nodes(header.nodes, packet, now);
   } else if (header.mode == ForwardingMode::site_owner) {
     broadcast_in_site(packet, now);
-  } else if (neighbor.site == local_node_.site) {
+  } else if (channel.get_neighbor().site == local_node_.site) {
     forward_route(header.route, header.excluded_links, packet, local_node_, now);
   } else {
-    try_working_channels(header.route, header.excluded_links, packet, true, now);
+    try_working_channels(&channel, header.route, header.excluded_links, packet, now);
   }
 }
 
@@ -272,7 +280,8 @@ void PacketForwarder::send_with_header(Channel* channel, const Packet& packet,
                         .deadline = packet.deadline,
                         .downstream_delay = downstream_delay,
                         .prefers_parity = packet.prefix.prefers_parity,
-                        .is_replay = is_replay,
+                        .is_replay = is_replay || packet.is_duplicate,
+                        .is_duplicate = packet.is_duplicate,
                         .header = {header_.begin(), header_.end()},
                         .payload = packet.body},
                        now);

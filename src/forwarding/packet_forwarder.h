@@ -16,6 +16,8 @@ struct Packet {
   /// The parsed start of `body`.
   BodyPrefix prefix;
   SharedBytes body;
+  /// See `OutgoingPacket::is_duplicate`.
+  bool is_duplicate = false;
 
   [[nodiscard]] StreamId get_stream() const { return static_cast<StreamId>(prefix.flow_id); }
 };
@@ -74,12 +76,13 @@ class PacketForwarder final : public RepairHandler {
   void forward_subtree(RouteSpan subtree, const ExcludedLinks& excluded_links, const Packet& packet,
                        TimePoint now);
   /// Returns true if every destination of `subtree` has been served without a failed channel.
-  /// `suspects_link` is false if the preferred channel is merely new.
-  bool try_working_channels(RouteSpan subtree, const ExcludedLinks& excluded_links,
-                            const Packet& packet, bool suspects_link, TimePoint now);
+  /// `preferred_channel` is null, new or failed.
+  bool try_working_channels(const Channel* preferred_channel, RouteSpan subtree,
+                            const ExcludedLinks& excluded_links, const Packet& packet,
+                            TimePoint now);
   bool try_detour(RouteSpan subtree, const ExcludedLinks& excluded_links, const Packet& packet,
                   TimePoint now);
-  void replay_packet(NodeId neighbor, const OutgoingPacket& pending, TimePoint now);
+  void replay_packet(const Channel& channel, const OutgoingPacket& pending, TimePoint now);
   void deliver_to_site(const Packet& packet, const Arrival& arrival, TimePoint now);
   /// Stands in for an owner that does not respond: only the owner knows the receivers.
   void broadcast_in_site(const Packet& packet, TimePoint now);

@@ -27,6 +27,8 @@ struct OutgoingPacket {
   bool prefers_parity = false;
   /// Replayed by local repair, so not counted in `ChannelMeasurements::offered_bps`.
   bool is_replay = false;
+  /// Another copy takes a detour, so local repair sends no further one.
+  bool is_duplicate = false;
   absl::InlinedVector<uint8_t, 48> header;
   SharedBytes payload;
 
