@@ -59,6 +59,13 @@ std::string SocketAddress::get_host() const {
   return host.data();
 }
 
+ByteSpan SocketAddress::get_host_bytes() const {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(&storage_);
+  return get_family() == AF_INET6
+             ? ByteSpan(bytes + offsetof(sockaddr_in6, sin6_addr), sizeof(in6_addr))
+             : ByteSpan(bytes + offsetof(sockaddr_in, sin_addr), sizeof(in_addr));
+}
+
 bool SocketAddress::is_loopback() const {
   const std::string host = get_host();
   return host.starts_with("127.") || host == "::1";

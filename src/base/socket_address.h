@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/bytes.h"
 #include "base/error.h"
 
 namespace zephyr {
@@ -38,8 +39,20 @@ class SocketAddress {
   [[nodiscard]] uint16_t get_port() const { return ntohs(storage_.sin6_port); }
   /// The numeric host, without brackets.
   [[nodiscard]] std::string get_host() const;
+  /// The 4 or 16 bytes of the host, in network order.
+  [[nodiscard]] ByteSpan get_host_bytes() const;
   [[nodiscard]] bool is_loopback() const;
   [[nodiscard]] std::string to_string() const;
+
+  bool operator==(const SocketAddress& other) const {
+    return get_port() == other.get_port() &&
+           std::ranges::equal(get_host_bytes(), other.get_host_bytes());
+  }
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const SocketAddress& address) {
+    return Hash::combine(std::move(hash), to_string_view(address.get_host_bytes()),
+                         address.get_port());
+  }
 
   /// Converts to a Boost.Asio TCP or UDP endpoint.
   template <typename Endpoint>

@@ -46,6 +46,7 @@ class Worker {
   [[nodiscard]] RequestHandle fetch_segment(const StreamName& name, const SegmentId& id,
                                             std::function<void(Result<SharedBytes>)> callback);
 
+  [[nodiscard]] WorkerIndex get_index() const { return index_; }
   [[nodiscard]] TimePoint get_time() const { return clock_.get_time(); }
   [[nodiscard]] const Clock& get_clock() const { return clock_; }
   [[nodiscard]] const EdgeConfig& get_config() const { return config_; }

@@ -7,6 +7,7 @@
 #include "protocols/rtmp_connection.h"
 #include "protocols/srt/srt_service.h"
 #include "protocols/web_routes.h"
+#include "protocols/webrtc/webrtc_service.h"
 #include "protocols/websocket_route.h"
 
 namespace zephyr {
@@ -29,6 +30,8 @@ ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListene
   add_hls_routes(router);
   add_websocket_route(router);
   add_web_routes(router);
+  const uint16_t webrtc_port =
+      config.webrtc.address.empty() ? 0 : add_webrtc_service(server, config.webrtc, router);
   const auto shared_router = std::make_shared<const HttpRouter>(std::move(router));
   return {.native = add_listener("native", config.native, create_native_handler),
           .rtmp = add_listener("rtmp", config.rtmp, create_rtmp_handler),
@@ -36,7 +39,8 @@ ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListene
                                [shared_router](Connection& connection) {
                                  return create_http_handler(connection, shared_router);
                                }),
-          .srt = config.srt.address.empty() ? uint16_t{0} : add_srt_service(server, config.srt)};
+          .srt = config.srt.address.empty() ? uint16_t{0} : add_srt_service(server, config.srt),
+          .webrtc = webrtc_port};
 }
 
 }  // namespace zephyr

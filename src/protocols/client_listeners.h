@@ -5,6 +5,7 @@
 #include "edge/edge_server.h"
 #include "protocols/http_router.h"
 #include "protocols/srt/srt_config.h"
+#include "protocols/webrtc/webrtc_config.h"
 
 namespace zephyr {
 
@@ -19,6 +20,7 @@ struct ClientListenerConfig {
   TcpAddresses rtmp;
   TcpAddresses http;
   SrtConfig srt;
+  WebrtcConfig webrtc;
 };
 
 /// The bound ports; 0 for a disabled listener.
@@ -32,10 +34,12 @@ struct ClientListenerPorts {
   TcpPorts rtmp;
   TcpPorts http;
   uint16_t srt = 0;
+  uint16_t webrtc = 0;
 };
 
 /// Adds a listener for each client protocol to `server`, or throws. The HTTP port serves the
-/// routes of `router`, followed by those of HTTP-FLV, HLS, WebSocket and the browser pages.
+/// routes of `router`, followed by those of HTTP-FLV, HLS, WebSocket, the browser pages, WHIP and
+/// WHEP.
 ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListenerConfig& config,
                                          HttpRouter router = {});
 

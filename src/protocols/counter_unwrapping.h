@@ -4,14 +4,14 @@
 #include <optional>
 
 #include "base/time.h"
+#include "wire/datagram.h"
 
 namespace zephyr {
 
 /// Returns the integer nearest to `reference` whose low `BitCount` bits equal those of `value`.
 template <int BitCount>
 constexpr int64_t unwrap_counter(uint64_t value, int64_t reference) {
-  constexpr int shift = 64 - BitCount;
-  return reference + (static_cast<int64_t>((value - reference) << shift) >> shift);
+  return reference + get_truncated_distance(value, BitCount, reference);
 }
 
 constexpr Duration convert_ticks(int64_t ticks, int64_t ticks_per_second) {

@@ -28,16 +28,7 @@ void start_playback(HttpExchange& exchange, const std::vector<std::string>& capt
   }
   const auto viewer = std::make_shared<HttpFlvViewer>();
   if (const auto result = viewer->subscribe(exchange.get_connection(), *name); !result) {
-    HttpResponse response =
-        make_text_response(HttpStatus::service_unavailable, result.error().message);
-    const auto alternate =
-        exchange.get_connection().get_worker().get_config().find_alternate_edge();
-    if (alternate && !alternate->http_url.empty()) {
-      response.status = HttpStatus::temporary_redirect;
-      response.headers = {
-          {"Location", alternate->http_url + std::string(exchange.get_request().target())}};
-    }
-    exchange.respond(response);
+    exchange.respond(make_unavailable_response(exchange, result.error().message));
     return;
   }
   exchange.retain(viewer);

@@ -50,10 +50,39 @@ std::string get_request_token(const HttpRequest& request) {
   return find_query_parameter(request.target(), "token").value_or("");
 }
 
-std::optional<StreamName> authorize_http_viewer(HttpExchange& exchange, std::string_view name) {
+HttpResponder create_http_responder(HttpExchange& exchange) {
+  const auto reference = std::make_shared<HttpExchange*>(&exchange);
+  exchange.retain(reference);
+  return [weak_reference = std::weak_ptr(reference)](const HttpResponse& response) {
+    if (const auto target = weak_reference.lock()) {
+      (*target)->respond(response);
+    }
+  };
+}
+
+HttpResponse make_unavailable_response(const HttpExchange& exchange, std::string_view reason) {
+  HttpResponse response = make_text_response(HttpStatus::service_unavailable, reason);
+  const auto alternate = exchange.get_connection().get_worker().get_config().find_alternate_edge();
+  if (alternate && !alternate->http_url.empty()) {
+    response.status = HttpStatus::temporary_redirect;
+    response.headers = {
+        {"Location", alternate->http_url + std::string(exchange.get_request().target())}};
+  }
+  return response;
+}
+
+std::optional<StreamName> parse_http_stream_name(HttpExchange& exchange, std::string_view name) {
   Result<StreamName> parsed_name = StreamName::parse(name);
   if (!parsed_name) {
     exchange.respond(make_text_response(HttpStatus::bad_request, parsed_name.error().message));
+    return std::nullopt;
+  }
+  return std::move(*parsed_name);
+}
+
+std::optional<StreamName> authorize_http_viewer(HttpExchange& exchange, std::string_view name) {
+  std::optional<StreamName> parsed_name = parse_http_stream_name(exchange, name);
+  if (!parsed_name) {
     return std::nullopt;
   }
   const Result<void> authorization = exchange.get_connection().get_worker().authorize_viewer(
@@ -62,7 +91,7 @@ std::optional<StreamName> authorize_http_viewer(HttpExchange& exchange, std::str
     exchange.respond(make_text_response(HttpStatus::forbidden, authorization.error().message));
     return std::nullopt;
   }
-  return std::move(*parsed_name);
+  return parsed_name;
 }
 
 void HttpRouter::add_route(HttpMethod method, std::string pattern, HttpHandler handler) {

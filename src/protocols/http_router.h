@@ -54,6 +54,18 @@ class HttpExchange {
                                std::unique_ptr<ConnectionHandler> handler) = 0;
 };
 
+/// Calls `HttpExchange::respond`, or does nothing if the exchange has ended. Any thread may copy
+/// it, and the exchange's worker thread calls it.
+using HttpResponder = std::function<void(const HttpResponse&)>;
+
+HttpResponder create_http_responder(HttpExchange& exchange);
+
+/// Refuses a newcomer with `reason`: a redirect to another edge if there is one, otherwise 503.
+HttpResponse make_unavailable_response(const HttpExchange& exchange, std::string_view reason);
+
+/// On failure, responds with 400.
+std::optional<StreamName> parse_http_stream_name(HttpExchange& exchange, std::string_view name);
+
 /// Returns the request's bearer token, else its `token` query parameter, else an empty string.
 std::string get_request_token(const HttpRequest& request);
 

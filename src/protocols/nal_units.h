@@ -23,6 +23,8 @@ class AccessUnitBuilder {
   /// Omits empty units and access unit delimiters, which the sample format does not need.
   void append_unit(ByteSpan unit);
 
+  [[nodiscard]] size_t get_size() const { return payload_.size(); }
+
   /// Returns a frame without timestamps, and starts the next one.
   MediaFrame take_frame();
 

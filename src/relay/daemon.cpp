@@ -73,9 +73,10 @@ void run_daemon(const RelayArguments& arguments) {
     spdlog::info("relay accepts TLS on ports native-TLS {}, RTMPS {}, HTTPS {}", ports.native.tls,
                  ports.rtmp.tls, ports.http.tls);
   }
-  spdlog::info("relay {} listens on ports native {}, RTMP {}, HTTP {}, SRT {}; admin http://{}",
-               config.topology.format_node(config.node), ports.native.plain, ports.rtmp.plain,
-               ports.http.plain, ports.srt, admin_address.to_string());
+  spdlog::info(
+      "relay {} listens on ports native {}, RTMP {}, HTTP {}, SRT {}, WebRTC {}; admin http://{}",
+      config.topology.format_node(config.node), ports.native.plain, ports.rtmp.plain,
+      ports.http.plain, ports.srt, ports.webrtc, admin_address.to_string());
   relay.run_until_stopped();
   spdlog::info("relay stopped");
 }

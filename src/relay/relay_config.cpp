@@ -99,6 +99,21 @@ void read_srt(TomlTable table, ClientListenerConfig& listeners) {
   table.reject_unknown_keys();
 }
 
+void read_webrtc(TomlTable table, ClientListenerConfig& listeners) {
+  const auto texts = table.find_strings("public_addresses").value_or(std::vector<std::string>());
+  for (const std::string& text : texts) {
+    const Result<SocketAddress> address = SocketAddress::resolve(text);
+    if (!address) {
+      table.throw_key_error("public_addresses", "is unusable: " + address.error().message);
+    }
+    listeners.webrtc.public_addresses.push_back({address->get_host(), address->get_port()});
+  }
+  const TcpAddresses& http = listeners.http;
+  listeners.webrtc.address =
+      read_client_listener(table, http.plain.empty() ? http.tls : http.plain);
+  table.reject_unknown_keys();
+}
+
 void read_node(TomlTable table, const path& data_directory, RelayConfig& config) {
   const std::optional<path> topology_file = find_path(table, "topology_file");
   const path secret_file =
@@ -250,6 +265,7 @@ RelayConfig load_relay_config(const RelayArguments& arguments) {
   config.listeners.rtmp = read_tcp_listeners(root.get_table("rtmp"), "0.0.0.0:1935", tls_context);
   config.listeners.http = read_tcp_listeners(root.get_table("http"), "0.0.0.0:8080", tls_context);
   read_srt(root.get_table("srt"), config.listeners);
+  read_webrtc(root.get_table("webrtc"), config.listeners);
   read_record(root.get_table("record"), config);
   read_edge(root.get_table("edge"), config.edge);
   read_clock(root.get_table("clock"), config.clock);

@@ -15,6 +15,7 @@ CHROMIUM_ARGUMENTS = [
     "--disable-component-update",
     "--window-size=1500,1000",
     "--allow-loopback-in-peer-connection",
+    "--disable-features=WebRtcHideLocalIpsWithMdns",
     "--use-fake-device-for-media-stream",
     "--use-fake-ui-for-media-stream",
 ]

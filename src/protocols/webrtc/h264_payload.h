@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/error.h"
+#include "protocols/nal_units.h"
+#include "protocols/webrtc/rtp_packet.h"
+
+/// The RTP payload format of H.264 in non-interleaved mode (RFC 6184).
+namespace zephyr {
+
+/// With the RTP header and the SRTP tag, a datagram has 1,200 bytes at most.
+inline constexpr size_t max_h264_payload_size = 1172;
+
+/// The payloads refer to `units`' bytes. All fragments of a unit but the last have one size, so the
+/// kernel sends them with one segmentation offload.
+std::vector<RtpPayload> packetize_h264_units(const std::vector<ByteSpan>& units);
+
+/// Joins the payloads of one access unit, given in order and without loss.
+class H264Depacketizer {
+ public:
+  /// Fails if the access unit exceeds the frame size limit.
+  Result<void> append_payload(ByteSpan payload);
+
+  /// Returns nothing if the access unit is empty or malformed. Starts the next one.
+  std::optional<MediaFrame> take_frame();
+
+ private:
+  void append_fragment(ByteSpan payload);
+
+  AccessUnitBuilder builder_{Codec::h264};
+  Bytes fragmented_unit_;
+  bool is_malformed_ = false;
+};
+
+/// True if `payload` starts with a sequence parameter set, which precedes every slice of a frame.
+bool starts_with_parameter_sets(ByteSpan payload);
+
+}  // namespace zephyr

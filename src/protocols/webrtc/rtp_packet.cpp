@@ -1,0 +1,74 @@
+#include "protocols/webrtc/rtp_packet.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/byte_codec.h"
+
+namespace zephyr {
+namespace {
+
+constexpr uint8_t rtp_version = 2;
+constexpr uint16_t one_byte_extension_profile = 0xbede;
+constexpr uint8_t terminating_extension_id = 15;
+
+}  // namespace
+
+uint32_t to_rtp_timestamp(Track track, Duration time) {
+  const int64_t rate = get_rtp_clock_rate(track);
+  return static_cast<uint32_t>(time / 1s * rate + time % 1s * rate / 1s);
+}
+
+ByteSpan RtpPacket::find_extension(uint8_t id) const {
+  for (ByteReader reader(extensions); !reader.get_remaining().empty();) {
+    const uint64_t element_header = reader.read_uint<1>();
+    const uint64_t element_id = element_header >> 4;
+    if (element_id == terminating_extension_id) {
+      break;
+    }
+    if (element_id != 0) {
+      const ByteSpan value = reader.read_bytes((element_header & 0xf) + 1);
+      if (element_id == id) {
+        return value;
+      }
+    }
+  }
+  return {};
+}
+
+std::optional<RtpPacket> parse_rtp_packet(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  const uint64_t flags = reader.read_uint<1>();
+  const uint64_t marker_and_type = reader.read_uint<1>();
+  RtpPacket packet{.header = {.has_marker = (marker_and_type & 0x80) != 0,
+                              .payload_type = static_cast<uint8_t>(marker_and_type & 0x7f),
+                              .sequence = static_cast<uint16_t>(reader.read_uint<2>()),
+                              .timestamp = static_cast<uint32_t>(reader.read_uint<4>()),
+                              .ssrc = static_cast<uint32_t>(reader.read_uint<4>())}};
+  const size_t contributing_source_count = flags & 0xf;
+  reader.read_bytes(4 * contributing_source_count);
+  if (const bool has_extension = (flags & 0x10) != 0; has_extension) {
+    const uint64_t profile = reader.read_uint<2>();
+    const ByteSpan extensions = reader.read_bytes(4 * reader.read_uint<2>());
+    packet.extensions = profile == one_byte_extension_profile ? extensions : ByteSpan();
+  }
+  const ByteSpan payload = reader.get_remaining();
+  const size_t padding_size = (flags & 0x20) != 0 && !payload.empty() ? payload.back() : 0;
+  if (!reader.is_valid() || flags >> 6 != rtp_version || padding_size > payload.size()) {
+    return std::nullopt;
+  }
+  packet.payload = payload.first(payload.size() - padding_size);
+  return packet;
+}
+
+void write_rtp_packet(const RtpHeader& header, const RtpPayload& payload, MutableByteSpan output) {
+  output[0] = rtp_version << 6;
+  output[1] = (header.has_marker ? 0x80 : 0) | header.payload_type;
+  boost::endian::store_big_u16(&output[2], header.sequence);
+  boost::endian::store_big_u32(&output[4], header.timestamp);
+  boost::endian::store_big_u32(&output[8], header.ssrc);
+  uint8_t* const body =
+      std::copy_n(payload.prefix.begin(), payload.prefix_size, output.data() + rtp_header_size);
+  std::copy(payload.body.begin(), payload.body.end(), body);
+}
+
+}  // namespace zephyr

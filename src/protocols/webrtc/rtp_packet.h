@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/frame.h"
+
+/// RTP data packets (RFC 3550).
+namespace zephyr {
+
+inline constexpr size_t rtp_header_size = 12;
+
+constexpr int64_t get_rtp_clock_rate(Track track) {
+  return track == Track::video ? 90'000 : 48'000;
+}
+
+/// Rounds down, modulo 2^32.
+uint32_t to_rtp_timestamp(Track track, Duration time);
+
+/// Tells RTCP from RTP on a shared port (RFC 5761, section 4).
+inline bool is_rtcp_packet(ByteSpan packet) {
+  return packet.size() >= 2 && packet[1] >= 192 && packet[1] <= 223;
+}
+
+struct RtpHeader {
+  bool has_marker = false;
+  uint8_t payload_type = 0;
+  uint16_t sequence = 0;
+  uint32_t timestamp = 0;
+  uint32_t ssrc = 0;
+};
+
+/// Refers to the bytes that it was parsed from.
+struct RtpPacket {
+  RtpHeader header;
+  /// The elements of a header extension in the one-byte form (RFC 8285).
+  ByteSpan extensions;
+  /// Without padding.
+  ByteSpan payload;
+
+  /// Returns an empty range if the element is absent.
+  [[nodiscard]] ByteSpan find_extension(uint8_t id) const;
+};
+
+std::optional<RtpPacket> parse_rtp_packet(ByteSpan bytes);
+
+/// An outgoing payload: a short prefix, then a range of a frame.
+struct RtpPayload {
+  ByteSpan body;
+  std::array<uint8_t, 2> prefix{};
+  uint8_t prefix_size = 0;
+
+  [[nodiscard]] size_t get_size() const { return prefix_size + body.size(); }
+};
+
+/// `output` has room for `rtp_header_size` bytes and the payload.
+void write_rtp_packet(const RtpHeader& header, const RtpPayload& payload, MutableByteSpan output);
+
+}  // namespace zephyr

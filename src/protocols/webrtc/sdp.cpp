@@ -1,0 +1,238 @@
+#include "protocols/webrtc/sdp.h"
+
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <charconv>
+
+namespace zephyr {
+namespace {
+
+constexpr size_t max_section_count = 16;
+/// Bounds the searches among a section's attributes; browsers offer about 150.
+constexpr size_t max_line_count = 1000;
+constexpr int max_payload_type = 127;
+/// The one-byte header form (RFC 8285).
+constexpr int max_extension_id = 14;
+constexpr std::string_view transport_sequence_uri =
+    "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01";
+
+using Words = std::vector<std::string>;
+
+/// The session level or one media section.
+struct SdpBlock {
+  Words media_line;
+  /// The `a=` lines without that prefix.
+  std::vector<std::string> attributes;
+
+  /// Returns the rest of the first attribute that starts with `prefix`.
+  [[nodiscard]] std::optional<std::string> find_attribute(const std::string& prefix) const {
+    for (const std::string& attribute : attributes) {
+      if (absl::StartsWithIgnoreCase(attribute, prefix)) {
+        return attribute.substr(prefix.size());
+      }
+    }
+    return std::nullopt;
+  }
+
+  /// Returns the lowest number N for which an attribute reads `NAME:N VALUE`.
+  [[nodiscard]] std::optional<uint8_t> find_number(std::string_view name, std::string_view value,
+                                                   int min_number, int max_number) const {
+    for (int number = min_number; number <= max_number; ++number) {
+      if (find_attribute(fmt::format("{}:{} {}", name, number, value)) == "") {
+        return number;
+      }
+    }
+    return std::nullopt;
+  }
+};
+
+Result<std::vector<SdpBlock>> split_blocks(std::string_view text) {
+  const Words lines = absl::StrSplit(std::string(text), absl::ByAnyChar("\r\n"), absl::SkipEmpty());
+  if (lines.empty() || lines.front() != "v=0") {
+    return make_error("the body is not an SDP offer: it must start with v=0");
+  }
+  std::vector<SdpBlock> blocks(1);
+  for (const std::string& line : lines) {
+    if (line.starts_with("a=")) {
+      blocks.back().attributes.push_back(line.substr(2));
+    } else if (line.starts_with("m=")) {
+      blocks.push_back({absl::StrSplit(line.substr(2), ' ', absl::SkipEmpty())});
+      if (blocks.back().media_line.size() < 4) {
+        return make_error("an m= line must have a media type, a port, a protocol and a format");
+      }
+    }
+  }
+  if (lines.size() > max_line_count || blocks.size() - 1 > max_section_count) {
+    return make_error("the offer has {} lines and {} media sections; the limits are {} and {}",
+                      lines.size(), blocks.size() - 1, max_line_count, max_section_count);
+  }
+  return blocks;
+}
+
+std::optional<RtpFormat> select_format(const SdpBlock& section, Track track, PeerRole role) {
+  const Words& line = section.media_line;
+  for (const std::string& word :
+       std::span(line).subspan(3).first(std::min<size_t>(line.size() - 3, max_payload_type + 1))) {
+    int type = 0;
+    if (!absl::SimpleAtoi(word, &type) || type < 0 || type > max_payload_type ||
+        !section.find_attribute(fmt::format("rtpmap:{} {}", type,
+                                            track == Track::video ? "H264/90000" : "opus/48000"))) {
+      continue;
+    }
+    RtpFormat format{static_cast<uint8_t>(type),
+                     section.find_attribute(fmt::format("fmtp:{} ", type)).value_or("")};
+    if (track == Track::video && !format.parameters.contains("packetization-mode=1")) {
+      continue;
+    }
+    if (role == PeerRole::publisher) {
+      format.retransmission_payload_type =
+          section.find_number("fmtp", fmt::format("apt={}", type), 0, max_payload_type);
+      format.transport_sequence_id =
+          section.find_number("extmap", transport_sequence_uri, 1, max_extension_id).value_or(0);
+    }
+    return format;
+  }
+  return std::nullopt;
+}
+
+/// Parses `AB:CD:...`.
+std::optional<Digest> parse_fingerprint(std::string_view text) {
+  Digest digest{};
+  if (text.size() != 3 * digest.size() - 1) {
+    return std::nullopt;
+  }
+  for (size_t index = 0; index < digest.size(); ++index) {
+    const char* digits = text.data() + 3 * index;
+    if (std::from_chars(digits, digits + 2, digest[index], 16).ptr != digits + 2) {
+      return std::nullopt;
+    }
+  }
+  return digest;
+}
+
+Result<void> read_transport(const SdpBlock& session, const SdpBlock& section, SdpOffer& offer) {
+  const auto find_attribute = [&](const std::string& prefix) {
+    return section.find_attribute(prefix).value_or(session.find_attribute(prefix).value_or(""));
+  };
+  const auto fingerprint = parse_fingerprint(find_attribute("fingerprint:sha-256 "));
+  if (!fingerprint) {
+    return make_error("the offer must have a valid a=fingerprint:sha-256 line");
+  }
+  if (offer.formats[0] && offer.formats[1] && !session.find_attribute("group:BUNDLE")) {
+    return make_error("the offer must bundle audio and video with a=group:BUNDLE");
+  }
+  offer.fingerprint = *fingerprint;
+  offer.is_dtls_passive = find_attribute("setup:") == "passive";
+  return {};
+}
+
+std::string format_media_attributes(Track track, const RtpFormat& format, PeerRole role) {
+  const int type = format.payload_type;
+  std::string text = fmt::format("a=rtpmap:{} {}\r\n", type,
+                                 track == Track::video ? "H264/90000" : "opus/48000/2");
+  if (!format.parameters.empty()) {
+    text += fmt::format("a=fmtp:{} {}\r\n", type, format.parameters);
+  }
+  if (track == Track::video) {
+    text += fmt::format("a=rtcp-fb:{0} nack\r\na=rtcp-fb:{0} nack pli\r\n", type);
+  }
+  if (format.transport_sequence_id != 0) {
+    text += fmt::format("a=rtcp-fb:{} transport-cc\r\na=extmap:{} {}\r\n", type,
+                        format.transport_sequence_id, transport_sequence_uri);
+  }
+  if (format.retransmission_payload_type) {
+    text += fmt::format("a=rtpmap:{0} rtx/{1}\r\na=fmtp:{0} apt={2}\r\n",
+                        *format.retransmission_payload_type,
+                        track == Track::video ? "90000" : "48000", type);
+  }
+  if (role == PeerRole::publisher) {
+    return text + "a=recvonly\r\n";
+  }
+  return text + fmt::format("a=sendonly\r\na=msid:{0} {1}\r\na=ssrc:{2} cname:{0}\r\n",
+                            local_canonical_name, track == Track::video ? "video" : "audio",
+                            get_local_ssrc(track));
+}
+
+std::string format_transport_attributes(const SdpOffer& offer, const LocalTransport& transport) {
+  // As the DTLS server, the relay chooses the SRTP profile, and so gets AES-GCM from browsers.
+  std::string text = fmt::format(
+      "a=ice-ufrag:{}\r\na=ice-pwd:{}\r\na=fingerprint:sha-256 {:02X}\r\na=setup:{}\r\n"
+      "a=rtcp-mux\r\na=rtcp-rsize\r\n",
+      transport.ice_username, transport.ice_password, fmt::join(transport.fingerprint, ":"),
+      offer.is_dtls_passive ? "active" : "passive");
+  for (size_t index = 0; index < transport.candidates.size(); ++index) {
+    // RFC 8445, section 5.1.2.1: the host type, a falling local preference and component 1.
+    const size_t priority = 126 << 24 | (UINT16_MAX - index) << 8 | 255;
+    const HostPort& candidate = transport.candidates[index];
+    text += fmt::format("a=candidate:{} 1 udp {} {} {} typ host\r\n", index + 1, priority,
+                        candidate.host, candidate.port);
+  }
+  return text + "a=end-of-candidates\r\n";
+}
+
+}  // namespace
+
+Result<SdpOffer> parse_sdp_offer(std::string_view text, PeerRole role) {
+  const Result<std::vector<SdpBlock>> blocks = split_blocks(text);
+  if (!blocks) {
+    return std::unexpected(blocks.error());
+  }
+  SdpOffer offer{.role = role};
+  const SdpBlock* first_accepted = nullptr;
+  for (const SdpBlock& block : std::span(*blocks).subspan(1)) {
+    const Words& line = block.media_line;
+    SdpOffer::Section& section = offer.sections.emplace_back(
+        line[0], line[2] + " " + line[3], block.find_attribute("mid:").value_or(""));
+    const Track track = line[0] == "video" ? Track::video : Track::audio;
+    std::optional<RtpFormat>& format = offer.formats[std::to_underlying(track)];
+    if ((line[0] != "video" && line[0] != "audio") || format || block.find_attribute("inactive") ||
+        block.find_attribute(role == PeerRole::publisher ? "recvonly" : "sendonly")) {
+      continue;
+    }
+    format = select_format(block, track, role);
+    if (!format) {
+      return make_error("the offer's {} section lacks {}; this server does not transcode", line[0],
+                        track == Track::video ? "H.264 with packetization-mode=1" : "Opus");
+    }
+    section.track = track;
+    first_accepted = first_accepted != nullptr ? first_accepted : &block;
+  }
+  if (first_accepted == nullptr) {
+    return make_error("the offer has no audio or video section that {} media",
+                      role == PeerRole::publisher ? "sends" : "receives");
+  }
+  if (const Result<void> result = read_transport(blocks->front(), *first_accepted, offer);
+      !result) {
+    return std::unexpected(result.error());
+  }
+  return offer;
+}
+
+std::string create_sdp_answer(const SdpOffer& offer, const LocalTransport& transport) {
+  std::string bundle;
+  std::string sections;
+  for (const SdpOffer::Section& section : offer.sections) {
+    const std::string common_lines = fmt::format("c=IN IP4 0.0.0.0\r\na=mid:{}\r\n", section.mid);
+    if (!section.track) {
+      sections += fmt::format("m={} 0 {}\r\n{}", section.media_type, section.protocol_and_format,
+                              common_lines);
+      continue;
+    }
+    const RtpFormat& format = *offer.formats[std::to_underlying(*section.track)];
+    const auto& retransmission_type = format.retransmission_payload_type;
+    bundle += " " + section.mid;
+    sections += fmt::format("m={} 9 UDP/TLS/RTP/SAVPF {}{}\r\n{}{}{}", section.media_type,
+                            format.payload_type,
+                            retransmission_type ? fmt::format(" {}", *retransmission_type) : "",
+                            common_lines, format_transport_attributes(offer, transport),
+                            format_media_attributes(*section.track, format, offer.role));
+  }
+  return fmt::format(
+      "v=0\r\no=- 1 1 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=ice-lite\r\na=group:BUNDLE{}\r\n{}",
+      bundle, sections);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/digest.h"
+#include "base/error.h"
+#include "base/frame.h"
+#include "base/socket_address.h"
+
+/// The offer and the answer of WHIP (RFC 9725) and WHEP: H.264 and Opus on one bundled transport.
+namespace zephyr {
+
+enum class PeerRole : uint8_t { publisher, viewer };
+
+/// The relay's synchronization sources; each session has its own keys, so they need not differ.
+constexpr uint32_t get_local_ssrc(Track track) {
+  return track == Track::video ? 0x5a560001 : 0x5a410001;
+}
+inline constexpr std::string_view local_canonical_name = "zephyr";
+
+struct RtpFormat {
+  uint8_t payload_type = 0;
+  /// The offer's `a=fmtp` value.
+  std::string parameters;
+  /// For a publisher only: its RTX payload type (RFC 4588), and the id of its transport-wide
+  /// sequence number extension or 0.
+  std::optional<uint8_t> retransmission_payload_type;
+  uint8_t transport_sequence_id = 0;
+};
+
+/// Indexed by `Track`; empty for a track that was not offered.
+using RtpFormats = std::array<std::optional<RtpFormat>, 2>;
+
+struct SdpOffer {
+  struct Section {
+    /// The media type, the protocol and the first format of the `m=` line.
+    std::string media_type;
+    std::string protocol_and_format;
+    std::string mid;
+    /// Empty if the answer rejects the section.
+    std::optional<Track> track;
+  };
+
+  PeerRole role = PeerRole::viewer;
+  /// SHA-256 of the peer's certificate.
+  Digest fingerprint{};
+  /// The peer does not offer to start the DTLS handshake.
+  bool is_dtls_passive = false;
+  std::vector<Section> sections;
+  RtpFormats formats;
+};
+
+/// Accepts the first video section and the first audio section. Fails if one lacks its codec.
+Result<SdpOffer> parse_sdp_offer(std::string_view text, PeerRole role);
+
+struct LocalTransport {
+  std::string ice_username;
+  std::string ice_password;
+  Digest fingerprint{};
+  std::vector<HostPort> candidates;
+};
+
+std::string create_sdp_answer(const SdpOffer& offer, const LocalTransport& transport);
+
+}  // namespace zephyr

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace zephyr {
+
+/// Reports each packet's arrival time to a publisher, whose congestion controller sets the bitrate
+/// from them (draft-holmer-rmcat-transport-wide-cc-extensions-01).
+class TransportFeedback {
+ public:
+  /// Keeps a report within one datagram.
+  static constexpr int64_t max_reported_packet_count = 300;
+
+  /// Ignores a packet that was already reported as lost.
+  void record_arrival(uint16_t sequence, TimePoint arrival_time);
+
+  [[nodiscard]] size_t get_unreported_count() const { return arrival_times_.size(); }
+
+  /// Returns the body of a feedback packet. Requires an unreported packet.
+  Bytes create_report();
+
+ private:
+  std::map<int64_t, TimePoint> arrival_times_;
+  std::optional<int64_t> next_sequence_;
+  uint8_t report_count_ = 0;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "base/udp_socket.h"
+#include "edge/worker.h"
+#include "protocols/webrtc/address_table.h"
+#include "protocols/webrtc/dtls_transport.h"
+
+namespace zephyr {
+
+class WebrtcSession;
+
+/// What the endpoints of all workers share.
+struct WebrtcContext {
+  DtlsContext dtls;
+  AddressTable addresses;
+  std::vector<HostPort> candidates;
+};
+
+struct ReceivedDatagram {
+  WebrtcSessionId session{};
+  SocketAddress source;
+  TimePoint arrival_time;
+  Bytes bytes;
+};
+
+/// webrtc_service.cpp describes each.
+struct WebrtcStatistics {
+  Statistic sessions;
+  Statistic refused_offers;
+  Statistic retransmitted_packets;
+  Statistic unrepaired_packets;
+  Statistic invalid_datagrams;
+  Statistic unsent_datagrams;
+};
+
+/// One worker's WebRTC sessions, and its descriptor of the shared UDP socket, for sending.
+class WebrtcEndpoint {
+ public:
+  static constexpr size_t max_queued_datagram_count = 16'384;
+
+  WebrtcEndpoint(Worker& worker, WebrtcContext& context, const UdpSocket& shared_socket);
+  ~WebrtcEndpoint();
+
+  /// Moves `datagrams` to this worker's queue, from any thread. Returns how many of them were
+  /// dropped because the queue is full.
+  size_t post_datagrams(std::vector<ReceivedDatagram>& datagrams);
+
+  /// Sessions count against the worker's share of the connection limit.
+  [[nodiscard]] bool is_full() const;
+  void add_session(std::shared_ptr<WebrtcSession> session);
+  void remove_session(WebrtcSessionId id);
+  [[nodiscard]] WebrtcSession* find_session(WebrtcSessionId id) const;
+
+  /// See `UdpSocket::allocate_datagram`. The datagrams of one event loop iteration leave together.
+  MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size);
+
+  [[nodiscard]] Worker& get_worker() const { return worker_; }
+  [[nodiscard]] WebrtcContext& get_context() const { return context_; }
+  [[nodiscard]] WebrtcStatistics& get_statistics() { return statistics_; }
+
+ private:
+  void process_datagrams();
+
+  Worker& worker_;
+  WebrtcContext& context_;
+  WebrtcStatistics statistics_;
+  UdpSocket socket_;
+  bool is_flush_posted_ = false;
+  BatchQueue<ReceivedDatagram> queue_;
+  absl::flat_hash_map<WebrtcSessionId, std::shared_ptr<WebrtcSession>> sessions_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <span>
+
+#include "protocols/http_router.h"
+#include "protocols/webrtc/webrtc_endpoint.h"
+
+namespace zephyr {
+
+/// Indexed by worker.
+using WebrtcEndpoints = std::span<const std::unique_ptr<WebrtcEndpoint>>;
+
+/// Adds `/live/STREAM/whip`, `/live/STREAM/whep` and the session URLs below them.
+void add_webrtc_routes(HttpRouter& router, WebrtcEndpoints endpoints);
+
+}  // namespace zephyr

@@ -1,0 +1,177 @@
+#include "protocols/webrtc/webrtc_service.h"
+
+#include <ifaddrs.h>
+#include <net/if.h>
+
+#include "protocols/webrtc/stun.h"
+#include "protocols/webrtc/webrtc_routes.h"
+
+namespace zephyr {
+namespace {
+
+constexpr size_t max_candidate_count = 8;
+/// No WebRTC peer sends more than fits an Ethernet packet.
+constexpr size_t max_datagram_size = 1500;
+constexpr int max_receive_batches_per_wakeup = 16;
+
+struct MetricDescription {
+  Statistic WebrtcStatistics::* member;
+  std::string_view name;
+  std::string_view help;
+};
+
+constexpr MetricDescription counter_descriptions[] = {
+    {&WebrtcStatistics::refused_offers, "webrtc_refused_offers_total",
+     "WHIP and WHEP offers that got no answer."},
+    {&WebrtcStatistics::retransmitted_packets, "webrtc_retransmitted_packets_total",
+     "Packets sent again for a WHEP viewer's NACK."},
+    {&WebrtcStatistics::unrepaired_packets, "webrtc_unrepaired_packets_total",
+     "Packets in NACKs that were past their deadline or the viewer's retransmission budget."},
+    {&WebrtcStatistics::invalid_datagrams, "webrtc_invalid_datagrams_total",
+     "Datagrams of no session, or that failed authentication."},
+    {&WebrtcStatistics::unsent_datagrams, "webrtc_unsent_datagrams_total",
+     "Datagrams that the kernel refused, usually because the send buffer was full."},
+};
+
+/// Returns `bound_address` or, for a wildcard, the addresses of the interfaces, loopback last.
+std::vector<HostPort> list_local_candidates(const SocketAddress& bound_address) {
+  const uint16_t port = bound_address.get_port();
+  if (std::ranges::any_of(bound_address.get_host_bytes(), [](uint8_t byte) { return byte != 0; })) {
+    return {{bound_address.get_host(), port}};
+  }
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) {
+    throw_error("cannot list the network interfaces: {}; set webrtc.public_addresses",
+                std::strerror(errno));
+  }
+  std::vector<HostPort> candidates;
+  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+    const int family = entry->ifa_addr != nullptr ? entry->ifa_addr->sa_family : AF_UNSPEC;
+    // An IPv6 wildcard socket receives IPv4 too.
+    if ((entry->ifa_flags & IFF_UP) == 0 ||
+        (family != AF_INET && family != bound_address.get_family())) {
+      continue;
+    }
+    const SocketAddress address(entry->ifa_addr,
+                                family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
+    if (const bool is_link_local = address.get_host().contains('%'); !is_link_local) {
+      candidates.insert(address.is_loopback() ? candidates.end() : candidates.begin(),
+                        {address.get_host(), port});
+    }
+  }
+  freeifaddrs(interfaces);
+  candidates.resize(std::min(candidates.size(), max_candidate_count));
+  return candidates;
+}
+
+UdpSocket bind_socket(const std::string& address) try {
+  return UdpSocket(get_value_or_throw(SocketAddress::resolve(address)));
+} catch (const std::runtime_error& error) {
+  throw_error("{}; set webrtc.listen to another address", error.what());
+}
+
+/// All sessions share one UDP port. The last worker reads it, since the first one accepts the TCP
+/// connections, and passes each datagram to its session's worker.
+class WebrtcService final : public EdgeService {
+ public:
+  WebrtcService(EdgeServer& server, const WebrtcConfig& config)
+      : worker_(server.get_worker(server.get_worker_count() - 1)),
+        socket_(bind_socket(config.address)),
+        waiter_(worker_.get_io_context(), socket_.get_descriptor()),
+        batches_(server.get_worker_count()) {
+    context_.candidates = config.public_addresses.empty()
+                              ? list_local_candidates(socket_.get_local_address())
+                              : config.public_addresses;
+    for (size_t index = 0; index < server.get_worker_count(); ++index) {
+      endpoints_.push_back(
+          std::make_unique<WebrtcEndpoint>(server.get_worker(index), context_, socket_));
+    }
+    wait_for_datagrams();
+  }
+
+  ~WebrtcService() override { waiter_.release(); }
+
+  [[nodiscard]] uint16_t get_port() const { return socket_.get_local_address().get_port(); }
+  [[nodiscard]] WebrtcEndpoints get_endpoints() const { return endpoints_; }
+
+  void collect_metrics(MetricsSink& sink) const override {
+    const auto sum_statistic = [&](Statistic WebrtcStatistics::* member) {
+      int64_t sum = 0;
+      for (const auto& endpoint : endpoints_) {
+        sum += (endpoint->get_statistics().*member).get();
+      }
+      return static_cast<double>(sum);
+    };
+    sink.add_gauge("webrtc_sessions", "WHIP and WHEP sessions in any state.",
+                   sum_statistic(&WebrtcStatistics::sessions));
+    for (const MetricDescription& description : counter_descriptions) {
+      sink.add_counter(description.name, description.help, sum_statistic(description.member));
+    }
+    sink.add_counter("webrtc_dropped_datagrams_total",
+                     "Datagrams dropped because the socket's or a worker's queue was full.",
+                     static_cast<double>(dropped_datagrams_.get()));
+  }
+
+ private:
+  void wait_for_datagrams() {
+    waiter_.async_wait(boost::asio::posix::descriptor_base::wait_read,
+                       [this](boost::system::error_code error) {
+                         if (!error) {
+                           receive_datagrams();
+                           wait_for_datagrams();
+                         }
+                       });
+  }
+
+  void receive_datagrams() {
+    const auto route_train = [this](const DatagramTrain& train) {
+      const TimePoint time = worker_.get_clock().convert_kernel_timestamp(train.kernel_timestamp);
+      train.for_each_datagram([&](ByteSpan bytes) { route_datagram(train.source, time, bytes); });
+    };
+    for (int count = 0;
+         count < max_receive_batches_per_wakeup && socket_.receive_trains(route_train) > 0;
+         ++count) {
+    }
+    for (size_t index = 0; index < batches_.size(); ++index) {
+      if (!batches_[index].empty()) {
+        queue_drop_count_ += endpoints_[index]->post_datagrams(batches_[index]);
+      }
+    }
+    dropped_datagrams_.set(
+        static_cast<int64_t>(queue_drop_count_ + socket_.get_counters().receive_buffer_drops));
+  }
+
+  void route_datagram(const SocketAddress& source, TimePoint arrival_time, ByteSpan bytes) {
+    const std::optional<BindingRequest> request = parse_binding_request(bytes);
+    const std::optional<WebrtcSessionId> id = request ? parse_session_id(request->local_username)
+                                                      : context_.addresses.find_session(source);
+    if (id && get_worker_index(*id) < batches_.size() && bytes.size() <= max_datagram_size) {
+      batches_[get_worker_index(*id)].push_back({*id, source, arrival_time, to_bytes(bytes)});
+    } else {
+      endpoints_.back()->get_statistics().invalid_datagrams.add();
+    }
+  }
+
+  Worker& worker_;
+  UdpSocket socket_;
+  /// Does not own the socket's descriptor.
+  boost::asio::posix::stream_descriptor waiter_;
+  WebrtcContext context_;
+  std::vector<std::unique_ptr<WebrtcEndpoint>> endpoints_;
+  /// By worker index.
+  std::vector<std::vector<ReceivedDatagram>> batches_;
+  uint64_t queue_drop_count_ = 0;
+  Statistic dropped_datagrams_;
+};
+
+}  // namespace
+
+uint16_t add_webrtc_service(EdgeServer& server, const WebrtcConfig& config, HttpRouter& router) {
+  auto service = std::make_unique<WebrtcService>(server, config);
+  const uint16_t port = service->get_port();
+  add_webrtc_routes(router, service->get_endpoints());
+  server.add_service(std::move(service));
+  return port;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,144 @@
+#include "protocols/webrtc/whep_session.h"
+
+#include "protocols/webrtc/rtp_sender.h"
+
+namespace zephyr {
+namespace {
+
+constexpr Duration probe_interval = 10ms;
+/// The offer is answered unchecked after this long without any frame, or without a keyframe.
+constexpr Duration offline_probe_timeout = 1s;
+constexpr Duration keyframe_probe_timeout = 4s;
+constexpr Duration report_interval = 1s;
+
+/// A first subscription shows the stream's codecs before the answer, and is never read. A second
+/// one replaces it on connection, and so starts at a keyframe that is still within the deadline.
+class WhepSession final : public WebrtcSession, private WriteTarget {
+ public:
+  WhepSession(WebrtcEndpoint& endpoint, WebrtcRequest request)
+      : WebrtcSession(endpoint, std::move(request)),
+        WriteTarget(get_worker().get_write_scheduler()),
+        start_time_(get_worker().get_time()),
+        sender_(get_request().offer.formats,
+                [this](const RtpHeader& header, const RtpPayload& payload) {
+                  send_rtp(header, payload);
+                }) {}
+
+  Result<void> subscribe_to_stream() {
+    subscription_.reset();
+    auto subscription = get_worker().subscribe(*this, get_request().name, sender_);
+    if (!subscription) {
+      return std::unexpected(subscription.error());
+    }
+    subscription_ = std::move(*subscription);
+    return {};
+  }
+
+ private:
+  void handle_connected() override {
+    if (const Result<void> result = subscribe_to_stream(); !result) {
+      close(result.error().message);
+    }
+  }
+
+  void flush(TimePoint now) override {
+    if (is_connected() && !is_closed()) {
+      OutputBatch unused_output;
+      collect_output(unused_output, SIZE_MAX, false, now);
+    }
+  }
+
+  void handle_rtcp(const RtcpContent& content, TimePoint /*arrival_time*/) override {
+    const TimePoint now = get_worker().get_time();
+    WebrtcStatistics& statistics = get_endpoint().get_statistics();
+    for (const uint16_t sequence : content.missing_sequences) {
+      (sender_.retransmit_packet(sequence, now) ? statistics.retransmitted_packets
+                                                : statistics.unrepaired_packets)
+          .add();
+    }
+    if (content.requests_keyframe) {
+      subscription_->request_keyframe(now);
+    }
+  }
+
+  Duration handle_timer(TimePoint now) override {
+    if (!is_answered()) {
+      probe_stream(now);
+      return probe_interval;
+    }
+    sender_.evict_expired_frames(now);
+    for (const Track track : {Track::video, Track::audio}) {
+      if (auto report =
+              sender_.create_sender_report(track, now, get_worker().get_clock().get_wall_time())) {
+        send_rtcp(std::move(*report));
+      }
+    }
+    return report_interval;
+  }
+
+  void probe_stream(TimePoint now) {
+    const LiveStream& stream = subscription_->get_stream();
+    for (probe_index_ = std::max(probe_index_, stream.get_begin_index());
+         probe_index_ < stream.get_end_index(); ++probe_index_) {
+      if (const auto* frame = std::get_if<StreamFrame>(&stream.get_entry(probe_index_))) {
+        probe_.inspect_frame(*frame);
+      }
+    }
+    const Duration timeout = probe_index_ == 0 ? offline_probe_timeout : keyframe_probe_timeout;
+    if (!probe_.is_conclusive() && now - start_time_ < timeout) {
+      return;
+    }
+    // Video without its audio is worth playing, but not the reverse.
+    const std::string problems = describe_problems(probe_);
+    if (!problems.empty() && !(is_offered(Track::video) && probe_.can_play(Track::video))) {
+      close(problems.substr(0, problems.size() - 1), HttpStatus::unprocessable_entity);
+    } else {
+      send_answer();
+    }
+  }
+
+  void release_stream() override {
+    subscription_.reset();
+    sender_.evict_expired_frames(get_worker().get_time() + frame_deadline);
+  }
+
+  [[nodiscard]] std::string describe_media_problems() const override {
+    return describe_problems(sender_.get_checker().is_conclusive() ? sender_.get_checker()
+                                                                   : probe_);
+  }
+
+  /// Returns one line for each offered track that cannot be played.
+  [[nodiscard]] std::string describe_problems(const PlaybackChecker& checker) const {
+    std::string text;
+    for (const Track track : {Track::video, Track::audio}) {
+      if (const std::string problem = checker.describe_problem(track);
+          is_offered(track) && !problem.empty()) {
+        text += problem + "\n";
+      }
+    }
+    return text;
+  }
+
+  [[nodiscard]] bool is_offered(Track track) const {
+    return get_request().offer.formats[std::to_underlying(track)].has_value();
+  }
+
+  TimePoint start_time_;
+  PlaybackChecker probe_;
+  uint64_t probe_index_ = 0;
+  RtpSender sender_;
+  std::unique_ptr<Subscription> subscription_;
+};
+
+}  // namespace
+
+Result<void> start_whep_session(WebrtcEndpoint& endpoint, WebrtcRequest request) {
+  const auto session = std::make_shared<WhepSession>(endpoint, std::move(request));
+  Result<void> result = session->subscribe_to_stream();
+  if (result) {
+    session->start_session();
+  }
+  return result;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,93 @@
+#include "protocols/webrtc/whip_session.h"
+
+#include "protocols/ingest_session.h"
+#include "protocols/webrtc/rtp_receiver.h"
+
+namespace zephyr {
+namespace {
+
+class WhipSession final : public WebrtcSession {
+ public:
+  using WebrtcSession::WebrtcSession;
+
+  std::expected<void, PublisherClosed> start_publishing(std::string_view token) {
+    // Media can follow only the answer, which makes it the round trip that the claim needs.
+    auto ingest = IngestSession::start(
+        get_worker(), get_request().name, token,
+        {.confirm_start = [this] { send_answer(); },
+         .close = [this](const PublisherClosed& event) { close(event.detail); },
+         .request_keyframe = [this] { request_keyframe(); }});
+    if (!ingest) {
+      return std::unexpected(ingest.error());
+    }
+    ingest_ = std::move(*ingest);
+    start_session();
+    return {};
+  }
+
+ private:
+  void close_by_peer() override {
+    if (!is_closed()) {
+      ingest_->end_stream();
+    }
+    WebrtcSession::close_by_peer();
+  }
+
+  void handle_connected() override {
+    receiver_ = std::make_unique<RtpReceiver>(
+        get_request().offer.formats,
+        RtpReceiver::Callbacks{
+            .publish_frame = std::bind_front(&IngestSession::publish_frame, ingest_.get()),
+            .send_rtcp = [this](Bytes packet) { send_rtcp(std::move(packet)); }});
+  }
+
+  void handle_rtp(ByteSpan packet, TimePoint arrival_time) override {
+    check_result(receiver_->handle_rtp(packet, arrival_time));
+  }
+
+  void handle_rtcp(const RtcpContent& content, TimePoint arrival_time) override {
+    for (const SenderReport& report : content.sender_reports) {
+      receiver_->handle_sender_report(report, arrival_time);
+    }
+  }
+
+  Duration handle_timer(TimePoint now) override {
+    if (receiver_) {
+      check_result(receiver_->handle_timer(now));
+    }
+    return RtpReceiver::feedback_interval;
+  }
+
+  void release_stream() override {
+    receiver_.reset();
+    ingest_.reset();
+  }
+
+  void request_keyframe() {
+    if (receiver_) {
+      receiver_->request_keyframe(get_worker().get_time());
+    }
+  }
+
+  void check_result(const Result<void>& result) {
+    EdgeStatistics& statistics = get_worker().get_statistics();
+    statistics.skipped_messages.add(static_cast<int64_t>(receiver_->take_skipped_count()));
+    if (!result) {
+      statistics.protocol_errors.add();
+      close(result.error().message);
+    }
+  }
+
+  std::unique_ptr<IngestSession> ingest_;
+  std::unique_ptr<RtpReceiver> receiver_;
+};
+
+}  // namespace
+
+std::expected<void, PublisherClosed> start_whip_session(WebrtcEndpoint& endpoint,
+                                                        WebrtcRequest request,
+                                                        std::string_view token) {
+  return std::make_shared<WhipSession>(endpoint, std::move(request))->start_publishing(token);
+}
+
+}  // namespace zephyr
