@@ -13,6 +13,8 @@ namespace {
 /// The core thread is busy while its iterations are fewer than this many batch intervals apart.
 constexpr int busy_interval_count = 2;
 constexpr Duration status_interval = 100ms;
+/// A draining node outlasts its last publisher by this time, which exceeds every lease.
+constexpr Duration publisher_handover_time = 1s;
 /// Loads change without a new view version.
 constexpr Duration candidate_load_interval = 500ms;
 
@@ -125,8 +127,13 @@ void Relay::update_edge_status(TimePoint now) {
   const bool is_draining = drain_deadline_ != never;
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
   core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent);
+  // Until a registrar has this edge's release or has outlived its lease, it does not vote for the
+  // successor, whose quorum may meanwhile depend on this node's registrar.
+  if (edge_.get_publisher_count() > 0) {
+    earliest_stop_time_ = now + publisher_handover_time;
+  }
   is_stopped_ |= is_draining && (now >= drain_deadline_ ||
-                                 edge_.get_viewer_count() + edge_.get_publisher_count() == 0);
+                                 (now >= earliest_stop_time_ && edge_.get_viewer_count() == 0));
 }
 
 void Relay::update_edge_candidates(TimePoint now) {

@@ -61,6 +61,7 @@ class Relay final : CoreEventSink {
   TimePoint next_candidates_time_ = TimePoint::min();
   std::pair<uint64_t, bool> candidates_version_;
   TimePoint drain_deadline_ = never;
+  TimePoint earliest_stop_time_ = TimePoint::min();
   bool is_stopped_ = false;
   TimePoint last_iteration_start_;
   Duration busy_time_{};

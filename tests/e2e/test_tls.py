@@ -6,6 +6,7 @@ import subprocess
 import urllib.request
 
 import pytest
+from media_tools import decode_video, encode_clip
 
 TLS_LISTENERS = [f"{name}.tls_listen=127.0.0.1:0" for name in ("native", "rtmp", "http")]
 
@@ -68,6 +69,27 @@ def test_reload_replaces_certificate_and_keeps_viewers(
     for listener in ("native-TLS", "RTMPS", "HTTPS"):
         assert fetch_certificate(relay.get_address(listener)) == new_certificate
     assert len(viewer.read(50_000)) == 50_000
+
+
+def test_native_client_verifies_certificate(
+    zephyr_binary, start_relay, start_process, certificate_path, tmp_path
+):
+    write_certificate(certificate_path)
+    relay = start_relay(*TLS_LISTENERS, f"tls.certificate_file={certificate_path}")
+    address = relay.get_address("native-TLS")
+    trusted = [f"--edge=tls://{address}", f"--ca-file={certificate_path}"]
+    clip = encode_clip(tmp_path / "clip.flv", "testsrc2", "320x180")
+    token = f"--token={relay.create_token('show')}"
+    start_process([zephyr_binary, "publish", "show", clip, token, *trusted])
+    watch = [zephyr_binary, "watch", "show"]
+    subprocess.check_call(watch + [*trusted, "--duration-s=4", "-o", tmp_path / "received.flv"])
+    assert set() < set(decode_video(tmp_path / "received.flv")) <= set(decode_video(clip))
+
+    other_name = f"--edge=tls://{address.replace('127.0.0.1', 'localhost')}"
+    for options, cause in (([trusted[0]], "self-signed"), ([other_name, trusted[1]], "mismatch")):
+        result = subprocess.run(watch + [*options, "--duration-s=2"], capture_output=True, text=True)
+        assert result.returncode == 1
+        assert cause in result.stderr
 
 
 def test_tls_listener_needs_certificate(zephyr_binary, tmp_path):

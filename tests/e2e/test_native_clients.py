@@ -1,0 +1,166 @@
+"""`zephyr publish`, `watch` and `replay`, and the client library's failover, on real relays."""
+
+import socket
+import subprocess
+
+import pytest
+from conftest import resolve_scenario
+from media_tools import FFMPEG, decode_video, encode_clip
+from test_testbed import assert_promises_held
+
+STREAM = "europe.show"
+CLIP_DURATION_S = 6
+
+
+@pytest.fixture(scope="module")
+def clip(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("native")
+    source = encode_clip(directory / "source.flv", "testsrc2", "160x90")
+    path = directory / "clip.flv"
+    options = ["-t", str(CLIP_DURATION_S), "-c", "copy"]
+    subprocess.check_call(FFMPEG + ["-i", source, *options, path])
+    return path
+
+
+@pytest.fixture
+def start_client(zephyr_binary, start_process, tmp_path):
+    """start_client(command, *arguments) returns a Popen for STREAM with the method read_log."""
+    log_paths = []
+
+    def start(command, *arguments, **options):
+        log_paths.append(log_path := tmp_path / f"{command}-{len(log_paths)}.log")
+        with log_path.open("w") as log:
+            process = start_process(
+                [zephyr_binary, command, STREAM, *arguments], stderr=log, **options
+            )
+        process.read_log = log_path.read_text
+        return process
+
+    return start
+
+
+def assert_exit_code(process, expected_code, expected_text=""):
+    assert process.wait(timeout=60) == expected_code, process.read_log()
+    assert expected_text in process.read_log()
+
+
+def assert_is_subsequence(frames, expected_frames):
+    """A loaded machine may cause gaps, but never a wrong, repeated or reordered picture."""
+    remaining = iter(expected_frames)
+    assert all(frame in remaining for frame in frames)
+
+
+def test_recording_is_complete_after_publisher_edge_dies(
+    start_cluster, start_client, wait_until, clip, tmp_path
+):
+    cluster = start_cluster("small")
+    discover_at = {s: ["--discover", cluster.get_node(s)["http_url"]] for s in ("cgk", "lon")}
+    viewer = start_client("watch", *discover_at["lon"], "-o", tmp_path / "live.flv")
+    edges = [f"--edge={cluster.get_node(site)['native_address']}" for site in ("cgk", "sin")]
+    publisher = start_client("publish", clip, *edges, "--token", cluster.create_token(STREAM))
+    wait_until(lambda: "kbit/s" in viewer.read_log(), description="two seconds arrive")
+    cluster.apply_fault(type="kill_site", site="cgk")
+    assert_exit_code(publisher, 0, f"live at {cluster.get_node('sin')['native_address']}")
+    assert_exit_code(viewer, 0)
+
+    expected_frames = decode_video(clip)
+    live_frames = decode_video(tmp_path / "live.flv")
+    assert len(live_frames) > len(expected_frames) / 3
+    assert_is_subsequence(live_frames, expected_frames)
+    replay = start_client("replay", *discover_at["lon"], "-o", tmp_path / "replay.flv")
+    assert_exit_code(replay, 0)
+    assert decode_video(tmp_path / "replay.flv") == expected_frames
+    assert_exit_code(start_client("watch", *discover_at["cgk"]), 1, "cannot discover edges")
+
+
+def test_full_edge_redirects_newcomer(start_cluster, start_client, publish_stream, wait_until):
+    cluster = start_cluster("small", "--set", "edge.workers=1", "--set", "edge.max_viewers=1")
+    publish_stream(cluster.get_node("sin")["rtmp_url"], STREAM, cluster.create_token(STREAM))
+    edge = cluster.get_node("fra")["native_address"]
+    admitted = start_client("watch", "--edge", edge)
+    wait_until(lambda: "first picture" in admitted.read_log())
+    newcomer = start_client("watch", "--edge", edge)
+    expected_edge = cluster.get_node("lon")["native_address"]
+    wait_until(lambda: f"{expected_edge}: " in newcomer.read_log(), description="lon serves it")
+    assert f"{edge}: " in admitted.read_log()
+
+
+def test_pipe_input_viewer_tokens_and_fast_start(
+    start_relay, start_client, start_process, wait_until
+):
+    relay = start_relay("auth.anonymous_play=false", "edge.workers=1")
+    edge = f"--edge={relay.get_address('native')}"
+    play_token = f"--token={relay.create_token(STREAM, 'play')}"
+    assert_exit_code(start_client("watch", edge), 1, "rejected")
+    assert_exit_code(start_client("replay", edge), 1, "rejected")
+
+    first_viewer = start_client("watch", edge, play_token, "--fast-start")
+    encoder = start_process(
+        FFMPEG
+        + "-re -f lavfi -i testsrc=s=160x90:r=15 -c:v libx264 -tune zerolatency -g 150".split()
+        + "-sc_threshold 0 -f flv -".split(),
+        stdout=subprocess.PIPE,
+    )
+    token = relay.create_token(STREAM)
+    publisher = start_client("publish", "-", edge, "--token", token, stdin=encoder.stdout)
+    wait_until(lambda: "kbit/s" in first_viewer.read_log(), description="two seconds arrive")
+    late_viewer = start_client("watch", edge, play_token, "--fast-start")
+    wait_until(lambda: "first picture" in late_viewer.read_log())
+    assert " 0 decode-only frames" not in late_viewer.read_log()
+
+    publisher.terminate()
+    for process in (publisher, first_viewer, late_viewer):
+        assert_exit_code(process, 0)
+    assert token not in relay.read_log() + publisher.read_log()
+
+
+def test_errors_name_their_cause(start_relay, start_client, clip, tmp_path):
+    relay = start_relay()
+    edge = f"--edge={relay.get_address('native')}"
+    token = f"--token={relay.create_token(STREAM)}"
+    text_file = tmp_path / "notes.txt"
+    text_file.write_text("These bytes are not a video.")
+    assert_exit_code(start_client("publish", clip, edge, "--token=wrong"), 1, "rejected")
+    assert_exit_code(start_client("publish", text_file, edge, token), 1, "notes.txt is not FLV")
+    assert_exit_code(start_client("publish", tmp_path / "absent", edge), 1, "cannot open")
+    assert_exit_code(start_client("watch", "--edge=localhost"), 1, "localhost")
+    assert_exit_code(start_client("watch", edge, "--duration-s=1"), 1, "received no frame")
+    with socket.socket() as unlistened:
+        unlistened.bind(("127.0.0.1", 0))
+        closed_edge = f"--edge=127.0.0.1:{unlistened.getsockname()[1]}"
+        publisher = start_client("publish", clip, closed_edge, "--timeout-s=1")
+        assert_exit_code(publisher, 1, "no edge accepted the stream within 1 s")
+
+
+def run_small_topology(run_scenario, tmp_path, duration_s, events):
+    text = resolve_scenario("small").read_text().split("[[events]]")[0]
+    events = [*events, f'at_s = {duration_s - 1}\ntype = "replay"\ngroup = "live"']
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(
+        text.replace("duration_s = 10", f"duration_s = {duration_s}")
+        + "fast_start = true\nmean_watch_s = 10.0\n"
+        + "".join(f"[[events]]\n{event}\n" for event in events)
+    )
+    report = run_scenario(scenario)
+    assert_promises_held(report)
+    assert report["segments"]["replayed"] > 0
+    assert report["reconnect_ms"]["max"] > 0
+    return report
+
+
+def test_rolling_restart_keeps_every_promise(run_scenario, tmp_path):
+    events = [
+        f'at_s = {3 + 5 * index}\ntype = "restart_site"\nsite = "{site}"\ngraceful = true'
+        for index, site in enumerate(("sin", "fra", "cgk", "lon"))
+    ]
+    report = run_small_topology(run_scenario, tmp_path, 22, events)
+    assert report["edge_failover_stall_ms"] == 0, "a graceful restart must excuse nothing"
+
+
+def test_publisher_switches_and_stalled_viewers_keep_every_promise(run_scenario, tmp_path):
+    events = [
+        f'at_s = {3 + 2 * index}\ntype = "switch_publisher"\ngroup = "live"\nold_session = "{mode}"'
+        for index, mode in enumerate(("sending", "silent", "closed"))
+    ]
+    events.append('at_s = 3\ntype = "stall_viewers"\ngroup = "live"\ncount = 4\nduration_s = 2')
+    run_small_topology(run_scenario, tmp_path, 11, events)
