@@ -19,6 +19,10 @@ foreach(module base wire link routing site forwarding directory session storage 
   add_subdirectory(src/${module})
 endforeach()
 
+if(BUILD_TESTING)
+  add_subdirectory(tests/fuzz)
+endif()
+
 add_library(zephyr::client ALIAS zephyr_client)
 add_subdirectory(examples/print_frames)
 

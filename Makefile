@@ -1,4 +1,4 @@
-.PHONY: all demo package test test-sanitize bench lint clean
+.PHONY: all demo package test test-sanitize fuzz bench lint clean
 
 all:
 	scripts/install-packages.sh build
@@ -29,6 +29,14 @@ test-sanitize:
 	cmake --preset sanitize
 	cmake --build --preset sanitize
 	ctest --preset sanitize --parallel $$(nproc)
+
+FUZZ_SECONDS = 600
+fuzz:
+	scripts/install-packages.sh build fuzz
+	cmake --preset fuzz
+	cmake --build --preset fuzz
+	basename -s _fuzzer.cpp tests/fuzz/*_fuzzer.cpp | \
+	  xargs -P $$(nproc) -I NAME scripts/fuzz.sh NAME $(FUZZ_SECONDS)
 
 # Options go in BENCH_ARGS, such as BENCH_ARGS='--srs PATH'; see docs/performance.md.
 bench: all

@@ -1,0 +1,34 @@
+#include "fuzz_input.h"
+#include "protocols/flv_demuxer.h"
+#include "protocols/parameter_sets.h"
+#include "protocols/webrtc/h264_payload.h"
+
+namespace zephyr {
+
+/// FLV tags, Enhanced RTMP, the decoder records, and the frames' NAL units as WHEP reads them.
+void run_fuzz_input(ByteSpan input) {
+  for (ByteReader reader(input); !reader.get_remaining().empty();) {
+    read_flv_tag(reader);
+  }
+  FlvDemuxer demuxer;
+  for (const Bytes& chunk : split_into_chunks(input)) {
+    ByteReader reader(chunk);
+    const Track track = reader.read_uint<1>() % 2 == 0 ? Track::video : Track::audio;
+    const auto timestamp_ms = static_cast<uint32_t>(reader.read_uint<4>());
+    const auto result =
+        demuxer.parse_tag(track, timestamp_ms, SharedBytes(to_bytes(reader.get_remaining())));
+    if (!result || !*result) {
+      continue;
+    }
+    const MediaFrame& frame = **result;
+    check_ingested_frame(frame);
+    if (frame.configuration) {
+      for (const RtpPayload& payload :
+           packetize_h264_units(list_h264_units(frame.configuration->video_record, frame))) {
+        require_property(payload.get_size() <= max_h264_payload_size, "a payload fits a datagram");
+      }
+    }
+  }
+}
+
+}  // namespace zephyr

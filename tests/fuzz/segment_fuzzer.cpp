@@ -1,0 +1,21 @@
+#include "fuzz_input.h"
+#include "protocols/hls_transport_stream.h"
+#include "storage/log_record.h"
+#include "wire/segment_format.h"
+
+namespace zephyr {
+
+/// Segments, which publishers upload as backfill, their conversion for HLS, and log headers.
+void run_fuzz_input(ByteSpan input) {
+  if (input.size() >= storage::log_header_bytes) {
+    storage::parse_log_header(input.first(storage::log_header_bytes), 0);
+  }
+  Bytes bytes = to_bytes(input);
+  ByteWriter(bytes).write_uint<4>(compute_crc32c(input));
+  if (const Result<Segment> segment = parse_segment(SharedBytes(std::move(bytes)))) {
+    require_property(segment->frames.size() == segment->header.frame_count, "the count is exact");
+    std::ignore = mux_transport_stream(segment->frames);
+  }
+}
+
+}  // namespace zephyr
