@@ -23,68 +23,7 @@ std::string find_alternate_address(const Worker& worker) {
   return worker.get_config().find_alternate_edge().value_or(NodeSpec{}).native_address;
 }
 
-Bytes encode_control(ChannelId channel, const EdgeMessage& message) {
-  Bytes bytes;
-  append_control_message(bytes, channel, message);
-  return bytes;
-}
-
 }  // namespace
-
-class NativeSession::ViewerChannel final : public ViewerEncoder {
- public:
-  ViewerChannel(NativeCarrier& carrier, ChannelId channel) : carrier_(carrier), channel_(channel) {}
-
-  void write_frame(const StreamFrame& entry, OutputBatch& output) override {
-    write_media(NativeMessageType::frame, entry, output);
-  }
-
-  void write_decode_only_frame(const StreamFrame& entry, OutputBatch& output) override {
-    write_media(NativeMessageType::decode_only_frame, entry, output);
-  }
-
-  void write_gap(const Gap& gap, OutputBatch& output) override {
-    EdgeMessage message;
-    proto::native::GapReport& report = *message.mutable_gap();
-    to_proto(gap.epoch, report.mutable_epoch());
-    report.set_first(gap.first.value);
-    report.set_last(gap.last.value);
-    report.set_reason(std::to_underlying(gap.reason));
-    write_control(message, output);
-  }
-
-  void write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output) override {
-    EdgeMessage message;
-    to_proto(epoch, message.mutable_stream_status()->mutable_epoch());
-    message.mutable_stream_status()->set_state(std::to_underlying(state));
-    write_control(message, output);
-  }
-
-  std::unique_ptr<Subscription> subscription;
-
- private:
-  void write_media(NativeMessageType type, const StreamFrame& entry, OutputBatch& output) {
-    const ByteSpan prefix = entry.get_header(WireFormat::native, [&](Bytes& header) {
-      append_delivered_frame_prefix(header, *entry.frame);
-    });
-    const SharedBytes& payload = entry.frame->media.payload;
-    const size_t body_size = prefix.size() + payload.size();
-    const NativeHeader header = encode_native_header(type, channel_, body_size);
-    carrier_.write_envelope(header.size() + body_size, output);
-    output.append_copy(header);
-    output.append_copy(prefix);
-    output.append_shared(payload);
-  }
-
-  void write_control(const EdgeMessage& message, OutputBatch& output) {
-    const Bytes bytes = encode_control(channel_, message);
-    carrier_.write_envelope(bytes.size(), output);
-    output.append_copy(bytes);
-  }
-
-  NativeCarrier& carrier_;
-  ChannelId channel_;
-};
 
 class NativeSession::PublisherChannel final : public PublicationListener {
  public:
@@ -319,7 +258,7 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
   if (request.has_resume_epoch()) {
     options.resume_after = {from_proto(request.resume_epoch()), {request.resume_sequence()}};
   }
-  auto viewer = std::make_unique<ViewerChannel>(carrier_, channel);
+  auto viewer = std::make_unique<NativeViewerChannel>(carrier_, channel);
   auto subscription = worker_.subscribe(target_, *name, *viewer, options);
   if (!subscription) {
     return make_refusal(CloseReason::unavailable, subscription.error().message);
@@ -397,7 +336,9 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
 }
 
 void NativeSession::send_control(ChannelId channel, const EdgeMessage& message) {
-  carrier_.send_message(encode_control(channel, message));
+  Bytes bytes;
+  append_control_message(bytes, channel, message);
+  carrier_.send_message(std::move(bytes));
 }
 
 void NativeSession::send_status() {

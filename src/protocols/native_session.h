@@ -3,20 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "edge/worker.h"
-#include "wire/native_codec.h"
+#include "protocols/native_viewer_channel.h"
 
 namespace zephyr {
-
-/// The transport under a native session: plain TCP, or one that wraps each message.
-class NativeCarrier {
- public:
-  virtual ~NativeCarrier() = default;
-
-  /// Queues one whole message.
-  virtual void send_message(Bytes message) = 0;
-  /// Writes whatever must precede a message of `size` bytes that is encoded into `output`.
-  virtual void write_envelope(size_t /*size*/, OutputBatch& /*output*/) {}
-};
 
 /// The edge's side of the native protocol for one connection; see docs/native-protocol.md.
 class NativeSession {
@@ -32,7 +21,6 @@ class NativeSession {
   [[nodiscard]] bool has_completed_handshake() const { return has_completed_handshake_; }
 
  private:
-  class ViewerChannel;
   class PublisherChannel;
 
   Result<void> handle_message(const NativeMessage& message, TimePoint arrival_time);
@@ -69,7 +57,7 @@ class NativeSession {
   TimePoint last_status_time_;
   ChannelId last_opened_channel_ = connection_channel;
 
-  absl::flat_hash_map<ChannelId, std::unique_ptr<ViewerChannel>> viewers_;
+  absl::flat_hash_map<ChannelId, std::unique_ptr<NativeViewerChannel>> viewers_;
   absl::flat_hash_map<ChannelId, std::unique_ptr<PublisherChannel>> publishers_;
   absl::flat_hash_map<ChannelId, RequestHandle> requests_;
 };

@@ -87,7 +87,8 @@ def test_native_client_verifies_certificate(
 
     other_name = f"--edge=tls://{address.replace('127.0.0.1', 'localhost')}"
     for options, cause in (([trusted[0]], "self-signed"), ([other_name, trusted[1]], "mismatch")):
-        result = subprocess.run(watch + [*options, "--duration-s=2"], capture_output=True, text=True)
+        command = watch + [*options, "--duration-s=2"]
+        result = subprocess.run(command, capture_output=True, text=True)
         assert result.returncode == 1
         assert cause in result.stderr
 

@@ -1,0 +1,126 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+
+#include "edge/loopback_core.h"
+#include "protocols/client_listeners.h"
+#include "wire/common_codec.h"
+#include "wire/native_codec.h"
+
+namespace zephyr {
+namespace {
+
+using boost::asio::ip::tcp;
+using proto::native::ClientMessage;
+using proto::native::EdgeMessage;
+using testing::HasSubstr;
+
+/// Sends messages that the client library never would to a real edge.
+class NativeSessionTest : public testing::Test {
+ protected:
+  NativeSessionTest() {
+    const ClientListenerPorts ports =
+        add_client_listeners(core_.get_server(), {.native = {"127.0.0.1:0"}});
+    core_.start();
+    socket_.connect({boost::asio::ip::address_v4::loopback(), ports.native.plain});
+  }
+
+  void send_bytes(ByteSpan bytes) {
+    boost::asio::write(socket_, boost::asio::buffer(bytes.data(), bytes.size()));
+  }
+
+  void send_control(uint32_t channel, const auto& fill) {
+    ClientMessage message;
+    fill(message);
+    Bytes bytes;
+    append_control_message(bytes, ChannelId{channel}, message);
+    send_bytes(bytes);
+  }
+
+  void send_hello(uint32_t version = native_protocol_version) {
+    send_control(0, [&](ClientMessage& message) { message.mutable_hello()->set_version(version); });
+  }
+
+  void send_subscribe(uint32_t channel, const std::string& stream) {
+    send_control(channel,
+                 [&](ClientMessage& message) { message.mutable_subscribe()->set_stream(stream); });
+  }
+
+  /// Skips other messages. Throws at the end of the connection.
+  proto::native::Closed read_closed(uint32_t expected_channel) {
+    while (true) {
+      uint8_t byte = 0;
+      boost::asio::read(socket_, boost::asio::buffer(&byte, 1));
+      ByteSpan input(&byte, 1);
+      if (const std::optional<NativeMessage> message = reader_.read_message(input).value()) {
+        if (const auto control = parse_message<EdgeMessage>(message->body); control->has_closed()) {
+          EXPECT_EQ(message->channel, ChannelId{expected_channel});
+          return control->closed();
+        }
+      }
+    }
+  }
+
+  void expect_connection_error(const std::string& cause) {
+    EXPECT_THAT(read_closed(0).detail(), HasSubstr(cause));
+    EXPECT_THROW(read_closed(0), boost::system::system_error);
+  }
+
+  LoopbackCore core_{{.max_viewer_count = 1,
+                      .authorize_publisher = [](auto&&...) { return Result<void>(); },
+                      .find_alternate_edge = [] { return NodeSpec{.native_address = "other:1"}; }}};
+  boost::asio::io_context io_context_;
+  tcp::socket socket_{io_context_};
+  NativeMessageReader reader_{1024};
+};
+
+TEST_F(NativeSessionTest, RefusesOtherVersion) {
+  send_hello(2);
+  expect_connection_error("version 1, not 2");
+}
+
+TEST_F(NativeSessionTest, RefusesOtherProtocol) {
+  send_bytes(to_byte_span("GET / HTTP/1.1\r\n\r\n"));
+  expect_connection_error("does not use the native protocol");
+}
+
+TEST_F(NativeSessionTest, RefusesOversizedMessageAtItsHeader) {
+  send_hello();
+  send_bytes(encode_native_header(NativeMessageType::frame, ChannelId{1}, size_t{1} << 30));
+  expect_connection_error("has 1073741824 bytes; the limit is");
+}
+
+TEST_F(NativeSessionTest, RefusesFrameBeforeAcceptance) {
+  send_hello();
+  send_control(1,
+               [](ClientMessage& message) { message.mutable_request_ticket()->set_stream("a"); });
+  Bytes frame;
+  append_published_frame(frame, ChannelId{1}, {});
+  send_bytes(frame);
+  expect_connection_error("precedes its acceptance");
+}
+
+TEST_F(NativeSessionTest, InvalidRequestClosesOnlyItsChannel) {
+  send_hello();
+  send_subscribe(5, "../etc");
+  EXPECT_EQ(read_closed(5).reason(), std::to_underlying(CloseReason::rejected));
+  send_subscribe(4, "show");
+  EXPECT_THAT(read_closed(4).detail(), HasSubstr("must exceed 5"));
+  send_subscribe(6, "show");
+  EXPECT_TRUE(wait_until([&] { return core_.get_subscribed_worker_count("show") == 1; }));
+}
+
+TEST_F(NativeSessionTest, FullEdgeNamesAlternateEdge) {
+  send_hello();
+  send_subscribe(1, "show");
+  send_subscribe(2, "show");
+  const proto::native::Closed closed = read_closed(2);
+  EXPECT_EQ(closed.reason(), std::to_underlying(CloseReason::unavailable));
+  EXPECT_EQ(closed.alternate_address(), "other:1");
+}
+
+}  // namespace
+}  // namespace zephyr
