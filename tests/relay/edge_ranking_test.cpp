@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "testbed/scenario.h"
+
 namespace zephyr {
 namespace {
 
@@ -38,6 +40,62 @@ TEST_F(EdgeRankingTest, ListsEverySiteBeforeRepeatingOne) {
   EXPECT_EQ(edges[2]->site_name, "bkk");
   EXPECT_EQ(edges[3]->site_name, "fra");
   EXPECT_EQ(edges[4]->site_name, "sin");
+}
+
+/// All pairs' round trips over the scenario's links, which the ranking does not see.
+std::vector<std::vector<double>> compute_round_trips_ms(const Scenario& scenario) {
+  const size_t count = scenario.sites.size();
+  std::vector round_trips(count, std::vector(count, HUGE_VAL));
+  for (const ScenarioLink& link : scenario.links) {
+    const size_t first = std::to_underlying(link.first);
+    const size_t second = std::to_underlying(link.second);
+    round_trips[first][second] = round_trips[second][first] = 2 * link.conditions.delay_ms;
+  }
+  for (size_t via = 0; via < count; ++via) {
+    round_trips[via][via] = 0;
+    for (std::vector<double>& row : round_trips) {
+      for (size_t to = 0; to < count; ++to) {
+        row[to] = std::min(row[to], row[via] + round_trips[via][to]);
+      }
+    }
+  }
+  return round_trips;
+}
+
+TEST_F(EdgeRankingTest, OffersMostClientsAnEdgeWithin20MsOfTheirBest) {
+  const Scenario scenario = load_scenario(ZEPHYR_SOURCE_DIR "/scenarios/scale-1000.toml");
+  const auto round_trips_ms = compute_round_trips_ms(scenario);
+  int client_count = 0;
+  int near_count = 0;
+  for (int round = 0; round < 20; ++round) {
+    candidates.clear();
+    std::vector<bool> is_healthy(scenario.sites.size());
+    std::generate(is_healthy.begin(), is_healthy.end(), [&] { return random() % 10 != 0; });
+    for (const NodeId node : scenario.list_nodes()) {
+      const ScenarioSite& site = scenario.get_site(node.site);
+      if (is_healthy[std::to_underlying(node.site)]) {
+        candidates.push_back({site.name,
+                              node,
+                              {},
+                              site.latitude,
+                              site.longitude,
+                              static_cast<uint8_t>(random() % 90)});
+      }
+    }
+    for (size_t client = 0; client < scenario.sites.size(); ++client) {
+      const auto get_round_trip_ms = [&](const EdgeCandidate& edge) {
+        return round_trips_ms[client][std::to_underlying(edge.node.site)];
+      };
+      const ScenarioSite& site = scenario.sites[client];
+      const EdgeCandidate& offer =
+          *rank_edges(candidates, site.latitude, site.longitude, 1, random).front();
+      const double best_ms = get_round_trip_ms(std::ranges::min(candidates, {}, get_round_trip_ms));
+      ++client_count;
+      near_count += get_round_trip_ms(offer) <= best_ms + 20 ? 1 : 0;
+    }
+  }
+  RecordProperty("near_permille", 1000 * near_count / client_count);
+  EXPECT_GE(near_count, 0.95 * client_count);
 }
 
 }  // namespace

@@ -1,0 +1,233 @@
+// Streams across sites of several nodes, with every module of the core, in the simulator.
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "relay/simulated_workload.h"
+
+namespace zephyr {
+namespace {
+
+/// Streams enter at `src`, cross `hub` and leave at `dst`; `alt` and `far` are slower transits.
+/// `out` is too far away to hold a registrar.
+constexpr std::string_view network = R"(
+name = "overlay"
+duration_s = 60
+sites = [
+  {name = "src", region = "r", latitude = 0, longitude = 0, nodes = 5},
+  {name = "hub", region = "r", latitude = 0, longitude = 1, nodes = 3},
+  {name = "dst", region = "r", latitude = 0, longitude = 2, nodes = 7},
+  {name = "alt", region = "r", latitude = 1, longitude = 1},
+  {name = "far", region = "r", latitude = 2, longitude = 1},
+  {name = "out", region = "r", latitude = 60, longitude = 1, nodes = 2},
+]
+links = [
+  {sites = ["src", "hub"], delay_ms = 70, jitter_ms = 2, loss_percent = 0.1, capacity_mbps = 1000},
+  {sites = ["hub", "dst"], delay_ms = 20, jitter_ms = 1, loss_percent = 0.1, capacity_mbps = 1000},
+  {sites = ["src", "alt"], delay_ms = 60, jitter_ms = 2, loss_percent = 0.1, capacity_mbps = 1000},
+  {sites = ["alt", "dst"], delay_ms = 60, jitter_ms = 2, loss_percent = 0.1, capacity_mbps = 1000},
+  {sites = ["src", "far"], delay_ms = 80, capacity_mbps = 1000},
+  {sites = ["far", "dst"], delay_ms = 80, capacity_mbps = 1000},
+  {sites = ["hub", "out"], delay_ms = 10, capacity_mbps = 1000},
+  {sites = ["dst", "out"], delay_ms = 25, capacity_mbps = 1000},
+]
+)";
+
+constexpr std::string_view long_tail = R"(
+publishers = [{group = "s", count = 40, sites = ["src"], bitrate_kbps = 100, ramp_s = 0.2, record = false}]
+viewers = [{group = "s", count = 120, sites = ["dst"], start_s = 0.5, ramp_s = 0.2}]
+)";
+
+class OverlayTest : public testing::Test {
+ protected:
+  void start_workload(std::string_view clients) {
+    workload.emplace(SimulationConfig{.step_interval = 1ms},
+                     parse_scenario(fmt::format("{}{}", network, clients), "overlay"));
+  }
+
+  void apply_event(std::string_view json_text) {
+    workload->apply_event(parse_json_event(json_text, workload->get_scenario()));
+  }
+
+  [[nodiscard]] SiteId get_site(std::string_view name) const {
+    return *workload->get_scenario().find_site(name);
+  }
+
+  [[nodiscard]] uint64_t get_link_bytes(std::string_view from, std::string_view to) {
+    return get_simulation().get_link(get_site(from), get_site(to)).get_counters().ip_bytes;
+  }
+
+  Simulation& get_simulation() { return workload->get_simulation(); }
+
+  /// Reloads the running nodes of `topology` one at a time, as an operator would.
+  void reload_nodes(const Topology& topology, Duration interval) {
+    for (const NodeId node : workload->get_scenario().list_nodes()) {
+      if (topology.find_node(node) != nullptr) {
+        ASSERT_TRUE(get_simulation().set_topology(node, topology));
+        get_simulation().run_for(interval);
+      }
+    }
+  }
+
+  /// The whole topology, with its cell listed so that other sites can come and go.
+  [[nodiscard]] Topology make_topology() const {
+    Topology topology = workload->get_scenario().make_topology();
+    std::ranges::copy(CellMap(topology).get_cells(), std::back_inserter(topology.cells));
+    return topology;
+  }
+
+  std::optional<SimulatedWorkload> workload;
+};
+
+class NodeFaultTest : public OverlayTest,
+                      public testing::WithParamInterface<std::tuple<std::string, int, bool>> {};
+
+TEST_P(NodeFaultTest, StallsTheViewersOfOtherNodesForAtMost400Ms) {
+  const auto [site, index, is_pause] = GetParam();
+  start_workload(long_tail);
+  workload->run_until(2s);
+  const std::string node = fmt::format(R"("site": "{}", "node": {})", site, index);
+  apply_event(is_pause ? fmt::format(R"({{"type": "pause_node", {}, "duration_s": 1.5}})", node)
+                       : fmt::format(R"({{"type": "kill_node", {}}})", node));
+  workload->run_until(3500ms);
+  if (!is_pause) {
+    apply_event(fmt::format(R"({{"type": "restart_node", {}, "disk": "empty"}})", node));
+  }
+  workload->run_until(6500ms);
+  RecordProperty("max_stall_ms", static_cast<int>(workload->get_max_stall() / 1ms));
+  RecordProperty("missed_count", static_cast<int>(workload->get_counts().missed_count));
+  EXPECT_LE(workload->get_max_stall(), 400ms);
+  EXPECT_GE(workload->get_counts().get_on_time_ratio(), 0.999);
+}
+
+// Node 0 of a site is its advertiser and its registrar.
+INSTANTIATE_TEST_SUITE_P(EachRole, NodeFaultTest,
+                         testing::Combine(testing::Values("src", "hub", "dst"),
+                                          testing::Values(0, 2), testing::Bool()));
+
+TEST_F(OverlayTest, LinkFailureBetweenLargeSitesLosesNoFrame) {
+  start_workload(long_tail);
+  workload->run_until(2s);
+  apply_event(R"({"type": "fail_link", "sites": ["src", "hub"]})");
+  workload->run_until(4s);
+  EXPECT_GT(workload->get_counts().on_time_count, 10'000);
+  EXPECT_EQ(workload->get_counts().missed_count, 0);
+}
+
+TEST_F(OverlayTest, HotStreamCrossesEachLinkOnce) {
+  start_workload(R"(
+    publishers = [{group = "s", sites = ["src"], bitrate_kbps = 8000, record = false}]
+    viewers = [{group = "s", count = 2000, sites = ["hub", "dst", "out"], ramp_s = 1}])");
+  workload->run_until(3s);
+  const uint64_t home_bytes = get_link_bytes("src", "hub");
+  const uint64_t transit_bytes = get_link_bytes("hub", "dst");
+  const uint64_t unused_bytes = get_link_bytes("src", "alt");
+  workload->run_until(5s);
+  constexpr double stream_bytes = 2e6;
+  EXPECT_NEAR(get_link_bytes("src", "hub") - home_bytes, 1.1 * stream_bytes, 0.15 * stream_bytes);
+  EXPECT_NEAR(get_link_bytes("hub", "dst") - transit_bytes, 1.1 * stream_bytes,
+              0.15 * stream_bytes);
+  EXPECT_LT(get_link_bytes("src", "alt") - unused_bytes, 0.05 * stream_bytes);
+  EXPECT_EQ(workload->get_counts().missed_count, 0);
+  EXPECT_LE(workload->list_join_times().back(), 1s);
+}
+
+TEST_F(OverlayTest, AddsASiteALinkAndANodeWhileStreamsRun) {
+  start_workload(R"(
+    publishers = [{group = "s", count = 40, sites = ["src"], bitrate_kbps = 100, ramp_s = 0.2, record = false}]
+    viewers = [{group = "s", count = 120, sites = ["dst"], start_s = 0.5, ramp_s = 0.2},
+               {group = "s", count = 40, sites = ["out"], start_s = 7}])");
+  const Topology topology = make_topology();
+  Topology initial = topology;
+  initial.sites.pop_back();
+  initial.sites[std::to_underlying(get_site("dst"))].nodes.pop_back();
+  std::erase_if(initial.links, [&](const LinkSpec& link) {
+    return link.second == get_site("out") || link.second == get_site("hub");
+  });
+  const std::vector<NodeId> new_nodes{
+      {get_site("dst"), 6}, {get_site("out"), 0}, {get_site("out"), 1}};
+  for (const NodeId node : new_nodes) {
+    get_simulation().kill_node(node);
+  }
+  reload_nodes(initial, 0ms);
+
+  workload->run_until(2s);
+  reload_nodes(topology, 100ms);
+  for (const NodeId node : new_nodes) {
+    get_simulation().restart_node(node);
+  }
+  workload->run_until(7s);
+  const DeliveryCounts counts = workload->get_counts();
+  EXPECT_GT(workload->get_metric(new_nodes[0], "egress_streams"), 0);
+  workload->run_until(16s);
+  EXPECT_GT(workload->get_metric(new_nodes[1], "egress_frames_total"), 1000);
+  EXPECT_GT(counts.on_time_count, 15'000);
+  EXPECT_EQ(workload->get_counts().missed_count, 0);
+  EXPECT_LE(workload->get_max_stall(), 400ms);
+  const uint64_t new_link_bytes = get_link_bytes("src", "hub");
+  workload->run_until(17s);
+  EXPECT_GT(get_link_bytes("src", "hub") - new_link_bytes, 400'000);
+}
+
+TEST_F(OverlayTest, RemovesASiteALinkAndANodeWhileStreamsRun) {
+  start_workload(long_tail);
+  Topology topology = make_topology();
+  topology.sites.pop_back();
+  topology.sites[std::to_underlying(get_site("dst"))].nodes.pop_back();
+  std::erase_if(topology.links, [&](const LinkSpec& link) {
+    return link.second == get_site("out") || link.second == get_site("hub");
+  });
+  workload->run_until(2s);
+  apply_event(R"({"type": "kill_site", "site": "out"})");
+  apply_event(R"({"type": "kill_node", "site": "dst", "node": 6})");
+  workload->run_until(3s);
+  reload_nodes(topology, 100ms);
+  const uint64_t removed_link_bytes = get_link_bytes("src", "hub");
+  workload->run_until(7s);
+  EXPECT_EQ(get_link_bytes("src", "hub"), removed_link_bytes);
+  EXPECT_LE(workload->get_max_stall(), 400ms);
+  EXPECT_GE(workload->get_counts().get_on_time_ratio(), 0.999);
+}
+
+TEST_F(OverlayTest, IdleNodesProbeLessOftenAndStillDetectAFailure) {
+  start_workload("");
+  const NodeId observer{get_site("src"), 1};
+  const auto measure_report_bytes = [&](Duration start) {
+    get_simulation().run_until(start);
+    const double bytes = workload->get_metric(observer, "channel_report_bytes_total");
+    get_simulation().run_for(1s);
+    return workload->get_metric(observer, "channel_report_bytes_total") - bytes;
+  };
+  const double active_bytes = measure_report_bytes(1s);
+  EXPECT_LT(measure_report_bytes(8s), active_bytes / 3);
+  const NodeId victim{get_site("dst"), 3};
+  get_simulation().kill_node(victim);
+  get_simulation().run_for(1s);
+  EXPECT_FALSE(
+      get_simulation().find_core(observer)->get_backbone().get_network_view().find_node_status(
+          victim));
+}
+
+TEST_F(OverlayTest, OverloadShedsWholeStreamsAndTellsTheirViewers) {
+  start_workload(R"(
+    publishers = [{group = "hot", count = 40, sites = ["src"], bitrate_kbps = 200, fps = 10, ramp_s = 2, record = false},
+                  {group = "cold", count = 300, sites = ["src"], bitrate_kbps = 200, fps = 10, ramp_s = 2, record = false}]
+    viewers = [{group = "hot", count = 4000, sites = ["dst"]},
+               {group = "cold", count = 300, sites = ["dst"]}])");
+  Topology topology = make_topology();
+  for (LinkSpec& link : topology.links) {
+    link.capacity_mbps = 10;
+  }
+  reload_nodes(topology, 0ms);
+  workload->run_until(10s);
+  const DeliveryCounts before = workload->get_counts();
+  workload->run_until(14s);
+  const DeliveryCounts& after = workload->get_counts();
+  const uint64_t missed_count = after.missed_count - before.missed_count;
+  EXPECT_GT(after.on_time_count - before.on_time_count, 0.99 * 4000 * 10 * 4);
+  EXPECT_GT(missed_count, 0);
+  EXPECT_GE(after.shed_count - before.shed_count, 0.9 * missed_count);
+}
+
+}  // namespace
+}  // namespace zephyr
