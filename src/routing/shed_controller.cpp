@@ -26,10 +26,15 @@ double compute_shed_priority(StreamId stream, uint32_t audience) {
 
 void ShedController::record_utilization(double utilization, const RouterConfig& config,
                                         TimePoint now) {
-  overload_start_ = utilization > 1 ? std::min(overload_start_, now) : never;
+  // The streams that remain need some capacity for their keyframes.
+  const double max_utilization = level_ > 0 ? config.overload_utilization : 1;
+  overload_start_ = utilization > max_utilization ? std::min(overload_start_, now) : never;
+  underload_start_ =
+      utilization < config.return_utilization ? std::min(underload_start_, now) : never;
   const bool must_shed =
       overload_start_ != never && (level_ > 0 || now - overload_start_ >= config.shed_delay);
-  const bool can_restore = level_ > 0 && utilization < config.return_utilization;
+  const bool can_restore =
+      level_ > 0 && underload_start_ != never && now - underload_start_ >= config.shed_delay;
   if (!must_shed && !can_restore) {
     last_step_ = 0;
     return;
@@ -41,7 +46,16 @@ void ShedController::record_utilization(double utilization, const RouterConfig& 
   double step =
       priority_spread * (utilization - config.target_utilization) / std::max(utilization, 2.0);
   if (step * last_step_ > 0 && std::abs(utilization - last_utilization_) < min_step_response) {
-    step = std::clamp(2 * last_step_, -priority_spread, priority_spread);
+    // Restoring too many streams damages all others, so that step shrinks with the spare capacity.
+    const double max_restore_step =
+        std::min(priority_spread, config.target_utilization - utilization);
+    step = step > 0 ? std::min(2 * last_step_, priority_spread)
+                    : std::max(2 * last_step_, -max_restore_step);
+  } else if (step > 0 && last_step_ > 0) {
+    // The secant method: the streams have several audiences, so the last step shed too few.
+    const double response = std::max(last_utilization_ - utilization, min_step_response);
+    const double secant_step = last_step_ * (utilization - config.target_utilization) / response;
+    step = std::max(step, std::min({secant_step, 2 * last_step_, priority_spread}));
   }
   level_ = std::clamp(level_ + step, 0.0, max_level);
   last_step_ = step;

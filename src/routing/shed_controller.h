@@ -24,6 +24,7 @@ class ShedController {
  private:
   double level_ = 0;
   TimePoint overload_start_ = never;
+  TimePoint underload_start_ = never;
   TimePoint next_step_time_ = TimePoint::min();
   double last_step_ = 0;
   double last_utilization_ = 0;
