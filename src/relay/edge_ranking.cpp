@@ -1,8 +1,8 @@
 #include "relay/edge_ranking.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
-#include <tuple>
 
 namespace zephyr {
 namespace {
@@ -42,19 +42,31 @@ std::vector<EdgeCandidate> collect_edge_candidates(const NetworkView& view) {
 std::vector<const EdgeCandidate*> rank_edges(std::span<const EdgeCandidate> candidates,
                                              double latitude, double longitude, size_t count,
                                              std::mt19937_64& random) {
-  std::vector<RankedEdge> ranking;
-  double nearest_km = std::numeric_limits<double>::infinity();
+  std::array<std::optional<double>, max_site_count + 1> distances_km;
+  std::vector<double> sorted_distances_km;
   for (const EdgeCandidate& edge : candidates) {
-    const double spare_percent = std::max(100 - edge.load_percent, 1);
-    ranking.push_back(
-        {.distance_km = compute_distance_km(latitude, longitude, edge.latitude, edge.longitude),
-         .draw = std::exponential_distribution(spare_percent)(random),
-         .edge = &edge});
-    nearest_km = std::min(nearest_km, ranking.back().distance_km);
+    std::optional<double>& distance_km = distances_km[std::to_underlying(edge.node.site)];
+    if (!distance_km) {
+      distance_km = compute_distance_km(latitude, longitude, edge.latitude, edge.longitude);
+      sorted_distances_km.push_back(*distance_km);
+    }
   }
-  for (RankedEdge& entry : ranking) {
-    if (entry.distance_km <= nearest_km + equivalent_distance_km) {
-      entry.distance_km = 0;
+  if (sorted_distances_km.empty()) {
+    return {};
+  }
+  std::ranges::sort(sorted_distances_km);
+  const double equivalent_km = sorted_distances_km.front() + equivalent_distance_km;
+  // Only the `count` nearest sites, and the equivalent ones, can appear in the result.
+  const double max_km =
+      std::max(equivalent_km, sorted_distances_km[std::min(count, sorted_distances_km.size() - 1)]);
+  std::vector<RankedEdge> ranking;
+  for (const EdgeCandidate& edge : candidates) {
+    if (const double distance_km = *distances_km[std::to_underlying(edge.node.site)];
+        distance_km <= max_km) {
+      const double spare_percent = std::max(100 - edge.load_percent, 1);
+      ranking.push_back({.distance_km = distance_km <= equivalent_km ? 0 : distance_km,
+                         .draw = std::exponential_distribution(spare_percent)(random),
+                         .edge = &edge});
     }
   }
   std::ranges::sort(ranking);

@@ -37,10 +37,14 @@ void EdgeSelection::set_candidates(std::vector<EdgeCandidate> candidates) {
 }
 
 std::optional<NodeSpec> EdgeSelection::find_alternate_edge() const {
-  std::vector<EdgeCandidate> others = *candidates_.load();
-  std::erase_if(others, [this](const EdgeCandidate& edge) { return edge.node == local_node_; });
-  const auto edges = rank_edges(others, latitude_, longitude_, 1, get_thread_random());
-  return edges.empty() ? std::nullopt : std::optional(edges.front()->addresses);
+  const Candidates candidates = candidates_.load();
+  for (const EdgeCandidate* edge :
+       rank_edges(*candidates, latitude_, longitude_, 2, get_thread_random())) {
+    if (edge->node != local_node_) {
+      return edge->addresses;
+    }
+  }
+  return std::nullopt;
 }
 
 HttpRouter EdgeSelection::create_router() const {
