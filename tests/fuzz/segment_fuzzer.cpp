@@ -14,6 +14,17 @@ void run_fuzz_input(ByteSpan input) {
   ByteWriter(bytes).write_uint<4>(compute_crc32c(input));
   if (const Result<Segment> segment = parse_segment(SharedBytes(std::move(bytes)))) {
     require_property(segment->frames.size() == segment->header.frame_count, "the count is exact");
+  }
+
+  SegmentBuilder builder;
+  for (Bytes& chunk : split_into_chunks(input)) {
+    if (const Result<MediaFrame> frame = parse_media_frame(SharedBytes(std::move(chunk)))) {
+      std::ignore = builder.try_add_frame(*frame);
+    }
+  }
+  if (!builder.get_frames().empty()) {
+    const Result<Segment> segment = parse_segment(builder.encode_segment({}));
+    require_property(segment.has_value(), "a built segment parses");
     std::ignore = mux_transport_stream(segment->frames);
   }
 }
