@@ -77,9 +77,9 @@ class WebSocketRouteTest : public testing::Test {
  protected:
   WebSocketRouteTest() {
     ports_ = add_client_listeners(core_.get_server(),
-                                  {.rtmp_address = "127.0.0.1:0", .http_address = "127.0.0.1:0"});
+                                  {.rtmp = {"127.0.0.1:0"}, .http = {"127.0.0.1:0"}});
     core_.start();
-    client_.next_layer().connect({boost::asio::ip::address_v4::loopback(), ports_.http});
+    client_.next_layer().connect({boost::asio::ip::address_v4::loopback(), ports_.http.plain});
     client_.binary(true);
   }
 
@@ -132,9 +132,9 @@ class WebSocketRouteTest : public testing::Test {
 
 TEST_F(WebSocketRouteTest, DeliversFramesOfEachLengthEncoding) {
   subscribe_to_stream("a");
-  RtmpClient publisher(io_context_,
-                       SocketAddress::resolve(fmt::format("127.0.0.1:{}", ports_.rtmp)).value(),
-                       "live");
+  RtmpClient publisher(
+      io_context_, SocketAddress::resolve(fmt::format("127.0.0.1:{}", ports_.rtmp.plain)).value(),
+      "live");
   publisher.publish("a");
   publisher.send_media(RtmpMessageType::audio, 0, aac_header_tag);
   for (const size_t size : {4, 200, 70'000}) {
