@@ -1,5 +1,6 @@
 pkg_check_modules(libav REQUIRED IMPORTED_TARGET libavformat libavcodec libavutil)
-zephyr_add_module(protocols DEPENDS zephyr_edge zephyr_wire zephyr_web_assets PkgConfig::libav)
+zephyr_add_module(protocols DEPENDS zephyr_edge zephyr_wire zephyr_web_assets PkgConfig::libav
+                  TEST_DEPENDS zephyr_http_request)
 
 file(GLOB datagram_sources CONFIGURE_DEPENDS srt/*.cpp webrtc/*.cpp)
 target_sources(zephyr_protocols PRIVATE ${datagram_sources})

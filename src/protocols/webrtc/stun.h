@@ -9,6 +9,15 @@
 /// The connectivity checks (RFC 8489) that an ICE-lite agent answers.
 namespace zephyr {
 
+enum class DatagramKind : uint8_t { stun, dtls, srtp };
+
+/// Tells the protocols of one port apart by the first byte (RFC 7983, section 7).
+inline DatagramKind classify_datagram(ByteSpan datagram) {
+  return datagram[0] <= 3    ? DatagramKind::stun
+         : datagram[0] < 128 ? DatagramKind::dtls
+                             : DatagramKind::srtp;
+}
+
 /// Refers to the datagram that it was parsed from.
 struct BindingRequest {
   /// The part of the USERNAME attribute that names the receiver.

@@ -11,10 +11,6 @@ namespace {
 constexpr size_t secret_size = 16;
 constexpr Duration handshake_poll_interval = 50ms;
 
-/// The ranges of a datagram's first byte (RFC 7983, section 7).
-constexpr uint8_t last_stun_byte = 3;
-constexpr uint8_t first_rtp_byte = 128;
-
 std::string generate_secret() {
   return fmt::format("{:02x}", fmt::join(generate_random_bytes(secret_size), ""));
 }
@@ -61,11 +57,11 @@ bool WebrtcSession::handle_datagram(ReceivedDatagram& datagram) {
   if (is_closed()) {
     return true;
   }
-  const uint8_t first_byte = datagram.bytes.front();
-  if (first_byte <= last_stun_byte) {
+  const DatagramKind kind = classify_datagram(datagram.bytes);
+  if (kind == DatagramKind::stun) {
     return handle_binding_request(datagram);
   }
-  if (first_byte >= first_rtp_byte) {
+  if (kind == DatagramKind::srtp) {
     return handle_srtp(datagram);
   }
   if (dtls_) {

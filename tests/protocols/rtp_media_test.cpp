@@ -1,0 +1,205 @@
+#include <gmock/gmock.h>
+
+#include "protocols/opus_format.h"
+#include "protocols/test_media.h"
+#include "protocols/webrtc/rtp_receiver.h"
+#include "protocols/webrtc/rtp_sender.h"
+
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Duration frame_interval = 40ms;
+/// Three packets; a keyframe has two more for its parameter sets.
+constexpr size_t slice_size = 3000;
+const RtpFormats formats = {RtpFormat{102, "", 103}, RtpFormat{111}};
+
+/// Connects the sender of WHEP to the receiver of WHIP.
+class RtpMediaTest : public testing::Test {
+ protected:
+  /// Returns the packets of a frame that is ingested one frame interval after the last.
+  std::vector<Bytes> send_frame(MediaFrame media) {
+    now_ += frame_interval;
+    media.decode_time = media_time_ += frame_interval;
+    const auto frame = std::make_shared<Frame>(Frame{{}, epoch_, {}, now_, std::move(media)});
+    OutputBatch output;
+    sender_.write_frame(frame_builder_.build_frame(frame), output);
+    return std::exchange(packets_, {});
+  }
+
+  std::vector<Bytes> send_video(bool is_keyframe, size_t size = slice_size) {
+    return send_frame(make_h264_frame(is_keyframe, size, frames_.size()));
+  }
+
+  void receive_packets(const std::vector<Bytes>& packets) {
+    for (const Bytes& packet : packets) {
+      ASSERT_TRUE(receiver_.handle_rtp(packet, now_));
+    }
+  }
+
+  void record_feedback(const Bytes& packet) {
+    const RtcpContent content = parse_rtcp_packets(packet, get_local_ssrc(Track::video));
+    std::ranges::copy(content.missing_sequences, std::back_inserter(missing_sequences_));
+    keyframe_request_count_ += content.requests_keyframe ? 1 : 0;
+  }
+
+  TimePoint now_{1h};
+  /// The RTP timestamp wraps within the first frames.
+  Duration media_time_ = 47'721'700ms;
+  Epoch epoch_{1};
+  StreamFrameBuilder frame_builder_;
+  std::vector<Bytes> packets_;
+  RtpSender sender_{formats, [this](const RtpHeader& header, const RtpPayload& payload) {
+                      write_rtp_packet(header, payload,
+                                       packets_.emplace_back(rtp_header_size + payload.get_size()));
+                    }};
+  std::vector<MediaFrame> frames_;
+  std::vector<uint16_t> missing_sequences_;
+  size_t keyframe_request_count_ = 0;
+  RtpReceiver receiver_{formats,
+                        {[this](MediaFrame frame, TimePoint /*ingest_time*/) {
+                           frames_.push_back(std::move(frame));
+                           return Result<void>();
+                         },
+                         [this](const Bytes& packet) { record_feedback(packet); }}};
+};
+
+TEST_F(RtpMediaTest, CarriesEveryFrameSizeAcrossSequenceAndTimestampWrap) {
+  receive_packets(send_video(true));
+  EXPECT_EQ(*frames_.at(0).configuration, [] {
+    CodecConfiguration expected = *make_h264_frame(true, 1, 0).configuration;
+    expected.audio_codec = Codec::opus;
+    expected.audio_record = to_bytes(create_opus_record(2));
+    return expected;
+  }());
+  std::vector<size_t> sizes = {1, 1172, 1173, 2341, 2342};
+  sizes.insert(sizes.end(), 20, 4 << 20);
+  for (const size_t size : sizes) {
+    const size_t index = frames_.size();
+    receive_packets(send_video(false, size));
+    ASSERT_EQ(frames_.at(index).payload, make_h264_frame(false, size, index).payload) << size;
+    EXPECT_EQ(frames_[index].decode_time, frame_interval * index);
+    frames_[index].payload = {};
+  }
+  EXPECT_THAT(missing_sequences_, IsEmpty());
+}
+
+TEST_F(RtpMediaTest, RepairsLossByRetransmissionWithinDeadlineOnly) {
+  receive_packets(send_video(true));
+  const std::vector<Bytes> packets = send_video(false);
+  receive_packets({packets[0], packets[2], packets[2]});
+  receive_packets(send_video(false));
+  EXPECT_EQ(frames_.size(), 1);
+  ASSERT_THAT(missing_sequences_, ElementsAre(6));
+  ASSERT_TRUE(sender_.retransmit_packet(6, now_));
+  ASSERT_THAT(packets_, ElementsAre(packets[1]));
+  receive_packets(packets_);
+  EXPECT_EQ(frames_.size(), 3);
+  EXPECT_EQ(keyframe_request_count_, 0);
+
+  EXPECT_FALSE(sender_.retransmit_packet(11, now_));
+  EXPECT_FALSE(sender_.retransmit_packet(6, now_ - frame_interval + relay_frame_deadline + 1ms));
+}
+
+TEST_F(RtpMediaTest, RetransmitsNoMoreThanItSent) {
+  const size_t packet_count = send_video(true).size();
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    sender_.retransmit_packet(2, now_);
+  }
+  EXPECT_EQ(packets_.size(), packet_count);
+}
+
+TEST_F(RtpMediaTest, AcceptsRetransmissionInRtxFormat) {
+  receive_packets(send_video(true));
+  std::vector<Bytes> packets = send_video(false);
+  Bytes& lost = packets[1];
+  lost[1] = 103;
+  lost.insert(lost.begin() + rtp_header_size, {lost[2], lost[3]});
+  lost[2] = lost[11] = 99;
+  receive_packets({packets[0], packets[2], lost});
+  EXPECT_EQ(frames_.at(1).payload, make_h264_frame(false, slice_size, 1).payload);
+}
+
+TEST_F(RtpMediaTest, NeverPublishesFrameThatLostAnyPacketOrItsReference) {
+  receive_packets(send_video(true));
+  for (const bool is_keyframe : {false, true}) {
+    for (size_t lost_index = 0; lost_index < (is_keyframe ? 5 : 3); ++lost_index) {
+      const size_t frame_count = frames_.size();
+      const size_t request_count = keyframe_request_count_;
+      std::vector<Bytes> packets = send_video(is_keyframe);
+      packets.erase(packets.begin() + static_cast<ptrdiff_t>(lost_index));
+      receive_packets(packets);
+      receive_packets(send_video(false));
+      ASSERT_TRUE(receiver_.handle_timer(now_ += RtpReceiver::max_video_wait));
+      EXPECT_EQ(frames_.size(), frame_count);
+      EXPECT_EQ(keyframe_request_count_, request_count + 1);
+      receive_packets(send_video(true));
+      EXPECT_EQ(frames_.size(), frame_count + 1);
+    }
+  }
+}
+
+TEST_F(RtpMediaTest, AsksForKeyframesPeriodically) {
+  receive_packets(send_video(true));
+  while (keyframe_request_count_ == 0) {
+    receive_packets(send_video(false));
+  }
+  EXPECT_EQ(frames_.back().decode_time, RtpReceiver::keyframe_interval);
+}
+
+TEST_F(RtpMediaTest, ShowsGapAsLossAndResumesAtKeyframe) {
+  const uint16_t last_sequence = parse_rtp_packet(send_video(true).back())->header.sequence;
+  OutputBatch output;
+  sender_.write_gap({}, output);
+  EXPECT_THAT(send_video(false), IsEmpty());
+  EXPECT_EQ(parse_rtp_packet(send_video(true).front())->header.sequence, last_sequence + 2);
+  EXPECT_FALSE(sender_.retransmit_packet(last_sequence + 1, now_));
+}
+
+TEST_F(RtpMediaTest, StopsVideoWithBFramesUntilNextSession) {
+  const auto send_with_offset = [&](bool is_keyframe, int interval_count) {
+    MediaFrame frame = make_h264_frame(is_keyframe, 10, 0);
+    frame.composition_offset = interval_count * frame_interval;
+    return send_frame(std::move(frame)).size();
+  };
+  EXPECT_GT(send_with_offset(true, 1), 0);
+  EXPECT_GT(send_with_offset(false, 2), 0);
+  EXPECT_FALSE(sender_.get_checker().is_conclusive());
+  EXPECT_EQ(send_with_offset(false, 0), 0);
+  EXPECT_EQ(send_with_offset(true, 1), 0);
+  EXPECT_THAT(sender_.get_checker().describe_problem(Track::video), HasSubstr("B-frames"));
+
+  ++epoch_.generation;
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_GT(send_with_offset(index == 0, 1), 0);
+  }
+  EXPECT_TRUE(sender_.get_checker().is_conclusive());
+}
+
+TEST_F(RtpMediaTest, AlignsVideoWithAudioBySenderReports) {
+  // The first video frame arrives together with audio that was captured 80 ms later.
+  const auto make_audio_packet = [](uint16_t sequence, Duration time) {
+    Bytes packet(rtp_header_size + 1);
+    write_rtp_packet({false, 111, sequence, to_rtp_timestamp(Track::audio, time), 9},
+                     {to_byte_span("a")}, packet);
+    return packet;
+  };
+  receive_packets(send_video(true));
+  receive_packets({make_audio_packet(0, 80ms)});
+  receiver_.handle_sender_report({9, to_ntp_time(5s), 0}, now_);
+  receiver_.handle_sender_report(
+      {get_local_ssrc(Track::video), to_ntp_time(5s), to_rtp_timestamp(Track::video, media_time_)},
+      now_);
+  for (int index = 0; index < 100; ++index) {
+    receive_packets(send_video(false));
+  }
+  receive_packets({make_audio_packet(1, 80ms + 98 * frame_interval)});
+  ASSERT_EQ(frames_.size(), 103);
+  EXPECT_LT(std::chrono::abs(frames_[102].decode_time - frames_[101].decode_time), 1ms);
+}
+
+}  // namespace
+}  // namespace zephyr

@@ -1,0 +1,134 @@
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "protocols/whep_client.h"
+
+namespace zephyr {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+Bytes parse_hex(const std::string& text) {
+  return to_bytes(to_byte_span(absl::HexStringToBytes(absl::StrReplaceAll(text, {{" ", ""}}))));
+}
+
+TEST(StunTest, VerifiesAndAnswersRequestOfRfc5769) {
+  const Bytes datagram = parse_hex(
+      "00010058 2112a442 b7e7a701 bc34d686 fa87dfae 80220010 5354554e 20746573 7420636c 69656e74"
+      "00240004 6e0001ff 80290008 932ff9b1 51263b36 00060009 6576746a 3a683676 59202020"
+      "00080014 9aeaa70c bfd8cb56 781ef2b5 b2d3f249 c1b571a2 80280004 e57a3bcf");
+  const std::optional<BindingRequest> request = parse_binding_request(datagram);
+  ASSERT_TRUE(request);
+  EXPECT_EQ(request->local_username, "evtj");
+  EXPECT_FALSE(request->is_nomination);
+  EXPECT_TRUE(request->is_signed_with("VOkJxbRl1RmTxUk/WvJxBt"));
+  EXPECT_FALSE(request->is_signed_with("VOkJxbRl1RmTxUk/WvJxBu"));
+  EXPECT_FALSE(parse_binding_request(ByteSpan(datagram).first(datagram.size() - 1)));
+
+  const auto format_response = [&](const char* source) {
+    const Bytes response = create_binding_response(*request, *SocketAddress::resolve(source), "p");
+    return fmt::format("{:02x}", fmt::join(response, ""));
+  };
+  EXPECT_THAT(format_response("192.0.2.1:32853"), HasSubstr("002000080001a147e112a643"));
+  EXPECT_THAT(format_response("[2001:db8:1234:5678:11:2233:4455:6677]:32853"),
+              HasSubstr("002000140002a1470113a9faa5d3f179bc25f4b5bed2b9d9"));
+}
+
+TEST(SdpTest, SelectsNonInterleavedH264AndRejectsOtherSections) {
+  const std::string text = absl::StrReplaceAll(
+      create_test_offer({}) + "m=application 9 UDP/DTLS/SCTP webrtc-datachannel\r\na=mid:2\r\n",
+      {{"SAVPF 102\r\n",
+        "SAVPF 96 100 102 103\r\na=rtpmap:96 VP8/90000\r\na=rtpmap:100 H264/90000\r\n"
+        "a=rtpmap:103 rtx/90000\r\na=fmtp:103 apt=102\r\n"}});
+  const LocalTransport transport{"user", "password", {}, {{"192.0.2.1", 8080}}};
+  EXPECT_THAT(create_sdp_answer(parse_sdp_offer(text, PeerRole::publisher).value(), transport),
+              AllOf(HasSubstr("a=group:BUNDLE 0 1\r\n"), HasSubstr("SAVPF 102 103\r\n"),
+                    HasSubstr("m=application 0 "), HasSubstr("a=recvonly"),
+                    HasSubstr("a=setup:passive"), HasSubstr(" 192.0.2.1 8080 typ host")));
+  EXPECT_THAT(create_sdp_answer(parse_sdp_offer(text, PeerRole::viewer).value(), transport),
+              AllOf(HasSubstr("a=sendonly"), Not(HasSubstr("rtx"))));
+}
+
+TEST(SdpTest, NamesWhatOfferLacks) {
+  const auto get_error = [](const std::string& from, const std::string& to) {
+    return parse_sdp_offer(absl::StrReplaceAll(create_test_offer({}), {{from, to}}),
+                           PeerRole::viewer)
+        .error()
+        .message;
+  };
+  EXPECT_THAT(get_error("H264", "VP8"), HasSubstr("lacks H.264"));
+  EXPECT_THAT(get_error("opus/48000/2", "PCMU/8000"), HasSubstr("lacks Opus"));
+  EXPECT_THAT(get_error("sha-256", "sha-1"), HasSubstr("a=fingerprint:sha-256"));
+  EXPECT_THAT(get_error("a=group", "a=other"), HasSubstr("BUNDLE"));
+  EXPECT_THAT(get_error("a=mid", "a=sendonly\r\na=mid"), HasSubstr("that receives media"));
+}
+
+TEST(RtpPacketTest, SkipsSourcesExtensionsAndPadding) {
+  const Bytes bytes =
+      parse_hex("b1e61234 00000005 00000006 aaaaaaaa bede0002 10ff0031 beef0000 4142 0002");
+  const std::optional<RtpPacket> packet = parse_rtp_packet(bytes);
+  ASSERT_TRUE(packet);
+  EXPECT_TRUE(packet->header.has_marker);
+  EXPECT_EQ(packet->header.payload_type, 102);
+  EXPECT_EQ(packet->header.sequence, 0x1234);
+  EXPECT_EQ(to_bytes(packet->find_extension(3)), parse_hex("beef"));
+  EXPECT_TRUE(packet->find_extension(2).empty());
+  EXPECT_EQ(to_string_view(packet->payload), "AB");
+  EXPECT_FALSE(parse_rtp_packet(ByteSpan(bytes).first(22)));
+}
+
+TEST(RtcpPacketTest, PacksNackAcrossSequenceWrap) {
+  const std::vector<uint16_t> sequences = {0xfffe, 0, 14, 15};
+  RtcpWriter writer(1);
+  writer.add_nack(2, sequences);
+  const Bytes packet = writer.take_packet();
+  EXPECT_EQ(packet, parse_hex("81cd0004 00000001 00000002 fffe8002 000f0000"));
+  EXPECT_EQ(parse_rtcp_packets(packet, 2).missing_sequences, sequences);
+  EXPECT_TRUE(parse_rtcp_packets(packet, 3).missing_sequences.empty());
+}
+
+TEST(TransportFeedbackTest, ReportsLossAndSmallLargeAndNegativeDeltas) {
+  TransportFeedback feedback;
+  const TimePoint start_time(128ms);
+  feedback.record_arrival(0xffff, start_time + 1ms);
+  feedback.record_arrival(2, start_time + 100ms);
+  feedback.record_arrival(1, start_time + 101ms);
+  EXPECT_EQ(feedback.create_report(), parse_hex("ffff 0004 000002 00 d280 04 0190 fffc"));
+  feedback.record_arrival(0, start_time + 200ms);
+  EXPECT_EQ(feedback.get_unreported_count(), 0);
+}
+
+TEST(SrtpSessionTest, RejectsAlteredAndReplayedPacketsInBothProfiles) {
+  for (const bool uses_gcm : {true, false}) {
+    const Bytes first_key = generate_random_bytes(uses_gcm ? 28 : 30);
+    const Bytes second_key = generate_random_bytes(first_key.size());
+    SrtpSession sender({uses_gcm, first_key, second_key});
+    SrtpSession receiver({uses_gcm, second_key, first_key});
+    const auto protect_packet = [&](uint16_t sequence) {
+      Bytes packet(rtp_header_size + 5 + sender.get_rtp_tag_size());
+      write_rtp_packet({.sequence = sequence, .ssrc = 7}, {to_byte_span("media")}, packet);
+      sender.protect_rtp(packet);
+      return packet;
+    };
+    const auto receive_payload = [&](Bytes packet) {
+      const std::optional<ByteSpan> plaintext = receiver.unprotect_packet(packet);
+      return std::string(plaintext ? to_string_view(plaintext->subspan(rtp_header_size)) : "none");
+    };
+    const Bytes first_transmission = protect_packet(0xfffe);
+    EXPECT_THAT(to_string_view(first_transmission), Not(HasSubstr("media")));
+    // The last one is a retransmission from before the wrap.
+    for (const uint16_t sequence : {0xffff, 0, 1, 0xfffe}) {
+      EXPECT_EQ(receive_payload(protect_packet(sequence)), "media") << sequence;
+    }
+    EXPECT_EQ(receive_payload(first_transmission), "none");
+    Bytes altered = protect_packet(2);
+    altered[rtp_header_size] ^= 1;
+    EXPECT_EQ(receive_payload(altered), "none");
+  }
+}
+
+}  // namespace
+}  // namespace zephyr
