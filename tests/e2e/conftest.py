@@ -78,6 +78,9 @@ class Relay:
         arguments = [self.binary, "token", "--state-dir", self.directory, f"--{scope}", stream]
         return subprocess.check_output(arguments, text=True).strip()
 
+    def create_publish_url(self, stream):
+        return f"rtmp://{self.get_address('RTMP')}/live/{stream}?token={self.create_token(stream)}"
+
 
 @pytest.fixture(scope="session")
 def zephyr_binary():

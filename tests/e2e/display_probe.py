@@ -1,6 +1,7 @@
 """Measures a watch page from outside: a marked clip, a paced publisher and a probe in the page."""
 
 import contextlib
+import math
 import pathlib
 import subprocess
 import threading
@@ -88,9 +89,12 @@ class DisplayProbe:
 
     def list_audio_offsets_ms(self):
         """Return how long after its video frame each beep was played."""
-        times_ms = [time_ms for index, time_ms in self.list_pictures() if index % FRAME_RATE == 0]
-        beep_times_ms = self.browser.execute_script("return probe.beepTimesMs") if times_ms else []
-        return [min((beep - time_ms for time_ms in times_ms), key=abs) for beep in beep_times_ms]
+        pictures = self.list_pictures()
+        offsets_ms = []
+        for beep_ms in self.browser.execute_script("return probe.beepTimesMs") if pictures else []:
+            index, time_ms = min(pictures, key=lambda picture: abs(picture[1] - beep_ms))
+            offsets_ms.append(math.remainder(beep_ms - time_ms + 1000 * index / FRAME_RATE, 1000))
+        return offsets_ms
 
     def list_battle_skews_ms(self):
         """Return how far apart the two panels displayed each frame that both displayed."""

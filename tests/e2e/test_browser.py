@@ -104,6 +104,58 @@ def test_viewer_module_fails_over_from_paused_edge(start_cluster, browser, clip,
     assert [event["first"] for event in ranges[1:]] == [event["last"] + 1 for event in ranges[:-1]]
 
 
+def test_fast_start_presents_no_old_frame_and_needs_no_keyframe(
+    start_relay, browser, wait_until, tmp_path
+):
+    path = tmp_path / "clip.flv"
+    encode_marked_clip(path, 9, 192, 108, "-g 1000 -profile:v baseline")
+    relay = start_relay()
+    browser.get(f"http://{relay.get_address('HTTP')}/live/{STREAM}")
+    first_probe = DisplayProbe(browser)
+    with publish_clip(path, relay.create_publish_url(STREAM)):
+        wait_until(lambda: any(index > 2 * FRAME_RATE for index, _ in first_probe.list_pictures()))
+        browser.switch_to.new_window()
+        browser.get(f"http://{relay.get_address('HTTP')}/live/{STREAM}")
+        pictures = wait_until(DisplayProbe(browser).list_pictures)
+    assert pictures[0][0] > FRAME_RATE
+
+
+def test_camera_goes_live_and_plays_over_both_transports(start_cluster, browser, wait_until):
+    cluster = start_cluster("small")
+    browser.get(f"{cluster.get_node('cgk')['http_url']}/live/{STREAM}/publish")
+    publisher_window = browser.current_window_handle
+    browser.select_element("#toggle").click()
+    wait_until(lambda: "token" in browser.read_texts(".status")[0])
+    browser.select_element("#token").send_keys(cluster.create_token(STREAM))
+    browser.select_element("#toggle").click()
+    wait_until(lambda: browser.read_texts(".playing .stream-name") == [STREAM])
+
+    browser.switch_to.new_window("window")
+    for transport in ("whep", "websocket"):
+        browser.get(f"{cluster.get_node('lon')['http_url']}/live/{STREAM}?transport={transport}")
+        browser.select_element("#sound").click()
+        wait_until(lambda: browser.read_texts("[data-statistic=frame-rate]")[0][0] in "123456789")
+        assert browser.read_texts(".warning") == [""]
+
+    viewer_window = browser.current_window_handle
+    browser.switch_to.window(publisher_window)
+    browser.select_element("#toggle").click()
+    browser.switch_to.window(viewer_window)
+    wait_until(lambda: browser.read_texts(".status") == ["The broadcast has ended"])
+
+
+def test_whep_page_explains_unsupported_codecs(
+    start_relay, browser, clip, b_frame_clip, wait_until
+):
+    relay = start_relay()
+    browser.get(f"http://{relay.get_address('HTTP')}/live/{STREAM}?transport=whep")
+    with publish_clip(clip, relay.create_publish_url(STREAM)):
+        wait_until(DisplayProbe(browser).list_pictures)
+        wait_until(lambda: "AAC" in browser.read_texts(".warning")[0])
+    with publish_clip(b_frame_clip, relay.create_publish_url(STREAM)):
+        wait_until(lambda: "B-frames" in "".join(browser.read_texts(".status, .warning")))
+
+
 def test_player_needs_viewer_token(start_relay, browser, clip, wait_until):
     relay = start_relay("auth.anonymous_play=false")
     page_url = f"http://{relay.get_address('HTTP')}/live/{STREAM}"
@@ -113,8 +165,7 @@ def test_player_needs_viewer_token(start_relay, browser, clip, wait_until):
     token = relay.create_token(STREAM, scope="play")
     browser.get(f"{page_url}?token={token}")
     probe = DisplayProbe(browser)
-    rtmp_url = f"rtmp://{relay.get_address('RTMP')}/live/{STREAM}"
-    with publish_clip(clip, f"{rtmp_url}?token={relay.create_token(STREAM)}"):
+    with publish_clip(clip, relay.create_publish_url(STREAM)):
         wait_until(probe.list_pictures)
     assert token not in relay.read_log()
 

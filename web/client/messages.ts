@@ -11,6 +11,7 @@ import {
 const PROTOCOL_VERSION = 1;
 const CONTROL_MESSAGE = 1;
 const FRAME_MESSAGE = 2;
+const DECODE_ONLY_FRAME_MESSAGE = 4;
 const HEADER_SIZE = 9;
 const CONNECTION_CHANNEL = 0;
 /** A connection carries one subscription. */
@@ -72,11 +73,13 @@ export interface Subscription {
   stream: string;
   token: string;
   prefersLowDelay: boolean;
+  usesFastStart: boolean;
   resumeAfter?: Position;
 }
 
 export type EdgeMessage =
   | { type: "frame"; frame: Frame }
+  | { type: "decode_only_frame"; frame: Frame }
   | { type: "gap"; gap: Gap }
   | { type: "state"; state: StreamState }
   | { type: "pong"; clientTimeMs: number; edgeTimeMs: number }
@@ -114,6 +117,7 @@ export function encodeSubscribe(subscription: Subscription): ArrayBuffer {
     encodeTextField(1, subscription.stream),
     encodeVarintField(4, subscription.prefersLowDelay),
     encodeTextField(5, subscription.token),
+    encodeVarintField(6, subscription.usesFastStart),
   ];
   if (subscription.resumeAfter) {
     const [generation, startNonce, attempt, connectionId] = subscription.resumeAfter.epoch;
@@ -215,6 +219,9 @@ export function parseEdgeMessage(bytes: Uint8Array): EdgeMessage {
   const [messageType] = reader.readBytes(HEADER_SIZE);
   if (messageType === FRAME_MESSAGE) {
     return { type: "frame", frame: readFrame(reader) };
+  }
+  if (messageType === DECODE_ONLY_FRAME_MESSAGE) {
+    return { type: "decode_only_frame", frame: readFrame(reader) };
   }
   if (messageType === CONTROL_MESSAGE) {
     const message = new ProtobufMessage(reader.readRemaining());

@@ -26,6 +26,11 @@ export interface ViewerOptions {
   prefersLowDelay?: boolean;
   /** `isDecodable` is false from a gap or a new session until the next keyframe. */
   onFrame?: (frame: Frame, isDecodable: boolean) => void;
+  /**
+   * Setting this opts in to fast start: before the first frame, it may get the current group of
+   * pictures. Those frames are past their deadline: decode them, and never present them.
+   */
+  onDecodeOnlyFrame?: (frame: Frame) => void;
   onGap?: (gap: Gap) => void;
   onStreamState?: (state: StreamState) => void;
   /** The viewer has subscribed at `edgeUrl`. */
@@ -94,7 +99,10 @@ export class Viewer {
   private subscribeAtEdge(connection: EdgeConnection): void {
     const { stream, token = "", prefersLowDelay = false } = this.options;
     const resumeAfter = this.next && { ...this.next, sequence: this.next.sequence - 1 };
-    connection.send(encodeSubscribe({ stream, token, prefersLowDelay, resumeAfter }));
+    const usesFastStart = !resumeAfter && this.options.onDecodeOnlyFrame !== undefined;
+    connection.send(
+      encodeSubscribe({ stream, token, prefersLowDelay, usesFastStart, resumeAfter }),
+    );
     void this.edges.discoverEdges(this.edgeUrl);
     this.options.onEdgeChange?.(this.edgeUrl);
   }
@@ -109,6 +117,8 @@ export class Viewer {
   private handleMessage(connection: EdgeConnection, message: EdgeMessage, nowMs: number): void {
     if (message.type === "frame") {
       this.handleFrame(connection, message.frame, nowMs);
+    } else if (message.type === "decode_only_frame") {
+      this.handleDecodeOnlyFrame(message.frame);
     } else if (message.type === "gap") {
       const { epoch, first, last, reason } = message.gap;
       this.reportGapBefore(this.enterEpoch(epoch, first), last + 1, reason);
@@ -147,6 +157,15 @@ export class Viewer {
     }
     if (this.connection) {
       this.options.onFrame?.(frame, this.isDecodable);
+    }
+  }
+
+  private handleDecodeOnlyFrame(frame: Frame): void {
+    const next = this.enterEpoch(frame.epoch, frame.sequence);
+    if (next?.sequence === frame.sequence) {
+      next.sequence += 1;
+      this.isDecodable ||= frame.isKeyframe;
+      this.options.onDecodeOnlyFrame?.(frame);
     }
   }
 

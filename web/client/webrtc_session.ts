@@ -24,9 +24,11 @@ async function negotiateSession(
   try {
     await peerConnection.setLocalDescription();
     const url = new URL(`/live/${encodeURIComponent(stream)}/${protocol}`, edgeUrl);
+    // A full edge redirects to another origin, and browsers drop the Authorization header there.
+    url.searchParams.set("token", token ?? "");
     const response = await fetch(url, {
       method: "POST",
-      headers: { "Content-Type": "application/sdp", ...authorization },
+      headers: { "Content-Type": "application/sdp" },
       body: peerConnection.localDescription?.sdp,
     });
     const body = await response.text();

@@ -1,7 +1,7 @@
 import type { Frame } from "../client/messages";
 import { WebSocketPlayer } from "../player/websocket_player";
 import { DelayChart } from "./delay_chart";
-import { describeError, getElement, setText } from "./dom";
+import { describeError, getElement, getQueryParameter, setText } from "./dom";
 import { type PanelOptions, StreamPanel } from "./stream_panel";
 
 function createTotals() {
@@ -54,6 +54,7 @@ export class WebSocketPanel extends StreamPanel {
   private createPlayer(options: PanelOptions): WebSocketPlayer {
     return new WebSocketPlayer(getElement(".picture", HTMLCanvasElement, this.root), {
       ...options,
+      usesFastStart: getQueryParameter("fast_start") !== "0",
       edgeUrls: [location.origin],
       onFrame: (frame) => {
         this.recordFrame(frame);

@@ -8,6 +8,7 @@ export class WhepPanel extends StreamPanel {
   private readonly video = getElement(".picture", HTMLVideoElement, this.root);
   private session?: WebRtcSession;
   private previousReport: Partial<RTCInboundRtpStreamStats> = {};
+  private isDecoding = false;
   private retryTimer?: number;
 
   constructor(private readonly options: PanelOptions) {
@@ -49,6 +50,7 @@ export class WhepPanel extends StreamPanel {
       }
       this.session = session;
       this.previousReport = {};
+      this.isDecoding = false;
       this.setStatus("Waiting for the stream");
       watchForFailure(session, () => {
         void session.fetchNotice().then((notice) => {
@@ -83,13 +85,13 @@ export class WhepPanel extends StreamPanel {
     );
     this.setStatistic("freezes", String(report.freezeCount ?? 0));
     this.setStatistic("lost-packets", String(report.packetsLost ?? 0));
-    if (this.session && getIncrease("framesDecoded") > 0) {
-      if (!previous.framesDecoded) {
-        void this.session.fetchNotice().then((notice) => {
-          setText(".warning", notice, this.root);
-        });
-      }
-      this.setStatus("");
+    const isDecoding = getIncrease("framesDecoded") > 0;
+    if (this.session && isDecoding !== this.isDecoding) {
+      this.isDecoding = isDecoding;
+      this.setStatus(isDecoding ? "" : "Waiting for video");
+      void this.session.fetchNotice().then((notice) => {
+        setText(".warning", notice, this.root);
+      });
     }
   }
 }

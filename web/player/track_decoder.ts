@@ -1,8 +1,8 @@
 import type { TrackConfiguration } from "../client/messages";
 import { isSameConfiguration } from "./decoder_config";
 
-/** A decoder that has more input queued is too slow for the stream, and is restarted. */
-const MAX_DECODE_QUEUE_SIZE = 64;
+/** Holds a fast start. A decoder with more input queued is too slow, and is restarted. */
+const MAX_DECODE_QUEUE_SIZE = 512;
 
 export interface TrackDecoderOptions<Decoder> {
   /** Returns a configured decoder that passes its errors to `handleError`, or throws. */

@@ -8,6 +8,9 @@ const DECODE_LEAD_MS = 120;
 const MAX_QUEUED_FRAME_COUNT = 256;
 const MAX_PICTURE_COUNT = 32;
 
+/** The due time of a decode-only frame: before the page's time origin, with any reordering. */
+export const NEVER_PRESENTED = -1e9;
+
 export interface VideoOutputListener {
   /** The canvas shows the frame that reached the ingest edge at `ingestTimeMs`. */
   onPicture: (ingestTimeMs: number) => void;
@@ -97,6 +100,10 @@ export class VideoOutput {
   }
 
   private queuePicture(picture: VideoFrame): void {
+    if (picture.timestamp < 0) {
+      picture.close();
+      return;
+    }
     this.pictures.push(picture);
     // A hidden page gets no animation frames, so nothing else releases its overdue pictures.
     while (

@@ -2,12 +2,14 @@ import type { CodecConfiguration, Frame } from "../client/messages";
 import { Viewer, type ViewerOptions } from "../client/viewer";
 import { AudioOutput } from "./audio_output";
 import { PlayoutClock } from "./playout_clock";
-import { VideoOutput } from "./video_output";
+import { NEVER_PRESENTED, VideoOutput } from "./video_output";
 
 /** Hides repairs on the longest paths and stays within the deadline; journal/browser-player.md. */
 export const DEFAULT_PLAYOUT_DELAY_MS = 400;
 
-export interface PlayerOptions extends ViewerOptions {
+export interface PlayerOptions extends Omit<ViewerOptions, "onDecodeOnlyFrame"> {
+  /** The first picture does not wait for a keyframe, at the cost of a burst of older frames. */
+  usesFastStart?: boolean;
   /** From ingest to presentation. Players with the same delay are aligned with each other. */
   playoutDelayMs?: number;
   /** The canvas shows the frame that reached the ingest edge at `ingestTimeMs`. */
@@ -38,6 +40,7 @@ export class WebSocketPlayer {
     this.audio = new AudioOutput((detail) => options.onDecodeError?.(detail));
     this.viewer = new Viewer({
       ...options,
+      onDecodeOnlyFrame: options.usesFastStart ? this.queueDecodeOnlyFrame.bind(this) : undefined,
       onFrame: (frame, isDecodable) => {
         this.queueFrame(frame, isDecodable);
         options.onFrame?.(frame, isDecodable);
@@ -65,6 +68,13 @@ export class WebSocketPlayer {
       this.audio.queueFrame(frame, track, dueTimeMs);
     } else if (track && isDecodable) {
       this.video.queueFrame(frame, track, dueTimeMs);
+    }
+  }
+
+  private queueDecodeOnlyFrame(frame: Frame): void {
+    this.configuration = frame.configuration ?? this.configuration;
+    if (this.configuration && frame.track === "video") {
+      this.video.queueFrame(frame, this.configuration.video, NEVER_PRESENTED);
     }
   }
 
