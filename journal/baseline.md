@@ -32,4 +32,4 @@ that size between single runs therefore mean nothing, and versions have to alter
 
 We expected the first whole run to fail in many places, since eight modules met in it for the first
 time. It did not: each had been tested against a seeded model of its neighbors. What stood out was the
-overhead of 33% on the busiest link, at a loss of well under 1%.
+overhead of 33% on the busiest link, although no link loses more than 2%.
