@@ -11,7 +11,9 @@ namespace zephyr {
 struct ForwardingConfig {
   /// Detours packets around a suspect channel and replays its unacknowledged ones.
   bool enable_local_repair = true;
-  /// Sends the last retransmission after a long loss burst on a detour too. Needs local repair.
+  /// Local repair also replays what a failed site had acknowledged but may not have passed on.
+  bool enable_retained_replay = true;
+  /// Local repair sends a copy of a packet's last possible retransmission on a detour.
   bool enable_second_path = true;
   /// Lets an egress node request missing frames from the ingest node.
   bool enable_source_repair = true;

@@ -97,7 +97,7 @@ void MediaEgress::handle_packet(const Packet& packet, const Arrival& arrival, Ti
     forwarder_.send_to_site_nodes(receivers, packet, now);
   }
   if (stream->orderer) {
-    order_packet(*stream, packet, arrival.is_detoured, now);
+    order_packet(*stream, packet, arrival, now);
   }
 }
 
@@ -201,7 +201,7 @@ void MediaEgress::update_stream_state(StreamId id, Stream& stream) {
   }
 }
 
-void MediaEgress::order_packet(Stream& stream, const Packet& packet, bool is_detoured,
+void MediaEgress::order_packet(Stream& stream, const Packet& packet, const Arrival& arrival,
                                TimePoint now) {
   const TimePoint ingest_time = std::min(now, packet.deadline - relay_frame_deadline);
   if (packet.prefix.type == BodyType::gap_notice) {
@@ -212,7 +212,7 @@ void MediaEgress::order_packet(Stream& stream, const Packet& packet, bool is_det
     }
   } else if (std::optional<FrameFragment> fragment = parse_frame_fragment(packet.body)) {
     if (stream.orderer->add_fragment(std::move(*fragment), ingest_time, now)) {
-      forward_to_grafts(stream, packet, now);
+      forward_to_grafts(stream, packet, arrival.route, now);
     } else {
       ++duplicate_count_;
     }
@@ -220,18 +220,20 @@ void MediaEgress::order_packet(Stream& stream, const Packet& packet, bool is_det
     ++malformed_count_;
   }
   // Replay is oldest first, so what is missing before a detoured packet died in the failed site.
-  if (is_detoured && config_.enable_source_repair) {
+  if (arrival.is_detoured && config_.enable_source_repair) {
     request_repair(packet.get_stream(), stream, ingest_time - 1ms);
   }
   schedule_wakeup(packet.get_stream(), stream);
 }
 
-void MediaEgress::forward_to_grafts(const Stream& stream, const Packet& packet, TimePoint now) {
-  if (stream.graft_children.empty()) {
+void MediaEgress::forward_to_grafts(const Stream& stream, const Packet& packet, RouteSpan route,
+                                    TimePoint now) {
+  const SiteSet children = stream.graft_children - collect_destinations(route);
+  if (children.empty()) {
     return;
   }
   const RouteSpan tree =
-      router_.find_detour(stream.graft_children, {}, packet.prefix.flow_id, packet.deadline - now);
+      router_.find_detour(children, {}, packet.prefix.flow_id, packet.deadline - now);
   forwarder_.send_along_route(RouteTree(tree.begin(), tree.end()), packet, now);
 }
 

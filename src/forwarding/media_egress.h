@@ -63,8 +63,9 @@ class MediaEgress {
   Stream* find_stream(StreamId stream);
   /// Creates or destroys the orderer as needed, and erases the entry if nothing uses it.
   void update_stream_state(StreamId id, Stream& stream);
-  void order_packet(Stream& stream, const Packet& packet, bool is_detoured, TimePoint now);
-  void forward_to_grafts(const Stream& stream, const Packet& packet, TimePoint now);
+  void order_packet(Stream& stream, const Packet& packet, const Arrival& arrival, TimePoint now);
+  void forward_to_grafts(const Stream& stream, const Packet& packet, RouteSpan route,
+                         TimePoint now);
   void schedule_wakeup(StreamId id, Stream& stream);
 
   /// The age at which a missing frame is requested; empty if the reply could not arrive in time.

@@ -5,6 +5,10 @@
 namespace zephyr {
 namespace {
 
+/// A neighbor may hold the only copy of a packet for one round trip of its next link and a feedback
+/// delay. Its failure is suspected one round trip of this link and a timeout later.
+constexpr Duration retention_margin = 90ms;
+
 bool is_message(const Packet& packet) {
   return packet.prefix.type == BodyType::message_fragment;
 }
@@ -92,7 +96,7 @@ void PacketForwarder::send_to_site_nodes(std::span<const NodeIndex> nodes, const
     const size_t count = can_forward ? std::min(group_size, nodes.size()) : 1;
     ByteWriter writer = start_header(header_);
     write_nodes_header(writer, nodes.subspan(1, count - 1));
-    send_with_header(peers_.find_or_open_channel(head, now), packet, {}, false, now);
+    send_with_header(peers_.find_or_open_channel(head, now), packet, {}, now);
     nodes = nodes.subspan(count);
   }
 }
@@ -100,7 +104,7 @@ void PacketForwarder::send_to_site_nodes(std::span<const NodeIndex> nodes, const
 void PacketForwarder::send_to_neighbor(NodeId neighbor, const Packet& packet, TimePoint now) {
   ByteWriter writer = start_header(header_);
   write_nodes_header(writer, {});
-  send_with_header(peers_.find_or_open_channel(neighbor, now), packet, {}, false, now);
+  send_with_header(peers_.find_or_open_channel(neighbor, now), packet, {}, now);
 }
 
 void PacketForwarder::replay_pending_packets(Channel& channel, TimePoint now) {
@@ -111,6 +115,30 @@ void PacketForwarder::replay_pending_packets(Channel& channel, TimePoint now) {
   for (const OutgoingPacket& pending : channel.list_pending_packets(now)) {
     if (!pending.is_duplicate) {
       replay_packet(channel, pending, now);
+    }
+  }
+}
+
+void PacketForwarder::replay_retained_packets(Channel& channel, TimePoint now) {
+  const SiteId failed_site = channel.get_neighbor().site;
+  for (const RetainedPacket& retained : channel.take_retained_packets(now)) {
+    auto [header, packet] = parse_pending_packet(retained.packet);
+    SiteSet sites;
+    visit_children(header.route, [&](RouteSpan child) {
+      if (retained.age <= compute_retention(failed_site, child.front().site)) {
+        sites |= collect_destinations(child);
+      }
+    });
+    if (sites.empty()) {
+      continue;
+    }
+    header.route = prune_route(header.route, sites);
+    // Nearly all of these packets have arrived, so they yield to live media on every link.
+    packet.traffic_class = TrafficClass::storage;
+    ++replayed_count_;
+    Channel* const sibling = peers_.select_working_channel(failed_site, packet.prefix.flow_id);
+    if (!try_detour(header.route, header.excluded_links, packet, now, true) && sibling != nullptr) {
+      send_subtree(*sibling, header.route, header.excluded_links, packet, now);
     }
   }
 }
@@ -146,7 +174,7 @@ void PacketForwarder::forward_route(RouteSpan route, const ExcludedLinks& exclud
   visit_children(route,
                  [&](RouteSpan subtree) { forward_subtree(subtree, excluded_links, packet, now); });
   if (route.front().is_destination) {
-    deliver_to_site(packet, {true, !excluded_links.empty(), previous_hop}, now);
+    deliver_to_site(packet, {true, !excluded_links.empty(), previous_hop, route}, now);
   }
 }
 
@@ -188,7 +216,7 @@ bool PacketForwarder::try_working_channels(const Channel* preferred_channel, Rou
 }
 
 bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& excluded_links,
-                                 const Packet& packet, TimePoint now) {
+                                 const Packet& packet, TimePoint now, bool avoids_site) {
   if (!config_.enable_local_repair || excluded_links.size() == max_detour_count ||
       packet.deadline <= now) {
     return false;
@@ -197,8 +225,13 @@ bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& exclude
   all_excluded_links.push_back({local_node_.site, subtree.front().site});
   const SiteSet destinations = collect_destinations(subtree);
   const Duration time_left = packet.deadline - now;
+  ExcludedLinks search_exclusions = all_excluded_links;
+  if (avoids_site) {
+    // The router takes a site at the end of two excluded links for failed.
+    search_exclusions.push_back(search_exclusions.back());
+  }
   const RouteSpan cached_detour =
-      router_.find_detour(destinations, all_excluded_links, packet.prefix.flow_id, time_left);
+      router_.find_detour(destinations, search_exclusions, packet.prefix.flow_id, time_left);
   if (cached_detour.empty()) {
     return false;
   }
@@ -236,7 +269,7 @@ void PacketForwarder::deliver_to_site(const Packet& packet, const Arrival& arriv
     }
     ByteWriter writer = start_header(header_);
     write_site_owner_header(writer);
-    send_with_header(peers_.find_or_open_channel(node, now), packet, {}, false, now);
+    send_with_header(peers_.find_or_open_channel(node, now), packet, {}, now);
     if (config_.enable_local_repair && peers_.find_working_channel(node) == nullptr) {
       broadcast_in_site(packet, now);
     }
@@ -258,19 +291,29 @@ void PacketForwarder::broadcast_in_site(const Packet& packet, TimePoint now) {
 void PacketForwarder::send_subtree(Channel& channel, RouteSpan subtree,
                                    const ExcludedLinks& excluded_links, const Packet& packet,
                                    TimePoint now) {
-  Duration downstream_delay{};
+  HopOptions options{.is_replay = !excluded_links.empty()};
   if (subtree.size() > 1) {
     const Duration link_delay =
         router_.find_link_delay(local_node_.site, subtree.front().site).value_or(0ms);
-    downstream_delay = compute_route_delays(subtree, packet.deadline - now - link_delay).farthest;
+    options.downstream_delay =
+        compute_route_delays(subtree, packet.deadline - now - link_delay).farthest;
+  }
+  const SiteId next_site = subtree.front().site;
+  if (config_.enable_local_repair && config_.enable_retained_replay &&
+      packet.traffic_class == TrafficClass::media && !packet.is_duplicate &&
+      next_site != local_node_.site) {
+    visit_children(subtree, [&](RouteSpan child) {
+      options.retention =
+          std::max(options.retention, compute_retention(next_site, child.front().site));
+    });
   }
   ByteWriter writer = start_header(header_);
   write_route_header(writer, subtree, excluded_links);
-  send_with_header(&channel, packet, downstream_delay, !excluded_links.empty(), now);
+  send_with_header(&channel, packet, options, now);
 }
 
 void PacketForwarder::send_with_header(Channel* channel, const Packet& packet,
-                                       Duration downstream_delay, bool is_replay, TimePoint now) {
+                                       const HopOptions& options, TimePoint now) {
   if (channel == nullptr) {
     ++unroutable_count_;
     return;
@@ -278,9 +321,10 @@ void PacketForwarder::send_with_header(Channel* channel, const Packet& packet,
   ++sent_count_;
   channel->send_packet({.traffic_class = packet.traffic_class,
                         .deadline = packet.deadline,
-                        .downstream_delay = downstream_delay,
+                        .downstream_delay = options.downstream_delay,
+                        .retention = options.retention,
                         .prefers_parity = packet.prefix.prefers_parity,
-                        .is_replay = is_replay || packet.is_duplicate,
+                        .is_replay = options.is_replay || packet.is_duplicate,
                         .is_duplicate = packet.is_duplicate,
                         .header = {header_.begin(), header_.end()},
                         .payload = packet.body},
@@ -303,6 +347,12 @@ std::optional<NodeId> PacketForwarder::find_preferred_node(SiteId site,
   const std::span<const NodeId> monitored = router_.get_monitored_peers();
   const auto peer = std::ranges::find(monitored, site, &NodeId::site);
   return peer == monitored.end() ? std::nullopt : std::optional(*peer);
+}
+
+Duration PacketForwarder::compute_retention(SiteId next_site, SiteId later_site) const {
+  return 2 * (router_.find_link_delay(local_node_.site, next_site).value_or(0ms) +
+              router_.find_link_delay(next_site, later_site).value_or(0ms)) +
+         retention_margin;
 }
 
 PacketForwarder::RouteDelays PacketForwarder::compute_route_delays(RouteSpan route,

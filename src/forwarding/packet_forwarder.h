@@ -29,6 +29,8 @@ struct Arrival {
   /// Local repair moved the packet, so an upstream link or site has just failed.
   bool is_detoured = false;
   NodeId previous_hop;
+  /// The sites that this node forwards the packet to; empty after an in-site hop.
+  RouteSpan route;
 };
 
 class PacketHandler {
@@ -59,6 +61,7 @@ class PacketForwarder final : public RepairHandler {
   void send_to_neighbor(NodeId neighbor, const Packet& packet, TimePoint now);
 
   void replay_pending_packets(Channel& channel, TimePoint now) override;
+  void replay_retained_packets(Channel& channel, TimePoint now) override;
   void send_on_second_path(const OutgoingPacket& pending, TimePoint now) override;
 
   void collect_metrics(MetricsSink& sink) const;
@@ -68,6 +71,13 @@ class PacketForwarder final : public RepairHandler {
     /// To the farthest destination that the packet can still reach.
     Duration farthest{};
     bool has_late_destination = false;
+  };
+
+  /// See `OutgoingPacket`.
+  struct HopOptions {
+    Duration downstream_delay{};
+    Duration retention{};
+    bool is_replay = false;
   };
 
   void forward_route(RouteSpan route, const ExcludedLinks& excluded_links, const Packet& packet,
@@ -80,8 +90,9 @@ class PacketForwarder final : public RepairHandler {
   bool try_working_channels(const Channel* preferred_channel, RouteSpan subtree,
                             const ExcludedLinks& excluded_links, const Packet& packet,
                             TimePoint now);
+  /// With `avoids_site` the detour does not pass through the root of `subtree`.
   bool try_detour(RouteSpan subtree, const ExcludedLinks& excluded_links, const Packet& packet,
-                  TimePoint now);
+                  TimePoint now, bool avoids_site = false);
   void replay_packet(const Channel& channel, const OutgoingPacket& pending, TimePoint now);
   void deliver_to_site(const Packet& packet, const Arrival& arrival, TimePoint now);
   /// Stands in for an owner that does not respond: only the owner knows the receivers.
@@ -90,11 +101,14 @@ class PacketForwarder final : public RepairHandler {
   void send_subtree(Channel& channel, RouteSpan subtree, const ExcludedLinks& excluded_links,
                     const Packet& packet, TimePoint now);
   /// Sends `header_` and the body.
-  void send_with_header(Channel* channel, const Packet& packet, Duration downstream_delay,
-                        bool is_replay, TimePoint now);
+  void send_with_header(Channel* channel, const Packet& packet, const HopOptions& options,
+                        TimePoint now);
 
   /// The node of `site` that should get `packet`.
   [[nodiscard]] std::optional<NodeId> find_preferred_node(SiteId site, const Packet& packet) const;
+  /// How long after this node has sent a packet a failure of `next_site` can be the reason that
+  /// `later_site` has not got it.
+  [[nodiscard]] Duration compute_retention(SiteId next_site, SiteId later_site) const;
   [[nodiscard]] RouteDelays compute_route_delays(RouteSpan route, Duration time_left) const;
 
   ForwardingConfig config_;

@@ -13,6 +13,9 @@ constexpr Duration backlog_drain_time = 100ms;
 
 constexpr Duration dormancy_delay = 3s;
 
+/// Keeps repeated false suspicions, as on an overloaded host, from adding more than 5% of traffic.
+constexpr Duration min_retained_replay_interval = 5s;
+
 /// The pacing rate between two nodes of one site, whose network has no configured capacity.
 constexpr double in_site_capacity_bps = 25e9;
 
@@ -75,7 +78,7 @@ Channel* PeerTable::select_working_channel(SiteId site, uint64_t flow_hash) cons
 }
 
 void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
-  absl::InlinedVector<Channel*, 4> failed_channels;
+  absl::InlinedVector<Peer*, 4> failed_peers;
   const bool is_dormant = now - last_traffic_time_ > dormancy_delay;
   std::vector<OutgoingPacket> second_path_packets;
   // The router can open channels while it handles a report, so iterators would dangle.
@@ -98,15 +101,19 @@ void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
     const ChannelState state = peer.channel->get_state();
     const ChannelState last_state = std::exchange(peer.last_state, state);
     if (was_working && !peer.is_working()) {
-      failed_channels.push_back(peer.channel.get());
+      failed_peers.push_back(&peer);
     }
     if ((state == ChannelState::down) != (last_state == ChannelState::down) ||
         now >= peer.next_report) {
       report_measurements(peer, now);
     }
   }
-  for (Channel* const channel : failed_channels) {
-    repair_handler.replay_pending_packets(*channel, now);
+  for (Peer* const peer : failed_peers) {
+    repair_handler.replay_pending_packets(*peer->channel, now);
+    if (peer->last_state != ChannelState::up && now >= peer->next_retained_replay) {
+      peer->next_retained_replay = now + min_retained_replay_interval;
+      repair_handler.replay_retained_packets(*peer->channel, now);
+    }
   }
   for (const OutgoingPacket& packet : second_path_packets) {
     repair_handler.send_on_second_path(packet, now);

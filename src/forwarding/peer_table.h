@@ -18,6 +18,10 @@ class RepairHandler {
   /// Sends the pending packets of a channel that has stopped working another way.
   virtual void replay_pending_packets(Channel& channel, TimePoint now) = 0;
 
+  /// Sends the packets that a failed neighbor has acknowledged, but perhaps not passed on, to the
+  /// sites beyond it.
+  virtual void replay_retained_packets(Channel& channel, TimePoint now) = 0;
+
   /// Sends a copy of a packet from `Channel::take_second_path_packets` around its link.
   virtual void send_on_second_path(const OutgoingPacket& pending, TimePoint now) = 0;
 };
@@ -57,6 +61,7 @@ class PeerTable {
     std::unique_ptr<Channel> channel;
     ChannelState last_state = ChannelState::down;
     TimePoint next_report;
+    TimePoint next_retained_replay = TimePoint::min();
     bool is_lossy = false;
     bool is_dormant = false;
     /// Set while the channel is bypassed.

@@ -114,7 +114,7 @@ bool Channel::send_packet(OutgoingPacket packet, TimePoint now) {
   if (self.session_) {
     self.next_wakeup_ = std::min(self.next_wakeup_, self.session_->get_next_send_time());
   }
-  return self.queue_.push_packet(std::move(packet));
+  return self.queue_.push_packet(std::move(packet), now);
 }
 
 void Channel::receive_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now,
@@ -157,6 +157,10 @@ TimePoint Channel::get_next_wakeup() const {
 
 std::vector<OutgoingPacket> Channel::list_pending_packets(TimePoint now) const {
   return implementation_->queue_.list_pending_packets(now);
+}
+
+std::vector<RetainedPacket> Channel::take_retained_packets(TimePoint now) {
+  return implementation_->queue_.take_retained_packets(now);
 }
 
 std::vector<OutgoingPacket> Channel::take_second_path_packets() {

@@ -54,9 +54,12 @@ class Channel {
   /// The unexpired packets that are queued or unacknowledged, oldest first.
   [[nodiscard]] std::vector<OutgoingPacket> list_pending_packets(TimePoint now) const;
 
-  /// The packets that `advance_time` has found lost in a long burst, with time for one more
-  /// transmission only. Parity cannot cover a second such burst, so the owner also sends them on
-  /// another path. Each packet is returned once.
+  /// Removes and returns the acknowledged packets whose `retention` has not ended, oldest first.
+  std::vector<RetainedPacket> take_retained_packets(TimePoint now);
+
+  /// The packets that `advance_time` has retransmitted for the last time and that the owner should
+  /// also send on another path, because parity covers neither a long burst nor a failure. Each
+  /// packet is returned once.
   std::vector<OutgoingPacket> take_second_path_packets();
 
   /// Sets the configured pacing rate: this channel's share of the link.

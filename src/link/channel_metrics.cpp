@@ -30,7 +30,7 @@ constexpr CounterDescription counter_descriptions[] = {
      &ChannelCounters::overflowed_packets},
     {"channel_expired_packets_total", "Packets that expired before their transmission.",
      &ChannelCounters::expired_packets},
-    {"channel_second_path_packets_total", "Packets offered to another path after a burst loss.",
+    {"channel_second_path_packets_total", "Packets offered to another path after a loss.",
      &ChannelCounters::second_path_packets},
     {"channel_expired_symbols_total", "Lost symbols that were not retransmitted.",
      &ChannelCounters::expired_symbols},

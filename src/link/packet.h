@@ -23,6 +23,8 @@ struct OutgoingPacket {
   /// The path delay from the neighbor to the packet's farthest destination. The channel schedules
   /// and protects the packet so that it reaches the neighbor by `deadline - downstream_delay`.
   Duration downstream_delay{};
+  /// Keeps the packet for `Channel::take_retained_packets` this long, even if it is acknowledged.
+  Duration retention{};
   /// Adds parity to the first transmission even if a retransmission would meet the deadline.
   bool prefers_parity = false;
   /// Replayed by local repair, so not counted in `ChannelMeasurements::offered_bps`.
@@ -33,6 +35,12 @@ struct OutgoingPacket {
   SharedBytes payload;
 
   [[nodiscard]] size_t get_size() const { return header.size() + payload.size(); }
+};
+
+struct RetainedPacket {
+  OutgoingPacket packet;
+  /// The time since `Channel::send_packet`.
+  Duration age{};
 };
 
 struct ReceivedPacket {

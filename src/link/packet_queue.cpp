@@ -13,13 +13,17 @@ PendingPacketPtr take_front(std::deque<PendingPacketPtr>& queue) {
 
 }  // namespace
 
-bool PacketQueue::push_packet(OutgoingPacket packet) {
+bool PacketQueue::push_packet(OutgoingPacket packet, TimePoint now) {
   if (get_queued_bytes(packet.traffic_class) + packet.get_size() > max_bytes_per_class_) {
     ++counters_.overflowed_packets;
     return false;
   }
   PendingPacketPtr pending(new PendingPacket(std::move(packet)));
   pending_.push_back(*pending);
+  if (const OutgoingPacket& added = pending->packet; added.retention > Duration::zero()) {
+    pending->is_retained = true;
+    retained_.push_back({now, std::min(now + added.retention, added.deadline), pending});
+  }
   enqueue_packet(std::move(pending));
   return true;
 }
@@ -108,6 +112,10 @@ std::optional<Symbol> PacketQueue::pop_symbol(TimePoint arrival_time) {
 }
 
 void PacketQueue::drop_expired_packets(TimePoint arrival_time) {
+  while (!retained_.empty() && retained_.front().end_time < arrival_time) {
+    retained_.front().pending->is_retained = false;
+    retained_.pop_front();
+  }
   demote_late_media(arrival_time);
   for (auto* queue : {&control_, &late_media_, &storage_}) {
     while (!queue->empty() &&
@@ -120,7 +128,9 @@ void PacketQueue::drop_expired_packets(TimePoint arrival_time) {
 void PacketQueue::requeue_pending_packets() {
   std::vector<PendingPacketPtr> packets;
   for (PendingPacket& pending : pending_) {
-    packets.emplace_back(&pending);
+    if (!pending.is_settled()) {
+      packets.emplace_back(&pending);
+    }
   }
   control_.clear();
   media_heap_.clear();
@@ -145,10 +155,21 @@ void PacketQueue::request_second_path(const Symbol& symbol) {
   }
 }
 
+std::vector<RetainedPacket> PacketQueue::take_retained_packets(TimePoint now) {
+  std::vector<RetainedPacket> packets;
+  for (const auto& [start_time, end_time, pending] : std::exchange(retained_, {})) {
+    if (end_time >= now && pending->is_settled()) {
+      packets.push_back({pending->packet, now - start_time});
+    }
+    pending->is_retained = false;
+  }
+  return packets;
+}
+
 std::vector<OutgoingPacket> PacketQueue::list_pending_packets(TimePoint now) const {
   std::vector<OutgoingPacket> packets;
   for (const PendingPacket& pending : pending_) {
-    if (pending.packet.deadline >= now) {
+    if (pending.packet.deadline >= now && !pending.is_settled()) {
       packets.push_back(pending.packet);
     }
   }

@@ -17,7 +17,7 @@ class PacketQueue {
       : max_bytes_per_class_(max_bytes_per_class), counters_(counters) {}
 
   /// Returns false if the queue of the packet's class is full.
-  bool push_packet(OutgoingPacket packet);
+  bool push_packet(OutgoingPacket packet, TimePoint now);
 
   /// Returns the next symbol, for a datagram that reaches the neighbor at `arrival_time` or later.
   /// Drops the packets that expire before then.
@@ -34,6 +34,7 @@ class PacketQueue {
 
   /// See the functions of `Channel`.
   [[nodiscard]] std::vector<OutgoingPacket> list_pending_packets(TimePoint now) const;
+  std::vector<RetainedPacket> take_retained_packets(TimePoint now);
   std::vector<OutgoingPacket> take_second_path_packets() {
     return std::exchange(second_path_packets_, {});
   }
@@ -59,6 +60,12 @@ class PacketQueue {
     }
   };
 
+  struct RetentionEntry {
+    TimePoint start_time;
+    TimePoint end_time;
+    PendingPacketPtr pending;
+  };
+
   void enqueue_packet(PendingPacketPtr pending);
   PendingPacketPtr dequeue_packet(TimePoint arrival_time);
   PendingPacketPtr pop_media_heap();
@@ -74,6 +81,8 @@ class PacketQueue {
   std::vector<MediaEntry> media_heap_;
   std::deque<PendingPacketPtr> late_media_;
   std::deque<PendingPacketPtr> storage_;
+  /// Oldest first. No entry outlives its packet's deadline by more than one retention.
+  std::deque<RetentionEntry> retained_;
   std::vector<OutgoingPacket> second_path_packets_;
   std::array<size_t, 3> queued_bytes_{};
   /// The packet that the previous symbol left unfinished. Its parts use consecutive symbols.

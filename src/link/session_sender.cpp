@@ -9,6 +9,11 @@ namespace {
 constexpr Duration congested_queue_delay = 20ms;
 /// A symbol that has missed its target time still gets a block of this slack.
 constexpr Duration min_block_slack = 2ms;
+/// With less slack than this beyond one round trip, local repair would be too late for a symbol.
+constexpr Duration second_path_margin = 70ms;
+/// A second path carries a whole packet of about six datagrams for each short burst. Up to this
+/// many bursts per datagram, that adds at most 3% of traffic.
+constexpr double max_second_path_burst_ratio = 0.005;
 
 void write_block_header(const BlockHeader& header, uint8_t* output) {
   boost::endian::store_big_u24(output, header.block_id);
@@ -108,9 +113,7 @@ bool SessionSender::retransmit_next_symbol(TrafficClass traffic_class, TimePoint
     ++dependencies_.counters.expired_symbols;
     return true;
   }
-  if (symbol.is_burst_loss && symbol.target_time != never &&
-      get_slack(symbol.target_time, now) <
-          dependencies_.delay.get_round_trip_time() + dependencies_.config.partial_parity_margin) {
+  if (needs_second_path(symbol, now)) {
     dependencies_.queue.request_second_path(symbol);
   }
   dependencies_.counters.retransmitted_bytes += get_wire_size(block_header_bytes + symbol.size);
@@ -120,6 +123,15 @@ bool SessionSender::retransmit_next_symbol(TrafficClass traffic_class, TimePoint
 
 Duration SessionSender::get_slack(TimePoint time, TimePoint now) const {
   return time - (now + dependencies_.delay.get_delay() + 2 * dependencies_.delay.get_jitter());
+}
+
+bool SessionSender::needs_second_path(const Symbol& symbol, TimePoint now) const {
+  const LossModel loss = history_.get_loss_estimator().get_estimate();
+  return symbol.target_time != never &&
+         (symbol.is_burst_loss ||
+          loss.loss_ratio < max_second_path_burst_ratio * loss.burst_length) &&
+         get_slack(symbol.target_time, now) <
+             dependencies_.delay.get_round_trip_time() + second_path_margin;
 }
 
 std::optional<Protection> SessionSender::choose_protection(const Symbol& symbol,

@@ -42,6 +42,7 @@ class SessionSender {
 
   /// How long the repair of a symbol that is sent now may take for it to arrive by `time`.
   [[nodiscard]] Duration get_slack(TimePoint time, TimePoint now) const;
+  [[nodiscard]] bool needs_second_path(const Symbol& symbol, TimePoint now) const;
   [[nodiscard]] std::optional<Protection> choose_protection(const Symbol& symbol,
                                                             Duration slack) const;
 

@@ -9,14 +9,19 @@
 
 namespace zephyr {
 
-/// A packet that is queued or unacknowledged. Its queue entry and its symbols keep it alive.
+/// A packet that is queued, unacknowledged or retained. Its queue entry, its symbols and its
+/// retention entry keep it alive.
 struct PendingPacket
     : boost::intrusive_ref_counter<PendingPacket, boost::thread_unsafe_counter>,
       boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   explicit PendingPacket(OutgoingPacket outgoing) : packet(std::move(outgoing)) {}
 
+  /// The packet is acknowledged or abandoned, and only retained.
+  [[nodiscard]] bool is_settled() const { return is_retained && use_count() == 1; }
+
   OutgoingPacket packet;
-  /// The packet has been offered to another path after a burst loss.
+  bool is_retained = false;
+  /// The packet has been offered to another path after a loss.
   bool has_second_path = false;
 };
 

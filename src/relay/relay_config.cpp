@@ -203,6 +203,7 @@ void read_backbone(TomlTable& root, RelayConfig& config) {
   TomlTable forwarding = root.get_table("forwarding");
   ForwardingConfig& settings = config.core.backbone.forwarding;
   assign_if_present(settings.enable_local_repair, forwarding.find_bool("local_repair"));
+  assign_if_present(settings.enable_retained_replay, forwarding.find_bool("retained_replay"));
   assign_if_present(settings.enable_second_path, forwarding.find_bool("second_path"));
   assign_if_present(settings.enable_source_repair, forwarding.find_bool("source_repair"));
   assign_if_present(settings.max_fragment_bytes,

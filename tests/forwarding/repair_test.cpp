@@ -178,8 +178,14 @@ uint64_t count_frames_lost_inside_a_site(const ForwardingConfig& config) {
 }
 
 TEST(SourceRepairTest, RecoversFramesThatDiedInsideATransitSite) {
-  EXPECT_EQ(count_frames_lost_inside_a_site({}), 0);
-  EXPECT_GT(count_frames_lost_inside_a_site({.enable_source_repair = false}), 0);
+  EXPECT_EQ(count_frames_lost_inside_a_site({.enable_retained_replay = false}), 0);
+  EXPECT_GT(count_frames_lost_inside_a_site(
+                {.enable_retained_replay = false, .enable_source_repair = false}),
+            0);
+}
+
+TEST(LocalRepairTest, ReplaysAcknowledgedPacketsThatDiedInsideATransitSite) {
+  EXPECT_EQ(count_frames_lost_inside_a_site({.enable_source_repair = false}), 0);
 }
 
 TEST(SourceRepairTest, LeavesOrdinaryLossToTheLinks) {

@@ -271,6 +271,23 @@ TEST_F(ChannelTest, ListsExactlyTheUnacknowledgedPackets) {
       ElementsAre(5001, 5002, 5004));
 }
 
+TEST_F(ChannelTest, RetainsAcknowledgedPacketsForTheirRetention) {
+  start_link({.delay_ms = 10});
+  link->ends[1].handle_packet = [](const ReceivedPacket&) {};
+  for (const auto& [size, retention] : {std::pair{100, 200ms}, {101, 50ms}, {102, 0ms}}) {
+    link->send_packet(0, {.deadline = link->get_time() + 400ms,
+                          .retention = retention,
+                          .payload = SharedBytes(Bytes(size))});
+  }
+  link->run_for(100ms);
+  const TimePoint now = link->ends[0].to_local_time(link->get_time());
+  EXPECT_THAT(get_sender().list_pending_packets(now), IsEmpty());
+  const std::vector<RetainedPacket> retained = get_sender().take_retained_packets(now);
+  ASSERT_EQ(retained.size(), 1);
+  EXPECT_EQ(retained.front().packet.get_size(), 100);
+  EXPECT_THAT(get_sender().take_retained_packets(now), IsEmpty());
+}
+
 TEST_F(ChannelTest, RequestsSecondPathOnlyForLastRetransmissionAfterLongBurst) {
   start_link({.delay_ms = 50});
   const auto lose_packet = [&](size_t size, Duration lifetime) {
