@@ -13,6 +13,12 @@ inline CLI::Option* add_cluster_options(CLI::App& command, ClusterOptions& optio
   command.add_flag_callback(
       "--no-emulator", [&options] { options.uses_emulator = false; },
       "Leave delay, loss and link events to the real network");
+  command
+      .add_option_function<double>(
+          "--emulator-tick-ms",
+          [&options](double value) { options.emulator_tick_interval = from_milliseconds(value); },
+          "Interval at which the emulator sends; default: 0.5")
+      ->check(CLI::Range(0.1, 10.0));
   CLI::Option* secret_file =
       command.add_option("--secret-file", options.secret_file,
                          "Cluster secret of at least 32 characters; default: a new one");

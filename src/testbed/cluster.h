@@ -22,6 +22,8 @@ struct ClusterOptions {
   std::vector<std::string> relay_settings;
   /// If false, linked sites exchange packets directly, and link events have no effect.
   bool uses_emulator = true;
+  /// A longer tick saves wake-ups, and adds up to its length to each hop's delay.
+  Duration emulator_tick_interval = LinkEmulator::default_tick_interval;
   /// The nodes whose disks are copied periodically, for restarts with `disk = "stale"`.
   std::set<NodeId> snapshot_nodes;
 };

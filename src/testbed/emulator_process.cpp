@@ -16,7 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkConditions, delay_ms, jitter_ms, reorder_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EmulatorRoute, direction, target)
 
 EmulatorProcess::EmulatorProcess(const Scenario& scenario, const std::set<NodeId>& local_nodes,
-                                 const std::vector<EmulatorRoute>& routes,
+                                 const std::vector<EmulatorRoute>& routes, Duration tick_interval,
                                  const std::filesystem::path& log_path) {
   boost::asio::local::stream_protocol::socket child_socket(context_);
   boost::asio::local::connect_pair(socket_, child_socket);
@@ -34,7 +34,10 @@ EmulatorProcess::EmulatorProcess(const Scenario& scenario, const std::set<NodeId
     models_.emplace_back(scenario.links[direction / 2].conditions, 0);
     directions.push_back(get_local_conditions(direction));
   }
-  send_request({{"directions", directions}, {"routes", routes}, {"seed", scenario.seed}})
+  send_request({{"directions", directions},
+                {"routes", routes},
+                {"seed", scenario.seed},
+                {"tick_interval_us", tick_interval.count()}})
       .get_to(addresses_);
 }
 
@@ -83,7 +86,8 @@ void serve_emulator_requests(std::istream& input, std::ostream& output) {
   std::getline(input, line);
   const auto setup = nlohmann::json::parse(line);
   LinkEmulator emulator(setup.at("directions"), setup.at("seed"),
-                        std::max(1U, std::thread::hardware_concurrency() / cores_per_thread));
+                        std::max(1U, std::thread::hardware_concurrency() / cores_per_thread),
+                        Duration(setup.at("tick_interval_us").get<int64_t>()));
   std::vector<std::string> addresses;
   for (const EmulatorRoute& route : setup.at("routes").get<std::vector<EmulatorRoute>>()) {
     const SocketAddress target = get_value_or_throw(SocketAddress::resolve(route.target));

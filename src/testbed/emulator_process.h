@@ -29,7 +29,8 @@ class EmulatorProcess {
  public:
   /// A link gets the share of its capacity that `local_nodes` are of its sending site's nodes.
   EmulatorProcess(const Scenario& scenario, const std::set<NodeId>& local_nodes,
-                  const std::vector<EmulatorRoute>& routes, const std::filesystem::path& log_path);
+                  const std::vector<EmulatorRoute>& routes, Duration tick_interval,
+                  const std::filesystem::path& log_path);
 
   /// Parallel to `routes`: the address to which a sender addresses each route's datagrams.
   [[nodiscard]] const std::vector<std::string>& get_route_addresses() const { return addresses_; }

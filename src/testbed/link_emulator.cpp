@@ -42,18 +42,14 @@ struct Route {
   std::map<TimePoint, Batch> batches;
 };
 
-TimePoint round_up_to_tick(TimePoint time) {
-  const Duration remainder = time.time_since_epoch() % LinkEmulator::tick_interval;
-  return remainder == Duration::zero() ? time : time - remainder + LinkEmulator::tick_interval;
-}
-
 }  // namespace
 
 /// One thread. It sleeps between ticks instead of waiting on its sockets, so that senders wake
 /// nobody and batches are full.
 class EmulatorWorker {
  public:
-  EmulatorWorker() : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {}
+  explicit EmulatorWorker(Duration tick_interval)
+      : tick_interval_(tick_interval), epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {}
   ~EmulatorWorker() {
     thread_ = {};
     close(epoll_descriptor_);
@@ -96,6 +92,11 @@ class EmulatorWorker {
   }
 
  private:
+  [[nodiscard]] TimePoint round_up_to_tick(TimePoint time) const {
+    const Duration remainder = time.time_since_epoch() % tick_interval_;
+    return remainder == Duration::zero() ? time : time - remainder + tick_interval_;
+  }
+
   void run_tick() {
     const std::lock_guard lock(mutex_);
     const int count = epoll_wait(epoll_descriptor_, ready_events_.data(), ready_events_.size(), 0);
@@ -173,6 +174,7 @@ class EmulatorWorker {
   }
 
   Clock clock_;
+  Duration tick_interval_;
   int epoll_descriptor_;
   std::mutex mutex_;
   std::deque<UdpSocket> sockets_;
@@ -187,13 +189,13 @@ class EmulatorWorker {
 };
 
 LinkEmulator::LinkEmulator(const std::vector<LinkConditions>& directions, uint64_t seed,
-                           size_t thread_count)
+                           size_t thread_count, Duration tick_interval)
     : owners_(directions.size()) {
   for (size_t index = 0; index < directions.size(); ++index) {
     models_.emplace_back(directions[index], mix_bits(seed) + index);
   }
   while (workers_.size() < std::min(thread_count, directions.size())) {
-    workers_.push_back(std::make_unique<EmulatorWorker>());
+    workers_.push_back(std::make_unique<EmulatorWorker>(tick_interval));
   }
   // Round robin in order of capacity, so that the largest links get different threads.
   std::vector<size_t> order(directions.size());

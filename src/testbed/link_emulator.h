@@ -24,10 +24,11 @@ class EmulatorWorker;
 /// enters the model at its kernel receive time and leaves within one tick of its arrival time.
 class LinkEmulator {
  public:
-  static constexpr Duration tick_interval = 500us;
+  static constexpr Duration default_tick_interval = 500us;
   static constexpr Duration max_send_lag = 20ms;
 
-  LinkEmulator(const std::vector<LinkConditions>& directions, uint64_t seed, size_t thread_count);
+  LinkEmulator(const std::vector<LinkConditions>& directions, uint64_t seed, size_t thread_count,
+               Duration tick_interval = default_tick_interval);
   ~LinkEmulator();
 
   /// Forwards datagrams from the returned loopback address to `target`. Call before `start`.
