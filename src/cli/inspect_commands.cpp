@@ -16,6 +16,7 @@ using nlohmann::json;
 struct InspectOptions {
   std::string admin_url = "http://127.0.0.1:7402";
   std::filesystem::path token_file;
+  std::string ca_file;
   bool prints_json = false;
   std::string stream;
 };
@@ -113,9 +114,10 @@ std::shared_ptr<InspectOptions> define_inspect_command(CLI::App& command, const 
       ->envname("ZEPHYR_ADMIN_URL")
       ->capture_default_str();
   command.add_option("--token-file", options->token_file, "The node's admin.token_file");
+  command.add_option("--ca-file", options->ca_file, "PEM certificates to trust for an https URL");
   command.add_flag("--json", options->prints_json, "Print the admin API's document");
   command.callback([options, print_document] {
-    HttpRequestOptions request;
+    HttpRequestOptions request{.ca_file = options->ca_file};
     if (!options->token_file.empty()) {
       request.headers.push_back(fmt::format("Authorization: Bearer {}",
                                             to_string_view(read_secret_file(options->token_file))));

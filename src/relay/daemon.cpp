@@ -26,8 +26,8 @@ void lock_data_directory(const std::filesystem::path& directory) {
   }
 }
 
-void handle_signals(boost::asio::signal_set& signals, const RelayArguments& arguments,
-                    Relay& relay) {
+void handle_signals(boost::asio::signal_set& signals, const RelayArguments& arguments, Relay& relay,
+                    TlsContext& admin_tls_context) {
   signals.async_wait([&](const boost::system::error_code& error, int signal) {
     if (error) {
       return;
@@ -36,12 +36,16 @@ void handle_signals(boost::asio::signal_set& signals, const RelayArguments& argu
       relay.post_stop();
     } else {
       try {
-        relay.post_reload(load_relay_config(arguments));
+        const RelayConfig config = load_relay_config(arguments);
+        relay.post_reload(config);
+        if (config.edge.tls_context) {
+          admin_tls_context = config.edge.tls_context;
+        }
       } catch (const std::exception& failure) {
         spdlog::error("reload refused; the running configuration stays: {}", failure.what());
       }
     }
-    handle_signals(signals, arguments, relay);
+    handle_signals(signals, arguments, relay, admin_tls_context);
   });
 }
 
@@ -56,22 +60,30 @@ void run_daemon(const RelayArguments& arguments) {
   boost::asio::io_context control_context;
   boost::asio::signal_set signals(control_context, SIGINT, SIGTERM, SIGHUP);
   Relay relay(config, arguments.data_directory);
-  handle_signals(signals, arguments, relay);
+  TlsContext admin_tls_context = config.edge.tls_context;
+  handle_signals(signals, arguments, relay, admin_tls_context);
   Dashboard dashboard(config.admin_fault_directory);
-  const SocketAddress admin_address =
-      start_admin_server(control_context, config.admin_address, config.admin_token,
-                         [&](AdminRequest request, AdminResponder respond) {
-                           if (!dashboard.try_handle_request(request, respond)) {
-                             relay.post_admin_request(std::move(request.path), std::move(respond));
-                           }
-                         });
+  const auto serve_admin_api = [&](const SocketAddress& address, const TlsContext* tls_context) {
+    return start_admin_server(control_context, address, tls_context, config.admin_token,
+                              [&](AdminRequest request, AdminResponder respond) {
+                                if (!dashboard.try_handle_request(request, respond)) {
+                                  relay.post_admin_request(std::move(request.path),
+                                                           std::move(respond));
+                                }
+                              });
+  };
+  const SocketAddress admin_address = serve_admin_api(config.admin_address, nullptr);
+  const uint16_t admin_tls_port =
+      config.admin_tls_address
+          ? serve_admin_api(*config.admin_tls_address, &admin_tls_context).get_port()
+          : 0;
   const std::jthread control_thread([&control_context] { control_context.run(); });
   const absl::Cleanup control_stopper = [&control_context] { control_context.stop(); };
 
   const ClientListenerPorts& ports = relay.get_ports();
   if (config.edge.tls_context) {
-    spdlog::info("relay accepts TLS on ports native-TLS {}, RTMPS {}, HTTPS {}", ports.native.tls,
-                 ports.rtmp.tls, ports.http.tls);
+    spdlog::info("relay accepts TLS on ports native-TLS {}, RTMPS {}, HTTPS {}, admin-TLS {}",
+                 ports.native.tls, ports.rtmp.tls, ports.http.tls, admin_tls_port);
   }
   spdlog::info(
       "relay {} listens on ports native {}, RTMP {}, HTTP {}, SRT {}, WebRTC {}; admin http://{}",

@@ -57,14 +57,19 @@ std::string read_client_listener(TomlTable& table, const std::string& default_ad
   return is_disabled ? "" : read_listen_address(table, default_address, key).to_string();
 }
 
+std::string read_tls_listener(TomlTable& table, const TlsContext& tls_context) {
+  std::string address = read_client_listener(table, "", "tls_listen");
+  if (!address.empty() && !tls_context) {
+    table.throw_key_error("tls_listen", "needs tls.certificate_file and tls.key_file");
+  }
+  return address;
+}
+
 TcpAddresses read_tcp_listeners(TomlTable table, const std::string& default_address,
                                 const TlsContext& tls_context) {
   TcpAddresses addresses{read_client_listener(table, default_address),
-                         read_client_listener(table, "", "tls_listen")};
+                         read_tls_listener(table, tls_context)};
   table.reject_unknown_keys();
-  if (!addresses.tls.empty() && !tls_context) {
-    table.throw_key_error("tls_listen", "needs tls.certificate_file and tls.key_file");
-  }
   return addresses;
 }
 
@@ -153,11 +158,17 @@ void read_auth(TomlTable table, RelayConfig& config) {
 
 void read_admin(TomlTable table, RelayConfig& config) {
   config.admin_address = read_listen_address(table, "127.0.0.1:7402");
+  if (!read_tls_listener(table, config.edge.tls_context).empty()) {
+    config.admin_tls_address = read_listen_address(table, "", "tls_listen");
+  }
   assign_if_present(config.admin_token, find_path(table, "token_file").transform(read_secret_file));
   config.admin_fault_directory = find_path(table, "fault_directory");
   table.reject_unknown_keys();
-  if (config.admin_token.empty() && !config.admin_address.is_loopback()) {
-    table.throw_key_error("listen", "is not a loopback address, so admin.token_file is required");
+  for (const auto& [key, address] : {std::pair{"listen", std::optional(config.admin_address)},
+                                     {"tls_listen", config.admin_tls_address}}) {
+    if (address && !address->is_loopback() && config.admin_token.empty()) {
+      table.throw_key_error(key, "is not a loopback address, so admin.token_file is required");
+    }
   }
 }
 
@@ -256,11 +267,11 @@ RelayConfig load_relay_config(const RelayArguments& arguments) {
   RelayConfig config;
   read_node(root.get_table("node"), arguments.data_directory, config);
   read_auth(root.get_table("auth"), config);
-  read_admin(root.get_table("admin"), config);
   read_webhook(root.get_table("webhook"), config);
   read_backbone(root, config);
   const TlsContext tls_context = read_tls(root.get_table("tls"));
   config.edge.tls_context = tls_context;
+  read_admin(root.get_table("admin"), config);
   config.listeners.native =
       read_tcp_listeners(root.get_table("native"), "0.0.0.0:7401", tls_context);
   config.listeners.rtmp = read_tcp_listeners(root.get_table("rtmp"), "0.0.0.0:1935", tls_context);

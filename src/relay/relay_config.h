@@ -34,6 +34,7 @@ struct RelayConfig {
   SocketAddress backbone_address;
   ClientListenerConfig listeners;
   SocketAddress admin_address;
+  std::optional<SocketAddress> admin_tls_address;
   /// If not empty, admin requests other than `/healthz` must present it.
   Bytes admin_token;
   /// The state directory of a `zephyr up` whose emulated links the dashboard may fail. Unset by

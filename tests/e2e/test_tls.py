@@ -8,7 +8,7 @@ import urllib.request
 import pytest
 from media_tools import decode_video, encode_clip
 
-TLS_LISTENERS = [f"{name}.tls_listen=127.0.0.1:0" for name in ("native", "rtmp", "http")]
+TLS_LISTENERS = [f"{name}.tls_listen=127.0.0.1:0" for name in ("native", "rtmp", "http", "admin")]
 
 
 def write_certificate(path):
@@ -66,7 +66,7 @@ def test_reload_replaces_certificate_and_keeps_viewers(
     new_certificate = write_certificate(certificate_path)
     relay.process.send_signal(signal.SIGHUP)
     wait_until(lambda: "configuration reloaded" in relay.read_log())
-    for listener in ("native-TLS", "RTMPS", "HTTPS"):
+    for listener in ("native-TLS", "RTMPS", "HTTPS", "admin-TLS"):
         assert fetch_certificate(relay.get_address(listener)) == new_certificate
     assert len(viewer.read(50_000)) == 50_000
 
@@ -91,6 +91,19 @@ def test_native_client_verifies_certificate(
         result = subprocess.run(command, capture_output=True, text=True)
         assert result.returncode == 1
         assert cause in result.stderr
+
+
+def test_admin_api_over_tls_needs_its_token(zephyr_binary, start_relay, certificate_path, tmp_path):
+    write_certificate(certificate_path)
+    token_path = tmp_path / "admin.token"
+    token_path.write_text("t" * 32)
+    relay = start_relay(
+        *TLS_LISTENERS, f"tls.certificate_file={certificate_path}", f"admin.token_file={token_path}"
+    )
+    status = [zephyr_binary, "status", f"--ca-file={certificate_path}"]
+    status.append(f"--admin-url=https://{relay.get_address('admin-TLS')}")
+    assert "401" in subprocess.run(status, capture_output=True, text=True).stderr
+    assert "local" in subprocess.check_output(status + [f"--token-file={token_path}"], text=True)
 
 
 def test_tls_listener_needs_certificate(zephyr_binary, tmp_path):

@@ -3,6 +3,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
@@ -17,7 +18,9 @@ namespace {
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using asio::ip::tcp;
+using boost::beast::tcp_stream;
 using boost::system::error_code;
+using TlsStream = asio::ssl::stream<tcp_stream>;
 
 constexpr Duration request_timeout = 10s;
 /// The pause after a failed accept, such as one at the descriptor limit.
@@ -45,18 +48,29 @@ bool is_cross_origin(std::string_view origin, const std::string& host_header) {
 struct AdminListener {
   tcp::acceptor acceptor;
   asio::steady_timer retry_timer;
+  const TlsContext* tls_context;
   Bytes token;
   AdminHandler handler;
 };
 
 /// One request per connection.
-class AdminConnection : public std::enable_shared_from_this<AdminConnection> {
+template <typename Stream>
+class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stream>> {
  public:
-  AdminConnection(tcp::socket socket, std::shared_ptr<AdminListener> listener)
-      : stream_(std::move(socket)), listener_(std::move(listener)) {}
+  AdminConnection(Stream stream, std::shared_ptr<AdminListener> listener)
+      : stream_(std::move(stream)), listener_(std::move(listener)) {
+    restart_timeout();
+  }
+
+  void perform_handshake() {
+    stream_.async_handshake(TlsStream::server, [self = shared_from_this()](error_code error) {
+      if (!error) {
+        self->read_request();
+      }
+    });
+  }
 
   void read_request() {
-    stream_.expires_after(request_timeout);
     http::async_read(stream_, buffer_, request_,
                      [self = shared_from_this()](error_code error, size_t /*size*/) {
                        if (!error) {
@@ -66,6 +80,10 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection> {
   }
 
  private:
+  using std::enable_shared_from_this<AdminConnection>::shared_from_this;
+
+  void restart_timeout() { boost::beast::get_lowest_layer(stream_).expires_after(request_timeout); }
+
   void handle_request() {
     const AdminRequest request{request_.method() == http::verb::post,
                                request_.target().substr(0, request_.target().find('?'))};
@@ -103,11 +121,11 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection> {
     response_.keep_alive(false);
     response_.body() = std::move(response.body);
     response_.prepare_payload();
-    stream_.expires_after(request_timeout);
+    restart_timeout();
     http::async_write(stream_, response_, [self = shared_from_this()](error_code, size_t) {});
   }
 
-  boost::beast::tcp_stream stream_;
+  Stream stream_;
   std::shared_ptr<AdminListener> listener_;
   boost::beast::flat_buffer buffer_;
   http::request<http::empty_body> request_;
@@ -121,7 +139,14 @@ void accept_connections(const std::shared_ptr<AdminListener>& listener) {
       listener->retry_timer.async_wait([listener](error_code) { accept_connections(listener); });
       return;
     }
-    std::make_shared<AdminConnection>(std::move(socket), listener)->read_request();
+    tcp_stream stream(std::move(socket));
+    if (listener->tls_context == nullptr) {
+      std::make_shared<AdminConnection<tcp_stream>>(std::move(stream), listener)->read_request();
+    } else {
+      std::make_shared<AdminConnection<TlsStream>>(
+          TlsStream(std::move(stream), SSL_new(listener->tls_context->get())), listener)
+          ->perform_handshake();
+    }
     accept_connections(listener);
   });
 }
@@ -137,15 +162,15 @@ AdminResponse make_error_response(unsigned status, const std::string& message) {
 }
 
 SocketAddress start_admin_server(asio::io_context& context, const SocketAddress& address,
-                                 Bytes token, AdminHandler handler) {
+                                 const TlsContext* tls_context, Bytes token, AdminHandler handler) {
   try {
-    const auto listener = std::make_shared<AdminListener>(
-        AdminListener{tcp::acceptor(context, address.to_endpoint<tcp::endpoint>()),
-                      asio::steady_timer(context), std::move(token), std::move(handler)});
+    const auto listener = std::make_shared<AdminListener>(AdminListener{
+        tcp::acceptor(context, address.to_endpoint<tcp::endpoint>()), asio::steady_timer(context),
+        tls_context, std::move(token), std::move(handler)});
     accept_connections(listener);
     return SocketAddress::from_socket(listener->acceptor.native_handle());
   } catch (const boost::system::system_error& error) {
-    throw_error("cannot listen on admin.listen {}: {}", address.to_string(),
+    throw_error("the admin API cannot listen on {}: {}", address.to_string(),
                 error.code().message());
   }
 }

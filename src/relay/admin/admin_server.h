@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/socket_address.h"
+#include "base/tls_session.h"
 
 namespace zephyr {
 
@@ -36,8 +37,9 @@ using AdminHandler = std::function<void(AdminRequest request, AdminResponder res
 
 /// Serves HTTP on `context` until it stops; throws if `address` cannot be bound. If `token` is not
 /// empty, every request but `/healthz` and the dashboard's files must carry it as a bearer token.
+/// Unless `tls_context` is null it serves HTTPS, with the context that it points to at each accept.
 /// Returns the bound address.
 SocketAddress start_admin_server(boost::asio::io_context& context, const SocketAddress& address,
-                                 Bytes token, AdminHandler handler);
+                                 const TlsContext* tls_context, Bytes token, AdminHandler handler);
 
 }  // namespace zephyr
