@@ -220,6 +220,11 @@ void read_backbone(TomlTable& root, RelayConfig& config) {
   assign_if_present(settings.max_fragment_bytes,
                     forwarding.find_integer("max_fragment_bytes", 500, 15'000));
   forwarding.reject_unknown_keys();
+
+  TomlTable session = root.get_table("session");
+  assign_if_present(config.core.session.lease_margin,
+                    session.find_number("lease_margin_ms", 200, 900).transform(from_milliseconds));
+  session.reject_unknown_keys();
 }
 
 void read_record(TomlTable table, RelayConfig& config) {
