@@ -22,7 +22,7 @@ def encode_clip(path, pattern, size):
 
 def build_decode_command(source, *options):
     """Return a command that prints each decoded frame's checksum and stops at any error."""
-    output_options = ["-fps_mode", "passthrough", "-autoscale", "0", "-f", "framecrc", "-"]
+    output_options = ["-fps_mode", "passthrough", "-noautoscale", "-f", "framecrc", "-"]
     return FFMPEG + ["-xerror", "-err_detect", "explode", "-i", source, *options, *output_options]
 
 

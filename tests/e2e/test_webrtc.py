@@ -8,6 +8,7 @@ import urllib.request
 import pytest
 from browser import Browser
 from media_tools import FFMPEG, FlvViewer, build_decode_command, parse_checksums
+from relay_metrics import read_metrics
 
 STREAM = "europe.show"
 INBOUND_VIDEO = "inbound-rtp video"
@@ -52,11 +53,6 @@ def open_page(wait_until):
         yield lambda url: PeerPage(browser, url, wait_until)
 
 
-def read_metric(admin_url, name):
-    lines = urllib.request.urlopen(f"{admin_url}/metrics").read().decode().splitlines()
-    return next(float(line.split()[1]) for line in lines if line.startswith(f"zephyr_{name} "))
-
-
 def test_browser_stream_crosses_sites_and_follows_takeover(
     start_cluster, open_page, wait_until, tmp_path
 ):
@@ -94,9 +90,9 @@ def test_browser_stream_crosses_sites_and_follows_takeover(
 
     for session, site, metric in [(second, "fra", "publishers"), (viewer, "cgk", "viewers")]:
         admin_url = cluster.get_node(site)["admin_url"]
-        count = read_metric(admin_url, f"edge_{metric}")
+        count = read_metrics(admin_url)[f"edge_{metric}"]
         assert page.call_function("sendRequest", session["location"], "DELETE")["status"] == 200
-        wait_until(lambda: read_metric(admin_url, f"edge_{metric}") == count - 1)
+        wait_until(lambda: read_metrics(admin_url)[f"edge_{metric}"] == count - 1)
 
 
 def test_nack_repairs_loss_on_both_last_miles(start_relay, start_process, open_page):
@@ -115,7 +111,7 @@ def test_nack_repairs_loss_on_both_last_miles(start_relay, start_process, open_p
     page.play_stream("viewer", http_url, proxy_port=start_lossy_proxy())
     page.wait_for_increase("viewer", INBOUND_VIDEO, "framesDecoded", 150)
     assert page.read_statistic("publisher", OUTBOUND_VIDEO, "nackCount") > 0
-    assert read_metric(admin_url, "webrtc_retransmitted_packets_total") > 0
+    assert read_metrics(admin_url)["webrtc_retransmitted_packets_total"] > 0
     # Without repair, 4% loss in each direction would leave only the frames near keyframes.
     decoded_count = page.read_statistic("viewer", INBOUND_VIDEO, "framesDecoded")
     assert page.read_statistic("viewer", INBOUND_VIDEO, "keyFramesDecoded") < decoded_count / 10

@@ -1,0 +1,228 @@
+"""Unusual but valid input from real encoders, through a cluster, its recordings and its tables."""
+
+import asyncio
+import json
+import os
+import struct
+import subprocess
+import urllib.parse
+import urllib.request
+
+import pytest
+from media_tools import FFMPEG, FlvViewer, build_decode_command, parse_checksums
+from relay_metrics import read_metrics
+
+RECENT_FFMPEG = os.environ.get("ZEPHYR_RECENT_FFMPEG")
+needs_recent_ffmpeg = pytest.mark.skipif(
+    not RECENT_FFMPEG, reason="set ZEPHYR_RECENT_FFMPEG to the path of ffmpeg 8 or later"
+)
+VIDEO_INPUT = "-f lavfi -i testsrc2=size=160x90:rate=25"
+H264 = "-c:v libx264 -preset veryfast -sc_threshold 0"
+AUDIO_FLAG, VIDEO_FLAG = 4, 1
+
+
+def encode_file(path, arguments, program="ffmpeg"):
+    subprocess.run([program, *FFMPEG[1:], *arguments.split(), path], check=True)
+    return path
+
+
+def build_publish_command(cluster, stream, path, program="ffmpeg"):
+    url = f"{cluster.get_node('lon')['rtmp_url']}/live/{stream}?token="
+    url += cluster.create_token(stream)
+    return [program, *FFMPEG[1:], "-readrate", "2", "-i", path, "-c", "copy", "-f", "flv", url]
+
+
+def count_segments(cluster, stream):
+    url = f"{cluster.get_node('cgk')['admin_url']}/v1/streams/{stream}/segments"
+    return len(json.load(urllib.request.urlopen(url, timeout=30))["segments"])
+
+
+def decode_track(source, track, program="ffmpeg"):
+    command = [program, *build_decode_command(source, "-map", f"0:{track}")[1:]]
+    return parse_checksums(subprocess.check_output(command, text=True))
+
+
+def get_replay_url(cluster, stream):
+    return f"{cluster.get_node('fra')['http_url']}/replay/{stream}/index.m3u8"
+
+
+def test_unusual_track_layouts_play_and_close_segments(
+    start_cluster, start_process, wait_until, tmp_path
+):
+    # The encoder's arguments, and the track flags of a viewer who was there from the start.
+    cases = {
+        "audio-only": ("-f lavfi -i sine -c:a aac", AUDIO_FLAG),
+        "video-only": (f"{VIDEO_INPUT} {H264} -g 25", VIDEO_FLAG),
+        "one-keyframe": (f"{VIDEO_INPUT} {H264} -g 10000", VIDEO_FLAG),
+        "late-audio": (
+            f"{VIDEO_INPUT} -itsoffset 3 -f lavfi -i sine {H264} -g 25 -c:a aac",
+            AUDIO_FLAG | VIDEO_FLAG,
+        ),
+    }
+    files = {
+        stream: encode_file(tmp_path / f"{stream}.flv", f"{arguments} -t 10")
+        for stream, (arguments, _) in cases.items()
+    }
+    cluster = start_cluster("small")
+    viewers = {stream: FlvViewer(cluster, "lon", stream) for stream in cases}
+    publishers = [start_process(build_publish_command(cluster, *item)) for item in files.items()]
+    for stream, (_, flags) in cases.items():
+        viewers[stream].read_tag()
+        assert viewers[stream].data[4] == flags, stream
+    for stream in cases:
+        wait_until(lambda: count_segments(cluster, stream) >= 2, description=stream)
+    assert [publisher.wait(timeout=60) for publisher in publishers] == [0] * len(cases)
+
+    for stream in ("video-only", "one-keyframe", "late-audio"):
+        expected_checksums = decode_track(files[stream], "v")
+        wait_until(lambda: decode_track(get_replay_url(cluster, stream), "v") == expected_checksums)
+    assert len(decode_track(get_replay_url(cluster, "audio-only"), "a")) >= 100
+
+
+def test_resolution_change_in_band_reaches_late_viewer_and_segments(
+    start_cluster, start_process, wait_until, tmp_path
+):
+    parts = [
+        encode_file(
+            tmp_path / f"{size}.h264",
+            f"-f lavfi -i testsrc2=size={size}:rate=25 -t {duration_s} {H264} -bf 0 -g 25",
+        )
+        for size, duration_s in (("160x90", 3), ("320x180", 9))
+    ]
+    # The FLV file has one sequence header; the second resolution is announced only in band.
+    source = encode_file(tmp_path / "source.flv", f"-r 25 -i concat:{parts[0]}|{parts[1]} -c copy")
+    cluster = start_cluster("small")
+    early_viewer = FlvViewer(cluster, "lon", "show")
+    publisher = start_process(build_publish_command(cluster, "show", source))
+    while len(early_viewer.video_records) < 2:
+        early_viewer.read_tag()
+    early_viewer.read_video_frames(30)
+    late_viewer = FlvViewer(cluster, "cgk", "show")
+    late_viewer.read_video_frames(1)
+    early_viewer.read_video_frames(50)
+    assert late_viewer.video_records == early_viewer.video_records[1:]
+
+    assert publisher.wait(timeout=60) == 0
+    expected_checksums = decode_track(parts[0], "v") + decode_track(parts[1], "v")
+    replay_url = get_replay_url(cluster, "show")
+    wait_until(lambda: decode_track(replay_url, "v") == expected_checksums)
+
+
+@needs_recent_ffmpeg
+@pytest.mark.parametrize(
+    "encoder", ["libx265 -preset ultrafast -x265-params log-level=none:open-gop=0", "libsvtav1"]
+)
+def test_enhanced_rtmp_passes_first_tracks(start_cluster, start_process, tmp_path, encoder):
+    source = encode_file(
+        tmp_path / "source.flv",
+        f"{VIDEO_INPUT} -f lavfi -i sine=sample_rate=48000 -t 30 -map 0 -map 1 -map 1"
+        f" -c:v {encoder} -g 25 -c:a libopus",
+        RECENT_FFMPEG,
+    )
+    cluster = start_cluster("small")
+    publish_command = build_publish_command(cluster, "show", source, RECENT_FFMPEG)
+    start_process(publish_command[:-1] + ["-map", "0", publish_command[-1]])
+    node = cluster.get_node("cgk")
+    expected_checksums = decode_track(source, "v", RECENT_FFMPEG)
+    for url in (f"{node['http_url']}/live/show.flv", f"{node['rtmp_url']}/live/show"):
+        command = [RECENT_FFMPEG, *build_decode_command(url, "-map", "0", "-t", "3")[1:]]
+        output = subprocess.check_output(command, text=True, timeout=60)
+        tracks = sorted((parse_checksums(output, index) for index in range(3)), key=len)
+        assert len(tracks[0]) == 0 and len(tracks[1]) >= 50 and len(tracks[2]) >= 100
+        first_index = expected_checksums.index(tracks[1][0])
+        assert tracks[1] == expected_checksums[first_index:][: len(tracks[1])]
+    assert read_metrics(cluster.get_node("lon")["admin_url"])["edge_skipped_messages_total"] > 100
+
+
+@needs_recent_ffmpeg
+def test_ffmpeg_publishes_over_whip(start_cluster, start_process, wait_until, tmp_path):
+    source = encode_file(
+        tmp_path / "source.mkv",
+        f"{VIDEO_INPUT} -f lavfi -i sine -t 6 {H264} -bf 0 -g 25 -c:a libopus -ac 2",
+    )
+    cluster = start_cluster("small")
+    viewer = FlvViewer(cluster, "cgk", "show")
+    publisher = start_process(
+        [RECENT_FFMPEG, *FFMPEG[1:], "-re", "-i", source, "-c", "copy", "-f", "whip"]
+        + ["-authorization", cluster.create_token("show")]
+        + [f"{cluster.get_node('lon')['http_url']}/live/show/whip"],
+    )
+    viewer.read_video_frames(75)
+    recording = tmp_path / "viewer.flv"
+    recording.write_bytes(viewer.data)
+    checksums = decode_track(recording, "v", RECENT_FFMPEG)
+    assert len(checksums) == 75 and set(checksums) <= set(decode_track(source, "v"))
+    assert publisher.wait(timeout=30) == 0
+    admin_url = cluster.get_node("lon")["admin_url"]
+    wait_until(lambda: read_metrics(admin_url)["edge_publishers"] == 0, timeout_s=10)
+
+
+def encode_rtmp_message(message_type, body):
+    """Return one chunk; the body must not exceed the default chunk size of 128 bytes."""
+    return b"\x03\0\0\0" + len(body).to_bytes(3, "big") + bytes([message_type, 1, 0, 0, 0]) + body
+
+
+def encode_amf_string(text):
+    return struct.pack(">BH", 2, len(text)) + text.encode()
+
+
+def encode_rtmp_command(name, arguments):
+    return encode_rtmp_message(20, encode_amf_string(name) + struct.pack(">Bd", 0, 0) + arguments)
+
+
+async def open_connection(url):
+    address = urllib.parse.urlsplit(url)
+    return await asyncio.open_connection(address.hostname, address.port)
+
+
+async def relay_one_frame(stream, ingest_node, egress_node):
+    """Publish MP3 frames until a viewer has one; then both disconnect without unpublishing."""
+    viewer_reader, viewer_writer = await open_connection(egress_node["http_url"])
+    viewer_writer.write(f"GET /live/{stream}.flv HTTP/1.0\r\n\r\n".encode())
+    reader, writer = await open_connection(ingest_node["rtmp_url"])
+    properties = b"\x03\0\x03app" + encode_amf_string("live") + b"\0\0\x09"
+    writer.write(b"\x03" + bytes(2 * 1536) + encode_rtmp_command("connect", properties))
+    writer.write(encode_rtmp_command("publish", b"\x05" + encode_amf_string(stream)))
+    await reader.readuntil(b"NetStream.Publish.Start")
+    first_frame = asyncio.ensure_future(viewer_reader.readuntil(b"payload"))
+    timestamp_ms = 0
+    while not first_frame.done():
+        message = encode_rtmp_message(8, b"\x2fpayload")
+        writer.write(message[:1] + timestamp_ms.to_bytes(3, "big") + message[4:])
+        timestamp_ms += 500
+        await asyncio.wait([first_frame], timeout=0.5)
+    first_frame.result()
+    writer.close()
+    viewer_writer.close()
+
+
+def test_tables_return_to_baseline_after_short_lived_streams(start_cluster, wait_until):
+    stream_count, concurrency = 10_000, 400
+    settings = ["--set", "auth.anonymous_publish=true", "--set", "record.enabled=false"]
+    cluster = start_cluster("small", *settings)
+    nodes = cluster.list_nodes()
+    baselines = [read_metrics(node["admin_url"]) for node in nodes]
+
+    async def relay_streams(first_index):
+        for index in range(first_index, stream_count, concurrency):
+            pair = cluster_pairs[index % len(cluster_pairs)]
+            await asyncio.wait_for(relay_one_frame(f"europe.{index}", *pair), timeout=60)
+
+    async def relay_all_streams():
+        await asyncio.gather(*map(relay_streams, range(concurrency)))
+
+    cluster_pairs = [(cluster.get_node("lon"), node) for node in nodes]
+    asyncio.run(relay_all_streams())
+
+    tables = ["directory_entries", "edge_connections", "edge_publishers", "edge_streams"]
+    tables += ["edge_viewers", "egress_streams", "ingest_streams", "session_requests"]
+    for node, baseline in zip(nodes, baselines):
+        for table in tables:
+            wait_until(
+                lambda: read_metrics(node["admin_url"])[table] == baseline[table],
+                timeout_s=60,
+                description=f"{table} at {node['site']} returns to {baseline[table]}",
+            )
+        metrics = read_metrics(node["admin_url"])
+        assert metrics.keys() == baseline.keys()
+        assert sum(v for k, v in metrics.items() if "registrar_entries" in k) <= stream_count
