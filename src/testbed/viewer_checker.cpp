@@ -156,6 +156,7 @@ class ViewerChecker {
       report_frame(Promise::order, event,
                    "is decode-only, and is corrupt, fenced or after a presented frame");
     }
+    findings_.delivered_bytes += sent.payload_bytes;
     const bool is_decodable = sent.kind != FrameKind::delta ||
                               decode_only_end_ == std::pair(session_index, event.first.value);
     decode_only_end_ = is_decodable ? std::optional(std::pair(session_index, event.first.value + 1))
