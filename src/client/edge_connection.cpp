@@ -67,19 +67,19 @@ void EdgeConnection::advance_time(TimePoint now) {
     }
     return;
   }
+  const Duration ping_delay =
+      is_media_flowing_ ? config_.media_ping_delay : config_.idle_ping_delay;
   // The wait is timed from the ping, so a client that was descheduled does not blame the edge.
   const Duration round_trip = pong_count_ > 1 ? clock_.get_round_trip_time() : *handshake_duration_;
   if (!is_reading_paused_ && unanswered_ping_time_ &&
       now - last_receive_time_ >= config_.silence_timeout + round_trip &&
-      now - *unanswered_ping_time_ >=
-          config_.silence_timeout - config_.idle_ping_delay + round_trip &&
+      now - *unanswered_ping_time_ >= config_.silence_timeout - ping_delay + round_trip &&
       !stream_->has_pending_input()) {
     handle_disconnect(
         {fmt::format("silent for {:.0f} ms", to_milliseconds(now - last_receive_time_))}, now);
     return;
   }
-  const bool is_idle =
-      !unanswered_ping_time_ && now - last_receive_time_ >= config_.idle_ping_delay;
+  const bool is_idle = !unanswered_ping_time_ && now - last_receive_time_ >= ping_delay;
   const Duration interval = pong_count_ < initial_sample_count && !is_reading_paused_
                                 ? initial_ping_interval
                                 : config_.clock_ping_interval;
@@ -139,6 +139,7 @@ Result<void> EdgeConnection::dispatch_message(const NativeMessage& message, Time
     if (entry == channels_.end() || !clock_.has_sample()) {
       return make_error("media arrived outside a channel or before the first pong");
     }
+    is_media_flowing_ = true;
     return entry->second->handle_data(message, now);
   }
   const auto control = parse_message<proto::native::EdgeMessage>(message.body);
@@ -162,6 +163,7 @@ Result<void> EdgeConnection::handle_connection_control(const proto::native::Edge
     clock_.add_sample(
         {decode_time_point(pong.client_time()), decode_time_point(pong.edge_time()), now});
     ++pong_count_;
+    is_media_flowing_ = false;
     health_.consecutive_failure_count = 0;
   } else if (message.has_edge_status()) {
     edge_status_ = message.edge_status();

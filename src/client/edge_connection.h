@@ -13,8 +13,12 @@ struct ConnectionConfig {
   Duration silence_timeout = 250ms;
   /// A connection that has been silent for this long sends a ping, which a live edge answers.
   Duration idle_ping_delay = 70ms;
-  /// The period of clock samples. The pings also tell the edge that the client exists.
-  Duration clock_ping_interval = 1s;
+  /// The same after media. It exceeds the write interval of a loaded edge, which a ping and a pong
+  /// in every interval would cost as much as the media.
+  Duration media_ping_delay = 140ms;
+  /// The period of clock samples, in which each bound relaxes by 2 ms. The pings also tell the edge
+  /// that the client exists.
+  Duration clock_ping_interval = 4s;
   /// For the transport's handshake. `Client` doubles it while an edge keeps failing.
   Duration connect_timeout = 400ms;
 };
@@ -92,6 +96,8 @@ class EdgeConnection final : private ByteStreamListener {
   /// The first ping since `last_receive_time_`.
   std::optional<TimePoint> unanswered_ping_time_;
   std::optional<Duration> handshake_duration_;
+  /// Media has arrived since the last pong.
+  bool is_media_flowing_ = false;
   bool is_reading_paused_ = false;
   bool has_failed_ = false;
 };

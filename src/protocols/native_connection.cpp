@@ -7,7 +7,7 @@
 namespace zephyr {
 namespace {
 
-/// Clients ping every second, so one that is silent for a whole period has vanished.
+/// Clients ping at least every 4 s, so one that is silent for a whole period has vanished.
 constexpr Duration client_silence_period = 10s;
 
 class TcpCarrier final : public NativeCarrier {

@@ -21,6 +21,7 @@ struct ScriptedEdge {
   /// The newest channel.
   ChannelId channel{};
   size_t connection_count = 0;
+  size_t ping_count = 0;
   /// The edge neither reads nor writes.
   bool is_paused = false;
 
@@ -151,6 +152,7 @@ class ScriptedEdgeTest : public testing::Test, private Transport {
       }
     } else if (const auto request = parse_message<proto::native::ClientMessage>(message.body);
                request->has_ping()) {
+      ++edge.ping_count;
       const auto fill_pong = [&](auto& reply) {
         reply.mutable_pong()->set_client_time(request->ping().client_time());
         reply.mutable_pong()->set_edge_time(

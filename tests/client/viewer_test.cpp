@@ -109,6 +109,17 @@ TEST_F(ViewerTest, StaysAtIdleEdgeThatAnswersPings) {
   EXPECT_EQ(edges["b"].connection_count, 0);
 }
 
+TEST_F(ViewerTest, DoesNotPingBetweenCoalescedWrites) {
+  start_viewer({"a"});
+  advance_time(1s);
+  edges["a"].ping_count = 0;
+  for (uint64_t sequence = 0; sequence < 20; ++sequence) {
+    send_frame("a", {sequence, true});
+    advance_time(130ms);
+  }
+  EXPECT_EQ(edges["a"].ping_count, 0);
+}
+
 TEST_F(ViewerTest, ResumesAtNextEdgeAfterSilenceTimeout) {
   start_viewer({"a", "b"});
   send_frame("a", {7, true});
