@@ -20,6 +20,7 @@ from collections.abc import Callable
 
 BUILD_DIRECTORY = pathlib.Path(__file__).resolve().parents[1] / "build/release"
 NGINX_MODULE = pathlib.Path("/usr/lib/nginx/modules/ngx_rtmp_module.so")
+CERTIFICATE_FILE_NAME = "tls.pem"
 
 NGINX_CONFIG = """
 load_module {module};
@@ -71,23 +72,38 @@ class Workload:
     viewer_count: int
     write_delay_ms: int | None  # None selects zephyr's adaptive delay.
     worker_count: int = 1
-    uses_http: bool = False
+    protocol: str = "rtmp"  # Or flv, flv-tls, native.
     measures_joins: bool = False
+    ramp_s: float = 0
 
 
 WORKLOADS = {
-    "long-tail-110ms": Workload(200, 1000, 90),
-    "hot-40ms": Workload(1, 1000, 25),
-    "hot-110ms": Workload(1, 2000, 90),
+    "long-tail-110ms": Workload(200, 1000, 98),
+    "hot-40ms": Workload(1, 1000, 35),
+    "hot-110ms": Workload(1, 2000, 100),
     "idle": Workload(1, 10, None),
     "long-tail-adaptive": Workload(200, 1000, None),
     "hot-adaptive": Workload(1, 2000, None),
-    "hot-110ms-flv": Workload(1, 2000, 90, uses_http=True),
-    "hot-110ms-8-workers": Workload(1, 16000, 90, worker_count=8),
+    "hot-110ms-flv": Workload(1, 2000, 100, protocol="flv"),
+    "hot-110ms-flv-tls": Workload(1, 2000, 100, protocol="flv-tls"),
+    "hot-110ms-native": Workload(1, 2000, 100, protocol="native"),
+    "hot-110ms-8-workers": Workload(1, 16000, 100, worker_count=8),
+    "overload": Workload(1, 15000, None, ramp_s=15),
     "joins": Workload(1, 1, None, measures_joins=True),
-    "joins-flv": Workload(1, 1, None, uses_http=True, measures_joins=True),
+    "joins-flv": Workload(1, 1, None, protocol="flv", measures_joins=True),
 }
 DEFAULT_WORKLOADS = ["long-tail-110ms", "hot-40ms", "hot-110ms"]
+
+
+def write_certificate(directory: pathlib.Path) -> str:
+    """Write a self-signed certificate for 127.0.0.1 and its key to one file; return its path."""
+    command = (
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -subj /CN=test"
+        " -addext subjectAltName=IP:127.0.0.1 -keyout -"
+    )
+    path = directory / CERTIFICATE_FILE_NAME
+    path.write_bytes(subprocess.check_output(command.split(), stderr=subprocess.DEVNULL))
+    return str(path)
 
 
 def build_zephyr_command(variant: list[str], workload: Workload, instance: Instance) -> list[str]:
@@ -101,6 +117,9 @@ def build_zephyr_command(variant: list[str], workload: Workload, instance: Insta
         "auth.anonymous_publish": "true",
         "edge.workers": workload.worker_count,
     }
+    if workload.protocol == "flv-tls":
+        keys["http.tls_listen"], keys["http.listen"] = keys["http.listen"], ""
+        keys["tls.certificate_file"] = write_certificate(instance.directory)
     if workload.write_delay_ms is not None:
         keys["edge.write_delay_ms"] = workload.write_delay_ms
     options = [f"--set={key}={value}" for key, value in keys.items()]
@@ -123,7 +142,7 @@ def list_servers(arguments: argparse.Namespace, workload: Workload) -> dict[str,
     for variant in arguments.zephyr or ["zephyr"]:
         label, *words = variant.split()
         servers[label] = functools.partial(build_zephyr_command, words, workload)
-    if workload.uses_http or workload.worker_count > 1:
+    if workload.protocol != "rtmp" or workload.worker_count > 1:
         return servers
     nginx = shutil.which("nginx", path=os.environ["PATH"] + ":/usr/sbin")
     if nginx and NGINX_MODULE.exists() and not arguments.no_nginx:
@@ -137,9 +156,11 @@ def list_servers(arguments: argparse.Namespace, workload: Workload) -> dict[str,
 
 
 def find_free_ports(count: int) -> list[int]:
-    with contextlib.ExitStack() as stack:
-        listeners = (socket.create_server(("127.0.0.1", 0)) for _ in range(count))
-        return [stack.enter_context(listener).getsockname()[1] for listener in listeners]
+    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
+    ports = [listener.getsockname()[1] for listener in listeners]
+    for listener in listeners:
+        listener.close()
+    return ports
 
 
 def wait_for_listener(server: subprocess.Popen[bytes], port: int, log_path: pathlib.Path) -> None:
@@ -162,29 +183,43 @@ def read_resident_kb(pid: int) -> float:
     return pages * resource.getpagesize() / 1024
 
 
-def measure_server(
-    build_command: CommandBuilder, workload: Workload, clip: pathlib.Path, duration_s: float
-) -> Figures:
+def build_load_command(workload: Workload, instance: Instance, duration_s: float) -> list[str]:
+    http_option = f"--http=127.0.0.1:{instance.http_port}"
+    protocol_options = {
+        "rtmp": [],
+        "flv": [http_option],
+        "flv-tls": [http_option, f"--ca-file={instance.directory / CERTIFICATE_FILE_NAME}"],
+        "native": [f"--native=127.0.0.1:{instance.native_port}"],
+    }
+    return [
+        str(BUILD_DIRECTORY / "bin/rtmp_load"),
+        f"--rtmp=127.0.0.1:{instance.rtmp_port}",
+        f"--clip={ensure_clip()}",
+        f"--streams={workload.stream_count}",
+        f"--viewers={workload.viewer_count}",
+        f"--threads={max(6, workload.viewer_count // 800)}",
+        f"--ramp-s={workload.ramp_s}",
+        f"--duration-s={duration_s}",
+        *protocol_options[workload.protocol],
+        *(["--joins"] if workload.measures_joins else []),
+    ]
+
+
+def measure_server(build_command: CommandBuilder, workload: Workload, duration_s: float) -> Figures:
     with contextlib.ExitStack() as stack:
         directory = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        rtmp_port, http_port, native_port = find_free_ports(3)
-        instance = Instance(directory, rtmp_port, http_port, native_port)
+        instance = Instance(directory, *find_free_ports(3))
         log_path = directory / "server.log"
         log = stack.enter_context(log_path.open("w"))
         server = stack.enter_context(
             subprocess.Popen(build_command(instance), stdout=log, stderr=log, cwd=directory)
         )
         stack.callback(server.kill)
-        wait_for_listener(server, rtmp_port, log_path)
+        wait_for_listener(server, instance.rtmp_port, log_path)
         time.sleep(2.5)  # A relay's registrar is silent for 2 s after it starts.
         idle_kb = read_resident_kb(server.pid)
 
-        command = [str(BUILD_DIRECTORY / "bin/rtmp_load"), f"--rtmp=127.0.0.1:{rtmp_port}"]
-        command += [f"--clip={clip}", f"--duration-s={duration_s}"]
-        command += [f"--streams={workload.stream_count}", f"--viewers={workload.viewer_count}"]
-        command += [f"--threads={max(6, workload.viewer_count // 800)}"]
-        command += [f"--http=127.0.0.1:{http_port}"] if workload.uses_http else []
-        command += ["--joins"] if workload.measures_joins else []
+        command = build_load_command(workload, instance, duration_s)
         load = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
         assert load.stdout is not None
         load.stdout.readline()
@@ -196,11 +231,11 @@ def measure_server(
         if load.returncode != 0:
             raise SystemExit(f"rtmp_load failed; the server's log:\n{log_path.read_text()}")
     result: Figures = json.loads(output)
-    count = result["joins"] if workload.measures_joins else workload.viewer_count * duration_s
+    count = result["joins"] if workload.measures_joins else result["viewers"] * duration_s
     return result | {
         "per_core": count / max(cpu_s, 0.01),
         "cores": cpu_s / duration_s,
-        "kb_per_viewer": added_kb / workload.viewer_count,
+        "kb_per_viewer": added_kb / result["viewers"],
     }
 
 
@@ -222,8 +257,9 @@ def print_results(name: str, workload: Workload, results: dict[str, list[Figures
     print(f"\n{name}: {workload.stream_count} streams, {workload.viewer_count} viewers\n")
     print(
         f"| Server | {unit} per core (range) | Cores | Gbit/s | Delay p50 / worst p99, ms"
-        " | KB per viewer | Missing / corrupt frames |\n" + "| --- " * 7 + "|"
+        " | KB per viewer | Admitted | Worst on time | Missing / corrupt frames |"
     )
+    print("| --- " * 9 + "|")
     for label, runs in results.items():
         columns = {key: [run[key] for run in runs] for key in runs[0]}
         median = {key: statistics.median(column) for key, column in columns.items()}
@@ -232,7 +268,8 @@ def print_results(name: str, workload: Workload, results: dict[str, list[Figures
             f" ({min(columns['per_core']):,.0f}-{max(columns['per_core']):,.0f})"
             f" | {median['cores']:.2f} | {median['gbps']:.2f}"
             f" | {median['delay_ms_p50']:.1f} / {max(columns['delay_ms_p99']):.1f}"
-            f" | {median['kb_per_viewer']:.1f}"
+            f" | {median['kb_per_viewer']:.1f} | {median['viewers']:,.0f}"
+            f" | {min(columns['on_time_ratio']):.2%}"
             f" | {sum(columns['missing_frames'])} / {sum(columns['corrupt_frames'])} |",
             flush=True,
         )
@@ -248,7 +285,7 @@ def parse_arguments() -> argparse.Namespace:
         "--zephyr", action="append", metavar="'LABEL [BINARY] [KEY=VALUE]...'", help="a variant"
     )
     parser.add_argument("--no-nginx", action="store_true")
-    parser.add_argument("--srs", type=os.path.abspath, metavar="BINARY")
+    parser.add_argument("--srs", type=lambda path: os.path.abspath(str(path)), metavar="BINARY")
     parser.add_argument(
         "--peer",
         action="append",
@@ -263,7 +300,6 @@ def main() -> None:
     arguments = parse_arguments()
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    clip = ensure_clip()
     for name in arguments.workload or DEFAULT_WORKLOADS:
         workload = WORKLOADS[name]
         workload.viewer_count = arguments.viewers or workload.viewer_count
@@ -271,9 +307,7 @@ def main() -> None:
         results: dict[str, list[Figures]] = {label: [] for label in servers}
         for _ in range(arguments.repeats):
             for label, build_command in servers.items():
-                results[label].append(
-                    measure_server(build_command, workload, clip, arguments.duration_s)
-                )
+                results[label].append(measure_server(build_command, workload, arguments.duration_s))
         print_results(name, workload, results)
 
 

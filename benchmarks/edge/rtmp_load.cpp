@@ -1,12 +1,8 @@
-// Publishes an FLV clip to any RTMP server and plays it with many RTMP or HTTP-FLV viewers, which
-// verify every byte. Prints "start" and "stop" around the measured interval, then a JSON result.
-
-#include <sys/epoll.h>
+// Publishes an FLV clip to any RTMP server and plays it with many viewers, which verify every byte.
+// Prints "start" and "stop" around the measured interval, then a JSON result.
 
 #include <CLI/CLI.hpp>
 #include <atomic>
-#include <boost/asio/read_until.hpp>
-#include <boost/asio/write.hpp>
 #include <future>
 #include <iostream>
 #include <latch>
@@ -15,41 +11,39 @@
 #include <queue>
 #include <random>
 
-#include "base/clock.h"
 #include "base/descriptor_limit.h"
-#include "media_clip.h"
 #include "protocols/rtmp_client.h"
+#include "viewer_group.h"
 
 namespace zephyr {
 namespace {
 
-using boost::asio::ip::tcp;
-
-constexpr Duration histogram_step = 100us;
-constexpr size_t histogram_size = 2s / histogram_step;
 /// Polling costs the server less than a blocked reader that it would have to wake.
 constexpr Duration poll_interval = 500us;
 /// Publishers start within one keyframe interval, so their keyframes do not coincide.
 constexpr Duration start_spread = 2s;
+/// Frames that have not arrived this long after the measured interval are missing.
+constexpr Duration drain_time = frame_deadline + 100ms;
 
 struct Options {
   std::string rtmp_address;
   std::string http_address;
+  std::string ca_file;
+  std::string native_address;
   std::string clip_path;
   size_t stream_count = 1;
   size_t viewer_count = 1000;
   size_t thread_count = 8;
-  double warmup_s = 5;
+  double ramp_s = 0;
+  double warmup_s = 3;
   double duration_s = 10;
   bool measures_joins = false;
 };
 
 struct Totals {
-  std::vector<uint64_t> delay_histogram = std::vector<uint64_t>(histogram_size);
-  uint64_t frame_count = 0;
-  uint64_t byte_count = 0;
-  uint64_t missing_count = 0;
-  uint64_t corrupt_count = 0;
+  FrameChecker frames;
+  uint64_t admitted_viewer_count = 0;
+  uint64_t expected_frame_count = 0;
   uint64_t join_count = 0;
 };
 
@@ -59,7 +53,9 @@ struct Load {
   Clock clock{};
   SocketAddress rtmp_address = get_value_or_throw(SocketAddress::resolve(options.rtmp_address));
   std::latch connected{static_cast<ptrdiff_t>(options.thread_count)};
-  std::atomic<bool> is_measuring = false;
+  MeasuredInterval interval{};
+  std::deque<std::atomic<uint64_t>> measured_frame_counts =
+      decltype(measured_frame_counts)(options.stream_count);
   std::atomic<bool> is_stopped = false;
 };
 
@@ -70,6 +66,7 @@ std::string get_stream_name(size_t index) {
 void run_publishers(Load& load, size_t first_index, size_t index_step) {
   struct Publisher {
     RtmpClient client;
+    size_t stream_index = 0;
     TimePoint start_time;
     uint64_t sent_count = 0;
     std::array<uint32_t, 2> track_sequences{};
@@ -85,7 +82,7 @@ void run_publishers(Load& load, size_t first_index, size_t index_step) {
     for (const FlvTag& tag : load.clip.records) {
       client.send_media(static_cast<RtmpMessageType>(tag.type), 0, tag.body);
     }
-    publishers.push_back({std::move(client)});
+    publishers.push_back({std::move(client), index});
   }
 
   const std::vector<FlvTag>& frames = load.clip.frames;
@@ -107,152 +104,97 @@ void run_publishers(Load& load, size_t first_index, size_t index_step) {
     const auto tag_index = static_cast<uint32_t>(publisher->sent_count % frames.size());
     const FlvTag& tag = frames[tag_index];
     Bytes body = to_bytes(tag.body);
-    FrameStamp{tag_index, publisher->track_sequences[tag.type == FlvTagType::video]++,
-               load.clock.get_time()}
+    const TimePoint now = load.clock.get_time();
+    FrameStamp{tag_index, publisher->track_sequences[tag.type == FlvTagType::video ? 1 : 0]++, now}
         .append_to(body);
+    load.measured_frame_counts[publisher->stream_index] += load.interval.contains(now) ? 1 : 0;
     publisher->client.send_media(static_cast<RtmpMessageType>(tag.type),
                                  get_media_time(publisher->sent_count++).count(), body);
     schedule.emplace(publisher->start_time + get_media_time(publisher->sent_count), publisher);
   }
 }
 
-class Viewer {
- public:
-  Viewer(Load& load, Totals& totals, boost::asio::io_context& io_context, const std::string& stream)
-      : load_(load), totals_(totals), http_socket_(io_context) {
-    if (load.options.http_address.empty()) {
-      client_.emplace(io_context, load.rtmp_address, "live");
-      if (const RtmpStatus status = client_->play(stream); status.code != "NetStream.Play.Start") {
-        throw_error("play failed with {}: {}", status.code, status.description);
-      }
-      return;
-    }
-    const auto address = get_value_or_throw(SocketAddress::resolve(load.options.http_address));
-    http_socket_.connect(address.to_endpoint<tcp::endpoint>());
-    const std::string request = fmt::format("GET /live/{}.flv HTTP/1.0\r\n\r\n", stream);
-    boost::asio::write(http_socket_, boost::asio::buffer(request));
-    skip_bytes_ =
-        flv_file_header_size +
-        boost::asio::read_until(http_socket_, boost::asio::dynamic_buffer(flv_input_), "\r\n\r\n");
+std::unique_ptr<ViewerGroup> create_viewer_group(const Load& load, FrameChecker& checker) {
+  const Options& options = load.options;
+  if (!options.native_address.empty()) {
+    return create_native_viewers(get_value_or_throw(SocketAddress::resolve(options.native_address)),
+                                 checker);
   }
-
-  int get_descriptor() { return (client_ ? client_->get_socket() : http_socket_).native_handle(); }
-
-  void read_frames(Bytes& buffer) {
-    if (client_) {
-      client_->poll_messages(buffer, [this](const RtmpMessage& message) -> Result<void> {
-        check_frame(static_cast<FlvTagType>(message.header.type), message.body.get_span());
-        return {};
-      });
-      return;
-    }
-    ByteWriter(flv_input_)
-        .write_bytes(ByteSpan(buffer).first(http_socket_.read_some(boost::asio::buffer(buffer))));
-    ByteReader reader(flv_input_);
-    reader.read_bytes(skip_bytes_);
-    size_t consumed_bytes = 0;
-    for (FlvTag tag = read_flv_tag(reader); reader.is_valid(); tag = read_flv_tag(reader)) {
-      check_frame(tag.type, tag.body);
-      consumed_bytes = flv_input_.size() - reader.get_remaining().size();
-      skip_bytes_ = 0;
-    }
-    flv_input_.erase(flv_input_.begin(), flv_input_.begin() + consumed_bytes);
+  if (!options.http_address.empty()) {
+    return create_flv_viewers(get_value_or_throw(SocketAddress::resolve(options.http_address)),
+                              options.ca_file.empty()
+                                  ? nullptr
+                                  : get_value_or_throw(load_tls_client_context(options.ca_file)),
+                              checker);
   }
-
- private:
-  void check_frame(FlvTagType type, ByteSpan body) {
-    if (!MediaClip::is_frame(type, body) || !load_.is_measuring) {
-      return;
-    }
-    const FrameStamp stamp =
-        body.size() > FrameStamp::size ? FrameStamp::read_from(body) : FrameStamp();
-    if (body.size() <= FrameStamp::size || stamp.tag_index >= load_.clip.frames.size() ||
-        to_string_view(body.first(body.size() - FrameStamp::size)) !=
-            to_string_view(load_.clip.frames[stamp.tag_index].body)) {
-      ++totals_.corrupt_count;
-      return;
-    }
-    std::optional<uint32_t>& previous = track_sequences_[type == FlvTagType::video];
-    totals_.missing_count += previous ? stamp.track_sequence - *previous - 1 : 0;
-    previous = stamp.track_sequence;
-    ++totals_.frame_count;
-    totals_.byte_count += body.size();
-    const size_t bucket = (load_.clock.get_time() - stamp.send_time) / histogram_step;
-    ++totals_.delay_histogram[std::min(bucket, histogram_size - 1)];
-  }
-
-  Load& load_;
-  Totals& totals_;
-  std::optional<RtmpClient> client_;
-  tcp::socket http_socket_;
-  Bytes flv_input_;
-  size_t skip_bytes_ = 0;
-  std::array<std::optional<uint32_t>, 2> track_sequences_;
-};
+  return create_rtmp_viewers(load.rtmp_address, checker);
+}
 
 Totals run_viewers(Load& load, size_t thread_index) {
   const Options& options = load.options;
-  Totals totals;
-  boost::asio::io_context io_context;
-  const int epoll_descriptor = epoll_create1(0);
-  std::deque<Viewer> viewers;
-  Bytes buffer(1 << 20);
-  const auto poll_viewers = [&] {
-    std::array<epoll_event, 1024> events;
-    const int count = epoll_wait(epoll_descriptor, events.data(), events.size(), 0);
-    for (int index = 0; index < count; ++index) {
-      static_cast<Viewer*>(events[index].data.ptr)->read_frames(buffer);
-    }
-  };
+  Totals totals{{load.clip, load.interval}};
+  const std::unique_ptr<ViewerGroup> group = create_viewer_group(load, totals.frames);
+  std::vector<size_t> stream_indexes;
+  const TimePoint start_time = load.clock.get_time();
   for (size_t index = thread_index; index < options.viewer_count; index += options.thread_count) {
-    Viewer& viewer = viewers.emplace_back(load, totals, io_context,
-                                          get_stream_name(index % options.stream_count));
-    epoll_event event{.events = EPOLLIN, .data = {.ptr = &viewer}};
-    epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, viewer.get_descriptor(), &event);
-    poll_viewers();
+    const TimePoint join_time =
+        start_time + from_seconds(options.ramp_s) * index / options.viewer_count;
+    for (group->poll_viewers(); load.clock.get_time() < join_time; group->poll_viewers()) {
+      std::this_thread::sleep_for(poll_interval);
+    }
+    if (group->add_viewer(get_stream_name(index % options.stream_count))) {
+      stream_indexes.push_back(index % options.stream_count);
+    }
   }
   load.connected.count_down();
   while (!load.is_stopped) {
-    poll_viewers();
-    if (options.measures_joins) {
-      Viewer viewer(load, totals, io_context,
-                    get_stream_name(totals.join_count % options.stream_count));
-      // A reset leaves no TIME_WAIT entry, which would exhaust the ports.
-      const linger option{1, 0};
-      setsockopt(viewer.get_descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
-      totals.join_count += load.is_measuring ? 1 : 0;
-    } else {
+    group->poll_viewers();
+    if (!options.measures_joins) {
       std::this_thread::sleep_for(poll_interval);
+    } else if (group->add_viewer(get_stream_name(totals.join_count % options.stream_count))) {
+      group->remove_newest_viewer();
+      totals.join_count += load.interval.contains(load.clock.get_time()) ? 1 : 0;
     }
   }
-  close(epoll_descriptor);
+  totals.admitted_viewer_count = stream_indexes.size();
+  for (const size_t index : stream_indexes) {
+    totals.expected_frame_count += load.measured_frame_counts[index];
+  }
   return totals;
 }
 
 nlohmann::json summarize_totals(const std::vector<Totals>& parts, const Options& options) {
-  Totals sum;
-  for (const Totals& part : parts) {
-    std::ranges::transform(sum.delay_histogram, part.delay_histogram, sum.delay_histogram.begin(),
-                           std::plus());
-    sum.frame_count += part.frame_count;
-    sum.byte_count += part.byte_count;
-    sum.missing_count += part.missing_count;
-    sum.corrupt_count += part.corrupt_count;
-    sum.join_count += part.join_count;
-  }
-  std::vector<uint64_t>& histogram = sum.delay_histogram;
-  std::partial_sum(histogram.begin(), histogram.end(), histogram.begin());
-  const auto get_percentile_ms = [&](uint64_t percent) {
-    const auto bucket = std::ranges::lower_bound(histogram, sum.frame_count * percent / 100);
-    return to_milliseconds((bucket - histogram.begin() + 1) * histogram_step);
+  const auto sum_parts = [&](auto get_value) {
+    return std::transform_reduce(parts.begin(), parts.end(), uint64_t{0}, std::plus(), get_value);
   };
-  return {{"frames", sum.frame_count},
-          {"missing_frames", sum.missing_count},
-          {"corrupt_frames", sum.corrupt_count},
-          {"joins", sum.join_count},
-          {"gbps", static_cast<double>(sum.byte_count) * 8e-9 / options.duration_s},
-          {"delay_ms_p50", get_percentile_ms(50)},
-          {"delay_ms_p99", get_percentile_ms(99)}};
+  std::vector<uint64_t> cumulative_counts(FrameChecker::histogram_size);
+  uint64_t frame_count = 0;
+  for (size_t bucket = 0; bucket < cumulative_counts.size(); ++bucket) {
+    frame_count +=
+        sum_parts([&](const Totals& part) { return part.frames.delay_histogram[bucket]; });
+    cumulative_counts[bucket] = frame_count;
+  }
+  const auto get_percentile_ms = [&](uint64_t percent) {
+    const auto bucket = std::ranges::lower_bound(cumulative_counts, frame_count * percent / 100);
+    return to_milliseconds((bucket - cumulative_counts.begin() + 1) * FrameChecker::histogram_step);
+  };
+  // Viewers that join and leave receive frames that nobody expects.
+  const uint64_t expected_count =
+      std::max(sum_parts(std::mem_fn(&Totals::expected_frame_count)), frame_count);
+  const uint64_t on_time_count =
+      cumulative_counts[frame_deadline / FrameChecker::histogram_step - 1];
+  const uint64_t byte_count = sum_parts([](const Totals& part) { return part.frames.byte_count; });
+  return {
+      {"viewers", sum_parts(std::mem_fn(&Totals::admitted_viewer_count))},
+      {"frames", frame_count},
+      {"missing_frames", expected_count - frame_count},
+      {"corrupt_frames", sum_parts([](const Totals& part) { return part.frames.corrupt_count; })},
+      {"on_time_ratio", static_cast<double>(on_time_count) /
+                            static_cast<double>(std::max<uint64_t>(expected_count, 1))},
+      {"joins", sum_parts(std::mem_fn(&Totals::join_count))},
+      {"gbps", static_cast<double>(byte_count) * 8e-9 / options.duration_s},
+      {"delay_ms_p50", get_percentile_ms(50)},
+      {"delay_ms_p99", get_percentile_ms(99)}};
 }
 
 /// A failed thread would leave the others waiting, so it ends the process.
@@ -285,12 +227,11 @@ void run_load(const Options& options) {
   load.connected.wait();
   std::this_thread::sleep_for(from_seconds(options.warmup_s));
   std::cout << "start\n" << std::flush;
-  load.is_measuring = true;
+  load.interval.start_time = load.clock.get_time();
   std::this_thread::sleep_for(from_seconds(options.duration_s));
-  load.is_measuring = false;
+  load.interval.end_time = load.clock.get_time();
   std::cout << "stop\n" << std::flush;
-  // The caller reads the server's CPU time before the connections close.
-  std::this_thread::sleep_for(100ms);
+  std::this_thread::sleep_for(drain_time);
   load.is_stopped = true;
   std::vector<Totals> parts;
   parts.reserve(viewer_threads.size());
@@ -305,13 +246,16 @@ void run_load(const Options& options) {
 
 int main(int argc, char** argv) {
   zephyr::Options options;
-  CLI::App app("RTMP and HTTP-FLV load generator");
+  CLI::App app("RTMP, HTTP-FLV and native load generator");
   app.add_option("--rtmp", options.rtmp_address, "The server's RTMP host:port")->required();
   app.add_option("--http", options.http_address, "Play HTTP-FLV from this host:port");
+  app.add_option("--ca-file", options.ca_file, "With --http: use TLS and trust this certificate");
+  app.add_option("--native", options.native_address, "Play natively from this host:port");
   app.add_option("--clip", options.clip_path, "An FLV file with H.264 and AAC")->required();
   app.add_option("--streams", options.stream_count)->check(CLI::PositiveNumber);
   app.add_option("--viewers", options.viewer_count, "Over all streams");
   app.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
+  app.add_option("--ramp-s", options.ramp_s, "The least time in which the viewers join");
   app.add_option("--warmup-s", options.warmup_s);
   app.add_option("--duration-s", options.duration_s);
   app.add_flag("--joins", options.measures_joins, "Also join and leave as fast as possible");

@@ -1,0 +1,63 @@
+#include "client/tcp_client.h"
+#include "client/viewer.h"
+#include "viewer_group.h"
+
+namespace zephyr {
+namespace {
+
+/// The FLV media headers of H.264 and AAC, which native frames do not carry.
+constexpr size_t video_header_size = 5;
+constexpr size_t audio_header_size = 2;
+
+class CheckedViewer final : private ViewerListener {
+ public:
+  CheckedViewer(TcpClient& client, const std::string& stream, const EdgeList& edges,
+                FrameChecker& checker)
+      : checker_(checker),
+        viewer_(client.get_client(), get_value_or_throw(StreamName::parse(stream)), edges, *this) {
+    viewer_.start_watching(client.get_time());
+  }
+
+ private:
+  void handle_frame(const Frame& frame, bool /*is_decodable*/, TimePoint /*now*/) override {
+    const bool is_video = frame.media.track == Track::video;
+    checker_.check_frame(position_, is_video, frame.media.payload.get_span(),
+                         is_video ? video_header_size : audio_header_size);
+  }
+  void handle_gap(const Gap& /*gap*/, TimePoint /*now*/) override {}
+
+  FrameChecker& checker_;
+  FrameChecker::Position position_{};
+  Viewer viewer_;
+};
+
+class NativeViewerGroup final : public ViewerGroup {
+ public:
+  NativeViewerGroup(const SocketAddress& server, FrameChecker& checker)
+      : edges_(make_edge_list({server.to_string()})), checker_(checker) {}
+
+  /// The library retries after a refusal, which shows as missing frames.
+  bool add_viewer(const std::string& stream) override {
+    viewers_.push_back(std::make_unique<CheckedViewer>(client_, stream, edges_, checker_));
+    return true;
+  }
+
+  void remove_newest_viewer() override { viewers_.pop_back(); }
+  void poll_viewers() override { io_context_.poll(); }
+
+ private:
+  EdgeList edges_;
+  FrameChecker& checker_;
+  boost::asio::io_context io_context_{1};
+  TcpClient client_{io_context_, {.max_channels_per_connection = 1}};
+  std::vector<std::unique_ptr<CheckedViewer>> viewers_;
+};
+
+}  // namespace
+
+std::unique_ptr<ViewerGroup> create_native_viewers(const SocketAddress& server,
+                                                   FrameChecker& checker) {
+  return std::make_unique<NativeViewerGroup>(server, checker);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/socket_address.h"
+#include "base/tls_session.h"
+#include "frame_checker.h"
+
+namespace zephyr {
+
+/// One thread's viewers, each with its own connection. Failures throw.
+class ViewerGroup {
+ public:
+  virtual ~ViewerGroup() = default;
+
+  /// Returns false if the server refuses the viewer.
+  virtual bool add_viewer(const std::string& stream) = 0;
+  virtual void remove_newest_viewer() = 0;
+  /// Passes the frames that have arrived to the group's `FrameChecker`, without blocking.
+  virtual void poll_viewers() = 0;
+};
+
+std::unique_ptr<ViewerGroup> create_rtmp_viewers(const SocketAddress& server,
+                                                 FrameChecker& checker);
+/// `tls_context` is null for plain HTTP.
+std::unique_ptr<ViewerGroup> create_flv_viewers(const SocketAddress& server,
+                                                const TlsContext& tls_context,
+                                                FrameChecker& checker);
+/// These use the client library, so the server also answers its pings.
+std::unique_ptr<ViewerGroup> create_native_viewers(const SocketAddress& server,
+                                                   FrameChecker& checker);
+
+}  // namespace zephyr
