@@ -21,6 +21,8 @@ constexpr size_t max_congested_batch_bytes = 32 << 10;
 
 /// Every socket that holds data from a pause is read within this time after it.
 constexpr Duration pause_recovery_time = 250ms;
+/// Enough for a frame of the maximum size.
+constexpr int max_coalesced_read_count = max_frame_payload_bytes / ConnectionBuffers::read_bytes;
 /// How long a closing connection waits for the peer's end of stream after its own.
 constexpr Duration linger_timeout = 3s;
 
@@ -38,6 +40,9 @@ Connection::Connection(Worker& worker, int descriptor, const TlsContext& tls_con
 
 Connection::~Connection() {
   handler_.reset();
+  if (CoalescedReader::is_linked()) {
+    worker_.read_coalescer_.remove_reader(*this);
+  }
   worker_.statistics_.connections.add(-1);
 }
 
@@ -50,9 +55,39 @@ void Connection::start(const HandlerFactory& create_handler) {
   }
 }
 
+void Connection::allow_read_coalescing() {
+  // Posted, because the coalescer may be the handler's caller.
+  boost::asio::post(worker_.io_context_, [self = shared_from_this()] {
+    if (!self->CoalescedReader::is_linked()) {
+      self->worker_.read_coalescer_.add_reader(*self);
+    }
+  });
+}
+
+void Connection::set_coalesced(bool is_coalesced) {
+  // Empties the socket under the rule for arrival times that applied while it filled.
+  read_coalesced_input();
+  is_read_coalesced_ = is_coalesced;
+  if (state_ != State::closed) {
+    worker_.poller_.select_events(socket_.get_value(), *this, !is_coalesced,
+                                  is_waiting_for_writability_);
+  }
+}
+
+void Connection::read_coalesced_input() {
+  for (int count = 0; count < max_coalesced_read_count && read_input(); ++count) {
+  }
+}
+
 void Connection::handle_readable() {
+  if (read_input()) {
+    worker_.has_unread_input_ = true;
+  }
+}
+
+bool Connection::read_input() {
   if (state_ == State::closed) {
-    return;
+    return false;
   }
   Bytes& buffer = worker_.buffers_.input;
   iovec vector{buffer.data(), buffer.size()};
@@ -61,26 +96,25 @@ void Connection::handle_readable() {
                  .msg_iovlen = 1,
                  .msg_control = control.data(),
                  .msg_controllen = control.size()};
+  const TimePoint now = worker_.record_activity();
   const ssize_t size = recvmsg(socket_.get_value(), &message, MSG_DONTWAIT);
   if (size == 0 || (size < 0 && errno != EAGAIN && errno != EINTR)) {
     close();
   }
-  if (size <= 0 || !is_open()) {
-    return;
+  if (size > 0 && is_open()) {
+    worker_.statistics_.received_bytes.add(size);
+    const TimePoint arrival_time = compute_arrival_time(message, worker_.record_activity());
+    if (tls_) {
+      handle_ciphertext(ByteSpan(buffer).first(size), arrival_time);
+    } else {
+      handler_->handle_data(ByteSpan(buffer).first(size), arrival_time);
+    }
   }
-  const TimePoint now = worker_.record_activity();
-  const TimePoint arrival_time = compute_arrival_time(message, now);
-  if (static_cast<size_t>(size) < buffer.size()) {
+  const bool is_buffer_full = std::cmp_equal(size, buffer.size());
+  if (!is_buffer_full) {
     drained_time_ = now;
-  } else {
-    worker_.has_unread_input_ = true;
   }
-  worker_.statistics_.received_bytes.add(size);
-  if (tls_) {
-    handle_ciphertext(ByteSpan(buffer).first(size), arrival_time);
-  } else {
-    handler_->handle_data(ByteSpan(buffer).first(size), arrival_time);
-  }
+  return is_buffer_full;
 }
 
 void Connection::handle_ciphertext(ByteSpan ciphertext, TimePoint arrival_time) {
@@ -124,6 +158,9 @@ TimePoint Connection::compute_arrival_time(const msghdr& message, TimePoint now)
       now - worker_.pause_end_time_ < pause_recovery_time) {
     time = std::min(time, worker_.pause_start_time_);
   }
+  if (is_read_coalesced_) {
+    time = std::min(time, drained_time_);
+  }
   last_arrival_time_ = std::max(time, last_arrival_time_);
   return last_arrival_time_;
 }
@@ -140,18 +177,26 @@ void Connection::send(SharedBytes bytes) {
   }
   message_bytes_ += bytes.size();
   messages_.push_back(std::move(bytes));
-  schedule_flush(TimePoint::min());
+  if (!std::exchange(is_message_flush_pending_, true)) {
+    worker_.connections_with_messages_.push_back(shared_from_this());
+  }
 }
 
 void Connection::flush(TimePoint now) {
-  if (state_ == State::closed || is_waiting_for_writability_) {
-    return;
+  if (state_ != State::closed && !is_waiting_for_writability_ &&
+      !(write_messages() && (is_open() ? write_frames(now) : write_end_of_stream()))) {
+    handle_blocked_write();
   }
-  writer_.write_remainder(worker_.buffers_.output);
-  if (has_written_everything() && write_messages() &&
-      (is_open() ? write_frames(now) : write_end_of_stream())) {
-    return;
+}
+
+void Connection::flush_messages() {
+  is_message_flush_pending_ = false;
+  if (state_ != State::closed && !is_waiting_for_writability_ && !write_messages()) {
+    handle_blocked_write();
   }
+}
+
+void Connection::handle_blocked_write() {
   if (writer_.has_failed()) {
     close();
   } else if (state_ != State::closed) {
@@ -162,8 +207,9 @@ void Connection::flush(TimePoint now) {
 }
 
 bool Connection::write_messages() {
-  if (message_bytes_ == 0 || (tls_ && !tls_->is_established())) {
-    return true;
+  writer_.write_remainder(worker_.buffers_.output);
+  if (tls_ && !tls_->is_established()) {
+    return has_written_everything();
   }
   // Encryption copies, so it takes a bounded part of the messages at a time.
   const size_t max_byte_count = tls_ ? max_batch_bytes : message_bytes_;
@@ -216,7 +262,7 @@ bool Connection::write_frames(TimePoint now) {
 bool Connection::write_batch(const OutputBatch& batch) {
   ConnectionBuffers& buffers = worker_.buffers_;
   if (!tls_) {
-    writer_.write_batch(batch, buffers.repeated_batch.find_file(batch));
+    writer_.write_batch(batch, &buffers.repeated_batch);
     return has_written_everything();
   }
   batch.copy_to(buffers.contiguous_output);
@@ -259,7 +305,7 @@ void Connection::set_waiting_for_writability(bool is_waiting) {
   // The kernel signals writability below half of this limit; 0 restores its default.
   const int limit = is_waiting ? 2 * SocketWriter::congested_unsent_bytes : 0;
   setsockopt(socket_.get_value(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limit, sizeof(limit));
-  worker_.poller_.set_reports_writability(socket_.get_value(), *this, is_waiting);
+  worker_.poller_.select_events(socket_.get_value(), *this, !is_read_coalesced_, is_waiting);
 }
 
 void Connection::set_timer(Duration delay) {

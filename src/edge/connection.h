@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/tls_session.h"
+#include "edge/read_coalescer.h"
 #include "edge/socket_poller.h"
 #include "edge/socket_writer.h"
 #include "edge/write_scheduler.h"
@@ -40,6 +41,7 @@ using HandlerFactory = std::function<std::unique_ptr<ConnectionHandler>(Connecti
 /// send them, so a slow viewer holds no queue and the deadline is checked at the write.
 class Connection final : public WriteTarget,
                          private SocketListener,
+                         private CoalescedReader,
                          public std::enable_shared_from_this<Connection> {
  public:
   /// A connection with more unwritten bytes or messages from `send` is closed.
@@ -63,6 +65,10 @@ class Connection final : public WriteTarget,
   void set_timer(Duration delay);
   void cancel_timer();
 
+  /// Lets a busy worker read this connection less often, and so several frames at a time. The
+  /// arrival time is then that of the previous read. For publishers that need no prompt replies.
+  void allow_read_coalescing();
+
   /// Stops all calls to the handler and discards unwritten bytes.
   void close();
   /// Stops all calls to the handler, and closes once the peer has the bytes from `send`.
@@ -70,6 +76,8 @@ class Connection final : public WriteTarget,
 
   void notify_status_change(const EdgeStatus& status);
   void flush(TimePoint now) override;
+  /// Writes the bytes from `send`. Frames keep their schedule, and so their share of a batch.
+  void flush_messages();
 
   [[nodiscard]] Worker& get_worker() const { return worker_; }
   [[nodiscard]] bool is_open() const { return state_ == State::open; }
@@ -85,10 +93,15 @@ class Connection final : public WriteTarget,
 
   void handle_readable() override;
   void handle_writable() override;
+  void set_coalesced(bool is_coalesced) override;
+  void read_coalesced_input() override;
+  /// Returns true if the read filled the buffer.
+  bool read_input();
   void handle_ciphertext(ByteSpan ciphertext, TimePoint arrival_time);
   TimePoint compute_arrival_time(const msghdr& message, TimePoint now);
   void start_timer(Duration delay, bool closes_connection);
 
+  void handle_blocked_write();
   /// These return false if the socket is full or has failed.
   bool write_messages();
   bool write_frames(TimePoint now);
@@ -116,6 +129,8 @@ class Connection final : public WriteTarget,
   /// When a read last emptied the socket.
   TimePoint drained_time_ = TimePoint::min();
   TimePoint last_arrival_time_ = TimePoint::min();
+  bool is_read_coalesced_ = false;
+  bool is_message_flush_pending_ = false;
 };
 
 }  // namespace zephyr

@@ -67,6 +67,9 @@ void collect_edge_metrics(std::span<const EdgeStatistics* const> workers, Metric
     sink.add_gauge("edge_utilization_ratio", "A worker's share of one core.",
                    static_cast<double>(workers[index]->utilization_permille.get()) / 1e3,
                    {{"worker", label}});
+    sink.add_gauge(
+        "edge_read_interval_seconds", "How often a worker reads an RTMP publisher; 0 if at once.",
+        static_cast<double>(workers[index]->read_interval_us.get()) / 1e6, {{"worker", label}});
     sink.add_gauge("edge_write_delay_seconds", "A worker's write-coalescing delay.",
                    static_cast<double>(workers[index]->write_delay_us.get()) / 1e6,
                    {{"worker", label}});

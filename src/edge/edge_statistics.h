@@ -27,6 +27,7 @@ struct EdgeStatistics {
   Statistic streams;
   Statistic utilization_permille;
   Statistic write_delay_us;
+  Statistic read_interval_us;
   Statistic is_full;
 
   Statistic received_bytes;

@@ -31,15 +31,15 @@ void LiveStream::append_frame(FramePtr frame, TimePoint now) {
     group_of_pictures_->append_frame(frame);
   }
   newest_position_ = {frame->epoch, frame->sequence};
-  const TimePoint expiry = frame->ingest_time + relay_frame_deadline;
-  append_entry(frame_builder_.build_frame(std::move(frame)), expiry, now);
+  const TimePoint ingest_time = frame->ingest_time;
+  append_entry(frame_builder_.build_frame(std::move(frame)), ingest_time, now);
 }
 
 void LiveStream::append_gap(const Gap& gap, TimePoint now) {
-  append_entry(gap, never, now);
+  append_entry(gap, now, now);
 }
 
-void LiveStream::append_entry(Entry entry, TimePoint expiry, TimePoint now) {
+void LiveStream::append_entry(Entry entry, TimePoint ingest_time, TimePoint now) {
   evict_expired_entries(now);
   if (entries_.size() == max_entry_count) {
     evict_oldest_entry();
@@ -47,20 +47,20 @@ void LiveStream::append_entry(Entry entry, TimePoint expiry, TimePoint now) {
     entries_.set_capacity(entries_.capacity() * 2);
   }
   entries_.push_back(std::move(entry));
-  wake_idle_subscriptions(expiry, now);
+  wake_idle_subscriptions(ingest_time, now);
 }
 
 void LiveStream::set_state(const Epoch& epoch, StreamState state, TimePoint now) {
   state_ = {name_.get_id(), epoch, state};
   ++state_version_;
-  wake_idle_subscriptions(never, now);
+  wake_idle_subscriptions(now, now);
 }
 
-void LiveStream::wake_idle_subscriptions(TimePoint expiry, TimePoint now) {
+void LiveStream::wake_idle_subscriptions(TimePoint ingest_time, TimePoint now) {
   while (!idle_.empty()) {
     Subscription& subscription = idle_.front();
     idle_.pop_front();
-    subscription.schedule_write(expiry, now);
+    subscription.schedule_write(ingest_time, now);
   }
 }
 

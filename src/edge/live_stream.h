@@ -64,9 +64,9 @@ class LiveStream {
  private:
   friend class StreamTable;
 
-  void append_entry(Entry entry, TimePoint expiry, TimePoint now);
+  void append_entry(Entry entry, TimePoint ingest_time, TimePoint now);
   void evict_oldest_entry();
-  void wake_idle_subscriptions(TimePoint expiry, TimePoint now);
+  void wake_idle_subscriptions(TimePoint ingest_time, TimePoint now);
 
   StreamTable& table_;
   StreamName name_;

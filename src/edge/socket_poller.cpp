@@ -19,10 +19,11 @@ bool SocketPoller::add_socket(int descriptor, SocketListener& listener) {
   return epoll_ctl(epoll_.native_handle(), EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
-void SocketPoller::set_reports_writability(int descriptor, SocketListener& listener,
-                                           bool is_reported) {
-  epoll_event event{.events = is_reported ? EPOLLIN | EPOLLOUT : EPOLLIN,
-                    .data = {.ptr = &listener}};
+void SocketPoller::select_events(int descriptor, SocketListener& listener, bool reports_readability,
+                                 bool reports_writability) {
+  epoll_event event{
+      .events = (reports_readability ? EPOLLIN : 0U) | (reports_writability ? EPOLLOUT : 0U),
+      .data = {.ptr = &listener}};
   epoll_ctl(epoll_.native_handle(), EPOLL_CTL_MOD, descriptor, &event);
 }
 

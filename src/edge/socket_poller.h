@@ -19,10 +19,11 @@ class SocketPoller {
  public:
   explicit SocketPoller(boost::asio::io_context& io_context);
 
-  /// Reports readability until the socket is closed. `listener` must not be destroyed during
+  /// Reports readability. Closing the socket removes it. `listener` must not be destroyed during
   /// `dispatch_events`. Returns false if the kernel's limit on watched sockets is reached.
   [[nodiscard]] bool add_socket(int descriptor, SocketListener& listener);
-  void set_reports_writability(int descriptor, SocketListener& listener, bool is_reported);
+  void select_events(int descriptor, SocketListener& listener, bool reports_readability,
+                     bool reports_writability);
 
   /// Calls the listeners of a bounded number of ready sockets. Returns true if more may be ready.
   bool dispatch_events();

@@ -2,7 +2,6 @@
 
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
-#include <sys/sendfile.h>
 #include <sys/socket.h>
 
 namespace zephyr {
@@ -15,11 +14,10 @@ constexpr int send_flags = MSG_DONTWAIT | MSG_NOSIGNAL;
 
 }  // namespace
 
-void SocketWriter::write_batch(const OutputBatch& batch, std::optional<int> file) {
+void SocketWriter::write_batch(const OutputBatch& batch, RepeatedBatchCache* cache) {
   size_t offset = 0;
-  if (remainder_bytes_ == 0 && file) {
-    off_t file_offset = 0;
-    offset = record_write(sendfile(descriptor_, *file, &file_offset, batch.get_byte_count()));
+  if (remainder_bytes_ == 0 && cache != nullptr && cache->record_batch(batch)) {
+    offset = record_write(cache->send_stored_batch(descriptor_));
     statistics_.zero_copy_writes.add();
   } else if (remainder_bytes_ == 0) {
     offset = send_vectors(batch);

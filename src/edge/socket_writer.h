@@ -30,8 +30,8 @@ class SocketWriter {
   SocketWriter(int descriptor, EdgeStatistics& statistics)
       : descriptor_(descriptor), statistics_(statistics) {}
 
-  /// These append to the byte stream. `file` holds the bytes of `batch`, if it is set.
-  void write_batch(const OutputBatch& batch, std::optional<int> file = std::nullopt);
+  /// These append to the byte stream. `cache`, if set, sends `batch` if it is a repetition.
+  void write_batch(const OutputBatch& batch, RepeatedBatchCache* cache = nullptr);
   void write_bytes(ByteSpan bytes);
   /// Retries the bytes that the kernel has not accepted. Overwrites `scratch`.
   void write_remainder(OutputBatch& scratch);

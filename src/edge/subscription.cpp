@@ -4,12 +4,6 @@
 #include "edge/write_scheduler.h"
 
 namespace zephyr {
-namespace {
-
-/// Coalescing ends this long before a frame expires, which covers a busy worker's lateness.
-constexpr Duration coalescing_margin = 75ms;
-
-}  // namespace
 
 Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncoder& encoder,
                            const SubscriptionOptions& options, TimePoint now)
@@ -31,7 +25,7 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
     cursor_ = stream_.get_end_index();
     stream_.request_keyframe(now);
   }
-  target_.add_ready_subscription(*this, now, now);
+  target_.add_ready_subscription(*this, now);
 }
 
 bool Subscription::try_fast_start(TimePoint now) {
@@ -53,9 +47,10 @@ void Subscription::request_keyframe(TimePoint now) {
   stream_.request_keyframe(now);
 }
 
-void Subscription::schedule_write(TimePoint frame_expiry, TimePoint now) {
+void Subscription::schedule_write(TimePoint ingest_time, TimePoint now) {
   target_.add_ready_subscription(
-      *this, prefers_low_delay_ ? now : std::max(now, frame_expiry - coalescing_margin), now);
+      *this,
+      prefers_low_delay_ ? now : target_.get_scheduler().compute_flush_time(ingest_time, now));
 }
 
 bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count, bool is_congested,

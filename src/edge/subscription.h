@@ -63,7 +63,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   [[nodiscard]] const LiveStream& get_stream() const { return stream_; }
 
   /// Called by the stream when an entry arrives for an idle subscription.
-  void schedule_write(TimePoint frame_expiry, TimePoint now);
+  void schedule_write(TimePoint ingest_time, TimePoint now);
 
   /// Encodes pending entries until `output` holds `max_byte_count` bytes. Returns true if none
   /// remains. `is_congested` says that the viewer's socket held them back.

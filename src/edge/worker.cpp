@@ -14,6 +14,10 @@ namespace {
 constexpr int iterations_per_write_delay = 25;
 constexpr Duration min_batch_interval = 250us;
 constexpr Duration max_batch_interval = 4ms;
+/// Above this many messages from and to the core per second, waking up for each costs more than
+/// serving it, so the worker runs at this interval even if it does not coalesce writes.
+constexpr double busy_message_rate = 1000;
+constexpr Duration busy_batch_interval = 2ms;
 
 /// The event loop alternates between at most this many I/O handlers and this long of writing.
 constexpr int max_handlers_per_iteration = 256;
@@ -76,6 +80,7 @@ void Worker::stop() {
     for (const auto& [key, connection] : connections_) {
       connection->close();
     }
+    connections_with_messages_.clear();
     io_context_.poll();
   }
 }
@@ -113,7 +118,7 @@ void Worker::post_drain() {
 }
 
 void Worker::run() {
-  // `sendfile` has no flag that suppresses this signal.
+  // `splice` has no flag that suppresses this signal.
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGPIPE);
@@ -139,18 +144,26 @@ void Worker::read_sockets() {
   if (is_core_backlogged()) {
     statistics_.paused_reads.add();
     std::this_thread::sleep_for(read_pause);
-  } else if (poller_.dispatch_events()) {
+    return;
+  }
+  if (poller_.dispatch_events()) {
     has_unread_input_ = true;
   }
+  read_coalescer_.advance_time(get_time(), scheduler_.get_delay());
+  scheduler_.set_read_interval(read_coalescer_.get_interval());
 }
 
 Duration Worker::get_batch_interval() const {
   const Duration interval = scheduler_.get_delay() / iterations_per_write_delay;
+  if (message_rate_ > busy_message_rate) {
+    return std::clamp(interval, busy_batch_interval, max_batch_interval);
+  }
   return interval < min_batch_interval ? Duration::zero() : std::min(interval, max_batch_interval);
 }
 
 void Worker::send_buffered_commands() {
   streams_.report_changes();
+  message_count_ += buffered_commands_.size();
   if (!buffered_commands_.empty() && commands_.push_all(buffered_commands_)) {
     notify_core_();
   }
@@ -167,7 +180,7 @@ void Worker::wait_for_work(TimePoint iteration_start) {
     std::this_thread::sleep_for(iteration_start + interval - now);
     return;
   }
-  if (events_.get_size() > 0) {
+  if (events_.get_size() > 0 || !connections_with_messages_.empty()) {
     return;
   }
   poller_.request_wakeup();
@@ -184,6 +197,10 @@ void Worker::wait_for_work(TimePoint iteration_start) {
 }
 
 void Worker::flush_due_targets() {
+  for (const auto& connection : connections_with_messages_) {
+    connection->flush_messages();
+  }
+  connections_with_messages_.clear();
   TimePoint now = get_time();
   const TimePoint end_time = now + max_write_time_per_iteration;
   const Duration lookahead = get_batch_interval();
@@ -194,6 +211,7 @@ void Worker::flush_due_targets() {
 
 void Worker::process_events() {
   events_.pop_all(event_batch_);
+  message_count_ += event_batch_.size();
   const TimePoint now = get_time();
   for (CoreEvent& event : event_batch_) {
     handle_event(event, now);
@@ -336,11 +354,14 @@ void Worker::run_maintenance() {
 
 void Worker::sample_utilization(TimePoint now) {
   const Duration cpu_time = get_thread_cpu_time();
-  const double utilization = to_seconds(cpu_time - std::exchange(sample_cpu_time_, cpu_time)) /
-                             to_seconds(std::max(now - sample_time_, maintenance_interval));
+  const double elapsed_s = to_seconds(std::max(now - sample_time_, maintenance_interval));
+  const double utilization =
+      to_seconds(cpu_time - std::exchange(sample_cpu_time_, cpu_time)) / elapsed_s;
   sample_time_ = now;
   // Keyframes make single samples noisy.
   utilization_ += (utilization - utilization_) / 4;
+  message_rate_ +=
+      (static_cast<double>(std::exchange(message_count_, 0)) / elapsed_s - message_rate_) / 4;
   scheduler_.record_utilization(utilization_);
 
   const bool is_busy = utilization_ > saturated_utilization && !scheduler_.can_raise_delay();
@@ -349,6 +370,7 @@ void Worker::sample_utilization(TimePoint now) {
                                 : saturated_sample_count_ >= min_saturated_sample_count;
   statistics_.utilization_permille.set(static_cast<int64_t>(utilization_ * 1000));
   statistics_.write_delay_us.set(scheduler_.get_delay().count());
+  statistics_.read_interval_us.set(read_coalescer_.get_interval().count());
   statistics_.is_full.set(check_admission(statistics_.viewers, config_.max_viewer_count) ? 0 : 1);
 }
 

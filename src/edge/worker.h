@@ -111,10 +111,12 @@ class Worker {
   std::vector<CoreEvent> event_batch_;
 
   WriteScheduler scheduler_;
+  ReadCoalescer read_coalescer_;
   StreamTable streams_;
   absl::flat_hash_map<PublisherId, Publication*> publications_;
   absl::flat_hash_map<RequestId, std::function<void(CoreEvent&)>> requests_;
   absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_;
+  std::vector<std::shared_ptr<Connection>> connections_with_messages_;
   uint64_t next_id_ = 0;
 
   ConnectionBuffers buffers_;
@@ -128,6 +130,8 @@ class Worker {
   TimePoint sample_time_;
   Duration sample_cpu_time_{};
   double utilization_ = 0;
+  size_t message_count_ = 0;
+  double message_rate_ = 0;
   TimePoint next_eviction_time_;
   int saturated_sample_count_ = 0;
   bool is_saturated_ = false;

@@ -10,18 +10,28 @@ constexpr double high_utilization = 0.5;
 constexpr double low_utilization = 0.3;
 constexpr Duration min_delay = 1ms;
 
+/// Coalescing ends this long before a frame expires, which covers a busy worker's lateness.
+constexpr Duration coalescing_margin = 75ms;
+
 /// A worker completes about this many writes in one slot.
 constexpr Duration slot_duration = 1ms;
 constexpr size_t max_slot_target_count = 100;
 /// An earlier write coalesces less, so under overload the advance must not grow further.
 constexpr int max_advance_divisor = 4;
 
+/// Loads the first cache lines at `address` while the kernel writes to another socket.
+void prefetch_object(const void* address) {
+  constexpr size_t line_bytes = 64;
+  for (size_t offset = 0; offset < 4 * line_bytes; offset += line_bytes) {
+    __builtin_prefetch(static_cast<const char*>(address) + offset);
+  }
+}
+
 }  // namespace
 
-void WriteTarget::add_ready_subscription(Subscription& subscription, TimePoint latest_time,
-                                         TimePoint now) {
+void WriteTarget::add_ready_subscription(Subscription& subscription, TimePoint time) {
   ready_subscriptions_.push_back(subscription);
-  schedule_flush(std::min(now + scheduler_.delay_, latest_time));
+  schedule_flush(time);
 }
 
 void WriteTarget::collect_output(OutputBatch& output, size_t max_byte_count, bool is_congested,
@@ -62,6 +72,13 @@ void WriteScheduler::record_utilization(double utilization) {
   }
 }
 
+TimePoint WriteScheduler::compute_flush_time(TimePoint ingest_time, TimePoint now) const {
+  // An older frame has crossed the backbone, so its age is not this worker's doing.
+  const bool was_read_late = now - ingest_time < read_interval_ * 3 / 2;
+  const TimePoint time = (was_read_late ? std::min(ingest_time, now) : now) + delay_;
+  return std::max(now, std::min(time, ingest_time + relay_frame_deadline - coalescing_margin));
+}
+
 void WriteScheduler::add_target(WriteTarget& target) {
   // The bound keeps the arithmetic on `TimePoint::min()` from overflowing.
   const TimePoint time = std::max(target.flush_time_, TimePoint::min() + 1h);
@@ -80,15 +97,25 @@ void WriteScheduler::add_target(WriteTarget& target) {
   slot->second.targets.push_back(target);
 }
 
+void WriteScheduler::prefetch_targets(const TargetList& targets) {
+  if (targets.empty()) {
+    return;
+  }
+  // The next target was prefetched one flush ago, so reading its pointers does not stall.
+  prefetch_object(targets.front().ready_subscriptions_.begin().pointed_node());
+  prefetch_object(std::next(targets.begin()).pointed_node());
+}
+
 bool WriteScheduler::flush_next(TimePoint now, Duration lookahead) {
   while (get_next_wakeup() <= now + lookahead) {
-    auto& targets = slots_.begin()->second.targets;
+    TargetList& targets = slots_.begin()->second.targets;
     if (targets.empty()) {
       slots_.erase(slots_.begin());
       continue;
     }
     WriteTarget& target = targets.front();
     targets.pop_front();
+    prefetch_targets(targets);
     target.flush(now);
     return true;
   }

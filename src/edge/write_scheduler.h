@@ -20,9 +20,10 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   /// Called by the scheduler. Implementations call `collect_output`.
   virtual void flush(TimePoint now) = 0;
 
-  /// Queues `subscription` for the next flush, which occurs after the coalescing delay and no
-  /// later than `latest_time`.
-  void add_ready_subscription(Subscription& subscription, TimePoint latest_time, TimePoint now);
+  /// Queues `subscription` for the next flush, which occurs no later than `time`.
+  void add_ready_subscription(Subscription& subscription, TimePoint time);
+
+  [[nodiscard]] const WriteScheduler& get_scheduler() const { return scheduler_; }
 
  protected:
   /// Encodes the ready subscriptions' frames, round-robin, until `output` holds `max_byte_count`.
@@ -48,6 +49,11 @@ class WriteScheduler {
   /// Adapts the delay to the worker's busy share, from 0 to 1, in the last sampling interval.
   void record_utilization(double utilization);
 
+  /// Sets how long a frame may have waited in a publisher's socket, which counts toward its delay.
+  void set_read_interval(Duration interval) { read_interval_ = interval; }
+  /// Returns when to write a frame that has reached the worker, and those that follow it.
+  [[nodiscard]] TimePoint compute_flush_time(TimePoint ingest_time, TimePoint now) const;
+
   /// Flushes the earliest target if it is due within `lookahead`. Returns false if none is.
   bool flush_next(TimePoint now, Duration lookahead = {});
 
@@ -59,18 +65,23 @@ class WriteScheduler {
  private:
   friend class WriteTarget;
 
+  using TargetList =
+      boost::intrusive::list<WriteTarget, boost::intrusive::constant_time_size<false>>;
+
   /// The targets that are due in one millisecond, in the order of their arrival, which keeps a
   /// stream's viewers together.
   struct Slot {
-    boost::intrusive::list<WriteTarget, boost::intrusive::constant_time_size<false>> targets;
+    TargetList targets;
     size_t added_count = 0;
   };
 
+  static void prefetch_targets(const TargetList& targets);
   void add_target(WriteTarget& target);
 
   bool is_adaptive_;
   Duration max_delay_;
   Duration delay_;
+  Duration read_interval_{};
   std::map<TimePoint, Slot> slots_;
 };
 

@@ -279,6 +279,7 @@ class RtmpConnection final : public ConnectionHandler {
     }
     ingest_ = std::move(*ingest);
     demuxer_ = std::make_unique<FlvDemuxer>();
+    connection_.allow_read_coalescing();
     reader_.set_max_message_bytes(max_media_message_bytes);
     last_media_time_ = worker_.get_time();
     connection_.set_timer(worker_.get_config().unresponsive_peer_timeout);

@@ -114,9 +114,8 @@ TEST_F(ConnectionTest, DeliversBacklogOverTlsBeforeClosureAlert) {
 }
 
 TEST_F(ConnectionTest, SharedPagesKeepTheirBytesUntilEachClientReadsThem) {
-  // The replies exceed a socket's buffers, so `sendfile` also accepts a part of some.
   const std::array replies{SharedBytes(generate_bytes(20'001)), SharedBytes(generate_bytes(20'002)),
-                           SharedBytes(generate_bytes(6'000'000))};
+                           SharedBytes(generate_bytes(100'000))};
   start_server({}, [&](Connection& connection, ByteSpan data, TimePoint) {
     connection.send(replies[data.front()]);
     connection.close_after_sending();
@@ -188,6 +187,42 @@ TEST_F(ConnectionTest, NeverDatesBacklogOfPausedWorkerLaterThanItArrived) {
   is_paused.notify_all();
   ASSERT_TRUE(wait_until([&] { return backlog_time.load() != never; }));
   EXPECT_LE(backlog_time.load(), sent_time);
+  core_.reset();
+}
+
+TEST_F(ConnectionTest, NeverDatesCoalescedInputLaterThanItArrived) {
+  std::atomic<size_t> received_bytes = 0;
+  std::atomic<size_t> merged_read_count = 0;
+  std::array<std::atomic<TimePoint>, 100> arrival_times;
+  start_server({.write_delay = 100ms}, [&](Connection& connection, ByteSpan data, TimePoint time) {
+    connection.allow_read_coalescing();
+    for (const uint8_t index : data) {
+      arrival_times[index] = time;
+    }
+    merged_read_count += data.size() > 1 ? 1 : 0;
+    received_bytes += data.size();
+  });
+  std::vector<tcp::socket> clients;
+  for (size_t index = 0; index < ReadCoalescer::min_reader_count; ++index) {
+    boost::asio::write(clients.emplace_back(connect_client()), boost::asio::buffer("", 1));
+  }
+  ASSERT_TRUE(wait_until([&] { return core_->get_metric("edge_read_interval_seconds") > 0; }));
+  std::vector<TimePoint> sent_times;
+  for (uint8_t index = 0; index < arrival_times.size(); ++index) {
+    boost::asio::write(clients.front(), boost::asio::buffer(&index, 1));
+    sent_times.push_back(core_->get_clock().get_time());
+    std::this_thread::sleep_for(2ms);
+  }
+  ASSERT_TRUE(wait_until([&] { return received_bytes == clients.size() + sent_times.size(); }));
+  EXPECT_GT(merged_read_count, 0);
+  for (size_t index = 0; index < sent_times.size(); ++index) {
+    EXPECT_LE(arrival_times[index].load(), sent_times[index]) << index;
+  }
+  // Below the minimum count, the remaining connections are read on readiness again.
+  clients.pop_back();
+  ASSERT_TRUE(wait_until([&] { return core_->get_metric("edge_read_interval_seconds") == 0; }));
+  clients.clear();
+  EXPECT_TRUE(wait_until([&] { return core_->get_server().get_connection_count() == 0; }));
   core_.reset();
 }
 

@@ -359,6 +359,32 @@ TEST(WriteSchedulerTest, CoalescesFramesButNotBeyondTheirSlack) {
   EXPECT_EQ(viewer.events.back(), "1:2");
 }
 
+TEST(WriteSchedulerTest, CountsTimeInPublisherSocketTowardDelay) {
+  WriteScheduler scheduler({.write_delay = 100ms});
+  scheduler.set_read_interval(40ms);
+  const TimePoint now(1h);
+  EXPECT_EQ(scheduler.compute_flush_time(now - 40ms, now), now + 60ms);
+  EXPECT_EQ(scheduler.compute_flush_time(now - 200ms, now), now + 100ms);
+}
+
+TEST(WriteSchedulerTest, StartsLargeAudienceEarlyButWithinQuarterOfDelay) {
+  VirtualWorker worker(100ms);
+  for (int index = 0; index < 5000; ++index) {
+    worker.add_viewer();
+  }
+  const auto count_served_viewers = [&] {
+    return std::ranges::count_if(worker.viewers,
+                                 [](auto& viewer) { return !viewer->events.empty(); });
+  };
+  worker.deliver_frame(1, 0, keyframe);
+  worker.advance_time(73ms);
+  EXPECT_EQ(count_served_viewers(), 0);
+  worker.advance_time(17ms);
+  EXPECT_GE(count_served_viewers(), 1000);
+  worker.advance_time(10ms);
+  EXPECT_EQ(count_served_viewers(), 5000);
+}
+
 TEST(WriteSchedulerTest, AdaptsDelayToUtilizationUnlessItIsFixed) {
   WriteScheduler adaptive({});
   WriteScheduler fixed({.write_delay = 7ms});
