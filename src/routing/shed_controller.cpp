@@ -16,6 +16,8 @@ constexpr double max_level = 33;
 
 /// A step that changes the utilization by less than this has crossed no stream's priority.
 constexpr double min_step_response = 0.02;
+/// With few streams on a link, the response to one step predicts the next one poorly.
+constexpr double secant_damping = 0.6;
 
 }  // namespace
 
@@ -54,7 +56,8 @@ void ShedController::record_utilization(double utilization, const RouterConfig& 
   } else if (step > 0 && last_step_ > 0) {
     // The secant method: the streams have several audiences, so the last step shed too few.
     const double response = std::max(last_utilization_ - utilization, min_step_response);
-    const double secant_step = last_step_ * (utilization - config.target_utilization) / response;
+    const double secant_step =
+        secant_damping * last_step_ * (utilization - config.target_utilization) / response;
     step = std::max(step, std::min({secant_step, 2 * last_step_, priority_spread}));
   }
   level_ = std::clamp(level_ + step, 0.0, max_level);
