@@ -17,6 +17,7 @@ void run_fuzz_input(ByteSpan input) {
                        {publish_frame, send_rtcp});
   TimePoint now;
   for (const Bytes& datagram : split_into_chunks(input)) {
+    now += 1ms;
     if (const std::optional<BindingRequest> request = parse_binding_request(datagram)) {
       require_property(!request->is_signed_with("password"), "a signature cannot be guessed");
       create_binding_response(*request, SocketAddress(), "password");
@@ -29,7 +30,7 @@ void run_fuzz_input(ByteSpan input) {
       if (!receiver.handle_timer(now)) {
         return;
       }
-    } else if (!receiver.handle_rtp(datagram, now += 1ms)) {
+    } else if (!receiver.handle_rtp(datagram, now)) {
       return;
     }
   }

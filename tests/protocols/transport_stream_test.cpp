@@ -86,12 +86,12 @@ TEST(TransportStreamTest, SplitsAudioPacketsIntoTimedUnits) {
   for (const CodecConfiguration& configuration : configurations) {
     // 1,024 samples at 16 kHz; the first byte of each Opus packet says 20 ms.
     const Duration interval = configuration.audio_codec == Codec::aac ? 64ms : 20ms;
-    std::vector<MediaFrame> source;
-    for (int index = 0; index < 30; ++index) {
-      source.push_back({.track = Track::audio,
-                        .decode_time = index * interval,
-                        .configuration = std::make_shared<CodecConfiguration>(configuration),
-                        .payload = SharedBytes(Bytes(240 + index, 0xfc))});
+    std::vector<MediaFrame> source(30);
+    for (int index = 0; index < std::ssize(source); ++index) {
+      source[index] = {.track = Track::audio,
+                       .decode_time = index * interval,
+                       .configuration = std::make_shared<CodecConfiguration>(configuration),
+                       .payload = SharedBytes(Bytes(240 + index, 0xfc))};
     }
     const std::vector<MediaFrame> frames = demux_frames(*mux_transport_stream(source));
     ASSERT_EQ(frames.size(), source.size());

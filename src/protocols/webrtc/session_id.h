@@ -35,8 +35,8 @@ inline std::optional<WebrtcSessionId> parse_session_id(std::string_view text) {
     return std::nullopt;
   }
   uint64_t value = 0;
-  const char* end = text.data() + session_id_text_size;
-  return std::from_chars(text.data(), end, value, 16).ptr == end
+  const char* end = text.begin() + session_id_text_size;
+  return std::from_chars(text.begin(), end, value, 16).ptr == end
              ? std::optional(WebrtcSessionId{value})
              : std::nullopt;
 }

@@ -50,7 +50,7 @@ bool WebrtcEndpoint::is_full() const {
 
 void WebrtcEndpoint::add_session(std::shared_ptr<WebrtcSession> session) {
   const WebrtcSessionId id = session->get_id();
-  sessions_.emplace(id, std::move(session));
+  sessions_[id] = std::move(session);
   statistics_.sessions.set(std::ssize(sessions_));
 }
 
