@@ -4,11 +4,11 @@
 set -euo pipefail
 
 declare -A groups=(
-  [build]="g++ esbuild cmake ninja-build ccache mold pkg-config libboost1.81-dev libssl-dev libipsec-mb-dev
-    libisal-dev libprotobuf-dev protobuf-compiler liblmdb-dev libabsl-dev libtomlplusplus-dev
-    libcli11-dev libspdlog-dev libfmt-dev prometheus-cpp-dev zlib1g-dev libcurl4-openssl-dev
-    libcpp-jwt-dev nlohmann-json3-dev libavformat-dev libsrt-gnutls-dev libsrtp2-dev
-    libgtest-dev libgmock-dev librapidcheck-dev"
+  [build]="g++ esbuild cmake ninja-build ccache mold pkg-config libboost1.81-dev libssl-dev
+    libipsec-mb-dev libisal-dev libmimalloc-dev libprotobuf-dev protobuf-compiler liblmdb-dev
+    libabsl-dev libtomlplusplus-dev libcli11-dev libspdlog-dev libfmt-dev prometheus-cpp-dev
+    zlib1g-dev libcurl4-openssl-dev libcpp-jwt-dev nlohmann-json3-dev libavformat-dev
+    libsrt-gnutls-dev libsrtp2-dev libgtest-dev libgmock-dev librapidcheck-dev"
   [bench]="ethtool iproute2"
   [test]="ffmpeg openssl python3-pytest python3-selenium chromium chromium-driver"
   [fuzz]="clang-19 libclang-rt-19-dev ffmpeg"

@@ -25,7 +25,8 @@ constexpr double limit_growth_per_second = 1.05;
 
 }  // namespace
 
-bool CapacityEstimator::add_sample(const DeliverySample& sample, TimePoint now) {
+bool CapacityEstimator::add_sample(const DeliverySample& sample, Duration scheduling_margin,
+                                   TimePoint now) {
   const Duration delay = sample.arrival_time - sample.send_time;
   if (!interval_start_) {
     interval_start_ = sample;
@@ -38,13 +39,14 @@ bool CapacityEstimator::add_sample(const DeliverySample& sample, TimePoint now) 
       sample.sent_bytes - interval_start_->sent_bytes < min_interval_bytes) {
     return false;
   }
-  const bool is_reduced = evaluate_interval(sample, now);
+  const bool is_reduced = evaluate_interval(sample, scheduling_margin, now);
   interval_start_ = sample;
   interval_min_delay_ = Duration::max();
   return is_reduced;
 }
 
-bool CapacityEstimator::evaluate_interval(const DeliverySample& end, TimePoint now) {
+bool CapacityEstimator::evaluate_interval(const DeliverySample& end, Duration scheduling_margin,
+                                          TimePoint now) {
   const DeliverySample& start = *interval_start_;
   const auto sent_bytes = static_cast<double>(end.sent_bytes - start.sent_bytes);
   const auto delivered_bytes = static_cast<double>(end.delivered_bytes - start.delivered_bytes);
@@ -55,7 +57,7 @@ bool CapacityEstimator::evaluate_interval(const DeliverySample& end, TimePoint n
   if (start.send_time < reduction_time_) {
     return false;  // These datagrams were sent before the limit applied.
   }
-  const Duration queue_delay = interval_min_delay_ - base_delay_->get_minimum();
+  const Duration queue_delay = interval_min_delay_ - base_delay_->get_minimum() - scheduling_margin;
   const bool has_queue = queue_delay > standing_queue_delay;
   if (!has_queue) {
     base_delivery_ratio_ +=

@@ -20,8 +20,9 @@ struct DeliverySample {
 /// a delivery rate below the send rate; random loss or a delay step shows only one of the two.
 class CapacityEstimator {
  public:
-  /// Returns true if the sample lowered the limit.
-  bool add_sample(const DeliverySample& sample, TimePoint now);
+  /// Returns true if the sample lowered the limit. Up to `scheduling_margin` of its delay may be
+  /// due to this process waiting for the CPU, and not to a queue on the link.
+  bool add_sample(const DeliverySample& sample, Duration scheduling_margin, TimePoint now);
 
   /// Infinite while no reduction is remembered.
   [[nodiscard]] double get_limit_bps(TimePoint now) const;
@@ -34,7 +35,7 @@ class CapacityEstimator {
     double delivery_ratio = 1;
   };
 
-  bool evaluate_interval(const DeliverySample& end, TimePoint now);
+  bool evaluate_interval(const DeliverySample& end, Duration scheduling_margin, TimePoint now);
   bool reduce_limit(const Interval& interval, TimePoint now);
 
   std::optional<DeliverySample> interval_start_;

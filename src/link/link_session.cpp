@@ -14,6 +14,9 @@ constexpr Duration elevated_loss_report_interval = 10ms;
 constexpr Duration timeout_margin = 4ms;
 /// A timer that fires later than this means that the process was not running.
 constexpr Duration local_pause_threshold = 10ms;
+/// One long pause raises the local lag by 5 ms at most.
+constexpr Duration max_lag_sample = 40ms;
+constexpr Duration lag_time_constant = 300ms;
 
 }  // namespace
 
@@ -29,6 +32,7 @@ LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& ide
       report_writer_(config.feedback_interval),
       decoder_(counters),
       assembler_(counters),
+      last_lag_time_(now),
       last_report_time_(now - config.idle_report_interval),
       timer_time_(now) {}
 
@@ -63,6 +67,9 @@ bool LinkSession::receive_datagram(const DatagramHeader& header, ByteSpan datagr
 void LinkSession::handle_report(const Report& report, TimePoint arrival_time, TimePoint now) {
   timer_time_ = std::min(timer_time_, now);
   received_flags_ = report.flags;
+  const Duration lag = std::min(now - arrival_time, max_lag_sample);
+  const Duration elapsed = std::min(now - std::exchange(last_lag_time_, now), max_lag_sample);
+  local_lag_ += (lag - local_lag_) * elapsed.count() / lag_time_constant.count();
   const HistoryUpdate update = sender_.get_history().handle_report(report);
   if (update.is_progress) {
     failure_detector_.record_progress(now);
@@ -70,7 +77,8 @@ void LinkSession::handle_report(const Report& report, TimePoint arrival_time, Ti
   if (const auto& sample = update.sample) {
     delay_.add_sample({sample->arrival_time - sample->send_time, arrival_time - report.send_time},
                       arrival_time);
-    counters_.capacity_reductions += capacity_.add_sample(*sample, now) ? 1 : 0;
+    counters_.capacity_reductions +=
+        capacity_.add_sample(*sample, get_scheduling_margin(), now) ? 1 : 0;
   }
 }
 
@@ -98,7 +106,8 @@ bool LinkSession::handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint
 TimePoint LinkSession::update_state(TimePoint now) {
   const ChannelState previous_state = get_state();
   const TimePoint next_time = failure_detector_.update_state(
-      sender_.get_history(), delay_.get_round_trip_time() + delay_.get_round_trip_deviation(),
+      sender_.get_history(),
+      delay_.get_round_trip_time() + delay_.get_round_trip_deviation() + get_scheduling_margin(),
       received_flags_.uses_dormant_interval ? config_.dormant_report_interval
                                             : config_.idle_report_interval,
       now);
@@ -106,6 +115,11 @@ TimePoint LinkSession::update_state(TimePoint now) {
     ++(get_state() == ChannelState::down ? counters_.failures : counters_.suspicions);
   }
   return next_time;
+}
+
+Duration LinkSession::get_scheduling_margin() const {
+  // An iteration takes about twice the mean lag, and those of a congested host vary as much again.
+  return 4 * local_lag_;
 }
 
 TimePoint LinkSession::get_report_time() const {
@@ -130,11 +144,11 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, bool is_
   }
   SendHistory& history = sender_.get_history();
   const Duration timeout = delay_.get_round_trip_time() + 4 * delay_.get_round_trip_deviation() +
-                           config_.feedback_interval + timeout_margin;
+                           config_.feedback_interval + timeout_margin + get_scheduling_margin();
   const TimePoint urgent_target_time = now + delay_.get_delay() + config_.suspect_timeout;
   history.detect_timeouts(timeout, urgent_target_time, now);
   update_state(now);
-  sender_.send_symbols(measurements, now);
+  sender_.send_symbols(measurements, local_lag_, now);
   // The report goes last: a shorter datagram ends a train, but does not need a train of its own.
   if (now >= get_report_time()) {
     sent_flags_ = {

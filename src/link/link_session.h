@@ -40,6 +40,8 @@ class LinkSession {
   bool handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint arrival_time, TimePoint now,
                      std::vector<ReceivedPacket>& packets);
   TimePoint update_state(TimePoint now);
+  /// How much later than their recorded send time datagrams may leave.
+  [[nodiscard]] Duration get_scheduling_margin() const;
   [[nodiscard]] TimePoint get_report_time() const;
 
   const ChannelConfig& config_;
@@ -52,6 +54,9 @@ class LinkSession {
   ReportWriter report_writer_;
   ParityDecoder decoder_;
   PacketAssembler assembler_;
+  /// How long reports wait for this process, averaged over time: high while it is short of CPU.
+  Duration local_lag_{};
+  TimePoint last_lag_time_;
   TimePoint last_report_time_;
   bool is_dormant_ = false;
   /// The flags of the last report in each direction.

@@ -90,7 +90,7 @@ size_t ParityEncoder::choose_full_parity_count(const OpenBlock& block, Duration 
   size_t max_count =
       std::min(std::max(max_parity_per_source * source_count, max_small_block_parity),
                max_block_symbols - source_count);
-  if (conditions_.is_congested) {
+  if (conditions_.is_congested || conditions_.is_cpu_bound) {
     max_count = std::min(
         max_count, static_cast<size_t>(max_congested_cost * loss.loss_ratio * source_count) + 1);
   }

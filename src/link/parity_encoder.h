@@ -37,6 +37,8 @@ struct ParityConditions {
   double datagrams_per_second = 0;
   /// The link has no capacity to spare, so parity delays other media.
   bool is_congested = false;
+  /// The process has no CPU time to spare.
+  bool is_cpu_bound = false;
 };
 
 struct ParitySymbol {

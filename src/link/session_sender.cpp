@@ -7,6 +7,8 @@ namespace {
 
 /// With more queued media than this, the link has no capacity to spare for generous parity.
 constexpr Duration congested_queue_delay = 20ms;
+/// With more local lag than this, generous parity would make further media late.
+constexpr Duration cpu_bound_lag = 8ms;
 /// A symbol that has missed its target time still gets a block of this slack.
 constexpr Duration min_block_slack = 2ms;
 /// With less slack than this beyond one round trip, local repair would be too late for a symbol.
@@ -49,14 +51,16 @@ void SessionSender::send_report(ByteSpan report, bool requests_report, TimePoint
   });
 }
 
-void SessionSender::send_symbols(const ChannelMeasurements& measurements, TimePoint now) {
+void SessionSender::send_symbols(const ChannelMeasurements& measurements, Duration local_lag,
+                                 TimePoint now) {
   pacer_.refill_tokens(measurements.capacity_bps, now);
   const LossEstimator& loss = history_.get_loss_estimator();
   encoder_.set_conditions(
       {.measured_loss = loss.get_estimate(),
        .upper_loss = loss.get_upper_estimate(),
        .datagrams_per_second = measurements.sent_bps / (8 * get_wire_size(max_plaintext_bytes)),
-       .is_congested = measurements.queue_delay > congested_queue_delay});
+       .is_congested = measurements.queue_delay > congested_queue_delay,
+       .is_cpu_bound = local_lag > cpu_bound_lag});
   while (pacer_.can_send() && send_next_symbol(now)) {
   }
 }

@@ -24,7 +24,7 @@ class SessionSender {
   SessionSender(const Dependencies& dependencies, const Digest& key, TimePoint now);
 
   /// Sends parity, retransmissions and new symbols as pacing allows.
-  void send_symbols(const ChannelMeasurements& measurements, TimePoint now);
+  void send_symbols(const ChannelMeasurements& measurements, Duration local_lag, TimePoint now);
 
   /// A report is not delayed by pacing.
   void send_report(ByteSpan report, bool requests_report, TimePoint now);

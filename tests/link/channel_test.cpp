@@ -254,6 +254,26 @@ TEST_F(ChannelTest, DoesNotBlameNeighborForLocalPause) {
   EXPECT_EQ(get_sender().get_counters().suspicions, 0);
 }
 
+TEST_F(ChannelTest, DoesNotSuspectNeighborOnHostThatIsShortOfCpu) {
+  start_link({.delay_ms = 5});
+  std::mt19937 random(1);
+  const auto run_with_scheduling_delays = [&](Duration duration) {
+    link->run_for(duration, [&] {
+      send_packet(500);
+      for (SimulatedLink::End& end : link->ends) {
+        if (end.resume_time < link->get_time() - 1ms) {
+          end.resume_time = link->get_time() + 20ms + Duration(random() % 70'000);
+        }
+      }
+    });
+  };
+  run_with_scheduling_delays(2s);
+  const ChannelCounters before = get_sender().get_counters();
+  run_with_scheduling_delays(10s);
+  EXPECT_EQ(get_sender().get_counters().suspicions, before.suspicions);
+  EXPECT_EQ(get_sender().get_counters().retransmitted_bytes, before.retransmitted_bytes);
+}
+
 TEST_F(ChannelTest, ListsExactlyTheUnacknowledgedPackets) {
   start_link({.delay_ms = 10});
   send_packet(5000);
