@@ -57,12 +57,12 @@ class Stream final : PublisherListener, ViewerListener {
     publisher_->switch_edge(std::move(edges), HandoverMode::keep_sending, client_.get_time());
   }
 
+ private:
   void expect_new_session() {
     accepted_epoch_.reset();
     is_pending_ = true;
   }
 
- private:
   void update_progress() {
     if (is_pending_ && accepted_epoch_ && (!viewer_ || live_epoch_ == accepted_epoch_)) {
       is_pending_ = false;
@@ -110,9 +110,9 @@ class CellBenchmark {
 
   void run_phases() {
     const Bytes token_key = read_token_key(state_directory_);
-    const auto first_edges = make_edge_lists({"mnl"});
-    const auto second_edges = make_edge_lists({"hkg", "mnl"});
-    const auto viewer_edges = make_edge_lists({"tpe"});
+    const auto first_edges = make_edge_lists("mnl");
+    const auto second_edges = make_edge_lists("hkg");
+    const auto viewer_edges = make_edge_lists("tpe");
     fmt::print("{:<30} {:>7} {:>7} {:>10} {:>9} {:>16}\n", "phase", "p50_s", "all_s", "per_second",
                "attempts", "registrar_cpu_s");
     measure_streams("ticket and claim", [&](Stream& stream, size_t index) {
@@ -125,8 +125,9 @@ class CellBenchmark {
       stream.switch_publisher(second_edges[index % 2]);
     });
     apply_site_fault({{"type", "kill_site"}, {"site", "hkg"}});
-    measure_streams("failover from a dead site",
-                    [](Stream& stream, size_t) { stream.expect_new_session(); });
+    measure_streams("takeover from a dead site", [&](Stream& stream, size_t index) {
+      stream.switch_publisher(first_edges[index % 2]);
+    });
     measure_restart("one registrar, empty disk", {"sin"}, "empty");
     measure_restart("whole cell, kept disks", {"sin", "cgk", "bkk", "kul", "sgn"}, "kept");
   }
@@ -136,20 +137,15 @@ class CellBenchmark {
     return nlohmann::json::parse(read_file(state_directory_ / "cluster.json"))["nodes"];
   }
 
-  /// Returns two rankings of the nodes of `sites`, which start at different nodes of each site.
-  [[nodiscard]] std::array<EdgeList, 2> make_edge_lists(
-      const std::vector<std::string>& sites) const {
-    std::array<std::vector<std::string>, 2> addresses;
-    for (const std::string& site : sites) {
-      const size_t site_offset = addresses[0].size();
-      for (const nlohmann::json& node : read_nodes()) {
-        if (node["site"] == site) {
-          addresses[0].push_back(node["native_address"]);
-          addresses[1].insert(addresses[1].begin() + site_offset, node["native_address"]);
-        }
+  /// Returns both rankings of the two nodes of `site`.
+  [[nodiscard]] std::array<EdgeList, 2> make_edge_lists(const std::string& site) const {
+    std::vector<std::string> addresses;
+    for (const nlohmann::json& node : read_nodes()) {
+      if (node["site"] == site) {
+        addresses.push_back(node["native_address"]);
       }
     }
-    return {make_edge_list(addresses[0]), make_edge_list(addresses[1])};
+    return {make_edge_list(addresses), make_edge_list({addresses.rbegin(), addresses.rend()})};
   }
 
   /// The mean CPU time of the registrars' current processes.
