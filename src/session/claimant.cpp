@@ -126,8 +126,9 @@ void Claimant::set_deadline(Request& request, TimePoint deadline) {
   deadlines_.emplace(deadline, request.id);
 }
 
-void Claimant::write_request(uint64_t request_id, session_proto::Request& output) const {
-  const Request& request = requests_.at(request_id);
+void Claimant::write_request(uint64_t request_id, session_proto::Request& output) {
+  Request& request = requests_.at(request_id);
+  request.was_sent = true;
   output.set_id(request_id);
   output.set_stream_name(request.name.get_text());
   if (request.stage == Stage::reserving) {
@@ -195,9 +196,11 @@ void Claimant::handle_renewal(const std::string& region, NodeId source,
   cell.needs_flush = true;
 
   const bool had_lease = channel->get_lease_expiry() > now;
-  channel->apply_renewal(renewal, [&](const auto& revocation) { handle_refusal(revocation, now); });
+  channel->apply_renewal(renewal, [&](const auto& revocation) {
+    handle_refusal(cell, member_index, revocation, now);
+  });
   for (const session_proto::Refusal& refusal : renewal.refusals()) {
-    handle_refusal(refusal, now);
+    handle_refusal(cell, member_index, refusal, now);
   }
   for (const session_proto::Answer& answer : renewal.answers()) {
     handle_answer(cell, member_index, answer, now);
@@ -259,15 +262,20 @@ void Claimant::try_decide_request(Request& request, TimePoint now) {
   }
 }
 
-void Claimant::handle_refusal(const session_proto::Refusal& refusal, TimePoint now) {
+void Claimant::handle_refusal(Cell& cell, size_t member_index,
+                              const session_proto::Refusal& refusal, TimePoint now) {
   const auto found = requests_.find(refusal.request_id());
-  if (found == requests_.end() || found->second.stage == Stage::releasing) {
-    return;
+  if (found != requests_.end() && found->second.stage != Stage::releasing) {
+    const auto [reason, detail] = describe_refusal(refusal.reason());
+    const PublisherId publisher = found->second.publisher;
+    release_request(found->second, false, now);
+    report_closure({publisher, reason, detail}, now);
   }
-  const auto [reason, detail] = describe_refusal(refusal.reason());
-  const PublisherId publisher = found->second.publisher;
-  release_request(found->second, false, now);
-  report_closure({publisher, reason, detail}, now);
+  // This registrar holds nothing for the request any more, so it needs no release.
+  session_proto::Answer answer;
+  answer.set_request_id(refusal.request_id());
+  answer.set_level(session_proto::PHASE_RELEASED);
+  handle_answer(cell, member_index, answer, now);
 }
 
 void Claimant::handle_deadline(Request& request, TimePoint now) {
@@ -294,7 +302,7 @@ void Claimant::handle_deadline(Request& request, TimePoint now) {
 
 void Claimant::release_request(Request& request, bool ends_stream, TimePoint now) {
   publishers_.erase(request.publisher);
-  if (request.stage == Stage::reserving) {
+  if (request.stage == Stage::reserving || !request.was_sent) {
     erase_request(request);
     return;
   }

@@ -60,6 +60,8 @@ class Claimant {
     /// What each member has confirmed under its current grant; 0 for nothing.
     std::array<uint64_t, max_cell_size> levels{};
     TimePoint deadline;
+    /// Until it is set, no registrar knows the request, and closing it needs no release.
+    bool was_sent = false;
 
     [[nodiscard]] bool is_confirmed_by(size_t member_index) const {
       return levels[member_index] >= std::max<uint64_t>(target_level, 1);
@@ -70,13 +72,14 @@ class Claimant {
   void erase_request(Request& request);
   void set_target_level(Request& request, uint64_t level);
   void set_deadline(Request& request, TimePoint deadline);
-  void write_request(uint64_t request_id, session_proto::Request& output) const;
+  void write_request(uint64_t request_id, session_proto::Request& output);
 
   /// When the leases of the last quorum that confirmed `level` expire.
   static TimePoint compute_quorum_expiry(const Request& request, uint64_t level);
   void handle_answer(Cell& cell, size_t member_index, const session_proto::Answer& answer,
                      TimePoint now);
-  void handle_refusal(const session_proto::Refusal& refusal, TimePoint now);
+  void handle_refusal(Cell& cell, size_t member_index, const session_proto::Refusal& refusal,
+                      TimePoint now);
   void handle_deadline(Request& request, TimePoint now);
   void try_decide_request(Request& request, TimePoint now);
   void release_request(Request& request, bool ends_stream, TimePoint now);

@@ -211,7 +211,7 @@ void Registrar::remove_edge(const EdgeId& edge, TimePoint now) {
   for (auto holder = holders_.begin(); holder != holders_.end();) {
     if (holder->second.requester.edge == edge) {
       orphans_.add_orphan(holder->first, now);
-      holder = holders_.erase(holder);
+      holders_.erase(holder++);
     } else {
       ++holder;
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "session/entry_table.h"
 #include "session/lease_table.h"
@@ -80,7 +80,7 @@ class Registrar {
   EntryTable table_;
   LeaseTable leases_;
   OrphanTracker orphans_;
-  absl::btree_map<StreamId, SessionHolder> holders_;
+  absl::flat_hash_map<StreamId, SessionHolder> holders_;
   /// Ticket requests that wait for their entry to be synced.
   absl::btree_set<std::pair<StreamId, Requester>> reservations_;
 };
