@@ -227,6 +227,16 @@ void read_backbone(TomlTable& root, RelayConfig& config) {
   session.reject_unknown_keys();
 }
 
+void read_session(TomlTable table, SessionConfig& session) {
+  assign_if_present(
+      session.lease_margin,
+      table
+          .find_number("lease_margin_ms", 2 * to_milliseconds(session.heartbeat_interval),
+                       to_milliseconds(session.max_lease))
+          .transform(from_milliseconds));
+  table.reject_unknown_keys();
+}
+
 void read_record(TomlTable table, RelayConfig& config) {
   StorageConfig& storage = config.core.storage;
   assign_if_present(storage.is_recording_enabled, table.find_bool("enabled"));
@@ -283,6 +293,7 @@ RelayConfig load_relay_config(const RelayArguments& arguments) {
   config.listeners.http = read_tcp_listeners(root.get_table("http"), "0.0.0.0:8080", tls_context);
   read_srt(root.get_table("srt"), config.listeners);
   read_webrtc(root.get_table("webrtc"), config.listeners);
+  read_session(root.get_table("session"), config.core.session);
   read_record(root.get_table("record"), config);
   read_edge(root.get_table("edge"), config.edge);
   read_clock(root.get_table("clock"), config.clock);

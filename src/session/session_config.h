@@ -11,7 +11,8 @@ namespace zephyr {
 struct SessionConfig {
   Duration heartbeat_interval = 100ms;
   /// A lease lasts the round trip to the registrar plus this margin, up to `max_lease`.
-  Duration lease_margin = 500ms;
+  /// A takeover from a dead edge waits for the whole lease; see journal/session-leases.md.
+  Duration lease_margin = 300ms;
   Duration max_lease = 900ms;
   /// A registrar waits this multiple of a lease, which tolerates clock rates 5% apart.
   double lease_wait_factor = 1.05;

@@ -111,15 +111,19 @@ void Sessions::handle_network_change(TimePoint now) {
   }
 }
 
-void Sessions::update_isolation(TimePoint now) {
+bool Sessions::can_reach_quorum() const {
   const auto is_reachable = [&](NodeId member) {
     return context_->view.find_node_status(member).has_value();
   };
-  const bool is_isolated = std::ranges::none_of(registrars_, [&](const auto& registrar) {
+  return std::ranges::any_of(registrars_, [&](const auto& registrar) {
     const CellSpec& cell = registrar->get_cell();
     return std::cmp_greater_equal(std::ranges::count_if(cell.members, is_reachable),
                                   get_quorum_size(cell));
   });
+}
+
+void Sessions::update_isolation(TimePoint now) {
+  const bool is_isolated = !can_reach_quorum();
   if (std::exchange(is_isolated_, is_isolated) != is_isolated) {
     context_->listener.handle_isolation_change(is_isolated, now);
   }
@@ -159,7 +163,8 @@ void Sessions::collect_metrics(MetricsSink& sink) const {
     add_counter("session_closed_publishers_total", "Publishers closed by the session protocol.",
                 count, {{"reason", reason}});
   }
-  add_counter("session_failed_lease_checks_total", "Frames refused because leases had lapsed.",
+  add_counter("session_failed_lease_checks_total",
+              "Frames and uploads that arrived while leases had lapsed.",
               counters.failed_lease_checks);
   add_counter("session_retransmitted_requests_total", "Requests resent to a registrar.",
               counters.retransmitted_requests);

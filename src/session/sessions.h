@@ -50,6 +50,8 @@ class Sessions {
   [[nodiscard]] bool is_ready() const;
 
   [[nodiscard]] bool is_isolated() const { return is_isolated_; }
+  /// Unlike `!is_isolated()`, false after a boot until the links are up.
+  [[nodiscard]] bool can_reach_quorum() const;
 
   /// Handles a `Service::session` message.
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);

@@ -196,8 +196,9 @@ TEST_F(SmallLimitTest, ReportsFullTables) {
     publishers.push_back(cluster_.request_ticket(first_edge, fmt::format("stream{}", index)));
   }
   cluster_.run_for(1s);
-  EXPECT_FALSE(cluster_.get_history(publishers[19]).ticket.empty());
-  EXPECT_THAT(cluster_.get_history(publishers[20]).closure->detail, HasSubstr("max_stream_count"));
+  // The newest requests are sent first.
+  EXPECT_FALSE(cluster_.get_history(publishers[10]).ticket.empty());
+  EXPECT_THAT(cluster_.get_history(publishers[9]).closure->detail, HasSubstr("max_stream_count"));
   EXPECT_THAT(cluster_.get_history(publishers[30]).closure->detail, HasSubstr("max_request_count"));
 }
 

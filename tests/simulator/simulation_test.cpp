@@ -34,6 +34,14 @@ TEST_F(SimulationTest, EveryNodeBecomesHealthy) {
   }
 }
 
+TEST_F(SimulationTest, NoNodeIsHealthyBeforeItsLinksAreUp) {
+  const Scenario large_scenario = load_scenario(ZEPHYR_SOURCE_DIR "/scenarios/celebrity.toml");
+  const Simulation large_simulation({}, large_scenario, 1, recorder);
+  for (const NodeId node : large_scenario.list_nodes()) {
+    EXPECT_FALSE(large_simulation.find_core(node)->is_healthy());
+  }
+}
+
 TEST_F(SimulationTest, PausedNodeExecutesCommandsWhenItResumes) {
   simulation.run_until(4s);
   simulation.pause_node(first_node, 1s);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "metric_sum.h"
 #include "simulator/simulation.h"
 
 namespace zephyr {
@@ -68,6 +69,8 @@ class TakeoverTest : public testing::Test, public SimulationListener {
       send_claim(issued->publisher);
     } else if (const auto* accepted = std::get_if<ClaimAccepted>(&event)) {
       sessions_[accepted->publisher].is_accepted = true;
+    } else if (std::holds_alternative<GapReported>(event)) {
+      ++gap_count_;
     } else if (const auto* delivered = std::get_if<FrameDelivered>(&event)) {
       if (delivered->frame->epoch.attempt == 1) {
         first_frames_.try_emplace({node, delivered->frame->stream}, delivered->frame->sequence);
@@ -79,6 +82,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
   Simulation simulation_{{.step_interval = 1ms}, scenario_, 1, *this};
   std::map<PublisherId, Session> sessions_;
   std::map<StreamId, Bytes> tickets_;
+  size_t gap_count_ = 0;
   /// For each viewer, the first frame that it received of the second session.
   std::map<std::pair<NodeId, StreamId>, FrameSequence> first_frames_;
 };
@@ -99,6 +103,19 @@ TEST_F(TakeoverTest, LosesNoFrameWhenTheRootFailsDuringATakeover) {
   for (const auto& [viewer, sequence] : first_frames_) {
     EXPECT_EQ(sequence.value, 0) << "at " << scenario_.get_site(viewer.first.site).name;
   }
+}
+
+TEST_F(TakeoverTest, LosesNoFrameWhenTheLeasesLapseBriefly) {
+  simulation_.run_until(4s);
+  const NodeId edge = get_node("sin");
+  simulation_.submit_command(edge, SetViewerCount{get_name(PublisherId{0}), 1});
+  start_sessions("sin");
+  send_frames_for(2s);
+  simulation_.pause_node(get_node("cgk"), 450ms);
+  simulation_.pause_node(get_node("bkk"), 450ms);
+  send_frames_for(2s);
+  EXPECT_GT(sum_metric(*simulation_.find_core(edge), "session_failed_lease_checks_total"), 0);
+  EXPECT_EQ(gap_count_, 0);
 }
 
 }  // namespace

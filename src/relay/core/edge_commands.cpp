@@ -2,6 +2,13 @@
 
 // Executes the edge workers' commands and routes the replies back to them.
 namespace zephyr {
+namespace {
+
+/// For each publisher; about 3 s of video and audio. Further frames are dropped.
+constexpr size_t max_held_frame_count = 256;
+constexpr size_t max_held_bytes = size_t{2} << 20;
+
+}  // namespace
 
 void NodeCore::handle_command(WorkerIndex worker, EdgeCommand&& command, TimePoint now) {
   std::visit([&](auto& alternative) { execute_command(worker, alternative, now); }, command);
@@ -29,22 +36,43 @@ void NodeCore::execute_command(WorkerIndex worker, const ClaimStream& command, T
 }
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, PublishFrame& command, TimePoint now) {
-  const std::optional<Epoch> epoch = sessions_.find_leased_epoch(command.publisher, now);
-  if (!epoch) {
+  if (!sessions_.find_leased_epoch(command.publisher, now)) {
+    hold_frame(std::move(command));
+    return;
+  }
+  Publisher& publisher = publishers_.at(command.publisher);
+  // The lease proves that no higher session has been accepted by now, which covers earlier frames.
+  for (PublishFrame& frame : std::exchange(publisher.held_frames, {})) {
+    admit_frame(publisher, frame, now);
+  }
+  publisher.held_bytes = 0;
+  admit_frame(publisher, command, now);
+}
+
+void NodeCore::hold_frame(PublishFrame&& frame) {
+  const auto entry = publishers_.find(frame.publisher);
+  const size_t size = frame.media.payload.size();
+  if (entry == publishers_.end() || !entry->second.epoch ||
+      entry->second.held_frames.size() == max_held_frame_count ||
+      entry->second.held_bytes + size > max_held_bytes) {
     ++unleased_frame_count_;
     return;
   }
-  const Publisher& publisher = publishers_.at(command.publisher);
+  entry->second.held_bytes += size;
+  entry->second.held_frames.push_back(std::move(frame));
+}
+
+void NodeCore::admit_frame(const Publisher& publisher, PublishFrame& frame, TimePoint now) {
   const StreamId stream = publisher.name.get_id();
   if (publisher.options.record) {
-    storage_.record_frame(command, now);
+    storage_.record_frame(frame, now);
   }
-  if (command.media.is_keyframe) {
+  if (frame.media.is_keyframe) {
     directory_.handle_keyframe(stream, WatchLevel::ingest);
   }
   backbone_.send_frame(
-      std::make_shared<const Frame>(
-          Frame{stream, *epoch, command.sequence, command.ingest_time, std::move(command.media)}),
+      std::make_shared<const Frame>(Frame{stream, *publisher.epoch, frame.sequence,
+                                          frame.ingest_time, std::move(frame.media)}),
       publisher.options.prefers_low_delay, now);
 }
 
@@ -107,6 +135,7 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
   if (!entry || !entry.mapped().epoch) {
     return;
   }
+  unleased_frame_count_ += entry.mapped().held_frames.size();
   const StreamId stream = entry.mapped().name.get_id();
   events_.handle_publication_event({cause, entry.mapped().name, *entry.mapped().epoch});
   storage_.stop_recording(id, now);

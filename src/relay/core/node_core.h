@@ -59,7 +59,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
 
   /// The registrars have recovered and the node reaches a quorum.
   [[nodiscard]] bool is_healthy() const {
-    return sessions_.is_ready() && !sessions_.is_isolated() && storage_.is_recovered();
+    return sessions_.is_ready() && sessions_.can_reach_quorum() && storage_.is_recovered();
   }
 
   [[nodiscard]] const Backbone& get_backbone() const { return backbone_; }
@@ -75,6 +75,9 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     PublishOptions options;
     /// Set once the claim is accepted.
     std::optional<Epoch> epoch;
+    /// Frames that arrived while the leases had lapsed, and their payload bytes.
+    std::vector<PublishFrame> held_frames;
+    size_t held_bytes = 0;
   };
 
   void execute_command(WorkerIndex worker, const SetViewerCount& command, TimePoint now);
@@ -87,6 +90,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void execute_command(WorkerIndex worker, const ListSegments& command, TimePoint now);
   void execute_command(WorkerIndex worker, const FetchSegment& command, TimePoint now);
 
+  void hold_frame(PublishFrame&& frame);
+  void admit_frame(const Publisher& publisher, PublishFrame& frame, TimePoint now);
   void post_publisher_event(PublisherId publisher, CoreEvent event);
   void post_reply(RequestId request, CoreEvent event);
   void release_publisher(PublisherId publisher, PublicationEventType cause, TimePoint now);
