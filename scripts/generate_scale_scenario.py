@@ -16,10 +16,14 @@ import tomllib
 from typing import Any
 
 Table = dict[str, Any]
+# Mbit/s per direction, by the link's two sites.
+LinkLoads = dict[frozenset[str], float]
 
 TOPOLOGY_PATH = pathlib.Path(__file__).resolve().parents[1] / "scenarios/celebrity.toml"
 STREAMS_PER_NODE = 250
 VIEWERS_PER_NODE = 1000
+TAIL_KBPS = 16
+MEAN_RECORDED_KBPS = 3000
 NODES_PER_RECORDED_STREAM = 2
 VIEWERS_PER_RECORDED_STREAM = 2
 CELEBRITY_VIEWERS_PER_NODE = 10
@@ -27,32 +31,38 @@ SWITCHES_PER_NODE = 5
 # A replay of every recording would exceed one machine's network.
 MAX_REPLAYED_STREAMS = 10
 MAX_NODES_PER_SITE = 100
-LINK_CAPACITY_MBPS = 10_000
+MIN_HUB_DEGREE = 8
+# A link gets the base plus this multiple of its expected load.
+BASE_CAPACITY_MBPS = 400
+CAPACITY_HEADROOM = 3
 FAILED_TRUNK = ["sin", "fra"]
-FAILED_HUB = "nyc"
+FAILED_HUB = "lon"
 CELEBRITY_SITE = "cgk"
-# The cost of one subscription and of one recorded stream's hop, in hops of a 16 kbit/s stream.
-VIEWER_COST = 1.5
-RECORDED_HOP_COST = 100.0
+# As in the relays' path cost.
+HOP_COST_MS = 2
+# A viewer costs its edge about as much as forwarding this much traffic.
+VIEWER_COST_MBPS = 0.024
 
 
 def select_sites(topology: Table, site_count: int) -> list[str]:
-    """Return the best connected sites, which include the ends of all intercontinental links."""
+    """Return the hubs, then the sites with the most links to them, from each region in turn."""
+    regions = {site["name"]: site["region"] for site in topology["sites"]}
     degrees = collections.Counter(name for link in topology["links"] for name in link["sites"])
-    selected = [name for name, degree in degrees.items() if degree >= 8]
+    selected = [name for name, degree in degrees.items() if degree >= MIN_HUB_DEGREE]
     while len(selected) < site_count:
+        region_sizes = collections.Counter(regions[name] for name in selected)
         link_counts = collections.Counter(
             name
             for link in topology["links"]
             for name, other in (link["sites"], link["sites"][::-1])
             if other in selected and name not in selected
         )
-        selected.append(link_counts.most_common(1)[0][0])
+        selected.append(min(link_counts, key=lambda n: (region_sizes[regions[n]], -link_counts[n])))
     return selected
 
 
 def compute_parents(links: list[Table], source: str) -> dict[str, str]:
-    """Return each site's parent in the minimum-delay tree of source, nearest site first."""
+    """Return each site's parent in the shortest-path tree of source, nearest site first."""
     parents: dict[str, str] = {}
     queue = [(0.0, source, source)]
     while queue:
@@ -63,46 +73,56 @@ def compute_parents(links: list[Table], source: str) -> dict[str, str]:
         for link in links:
             if site in link["sites"]:
                 neighbor = link["sites"][1 - link["sites"].index(site)]
-                heapq.heappush(queue, (delay_ms + link["delay_ms"], neighbor, site))
+                heapq.heappush(queue, (delay_ms + link["delay_ms"] + HOP_COST_MS, neighbor, site))
     del parents[source]
     return parents
 
 
 @functools.cache
-def estimate_hop_cost(subtree_size: int, site_count: int, node_count: int) -> float:
-    """Return the cost of one source site's streams on the link into subtree_size sites."""
+def estimate_hop_mbps(subtree_size: int, site_count: int, node_count: int) -> float:
+    """Return the rate of one source site's streams on the link into subtree_size sites."""
     ranks = range(1, STREAMS_PER_NODE * node_count + 1)
     share = subtree_size / site_count
     top_viewer_count = VIEWERS_PER_NODE * node_count * share / sum(1 / rank for rank in ranks)
     watched_count = sum(1 - math.exp(-top_viewer_count / rank) for rank in ranks)
     recorded_count = node_count / NODES_PER_RECORDED_STREAM * (1 - (1 - share) ** 2)
-    return (watched_count + RECORDED_HOP_COST * recorded_count) / site_count
+    return (watched_count * TAIL_KBPS + recorded_count * MEAN_RECORDED_KBPS) / 1000 / site_count
 
 
-def estimate_site_costs(names: list[str], links: list[Table], node_count: int) -> dict[str, float]:
-    costs = dict.fromkeys(names, VIEWER_COST * VIEWERS_PER_NODE * node_count / len(names))
-    for source in names:
-        subtree_sizes = dict.fromkeys(names, 1)
-        for site, parent in reversed(compute_parents(links, source).items()):
-            subtree_sizes[parent] += subtree_sizes[site]
-            for end in (site, parent):
-                costs[end] += estimate_hop_cost(subtree_sizes[site], len(names), node_count) / 2
-    return costs
-
-
-def allocate_nodes(names: list[str], links: list[Table], node_count: int) -> dict[str, int]:
-    """Size each site for its clients and transit, before and after the faults."""
+def estimate_link_loads(regions: dict[str, str], links: list[Table], node_count: int) -> LinkLoads:
+    """Return the higher of each link's loads before and after the faults."""
     surviving_links = [
         link for link in links if link["sites"] != FAILED_TRUNK and FAILED_HUB not in link["sites"]
     ]
-    phases = [estimate_site_costs(names, phase, node_count) for phase in (links, surviving_links)]
+    recorded_count = node_count / NODES_PER_RECORDED_STREAM
+    recorded_mbps_per_site = recorded_count * MEAN_RECORDED_KBPS / 1000 / len(regions)
+    peak_loads: LinkLoads = collections.defaultdict(float)
+    for phase_links in (links, surviving_links):
+        loads: LinkLoads = collections.defaultdict(float)
+        for source in regions:
+            parents = compute_parents(phase_links, source)
+            subtree_sizes = dict.fromkeys(regions, 1)
+            # The second copy of a recording goes to the nearest site of another region.
+            copy_site = next((x for x in parents if regions[x] != regions[source]), source)
+            for site, parent in reversed(parents.items()):
+                subtree_sizes[parent] += subtree_sizes[site]
+                link = frozenset((site, parent))
+                loads[link] += estimate_hop_mbps(subtree_sizes[site], len(regions), node_count) / 2
+                if site == copy_site:
+                    loads[link] += recorded_mbps_per_site / 2
+                    copy_site = parent
+                peak_loads[link] = max(peak_loads[link], loads[link])
+    return peak_loads
+
+
+def allocate_nodes(names: list[str], loads: LinkLoads, node_count: int) -> dict[str, int]:
+    """Size each site for its clients and its links."""
+    client_cost = VIEWER_COST_MBPS * VIEWERS_PER_NODE * node_count / len(names)
+    costs = {name: client_cost + sum(loads[x] for x in loads if name in x) for name in names}
     counts = dict.fromkeys(names, 1)
     for _ in range(node_count - len(names)):
-        busiest_site = max(
-            (name for name in names if counts[name] < MAX_NODES_PER_SITE),
-            key=lambda name: max(costs[name] for costs in phases) / counts[name],
-        )
-        counts[busiest_site] += 1
+        candidates = (name for name in names if counts[name] < MAX_NODES_PER_SITE)
+        counts[max(candidates, key=lambda name: costs[name] / counts[name])] += 1
     return counts
 
 
@@ -111,7 +131,7 @@ def create_workload(node_count: int) -> dict[str, list[Table]]:
     replayed_count = min(MAX_REPLAYED_STREAMS, recorded_count // 2)
     recorded_groups = {"recorded": recorded_count - replayed_count, "replayed": replayed_count}
     publishers: list[Table] = [
-        dict(group="tail", count=STREAMS_PER_NODE * node_count, bitrate_kbps=16, fps=5)
+        dict(group="tail", count=STREAMS_PER_NODE * node_count, bitrate_kbps=TAIL_KBPS, fps=5)
         | dict(start_s=5, ramp_s=20, record=False),
         dict(group="star", sites=[CELEBRITY_SITE], bitrate_kbps=4000, start_s=55),
     ]
@@ -130,7 +150,7 @@ def create_workload(node_count: int) -> dict[str, list[Table]]:
         dict(at_s=60, type="fail_link", sites=FAILED_TRUNK),
         dict(at_s=65, type="kill_site", site=FAILED_HUB),
         dict(at_s=70, type="switch_publisher", group="tail", count=SWITCHES_PER_NODE * node_count)
-        | dict(to_sites=["cgk", "dxb", "gru", "lon"], spread_s=2, old_session="silent"),
+        | dict(to_sites=["cgk", "dxb", "gru", "mad"], spread_s=2, old_session="silent"),
         dict(at_s=80, type="replay", group="replayed", from_sites=["fra"]),
     ]
     return {"publishers": publishers, "viewers": viewers, "events": events}
@@ -146,12 +166,13 @@ def main() -> None:
 
     topology = tomllib.loads(TOPOLOGY_PATH.read_text())
     names = select_sites(topology, arguments.sites)
-    links = [
-        link | {"capacity_mbps": LINK_CAPACITY_MBPS}
-        for link in topology["links"]
-        if set(link["sites"]) <= set(names)
-    ]
-    counts = allocate_nodes(names, links, arguments.nodes)
+    links = [link for link in topology["links"] if set(link["sites"]) <= set(names)]
+    regions = {site["name"]: site["region"] for site in topology["sites"] if site["name"] in names}
+    loads = estimate_link_loads(regions, links, arguments.nodes)
+    for link in links:
+        load_mbps = loads[frozenset(link["sites"])]
+        link["capacity_mbps"] = round(BASE_CAPACITY_MBPS + CAPACITY_HEADROOM * load_mbps)
+    counts = allocate_nodes(names, loads, arguments.nodes)
     sites = [
         site | {"nodes": counts[site["name"]]}
         for site in topology["sites"]

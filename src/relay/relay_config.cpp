@@ -203,6 +203,14 @@ void read_backbone(TomlTable& root, RelayConfig& config) {
   TomlTable link = root.get_table("link");
   assign_if_present(config.core.backbone.channel.recovery_mode,
                     link.find_choice("recovery_mode", {"arq", "duplicates", "fec", "hybrid"}));
+  ChannelConfig& channel = config.core.backbone.channel;
+  for (const auto& [key, field] :
+       {std::pair("feedback_interval_ms", &channel.feedback_interval),
+        std::pair("idle_report_interval_ms", &channel.idle_report_interval),
+        std::pair("suspect_timeout_ms", &channel.suspect_timeout),
+        std::pair("down_timeout_ms", &channel.down_timeout)}) {
+    assign_if_present(*field, link.find_number(key, 1, 1000).transform(from_milliseconds));
+  }
   link.reject_unknown_keys();
 
   TomlTable routing = root.get_table("routing");
