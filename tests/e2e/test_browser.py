@@ -25,6 +25,17 @@ import("/web/zephyr.js").then(({ Viewer }) => {
 });
 """
 
+DELAY_DECODER_SCRIPT = """
+const decode = VideoDecoder.prototype.decode;
+window.delayedCount = 0;
+VideoDecoder.prototype.decode = function (chunk) {
+  setTimeout(() => {
+    window.delayedCount += 1;
+    decode.call(this, chunk);
+  }, 1000);
+};
+"""
+
 
 @pytest.fixture(scope="module")
 def clip(tmp_path_factory):
@@ -118,6 +129,19 @@ def test_fast_start_presents_no_old_frame_and_needs_no_keyframe(
         browser.get(f"http://{relay.get_address('HTTP')}/live/{STREAM}")
         pictures = wait_until(DisplayProbe(browser).list_pictures)
     assert pictures[0][0] > FRAME_RATE
+
+
+def test_slow_decoder_shows_no_late_picture(start_relay, browser, clip, wait_until):
+    relay = start_relay()
+    browser.get(f"http://{relay.get_address('HTTP')}/live/{STREAM}")
+    probe = DisplayProbe(browser)
+    with publish_clip(clip, relay.create_publish_url(STREAM)):
+        wait_until(probe.list_pictures)
+        browser.execute_script(DELAY_DECODER_SCRIPT)
+        wait_until(lambda: browser.execute_script("return delayedCount") > FRAME_RATE)
+        picture_count = len(probe.list_pictures())
+        wait_until(lambda: browser.execute_script("return delayedCount") > 2 * FRAME_RATE)
+        assert len(probe.list_pictures()) == picture_count
 
 
 def test_camera_goes_live_and_plays_over_both_transports(start_cluster, browser, wait_until):

@@ -6,7 +6,8 @@ const TICK_INTERVAL_MS = 50;
 const PONG_TIMEOUT_MS = 300;
 /** Covers the TCP, TLS and WebSocket handshakes and the first pong. */
 const CONNECT_TIMEOUT_MS = 3000;
-const IDLE_PING_DELAY_MS = 100;
+/** Longer than a loaded edge's write interval, since each pong costs the edge a write. */
+const IDLE_PING_DELAY_MS = 150;
 const CLOCK_PING_INTERVAL_MS = 1000;
 /** The first samples are taken quickly, since page loading delays the very first one. */
 const INITIAL_PING_COUNT = 5;

@@ -1,8 +1,10 @@
 import type { TrackConfiguration } from "../client/messages";
 import { isSameConfiguration } from "./decoder_config";
 
-/** Holds a fast start. A decoder with more input queued is too slow, and is restarted. */
-const MAX_DECODE_QUEUE_SIZE = 512;
+/** A decoder with more input queued is too slow: it is replaced, which skips its backlog. */
+const MAX_QUEUE_SIZE_AT_KEYFRAME = 32;
+/** Between keyframes the queue must hold a fast start. */
+const MAX_QUEUE_SIZE = 512;
 
 export interface TrackDecoderOptions<Decoder> {
   /** Returns a configured decoder that passes its errors to `handleError`, or throws. */
@@ -21,7 +23,7 @@ export class TrackDecoder<Decoder extends VideoDecoder | AudioDecoder> {
   acquireDecoder(track: TrackConfiguration, isKeyframe: boolean): Decoder | undefined {
     if (
       this.decoder?.state === "configured" &&
-      this.decoder.decodeQueueSize < MAX_DECODE_QUEUE_SIZE &&
+      this.decoder.decodeQueueSize < (isKeyframe ? MAX_QUEUE_SIZE_AT_KEYFRAME : MAX_QUEUE_SIZE) &&
       isSameConfiguration(track, this.track)
     ) {
       return this.decoder;

@@ -1,9 +1,12 @@
 import type { Frame, TrackConfiguration } from "../client/messages";
+import { FRAME_DEADLINE_MS } from "../client/viewer";
 import { createVideoDecoderConfig } from "./decoder_config";
 import { TrackDecoder } from "./track_decoder";
 
 /** Frames wait encoded until this long before they are due: hardware decoders have few buffers. */
 const DECODE_LEAD_MS = 120;
+/** A picture past its deadline is drawn only this soon after its due time, as B-frames need. */
+const MAX_LATENESS_MS = 34;
 /** Beyond this count the oldest frame is decoded, or discarded, before its time. */
 const MAX_QUEUED_FRAME_COUNT = 256;
 const MAX_PICTURE_COUNT = 32;
@@ -59,7 +62,7 @@ export class VideoOutput {
     const duePictures = this.pictures.splice(0, dueCount);
     const picture = duePictures.at(-1);
     if (picture) {
-      this.drawPicture(picture);
+      this.drawPicture(picture, nowMs);
     }
     for (const duePicture of duePictures) {
       duePicture.close();
@@ -114,16 +117,21 @@ export class VideoOutput {
     }
   }
 
-  private drawPicture(picture: VideoFrame): void {
+  private drawPicture(picture: VideoFrame, nowMs: number): void {
+    const ingestTimeMs = this.ingestTimesMs.get(picture.timestamp) ?? -Infinity;
+    // Skipping a late picture also leaves the page the time that its decoder needs to catch up.
+    if (
+      nowMs - ingestTimeMs > FRAME_DEADLINE_MS &&
+      nowMs - picture.timestamp / 1000 > MAX_LATENESS_MS
+    ) {
+      return;
+    }
     const { displayWidth, displayHeight } = picture;
     if (this.canvas.width !== displayWidth || this.canvas.height !== displayHeight) {
       this.canvas.width = displayWidth;
       this.canvas.height = displayHeight;
     }
     this.canvas.getContext("2d", { alpha: false })?.drawImage(picture, 0, 0);
-    const ingestTimeMs = this.ingestTimesMs.get(picture.timestamp);
-    if (ingestTimeMs !== undefined) {
-      this.listener.onPicture(ingestTimeMs);
-    }
+    this.listener.onPicture(ingestTimeMs);
   }
 }
