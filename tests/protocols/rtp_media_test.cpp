@@ -26,6 +26,7 @@ class RtpMediaTest : public testing::Test {
     media.decode_time = media_time_ += frame_interval;
     const auto frame = std::make_shared<Frame>(Frame{{}, epoch_, {}, now_, std::move(media)});
     OutputBatch output;
+    sender_.set_write_time(now_ + frame_age_);
     sender_.write_frame(frame_builder_.build_frame(frame), output);
     return std::exchange(packets_, {});
   }
@@ -40,6 +41,11 @@ class RtpMediaTest : public testing::Test {
     }
   }
 
+  void record_packet(const RtpHeader& header, const RtpPayload& payload) {
+    write_rtp_packet(header, payload,
+                     packets_.emplace_back(header.get_size() + payload.get_size()));
+  }
+
   void record_feedback(const Bytes& packet) {
     const RtcpContent content = parse_rtcp_packets(packet, get_local_ssrc(Track::video));
     std::ranges::copy(content.missing_sequences, std::back_inserter(missing_sequences_));
@@ -49,13 +55,11 @@ class RtpMediaTest : public testing::Test {
   TimePoint now_{1h};
   /// The RTP timestamp wraps within the first frames.
   Duration media_time_ = 47'721'700ms;
+  Duration frame_age_{};
   Epoch epoch_{1};
   StreamFrameBuilder frame_builder_;
   std::vector<Bytes> packets_;
-  RtpSender sender_{formats, [this](const RtpHeader& header, const RtpPayload& payload) {
-                      write_rtp_packet(header, payload,
-                                       packets_.emplace_back(rtp_header_size + payload.get_size()));
-                    }};
+  RtpSender sender_{formats, std::bind_front(&RtpMediaTest::record_packet, this)};
   std::vector<MediaFrame> frames_;
   std::vector<uint16_t> missing_sequences_;
   size_t keyframe_request_count_ = 0;
@@ -102,6 +106,25 @@ TEST_F(RtpMediaTest, RepairsLossByRetransmissionWithinDeadlineOnly) {
 
   EXPECT_FALSE(sender_.retransmit_packet(11, now_));
   EXPECT_FALSE(sender_.retransmit_packet(6, now_ - frame_interval + relay_frame_deadline + 1ms));
+}
+
+TEST_F(RtpMediaTest, AsksForJitterBufferThatComplementsMeanFrameAge) {
+  sender_ = RtpSender({RtpFormat{.payload_type = 102, .playout_delay_id = 5}},
+                      [this](const auto&... arguments) { record_packet(arguments...); });
+  const auto send_at_age = [this](Duration age) {
+    frame_age_ = age;
+    const std::vector<Bytes> packets = send_video(frames_.empty());
+    receive_packets(packets);
+    return to_bytes(parse_rtp_packet(packets.back()).value_or(RtpPacket{}).find_extension(5));
+  };
+  EXPECT_THAT(send_at_age(470ms), ElementsAre(0x00, 0x10, 0x06));  // 10 to 60 ms.
+  EXPECT_THAT(send_at_age(90ms), ElementsAre(0x00, 0xa0, 0x0f));   // 100 to 150 ms.
+  EXPECT_EQ(frames_.at(1).payload, make_h264_frame(false, slice_size, 1).payload);
+
+  const Bytes packet = send_video(false).front();
+  send_at_age(0ms);
+  ASSERT_TRUE(sender_.retransmit_packet(8, now_));
+  EXPECT_THAT(packets_, ElementsAre(packet));
 }
 
 TEST_F(RtpMediaTest, RetransmitsNoMoreThanItSent) {

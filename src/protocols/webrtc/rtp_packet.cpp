@@ -66,8 +66,16 @@ void write_rtp_packet(const RtpHeader& header, const RtpPayload& payload, Mutabl
   boost::endian::store_big_u16(&output[2], header.sequence);
   boost::endian::store_big_u32(&output[4], header.timestamp);
   boost::endian::store_big_u32(&output[8], header.ssrc);
+  if (const PlayoutDelay& delay = header.playout_delay; delay.extension_id != 0) {
+    output[0] |= 0x10;
+    // One 32-bit word: the id, the length minus one, and two 12-bit delays in units of 10 ms.
+    boost::endian::store_big_u32(&output[12], one_byte_extension_profile << 16 | 1);
+    output[16] = delay.extension_id << 4 | 2;
+    boost::endian::store_big_u24(&output[17],
+                                 delay.min_delay / 10ms << 12 | delay.max_delay / 10ms);
+  }
   uint8_t* const body =
-      std::copy_n(payload.prefix.begin(), payload.prefix_size, output.data() + rtp_header_size);
+      std::copy_n(payload.prefix.begin(), payload.prefix_size, output.data() + header.get_size());
   std::copy(payload.body.begin(), payload.body.end(), body);
 }
 

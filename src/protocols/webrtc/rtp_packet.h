@@ -4,11 +4,14 @@
 #include <optional>
 
 #include "base/frame.h"
+#include "protocols/webrtc/playout_delay.h"
 
 /// RTP data packets (RFC 3550).
 namespace zephyr {
 
 inline constexpr size_t rtp_header_size = 12;
+/// A header extension that holds only the playout delay.
+inline constexpr size_t rtp_playout_delay_size = 8;
 
 constexpr int64_t get_rtp_clock_rate(Track track) {
   return track == Track::video ? 90'000 : 48'000;
@@ -28,6 +31,12 @@ struct RtpHeader {
   uint16_t sequence = 0;
   uint32_t timestamp = 0;
   uint32_t ssrc = 0;
+  /// Written unless its extension id is 0; never parsed.
+  PlayoutDelay playout_delay;
+
+  [[nodiscard]] size_t get_size() const {
+    return rtp_header_size + (playout_delay.extension_id != 0 ? rtp_playout_delay_size : 0);
+  }
 };
 
 /// Refers to the bytes that it was parsed from.
@@ -53,7 +62,7 @@ struct RtpPayload {
   [[nodiscard]] size_t get_size() const { return prefix_size + body.size(); }
 };
 
-/// `output` has room for `rtp_header_size` bytes and the payload.
+/// `output` has room for the header and the payload.
 void write_rtp_packet(const RtpHeader& header, const RtpPayload& payload, MutableByteSpan output);
 
 }  // namespace zephyr

@@ -23,6 +23,7 @@ RtpSender::RtpSender(const RtpFormats& formats, PacketSender send_packet)
   for (size_t index = 0; index < formats.size(); ++index) {
     if (formats[index]) {
       tracks_[index].payload_type = formats[index]->payload_type;
+      tracks_[index].playout_delay_id = formats[index]->playout_delay_id;
     }
   }
 }
@@ -66,11 +67,13 @@ void RtpSender::send_video_frame(const StreamFrame& frame, uint32_t timestamp) {
     interrupt_video();
     return;
   }
-  // The encoder is not given the time, but the ingest time is a lower bound of it.
-  evict_expired_frames(frame.frame->ingest_time);
+  evict_expired_frames(write_time_);
+  playout_delay_.add_frame_age(
+      std::clamp<Duration>(write_time_ - frame.frame->ingest_time, {}, frame_deadline));
   int64_t& next_sequence = get_track(Track::video).next_sequence;
   const SentFrame& sent = history_.emplace_back(
-      frame.frame, frame.configuration, packetize_h264_units(units), next_sequence, timestamp);
+      frame.frame, frame.configuration, packetize_h264_units(units), next_sequence, timestamp,
+      playout_delay_.get_delay(get_track(Track::video).playout_delay_id));
   next_sequence += std::ssize(sent.payloads);
   retransmission_budget_ =
       std::min(retransmission_budget_ + std::ssize(sent.payloads), max_retransmission_budget);
@@ -83,7 +86,8 @@ void RtpSender::send_video_packet(const SentFrame& frame, size_t index) {
   send_packet(Track::video,
               {.has_marker = index + 1 == frame.payloads.size(),
                .sequence = static_cast<uint16_t>(frame.first_sequence + index),
-               .timestamp = frame.timestamp},
+               .timestamp = frame.timestamp,
+               .playout_delay = frame.playout_delay},
               frame.payloads[index]);
 }
 

@@ -21,6 +21,9 @@ class RtpSender final : public ViewerEncoder {
 
   RtpSender(const RtpFormats& formats, PacketSender send_packet);
 
+  /// Sets the time of the following `write_frame` calls.
+  void set_write_time(TimePoint now) { write_time_ = now; }
+
   void write_frame(const StreamFrame& frame, OutputBatch& output) override;
   /// Skips one video sequence number, so that the viewer counts a loss, and video up to the next
   /// keyframe, so that it shows no damaged picture.
@@ -42,6 +45,7 @@ class RtpSender final : public ViewerEncoder {
  private:
   struct TrackState {
     std::optional<uint8_t> payload_type;
+    uint8_t playout_delay_id = 0;
     int64_t next_sequence = 0;
     uint32_t packet_count = 0;
     uint32_t byte_count = 0;
@@ -54,6 +58,8 @@ class RtpSender final : public ViewerEncoder {
     std::vector<RtpPayload> payloads;
     int64_t first_sequence = 0;
     uint32_t timestamp = 0;
+    /// A retransmission reuses the SRTP nonce, so its header must not change.
+    PlayoutDelay playout_delay;
   };
 
   void interrupt_video();
@@ -65,6 +71,8 @@ class RtpSender final : public ViewerEncoder {
   PacketSender send_packet_;
   std::array<TrackState, 2> tracks_;
   PlaybackChecker checker_;
+  TimePoint write_time_;
+  PlayoutDelayEstimator playout_delay_;
   std::deque<SentFrame> history_;
   int64_t retransmission_budget_ = 0;
   bool needs_keyframe_ = true;

@@ -18,6 +18,8 @@ constexpr int max_payload_type = 127;
 constexpr int max_extension_id = 14;
 constexpr std::string_view transport_sequence_uri =
     "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01";
+constexpr std::string_view playout_delay_uri =
+    "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay";
 
 using Words = std::vector<std::string>;
 
@@ -92,6 +94,9 @@ std::optional<RtpFormat> select_format(const SdpBlock& section, Track track, Pee
           section.find_number("fmtp", fmt::format("apt={}", type), 0, max_payload_type);
       format.transport_sequence_id =
           section.find_number("extmap", transport_sequence_uri, 1, max_extension_id).value_or(0);
+    } else if (track == Track::video) {
+      format.playout_delay_id =
+          section.find_number("extmap", playout_delay_uri, 1, max_extension_id).value_or(0);
     }
     return format;
   }
@@ -142,6 +147,9 @@ std::string format_media_attributes(Track track, const RtpFormat& format, PeerRo
   if (format.transport_sequence_id != 0) {
     text += fmt::format("a=rtcp-fb:{} transport-cc\r\na=extmap:{} {}\r\n", type,
                         format.transport_sequence_id, transport_sequence_uri);
+  }
+  if (format.playout_delay_id != 0) {
+    text += fmt::format("a=extmap:{} {}\r\n", format.playout_delay_id, playout_delay_uri);
   }
   if (format.retransmission_payload_type) {
     text += fmt::format("a=rtpmap:{0} rtx/{1}\r\na=fmtp:{0} apt={2}\r\n",

@@ -30,6 +30,8 @@ struct RtpFormat {
   /// sequence number extension or 0.
   std::optional<uint8_t> retransmission_payload_type;
   uint8_t transport_sequence_id = 0;
+  /// For a viewer's video only: the id of its playout delay extension or 0.
+  uint8_t playout_delay_id = 0;
 };
 
 /// Indexed by `Track`; empty for a track that was not offered.

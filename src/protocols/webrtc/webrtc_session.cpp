@@ -132,7 +132,7 @@ bool WebrtcSession::handle_srtp(ReceivedDatagram& datagram) {
 
 void WebrtcSession::send_rtp(const RtpHeader& header, const RtpPayload& payload) {
   const MutableByteSpan datagram = endpoint_.allocate_datagram(
-      selected_address_, rtp_header_size + payload.get_size() + srtp_->get_rtp_tag_size());
+      selected_address_, header.get_size() + payload.get_size() + srtp_->get_rtp_tag_size());
   write_rtp_packet(header, payload, datagram);
   srtp_->protect_rtp(datagram);
 }

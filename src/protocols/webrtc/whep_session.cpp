@@ -44,6 +44,7 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
   void flush(TimePoint now) override {
     if (is_connected() && !is_closed()) {
       OutputBatch unused_output;
+      sender_.set_write_time(now);
       collect_output(unused_output, SIZE_MAX, false, now);
     }
   }
