@@ -20,9 +20,7 @@ class CheckedViewer final : private ViewerListener {
 
  private:
   void handle_frame(const Frame& frame, bool /*is_decodable*/, TimePoint /*now*/) override {
-    const bool is_video = frame.media.track == Track::video;
-    checker_.check_frame(position_, is_video, frame.media.payload.get_span(),
-                         is_video ? video_header_size : audio_header_size);
+    check_native_frame(checker_, position_, frame);
   }
   void handle_gap(const Gap& /*gap*/, TimePoint /*now*/) override {}
 
@@ -54,6 +52,13 @@ class NativeViewerGroup final : public ViewerGroup {
 };
 
 }  // namespace
+
+void check_native_frame(FrameChecker& checker, FrameChecker::Position& position,
+                        const Frame& frame) {
+  const bool is_video = frame.media.track == Track::video;
+  checker.check_frame(position, is_video, frame.media.payload.get_span(),
+                      is_video ? video_header_size : audio_header_size);
+}
 
 std::unique_ptr<ViewerGroup> create_native_viewers(const SocketAddress& server,
                                                    FrameChecker& checker) {

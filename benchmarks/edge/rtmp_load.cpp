@@ -30,6 +30,7 @@ struct Options {
   std::string http_address;
   std::string ca_file;
   std::string native_address;
+  std::string websocket_address;
   std::string clip_path;
   size_t stream_count = 1;
   size_t viewer_count = 1000;
@@ -119,6 +120,10 @@ std::unique_ptr<ViewerGroup> create_viewer_group(const Load& load, FrameChecker&
   if (!options.native_address.empty()) {
     return create_native_viewers(get_value_or_throw(SocketAddress::resolve(options.native_address)),
                                  checker);
+  }
+  if (!options.websocket_address.empty()) {
+    return create_websocket_viewers(
+        get_value_or_throw(SocketAddress::resolve(options.websocket_address)), checker);
   }
   if (!options.http_address.empty()) {
     return create_flv_viewers(get_value_or_throw(SocketAddress::resolve(options.http_address)),
@@ -251,6 +256,7 @@ int main(int argc, char** argv) {
   app.add_option("--http", options.http_address, "Play HTTP-FLV from this host:port");
   app.add_option("--ca-file", options.ca_file, "With --http: use TLS and trust this certificate");
   app.add_option("--native", options.native_address, "Play natively from this host:port");
+  app.add_option("--websocket", options.websocket_address, "Play WebSocket from this host:port");
   app.add_option("--clip", options.clip_path, "An FLV file with H.264 and AAC")->required();
   app.add_option("--streams", options.stream_count)->check(CLI::PositiveNumber);
   app.add_option("--viewers", options.viewer_count, "Over all streams");

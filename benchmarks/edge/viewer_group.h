@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "base/frame.h"
 #include "base/socket_address.h"
 #include "base/tls_session.h"
 #include "frame_checker.h"
@@ -30,5 +31,11 @@ std::unique_ptr<ViewerGroup> create_flv_viewers(const SocketAddress& server,
 /// These use the client library, so the server also answers its pings.
 std::unique_ptr<ViewerGroup> create_native_viewers(const SocketAddress& server,
                                                    FrameChecker& checker);
+/// The native protocol as a browser uses it. `server` is the HTTP port.
+std::unique_ptr<ViewerGroup> create_websocket_viewers(const SocketAddress& server,
+                                                      FrameChecker& checker);
+
+void check_native_frame(FrameChecker& checker, FrameChecker::Position& position,
+                        const Frame& frame);
 
 }  // namespace zephyr
