@@ -9,6 +9,12 @@ namespace {
 /// delay. Its failure is suspected one round trip of this link and a timeout later.
 constexpr Duration retention_margin = 90ms;
 
+/// Second copies add at most these shares to a node's traffic over about 4 s, so one failure can
+/// replay 1 s of it. The lower share keeps low-priority copies from using up the budget.
+constexpr double max_media_replay_ratio = 0.25;
+constexpr double max_storage_replay_ratio = 0.12;
+constexpr double free_replay_bytes = 1 << 20;
+
 bool is_message(const Packet& packet) {
   return packet.prefix.type == BodyType::message_fragment;
 }
@@ -43,7 +49,8 @@ PacketForwarder::PacketForwarder(const ForwardingConfig& config, Router& router,
       router_(router),
       peers_(peers),
       handler_(handler),
-      local_node_(router.get_local_node()) {}
+      local_node_(router.get_local_node()),
+      replay_budget_(free_replay_bytes) {}
 
 void PacketForwarder::handle_packet(NodeId previous_hop, const ReceivedPacket& received,
                                     TimePoint now) {
@@ -112,10 +119,8 @@ void PacketForwarder::replay_pending_packets(Channel& channel, TimePoint now) {
     return;
   }
   ++local_repair_count_;
-  for (const OutgoingPacket& pending : channel.list_pending_packets(now)) {
-    if (!pending.is_duplicate) {
-      replay_packet(channel, pending, now);
-    }
+  for (const OutgoingPacket& pending : channel.copy_pending_packets(now)) {
+    replay_packet(channel, pending, now);
   }
 }
 
@@ -135,7 +140,9 @@ void PacketForwarder::replay_retained_packets(Channel& channel, TimePoint now) {
     header.route = prune_route(header.route, sites);
     // Nearly all of these packets have arrived, so they yield to live media on every link.
     packet.traffic_class = TrafficClass::storage;
-    ++replayed_count_;
+    if (!try_charge_replay(packet, now)) {
+      return;
+    }
     Channel* const sibling = peers_.select_working_channel(failed_site, packet.prefix.flow_id);
     if (!try_detour(header.route, header.excluded_links, packet, now, true) && sibling != nullptr) {
       send_subtree(*sibling, header.route, header.excluded_links, packet, now);
@@ -146,7 +153,7 @@ void PacketForwarder::replay_retained_packets(Channel& channel, TimePoint now) {
 void PacketForwarder::send_on_second_path(const OutgoingPacket& pending, TimePoint now) {
   const auto [header, packet] = parse_pending_packet(pending);
   if (config_.enable_second_path && header.mode == ForwardingMode::route &&
-      header.route.front().site != local_node_.site) {
+      header.route.front().site != local_node_.site && try_charge_replay(packet, now)) {
     try_detour(header.route, header.excluded_links, packet, now);
   }
 }
@@ -164,8 +171,10 @@ void PacketForwarder::collect_metrics(MetricsSink& sink) const {
   sink.add_counter("forwarding_detoured_packets_total", "Packets sent around a failed link.",
                    detoured_count_);
   sink.add_counter("forwarding_replayed_packets_total",
-                   "Pending packets of a failed channel that were offered to another one.",
+                   "Packets of a failed or lossy channel that were offered to another one.",
                    replayed_count_);
+  sink.add_counter("forwarding_refused_replays_total", "Replays beyond the budget for copies.",
+                   refused_replay_count_);
 }
 
 void PacketForwarder::forward_route(RouteSpan route, const ExcludedLinks& excluded_links,
@@ -203,10 +212,12 @@ bool PacketForwarder::try_working_channels(const Channel* preferred_channel, Rou
   // A sibling that is idle notices a failure of the whole link one round trip later.
   const bool has_failed =
       preferred_channel != nullptr && preferred_channel->find_neighbor_boot_id().has_value();
-  const bool is_detoured =
-      (sibling == nullptr || has_failed) && try_detour(subtree, excluded_links, packet, now);
   // A channel that is up has failed by its loss, which its siblings share.
-  if (sibling == nullptr || (is_detoured && preferred_channel->get_state() == ChannelState::up)) {
+  const bool is_lossy = has_failed && preferred_channel->get_state() == ChannelState::up;
+  const bool is_detoured =
+      (sibling == nullptr || is_lossy || (has_failed && try_charge_replay(packet, now))) &&
+      try_detour(subtree, excluded_links, packet, now);
+  if (sibling == nullptr || (is_detoured && is_lossy)) {
     return is_detoured;
   }
   Packet copy = packet;
@@ -246,7 +257,9 @@ bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& exclude
 void PacketForwarder::replay_packet(const Channel& channel, const OutgoingPacket& pending,
                                     TimePoint now) {
   const auto [header, packet] = parse_pending_packet(pending);
-  ++replayed_count_;
+  if (!try_charge_replay(packet, now)) {
+    return;
+  }
   if (header.mode == ForwardingMode::nodes) {
     send_to_site_nodes(header.nodes, packet, now);
   } else if (header.mode == ForwardingMode::site_owner) {
@@ -256,6 +269,20 @@ void PacketForwarder::replay_packet(const Channel& channel, const OutgoingPacket
   } else {
     try_working_channels(&channel, header.route, header.excluded_links, packet, now);
   }
+}
+
+bool PacketForwarder::try_charge_replay(const Packet& packet, TimePoint now) {
+  replay_budget_.advance_time(now);
+  const double max_ratio = packet.traffic_class == TrafficClass::media ? max_media_replay_ratio
+                                                                       : max_storage_replay_ratio;
+  if (packet.traffic_class != TrafficClass::control &&
+      replay_budget_.get_available_bytes(max_ratio) < packet.body.size()) {
+    ++refused_replay_count_;
+    return false;
+  }
+  ++replayed_count_;
+  replay_budget_.record_repair(packet.body.size());
+  return true;
 }
 
 void PacketForwarder::deliver_to_site(const Packet& packet, const Arrival& arrival, TimePoint now) {
@@ -319,6 +346,10 @@ void PacketForwarder::send_with_header(Channel* channel, const Packet& packet,
     return;
   }
   ++sent_count_;
+  if (!options.is_replay && !packet.is_duplicate) {
+    replay_budget_.advance_time(now);
+    replay_budget_.record_original(packet.body.size());
+  }
   channel->send_packet({.traffic_class = packet.traffic_class,
                         .deadline = packet.deadline,
                         .downstream_delay = options.downstream_delay,

@@ -5,6 +5,7 @@
 
 #include "forwarding/backbone_config.h"
 #include "forwarding/peer_table.h"
+#include "link/repair_budget.h"
 #include "wire/overlay_packet.h"
 
 namespace zephyr {
@@ -94,6 +95,8 @@ class PacketForwarder final : public RepairHandler {
   bool try_detour(RouteSpan subtree, const ExcludedLinks& excluded_links, const Packet& packet,
                   TimePoint now, bool avoids_site = false);
   void replay_packet(const Channel& channel, const OutgoingPacket& pending, TimePoint now);
+  /// Returns false if the budget has no room for a second copy of `packet`.
+  bool try_charge_replay(const Packet& packet, TimePoint now);
   void deliver_to_site(const Packet& packet, const Arrival& arrival, TimePoint now);
   /// Stands in for an owner that does not respond: only the owner knows the receivers.
   void broadcast_in_site(const Packet& packet, TimePoint now);
@@ -116,6 +119,7 @@ class PacketForwarder final : public RepairHandler {
   PeerTable& peers_;
   PacketHandler& handler_;
   NodeId local_node_;
+  RepairBudget replay_budget_;
   /// Reused for the header of each outgoing packet.
   Bytes header_;
 
@@ -125,6 +129,7 @@ class PacketForwarder final : public RepairHandler {
   uint64_t unroutable_count_ = 0;
   uint64_t detoured_count_ = 0;
   uint64_t replayed_count_ = 0;
+  uint64_t refused_replay_count_ = 0;
   uint64_t local_repair_count_ = 0;
 };
 

@@ -13,7 +13,7 @@ constexpr Duration backlog_drain_time = 100ms;
 
 constexpr Duration dormancy_delay = 3s;
 
-/// Keeps repeated false suspicions, as on an overloaded host, from adding more than 5% of traffic.
+/// Repeated suspicions are mostly false, as on an overloaded host.
 constexpr Duration min_retained_replay_interval = 5s;
 
 /// The pacing rate between two nodes of one site, whose network has no configured capacity.

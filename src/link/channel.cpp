@@ -155,8 +155,8 @@ TimePoint Channel::get_next_wakeup() const {
   return implementation_->next_wakeup_;
 }
 
-std::vector<OutgoingPacket> Channel::list_pending_packets(TimePoint now) const {
-  return implementation_->queue_.list_pending_packets(now);
+std::vector<OutgoingPacket> Channel::copy_pending_packets(TimePoint now) {
+  return implementation_->queue_.copy_pending_packets(now);
 }
 
 std::vector<RetainedPacket> Channel::take_retained_packets(TimePoint now) {

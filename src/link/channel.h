@@ -51,8 +51,9 @@ class Channel {
   /// In the past if there is something to transmit.
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
-  /// The unexpired packets that are queued or unacknowledged, oldest first.
-  [[nodiscard]] std::vector<OutgoingPacket> list_pending_packets(TimePoint now) const;
+  /// The unexpired packets that are queued or unacknowledged, oldest first, without those that
+  /// this function or `take_second_path_packets` has returned before. The channel keeps them.
+  std::vector<OutgoingPacket> copy_pending_packets(TimePoint now);
 
   /// Removes and returns the acknowledged packets whose `retention` has not ended, oldest first.
   std::vector<RetainedPacket> take_retained_packets(TimePoint now);

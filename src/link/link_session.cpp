@@ -17,6 +17,10 @@ constexpr Duration local_pause_threshold = 10ms;
 /// One long pause raises the local lag by 5 ms at most.
 constexpr Duration max_lag_sample = 40ms;
 constexpr Duration lag_time_constant = 300ms;
+/// With more local lag than this, and for this long after a suspicion, overload is likely and
+/// generous parity would add to it.
+constexpr Duration stressed_lag = 8ms;
+constexpr Duration stress_duration = 1s;
 
 }  // namespace
 
@@ -148,7 +152,10 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, bool is_
   const TimePoint urgent_target_time = now + delay_.get_delay() + config_.suspect_timeout;
   history.detect_timeouts(timeout, urgent_target_time, now);
   update_state(now);
-  sender_.send_symbols(measurements, local_lag_, now);
+  if (get_state() != ChannelState::up) {
+    stress_end_ = now + stress_duration;
+  }
+  sender_.send_symbols(measurements, local_lag_ > stressed_lag || now < stress_end_, now);
   // The report goes last: a shorter datagram ends a train, but does not need a train of its own.
   if (now >= get_report_time()) {
     sent_flags_ = {

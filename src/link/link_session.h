@@ -57,6 +57,7 @@ class LinkSession {
   /// How long reports wait for this process, averaged over time: high while it is short of CPU.
   Duration local_lag_{};
   TimePoint last_lag_time_;
+  TimePoint stress_end_ = TimePoint::min();
   TimePoint last_report_time_;
   bool is_dormant_ = false;
   /// The flags of the last report in each direction.

@@ -166,10 +166,11 @@ std::vector<RetainedPacket> PacketQueue::take_retained_packets(TimePoint now) {
   return packets;
 }
 
-std::vector<OutgoingPacket> PacketQueue::list_pending_packets(TimePoint now) const {
+std::vector<OutgoingPacket> PacketQueue::copy_pending_packets(TimePoint now) {
   std::vector<OutgoingPacket> packets;
-  for (const PendingPacket& pending : pending_) {
-    if (pending.packet.deadline >= now && !pending.is_settled()) {
+  for (PendingPacket& pending : pending_) {
+    if (pending.packet.deadline >= now && !pending.is_settled() && !pending.packet.is_duplicate &&
+        !std::exchange(pending.has_second_path, true)) {
       packets.push_back(pending.packet);
     }
   }

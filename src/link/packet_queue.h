@@ -33,7 +33,7 @@ class PacketQueue {
   void request_second_path(const Symbol& symbol);
 
   /// See the functions of `Channel`.
-  [[nodiscard]] std::vector<OutgoingPacket> list_pending_packets(TimePoint now) const;
+  std::vector<OutgoingPacket> copy_pending_packets(TimePoint now);
   std::vector<RetainedPacket> take_retained_packets(TimePoint now);
   std::vector<OutgoingPacket> take_second_path_packets() {
     return std::exchange(second_path_packets_, {});

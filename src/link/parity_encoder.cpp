@@ -16,8 +16,10 @@ constexpr double max_partial_cost = 3;
 /// Parity never exceeds the larger of these two, however long the bursts are.
 constexpr size_t max_parity_per_source = 3;
 constexpr size_t max_small_block_parity = 24;
-/// On a congested link, the limit of parity symbols per expected loss.
-constexpr double max_congested_cost = 2;
+/// Over a few seconds, parity is at most this multiple of the channel's media plus the free bytes.
+constexpr double max_parity_ratio = 3;
+constexpr double max_stressed_parity_ratio = 0.6;
+constexpr double free_parity_bytes = 40'000;
 /// Parity is spread over this many mean burst durations, if the slack allows.
 constexpr double spread_burst_count = 4;
 constexpr Duration max_spread = 100ms;
@@ -25,6 +27,9 @@ constexpr Duration max_spread = 100ms;
 constexpr Duration send_granularity = 1ms;
 
 }  // namespace
+
+ParityEncoder::ParityEncoder(const ChannelConfig& config)
+    : config_(config), budget_(free_parity_bytes) {}
 
 LossModel ParityEncoder::get_design_loss() const {
   return {std::min(conditions_.upper_loss.loss_ratio * config_.loss_safety_factor, 0.6),
@@ -90,9 +95,11 @@ size_t ParityEncoder::choose_full_parity_count(const OpenBlock& block, Duration 
   size_t max_count =
       std::min(std::max(max_parity_per_source * source_count, max_small_block_parity),
                max_block_symbols - source_count);
-  if (conditions_.is_congested || conditions_.is_cpu_bound) {
+  if (conditions_.is_congested || conditions_.is_stressed) {
+    // Twice the expected losses, and two standard deviations for the sake of small blocks.
+    const double expected_losses = loss.loss_ratio * static_cast<double>(source_count);
     max_count = std::min(
-        max_count, static_cast<size_t>(max_congested_cost * loss.loss_ratio * source_count) + 1);
+        max_count, static_cast<size_t>(2 * (expected_losses + std::sqrt(expected_losses))) + 1);
   }
   const size_t contiguous_count =
       compute_parity_count(loss, source_count, config_.target_residual_loss, max_count);
@@ -130,6 +137,12 @@ void ParityEncoder::close_block(Protection protection, TimePoint now) {
     spread = std::clamp(std::min(spread, (block.repair_deadline - now) / 2), Duration::zero(),
                         max_spread);
     parity_count = choose_full_parity_count(block, spread);
+  }
+  if (config_.recovery_mode != RecoveryMode::duplicates) {
+    const size_t wire_size = get_wire_size(block_header_bytes + block.symbol_size);
+    const double max_ratio = conditions_.is_stressed ? max_stressed_parity_ratio : max_parity_ratio;
+    parity_count = std::min(parity_count, budget_.get_available_bytes(max_ratio) / wire_size);
+    budget_.record_repair(parity_count * wire_size);
   }
   block.outcome->parity_count = parity_count;
 

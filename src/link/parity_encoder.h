@@ -7,6 +7,7 @@
 
 #include "link/channel_config.h"
 #include "link/loss_estimator.h"
+#include "link/repair_budget.h"
 #include "link/symbol.h"
 
 namespace zephyr {
@@ -37,8 +38,8 @@ struct ParityConditions {
   double datagrams_per_second = 0;
   /// The link has no capacity to spare, so parity delays other media.
   bool is_congested = false;
-  /// The process has no CPU time to spare.
-  bool is_cpu_bound = false;
+  /// The process is short of CPU time, or the channel has just failed: overload is likely.
+  bool is_stressed = false;
 };
 
 struct ParitySymbol {
@@ -57,9 +58,15 @@ class ParityEncoder {
     std::shared_ptr<BlockOutcome> outcome;
   };
 
-  explicit ParityEncoder(const ChannelConfig& config) : config_(config) {}
+  explicit ParityEncoder(const ChannelConfig& config);
 
   void set_conditions(const ParityConditions& conditions) { conditions_ = conditions; }
+
+  /// Call it for each first transmission of media, protected or not: it funds parity.
+  void record_media(size_t bytes, TimePoint now) {
+    budget_.advance_time(now);
+    budget_.record_original(bytes);
+  }
 
   /// Adds a serialized symbol, sent as datagram `sequence`, whose repair may take `slack`.
   Placement add_source(Protection protection, ByteSpan symbol, uint64_t sequence, Duration slack,
@@ -96,6 +103,7 @@ class ParityEncoder {
   ParityConditions conditions_;
   /// Indexed by `Protection`.
   std::array<OpenBlock, 2> blocks_;
+  RepairBudget budget_;
   uint32_t last_block_id_ = 0;
   /// By send time. Bounded, since parity takes precedence over new sources.
   std::multimap<TimePoint, ParitySymbol> scheduled_parity_;

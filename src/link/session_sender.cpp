@@ -5,10 +5,10 @@
 namespace zephyr {
 namespace {
 
-/// With more queued media than this, the link has no capacity to spare for generous parity.
+/// With more queued media and less spare capacity than these, generous parity would delay media.
+/// The queue alone can be the short burst of a replay.
 constexpr Duration congested_queue_delay = 20ms;
-/// With more local lag than this, generous parity would make further media late.
-constexpr Duration cpu_bound_lag = 8ms;
+constexpr double congested_spare_ratio = 0.3;
 /// A symbol that has missed its target time still gets a block of this slack.
 constexpr Duration min_block_slack = 2ms;
 /// With less slack than this beyond one round trip, local repair would be too late for a symbol.
@@ -51,7 +51,7 @@ void SessionSender::send_report(ByteSpan report, bool requests_report, TimePoint
   });
 }
 
-void SessionSender::send_symbols(const ChannelMeasurements& measurements, Duration local_lag,
+void SessionSender::send_symbols(const ChannelMeasurements& measurements, bool is_stressed,
                                  TimePoint now) {
   pacer_.refill_tokens(measurements.capacity_bps, now);
   const LossEstimator& loss = history_.get_loss_estimator();
@@ -59,8 +59,10 @@ void SessionSender::send_symbols(const ChannelMeasurements& measurements, Durati
       {.measured_loss = loss.get_estimate(),
        .upper_loss = loss.get_upper_estimate(),
        .datagrams_per_second = measurements.sent_bps / (8 * get_wire_size(max_plaintext_bytes)),
-       .is_congested = measurements.queue_delay > congested_queue_delay,
-       .is_cpu_bound = local_lag > cpu_bound_lag});
+       .is_congested =
+           measurements.queue_delay > congested_queue_delay &&
+           measurements.spare_capacity_bps < congested_spare_ratio * measurements.capacity_bps,
+       .is_stressed = is_stressed});
   while (pacer_.can_send() && send_next_symbol(now)) {
   }
 }
@@ -80,6 +82,7 @@ bool SessionSender::send_next_symbol(TimePoint now) {
     return false;
   }
   if (auto symbol = queue.pop_symbol(now + dependencies_.delay.get_minimum_delay())) {
+    encoder_.record_media(symbol->target_time == never ? 0 : get_wire_size(symbol->size), now);
     send_data(std::move(*symbol), now);
   }
   return true;

@@ -23,8 +23,8 @@ class SessionSender {
 
   SessionSender(const Dependencies& dependencies, const Digest& key, TimePoint now);
 
-  /// Sends parity, retransmissions and new symbols as pacing allows.
-  void send_symbols(const ChannelMeasurements& measurements, Duration local_lag, TimePoint now);
+  /// Sends parity, retransmissions and new symbols as pacing allows. `is_stressed` reduces parity.
+  void send_symbols(const ChannelMeasurements& measurements, bool is_stressed, TimePoint now);
 
   /// A report is not delayed by pacing.
   void send_report(ByteSpan report, bool requests_report, TimePoint now);

@@ -21,7 +21,7 @@ struct PendingPacket
 
   OutgoingPacket packet;
   bool is_retained = false;
-  /// The packet has been offered to another path after a loss.
+  /// The packet has been offered to another path.
   bool has_second_path = false;
 };
 

@@ -127,6 +127,19 @@ TEST(LocalRepairTest, PausedNodeOnTheOnlyPathCausesGapsButNoLateFrames) {
   EXPECT_LT(overlay.get_log(make_node(2), StreamId{0}).max_ingest_time_error, 5ms);
 }
 
+TEST(LocalRepairTest, LimitsTheCopiesThatRepeatedSuspicionsCause) {
+  TestOverlay overlay({1, 1, 1, 1}, make_diamond_links());
+  start_streams(overlay, make_node(0), {make_node(1)});
+  for (int count = 0; count < 100; ++count) {
+    overlay.pause_node(make_node(1), 150ms);
+    overlay.run_for(155ms);
+  }
+  const double fragment_count = 2 * stream_count * overlay.get_sent_frame_count(StreamId{0});
+  EXPECT_GT(overlay.read_metric(make_node(0), "forwarding_refused_replays_total"), 0);
+  EXPECT_LT(overlay.read_metric(make_node(0), "forwarding_replayed_packets_total"),
+            0.35 * fragment_count);
+}
+
 TEST(LocalRepairTest, StopsDetouringTowardADeadSite) {
   std::vector<TestLink> links = make_diamond_links();
   links.push_back({1, 2, {.delay_ms = 1}});

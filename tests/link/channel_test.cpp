@@ -274,7 +274,18 @@ TEST_F(ChannelTest, DoesNotSuspectNeighborOnHostThatIsShortOfCpu) {
   EXPECT_EQ(get_sender().get_counters().retransmitted_bytes, before.retransmitted_bytes);
 }
 
-TEST_F(ChannelTest, ListsExactlyTheUnacknowledgedPackets) {
+TEST_F(ChannelTest, LimitsParityToAMultipleOfSparseMedia) {
+  start_link({.delay_ms = 200, .loss_percent = 20, .loss_burst_packets = 4});
+  for (int count = 0; count < 1000; ++count) {
+    send_packet(1000);
+    link->run_for(30ms);
+  }
+  const ChannelCounters& counters = get_sender().get_counters();
+  EXPECT_GT(counters.parity_bytes, counters.offered_bytes / 2);
+  EXPECT_LT(counters.parity_bytes, 4 * counters.offered_bytes);
+}
+
+TEST_F(ChannelTest, CopiesEachUnacknowledgedPacketOnce) {
   start_link({.delay_ms = 10});
   send_packet(5000);
   link->run_for(50ms);
@@ -286,9 +297,9 @@ TEST_F(ChannelTest, ListsExactlyTheUnacknowledgedPackets) {
   send_packet(5003, TrafficClass::media, 20ms);
   link->run_for(100ms);
   send_packet(5004);
-  EXPECT_THAT(
-      list_sizes(get_sender().list_pending_packets(link->ends[0].to_local_time(link->get_time()))),
-      ElementsAre(5001, 5002, 5004));
+  const TimePoint now = link->ends[0].to_local_time(link->get_time());
+  EXPECT_THAT(list_sizes(get_sender().copy_pending_packets(now)), ElementsAre(5001, 5002, 5004));
+  EXPECT_THAT(get_sender().copy_pending_packets(now), IsEmpty());
 }
 
 TEST_F(ChannelTest, RetainsAcknowledgedPacketsForTheirRetention) {
@@ -301,7 +312,7 @@ TEST_F(ChannelTest, RetainsAcknowledgedPacketsForTheirRetention) {
   }
   link->run_for(100ms);
   const TimePoint now = link->ends[0].to_local_time(link->get_time());
-  EXPECT_THAT(get_sender().list_pending_packets(now), IsEmpty());
+  EXPECT_THAT(get_sender().copy_pending_packets(now), IsEmpty());
   const std::vector<RetainedPacket> retained = get_sender().take_retained_packets(now);
   ASSERT_EQ(retained.size(), 1);
   EXPECT_EQ(retained.front().packet.get_size(), 100);
