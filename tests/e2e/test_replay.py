@@ -1,14 +1,18 @@
 """Records ffmpeg's output on a real cluster and replays it after faults."""
 
 import json
+import pathlib
 import subprocess
 import urllib.error
 import urllib.request
 
 import pytest
+from relay_metrics import read_metrics
 
 STREAM = "europe.show"
 SEGMENT_COUNT = 3
+# After the log file's first block and a record header.
+FIRST_SEGMENT_OFFSET = 4096 + 256
 FFMPEG = ["ffmpeg", "-nostdin", "-loglevel", "warning"]
 
 
@@ -53,9 +57,11 @@ def count_durable_segments(node):
     return len(json.loads(body)["segments"]) if status == 200 else 0
 
 
-def count_stored_segments(node):
-    metrics = fetch_url(node["admin_url"] + "/metrics")[1].decode().splitlines()
-    return next(float(m.split()[1]) for m in metrics if m.startswith("zephyr_storage_stored_seg"))
+def list_holders(cluster):
+    nodes = cluster.list_nodes()
+    holders = [n["site"] for n in nodes if read_metrics(n["admin_url"])["storage_stored_segments"]]
+    assert len(holders) == 2
+    return holders
 
 
 def get_playlist_url(cluster, site):
@@ -84,14 +90,27 @@ def test_hls_is_identical_after_each_holder_loses_its_disk(
 ):
     cluster = recorded_cluster
     expected_frames = decode_frames(source_file)
-    holders = [node["site"] for node in cluster.list_nodes() if count_stored_segments(node)]
-    assert len(holders) == 2
-    for site in holders:
+    for site in list_holders(cluster):
         cluster.apply_fault(type="kill_site", site=site)
         assert decode_frames(get_playlist_url(cluster, "cgk")) == expected_frames
         cluster.apply_fault(type="restart_site", site=site, disk="empty")
         wait_until(lambda: count_durable_segments(cluster.get_node("cgk")) == SEGMENT_COUNT)
     assert decode_frames(get_playlist_url(cluster, "sin")) == expected_frames
+
+
+def test_corrupt_copy_is_never_served_and_is_repaired(recorded_cluster, source_file, wait_until):
+    cluster = recorded_cluster
+    expected_frames = decode_frames(source_file)
+    damaged_site, intact_site = list_holders(cluster)
+    node = cluster.get_node(damaged_site)
+    with next(pathlib.Path(node["directory"]).glob("data/segments/*.log")).open("r+b") as log:
+        log.seek(FIRST_SEGMENT_OFFSET + 1000)
+        log.write(b"corrupt!")
+    assert decode_frames(get_playlist_url(cluster, damaged_site)) == expected_frames
+    assert read_metrics(node["admin_url"])["storage_corrupt_segments_total"] == 1
+    wait_until(lambda: count_durable_segments(node) == SEGMENT_COUNT)
+    cluster.apply_fault(type="kill_site", site=intact_site)
+    assert decode_frames(get_playlist_url(cluster, damaged_site)) == expected_frames
 
 
 def test_hls_joins_two_broadcasts_and_reports_bad_requests(
