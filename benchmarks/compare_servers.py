@@ -18,6 +18,8 @@ import tempfile
 import time
 from collections.abc import Callable
 
+from bar_chart import render_bar_chart
+
 BUILD_DIRECTORY = pathlib.Path(__file__).resolve().parents[1] / "build/release"
 NGINX_MODULE = pathlib.Path("/usr/lib/nginx/modules/ngx_rtmp_module.so")
 CERTIFICATE_FILE_NAME = "tls.pem"
@@ -78,7 +80,7 @@ class Workload:
 
 
 WORKLOADS = {
-    "long-tail-110ms": Workload(200, 1000, 98),
+    "long-tail-110ms": Workload(200, 1000, 108),
     "hot-40ms": Workload(1, 1000, 35),
     "hot-110ms": Workload(1, 2000, 100),
     "idle": Workload(1, 10, None),
@@ -185,8 +187,10 @@ def read_resident_kb(pid: int) -> float:
 
 
 def build_load_command(workload: Workload, instance: Instance, duration_s: float) -> list[str]:
+    # A thread waits for each of its joins, so a high rate needs many threads.
+    thread_count = 64 if workload.measures_joins else max(6, workload.viewer_count // 800)
     http_option = f"--http=127.0.0.1:{instance.http_port}"
-    protocol_options = {
+    protocol_options: dict[str, list[str]] = {
         "rtmp": [],
         "flv": [http_option],
         "flv-tls": [http_option, f"--ca-file={instance.directory / CERTIFICATE_FILE_NAME}"],
@@ -199,7 +203,7 @@ def build_load_command(workload: Workload, instance: Instance, duration_s: float
         f"--clip={ensure_clip()}",
         f"--streams={workload.stream_count}",
         f"--viewers={workload.viewer_count}",
-        f"--threads={max(6, workload.viewer_count // 800)}",
+        f"--threads={thread_count}",
         f"--ramp-s={workload.ramp_s}",
         f"--duration-s={duration_s}",
         *protocol_options[workload.protocol],
@@ -286,6 +290,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--zephyr", action="append", metavar="'LABEL [BINARY] [KEY=VALUE]...'", help="a variant"
     )
+    parser.add_argument("--plot", type=pathlib.Path, metavar="SVG_FILE")
     parser.add_argument("--no-nginx", action="store_true")
     parser.add_argument("--srs", type=lambda path: os.path.abspath(str(path)), metavar="BINARY")
     parser.add_argument(
@@ -302,6 +307,7 @@ def main() -> None:
     arguments = parse_arguments()
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    samples = {}
     for name in arguments.workload or DEFAULT_WORKLOADS:
         workload = WORKLOADS[name]
         workload.viewer_count = arguments.viewers or workload.viewer_count
@@ -311,6 +317,9 @@ def main() -> None:
             for label, build_command in servers.items():
                 results[label].append(measure_server(build_command, workload, arguments.duration_s))
         print_results(name, workload, results)
+        samples[name] = {key: [run["per_core"] for run in runs] for key, runs in results.items()}
+    if arguments.plot:
+        arguments.plot.write_text(render_bar_chart("Viewers per core: median and range", samples))
 
 
 if __name__ == "__main__":

@@ -36,7 +36,7 @@ struct Options {
   size_t viewer_count = 1000;
   size_t thread_count = 8;
   double ramp_s = 0;
-  double warmup_s = 3;
+  double warmup_s = 5;
   double duration_s = 10;
   bool measures_joins = false;
 };

@@ -11,7 +11,7 @@ namespace {
 constexpr int interval_percent_of_write_delay = 43;
 /// A shorter interval rarely holds a second frame.
 constexpr Duration min_interval = 15ms;
-constexpr Duration max_interval = 45ms;
+constexpr Duration max_interval = 50ms;
 
 }  // namespace
 

@@ -208,8 +208,8 @@ TEST_F(ConnectionTest, NeverDatesCoalescedInputLaterThanItArrived) {
   }
   ASSERT_TRUE(wait_until([&] { return core_->get_metric("edge_read_interval_seconds") > 0; }));
   std::vector<TimePoint> sent_times;
-  for (uint8_t index = 0; index < arrival_times.size(); ++index) {
-    boost::asio::write(clients.front(), boost::asio::buffer(&index, 1));
+  for (size_t index = 0; index < arrival_times.size(); ++index) {
+    boost::asio::write(clients.front(), boost::asio::buffer(Bytes(1, index)));
     sent_times.push_back(core_->get_clock().get_time());
     std::this_thread::sleep_for(2ms);
   }
