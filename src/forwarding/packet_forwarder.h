@@ -20,6 +20,10 @@ struct Packet {
   /// See `OutgoingPacket::is_duplicate`.
   bool is_duplicate = false;
 
+  /// Empty if `body` is malformed.
+  static std::optional<Packet> parse(TrafficClass traffic_class, TimePoint deadline,
+                                     SharedBytes body);
+
   [[nodiscard]] StreamId get_stream() const { return static_cast<StreamId>(prefix.flow_id); }
 };
 

@@ -26,6 +26,7 @@ DelayEstimator::DelayEstimator(double max_drift_ppm, const DelaySample& first_sa
     : max_drift_ppm_(max_drift_ppm),
       min_outgoing_(minimum_period, first_sample.outgoing, now),
       min_incoming_(minimum_period, first_sample.incoming, now),
+      lowest_base_delay_(get_base_delay()),
       start_time_(now),
       last_sample_time_(now) {
   add_sample(first_sample, now);
@@ -49,8 +50,12 @@ void DelayEstimator::add_sample(const DelaySample& sample, TimePoint now) {
   min_incoming_.add_sample(sample.incoming, now);
   const double target_us =
       static_cast<double>((min_outgoing_.get_minimum() - min_incoming_.get_minimum()).count()) / 2;
+  // A shorter round trip than ever before shows that the offset came from a delayed direction.
+  const Duration correction = std::max(lowest_base_delay_ - get_base_delay(), Duration::zero());
+  lowest_base_delay_ -= correction;
   const double max_step_us =
-      to_seconds(std::max(now - last_sample_time_, Duration::zero())) * max_drift_ppm_;
+      to_seconds(std::max(now - last_sample_time_, Duration::zero())) * max_drift_ppm_ +
+      static_cast<double>(correction.count());
   offset_us_ = is_settled
                    ? std::clamp(target_us, offset_us_ - max_step_us, offset_us_ + max_step_us)
                    : target_us;

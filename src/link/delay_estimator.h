@@ -13,8 +13,9 @@ struct DelaySample {
 
 /// Estimates the neighbor's clock offset, the round trip and the outgoing one-way delay.
 ///
-/// The offset assumes that both directions have the same minimum delay at the start. After that it
-/// moves at most `max_drift_ppm`, so a delay step in one direction is measured as delay.
+/// The offset assumes that both directions have the same delay at the shortest round trip so far.
+/// Otherwise it moves at most `max_drift_ppm`, so a delay step in one direction is measured as
+/// delay.
 class DelayEstimator {
  public:
   DelayEstimator(double max_drift_ppm, const DelaySample& first_sample, TimePoint now);
@@ -56,6 +57,7 @@ class DelayEstimator {
   MovingAverage round_trip_;
   MovingAverage delay_;
   uint64_t sample_count_ = 0;
+  Duration lowest_base_delay_;
   TimePoint start_time_;
   TimePoint last_sample_time_;
   /// Start of an unbroken series of samples that imply a negative one-way delay.

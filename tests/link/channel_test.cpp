@@ -182,6 +182,19 @@ TEST_F(ChannelTest, TranslatesDeadlinesAcrossDriftAndOneWayDelayStep) {
   EXPECT_LT(measure_deadline_error_ms(), 55);  // Half the asymmetry.
 }
 
+TEST_F(ChannelTest, CorrectsClockOffsetOfSessionThatStartedDuringOneWayDelay) {
+  start_link({.delay_ms = 60});
+  change_conditions([](LinkConditions& conditions) { conditions.delay_ms = 150; });
+  link->restart_end(1);
+  link->run_for(5s);
+  change_conditions([](LinkConditions& conditions) { conditions.delay_ms = 60; });
+  link->run_for(1s);
+  const TimePoint deadline = link->get_time() + relay_frame_deadline;
+  send_packet(100);
+  link->run_for(100ms);
+  EXPECT_LT(std::chrono::abs(last_packet.deadline - deadline), 2ms);
+}
+
 TEST_F(ChannelTest, MeasuresLossAndBurstLengthPerDirection) {
   start_link({.delay_ms = 30});
   change_conditions([](LinkConditions& conditions) {

@@ -1,0 +1,166 @@
+#include "forwarding/packet_forwarder.h"
+
+// The functions of `PacketForwarder` that move packets around a failed or lossy channel.
+namespace zephyr {
+namespace {
+
+/// A neighbor may hold the only copy of a packet for one round trip of its next link and a feedback
+/// delay. Its failure is suspected one round trip of this link and a timeout later.
+constexpr Duration retention_margin = 90ms;
+
+/// Second copies add at most these shares to a node's traffic over about 4 s, so one failure can
+/// replay 1 s of it. The lower share keeps low-priority copies from using up the budget.
+constexpr double max_media_replay_ratio = 0.25;
+constexpr double max_storage_replay_ratio = 0.12;
+
+std::pair<OverlayHeader, Packet> parse_pending_packet(const OutgoingPacket& pending) {
+  ByteReader reader(pending.header);
+  return {read_overlay_header(reader),
+          *Packet::parse(pending.traffic_class, pending.deadline, pending.payload)};
+}
+
+}  // namespace
+
+void PacketForwarder::replay_pending_packets(Channel& channel, TimePoint now) {
+  if (!config_.enable_local_repair) {
+    return;
+  }
+  ++local_repair_count_;
+  for (const OutgoingPacket& pending : channel.copy_pending_packets(now)) {
+    replay_packet(channel, pending, now);
+  }
+}
+
+void PacketForwarder::replay_retained_packets(Channel& channel, TimePoint now) {
+  const SiteId failed_site = channel.get_neighbor().site;
+  for (const RetainedPacket& retained : channel.take_retained_packets(now)) {
+    auto [header, packet] = parse_pending_packet(retained.packet);
+    SiteSet sites;
+    visit_children(header.route, [&](RouteSpan child) {
+      if (retained.age <= compute_retention(failed_site, child.front().site)) {
+        sites |= collect_destinations(child);
+      }
+    });
+    if (sites.empty()) {
+      continue;
+    }
+    header.route = prune_route(header.route, sites);
+    // Nearly all of these packets have arrived, so they yield to live media on every link.
+    packet.traffic_class = TrafficClass::storage;
+    if (!try_charge_replay(packet, now)) {
+      return;
+    }
+    Channel* const sibling = peers_.select_working_channel(failed_site, packet.prefix.flow_id);
+    if (!try_detour(header.route, header.excluded_links, packet, now, true) && sibling != nullptr) {
+      send_subtree(*sibling, header.route, header.excluded_links, packet, now);
+    }
+  }
+}
+
+void PacketForwarder::send_on_second_path(const OutgoingPacket& pending, TimePoint now) {
+  const auto [header, packet] = parse_pending_packet(pending);
+  if (config_.enable_second_path && header.mode == ForwardingMode::route &&
+      header.route.front().site != local_node_.site && try_charge_replay(packet, now)) {
+    try_detour(header.route, header.excluded_links, packet, now);
+  }
+}
+
+bool PacketForwarder::try_working_channels(const Channel* preferred_channel, RouteSpan subtree,
+                                           const ExcludedLinks& excluded_links,
+                                           const Packet& packet, TimePoint now) {
+  // Any node of the next site can forward the packet, and hand it to the right node there.
+  Channel* const sibling =
+      peers_.select_working_channel(subtree.front().site, packet.prefix.flow_id);
+  // A sibling that is idle notices a failure of the whole link one round trip later.
+  const bool has_failed =
+      preferred_channel != nullptr && preferred_channel->find_neighbor_boot_id().has_value();
+  // A channel that is up has failed by its loss, which its siblings share.
+  const bool is_lossy = has_failed && preferred_channel->get_state() == ChannelState::up;
+  const bool is_detoured =
+      (sibling == nullptr || is_lossy || (has_failed && try_charge_replay(packet, now))) &&
+      try_detour(subtree, excluded_links, packet, now);
+  if (sibling == nullptr || (is_detoured && is_lossy)) {
+    return is_detoured;
+  }
+  Packet copy = packet;
+  copy.is_duplicate = is_detoured;
+  send_subtree(*sibling, subtree, excluded_links, copy, now);
+  return true;
+}
+
+bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& excluded_links,
+                                 const Packet& packet, TimePoint now, bool avoids_site) {
+  if (!config_.enable_local_repair || excluded_links.size() == max_detour_count ||
+      packet.deadline <= now) {
+    return false;
+  }
+  ExcludedLinks all_excluded_links = excluded_links;
+  all_excluded_links.push_back({local_node_.site, subtree.front().site});
+  const SiteSet destinations = collect_destinations(subtree);
+  const Duration time_left = packet.deadline - now;
+  ExcludedLinks search_exclusions = all_excluded_links;
+  if (avoids_site) {
+    // The router takes a site at the end of two excluded links for failed.
+    search_exclusions.push_back(search_exclusions.back());
+  }
+  const RouteSpan cached_detour =
+      router_.find_detour(destinations, search_exclusions, packet.prefix.flow_id, time_left);
+  if (cached_detour.empty()) {
+    return false;
+  }
+  const RouteTree detour(cached_detour.begin(), cached_detour.end());
+  ++detoured_count_;
+  visit_children(detour,
+                 [&](RouteSpan child) { forward_subtree(child, all_excluded_links, packet, now); });
+  return collect_destinations(detour) == destinations &&
+         !compute_route_delays(detour, time_left).has_late_destination;
+}
+
+void PacketForwarder::replay_packet(const Channel& channel, const OutgoingPacket& pending,
+                                    TimePoint now) {
+  const auto [header, packet] = parse_pending_packet(pending);
+  if (!try_charge_replay(packet, now)) {
+    return;
+  }
+  if (header.mode == ForwardingMode::nodes) {
+    send_to_site_nodes(header.nodes, packet, now);
+  } else if (header.mode == ForwardingMode::site_owner) {
+    broadcast_in_site(packet, now);
+  } else if (channel.get_neighbor().site == local_node_.site) {
+    forward_route(header.route, header.excluded_links, packet, local_node_, now);
+  } else {
+    try_working_channels(&channel, header.route, header.excluded_links, packet, now);
+  }
+}
+
+bool PacketForwarder::try_charge_replay(const Packet& packet, TimePoint now) {
+  replay_budget_.advance_time(now);
+  const double max_ratio = packet.traffic_class == TrafficClass::media ? max_media_replay_ratio
+                                                                       : max_storage_replay_ratio;
+  if (packet.traffic_class != TrafficClass::control &&
+      replay_budget_.get_available_bytes(max_ratio) < packet.body.size()) {
+    ++refused_replay_count_;
+    return false;
+  }
+  ++replayed_count_;
+  replay_budget_.record_repair(packet.body.size());
+  return true;
+}
+
+void PacketForwarder::broadcast_in_site(const Packet& packet, TimePoint now) {
+  NodeList nodes;
+  for (const NodeIndex index : router_.get_live_nodes(local_node_.site)) {
+    if (peers_.find_working_channel({local_node_.site, index}) != nullptr) {
+      nodes.push_back(index);
+    }
+  }
+  send_to_site_nodes(nodes, packet, now);
+}
+
+Duration PacketForwarder::compute_retention(SiteId next_site, SiteId later_site) const {
+  return 2 * (router_.find_link_delay(local_node_.site, next_site).value_or(0ms) +
+              router_.find_link_delay(next_site, later_site).value_or(0ms)) +
+         retention_margin;
+}
+
+}  // namespace zephyr
