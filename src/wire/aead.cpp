@@ -23,8 +23,8 @@ IMB_MGR* get_manager() {
   return manager;
 }
 
-std::array<uint8_t, 12> make_nonce(uint64_t sequence) {
-  std::array<uint8_t, 12> nonce{};
+Aead::Nonce make_nonce(uint64_t sequence) {
+  Aead::Nonce nonce{};
   boost::endian::store_big_u64(&nonce[4], sequence);
   return nonce;
 }
@@ -44,23 +44,31 @@ Aead::~Aead() {
 }
 
 void Aead::seal_datagram(uint64_t sequence, MutableByteSpan datagram, size_t header_size) const {
+  seal_datagram(make_nonce(sequence), datagram, header_size);
+}
+
+bool Aead::open_datagram(uint64_t sequence, ByteSpan datagram, size_t header_size,
+                         MutableByteSpan plaintext) const {
+  return open_datagram(make_nonce(sequence), datagram, header_size, plaintext);
+}
+
+void Aead::seal_datagram(const Nonce& nonce, MutableByteSpan datagram, size_t header_size) const {
   assert(datagram.size() >= header_size + aead_tag_bytes);
   uint8_t* const text = datagram.data() + header_size;
   const size_t text_size = datagram.size() - header_size - aead_tag_bytes;
   gcm_context_data context;
-  IMB_AES128_GCM_ENC(get_manager(), &key_->data, &context, text, text, text_size,
-                     make_nonce(sequence).data(), datagram.data(), header_size, text + text_size,
-                     aead_tag_bytes);
+  IMB_AES128_GCM_ENC(get_manager(), &key_->data, &context, text, text, text_size, nonce.data(),
+                     datagram.data(), header_size, text + text_size, aead_tag_bytes);
 }
 
-bool Aead::open_datagram(uint64_t sequence, ByteSpan datagram, size_t header_size,
+bool Aead::open_datagram(const Nonce& nonce, ByteSpan datagram, size_t header_size,
                          MutableByteSpan plaintext) const {
   assert(datagram.size() == header_size + plaintext.size() + aead_tag_bytes);
   gcm_context_data context;
   std::array<uint8_t, aead_tag_bytes> tag{};
   IMB_AES128_GCM_DEC(get_manager(), &key_->data, &context, plaintext.data(),
-                     datagram.data() + header_size, plaintext.size(), make_nonce(sequence).data(),
-                     datagram.data(), header_size, tag.data(), tag.size());
+                     datagram.data() + header_size, plaintext.size(), nonce.data(), datagram.data(),
+                     header_size, tag.data(), tag.size());
   return is_equal_secret(tag, datagram.last(aead_tag_bytes));
 }
 

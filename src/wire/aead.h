@@ -12,6 +12,8 @@ inline constexpr size_t aead_tag_bytes = 16;
 /// AES-128-GCM with a sequence number as the nonce. A key must seal each number at most once.
 class Aead {
  public:
+  using Nonce = std::array<uint8_t, 12>;
+
   /// Uses the first 16 bytes of `key`.
   explicit Aead(const Digest& key);
   ~Aead();
@@ -23,6 +25,11 @@ class Aead {
   /// Decrypts into `plaintext`, whose size is that of `datagram` without header and tag. Returns
   /// false if authentication fails; `plaintext` is then meaningless.
   [[nodiscard]] bool open_datagram(uint64_t sequence, ByteSpan datagram, size_t header_size,
+                                   MutableByteSpan plaintext) const;
+
+  /// The same for a protocol that forms its own nonces.
+  void seal_datagram(const Nonce& nonce, MutableByteSpan datagram, size_t header_size) const;
+  [[nodiscard]] bool open_datagram(const Nonce& nonce, ByteSpan datagram, size_t header_size,
                                    MutableByteSpan plaintext) const;
 
  private:

@@ -16,8 +16,8 @@ class RtpSender final : public ViewerEncoder {
  public:
   using PacketSender = std::function<void(const RtpHeader&, const RtpPayload&)>;
 
-  /// Half of the sequence number space, so that a number in a NACK is unambiguous.
-  static constexpr int64_t max_history_packet_count = 1 << 15;
+  /// Well under half of the sequence number space, so that a packet's SRTP index is unambiguous.
+  static constexpr int64_t max_history_packet_count = 1 << 14;
 
   RtpSender(const RtpFormats& formats, PacketSender send_packet);
 
