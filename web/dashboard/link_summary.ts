@@ -11,7 +11,6 @@ export interface LinkSummary {
   isUsable: boolean;
   delayMs: number;
   lossPercent: number;
-  loadMbps: number;
   utilization: number;
 }
 
@@ -48,7 +47,6 @@ export function summarizeLinks(links: DirectedLink[]): LinkSummary[] {
       isUsable: state !== "down" && state !== "withheld",
       delayMs: getMaximum((link) => link.delay_ms),
       lossPercent: getMaximum((link) => link.loss_percent),
-      loadMbps: getMaximum((link) => link.load_mbps),
       utilization,
     };
   });
@@ -58,6 +56,6 @@ export function formatMeasurements(link: LinkSummary): [string, string, string] 
   return [
     `${link.delayMs.toFixed(0)} ms`,
     `${link.lossPercent.toFixed(1)}%`,
-    `${link.loadMbps.toFixed(1)} Mbit/s`,
+    `${(100 * link.utilization).toFixed(0)}%`,
   ];
 }

@@ -11,7 +11,7 @@ const MIN_LABELED_LENGTH_DEGREES = 35;
 /** How far a link's control point lies from its chord, relative to its length. */
 const CURVATURE = 0.12;
 /** Along the curve, from 0 to 1. Links that cross tend to do so at the middle. */
-const LABEL_POSITION = 0.36;
+const LABEL_POSITION = 0.64;
 
 interface Point {
   x: number;
@@ -113,7 +113,11 @@ export class WorldMap {
     shape.classList.toggle("labeled", hasLabel && length >= MIN_LABELED_LENGTH_DEGREES);
     moveMarker(shape, label);
     setText("text", link.state === "down" ? "down" : `${delay} · ${loss}`, shape);
-    setText("title", `${link.sites.join(" – ")}: ${link.state}, ${delay}, ${loss}, ${load}`, shape);
+    setText(
+      "title",
+      `${link.sites.join(" – ")}: ${link.state}, ${delay}, loss ${loss}, load ${load}`,
+      shape,
+    );
   }
 
   private drawCurve(shape: SVGGElement, from: string, to: string) {

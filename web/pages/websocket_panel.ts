@@ -13,6 +13,8 @@ export class WebSocketPanel extends StreamPanel {
   private readonly chart = new DelayChart(getElement(".chart", HTMLCanvasElement, this.root));
   /** Sums since the last update of the statistics. */
   private totals = createTotals();
+  /** Consecutive gap reports count as one gap. */
+  private isInGap = false;
   private gapCount = 0;
   private lostFrameCount = 0;
 
@@ -64,7 +66,8 @@ export class WebSocketPanel extends StreamPanel {
         this.totals.displayDelayMs += performance.now() - ingestTimeMs;
       },
       onGap: ({ first, last }) => {
-        this.gapCount += 1;
+        this.gapCount += this.isInGap ? 0 : 1;
+        this.isInGap = true;
         this.lostFrameCount += last - first + 1;
         this.chart.addSample();
       },
@@ -88,6 +91,7 @@ export class WebSocketPanel extends StreamPanel {
 
   private recordFrame(frame: Frame): void {
     const delayMs = performance.now() - frame.ingestTimeMs;
+    this.isInGap = false;
     this.totals.frameCount += 1;
     this.totals.byteCount += frame.payload.length;
     this.totals.arrivalDelayMs += delayMs;
