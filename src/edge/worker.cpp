@@ -30,15 +30,9 @@ constexpr Duration read_pause = 2ms;
 constexpr size_t max_queued_event_count = 500'000;
 
 /// The maintenance timer keeps an idle worker active, so a longer inactivity is a pause.
-constexpr Duration maintenance_interval = 50ms;
+constexpr Duration maintenance_interval = OverloadDetector::sample_interval;
 constexpr Duration min_pause_duration = 100ms;
 constexpr Duration eviction_interval = 5s;
-
-/// A worker refuses newcomers once it has been this busy for a second with no coalescing left to
-/// add, and until its utilization falls below the second value.
-constexpr double saturated_utilization = 0.9;
-constexpr double recovered_utilization = 0.8;
-constexpr int min_saturated_sample_count = 1s / maintenance_interval;
 
 Duration get_thread_cpu_time() {
   timespec time{};
@@ -253,11 +247,15 @@ void Worker::notify_status_change() {
   }
 }
 
+size_t Worker::count_viewer_connections() const {
+  return std::min(statistics_.viewers.get(), statistics_.connections.get());
+}
+
 Result<void> Worker::check_admission(const Statistic& count, size_t edge_limit) const {
   if (status_.is_draining) {
     return make_error("this edge is draining; connect to another edge");
   }
-  if (is_saturated_) {
+  if (overload_detector_.is_overloaded(count_viewer_connections())) {
     return make_error("this edge is at its CPU limit; connect to another edge");
   }
   if (static_cast<size_t>(count.get()) >= get_share(edge_limit)) {
@@ -364,10 +362,8 @@ void Worker::sample_utilization(TimePoint now) {
       (static_cast<double>(std::exchange(message_count_, 0)) / elapsed_s - message_rate_) / 4;
   scheduler_.record_utilization(utilization_);
 
-  const bool is_busy = utilization_ > saturated_utilization && !scheduler_.can_raise_delay();
-  saturated_sample_count_ = is_busy ? saturated_sample_count_ + 1 : 0;
-  is_saturated_ = is_saturated_ ? utilization_ > recovered_utilization
-                                : saturated_sample_count_ >= min_saturated_sample_count;
+  overload_detector_.record_sample(utilization_, scheduler_.can_raise_delay(),
+                                   count_viewer_connections());
   statistics_.utilization_permille.set(static_cast<int64_t>(utilization_ * 1000));
   statistics_.write_delay_us.set(scheduler_.get_delay().count());
   statistics_.read_interval_us.set(read_coalescer_.get_interval().count());

@@ -12,6 +12,7 @@
 #include "edge/batch_queue.h"
 #include "edge/connection.h"
 #include "edge/live_stream.h"
+#include "edge/overload_detector.h"
 #include "edge/publication.h"
 
 namespace zephyr {
@@ -81,6 +82,8 @@ class Worker {
   RequestHandle add_request(RequestId request, std::function<void(CoreEvent&)> callback);
   void run_maintenance();
   void sample_utilization(TimePoint now);
+  /// An upper bound.
+  [[nodiscard]] size_t count_viewer_connections() const;
   /// Explains why a client is refused, if it is.
   [[nodiscard]] Result<void> check_admission(const Statistic& count, size_t edge_limit) const;
   void notify_status_change();
@@ -133,8 +136,7 @@ class Worker {
   size_t message_count_ = 0;
   double message_rate_ = 0;
   TimePoint next_eviction_time_;
-  int saturated_sample_count_ = 0;
-  bool is_saturated_ = false;
+  OverloadDetector overload_detector_;
   bool is_stopping_ = false;
 
   std::thread thread_;
