@@ -11,7 +11,7 @@ namespace {
 constexpr int max_updates_per_call = 512;
 
 std::optional<WatchLevel> parse_level(uint32_t value) {
-  return value <= std::to_underlying(WatchLevel::ingest)
+  return value <= std::to_underlying(WatchLevel::standby)
              ? std::optional(static_cast<WatchLevel>(value))
              : std::nullopt;
 }
@@ -51,15 +51,9 @@ void Directory::handle_registrar_record(StreamId stream, const StreamRecord& rec
     merge_record(*entry, record, true, now);
     schedule_entry(*entry, now);
   }
-}
-
-void Directory::request_handover(StreamId stream, NodeId previous_node, const StreamRecord& record,
-                                 TimePoint now) {
-  if (view_.find_node_status(previous_node)) {
-    proto::directory::Record& message = outbox_.add_record(previous_node, now);
-    message.set_stream(std::to_underlying(stream));
-    message.set_level(std::to_underlying(WatchLevel::ingest));
-    to_proto(record, message.mutable_record());
+  if (const WatchEntry* standby = find_entry(stream, WatchLevel::standby);
+      standby != nullptr && record.state == StreamState::claimed) {
+    hand_over_interest(*standby, record.ingest_node, now);
   }
 }
 
@@ -135,19 +129,15 @@ void Directory::handle_record(NodeId source, const proto::directory::Record& mes
   const std::optional<WatchLevel> level = parse_level(message.level());
   if (WatchEntry* entry =
           level ? find_mutable_entry(StreamId{message.stream()}, *level) : nullptr) {
-    if (entry->level == WatchLevel::ingest) {
-      hand_over_destinations(*entry, from_proto(message.record()), now);
-    } else {
-      merge_record(*entry, from_proto(message.record()), message.has_location(), now);
-    }
+    merge_record(*entry, from_proto(message.record()), message.has_location(), now);
     count_arrival(source, *entry, now);
   }
 }
 
 void Directory::count_arrival(NodeId source, const WatchEntry& entry, TimePoint now) {
   ++received_entry_count_;
-  const bool is_home =
-      entry.is_root_site || entry.is_ingest_site || entry.level >= WatchLevel::root;
+  const bool is_home = entry.is_root_site || entry.is_ingest_site ||
+                       entry.level == WatchLevel::root || entry.level == WatchLevel::ingest;
   if (is_home && source.site != view_.get_local_node().site) {
     home_load_.record_entry(entry.name.get_id(), now);
   }

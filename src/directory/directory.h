@@ -30,10 +30,6 @@ class Directory {
   void handle_keyframe(StreamId stream, WatchLevel level);
   /// Reports a change at a local registrar.
   void handle_registrar_record(StreamId stream, const StreamRecord& record, TimePoint now);
-  /// Asks the former ingest node to pass its destinations to the ingest node of `record`. The root
-  /// does that too, but a failed root is replaced only after half a second.
-  void request_handover(StreamId stream, NodeId previous_node, const StreamRecord& record,
-                        TimePoint now);
 
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);
   void handle_network_change();
@@ -65,7 +61,6 @@ class Directory {
   void handle_watch(NodeId source, BootId boot_id, const proto::directory::Watch& watch,
                     TimePoint now);
   void handle_record(NodeId source, const proto::directory::Record& message, TimePoint now);
-  void hand_over_destinations(WatchEntry& entry, const StreamRecord& record, TimePoint now);
   void count_arrival(NodeId source, const WatchEntry& entry, TimePoint now);
   void merge_record(WatchEntry& entry, const StreamRecord& record, bool has_location,
                     TimePoint now);
@@ -78,6 +73,10 @@ class Directory {
   TimePoint update_site_media(WatchEntry& entry, const Interest& interest, TimePoint now);
   TimePoint update_ingest(WatchEntry& entry, const Interest& interest, TimePoint now);
   TimePoint report_interest(WatchEntry& entry, const Interest& interest, TimePoint now);
+  /// Gives a new ingest node its destinations, in case the root has failed unnoticed.
+  void hand_over_interest(const WatchEntry& standby, NodeId ingest_node, TimePoint now);
+  void copy_interest(const WatchEntry& entry, const Interest& interest,
+                     const EntryAddress& destination, TimePoint now);
   void update_parent(WatchEntry& entry, TimePoint now);
   proto::directory::Watch& add_watch(const StreamName& name, WatchLevel level,
                                      const EntryAddress& parent, uint64_t generation,

@@ -131,21 +131,19 @@ TimePoint Directory::update_ingest(WatchEntry& entry, const Interest& interest, 
                   entry.needs_keyframe ? entry.report_budget_time : never);
 }
 
-void Directory::hand_over_destinations(WatchEntry& entry, const StreamRecord& record,
-                                       TimePoint now) {
-  // Every registrar asks; the first request is served.
-  if (record.epoch <= entry.record.epoch) {
-    return;
-  }
-  entry.record.epoch = record.epoch;
-  const EntryAddress successor{record.ingest_node, WatchLevel::ingest};
-  const Interest interest = compute_interest(entry, view_.get_local_node().site, now);
+void Directory::hand_over_interest(const WatchEntry& standby, NodeId ingest_node, TimePoint now) {
+  const EntryAddress ingest{ingest_node, WatchLevel::ingest};
+  copy_interest(standby, compute_interest(standby, view_.get_local_node().site, now), ingest, now);
+  delayed_unwatches_.push_back(
+      {now + parent_linger, standby.name, standby.level, ingest, next_generation_++});
+}
+
+void Directory::copy_interest(const WatchEntry& entry, const Interest& interest,
+                              const EntryAddress& destination, TimePoint now) {
   proto::directory::Watch& watch =
-      add_watch(entry.name, entry.level, successor, next_generation_++, now);
+      add_watch(entry.name, entry.level, destination, next_generation_++, now);
   watch.set_sites(encode_sites(interest.sites));
   watch.set_audience(interest.audience);
-  delayed_unwatches_.push_back(
-      {now + parent_linger, entry.name, entry.level, successor, next_generation_++});
 }
 
 void Directory::update_parent(WatchEntry& entry, TimePoint now) {
@@ -199,6 +197,11 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
   watch.set_needs_keyframe(std::exchange(entry.needs_keyframe, false));
   watch.set_needs_location(interest.needs_location);
   watch.set_record_digest(compute_record_digest(entry.record));
+  if (entry.level == WatchLevel::root) {
+    if (const std::optional<NodeId> standby = parent_selector_.select_standby(entry)) {
+      copy_interest(entry, interest, {*standby, WatchLevel::standby}, now);
+    }
+  }
   entry.reported = interest;
   entry.report_time = now;
   entry.report_budget_time = budget_time + entry.report_interval;

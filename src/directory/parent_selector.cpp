@@ -35,7 +35,19 @@ std::optional<ParentChoice> ParentSelector::select_parent(const WatchEntry& entr
       }
       break;
     case WatchLevel::ingest:
+    case WatchLevel::standby:
       break;
+  }
+  return std::nullopt;
+}
+
+std::optional<NodeId> ParentSelector::select_standby(const WatchEntry& root) const {
+  for (const NodeId member :
+       rank_cell_members(cell_map_.get_home_cell(root.name), root.name.get_id())) {
+    if (member.site != view_.get_local_node().site && member.site != root.record.ingest_node.site &&
+        view_.find_node_status(member)) {
+      return member;
+    }
   }
   return std::nullopt;
 }

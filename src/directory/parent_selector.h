@@ -22,8 +22,10 @@ class ParentSelector {
 
   void handle_network_change();
 
-  /// Empty at the ingest level, and while the parent is unknown or unreachable.
+  /// Empty at the ingest and standby levels, and while the parent is unknown or unreachable.
   std::optional<ParentChoice> select_parent(const WatchEntry& entry);
+  /// The highest-ranked live registrar outside the sites of `root` and of its ingest node.
+  [[nodiscard]] std::optional<NodeId> select_standby(const WatchEntry& root) const;
 
  private:
   std::optional<ParentChoice> select_site_parent(const StreamName& name);

@@ -21,6 +21,8 @@ enum class WatchLevel : uint8_t {
   root,
   /// The publisher's edge.
   ingest,
+  /// Another registrar, which has a copy of the root's report for the next ingest node.
+  standby,
 };
 
 /// An entry on some node. A restart changes `boot_id`, and so makes it a different one.

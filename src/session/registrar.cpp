@@ -130,13 +130,8 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
     return;
   }
   const bool is_live = claim.phase() == session_proto::PHASE_LIVE;
-  const StreamRecord previous = entry.record;
   merge_record(entry, {epoch, is_live ? StreamState::live : StreamState::claimed, ingest_node},
                now);
-  if (previous.state != StreamState::unknown && previous.state != StreamState::ended &&
-      previous.ingest_node != entry.record.ingest_node) {
-    context_.listener.handle_ingest_change(stream, previous.ingest_node, entry.record, now);
-  }
   SessionHolder& holder = holders_.try_emplace(stream, SessionHolder{requester}).first->second;
   holder.phase = std::max(holder.phase, claim.phase());
   orphans_.remove_orphan(stream);

@@ -23,10 +23,6 @@ class SessionListener {
   virtual void handle_record_change(const StreamName& name, const StreamRecord& record,
                                     TimePoint now) = 0;
 
-  /// A claim at another node supersedes the session at `previous_node`. Follows the record change.
-  virtual void handle_ingest_change(StreamId /*stream*/, NodeId /*previous_node*/,
-                                    const StreamRecord& /*record*/, TimePoint /*now*/) {}
-
   /// The node is isolated while it reaches a quorum of no cell. It starts as not isolated.
   virtual void handle_isolation_change(bool is_isolated, TimePoint now) = 0;
 };

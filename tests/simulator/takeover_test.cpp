@@ -87,14 +87,17 @@ class TakeoverTest : public testing::Test, public SimulationListener {
   std::map<std::pair<NodeId, StreamId>, FrameSequence> first_frames_;
 };
 
-TEST_F(TakeoverTest, LosesNoFrameWhenTheRootFailsDuringATakeover) {
+/// The parameter is the site of the first sessions; cgk is the root of some of the streams.
+class RootFailureTest : public TakeoverTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(RootFailureTest, LosesNoFrameOfTheNextSession) {
   simulation_.run_until(4s);
   for (const NodeId node : scenario_.list_nodes()) {
     for (uint64_t index = 0; index < stream_count; ++index) {
       simulation_.submit_command(node, SetViewerCount{get_name(PublisherId{index}), 1});
     }
   }
-  start_sessions("sin");
+  start_sessions(GetParam());
   send_frames_for(8s);
   simulation_.kill_node(get_node("cgk"));
   start_sessions("bkk");
@@ -104,6 +107,8 @@ TEST_F(TakeoverTest, LosesNoFrameWhenTheRootFailsDuringATakeover) {
     EXPECT_EQ(sequence.value, 0) << "at " << scenario_.get_site(viewer.first.site).name;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Sites, RootFailureTest, testing::Values("sin", "cgk"));
 
 TEST_F(TakeoverTest, LosesNoFrameWhenTheLeasesLapseBriefly) {
   simulation_.run_until(4s);

@@ -137,9 +137,4 @@ void NodeCore::handle_record_change(const StreamName& name, const StreamRecord& 
   directory_.handle_registrar_record(name.get_id(), record, now);
 }
 
-void NodeCore::handle_ingest_change(StreamId stream, NodeId previous_node,
-                                    const StreamRecord& record, TimePoint now) {
-  directory_.request_handover(stream, previous_node, record, now);
-}
-
 }  // namespace zephyr

@@ -119,8 +119,6 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void handle_publisher_closed(PublisherClosed event, TimePoint now) override;
   void handle_record_change(const StreamName& name, const StreamRecord& record,
                             TimePoint now) override;
-  void handle_ingest_change(StreamId stream, NodeId previous_node, const StreamRecord& record,
-                            TimePoint now) override;
   void handle_isolation_change(bool is_isolated, TimePoint now) override;
 
   // StorageListener
