@@ -1,8 +1,8 @@
 """Send-to-display delay in Chromium from cgk to gru, in the topology of steady.toml.
 
 Usage: python3 -m pytest -sq tests/e2e/benchmark_browser.py
-BENCHMARK_QUERIES (watch page queries, separated by spaces), BENCHMARK_REPEATS and
-BENCHMARK_DURATION_S replace the defaults.
+BENCHMARK_QUERIES (watch page queries, separated by spaces), BENCHMARK_REPEATS,
+BENCHMARK_DURATION_S and BENCHMARK_HEIGHT replace the defaults.
 """
 
 import os
@@ -14,6 +14,7 @@ from display_probe import FRAME_RATE, DisplayProbe, encode_marked_clip, publish_
 QUERIES = os.environ.get("BENCHMARK_QUERIES", "transport=websocket transport=whep").split()
 REPEAT_COUNT = int(os.environ.get("BENCHMARK_REPEATS", "3"))
 DURATION_S = int(os.environ.get("BENCHMARK_DURATION_S", "40"))
+HEIGHT = int(os.environ.get("BENCHMARK_HEIGHT", "720"))
 WARMUP_S = 6
 STREAM = "southeast-asia.host"
 LOCAL_STREAM = "americas.guest"
@@ -59,7 +60,8 @@ def measure_page(cluster, browser, clip, query):
 
 def test_send_to_display_delay(start_cluster, browser, tmp_path):
     duration_s = WARMUP_S + DURATION_S + 10
-    clip = encode_marked_clip(tmp_path / "clip.flv", duration_s, 1280, 720, VIDEO_OPTIONS)
+    width = HEIGHT * 16 // 9
+    clip = encode_marked_clip(tmp_path / "clip.flv", duration_s, width, HEIGHT, VIDEO_OPTIONS)
     cluster = start_cluster("steady", "--set", "record.enabled=false", "--set", "edge.workers=1")
     print("\nTimes are p50 / p99 / max in ms.")
     print("Query | Send to display | Frames displayed, % | Freezes | Audio offset | Battle skew")
