@@ -1,0 +1,49 @@
+# Load generator
+
+**Problem.** Scenarios need up to 100,000 clients and 25 Gbit/s beside the relays on one machine,
+or a million clients over hundreds of machines that do not talk to each other. Every byte must be
+verified, and a generator that falls behind must not look like a relay that misses deadlines.
+
+## Decisions
+
+- **The real client library**, not a lighter imitation: failover, backfill and the last deadline
+  check are part of the promises. Up to 64 streams share a connection, which is what makes the rate
+  affordable. Publishers, viewers, stalled viewers and replays use separate connections, or a paused
+  socket or a 1 MB segment would delay unrelated clients. The cost: a run exercises the edge's
+  per-connection work 64 times less than real viewers do, so viewers per core come from the edge
+  benchmark and never from a scenario.
+- **One SplitMix64 sequence per client**, seeded by the scenario's seed and the client's number. Each
+  machine draws every client's first edge and keeps its own. One shared generator would have made a
+  viewer's later streams depend on thread timing.
+- **Payloads verify themselves.** The first idea was "bytes are a function of stream, epoch and
+  sequence". It fails for a network switch with `old_session = "sending"`: one frame goes to two
+  sessions under different sequence numbers, and recording needs its bytes to be equal in both. A
+  payload therefore lists `(attempt, sequence)` for every open session, and the rest is a slice of a
+  65,521-byte pattern chosen by a hash of that list. Verification is one `memcmp` against the L2 cache.
+- **No uplink allowance.** By default a publisher's frame may spend 150 ms in the uplink before that
+  counts against the deadline. The checker measures from the send, so the generator sets it to 0.
+- **Requested keyframes add to the bitrate.** A real encoder's rate control would absorb part of
+  them; this errs toward more load.
+
+## Detecting saturation
+
+The first detector had two limits: a task more than 100 ms late, and an event loop that was never
+idle for 250 ms. The second was a wrong guess. It reported "a backlog for 1,266 ms" in a
+`publisher-switch` run whose worst task delay was 168 ms: a loaded loop reads larger batches and can
+stay busy indefinitely with nothing waiting. It existed because one read per socket and iteration
+could let a socket fall behind while timers ran on time. The transport now empties a readable socket
+in each iteration, so task delay alone bounds how long input waited.
+
+## Capacity
+
+Two sites of two nodes, 200 streams, Zipf viewers, 20 s; 32 AMD EPYC cores at a load average of about
+34 from other work. One run each. CPU is that of the generator's threads over 10 s.
+
+| Workload | Frames/s | Gbit/s | Generator cores (user + system) | Peak memory | On time |
+| --- | --- | --- | --- | --- | --- |
+| 8,400 viewers at 3 Mbit/s | 252,000 | 25 | 1.1 + 1.4 | 130 MB | 1.000000 |
+| 100,000 viewers at 250 kbit/s | 3,000,000 | 25 | 5.7 + 2.2 | 411 MB | 1.000000 |
+
+The second run was flagged as saturated by one task delay of 135 ms, although its 16 threads were
+half idle on average; the machine was oversubscribed. Per frame the generator costs about 2.6 µs, so
+it was not optimized further.
