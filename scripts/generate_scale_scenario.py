@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """Print a scenario with a fixed load per node, on the sites and links of celebrity.toml.
 
-Each node adds 250 streams of 16 kbit/s at 5 fps, 1,000 Zipf-distributed viewers of them, half a
-recorded stream of 2-4 Mbit/s with two remote viewers, and ten viewers of the celebrity.
+Each node adds 250 streams of 16 kbit/s at 5 fps, 1,000 Zipf-distributed viewers of them worldwide,
+half a recorded stream of 2-4 Mbit/s with two viewers at other sites of its region, and ten viewers
+of the celebrity.
 """
 
 import argparse
@@ -22,14 +23,16 @@ LinkLoads = dict[frozenset[str], float]
 TOPOLOGY_PATH = pathlib.Path(__file__).resolve().parents[1] / "scenarios/celebrity.toml"
 STREAMS_PER_NODE = 250
 VIEWERS_PER_NODE = 1000
+ZIPF_EXPONENT = 1.2
 TAIL_KBPS = 16
 MEAN_RECORDED_KBPS = 3000
 NODES_PER_RECORDED_STREAM = 2
 VIEWERS_PER_RECORDED_STREAM = 2
 CELEBRITY_VIEWERS_PER_NODE = 10
 SWITCHES_PER_NODE = 5
-# A replay of every recording would exceed one machine's network.
-MAX_REPLAYED_STREAMS = 10
+# These recorded streams have viewers worldwide and are replayed; a replay of all of them would
+# exceed one machine's network.
+REPLAYED_PERCENT = 2
 MAX_NODES_PER_SITE = 100
 MIN_HUB_DEGREE = 8
 # A link gets the base plus this multiple of its expected load.
@@ -79,14 +82,31 @@ def compute_parents(links: list[Table], source: str) -> dict[str, str]:
 
 
 @functools.cache
-def estimate_hop_mbps(subtree_size: int, site_count: int, node_count: int) -> float:
-    """Return the rate of one source site's streams on the link into subtree_size sites."""
-    ranks = range(1, STREAMS_PER_NODE * node_count + 1)
-    share = subtree_size / site_count
-    top_viewer_count = VIEWERS_PER_NODE * node_count * share / sum(1 / rank for rank in ranks)
-    watched_count = sum(1 - math.exp(-top_viewer_count / rank) for rank in ranks)
-    recorded_count = node_count / NODES_PER_RECORDED_STREAM * (1 - (1 - share) ** 2)
-    return (watched_count * TAIL_KBPS + recorded_count * MEAN_RECORDED_KBPS) / 1000 / site_count
+def estimate_tail_mbps(viewer_share: float, node_count: int) -> float:
+    """Return the rate of the 16 kbit/s streams that viewer_share of all viewers watch."""
+    weights = [rank**-ZIPF_EXPONENT for rank in range(1, STREAMS_PER_NODE * node_count + 1)]
+    scale = VIEWERS_PER_NODE * node_count * viewer_share / sum(weights)
+    return sum(1 - math.exp(-scale * weight) for weight in weights) * TAIL_KBPS / 1000
+
+
+def add_source_loads(
+    source: str, regions: dict[str, str], links: list[Table], node_count: int, loads: LinkLoads
+) -> None:
+    """Add the traffic of the streams that are published at source to loads."""
+    parents = compute_parents(links, source)
+    neighbors = {name for name in regions if regions[name] == regions[source] and name != source}
+    region_recorded_count = node_count / NODES_PER_RECORDED_STREAM / len(set(regions.values()))
+    recorded_mbps = region_recorded_count / (len(neighbors) + 1) * MEAN_RECORDED_KBPS / 1000
+    # The second copy of a recording goes to the nearest site of another region.
+    copy_site = next((name for name in parents if regions[name] != regions[source]), source)
+    subtrees = {name: {name} for name in regions}
+    for site, parent in reversed(parents.items()):
+        subtree = subtrees[site]
+        subtrees[parent] |= subtree
+        unwatched_share = (1 - len(subtree & neighbors) / len(neighbors)) ** 2
+        mbps = estimate_tail_mbps(len(subtree) / len(regions), node_count) / len(regions)
+        mbps += recorded_mbps * (1 - unwatched_share + (copy_site in subtree))
+        loads[frozenset((site, parent))] += mbps / 2
 
 
 def estimate_link_loads(regions: dict[str, str], links: list[Table], node_count: int) -> LinkLoads:
@@ -94,24 +114,12 @@ def estimate_link_loads(regions: dict[str, str], links: list[Table], node_count:
     surviving_links = [
         link for link in links if link["sites"] != FAILED_TRUNK and FAILED_HUB not in link["sites"]
     ]
-    recorded_count = node_count / NODES_PER_RECORDED_STREAM
-    recorded_mbps_per_site = recorded_count * MEAN_RECORDED_KBPS / 1000 / len(regions)
     peak_loads: LinkLoads = collections.defaultdict(float)
     for phase_links in (links, surviving_links):
         loads: LinkLoads = collections.defaultdict(float)
         for source in regions:
-            parents = compute_parents(phase_links, source)
-            subtree_sizes = dict.fromkeys(regions, 1)
-            # The second copy of a recording goes to the nearest site of another region.
-            copy_site = next((x for x in parents if regions[x] != regions[source]), source)
-            for site, parent in reversed(parents.items()):
-                subtree_sizes[parent] += subtree_sizes[site]
-                link = frozenset((site, parent))
-                loads[link] += estimate_hop_mbps(subtree_sizes[site], len(regions), node_count) / 2
-                if site == copy_site:
-                    loads[link] += recorded_mbps_per_site / 2
-                    copy_site = parent
-                peak_loads[link] = max(peak_loads[link], loads[link])
+            add_source_loads(source, regions, phase_links, node_count, loads)
+        peak_loads |= {link: max(peak_loads[link], mbps) for link, mbps in loads.items()}
     return peak_loads
 
 
@@ -126,24 +134,31 @@ def allocate_nodes(names: list[str], loads: LinkLoads, node_count: int) -> dict[
     return counts
 
 
-def create_workload(node_count: int) -> dict[str, list[Table]]:
+def create_workload(regions: dict[str, str], node_count: int) -> dict[str, list[Table]]:
+    region_names = sorted(set(regions.values()))
     recorded_count = node_count // NODES_PER_RECORDED_STREAM
-    replayed_count = min(MAX_REPLAYED_STREAMS, recorded_count // 2)
-    recorded_groups = {"recorded": recorded_count - replayed_count, "replayed": replayed_count}
+    regional_count = recorded_count * (100 - REPLAYED_PERCENT) // 100 // len(region_names)
+    recorded_groups: list[Table] = [
+        dict(group=region, count=regional_count, sites=[x for x in regions if regions[x] == region])
+        for region in region_names
+    ]
+    replayed_count = recorded_count - regional_count * len(region_names)
+    recorded_groups.append(dict(group="replayed", count=replayed_count))
     publishers: list[Table] = [
         dict(group="tail", count=STREAMS_PER_NODE * node_count, bitrate_kbps=TAIL_KBPS, fps=5)
-        | dict(start_s=5, ramp_s=20, record=False),
+        | dict(start_s=5, ramp_s=20, stop_ramp_s=12, record=False),
         dict(group="star", sites=[CELEBRITY_SITE], bitrate_kbps=4000, start_s=55),
     ]
     viewers: list[Table] = [
-        dict(group="tail", count=VIEWERS_PER_NODE * node_count, zipf_exponent=1.0)
+        dict(group="tail", count=VIEWERS_PER_NODE * node_count, zipf_exponent=ZIPF_EXPONENT)
         | dict(start_s=20, ramp_s=20, mean_watch_s=60),
         dict(group="star", count=CELEBRITY_VIEWERS_PER_NODE * node_count, start_s=55, ramp_s=2),
     ]
-    for group, count in recorded_groups.items():
-        publishers.append(dict(group=group, count=count, start_s=10, ramp_s=10))
+    for group in recorded_groups:
+        publishers.append(group | dict(start_s=10, ramp_s=10))
         viewers.append(
-            dict(group=group, count=VIEWERS_PER_RECORDED_STREAM * count, remote_round_robin=True)
+            group
+            | dict(count=VIEWERS_PER_RECORDED_STREAM * group["count"], remote_round_robin=True)
             | dict(start_s=20, ramp_s=10)
         )
     events: list[Table] = [
@@ -151,7 +166,7 @@ def create_workload(node_count: int) -> dict[str, list[Table]]:
         dict(at_s=65, type="kill_site", site=FAILED_HUB),
         dict(at_s=70, type="switch_publisher", group="tail", count=SWITCHES_PER_NODE * node_count)
         | dict(to_sites=["cgk", "dxb", "gru", "mad"], spread_s=2, old_session="silent"),
-        dict(at_s=80, type="replay", group="replayed", from_sites=["fra"]),
+        dict(at_s=75, type="replay", group="replayed", from_sites=["fra"]),
     ]
     return {"publishers": publishers, "viewers": viewers, "events": events}
 
@@ -178,10 +193,10 @@ def main() -> None:
         for site in topology["sites"]
         if site["name"] in names
     ]
-    document = {"sites": sites, "links": links} | create_workload(arguments.nodes)
+    document = {"sites": sites, "links": links} | create_workload(regions, arguments.nodes)
 
     print(f"# Output of scripts/{parser.prog} --nodes {arguments.nodes} --sites {arguments.sites}")
-    print(f'name = "scale-{arguments.nodes}"\nduration_s = 80')
+    print(f'name = "scale-{arguments.nodes}"\nduration_s = 90')
     for key, tables in document.items():
         print(f"\n{key} = [")
         for table in tables:

@@ -81,8 +81,7 @@ std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
                 automatic_hosts.size(), nodes.size());
   }
   for (size_t index = 0; index < nodes.size(); ++index) {
-    hosts[automatic_hosts[index * automatic_hosts.size() / nodes.size()]].nodes.insert(
-        nodes[index]);
+    hosts[automatic_hosts[index % automatic_hosts.size()]].nodes.insert(nodes[index]);
   }
   return hosts;
 }

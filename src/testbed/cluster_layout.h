@@ -39,8 +39,8 @@ struct HostSpec {
 };
 
 /// Parses entries of the form `ADDRESS` or `ADDRESS=SITE+SITE`. The nodes of the sites that no
-/// entry names are divided, in file order, into equal ranges for the entries that name none, so a
-/// site can span machines. Throws unless each node gets one host and each host a node.
+/// entry names go round-robin to the entries that name none, which spreads a busy site over many
+/// machines. Throws unless each node gets one host and each host a node.
 std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
                                       const Scenario& scenario);
 

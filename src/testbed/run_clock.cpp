@@ -13,11 +13,11 @@ namespace zephyr {
 namespace {
 
 constexpr uint8_t protocol_version = 1;
-constexpr Duration query_interval = 50ms;
+constexpr Duration query_interval = 200ms;
 /// The start time is fixed this long before the start, which leaves time to plan the workload.
 constexpr Duration decision_lead_time = 3s;
 /// A machine that has not reported running clients for this long has finished, or is lost.
-constexpr Duration busy_timeout = 1s;
+constexpr Duration busy_timeout = 2s;
 
 SocketAddress resolve_address(const std::string& host, uint16_t port) {
   return get_value_or_throw(SocketAddress::resolve(fmt::format("{}:{}", host, port)));

@@ -47,6 +47,8 @@ struct PublisherGroup {
   Duration start{};
   Duration ramp{};
   Duration stop{};
+  /// Stops are spread uniformly over this interval before `stop`.
+  Duration stop_ramp{};
   bool record = true;
 };
 

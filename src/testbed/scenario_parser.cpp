@@ -117,6 +117,7 @@ PublisherGroup read_publisher_group(TomlTable& table, const Scenario& scenario,
   group.ramp = find_duration(table, "ramp_s").value_or(Duration::zero());
   group.stop =
       std::min(find_duration(table, "stop_s").value_or(Duration::max()), scenario.duration);
+  group.stop_ramp = find_duration(table, "stop_ramp_s").value_or(Duration::zero());
   group.record = table.find_bool("record").value_or(true);
   table.reject_unknown_keys();
   validate_publisher_group(table, group, scenario);

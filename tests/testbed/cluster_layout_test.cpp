@@ -17,8 +17,8 @@ class ClusterLayoutTest : public testing::Test {
 
 TEST_F(ClusterLayoutTest, DividesSiteAmongHosts) {
   const std::vector<HostSpec> hosts = parse_host_list({"a", "b"}, scenario);
-  EXPECT_THAT(hosts[0].nodes, ElementsAre(NodeId{hub, 0}, NodeId{hub, 1}));
-  EXPECT_THAT(hosts[1].nodes, ElementsAre(NodeId{hub, 2}, NodeId{spoke, 0}));
+  EXPECT_THAT(hosts[0].nodes, ElementsAre(NodeId{hub, 0}, NodeId{hub, 2}));
+  EXPECT_THAT(hosts[1].nodes, ElementsAre(NodeId{hub, 1}, NodeId{spoke, 0}));
 }
 
 TEST_F(ClusterLayoutTest, GivesEveryMachineTheSameAddresses) {

@@ -19,7 +19,10 @@ Workload::Workload(const Scenario& scenario) : scenario_(scenario) {
     plan.edge = draw_edge(group.sites, plan.random);
     plan.bitrate_kbps = plan.random.draw_real(group.min_bitrate_kbps, group.max_bitrate_kbps);
     plan.start_time = group.start + plan.random.draw_duration(group.ramp);
-    plan.stop_time = std::min(group.stop, scenario.duration);
+    plan.stop_time = group.stop;
+    if (group.stop_ramp > Duration::zero()) {
+      plan.stop_time -= plan.random.draw_duration(group.stop_ramp);
+    }
   }
   for (const Battle& battle : scenario.battles) {
     publishers_[battle.first_stream].is_battle_host = true;
