@@ -4,9 +4,9 @@
 
 #include <vector>
 
+#include "base/sequence_window.h"
 #include "link/channel_counters.h"
 #include "link/packet.h"
-#include "link/sequence_window.h"
 
 namespace zephyr {
 

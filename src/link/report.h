@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/sequence_window.h"
 #include "base/time.h"
-#include "link/sequence_window.h"
 
 namespace zephyr {
 

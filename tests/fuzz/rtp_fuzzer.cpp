@@ -1,10 +1,12 @@
 #include "fuzz_input.h"
 #include "protocols/webrtc/rtp_receiver.h"
+#include "protocols/webrtc/srtp_session.h"
 #include "protocols/webrtc/stun.h"
 
 namespace zephyr {
 
-/// The decrypted datagrams of a WHIP publisher: STUN, RTCP, and RTP with H.264 and Opus.
+/// The datagrams of a WHIP publisher: STUN, SRTP and, as if decrypted, RTCP, and RTP with H.264 and
+/// Opus.
 void run_fuzz_input(ByteSpan input) {
   const auto publish_frame = [](const MediaFrame& frame, TimePoint /*ingest_time*/) {
     check_ingested_frame(frame);
@@ -15,9 +17,12 @@ void run_fuzz_input(ByteSpan input) {
   };
   RtpReceiver receiver({RtpFormat{0, "", 1, 1}, RtpFormat{2, "", std::nullopt, 1}},
                        {publish_frame, send_rtcp});
+  static const auto srtp = create_srtp_session({true, Bytes(28, 1), Bytes(28, 2)});
   TimePoint now;
   for (const Bytes& datagram : split_into_chunks(input)) {
     now += 1ms;
+    Bytes ciphertext = datagram;
+    require_property(!srtp->unprotect_packet(ciphertext), "a tag cannot be guessed");
     if (const std::optional<BindingRequest> request = parse_binding_request(datagram)) {
       require_property(!request->is_signed_with("password"), "a signature cannot be guessed");
       create_binding_response(*request, SocketAddress(), "password");

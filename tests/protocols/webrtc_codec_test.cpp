@@ -9,6 +9,7 @@ namespace {
 
 using testing::AllOf;
 using testing::HasSubstr;
+using testing::IsEmpty;
 using testing::Not;
 
 Bytes parse_hex(const std::string& text) {
@@ -101,34 +102,90 @@ TEST(TransportFeedbackTest, ReportsLossAndSmallLargeAndNegativeDeltas) {
   EXPECT_EQ(feedback.get_unreported_count(), 0);
 }
 
-TEST(SrtpSessionTest, RejectsAlteredAndReplayedPacketsInBothProfiles) {
-  for (const bool uses_gcm : {true, false}) {
-    const Bytes first_key = generate_random_bytes(uses_gcm ? 28 : 30);
-    const Bytes second_key = generate_random_bytes(first_key.size());
-    SrtpSession sender({uses_gcm, first_key, second_key});
-    SrtpSession receiver({uses_gcm, second_key, first_key});
-    const auto protect_packet = [&](uint16_t sequence) {
-      Bytes packet(rtp_header_size + 5 + sender.get_rtp_tag_size());
-      write_rtp_packet({.sequence = sequence, .ssrc = 7}, {to_byte_span("media")}, packet);
-      sender.protect_rtp(packet);
-      return packet;
-    };
-    const auto receive_payload = [&](Bytes packet) {
-      const std::optional<ByteSpan> plaintext = receiver.unprotect_packet(packet);
-      return std::string(plaintext ? to_string_view(plaintext->subspan(rtp_header_size)) : "none");
-    };
-    const Bytes first_transmission = protect_packet(0xfffe);
-    EXPECT_THAT(to_string_view(first_transmission), Not(HasSubstr("media")));
-    // The last one is a retransmission from before the wrap.
-    for (const uint16_t sequence : {0xffff, 0, 1, 0xfffe}) {
-      EXPECT_EQ(receive_payload(protect_packet(sequence)), "media") << sequence;
+using SrtpFactory = std::unique_ptr<SrtpSession> (*)(const SrtpKeys&);
+
+struct SrtpPairing {
+  const char* name;
+  bool uses_gcm;
+  SrtpFactory create_sender;
+  SrtpFactory create_receiver;
+};
+
+class SrtpSessionTest : public testing::TestWithParam<SrtpPairing> {
+ protected:
+  static Bytes make_rtp_packet(uint16_t sequence, uint32_t ssrc = 0x89abcdef) {
+    const RtpHeader header{
+        .sequence = sequence, .ssrc = ssrc, .playout_delay = {static_cast<uint8_t>(sequence % 2)}};
+    const RtpPayload payload{to_byte_span("media")};
+    Bytes packet(header.get_size() + payload.get_size());
+    write_rtp_packet(header, payload, packet);
+    return packet;
+  }
+
+  Bytes protect_packet(Bytes packet) {
+    if (is_rtcp_packet(packet)) {
+      sender_->protect_rtcp(packet);
+    } else {
+      packet.resize(packet.size() + sender_->get_rtp_tag_size());
+      sender_->protect_rtp(packet);
     }
-    EXPECT_EQ(receive_payload(first_transmission), "none");
-    Bytes altered = protect_packet(2);
-    altered[rtp_header_size] ^= 1;
-    EXPECT_EQ(receive_payload(altered), "none");
+    return packet;
+  }
+
+  /// Returns no bytes for a rejected packet.
+  Bytes unprotect_packet(Bytes packet) {
+    return to_bytes(receiver_->unprotect_packet(packet).value_or(ByteSpan()));
+  }
+
+  Bytes first_key_ = to_bytes(ByteSpan(compute_sha256({})).first(GetParam().uses_gcm ? 28 : 30));
+  Bytes second_key_{first_key_.rbegin(), first_key_.rend()};
+  std::unique_ptr<SrtpSession> sender_ =
+      GetParam().create_sender({GetParam().uses_gcm, first_key_, second_key_});
+  std::unique_ptr<SrtpSession> receiver_ =
+      GetParam().create_receiver({GetParam().uses_gcm, second_key_, first_key_});
+};
+
+TEST_P(SrtpSessionTest, FollowsRolloverAndAcceptsLateRetransmissionOnce) {
+  ASSERT_EQ(unprotect_packet(protect_packet(make_rtp_packet(0xfff0))), make_rtp_packet(0xfff0));
+  const Bytes first_transmission = protect_packet(make_rtp_packet(0xfffe));
+  EXPECT_THAT(to_string_view(first_transmission), Not(HasSubstr("media")));
+  for (const uint16_t sequence : {0xffff, 0, 1, 0xfffe, 0x7000, 0xe000, 0x4000}) {
+    const Bytes packet = protect_packet(make_rtp_packet(sequence));
+    EXPECT_EQ(unprotect_packet(packet), make_rtp_packet(sequence)) << sequence;
+    EXPECT_THAT(unprotect_packet(packet), IsEmpty());
+    EXPECT_EQ(packet == first_transmission, sequence == 0xfffe);
   }
 }
+
+TEST_P(SrtpSessionTest, RejectsEveryAlteredOrTruncatedPacket) {
+  RtcpWriter writer(0x89abcdef);
+  writer.add_picture_loss_indication(2);
+  for (const Bytes& plaintext : {make_rtp_packet(1), writer.take_packet()}) {
+    const Bytes packet = protect_packet(plaintext);
+    for (size_t index = 0; index < packet.size(); ++index) {
+      Bytes altered = packet;
+      altered[index] ^= 0x10;
+      EXPECT_THAT(unprotect_packet(altered), IsEmpty()) << index;
+      EXPECT_THAT(unprotect_packet(to_bytes(ByteSpan(packet).first(index))), IsEmpty()) << index;
+    }
+    EXPECT_EQ(unprotect_packet(packet), plaintext);
+    EXPECT_THAT(unprotect_packet(packet), IsEmpty());
+  }
+}
+
+TEST_P(SrtpSessionTest, LimitsNumberOfSources) {
+  for (uint32_t ssrc = 0; ssrc <= SrtpSession::max_remote_source_count; ++ssrc) {
+    EXPECT_EQ(unprotect_packet(protect_packet(make_rtp_packet(1, ssrc))).empty(),
+              ssrc == SrtpSession::max_remote_source_count);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Pairings, SrtpSessionTest,
+    testing::Values(SrtpPairing{"ToLibsrtp", true, create_srtp_session, create_libsrtp_session},
+                    SrtpPairing{"FromLibsrtp", true, create_libsrtp_session, create_srtp_session},
+                    SrtpPairing{"CounterMode", false, create_srtp_session, create_srtp_session}),
+    [](const auto& pairing) { return pairing.param.name; });
 
 }  // namespace
 }  // namespace zephyr

@@ -74,7 +74,7 @@ class WhepClient {
     socket_.flush_datagrams();
   }
 
-  [[nodiscard]] bool is_connected() const { return srtp_.has_value(); }
+  [[nodiscard]] bool is_connected() const { return srtp_ != nullptr; }
   [[nodiscard]] bool is_closed_by_peer() const { return dtls_.is_closed_by_peer(); }
   [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
 
@@ -107,7 +107,7 @@ class WhepClient {
     if (kind != DatagramKind::srtp) {
       get_value_or_throw(dtls_.handle_datagram(kind == DatagramKind::dtls ? datagram : ByteSpan()));
       if (dtls_.is_connected() && !srtp_) {
-        srtp_.emplace(dtls_.export_keys());
+        srtp_ = create_srtp_session(dtls_.export_keys());
       }
       return;
     }
@@ -124,7 +124,7 @@ class WhepClient {
   Bytes binding_request_;
   SdpOffer description_;
   DtlsTransport dtls_;
-  std::optional<SrtpSession> srtp_;
+  std::unique_ptr<SrtpSession> srtp_;
   RtpReceiver receiver_;
   Bytes buffer_;
   TimePoint next_check_time_ = TimePoint::min();

@@ -1,5 +1,6 @@
 #include "protocols/webrtc/dtls_transport.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <openssl/ec.h>
 #include <openssl/err.h>
 
@@ -97,6 +98,13 @@ DtlsTransport::DtlsTransport(const DtlsContext& context, bool is_client,
 
 Result<void> DtlsTransport::handle_datagram(ByteSpan datagram) {
   SSL* connection = connection_.get();
+  // The record buffers take most of a viewer's memory, and are needed only during a call.
+  SSL_alloc_buffers(connection);
+  const absl::Cleanup buffer_releaser = [this] {
+    if (is_connected_) {
+      SSL_free_buffers(connection_.get());
+    }
+  };
   BIO_reset(SSL_get_rbio(connection));
   BIO_write(SSL_get_rbio(connection), datagram.data(), static_cast<int>(datagram.size()));
   // Reading drives the handshake and processes alerts. Application data has no use here.
@@ -135,11 +143,14 @@ bool DtlsTransport::is_closed_by_peer() const {
 }
 
 void DtlsTransport::handle_timer() {
-  DTLSv1_handle_timeout(connection_.get());
+  if (!is_connected_) {
+    DTLSv1_handle_timeout(connection_.get());
+  }
 }
 
 void DtlsTransport::send_close_notification() {
   if (is_connected_) {
+    SSL_alloc_buffers(connection_.get());
     SSL_shutdown(connection_.get());
     ERR_clear_error();
   }

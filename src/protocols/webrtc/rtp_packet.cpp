@@ -1,7 +1,5 @@
 #include "protocols/webrtc/rtp_packet.h"
 
-#include <boost/endian/conversion.hpp>
-
 #include "base/byte_codec.h"
 
 namespace zephyr {
@@ -10,12 +8,30 @@ namespace {
 constexpr uint8_t rtp_version = 2;
 constexpr uint16_t one_byte_extension_profile = 0xbede;
 constexpr uint8_t terminating_extension_id = 15;
+constexpr uint8_t padding_flag = 0x20;
+constexpr uint8_t extension_flag = 0x10;
+/// The profile and the number of 32-bit words.
+constexpr size_t extension_header_size = 4;
+
+size_t get_extension_offset(uint8_t flags) {
+  const size_t contributing_source_count = flags & 0xf;
+  return rtp_header_size + 4 * contributing_source_count;
+}
 
 }  // namespace
 
 uint32_t to_rtp_timestamp(Track track, Duration time) {
   const int64_t rate = get_rtp_clock_rate(track);
   return static_cast<uint32_t>(time / 1s * rate + time % 1s * rate / 1s);
+}
+
+size_t get_rtp_header_size(ByteSpan packet) {
+  const size_t size = get_extension_offset(packet[0]);
+  if ((packet[0] & extension_flag) == 0) {
+    return size;
+  }
+  const size_t end = size + extension_header_size;
+  return end > packet.size() ? end : end + 4 * boost::endian::load_big_u16(&packet[end - 2]);
 }
 
 ByteSpan RtpPacket::find_extension(uint8_t id) const {
@@ -44,15 +60,14 @@ std::optional<RtpPacket> parse_rtp_packet(ByteSpan bytes) {
                               .sequence = static_cast<uint16_t>(reader.read_uint<2>()),
                               .timestamp = static_cast<uint32_t>(reader.read_uint<4>()),
                               .ssrc = static_cast<uint32_t>(reader.read_uint<4>())}};
-  const size_t contributing_source_count = flags & 0xf;
-  reader.read_bytes(4 * contributing_source_count);
-  if (const bool has_extension = (flags & 0x10) != 0; has_extension) {
+  reader.read_bytes(get_extension_offset(flags) - rtp_header_size);
+  if ((flags & extension_flag) != 0) {
     const uint64_t profile = reader.read_uint<2>();
     const ByteSpan extensions = reader.read_bytes(4 * reader.read_uint<2>());
     packet.extensions = profile == one_byte_extension_profile ? extensions : ByteSpan();
   }
   const ByteSpan payload = reader.get_remaining();
-  const size_t padding_size = (flags & 0x20) != 0 && !payload.empty() ? payload.back() : 0;
+  const size_t padding_size = (flags & padding_flag) != 0 && !payload.empty() ? payload.back() : 0;
   if (!reader.is_valid() || flags >> 6 != rtp_version || padding_size > payload.size()) {
     return std::nullopt;
   }
@@ -67,7 +82,7 @@ void write_rtp_packet(const RtpHeader& header, const RtpPayload& payload, Mutabl
   boost::endian::store_big_u32(&output[4], header.timestamp);
   boost::endian::store_big_u32(&output[8], header.ssrc);
   if (const PlayoutDelay& delay = header.playout_delay; delay.extension_id != 0) {
-    output[0] |= 0x10;
+    output[0] |= extension_flag;
     // One 32-bit word: the id, the length minus one, and two 12-bit delays in units of 10 ms.
     boost::endian::store_big_u32(&output[12], one_byte_extension_profile << 16 | 1);
     output[16] = delay.extension_id << 4 | 2;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/endian/conversion.hpp>
 #include <optional>
 
 #include "base/frame.h"
@@ -24,6 +25,16 @@ uint32_t to_rtp_timestamp(Track track, Duration time);
 inline bool is_rtcp_packet(ByteSpan packet) {
   return packet.size() >= 2 && packet[1] >= 192 && packet[1] <= 223;
 }
+
+/// Of an RTP or RTCP packet; 0 if it is truncated.
+inline uint32_t read_packet_ssrc(ByteSpan packet) {
+  const size_t offset = is_rtcp_packet(packet) ? 4 : 8;
+  return packet.size() >= offset + 4 ? boost::endian::load_big_u32(&packet[offset]) : 0;
+}
+
+/// With the contributing sources and the extension. It exceeds the size of a truncated `packet`,
+/// which must not be empty.
+size_t get_rtp_header_size(ByteSpan packet);
 
 struct RtpHeader {
   bool has_marker = false;

@@ -2,11 +2,8 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "base/bytes.h"
-
-struct srtp_ctx_t_;
 
 namespace zephyr {
 
@@ -22,30 +19,33 @@ struct SrtpKeys {
 /// Encrypts and authenticates the RTP and RTCP packets of one peer, in place.
 class SrtpSession {
  public:
-  /// libsrtp allocates state for each source, so packets of further sources are dropped.
+  /// Each source has its own state, so packets of further sources are dropped.
   static constexpr size_t max_remote_source_count = 8;
+  /// The window covers the packets of the largest frame, so that any of them can be retransmitted.
+  static constexpr int replay_window_bits = 13;
 
-  explicit SrtpSession(const SrtpKeys& keys);
+  virtual ~SrtpSession() = default;
 
-  [[nodiscard]] size_t get_rtp_tag_size() const { return rtp_tag_size_; }
+  [[nodiscard]] virtual size_t get_rtp_tag_size() const = 0;
 
-  /// `packet` ends with room for the tag. A sequence number may repeat only with the same content.
-  void protect_rtp(MutableByteSpan packet);
-  void protect_rtcp(Bytes& packet);
+  /// `packet` ends with room for the tag. Its sequence number is within 2^15 of its source's
+  /// highest, and repeats only with the same bytes.
+  virtual void protect_rtp(MutableByteSpan packet) = 0;
+  virtual void protect_rtcp(Bytes& packet) = 0;
 
   /// Returns the plaintext of an SRTP or SRTCP packet, unless it is forged or a replay.
-  std::optional<ByteSpan> unprotect_packet(MutableByteSpan packet);
-
- private:
-  struct ContextDeleter {
-    void operator()(srtp_ctx_t_* context) const;
-  };
-  using Context = std::unique_ptr<srtp_ctx_t_, ContextDeleter>;
-
-  Context outbound_;
-  Context inbound_;
-  size_t rtp_tag_size_;
-  std::vector<uint32_t> remote_sources_;
+  virtual std::optional<ByteSpan> unprotect_packet(MutableByteSpan packet) = 0;
 };
+
+/// Supports both profiles. Debian's libsrtp works through NSS, whose cost per packet grows with the
+/// number of sessions in the process; see journal/webrtc-encryption.md.
+std::unique_ptr<SrtpSession> create_libsrtp_session(const SrtpKeys& keys);
+
+/// AEAD_AES_128_GCM (RFC 7714), which browsers use, on the backbone's cipher.
+std::unique_ptr<SrtpSession> create_gcm_srtp_session(const SrtpKeys& keys);
+
+inline std::unique_ptr<SrtpSession> create_srtp_session(const SrtpKeys& keys) {
+  return keys.uses_gcm ? create_gcm_srtp_session(keys) : create_libsrtp_session(keys);
+}
 
 }  // namespace zephyr

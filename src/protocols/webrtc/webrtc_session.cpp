@@ -109,7 +109,7 @@ void WebrtcSession::handle_dtls(ByteSpan datagram) {
   } else if (dtls_->is_closed_by_peer()) {
     close_by_peer();
   } else if (dtls_->is_connected() && !srtp_) {
-    srtp_.emplace(dtls_->export_keys());
+    srtp_ = create_srtp_session(dtls_->export_keys());
     expiry_time_ = get_worker().get_time() + get_worker().get_config().unresponsive_peer_timeout;
     handle_connected();
   }

@@ -64,7 +64,7 @@ class WebrtcSession : public std::enable_shared_from_this<WebrtcSession> {
   void send_rtcp(Bytes packet);
 
   [[nodiscard]] bool is_answered() const { return !request_.respond; }
-  [[nodiscard]] bool is_connected() const { return srtp_.has_value(); }
+  [[nodiscard]] bool is_connected() const { return srtp_ != nullptr; }
   [[nodiscard]] bool is_closed() const { return close_reason_.has_value(); }
   [[nodiscard]] const WebrtcRequest& get_request() const { return request_; }
   [[nodiscard]] WebrtcEndpoint& get_endpoint() const { return endpoint_; }
@@ -90,7 +90,7 @@ class WebrtcSession : public std::enable_shared_from_this<WebrtcSession> {
   SocketAddress selected_address_;
   /// Created at the first connectivity check.
   std::optional<DtlsTransport> dtls_;
-  std::optional<SrtpSession> srtp_;
+  std::unique_ptr<SrtpSession> srtp_;
   /// The session is closed at this time, which each authentic packet postpones once connected.
   TimePoint expiry_time_;
   std::optional<std::string> close_reason_;
