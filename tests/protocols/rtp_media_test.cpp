@@ -91,6 +91,11 @@ TEST_F(RtpMediaTest, CarriesEveryFrameSizeAcrossSequenceAndTimestampWrap) {
   EXPECT_THAT(missing_sequences_, IsEmpty());
 }
 
+TEST_F(RtpMediaTest, GivesAllFragmentsOfUnitOneSize) {
+  send_video(true);
+  EXPECT_THAT(send_video(false, 3002), testing::Each(testing::SizeIs(rtp_header_size + 2 + 1001)));
+}
+
 TEST_F(RtpMediaTest, RepairsLossByRetransmissionWithinDeadlineOnly) {
   receive_packets(send_video(true));
   const std::vector<Bytes> packets = send_video(false);

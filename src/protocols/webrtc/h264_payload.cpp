@@ -16,6 +16,10 @@ constexpr uint8_t last_fragment_flag = 0x40;
 constexpr uint8_t fragment_header_size = 2;
 constexpr size_t aggregation_length_size = 2;
 
+size_t divide_rounding_up(size_t dividend, size_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
 }  // namespace
 
 std::vector<RtpPayload> packetize_h264_units(const std::vector<ByteSpan>& units) {
@@ -32,12 +36,18 @@ std::vector<RtpPayload> packetize_h264_units(const std::vector<ByteSpan>& units)
       continue;
     }
     const auto indicator = static_cast<uint8_t>((unit[0] & ~type_mask) | fragment_type);
-    for (size_t offset = 1; offset < unit.size(); offset += max_fragment_size) {
-      const size_t size = std::min(max_fragment_size, unit.size() - offset);
+    const size_t fragment_count = divide_rounding_up(unit.size() - 1, max_fragment_size);
+    const size_t fragment_size = divide_rounding_up(unit.size() - 1, fragment_count);
+    for (size_t offset = 1; offset < unit.size(); offset += fragment_size) {
+      const size_t size = std::min(fragment_size, unit.size() - offset);
       const auto header =
           static_cast<uint8_t>((unit[0] & type_mask) | (offset == 1 ? first_fragment_flag : 0) |
                                (offset + size == unit.size() ? last_fragment_flag : 0));
-      payloads.push_back({unit.subspan(offset, size), {indicator, header}, fragment_header_size});
+      const size_t missing_size = fragment_size - size;
+      payloads.push_back({unit.subspan(offset, size),
+                          {indicator, header},
+                          fragment_header_size,
+                          static_cast<uint8_t>(missing_size <= UINT8_MAX ? missing_size : 0)});
     }
   }
   return payloads;

@@ -10,11 +10,11 @@
 /// The RTP payload format of H.264 in non-interleaved mode (RFC 6184).
 namespace zephyr {
 
-/// With the RTP header and the SRTP tag, a datagram has 1,200 bytes at most.
+/// With the RTP header, its extension and the SRTP tag, a datagram has 1,208 bytes at most.
 inline constexpr size_t max_h264_payload_size = 1172;
 
-/// The payloads refer to `units`' bytes. All fragments of a unit but the last have one size, so the
-/// kernel sends them with one segmentation offload.
+/// The payloads refer to `units`' bytes. A few bytes of padding give all fragments of a unit one
+/// size, so that they and a smaller packet after them leave in one segmentation offload.
 std::vector<RtpPayload> packetize_h264_units(const std::vector<ByteSpan>& units);
 
 /// Joins the payloads of one access unit, given in order and without loss.

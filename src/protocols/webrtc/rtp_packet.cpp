@@ -91,7 +91,11 @@ void write_rtp_packet(const RtpHeader& header, const RtpPayload& payload, Mutabl
   }
   uint8_t* const body =
       std::copy_n(payload.prefix.begin(), payload.prefix_size, output.data() + header.get_size());
-  std::copy(payload.body.begin(), payload.body.end(), body);
+  uint8_t* const padding = std::copy(payload.body.begin(), payload.body.end(), body);
+  if (payload.padding_size > 0) {
+    output[0] |= padding_flag;
+    std::fill_n(padding, payload.padding_size, payload.padding_size);
+  }
 }
 
 }  // namespace zephyr

@@ -64,13 +64,14 @@ struct RtpPacket {
 
 std::optional<RtpPacket> parse_rtp_packet(ByteSpan bytes);
 
-/// An outgoing payload: a short prefix, then a range of a frame.
+/// An outgoing payload: a short prefix, a range of a frame, and padding.
 struct RtpPayload {
   ByteSpan body;
   std::array<uint8_t, 2> prefix{};
   uint8_t prefix_size = 0;
+  uint8_t padding_size = 0;
 
-  [[nodiscard]] size_t get_size() const { return prefix_size + body.size(); }
+  [[nodiscard]] size_t get_size() const { return prefix_size + body.size() + padding_size; }
 };
 
 /// `output` has room for the header and the payload.
