@@ -33,6 +33,10 @@ void PacketForwarder::replay_pending_packets(Channel& channel, TimePoint now) {
 
 void PacketForwarder::replay_retained_packets(Channel& channel, TimePoint now) {
   const SiteId failed_site = channel.get_neighbor().site;
+  // In a mass reroute these copies would take processor time from packets that are surely lost.
+  if (!router_.has_detour_capacity(failed_site)) {
+    return;
+  }
   for (const RetainedPacket& retained : channel.take_retained_packets(now)) {
     auto [header, packet] = parse_pending_packet(retained.packet);
     SiteSet sites;

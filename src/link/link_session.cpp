@@ -149,7 +149,10 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, bool is_
   SendHistory& history = sender_.get_history();
   const Duration timeout = delay_.get_round_trip_time() + 4 * delay_.get_round_trip_deviation() +
                            config_.feedback_interval + timeout_margin + get_scheduling_margin();
-  const TimePoint urgent_target_time = now + delay_.get_delay() + config_.suspect_timeout;
+  // Local repair has taken over the urgent packets of a channel that is not up.
+  const TimePoint urgent_target_time = get_state() == ChannelState::up
+                                           ? now + delay_.get_delay() + config_.suspect_timeout
+                                           : TimePoint::min();
   history.detect_timeouts(timeout, urgent_target_time, now);
   update_state(now);
   if (get_state() != ChannelState::up) {

@@ -41,6 +41,24 @@ RouteSpan DetourPlanner::find_detour(const SiteSet& destinations,
   return std::ranges::min_element(options, {}, &DetourOption::delay)->tree;
 }
 
+bool DetourPlanner::has_detour_capacity(SiteId neighbor) {
+  drop_stale_caches();
+  const DirectedLink link{graph_.get_local_site(), neighbor};
+  const Exclusion& exclusion = get_exclusion({&link, 1});
+  return !exclusion.around_links.is_reachable(neighbor) ||
+         can_carry_demand(to_route_tree(exclusion.around_links.get_path(neighbor)), exclusion);
+}
+
+bool DetourPlanner::can_carry_demand(RouteSpan tree, const Exclusion& exclusion) const {
+  bool has_capacity = true;
+  visit_tree_edges(tree, [&](SiteId parent, size_t index) {
+    has_capacity &= graph_.find_edge(parent, tree[index].site)->spare_bps >=
+                    split_headroom_factor * exclusion.demand_bps;
+    return has_capacity;
+  });
+  return has_capacity;
+}
+
 RouteSpan DetourPlanner::find_path(SiteId destination, size_t path_index) {
   drop_stale_caches();
   const auto [entry, is_new] = message_paths_.try_emplace(std::pair(destination, path_index));
@@ -102,14 +120,8 @@ std::vector<DetourPlanner::DetourOption> DetourPlanner::compute_options(
   const TreeBuilder empty_tree(graph_.get_local_site());
   DetourOption preferred =
       complete_option(empty_tree, exclusion.around_sites, exclusion, reachable, 1);
-  bool has_capacity = true;
-  visit_tree_edges(preferred.tree, [&](SiteId parent, size_t index) {
-    has_capacity &= graph_.find_edge(parent, preferred.tree[index].site)->spare_bps >=
-                    split_headroom_factor * exclusion.demand_bps;
-    return has_capacity;
-  });
   std::vector<DetourOption> options;
-  if (!has_capacity) {
+  if (!can_carry_demand(preferred.tree, exclusion)) {
     options = compute_split_options(exclusion, reachable);
   }
   if (options.empty()) {

@@ -14,9 +14,10 @@ class DetourPlanner {
  public:
   explicit DetourPlanner(const NetworkGraph& graph) : graph_(graph) {}
 
-  /// See `Router::find_detour` and `Router::find_path`.
+  /// See the functions of `Router`.
   RouteSpan find_detour(const SiteSet& destinations, std::span<const DirectedLink> excluded_links,
                         uint64_t flow_hash, Duration time_left);
+  bool has_detour_capacity(SiteId neighbor);
   RouteSpan find_path(SiteId destination, size_t path_index);
 
  private:
@@ -55,6 +56,7 @@ class DetourPlanner {
   DetourOption complete_option(TreeBuilder builder, const ShortestPaths& paths,
                                const Exclusion& exclusion, const SiteSet& destinations,
                                double weight) const;
+  [[nodiscard]] bool can_carry_demand(RouteSpan tree, const Exclusion& exclusion) const;
   RouteTree compute_second_path(const SitePath& first_path);
 
   const NetworkGraph& graph_;

@@ -153,6 +153,10 @@ RouteSpan Router::find_detour(const SiteSet& destinations,
   return components_->detours.find_detour(destinations, excluded_links, flow_hash, time_left);
 }
 
+bool Router::has_detour_capacity(SiteId neighbor) {
+  return components_->detours.has_detour_capacity(neighbor);
+}
+
 RouteSpan Router::find_path(SiteId destination, size_t path_index) {
   return components_->detours.find_path(destination, path_index);
 }

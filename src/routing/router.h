@@ -83,6 +83,9 @@ class Router final : public NetworkView {
   RouteSpan find_detour(const SiteSet& destinations, std::span<const DirectedLink> excluded_links,
                         uint64_t flow_hash, Duration time_left);
 
+  /// False if the best path around the link to `neighbor` cannot take twice that link's load.
+  bool has_detour_capacity(SiteId neighbor);
+
   /// Returns the path for a message from the local site to `destination`: the best one for
   /// `path_index` 0, and for 1 the best one with another first hop. Empty if there is none.
   /// Cached; valid until the next non-const call.

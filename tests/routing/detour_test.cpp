@@ -42,8 +42,10 @@ TEST(DetourTest, IsEmptyWithoutAnAlternate) {
 
 TEST(DetourTest, SplitsHeavyTrafficBySpareCapacity) {
   RouterNetwork network = make_network();
+  EXPECT_TRUE(network.get_router(to_node(0)).has_detour_capacity(to_site(1)));
   network.add_streams(600, to_node(0), {to_site(1)}, 1e6);
   network.run_for(2s);
+  EXPECT_FALSE(network.get_router(to_node(0)).has_detour_capacity(to_site(1)));
   int count_through_site_3 = 0;
   for (uint64_t flow = 0; flow < 4000; ++flow) {
     const RouteSpan tree =
