@@ -32,14 +32,13 @@ function samplePictures() {
 samplePictures();
 
 const startSource = AudioBufferSourceNode.prototype.start;
-let wasLoud = true;
 AudioBufferSourceNode.prototype.start = function (startTimeS) {
   const sampleIndex = this.buffer.getChannelData(0).findIndex((sample) => sample > 0.2);
-  if (sampleIndex >= 0 && !wasLoud) {
+  if (sampleIndex >= 0 && this.context.wasLoud === false) {
     const { contextTime, performanceTime } = this.context.getOutputTimestamp();
     const delayS = startTimeS + sampleIndex / this.buffer.sampleRate - contextTime;
     window.probe.beepTimesMs.push(Date.now() - performance.now() + performanceTime + 1000 * delayS);
   }
-  wasLoud = sampleIndex >= 0;
+  this.context.wasLoud = sampleIndex >= 0;
   startSource.call(this, startTimeS);
 };
