@@ -1,0 +1,53 @@
+# The subscription directory
+
+## Problem
+
+A site may learn of a stream only when it has a viewer, and 90 sites that subscribe within 2 s must
+cost the home site at most 40 entries, whatever the number of viewers and nodes. The alternatives
+below were weighed on paper; only the chosen ones were built, so only they have measurements.
+
+## One mechanism at four levels
+
+The design describes four exchanges: node to owner, site to parent site, site to root, and root to
+ingest. Each needs coalescing, refresh, expiry, re-parenting and keyframe requests. Written as four
+protocols that is four sets of races. Instead one `WatchEntry` merges its watchers' interest and
+reports it to one parent, and the levels differ only in how the parent is chosen and in their effect
+on media. A report holds the whole interest and a generation, not a difference, so loss, duplication
+and reordering need no handling. An entry whose parent is on the same node still sends a message,
+which costs 1 ms of batching per level and saves a second code path. The `standby` level, added later
+for [takeovers](takeover-destinations.md), needed no new message.
+
+## Lingers instead of graft pins
+
+In the design a graft pins its parent's subscription and ends when the header names the child, and a
+child that loses its graft asks the ingest node. That takes reference counts, an inspection of routes
+and a second path to the ingest node. We use time instead. A graft lasts 4 s, which exceeds the time
+for the report to reach ingest. The grafting site keeps receiving for at least 7 s after its last
+viewer (2 s at the node, 5 s at ingest). So no pin is needed. The price is up to 7 s of unwatched
+traffic per departure. At first a graft also duplicated packets once the route carried them; the
+forwarder now skips a graft that the route serves.
+
+## A budget instead of a fixed lazy interval
+
+The design has the root's children report about once a second. A fixed interval delays the first
+viewer of an ordinary stream, which is the common case, and it bounds nothing unless the number of
+children is fixed. Each entry instead has a GCRA limit: a burst of two reports, then one per 125 ms
+times its parent's number of children. A lone watch passes every level at once, and a parent gets at
+most 16 + 2 × 8 reports in 2 s.
+
+`celebrity.toml` in the simulator, first 21 s:
+
+| | `home_directory_messages` | Join p50, p95 (ms) |
+| --- | --- | --- |
+| As written | 30 | 122, 908 |
+| Ten times the viewers | 29 | 0, 522 |
+| Four times the nodes | 31 | 158, 1,006 |
+
+The budget has a cost: a keyframe request waits for it like any report. A viewer of a popular stream
+who misses one keyframe may therefore wait for the request of another site or for the scheduled
+keyframe, and the slowest joins take a whole keyframe interval.
+
+## Refreshes
+
+Each entry refreshes on its own phase, so with the 1 ms batch delay most refreshes were a message and
+an acknowledgement of their own. They are now due at multiples of 200 ms. We did not time that alone.

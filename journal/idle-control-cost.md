@@ -1,0 +1,53 @@
+# Idle control cost
+
+Target: an idle node uses under 2% of a core, and link state takes under 1 Mbit/s per link, with 90
+sites and 1,000 nodes.
+
+## Problem
+
+The simulator gave 0.3% per node for 90 single-node sites, which suggested that there was nothing to
+do. That was wrong twice: real sites have many nodes, and the simulator has no kernel. Real relays
+(`steady.toml`'s 12 sites with 11 nodes each, `zephyr up`, run time from `/proc/PID/task/*/schedstat`
+over 6 s) used **4.9%** each. `perf` put 47% of that in system calls, and no protocol function above
+3%. A node had about 22 channels, each probed 20 times per second on its own timer. One loop iteration
+cost about 130 us on this virtual machine, with cold caches and two context switches, whatever it did.
+The number to lower was therefore iterations, not work per iteration.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Leave the socket unread for 10 ms when idle | Not built. It delays the first claim or watch at every idle hop, and the sends alone cost 0.75%. |
+| Steer probes to a second, unpolled socket | Not built. Acknowledgements and probes are the same datagram. |
+| Always probe the spare channels slowly | Not built. A link is down only when all its channels are, so every failure would be flooded later. |
+| Probe slowly only between two nodes that route nothing | Chosen. A busy node detects failures as fast as before, also on the channels that it does not use. |
+
+Each report carries two flags: the sender is dormant, and its next report may be late. The failure
+detector trusts only the second one. With a single flag, a node that wakes up would find its
+neighbors' reports overdue and send each of them probes every 3 ms for a round trip.
+
+Three smaller changes went in at the same time: periodic timers expire at multiples of their interval
+and so share a wake-up; the batch pause is skipped when the previous iteration was long ago (19% of
+the profile); and an unchanged node report is not sent. They were not timed one by one.
+
+The price: in a completely idle part of the network a dead node is noticed after up to 0.7 s instead
+of 0.3 s. The interval was first 250 ms. It became 400 ms when the 1,000-node scenario turned out to
+have hubs of up to 47 nodes and a mean of 43 channels per node, before [range ownership](stream-ownership.md).
+
+## Link state
+
+Every advertisement crosses every link, and one of 11 nodes and 5 links has about 450 bytes. With the
+first rule, any change after 100 ms, 90 busy sites could flood 3.2 Mbit/s per link. Edge load made
+that likely: it was rounded to steps of 10 points, so each node near a step toggled.
+
+Changes now have three classes. Failures go at once. Changes that can move a stream have a burst of
+20 at 100 ms, which one mass reroute needs, and then a sustained interval that grows with the number of
+sites. The rest waits 100 ms times the number of sites. The sustained total is 167 advertisements per
+second, 0.6 Mbit/s, by construction. Edge load has a hysteresis instead of steps.
+
+Applying an advertisement looked up all 462 directed links in nested maps, which was the top entry
+(11.5%) of the 990-node start-up profile. The graph now copies only the changed site's links.
+
+In the simulator all 1,000 nodes are healthy 3 s after a simultaneous boot; 2 s of that is the
+registrars' silence. The first second is the worst case for link state, 34 Mbit/s on the largest link,
+because every channel that comes up exchanges a digest. We left that: it ends within the second.
