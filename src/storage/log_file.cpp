@@ -22,6 +22,19 @@ std::filesystem::path get_summary_path(std::filesystem::path log_path) {
   return log_path.replace_extension(".summary");
 }
 
+Result<void> write_all(int descriptor, const std::filesystem::path& path, ByteSpan bytes,
+                       uint64_t offset) {
+  while (!bytes.empty()) {
+    const ssize_t count = pwrite(descriptor, bytes.data(), bytes.size(), offset);
+    if (count < 0) {
+      return make_file_error("write", path);
+    }
+    bytes = bytes.subspan(count);
+    offset += count;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<LogFile> LogFile::open_with_flags(const std::filesystem::path& path, int flags) {
@@ -49,6 +62,7 @@ Result<LogFile> LogFile::create_file(const std::filesystem::path& path) {
   }
   file->salt_ = generate_random_uint64();
   file->buffer_ = allocate_block_buffer(write_buffer_bytes);
+  file->spare_buffer_ = allocate_block_buffer(write_buffer_bytes);
   Bytes header;
   ByteWriter writer(header);
   writer.write_uint<4>(log_magic);
@@ -168,7 +182,7 @@ Result<uint64_t> LogFile::append_record(const SegmentRecord& record, ByteSpan se
 Result<void> LogFile::append_bytes(ByteSpan bytes, size_t padded_size) {
   while (padded_size != 0) {
     if (buffered_bytes_ == write_buffer_bytes) {
-      if (auto result = write_buffer(); !result) {
+      if (auto result = start_write(std::launch::async); !result) {
         return result;
       }
     }
@@ -183,22 +197,24 @@ Result<void> LogFile::append_bytes(ByteSpan bytes, size_t padded_size) {
   return {};
 }
 
-Result<void> LogFile::write_buffer() {
-  const uint8_t* position = buffer_.get();
-  while (buffered_bytes_ != 0) {
-    const ssize_t count = pwrite(file_.get_value(), position, buffered_bytes_, written_bytes_);
-    if (count < 0) {
-      return make_file_error("write", path_);
-    }
-    position += count;
-    buffered_bytes_ -= count;
-    written_bytes_ += count;
+Result<void> LogFile::start_write(std::launch policy) {
+  if (auto result = finish_write(); !result) {
+    return result;
   }
+  std::swap(buffer_, spare_buffer_);
+  const ByteSpan bytes(spare_buffer_.get(), std::exchange(buffered_bytes_, 0));
+  pending_write_ = std::async(policy, write_all, file_.get_value(), path_, bytes, written_bytes_);
+  written_bytes_ += bytes.size();
   return {};
 }
 
+Result<void> LogFile::finish_write() {
+  return pending_write_.valid() ? pending_write_.get() : Result<void>();
+}
+
 Result<void> LogFile::sync_records() {
-  auto result = write_buffer();
+  auto result = start_write(std::launch::deferred);
+  result = result ? finish_write() : result;
   if (result && fdatasync(file_.get_value()) != 0) {
     return make_file_error("sync", path_);
   }

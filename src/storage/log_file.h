@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "storage/file_descriptor.h"
 #include "storage/log_record.h"
 
@@ -48,7 +50,9 @@ class LogFile {
   static Result<LogFile> open_with_flags(const std::filesystem::path& path, int flags);
   /// Appends `bytes`, then zeros up to `padded_size` bytes in all.
   Result<void> append_bytes(ByteSpan bytes, size_t padded_size);
-  Result<void> write_buffer();
+  /// Waits for the previous write, then writes `buffer_` while the caller fills the other buffer.
+  Result<void> start_write(std::launch policy);
+  Result<void> finish_write();
   void add_to_summary(uint64_t offset, ByteSpan header);
   /// Returns false, without visiting any record, unless the summary is intact.
   [[nodiscard]] bool try_scan_summary(const Visitor& visitor) const;
@@ -62,6 +66,9 @@ class LogFile {
   std::shared_ptr<uint8_t[]> buffer_;
   size_t buffered_bytes_ = 0;
   Bytes summary_;
+  std::shared_ptr<uint8_t[]> spare_buffer_;
+  /// Writes `spare_buffer_`. Declared last, because its destructor waits for the write.
+  std::future<Result<void>> pending_write_;
 };
 
 }  // namespace zephyr::storage

@@ -75,6 +75,16 @@ class SegmentLogTest : public DiskFixture {
   std::map<uint32_t, DiskRange> ranges;
 };
 
+TEST_F(SegmentLogTest, WritesASegmentLargerThanBothWriteBuffers) {
+  constexpr size_t large_bytes = 30'000'000;
+  reopen_log();
+  ASSERT_TRUE(write_segment(0, large_bytes));
+  ASSERT_TRUE(write_segment(1));
+  reopen_log();
+  EXPECT_TRUE(read_segment(0) == make_bytes(0, large_bytes));
+  EXPECT_TRUE(read_segment(1) == make_bytes(1));
+}
+
 TEST_F(SegmentLogTest, ReadsSegmentsOfEverySizeAfterReopening) {
   const std::array<size_t, 4> sizes = {0, 3770, max_frame_payload_bytes, payload_bytes};
   reopen_log({.min_free_bytes = 0, .max_file_bytes = 1 << 20});

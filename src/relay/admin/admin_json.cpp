@@ -6,7 +6,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::array state_names{"unknown", "claimed", "live", "ended"};
-constexpr std::array level_names{"node", "site", "root", "ingest"};
+constexpr std::array level_names{"node", "site", "root", "ingest", "standby"};
 
 /// JSON numbers lose precision above 2^53.
 std::string format_hex(uint64_t value) {
