@@ -46,7 +46,9 @@ MUTATIONS = {
             "channel->apply_renewal(shifted,",
         ),
     ],
-    "DoesNotTrustItsDisk": [("recovery.cpp", "return has_started_ && (", "return has_started_ || (")],
+    "DoesNotTrustItsDisk": [
+        ("recovery.cpp", "return has_started_ && (", "return has_started_ || ("),
+    ],
     "DoesNotCountItsDiskInTheRecoveryQuorum": [
         ("recovery.cpp", "(recovered_count,", "(recovered_count + 1,"),
     ],
