@@ -74,7 +74,7 @@ class Workload:
     viewer_count: int
     write_delay_ms: int | None  # None selects zephyr's adaptive delay.
     worker_count: int = 1
-    protocol: str = "rtmp"  # Or flv, flv-tls, native, websocket.
+    protocol: str = "rtmp"  # Or flv, flv-tls, native, whep, websocket.
     measures_joins: bool = False
     ramp_s: float = 0
 
@@ -90,6 +90,7 @@ WORKLOADS = {
     "hot-110ms-flv-tls": Workload(1, 2000, 100, protocol="flv-tls"),
     "hot-110ms-native": Workload(1, 2000, 100, protocol="native"),
     "hot-110ms-websocket": Workload(1, 2000, 100, protocol="websocket"),
+    "hot-110ms-whep": Workload(1, 1000, 100, protocol="whep"),
     "hot-110ms-8-workers": Workload(1, 16000, 100, worker_count=8),
     "overload": Workload(1, 15000, None, ramp_s=15),
     "joins": Workload(1, 1, None, measures_joins=True),
@@ -194,6 +195,7 @@ def build_load_command(workload: Workload, instance: Instance, duration_s: float
         "rtmp": [],
         "flv": [http_option],
         "flv-tls": [http_option, f"--ca-file={instance.directory / CERTIFICATE_FILE_NAME}"],
+        "whep": [f"--whep=127.0.0.1:{instance.http_port}"],
         "native": [f"--native=127.0.0.1:{instance.native_port}"],
         "websocket": [f"--websocket=127.0.0.1:{instance.http_port}"],
     }

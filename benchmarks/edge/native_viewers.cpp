@@ -5,10 +5,6 @@
 namespace zephyr {
 namespace {
 
-/// The FLV media headers of H.264 and AAC, which native frames do not carry.
-constexpr size_t video_header_size = 5;
-constexpr size_t audio_header_size = 2;
-
 class CheckedViewer final : private ViewerListener {
  public:
   CheckedViewer(TcpClient& client, const std::string& stream, const EdgeList& edges,

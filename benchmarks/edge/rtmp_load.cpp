@@ -30,6 +30,7 @@ struct Options {
   std::string http_address;
   std::string ca_file;
   std::string native_address;
+  std::string whep_address;
   std::string websocket_address;
   std::string clip_path;
   size_t stream_count = 1;
@@ -108,6 +109,9 @@ void run_publishers(Load& load, size_t first_index, size_t index_step) {
     const TimePoint now = load.clock.get_time();
     FrameStamp{tag_index, publisher->track_sequences[tag.type == FlvTagType::video ? 1 : 0]++, now}
         .append_to(body);
+    if (!load.options.whep_address.empty()) {
+      adapt_tag_to_whep(tag.type, body);
+    }
     load.measured_frame_counts[publisher->stream_index] += load.interval.contains(now) ? 1 : 0;
     publisher->client.send_media(static_cast<RtmpMessageType>(tag.type),
                                  get_media_time(publisher->sent_count++).count(), body);
@@ -124,6 +128,10 @@ std::unique_ptr<ViewerGroup> create_viewer_group(const Load& load, FrameChecker&
   if (!options.websocket_address.empty()) {
     return create_websocket_viewers(
         get_value_or_throw(SocketAddress::resolve(options.websocket_address)), checker);
+  }
+  if (!options.whep_address.empty()) {
+    return create_whep_viewers(get_value_or_throw(SocketAddress::resolve(options.whep_address)),
+                               checker);
   }
   if (!options.http_address.empty()) {
     return create_flv_viewers(get_value_or_throw(SocketAddress::resolve(options.http_address)),
@@ -257,6 +265,7 @@ int main(int argc, char** argv) {
   app.add_option("--ca-file", options.ca_file, "With --http: use TLS and trust this certificate");
   app.add_option("--native", options.native_address, "Play natively from this host:port");
   app.add_option("--websocket", options.websocket_address, "Play WebSocket from this host:port");
+  app.add_option("--whep", options.whep_address, "Play over WHEP from this host:port");
   app.add_option("--clip", options.clip_path, "An FLV file with H.264 and AAC")->required();
   app.add_option("--streams", options.stream_count)->check(CLI::PositiveNumber);
   app.add_option("--viewers", options.viewer_count, "Over all streams");

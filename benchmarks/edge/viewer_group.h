@@ -10,6 +10,10 @@
 
 namespace zephyr {
 
+/// The FLV media headers of H.264 and AAC, which native frames and RTP do not carry.
+inline constexpr size_t video_header_size = 5;
+inline constexpr size_t audio_header_size = 2;
+
 /// One thread's viewers, each with its own connection. Failures throw.
 class ViewerGroup {
  public:
@@ -37,5 +41,11 @@ std::unique_ptr<ViewerGroup> create_websocket_viewers(const SocketAddress& serve
 
 void check_native_frame(FrameChecker& checker, FrameChecker::Position& position,
                         const Frame& frame);
+
+std::unique_ptr<ViewerGroup> create_whep_viewers(const SocketAddress& server,
+                                                 FrameChecker& checker);
+
+/// Changes a stamped tag into what a WebRTC publisher sends; WHEP viewers undo the change.
+void adapt_tag_to_whep(FlvTagType type, Bytes& body);
 
 }  // namespace zephyr

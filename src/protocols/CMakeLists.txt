@@ -10,5 +10,6 @@ target_link_libraries(zephyr_protocols PUBLIC PkgConfig::datagram_libraries Open
 
 file(GLOB load_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/benchmarks/edge/*.cpp)
 add_executable(rtmp_load EXCLUDE_FROM_ALL ${load_sources})
-target_link_libraries(rtmp_load PRIVATE zephyr_protocols zephyr_client)
+target_include_directories(rtmp_load PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(rtmp_load PRIVATE zephyr_protocols zephyr_client zephyr_http_request)
 set_target_properties(rtmp_load PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

@@ -1,0 +1,108 @@
+#include <sys/epoll.h>
+
+#include <deque>
+
+#include "base/file_descriptor.h"
+#include "protocols/whep_client.h"
+#include "viewer_group.h"
+
+namespace zephyr {
+namespace {
+
+constexpr size_t unit_length_size = 4;
+
+/// Adds `change` to the length of the last NAL unit.
+void resize_last_unit(MutableByteSpan payload, int change) {
+  const ByteSpan unit = split_length_prefixed_units(payload, unit_length_size).back();
+  boost::endian::store_big_u32(&payload[unit.data() - payload.data() - unit_length_size],
+                               unit.size() + change);
+}
+
+/// Also removes the two parameter sets that WHEP puts before a keyframe.
+Bytes restore_video_payload(const MediaFrame& frame) {
+  ByteReader reader(frame.payload.get_span());
+  for (int count = frame.is_keyframe ? 2 : 0; count > 0; --count) {
+    reader.read_bytes(reader.read_uint<unit_length_size>());
+  }
+  Bytes payload = to_bytes(reader.get_remaining());
+  resize_last_unit(payload, -static_cast<int>(FrameStamp::size));
+  return payload;
+}
+
+class WhepViewerGroup final : public ViewerGroup {
+ public:
+  WhepViewerGroup(const SocketAddress& server, FrameChecker& checker)
+      : server_(server), checker_(checker) {}
+
+  bool add_viewer(const std::string& stream) override {
+    const Result<std::string> answer =
+        post_offer(fmt::format("http://{}/live/{}/whep", server_.to_string(), stream),
+                   create_test_offer(dtls_context_.get_fingerprint()));
+    if (!answer) {
+      return false;
+    }
+    auto check_frame = [this,
+                        position = FrameChecker::Position{}](const MediaFrame& frame) mutable {
+      if (frame.track == Track::video) {
+        checker_.check_frame(position, true, restore_video_payload(frame), video_header_size);
+      } else {
+        checker_.check_frame(position, false, frame.payload.get_span(), audio_header_size);
+      }
+    };
+    WhepClient& viewer = viewers_.emplace_back(dtls_context_, *answer, std::move(check_frame));
+    epoll_event event{.events = EPOLLIN, .data = {.ptr = &viewer}};
+    epoll_ctl(epoll_.get_value(), EPOLL_CTL_ADD, viewer.get_descriptor(), &event);
+    viewer.poll_socket();
+    return true;
+  }
+
+  void remove_newest_viewer() override {
+    viewers_.back().close_connection();
+    viewers_.pop_back();
+  }
+
+  void poll_viewers() override {
+    std::array<epoll_event, 4096> events;
+    const int count = epoll_wait(epoll_.get_value(), events.data(), events.size(), 0);
+    for (int index = 0; index < count; ++index) {
+      static_cast<WhepClient*>(events[index].data.ptr)->poll_socket();
+    }
+    // Runs the timers of a viewer that receives nothing.
+    if (!viewers_.empty()) {
+      viewers_[next_timer_index_++ % viewers_.size()].poll_socket();
+    }
+  }
+
+ private:
+  SocketAddress server_;
+  FrameChecker& checker_;
+  DtlsContext dtls_context_;
+  FileDescriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  std::deque<WhepClient> viewers_;
+  size_t next_timer_index_ = 0;
+};
+
+}  // namespace
+
+void adapt_tag_to_whep(FlvTagType type, Bytes& body) {
+  if (type == FlvTagType::video) {
+    // As a NAL unit of its own, the stamp would cost a packet that real streams do not have.
+    resize_last_unit(
+        MutableByteSpan(body).first(body.size() - FrameStamp::size).subspan(video_header_size),
+        FrameStamp::size);
+    return;
+  }
+  // WHEP carries no AAC. Relays do not decode, so the same bytes cost the same as Opus.
+  Bytes relabeled;
+  ByteWriter writer(relabeled);
+  write_flv_media_header(writer, {.codec = Codec::opus});
+  writer.write_bytes(ByteSpan(body).subspan(audio_header_size));
+  body = std::move(relabeled);
+}
+
+std::unique_ptr<ViewerGroup> create_whep_viewers(const SocketAddress& server,
+                                                 FrameChecker& checker) {
+  return std::make_unique<WhepViewerGroup>(server, checker);
+}
+
+}  // namespace zephyr
