@@ -23,9 +23,9 @@ real backbone, where a failure is noticed late, differently by each node, or not
 
 | Rate | Symptom | Cause | Change |
 | --- | --- | --- | --- |
-| 4 of 1,700 seeds | An acknowledged segment stayed in one region | A store dropped a corrupt copy while the other holder had been *paused* for longer than `replacement_delay`. It counted as gone, was not told, and came back with the same boot id and no reason to verify. | The loss stays pending, and is reported when a node returns. |
+| 4 of 2,600 seeds | An acknowledged segment stayed in one region | A store dropped a corrupt copy while the other holder had been *paused* for longer than `replacement_delay`. It counted as gone, was not told, and came back with the same boot id and no reason to verify. | The loss stays pending, and is reported when a node returns. |
 | 1 of 10,000 | Replay failed after one site died | A node without a registrar was healthy from the instant it booted, before it had a link. The campaign, like an operator in a rolling restart, went on to take down the other copy. | `/healthz` needs a reachable quorum. |
-| 3 of 1,100 | Frames left the core up to 596 ms old | A node booted while one direction of its link had 150 to 570 ms of extra delay, and took half of that as clock offset. | None possible from round trips alone; see below. |
+| 3 of 2,600 | Frames left the core up to 596 ms old | A node booted while one direction of its link had 150 to 570 ms of extra delay, and took half of that as clock offset. | None possible from round trips alone; see below. |
 
 No seed broke order or exclusivity, or lost an acknowledged segment.
 
