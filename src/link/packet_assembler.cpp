@@ -8,6 +8,7 @@
 namespace zephyr {
 namespace {
 
+constexpr size_t cache_line_bytes = 64;
 constexpr size_t max_partial_bytes = size_t{256} << 20;
 constexpr Duration partial_packet_timeout = 5s;
 constexpr Duration expiry_interval = 500ms;
@@ -77,6 +78,10 @@ bool PacketAssembler::add_record(const Record& record, TimePoint now,
   if (!packet->buffer) {
     packet->buffer = std::make_shared_for_overwrite<uint8_t[]>(record.packet_size);
     packet->size = record.packet_size;
+    // The buffer is not in the cache; it loads while the packet's next datagrams are decrypted.
+    for (size_t offset = 0; offset < packet->size; offset += cache_line_bytes) {
+      __builtin_prefetch(packet->buffer.get() + offset, 1);
+    }
     partial_bytes_ += packet->size;
   } else if (packet->size != record.packet_size) {
     return false;
