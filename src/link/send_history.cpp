@@ -46,6 +46,7 @@ HistoryUpdate SendHistory::handle_report(const Report& report) {
   const TimePoint reported_time = newest_send_time + report.feedback_delay;
   const uint64_t first_reported = report.get_first_sequence();
 
+  prefetch_packets(std::max(previous_end, first_sequence_), report.end_sequence);
   auto datagram = datagrams_.begin();
   for (uint64_t sequence = first_sequence_; sequence < report.end_sequence;
        ++sequence, ++datagram) {
@@ -87,6 +88,25 @@ HistoryUpdate SendHistory::handle_report(const Report& report) {
   }
   return {true, DeliverySample{newest_send_time, report.send_time - report.feedback_delay,
                                sent_bytes_, delivered_bytes_}};
+}
+
+// Releasing a packet touches its record and its buffer, which left the cache a round trip ago.
+// Loading them all first overlaps the misses.
+void SendHistory::prefetch_packets(uint64_t first_sequence, uint64_t end_sequence) const {
+  const auto visit_packets = [&](auto visitor) {
+    for (uint64_t sequence = first_sequence; sequence < end_sequence; ++sequence) {
+      if (const auto& symbol = datagrams_[sequence - first_sequence_].symbol) {
+        std::ranges::for_each(symbol->slices, visitor, &Symbol::Slice::pending);
+      }
+    }
+  };
+  visit_packets([](const PendingPacketPtr& pending) {
+    __builtin_prefetch(pending.get(), 1);
+    __builtin_prefetch(&pending->packet.payload);
+  });
+  visit_packets([](const PendingPacketPtr& pending) {
+    __builtin_prefetch(pending->packet.payload.data(), 1);
+  });
 }
 
 void SendHistory::retire_oldest_datagram(bool is_outcome_known) {

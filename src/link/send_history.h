@@ -73,6 +73,7 @@ class SendHistory {
  private:
   [[nodiscard]] size_t get_first_unanswered_index() const;
   void resolve_datagram(SentDatagram& datagram, bool is_received);
+  void prefetch_packets(uint64_t first_sequence, uint64_t end_sequence) const;
   void update_block(BlockOutcome& block);
   void retire_oldest_datagram(bool is_outcome_known);
 
