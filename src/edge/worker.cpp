@@ -129,6 +129,7 @@ void Worker::run() {
     process_events();
     flush_due_targets();
     send_buffered_commands();
+    busy_time_ += get_time() - start_time;
     wait_for_work(start_time);
   }
 }
@@ -353,8 +354,11 @@ void Worker::run_maintenance() {
 void Worker::sample_utilization(TimePoint now) {
   const Duration cpu_time = get_thread_cpu_time();
   const double elapsed_s = to_seconds(std::max(now - sample_time_, maintenance_interval));
-  const double utilization =
-      to_seconds(cpu_time - std::exchange(sample_cpu_time_, cpu_time)) / elapsed_s;
+  // A worker that competes for its core is at its limit with less CPU time. The CPU time also
+  // covers the handler that ends a wait.
+  const Duration used_time =
+      std::max(cpu_time - std::exchange(sample_cpu_time_, cpu_time), std::exchange(busy_time_, {}));
+  const double utilization = std::min(to_seconds(used_time) / elapsed_s, 1.0);
   sample_time_ = now;
   // Keyframes make single samples noisy.
   utilization_ += (utilization - utilization_) / 4;

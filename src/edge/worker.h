@@ -132,6 +132,8 @@ class Worker {
   TimePoint pause_end_time_ = TimePoint::min();
   TimePoint sample_time_;
   Duration sample_cpu_time_{};
+  /// The time outside `wait_for_work` since the last sample.
+  Duration busy_time_{};
   double utilization_ = 0;
   size_t message_count_ = 0;
   double message_rate_ = 0;
