@@ -58,7 +58,10 @@ def create_veth_network(stack: contextlib.ExitStack) -> Network:
     network = Network("10.0.0.1", "10.0.0.2", ["nsenter", "--net", "--target", str(holder.pid)])
     run_commands([], f"ip link add name veth0 type veth peer name veth0 netns {holder.pid}")
     stack.callback(run_commands, [], "ip link delete veth0")
-    ends = [([], network.endpoint_host), (network.transit_prefix, network.transit_host)]
+    ends: list[tuple[list[str], str]] = [
+        ([], network.endpoint_host),
+        (network.transit_prefix, network.transit_host),
+    ]
     for prefix, host in ends:
         run_commands(
             prefix,
@@ -148,21 +151,22 @@ def measure_srt(arguments: argparse.Namespace, network: Network) -> Measurement:
             format_url(host, SRT_PORT, "listener"), format_url(host, SRT_PORT + 1, "listener")
         )
         transit = start_process(stack, network.transit_prefix + command)
-        input_url = f"udp://127.0.0.1:{SRT_PORT + 2}?rcvbuf={srt_chain.SOCKET_BUFFER_BYTES}"
+        input_url = srt_chain.format_input_url(SRT_PORT + 2)
         output_url = f"udp://127.0.0.1:{receiver.getsockname()[1]}"
         for urls in [
             (input_url, format_url(host, SRT_PORT, "caller")),
             (format_url(host, SRT_PORT + 1, "caller"), output_url),
         ]:
             start_process(stack, srt_chain.build_transmit_command(*urls))
-        time.sleep(2)  # srt-live-transmit does not report that it is connected.
-        start_cpu_s = read_cpu_seconds(transit.pid)
-        result = srt_chain.run_stream(
-            SRT_PORT + 2, receiver, arguments.srt_mbps * 1e6, arguments.duration_s, keyframe_ratio=1
+        time.sleep(srt_chain.CONNECT_TIME_S)
+        sizes = srt_chain.list_frame_sizes(
+            arguments.srt_mbps * 1e6, arguments.duration_s, keyframe_ratio=1
         )
+        start_cpu_s = read_cpu_seconds(transit.pid)
+        result = srt_chain.run_stream(SRT_PORT + 2, receiver, sizes)
         cpu_s = read_cpu_seconds(transit.pid) - start_cpu_s
     return Measurement(
-        gbps=result.media_bytes * result.on_time_ratio * 8e-9 / arguments.duration_s,
+        gbps=sum(sizes) * result.on_time_ratio * 8e-9 / arguments.duration_s,
         cores=cpu_s / arguments.duration_s,
         median_delay_ms=result.median_latency_ms,
         lost_ratio=1 - result.on_time_ratio,

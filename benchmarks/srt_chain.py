@@ -18,6 +18,8 @@ PAYLOAD_BYTES = 1316  # SRT's live payload size.
 DATAGRAM_HEADER = struct.Struct("!II")  # Frame index, byte offset.
 FRAME_CONTENT = random.Random(1).randbytes(8 << 20)
 SOCKET_BUFFER_BYTES = 4 << 20
+# srt-live-transmit does not report that it is connected, and loss repeats its handshake.
+CONNECT_TIME_S = 4
 SRT_OPTIONS = "passphrase=benchmark-secret&pbkeylen=16&fc=100000&rcvbuf=100000000&sndbuf=100000000"
 
 
@@ -26,11 +28,14 @@ class StreamResult:
     on_time_ratio: float
     decodable_ratio: float
     median_latency_ms: float
-    media_bytes: int
 
 
 def format_srt_url(address: str, mode: str, latency_ms: float, extra_options: str = "") -> str:
     return f"srt://{address}?mode={mode}&latency={latency_ms:.0f}&{SRT_OPTIONS}{extra_options}"
+
+
+def format_input_url(port: int) -> str:
+    return f"udp://127.0.0.1:{port}?rcvbuf={SOCKET_BUFFER_BYTES}"
 
 
 def start_process(
@@ -87,20 +92,19 @@ def bind_receiver() -> socket.socket:
     return receiver
 
 
-def run_stream(
-    input_port: int,
-    receiver: socket.socket,
-    bitrate_bps: float,
-    duration_s: float,
-    keyframe_ratio: int = KEYFRAME_RATIO,
-) -> StreamResult:
-    """Send frames to the chain's UDP input and judge what `receiver` gets from its output."""
+def list_frame_sizes(
+    bitrate_bps: float, duration_s: float, keyframe_ratio: int = KEYFRAME_RATIO
+) -> list[int]:
     group_bytes = bitrate_bps / 8 * KEYFRAME_INTERVAL / FRAMES_PER_SECOND
     delta_bytes = int(group_bytes / (KEYFRAME_INTERVAL - 1 + keyframe_ratio))
-    frame_sizes = [
+    return [
         delta_bytes * (keyframe_ratio if index % KEYFRAME_INTERVAL == 0 else 1)
         for index in range(int(duration_s * FRAMES_PER_SECOND))
     ]
+
+
+def run_stream(input_port: int, receiver: socket.socket, frame_sizes: list[int]) -> StreamResult:
+    """Send frames to the chain's UDP input and judge what `receiver` gets from its output."""
     with concurrent.futures.ProcessPoolExecutor(1) as executor:
         pending_send_times = executor.submit(send_frames, input_port, frame_sizes)
         arrival_times = receive_frames(receiver, frame_sizes)
@@ -117,5 +121,4 @@ def run_stream(
         on_time_ratio=sum(latency <= DEADLINE_S for latency in latencies) / len(latencies),
         decodable_ratio=decodable_count / len(latencies),
         median_latency_ms=1000 * sorted(latencies)[len(latencies) // 2],
-        media_bytes=sum(frame_sizes),
     )

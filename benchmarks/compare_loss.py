@@ -1,0 +1,124 @@
+#!/usr/bin/env python3
+"""Compares zephyr and SRT on the long-haul scenario's path, through the same link emulator.
+
+SRT runs on the lossy hop only, with all the latency that the deadline leaves, and carries one
+stream of 3 Mbit/s. zephyr runs the scenario itself, with one such stream or with --streams.
+"""
+
+import argparse
+import concurrent.futures
+import contextlib
+import json
+import pathlib
+import re
+import subprocess
+import tempfile
+import time
+
+import srt_chain
+from compare_servers import BUILD_DIRECTORY, find_free_ports
+from srt_chain import StreamResult, start_process
+
+SCENARIO = pathlib.Path(__file__).resolve().parents[1] / "scenarios/long-haul.toml"
+SRT_LATENCY_MS = 280  # With 175 ms of path delay, keyframes still arrive before the deadline.
+SRT_VARIANTS = {"SRT": "", "SRT, FEC 10x5": "&packetfilter=fec,cols:10,rows:5"}
+BITRATE_KBPS = 3000
+
+
+def format_row(result: StreamResult, overhead_ratio: float) -> str:
+    return (
+        f"{100 * result.on_time_ratio:.2f} | {100 * result.decodable_ratio:.2f}"
+        f" | {100 * overhead_ratio:.0f} | {result.median_latency_ms:.0f}"
+    )
+
+
+def measure_zephyr(arguments: argparse.Namespace, loss_percent: float, stream_count: int) -> str:
+    replacements = {
+        "duration_s = 90": f"duration_s = {arguments.duration_s}",
+        "loss_percent = 5.0": f"loss_percent = {loss_percent}\n"
+        f"loss_burst_ms = {arguments.burst_ms}",
+        "count = 150": f"count = {stream_count}",
+        "count = 600": f"count = {4 * stream_count}",
+    }
+    if stream_count == 1:
+        replacements["[2000, 4000]"] = f"[{BITRATE_KBPS}, {BITRATE_KBPS}]"
+    pattern = "|".join(map(re.escape, replacements))
+    with tempfile.TemporaryDirectory() as directory:
+        scenario, report_path = (pathlib.Path(directory) / name for name in ["s.toml", "r.json"])
+        scenario.write_text(re.sub(pattern, lambda key: replacements[key[0]], SCENARIO.read_text()))
+        command = [arguments.binary, "run", scenario, "--report", report_path]
+        subprocess.run([*command, f"--seed={arguments.seed}"], capture_output=True)
+        report = json.loads(report_path.read_text())
+    result = StreamResult(
+        report["on_time_ratio"], report["decodable_ratio"], report["latency_ms"]["p50"]
+    )
+    return format_row(result, report["overhead_ratio"])
+
+
+def measure_srt(arguments: argparse.Namespace, loss_percent: float, options: str) -> str:
+    def start_emulator(target_port: int, *conditions: str) -> tuple[subprocess.Popen[str], int]:
+        command = [arguments.binary, "emulate", f"--target=127.0.0.1:{target_port}", *conditions]
+        emulator = start_process(stack, [*command, f"--seed={arguments.seed}"])
+        assert emulator.stdout
+        return emulator, int(json.loads(emulator.stdout.readline())["listen"].split(":")[1])
+
+    def format_url(port: int, mode: str) -> str:
+        return srt_chain.format_srt_url(f"127.0.0.1:{port}", mode, SRT_LATENCY_MS, options)
+
+    with contextlib.ExitStack() as stack:
+        receiver = stack.enter_context(srt_chain.bind_receiver())
+        input_port, listener_port = find_free_ports(2)
+        _, last_port = start_emulator(receiver.getsockname()[1], "--delay-ms=30", "--jitter-ms=1.5")
+        long_hop, long_port = start_emulator(
+            listener_port,
+            "--delay-ms=125",
+            "--jitter-ms=4.7",
+            f"--loss-percent={loss_percent}",
+            f"--loss-burst-ms={arguments.burst_ms}",
+        )
+        _, first_port = start_emulator(input_port, "--delay-ms=20", "--jitter-ms=1.2")
+        for urls in [
+            (format_url(listener_port, "listener"), f"udp://127.0.0.1:{last_port}"),
+            (srt_chain.format_input_url(input_port), format_url(long_port, "caller")),
+        ]:
+            start_process(stack, srt_chain.build_transmit_command(*urls))
+        time.sleep(srt_chain.CONNECT_TIME_S)
+        frame_sizes = srt_chain.list_frame_sizes(BITRATE_KBPS * 1000, arguments.duration_s)
+        result = srt_chain.run_stream(first_port, receiver, frame_sizes)
+        long_hop.terminate()
+        directions = json.loads(long_hop.communicate()[0])["directions"]
+    ip_bytes = sum(direction["ip_bytes"] for direction in directions)
+    return format_row(result, ip_bytes / sum(frame_sizes) - 1)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--loss-percent", type=float, nargs="+", default=[0.5, 2, 5, 10, 20])
+    parser.add_argument("--burst-ms", type=float, default=0.0)
+    parser.add_argument("--streams", type=int, nargs="+", default=[1, 150])
+    parser.add_argument("--duration-s", type=int, default=60)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--binary", type=pathlib.Path, default=BUILD_DIRECTORY / "zephyr")
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    print("| Loss % | Transport | On time % | Decodable % | Overhead % | Latency p50, ms |")
+    print("| --- " * 6 + "|")
+    for loss_percent in arguments.loss_percent:
+        with concurrent.futures.ProcessPoolExecutor() as executor:
+            rows = {
+                f"zephyr, {count} streams": executor.submit(
+                    measure_zephyr, arguments, loss_percent, count
+                )
+                for count in arguments.streams
+            }
+            for label, options in SRT_VARIANTS.items():
+                rows[label] = executor.submit(measure_srt, arguments, loss_percent, options)
+            for label, row in rows.items():
+                print(f"| {loss_percent:g} | {label} | {row.result()} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()
