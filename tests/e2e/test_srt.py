@@ -94,6 +94,19 @@ def test_frozen_publisher_loses_stream_to_new_one(start_cluster, start_publisher
     assert viewer.video_timestamps_ms == sorted(set(viewer.video_timestamps_ms))
 
 
+def test_backlog_of_paused_edge_is_reported_as_gap(start_cluster, start_publisher):
+    cluster = start_cluster("small")
+    viewer = FlvViewer(cluster, "fra", STREAM)
+    stream_id = format_stream_id(cluster.create_token(STREAM))
+    start_publisher(cluster.get_node("lon")["srt_url"], stream_id)
+    viewer.read_video_frames(1)
+    cluster.apply_fault(type="pause_site", site="lon", duration_s=2)
+    viewer.read_video_frames(3 * FRAME_RATE)
+    timestamps_ms = viewer.video_timestamps_ms
+    assert max(b - a for a, b in zip(timestamps_ms, timestamps_ms[1:])) >= 1300
+    assert b"onGap" in viewer.data
+
+
 def test_relay_checks_token_and_passphrase(start_relay, start_publisher, clip, tmp_path):
     passphrase = "p" * 32
     (tmp_path / "passphrase").write_text(passphrase)

@@ -61,6 +61,7 @@ TEST(SdpTest, NamesWhatOfferLacks) {
         .message;
   };
   EXPECT_THAT(get_error("H264", "VP8"), HasSubstr("lacks H.264"));
+  EXPECT_THAT(get_error("102", "72"), HasSubstr("lacks H.264"));
   EXPECT_THAT(get_error("opus/48000/2", "PCMU/8000"), HasSubstr("lacks Opus"));
   EXPECT_THAT(get_error("sha-256", "sha-1"), HasSubstr("a=fingerprint:sha-256"));
   EXPECT_THAT(get_error("a=group", "a=other"), HasSubstr("BUNDLE"));

@@ -74,12 +74,17 @@ Result<std::vector<SdpBlock>> split_blocks(std::string_view text) {
   return blocks;
 }
 
+/// With the marker bit, types 64 to 95 would read as RTCP (RFC 5761, section 4).
+bool is_usable_payload_type(int type) {
+  return (type >= 0 && type < 64) || (type > 95 && type <= max_payload_type);
+}
+
 std::optional<RtpFormat> select_format(const SdpBlock& section, Track track, PeerRole role) {
   const Words& line = section.media_line;
   for (const std::string& word :
        std::span(line).subspan(3).first(std::min<size_t>(line.size() - 3, max_payload_type + 1))) {
     int type = 0;
-    if (!absl::SimpleAtoi(word, &type) || type < 0 || type > max_payload_type ||
+    if (!absl::SimpleAtoi(word, &type) || !is_usable_payload_type(type) ||
         !section.find_attribute(fmt::format("rtpmap:{} {}", type,
                                             track == Track::video ? "H264/90000" : "opus/48000"))) {
       continue;

@@ -83,10 +83,10 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
          probe_index_ < stream.get_end_index(); ++probe_index_) {
       if (const auto* frame = std::get_if<StreamFrame>(&stream.get_entry(probe_index_))) {
         probe_.inspect_frame(*frame);
+        probe_timeout_ = keyframe_probe_timeout;
       }
     }
-    const Duration timeout = probe_index_ == 0 ? offline_probe_timeout : keyframe_probe_timeout;
-    if (!probe_.is_conclusive() && now - start_time_ < timeout) {
+    if (!probe_.is_conclusive() && now - start_time_ < probe_timeout_) {
       return;
     }
     // Video without its audio is worth playing, but not the reverse.
@@ -127,6 +127,7 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
   TimePoint start_time_;
   PlaybackChecker probe_;
   uint64_t probe_index_ = 0;
+  Duration probe_timeout_ = offline_probe_timeout;
   RtpSender sender_;
   std::unique_ptr<Subscription> subscription_;
 };
