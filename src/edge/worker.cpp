@@ -14,10 +14,6 @@ namespace {
 constexpr int iterations_per_write_delay = 25;
 constexpr Duration min_batch_interval = 250us;
 constexpr Duration max_batch_interval = 4ms;
-/// Above this many messages from and to the core per second, waking up for each costs more than
-/// serving it, so the worker runs at this interval even if it does not coalesce writes.
-constexpr double busy_message_rate = 1000;
-constexpr Duration busy_batch_interval = 2ms;
 
 /// The event loop alternates between at most this many I/O handlers and this long of writing.
 constexpr int max_handlers_per_iteration = 256;
@@ -150,15 +146,11 @@ void Worker::read_sockets() {
 
 Duration Worker::get_batch_interval() const {
   const Duration interval = scheduler_.get_delay() / iterations_per_write_delay;
-  if (message_rate_ > busy_message_rate) {
-    return std::clamp(interval, busy_batch_interval, max_batch_interval);
-  }
   return interval < min_batch_interval ? Duration::zero() : std::min(interval, max_batch_interval);
 }
 
 void Worker::send_buffered_commands() {
   streams_.report_changes();
-  message_count_ += buffered_commands_.size();
   if (!buffered_commands_.empty() && commands_.push_all(buffered_commands_)) {
     notify_core_();
   }
@@ -206,7 +198,6 @@ void Worker::flush_due_targets() {
 
 void Worker::process_events() {
   events_.pop_all(event_batch_);
-  message_count_ += event_batch_.size();
   const TimePoint now = get_time();
   for (CoreEvent& event : event_batch_) {
     handle_event(event, now);
@@ -362,8 +353,6 @@ void Worker::sample_utilization(TimePoint now) {
   sample_time_ = now;
   // Keyframes make single samples noisy.
   utilization_ += (utilization - utilization_) / 4;
-  message_rate_ +=
-      (static_cast<double>(std::exchange(message_count_, 0)) / elapsed_s - message_rate_) / 4;
   scheduler_.record_utilization(utilization_);
 
   overload_detector_.record_sample(utilization_, scheduler_.can_raise_delay(),

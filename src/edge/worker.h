@@ -135,8 +135,6 @@ class Worker {
   /// The time outside `wait_for_work` since the last sample.
   Duration busy_time_{};
   double utilization_ = 0;
-  size_t message_count_ = 0;
-  double message_rate_ = 0;
   TimePoint next_eviction_time_;
   OverloadDetector overload_detector_;
   bool is_stopping_ = false;
