@@ -6,7 +6,7 @@ all:
 	cmake --build --preset release --target zephyr
 
 demo: all
-	scripts/install-packages.sh test
+	scripts/install-packages.sh demo
 	build/release/zephyr up scenarios/demo.toml --state-dir build/demo --demo
 
 package: all

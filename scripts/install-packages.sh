@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: scripts/install-packages.sh GROUP...
-# Installs the missing Debian 12 packages of each GROUP: build, test, bench, fuzz, package or lint.
+# Installs the missing Debian 12 packages of each GROUP: build, demo, test, bench, fuzz, package or lint.
 set -euo pipefail
 
 declare -A groups=(
@@ -9,6 +9,7 @@ declare -A groups=(
     libabsl-dev libtomlplusplus-dev libcli11-dev libspdlog-dev libfmt-dev prometheus-cpp-dev
     zlib1g-dev libcurl4-openssl-dev libcpp-jwt-dev nlohmann-json3-dev libavformat-dev
     libsrt-gnutls-dev libsrtp2-dev libgtest-dev libgmock-dev librapidcheck-dev"
+  [demo]="ffmpeg"
   [bench]="ethtool iproute2"
   [test]="ffmpeg openssl python3-pytest python3-selenium chromium chromium-driver"
   [fuzz]="clang-19 libclang-rt-19-dev ffmpeg"

@@ -14,12 +14,16 @@ int main(int argc, char** argv) {
 
   CLI::App app{"Zephyr: a live-video backbone", "zephyr"};
   app.set_version_flag("--version", ZEPHYR_VERSION);
-  app.require_subcommand(1);
+  app.require_subcommand(0, 1);
   for (const auto& [name, define_command] : zephyr::get_command_registry()) {
     define_command(*app.add_subcommand(name));
   }
   try {
     app.parse(argc, argv);
+    if (app.get_subcommands().empty()) {
+      fmt::print(stderr, "{}", app.help());
+      return 1;
+    }
   } catch (const CLI::Error& error) {
     return app.exit(error);
   } catch (const std::exception& error) {

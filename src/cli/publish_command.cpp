@@ -35,8 +35,7 @@ class PublishCommand final : private PublisherListener {
       signals_.clear();  // A second signal ends the process.
       end_broadcast();
     });
-    start_timeout("no edge accepted the stream");
-    publisher_.start_broadcast(tcp_client_.get_time());
+    input_.read_frame();
     context_.run();
     get_value_or_throw(result_);
     spdlog::info("published {} frames; {} segments acknowledged", frame_count_,
@@ -58,19 +57,25 @@ class PublishCommand final : private PublisherListener {
         });
   }
 
-  /// A file is paced by its timestamps; a pipe is live, so its writer sets the pace.
+  /// The claim waits for the first frame, so that invalid input cannot supersede a live session.
   void handle_input(std::optional<MediaFrame> frame) {
     if (!frame) {
       end_broadcast();
-      return;
+    } else if (time_origin_) {
+      schedule_frame(std::move(*frame));
+    } else {
+      first_frame_ = std::move(frame);
+      start_timeout("no edge accepted the stream");
+      publisher_.start_broadcast(tcp_client_.get_time());
     }
-    if (!time_origin_) {
-      time_origin_ = tcp_client_.get_time() - frame->decode_time;
-    }
+  }
+
+  /// A file is paced by its timestamps; a pipe is live, so its writer sets the pace.
+  void schedule_frame(MediaFrame frame) {
     pacing_timer_.expires_after(input_.is_regular_file()
-                                    ? *time_origin_ + frame->decode_time - tcp_client_.get_time()
+                                    ? *time_origin_ + frame.decode_time - tcp_client_.get_time()
                                     : Duration::zero());
-    pacing_timer_.async_wait([this, frame = std::move(*frame)](const boost::system::error_code&) {
+    pacing_timer_.async_wait([this, frame = std::move(frame)](const boost::system::error_code&) {
       if (!is_ending_) {
         get_value_or_throw(publisher_.send_frame(frame, tcp_client_.get_time()));
         ++frame_count_;
@@ -80,6 +85,9 @@ class PublishCommand final : private PublisherListener {
   }
 
   void end_broadcast() {
+    if (!first_frame_) {
+      throw_error("read no frame of a supported codec; encode with `-c:v libx264 -c:a aac`");
+    }
     if (!std::exchange(is_ending_, true)) {
       start_timeout("the last segments were not acknowledged");
       publisher_.end_broadcast(tcp_client_.get_time());
@@ -98,9 +106,10 @@ class PublishCommand final : private PublisherListener {
   void handle_accept(const Epoch& /*epoch*/, bool is_recording, TimePoint /*now*/) override {
     spdlog::info("live at {}; {}", edge_address_, is_recording ? "recording" : "not recording");
     retry_log_.clear_errors();
-    if (!std::exchange(has_started_, true) && !is_ending_) {
+    if (first_frame_ && !time_origin_ && !is_ending_) {
       timeout_timer_.cancel();
-      input_.read_frame();
+      time_origin_ = tcp_client_.get_time() - first_frame_->decode_time;
+      schedule_frame(*first_frame_);
     }
   }
 
@@ -126,12 +135,12 @@ class PublishCommand final : private PublisherListener {
   Publisher publisher_;
   RetryLog retry_log_;
   std::string edge_address_;
-  /// The local time of decode time 0.
+  std::optional<MediaFrame> first_frame_;
+  /// The local time of decode time 0; set at the first acceptance.
   std::optional<TimePoint> time_origin_;
   uint64_t frame_count_ = 0;
   std::set<uint32_t> acknowledged_indexes_;
   uint64_t discarded_segment_count_ = 0;
-  bool has_started_ = false;
   bool is_ending_ = false;
   Result<void> result_;
 };

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/core_count.h"
 #include "cli/command_registry.h"
 #include "simulator/fault_campaign.h"
 
@@ -13,7 +14,7 @@ namespace {
 struct SimulateOptions {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
-  unsigned job_count = std::thread::hardware_concurrency();
+  unsigned job_count = count_usable_cores();
 };
 
 void run_seeds(const SimulateOptions& options) {

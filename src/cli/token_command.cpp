@@ -1,3 +1,6 @@
+#include "base/clock.h"
+#include "base/publish_token.h"
+#include "base/secret_file.h"
 #include "cli/command_registry.h"
 #include "testbed/cluster.h"
 
@@ -6,6 +9,7 @@ namespace {
 
 struct TokenOptions {
   std::filesystem::path state_directory;
+  std::filesystem::path key_file;
   std::string stream_name;
   uint32_t lifetime_s = 24 * 3600;
 };
@@ -13,10 +17,11 @@ struct TokenOptions {
 void define_token_command(CLI::App& command) {
   command.description("Print a publish or play token for one stream");
   const auto options = std::make_shared<TokenOptions>();
-  command
-      .add_option("--state-dir", options->state_directory,
-                  "Directory with cluster.secret: of `zephyr up`, or a relay's data directory")
-      ->required();
+  CLI::Option_group& keys = *command.add_option_group("Key");
+  keys.add_option("--state-dir", options->state_directory,
+                  "Directory with cluster.secret: of `zephyr up`, or a relay's data directory");
+  keys.add_option("--key-file", options->key_file, "One of the relay's auth.token_key_files");
+  keys.require_option(1);
   CLI::Option_group& scopes = *command.add_option_group("Scope");
   scopes.add_option("--publish", options->stream_name, "Stream that the token may publish");
   const CLI::Option* play_option = scopes.add_option("--play", options->stream_name,
@@ -27,10 +32,11 @@ void define_token_command(CLI::App& command) {
       ->capture_default_str();
   command.callback([options, play_option] {
     const TokenScope scope = play_option->empty() ? TokenScope::publish : TokenScope::play;
-    fmt::print("{}\n",
-               create_cluster_token(options->state_directory, scope,
-                                    get_value_or_throw(StreamName::parse(options->stream_name)),
-                                    std::chrono::seconds(options->lifetime_s)));
+    const StreamName name = get_value_or_throw(StreamName::parse(options->stream_name));
+    const Bytes key = options->key_file.empty() ? read_token_key(options->state_directory)
+                                                : read_secret_file(options->key_file);
+    const WallTime expiry = Clock().get_wall_time() + std::chrono::seconds(options->lifetime_s);
+    fmt::print("{}\n", create_token(key, scope, name, expiry));
   });
 }
 

@@ -40,6 +40,7 @@ class WatchCommand final : private ViewerListener {
     if (options_.duration_s) {
       duration_timer_.set_expiry(start_time_ + std::chrono::seconds(*options_.duration_s));
     }
+    spdlog::info("waiting for {}", options_.client.stream_name);
     viewer_.start_watching(start_time_);
     context_.run();
     if (frame_count_ == 0) {

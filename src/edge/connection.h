@@ -80,6 +80,7 @@ class Connection final : public WriteTarget,
   void flush_messages();
 
   [[nodiscard]] Worker& get_worker() const { return worker_; }
+  [[nodiscard]] bool is_tls() const { return tls_ != nullptr; }
   [[nodiscard]] bool is_open() const { return state_ == State::open; }
   /// Bytes from `send`, and remainders of frames, that the kernel has not accepted yet.
   [[nodiscard]] size_t get_backlog_bytes() const {

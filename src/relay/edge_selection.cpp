@@ -1,5 +1,6 @@
 #include "relay/edge_selection.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
 #include <nlohmann/json.hpp>
@@ -30,6 +31,25 @@ Result<double> read_number(std::string_view target, std::string_view name, doubl
   return value;
 }
 
+/// This node's addresses under the request's host name, over TLS if the request came over TLS.
+NodeSpec derive_local_addresses(const HttpExchange& exchange, const ClientListenerPorts& ports) {
+  std::string_view host = exchange.get_request()[boost::beast::http::field::host];
+  if (!host.ends_with(']')) {
+    host = host.substr(0, host.rfind(':'));
+  }
+  if (host.empty() || !std::ranges::all_of(host, absl::ascii_isgraph)) {
+    return {};
+  }
+  const bool is_tls = exchange.get_connection().is_tls();
+  const auto format_address = [&](std::string_view prefix, const TcpPorts& listener) {
+    const uint16_t port = is_tls ? listener.tls : listener.plain;
+    return port == 0 ? std::string() : fmt::format("{}{}:{}", prefix, host, port);
+  };
+  return {.native_address = format_address(is_tls ? "tls://" : "", ports.native),
+          .rtmp_url = format_address(is_tls ? "rtmps://" : "rtmp://", ports.rtmp),
+          .http_url = format_address(is_tls ? "https://" : "http://", ports.http)};
+}
+
 }  // namespace
 
 void EdgeSelection::set_candidates(std::vector<EdgeCandidate> candidates) {
@@ -47,15 +67,18 @@ std::optional<NodeSpec> EdgeSelection::find_alternate_edge() const {
   return std::nullopt;
 }
 
-HttpRouter EdgeSelection::create_router() const {
+HttpRouter EdgeSelection::create_router(const ClientListenerPorts& local_ports) const {
   HttpRouter router;
-  router.add_route(HttpMethod::get, "/v1/edges", [this](HttpExchange& exchange, const auto&) {
-    exchange.respond(list_edges(exchange.get_request().target()));
-  });
+  router.add_route(HttpMethod::get, "/v1/edges",
+                   [this, &local_ports](HttpExchange& exchange, const auto&) {
+                     exchange.respond(list_edges(exchange, local_ports));
+                   });
   return router;
 }
 
-HttpResponse EdgeSelection::list_edges(std::string_view target) const {
+HttpResponse EdgeSelection::list_edges(const HttpExchange& exchange,
+                                       const ClientListenerPorts& local_ports) const {
+  const std::string_view target = exchange.get_request().target();
   const Result<double> latitude = read_number(target, "latitude", latitude_, -90, 90);
   const Result<double> longitude = read_number(target, "longitude", longitude_, -180, 180);
   const Result<double> count = read_number(target, "count", default_edge_count, 1, max_edge_count);
@@ -72,11 +95,17 @@ HttpResponse EdgeSelection::list_edges(std::string_view target) const {
   nlohmann::json edges = nlohmann::json::array();
   for (const EdgeCandidate* edge : rank_edges(*candidates, *latitude, *longitude,
                                               static_cast<size_t>(*count), get_thread_random())) {
+    const bool has_addresses = !edge->addresses.native_address.empty() ||
+                               !edge->addresses.rtmp_url.empty() ||
+                               !edge->addresses.http_url.empty();
+    const NodeSpec addresses = has_addresses || edge->node != local_node_
+                                   ? edge->addresses
+                                   : derive_local_addresses(exchange, local_ports);
     edges.push_back({{"site", edge->site_name},
                      {"index", edge->node.index},
-                     {"native_address", edge->addresses.native_address},
-                     {"rtmp_url", edge->addresses.rtmp_url},
-                     {"http_url", edge->addresses.http_url}});
+                     {"native_address", addresses.native_address},
+                     {"rtmp_url", addresses.rtmp_url},
+                     {"http_url", addresses.http_url}});
   }
   HttpResponse response = make_text_response(
       HttpStatus::ok, nlohmann::json{{"edges", std::move(edges)}}.dump(), "application/json");

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 
+#include "protocols/client_listeners.h"
 #include "protocols/http_router.h"
 #include "relay/edge_ranking.h"
 
@@ -20,13 +21,14 @@ class EdgeSelection {
   /// A nearby node other than this one, for a client that this one refuses.
   [[nodiscard]] std::optional<NodeSpec> find_alternate_edge() const;
 
-  /// Returns a router with `GET /v1/edges`, which refers to this object.
-  [[nodiscard]] HttpRouter create_router() const;
+  /// Returns a router with `GET /v1/edges`, which refers to this object and to `local_ports`.
+  [[nodiscard]] HttpRouter create_router(const ClientListenerPorts& local_ports) const;
 
  private:
   using Candidates = std::shared_ptr<const std::vector<EdgeCandidate>>;
 
-  [[nodiscard]] HttpResponse list_edges(std::string_view target) const;
+  [[nodiscard]] HttpResponse list_edges(const HttpExchange& exchange,
+                                        const ClientListenerPorts& local_ports) const;
 
   NodeId local_node_;
   double latitude_;

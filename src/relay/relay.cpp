@@ -31,7 +31,7 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       segments_(open_segment_log(data_directory / "segments", config_.segment_log,
                                  create_completion_poster())),
       edge_(create_edge_config(), clock_, [this] { tasks_.wake_core(); }),
-      ports_(add_client_listeners(edge_, config_.listeners, edge_selection_.create_router())),
+      ports_(add_client_listeners(edge_, config_.listeners, edge_selection_.create_router(ports_))),
       core_(config_.core, config_.topology,
             {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
             {socket_, *this, metadata_, *segments_}, clock_.get_time()),

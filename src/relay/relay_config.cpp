@@ -1,7 +1,6 @@
 #include "relay/relay_config.h"
 
-#include <thread>
-
+#include "base/core_count.h"
 #include "base/secret_file.h"
 #include "base/topology_file.h"
 
@@ -228,11 +227,6 @@ void read_backbone(TomlTable& root, RelayConfig& config) {
   assign_if_present(settings.max_fragment_bytes,
                     forwarding.find_integer("max_fragment_bytes", 500, 15'000));
   forwarding.reject_unknown_keys();
-
-  TomlTable session = root.get_table("session");
-  assign_if_present(config.core.session.lease_margin,
-                    session.find_number("lease_margin_ms", 200, 900).transform(from_milliseconds));
-  session.reject_unknown_keys();
 }
 
 void read_session(TomlTable table, SessionConfig& session) {
@@ -259,7 +253,7 @@ void read_record(TomlTable table, RelayConfig& config) {
 void read_edge(TomlTable table, EdgeConfig& edge) {
   constexpr int64_t max_count = 100'000'000;
   // One core is left to the core thread.
-  edge.worker_count = std::max(std::thread::hardware_concurrency(), 2U) - 1;
+  edge.worker_count = std::max(count_usable_cores(), 2U) - 1;
   assign_if_present(edge.worker_count, table.find_integer("workers", 1, 1024));
   edge.write_delay = table.find_number("write_delay_ms", 0, 400).transform(from_milliseconds);
   assign_if_present(edge.max_connection_count, table.find_integer("max_connections", 1, max_count));

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
-#include <thread>
 
 #include "base/cell_map.h"
+#include "base/core_count.h"
 #include "testbed/publisher_checker.h"
 #include "testbed/viewer_checker.h"
 
@@ -140,7 +140,7 @@ Findings check_history(const Scenario& scenario, const History& history,
     return findings;
   };
   std::vector<std::future<Findings>> tasks;
-  while (tasks.size() < std::min<size_t>(std::thread::hardware_concurrency(), streams.size())) {
+  while (tasks.size() < std::min<size_t>(count_usable_cores(), streams.size())) {
     tasks.push_back(std::async(std::launch::async, check_streams));
   }
 

@@ -4,8 +4,8 @@
 
 #include <csignal>
 #include <sstream>
-#include <thread>
 
+#include "base/core_count.h"
 #include "base/file_io.h"
 #include "base/http/http_request.h"
 #include "base/secret_file.h"
@@ -30,12 +30,6 @@ std::string get_topology_file_name(const ScenarioSite& site) {
 
 Bytes read_token_key(const std::filesystem::path& state_directory) {
   return derive_token_key(read_secret_file(state_directory / cluster_secret_file_name));
-}
-
-std::string create_cluster_token(const std::filesystem::path& state_directory, TokenScope scope,
-                                 const StreamName& name, Duration lifetime) {
-  return create_token(read_token_key(state_directory), scope, name,
-                      Clock().get_wall_time() + lifetime);
 }
 
 Cluster::Cluster(const Scenario& scenario, ClusterOptions options)
@@ -117,9 +111,8 @@ void Cluster::write_node_config(NodeId id, const Node& node) const {
   const auto offset_ms = static_cast<int64_t>(random % max_clock_offset_ms);
   const auto drift_ppm =
       static_cast<int64_t>(mix_bits(random) % (2 * max_clock_drift_ppm + 1)) - max_clock_drift_ppm;
-  const auto worker_count = static_cast<int64_t>(
-      std::clamp<size_t>((std::thread::hardware_concurrency() + nodes_.size() / 2) / nodes_.size(),
-                         1, max_default_edge_workers));
+  const auto worker_count = static_cast<int64_t>(std::clamp<size_t>(
+      (count_usable_cores() + nodes_.size() / 2) / nodes_.size(), 1, max_default_edge_workers));
   std::ostringstream text;
   text << toml::table{
       {"node",

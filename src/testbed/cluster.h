@@ -28,10 +28,8 @@ struct ClusterOptions {
   std::set<NodeId> snapshot_nodes;
 };
 
-/// The default key of the relays of the cluster in `state_directory`, and a token signed with it.
+/// The default token key of the relays of the cluster in `state_directory`.
 Bytes read_token_key(const std::filesystem::path& state_directory);
-std::string create_cluster_token(const std::filesystem::path& state_directory, TokenScope scope,
-                                 const StreamName& name, Duration lifetime);
 
 /// The relay processes of this machine, and the emulator of the links that leave them.
 /// Use it from one thread; the processes end with that thread.

@@ -2,12 +2,15 @@
 
 #include <absl/strings/str_split.h>
 
+#include "base/publish_token.h"
+
 namespace zephyr {
 namespace {
 
 constexpr Duration token_lifetime = 24h;
 constexpr std::string_view encoder_options =
-    "-c:v libx264 -preset ultrafast -tune zerolatency -pix_fmt yuv420p -g 30 -c:a aac -f flv";
+    "-c:v libx264 -preset ultrafast -tune zerolatency -pix_fmt yuv420p -g 30 -b:v 2500k "
+    "-c:a aac -f flv";
 
 std::pair<const SiteSpec*, const SiteSpec*> find_most_distant_sites(const Topology& topology) {
   std::pair pair(&topology.sites.front(), &topology.sites.front());
@@ -27,8 +30,9 @@ std::pair<const SiteSpec*, const SiteSpec*> find_most_distant_sites(const Topolo
 
 std::string create_publish_token(const std::filesystem::path& state_directory,
                                  const std::string& name) {
-  return create_cluster_token(state_directory, TokenScope::publish,
-                              get_value_or_throw(StreamName::parse(name)), token_lifetime);
+  return create_token(read_token_key(state_directory), TokenScope::publish,
+                      get_value_or_throw(StreamName::parse(name)),
+                      Clock().get_wall_time() + token_lifetime);
 }
 
 std::string make_rtmp_url(const SiteSpec& site, const std::string& name) {
@@ -51,7 +55,7 @@ std::vector<std::unique_ptr<ChildProcess>> start_demo_streams(
     // ffmpeg's error messages contain the URL and its token, so its log is disabled.
     std::vector<std::string> arguments = absl::StrSplit(
         fmt::format("ffmpeg -loglevel quiet -re -f lavfi -i {}=size=640x360:rate=30 -re -f lavfi "
-                    "-i sine=frequency={}:beep_factor=2 -b:v 1M {}",
+                    "-i sine=frequency={}:beep_factor=2 {}",
                     pattern, tone_hz, encoder_options),
         ' ');
     arguments.push_back(make_rtmp_url(source, name) +

@@ -7,7 +7,8 @@
 #include <boost/asio/write.hpp>
 #include <istream>
 #include <ostream>
-#include <thread>
+
+#include "base/core_count.h"
 
 namespace zephyr {
 
@@ -86,7 +87,7 @@ void serve_emulator_requests(std::istream& input, std::ostream& output) {
   std::getline(input, line);
   const auto setup = nlohmann::json::parse(line);
   LinkEmulator emulator(setup.at("directions"), setup.at("seed"),
-                        std::max(1U, std::thread::hardware_concurrency() / cores_per_thread),
+                        std::max(1U, count_usable_cores() / cores_per_thread),
                         Duration(setup.at("tick_interval_us").get<int64_t>()));
   std::vector<std::string> addresses;
   for (const EmulatorRoute& route : setup.at("routes").get<std::vector<EmulatorRoute>>()) {

@@ -1,5 +1,6 @@
 #include "testbed/load/load_generator.h"
 
+#include "base/core_count.h"
 #include "testbed/load/load_publisher.h"
 #include "testbed/load/load_replay.h"
 #include "testbed/load/load_viewer.h"
@@ -25,7 +26,7 @@ size_t compute_thread_count(const LoadContext& context, const std::vector<Stream
                     context.workload.get_publishers()[stream].bitrate_kbps / kbps_per_thread;
   }
   return std::clamp<size_t>(static_cast<size_t>(std::ceil(thread_count)), 1,
-                            std::max(1U, std::thread::hardware_concurrency() / 2));
+                            std::max(1U, count_usable_cores() / 2));
 }
 
 /// A thread of publishers and viewers. They use separate connections, as separate devices would.
