@@ -41,6 +41,21 @@ presentation time within six frames.
   had other bytes under the same AES-GCM nonce. The value is now stored with the frame.
 - A viewer could offer payload type 72, which with the marker bit reads as RTCP. Types 64 to 95 are refused.
 
+## Last-mile loss
+
+Chromium publishes about 600 kbit/s at 15 frames/s and plays it back through `zephyr emulate` with a 40 ms
+round trip. One run of 10 s for each row, on a busy machine; the two frame counts are not read at the same
+instant.
+
+| Loss each way | Frames sent | Frames decoded | NACKs | Keyframe requests | Offer to first picture |
+| --- | --- | --- | --- | --- | --- |
+| 0% (no emulator) | 151 | 155 | 0 | 0 | 0.3 s |
+| 2% | 151 | 152 | 29 | 0 | 0.7 s |
+| 5% | 143 | 145 | 69 | 1 | 0.9 s |
+| 10% | 153 | 151 | 142 | 3 | 1.4 s |
+
+Retransmission alone sufficed, so we added neither RTX toward viewers nor FEC.
+
 ## Gaps
 
 A gap does not say which track it hit. Continuing would show damaged pictures until the next keyframe;

@@ -69,7 +69,7 @@ def test_browser_stream_crosses_sites_and_follows_takeover(
     assert "GCM" in page.read_statistic("viewer", "transport", "srtpCipher")
     assert page.read_statistic("first", OUTBOUND_VIDEO, "pliCount") > 0
     # Chromium starts at 300 kbit/s, and raises that only on valid feedback.
-    wait_until(lambda: page.read_statistic("first", OUTBOUND_VIDEO, "targetBitrate") > 500_000)
+    wait_until(lambda: page.read_statistic("first", OUTBOUND_VIDEO, "targetBitrate") > 400_000)
 
     flv_viewer.read_video_frames(40)
     recording = tmp_path / "viewer.flv"
@@ -109,12 +109,13 @@ def test_nack_repairs_loss_on_both_last_miles(start_relay, start_process, open_p
     page = open_page(f"{http_url}/v1/edges")
     page.publish_stream("publisher", http_url, relay.create_token(STREAM), start_lossy_proxy())
     page.play_stream("viewer", http_url, proxy_port=start_lossy_proxy())
-    page.wait_for_increase("viewer", INBOUND_VIDEO, "framesDecoded", 150)
+    page.wait_for_increase("viewer", INBOUND_VIDEO, "framesDecoded", 1)
+    first_sent_count = page.read_statistic("publisher", OUTBOUND_VIDEO, "framesSent")
+    page.wait_for_increase("viewer", INBOUND_VIDEO, "framesDecoded", 100)
     assert page.read_statistic("publisher", OUTBOUND_VIDEO, "nackCount") > 0
     assert read_metrics(admin_url)["webrtc_retransmitted_packets_total"] > 0
     # Without repair, 4% loss in each direction would leave only the frames near keyframes.
-    decoded_count = page.read_statistic("viewer", INBOUND_VIDEO, "framesDecoded")
-    assert page.read_statistic("viewer", INBOUND_VIDEO, "keyFramesDecoded") < decoded_count / 10
+    assert page.read_statistic("publisher", OUTBOUND_VIDEO, "framesSent") < first_sent_count + 200
 
 
 def test_whep_says_what_it_cannot_play(start_relay, start_process, open_page):

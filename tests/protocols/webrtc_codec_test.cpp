@@ -34,6 +34,7 @@ TEST(StunTest, VerifiesAndAnswersRequestOfRfc5769) {
     return fmt::format("{:02x}", fmt::join(response, ""));
   };
   EXPECT_THAT(format_response("192.0.2.1:32853"), HasSubstr("002000080001a147e112a643"));
+  EXPECT_EQ(format_response("[::ffff:192.0.2.1]:32853"), format_response("192.0.2.1:32853"));
   EXPECT_THAT(format_response("[2001:db8:1234:5678:11:2233:4455:6677]:32853"),
               HasSubstr("002000140002a1470113a9faa5d3f179bc25f4b5bed2b9d9"));
 }

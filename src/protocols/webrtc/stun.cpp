@@ -68,6 +68,13 @@ void append_attribute(Bytes& message, AttributeType type, ByteSpan value) {
   message.resize(message.size() + get_padding_size(value.size()));
 }
 
+/// A dual-stack socket reports an IPv4 peer as `::ffff:ADDRESS`.
+ByteSpan remove_ipv4_mapping(ByteSpan host) {
+  constexpr std::array<uint8_t, 12> prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+  return to_string_view(host).starts_with(to_string_view(prefix)) ? host.subspan(prefix.size())
+                                                                  : host;
+}
+
 Bytes sign_message(Bytes message, std::string_view password) {
   append_attribute(message, AttributeType::message_integrity, compute_signature(message, password));
   std::array<uint8_t, 4> checksum{};
@@ -122,7 +129,7 @@ Bytes create_binding_response(const BindingRequest& request, const SocketAddress
                               std::string_view password) {
   // The cookie and the transaction id mask the address.
   const ByteSpan mask = request.signed_bytes.first(header_size).subspan(cookie_offset);
-  const ByteSpan host = source.get_host_bytes();
+  const ByteSpan host = remove_ipv4_mapping(source.get_host_bytes());
   Bytes value;
   ByteWriter writer(value);
   writer.write_uint<2>(host.size() == sizeof(in_addr) ? 1 : 2);
