@@ -125,6 +125,9 @@ class CellBenchmark {
       stream.switch_publisher(second_edges[index % 2]);
     });
     apply_site_fault({{"type", "kill_site"}, {"site", "hkg"}});
+    // Publishers that noticed the failure before their turn would saturate this thread with
+    // retries.
+    polls_between_requests_ = false;
     measure_streams("takeover from a dead site", [&](Stream& stream, size_t index) {
       stream.switch_publisher(first_edges[index % 2]);
     });
@@ -181,7 +184,7 @@ class CellBenchmark {
     const TimePoint start_time = client_.get_time();
     for (size_t index = 0; index < streams_.size(); ++index) {
       start(streams_[index], index);
-      if (index % request_batch_size == 0) {
+      if (polls_between_requests_ && index % request_batch_size == 0) {
         context_.poll();
       }
     }
@@ -222,6 +225,7 @@ class CellBenchmark {
   std::filesystem::path state_directory_;
   boost::asio::io_context context_;
   TcpClient client_{context_};
+  bool polls_between_requests_ = true;
   Progress progress_;
   std::deque<Stream> streams_;
 };

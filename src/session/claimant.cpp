@@ -291,6 +291,11 @@ void Claimant::handle_deadline(Request& request, TimePoint now) {
       set_deadline(request, deadline);
       return;
     }
+    if (now < request.cached_lease_expiry + context_.config.reclaim_timeout &&
+        context_.can_reach_quorum(request.cell->spec)) {
+      set_deadline(request, now + context_.config.quorum_timeout);
+      return;
+    }
   }
   PublisherClosed event{
       request.publisher, CloseReason::unavailable,

@@ -23,6 +23,9 @@ struct SessionConfig {
   Duration retransmission_delay = 150ms;
   /// A ticket request, a claim or a session is closed after this long without a quorum.
   Duration quorum_timeout = 5s;
+  /// An accepted session waits this long instead while a quorum is reachable, as when its cell has
+  /// restarted: no other edge would do better, and new claims would add to the cell's backlog.
+  Duration reclaim_timeout = 20s;
   /// A registrar discards an edge's votes this long after its lease expired.
   Duration edge_timeout = 5s;
   /// An edge stops resending a release after this time; longer than `edge_timeout`.

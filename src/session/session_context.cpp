@@ -2,6 +2,14 @@
 
 namespace zephyr {
 
+bool SessionContext::can_reach_quorum(const CellSpec& cell) const {
+  const auto is_reachable = [&](NodeId member) {
+    return view.find_node_status(member).has_value();
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(cell.members, is_reachable),
+                                get_quorum_size(cell));
+}
+
 void SessionContext::send_message(NodeId destination, const CellSpec& cell,
                                   session_proto::Message& message, TimePoint now) const {
   message.set_protocol_version(session_protocol_version);

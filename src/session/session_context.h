@@ -50,6 +50,9 @@ struct SessionContext {
   uint64_t grant_count = 0;
   SessionCounters counters;
 
+  /// A majority of the members is in the network view; they may not be voting yet.
+  [[nodiscard]] bool can_reach_quorum(const CellSpec& cell) const;
+
   /// Adds the protocol version and the membership of `cell`.
   void send_message(NodeId destination, const CellSpec& cell, session_proto::Message& message,
                     TimePoint now) const;

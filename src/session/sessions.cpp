@@ -112,13 +112,8 @@ void Sessions::handle_network_change(TimePoint now) {
 }
 
 bool Sessions::can_reach_quorum() const {
-  const auto is_reachable = [&](NodeId member) {
-    return context_->view.find_node_status(member).has_value();
-  };
   return std::ranges::any_of(registrars_, [&](const auto& registrar) {
-    const CellSpec& cell = registrar->get_cell();
-    return std::cmp_greater_equal(std::ranges::count_if(cell.members, is_reachable),
-                                  get_quorum_size(cell));
+    return context_->can_reach_quorum(registrar->get_cell());
   });
 }
 

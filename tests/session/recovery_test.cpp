@@ -58,6 +58,21 @@ TEST_F(RecoveryTest, ResumesAfterASimultaneousRestartWithOneEmptyDisk) {
   EXPECT_TRUE(keeps_lease_for(publisher, 20s));
 }
 
+TEST_F(RecoveryTest, KeepsASessionWhileAReachableCellRecoversSlowly) {
+  const PublisherId publisher = establish_session(first_edge, 0);
+  const auto restart_cell = [&](Duration pause_duration) {
+    for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
+      cluster_.restart_node(registrar);
+      cluster_.pause_node(registrar, pause_duration);
+    }
+    cluster_.run_for(pause_duration + 1s);
+  };
+  restart_cell(12s);
+  EXPECT_TRUE(cluster_.has_lease(publisher));
+  restart_cell(25s);
+  EXPECT_EQ(find_close_reason(publisher), CloseReason::unavailable);
+}
+
 TEST_F(RecoveryTest, TransfersManyPagesDespiteLossAndADamagedEntry) {
   for (int index = 0; index < 100; ++index) {
     cluster_.obtain_ticket(first_edge, fmt::format("stream{}", index));
