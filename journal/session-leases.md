@@ -1,0 +1,46 @@
+# How long a lease lasts
+
+## Problem
+
+A takeover from a dead edge waits for the old lease: 1.05 times the round trip plus a margin. With
+the design's 500 ms margin, `site-loss.toml` had an edge failover stall of 822 ms against a limit of
+1,000. Streams at 5 fps add up to two frame intervals, and reached 1,313 ms.
+
+The margin was long because a lapse was expensive: the edge dropped every frame that arrived without
+a lease, also from the recording.
+
+## Hold instead of drop
+
+A lease that is valid *now* proves that no higher session has been accepted yet. That covers every
+frame that arrived earlier, so frames can wait out a lapse and be admitted when the same epoch
+resumes. They are flushed by the publisher's next frame, which needs no timer and no list of waiting
+publishers.
+
+Own gain, in the simulator with two of three registrars paused for 450 ms and 12 streams: 96 frames
+dropped before, none after. The fault campaign's exclusivity check still passes.
+
+## The margin
+
+The first 12 s of `site-loss.toml` with `sin` killed at 9 s, seeds 1 to 3, the three values in turn,
+on a busy machine. Every promise held in each run.
+
+| `session.lease_margin_ms` | `reconnect_ms.p50` | `edge_failover_stall_ms` | Missed frames |
+| --- | --- | --- | --- |
+| 500 | 636, 632, 664 | 762, 602, 667 | 41, 8, 104 |
+| **300** | 454, 423, 409 | 641, 588, 588 | 44, 8, 96 |
+| 200 | 347, 334, 364 | 540, 492, 586 | 40, 7, 99 |
+
+Reconnects gain the full 210 ms. The worst stall gains less than expected, 14 to 121 ms. At 200 ms a
+single lost heartbeat uses up the margin, so lapses would be routine on a lossy path; 300 ms survives
+one loss and a local repair. The margin is the edge's request, so nodes may differ.
+
+## What it broke
+
+The long lease had been hiding a slow failover of the directory's root. With 300 ms, a session was
+accepted before it could learn its destinations; see
+[takeover-destinations.md](takeover-destinations.md).
+
+## Not built
+
+Skipping the wait when the old edge is *known* to be dead. Link state cannot tell dead from cut off,
+and a cut-off edge still has local viewers.
