@@ -13,7 +13,7 @@ def installed_prefix(zephyr_binary, tmp_path_factory):
     config = zephyr_binary.parent / "CPackConfig.cmake"
     subprocess.check_call(["cpack", "--config", config, "-B", directory])
     packages = sorted(directory.glob("*.deb"))
-    assert [package.name.split("_")[0] for package in packages] == ["libzephyr-client-dev", "zephyr"]
+    assert [path.name.split("_")[0] for path in packages] == ["libzephyr-client-dev", "zephyr"]
     for package in packages:
         subprocess.check_call(["dpkg-deb", "--extract", package, directory / "root"])
     return directory / "root/usr"
