@@ -17,9 +17,10 @@ constexpr Duration local_pause_threshold = 10ms;
 /// One long pause raises the local lag by 5 ms at most.
 constexpr Duration max_lag_sample = 40ms;
 constexpr Duration lag_time_constant = 300ms;
-/// With more local lag than this, and for this long after a suspicion, overload is likely and
-/// generous parity would add to it.
+/// Overload is likely, and generous parity would add to it, with more local lag than this, or after
+/// a suspicion on a path with this much queueing. Lost reports cause suspicions without a queue.
 constexpr Duration stressed_lag = 8ms;
+constexpr Duration stressed_queue = 20ms;
 constexpr Duration stress_duration = 1s;
 
 }  // namespace
@@ -158,7 +159,10 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, bool is_
   if (get_state() != ChannelState::up) {
     stress_end_ = now + stress_duration;
   }
-  sender_.send_symbols(measurements, local_lag_ > stressed_lag || now < stress_end_, now);
+  const bool has_queue =
+      delay_.get_round_trip_time() > 2 * delay_.get_base_delay() + stressed_queue;
+  sender_.send_symbols(measurements, local_lag_ > stressed_lag || (now < stress_end_ && has_queue),
+                       now);
   // The report goes last: a shorter datagram ends a train, but does not need a train of its own.
   if (now >= get_report_time()) {
     sent_flags_ = {

@@ -39,7 +39,8 @@ bool ParityDecoder::add_symbol(const BlockHeader& header, ByteSpan symbol, TimeP
   buffer = std::make_unique_for_overwrite<SymbolBuffer>();
   std::fill(std::ranges::copy(symbol, buffer->begin()).out, buffer->end(), 0);
   ++stored_symbol_count_;
-  if (++block.received_count == block.source_count) {
+  // If every source arrives, the first parity symbol already exceeds their number.
+  if (++block.received_count >= block.source_count && block.source_count > 0) {
     recover_block(block, handle_symbol);
     release_symbols(block);
   }

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/bytes.h"
+#include "link/parity_decoder.h"
 #include "link/parity_sizing.h"
 #include "link/reed_solomon.h"
 #include "testbed/link_model.h"
@@ -68,6 +69,20 @@ double measure_residual_loss(const LossModel& model, size_t source_count, size_t
     unrecovered_count += lost_count > parity_count ? static_cast<double>(lost_source_count) : 0;
   }
   return unrecovered_count / static_cast<double>(block_count * source_count);
+}
+
+TEST(ParityDecoderTest, HoldsNoSymbolsOfBlocksThatArrivedWithoutLoss) {
+  ChannelCounters counters;
+  ParityDecoder decoder(counters);
+  const Bytes symbol(100);
+  // Together these blocks have more symbols than the decoder can hold.
+  for (uint32_t block_id = 1; block_id <= 1000; ++block_id) {
+    for (uint8_t index = 0; index < 100; ++index) {
+      ASSERT_TRUE(decoder.add_symbol({block_id, index}, symbol, TimePoint(), [](ByteSpan) {}));
+    }
+    ASSERT_TRUE(decoder.add_symbol({block_id, 0, 100}, symbol, TimePoint(), [](ByteSpan) {}));
+  }
+  EXPECT_EQ(counters.overflowed_symbols, 0);
 }
 
 TEST(ParitySizingTest, MeetsTheTargetWithoutMuchExcess) {
