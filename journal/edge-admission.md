@@ -34,3 +34,12 @@ why an estimate that is somewhat too high does no harm.
   so the estimate errs low, and it grows geometrically when viewers are cheap. Viewers that share a
   connection count once, since the cost is per write.
 
+With the limit, the 2 s crowd left 6,362 viewers admitted and 100% on time (p99 380 ms).
+
+## A starved worker
+
+Utilization was CPU time over wall time. On a machine with more runnable threads than cores, a worker
+with 14,000 viewers reported 30 to 55% while frames expired everywhere, and refused nobody. We did not
+establish how much of that loss was the worker's, since the core threads were starved too; but a worker
+that never sleeps is at its limit whatever share it gets. Utilization is now the greater of CPU time and
+time spent outside the wait. The edge still does not refuse clients when only the core thread is saturated.

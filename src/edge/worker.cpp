@@ -118,8 +118,11 @@ void Worker::run() {
   run_maintenance();
   while (!io_context_.stopped()) {
     const TimePoint start_time = record_activity();
-    for (int count = 0; count < max_handlers_per_iteration && io_context_.poll_one() > 0; ++count) {
+    int handler_count = 0;
+    while (handler_count < max_handlers_per_iteration && io_context_.poll_one() > 0) {
+      ++handler_count;
     }
+    has_unread_input_ = handler_count == max_handlers_per_iteration;
     read_sockets();
     send_buffered_commands();
     process_events();
@@ -131,7 +134,6 @@ void Worker::run() {
 }
 
 void Worker::read_sockets() {
-  has_unread_input_ = false;
   if (is_core_backlogged()) {
     statistics_.paused_reads.add();
     std::this_thread::sleep_for(read_pause);

@@ -19,14 +19,6 @@ constexpr size_t max_slot_target_count = 50;
 /// An earlier write coalesces less, so under overload the advance must not grow further.
 constexpr int max_advance_divisor = 4;
 
-/// Loads the first cache lines at `address` while the kernel writes to another socket.
-void prefetch_object(const void* address) {
-  constexpr size_t line_bytes = 64;
-  for (size_t offset = 0; offset < 4 * line_bytes; offset += line_bytes) {
-    __builtin_prefetch(static_cast<const char*>(address) + offset);
-  }
-}
-
 }  // namespace
 
 void WriteTarget::add_ready_subscription(Subscription& subscription, TimePoint time) {
@@ -97,15 +89,6 @@ void WriteScheduler::add_target(WriteTarget& target) {
   slot->second.targets.push_back(target);
 }
 
-void WriteScheduler::prefetch_targets(const TargetList& targets) {
-  if (targets.empty()) {
-    return;
-  }
-  // The next target was prefetched one flush ago, so reading its pointers does not stall.
-  prefetch_object(targets.front().ready_subscriptions_.begin().pointed_node());
-  prefetch_object(std::next(targets.begin()).pointed_node());
-}
-
 bool WriteScheduler::flush_next(TimePoint now, Duration lookahead) {
   while (get_next_wakeup() <= now + lookahead) {
     TargetList& targets = slots_.begin()->second.targets;
@@ -115,7 +98,6 @@ bool WriteScheduler::flush_next(TimePoint now, Duration lookahead) {
     }
     WriteTarget& target = targets.front();
     targets.pop_front();
-    prefetch_targets(targets);
     target.flush(now);
     return true;
   }

@@ -75,7 +75,6 @@ class WriteScheduler {
     size_t added_count = 0;
   };
 
-  static void prefetch_targets(const TargetList& targets);
   void add_target(WriteTarget& target);
 
   bool is_adaptive_;

@@ -247,11 +247,14 @@ TEST_F(RtmpConnectionTest, UnsubscribesViewerThatVanishesWhileStreamIsOffline) {
 }
 
 TEST_F(RtmpConnectionTest, RefusesViewersWithoutTokenBeyondLimitAndDuringDrain) {
-  start_server({.max_viewer_count = 1, .authorize_viewer = check_token});
+  start_server({.max_viewer_count = 1, .authorize_viewer = check_token, .find_alternate_edge = [] {
+                  return NodeSpec{.rtmp_url = "rtmp://other.example"};
+                }});
   EXPECT_EQ(connect_client().play("a").description, "the token is invalid");
   RtmpClient viewer = connect_client();
   EXPECT_EQ(viewer.play("a?token=valid").code, "NetStream.Play.Start");
-  EXPECT_THAT(connect_client().play("a?token=valid").description, HasSubstr("limit of 1"));
+  EXPECT_THAT(connect_client().play("a?token=valid").description,
+              HasSubstr("limit of 1; connect to another edge, such as rtmp://other.example"));
   EXPECT_TRUE(wait_until([&] { return core_->get_server().is_full(); }));
   core_->get_server().start_drain();
   EXPECT_EQ(connect_client().publish("a?token=valid").code, "NetStream.Publish.Unavailable");
