@@ -4,15 +4,13 @@ import contextlib
 import json
 import os
 import pathlib
-import re
 import subprocess
 import time
 
 import pytest
 from browser import Browser
-
-SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
-SCENARIO_DIRECTORY = SOURCE_DIRECTORY / "scenarios"
+from deployments import Cluster, Relay
+from scenario_tools import SOURCE_DIRECTORY, resolve_scenario
 
 
 def poll_until(predicate, timeout_s=30.0, description="the condition"):
@@ -22,64 +20,6 @@ def poll_until(predicate, timeout_s=30.0, description="the condition"):
         assert time.monotonic() < deadline, f"timed out after {timeout_s} s: {description}"
         time.sleep(0.05)
     return result
-
-
-def resolve_scenario(scenario):
-    """Return the path of a scenario given as a path or as a name in scenarios/."""
-    return SCENARIO_DIRECTORY / f"{scenario}.toml" if isinstance(scenario, str) else scenario
-
-
-class Cluster:
-    """A running `zephyr up`."""
-
-    def __init__(self, binary, process, state_directory):
-        self.binary = binary
-        self.process = process
-        self.state_directory = state_directory
-
-    def list_nodes(self):
-        return json.loads((self.state_directory / "cluster.json").read_text())["nodes"]
-
-    def get_node(self, site, index=0):
-        """Return the node's entry of cluster.json."""
-        return next(n for n in self.list_nodes() if (n["site"], n["index"]) == (site, index))
-
-    def create_token(self, stream):
-        return self.run_command("token", "--publish", stream).strip()
-
-    def create_publish_url(self, site, stream):
-        return f"{self.get_node(site)['rtmp_url']}/live/{stream}?token={self.create_token(stream)}"
-
-    def apply_fault(self, **event):
-        self.run_command("fault", json.dumps(event))
-
-    def run_command(self, command, *arguments):
-        return subprocess.check_output(
-            [self.binary, command, "--state-dir", self.state_directory, *arguments], text=True
-        )
-
-
-class Relay:
-    """A running one-site `zephyr relay`, configured by `zephyr init` in `directory`."""
-
-    def __init__(self, binary, process, directory):
-        self.binary = binary
-        self.process = process
-        self.directory = directory
-
-    def read_log(self):
-        return (self.directory / "relay.log").read_text()
-
-    def get_address(self, listener):
-        """Return host:port of a listener, named as in the log's first line."""
-        return "127.0.0.1:" + re.search(rf"{listener} (?:\S+:)?(\d+)", self.read_log())[1]
-
-    def create_token(self, stream, scope="publish"):
-        arguments = [self.binary, "token", "--state-dir", self.directory, f"--{scope}", stream]
-        return subprocess.check_output(arguments, text=True).strip()
-
-    def create_publish_url(self, stream):
-        return f"rtmp://{self.get_address('RTMP')}/live/{stream}?token={self.create_token(stream)}"
 
 
 @pytest.fixture(scope="session")
@@ -155,13 +95,13 @@ def start_relay(zephyr_binary, start_process, tmp_path):
 
 @pytest.fixture
 def publish_stream(start_process):
-    """publish_stream(rtmp_url, stream, token) starts ffmpeg with a small H.264 test picture."""
+    """publish_stream(rtmp_url) starts ffmpeg with a small H.264 test picture."""
 
-    def publish(rtmp_url, stream, token):
+    def publish(rtmp_url):
         return start_process(
             "ffmpeg -v quiet -nostdin -re -f lavfi -i testsrc=s=160x90:r=15 -c:v libx264"
             " -preset ultrafast -tune zerolatency -g 15 -f flv".split()
-            + [f"{rtmp_url}/live/{stream}?token={token}"]
+            + [rtmp_url]
         )
 
     return publish

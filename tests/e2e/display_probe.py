@@ -7,6 +7,8 @@ import subprocess
 import threading
 import time
 
+from media_tools import encode_file
+
 FRAME_RATE = 30
 FLV_HEADER_SIZE = 13
 FLV_TAG_HEADER_SIZE = 11
@@ -18,15 +20,13 @@ def encode_marked_clip(path, duration_s, width, height, video_options):
         f"color=s=16x2:r={FRAME_RATE},format=gray,geq='255*mod(floor(N/pow(2,X)),2)',"
         f"scale={width}:{height // 12}:flags=neighbor"
     )
-    subprocess.run(
-        f"ffmpeg -nostdin -v error -f lavfi -i testsrc2=s={width}x{height}:r={FRAME_RATE}"
+    return encode_file(
+        path,
+        f"-f lavfi -i testsrc2=s={width}x{height}:r={FRAME_RATE}"
         f" -f lavfi -i {barcode} -f lavfi -i aevalsrc='sin(6000*t)*lt(mod(t,1),0.1)/2'"
         f" -filter_complex overlay -t {duration_s} -c:a aac -c:v libx264 -preset veryfast"
-        f" -pix_fmt yuv420p -sc_threshold 0 {video_options}".split()
-        + [path],
-        check=True,
+        f" -pix_fmt yuv420p -sc_threshold 0 {video_options}",
     )
-    return path
 
 
 def split_flv_tags(clip):

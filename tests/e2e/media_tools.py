@@ -7,17 +7,19 @@ FRAME_RATE = 25
 FFMPEG = ["ffmpeg", "-nostdin", "-loglevel", "error"]
 
 
-def encode_clip(path, pattern, size):
-    """Write 40 s of H.264 with B-frames and one keyframe a second, and AAC."""
-    subprocess.run(
-        FFMPEG
-        + ["-f", "lavfi", "-i", f"{pattern}=size={size}:rate={FRAME_RATE}"]
-        + ["-f", "lavfi", "-i", "sine", "-t", "40", "-pix_fmt", "yuv420p"]
-        + ["-c:v", "libx264", "-preset", "veryfast", "-bf", "2", "-g", str(FRAME_RATE)]
-        + ["-sc_threshold", "0", "-c:a", "aac", path],
-        check=True,
-    )
+def encode_file(path, arguments, program="ffmpeg"):
+    subprocess.check_call([program, *FFMPEG[1:], *arguments.split(), path])
     return path
+
+
+def encode_clip(path, pattern, size, duration_s=40):
+    """Write H.264 with B-frames and one keyframe a second, and AAC."""
+    return encode_file(
+        path,
+        f"-f lavfi -i {pattern}=size={size}:rate={FRAME_RATE} -f lavfi -i sine -t {duration_s}"
+        f" -pix_fmt yuv420p -c:v libx264 -preset veryfast -bf 2 -g {FRAME_RATE} -sc_threshold 0"
+        " -c:a aac",
+    )
 
 
 def build_decode_command(source, *options):
@@ -31,8 +33,20 @@ def parse_checksums(output, stream_index=0):
     return [row[5].strip() for row in rows if int(row[0]) == stream_index]
 
 
-def decode_video(path):
-    return parse_checksums(subprocess.check_output(build_decode_command(path, "-an"), text=True))
+def decode_track(source, track, program="ffmpeg"):
+    """Return the checksums of the frames of `track`, which is "v" or "a"."""
+    command = [program, *build_decode_command(source, "-map", f"0:{track}")[1:]]
+    return parse_checksums(subprocess.check_output(command, text=True))
+
+
+def decode_video(source, program="ffmpeg"):
+    return decode_track(source, "v", program)
+
+
+def assert_is_contiguous_part(checksums, source_checksums):
+    first_index = source_checksums.index(checksums[0])
+    expected_checksums = source_checksums[first_index:][: len(checksums)]
+    assert checksums == expected_checksums, f"the frames from source frame {first_index} differ"
 
 
 class FlvViewer:
@@ -60,3 +74,12 @@ class FlvViewer:
         expected_count = len(self.video_timestamps_ms) + frame_count
         while len(self.video_timestamps_ms) < expected_count:
             self.read_tag()
+
+    def read_until_second_configuration(self):
+        while len(self.video_records) < 2:
+            self.read_tag()
+
+    def decode_received_video(self, directory, program="ffmpeg"):
+        path = directory / "viewer.flv"
+        path.write_bytes(self.data)
+        return decode_video(path, program)

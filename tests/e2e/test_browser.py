@@ -1,11 +1,10 @@
 """Plays and publishes in headless Chromium, against real relays."""
 
 import statistics
-import urllib.error
-import urllib.request
 
 import pytest
 from display_probe import FRAME_RATE, DisplayProbe, encode_marked_clip, publish_clip
+from http_tools import fetch_status
 
 STREAM = "southeast-asia.host"
 SECOND_STREAM = "europe.guest"
@@ -121,19 +120,19 @@ def test_fast_start_presents_no_old_frame_and_needs_no_keyframe(
     path = tmp_path / "clip.flv"
     encode_marked_clip(path, 9, 192, 108, "-g 1000 -profile:v baseline")
     relay = start_relay()
-    browser.get(f"http://{relay.get_address('HTTP')}/live/{STREAM}")
+    browser.get(f"{relay.get_http_url()}/live/{STREAM}")
     first_probe = DisplayProbe(browser)
     with publish_clip(path, relay.create_publish_url(STREAM)):
         wait_until(lambda: any(index > 2 * FRAME_RATE for index, _ in first_probe.list_pictures()))
         browser.switch_to.new_window()
-        browser.get(f"http://{relay.get_address('HTTP')}/live/{STREAM}")
+        browser.get(f"{relay.get_http_url()}/live/{STREAM}")
         pictures = wait_until(DisplayProbe(browser).list_pictures)
     assert pictures[0][0] > FRAME_RATE
 
 
 def test_slow_decoder_shows_no_late_picture(start_relay, browser, clip, wait_until):
     relay = start_relay()
-    browser.get(f"http://{relay.get_address('HTTP')}/live/{STREAM}")
+    browser.get(f"{relay.get_http_url()}/live/{STREAM}")
     probe = DisplayProbe(browser)
     with publish_clip(clip, relay.create_publish_url(STREAM)):
         wait_until(probe.list_pictures)
@@ -172,7 +171,7 @@ def test_whep_page_explains_unsupported_codecs(
     start_relay, browser, clip, b_frame_clip, wait_until
 ):
     relay = start_relay()
-    browser.get(f"http://{relay.get_address('HTTP')}/live/{STREAM}?transport=whep")
+    browser.get(f"{relay.get_http_url()}/live/{STREAM}?transport=whep")
     with publish_clip(clip, relay.create_publish_url(STREAM)):
         wait_until(DisplayProbe(browser).list_pictures)
         wait_until(lambda: "AAC" in browser.read_texts(".warning")[0])
@@ -182,7 +181,7 @@ def test_whep_page_explains_unsupported_codecs(
 
 def test_player_needs_viewer_token(start_relay, browser, clip, wait_until):
     relay = start_relay("auth.anonymous_play=false")
-    page_url = f"http://{relay.get_address('HTTP')}/live/{STREAM}"
+    page_url = f"{relay.get_http_url()}/live/{STREAM}"
     browser.get(page_url)
     wait_until(lambda: "token" in browser.read_texts(".status")[0])
 
@@ -195,7 +194,7 @@ def test_player_needs_viewer_token(start_relay, browser, clip, wait_until):
 
 
 def test_pages_treat_names_as_text(start_relay, browser, wait_until):
-    http_url = f"http://{start_relay().get_address('HTTP')}"
+    http_url = start_relay().get_http_url()
     browser.get(http_url)
     browser.select_element("#stream").send_keys(f"{STREAM}\n")
     wait_until(lambda: browser.read_texts(".stream-name") == [STREAM])
@@ -203,7 +202,5 @@ def test_pages_treat_names_as_text(start_relay, browser, wait_until):
     browser.get(f"{http_url}/live/{STREAM}?battle=<b>bold</b>")
     wait_until(lambda: "stream name" in "".join(browser.read_texts(".status")))
     assert browser.read_texts(".stream-name") == [STREAM, "<b>bold</b>"]
-    for path, status in (("/live/%3Cb%3E", 400), ("/web/absent.js", 404)):
-        with pytest.raises(urllib.error.HTTPError) as error:
-            urllib.request.urlopen(http_url + path)
-        assert error.value.code == status
+    assert fetch_status(f"{http_url}/live/%3Cb%3E") == 400
+    assert fetch_status(f"{http_url}/web/absent.js") == 404

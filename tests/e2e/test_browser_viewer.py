@@ -56,7 +56,7 @@ def encode_frame(generation, sequence, age_ms=100, is_keyframe=False):
 
 
 def test_viewer_enforces_order_and_deadline(start_relay, browser):
-    browser.get(f"http://{start_relay().get_address('HTTP')}")
+    browser.get(start_relay().get_http_url())
     steps = [
         (encode_pong(), []),
         (encode_frame(1, 7, is_keyframe=True), ["frame 1/7"]),

@@ -1,19 +1,10 @@
 """Uses the dashboard in headless Chromium, and checks the admin port's browser guards."""
 
 import re
-import urllib.error
-import urllib.request
+
+from http_tools import fetch_status
 
 FAULT_PATH = "/v1/faults/fail_link/sin/fra"
-
-
-def fetch_status(url, method="GET", **headers):
-    try:
-        request = urllib.request.Request(url, method=method, headers=headers)
-        with urllib.request.urlopen(request, timeout=30) as response:
-            return response.status
-    except urllib.error.HTTPError as error:
-        return error.code
 
 
 def test_demo_video_continues_when_link_is_cut(start_cluster, browser, wait_until):
@@ -54,7 +45,7 @@ def test_demo_video_continues_when_link_is_cut(start_cluster, browser, wait_unti
 
 
 def test_admin_port_has_safe_defaults(start_relay):
-    admin_url = f"http://{start_relay().get_address('admin')}"
+    admin_url = start_relay().get_http_url("admin")
     assert fetch_status(admin_url + FAULT_PATH, "POST") == 403
     for host, status in (("localhost:7402", 200), ("[::1]:7402", 200), ("other.invalid:80", 403)):
         assert fetch_status(admin_url + "/v1/network", Host=host) == status
@@ -64,7 +55,7 @@ def test_dashboard_asks_for_admin_token(start_relay, browser, wait_until, tmp_pa
     token = "0123456789abcdef" * 2
     (tmp_path / "test.token").write_text(token)
     relay = start_relay(f"admin.token_file={tmp_path / 'test.token'}")
-    browser.get(f"http://{relay.get_address('admin')}")
+    browser.get(relay.get_http_url("admin"))
     wait_until(browser.select_element("#token").is_displayed)
     assert browser.read_texts("#map-sites .site") == []
 

@@ -1,16 +1,23 @@
 """Unusual but valid input from real encoders, through a cluster, its recordings and its tables."""
 
 import asyncio
-import json
 import os
 import struct
 import subprocess
 import urllib.parse
-import urllib.request
 
 import pytest
-from media_tools import FFMPEG, FlvViewer, build_decode_command, parse_checksums
-from relay_metrics import read_metrics
+from http_tools import count_durable_segments, read_metrics
+from media_tools import (
+    FFMPEG,
+    FlvViewer,
+    assert_is_contiguous_part,
+    build_decode_command,
+    decode_track,
+    decode_video,
+    encode_file,
+    parse_checksums,
+)
 
 RECENT_FFMPEG = os.environ.get("ZEPHYR_RECENT_FFMPEG")
 needs_recent_ffmpeg = pytest.mark.skipif(
@@ -21,29 +28,9 @@ H264 = "-c:v libx264 -preset veryfast -sc_threshold 0"
 AUDIO_FLAG, VIDEO_FLAG = 4, 1
 
 
-def encode_file(path, arguments, program="ffmpeg"):
-    subprocess.run([program, *FFMPEG[1:], *arguments.split(), path], check=True)
-    return path
-
-
 def build_publish_command(cluster, stream, path, program="ffmpeg"):
-    url = f"{cluster.get_node('lon')['rtmp_url']}/live/{stream}?token="
-    url += cluster.create_token(stream)
+    url = cluster.create_publish_url("lon", stream)
     return [program, *FFMPEG[1:], "-readrate", "2", "-i", path, "-c", "copy", "-f", "flv", url]
-
-
-def count_segments(cluster, stream):
-    url = f"{cluster.get_node('cgk')['admin_url']}/v1/streams/{stream}/segments"
-    return len(json.load(urllib.request.urlopen(url, timeout=30))["segments"])
-
-
-def decode_track(source, track, program="ffmpeg"):
-    command = [program, *build_decode_command(source, "-map", f"0:{track}")[1:]]
-    return parse_checksums(subprocess.check_output(command, text=True))
-
-
-def get_replay_url(cluster, stream):
-    return f"{cluster.get_node('fra')['http_url']}/replay/{stream}/index.m3u8"
 
 
 def test_unusual_track_layouts_play_and_close_segments(
@@ -69,14 +56,16 @@ def test_unusual_track_layouts_play_and_close_segments(
     for stream, (_, flags) in cases.items():
         viewers[stream].read_tag()
         assert viewers[stream].data[4] == flags, stream
+    node = cluster.get_node("cgk")
     for stream in cases:
-        wait_until(lambda: count_segments(cluster, stream) >= 2, description=stream)
+        wait_until(lambda: count_durable_segments(node, stream) >= 2, description=stream)
     assert [publisher.wait(timeout=60) for publisher in publishers] == [0] * len(cases)
 
     for stream in ("video-only", "one-keyframe", "late-audio"):
-        expected_checksums = decode_track(files[stream], "v")
-        wait_until(lambda: decode_track(get_replay_url(cluster, stream), "v") == expected_checksums)
-    assert len(decode_track(get_replay_url(cluster, "audio-only"), "a")) >= 100
+        expected_checksums = decode_video(files[stream])
+        replay_url = cluster.get_replay_url("fra", stream)
+        wait_until(lambda: decode_video(replay_url) == expected_checksums)
+    assert len(decode_track(cluster.get_replay_url("fra", "audio-only"), "a")) >= 100
 
 
 def test_resolution_change_in_band_reaches_late_viewer_and_segments(
@@ -94,8 +83,7 @@ def test_resolution_change_in_band_reaches_late_viewer_and_segments(
     cluster = start_cluster("small")
     early_viewer = FlvViewer(cluster, "lon", "show")
     publisher = start_process(build_publish_command(cluster, "show", source))
-    while len(early_viewer.video_records) < 2:
-        early_viewer.read_tag()
+    early_viewer.read_until_second_configuration()
     early_viewer.read_video_frames(30)
     late_viewer = FlvViewer(cluster, "cgk", "show")
     late_viewer.read_video_frames(1)
@@ -103,9 +91,9 @@ def test_resolution_change_in_band_reaches_late_viewer_and_segments(
     assert late_viewer.video_records == early_viewer.video_records[1:]
 
     assert publisher.wait(timeout=60) == 0
-    expected_checksums = decode_track(parts[0], "v") + decode_track(parts[1], "v")
-    replay_url = get_replay_url(cluster, "show")
-    wait_until(lambda: decode_track(replay_url, "v") == expected_checksums)
+    expected_checksums = decode_video(parts[0]) + decode_video(parts[1])
+    replay_url = cluster.get_replay_url("fra", "show")
+    wait_until(lambda: decode_video(replay_url) == expected_checksums)
 
 
 @needs_recent_ffmpeg
@@ -123,14 +111,13 @@ def test_enhanced_rtmp_passes_first_tracks(start_cluster, start_process, tmp_pat
     publish_command = build_publish_command(cluster, "show", source, RECENT_FFMPEG)
     start_process(publish_command[:-1] + ["-map", "0", publish_command[-1]])
     node = cluster.get_node("cgk")
-    expected_checksums = decode_track(source, "v", RECENT_FFMPEG)
+    expected_checksums = decode_video(source, RECENT_FFMPEG)
     for url in (f"{node['http_url']}/live/show.flv", f"{node['rtmp_url']}/live/show"):
         command = [RECENT_FFMPEG, *build_decode_command(url, "-map", "0", "-t", "3")[1:]]
         output = subprocess.check_output(command, text=True, timeout=60)
         tracks = sorted((parse_checksums(output, index) for index in range(3)), key=len)
         assert len(tracks[0]) == 0 and len(tracks[1]) >= 50 and len(tracks[2]) >= 100
-        first_index = expected_checksums.index(tracks[1][0])
-        assert tracks[1] == expected_checksums[first_index:][: len(tracks[1])]
+        assert_is_contiguous_part(tracks[1], expected_checksums)
     assert read_metrics(cluster.get_node("lon")["admin_url"])["edge_skipped_messages_total"] > 100
 
 
@@ -148,10 +135,8 @@ def test_ffmpeg_publishes_over_whip(start_cluster, start_process, wait_until, tm
         + [f"{cluster.get_node('lon')['http_url']}/live/show/whip"],
     )
     viewer.read_video_frames(75)
-    recording = tmp_path / "viewer.flv"
-    recording.write_bytes(viewer.data)
-    checksums = decode_track(recording, "v", RECENT_FFMPEG)
-    assert len(checksums) == 75 and set(checksums) <= set(decode_track(source, "v"))
+    checksums = viewer.decode_received_video(tmp_path, RECENT_FFMPEG)
+    assert len(checksums) == 75 and set(checksums) <= set(decode_video(source))
     assert publisher.wait(timeout=30) == 0
     admin_url = cluster.get_node("lon")["admin_url"]
     wait_until(lambda: read_metrics(admin_url)["edge_publishers"] == 0, timeout_s=10)

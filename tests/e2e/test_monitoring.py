@@ -3,10 +3,10 @@
 import json
 import re
 import subprocess
-import urllib.request
 
 import pytest
-from conftest import SOURCE_DIRECTORY
+from http_tools import fetch_url
+from scenario_tools import SOURCE_DIRECTORY
 
 PROMTOOL = SOURCE_DIRECTORY / "build/tools/usr/bin/promtool"
 ALERT_RULES = SOURCE_DIRECTORY / "packaging/alerts.yml"
@@ -16,8 +16,7 @@ def test_metrics_pass_promtool_and_cover_the_alert_rules(start_cluster):
     cluster = start_cluster("small")
     names = set()
     for node in cluster.list_nodes():
-        with urllib.request.urlopen(f"{node['admin_url']}/metrics", timeout=10) as response:
-            metrics = response.read()
+        metrics = fetch_url(f"{node['admin_url']}/metrics")[1]
         subprocess.run([PROMTOOL, "check", "metrics"], input=metrics, check=True)
         names |= set(re.findall(r"^zephyr_\w+", metrics.decode(), re.MULTILINE))
     assert set(re.findall(r"zephyr_\w+", ALERT_RULES.read_text())) - names == set()

@@ -4,9 +4,9 @@ import socket
 import subprocess
 
 import pytest
-from conftest import resolve_scenario
-from media_tools import FFMPEG, decode_video, encode_clip
-from test_testbed import assert_promises_held
+from http_tools import fetch_json
+from media_tools import FFMPEG, decode_video, encode_clip, encode_file
+from scenario_tools import assert_promises_held, write_small_scenario
 
 STREAM = "europe.show"
 CLIP_DURATION_S = 6
@@ -14,12 +14,8 @@ CLIP_DURATION_S = 6
 
 @pytest.fixture(scope="module")
 def clip(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("native")
-    source = encode_clip(directory / "source.flv", "testsrc2", "160x90")
-    path = directory / "clip.flv"
-    options = ["-t", str(CLIP_DURATION_S), "-c", "copy"]
-    subprocess.check_call(FFMPEG + ["-i", source, *options, path])
-    return path
+    path = tmp_path_factory.mktemp("native") / "clip.flv"
+    return encode_clip(path, "testsrc2", "160x90", CLIP_DURATION_S)
 
 
 @pytest.fixture
@@ -75,7 +71,7 @@ def test_recording_is_complete_after_publisher_edge_dies(
 
 def test_full_edge_redirects_newcomer(start_cluster, start_client, publish_stream, wait_until):
     cluster = start_cluster("small", "--set", "edge.workers=1", "--set", "edge.max_viewers=1")
-    publish_stream(cluster.get_node("sin")["rtmp_url"], STREAM, cluster.create_token(STREAM))
+    publish_stream(cluster.create_publish_url("sin", STREAM))
     edge = cluster.get_node("fra")["native_address"]
     admitted = start_client("watch", "--edge", edge)
     wait_until(lambda: "first picture" in admitted.read_log())
@@ -114,6 +110,18 @@ def test_pipe_input_viewer_tokens_and_fast_start(
     assert token not in relay.read_log() + publisher.read_log()
 
 
+def test_one_site_relay_lists_itself_for_discovery(
+    start_relay, start_client, publish_stream, wait_until
+):
+    relay = start_relay()
+    publish_stream(relay.create_publish_url(STREAM))
+    viewer = start_client("watch", "--discover", relay.get_http_url())
+    wait_until(lambda: "first picture" in viewer.read_log())
+    (edge,) = fetch_json(f"{relay.get_http_url()}/v1/edges")["edges"]
+    assert edge["http_url"] == relay.get_http_url()
+    assert edge["rtmp_url"] == f"rtmp://{relay.get_address('RTMP')}"
+
+
 def test_errors_name_their_cause(start_relay, start_client, clip, tmp_path):
     relay = start_relay()
     edge = f"--edge={relay.get_address('native')}"
@@ -122,6 +130,10 @@ def test_errors_name_their_cause(start_relay, start_client, clip, tmp_path):
     text_file.write_text("These bytes are not a video.")
     assert_exit_code(start_client("publish", clip, edge, "--token=wrong"), 1, "rejected")
     assert_exit_code(start_client("publish", text_file, edge, token), 1, "notes.txt is not FLV")
+    old_codec_file = encode_file(tmp_path / "old.flv", "-f lavfi -i testsrc -t 1 -c:v flv1")
+    assert_exit_code(start_client("publish", old_codec_file, edge, token), 1, "supported codec")
+    trace = fetch_json(f"{relay.get_http_url('admin')}/v1/streams/{STREAM}")
+    assert trace is None, "invalid input must not claim the stream"
     assert_exit_code(start_client("publish", tmp_path / "absent", edge), 1, "cannot open")
     assert_exit_code(start_client("watch", "--edge=localhost"), 1, "localhost")
     assert_exit_code(start_client("watch", edge, "--duration-s=1"), 1, "received no frame")
@@ -133,15 +145,8 @@ def test_errors_name_their_cause(start_relay, start_client, clip, tmp_path):
 
 
 def run_small_topology(run_scenario, tmp_path, duration_s, events):
-    text = resolve_scenario("small").read_text().split("[[events]]")[0]
-    events = [*events, f'at_s = {duration_s - 1}\ntype = "replay"\ngroup = "live"']
-    scenario = tmp_path / "scenario.toml"
-    scenario.write_text(
-        text.replace("duration_s = 10", f"duration_s = {duration_s}")
-        + "fast_start = true\nmean_watch_s = 10.0\n"
-        + "".join(f"[[events]]\n{event}\n" for event in events)
-    )
-    report = run_scenario(scenario)
+    viewer_keys = "fast_start = true\nmean_watch_s = 10.0\n"
+    report = run_scenario(write_small_scenario(tmp_path, duration_s, events, viewer_keys))
     assert_promises_held(report)
     assert report["segments"]["replayed"] > 0
     assert report["reconnect_ms"]["max"] > 0

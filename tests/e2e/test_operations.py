@@ -8,20 +8,10 @@ import re
 import signal
 import subprocess
 import threading
-import urllib.error
 import urllib.request
 
 import pytest
-
-
-def fetch_json(url):
-    """Return the decoded body, or None for status 404."""
-    try:
-        with urllib.request.urlopen(url, timeout=10) as response:
-            return json.load(response)
-    except urllib.error.HTTPError as error:
-        assert error.code == 404
-        return None
+from http_tools import fetch_json, fetch_status
 
 
 def test_stream_state_stays_on_the_watch_path(
@@ -29,7 +19,7 @@ def test_stream_state_stays_on_the_watch_path(
 ):
     cluster = start_cluster("steady")
     stream = "europe.footprint"
-    publish_stream(cluster.get_node("lon")["rtmp_url"], stream, cluster.create_token(stream))
+    publish_stream(cluster.create_publish_url("lon", stream))
 
     def list_holders():
         documents = {
@@ -108,13 +98,13 @@ def test_initialized_relay_reloads_and_reports_sessions(
     webhook_url, requests = webhook_receiver
     relay = start_relay(f"webhook.url={webhook_url}", f"webhook.secret_file={tmp_path}/token.key")
     config_path = tmp_path / "relay.toml"
-    rtmp_url, token = f"rtmp://{relay.get_address('RTMP')}", relay.create_token("show")
+    publish_url = relay.create_publish_url("show")
 
     def list_events():
         events = [event for _, body in requests for event in json.loads(body)["events"]]
         return sorted((event["epoch"]["generation"], event["type"]) for event in events)
 
-    first = publish_stream(rtmp_url, "show", token)
+    first = publish_stream(publish_url)
     wait_until(lambda: list_events() == [(1, "session.started")])
 
     valid_text = config_path.read_text()
@@ -124,7 +114,7 @@ def test_initialized_relay_reloads_and_reports_sessions(
         wait_until(lambda: message in relay.read_log())
     assert first.poll() is None
 
-    publish_stream(rtmp_url, "show", token)
+    publish_stream(publish_url)
     expected = [(1, "session.started"), (1, "session.superseded"), (2, "session.started")]
     wait_until(lambda: list_events() == expected)
     secret = (tmp_path / "token.key").read_bytes().strip()
@@ -135,4 +125,29 @@ def test_initialized_relay_reloads_and_reports_sessions(
 
     relay.process.terminate()
     assert relay.process.wait(timeout=30) == 0
-    assert token not in relay.read_log()
+    assert publish_url.partition("token=")[2] not in relay.read_log()
+
+
+def test_token_key_rotates_without_restart(start_relay, publish_stream, wait_until, tmp_path):
+    relay = start_relay()
+    (tmp_path / "next.key").write_text("n" * 32)
+
+    def create_token(key_name):
+        command = [relay.binary, "token", "--key-file", tmp_path / key_name, "--play", "show"]
+        return subprocess.check_output(command, text=True).strip()
+
+    def list_valid_keys():
+        url = f"{relay.get_http_url()}/replay/show/index.m3u8?token="
+        names = ("token.key", "next.key")
+        return [name for name in names if fetch_status(url + create_token(name)) != 403]
+
+    publisher = publish_stream(relay.create_publish_url("show"))
+    wait_until(lambda: fetch_json(f"{relay.get_http_url('admin')}/v1/streams/show"))
+    for names in (["token.key"], ["token.key", "next.key"], ["next.key"]):
+        (tmp_path / "relay.toml").write_text(
+            'node.secret_file = "cluster.secret"\n'
+            f"auth = {{anonymous_play = false, token_key_files = {json.dumps(names)}}}\n"
+        )
+        relay.process.send_signal(signal.SIGHUP)
+        wait_until(lambda: list_valid_keys() == names, description=f"the valid keys are {names}")
+    assert publisher.poll() is None

@@ -4,7 +4,7 @@ import re
 import subprocess
 
 import pytest
-from conftest import SOURCE_DIRECTORY
+from scenario_tools import SOURCE_DIRECTORY
 
 
 @pytest.fixture(scope="module")

@@ -8,6 +8,7 @@ from media_tools import (
     FFMPEG,
     FRAME_RATE,
     FlvViewer,
+    assert_is_contiguous_part,
     build_decode_command,
     decode_video,
     encode_clip,
@@ -58,8 +59,7 @@ def test_media_from_cgk_decodes_at_gru(start_cluster, start_process, start_publi
         assert (viewer.returncode, errors) == (0, "")
         checksums = parse_checksums(output)
         assert len(checksums) >= 5 * FRAME_RATE
-        first_index = expected_checksums.index(checksums[0])
-        assert checksums == expected_checksums[first_index:][: len(checksums)]
+        assert_is_contiguous_part(checksums, expected_checksums)
         assert len(parse_checksums(output, stream_index=1)) >= 200
 
 
@@ -76,8 +76,7 @@ def test_new_publisher_takes_over(start_cluster, start_publisher, clips, tmp_pat
     elif old_state == "edge_paused":
         cluster.apply_fault(type="pause_site", site="sin", duration_s=4)
     new_publisher = start_publisher(cluster, "fra", stream, clips[1])
-    while len(viewer.video_records) < 2:
-        viewer.read_tag()
+    viewer.read_until_second_configuration()
     switch_index = len(viewer.video_timestamps_ms)
     old_publisher.send_signal(signal.SIGCONT)
     viewer.read_video_frames(5 * FRAME_RATE)
@@ -86,9 +85,7 @@ def test_new_publisher_takes_over(start_cluster, start_publisher, clips, tmp_pat
     assert new_publisher.poll() is None
     assert len(viewer.video_records) == 2
     assert viewer.video_timestamps_ms == sorted(set(viewer.video_timestamps_ms))
-    recording = tmp_path / "viewer.flv"
-    recording.write_bytes(viewer.data)
-    new_checksums = decode_video(recording)[switch_index:]
+    new_checksums = viewer.decode_received_video(tmp_path)[switch_index:]
     assert len(new_checksums) == 5 * FRAME_RATE
     assert set(new_checksums) <= set(decode_video(clips[1]))
 
@@ -100,9 +97,9 @@ def test_wrong_token_leaves_live_stream_alone(start_cluster, start_publisher, cl
     publisher = start_publisher(cluster, "fra", stream, clips[0])
     viewer.read_video_frames(1)
     token = cluster.create_token("europe.other")
-    intruder = start_publisher(cluster, "lon", stream, clips[1], token)
+    rejected_publisher = start_publisher(cluster, "lon", stream, clips[1], token)
     viewer.read_video_frames(3 * FRAME_RATE)
-    assert "Server error" in intruder.communicate(timeout=30)[1]
+    assert "Server error" in rejected_publisher.communicate(timeout=30)[1]
     assert publisher.poll() is None
     assert len(viewer.video_records) == 1
     assert b"onGap" not in viewer.data

@@ -1,19 +1,20 @@
 """Publishes MPEG-TS over SRT with ffmpeg against running relays."""
 
-import json
 import signal
 import subprocess
 import urllib.parse
-import urllib.request
 
 import pytest
+from http_tools import count_durable_segments
 from media_tools import (
     FFMPEG,
     FRAME_RATE,
     FlvViewer,
+    assert_is_contiguous_part,
     build_decode_command,
     decode_video,
     encode_clip,
+    encode_file,
     parse_checksums,
 )
 
@@ -53,8 +54,7 @@ def check_playback(url, clip, duration_s):
     checksums = parse_checksums(result.stdout)
     expected_checksums = decode_video(clip)
     assert len(checksums) >= (duration_s - 1) * FRAME_RATE
-    first_index = expected_checksums.index(checksums[0])
-    assert checksums == expected_checksums[first_index:][: len(checksums)]
+    assert_is_contiguous_part(checksums, expected_checksums)
     assert len(parse_checksums(result.stdout, stream_index=1)) >= (duration_s - 1) * 40
 
 
@@ -69,8 +69,7 @@ def test_stream_crosses_timestamp_wrap_and_is_recorded(
     )
     node = cluster.get_node("cgk")
     check_playback(f"{node['http_url']}/live/{STREAM}.flv", clip, duration_s=6)
-    segments_url = f"{node['admin_url']}/v1/streams/{STREAM}/segments"
-    wait_until(lambda: len(json.load(urllib.request.urlopen(segments_url))["segments"]) >= 2)
+    wait_until(lambda: count_durable_segments(node, STREAM) >= 2)
     check_playback(f"{node['http_url']}/replay/{STREAM}/index.m3u8", clip, duration_s=3)
 
 
@@ -84,8 +83,7 @@ def test_frozen_publisher_loses_stream_to_new_one(start_cluster, start_publisher
     new_publisher = start_publisher(
         cluster.get_node("fra")["srt_url"], f"live/{STREAM}?token={token}"
     )
-    while len(viewer.video_records) < 2:
-        viewer.read_tag()
+    viewer.read_until_second_configuration()
     old_publisher.send_signal(signal.SIGCONT)
     viewer.read_video_frames(2 * FRAME_RATE)
     assert old_publisher.wait(timeout=30) != 0
@@ -122,17 +120,15 @@ def test_relay_checks_token_and_passphrase(start_relay, start_publisher, clip, t
         assert "failed" in start_publisher(refused_url, stream_id).communicate(timeout=30)[1]
 
     start_publisher(url, urllib.parse.quote(f"{format_stream_id(token)},vendor_name=x", safe=""))
-    check_playback(f"http://{relay.get_address('HTTP')}/live/{STREAM}.flv", clip, duration_s=2)
+    check_playback(f"{relay.get_http_url()}/live/{STREAM}.flv", clip, duration_s=2)
     assert token not in relay.read_log()
 
 
 def test_hevc_and_opus_replay_as_published(start_cluster, start_process, wait_until, tmp_path):
-    source = tmp_path / "source.ts"
-    subprocess.check_call(
-        FFMPEG
-        + f"-f lavfi -i testsrc2=size=320x180:rate={FRAME_RATE} -f lavfi -i sine -t 12".split()
-        + "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=25:open-gop=0".split()
-        + ["-c:a", "libopus", source]
+    source = encode_file(
+        tmp_path / "source.ts",
+        f"-f lavfi -i testsrc2=size=320x180:rate={FRAME_RATE} -f lavfi -i sine -t 12 -c:a libopus"
+        " -c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=25:open-gop=0",
     )
     cluster = start_cluster("small")
     node = cluster.get_node("fra")
@@ -141,6 +137,5 @@ def test_hevc_and_opus_replay_as_published(start_cluster, start_process, wait_un
         + ["-readrate", "2", "-i", source, "-c", "copy", "-f", "mpegts", "-srt_streamid"]
         + [format_stream_id(cluster.create_token(STREAM)), node["srt_url"]]
     )
-    segments_url = f"{node['admin_url']}/v1/streams/{STREAM}/segments"
-    wait_until(lambda: len(json.load(urllib.request.urlopen(segments_url))["segments"]) >= 2)
+    wait_until(lambda: count_durable_segments(node, STREAM) >= 2)
     check_playback(f"{node['http_url']}/replay/{STREAM}/index.m3u8", source, duration_s=3)

@@ -7,17 +7,9 @@ import subprocess
 import time
 
 import pytest
-from conftest import resolve_scenario
+from scenario_tools import assert_promises_held, resolve_scenario
 
-INCONCLUSIVE_EXIT_CODE = 3
 SECRET = "0123456789abcdef" * 2
-
-
-def assert_promises_held(report):
-    """A loaded machine can saturate the harness, which changes the exit code but no promise."""
-    assert all(report["promises"].values()), report["violations"][:10]
-    assert report["exit_code"] == (INCONCLUSIVE_EXIT_CODE if report["harness_saturated"] else 0)
-    assert report["frames"]["expected"] > 3000
 
 
 def get_link(report, source, destination):

@@ -36,7 +36,7 @@ def test_stream_published_over_rtmps_plays_over_tls(start_relay, publish_stream,
     write_certificate(certificate_path)
     relay = start_relay(*TLS_LISTENERS, f"tls.certificate_file={certificate_path}")
     rtmps_url = f"rtmps://{relay.get_address('RTMPS')}"
-    publish_stream(rtmps_url, "show", relay.create_token("show"))
+    publish_stream(relay.create_publish_url("show", "rtmps"))
     for url in (f"{rtmps_url}/live/show", f"https://{relay.get_address('HTTPS')}/live/show.flv"):
         command = "ffmpeg -nostdin -v error -xerror -analyzeduration 200000 -i".split() + [url]
         output = subprocess.check_output(
@@ -50,7 +50,7 @@ def test_reload_replaces_certificate_and_keeps_viewers(
 ):
     old_certificate = write_certificate(certificate_path)
     relay = start_relay(*TLS_LISTENERS, f"tls.certificate_file={certificate_path}")
-    publish_stream(f"rtmps://{relay.get_address('RTMPS')}", "show", relay.create_token("show"))
+    publish_stream(relay.create_publish_url("show", "rtmps"))
     viewer = urllib.request.urlopen(
         f"https://{relay.get_address('HTTPS')}/live/show.flv",
         context=ssl.create_default_context(cadata=old_certificate),

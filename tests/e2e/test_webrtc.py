@@ -6,9 +6,8 @@ import subprocess
 import urllib.request
 
 import pytest
-from browser import Browser
+from http_tools import count_durable_segments, read_metrics
 from media_tools import FFMPEG, FlvViewer, build_decode_command, parse_checksums
-from relay_metrics import read_metrics
 
 STREAM = "europe.show"
 INBOUND_VIDEO = "inbound-rtp video"
@@ -48,9 +47,8 @@ class PeerPage:
 
 
 @pytest.fixture
-def open_page(wait_until):
-    with Browser() as browser:
-        yield lambda url: PeerPage(browser, url, wait_until)
+def open_page(browser, wait_until):
+    return lambda url: PeerPage(browser, url, wait_until)
 
 
 def test_browser_stream_crosses_sites_and_follows_takeover(
@@ -72,19 +70,15 @@ def test_browser_stream_crosses_sites_and_follows_takeover(
     wait_until(lambda: page.read_statistic("first", OUTBOUND_VIDEO, "targetBitrate") > 400_000)
 
     flv_viewer.read_video_frames(40)
-    recording = tmp_path / "viewer.flv"
-    recording.write_bytes(flv_viewer.data)
-    output = subprocess.check_output(build_decode_command(recording, "-an"), text=True)
-    assert len(parse_checksums(output)) == 40
+    assert len(flv_viewer.decode_received_video(tmp_path)) == 40
 
     second = page.publish_stream("second", cluster.get_node("fra")["http_url"], token)
     wait_until(lambda: page.read_statistic("first", "transport", "dtlsState") == "closed")
     assert "a newer session" in page.call_function("sendRequest", first["location"], "GET")["body"]
     page.wait_for_increase("viewer", INBOUND_VIDEO, "framesDecoded", 50)
 
-    segments_url = f"{viewer_node['admin_url']}/v1/streams/{STREAM}/segments"
-    wait_until(lambda: json.load(urllib.request.urlopen(segments_url))["segments"])
-    replay_url = f"{viewer_node['http_url']}/replay/{STREAM}/index.m3u8"
+    wait_until(lambda: count_durable_segments(viewer_node, STREAM))
+    replay_url = cluster.get_replay_url("cgk", STREAM)
     output = subprocess.check_output(build_decode_command(replay_url, "-t", "1"), text=True)
     assert parse_checksums(output, stream_index=0) and parse_checksums(output, stream_index=1)
 
@@ -97,8 +91,8 @@ def test_browser_stream_crosses_sites_and_follows_takeover(
 
 def test_nack_repairs_loss_on_both_last_miles(start_relay, start_process, open_page):
     relay = start_relay()
-    http_url = f"http://{relay.get_address('HTTP')}"
-    admin_url = f"http://{relay.get_address('admin')}"
+    http_url = relay.get_http_url()
+    admin_url = relay.get_http_url("admin")
 
     def start_lossy_proxy():
         arguments = [relay.binary, "emulate", "--target", relay.get_address("WebRTC")]
@@ -120,7 +114,7 @@ def test_nack_repairs_loss_on_both_last_miles(start_relay, start_process, open_p
 
 def test_whep_says_what_it_cannot_play(start_relay, start_process, open_page):
     relay = start_relay()
-    http_url = f"http://{relay.get_address('HTTP')}"
+    http_url = relay.get_http_url()
     encoders = {
         "reordered": "-c:v libx264 -preset veryfast -bf 2 -x264-params b-adapt=0",
         "hevc": "-c:v libx265 -preset ultrafast -tune zerolatency -x265-params log-level=none",

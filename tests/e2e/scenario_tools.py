@@ -1,0 +1,33 @@
+"""Scenario files, and the reports of `zephyr run`."""
+
+import pathlib
+
+SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
+INCONCLUSIVE_EXIT_CODE = 3
+
+
+def resolve_scenario(scenario):
+    """Return the path of a scenario given as a path or as a name in scenarios/."""
+    is_name = isinstance(scenario, str)
+    return SOURCE_DIRECTORY / f"scenarios/{scenario}.toml" if is_name else scenario
+
+
+def write_small_scenario(directory, duration_s, events, viewer_keys=""):
+    """Write small.toml with these events and a final replay. Its publishers are at sin and fra."""
+    text = resolve_scenario("small").read_text().split("[[events]]")[0]
+    events = [*events, f'at_s = {duration_s - 1}\ntype = "replay"\ngroup = "live"']
+    path = directory / "scenario.toml"
+    path.write_text(
+        text.replace("duration_s = 10", f"duration_s = {duration_s}")
+        + viewer_keys
+        + "".join(f"[[events]]\n{event}\n" for event in events)
+    )
+    return path
+
+
+def assert_promises_held(report):
+    """A loaded machine can saturate the harness, which changes the exit code but no promise."""
+    assert all(report["promises"].values()), report["violations"][:10]
+    expected_code = INCONCLUSIVE_EXIT_CODE if report["harness_saturated"] else 0
+    assert report["exit_code"] == expected_code, f"exit code {report['exit_code']}"
+    assert report["frames"]["expected"] > 3000, report["frames"]
