@@ -38,9 +38,10 @@ set(CPACK_DEBIAN_RELAY_PACKAGE_NAME zephyr)
 set(CPACK_DEBIAN_RELAY_DESCRIPTION "The relay, its command-line clients and the testbed.")
 set(CPACK_DEBIAN_RELAY_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_RELAY_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_RELAY_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_RELAY_PACKAGE_DEPENDS "adduser, procps")
 set(CPACK_DEBIAN_RELAY_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/postinst
-                                             ${PROJECT_SOURCE_DIR}/packaging/debian/prerm)
+                                             ${PROJECT_SOURCE_DIR}/packaging/debian/prerm
+                                             ${PROJECT_SOURCE_DIR}/packaging/debian/postrm)
 set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME libzephyr-client-dev)
 set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The C++ publisher, viewer and replay library.")
 set(CPACK_DEBIAN_CLIENT_PACKAGE_SECTION libdevel)

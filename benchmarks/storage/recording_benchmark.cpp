@@ -7,7 +7,7 @@
 #include <semaphore>
 
 #include "base/digest.h"
-#include "storage/file_descriptor.h"
+#include "storage/file_system.h"
 #include "storage/log_record.h"
 #include "storage/segment_log.h"
 

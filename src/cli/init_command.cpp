@@ -14,13 +14,17 @@ struct InitOptions {
   path topology_file;
 };
 
+void print_outcome(const path& file, bool is_kept) {
+  fmt::print("{} {}\n", is_kept ? "kept " : "wrote", file.string());
+}
+
 void write_new_file(const path& file, std::string_view content,
                     std::filesystem::perms permissions = std::filesystem::perms{0644}) {
   const bool exists = std::filesystem::exists(file);
   if (!exists) {
     write_file_atomically(file, content, permissions);
   }
-  fmt::print("{} {}\n", exists ? "kept " : "wrote", file.string());
+  print_outcome(file, exists);
 }
 
 void write_deployment(const InitOptions& options) {
@@ -30,7 +34,9 @@ void write_deployment(const InitOptions& options) {
   }
   std::filesystem::create_directories(options.directory);
   const path secret_file = options.directory / cluster_secret_file_name;
+  const bool has_secret = std::filesystem::exists(secret_file);
   ensure_secret_file(secret_file);
+  print_outcome(secret_file, has_secret);
   const Bytes token_key = derive_token_key(read_secret_file(secret_file));
   write_new_file(options.directory / "token.key", fmt::format("{}\n", to_string_view(token_key)),
                  std::filesystem::perms{0600});
@@ -44,7 +50,9 @@ void write_deployment(const InitOptions& options) {
     write_new_file(options.directory / "relay.toml", format_config(""));
     return;
   }
-  write_file_atomically(options.directory / "topology.toml", read_file(options.topology_file));
+  const path topology_copy = options.directory / "topology.toml";
+  write_file_atomically(topology_copy, read_file(options.topology_file));
+  print_outcome(topology_copy, false);
   for (const SiteSpec& site : topology->sites) {
     for (size_t index = 0; index < site.nodes.size(); ++index) {
       write_new_file(

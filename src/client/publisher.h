@@ -85,8 +85,6 @@ class Publisher {
   /// For later attempts, when the first token is about to expire.
   void set_token(std::string token) { config_.token = std::move(token); }
 
-  [[nodiscard]] size_t get_unacknowledged_count() const { return backlog_.get_segment_count(); }
-
  private:
   struct Session;
 

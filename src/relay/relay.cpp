@@ -89,7 +89,7 @@ void Relay::run_iteration() {
   // Timeouts are judged at a time before the socket was drained. If the thread is descheduled in
   // between, datagrams that it has not read are then not mistaken for silence.
   const TimePoint now = socket_.receive_datagrams(core_, clock_);
-  update_edge_status(now);
+  update_status(now);
   admin_api_.get_tracer().advance_time(now);
   core_.advance_time(now);
   socket_.flush_datagrams();
@@ -119,11 +119,12 @@ void Relay::wait_for_work(TimePoint iteration_start) {
   }
 }
 
-void Relay::update_edge_status(TimePoint now) {
+void Relay::update_status(TimePoint now) {
   if (now < next_status_time_) {
     return;
   }
   next_status_time_ = get_next_multiple(now, status_interval);
+  link_logger_.log_changes(core_.get_backbone().get_network_view(), now);
   const bool is_draining = drain_deadline_ != never;
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
   core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent);

@@ -6,6 +6,7 @@
 #include "relay/backbone_socket.h"
 #include "relay/core_task_queue.h"
 #include "relay/edge_selection.h"
+#include "relay/link_logger.h"
 #include "relay/relay_config.h"
 #include "storage/lmdb_key_value_store.h"
 
@@ -33,7 +34,7 @@ class Relay final : CoreEventSink {
  private:
   void run_iteration();
   void wait_for_work(TimePoint iteration_start);
-  void update_edge_status(TimePoint now);
+  void update_status(TimePoint now);
   void update_edge_candidates(TimePoint now);
   [[nodiscard]] EdgeConfig create_edge_config();
   [[nodiscard]] PostCompletion create_completion_poster();
@@ -56,6 +57,7 @@ class Relay final : CoreEventSink {
   NodeCore core_;
   AdminApi admin_api_;
   std::optional<WebhookSender> webhooks_;
+  LinkLogger link_logger_;
 
   TimePoint next_status_time_;
   TimePoint next_candidates_time_ = TimePoint::min();

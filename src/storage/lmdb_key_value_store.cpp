@@ -2,7 +2,7 @@
 
 #include <lmdb.h>
 
-#include "storage/file_descriptor.h"
+#include "storage/file_system.h"
 
 namespace zephyr {
 namespace {

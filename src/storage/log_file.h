@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "storage/file_descriptor.h"
+#include "storage/file_system.h"
 #include "storage/log_record.h"
 
 namespace zephyr::storage {

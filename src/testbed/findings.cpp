@@ -3,23 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "testbed/element_sums.h"
+
 namespace zephyr {
 namespace {
-
-template <typename T>
-void add_elements(std::vector<T>& sums, const std::vector<T>& values) {
-  sums.resize(std::max(sums.size(), values.size()));
-  for (size_t index = 0; index < values.size(); ++index) {
-    sums[index] += values[index];
-  }
-}
-
-template <typename Key, typename T>
-void add_elements(std::map<Key, T>& sums, const std::map<Key, T>& values) {
-  for (const auto& [key, value] : values) {
-    sums[key] += value;
-  }
-}
 
 double divide_counts(uint64_t count, uint64_t expected_count) {
   return expected_count == 0 ? 1 : static_cast<double>(count) / static_cast<double>(expected_count);

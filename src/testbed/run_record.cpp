@@ -4,6 +4,7 @@
 
 #include "base/digest.h"
 #include "base/file_io.h"
+#include "testbed/element_sums.h"
 
 namespace zephyr {
 namespace {
@@ -162,14 +163,6 @@ class RecordReader {
 template <typename T>
 void append_elements(std::vector<T>& destination, std::vector<T>& source) {
   std::ranges::move(source, std::back_inserter(destination));
-}
-
-template <typename T>
-void add_elements(std::vector<T>& sums, const std::vector<T>& addends) {
-  sums.resize(std::max(sums.size(), addends.size()));
-  for (size_t index = 0; index < addends.size(); ++index) {
-    sums[index] += addends[index];
-  }
 }
 
 void merge_measurements(RunMeasurements& merged, RunMeasurements& other) {

@@ -4,6 +4,7 @@ import hashlib
 import hmac
 import http.server
 import json
+import pathlib
 import re
 import signal
 import subprocess
@@ -72,6 +73,8 @@ def test_edge_selection_omits_dead_and_cut_off_nodes(start_cluster, wait_until):
     cluster.apply_fault(type="heal", sides=[["lon"], ["cgk", "sin", "fra"]])
     cluster.apply_fault(type="kill_site", site="fra")
     wait_until(lambda: list_sites() == ["lon", "sin", "cgk"])
+    log_path = pathlib.Path(cluster.get_node("sin")["directory"]) / "relay.log"
+    wait_until(lambda: "the link to fra is down" in log_path.read_text())
 
 
 @pytest.fixture

@@ -1,7 +1,7 @@
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include "protocols/flv_test_tags.h"
 #include "protocols/whep_client.h"
 
 namespace zephyr {
@@ -11,10 +11,6 @@ using testing::AllOf;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
-
-Bytes parse_hex(const std::string& text) {
-  return to_bytes(to_byte_span(absl::HexStringToBytes(absl::StrReplaceAll(text, {{" ", ""}}))));
-}
 
 TEST(StunTest, VerifiesAndAnswersRequestOfRfc5769) {
   const Bytes datagram = parse_hex(

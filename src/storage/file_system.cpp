@@ -1,4 +1,4 @@
-#include "storage/file_descriptor.h"
+#include "storage/file_system.h"
 
 #include <fcntl.h>
 #include <unistd.h>
