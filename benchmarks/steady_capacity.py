@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Runs multiples of the steady scenario's mix with each relay confined to one core."""
+"""Finds the largest multiple of the steady scenario's mix that relays with one core each carry,
+then fails a link and a hub's node at 80% of it."""
 
 import argparse
 import json
@@ -64,24 +65,34 @@ def run_scenario(scenario: str, seed: int, directory: pathlib.Path) -> pathlib.P
     return directory / "report.json"
 
 
+def measure_scale(scale: float, has_faults: bool, seed: int, rows: list[str]) -> bool:
+    """Append the run's figures to `rows`; return whether it proved every promise."""
+    with tempfile.TemporaryDirectory() as directory:
+        scenario = build_scenario(scale, has_faults)
+        report = json.loads(run_scenario(scenario, seed, pathlib.Path(directory)).read_text())
+    failures = [name for name, is_held in report["promises"].items() if not is_held]
+    failures += ["harness saturated"] if report["harness_saturated"] else []
+    rows.append(
+        f"| {scale:.2f} | {has_faults} | {report['egress_gbps']:.1f}"
+        f" | {report['on_time_ratio']:.5f} | {report['max_stall_ms']:.0f}"
+        f" | {report['edge_failover_stall_ms']:.0f} | {', '.join(failures) or 'none'} |"
+    )
+    return not failures
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scale", type=float, nargs="+")
-    parser.add_argument("--faults", action="store_true", help="fail a link, then a hub's node")
-    arguments = parser.parse_args()
-    rows = []
-    for seed, scale in enumerate(arguments.scale, start=1):
-        with tempfile.TemporaryDirectory() as directory:
-            scenario = build_scenario(scale, arguments.faults)
-            report = json.loads(run_scenario(scenario, seed, pathlib.Path(directory)).read_text())
-        broken = [name for name, is_held in report["promises"].items() if not is_held]
-        rows.append(
-            f"| {scale} | {report['egress_gbps']:.1f} | {report['on_time_ratio']:.5f}"
-            f" | {report['max_stall_ms']:.0f} / {report['edge_failover_stall_ms']:.0f}"
-            f" | {', '.join(broken) or 'none'} | {report['harness_saturated']} |"
-        )
-    print("| Scale | Gbit/s | On time | Stall / failover, ms | Broken | Harness saturated |")
-    print("| --- " * 6 + "|", *rows, sep="\n")
+    parser.add_argument("scale", type=float, nargs="+", help="tried from the largest down")
+    scales = sorted(parser.parse_args().scale, reverse=True)
+    rows = ["| Scale | Faults | Gbit/s | On time | Stall, ms | Failover, ms | Failures |"]
+    rows.append("| --- " * 7 + "|")
+    # Two smaller scales follow if none of the given ones holds.
+    scales += [scales[-1] * 0.8, scales[-1] * 0.64]
+    capacity = next((scale for scale in scales if measure_scale(scale, False, 1, rows)), None)
+    if capacity is not None:
+        for seed in (1, 2, 3):
+            measure_scale(capacity * 0.8, True, seed, rows)
+    print(*rows, sep="\n")
 
 
 if __name__ == "__main__":
