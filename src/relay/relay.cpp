@@ -12,6 +12,10 @@ namespace {
 
 /// The core thread is busy while its iterations are fewer than this many batch intervals apart.
 constexpr int busy_interval_count = 2;
+/// The batch interval grows by its configured value with each step of the core thread's
+/// utilization. Larger batches save a fifth of a busy thread's time; see journal/herd-control.md.
+constexpr double batch_utilization_step = 0.12;
+constexpr int max_batch_factor = 4;
 constexpr Duration status_interval = 100ms;
 /// A draining node outlasts its last publisher by this time, which exceeds every lease.
 constexpr Duration publisher_handover_time = 1s;
@@ -97,14 +101,25 @@ void Relay::run_iteration() {
   update_edge_candidates(now);
 }
 
+void Relay::update_batch_factor(TimePoint now) {
+  if (const Duration elapsed = now - batch_update_time_; elapsed >= status_interval) {
+    const Duration busy_time = busy_time_ - std::exchange(busy_time_at_batch_update_, busy_time_);
+    const double utilization = to_seconds(busy_time) / to_seconds(elapsed);
+    batch_factor_ =
+        std::clamp(static_cast<int>(utilization / batch_utilization_step), 1, max_batch_factor);
+    batch_update_time_ = now;
+  }
+}
+
 void Relay::wait_for_work(TimePoint iteration_start) {
   TimePoint now = clock_.get_time();
   busy_time_ += now - iteration_start;
+  update_batch_factor(now);
+  const Duration batch_interval = config_.batch_interval * batch_factor_;
   // Work that arrives rarely fills no batch, and the pause would cost it a second context switch.
   const bool is_busy = iteration_start - std::exchange(last_iteration_start_, iteration_start) <
-                       busy_interval_count * config_.batch_interval;
-  if (const Duration pause = iteration_start + config_.batch_interval - now;
-      is_busy && pause > 0us) {
+                       busy_interval_count * batch_interval;
+  if (const Duration pause = iteration_start + batch_interval - now; is_busy && pause > 0us) {
     std::this_thread::sleep_for(pause);
     now = clock_.get_time();
   }

@@ -33,6 +33,7 @@ class Relay final : CoreEventSink {
 
  private:
   void run_iteration();
+  void update_batch_factor(TimePoint now);
   void wait_for_work(TimePoint iteration_start);
   void update_status(TimePoint now);
   void update_edge_candidates(TimePoint now);
@@ -67,6 +68,10 @@ class Relay final : CoreEventSink {
   bool is_stopped_ = false;
   TimePoint last_iteration_start_;
   Duration busy_time_{};
+  /// Multiplies `config_.batch_interval`.
+  int batch_factor_ = 1;
+  TimePoint batch_update_time_;
+  Duration busy_time_at_batch_update_{};
 };
 
 }  // namespace zephyr
