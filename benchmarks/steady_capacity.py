@@ -15,6 +15,7 @@ import tomllib
 from compare_servers import BUILD_DIRECTORY
 
 SCENARIO_PATH = pathlib.Path(__file__).resolve().parents[1] / "scenarios/steady.toml"
+SCALES = [3.2, 2.4, 2.0, 1.6, 1.28, 1.0]
 FAULTS = """
 [[events]]
 at_s = 14.0
@@ -82,13 +83,12 @@ def measure_scale(scale: float, has_faults: bool, seed: int, rows: list[str]) ->
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scale", type=float, nargs="+", help="tried from the largest down")
-    scales = sorted(parser.parse_args().scale, reverse=True)
+    parser.add_argument("--capacity", type=float, help="a known multiple; skips the search")
+    capacity = parser.parse_args().capacity
     rows = ["| Scale | Faults | Gbit/s | On time | Stall, ms | Failover, ms | Failures |"]
     rows.append("| --- " * 7 + "|")
-    # Two smaller scales follow if none of the given ones holds.
-    scales += [scales[-1] * 0.8, scales[-1] * 0.64]
-    capacity = next((scale for scale in scales if measure_scale(scale, False, 1, rows)), None)
+    if capacity is None:
+        capacity = next((scale for scale in SCALES if measure_scale(scale, False, 1, rows)), None)
     if capacity is not None:
         for seed in (1, 2, 3):
             measure_scale(capacity * 0.8, True, seed, rows)
