@@ -1,0 +1,103 @@
+"""The audit's steps as commands; docs/guarantees.md shows how they combine."""
+
+import argparse
+import asyncio
+import dataclasses
+import json
+import sys
+from pathlib import Path
+
+from .deployment import create_deployment, load_deployment
+from .injector import inject_faults
+from .relay_process import RelayProcess
+from .report import check_directory
+from .schedule import generate_schedule, start_schedule
+from .workload import run_final_replay, run_workload
+
+COMMANDS = {
+    "deploy": "write the configuration of --nodes",
+    "start": "start the relay --node",
+    "stop": "kill the relay --node",
+    "schedule": "print the faults of --seed",
+    "inject": "start or resume the faults of --seed; without --node, only note the start time",
+    "load": "run and record the clients of --streams",
+    "replay": "fetch every segment of --streams without --failed-site",
+    "check": "check the records; exit with 1 on a violation",
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="audit", description=__doc__)
+    parser.add_argument(
+        "command", choices=COMMANDS, help="; ".join(f"{k}: {v}" for k, v in COMMANDS.items())
+    )
+    parser.add_argument("--binary", type=Path, default=Path("zephyr"))
+    parser.add_argument("--deployment", type=Path, default=Path("deployment"))
+    parser.add_argument("--output", type=Path, default=Path("output"), help="records and logs")
+    parser.add_argument("--data", type=Path, default=Path("data"), help="the relays' disks")
+    parser.add_argument("--nodes", nargs="+", metavar="REGION:SITE:HOST:BASE_PORT")
+    parser.add_argument("--node", metavar="SITE-INDEX")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--duration-s", type=float, default=590)
+    parser.add_argument("--streams", type=int, nargs="+", help="stream numbers, which are seeds")
+    parser.add_argument("--failed-site", default="")
+    parser.add_argument(
+        "--dedicated-machines", action="store_true",
+        help="also fill the disk and step the clock of the machine, and schedule external faults",
+    )
+    parser.add_argument("--incomplete", action="store_true", help="check before the final replay")
+    parser.add_argument("--examples", type=int, default=5, help="violations to print per rule")
+    return parser.parse_args()
+
+
+def print_report(arguments: argparse.Namespace) -> int:
+    report = check_directory(arguments.output, True, not arguments.incomplete)
+    print(json.dumps(report.measurements.counts, sort_keys=True))
+    print(json.dumps(report.measurements.maxima, sort_keys=True))
+    for rule, descriptions in report.violations.items():
+        print(f"{rule}: {len(descriptions)} violations")
+        print(*(f"  {description}" for description in descriptions[:arguments.examples]), sep="\n")
+    return 1 if report.violations or not report.measurements.counts else 0
+
+
+def run_deployment_command(arguments: argparse.Namespace) -> None:
+    deployment = load_deployment(arguments.deployment)
+    command, output = arguments.command, arguments.output
+    relays = {
+        node.name: RelayProcess(
+            arguments.binary, deployment, node, arguments.data / node.name, output
+        )
+        for node in deployment.nodes
+    }
+    faults = generate_schedule(
+        deployment, arguments.seed, arguments.duration_s, arguments.dedicated_machines
+    )
+    if command == "start":
+        relays[arguments.node].start_relay()
+    elif command == "stop":
+        relays[arguments.node].stop_relay()
+    elif command == "schedule":
+        print(*(json.dumps(dataclasses.asdict(fault)) for fault in faults), sep="\n")
+    elif command == "inject":
+        faults = start_schedule(output, arguments.seed, faults)
+        if arguments.node:
+            inject_faults(relays[arguments.node], faults)
+    elif command == "load":
+        asyncio.run(run_workload(deployment, output, arguments.streams, arguments.duration_s))
+    else:
+        asyncio.run(run_final_replay(deployment, output, arguments.streams, arguments.failed_site))
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.command == "check":
+        return print_report(arguments)
+    if arguments.command == "deploy":
+        create_deployment(arguments.binary, arguments.deployment, arguments.nodes, arguments.seed)
+    else:
+        run_deployment_command(arguments)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

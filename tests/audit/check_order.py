@@ -1,0 +1,64 @@
+"""Checks that hold under every fault: frame order, frame contents and gap reports."""
+
+from collections.abc import Iterator
+
+from .history import History, Viewer, Violation
+from .record import Event
+
+
+def check_order(history: History) -> Iterator[Violation]:
+    for viewer in history.viewers.values():
+        yield from check_published_order(history, viewer)
+        if viewer.protocol == "native":
+            yield from check_sequence_numbers(viewer)
+
+
+def check_published_order(history: History, viewer: Viewer) -> Iterator[Violation]:
+    """Judge by the identities in the payloads, which no relay interprets."""
+    previous: Event | None = None
+    previous_sessions = set()
+    may_skip = True
+    for event in viewer.events:
+        if event["kind"] != "frame":
+            may_skip = True
+            continue
+        rule = None
+        if not event["is_intact"] or not history.was_sent(event["session"], event["index"]):
+            yield Violation("order", "corrupt_frame", event["time"], str(event))
+            continue
+        session = history.sessions[event["session"]]
+        if previous and previous["session"] == session.id:
+            if event["index"] <= previous["index"]:
+                rule = "repeated_or_reordered_frame"
+            elif event["index"] > previous["index"] + 1 and not may_skip:
+                yield Violation("deadline", "unreported_gap", event["time"], f"{previous} {event}")
+        elif previous:
+            previous_sessions.add(previous["session"])
+            previous_session = history.sessions[previous["session"]]
+            if session.id in previous_sessions or previous_session.is_higher_than(session):
+                rule = "older_session"
+        if previous and event.get("timestamp_ms", 0) < previous.get("timestamp_ms", 0):
+            rule = "decreasing_timestamp"
+        if rule:
+            yield Violation("order", rule, event["time"], f"{previous} {event}")
+        previous, may_skip = event, False
+
+
+def check_sequence_numbers(viewer: Viewer) -> Iterator[Violation]:
+    """Positions rise across connections; within one, frames and gaps omit no number."""
+    position: tuple[list[int], int] | None = None
+    is_new_connection = True
+    for event in viewer.events:
+        if event["kind"] == "viewer_connect":
+            is_new_connection = True
+            continue
+        epoch = event["epoch"]
+        is_gap = event["kind"] == "gap"
+        first, last = (event["first"], event["last"]) if is_gap else (event["sequence"],) * 2
+        if position and (epoch, first) <= position:
+            yield Violation("order", "repeated_sequence", event["time"], f"{position} {event}")
+        elif position and not is_new_connection:
+            if first != (position[1] + 1 if epoch == position[0] else 0):
+                detail = f"{position} {event}"
+                yield Violation("deadline", "omitted_sequence", event["time"], detail)
+        position, is_new_connection = (epoch, last), False

@@ -1,0 +1,187 @@
+"""The deadline, the on-time ratio, the stall bound and the reconnect bound.
+
+A stream's clients read one monotonic clock, so a duration has no clock error. The time for
+which their own process ran late is subtracted from a duration that exceeds its bound.
+"""
+
+import bisect
+import collections
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from .history import History, Session, Viewer, Violation, is_single_failure
+from .record import Event
+from .schedule import Fault
+
+DEADLINE_S = 0.5
+MIN_ON_TIME_RATIO = 0.99
+MAX_STALL_S = 1.0
+MAX_RECONNECT_S = 2.0
+# A joining viewer may wait for a keyframe of a publisher that takes no requests.
+KEYFRAME_INTERVAL_S = 2.0
+# The faults that leave a relay's connections to clients and to other relays working.
+HARMLESS_FAULTS = ("clock_step", "full_disk", "slow_disk", "link_cut", "one_way_link_cut")
+
+
+@dataclass
+class Measurements:
+    counts: collections.Counter[str] = field(default_factory=collections.Counter)
+    maxima: dict[str, float] = field(default_factory=dict)
+
+    def update_maximum(self, name: str, value: float) -> None:
+        self.maxima[name] = max(self.maxima.get(name, 0), round(value, 3))
+
+
+def has_edge_failed(faults: list[Fault], edge: str) -> bool:
+    """Return whether the edge is down, or on the smaller side of a partition."""
+    return any(
+        edge in min(fault.nodes, fault.peers or fault.nodes, key=len)
+        for fault in faults if fault.kind not in HARMLESS_FAULTS
+    )
+
+
+def is_flv_edge_failed(viewer: Viewer, faults: list[Fault]) -> bool:
+    return viewer.protocol == "flv" and has_edge_failed(faults, viewer.events[0]["edge"])
+
+
+class TimingChecker:
+    def __init__(self, history: History, measurements: Measurements) -> None:
+        self.history = history
+        self.measurements = measurements
+        self.sessions = [s for s in history.sessions.values() if s.cause != "obsolete"]
+
+    def check_timing(self) -> Iterator[Violation]:
+        for viewer in self.history.viewers.values():
+            frames = [f for f in self.history.list_valid_frames(viewer) if f["is_presented"]]
+            yield from self.check_deadline(viewer, frames)
+            yield from self.check_stalls(viewer, frames)
+            yield from self.check_reconnects(viewer, frames)
+            self.count_on_time_frames(viewer, frames)
+        counts = self.measurements.counts
+        if counts["on_time_frames"] < MIN_ON_TIME_RATIO * counts["expected_frames"]:
+            detail = f"{counts['on_time_frames']} of {counts['expected_frames']} frames"
+            yield Violation("deadline", "on_time_ratio", self.history.end_time, detail)
+
+    def measure_duration(self, start_time: float, end_time: float, bound_s: float) -> float:
+        duration_s = end_time - start_time
+        if duration_s > bound_s:
+            duration_s -= self.history.measure_lag(start_time, end_time)
+            self.measurements.counts["bounds_exceeded_by_client_lag"] += duration_s <= bound_s
+        return duration_s
+
+    def list_sessions(self, start_time: float, end_time: float) -> list[Session]:
+        return [
+            session for session in self.sessions if session.start_time <= end_time
+            and start_time <= min(session.end_time, session.supersession_time)
+        ]
+
+    def check_deadline(self, viewer: Viewer, frames: list[Event]) -> Iterator[Violation]:
+        """Measure from the publisher's send, which precedes ingest. Applies under every fault."""
+        max_age_s = 0.0
+        for frame in frames:
+            session = self.history.sessions[frame["session"]]
+            send_time = session.send_times[frame["index"]]
+            age_s = self.measure_duration(send_time, frame["time"], DEADLINE_S)
+            if age_s > DEADLINE_S:
+                # RTMP and FLV carry no time, so no relay can see a delay in the last mile.
+                faults = self.history.list_faults(send_time, frame["time"])
+                outages = [fault for fault in faults if fault.kind == "site_outage"]
+                if is_flv_edge_failed(viewer, outages) or (
+                    session.protocol == "rtmp" and has_edge_failed(outages, session.edge)
+                ):
+                    self.measurements.counts["frames_delayed_in_last_mile"] += 1
+                    continue
+                detail = f"{age_s:.3f} s, {session.protocol} at {session.edge} to {frame}"
+                yield Violation("deadline", "late_frame", frame["time"], detail)
+            max_age_s = max(max_age_s, age_s)
+        self.measurements.update_maximum("frame_age_s", max_age_s)
+
+    def list_playback_times(self, frames: list[Event]) -> Iterator[float]:
+        """Count only decodable frames, unless the publisher cannot be asked for a keyframe."""
+        decodable_position = None
+        for frame in frames:
+            session, index = self.history.sessions[frame["session"]], frame["index"]
+            if index in session.keyframe_indexes or decodable_position == (session.id, index - 1):
+                decodable_position = session.id, index
+                yield frame["time"]
+            elif session.protocol == "rtmp":
+                yield frame["time"]
+
+    def check_stalls(self, viewer: Viewer, frames: list[Event]) -> Iterator[Violation]:
+        times = [viewer.start_time, *self.list_playback_times(frames), viewer.end_time]
+        for start_time, end_time in itertools.pairwise(times):
+            if end_time - start_time < MAX_STALL_S / 5:
+                continue
+            faults = self.history.list_faults(start_time, end_time)
+            sessions = self.list_sessions(start_time, end_time)
+            if is_flv_edge_failed(viewer, faults) or any(
+                s.protocol == "rtmp" and has_edge_failed(faults, s.edge) for s in sessions
+            ):
+                continue  # These clients have no failover.
+            promise, rule, bound_s = "stall", "stall", MAX_STALL_S
+            if any(s.cause != "failure" and s.accept_time > start_time for s in sessions):
+                promise, rule, bound_s = "single_publisher", "switch_stall", MAX_RECONNECT_S
+            if start_time == viewer.start_time:
+                rule, bound_s = "join", bound_s + KEYFRAME_INTERVAL_S
+            stall_s = self.measure_duration(start_time, end_time, bound_s)
+            if not is_single_failure(faults):
+                self.measurements.update_maximum("stall_s/multiple_failures", stall_s)
+                continue
+            self.measurements.update_maximum(f"{rule}_s", stall_s)
+            if rule == "stall":
+                kind = faults[0].kind if faults else "no_fault"
+                self.measurements.update_maximum(f"stall_s/{kind}", stall_s)
+            if stall_s > bound_s:
+                detail = f"{stall_s:.3f} s for {viewer.protocol} viewer {viewer.id}"
+                yield Violation(promise, rule, start_time, detail)
+
+    def check_reconnects(self, viewer: Viewer, frames: list[Event]) -> Iterator[Violation]:
+        """From a publisher's connection to the first frame of its session or of a later one."""
+        times = [frame["time"] for frame in frames]
+        for session in self.sessions:
+            start_time = session.start_time
+            limit_time = start_time + MAX_RECONNECT_S
+            if not times or not times[0] < start_time < viewer.end_time - MAX_RECONNECT_S:
+                continue
+            faults = self.history.list_faults(start_time, limit_time)
+            if (
+                not is_single_failure(faults) or has_edge_failed(faults, session.edge)
+                or is_flv_edge_failed(viewer, faults)
+            ):
+                continue
+            later_frames = itertools.islice(frames, bisect.bisect(times, start_time), None)
+            follow_times = (f["time"] for f in later_frames if f["session"] >= session.id)
+            follow_time = next(follow_times, viewer.end_time)
+            delay_s = self.measure_duration(start_time, follow_time, MAX_RECONNECT_S)
+            self.measurements.counts["followed_reconnects"] += 1
+            self.measurements.update_maximum("reconnect_s", delay_s)
+            if delay_s > MAX_RECONNECT_S:
+                detail = f"{delay_s:.3f} s for viewer {viewer.id} to follow session {session.id}"
+                yield Violation("single_publisher", "reconnect", start_time, detail)
+
+    def count_on_time_frames(self, viewer: Viewer, frames: list[Event]) -> None:
+        """Expect the frames that the highest session sent while a healthy path existed."""
+        if not frames:
+            return
+        presented = {(frame["session"], frame["index"]) for frame in frames}
+        start_time, end_time = frames[0]["time"], viewer.end_time - DEADLINE_S
+        viewer_faults = self.history.list_faults(start_time, end_time)
+        counts = self.measurements.counts
+        for session in self.list_sessions(start_time, end_time):
+            # A session is revoked before its successor is accepted.
+            successors = (s.start_time for s in self.sessions if s.id > session.id)
+            session_end_time = min(end_time, next(successors, end_time))
+            for index, time in enumerate(session.send_times):
+                if not max(start_time, session.accept_time) <= time < session_end_time:
+                    continue
+                is_on_time = (session.id, index) in presented
+                counts["all_expected_frames"] += 1
+                counts["all_on_time_frames"] += is_on_time
+                faults = [f for f in viewer_faults if f.overlaps_interval(time, time + DEADLINE_S)]
+                if not faults or (
+                    is_single_failure(faults) and not has_edge_failed(faults, session.edge)
+                    and not is_flv_edge_failed(viewer, faults)
+                ):
+                    counts["expected_frames"] += 1
+                    counts["on_time_frames"] += is_on_time

@@ -1,0 +1,103 @@
+"""A seeded topology, deployed with `zephyr init`."""
+
+import base64
+import hmac
+import itertools
+import json
+import random
+import subprocess
+import time
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+LINK_CAPACITY_MBPS = 100
+MIN_LINKS_PER_SITE = 3
+TOKEN_LIFETIME_S = 30 * 86400
+BACKBONE_PORT, NATIVE_PORT, RTMP_PORT, HTTP_PORT, ADMIN_PORT, PORTS_PER_NODE = range(6)
+
+
+@dataclass(frozen=True)
+class Node:
+    """A relay. It listens on `base_port` plus each of the port offsets above."""
+
+    name: str
+    site: str
+    region: str
+    host: str
+    base_port: int
+
+    def get_address(self, port_offset: int) -> str:
+        return f"{self.host}:{self.base_port + port_offset}"
+
+
+@dataclass(frozen=True)
+class Deployment:
+    directory: Path
+    nodes: list[Node]
+    links: list[tuple[str, str]]
+
+    def list_site_nodes(self, *sites: str) -> list[str]:
+        return [node.name for node in self.nodes if node.site in sites]
+
+    def create_publish_token(self, stream: str) -> bytes:
+        claims = {"sub": stream, "scope": "publish", "exp": int(time.time()) + TOKEN_LIFETIME_S}
+        parts = ({"alg": "HS256", "typ": "JWT"}, claims)
+        signed = b".".join(encode_base64(json.dumps(part).encode()) for part in parts)
+        key = (self.directory / "token.key").read_bytes().strip()
+        return signed + b"." + encode_base64(hmac.digest(key, signed, "sha256"))
+
+
+def encode_base64(content: bytes) -> bytes:
+    return base64.urlsafe_b64encode(content).rstrip(b"=")
+
+
+def choose_links(sites: list[str], generator: random.Random) -> list[tuple[str, str]]:
+    """Return a ring, which survives the loss of any one site or link, and random chords."""
+    links = {(min(pair), max(pair)) for pair in zip(sites, sites[1:] + sites[:1])}
+    chords = list(itertools.combinations(sorted(sites), 2))
+    generator.shuffle(chords)
+    for chord in chords:
+        if min(sum(site in link for link in links) for site in chord) < MIN_LINKS_PER_SITE:
+            links.add(chord)
+    return sorted(links)
+
+
+def create_deployment(binary: Path, directory: Path, addresses: list[str], seed: int) -> None:
+    """Write the configuration of the nodes in `addresses`, each REGION:SITE:HOST:BASE_PORT."""
+    generator = random.Random(seed)
+    rows = [address.split(":") for address in addresses]
+    regions = list(dict.fromkeys(row[0] for row in rows))
+    site_regions = {site: region for region, site, _, _ in rows}
+    lines = []
+    for site, region in site_regions.items():
+        lines += ["[[sites]]", f'name = "{site}"', f'region = "{region}"']
+        lines += [f"latitude = {generator.uniform(10, 15):.2f}"]
+        lines += [f"longitude = {50 * regions.index(region) - generator.uniform(50, 55):.2f}"]
+        for host, port in ((row[2], int(row[3])) for row in rows if row[1] == site):
+            lines += [
+                "[[sites.nodes]]",
+                f'backbone_address = "{host}:{port + BACKBONE_PORT}"',
+                f'native_address = "{host}:{port + NATIVE_PORT}"',
+                f'rtmp_url = "rtmp://{host}:{port + RTMP_PORT}"',
+                f'http_url = "http://{host}:{port + HTTP_PORT}"',
+            ]
+    for link in choose_links(list(site_regions), generator):
+        lines += ["[[links]]", f"sites = {json.dumps(link)}"]
+        lines += [f"capacity_mbps = {LINK_CAPACITY_MBPS}"]
+    directory.mkdir(parents=True)
+    source = directory / "source.toml"
+    source.write_text("\n".join(lines) + "\n")
+    subprocess.run([binary, "init", directory, "--topology", source], check=True)
+
+
+def load_deployment(directory: Path) -> Deployment:
+    topology = tomllib.loads((directory / "topology.toml").read_text())
+    nodes = []
+    for site in topology["sites"]:
+        for index, node in enumerate(site["nodes"]):
+            host, port = node["backbone_address"].split(":")
+            name = f"{site['name']}-{index}"
+            nodes.append(Node(name, site["name"], site["region"], host, int(port)))
+    links = [(link["sites"][0], link["sites"][1]) for link in topology["links"]]
+    return Deployment(directory, nodes, links)

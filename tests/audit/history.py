@@ -1,0 +1,148 @@
+"""One stream's record, indexed for the checks."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from .record import Event
+from .schedule import MULTIPLE_LINK_FAULTS, Fault
+from .segments import SegmentKey
+
+# Machines start a schedule at slightly different times, and external faults take time to apply.
+SCHEDULE_ERROR_S = 1.0
+
+
+@dataclass
+class Session:
+    id: int
+    protocol: str
+    edge: str
+    cause: str
+    start_time: float
+    # When Accepted arrived. RTMP has no such message: when a viewer first got a frame.
+    accept_time: float = math.inf
+    end_time: float = math.inf
+    # For RTMP, as reported to native viewers.
+    epoch: list[int] | None = None
+    send_times: list[float] = field(default_factory=list)
+    keyframe_indexes: set[int] = field(default_factory=set)
+    # When a higher session was first accepted.
+    supersession_time: float = math.inf
+
+    def is_higher_than(self, other: "Session") -> bool:
+        if self.epoch and other.epoch:
+            return self.epoch > other.epoch
+        return self.start_time > other.accept_time
+
+
+@dataclass
+class Viewer:
+    id: int
+    protocol: str
+    start_time: float
+    end_time: float = math.inf
+    # The events viewer_connect, frame and gap, in order.
+    events: list[Event] = field(default_factory=list)
+
+    def list_frames(self) -> list[Event]:
+        return [event for event in self.events if event["kind"] == "frame"]
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: str
+    rule: str
+    time: float
+    detail: str
+
+
+class History:
+    def __init__(self, events: Iterable[Event], faults: list[Fault]) -> None:
+        self.faults = faults
+        self.sessions: dict[int, Session] = {}
+        self.viewers: dict[int, Viewer] = {}
+        self.segments: dict[SegmentKey, Event] = {}
+        self.acknowledgement_times: dict[SegmentKey, float] = {}
+        self.listings: list[Event] = []
+        self.fetches: list[Event] = []
+        self.lags: list[Event] = []
+        self.end_time = 0.0
+        for event in events:
+            self.add_event(event)
+        self.accepted_sessions = [s for s in self.sessions.values() if s.accept_time < math.inf]
+        for session in self.sessions.values():
+            higher = (s for s in self.accepted_sessions if s.is_higher_than(session))
+            session.supersession_time = min((s.accept_time for s in higher), default=math.inf)
+        for viewer in self.viewers.values():
+            viewer.end_time = min(viewer.end_time, self.end_time)
+
+    def add_event(self, event: Event) -> None:
+        kind, time = event["kind"], event["time"]
+        if kind == "listing":
+            self.listings.append(event)
+        elif kind == "fetch":
+            self.fetches.append(event)
+        elif kind == "lag":
+            self.lags.append(event)
+        else:
+            self.end_time = time
+            if "viewer" in event:
+                self.add_viewer_event(kind, time, event)
+            else:
+                self.add_session_event(kind, time, event)
+
+    def add_viewer_event(self, kind: str, time: float, event: Event) -> None:
+        if kind == "viewer_start":
+            self.viewers[event["viewer"]] = Viewer(event["viewer"], event["protocol"], time)
+        elif kind == "viewer_end":
+            self.viewers[event["viewer"]].end_time = time
+        elif kind != "viewer_disconnect":
+            self.viewers[event["viewer"]].events.append(event)
+        session = self.sessions.get(event["session"]) if kind == "frame" else None
+        if session and session.protocol == "rtmp":
+            session.accept_time = min(session.accept_time, time)
+            session.epoch = session.epoch or event.get("epoch")
+
+    def add_session_event(self, kind: str, time: float, event: Event) -> None:
+        if kind == "session_start":
+            self.sessions[event["session"]] = Session(
+                event["session"], event["protocol"], event["edge"], event["cause"], time
+            )
+        session = self.sessions[event["session"]]
+        if kind == "send":
+            session.send_times.append(time)
+            if event["is_keyframe"]:
+                session.keyframe_indexes.add(event["index"])
+        elif kind == "accept":
+            session.accept_time, session.epoch = time, event["epoch"]
+        elif kind == "session_end":
+            session.end_time = time
+        elif kind == "segment":
+            self.segments[get_key(event["key"])] = event
+        elif kind == "acknowledgement":
+            self.acknowledgement_times.setdefault(get_key(event["key"]), time)
+
+    def was_sent(self, session: int, index: int) -> bool:
+        return session in self.sessions and 0 <= index < len(self.sessions[session].send_times)
+
+    def list_valid_frames(self, viewer: Viewer) -> list[Event]:
+        """Omit corrupt frames, which the order check reports."""
+        return [f for f in viewer.list_frames() if self.was_sent(f["session"], f["index"])]
+
+    def list_faults(self, start_time: float, end_time: float) -> list[Fault]:
+        end_time += SCHEDULE_ERROR_S
+        return [fault for fault in self.faults if fault.overlaps_interval(start_time, end_time)]
+
+    def measure_lag(self, start_time: float, end_time: float) -> float:
+        """Return for how long the clients' process ran late within the interval."""
+        overlaps = (min(end_time, e["time"]) - max(start_time, e["start_time"]) for e in self.lags)
+        return math.fsum(overlap for overlap in overlaps if overlap > 0)
+
+
+def get_key(values: list[int]) -> SegmentKey:
+    return values[0], values[1], values[2]
+
+
+def is_single_failure(faults: list[Fault]) -> bool:
+    """Return whether `faults` affect at most one link or site."""
+    return len(faults) <= 1 and not any(fault.kind in MULTIPLE_LINK_FAULTS for fault in faults)

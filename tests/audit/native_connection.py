@@ -1,0 +1,165 @@
+"""A connection of the native protocol (docs/native-protocol.md) with its clock and liveness."""
+
+import asyncio
+import collections
+import contextlib
+import struct
+import time
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+from .deployment import NATIVE_PORT, Node
+from .encoding import (
+    Message, decode_message, decode_zigzag, encode_field, encode_fixed64_field, encode_zigzag
+)
+
+CONTROL, FRAME, SEGMENT = 1, 2, 3
+# The field numbers of ClientMessage and of EdgeMessage in src/wire/native.proto.
+HELLO, PING, SUBSCRIBE, REQUEST_KEYFRAME, REQUEST_TICKET, CLAIM, LIST, FETCH = range(1, 9)
+PONG, EDGE_STATUS, GAP, STREAM_STATUS, TICKET, ACCEPTED = range(1, 7)
+KEYFRAME_REQUESTED, SEGMENT_ACKNOWLEDGED, SEGMENT_LIST, CLOSED = range(7, 11)
+CLOSE_REASONS = ("superseded", "unavailable", "rejected")
+HEADER = struct.Struct(">BII")
+IDLE_PING_INTERVAL_S = 0.07
+CLOCK_PING_INTERVAL_S = 1.0
+CLOCK_SAMPLE_COUNT = 4
+POLL_INTERVAL_S = 0.02
+
+Epoch = tuple[int, int, int, int]
+
+
+class Delivery(NamedTuple):
+    """A message of a channel. `control_type` and `message` apply to the type CONTROL."""
+
+    time: float
+    message_type: int
+    body: bytes
+    control_type: int
+    message: Message
+
+
+def decode_epoch(message: Message) -> Epoch:
+    get = message.get_integer
+    return get(1), get(2), get(3), get(4)
+
+
+def encode_epoch(epoch: Epoch) -> bytes:
+    return encode_triple(epoch[:3]) + encode_fixed64_field(4, epoch[3])
+
+
+def encode_triple(values: tuple[int, int, int]) -> bytes:
+    """Encode a SegmentKey, whose fields have the types of an Epoch's first three."""
+    return (
+        encode_field(1, values[0]) + encode_fixed64_field(2, values[1]) + encode_field(3, values[2])
+    )
+
+
+class NativeConnection(asyncio.Protocol):
+    """Uses one channel at a time. Every failure surfaces as a ConnectionError."""
+
+    transport: asyncio.Transport
+
+    def __init__(self) -> None:
+        self.channel = 0
+        self.buffer = bytearray()
+        self.deliveries: asyncio.Queue[Delivery | ConnectionError] = asyncio.Queue()
+        self.input_time = self.ping_time = time.monotonic()
+        self.offset_bounds: collections.deque[float] = collections.deque(maxlen=CLOCK_SAMPLE_COUNT)
+
+    def get_max_clock_offset(self) -> float:
+        """Return an upper bound of the edge's clock minus the local clock, in seconds."""
+        return min(self.offset_bounds)
+
+    def send_message(self, message_type: int, body: bytes, channel: int | None = None) -> None:
+        if not self.transport.is_closing():
+            channel = self.channel if channel is None else channel
+            self.transport.write(HEADER.pack(message_type, channel, len(body)) + body)
+
+    def open_channel(self, control_type: int, body: bytes) -> None:
+        self.channel += 1
+        self.send_message(CONTROL, encode_field(control_type, body))
+
+    def send_ping(self) -> None:
+        self.ping_time = time.monotonic()
+        ping = encode_field(1, encode_zigzag(int(self.ping_time * 1e6)))
+        self.send_message(CONTROL, encode_field(PING, ping), channel=0)
+
+    async def receive_delivery(self) -> Delivery:
+        delivery = await self.deliveries.get()
+        if isinstance(delivery, ConnectionError):
+            raise delivery
+        return delivery
+
+    async def receive_control(self, control_type: int) -> Delivery:
+        while (delivery := await self.receive_delivery()).control_type != control_type:
+            pass
+        return delivery
+
+    async def monitor_liveness(self, silence_timeout_s: float) -> None:
+        """Time the silence from a ping, so that a delay in this process causes no failover."""
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            now = time.monotonic()
+            if self.input_time < self.ping_time:
+                if now - self.ping_time > silence_timeout_s - IDLE_PING_INTERVAL_S:
+                    self.report_failure("silent")
+                    return
+            elif (
+                now - self.input_time > IDLE_PING_INTERVAL_S
+                or now - self.ping_time > CLOCK_PING_INTERVAL_S
+            ):
+                self.send_ping()
+
+    def report_failure(self, reason: str) -> None:
+        self.deliveries.put_nowait(ConnectionError(reason))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.report_failure("disconnected")
+
+    def data_received(self, data: bytes) -> None:
+        self.input_time = time.monotonic()
+        self.buffer += data
+        while len(self.buffer) >= HEADER.size:
+            message_type, channel, size = HEADER.unpack_from(self.buffer)
+            if len(self.buffer) < HEADER.size + size:
+                return
+            body = bytes(self.buffer[HEADER.size:HEADER.size + size])
+            del self.buffer[:HEADER.size + size]
+            if channel in (0, self.channel):
+                self.handle_message(message_type, body)
+
+    def handle_message(self, message_type: int, body: bytes) -> None:
+        control_type, message = 0, Message()
+        if message_type == CONTROL:
+            envelope = decode_message(body)
+            (control_type,) = envelope.strings
+            message = envelope.get_message(control_type)
+        if control_type == PONG:
+            client_time, edge_time = (decode_zigzag(message.get_integer(n)) for n in (1, 2))
+            self.offset_bounds.append((edge_time - client_time) / 1e6)
+        elif control_type == EDGE_STATUS:
+            if message.get_integer(1):
+                self.report_failure("unavailable: edge status")
+        elif control_type == CLOSED:
+            reason = CLOSE_REASONS[message.get_integer(1)]
+            self.report_failure(f"{reason}: {message.get_bytes(2).decode()}")
+        else:
+            delivery = Delivery(self.input_time, message_type, body, control_type, message)
+            self.deliveries.put_nowait(delivery)
+
+
+@contextlib.asynccontextmanager
+async def connect_native(edge: Node, silence_timeout_s: float) -> AsyncIterator[NativeConnection]:
+    async with asyncio.timeout(silence_timeout_s):
+        transport, connection = await asyncio.get_running_loop().create_connection(
+            NativeConnection, edge.host, edge.base_port + NATIVE_PORT
+        )
+    connection.transport = transport
+    connection.send_message(CONTROL, encode_field(HELLO, encode_field(1, 1)))
+    connection.send_ping()
+    monitor = asyncio.create_task(connection.monitor_liveness(silence_timeout_s))
+    try:
+        yield connection
+    finally:
+        monitor.cancel()
+        transport.abort()

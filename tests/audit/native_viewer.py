@@ -1,0 +1,74 @@
+"""A native viewer that fails over and resumes. It records what edges send, unfiltered."""
+
+import asyncio
+
+from . import native_connection as native
+from .encoding import Reader, decode_zigzag, encode_field
+from .media import identify_media
+from .stream_context import EdgeSelector, StreamContext
+
+SILENCE_TIMEOUT_S = 0.25
+RETRY_DELAY_S = 0.01
+# The protocol leaves the last deadline check to the client; this is the documented value.
+MAX_FRAME_AGE_S = 0.49
+
+
+class NativeViewer:
+    def __init__(self, stream: StreamContext, viewer_id: int) -> None:
+        self.stream = stream
+        self.id = viewer_id
+        self.position: tuple[native.Epoch, int] | None = None
+
+    def write_event(self, kind: str, **fields: object) -> None:
+        self.stream.recorder.write_event(kind, viewer=self.id, **fields)
+
+    async def watch_stream(self) -> None:
+        edges = EdgeSelector(self.stream)
+        while True:
+            edge = edges.choose_edge()
+            self.write_event("viewer_connect", edge=edge.name)
+            try:
+                async with native.connect_native(edge, SILENCE_TIMEOUT_S) as connection:
+                    await self.receive_frames(connection)
+            except OSError as error:
+                self.write_event("viewer_disconnect", reason=str(error) or type(error).__name__)
+            edges.record_failure(edge)
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    async def receive_frames(self, connection: native.NativeConnection) -> None:
+        request = encode_field(1, self.stream.name.encode())
+        if self.position:
+            epoch, sequence = self.position
+            request += encode_field(2, native.encode_epoch(epoch)) + encode_field(3, sequence)
+        connection.open_channel(native.SUBSCRIBE, request)
+        while True:
+            delivery = await connection.receive_delivery()
+            if delivery.message_type == native.FRAME:
+                self.record_frame(connection, delivery)
+            elif delivery.control_type == native.GAP:
+                epoch = native.decode_epoch(delivery.message.get_message(1))
+                first, last, reason = map(delivery.message.get_integer, (2, 3, 4))
+                self.position = epoch, last
+                self.write_event("gap", epoch=epoch, first=first, last=last, reason=reason)
+                request_keyframe(connection)
+
+    def record_frame(self, connection: native.NativeConnection, delivery: native.Delivery) -> None:
+        reader = Reader(delivery.body)
+        read_varint, read_integer = reader.read_varint, reader.read_integer
+        epoch = read_varint(), read_integer(8), read_varint(), read_integer(8)
+        sequence = read_varint()
+        ingest_time = decode_zigzag(read_varint()) / 1e6 - connection.get_max_clock_offset()
+        session, index, is_intact = identify_media(self.stream.name, reader)
+        is_presented = delivery.time - ingest_time <= MAX_FRAME_AGE_S
+        if not is_presented or (self.position and self.position < (epoch, sequence - 1)
+                                and sequence > 0):
+            request_keyframe(connection)
+        self.position = epoch, sequence
+        self.write_event(
+            "frame", time=delivery.time, session=session, index=index, is_intact=is_intact,
+            is_presented=is_presented, epoch=epoch, sequence=sequence,
+        )
+
+
+def request_keyframe(connection: native.NativeConnection) -> None:
+    connection.send_message(native.CONTROL, encode_field(native.REQUEST_KEYFRAME, b""))

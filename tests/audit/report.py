@@ -1,0 +1,105 @@
+"""Checks the records in a directory and summarizes them."""
+
+import collections
+import concurrent.futures
+import functools
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .check_durability import check_durability, check_final_replay
+from .check_exclusivity import check_exclusivity
+from .check_order import check_order
+from .check_timing import Measurements, TimingChecker
+from .history import History, Violation
+from .injector import HOST_SUFFIX
+from .record import read_events
+from .schedule import load_faults
+from .workload import FINAL_REPLAY_SUFFIX, RECORD_SUFFIX
+
+CHECK_PROCESS_COUNT = 4
+
+
+@dataclass
+class Report:
+    measurements: Measurements = field(default_factory=Measurements)
+    # The descriptions of the violations, by promise and rule.
+    violations: dict[str, list[str]] = field(default_factory=dict)
+
+    def add_report(self, other: "Report") -> None:
+        self.measurements.counts.update(other.measurements.counts)
+        for name, value in other.measurements.maxima.items():
+            self.measurements.update_maximum(name, value)
+        for rule, descriptions in other.violations.items():
+            self.violations.setdefault(rule, []).extend(descriptions)
+
+
+def check_history(
+    history: History, measurements: Measurements, checks_timing: bool, is_complete: bool
+) -> Iterator[Violation]:
+    yield from check_order(history)
+    yield from check_exclusivity(history)
+    yield from check_durability(history)
+    if is_complete:
+        yield from check_final_replay(history)
+    if checks_timing:
+        yield from TimingChecker(history, measurements).check_timing()
+
+
+def count_events(history: History) -> collections.Counter[str]:
+    counts = collections.Counter(f"accepted/{s.protocol}" for s in history.accepted_sessions)
+    counts.update(f"sessions/{session.cause}" for session in history.sessions.values())
+    for session in history.sessions.values():
+        counts["sent_frames"] += len(session.send_times)
+        superseded = (time > session.supersession_time for time in session.send_times)
+        counts["frames_sent_after_takeover"] += sum(superseded)
+    for viewer in history.viewers.values():
+        counts.update(f"{event['kind']}s/{viewer.protocol}" for event in viewer.events)
+    counts["acknowledged_segments"] = len(history.acknowledgement_times)
+    counts["listings"] = len(history.listings)
+    for fetch in history.fetches:
+        outcome = "fetched" if fetch["digest"] else "unavailable"
+        counts[f"{outcome}_segments/{'final' if fetch['is_final'] else 'sampled'}"] += 1
+    return counts
+
+
+def check_stream(path: Path, checks_timing: bool, is_complete: bool) -> Report:
+    paths = [path, path.with_suffix(FINAL_REPLAY_SUFFIX)] if is_complete else [path]
+    events = itertools.chain.from_iterable(map(read_events, paths))
+    history = History(events, load_faults(*path.parent.glob("*.faults")))
+    report = Report(Measurements(count_events(history)))
+    for violation in check_history(history, report.measurements, checks_timing, is_complete):
+        faults = [
+            f"{fault.kind}{fault.nodes}{violation.time - fault.start_time:+.2f}s"
+            for fault in history.list_faults(violation.time, violation.time)
+        ]
+        description = f"{path.stem} at {violation.time:.3f} {faults}: {violation.detail}"
+        rule = f"{violation.promise}/{violation.rule}"
+        report.violations.setdefault(rule, []).append(description)
+    return report
+
+
+def check_host(path: Path) -> Report:
+    report = Report()
+    for event in read_events(path):
+        if event["kind"] == "crash":
+            report.violations.setdefault("relay/crash", []).append(str(event))
+        elif event["kind"] == "fault":
+            report.measurements.counts[f"faults/{event['fault']}"] += 1
+        else:
+            for name in ("resident_mib", "descriptor_count"):
+                report.measurements.update_maximum(name, event[name])
+    return report
+
+
+def check_directory(directory: Path, checks_timing: bool, is_complete: bool) -> Report:
+    """`is_complete` means that the final replay has run."""
+    report = Report()
+    check = functools.partial(check_stream, checks_timing=checks_timing, is_complete=is_complete)
+    with concurrent.futures.ProcessPoolExecutor(CHECK_PROCESS_COUNT) as pool:
+        for stream_report in pool.map(check, sorted(directory.glob("*" + RECORD_SUFFIX))):
+            report.add_report(stream_report)
+    for path in directory.glob("*" + HOST_SUFFIX):
+        report.add_report(check_host(path))
+    return report

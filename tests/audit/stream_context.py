@@ -1,0 +1,43 @@
+"""What all clients of one stream share. They run in one process, so they read one clock."""
+
+import random
+import time
+from dataclasses import dataclass, field
+
+from .deployment import Deployment, Node
+from .record import Recorder
+
+EDGE_AVOIDANCE_S = 3.0
+
+
+@dataclass
+class StreamContext:
+    name: str
+    deployment: Deployment
+    recorder: Recorder
+    generator: random.Random
+    bitrate_kbps: int = 0
+    is_recorded: bool = True
+    uses_rtmp: bool = False
+    last_id: int = 0
+
+    def allocate_id(self) -> int:
+        self.last_id += 1
+        return self.last_id
+
+
+@dataclass
+class EdgeSelector:
+    """Chooses one client's edges at random, avoiding the sites at which it failed recently."""
+
+    stream: StreamContext
+    failure_times: dict[str, float] = field(default_factory=dict)
+
+    def choose_edge(self) -> Node:
+        nodes = self.stream.deployment.nodes
+        cutoff = time.monotonic() - EDGE_AVOIDANCE_S
+        candidates = [node for node in nodes if self.failure_times.get(node.site, 0) < cutoff]
+        return self.stream.generator.choice(candidates or nodes)
+
+    def record_failure(self, edge: Node) -> None:
+        self.failure_times[edge.site] = time.monotonic()

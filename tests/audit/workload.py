@@ -1,0 +1,94 @@
+"""Runs all clients of some streams, and writes one record per stream."""
+
+import asyncio
+import contextlib
+import dataclasses
+import random
+import time
+from pathlib import Path
+
+from .broadcaster import Broadcaster
+from .deployment import Deployment
+from .flv_viewer import watch_flv_stream
+from .native_viewer import NativeViewer
+from .record import Recorder
+from .replay_client import ReplayClient
+from .stream_context import StreamContext
+
+# The bitrates of each group of streams. Every third stream also has RTMP publishers.
+BITRATES_KBPS = (150, 300, 200, 600, 100, 2500)
+MAX_RECORDED_BITRATE_KBPS = 1000
+VIEWER_PROTOCOLS = ("native", "flv", "native", "native", "flv", "native")
+WATCH_DURATION_RANGE_S = (15.0, 120.0)
+REJOIN_DELAY_S = 0.3
+LAG_POLL_INTERVAL_S = 0.01
+MIN_RECORDED_LAG_S = 0.01
+RECORD_SUFFIX, FINAL_REPLAY_SUFFIX = ".record", ".replay"
+
+
+def create_stream(
+    deployment: Deployment, directory: Path, number: int, suffix: str
+) -> StreamContext:
+    generator = random.Random(number)
+    name = f"{generator.choice(deployment.nodes).region}.audit-{number}"
+    bitrate_kbps = BITRATES_KBPS[number % len(BITRATES_KBPS)]
+    directory.mkdir(parents=True, exist_ok=True)
+    return StreamContext(
+        name, deployment, Recorder(directory / (name + suffix)), generator, bitrate_kbps,
+        is_recorded=bitrate_kbps <= MAX_RECORDED_BITRATE_KBPS, uses_rtmp=number % 3 == 1,
+    )
+
+
+async def run_viewers(stream: StreamContext, protocol: str) -> None:
+    """Run one viewer after another."""
+    while True:
+        await asyncio.sleep(REJOIN_DELAY_S)
+        viewer_id = stream.allocate_id()
+        stream.recorder.write_event("viewer_start", viewer=viewer_id, protocol=protocol)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(stream.generator.uniform(*WATCH_DURATION_RANGE_S)):
+                if protocol == "native":
+                    await NativeViewer(stream, viewer_id).watch_stream()
+                else:
+                    await watch_flv_stream(stream, viewer_id)
+        stream.recorder.write_event("viewer_end", viewer=viewer_id)
+
+
+async def record_lag(streams: list[StreamContext]) -> None:
+    """Record when this process ran late, since that delays its timestamps."""
+    while True:
+        expected_time = time.monotonic() + LAG_POLL_INTERVAL_S
+        await asyncio.sleep(LAG_POLL_INTERVAL_S)
+        if time.monotonic() - expected_time > MIN_RECORDED_LAG_S:
+            for stream in streams:
+                stream.recorder.write_event("lag", start_time=expected_time)
+
+
+async def run_workload(
+    deployment: Deployment, directory: Path, stream_numbers: list[int], duration_s: float
+) -> None:
+    streams = [create_stream(deployment, directory, n, RECORD_SUFFIX) for n in stream_numbers]
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(duration_s), asyncio.TaskGroup() as tasks:
+            tasks.create_task(record_lag(streams))
+            for stream in streams:
+                tasks.create_task(Broadcaster(stream, tasks).run_sessions())
+                for protocol in VIEWER_PROTOCOLS:
+                    tasks.create_task(run_viewers(stream, protocol))
+                if stream.is_recorded:
+                    tasks.create_task(ReplayClient(stream, is_final=False).sample_segments())
+    for stream in streams:
+        stream.recorder.flush_events()
+
+
+async def run_final_replay(
+    deployment: Deployment, directory: Path, stream_numbers: list[int], failed_site: str
+) -> None:
+    """Fetch every segment of the streams through the edges outside `failed_site`."""
+    nodes = [node for node in deployment.nodes if node.site != failed_site]
+    streams = [create_stream(deployment, directory, n, FINAL_REPLAY_SUFFIX) for n in stream_numbers]
+    for stream in streams:
+        stream.deployment = dataclasses.replace(deployment, nodes=nodes)
+    await asyncio.gather(*(ReplayClient(s, is_final=True).fetch_all_segments() for s in streams))
+    for stream in streams:
+        stream.recorder.flush_events()
