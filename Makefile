@@ -17,7 +17,7 @@ test: all build/tools/usr/bin/promtool
 	scripts/install-packages.sh test package
 	cmake --build --preset release
 	ctest --preset release --parallel $$(nproc)
-	/usr/bin/python3 -m pytest tests/e2e
+	/usr/bin/python3 -m pytest tests/audit tests/e2e
 
 # Unpacked, because installing the package would start a Prometheus server.
 build/tools/usr/bin/promtool: | all

@@ -38,7 +38,7 @@ def check_published_order(history: History, viewer: Viewer) -> Iterator[Violatio
             if session.id in previous_sessions or previous_session.is_higher_than(session):
                 rule = "older_session"
         if previous and event.get("timestamp_ms", 0) < previous.get("timestamp_ms", 0):
-            rule = "decreasing_timestamp"
+            rule = rule or "decreasing_timestamp"
         if rule:
             yield Violation("order", rule, event["time"], f"{previous} {event}")
         previous, may_skip = event, False

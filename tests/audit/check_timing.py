@@ -120,7 +120,9 @@ class TimingChecker:
             ):
                 continue  # These clients have no failover.
             promise, rule, bound_s = "stall", "stall", MAX_STALL_S
-            if any(s.cause != "failure" and s.accept_time > start_time for s in sessions):
+            # The old session's last frame can arrive after the new session's acceptance.
+            ingest_time = start_time - DEADLINE_S
+            if any(s.cause != "failure" and s.accept_time > ingest_time for s in sessions):
                 promise, rule, bound_s = "single_publisher", "switch_stall", MAX_RECONNECT_S
             if start_time == viewer.start_time:
                 rule, bound_s = "join", bound_s + KEYFRAME_INTERVAL_S

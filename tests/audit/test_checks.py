@@ -39,10 +39,10 @@ def create_record() -> list[Event]:
             send_time = time + 0.02 + index * FRAME_INTERVAL_S
             add_event("send", send_time, session=session, index=index, is_keyframe=index % 10 == 0)
             frame = {"session": session, "index": index, "is_intact": True, "is_presented": True}
-            time_ms = int(send_time * 1000)
-            add_event("frame", send_time + DELAY_S, viewer=FLV_VIEWER, timestamp_ms=time_ms, **frame)
-            frame |= {"sequence": index, "viewer": NATIVE_VIEWER}
-            add_event("frame", send_time + DELAY_S, epoch=epoch, **frame)
+            frame["sequence"] = index
+            arrival_time, time_ms = send_time + DELAY_S, int(send_time * 1000)
+            add_event("frame", arrival_time, viewer=FLV_VIEWER, timestamp_ms=time_ms, **frame)
+            add_event("frame", arrival_time, viewer=NATIVE_VIEWER, epoch=epoch, **frame)
     add_event("segment", 2, session=FIRST_SESSION, key=SEGMENT_KEY, digest="a", last_index=1)
     add_event("acknowledgement", 3, session=FIRST_SESSION, key=SEGMENT_KEY)
     request = {"start_time": 20, "is_final": True, "errors": []}
@@ -55,7 +55,7 @@ def find_rules(*mutations: Mutation, faults: tuple[Fault, ...] = ()) -> set[str]
     events = create_record()
     for mutate in mutations:
         mutate(events)
-    history = History(sorted(events, key=lambda event: event["time"]), list(faults))
+    history = History(sorted(events, key=lambda event: float(event["time"])), list(faults))
     violations = check_history(history, Measurements(), checks_timing=True, is_complete=True)
     return {f"{violation.promise}/{violation.rule}" for violation in violations}
 
