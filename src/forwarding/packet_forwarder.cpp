@@ -132,7 +132,7 @@ void PacketForwarder::forward_route(RouteSpan route, const ExcludedLinks& exclud
 
 void PacketForwarder::forward_subtree(RouteSpan subtree, const ExcludedLinks& excluded_links,
                                       const Packet& packet, TimePoint now) {
-  const std::optional<NodeId> node = find_preferred_node(subtree.front().site, packet);
+  const std::optional<NodeId> node = select_next_node(subtree.front().site, packet);
   Channel* const channel = node ? peers_.find_or_open_channel(*node, now) : nullptr;
   const bool is_working = channel != nullptr && peers_.find_working_channel(*node) != nullptr;
   if (!is_working && try_working_channels(channel, subtree, excluded_links, packet, now)) {
@@ -211,6 +211,20 @@ void PacketForwarder::send_with_header(Channel* channel, const Packet& packet,
                         .header = {header_.begin(), header_.end()},
                         .payload = packet.body},
                        now);
+}
+
+std::optional<NodeId> PacketForwarder::select_next_node(SiteId site, const Packet& packet) const {
+  const std::optional<NodeId> node = find_preferred_node(site, packet);
+  // In a large site only a stream's owner opens a channel for it. Otherwise repairs, which take
+  // packets to other nodes, would connect every node to every node of each linked site.
+  if (node && !is_message(packet) && !peers_.has_channel(*node) &&
+      router_.get_live_nodes(local_node_.site).size() > config_.max_direct_ingest_site_size &&
+      find_preferred_node(local_node_.site, packet) != local_node_) {
+    if (const Channel* const channel = peers_.select_working_channel(site, packet.prefix.flow_id)) {
+      return channel->get_neighbor();
+    }
+  }
+  return node;
 }
 
 std::optional<NodeId> PacketForwarder::find_preferred_node(SiteId site,

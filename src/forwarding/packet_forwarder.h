@@ -113,6 +113,8 @@ class PacketForwarder final : public RepairHandler {
 
   /// The node of `site` that should get `packet`.
   [[nodiscard]] std::optional<NodeId> find_preferred_node(SiteId site, const Packet& packet) const;
+  /// The preferred node of a linked site, or one to which a channel is already open.
+  [[nodiscard]] std::optional<NodeId> select_next_node(SiteId site, const Packet& packet) const;
   /// How long after this node has sent a packet a failure of `next_site` can be the reason that
   /// `later_site` has not got it.
   [[nodiscard]] Duration compute_retention(SiteId next_site, SiteId later_site) const;

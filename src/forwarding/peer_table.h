@@ -39,6 +39,7 @@ class PeerTable {
 
   /// Returns null if the topology allows no channel to `node`. Valid until `apply_topology`.
   Channel* find_or_open_channel(NodeId node, TimePoint now);
+  [[nodiscard]] bool has_channel(NodeId node) const { return find_peer(node) != nullptr; }
 
   /// Returns the open channel to `node` if it is working: `up`, and not bypassed after a sudden
   /// rise in loss. Otherwise null.
