@@ -88,9 +88,9 @@ void Cluster::start_emulator_and_write_topologies() {
     }
   }
   if (options_.uses_emulator) {
-    emulator_ = std::make_unique<EmulatorProcess>(scenario_, layout_.local_nodes, routes,
-                                                  options_.emulator_tick_interval,
-                                                  options_.state_directory / "emulator.log");
+    emulator_ =
+        std::make_unique<EmulatorProcess>(scenario_, routes, options_.emulator_tick_interval,
+                                          options_.state_directory / "emulator.log");
     for (size_t index = 0; index < routes.size(); ++index) {
       *replaced_addresses[index] = emulator_->get_route_addresses()[index];
     }

@@ -16,9 +16,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkConditions, delay_ms, jitter_ms, reorder_
                                    loss_percent, loss_burst_packets, loss_burst_ms, capacity_mbps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EmulatorRoute, direction, target)
 
-EmulatorProcess::EmulatorProcess(const Scenario& scenario, const std::set<NodeId>& local_nodes,
-                                 const std::vector<EmulatorRoute>& routes, Duration tick_interval,
-                                 const std::filesystem::path& log_path) {
+EmulatorProcess::EmulatorProcess(const Scenario& scenario, const std::vector<EmulatorRoute>& routes,
+                                 Duration tick_interval, const std::filesystem::path& log_path) {
   boost::asio::local::stream_protocol::socket child_socket(context_);
   boost::asio::local::connect_pair(socket_, child_socket);
   process_ = std::make_unique<ChildProcess>(
@@ -28,12 +27,8 @@ EmulatorProcess::EmulatorProcess(const Scenario& scenario, const std::set<NodeId
 
   std::vector<LinkConditions> directions;
   for (DirectionIndex direction = 0; direction < 2 * scenario.links.size(); ++direction) {
-    const SiteId source = scenario.get_source_site(direction);
-    const auto local_count =
-        static_cast<double>(std::ranges::count(local_nodes, source, &NodeId::site));
-    capacity_shares_.push_back(local_count / scenario.get_site(source).node_count);
-    models_.emplace_back(scenario.links[direction / 2].conditions, 0);
-    directions.push_back(get_local_conditions(direction));
+    directions.push_back(scenario.links[direction / 2].conditions);
+    models_.emplace_back(directions.back(), 0);
   }
   send_request({{"directions", directions},
                 {"routes", routes},
@@ -48,7 +43,7 @@ void EmulatorProcess::apply_event(const ScenarioEvent& event) {
     LinkModel& model = models_[direction];
     apply_link_event(event, model);
     changes.push_back({{"direction", direction},
-                       {"conditions", get_local_conditions(direction)},
+                       {"conditions", model.get_conditions()},
                        {"is_failed", model.is_failed()}});
   }
   send_request(changes);
@@ -56,12 +51,6 @@ void EmulatorProcess::apply_event(const ScenarioEvent& event) {
 
 EmulatorStatistics EmulatorProcess::fetch_statistics() {
   return send_request(nlohmann::json::array());
-}
-
-LinkConditions EmulatorProcess::get_local_conditions(DirectionIndex direction) const {
-  LinkConditions conditions = models_[direction].get_conditions();
-  conditions.capacity_mbps *= capacity_shares_[direction];
-  return conditions;
 }
 
 nlohmann::json EmulatorProcess::send_request(const nlohmann::json& request) {

@@ -4,7 +4,6 @@
 #include <iosfwd>
 #include <memory>
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "testbed/child_process.h"
 #include "testbed/link_emulator.h"
@@ -27,10 +26,8 @@ struct EmulatorRoute {
 /// The parent's side. Its functions throw if the emulator has ended.
 class EmulatorProcess {
  public:
-  /// A link gets the share of its capacity that `local_nodes` are of its sending site's nodes.
-  EmulatorProcess(const Scenario& scenario, const std::set<NodeId>& local_nodes,
-                  const std::vector<EmulatorRoute>& routes, Duration tick_interval,
-                  const std::filesystem::path& log_path);
+  EmulatorProcess(const Scenario& scenario, const std::vector<EmulatorRoute>& routes,
+                  Duration tick_interval, const std::filesystem::path& log_path);
 
   /// Parallel to `routes`: the address to which a sender addresses each route's datagrams.
   [[nodiscard]] const std::vector<std::string>& get_route_addresses() const { return addresses_; }
@@ -40,7 +37,6 @@ class EmulatorProcess {
   EmulatorStatistics fetch_statistics();
 
  private:
-  [[nodiscard]] LinkConditions get_local_conditions(DirectionIndex direction) const;
   nlohmann::json send_request(const nlohmann::json& request);
 
   boost::asio::io_context context_;
@@ -48,8 +44,6 @@ class EmulatorProcess {
   std::unique_ptr<ChildProcess> process_;
   /// The conditions and failure state of each direction; they carry no packets.
   std::vector<LinkModel> models_;
-  /// Parallel to `models_`.
-  std::vector<double> capacity_shares_;
   std::vector<std::string> addresses_;
 };
 
