@@ -15,7 +15,7 @@ constexpr Duration coalescing_margin = 75ms;
 
 /// A worker completes about this many writes in one slot.
 constexpr Duration slot_duration = 1ms;
-constexpr size_t max_slot_target_count = 50;
+constexpr size_t max_slot_target_count = 100;
 /// An earlier write coalesces less, so under overload the advance must not grow further.
 constexpr int max_advance_divisor = 4;
 

@@ -380,7 +380,7 @@ TEST(WriteSchedulerTest, StartsLargeAudienceEarlyButWithinQuarterOfDelay) {
   worker.advance_time(73ms);
   EXPECT_EQ(count_served_viewers(), 0);
   worker.advance_time(17ms);
-  EXPECT_GE(count_served_viewers(), 700);
+  EXPECT_GE(count_served_viewers(), 1000);
   worker.advance_time(10ms);
   EXPECT_EQ(count_served_viewers(), 5000);
 }
