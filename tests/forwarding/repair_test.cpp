@@ -119,6 +119,29 @@ TEST(LocalRepairTest, LosesNoFrameWhileATransitNodeIsPaused) {
   }
 }
 
+TEST(LocalRepairTest, OpensNoChannelsAtTheNodesThatReplaceAPausedOwner) {
+  constexpr int site_size = 12;
+  TestOverlay overlay({1, site_size, site_size},
+                      {{0, 1, {.delay_ms = 10}}, {1, 2, {.delay_ms = 10}}});
+  const auto count_transit_channels = [&] {
+    double count = 0;
+    for (int index = 0; index < site_size; ++index) {
+      count += overlay.read_metric(make_node(1, index), "channels");
+    }
+    return count;
+  };
+  for (uint64_t number = 1; number <= 100; ++number) {
+    overlay.start_stream(StreamId{mix_bits(number)}, make_node(0), {make_node(2)}, 500);
+  }
+  overlay.run_for(1s);
+  const double initial_count = count_transit_channels();
+  // Long enough for a suspicion, and too short for a change of owners.
+  overlay.pause_node(make_node(1, 5), 130ms);
+  overlay.run_for(1s);
+  EXPECT_GT(overlay.read_metric(make_node(0), "forwarding_local_repairs_total"), 0);
+  EXPECT_EQ(count_transit_channels(), initial_count);
+}
+
 TEST(LocalRepairTest, PausedNodeOnTheOnlyPathCausesGapsButNoLateFrames) {
   TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 20}}, {1, 2, {.delay_ms = 20}}});
   start_streams(overlay, make_node(0), {make_node(2)});
