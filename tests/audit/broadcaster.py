@@ -35,18 +35,19 @@ class Broadcaster:
             )
             task = self.tasks.create_task(session.run_session(cause))
             interval_s = self.stream.generator.uniform(*SWITCH_INTERVAL_RANGE_S)
-            await asyncio.wait([task], timeout=interval_s)
-            if task.done():
+            await asyncio.wait([session.failure], timeout=interval_s)
+            if session.failure.done():
+                asyncio.get_running_loop().call_later(OLD_SESSION_LIFETIME_S, task.cancel)
                 self.edges.record_failure(edge)
                 cause = "failure"
-                if task.result().startswith("superseded"):
+                if session.failure.result().startswith("superseded"):
                     broadcast, cause = self.create_broadcast(), "superseded"
                 await asyncio.sleep(RETRY_DELAY_S)
             else:
                 broadcast, cause = self.replace_session(session, task), "switch"
 
     def replace_session(
-        self, session: PublisherSession, task: asyncio.Task[str]
+        self, session: PublisherSession, task: asyncio.Task[None]
     ) -> Broadcast | None:
         """Close `session` or leave it sending or silent. Return the next session's broadcast."""
         behavior = self.stream.generator.choice(("sending", "sending", "silent", "closed"))

@@ -28,6 +28,10 @@ POLL_INTERVAL_S = 0.02
 Epoch = tuple[int, int, int, int]
 
 
+class EdgeUnavailableError(ConnectionError):
+    """The edge is silent, draining or cut off, but has not closed the channel."""
+
+
 class Delivery(NamedTuple):
     """A message of a channel. `control_type` and `message` apply to the type CONTROL."""
 
@@ -102,7 +106,7 @@ class NativeConnection(asyncio.Protocol):
             now = time.monotonic()
             if self.input_time < self.ping_time:
                 if now - self.ping_time > silence_timeout_s - IDLE_PING_INTERVAL_S:
-                    self.report_failure("silent")
+                    self.report_failure(EdgeUnavailableError("silent"))
                     return
             elif (
                 now - self.input_time > IDLE_PING_INTERVAL_S
@@ -110,11 +114,11 @@ class NativeConnection(asyncio.Protocol):
             ):
                 self.send_ping()
 
-    def report_failure(self, reason: str) -> None:
-        self.deliveries.put_nowait(ConnectionError(reason))
+    def report_failure(self, error: ConnectionError) -> None:
+        self.deliveries.put_nowait(error)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self.report_failure("disconnected")
+        self.report_failure(ConnectionError("disconnected"))
 
     def data_received(self, data: bytes) -> None:
         self.input_time = time.monotonic()
@@ -139,10 +143,10 @@ class NativeConnection(asyncio.Protocol):
             self.offset_bounds.append((edge_time - client_time) / 1e6)
         elif control_type == EDGE_STATUS:
             if message.get_integer(1):
-                self.report_failure("unavailable: edge status")
+                self.report_failure(EdgeUnavailableError("unavailable: edge status"))
         elif control_type == CLOSED:
             reason = CLOSE_REASONS[message.get_integer(1)]
-            self.report_failure(f"{reason}: {message.get_bytes(2).decode()}")
+            self.report_failure(ConnectionError(f"{reason}: {message.get_bytes(2).decode()}"))
         else:
             delivery = Delivery(self.input_time, message_type, body, control_type, message)
             self.deliveries.put_nowait(delivery)

@@ -53,7 +53,12 @@ class NativeSession(PublisherSession):
             ]
             try:
                 while True:
-                    self.handle_delivery(await connection.receive_delivery())
+                    try:
+                        self.handle_delivery(await connection.receive_delivery())
+                    except native.EdgeUnavailableError as error:
+                        # Keep sending, as a second publisher would: the edge may come back.
+                        self.stop_segmenting()
+                        self.report_failure(str(error))
             finally:
                 for task in tasks:
                     task.cancel()

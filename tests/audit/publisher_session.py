@@ -22,6 +22,8 @@ class PublisherSession(abc.ABC):
         self.id = stream.allocate_id()
         self.is_silent = False
         self.is_keyframe_requested = False
+        # The reason for which the broadcaster must start another session.
+        self.failure: asyncio.Future[str] = asyncio.get_running_loop().create_future()
 
     @abc.abstractmethod
     async def publish_frames(self) -> None:
@@ -30,8 +32,12 @@ class PublisherSession(abc.ABC):
     def write_event(self, kind: str, **fields: object) -> None:
         self.stream.recorder.write_event(kind, session=self.id, **fields)
 
-    async def run_session(self, cause: str) -> str:
-        """Publish until the session fails or is cancelled, and return the reason."""
+    def report_failure(self, reason: str) -> None:
+        if not self.failure.done():
+            self.write_event("session_end", reason=reason)
+            self.failure.set_result(reason)
+
+    async def run_session(self, cause: str) -> None:
         self.write_event("session_start", protocol=self.protocol, edge=self.edge.name, cause=cause)
         reason = "cancelled"
         try:
@@ -39,8 +45,7 @@ class PublisherSession(abc.ABC):
         except (OSError, EOFError) as error:
             reason = str(error) or type(error).__name__
         finally:
-            self.write_event("session_end", reason=reason)
-        return reason
+            self.report_failure(reason)
 
     async def generate_frames(self) -> AsyncIterator[tuple[int, bool, bytes]]:
         """Yield each frame's index, keyframe flag and payload; the caller sends it at once."""

@@ -20,6 +20,8 @@ EXTERNAL_FAULTS = (
 )
 MULTIPLE_LINK_FAULTS = ("region_partition", "loss_burst")
 DURATION_RANGE_S = (0.5, 5.0)
+# Longer than the 5 s after which another store is chosen.
+DISK_FAULT_DURATION_S = 9.0
 # Longer than record.replacement_delay_s, and than every session timer.
 LONG_DURATION_S = 36.0
 # After this time a restarted registrar has recovered: 2 s of silence, then the merge.
@@ -66,6 +68,8 @@ def draw_fault(
     elif kind in PROCESS_FAULTS and generator.random() < 0.5:
         nodes = deployment.list_site_nodes(node.site)
     duration_s = round(generator.uniform(*DURATION_RANGE_S), 1)
+    if kind in ("full_disk", "slow_disk"):
+        duration_s = DISK_FAULT_DURATION_S
     return Fault(kind, round(start_time, 1), duration_s, nodes, peers)
 
 
