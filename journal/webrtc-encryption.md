@@ -23,9 +23,8 @@ The third binary also has the relay's change to mimalloc, and the fourth other u
 gains are not wholly their own.
 
 **Wrong guess.** We expected the second step to be enough, since RTCP is only a few packets a second. With 600
-viewers NSS still took 16%: its lookup of a key slows down with the number of keys in the process. Joins were
-slow enough that the edge refused 27 of the 600. That cost is quadratic, so the third step matters more than
-its gain at 300 viewers shows.
+viewers NSS still took 16%, and the edge refused 27 of them. Its symbols are stripped, so the cause is our
+inference: a key lookup that slows down with the number of keys in the process.
 
 **Our own SRTP** is 200 lines around a library cipher: key derivation, nonces and a replay window. Its tests
 run both directions against libsrtp, across a sequence rollover and with every byte altered, and Chromium is a
@@ -34,6 +33,15 @@ third implementation. AES-CM, which ffmpeg's WHIP muxer uses, stays with libsrtp
 **Equal fragments.** After the third step the kernel took 76%, spread over the per-call path of UDP. One
 offload carries equal datagrams and one shorter last one. A frame's short tail took that position, so each audio
 packet was a call of its own: 73 a second. Splitting a frame evenly, with a few bytes of RTP padding, leaves 43.
+
+## What remains
+
+With 786 viewers the last version's profile is 67% kernel, of which 22 points are the receive path that loopback
+runs in the sender, 11% AES-GCM and 12% our code. Removing all of ours would gain an eighth.
+
+That run also lost 1.6% of frames, which exposed a defect. A burst of 1,000 DTLS handshakes saturated the worker,
+and the subscription that replaces the probing one went through admission again, so viewers that already had
+their answer were closed. It no longer does.
 
 ## Not built
 

@@ -60,7 +60,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// Asks the publisher for a keyframe; coalesced and rate-limited.
   void request_keyframe(TimePoint now);
 
-  [[nodiscard]] const LiveStream& get_stream() const { return stream_; }
+  [[nodiscard]] LiveStream& get_stream() const { return stream_; }
 
   /// Called by the stream when an entry arrives for an idle subscription.
   void schedule_write(TimePoint ingest_time, TimePoint now);

@@ -131,6 +131,20 @@ TEST_F(WebrtcSessionTest, ReleasesPeersThatNeverConnectOrVanish) {
   EXPECT_TRUE(poll_until(*viewer, [&] { return viewer->is_closed_by_peer(); }));
 }
 
+TEST_F(WebrtcSessionTest, ServesAdmittedViewerThatConnectsAfterEdgeStopsAdmitting) {
+  start_server({});
+  RtmpClient publisher = start_publisher();
+  const auto viewer = create_viewer(request_answer(create_offer()).value());
+  core_->get_server().start_drain();
+  ASSERT_TRUE(wait_until([&] { return core_->get_server().is_full(); }));
+  uint32_t time_ms = 0;
+  EXPECT_TRUE(poll_until(*viewer, [&] {
+    send_video(publisher, {.codec = Codec::h264, .is_keyframe = true}, time_ms += 40,
+               make_h264_frame(true, 100, 0).payload.get_span());
+    return !frames_.empty();
+  }));
+}
+
 TEST_F(WebrtcSessionTest, RefusesInvalidOffersAndViewersBeyondLimit) {
   start_server({.max_viewer_count = 1});
   EXPECT_THAT(request_answer("{}").error().message, HasSubstr("400"));

@@ -37,8 +37,8 @@ class SrtpSession {
   virtual std::optional<ByteSpan> unprotect_packet(MutableByteSpan packet) = 0;
 };
 
-/// Supports both profiles. Debian's libsrtp works through NSS, whose cost per packet grows with the
-/// number of sessions in the process; see journal/webrtc-encryption.md.
+/// Supports both profiles. Debian's libsrtp works through NSS, which costs as much as the rest of
+/// a viewer; see journal/webrtc-encryption.md.
 std::unique_ptr<SrtpSession> create_libsrtp_session(const SrtpKeys& keys);
 
 /// AEAD_AES_128_GCM (RFC 7714), which browsers use, on the backbone's cipher.

@@ -25,7 +25,6 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
                 }) {}
 
   Result<void> subscribe_to_stream() {
-    subscription_.reset();
     auto subscription = get_worker().subscribe(*this, get_request().name, sender_);
     if (!subscription) {
       return std::unexpected(subscription.error());
@@ -36,9 +35,10 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
 
  private:
   void handle_connected() override {
-    if (const Result<void> result = subscribe_to_stream(); !result) {
-      close(result.error().message);
-    }
+    // The viewer was admitted with its offer, so this bypasses the worker's admission check.
+    subscription_ = std::make_unique<Subscription>(subscription_->get_stream(),
+                                                   static_cast<WriteTarget&>(*this), sender_,
+                                                   SubscriptionOptions{}, get_worker().get_time());
   }
 
   void flush(TimePoint now) override {
