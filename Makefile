@@ -7,7 +7,8 @@ all:
 
 demo: all
 	scripts/install-packages.sh demo
-	build/release/zephyr up scenarios/demo.toml --state-dir build/demo --demo
+	build/release/zephyr up scenarios/demo.toml --state-dir build/demo --demo \
+	  --set record.retention_s=600
 
 package: all
 	scripts/install-packages.sh package

@@ -1,8 +1,10 @@
 """`zephyr run`, `check`, `fault` and `token` on real relay processes."""
 
+import contextlib
 import json
 import pathlib
 import signal
+import socket
 import subprocess
 import time
 
@@ -14,6 +16,17 @@ SECRET = "0123456789abcdef" * 2
 
 def get_link(report, source, destination):
     return next(x for x in report["links"] if (x["from"], x["to"]) == (source, destination))
+
+
+def find_free_port_range(port_count):
+    """Return the first of port_count free TCP and UDP ports, below those that `zephyr up` takes."""
+    for first_port in range(8000, 9900, port_count):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            for port in range(first_port, first_port + port_count):
+                for socket_type in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+                    stack.enter_context(socket.socket(type=socket_type)).bind(("", port))
+            return first_port
+    pytest.fail(f"no {port_count} consecutive ports are free")
 
 
 def test_link_failure_on_active_path_stalls_no_viewer(run_scenario, tmp_path):
@@ -78,6 +91,7 @@ def test_machines_run_their_shares_and_check_merges_them(zephyr_binary, start_pr
     histories = [tmp_path / f"{index}.history" for index in range(3)]
     common = [zephyr_binary, "run", scenario, "--secret-file", secret_file]
     common += ["--hosts", "127.0.1.1,127.0.1.2,127.0.1.3", "--start-time", str(time.time() + 12)]
+    common += ["--base-port", str(find_free_port_range(64))]
     runners = [
         start_process(
             common
