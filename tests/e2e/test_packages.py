@@ -37,7 +37,7 @@ def test_example_built_on_the_package_watches_the_packaged_relay(
         stdout=subprocess.PIPE,
         text=True,
     )
-    publish_stream(f"rtmp://{relay.get_address('RTMP')}", "show", relay.create_token("show"))
+    publish_stream(relay.create_publish_url("show"))
     assert re.match(r"frame \d+: [1-9]\d* bytes", viewer.stdout.readline())
 
 
