@@ -2,7 +2,7 @@
 
 ## Problem
 
-A TCP write costs 15 to 20 us on the test VM, and little of that depends on its size. A 2.9 Mbit/s stream
+A TCP write costs 15 to 20 us on the test VM, and three quarters of that is independent of its size. A 2.9 Mbit/s stream
 has 73 audio and video frames per second, so one write per frame caps a core near 1,000 viewers, which is
 where nginx-rtmp stops. SRS merges writes on a fixed timer and pays its 100 ms even when idle. We need both
 ends: under 2 ms idle, and few writes under load.
