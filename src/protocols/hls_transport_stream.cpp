@@ -65,6 +65,9 @@ class TransportStreamMuxer {
     context_->avoid_negative_ts = AVFMT_AVOID_NEG_TS_DISABLED;
     const auto append_output = [](void* opaque, uint8_t* data, int size) {
       auto& bytes = *static_cast<Bytes*>(opaque);
+      if (bytes.size() > max_transport_stream_bytes) {
+        return AVERROR(EFBIG);
+      }
       bytes.insert(bytes.end(), data, data + size);
       return size;
     };
@@ -174,7 +177,10 @@ Result<Bytes> mux_transport_stream(std::span<const MediaFrame> frames) {
     });
     if (auto result = TransportStreamMuxer(configuration, output).write_frames({first, last});
         !result) {
-      return std::unexpected(result.error());
+      return output.size() > max_transport_stream_bytes
+                 ? make_error("the segment exceeds {} bytes as MPEG-TS; use `zephyr replay`",
+                              max_transport_stream_bytes)
+                 : std::unexpected(result.error());
     }
     first = last;
   }

@@ -45,6 +45,21 @@ TEST(HlsTransportStreamTest, AcceptsRepeatedTimestampsAndConfigurationChanges) {
               testing::AllOf(HasSubstr("\xff\xf1\x4c"), HasSubstr("\xff\xf1\x50")));
 }
 
+TEST(HlsTransportStreamTest, RefusesSegmentThatGrowsBeyondLimit) {
+  const Bytes record = {1, 0x42, 0xe0, 0x1f, 0xff, 0xe1, 0xff, 0x00, 0x67};
+  CodecConfiguration configuration{Codec::h264, record};
+  // The rest of a 65,280-byte sequence parameter set, and no picture parameter set.
+  configuration.video_record.resize(record.size() + 0xff00 - 1, 0x42);
+  configuration.video_record.push_back(0);
+  const std::vector frames(
+      2000, MediaFrame{.is_keyframe = true,
+                       .configuration = std::make_shared<CodecConfiguration>(configuration),
+                       .payload = SharedBytes(Bytes{0, 0, 0, 2, 0x65, 0x88})});
+  const Result<Bytes> result = mux_transport_stream(frames);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("exceeds 67108864 bytes"));
+}
+
 TEST(HlsTransportStreamTest, NamesSupportedCodecs) {
   const std::vector frames = {make_audio_frame(Codec::opaque, {})};
   EXPECT_THAT(mux_transport_stream(frames).error().message, HasSubstr("H.264, HEVC"));
