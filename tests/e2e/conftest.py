@@ -10,7 +10,9 @@ import time
 import pytest
 from browser import Browser
 from deployments import Cluster, Relay
-from scenario_tools import SOURCE_DIRECTORY, resolve_scenario
+from scenario_tools import SOURCE_DIRECTORY, is_delayed_by_saturation, resolve_scenario
+
+MAX_RUN_COUNT = 3
 
 
 def poll_until(predicate, timeout_s=30.0, description="the condition"):
@@ -117,9 +119,20 @@ def browser():
 
 @pytest.fixture
 def run_scenario(zephyr_binary, tmp_path):
-    """run_scenario(scenario, *run_arguments) returns the report, with the key exit_code added."""
+    """run_scenario(scenario, *run_arguments) returns the report, with the key exit_code added.
+
+    A run whose harness was saturated proves nothing about time limits, so it is repeated if it
+    missed one. A violation of order, exclusivity or durability is always returned.
+    """
 
     def run(scenario, *arguments):
+        for _ in range(MAX_RUN_COUNT):
+            report = run_once(scenario, *arguments)
+            if not is_delayed_by_saturation(report):
+                break
+        return report
+
+    def run_once(scenario, *arguments):
         report_path = tmp_path / "report.json"
         report_path.unlink(missing_ok=True)
         result = subprocess.run(

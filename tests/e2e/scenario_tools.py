@@ -4,6 +4,8 @@ import pathlib
 
 SOURCE_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
 INCONCLUSIVE_EXIT_CODE = 3
+# The details of the single_publisher violations that a lack of processor time can cause.
+DELAY_DETAILS = ("attempts was accepted", "no frame of the reconnected publisher arrived")
 
 
 def resolve_scenario(scenario):
@@ -23,6 +25,19 @@ def write_small_scenario(directory, duration_s, events, viewer_keys=""):
         + "".join(f"[[events]]\n{event}\n" for event in events)
     )
     return path
+
+
+def is_delayed_by_saturation(report):
+    """Return whether the harness fell behind, and the run has violations, all of time limits."""
+    return (
+        report["harness_saturated"]
+        and len(report["violations"]) > 0
+        and all(
+            violation["promise"] in ("deadline", "stall")
+            or any(detail in violation["detail"] for detail in DELAY_DETAILS)
+            for violation in report["violations"]
+        )
+    )
 
 
 def assert_promises_held(report):

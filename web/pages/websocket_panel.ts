@@ -17,6 +17,8 @@ export class WebSocketPanel extends StreamPanel {
   private isInGap = false;
   private gapCount = 0;
   private lostFrameCount = 0;
+  /** The stream's end can be announced before its last frames arrive. */
+  private hasEnded = false;
 
   constructor(options: PanelOptions) {
     super("#websocket-panel", options.stream);
@@ -72,7 +74,8 @@ export class WebSocketPanel extends StreamPanel {
         this.chart.addSample();
       },
       onStreamState: (state) => {
-        if (state === "ended") {
+        this.hasEnded = state === "ended";
+        if (this.hasEnded) {
           this.setStatus("The broadcast has ended");
         }
       },
@@ -96,6 +99,8 @@ export class WebSocketPanel extends StreamPanel {
     this.totals.byteCount += frame.payload.length;
     this.totals.arrivalDelayMs += delayMs;
     this.chart.addSample(delayMs);
-    this.setStatus("");
+    if (!this.hasEnded) {
+      this.setStatus("");
+    }
   }
 }
