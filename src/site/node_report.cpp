@@ -10,6 +10,7 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
   constexpr double idle_weight_bps = 100e3;
   LinkSample result;
   double total_weight = 0;
+  double bottlenecked_weight = 0;
   double delay_s = 0;
   double jitter_s = 0;
   for (const LinkSample& sample : samples) {
@@ -26,13 +27,15 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
     result.load_bps += sample.load_bps;
     result.delivered_bps += sample.delivered_bps;
     result.demand_ratio += sample.demand_ratio;
-    result.is_bottlenecked |= sample.is_bottlenecked;
+    bottlenecked_weight += sample.is_bottlenecked ? weight : 0;
     result.is_up = true;
   }
   if (result.is_up) {
     result.delay = from_seconds(delay_s / total_weight);
     result.jitter = from_seconds(jitter_s / total_weight);
     result.loss_ratio /= total_weight;
+    // All channels share the link, so a bottleneck that only a few of them see is a slow node.
+    result.is_bottlenecked = bottlenecked_weight > total_weight / 2;
   }
   return result;
 }

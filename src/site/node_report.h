@@ -19,7 +19,8 @@ struct LinkSample {
   double delivered_bps = 0;
   /// The pacing rate that the channels need, as a share of the link's configured capacity.
   double demand_ratio = 0;
-  /// A channel has detected a bottleneck, so `delivered_bps` is the real capacity.
+  /// The channels of most of the load have detected a bottleneck, so `delivered_bps` is the real
+  /// capacity.
   bool is_bottlenecked = false;
 };
 
