@@ -24,6 +24,8 @@ class StreamPlacer {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  enum DrawPurpose : uint64_t { leave_draw = 1, path_draw, return_draw, phase_draw };
+
   /// The inputs of one review of one stream.
   struct Review {
     Placement::State& state;
@@ -74,6 +76,8 @@ class StreamPlacer {
   void commit_tree(const Review& review, RouteTree tree);
   bool apply_shedding(Placement& placement, const StreamDemand& demand);
 
+  /// In the first window, the bytes so far give a lower bound.
+  static double get_rate_bps(const Placement::State& state);
   /// The least spare capacity on `path`, less what this node has just placed there.
   [[nodiscard]] double get_spare_bps(std::span<const SiteId> path) const;
   [[nodiscard]] SitePath get_best_path(SiteId site) const;
