@@ -98,7 +98,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--streams", type=int, nargs="+", default=[1, 150])
     parser.add_argument("--duration-s", type=int, default=60)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--binary", type=pathlib.Path, default=BUILD_DIRECTORY / "zephyr")
+    parser.add_argument("--binary", default=str(BUILD_DIRECTORY / "zephyr"))
     return parser.parse_args()
 
 

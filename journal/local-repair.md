@@ -1,0 +1,53 @@
+# Repair around failures
+
+## Problem
+
+Link state reaches the sources 200 to 400 ms after a failure. Everything sent until then is lost unless
+the node before the failure acts, and `max_freeze_ms` counts to the next scheduled keyframe, so a single
+lost frame fails it.
+
+## Detour and replay
+
+After 60 ms without acknowledgement progress the upstream node detours new packets and replays the
+unacknowledged ones. The channel keeps them too, so a false suspicion costs duplicates and no frame. An
+earlier interface let the channel abandon replayed packets; nothing used it, and it was removed.
+
+LOCAL_REPAIR_FIGURES
+
+## Frames that die inside a site
+
+Link failures then lost nothing, but killing the hub of `transit-failure` still did. A packet trace in the
+simulator showed the pattern: the hub had acknowledged a packet, lost it on its 78 ms link, and died in
+the 165 ms before the retransmission. The egress node's request to the source cannot help: the failure is
+known at a frame age of 270 ms, and the round trip on the detour takes 250 ms. A second pattern was a
+last-chance retransmission that was sent to the hub just before its death.
+
+| Option | Verdict |
+| --- | --- |
+| Request a frame from the source as soon as a later one arrives | Rejected on paper: every ordinary loss resends a frame end to end, 30% more traffic on `steady`. |
+| Light parity on long links | Built; no measurable gain. See [loss-recovery.md](loss-recovery.md). |
+| The upstream node retains acknowledged packets and replays them around the site | Chosen. No traffic until a failure. |
+| A last-chance retransmission also takes a second path | Chosen where that costs at most 3%, and after long bursts. |
+
+`overlay_simulation` on `transit-failure`, with only the site failure, seeds 1 to 40:
+
+| Variant | Frames lost, per egress site | Runs with a loss |
+| --- | --- | --- |
+| Before | 202 | 38 |
+| Second path only | 146 | 36 |
+| Retained replay only | 50 | 26 |
+| Both | 19 | 11 |
+
+Over 99% of the retained packets have arrived, so they travel at storage priority. The first version
+replayed them along the usual detour, which may lead back into the dead site, and to every site beyond it.
+It now avoids the site and drops the subtrees whose link is too short to have been waiting: with a
+loss in 5 of 10 runs before the pruning and 4 of 16 after it. The remaining losses are useful packets
+that wait 40 to 70 ms behind the rest of the replay on a 400 Mbit/s detour.
+
+A first batch of 16 seeds suggested that the second path gained nothing, and it was nearly removed. That
+batch ran with the light parity on, and was too small.
+
+## Found on the way
+
+A graft kept forwarding to a child that the packet's own route already named, so new subscriptions
+crossed their last link twice for some seconds. The graft now skips those children.

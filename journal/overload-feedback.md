@@ -1,0 +1,43 @@
+# Keeping overload from amplifying itself
+
+## Problem
+
+On a host that was short of CPU, `steady` fell to 0.6 on time with an overhead of 1.3, and did not
+recover. On 50 overloaded machines, each node sent 1,300 MB for 177 MB offered. Every repair mechanism
+mistook overload for the fault that it exists for, and answered with more work:
+
+| Symptom of overload | Taken for | Reaction |
+| --- | --- | --- |
+| Datagrams leave later than their recorded send time | A queue on the link | A lower capacity, which returns by only 5% per second |
+| Reports are late | A failure | Replays and detours, of the same packets at each suspicion |
+| Packets have little slack | No time for a retransmission | Up to 24 parity symbols for a block of one |
+
+## Local lag
+
+A channel averages how long reports wait between the kernel's timestamp and their processing. Four times
+that lag is added to its timeouts and subtracted from the queue that it measures; above 8 ms, parity is cut.
+
+12 s of `steady` confined to 12 cores that other work also used; three alternating runs:
+
+| Version | On time | False capacity reductions | Suspicions |
+| --- | --- | --- | --- |
+| Before | 0.610, 0.578, 0.693 | 16, 13, 9 | 176, 189, 209 |
+| mimalloc alone | 0.798, 0.857, 0.733 | 5, 7, 3 | 72, 104, 186 |
+| mimalloc and the lag | 0.99997, 0.960, 0.99999 | 0, not recorded, 0 | 12, not recorded, 11 |
+
+The first attempt used 6 cores, half of what the scenario needs, and corrected only capacity and parity.
+Every variant gave 0.30 to 0.40 there, although false reductions fell from 28-39 to 3-9 and parity by up to a
+half. No damping helps a node that lacks the CPU time for its offered load.
+
+## Budgets
+
+A packet is replayed once per channel. `RepairBudget` then bounds a node's copies at 25% of its traffic
+over 4 s, and a channel's parity at three times its media, or 0.6 times under stress. The bounds are far
+above what a real failure needs: the site failure and the loss sweep gave the same results with them. A
+limit of one parity byte per media byte was rejected, because one stream on a bursty path without time
+for a retransmission uses three.
+
+## Not solved
+
+Routing sheds streams when a link is full, but not when the core thread is. A relay whose core thread
+needs more than one core damages all its streams until the load falls.
