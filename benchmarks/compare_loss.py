@@ -49,6 +49,8 @@ def measure_zephyr(arguments: argparse.Namespace, loss_percent: float, stream_co
         command = [arguments.binary, "run", scenario, "--report", report_path]
         subprocess.run([*command, f"--seed={arguments.seed}"], capture_output=True)
         report = json.loads(report_path.read_text())
+    if report["is_vacuous"]:
+        return "not judged: the checker expects no frame over a link that loses over 5% | | |"
     result = StreamResult(
         report["on_time_ratio"], report["decodable_ratio"], report["latency_ms"]["p50"]
     )
@@ -106,8 +108,9 @@ def main() -> None:
     arguments = parse_arguments()
     print("| Loss % | Transport | On time % | Decodable % | Overhead % | Latency p50, ms |")
     print("| --- " * 6 + "|")
+    run_count = len(arguments.streams) + len(SRT_VARIANTS)
     for loss_percent in arguments.loss_percent:
-        with concurrent.futures.ProcessPoolExecutor() as executor:
+        with concurrent.futures.ProcessPoolExecutor(run_count) as executor:
             rows = {
                 f"zephyr, {count} streams": executor.submit(
                     measure_zephyr, arguments, loss_percent, count

@@ -155,6 +155,9 @@ int main(int argc, char** argv) {
       ->transform(CLI::CheckedTransformer(policies));
   application.add_option("--row-interval-ms", options.row_interval_ms, "Time per row")
       ->check(CLI::PositiveNumber);
+  application.add_flag("!--no-local-repair",
+                       options.config.node.backbone.forwarding.enable_local_repair,
+                       "Turns off detours and replays");
   application.add_flag("--idle", options.is_idle, "Omits the clients and events");
   application
       .add_option("--link", options.link_names, "Adds a column with the load of FROM-TO in percent")
