@@ -12,7 +12,12 @@ After 60 ms without acknowledgement progress the upstream node detours new packe
 unacknowledged ones. The channel keeps them too, so a false suspicion costs duplicates and no frame. An
 earlier interface let the channel abandon replayed packets; nothing used it, and it was removed.
 
-LOCAL_REPAIR_FIGURES
+`overlay_simulation` on `transit-failure`, with only its two link failures, seeds 1 to 3:
+
+| Variant | Viewer-frames lost | Longest stall, ms |
+| --- | --- | --- |
+| `--no-local-repair` (source repair stays on) | 1,408, 2,154, 1,351 | 793-800 |
+| With local repair | 0, 0, 0 | 285-386 |
 
 ## Frames that die inside a site
 
