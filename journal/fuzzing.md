@@ -8,22 +8,27 @@ libstdc++ assertions, at the lowest priority on a busy machine; those whose code
 | `rtmp` | 6.5 million | 467 |
 | `flv` | 1.8 + 1.3 million | 722 |
 | `transport_stream` | 4.2 million | 848 |
-| `sdp` | 2.3 million | 662 |
+| `sdp` | 2.3 + 1.9 million | 664 |
 | `rtp` | 1.7 + 0.7 million | 1,097 |
 | `websocket` | 25 million | 150 |
 | `native` | 1.1 + 0.7 million | 2,934 |
 | `address` | 1.3 million | 804 |
 | `link` | 0.15 + 0.09 million | 564 |
-| `overlay` | 4.4 million | 1,147 |
-| `segment` | 0.9 million | 527 |
-| `scenario` | 3.0 million | 2,556 |
+| `overlay` | 4.4 + 6.6 million | 1,149 |
+| `segment` | 0.9 + 0.7 million | 527 |
+| `scenario` | 3.0 + 2.5 million | 2,587 |
 
-They found nothing. Nearly every binary parser reads through `ByteReader`, which cannot pass the end of its
+No target crashed. Nearly every binary parser reads through `ByteReader`, which cannot pass the end of its
 input. To check that a run can fail, we removed the padding check from the RTP parser: the target aborted
 within a second.
 
 The first `segment` target stopped at 132 counters, since random input rarely has a matching frame count. It now
 also builds segments from parsed frames, which reaches the HLS muxer.
+
+In its second run, that target's memory jumped from 232 MB to 1.9 GB, just under libFuzzer's limit, so the input
+was not saved. Reading the code showed that the HLS muxer's output had no bound: it repeats the parameter sets at
+every keyframe. It now stops at 64 MiB, and a test builds such a segment. We could not confirm that the unsaved
+input took this path.
 
 Weak points: `link` runs only 140-250 inputs a second; and the targets stop at the parsers, so the RTMP
 command dispatch and the handlers of authenticated cluster messages are not fuzzed. The two defects listed in

@@ -48,3 +48,11 @@ and no ticket reservation. All 11 are detected, each by the test named for it.
 Random schedules (`random_fault_test.cpp`: 5% loss, 10% duplicates, delays up to 3 s, clocks 4.6%
 apart, stale disks, a replaced member) check after every simulated millisecond that no superseded
 session holds a lease. The whole stack is covered in [fault-campaign.md](fault-campaign.md).
+
+## A publisher that leaves during a lease lapse
+
+An end-to-end test on two starved cores recorded four streams without their last 0.1 to 2 s. Pausing the ingest
+site across the end of a broadcast reproduced it: 93 of 150 frames were recorded, and the other 57 counted as
+unleased. Held frames were admitted only by a later frame, so a close discarded them. None had been acknowledged,
+but an RTMP publisher cannot send them again. The close now waits up to 2 s for the leases, and all 150 are
+recorded. A takeover in that time still discards them.

@@ -68,6 +68,20 @@ def test_unusual_track_layouts_play_and_close_segments(
     assert len(decode_track(cluster.get_replay_url("fra", "audio-only"), "a")) >= 100
 
 
+def test_broadcast_that_ends_while_its_edge_is_paused_is_recorded_whole(
+    start_cluster, start_process, wait_until, tmp_path
+):
+    source = encode_file(tmp_path / "source.flv", f"{VIDEO_INPUT} {H264} -g 25 -t 6")
+    cluster = start_cluster("small")
+    viewer = FlvViewer(cluster, "lon", "show")
+    publisher = start_process(build_publish_command(cluster, "show", source))
+    viewer.read_video_frames(1)
+    cluster.apply_fault(type="pause_site", site="lon", duration_s=4)
+    assert publisher.wait(timeout=60) == 0
+    wait_until(lambda: count_durable_segments(cluster.get_node("cgk"), "show") == 3)
+    assert decode_video(cluster.get_replay_url("fra", "show")) == decode_video(source)
+
+
 def test_resolution_change_in_band_reaches_late_viewer_and_segments(
     start_cluster, start_process, wait_until, tmp_path
 ):

@@ -7,6 +7,8 @@ namespace {
 /// For each publisher; about 3 s of video and audio. Further frames are dropped.
 constexpr size_t max_held_frame_count = 256;
 constexpr size_t max_held_bytes = size_t{2} << 20;
+/// How long a closed publisher's held frames wait for the leases, which take a few round trips.
+constexpr Duration max_close_delay = 2s;
 
 }  // namespace
 
@@ -41,12 +43,16 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, PublishFrame& command, Ti
     return;
   }
   Publisher& publisher = publishers_.at(command.publisher);
+  admit_held_frames(publisher, now);
+  admit_frame(publisher, command, now);
+}
+
+void NodeCore::admit_held_frames(Publisher& publisher, TimePoint now) {
   // The lease proves that no higher session has been accepted by now, which covers earlier frames.
   for (PublishFrame& frame : std::exchange(publisher.held_frames, {})) {
     admit_frame(publisher, frame, now);
   }
   publisher.held_bytes = 0;
-  admit_frame(publisher, command, now);
 }
 
 void NodeCore::hold_frame(PublishFrame&& frame) {
@@ -90,6 +96,29 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const UploadSegment& comm
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, const ClosePublisher& command,
                                TimePoint now) {
+  const auto entry = publishers_.find(command.publisher);
+  if (entry != publishers_.end() && !entry->second.held_frames.empty()) {
+    pending_closes_.emplace(command.publisher, PendingClose{command, now + max_close_delay});
+  } else {
+    close_publisher(command, now);
+  }
+}
+
+void NodeCore::complete_pending_closes(TimePoint now) {
+  for (auto entry = pending_closes_.begin(); entry != pending_closes_.end();) {
+    // Closing erases the entry.
+    const auto [command, deadline] = (entry++)->second;
+    const bool is_leased = sessions_.find_leased_epoch(command.publisher, now).has_value();
+    if (is_leased) {
+      admit_held_frames(publishers_.at(command.publisher), now);
+    }
+    if (is_leased || now >= deadline) {
+      close_publisher(command, now);
+    }
+  }
+}
+
+void NodeCore::close_publisher(const ClosePublisher& command, TimePoint now) {
   sessions_.close_publisher(command, now);
   release_publisher(
       command.publisher,
@@ -131,6 +160,7 @@ void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
 }
 
 void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, TimePoint now) {
+  pending_closes_.erase(id);
   const auto entry = publishers_.extract(id);
   if (!entry || !entry.mapped().epoch) {
     return;
@@ -176,7 +206,8 @@ void NodeCore::on_segment_fetched(SegmentFetched event) {
 }
 
 void NodeCore::post_publisher_event(PublisherId publisher, CoreEvent event) {
-  if (const auto position = publishers_.find(publisher); position != publishers_.end()) {
+  if (const auto position = publishers_.find(publisher);
+      position != publishers_.end() && !pending_closes_.contains(publisher)) {
     events_.post_event(position->second.worker, std::move(event));
   }
 }

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "directory/directory.h"
 #include "forwarding/backbone.h"
 #include "relay/core/core_event_sink.h"
@@ -80,6 +82,12 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     size_t held_bytes = 0;
   };
 
+  /// The close of a publisher whose held frames still wait for the leases.
+  struct PendingClose {
+    ClosePublisher command;
+    TimePoint deadline;
+  };
+
   void execute_command(WorkerIndex worker, const SetViewerCount& command, TimePoint now);
   void execute_command(WorkerIndex worker, const RequestKeyframe& command, TimePoint now);
   void execute_command(WorkerIndex worker, const RequestTicket& command, TimePoint now);
@@ -91,9 +99,12 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void execute_command(WorkerIndex worker, const FetchSegment& command, TimePoint now);
 
   void hold_frame(PublishFrame&& frame);
+  void admit_held_frames(Publisher& publisher, TimePoint now);
   void admit_frame(const Publisher& publisher, PublishFrame& frame, TimePoint now);
   void post_publisher_event(PublisherId publisher, CoreEvent event);
   void post_reply(RequestId request, CoreEvent event);
+  void complete_pending_closes(TimePoint now);
+  void close_publisher(const ClosePublisher& command, TimePoint now);
   void release_publisher(PublisherId publisher, PublicationEventType cause, TimePoint now);
 
   // BackboneListener
@@ -130,6 +141,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   WorkerFanOut fan_out_;
   absl::flat_hash_map<PublisherId, Publisher> publishers_;
   absl::flat_hash_map<StreamId, PublisherId> accepted_publishers_;
+  /// A subset of `publishers_`; ordered, so that simulations are deterministic.
+  std::map<PublisherId, PendingClose> pending_closes_;
   absl::flat_hash_map<RequestId, WorkerIndex> request_workers_;
   NodeStatus status_{.is_accepting_clients = true};
   std::optional<NodeStatus> advertised_status_;
