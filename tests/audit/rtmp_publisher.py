@@ -9,7 +9,8 @@ from .media import AVC_RECORD, FRAME_INTERVAL_US
 from .publisher_session import PublisherSession
 
 HANDSHAKE_BYTES = 1536
-SET_CHUNK_SIZE, VIDEO, COMMAND = 1, 9, 20
+SET_CHUNK_SIZE, USER_CONTROL, VIDEO, COMMAND = 1, 4, 9, 20
+PING_REQUEST, PING_RESPONSE = b"\0\x06", b"\0\x07"
 CHUNK_STREAM = 4
 # Larger than every message of the audit, so each is one chunk.
 CHUNK_SIZE = 1 << 20
@@ -41,8 +42,9 @@ def encode_command(name: str, transaction: int, stream_id: int, arguments: bytes
 class CommandReader:
     """Reassembles the server's chunks. Its timestamps are small, so none is extended."""
 
-    def __init__(self, reader: asyncio.StreamReader) -> None:
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self.reader = reader
+        self.writer = writer
         self.chunk_size = 128
         self.headers: dict[int, tuple[int, int]] = {}
         self.bodies: dict[int, bytes] = {}
@@ -61,6 +63,8 @@ class CommandReader:
                 self.bodies[chunk_stream] = body
             elif message_type == SET_CHUNK_SIZE:
                 self.chunk_size = int.from_bytes(body, "big")
+            elif message_type == USER_CONTROL and body.startswith(PING_REQUEST):
+                self.writer.write(encode_message(USER_CONTROL, 0, PING_RESPONSE + body[2:]))
             elif message_type == COMMAND and expected_text in body:
                 return body
 
@@ -76,7 +80,7 @@ class RtmpSession(PublisherSession):
         writer.get_extra_info("socket").setsockopt(
             socket.IPPROTO_TCP, TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS
         )
-        commands, sender = CommandReader(reader), None
+        commands, sender = CommandReader(reader, writer), None
         try:
             async with asyncio.timeout(START_TIMEOUT_S):
                 stream_id = await self.start_publishing(commands, writer)
