@@ -30,7 +30,8 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
 
   /// Returns a completion handler that does nothing once the stream is closed or has failed.
   auto make_handler(auto callback) {
-    return [self = shared_from_this(), callback](const error_code& error, auto&&... results) {
+    return [self = shared_from_this(), callback = std::move(callback)](const error_code& error,
+                                                                       auto&&... results) {
       if (self->listener != nullptr && error) {
         self->report_error({error.message()});
       } else if (self->listener != nullptr) {
@@ -40,7 +41,8 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
   }
 
   void post_callback(auto callback) {
-    asio::post(socket.get_executor(), std::bind_front(make_handler(callback), error_code()));
+    asio::post(socket.get_executor(),
+               std::bind_front(make_handler(std::move(callback)), error_code()));
   }
 
   void report_error(const Error& error) {
