@@ -55,9 +55,9 @@ late packets get parity and replays, and in one run that state lasted 26 s.
 | Change | Own effect |
 | --- | --- |
 | mimalloc instead of glibc's allocator | Simulator CPU 7.9 to 8.0 s against 8.9 to 10.5 s. Loss step on real relays: 1.0 against 0.72 and 0.91; a second mimalloc run, with 16% of the CPU stolen by the host, gave 0.78. |
-| No replay of acknowledged packets if the detour lacks capacity | Missed in the failure, four runs each with the replay switched off: 40 to 236,000 against 133,000 to 334,000. |
+| No replay of acknowledged packets if the detour lacks capacity | Viewer-frames missed in the failure, four runs each: between 40 and 236,000 without the replay, between 133,000 and 334,000 with it. |
 | No retransmission by a channel that local repair has taken over | Simulated: removes up to 49% of a link's worth of useless sending for 200 ms. Not timed on real relays. |
-| Batch interval up to 2 ms on a busy core thread | With a fixed 2 ms, the busiest threads worked 12 to 19% less and the machine 10% less, but the failure was no better: an overloaded thread has large batches anyway. |
+| Batch interval up to 2 ms on a busy core thread | With a fixed 2 ms, the busiest threads worked 9 to 20% less and the machine 5 to 14% less, but the failure was no better: an overloaded thread has large batches anyway. |
 | Transparent huge pages for the allocator | Core threads 5 to 12% less busy in alternating runs, for 7 MB per idle relay. |
 
 | Real runs, on time (worst second) | Seed 1 | Seed 2 | Seed 3 |

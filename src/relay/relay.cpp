@@ -13,7 +13,7 @@ namespace {
 /// The core thread is busy while its iterations are fewer than this many batch intervals apart.
 constexpr int busy_interval_count = 2;
 /// The batch interval grows by its configured value with each step of the core thread's
-/// utilization. Larger batches save a fifth of a busy thread's time; see journal/herd-control.md.
+/// utilization. That saves 9 to 20% of a busy thread's time; see journal/herd-control.md.
 constexpr double batch_utilization_step = 0.12;
 constexpr int max_batch_factor = 4;
 constexpr Duration status_interval = 100ms;
