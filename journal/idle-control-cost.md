@@ -30,6 +30,13 @@ Three smaller changes went in at the same time: periodic timers expire at multip
 and so share a wake-up; the batch pause is skipped when the previous iteration was long ago (19% of
 the profile); and an unchanged node report is not sent. They were not timed one by one.
 
+| Alternating runs, load average about 50 | Mean CPU per relay | Busiest relay |
+| --- | --- | --- |
+| Before | 5.22, 4.68, 5.47% | 5.9 to 7.4% |
+| After | 1.90, 2.07, 2.17% | 2.4 to 3.1% |
+
+That is at the target, not clearly under it, and nodes with more channels cost more.
+
 The price: in a completely idle part of the network a dead node is noticed after up to 0.7 s instead
 of 0.3 s. The interval was first 250 ms. It became 400 ms when the 1,000-node scenario turned out to
 have hubs of up to 47 nodes and a mean of 43 channels per node, before [range ownership](stream-ownership.md).
@@ -49,5 +56,5 @@ Applying an advertisement looked up all 462 directed links in nested maps, which
 (11.5%) of the 990-node start-up profile. The graph now copies only the changed site's links.
 
 In the simulator all 1,000 nodes are healthy 3 s after a simultaneous boot; 2 s of that is the
-registrars' silence. The first second is the worst case for link state, 34 Mbit/s on the largest link,
+registrars' silence. The first second is the worst case for link state, 20 Mbit/s on the largest link,
 because every channel that comes up exchanges a digest. We left that: it ends within the second.
