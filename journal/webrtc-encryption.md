@@ -41,7 +41,8 @@ runs in the sender, 11% AES-GCM and 12% our code. Removing all of ours would gai
 
 That run also lost 1.6% of frames, which exposed a defect. A burst of 1,000 DTLS handshakes saturated the worker,
 and the subscription that replaces the probing one went through admission again, so viewers that already had
-their answer were closed. It no longer does.
+their answer were closed. It no longer does: three runs with the same burst admitted a median of 726 viewers
+and lost no frame, at 1,662 (1,470-1,677) per core. RTMP ran directly afterwards at 4,630 (4,464-4,673).
 
 ## Not built
 
