@@ -16,8 +16,37 @@ std::expected<std::unique_ptr<IngestSession>, PublisherClosed> IngestSession::st
 
 void IngestSession::handle_ticket(const TicketIssued& event) {
   ticket_ = event.ticket;
+  if (callbacks_.send_ping) {
+    ping_state_ = PingState::outstanding;
+    callbacks_.send_ping();
+  } else {
+    start_before_claim();
+  }
+}
+
+void IngestSession::handle_ping_reply() {
+  if (ping_state_ == PingState::outstanding) {
+    ping_state_ = PingState::answered;
+    claim_stream();
+  }
+}
+
+void IngestSession::handle_ping_timeout() {
+  if (ping_state_ == PingState::outstanding) {
+    ping_state_ = PingState::unused;
+    start_before_claim();
+  }
+}
+
+void IngestSession::start_before_claim() {
   confirmation_time_ = worker_.get_time();
   callbacks_.confirm_start();
+}
+
+void IngestSession::claim_stream() {
+  confirmation_time_ = never;
+  publication_->claim(std::move(ticket_), 0,
+                      {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr});
 }
 
 Result<void> IngestSession::publish_frame(MediaFrame media, TimePoint ingest_time) {
@@ -27,9 +56,7 @@ Result<void> IngestSession::publish_frame(MediaFrame media, TimePoint ingest_tim
     return {};
   }
   if (ingest_time >= confirmation_time_) {
-    confirmation_time_ = never;
-    publication_->claim(std::move(ticket_), 0,
-                        {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr});
+    claim_stream();
   }
   pending_bytes_ += sizeof(PendingFrame) + media.payload.size();
   if (media.configuration) {
@@ -49,6 +76,9 @@ void IngestSession::handle_claim_accepted(const ClaimAccepted& /*event*/) {
   for (PendingFrame& frame : std::exchange(pending_frames_, {})) {
     publication_->publish_frame(std::exchange(next_sequence_, next_sequence_ + 1),
                                 frame.ingest_time, std::move(frame.media));
+  }
+  if (ping_state_ == PingState::answered) {
+    callbacks_.confirm_start();
   }
 }
 

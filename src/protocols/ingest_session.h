@@ -9,9 +9,11 @@ namespace zephyr {
 
 /// Runs the ticket and claim steps for a publisher whose protocol has neither, such as RTMP.
 ///
-/// The claim waits for a frame that arrives after the client was told to start. That round trip
-/// shows that the client was still connected after the ticket was read, so an edge that resumes
-/// from a pause cannot take a stream back for an abandoned connection.
+/// The claim waits for a round trip with the client. It shows that the client was still connected
+/// after the ticket was read, so an edge that resumes from a pause cannot take a stream back for an
+/// abandoned connection. The round trip is a ping where the protocol has one: the client is then
+/// told to start only once the claim is accepted, and its first keyframe cannot expire during the
+/// claim. Otherwise it is the first frame that arrives after the client was told to start.
 class IngestSession final : private PublicationListener {
  public:
   /// The limit on frames that wait for the claim; a publisher that exceeds it is closed.
@@ -24,6 +26,8 @@ class IngestSession final : private PublicationListener {
     std::function<void(const PublisherClosed&)> close;
     /// Unset if the protocol cannot ask for a keyframe.
     std::function<void()> request_keyframe;
+    /// Unset if the protocol has no ping. `handle_ping_reply` or `handle_ping_timeout` follows.
+    std::function<void()> send_ping;
   };
 
   static std::expected<std::unique_ptr<IngestSession>, PublisherClosed> start(
@@ -36,6 +40,10 @@ class IngestSession final : private PublicationListener {
   /// arrives `delay` later can have been sent after the ticket was read.
   void delay_claim(Duration delay) { confirmation_time_ += delay; }
 
+  /// These are ignored unless a ping is outstanding.
+  void handle_ping_reply();
+  void handle_ping_timeout();
+
   Result<void> publish_frame(MediaFrame media, TimePoint ingest_time);
   void end_stream() { publication_->end_stream(); }
 
@@ -44,6 +52,11 @@ class IngestSession final : private PublicationListener {
     MediaFrame media;
     TimePoint ingest_time;
   };
+
+  enum class PingState : uint8_t { unused, outstanding, answered };
+
+  void start_before_claim();
+  void claim_stream();
 
   void handle_ticket(const TicketIssued& event) override;
   void handle_claim_accepted(const ClaimAccepted& event) override;
@@ -54,6 +67,7 @@ class IngestSession final : private PublicationListener {
   Callbacks callbacks_;
   std::unique_ptr<Publication> publication_;
   Bytes ticket_;
+  PingState ping_state_ = PingState::unused;
   /// When the client was told to start; `never` before that and after the claim.
   TimePoint confirmation_time_ = never;
   std::vector<PendingFrame> pending_frames_;

@@ -88,6 +88,11 @@ std::vector<AmfValue> RtmpClient::read_command(std::string_view name) {
       if (get_amf_string(values[0]) == name) {
         return values;
       }
+    } else if (message->header.type == RtmpMessageType::user_control && answers_pings_) {
+      ByteReader reader(message->body.get_span());
+      if (reader.read_uint<2>() == std::to_underlying(RtmpUserEvent::ping_request)) {
+        send_bytes(serialize_rtmp_user_event(RtmpUserEvent::ping_response, reader.read_uint<4>()));
+      }
     }
   }
   throw_error("the RTMP server sent no {} command within {} s", name, to_seconds(reply_timeout));

@@ -38,6 +38,9 @@ class RtmpClient {
 
   [[nodiscard]] boost::asio::ip::tcp::socket& get_socket() { return socket_; }
 
+  /// By default the client answers the pings that arrive while it waits for a reply.
+  void ignore_pings() { answers_pings_ = false; }
+
  private:
   std::vector<AmfValue> read_command(std::string_view name);
   void receive(MutableByteSpan buffer, const RtmpChunkReader::MessageHandler& handle_message);
@@ -45,6 +48,7 @@ class RtmpClient {
   boost::asio::ip::tcp::socket socket_;
   RtmpChunkReader reader_{0xffffff};
   std::deque<RtmpMessage> messages_;
+  bool answers_pings_ = true;
   uint32_t stream_id_ = 0;
 };
 

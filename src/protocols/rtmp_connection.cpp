@@ -18,6 +18,8 @@ constexpr size_t max_command_bytes = 64 << 10;
 /// The allowance covers the media header.
 constexpr size_t max_media_message_bytes = max_frame_payload_bytes + 1024;
 constexpr size_t max_app_bytes = 4096;
+/// How long a publisher that ignores pings waits for `NetStream.Publish.Start`.
+constexpr Duration ping_timeout = 400ms;
 
 std::string get_close_code(CloseReason reason) {
   switch (reason) {
@@ -52,6 +54,9 @@ class RtmpConnection final : public ConnectionHandler {
   }
 
   void handle_timer(TimePoint now) override {
+    if (ingest_) {
+      ingest_->handle_ping_timeout();
+    }
     const Duration timeout = worker_.get_config().unresponsive_peer_timeout;
     if (now - last_media_time_ < timeout) {
       connection_.set_timer(last_media_time_ + timeout - now);
@@ -133,9 +138,12 @@ class RtmpConnection final : public ConnectionHandler {
 
   void handle_user_event(ByteSpan body) {
     ByteReader reader(body);
-    if (reader.read_uint<2>() == std::to_underlying(RtmpUserEvent::ping_request)) {
-      connection_.send(
-          serialize_rtmp_user_event(RtmpUserEvent::ping_response, reader.read_uint<4>()));
+    const auto event = static_cast<RtmpUserEvent>(reader.read_uint<2>());
+    const auto value = static_cast<uint32_t>(reader.read_uint<4>());
+    if (event == RtmpUserEvent::ping_request) {
+      connection_.send(serialize_rtmp_user_event(RtmpUserEvent::ping_response, value));
+    } else if (event == RtmpUserEvent::ping_response && ingest_ && value == ping_count_) {
+      ingest_->handle_ping_reply();
     }
   }
 
@@ -267,8 +275,13 @@ class RtmpConnection final : public ConnectionHandler {
     const auto close = [this](const PublisherClosed& event) {
       close_with_error(get_close_code(event.reason), event.detail);
     };
-    auto ingest =
-        IngestSession::start(worker_, address.name, address.token, {confirm_start, close});
+    const auto send_ping = [this] {
+      connection_.send(serialize_rtmp_user_event(RtmpUserEvent::ping_request, ++ping_count_));
+      connection_.set_timer(ping_timeout);
+    };
+    auto ingest = IngestSession::start(
+        worker_, address.name, address.token,
+        {.confirm_start = confirm_start, .close = close, .send_ping = send_ping});
     if (!ingest && ingest.error().reason == CloseReason::unavailable) {
       refuse_with_redirect(get_close_code(ingest.error().reason), ingest.error().detail);
       return;
@@ -331,6 +344,8 @@ class RtmpConnection final : public ConnectionHandler {
   std::unique_ptr<IngestSession> ingest_;
   std::unique_ptr<FlvDemuxer> demuxer_;
   TimePoint last_media_time_;
+  /// Also the value of the latest ping.
+  uint32_t ping_count_ = 0;
 };
 
 }  // namespace

@@ -162,9 +162,16 @@ TEST_F(RtmpConnectionTest, WrongTokensNeverReachTheCore) {
   EXPECT_EQ(core_->get_metric("edge_refused_publishers_total"), 50);
 }
 
-TEST_F(RtmpConnectionTest, ClaimsOnlyForMediaThatFollowsPublishStart) {
+TEST_F(RtmpConnectionTest, ClaimsBeforePublishStartIfClientAnswersPing) {
+  RtmpClient publisher = connect_client();
+  EXPECT_EQ(publisher.publish("a?token=valid").code, "NetStream.Publish.Start");
+  EXPECT_EQ(core_->get_commands<ClaimStream>().size(), 1);
+}
+
+TEST_F(RtmpConnectionTest, WithoutPingReplyClaimsOnlyForMediaThatFollowsPublishStart) {
   core_->set_paused(true);
   RtmpClient publisher = connect_client();
+  publisher.ignore_pings();
   publisher.send_command("publish", "a?token=valid");
   publisher.send_media(video, 0, avc_header_tag);
   publisher.send_media(video, 0, make_avc_tag(true));
