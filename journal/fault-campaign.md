@@ -27,7 +27,8 @@ real backbone, where a failure is noticed late, differently by each node, or not
 | 1 of 10,000 | Replay failed after one site died | A node without a registrar was healthy from the instant it booted, before it had a link. The campaign, like an operator in a rolling restart, went on to take down the other copy. | `/healthz` needs a reachable quorum. |
 | 3 of 2,600 | Frames left the core up to 596 ms old | A node booted while one direction of its link had 150 to 570 ms of extra delay, and took half of that as clock offset. | None possible from round trips alone; see below. |
 
-No seed broke order or exclusivity, or lost an acknowledged segment.
+No seed broke order or exclusivity, or lost an acknowledged segment. After the fixes, seeds 1 to
+10,000 passed at commit `ef0e42d`, and 7,200 other seeds passed at commits before and after it.
 
 **A wrong guess.** The first regression test for the storage bug isolated the holder instead of
 pausing it, and passed without the fix: an isolated node sees its peers leave and verifies by itself.
