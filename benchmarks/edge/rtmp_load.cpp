@@ -22,6 +22,7 @@ namespace {
 constexpr Duration poll_interval = 500us;
 /// Publishers start within one keyframe interval, so their keyframes do not coincide.
 constexpr Duration start_spread = 2s;
+constexpr size_t publisher_thread_count = 2;
 /// Frames that have not arrived this long after the measured interval are missing.
 constexpr Duration drain_time = frame_deadline + 100ms;
 
@@ -54,7 +55,7 @@ struct Load {
   MediaClip clip{options.clip_path};
   Clock clock{};
   SocketAddress rtmp_address = get_value_or_throw(SocketAddress::resolve(options.rtmp_address));
-  std::latch connected{static_cast<ptrdiff_t>(options.thread_count)};
+  std::latch connected{static_cast<ptrdiff_t>(options.thread_count + publisher_thread_count)};
   MeasuredInterval interval{};
   std::deque<std::atomic<uint64_t>> measured_frame_counts =
       decltype(measured_frame_counts)(options.stream_count);
@@ -86,6 +87,8 @@ void run_publishers(Load& load, size_t first_index, size_t index_step) {
     }
     publishers.push_back({std::move(client), index});
   }
+
+  load.connected.count_down();
 
   const std::vector<FlvTag>& frames = load.clip.frames;
   const auto get_media_time = [&](uint64_t count) {
@@ -225,7 +228,6 @@ auto start_thread(Function function) {
 
 void run_load(const Options& options) {
   Load load{options};
-  constexpr size_t publisher_thread_count = 2;
   std::vector<std::future<void>> publisher_threads;
   publisher_threads.reserve(publisher_thread_count);
   for (size_t index = 0; index < publisher_thread_count; ++index) {
