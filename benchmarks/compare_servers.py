@@ -90,9 +90,9 @@ WORKLOADS = {
     "hot-110ms-flv-tls": Workload(1, 2000, 98, protocol="flv-tls", ramp_s=20),
     "hot-110ms-native": Workload(1, 2000, 98, protocol="native"),
     "hot-110ms-websocket": Workload(1, 2000, 98, protocol="websocket"),
-    "hot-110ms-whep": Workload(1, 1000, 100, protocol="whep", ramp_s=5),
+    "hot-110ms-whep": Workload(1, 1000, 100, protocol="whep", ramp_s=15),
     "hot-110ms-8-workers": Workload(1, 16000, 98, worker_count=8),
-    "overload": Workload(1, 15000, None, ramp_s=5),
+    "overload": Workload(1, 15000, None, ramp_s=2),
     "joins": Workload(1, 1, None, measures_joins=True),
     "joins-flv": Workload(1, 1, None, protocol="flv", measures_joins=True),
 }

@@ -46,3 +46,7 @@ same delay limit, settled it:
 The median gain is 28%. With 1.5 viewers per stream, where reads weigh more, it was 33% (one pair).
 
 What remains is 44% writes, 16% reads, 23% the worker's own code and allocator, and 11% the core thread.
+
+The final side-by-side run reported 340 missing frames, 0.04% of one run at worst. The load generator began
+its warm-up without waiting for its publishers, which now start later because they answer a ping first.
+With that fixed, three more runs missed none.
