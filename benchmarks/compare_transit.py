@@ -187,7 +187,7 @@ def print_row(path: str, label: str, runs: list[Measurement]) -> None:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--path", action="append", choices=["veth", "loopback"])
-    parser.add_argument("--streams", type=int, default=700, help="of 2.9 Mbit/s, through zephyr")
+    parser.add_argument("--streams", type=int, default=500, help="of 2.9 Mbit/s, through zephyr")
     parser.add_argument("--srt-mbps", type=float, default=300, help="0 omits SRT")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duration-s", type=float, default=8)
