@@ -41,3 +41,8 @@ for a retransmission uses three.
 
 Routing sheds streams when a link is full, but not when the core thread is. A relay whose core thread
 needs more than one core damages all its streams until the load falls.
+
+Starvation therefore still shows in scenario runs. With a load average of 50 to 68 on 32 cores, 5 of 7
+`transit-failure` runs lost no frame, one lost 5 viewer-frames and one broke a promise (0.987 decodable).
+Of 7 `long-haul` runs, 4 met the targets; the others had 0.9992 with an overhead of 0.196, 0.988, and 0.938.
+Of 4 `gray-failures` runs, 3 were at least 0.99997 on time and one was 0.991.

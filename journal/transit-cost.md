@@ -3,7 +3,7 @@
 ## Method
 
 `benchmarks/compare_transit.py` puts a real relay between two others, behind a veth pair that segments in
-software, and divides the verified media bits by its CPU time. All figures below come from a machine with
+software, and divides the verified media bits by its CPU time. Unless stated, the figures come from a machine with
 a load average of 35 to 95, on which srt-live-transmit gave 0.43-0.46 Gbit/s per core instead of the 0.67
 of the design study. Differences under 10% are within the noise.
 
@@ -27,17 +27,23 @@ cache, about 1% of the time per datagram, and needs the slower incremental GCM i
 
 ## Where the time goes
 
-Samples of the transit relay on veth:
+The guess was that the machine's load explained the miss of 4.5 Gbit/s. It did not: with a load average
+under 10 the figure was still 2.47 (2.23-2.51), and SRT's 0.41. Samples of the transit relay on veth then:
 
 | Part | Share |
 | --- | --- |
-| Kernel: copies, segmentation, veth, merging at the receiver | 49% |
-| AES-GCM, both directions | 10% |
-| Copies into and out of packet buffers | 8% |
-| Everything else, largely cache misses on packets that await their acknowledgement | 33% |
+| Kernel: copies, segmentation, veth, merging at the receiver | 53% |
+| AES-GCM, both directions | 11% |
+| Copies into and out of packet buffers | 7% |
+| Everything else, largely cache misses on packets that await their acknowledgement | 29% |
 
-The kernel and the cipher are the roofline, so a relay without any bookkeeping would be at most 1.7 times
-as fast. A packet must stay in memory for a round trip, which on a real link is far larger than any cache.
+The kernel and the cipher are the roofline: about 3.9 Gbit/s. AES-GCM took about 270 ns per datagram here,
+against 70-150 ns in the design study, so this VM was slower than the one that set the target. The rest
+needs a different design, such as decrypting into a ring from which packets are sent without a buffer of
+their own; it was not built. A packet must stay in memory for a round trip in any case.
+
+At 700 streams on the quiet machine, the first version collapsed in three runs of three (0.18-0.67 Gbit/s
+per core, up to 93% of the frames lost), and the current one lost nothing (2.29-2.57).
 
 ## Measuring on a shared machine
 
