@@ -61,4 +61,4 @@ and saturated the benchmark's only thread. It now switches them all before it re
 ## Next
 
 Under this load the takeover from a live edge still took 5.9, 7.0 and 12.6 s, with up to three
-attempts per stream. A client that waited for the edge's own verdict instead of 3 s would waste less.
+attempts per stream; on the idle machine, 4.1 to 4.5 s. A client that waited for the edge's own verdict instead of 3 s would waste less.
