@@ -38,3 +38,8 @@ memory target. `TlsSession` is sans-I/O instead: the connection encrypts a batch
 scratch buffer and keeps only what the kernel refuses, so the plain path gains one branch. Kernel TLS would
 save two copies, but the test machine's kernel lacks it, so it could not be measured. TLS has its own
 ports; detecting it from the first byte would leave the plain protocol open on a port meant to be secure.
+
+Two early runs that admitted all 2,000 TLS viewers gave 2,490 and 2,580 per core, 45% of plain RTMP. In later
+runs the worker refused most viewers while they joined. The clients negotiated P-384, the first choice of
+the machine's OpenSSL configuration, at 5 ms per handshake; X25519 is accepted when offered. A refusal comes
+after the handshake, so it saves none of that cost.
