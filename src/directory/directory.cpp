@@ -42,6 +42,7 @@ void Directory::request_keyframe(StreamId stream, TimePoint now) {
 void Directory::handle_keyframe(StreamId stream, WatchLevel level) {
   if (WatchEntry* entry = find_mutable_entry(stream, level)) {
     entry->needs_keyframe = false;
+    entry->keyframe_retry_end = TimePoint::min();
   }
 }
 

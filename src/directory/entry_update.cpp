@@ -165,6 +165,7 @@ void Directory::update_parent(WatchEntry& entry, TimePoint now) {
   entry.parent = parent;
   entry.is_root_site = parent && parent->level == WatchLevel::root;
   entry.reported = {};
+  entry.needs_keyframe |= now < entry.keyframe_retry_end;
   entry.report_budget_time = TimePoint::min();
   schedule_entry(entry, now);
 }
@@ -194,7 +195,10 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
   watch.set_sites(encode_sites(interest.sites));
   watch.set_audience(interest.audience);
   watch.set_grafted_sites(encode_sites(std::exchange(entry.unreported_grafts, {})));
-  watch.set_needs_keyframe(std::exchange(entry.needs_keyframe, false));
+  if (std::exchange(entry.needs_keyframe, false)) {
+    watch.set_needs_keyframe(true);
+    entry.keyframe_retry_end = now + keyframe_retry_window;
+  }
   watch.set_needs_location(interest.needs_location);
   watch.set_record_digest(compute_record_digest(entry.record));
   if (entry.level == WatchLevel::root) {

@@ -61,6 +61,8 @@ struct WatchEntry {
 
   absl::InlinedVector<Watcher, 1> watchers;
   bool needs_keyframe = false;
+  /// Until then, a new parent gets the last keyframe request again, unless a keyframe has passed.
+  TimePoint keyframe_retry_end = TimePoint::min();
 
   /// `record.ingest_node` is meaningful only if `has_location`.
   StreamRecord record;

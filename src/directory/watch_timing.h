@@ -24,6 +24,8 @@ inline constexpr Duration destination_linger = 5s;
 /// the grafting site receives the stream for as long as its graft lasts.
 inline constexpr Duration graft_lifetime = 4s;
 
+/// Longer than it takes to notice that the parent which got a keyframe request has failed.
+inline constexpr Duration keyframe_retry_window = 1500ms;
 /// Publishers honor one request per 500 ms; the excess absorbs jitter on the client connection.
 inline constexpr Duration publisher_keyframe_interval = 510ms;
 

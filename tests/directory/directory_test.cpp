@@ -151,5 +151,19 @@ TEST(DirectoryCelebrityTest, BoundsTheHomeLoadOfAStarOf90Sites) {
               testing::AllOf(testing::Ge(4), testing::Le(8)));
 }
 
+TEST(KeyframeRequestTest, IsRepeatedAfterParentFails) {
+  DirectoryCluster cluster(4, 1, {{0, 1, 10ms}, {1, 3, 10ms}, {0, 2, 30ms}, {2, 3, 30ms}});
+  cluster.publish_stream(0, 1);
+  cluster.set_viewer_count(3, 0, 1);
+  cluster.run_for(3s);
+  const int request_count = cluster.get_node(0).keyframe_request_count;
+
+  cluster.request_keyframe(3, 0);
+  cluster.run_for(5ms);
+  cluster.fail_site(1);
+  cluster.run_for(300ms);
+  EXPECT_EQ(cluster.get_node(0).keyframe_request_count, request_count + 1);
+}
+
 }  // namespace
 }  // namespace zephyr
