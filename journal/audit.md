@@ -29,3 +29,30 @@ listings (`docs/storage.md`).
   session's last frame can arrive after the new acceptance, which made a switch look like a stall.
 - Two facts needed for backfill were not in the documents: the stream id (the first 8 bytes of the
   name's SHA-256) and the segment's duration (the span plus one mean frame interval).
+
+## Runs and violations
+
+`docs/guarantees.md` has the setup and the figures of the last two runs. The first, of 11 minutes on
+`c7e428d` (topology seed 31, fault seed 311), checked 3.4 million frames and 7,637 segments. No run
+found a violation of order, exclusivity or durability. Both findings were about keyframes: frames
+kept flowing, but the viewer could not use them.
+
+| | RTMP's first keyframe expired | A keyframe request was lost |
+| --- | --- | --- |
+| Promise | Follow a reconnect within 2 s | No stall over 1 s |
+| Seen | 4 of 151 RTMP sessions, 11 viewers, 2.14 to 2.53 s | 3 viewers in 24 minutes: 1.001, 1.05 and 1.77 s |
+| Record | `Publish.Start`, a keyframe, about 400 ms without acceptance, then gaps until the next keyframe 2 s later | The viewer's edge is killed; it resumes elsewhere within 160 ms with a gap of 1 or 2 frames and requests a keyframe; the publisher gets no request |
+| Cause | The claim began at the first media, so the keyframe aged while the claim waited for round trips or a dead edge's lease | From reading the code, not from a trace: a request was sent once, to a directory parent that had just died, and the report to the new parent omitted it |
+| Fix | `09a0f4a`: a ping is the client's round trip, and `Publish.Start` follows the acceptance | `5e2a46d`: repeat a recent request to a new parent |
+| Afterwards | 0 of 603 RTMP sessions; slowest reconnect 0.94 s | None in 16 minutes with over 40 kills |
+
+The second result is weak evidence by itself: the old code had 3 cases in about 40 kills. The
+regression test in `tests/directory` is the stronger one. The audit's viewer requests a keyframe once
+per gap; a client that repeated its request would have hidden this bug, and it was left as it is.
+
+## Not done
+
+- A full 30 minutes of every fault on `5e2a46d`: the fix came 20 minutes into the last long run.
+- Memory over an hour. Every relay restarts at least once in 10 minutes, so the samples (77 MiB at
+  most) show no fast growth and say nothing about a slow leak.
+- Audio, clock drift, a slow last mile, and load near a relay's capacity.
