@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cassert>
 
+#include "base/prefetch.h"
 #include "edge/listener.h"
 #include "edge/worker.h"
 
@@ -70,12 +71,12 @@ void EdgeServer::start_drain() {
 }
 
 void EdgeServer::consume_commands(
-    const std::function<void(WorkerIndex, EdgeCommand&&)>& handle_command) {
+    const std::function<void(WorkerIndex, std::span<EdgeCommand>)>& handle_commands) {
   for (const auto& worker : workers_) {
     worker->commands_.pop_all(command_batch_);
-    for (EdgeCommand& command : command_batch_) {
-      handle_command(worker->index_, std::move(command));
-    }
+    visit_prefetch_groups(std::span(command_batch_), [&](std::span<EdgeCommand> commands) {
+      handle_commands(worker->index_, commands);
+    });
     command_batch_.clear();
   }
 }

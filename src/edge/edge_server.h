@@ -57,8 +57,10 @@ class EdgeServer {
   /// Refuses new viewers and publishers, and asks clients that can change edges to do so.
   void start_drain();
 
-  /// Passes every queued command to `handle_command`, in order for each worker.
-  void consume_commands(const std::function<void(WorkerIndex, EdgeCommand&&)>& handle_command);
+  /// Passes every queued command to `handle_commands`, in order for each worker, in groups of at
+  /// most `prefetch_group_size`.
+  void consume_commands(
+      const std::function<void(WorkerIndex, std::span<EdgeCommand>)>& handle_commands);
 
   /// Buffers `event` until `flush_events`.
   void post_event(WorkerIndex worker, CoreEvent event);

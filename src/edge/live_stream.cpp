@@ -1,7 +1,11 @@
 #include "edge/live_stream.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cassert>
+
+#include "base/prefetch.h"
 
 namespace zephyr {
 namespace {
@@ -12,7 +16,9 @@ constexpr Duration keyframe_request_interval = 500ms;
 /// A joining viewer needs this much of a keyframe's deadline to receive it and the burst after it.
 constexpr Duration join_margin = 25ms;
 
-constexpr size_t initial_entry_capacity = 16;
+constexpr size_t initial_entry_capacity = 8;
+/// A new entry usually evicts the oldest one, and reads the ingest time of the second.
+constexpr size_t examined_entry_count = 2;
 
 /// Bounds the entries of a stream that delivers only gaps.
 constexpr size_t max_leading_gap_count = 16;
@@ -37,6 +43,25 @@ void LiveStream::append_frame(FramePtr frame, TimePoint now) {
 
 void LiveStream::append_gap(const Gap& gap, TimePoint now) {
   append_entry(gap, now, now);
+}
+
+void LiveStream::prefetch_entries() const {
+  if (!entries_.empty()) {
+    prefetch_bytes(&entries_.front(), examined_entry_count * sizeof(Entry));
+    prefetch_bytes(&entries_.back() + 1, sizeof(Entry));
+  }
+  if (!idle_.empty()) {
+    prefetch_object(idle_.front());
+    prefetch_object(idle_.back());
+  }
+}
+
+void LiveStream::prefetch_oldest_frames() const {
+  for (size_t index = 0; index < std::min(entries_.size(), examined_entry_count); ++index) {
+    if (const auto* entry = std::get_if<StreamFrame>(&entries_[index])) {
+      prefetch_shared_object(*entry->frame);
+    }
+  }
 }
 
 void LiveStream::append_entry(Entry entry, TimePoint ingest_time, TimePoint now) {
@@ -164,6 +189,23 @@ Result<LiveStream*> StreamTable::open_stream(const StreamName& name) {
 LiveStream* StreamTable::find_stream(StreamId id) const {
   const auto iterator = streams_.find(id);
   return iterator == streams_.end() ? nullptr : iterator->second.get();
+}
+
+void StreamTable::prefetch_streams(std::span<const CoreEvent> events) const {
+  absl::InlinedVector<const Frame*, prefetch_group_size> frames;
+  for (const CoreEvent& event : events) {
+    if (const auto* delivery = std::get_if<FrameDelivered>(&event)) {
+      prefetch_shared_object(*frames.emplace_back(delivery->frame.get()));
+    }
+  }
+  absl::InlinedVector<const LiveStream*, prefetch_group_size> streams;
+  for (const Frame* frame : frames) {
+    if (const LiveStream* stream = find_stream(frame->stream)) {
+      prefetch_object(*streams.emplace_back(stream));
+    }
+  }
+  std::ranges::for_each(streams, &LiveStream::prefetch_entries);
+  std::ranges::for_each(streams, &LiveStream::prefetch_oldest_frames);
 }
 
 void StreamTable::mark_changed(LiveStream& stream) {

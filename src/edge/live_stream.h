@@ -64,6 +64,8 @@ class LiveStream {
  private:
   friend class StreamTable;
 
+  void prefetch_entries() const;
+  void prefetch_oldest_frames() const;
   void append_entry(Entry entry, TimePoint ingest_time, TimePoint now);
   void evict_oldest_entry();
   void wake_idle_subscriptions(TimePoint ingest_time, TimePoint now);
@@ -96,6 +98,8 @@ class StreamTable {
   /// Fails if another name with the same `StreamId` is in use.
   Result<LiveStream*> open_stream(const StreamName& name);
   [[nodiscard]] LiveStream* find_stream(StreamId id) const;
+  /// Starts loading what `LiveStream::append_frame` reads for the frames among `events`.
+  void prefetch_streams(std::span<const CoreEvent> events) const;
 
   /// Sends the changed viewer counts and the keyframe requests, and deletes the streams that have
   /// no viewer. Call once per event loop iteration.

@@ -1,5 +1,6 @@
 #include "edge/subscription.h"
 
+#include "base/prefetch.h"
 #include "edge/live_stream.h"
 #include "edge/write_scheduler.h"
 
@@ -48,6 +49,7 @@ void Subscription::request_keyframe(TimePoint now) {
 }
 
 void Subscription::schedule_write(TimePoint ingest_time, TimePoint now) {
+  prefetch_object(encoder_);
   target_.add_ready_subscription(
       *this,
       prefers_low_delay_ ? now : target_.get_scheduler().compute_flush_time(ingest_time, now));

@@ -6,6 +6,8 @@
 #include <boost/asio/post.hpp>
 #include <csignal>
 
+#include "base/prefetch.h"
+
 namespace zephyr {
 namespace {
 
@@ -201,9 +203,12 @@ void Worker::flush_due_targets() {
 void Worker::process_events() {
   events_.pop_all(event_batch_);
   const TimePoint now = get_time();
-  for (CoreEvent& event : event_batch_) {
-    handle_event(event, now);
-  }
+  visit_prefetch_groups(std::span(event_batch_), [&](std::span<CoreEvent> events) {
+    streams_.prefetch_streams(events);
+    for (CoreEvent& event : events) {
+      handle_event(event, now);
+    }
+  });
   event_batch_.clear();
 }
 

@@ -58,7 +58,8 @@ class Backbone::Implementation final : public PacketHandler {
     }
     notify_network_change(now);
     egress.advance_time(now);
-    egress.dispatch_events([&](const MediaEvent& event) {
+    const auto prefetch_stream = [&](StreamId stream) { listener_.prefetch_stream(stream); };
+    egress.dispatch_events(prefetch_stream, [&](const MediaEvent& event) {
       if (const auto* const frame = std::get_if<FramePtr>(&event)) {
         listener_.handle_frame(*frame, now);
       } else {
@@ -146,6 +147,10 @@ void Backbone::send_message(NodeId destination, Service service, Bytes payload,
 
 void Backbone::send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now) {
   implementation_->ingest.send_frame(frame, prefers_low_delay, now);
+}
+
+void Backbone::prefetch_ingest_streams(std::span<const StreamId> streams) const {
+  implementation_->ingest.prefetch_ingest_streams(streams);
 }
 
 void Backbone::finish_sending(StreamId stream, const Epoch& epoch, TimePoint now) {

@@ -36,6 +36,8 @@ class BackboneListener {
   /// `(epoch, sequence)` order, and cover each sequence number of an epoch exactly once.
   virtual void handle_frame(const FramePtr& frame, TimePoint now) = 0;
   virtual void handle_gap(const Gap& gap, TimePoint now) = 0;
+  /// A hint that a frame or gap of `stream` follows.
+  virtual void prefetch_stream(StreamId /*stream*/) const {}
 
   /// `NetworkView::get_version` has risen.
   virtual void handle_network_change(TimePoint now) = 0;
@@ -71,6 +73,8 @@ class Backbone final : public MessageSender {
   /// Expired frames and skipped sequence numbers become gaps. A frame of an older epoch, or one
   /// that repeats a sequence number, is ignored.
   void send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now);
+  /// Starts loading what `send_frame` reads for `streams` into the cache.
+  void prefetch_ingest_streams(std::span<const StreamId> streams) const;
 
   /// At the ingest node: releases the state of `send_frame` if its latest epoch is `epoch`, and
   /// announces the last sequence number, so that viewers learn of a loss at the very end.

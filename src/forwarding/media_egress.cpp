@@ -1,5 +1,6 @@
 #include "forwarding/media_egress.h"
 
+#include "base/prefetch.h"
 #include "wire/common_codec.h"
 
 namespace zephyr {
@@ -75,6 +76,31 @@ void MediaEgress::remove_graft(StreamId stream, SiteId child) {
 }
 
 void MediaEgress::handle_packet(const Packet& packet, const Arrival& arrival, TimePoint now) {
+  streams_.prefetch(packet.get_stream());
+  queued_packets_.emplace_back(packet, arrival,
+                               RouteTree(arrival.route.begin(), arrival.route.end()));
+  if (queued_packets_.size() == prefetch_group_size) {
+    process_queued_packets(now);
+  }
+}
+
+void MediaEgress::process_queued_packets(TimePoint now) {
+  for (const QueuedPacket& queued : queued_packets_) {
+    if (const Stream* const stream = find_stream(queued.packet.get_stream())) {
+      prefetch_object(*stream);
+      if (stream->orderer) {
+        prefetch_object(*stream->orderer);
+      }
+    }
+  }
+  for (QueuedPacket& queued : queued_packets_) {
+    queued.arrival.route = queued.route;
+    process_packet(queued.packet, queued.arrival, now);
+  }
+  queued_packets_.clear();
+}
+
+void MediaEgress::process_packet(const Packet& packet, const Arrival& arrival, TimePoint now) {
   Stream* const stream = find_stream(packet.get_stream());
   if (stream == nullptr) {
     ++unsubscribed_count_;
@@ -116,8 +142,12 @@ void MediaEgress::handle_local_gap(StreamId stream, const GapNotice& notice, Tim
   }
 }
 
-void MediaEgress::dispatch_events(absl::FunctionRef<void(const MediaEvent&)> handle_event) {
+void MediaEgress::dispatch_events(absl::FunctionRef<void(StreamId)> prefetch_stream,
+                                  absl::FunctionRef<void(const MediaEvent&)> handle_event) {
   dispatched_events_.swap(events_);
+  for (const MediaEvent& event : dispatched_events_) {
+    prefetch_stream(get_event_stream(event));
+  }
   for (const MediaEvent& event : dispatched_events_) {
     const Stream* const stream = find_stream(get_event_stream(event));
     if (stream == nullptr || !stream->has_local_viewers) {
@@ -134,6 +164,7 @@ void MediaEgress::dispatch_events(absl::FunctionRef<void(const MediaEvent&)> han
 }
 
 void MediaEgress::advance_time(TimePoint now) {
+  process_queued_packets(now);
   while (!timers_.empty() && timers_.top().first <= now) {
     const auto [time, id] = timers_.top();
     timers_.pop();
@@ -157,7 +188,7 @@ void MediaEgress::advance_time(TimePoint now) {
 }
 
 TimePoint MediaEgress::get_next_wakeup() const {
-  if (!events_.empty() || !repair_requests_.empty()) {
+  if (!queued_packets_.empty() || !events_.empty() || !repair_requests_.empty()) {
     return TimePoint::min();
   }
   return timers_.empty() ? never : timers_.top().first;

@@ -27,6 +27,7 @@ class MediaEgress {
   bool try_add_graft(StreamId stream, SiteId child, TimePoint now);
   void remove_graft(StreamId stream, SiteId child);
 
+  /// Queues the packet until `advance_time`, or until a prefetch group is full.
   void handle_packet(const Packet& packet, const Arrival& arrival, TimePoint now);
 
   /// These take what is ingested at this node, without encoding it.
@@ -34,8 +35,10 @@ class MediaEgress {
   void handle_local_gap(StreamId stream, const GapNotice& notice, TimePoint now);
 
   /// Calls `handle_event` with the pending events of the streams that have local viewers.
-  /// `handle_event` may call any function other than this one.
-  void dispatch_events(absl::FunctionRef<void(const MediaEvent&)> handle_event);
+  /// `handle_event` may call any function other than this one. `prefetch_stream` first gets the
+  /// stream of each event.
+  void dispatch_events(absl::FunctionRef<void(StreamId)> prefetch_stream,
+                       absl::FunctionRef<void(const MediaEvent&)> handle_event);
 
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
@@ -60,6 +63,15 @@ class MediaEgress {
   };
   using Timer = std::pair<TimePoint, StreamId>;
 
+  struct QueuedPacket {
+    Packet packet;
+    /// `arrival.route` is no longer valid; `route` is its copy.
+    Arrival arrival;
+    RouteTree route;
+  };
+
+  void process_queued_packets(TimePoint now);
+  void process_packet(const Packet& packet, const Arrival& arrival, TimePoint now);
   Stream* find_stream(StreamId stream);
   /// Creates or destroys the orderer as needed, and erases the entry if nothing uses it.
   void update_stream_state(StreamId id, Stream& stream);
@@ -77,6 +89,7 @@ class MediaEgress {
   PacketForwarder& forwarder_;
   MessageSender& sender_;
   NodeId local_node_;
+  std::vector<QueuedPacket> queued_packets_;
   std::vector<MediaEvent> events_;
   /// The events that `dispatch_events` is working through.
   std::vector<MediaEvent> dispatched_events_;

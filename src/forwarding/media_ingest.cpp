@@ -1,5 +1,8 @@
 #include "forwarding/media_ingest.h"
 
+#include <ranges>
+
+#include "base/prefetch.h"
 #include "wire/common_codec.h"
 
 namespace zephyr {
@@ -65,6 +68,28 @@ void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, Time
 
   egress_.handle_local_frame(frame, now);
   send_frame_along(stream.placement.tree, session, *frame, now);
+}
+
+void MediaIngest::prefetch_ingest_streams(std::span<const StreamId> streams) const {
+  absl::InlinedVector<const Stream*, prefetch_group_size> states;
+  for (const StreamId stream : streams) {
+    if (const auto position = streams_.find(stream); position != streams_.end()) {
+      prefetch_object(*states.emplace_back(&position->second));
+    }
+  }
+  absl::InlinedVector<std::span<const FramePtr>, prefetch_group_size> histories;
+  for (const Stream* const state : states) {
+    if (state->session && !state->session->history.empty()) {
+      const std::span history = histories.emplace_back(state->session->history);
+      prefetch_bytes(history.data(), history.size_bytes());
+    }
+  }
+  // A frame usually releases the oldest one, and reads the ingest time of the second.
+  for (const std::span history : histories) {
+    for (const FramePtr& frame : history | std::views::take(2)) {
+      prefetch_shared_object(*frame);
+    }
+  }
 }
 
 void MediaIngest::finish_sending(StreamId stream, const Epoch& epoch, TimePoint now) {

@@ -19,6 +19,7 @@ class MediaIngest {
               MediaEgress& egress);
 
   void send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now);
+  void prefetch_ingest_streams(std::span<const StreamId> streams) const;
   void finish_sending(StreamId stream, const Epoch& epoch, TimePoint now);
   void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience, TimePoint now);
 

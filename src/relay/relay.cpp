@@ -87,8 +87,8 @@ void Relay::run_until_stopped() {
 
 void Relay::run_iteration() {
   tasks_.run_tasks(clock_);
-  edge_.consume_commands([this](WorkerIndex worker, EdgeCommand&& command) {
-    core_.handle_command(worker, std::move(command), clock_.get_time());
+  edge_.consume_commands([this](WorkerIndex worker, std::span<EdgeCommand> commands) {
+    core_.handle_commands(worker, commands, clock_.get_time());
   });
   // Timeouts are judged at a time before the socket was drained. If the thread is descheduled in
   // between, datagrams that it has not read are then not mistaken for silence.

@@ -2,6 +2,8 @@
 
 #include <cassert>
 
+#include "base/prefetch.h"
+
 namespace zephyr {
 namespace {
 
@@ -71,6 +73,12 @@ std::optional<Epoch> Claimant::find_leased_epoch(PublisherId publisher, TimePoin
     return std::nullopt;
   }
   return request.epoch;
+}
+
+void Claimant::prefetch_publisher(PublisherId publisher) const {
+  if (const auto found = publishers_.find(publisher); found != publishers_.end()) {
+    prefetch_object(*found->second);
+  }
 }
 
 Claimant::Request* Claimant::try_add_request(PublisherId publisher, const StreamName& name,

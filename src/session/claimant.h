@@ -20,6 +20,7 @@ class Claimant {
   void claim_stream(const ClaimStream& command, TimePoint now);
   void close_publisher(const ClosePublisher& command, TimePoint now);
   [[nodiscard]] std::optional<Epoch> find_leased_epoch(PublisherId publisher, TimePoint now) const;
+  void prefetch_publisher(PublisherId publisher) const;
 
   /// Keeps the votes and leases of the members that stay.
   void set_membership(const CellSpec& spec);

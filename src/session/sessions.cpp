@@ -42,6 +42,10 @@ std::optional<Epoch> Sessions::find_leased_epoch(PublisherId publisher, TimePoin
   return claimant_->find_leased_epoch(publisher, now);
 }
 
+void Sessions::prefetch_publisher(PublisherId publisher) const {
+  claimant_->prefetch_publisher(publisher);
+}
+
 std::optional<StreamRecord> Sessions::find_record(StreamId stream) const {
   for (const auto& registrar : registrars_) {
     if (auto record = registrar->find_record(stream)) {

@@ -39,6 +39,8 @@ class Sessions {
   /// not accepted or its leases have lapsed; they may resume. `now` must have been read after the
   /// frame was. One hash lookup.
   [[nodiscard]] std::optional<Epoch> find_leased_epoch(PublisherId publisher, TimePoint now) const;
+  /// Starts loading what `find_leased_epoch` reads into the cache.
+  void prefetch_publisher(PublisherId publisher) const;
 
   /// The highest record that a local registrar knows for `stream`.
   [[nodiscard]] std::optional<StreamRecord> find_record(StreamId stream) const;

@@ -134,15 +134,9 @@ void Cluster::write_node_config(NodeId id, const Node& node) const {
 }
 
 void Cluster::start_node(Node& node) {
-  // The same environment as the systemd unit's.
-  std::vector<std::string> arguments{"env",
-                                     "MIMALLOC_LARGE_OS_PAGES=1",
-                                     get_own_executable(),
-                                     "relay",
-                                     "--config",
-                                     node.directory / config_file_name,
-                                     "--data-dir",
-                                     node.disk.get_data_directory()};
+  std::vector<std::string> arguments{get_own_executable(), "relay",
+                                     "--config",           node.directory / config_file_name,
+                                     "--data-dir",         node.disk.get_data_directory()};
   for (const std::string& setting : options_.relay_settings) {
     arguments.insert(arguments.end(), {"--set", setting});
   }

@@ -40,10 +40,12 @@ class LoopbackCore {
         std::this_thread::sleep_for(500us);
         const std::lock_guard lock(mutex_);
         if (!is_paused_) {
-          server_.consume_commands([this](WorkerIndex worker, EdgeCommand&& command) {
-            std::visit([&](auto& content) { handle_command(worker, content); }, command);
-            if (!holds_alternative<PublishFrame>(command)) {
-              commands_.push_back(std::move(command));
+          server_.consume_commands([this](WorkerIndex worker, std::span<EdgeCommand> commands) {
+            for (EdgeCommand& command : commands) {
+              std::visit([&](auto& content) { handle_command(worker, content); }, command);
+              if (!holds_alternative<PublishFrame>(command)) {
+                commands_.push_back(std::move(command));
+              }
             }
           });
           server_.flush_events();

@@ -1,3 +1,4 @@
+#include "base/prefetch.h"
 #include "relay/core/node_core.h"
 
 // Executes the edge workers' commands and routes the replies back to them.
@@ -14,6 +15,35 @@ constexpr Duration max_close_delay = 2s;
 
 void NodeCore::handle_command(WorkerIndex worker, EdgeCommand&& command, TimePoint now) {
   std::visit([&](auto& alternative) { execute_command(worker, alternative, now); }, command);
+}
+
+void NodeCore::handle_commands(WorkerIndex worker, std::span<EdgeCommand> commands, TimePoint now) {
+  prefetch_publishers(commands);
+  for (EdgeCommand& command : commands) {
+    handle_command(worker, std::move(command), now);
+  }
+}
+
+void NodeCore::prefetch_publishers(std::span<const EdgeCommand> commands) const {
+  prefetch_bytes(commands.data(), commands.size_bytes());
+  absl::InlinedVector<const PublishFrame*, prefetch_group_size> frames;
+  for (const EdgeCommand& command : commands) {
+    if (const auto* const frame = std::get_if<PublishFrame>(&command)) {
+      frames.push_back(frame);
+      sessions_.prefetch_publisher(frame->publisher);
+    }
+  }
+  absl::InlinedVector<StreamId, prefetch_group_size> streams;
+  for (const PublishFrame* const frame : frames) {
+    if (const auto entry = publishers_.find(frame->publisher); entry != publishers_.end()) {
+      prefetch_object(entry->second);
+      streams.push_back(entry->second.name.get_id());
+    }
+  }
+  backbone_.prefetch_ingest_streams(streams);
+  for (const PublishFrame* const frame : frames) {
+    prefetch_buffer(frame->media.payload.data(), frame->media.payload.size());
+  }
 }
 
 void NodeCore::execute_command(WorkerIndex worker, const SetViewerCount& command, TimePoint now) {

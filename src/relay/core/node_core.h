@@ -48,6 +48,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
 
   /// `now` must have been read after the worker produced `command`.
   void handle_command(WorkerIndex worker, EdgeCommand&& command, TimePoint now);
+  /// The same for each of `commands`, with fewer cache misses.
+  void handle_commands(WorkerIndex worker, std::span<EdgeCommand> commands, TimePoint now);
 
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
@@ -98,6 +100,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void execute_command(WorkerIndex worker, const ListSegments& command, TimePoint now);
   void execute_command(WorkerIndex worker, const FetchSegment& command, TimePoint now);
 
+  void prefetch_publishers(std::span<const EdgeCommand> commands) const;
   void hold_frame(PublishFrame&& frame);
   void admit_held_frames(Publisher& publisher, TimePoint now);
   void admit_frame(const Publisher& publisher, PublishFrame& frame, TimePoint now);
@@ -111,6 +114,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void handle_message(NodeId source, Service service, ByteSpan payload, TimePoint now) override;
   void handle_frame(const FramePtr& frame, TimePoint now) override;
   void handle_gap(const Gap& gap, TimePoint now) override;
+  void prefetch_stream(StreamId stream) const override { fan_out_.prefetch_stream(stream); }
   void handle_network_change(TimePoint now) override;
 
   // DirectoryHost

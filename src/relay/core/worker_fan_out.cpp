@@ -2,14 +2,9 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace zephyr {
-namespace {
-
-bool can_start_from(const std::vector<FramePtr>& frames, TimePoint now) {
-  return !frames.empty() && now < frames.front()->ingest_time + relay_frame_deadline;
-}
-
-}  // namespace
 
 uint32_t WorkerFanOut::set_viewer_count(StreamId stream_id, WorkerIndex worker,
                                         uint32_t viewer_count, TimePoint now) {
@@ -29,7 +24,7 @@ uint32_t WorkerFanOut::set_viewer_count(StreamId stream_id, WorkerIndex worker,
     if (stream.state) {
       sink_.post_event(worker, *stream.state);
     }
-    if (can_start_from(stream.recent_frames, now)) {
+    if (now < stream.keyframe_deadline) {
       for (const FramePtr& frame : stream.recent_frames) {
         sink_.post_event(worker, FrameDelivered{frame});
       }
@@ -42,6 +37,12 @@ uint32_t WorkerFanOut::set_viewer_count(StreamId stream_id, WorkerIndex worker,
   return total;
 }
 
+void WorkerFanOut::prefetch_stream(StreamId stream) const {
+  if (const auto position = streams_.find(stream); position != streams_.end()) {
+    prefetch_object(position->second);
+  }
+}
+
 void WorkerFanOut::deliver_frame(const FramePtr& frame, TimePoint now) {
   const auto position = streams_.find(frame->stream);
   if (position == streams_.end()) {
@@ -50,7 +51,10 @@ void WorkerFanOut::deliver_frame(const FramePtr& frame, TimePoint now) {
   ++position->second.statistics.frame_count;
   position->second.statistics.frame_age = now - frame->ingest_time;
   std::vector<FramePtr>& recent = position->second.recent_frames;
-  if (frame->media.is_keyframe || !can_start_from(recent, now) ||
+  if (frame->media.is_keyframe) {
+    position->second.keyframe_deadline = frame->ingest_time + relay_frame_deadline;
+  }
+  if (frame->media.is_keyframe || now >= position->second.keyframe_deadline ||
       recent.size() == max_recent_frame_count) {
     recent.clear();
   }

@@ -32,6 +32,7 @@ class WorkerFanOut {
   /// The events of a stream are kept from `set_viewer_count` until this call.
   void release_stream(StreamId stream) { streams_.erase(stream); }
 
+  void prefetch_stream(StreamId stream) const;
   void deliver_frame(const FramePtr& frame, TimePoint now);
   void deliver_gap(const Gap& gap);
   void deliver_state(const StreamStateChanged& state);
@@ -53,6 +54,8 @@ class WorkerFanOut {
     DeliveryStatistics statistics;
     /// Empty, or a keyframe and every frame after it.
     std::vector<FramePtr> recent_frames;
+    /// When the first of `recent_frames` expires.
+    TimePoint keyframe_deadline = TimePoint::min();
   };
 
   void post_to_workers(const Stream& stream, const CoreEvent& event);

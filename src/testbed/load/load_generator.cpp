@@ -16,6 +16,10 @@ constexpr size_t max_replays_per_connection = 8;
 constexpr double frames_per_second_per_thread = 50'000;
 constexpr double kbps_per_thread = 2'000'000;
 
+/// With this many publishers on each thread, system calls for single frames would dominate its
+/// cost.
+constexpr size_t min_batching_publisher_count = 200;
+
 /// Beyond this the load generator, and not the cluster, may have caused a missed deadline.
 constexpr Duration max_task_delay = 100ms;
 
@@ -32,8 +36,8 @@ size_t compute_thread_count(const LoadContext& context, const std::vector<Stream
 /// A thread of publishers and viewers. They use separate connections, as separate devices would.
 class MediaThread {
  public:
-  explicit MediaThread(const LoadContext& context)
-      : thread(context),
+  MediaThread(const LoadContext& context, size_t index, bool is_batching)
+      : thread(context, index, is_batching),
         publisher_pool_(thread.add_connection_pool(max_media_channels_per_connection)),
         viewer_pool_(thread.add_connection_pool(max_media_channels_per_connection)) {}
 
@@ -98,8 +102,9 @@ void LoadGenerator::State::add_media_clients(const std::function<bool(NodeId)>& 
   std::vector<MediaThread*> threads(context.options.thread_count > 0
                                         ? context.options.thread_count
                                         : compute_thread_count(context, client_streams));
+  const bool is_batching = publishers.size() >= min_batching_publisher_count * threads.size();
   for (MediaThread*& entry : threads) {
-    entry = &media_threads.emplace_back(context);
+    entry = &media_threads.emplace_back(context, media_threads.size(), is_batching);
     all_threads.push_back(&entry->thread);
   }
   for (const PublisherPlan* plan : publishers) {

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration min_requested_keyframe_interval = 500ms;
 /// Sizes are uniform within this fraction of their mean.
 constexpr double frame_size_variation = 0.25;
+/// On a batching thread, the frames that are captured between two send times share a write.
+constexpr int send_times_per_frame_interval = 10;
 
 HandoverMode to_handover_mode(OldSession old_session) {
   switch (old_session) {
@@ -75,8 +77,17 @@ Duration LoadPublisher::get_decode_time(uint64_t frame_index) const {
 }
 
 void LoadPublisher::schedule_frame() {
-  thread_.schedule_task(*first_frame_time_ + get_decode_time(frame_index_),
-                        [this](TimePoint now) { send_frame(now); });
+  // The publishers of one thread and edge share connections, and therefore a phase.
+  const Duration interval = get_decode_time(1) / send_times_per_frame_interval;
+  const Duration phase(mix_bits(thread_.get_index() << 32 | pack_node_id(plan_.edge)) %
+                       interval.count());
+  const TimePoint capture_time(*first_frame_time_ + get_decode_time(frame_index_));
+  const Duration send_time =
+      get_next_multiple(capture_time + phase, interval).time_since_epoch() - phase;
+  const bool is_inner_frame = frame_index_ > 0 && send_time < plan_.stop_time;
+  thread_.schedule_task(
+      thread_.is_batching() && is_inner_frame ? send_time : capture_time.time_since_epoch(),
+      [this](TimePoint now) { send_frame(now); });
 }
 
 FrameKind LoadPublisher::choose_frame_kind(TimePoint now) {

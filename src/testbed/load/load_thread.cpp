@@ -22,16 +22,24 @@ void LoadThread::add_client(std::unique_ptr<LoadClient> client) {
 }
 
 void LoadThread::start_thread() {
-  thread_ = std::jthread([this] {
-    run_due_tasks();
-    io_context_.run();
-  });
+  thread_ = std::jthread([this] { run_event_loop(); });
   pthread_setname_np(thread_.native_handle(), "load");
 }
 
 void LoadThread::stop_thread() {
   io_context_.stop();
   thread_ = {};
+}
+
+void LoadThread::run_event_loop() {
+  run_due_tasks();
+  if (!is_batching_) {
+    io_context_.run();
+  }
+  while (!io_context_.stopped()) {
+    io_context_.poll();
+    std::this_thread::sleep_until(task_timer_.expiry());
+  }
 }
 
 void LoadThread::run_due_tasks() {

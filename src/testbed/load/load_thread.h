@@ -36,7 +36,10 @@ class LoadThread {
  public:
   using Task = std::function<void(TimePoint now)>;
 
-  explicit LoadThread(const LoadContext& context) : context_(context) {}
+  /// With `is_batching` the thread reads its sockets only when it runs its tasks, which saves most
+  /// wake-ups and adds up to 2 ms to each measured latency.
+  explicit LoadThread(const LoadContext& context, size_t index = 0, bool is_batching = false)
+      : context_(context), index_(index), is_batching_(is_batching) {}
   ~LoadThread() { stop_thread(); }
 
   /// Returns a connection pool that lives as long as the thread object.
@@ -52,6 +55,8 @@ class LoadThread {
   void export_history(History& history);
 
   [[nodiscard]] const LoadContext& get_context() const { return context_; }
+  [[nodiscard]] size_t get_index() const { return index_; }
+  [[nodiscard]] bool is_batching() const { return is_batching_; }
   [[nodiscard]] LoadCounters& get_counters() { return counters_; }
   /// The longest time by which a task was late. Each loop iteration empties the sockets and runs
   /// the due tasks, so this also bounds how long input waited.
@@ -59,9 +64,12 @@ class LoadThread {
   [[nodiscard]] Duration get_run_time() const { return context_.to_run_time(clock_.get_time()); }
 
  private:
+  void run_event_loop();
   void run_due_tasks();
 
   const LoadContext& context_;
+  size_t index_;
+  bool is_batching_;
   Clock clock_;
   boost::asio::io_context io_context_{1};
   boost::asio::steady_timer task_timer_{io_context_};

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+
+// With thousands of streams, a stream's state leaves the cache between two of its frames. A short
+// loop that only prefetches it for a group of frames overlaps those cache misses.
+namespace zephyr {
+
+/// The state of this many frames fits in the L1 cache.
+inline constexpr size_t prefetch_group_size = 32;
+
+/// Starts loading the cache lines of `size` bytes. `address` need not be valid.
+[[gnu::always_inline]] inline void prefetch_bytes(const void* address, size_t size) {
+  constexpr size_t line_bytes = 64;
+  const size_t end = size + reinterpret_cast<uintptr_t>(address) % line_bytes;
+  for (size_t offset = 0; offset < end; offset += line_bytes) {
+    __builtin_prefetch(static_cast<const char*>(address) + offset);
+    // g++ takes a function that only prefetches for one without effects, and removes its calls.
+    asm volatile("");
+  }
+}
+
+/// For memory that is accessed sequentially. The hardware prefetcher loads the rest of a long
+/// buffer.
+[[gnu::always_inline]] inline void prefetch_buffer(const void* address, size_t size) {
+  constexpr size_t max_prefetched_bytes = 1024;
+  prefetch_bytes(address, std::min(size, max_prefetched_bytes));
+}
+
+[[gnu::always_inline]] inline void prefetch_object(const auto& object) {
+  prefetch_bytes(&object, sizeof(object));
+}
+
+/// Includes the reference counts, which `std::make_shared` stores directly before `object`.
+[[gnu::always_inline]] inline void prefetch_shared_object(const auto& object) {
+  constexpr size_t control_block_bytes = 16;
+  prefetch_bytes(reinterpret_cast<const char*>(&object) - control_block_bytes,
+                 control_block_bytes + sizeof(object));
+}
+
+/// Calls `visit_group` with consecutive subspans of at most `prefetch_group_size` items.
+template <typename Item>
+void visit_prefetch_groups(std::span<Item> items, const auto& visit_group) {
+  for (size_t index = 0; index < items.size(); index += prefetch_group_size) {
+    visit_group(items.subspan(index, std::min(prefetch_group_size, items.size() - index)));
+  }
+}
+
+}  // namespace zephyr
