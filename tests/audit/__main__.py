@@ -7,6 +7,7 @@ import json
 import sys
 from pathlib import Path
 
+from .check_targets import TARGET
 from .deployment import create_deployment, load_deployment
 from .injector import inject_faults
 from .relay_process import RelayProcess
@@ -21,8 +22,8 @@ COMMANDS = {
     "schedule": "print the faults of --seed",
     "inject": "start or resume the faults of --seed; without --node, only note the start time",
     "load": "run and record the clients of --streams",
-    "replay": "fetch every segment of --streams without --failed-site",
-    "check": "check the records; exit with 1 on a violation",
+    "replay": "fetch every segment of --streams without the site or region --failed",
+    "check": "check the records; exit with 1 if a promise is violated",
 }
 
 
@@ -40,7 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration-s", type=float, default=590)
     parser.add_argument("--streams", type=int, nargs="+", help="stream numbers, which are seeds")
-    parser.add_argument("--failed-site", default="")
+    parser.add_argument("--failed", default="", metavar="SITE_OR_REGION")
     parser.add_argument(
         "--dedicated-machines", action="store_true",
         help="also fill the disk and step the clock of the machine, and schedule external faults",
@@ -57,16 +58,15 @@ def print_report(arguments: argparse.Namespace) -> int:
     for rule, descriptions in report.violations.items():
         print(f"{rule}: {len(descriptions)} violations")
         print(*(f"  {description}" for description in descriptions[:arguments.examples]), sep="\n")
-    return 1 if report.violations or not report.measurements.counts else 0
+    is_promise_broken = any(not rule.startswith(TARGET) for rule in report.violations)
+    return 1 if is_promise_broken or not report.measurements.counts else 0
 
 
 def run_deployment_command(arguments: argparse.Namespace) -> None:
-    deployment = load_deployment(arguments.deployment)
+    deployment = load_deployment(arguments.binary, arguments.deployment)
     command, output = arguments.command, arguments.output
     relays = {
-        node.name: RelayProcess(
-            arguments.binary, deployment, node, arguments.data / node.name, output
-        )
+        node.name: RelayProcess(deployment, node, arguments.data / node.name, output)
         for node in deployment.nodes
     }
     faults = generate_schedule(
@@ -85,7 +85,7 @@ def run_deployment_command(arguments: argparse.Namespace) -> None:
     elif command == "load":
         asyncio.run(run_workload(deployment, output, arguments.streams, arguments.duration_s))
     else:
-        asyncio.run(run_final_replay(deployment, output, arguments.streams, arguments.failed_site))
+        asyncio.run(run_final_replay(deployment, output, arguments.streams, arguments.failed))
 
 
 def main() -> int:

@@ -11,6 +11,9 @@ def check_order(history: History) -> Iterator[Violation]:
         yield from check_published_order(history, viewer)
         if viewer.protocol == "native":
             yield from check_sequence_numbers(viewer)
+        if viewer.protocol == "library":
+            for event in viewer.disconnections:
+                yield Violation("stall", "library_viewer_exit", event["time"], str(event))
 
 
 def check_published_order(history: History, viewer: Viewer) -> Iterator[Violation]:
@@ -41,7 +44,8 @@ def check_published_order(history: History, viewer: Viewer) -> Iterator[Violatio
             rule = rule or "decreasing_timestamp"
         if rule:
             yield Violation("order", rule, event["time"], f"{previous} {event}")
-        previous, may_skip = event, False
+        # The output of `zephyr watch` has no gap reports.
+        previous, may_skip = event, viewer.protocol == "library"
 
 
 def check_sequence_numbers(viewer: Viewer) -> Iterator[Violation]:

@@ -10,18 +10,22 @@ import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from .history import History, Session, Viewer, Violation, is_single_failure
+from .check_targets import TARGET
+from .history import (
+    HARMLESS_FAULTS, History, Viewer, Violation, has_edge_failed, is_single_failure
+)
+from .media import FrameType
 from .record import Event
 from .schedule import Fault
 
 DEADLINE_S = 0.5
 MIN_ON_TIME_RATIO = 0.99
 MAX_STALL_S = 1.0
+MAX_OTHER_NODE_STALL_S = 0.4
 MAX_RECONNECT_S = 2.0
 # A joining viewer may wait for a keyframe of a publisher that takes no requests.
 KEYFRAME_INTERVAL_S = 2.0
-# The faults that leave a relay's connections to clients and to other relays working.
-HARMLESS_FAULTS = ("clock_step", "full_disk", "slow_disk", "link_cut", "one_way_link_cut")
+PROTOCOLS_WITHOUT_FAILOVER = ("flv", "rtmp")
 
 
 @dataclass
@@ -33,16 +37,17 @@ class Measurements:
         self.maxima[name] = max(self.maxima.get(name, 0), round(value, 3))
 
 
-def has_edge_failed(faults: list[Fault], edge: str) -> bool:
-    """Return whether the edge is down, or on the smaller side of a partition."""
-    return any(
-        edge in min(fault.nodes, fault.peers or fault.nodes, key=len)
-        for fault in faults if fault.kind not in HARMLESS_FAULTS
-    )
-
-
 def is_flv_edge_failed(viewer: Viewer, faults: list[Fault]) -> bool:
-    return viewer.protocol == "flv" and has_edge_failed(faults, viewer.events[0]["edge"])
+    has_failover = viewer.protocol not in PROTOCOLS_WITHOUT_FAILOVER
+    return not has_failover and has_edge_failed(faults, viewer.get_edge(viewer.start_time))
+
+
+def is_other_node_failed(faults: list[Fault], edges: list[str]) -> bool:
+    """Return whether one node of a larger site has failed, and is none of `edges`."""
+    return any(
+        fault.is_part_of_site and fault.kind not in HARMLESS_FAULTS and fault.nodes[0] not in edges
+        for fault in faults
+    )
 
 
 class TimingChecker:
@@ -57,7 +62,8 @@ class TimingChecker:
             yield from self.check_deadline(viewer, frames)
             yield from self.check_stalls(viewer, frames)
             yield from self.check_reconnects(viewer, frames)
-            self.count_on_time_frames(viewer, frames)
+            if viewer.protocol != "library":  # Its output omits undecodable frames.
+                self.count_on_time_frames(viewer, frames)
         counts = self.measurements.counts
         if counts["on_time_frames"] < MIN_ON_TIME_RATIO * counts["expected_frames"]:
             detail = f"{counts['on_time_frames']} of {counts['expected_frames']} frames"
@@ -69,12 +75,6 @@ class TimingChecker:
             duration_s -= self.history.measure_lag(start_time, end_time)
             self.measurements.counts["bounds_exceeded_by_client_lag"] += duration_s <= bound_s
         return duration_s
-
-    def list_sessions(self, start_time: float, end_time: float) -> list[Session]:
-        return [
-            session for session in self.sessions if session.start_time <= end_time
-            and start_time <= min(session.end_time, session.supersession_time)
-        ]
 
     def check_deadline(self, viewer: Viewer, frames: list[Event]) -> Iterator[Violation]:
         """Measure from the publisher's send, which precedes ingest. Applies under every fault."""
@@ -98,11 +98,15 @@ class TimingChecker:
         self.measurements.update_maximum("frame_age_s", max_age_s)
 
     def list_playback_times(self, frames: list[Event]) -> Iterator[float]:
-        """Count only decodable frames, unless the publisher cannot be asked for a keyframe."""
+        """Count only decodable video, unless the publisher cannot be asked for a keyframe."""
         decodable_position = None
         for frame in frames:
             session, index = self.history.sessions[frame["session"]], frame["index"]
-            if index in session.keyframe_indexes or decodable_position == (session.id, index - 1):
+            if session.frame_types[index] == FrameType.AUDIO:
+                continue
+            is_keyframe = session.frame_types[index] == FrameType.KEYFRAME
+            reference_position = session.id, session.get_previous_video_index(index)
+            if is_keyframe or decodable_position == reference_position:
                 decodable_position = session.id, index
                 yield frame["time"]
             elif session.protocol == "rtmp":
@@ -114,7 +118,7 @@ class TimingChecker:
             if end_time - start_time < MAX_STALL_S / 5:
                 continue
             faults = self.history.list_faults(start_time, end_time)
-            sessions = self.list_sessions(start_time, end_time)
+            sessions = self.history.list_sessions(start_time, end_time)
             if is_flv_edge_failed(viewer, faults) or any(
                 s.protocol == "rtmp" and has_edge_failed(faults, s.edge) for s in sessions
             ):
@@ -126,16 +130,26 @@ class TimingChecker:
                 promise, rule, bound_s = "single_publisher", "switch_stall", MAX_RECONNECT_S
             if start_time == viewer.start_time:
                 rule, bound_s = "join", bound_s + KEYFRAME_INTERVAL_S
+            # These viewers output no video until a keyframe, which a fault can make them miss.
+            needs_keyframe = bool(faults) if rule == "join" else viewer.protocol == "library"
+            if needs_keyframe and any(session.protocol == "rtmp" for session in sessions):
+                rule, bound_s = "keyframe_wait", bound_s + KEYFRAME_INTERVAL_S
             stall_s = self.measure_duration(start_time, end_time, bound_s)
             if not is_single_failure(faults):
                 self.measurements.update_maximum("stall_s/multiple_failures", stall_s)
                 continue
             self.measurements.update_maximum(f"{rule}_s", stall_s)
+            detail = f"{stall_s:.3f} s for {viewer.protocol} viewer {viewer.id}"
             if rule == "stall":
                 kind = faults[0].kind if faults else "no_fault"
                 self.measurements.update_maximum(f"stall_s/{kind}", stall_s)
+                edges = [s.edge for s in self.history.list_sessions(ingest_time, end_time)]
+                edges.append(viewer.get_edge(start_time))
+                if viewer.protocol != "library" and is_other_node_failed(faults, edges):
+                    self.measurements.update_maximum("stall_s/other_node_of_a_site", stall_s)
+                    if stall_s > MAX_OTHER_NODE_STALL_S:
+                        yield Violation(TARGET, "other_node_stall", start_time, f"{detail} {edges}")
             if stall_s > bound_s:
-                detail = f"{stall_s:.3f} s for {viewer.protocol} viewer {viewer.id}"
                 yield Violation(promise, rule, start_time, detail)
 
     def check_reconnects(self, viewer: Viewer, frames: list[Event]) -> Iterator[Violation]:
@@ -170,7 +184,7 @@ class TimingChecker:
         start_time, end_time = frames[0]["time"], viewer.end_time - DEADLINE_S
         viewer_faults = self.history.list_faults(start_time, end_time)
         counts = self.measurements.counts
-        for session in self.list_sessions(start_time, end_time):
+        for session in self.history.list_sessions(start_time, end_time):
             # A session is revoked before its successor is accepted.
             successors = (s.start_time for s in self.sessions if s.id > session.id)
             session_end_time = min(end_time, next(successors, end_time))

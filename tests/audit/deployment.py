@@ -1,10 +1,12 @@
 """A seeded topology, deployed with `zephyr init`."""
 
 import base64
+import functools
 import hmac
 import itertools
 import json
 import random
+import ssl
 import subprocess
 import time
 import tomllib
@@ -14,7 +16,10 @@ from pathlib import Path
 LINK_CAPACITY_MBPS = 100
 MIN_LINKS_PER_SITE = 3
 TOKEN_LIFETIME_S = 30 * 86400
-BACKBONE_PORT, NATIVE_PORT, RTMP_PORT, HTTP_PORT, ADMIN_PORT, PORTS_PER_NODE = range(6)
+BACKBONE_PORT, NATIVE_PORT, RTMP_PORT, HTTP_PORT, ADMIN_PORT = range(5)
+TLS_PORTS = {NATIVE_PORT: 5, RTMP_PORT: 6, HTTP_PORT: 7}
+PORTS_PER_NODE = 8
+CERTIFICATE_NAME, CERTIFICATE_FILE = "audit", "tls.pem"
 
 
 @dataclass(frozen=True)
@@ -33,12 +38,23 @@ class Node:
 
 @dataclass(frozen=True)
 class Deployment:
+    binary: Path
     directory: Path
     nodes: list[Node]
     links: list[tuple[str, str]]
 
     def list_site_nodes(self, *sites: str) -> list[str]:
         return [node.name for node in self.nodes if node.site in sites]
+
+    def list_sites(self, node_names: list[str]) -> set[str]:
+        return {node.site for node in self.nodes if node.name in node_names}
+
+    def get_certificate_path(self) -> Path:
+        return self.directory / CERTIFICATE_FILE
+
+    @functools.cached_property
+    def tls_context(self) -> ssl.SSLContext:
+        return ssl.create_default_context(cafile=self.get_certificate_path())
 
     def create_publish_token(self, stream: str) -> bytes:
         claims = {"sub": stream, "scope": "publish", "exp": int(time.time()) + TOKEN_LIFETIME_S}
@@ -61,6 +77,16 @@ def choose_links(sites: list[str], generator: random.Random) -> list[tuple[str, 
         if min(sum(site in link for link in links) for site in chord) < MIN_LINKS_PER_SITE:
             links.add(chord)
     return sorted(links)
+
+
+def create_certificate(path: Path, hosts: set[str]) -> None:
+    """Write a self-signed certificate for `hosts` and its key to `path`."""
+    names = [("IP:" if host[0].isdigit() else "DNS:") + host for host in (CERTIFICATE_NAME, *hosts)]
+    command = (
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -keyout -"
+        f" -subj /CN={CERTIFICATE_NAME} -addext subjectAltName={','.join(names)}"
+    )
+    path.write_bytes(subprocess.check_output(command.split(), stderr=subprocess.DEVNULL))
 
 
 def create_deployment(binary: Path, directory: Path, addresses: list[str], seed: int) -> None:
@@ -89,9 +115,10 @@ def create_deployment(binary: Path, directory: Path, addresses: list[str], seed:
     source = directory / "source.toml"
     source.write_text("\n".join(lines) + "\n")
     subprocess.run([binary, "init", directory, "--topology", source], check=True)
+    create_certificate(directory / CERTIFICATE_FILE, {row[2] for row in rows})
 
 
-def load_deployment(directory: Path) -> Deployment:
+def load_deployment(binary: Path, directory: Path) -> Deployment:
     topology = tomllib.loads((directory / "topology.toml").read_text())
     nodes = []
     for site in topology["sites"]:
@@ -100,4 +127,4 @@ def load_deployment(directory: Path) -> Deployment:
             name = f"{site['name']}-{index}"
             nodes.append(Node(name, site["name"], site["region"], host, int(port)))
     links = [(link["sites"][0], link["sites"][1]) for link in topology["links"]]
-    return Deployment(directory, nodes, links)
+    return Deployment(binary, directory.resolve(), nodes, links)

@@ -4,28 +4,36 @@ import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from .media import FrameType
 from .record import Event
 from .schedule import MULTIPLE_LINK_FAULTS, Fault
 from .segments import SegmentKey
 
 # Machines start a schedule at slightly different times, and external faults take time to apply.
 SCHEDULE_ERROR_S = 1.0
+# The faults that leave a relay's connections to clients and to other relays working.
+HARMLESS_FAULTS = (
+    "clock_step", "full_disk", "slow_disk", "link_cut", "one_way_link_cut", "link_loss_burst",
+    "link_removal",
+)
 
 
 @dataclass
 class Session:
     id: int
     protocol: str
+    carrier: str
     edge: str
     cause: str
     start_time: float
     # When Accepted arrived. RTMP has no such message: when a viewer first got a frame.
     accept_time: float = math.inf
     end_time: float = math.inf
+    end_reason: str = ""
     # For RTMP, as reported to native viewers.
     epoch: list[int] | None = None
     send_times: list[float] = field(default_factory=list)
-    keyframe_indexes: set[int] = field(default_factory=set)
+    frame_types: list[FrameType] = field(default_factory=list)
     # When a higher session was first accepted.
     supersession_time: float = math.inf
 
@@ -33,6 +41,9 @@ class Session:
         if self.epoch and other.epoch:
             return self.epoch > other.epoch
         return self.start_time > other.accept_time
+
+    def get_previous_video_index(self, index: int) -> int:
+        return index - (2 if self.frame_types[index - 1] == FrameType.AUDIO else 1)
 
 
 @dataclass
@@ -43,6 +54,13 @@ class Viewer:
     end_time: float = math.inf
     # The events viewer_connect, frame and gap, in order.
     events: list[Event] = field(default_factory=list)
+    connections: list[Event] = field(default_factory=list)
+    disconnections: list[Event] = field(default_factory=list)
+
+    def get_edge(self, time: float) -> str:
+        """Return the edge at `time`. For the client library, only the first edge is known."""
+        edges = [event["edge"] for event in self.connections if event["time"] <= time]
+        return edges[-1] if edges else self.connections[0]["edge"]
 
     def list_frames(self) -> list[Event]:
         return [event for event in self.events if event["kind"] == "frame"]
@@ -65,6 +83,7 @@ class History:
         self.acknowledgement_times: dict[SegmentKey, float] = {}
         self.listings: list[Event] = []
         self.fetches: list[Event] = []
+        self.edge_lists: list[Event] = []
         self.lags: list[Event] = []
         self.end_time = 0.0
         for event in events:
@@ -82,6 +101,8 @@ class History:
             self.listings.append(event)
         elif kind == "fetch":
             self.fetches.append(event)
+        elif kind == "edge_list":
+            self.edge_lists.append(event)
         elif kind == "lag":
             self.lags.append(event)
         else:
@@ -96,8 +117,12 @@ class History:
             self.viewers[event["viewer"]] = Viewer(event["viewer"], event["protocol"], time)
         elif kind == "viewer_end":
             self.viewers[event["viewer"]].end_time = time
-        elif kind != "viewer_disconnect":
+        elif kind == "viewer_disconnect":
+            self.viewers[event["viewer"]].disconnections.append(event)
+        else:
             self.viewers[event["viewer"]].events.append(event)
+        if kind == "viewer_connect":
+            self.viewers[event["viewer"]].connections.append(event)
         session = self.sessions.get(event["session"]) if kind == "frame" else None
         if session and session.protocol == "rtmp":
             session.accept_time = min(session.accept_time, time)
@@ -106,17 +131,17 @@ class History:
     def add_session_event(self, kind: str, time: float, event: Event) -> None:
         if kind == "session_start":
             self.sessions[event["session"]] = Session(
-                event["session"], event["protocol"], event["edge"], event["cause"], time
+                event["session"], event["protocol"], event["carrier"], event["edge"],
+                event["cause"], time,
             )
         session = self.sessions[event["session"]]
         if kind == "send":
             session.send_times.append(time)
-            if event["is_keyframe"]:
-                session.keyframe_indexes.add(event["index"])
+            session.frame_types.append(event["type"])
         elif kind == "accept":
             session.accept_time, session.epoch = time, event["epoch"]
         elif kind == "session_end":
-            session.end_time = time
+            session.end_time, session.end_reason = time, event["reason"]
         elif kind == "segment":
             self.segments[get_key(event["key"])] = event
         elif kind == "acknowledgement":
@@ -128,6 +153,14 @@ class History:
     def list_valid_frames(self, viewer: Viewer) -> list[Event]:
         """Omit corrupt frames, which the order check reports."""
         return [f for f in viewer.list_frames() if self.was_sent(f["session"], f["index"])]
+
+    def list_sessions(self, start_time: float, end_time: float) -> list[Session]:
+        """Return the broadcaster's sessions that were connecting or current in the interval."""
+        return [
+            session for session in self.sessions.values()
+            if session.cause != "obsolete" and session.start_time <= end_time
+            and start_time <= min(session.end_time, session.supersession_time)
+        ]
 
     def list_faults(self, start_time: float, end_time: float) -> list[Fault]:
         end_time += SCHEDULE_ERROR_S
@@ -141,6 +174,14 @@ class History:
 
 def get_key(values: list[int]) -> SegmentKey:
     return values[0], values[1], values[2]
+
+
+def has_edge_failed(faults: list[Fault], edge: str) -> bool:
+    """Return whether the edge is down, or on the smaller side of a partition."""
+    return any(
+        edge in min(fault.nodes, fault.peers or fault.nodes, key=len)
+        for fault in faults if fault.kind not in HARMLESS_FAULTS
+    )
 
 
 def is_single_failure(faults: list[Fault]) -> bool:

@@ -42,14 +42,20 @@ def step_wall_clock(step_s: float) -> None:
 
 
 @contextlib.contextmanager
-def apply_fault(relay: RelayProcess, kind: str) -> Iterator[None]:
+def apply_fault(relay: RelayProcess, fault: Fault) -> Iterator[None]:
     """Keep the fault in force for the duration of the context."""
-    data_directory = relay.data_directory
+    kind, data_directory = fault.kind, relay.data_directory
     snapshot = data_directory.with_suffix(".snapshot")
     if kind == "pause":
         relay.send_signal(signal.SIGSTOP)
         yield
         relay.send_signal(signal.SIGCONT)
+    elif kind == "link_removal":
+        relay.write_topology(omitted_link=relay.deployment.list_sites(fault.nodes + fault.peers))
+        relay.send_signal(signal.SIGHUP)
+        yield
+        relay.write_topology()
+        relay.send_signal(signal.SIGHUP)
     elif kind == "clock_step":
         step_s = random.Random(relay.get_pid()).choice(CLOCK_STEPS_S)
         step_wall_clock(step_s)
@@ -89,12 +95,12 @@ def inject_faults(relay: RelayProcess, faults: list[Fault]) -> None:
     call_time = time.monotonic()
     for fault in faults:
         is_local = relay.node.name in fault.nodes and fault.kind not in EXTERNAL_FAULTS
-        if is_local and fault.start_time > call_time:
+        if (is_local or fault.kind == "link_removal") and fault.start_time > call_time:
             monitor_relay(relay, recorder, fault.start_time)
             if not relay.is_running():
                 recorder.write_event("crash", node=relay.node.name)
             recorder.write_event("fault", fault=fault.kind)
-            with apply_fault(relay, fault.kind):
+            with apply_fault(relay, fault):
                 time.sleep(max(0, fault.get_end_time() - time.monotonic()))
     monitor_relay(relay, recorder, max(fault.get_end_time() for fault in faults) + 1)
     recorder.flush_events()

@@ -1,5 +1,6 @@
-"""Synthetic H.264 frames that identify themselves, and their native encoding."""
+"""Synthetic H.264 and AAC frames that identify themselves, and their native encoding."""
 
+import enum
 import random
 import struct
 import zlib
@@ -9,15 +10,32 @@ from .encoding import Reader, encode_varint, encode_zigzag, prefix_length
 
 FRAME_RATE = 25
 FRAME_INTERVAL_US = 1_000_000 // FRAME_RATE
-KEYFRAME_FLAG, CONFIGURATION_FLAG = 2, 4
-H264_CODEC, NO_CODEC = 2, 0
+AUDIO_FLAG, KEYFRAME_FLAG, CONFIGURATION_FLAG = 1, 2, 4
+NO_CODEC, H264_CODEC, AAC_CODEC = 0, 2, 5
 # A baseline-profile SPS and PPS in an AVCDecoderConfigurationRecord.
 AVC_RECORD = bytes.fromhex("0142c00affe1000b6742c00ad90a37e4c0440001000468cb8cb2")
-IDR_SLICE, NON_IDR_SLICE = 0x65, 0x41
+# An AudioSpecificConfig: AAC-LC, 44.1 kHz, stereo.
+AAC_RECORD = bytes.fromhex("1210")
 # The NAL unit's length and type, the session and the frame's index in the session.
 PAYLOAD_HEADER = struct.Struct(">IBII")
 MAX_FILLER_BYTES = 1 << 19
 FILLER = random.Random(0).randbytes(2 * MAX_FILLER_BYTES)
+
+
+class FrameType(enum.IntEnum):
+    """The value is the type byte of the payload, which for video is a NAL unit header."""
+
+    KEYFRAME = 0x65
+    DELTA = 0x41
+    AUDIO = 0x21
+
+
+class Frame(NamedTuple):
+    # Counts the session's video and audio frames together.
+    frame_index: int
+    type: FrameType
+    decode_time_us: int
+    payload: bytes
 
 
 class FrameIdentity(NamedTuple):
@@ -26,29 +44,31 @@ class FrameIdentity(NamedTuple):
     is_intact: bool
 
 
-def create_payload(stream: str, session: int, index: int, is_keyframe: bool, size: int) -> bytes:
+def create_payload(
+    stream: str, session: int, index: int, frame_type: FrameType, size: int
+) -> bytes:
     """Return one length-prefixed NAL unit whose `size` bytes depend on every parameter."""
-    header = PAYLOAD_HEADER.pack(
-        size - 4, IDR_SLICE if is_keyframe else NON_IDR_SLICE, session, index
-    )
+    header = PAYLOAD_HEADER.pack(size - 4, frame_type, session, index)
     offset = zlib.crc32(stream.encode() + header) % MAX_FILLER_BYTES
     return header + FILLER[offset:offset + size - len(header)]
 
 
-def identify_payload(stream: str, payload: bytes, is_keyframe: bool) -> FrameIdentity:
+def identify_payload(stream: str, payload: bytes, frame_type: FrameType) -> FrameIdentity:
     if len(payload) < PAYLOAD_HEADER.size:
         return FrameIdentity(-1, -1, False)
     _, _, session, index = PAYLOAD_HEADER.unpack_from(payload)
-    expected = create_payload(stream, session, index, is_keyframe, len(payload))
+    expected = create_payload(stream, session, index, frame_type, len(payload))
     return FrameIdentity(session, index, payload == expected)
 
 
-def encode_media(index: int, is_keyframe: bool, payload: bytes) -> bytes:
-    times = encode_varint(encode_zigzag(index * FRAME_INTERVAL_US)) + encode_varint(0)
-    if not is_keyframe:
-        return b"\0" + times + payload
-    configuration = bytes([H264_CODEC]) + prefix_length(AVC_RECORD) + bytes([NO_CODEC, 0])
-    return bytes([KEYFRAME_FLAG | CONFIGURATION_FLAG]) + times + configuration + payload
+def encode_media(frame: Frame, has_audio: bool) -> bytes:
+    times = encode_varint(encode_zigzag(frame.decode_time_us)) + encode_varint(0)
+    if frame.type != FrameType.KEYFRAME:
+        return bytes([AUDIO_FLAG if frame.type == FrameType.AUDIO else 0]) + times + frame.payload
+    audio_codec, audio_record = (AAC_CODEC, AAC_RECORD) if has_audio else (NO_CODEC, b"")
+    configuration = bytes([H264_CODEC]) + prefix_length(AVC_RECORD)
+    configuration += bytes([audio_codec]) + prefix_length(audio_record)
+    return bytes([KEYFRAME_FLAG | CONFIGURATION_FLAG]) + times + configuration + frame.payload
 
 
 def identify_media(stream: str, reader: Reader) -> FrameIdentity:
@@ -60,4 +80,6 @@ def identify_media(stream: str, reader: Reader) -> FrameIdentity:
         for _track in ("video", "audio"):
             reader.read_integer(1)
             reader.read_length_prefixed()
-    return identify_payload(stream, reader.content[reader.offset:], bool(flags & KEYFRAME_FLAG))
+    video_type = FrameType.KEYFRAME if flags & KEYFRAME_FLAG else FrameType.DELTA
+    frame_type = FrameType.AUDIO if flags & AUDIO_FLAG else video_type
+    return identify_payload(stream, reader.content[reader.offset:], frame_type)

@@ -8,14 +8,16 @@ import time
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
-from .deployment import NATIVE_PORT, Node
+from .carrier import Carrier
+from .deployment import HTTP_PORT, NATIVE_PORT, Node
 from .encoding import (
     Message, decode_message, decode_zigzag, encode_field, encode_fixed64_field, encode_zigzag
 )
+from .websocket import UPGRADE_REQUEST, WebSocketDecoder, encode_websocket_frame
 
 CONTROL, FRAME, SEGMENT = 1, 2, 3
 # The field numbers of ClientMessage and of EdgeMessage in src/wire/native.proto.
-HELLO, PING, SUBSCRIBE, REQUEST_KEYFRAME, REQUEST_TICKET, CLAIM, LIST, FETCH = range(1, 9)
+HELLO, PING, SUBSCRIBE, REQUEST_KEYFRAME, REQUEST_TICKET, CLAIM, LIST, FETCH, CLOSE = range(1, 10)
 PONG, EDGE_STATUS, GAP, STREAM_STATUS, TICKET, ACCEPTED = range(1, 7)
 KEYFRAME_REQUESTED, SEGMENT_ACKNOWLEDGED, SEGMENT_LIST, CLOSED = range(7, 11)
 CLOSE_REASONS = ("superseded", "unavailable", "rejected")
@@ -63,7 +65,8 @@ class NativeConnection(asyncio.Protocol):
 
     transport: asyncio.Transport
 
-    def __init__(self) -> None:
+    def __init__(self, uses_websocket: bool) -> None:
+        self.websocket = WebSocketDecoder() if uses_websocket else None
         self.channel = 0
         self.buffer = bytearray()
         self.deliveries: asyncio.Queue[Delivery | ConnectionError] = asyncio.Queue()
@@ -77,7 +80,8 @@ class NativeConnection(asyncio.Protocol):
     def send_message(self, message_type: int, body: bytes, channel: int | None = None) -> None:
         if not self.transport.is_closing():
             channel = self.channel if channel is None else channel
-            self.transport.write(HEADER.pack(message_type, channel, len(body)) + body)
+            content = HEADER.pack(message_type, channel, len(body)) + body
+            self.transport.write(encode_websocket_frame(content) if self.websocket else content)
 
     def open_channel(self, control_type: int, body: bytes) -> None:
         self.channel += 1
@@ -122,7 +126,7 @@ class NativeConnection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self.input_time = time.monotonic()
-        self.buffer += data
+        self.buffer += self.websocket.decode_input(data) if self.websocket else data
         while len(self.buffer) >= HEADER.size:
             message_type, channel, size = HEADER.unpack_from(self.buffer)
             if len(self.buffer) < HEADER.size + size:
@@ -153,17 +157,21 @@ class NativeConnection(asyncio.Protocol):
 
 
 @contextlib.asynccontextmanager
-async def connect_native(edge: Node, silence_timeout_s: float) -> AsyncIterator[NativeConnection]:
-    async with asyncio.timeout(silence_timeout_s):
-        transport, connection = await asyncio.get_running_loop().create_connection(
-            NativeConnection, edge.host, edge.base_port + NATIVE_PORT
-        )
-    connection.transport = transport
-    connection.send_message(CONTROL, encode_field(HELLO, encode_field(1, 1)))
-    connection.send_ping()
-    monitor = asyncio.create_task(connection.monitor_liveness(silence_timeout_s))
-    try:
+async def connect_native(
+    edge: Node, carrier: Carrier, silence_timeout_s: float
+) -> AsyncIterator[NativeConnection]:
+    connection = NativeConnection(carrier.uses_websocket)
+    port_offset = HTTP_PORT if carrier.uses_websocket else NATIVE_PORT
+    with contextlib.ExitStack() as cleanup:
+        async with asyncio.timeout(silence_timeout_s):
+            connection.transport, _ = await asyncio.get_running_loop().create_connection(
+                lambda: connection, **carrier.get_connection_arguments(edge, port_offset)
+            )
+            cleanup.callback(connection.transport.abort)
+            if connection.websocket:
+                connection.transport.write(UPGRADE_REQUEST)
+                await connection.websocket.response_event.wait()
+        connection.send_message(CONTROL, encode_field(HELLO, encode_field(1, 1)))
+        connection.send_ping()
+        cleanup.callback(asyncio.create_task(connection.monitor_liveness(silence_timeout_s)).cancel)
         yield connection
-    finally:
-        monitor.cancel()
-        transport.abort()

@@ -43,7 +43,7 @@ class NativeSession(PublisherSession):
         self.last_frame_index = 0
 
     async def publish_frames(self) -> None:
-        async with native.connect_native(self.edge, SILENCE_TIMEOUT_S) as connection:
+        async with native.connect_native(self.edge, self.carrier, SILENCE_TIMEOUT_S) as connection:
             async with asyncio.timeout(ACCEPT_TIMEOUT_S):
                 await self.claim_stream(connection)
             backfill = dict(self.broadcast.unacknowledged_segments)
@@ -89,10 +89,11 @@ class NativeSession(PublisherSession):
             self.broadcast.unacknowledged_segments.pop(key[2], None)
 
     async def send_frames(self, connection: native.NativeConnection) -> None:
-        async for index, is_keyframe, payload in self.generate_frames():
+        async for frame in self.generate_frames():
             edge_time_us = int((time.monotonic() + connection.get_max_clock_offset()) * 1e6)
-            media = encode_media(index, is_keyframe, payload)
-            header = encode_varint(encode_zigzag(edge_time_us)) + self.add_to_segment(index, media)
+            media = encode_media(frame, self.stream.has_audio)
+            header = encode_varint(encode_zigzag(edge_time_us))
+            header += self.add_to_segment(frame.frame_index, media)
             connection.send_message(native.FRAME, header + media)
 
     def add_to_segment(self, index: int, media: bytes) -> bytes:
@@ -106,7 +107,7 @@ class NativeSession(PublisherSession):
             self.broadcast.next_segment_index += 1
         self.segment_frames.append(media)
         self.last_frame_index = index
-        if len(self.segment_frames) == KEYFRAME_INTERVAL_FRAMES:
+        if len(self.segment_frames) == KEYFRAME_INTERVAL_FRAMES * (1 + self.stream.has_audio):
             flags |= LAST_IN_SEGMENT
             self.finish_segment()
         return struct.pack(">BI", flags, self.segment_index)

@@ -25,10 +25,10 @@ class NativeViewer:
     async def watch_stream(self) -> None:
         edges = EdgeSelector(self.stream)
         while True:
-            edge = edges.choose_edge()
-            self.write_event("viewer_connect", edge=edge.name)
+            edge, carrier = edges.choose_edge(), self.stream.choose_carrier("native")
+            self.write_event("viewer_connect", edge=edge.name, carrier=carrier.get_name())
             try:
-                async with native.connect_native(edge, SILENCE_TIMEOUT_S) as connection:
+                async with native.connect_native(edge, carrier, SILENCE_TIMEOUT_S) as connection:
                     await self.receive_frames(connection)
             except OSError as error:
                 self.write_event("viewer_disconnect", reason=str(error) or type(error).__name__)

@@ -2,15 +2,17 @@
 
 import abc
 import asyncio
+import itertools
 import time
 from collections.abc import AsyncIterator
 
 from .deployment import Node
-from .media import FRAME_RATE, create_payload
+from .media import FRAME_INTERVAL_US, FRAME_RATE, Frame, FrameType, create_payload
 from .stream_context import StreamContext
 
 KEYFRAME_INTERVAL_FRAMES = 50
 KEYFRAME_SIZE_RATIO = 6
+AUDIO_FRAME_BYTES = 160
 
 
 class PublisherSession(abc.ABC):
@@ -20,6 +22,8 @@ class PublisherSession(abc.ABC):
         self.stream = stream
         self.edge = edge
         self.id = stream.allocate_id()
+        self.carrier = stream.choose_carrier(self.protocol)
+        self.frame_count = 0
         self.is_silent = False
         self.is_keyframe_requested = False
         # The reason for which the broadcaster must start another session.
@@ -38,7 +42,10 @@ class PublisherSession(abc.ABC):
             self.failure.set_result(reason)
 
     async def run_session(self, cause: str) -> None:
-        self.write_event("session_start", protocol=self.protocol, edge=self.edge.name, cause=cause)
+        self.write_event(
+            "session_start", protocol=self.protocol, carrier=self.carrier.get_name(),
+            edge=self.edge.name, cause=cause,
+        )
         reason = "cancelled"
         try:
             await self.publish_frames()
@@ -47,17 +54,26 @@ class PublisherSession(abc.ABC):
         finally:
             self.report_failure(reason)
 
-    async def generate_frames(self) -> AsyncIterator[tuple[int, bool, bytes]]:
-        """Yield each frame's index, keyframe flag and payload; the caller sends it at once."""
-        start_time, index = time.monotonic(), 0
+    def create_frame(self, frame_type: FrameType, decode_time_us: int, size: float) -> Frame:
+        index = self.frame_count
+        self.frame_count += 1
+        payload = create_payload(self.stream.name, self.id, index, frame_type, int(size))
+        self.write_event("send", index=index, type=frame_type)
+        return Frame(index, frame_type, decode_time_us, payload)
+
+    async def generate_frames(self) -> AsyncIterator[Frame]:
+        """Yield frames in real time; the caller sends each one at once."""
+        start_time = time.monotonic()
         mean_size = self.stream.bitrate_kbps * 125 / FRAME_RATE
-        while not self.is_silent:
-            is_keyframe = index % KEYFRAME_INTERVAL_FRAMES == 0 or self.is_keyframe_requested
+        for video_index in itertools.count():
+            if self.is_silent:
+                return
+            frame_type, scale = FrameType.DELTA, self.stream.generator.uniform(0.4, 1.4)
+            if video_index % KEYFRAME_INTERVAL_FRAMES == 0 or self.is_keyframe_requested:
+                frame_type, scale = FrameType.KEYFRAME, KEYFRAME_SIZE_RATIO
             self.is_keyframe_requested = False
-            scale = KEYFRAME_SIZE_RATIO if is_keyframe else self.stream.generator.uniform(0.4, 1.4)
-            size = int(mean_size * scale)
-            payload = create_payload(self.stream.name, self.id, index, is_keyframe, size)
-            self.write_event("send", index=index, is_keyframe=is_keyframe)
-            yield index, is_keyframe, payload
-            index += 1
-            await asyncio.sleep(start_time + index / FRAME_RATE - time.monotonic())
+            decode_time_us = video_index * FRAME_INTERVAL_US
+            yield self.create_frame(frame_type, decode_time_us, mean_size * scale)
+            if self.stream.has_audio:
+                yield self.create_frame(FrameType.AUDIO, decode_time_us, AUDIO_FRAME_BYTES)
+            await asyncio.sleep(start_time + (video_index + 1) / FRAME_RATE - time.monotonic())

@@ -21,7 +21,9 @@ class Recorder:
         self.file.flush()
 
 
-def read_events(path: Path) -> Iterator[Event]:
+def read_events(path: Path, kind_prefix: str = "") -> Iterator[Event]:
     """Skip an incomplete last line, so that a record can be checked while it is written."""
+    prefix = '{"kind": "' + kind_prefix
     with path.open() as file:
-        yield from (json.loads(line) for line in file if line.endswith("\n"))
+        lines = (line for line in file if line.startswith(prefix) and line.endswith("\n"))
+        yield from map(json.loads, lines)

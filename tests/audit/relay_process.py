@@ -1,9 +1,14 @@
 """Starts and signals one relay. A pid file lets it outlive the process that started it."""
 
+import contextlib
 import os
+import re
 import signal
 import subprocess
 import time
+import tomllib
+import urllib.request
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,6 +16,8 @@ from . import deployment as ports
 from .deployment import Deployment, Node
 
 EXIT_TIMEOUT_S = 30.0
+HEALTH_TIMEOUT_S = 5.0
+WORKER_COUNT = 2
 LISTENERS = {
     "native": ports.NATIVE_PORT, "rtmp": ports.RTMP_PORT, "http": ports.HTTP_PORT,
 }
@@ -18,11 +25,12 @@ LISTENERS = {
 
 @dataclass(frozen=True)
 class RelayProcess:
-    binary: Path
     deployment: Deployment
     node: Node
     data_directory: Path
     output_directory: Path
+    # Further configuration, as KEY=VALUE.
+    settings: tuple[str, ...] = ()
 
     def get_output_path(self, suffix: str) -> Path:
         return self.output_directory / (self.node.name + suffix)
@@ -38,17 +46,41 @@ class RelayProcess:
             return False
         return "State:\tZ" not in status or "Threads:\t1\n" not in status
 
+    def write_topology(self, omitted_link: Collection[str] = ()) -> None:
+        """Write this relay's copy of the topology; `omitted_link` names two sites."""
+        source = self.deployment.directory / "topology.toml"
+        sites, *links = source.read_text().split("[[links]]")
+        links = [link for link in links if set(tomllib.loads(link)["sites"]) != set(omitted_link)]
+        self.get_output_path(".topology").write_text("[[links]]".join([sites, *links]))
+
+    def is_healthy(self) -> bool:
+        url = f"http://127.0.0.1:{self.node.base_port + ports.ADMIN_PORT}/healthz"
+        try:
+            with urllib.request.urlopen(url, timeout=HEALTH_TIMEOUT_S):
+                return True
+        except OSError:
+            return False
+
     def start_relay(self) -> None:
         host = "127.0.0.1" if self.node.host == "127.0.0.1" else "0.0.0.0"
         port = self.node.base_port
         settings = [f"{name}.listen={host}:{port + offset}" for name, offset in LISTENERS.items()]
-        settings += [f"admin.listen=127.0.0.1:{port + ports.ADMIN_PORT}", "edge.workers=1"]
+        settings += [
+            f"{name}.tls_listen={host}:{port + ports.TLS_PORTS[offset]}"
+            for name, offset in LISTENERS.items()
+        ]
+        settings += [
+            f"admin.listen=127.0.0.1:{port + ports.ADMIN_PORT}", f"edge.workers={WORKER_COUNT}",
+            f"tls.certificate_file={self.deployment.get_certificate_path()}",
+            f"node.topology_file={self.get_output_path('.topology').resolve()}", *self.settings,
+        ]
         configuration = self.deployment.directory / f"relay-{self.node.name}.toml"
         self.output_directory.mkdir(parents=True, exist_ok=True)
+        self.write_topology()
         with self.get_output_path(".log").open("a") as log:
             process = subprocess.Popen(
-                [self.binary, "relay", "--config", configuration, "--data-dir", self.data_directory,
-                 *(f"--set={setting}" for setting in settings)],
+                [self.deployment.binary, "relay", "--config", configuration,
+                 "--data-dir", self.data_directory, *(f"--set={setting}" for setting in settings)],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log,
             )
         self.get_output_path(".pid").write_text(str(process.pid))
@@ -65,11 +97,18 @@ class RelayProcess:
                 raise TimeoutError(f"{self.node.name} runs {EXIT_TIMEOUT_S} s after {number.name}")
             time.sleep(0.02)
 
-    def measure_resources(self) -> dict[str, int]:
+    def measure_resources(self) -> dict[str, float]:
+        """`heap_mib` is the anonymous part of `resident_mib`, without code and mapped files."""
         directory = Path(f"/proc/{self.get_pid()}")
-        resident_pages = int((directory / "statm").read_text().split()[1])
+        status = dict(re.findall(r"(\w+):\s+(\d+)", (directory / "status").read_text()))
+        block_count = 0
+        for path in self.data_directory.rglob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                block_count += path.stat().st_blocks
         return {
-            "pid": self.get_pid(),
-            "resident_mib": resident_pages * os.sysconf("SC_PAGE_SIZE") >> 20,
+            "resident_mib": round(int(status["VmRSS"]) / 1024, 1),
+            "heap_mib": round(int(status["RssAnon"]) / 1024, 1),
             "descriptor_count": len(os.listdir(directory / "fd")),
+            "thread_count": int(status["Threads"]),
+            "disk_mib": block_count * 512 >> 20,
         }

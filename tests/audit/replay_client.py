@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
 
 from . import native_connection as native
@@ -38,9 +38,9 @@ class ReplayClient:
         errors: list[str] = []
         request = encode_field(1, self.stream.name.encode()) + fields
         for _ in range(FINAL_ATTEMPT_COUNT if self.is_final else SAMPLE_ATTEMPT_COUNT):
-            edge = self.edges.choose_edge()
+            edge, carrier = self.edges.choose_edge(), self.stream.choose_carrier("native")
             try:
-                async with native.connect_native(edge, SILENCE_TIMEOUT_S) as connection:
+                async with native.connect_native(edge, carrier, SILENCE_TIMEOUT_S) as connection:
                     connection.open_channel(control_type, request)
                     return await asyncio.wait_for(
                         receive_reply(connection), REQUEST_TIMEOUT_S
@@ -78,8 +78,9 @@ class ReplayClient:
                 await self.fetch_segment(self.stream.generator.choice(keys))
 
     async def fetch_all_segments(self) -> None:
-        keys = iter(await self.list_segments())
+        await self.fetch_segments(iter(await self.list_segments()))
 
+    async def fetch_segments(self, keys: Iterator[SegmentKey]) -> None:
         async def fetch_remaining_segments() -> None:
             for key in keys:
                 await self.fetch_segment(key)

@@ -4,21 +4,25 @@ import collections
 import concurrent.futures
 import functools
 import itertools
+import os
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from .check_durability import check_durability, check_final_replay
+from .check_edge_lists import check_edge_lists
 from .check_exclusivity import check_exclusivity
 from .check_order import check_order
+from .check_targets import check_targets
 from .check_timing import Measurements, TimingChecker
 from .history import History, Violation
 from .injector import HOST_SUFFIX
+from .media import FrameType
 from .record import read_events
 from .schedule import load_faults
 from .workload import FINAL_REPLAY_SUFFIX, RECORD_SUFFIX
 
-CHECK_PROCESS_COUNT = 4
+MAX_CHECK_PROCESS_COUNT = 8
 
 
 @dataclass
@@ -45,10 +49,14 @@ def check_history(
         yield from check_final_replay(history)
     if checks_timing:
         yield from TimingChecker(history, measurements).check_timing()
+        yield from check_edge_lists(history)
+        yield from check_targets(history)
 
 
 def count_events(history: History) -> collections.Counter[str]:
-    counts = collections.Counter(f"accepted/{s.protocol}" for s in history.accepted_sessions)
+    counts = collections.Counter(edge_lists=len(history.edge_lists))
+    for session in history.accepted_sessions:
+        counts.update([f"accepted/{session.protocol}", f"accepted_over/{session.carrier}"])
     counts.update(f"sessions/{session.cause}" for session in history.sessions.values())
     for session in history.sessions.values():
         counts["sent_frames"] += len(session.send_times)
@@ -56,6 +64,13 @@ def count_events(history: History) -> collections.Counter[str]:
         counts["frames_sent_after_takeover"] += sum(superseded)
     for viewer in history.viewers.values():
         counts.update(f"{event['kind']}s/{viewer.protocol}" for event in viewer.events)
+        for event, next_event in itertools.pairwise(viewer.events):
+            if event["kind"] == "viewer_connect" != next_event["kind"]:
+                counts[f"served/{viewer.protocol}/{event['carrier']}"] += 1
+        counts["received_audio_frames"] += sum(
+            history.sessions[frame["session"]].frame_types[frame["index"]] == FrameType.AUDIO
+            for frame in history.list_valid_frames(viewer)
+        )
     counts["acknowledged_segments"] = len(history.acknowledgement_times)
     counts["listings"] = len(history.listings)
     for fetch in history.fetches:
@@ -97,7 +112,8 @@ def check_directory(directory: Path, checks_timing: bool, is_complete: bool) -> 
     """`is_complete` means that the final replay has run."""
     report = Report()
     check = functools.partial(check_stream, checks_timing=checks_timing, is_complete=is_complete)
-    with concurrent.futures.ProcessPoolExecutor(CHECK_PROCESS_COUNT) as pool:
+    process_count = min(MAX_CHECK_PROCESS_COUNT, len(os.sched_getaffinity(0)))
+    with concurrent.futures.ProcessPoolExecutor(process_count) as pool:
         for stream_report in pool.map(check, sorted(directory.glob("*" + RECORD_SUFFIX))):
             report.add_report(stream_report)
     for path in directory.glob("*" + HOST_SUFFIX):

@@ -16,7 +16,7 @@ MACHINE_FAULTS = ("full_disk", "clock_step")
 # Whoever operates the machines and their network applies these, at the scheduled times.
 EXTERNAL_FAULTS = (
     "power_loss", "slow_disk", "link_cut", "one_way_link_cut", "site_partition",
-    "one_way_site_partition", "site_outage", "region_partition", "loss_burst",
+    "one_way_site_partition", "site_outage", "region_partition", "loss_burst", "link_loss_burst",
 )
 MULTIPLE_LINK_FAULTS = ("region_partition", "loss_burst")
 DURATION_RANGE_S = (0.5, 5.0)
@@ -38,6 +38,8 @@ class Fault:
     duration_s: float
     nodes: list[str]
     peers: list[str]
+    # The fault affects one node of a site that has several.
+    is_part_of_site: bool = False
 
     def get_end_time(self) -> float:
         return self.start_time + self.duration_s
@@ -52,7 +54,7 @@ def draw_fault(
 ) -> Fault:
     node = generator.choice(deployment.nodes)
     nodes, peers = [node.name], []
-    if kind.endswith("link_cut"):
+    if "link" in kind:
         sites = generator.sample(generator.choice(deployment.links), 2)
         nodes, peers = map(deployment.list_site_nodes, sites)
     elif kind in MULTIPLE_LINK_FAULTS:
@@ -73,6 +75,11 @@ def draw_fault(
     return Fault(kind, round(start_time, 1), duration_s, nodes, peers)
 
 
+def mark_part_of_site(deployment: Deployment, fault: Fault) -> Fault:
+    site_nodes = deployment.list_site_nodes(*deployment.list_sites(fault.nodes))
+    return dataclasses.replace(fault, is_part_of_site=len(fault.nodes) < len(site_nodes))
+
+
 def shuffle_repeatedly(kinds: tuple[str, ...], generator: random.Random) -> Iterator[str]:
     while True:
         yield from generator.sample(kinds, len(kinds))
@@ -87,10 +94,10 @@ def generate_schedule(
     that repair completes between two such losses.
     """
     generator = random.Random(seed)
-    kinds: tuple[str, ...] = PROCESS_FAULTS
+    kinds: tuple[str, ...] = (*PROCESS_FAULTS, "link_removal")
     planned = [(0.0, "disk_snapshot"), (0.1, "stale_disk"), (0.5, "lost_disk")]
     if has_dedicated_machines:
-        kinds = 2 * PROCESS_FAULTS + MACHINE_FAULTS + EXTERNAL_FAULTS
+        kinds += PROCESS_FAULTS + MACHINE_FAULTS + EXTERNAL_FAULTS
         planned = sorted(planned + [(0.25, "rolling_restart"), (0.8, "long_outage")])
     random_kinds = shuffle_repeatedly(kinds, generator)
     stale_nodes = [generator.choice(deployment.nodes).name]
@@ -111,7 +118,7 @@ def generate_schedule(
                 Fault("graceful_restart", start_time + index * (RECOVERY_S + 4), 2, [node.name], [])
                 for index, node in enumerate(deployment.nodes)
             ]
-        elif generator.random() < OVERLAP_PROBABILITY:
+        elif kind != "link_removal" and generator.random() < OVERLAP_PROBABILITY:
             second_start_time = start_time + generator.uniform(0, fault.duration_s)
             second_kind = generator.choice(PROCESS_FAULTS)
             second = draw_fault(deployment, generator, second_kind, second_start_time)
@@ -119,7 +126,7 @@ def generate_schedule(
                 group.append(second)
         faults += group
         start_time = max(member.get_end_time() for member in group) + RECOVERY_S + 2
-    return faults
+    return [mark_part_of_site(deployment, fault) for fault in faults]
 
 
 def start_schedule(directory: Path, seed: int, faults: list[Fault]) -> list[Fault]:

@@ -5,7 +5,7 @@ import hashlib
 import struct
 
 from .encoding import Reader, prefix_length
-from .media import FRAME_INTERVAL_US, FrameIdentity, identify_media
+from .media import AUDIO_FLAG, FRAME_INTERVAL_US, FrameIdentity, identify_media
 
 # Generation, start nonce and index.
 SegmentKey = tuple[int, int, int]
@@ -27,7 +27,8 @@ CRC_TABLE = [compute_crc_table_entry(value) for value in range(256)]
 def encode_segment(stream: str, key: SegmentKey, frames: list[bytes]) -> bytes:
     """Return the segment of consecutive encoded `frames`, without its checksum."""
     stream_id = hashlib.sha256(stream.encode()).digest()[:8]
-    duration_us = len(frames) * FRAME_INTERVAL_US if len(frames) > 1 else 0
+    video_frame_count = sum(not frame[0] & AUDIO_FLAG for frame in frames)
+    duration_us = video_frame_count * FRAME_INTERVAL_US if video_frame_count > 1 else 0
     header = HEADER.pack(b"ZSEG", 1, stream_id, *key, len(frames), duration_us)
     return header + b"".join(map(prefix_length, frames))
 

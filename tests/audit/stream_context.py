@@ -4,10 +4,12 @@ import random
 import time
 from dataclasses import dataclass, field
 
+from .carrier import Carrier
 from .deployment import Deployment, Node
 from .record import Recorder
 
 EDGE_AVOIDANCE_S = 3.0
+TLS_PROBABILITY = WEBSOCKET_PROBABILITY = 0.3
 
 
 @dataclass
@@ -19,11 +21,17 @@ class StreamContext:
     bitrate_kbps: int = 0
     is_recorded: bool = True
     uses_rtmp: bool = False
+    has_audio: bool = False
     last_id: int = 0
 
     def allocate_id(self) -> int:
         self.last_id += 1
         return self.last_id
+
+    def choose_carrier(self, protocol: str) -> Carrier:
+        uses_tls = self.generator.random() < TLS_PROBABILITY
+        uses_websocket = protocol == "native" and self.generator.random() < WEBSOCKET_PROBABILITY
+        return Carrier(self.deployment.tls_context if uses_tls else None, uses_websocket)
 
 
 @dataclass

@@ -1,14 +1,16 @@
 """Each rule of the checker fails on a record that breaks it, and passes on a correct one."""
 
+import random
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
 from .check_timing import Measurements
 from .history import History
-from .media import create_payload, identify_payload
-from .record import Event
-from .report import check_history
+from .media import FrameType, create_payload, identify_payload
+from .record import Event, Recorder
+from .report import check_directory, check_history
 from .schedule import Fault
 
 FRAME_INTERVAL_S, DELAY_S = 0.04, 0.1
@@ -28,16 +30,19 @@ def create_record() -> list[Event]:
 
     for viewer, protocol in ((NATIVE_VIEWER, "native"), (FLV_VIEWER, "flv")):
         add_event("viewer_start", 0, viewer=viewer, protocol=protocol)
-        add_event("viewer_connect", 0, viewer=viewer, edge="egress")
+        add_event("viewer_connect", 0, viewer=viewer, edge="egress", carrier="tcp")
     for session, time in START_TIMES.items():
         epoch = [session, 7, 0, 9]
         add_event(
-            "session_start", time, session=session, protocol="native", edge="ingest", cause="switch"
+            "session_start", time, session=session, protocol="native", carrier="tcp", edge="ingest",
+            cause="switch",
         )
         add_event("accept", time + 0.01, session=session, epoch=epoch)
         for index in range(FRAMES_PER_SESSION):
             send_time = time + 0.02 + index * FRAME_INTERVAL_S
-            add_event("send", send_time, session=session, index=index, is_keyframe=index % 10 == 0)
+            frame_type = FrameType.DELTA if index % 10 else FrameType.KEYFRAME
+            frame_type = FrameType.AUDIO if index % 2 else frame_type
+            add_event("send", send_time, session=session, index=index, type=frame_type)
             frame = {"session": session, "index": index, "is_intact": True, "is_presented": True}
             frame["sequence"] = index
             arrival_time, time_ms = send_time + DELAY_S, int(send_time * 1000)
@@ -76,6 +81,10 @@ def duplicate_event(selector: Event, **changes: object) -> Mutation:
     return lambda events: events.append(select_events(events, selector)[0] | changes)
 
 
+def insert_event(kind: str, time: float, **fields: object) -> Mutation:
+    return lambda events: events.append({"kind": kind, "time": time, **fields})
+
+
 def select_frame(viewer: int, index: int, session: int = FIRST_SESSION) -> Event:
     return {"kind": "frame", "viewer": viewer, "session": session, "index": index}
 
@@ -98,6 +107,9 @@ LAST_FRAME = select_frame(FLV_VIEWER, FRAMES_PER_SESSION - 1, SECOND_SESSION)
 SUPERSEDED_SEND = update_events({"kind": "send", "session": FIRST_SESSION, "index": 199}, time=8.05)
 LATE_FRAME = update_events(LAST_FRAME, time=16.49)
 STALL = expire_frames(range(50, 80))
+LIBRARY_VIEWER = update_events({"kind": "viewer_start", "viewer": FLV_VIEWER}, protocol="library")
+GAP = update_events(select_frame(NATIVE_VIEWER, 99), kind="gap", first=99, last=99)
+SESSION_END = insert_event("session_end", 7, session=FIRST_SESSION, reason="unavailable: quorum")
 VIOLATIONS: dict[str, list[Mutation]] = {
     "order/corrupt_frame": [update_events(select_frame(FLV_VIEWER, 5), is_intact=False)],
     "order/repeated_or_reordered_frame": [update_events(select_frame(FLV_VIEWER, 5), time=0.37)],
@@ -132,6 +144,18 @@ VIOLATIONS: dict[str, list[Mutation]] = {
     "durability/corrupt_frame": [update_events(FETCH, frames=[[1, 0, False]])],
     "durability/reordered_frames": [update_events(FETCH, frames=[[1, 1, True], [1, 0, True]])],
     "stall/stall": [STALL],
+    "stall/library_viewer_exit": [
+        LIBRARY_VIEWER, insert_event("viewer_disconnect", 16, viewer=FLV_VIEWER),
+    ],
+    "stall/keyframe_wait": [
+        LIBRARY_VIEWER, update_events({"kind": "session_start"}, protocol="rtmp"),
+        *(remove_frame(FLV_VIEWER, index) for index in range(50, 130)),
+    ],
+    "target/gap/no_fault": [GAP],
+    "target/gap/before_first_frame": [
+        update_events(select_frame(NATIVE_VIEWER, 0), kind="gap", first=0, last=0),
+    ],
+    "target/interrupted_session": [SESSION_END],
 }
 
 
@@ -152,10 +176,62 @@ def test_overlapping_faults_excuse_only_time() -> None:
         assert rule in find_rules(*VIOLATIONS[rule], faults=(first, second))
 
 
+def test_audio_does_not_hide_a_video_stall() -> None:
+    assert "stall/stall" in find_rules(expire_frames(range(50, 80, 2)))
+    assert "stall/stall" not in find_rules(expire_frames(range(51, 81, 2)))
+
+
+def test_failed_edge_must_not_be_offered_after_its_detection() -> None:
+    faults = (Fault("kill", 1, 10, ["a"], []),)
+    for time, edge, is_violation in ((6, "a", True), (6, "b", False), (1.5, "a", False)):
+        reply = insert_event("edge_list", time, start_time=time, edge="c", offered_edges=[edge])
+        rules = find_rules(reply, faults=faults)
+        assert ("edge_selection/failed_edge_offered" in rules) == is_violation
+
+
+def test_targets_depend_on_the_fault() -> None:
+    short_stall = expire_frames(range(52, 60, 2)), expire_frames(range(50, 51))
+    node_failure = Fault("kill", 0, 20, ["a"], [], is_part_of_site=True)
+    assert "target/other_node_stall" in find_rules(*short_stall, faults=(node_failure,))
+    assert find_rules(GAP, faults=(Fault("link_cut", 0, 20, ["a"], ["b"]),)) == {
+        "target/gap/link_cut"
+    }
+    edge_failure = Fault("kill", 0, 20, ["ingest"], [], is_part_of_site=True)
+    assert find_rules(*short_stall, GAP, SESSION_END, faults=(edge_failure,)) == set()
+
+
+def test_client_lag_excuses_only_its_own_duration() -> None:
+    assert "stall/stall" in find_rules(STALL, insert_event("lag", 2.6, start_time=2.5))
+    assert "stall/stall" not in find_rules(STALL, insert_event("lag", 3.0, start_time=2.5))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_frame_defect_is_found(seed: int) -> None:
+    generator = random.Random(seed)
+    viewer = generator.choice((NATIVE_VIEWER, FLV_VIEWER))
+    index = generator.randrange(1, FRAMES_PER_SESSION - 1)
+    frame = select_frame(viewer, index)
+    later_time = DELAY_S + (index + 2) * FRAME_INTERVAL_S + generator.uniform(0, 7)
+    for mutation in (
+        remove_frame(viewer, index), duplicate_event(frame, time=later_time),
+        update_events(frame, time=later_time), update_events(frame, session=SECOND_SESSION),
+    ):
+        assert any(rule.startswith(("order/", "deadline/")) for rule in find_rules(mutation))
+
+
+def test_relay_crash_is_found(tmp_path: Path) -> None:
+    recorder = Recorder(tmp_path / "ams-0.host")
+    recorder.write_event("crash", node="ams-0")
+    recorder.flush_events()
+    assert list(check_directory(tmp_path, True, True).violations) == ["relay/crash"]
+
+
 def test_payload_verification_detects_changed_bytes() -> None:
-    payload = create_payload("stream", 3, 4, False, 500)
-    assert identify_payload("stream", payload, False) == (3, 4, True)
-    assert not identify_payload("other", payload, False).is_intact
-    assert not identify_payload("stream", payload, True).is_intact
-    assert not identify_payload("stream", payload[:-1], False).is_intact
-    assert not identify_payload("stream", payload[:-1] + bytes([payload[-1] ^ 1]), False).is_intact
+    frame_type = FrameType.DELTA
+    payload = create_payload("stream", 3, 4, frame_type, 500)
+    assert identify_payload("stream", payload, frame_type) == (3, 4, True)
+    assert not identify_payload("other", payload, frame_type).is_intact
+    for other_type in (FrameType.KEYFRAME, FrameType.AUDIO):
+        assert not identify_payload("stream", payload, other_type).is_intact
+    for changed_payload in (payload[:-1], payload[:-1] + bytes([payload[-1] ^ 1])):
+        assert not identify_payload("stream", changed_payload, frame_type).is_intact

@@ -9,16 +9,18 @@ from pathlib import Path
 
 from .broadcaster import Broadcaster
 from .deployment import Deployment
-from .flv_viewer import watch_flv_stream
+from .edge_list_client import poll_edge_lists
+from .flv_viewers import watch_tags
+from .history import get_key
 from .native_viewer import NativeViewer
-from .record import Recorder
+from .record import Recorder, read_events
 from .replay_client import ReplayClient
 from .stream_context import StreamContext
 
 # The bitrates of each group of streams. Every third stream also has RTMP publishers.
 BITRATES_KBPS = (150, 300, 200, 600, 100, 2500)
 MAX_RECORDED_BITRATE_KBPS = 1000
-VIEWER_PROTOCOLS = ("native", "flv", "native", "native", "flv", "native")
+VIEWER_PROTOCOLS = ("native", "native", "native", "native", "flv", "rtmp", "library")
 WATCH_DURATION_RANGE_S = (15.0, 120.0)
 REJOIN_DELAY_S = 0.3
 LAG_POLL_INTERVAL_S = 0.01
@@ -36,6 +38,7 @@ def create_stream(
     return StreamContext(
         name, deployment, Recorder(directory / (name + suffix)), generator, bitrate_kbps,
         is_recorded=bitrate_kbps <= MAX_RECORDED_BITRATE_KBPS, uses_rtmp=number % 3 == 1,
+        has_audio=number % 7 < 5,
     )
 
 
@@ -50,7 +53,7 @@ async def run_viewers(stream: StreamContext, protocol: str) -> None:
                 if protocol == "native":
                     await NativeViewer(stream, viewer_id).watch_stream()
                 else:
-                    await watch_flv_stream(stream, viewer_id)
+                    await watch_tags(stream, viewer_id, protocol)
         stream.recorder.write_event("viewer_end", viewer=viewer_id)
 
 
@@ -71,6 +74,7 @@ async def run_workload(
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(duration_s), asyncio.TaskGroup() as tasks:
             tasks.create_task(record_lag(streams))
+            tasks.create_task(poll_edge_lists(streams[0]))
             for stream in streams:
                 tasks.create_task(Broadcaster(stream, tasks).run_sessions())
                 for protocol in VIEWER_PROTOCOLS:
@@ -82,13 +86,23 @@ async def run_workload(
 
 
 async def run_final_replay(
-    deployment: Deployment, directory: Path, stream_numbers: list[int], failed_site: str
+    deployment: Deployment, directory: Path, stream_numbers: list[int], failed_name: str
 ) -> None:
-    """Fetch every segment of the streams through the edges outside `failed_site`."""
-    nodes = [node for node in deployment.nodes if node.site != failed_site]
+    """Fetch the streams' segments through the edges outside the site or region `failed_name`.
+
+    A listing may fail while a region is down, so the keys then come from the acknowledgements.
+    """
+    nodes = [node for node in deployment.nodes if failed_name not in (node.site, node.region)]
+    is_region = any(node.region == failed_name for node in deployment.nodes)
     streams = [create_stream(deployment, directory, n, FINAL_REPLAY_SUFFIX) for n in stream_numbers]
-    for stream in streams:
-        stream.deployment = dataclasses.replace(deployment, nodes=nodes)
-    await asyncio.gather(*(ReplayClient(s, is_final=True).fetch_all_segments() for s in streams))
+    async with asyncio.TaskGroup() as tasks:
+        for stream in streams:
+            stream.deployment = dataclasses.replace(deployment, nodes=nodes)
+            client = ReplayClient(stream, is_final=True)
+            if is_region:
+                events = read_events(directory / (stream.name + RECORD_SUFFIX), "acknowledgement")
+                tasks.create_task(client.fetch_segments(iter({get_key(e["key"]) for e in events})))
+            else:
+                tasks.create_task(client.fetch_all_segments())
     for stream in streams:
         stream.recorder.flush_events()

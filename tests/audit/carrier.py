@@ -1,0 +1,58 @@
+"""The transports below the client protocols: TCP or TLS, and WebSocket for the native protocol."""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from typing import Any
+
+from .deployment import CERTIFICATE_NAME, HTTP_PORT, TLS_PORTS, Node
+
+
+@dataclass(frozen=True)
+class Carrier:
+    tls_context: ssl.SSLContext | None
+    uses_websocket: bool
+
+    def get_name(self) -> str:
+        return ("tls" if self.tls_context else "tcp") + "+websocket" * self.uses_websocket
+
+    def get_connection_arguments(self, edge: Node, port_offset: int) -> dict[str, Any]:
+        """Return asyncio's arguments; `port_offset` is that of the protocol without TLS."""
+        if not self.tls_context:
+            return {"host": edge.host, "port": edge.base_port + port_offset}
+        return {
+            "host": edge.host, "port": edge.base_port + TLS_PORTS[port_offset],
+            "ssl": self.tls_context, "server_hostname": CERTIFICATE_NAME,
+        }
+
+    @contextlib.asynccontextmanager
+    async def open_connection(
+        self, edge: Node, port_offset: int
+    ) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
+        arguments = self.get_connection_arguments(edge, port_offset)
+        reader, writer = await asyncio.open_connection(**arguments)
+        try:
+            yield reader, writer
+        finally:
+            writer.transport.abort()
+
+    @contextlib.asynccontextmanager
+    async def open_response(
+        self, edge: Node, method: str, path: str, sdp: str = "", port_offset: int = HTTP_PORT
+    ) -> AsyncIterator[tuple[str, asyncio.StreamReader]]:
+        """Yield the HTTP header and the body. Raise ConnectionError unless the status is 2xx."""
+        fields = f"Content-Type: application/sdp\r\nContent-Length: {len(sdp)}\r\n" if sdp else ""
+        async with self.open_connection(edge, port_offset) as (reader, writer):
+            # An HTTP/1.0 response has no chunked coding.
+            writer.write(f"{method} {path} HTTP/1.0\r\n{fields}\r\n{sdp}".encode())
+            header = (await reader.readuntil(b"\r\n\r\n")).decode()
+            if not header.split()[1].startswith("2"):
+                raise ConnectionError(header.splitlines()[0])
+            yield header, reader
+
+    async def send_request(self, *arguments: Any, **options: Any) -> tuple[str, bytes]:
+        """Return the header and the whole body of `open_response`."""
+        async with self.open_response(*arguments, **options) as (header, reader):
+            return header, await reader.read()

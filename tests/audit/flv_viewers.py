@@ -1,0 +1,94 @@
+"""The viewers that receive FLV tags. They present every frame that they get."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator
+
+from .carrier import Carrier
+from .child_process import run_child_process
+from .deployment import NATIVE_PORT, Node
+from .media import FrameType, identify_payload
+from .rtmp_connection import AUDIO, SCRIPT, VIDEO, connect_rtmp, encode_amf_string
+from .stream_context import EdgeSelector, StreamContext
+
+# A player without failover ends when its edge is silent for this long.
+READ_TIMEOUT_S = 6.0
+FILE_HEADER_BYTES, TAG_HEADER_BYTES, TAG_TRAILER_BYTES = 13, 11, 4
+VIDEO_HEADER_BYTES, AUDIO_HEADER_BYTES = 5, 2
+KEYFRAME_TYPE, MEDIA_PACKET = 1, 1
+
+# Yields each tag's type, timestamp in milliseconds and body.
+Tags = AsyncGenerator[tuple[int, int, bytes], None]
+
+
+async def read_flv_tags(reader: asyncio.StreamReader) -> Tags:
+    await reader.readexactly(FILE_HEADER_BYTES)
+    while True:
+        header = await reader.readexactly(TAG_HEADER_BYTES)
+        size = int.from_bytes(header[1:4], "big")
+        body = await reader.readexactly(size + TAG_TRAILER_BYTES)
+        yield header[0], int.from_bytes(header[7:8] + header[4:7], "big"), body[:size]
+
+
+async def receive_http_tags(stream: StreamContext, edge: Node, carrier: Carrier) -> Tags:
+    async with carrier.open_response(edge, "GET", f"/live/{stream.name}.flv") as (_, reader):
+        async for tag in read_flv_tags(reader):
+            yield tag
+
+
+async def receive_rtmp_tags(stream: StreamContext, edge: Node, carrier: Carrier) -> Tags:
+    async with connect_rtmp(edge, carrier) as connection:
+        connection.send_command("play", encode_amf_string(stream.name))
+        while True:
+            yield await connection.read_message()
+
+
+async def receive_library_tags(stream: StreamContext, edge: Node, carrier: Carrier) -> Tags:
+    """Run `zephyr watch`, which starts at `edge` and fails over to one edge of each other site."""
+    deployment = stream.deployment
+    nodes = stream.generator.sample(deployment.nodes, len(deployment.nodes))
+    others = {node.site: node for node in nodes if node.site != edge.site}.values()
+    addresses = [carrier.get_connection_arguments(node, NATIVE_PORT) for node in (edge, *others)]
+    scheme = "tls://" if carrier.tls_context else ""
+    command = [
+        deployment.binary, "watch", "--follow", f"--ca-file={deployment.get_certificate_path()}",
+        stream.name, "-o", "-", *(f"--edge={scheme}{a['host']}:{a['port']}" for a in addresses),
+    ]
+    async with run_child_process(command) as output:
+        async for tag in read_flv_tags(output):
+            yield tag
+
+
+TAG_SOURCES = {"flv": receive_http_tags, "rtmp": receive_rtmp_tags, "library": receive_library_tags}
+
+
+async def watch_tags(stream: StreamContext, viewer_id: int, protocol: str) -> None:
+    edge, carrier = EdgeSelector(stream).choose_edge(), stream.choose_carrier(protocol)
+    stream.recorder.write_event(
+        "viewer_connect", viewer=viewer_id, edge=edge.name, carrier=carrier.get_name()
+    )
+    try:
+        async with contextlib.aclosing(TAG_SOURCES[protocol](stream, edge, carrier)) as tags:
+            while True:
+                async with asyncio.timeout(None if protocol == "library" else READ_TIMEOUT_S):
+                    record_tag(stream, viewer_id, *await anext(tags))
+    except (OSError, EOFError) as error:
+        reason = str(error) or type(error).__name__
+        stream.recorder.write_event("viewer_disconnect", viewer=viewer_id, reason=reason)
+
+
+def record_tag(
+    stream: StreamContext, viewer_id: int, tag_type: int, timestamp_ms: int, body: bytes
+) -> None:
+    if tag_type == SCRIPT and b"onGap" in body:
+        stream.recorder.write_event("gap", viewer=viewer_id)
+    elif tag_type in (VIDEO, AUDIO) and body[1] == MEDIA_PACKET:
+        frame_type, payload = FrameType.AUDIO, body[AUDIO_HEADER_BYTES:]
+        if tag_type == VIDEO:
+            frame_type = FrameType.KEYFRAME if body[0] >> 4 == KEYFRAME_TYPE else FrameType.DELTA
+            payload = body[VIDEO_HEADER_BYTES:]
+        session, index, is_intact = identify_payload(stream.name, payload, frame_type)
+        stream.recorder.write_event(
+            "frame", viewer=viewer_id, session=session, index=index, is_intact=is_intact,
+            is_presented=True, timestamp_ms=timestamp_ms,
+        )

@@ -1,0 +1,52 @@
+"""A deployment on the loopback interface."""
+
+import contextlib
+import socket
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from .deployment import NATIVE_PORT, PORTS_PER_NODE, create_deployment, load_deployment
+from .relay_process import RelayProcess
+
+SITES = ("east:ams", "east:ber", "west:sea", "west:sea", "west:den", "south:lim")
+# Below the ephemeral range, so that no connection takes the port of a stopped relay.
+BASE_PORTS = range(14000, 16000, PORTS_PER_NODE)
+HEALTH_TIMEOUT_S = 90.0
+
+
+def is_port_range_free(base_port: int) -> bool:
+    try:
+        with socket.create_server(("127.0.0.1", base_port + NATIVE_PORT)):
+            return True
+    except OSError:
+        return False
+
+
+def wait_until_healthy(relays: list[RelayProcess]) -> None:
+    deadline = time.monotonic() + HEALTH_TIMEOUT_S
+    while names := [relay.node.name for relay in relays if not relay.is_healthy()]:
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the relays {names} are not healthy after {HEALTH_TIMEOUT_S} s")
+        time.sleep(0.1)
+
+
+@contextlib.contextmanager
+def run_local_cluster(
+    binary: Path, directory: Path, seed: int, settings: tuple[str, ...] = ()
+) -> Iterator[list[RelayProcess]]:
+    """Yield healthy relays whose configuration, data and logs are in `directory`."""
+    ports = filter(is_port_range_free, BASE_PORTS)
+    addresses = [f"{site}:127.0.0.1:{port}" for site, port in zip(SITES, ports)]
+    create_deployment(binary, directory / "deployment", addresses, seed)
+    deployment = load_deployment(binary, directory / "deployment")
+    relays = [
+        RelayProcess(deployment, node, directory / node.name, directory, settings)
+        for node in deployment.nodes
+    ]
+    with contextlib.ExitStack() as cleanup:
+        for relay in relays:
+            relay.start_relay()
+            cleanup.callback(relay.stop_relay)
+        wait_until_healthy(relays)
+        yield relays
