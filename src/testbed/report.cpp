@@ -6,6 +6,7 @@
 
 #include "base/file_io.h"
 #include "testbed/checker.h"
+#include "testbed/violation_timeline.h"
 
 namespace zephyr {
 namespace {
@@ -37,7 +38,8 @@ Report describe_counts(const FrameCounts& counts) {
       {"expected", counts.expected}, {"on_time", counts.on_time}, {"decodable", counts.decodable}};
 }
 
-void add_promises(const Findings& findings, const History& history, Report& report) {
+void add_promises(const Scenario& scenario, const Findings& findings, const History& history,
+                  Report& report) {
   for (size_t index = 0; index < promise_names.size(); ++index) {
     const std::string name(promise_names[index]);
     report["promises"][name] = findings.violations[index].get_count() == 0;
@@ -45,14 +47,17 @@ void add_promises(const Findings& findings, const History& history, Report& repo
   }
   report["violations"] = Report::array();
   for (size_t index = 0; index < promise_names.size(); ++index) {
-    for (const Violation& violation : findings.violations[index].get_earliest()) {
+    const std::vector<Violation> violations = findings.violations[index].get_earliest();
+    const ViolationTimelines timelines(scenario, history, violations);
+    for (const Violation& violation : violations) {
       report["violations"].push_back(
           {{"promise", promise_names[index]},
            {"time_s", to_seconds(violation.time)},
            {"stream",
             violation.stream ? Report(history.streams[*violation.stream].name) : Report()},
            {"viewer", violation.viewer_id ? Report(*violation.viewer_id) : Report()},
-           {"detail", violation.detail}});
+           {"detail", violation.detail},
+           {"timeline", timelines.list_events(violation)}});
     }
   }
 }
@@ -261,7 +266,7 @@ Report create_report(const Scenario& scenario, const RunRecord& record) {
                 {"seed", scenario.seed},
                 {"duration_s", to_seconds(scenario.duration)},
                 {"relay_settings", record.measurements.relay_settings}};
-  add_promises(findings, record.history, report);
+  add_promises(scenario, findings, record.history, report);
   add_harness_figures(scenario, record, report);
   const bool has_viewers = !scenario.battles.empty() ||
                            std::ranges::any_of(scenario.viewers, [](const ViewerGroup& group) {
