@@ -19,6 +19,8 @@ using WorkerIndex = uint16_t;
 struct SetViewerCount {
   StreamName name;
   uint32_t viewer_count = 0;
+  /// A viewer has failed over to this worker since the last command.
+  bool has_resumed_viewer = false;
 };
 
 /// Asks the publisher of a subscribed stream for a keyframe. The core coalesces requests.

@@ -39,6 +39,15 @@ void Directory::request_keyframe(StreamId stream, TimePoint now) {
   }
 }
 
+void Directory::expedite_watch(StreamId stream, TimePoint now) {
+  WatchEntry* entry = find_mutable_entry(stream, WatchLevel::node);
+  if (entry != nullptr && now >= entry->expedite_end) {
+    entry->expedite_end = now + expedite_window;
+    entry->reported = {};
+    schedule_entry(*entry, now);
+  }
+}
+
 void Directory::handle_keyframe(StreamId stream, WatchLevel level) {
   if (WatchEntry* entry = find_mutable_entry(stream, level)) {
     entry->needs_keyframe = false;
@@ -113,7 +122,14 @@ void Directory::handle_watch(NodeId source, BootId boot_id, const proto::directo
        (watch.needs_location() && entry->has_location))) {
     send_record(*entry, *watcher, entry->record, entry->has_location, now);
   }
-  if (*level == WatchLevel::site && *sender_level == WatchLevel::site) {
+  if (*level == WatchLevel::site && watch.is_expedited()) {
+    send_expedited_watch(*entry, now);
+  } else if (*level == WatchLevel::standby && *sender_level == WatchLevel::site) {
+    const std::optional<StreamRecord> record = host_.find_registrar_record(name->get_id());
+    if (record && record->state != StreamState::ended && !new_sites.empty()) {
+      hand_over_interest(*entry, record->ingest_node, now);
+    }
+  } else if (*level == WatchLevel::site && *sender_level == WatchLevel::site) {
     entry->unreported_grafts |= SiteSet::decode(to_byte_span(watch.grafted_sites()));
     for (const SiteId site : new_sites - entry->unreported_grafts) {
       if (host_.try_add_graft(name->get_id(), site, now)) {
@@ -157,10 +173,13 @@ void Directory::merge_record(WatchEntry& entry, const StreamRecord& record, bool
     }
   }
   entry.has_location &= record.epoch == entry.record.epoch;
+  entry.may_report_to_ingest_site |= record.epoch != entry.record.epoch;
   entry.record.epoch = record.epoch;
   entry.record.state = record.state;
   if (has_location) {
     entry.is_ingest_site = record.ingest_node.site == view_.get_local_node().site;
+    entry.may_report_to_ingest_site =
+        !entry.parent || entry.parent->node.site == record.ingest_node.site;
     entry.has_location = entry.level != WatchLevel::site || !entry.receivers.empty();
     entry.reported.needs_location = false;
   }

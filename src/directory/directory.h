@@ -26,6 +26,10 @@ class Directory {
   void set_viewer_count(const StreamName& name, uint32_t viewer_count, TimePoint now);
   /// For a stream with viewers at this node.
   void request_keyframe(StreamId stream, TimePoint now);
+  /// For a viewer that has failed over to this node: its site's watch also goes directly to two
+  /// registrars, past the watch tree's rate limits and failed parents.
+  void expedite_watch(StreamId stream, TimePoint now);
+
   /// Cancels the keyframe request that waits at `level` (`node` or `ingest`): a keyframe passed.
   void handle_keyframe(StreamId stream, WatchLevel level);
   /// Reports a change at a local registrar.
@@ -60,6 +64,7 @@ class Directory {
 
   void handle_watch(NodeId source, BootId boot_id, const proto::directory::Watch& watch,
                     TimePoint now);
+  void send_expedited_watch(WatchEntry& site_entry, TimePoint now);
   void handle_record(NodeId source, const proto::directory::Record& message, TimePoint now);
   void count_arrival(NodeId source, const WatchEntry& entry, TimePoint now);
   void merge_record(WatchEntry& entry, const StreamRecord& record, bool has_location,
@@ -73,8 +78,11 @@ class Directory {
   TimePoint update_site_media(WatchEntry& entry, const Interest& interest, TimePoint now);
   TimePoint update_ingest(WatchEntry& entry, const Interest& interest, TimePoint now);
   TimePoint report_interest(WatchEntry& entry, const Interest& interest, TimePoint now);
-  /// Gives a new ingest node its destinations, in case the root has failed unnoticed.
+  /// Gives an ingest node destinations that the root may not know, or cannot report.
   void hand_over_interest(const WatchEntry& standby, NodeId ingest_node, TimePoint now);
+  /// Sends a watch, and its unwatch after `parent_linger`.
+  void send_temporary_watch(const WatchEntry& entry, const Interest& interest,
+                            const EntryAddress& destination, TimePoint now);
   void copy_interest(const WatchEntry& entry, const Interest& interest,
                      const EntryAddress& destination, TimePoint now);
   void update_parent(WatchEntry& entry, TimePoint now);

@@ -132,10 +132,26 @@ TimePoint Directory::update_ingest(WatchEntry& entry, const Interest& interest, 
 }
 
 void Directory::hand_over_interest(const WatchEntry& standby, NodeId ingest_node, TimePoint now) {
-  const EntryAddress ingest{ingest_node, WatchLevel::ingest};
-  copy_interest(standby, compute_interest(standby, view_.get_local_node().site, now), ingest, now);
+  send_temporary_watch(standby, compute_interest(standby, view_.get_local_node().site, now),
+                       {ingest_node, WatchLevel::ingest}, now);
+}
+
+void Directory::send_expedited_watch(WatchEntry& site_entry, TimePoint now) {
+  if (now < site_entry.expedite_end) {
+    return;
+  }
+  site_entry.expedite_end = now + expedite_window;
+  for (const NodeId registrar : parent_selector_.select_two_registrars(site_entry.name)) {
+    send_temporary_watch(site_entry, {.sites = {view_.get_local_node().site}, .audience = 1},
+                         {registrar, WatchLevel::standby}, now);
+  }
+}
+
+void Directory::send_temporary_watch(const WatchEntry& entry, const Interest& interest,
+                                     const EntryAddress& destination, TimePoint now) {
+  copy_interest(entry, interest, destination, now);
   delayed_unwatches_.push_back(
-      {now + parent_linger, standby.name, standby.level, ingest, next_generation_++});
+      {now + parent_linger, entry.name, entry.level, destination, next_generation_++});
 }
 
 void Directory::copy_interest(const WatchEntry& entry, const Interest& interest,
@@ -151,6 +167,7 @@ void Directory::update_parent(WatchEntry& entry, TimePoint now) {
   const auto parent = choice.transform([](const ParentChoice& value) { return value.address; });
   if (choice) {
     entry.report_interval = choice->report_interval;
+    entry.reports_to_root_site = choice->is_root_site;
   }
   if (parent == entry.parent) {
     return;
@@ -163,6 +180,8 @@ void Directory::update_parent(WatchEntry& entry, TimePoint now) {
         {now + parent_linger, entry.name, entry.level, *entry.parent, next_generation_++});
   }
   entry.parent = parent;
+  entry.may_report_to_ingest_site =
+      !parent || !entry.has_location || parent->node.site == entry.record.ingest_node.site;
   entry.is_root_site = parent && parent->level == WatchLevel::root;
   entry.reported = {};
   entry.needs_keyframe |= now < entry.keyframe_retry_end;
@@ -183,9 +202,13 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
              is_significant_change(entry.reported.audience, interest.audience)) {
     due_time = get_next_multiple(entry.report_time + lazy_report_delay, lazy_report_granularity);
   }
-  // A burst of two reports passes at once; later ones are `report_interval` apart.
+  const Duration interval = entry.level != WatchLevel::site || entry.reports_to_root_site ||
+                                    entry.may_report_to_ingest_site
+                                ? entry.report_interval
+                                : std::min(entry.report_interval, max_transit_report_interval);
+  // A burst of two reports passes at once; later ones are `interval` apart.
   const TimePoint budget_time = std::max(entry.report_budget_time, now);
-  due_time = std::max(due_time, budget_time - entry.report_interval);
+  due_time = std::max(due_time, budget_time - interval);
   if (due_time > now) {
     return due_time;
   }
@@ -199,6 +222,7 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
     watch.set_needs_keyframe(true);
     entry.keyframe_retry_end = now + keyframe_retry_window;
   }
+  watch.set_is_expedited(entry.level == WatchLevel::node && now < entry.expedite_end);
   watch.set_needs_location(interest.needs_location);
   watch.set_record_digest(compute_record_digest(entry.record));
   if (entry.level == WatchLevel::root) {
@@ -208,7 +232,7 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
   }
   entry.reported = interest;
   entry.report_time = now;
-  entry.report_budget_time = budget_time + entry.report_interval;
+  entry.report_budget_time = budget_time + interval;
   return get_next_multiple(now + refresh_delay, lazy_report_granularity);
 }
 

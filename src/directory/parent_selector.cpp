@@ -52,6 +52,16 @@ std::optional<NodeId> ParentSelector::select_standby(const WatchEntry& root) con
   return std::nullopt;
 }
 
+std::vector<NodeId> ParentSelector::select_two_registrars(const StreamName& name) const {
+  std::vector<NodeId> registrars;
+  for (const NodeId member : rank_cell_members(cell_map_.get_home_cell(name), name.get_id())) {
+    if (registrars.size() < 2 && view_.find_node_status(member)) {
+      registrars.push_back(member);
+    }
+  }
+  return registrars;
+}
+
 std::optional<ParentChoice> ParentSelector::select_site_parent(const StreamName& name) {
   const std::optional<NodeId> root = cell_map_.find_root(name, view_);
   const SiteId local_site = view_.get_local_node().site;
@@ -61,8 +71,13 @@ std::optional<ParentChoice> ParentSelector::select_site_parent(const StreamName&
   const WatchTree& tree = trees_.try_emplace(root->site, view_, root->site).first->second;
   // A site that reaches the root only over one-way links is in no tree and reports directly.
   const SiteId parent = tree.find_parent(local_site).value_or(root->site);
-  return choose_node(view_.find_stream_owner(parent, name.get_id()), WatchLevel::site,
-                     site_report_interval * std::max<int>(tree.get_child_count(parent), 1));
+  std::optional<ParentChoice> choice =
+      choose_node(view_.find_stream_owner(parent, name.get_id()), WatchLevel::site,
+                  site_report_interval * std::max<int>(tree.get_child_count(parent), 1));
+  if (choice) {
+    choice->is_root_site = parent == root->site;
+  }
+  return choice;
 }
 
 std::optional<ParentChoice> ParentSelector::choose_node(std::optional<NodeId> node,

@@ -13,6 +13,7 @@ struct ParentChoice {
   EntryAddress address;
   /// The sustained interval between reports to this parent.
   Duration report_interval{};
+  bool is_root_site = false;
 };
 
 /// Decides where an entry reports to, from the current network view.
@@ -26,6 +27,9 @@ class ParentSelector {
   std::optional<ParentChoice> select_parent(const WatchEntry& entry);
   /// The highest-ranked live registrar outside the sites of `root` and of its ingest node.
   [[nodiscard]] std::optional<NodeId> select_standby(const WatchEntry& root) const;
+
+  /// The two highest-ranked live registrars of the stream; fewer if fewer are live.
+  [[nodiscard]] std::vector<NodeId> select_two_registrars(const StreamName& name) const;
 
  private:
   std::optional<ParentChoice> select_site_parent(const StreamName& name);

@@ -21,7 +21,7 @@ enum class WatchLevel : uint8_t {
   root,
   /// The publisher's edge.
   ingest,
-  /// Another registrar, which has a copy of the root's report for the next ingest node.
+  /// A registrar with a copy of the root's report for the next ingest node, or an expedited watch.
   standby,
 };
 
@@ -63,6 +63,8 @@ struct WatchEntry {
   bool needs_keyframe = false;
   /// Until then, a new parent gets the last keyframe request again, unless a keyframe has passed.
   TimePoint keyframe_retry_end = TimePoint::min();
+  /// Until then, a node's reports are expedited, and a site sends no second expedited watch.
+  TimePoint expedite_end = TimePoint::min();
 
   /// `record.ingest_node` is meaningful only if `has_location`.
   StreamRecord record;
@@ -72,6 +74,9 @@ struct WatchEntry {
   bool is_ingest_site = false;
 
   std::optional<EntryAddress> parent;
+  bool reports_to_root_site = false;
+  /// False once a location has passed that is outside the parent's site.
+  bool may_report_to_ingest_site = true;
   /// What the parent was last told, or at the ingest level the media plane.
   Interest reported;
   TimePoint report_time;

@@ -26,6 +26,12 @@ inline constexpr Duration graft_lifetime = 4s;
 
 /// Longer than it takes to notice that the parent which got a keyframe request has failed.
 inline constexpr Duration keyframe_retry_window = 1500ms;
+inline constexpr Duration expedite_window = keyframe_retry_window;
+
+/// The longest sustained interval between reports to a site that is neither the stream's root site
+/// nor its ingest site. The delays of all levels add up in a join.
+inline constexpr Duration max_transit_report_interval = 125ms;
+
 /// Publishers honor one request per 500 ms; the excess absorbs jitter on the client connection.
 inline constexpr Duration publisher_keyframe_interval = 510ms;
 

@@ -146,7 +146,8 @@ std::vector<FramePtr> LiveStream::request_fast_start(TimePoint now) {
   return frames;
 }
 
-void LiveStream::add_viewer() {
+void LiveStream::add_viewer(bool is_resuming) {
+  has_resumed_viewer_ |= is_resuming;
   ++viewer_count_;
   get_statistics().viewers.add();
   table_.mark_changed(*this);
@@ -219,7 +220,8 @@ void StreamTable::report_changes() {
     stream->is_report_pending_ = false;
     if (stream->viewer_count_ != stream->reported_viewer_count_) {
       stream->reported_viewer_count_ = stream->viewer_count_;
-      send_command_(SetViewerCount{stream->name_, stream->viewer_count_});
+      send_command_(SetViewerCount{stream->name_, stream->viewer_count_,
+                                   std::exchange(stream->has_resumed_viewer_, false)});
     }
     if (stream->viewer_count_ == 0) {
       streams_.erase(stream->name_.get_id());

@@ -32,7 +32,7 @@ class LiveStream {
   void set_state(const Epoch& epoch, StreamState state, TimePoint now);
   void evict_expired_entries(TimePoint now);
 
-  void add_viewer();
+  void add_viewer(bool is_resuming);
   void remove_viewer();
   /// Calls `subscription.schedule_write` at the next entry or state change.
   void add_idle_subscription(Subscription& subscription) { idle_.push_back(subscription); }
@@ -79,6 +79,7 @@ class LiveStream {
 
   uint32_t viewer_count_ = 0;
   uint32_t reported_viewer_count_ = 0;
+  bool has_resumed_viewer_ = false;
   bool is_report_pending_ = false;
   TimePoint next_keyframe_request_time_ = TimePoint::min();
 

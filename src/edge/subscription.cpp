@@ -12,7 +12,7 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
       target_(target),
       encoder_(encoder),
       prefers_low_delay_(options.prefers_low_delay) {
-  stream_.add_viewer();
+  stream_.add_viewer(options.resume_after.has_value());
   if (options.resume_after) {
     next_ = {options.resume_after->epoch, options.resume_after->sequence + 1};
     needs_keyframe_ = false;

@@ -167,6 +167,9 @@ class DirectoryCluster {
   void request_keyframe(int site, int index) {
     get_node(site, index).directory.request_keyframe(name_.get_id(), now_);
   }
+  void expedite_watch(int site, int index) {
+    get_node(site, index).directory.expedite_watch(name_.get_id(), now_);
+  }
   void publish_stream(int site, uint64_t generation) {
     network_.record = {{generation}, StreamState::live, {static_cast<SiteId>(site), 0}};
     get_node(0).directory.handle_registrar_record(name_.get_id(), *network_.record, now_);

@@ -151,6 +151,52 @@ TEST(DirectoryCelebrityTest, BoundsTheHomeLoadOfAStarOf90Sites) {
               testing::AllOf(testing::Ge(4), testing::Le(8)));
 }
 
+/// Sites 0, 1 and 9 form a path and have eight children each. Site 0 is the registrar, site 2 the
+/// ingest site, and a viewer at site 17 exhausts the report budgets of the whole path.
+class ExhaustedBudgetTest : public testing::Test {
+ public:
+  ExhaustedBudgetTest() {
+    cluster.publish_stream(2, 1);
+    cluster.set_viewer_count(17, 0, 1);
+    for (int step = 0; step < 21; ++step) {
+      cluster.request_keyframe(17, 0);
+      cluster.run_for(100ms);
+    }
+  }
+
+  static std::vector<TestLink> create_links() {
+    std::vector<TestLink> links;
+    for (int child = 1; child <= 8; ++child) {
+      links.insert(links.end(), {{0, child, 5ms}, {1, 8 + child, 5ms}, {9, 16 + child, 5ms}});
+    }
+    return links;
+  }
+
+  DirectoryCluster cluster{25, 2, create_links()};
+};
+
+TEST_F(ExhaustedBudgetTest, ExpeditedWatchReachesIngestWithoutDelay) {
+  cluster.set_viewer_count(18, 0, 1);
+  cluster.expedite_watch(18, 0);
+  cluster.run_for(60ms);
+  EXPECT_TRUE(cluster.get_node(2).destinations.contains(get_site(18)));
+
+  const int change_count = cluster.get_node(2).destination_change_count;
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_node(2).destination_change_count, change_count);
+  EXPECT_EQ(
+      cluster.get_node(0).directory.find_entry(cluster.get_name().get_id(), WatchLevel::standby),
+      nullptr);
+}
+
+TEST_F(ExhaustedBudgetTest, NewSiteReachesChildOfRootWithinTransitInterval) {
+  cluster.set_viewer_count(18, 0, 1);
+  cluster.run_for(150ms);
+  const WatchEntry* entry =
+      cluster.get_owner(1).directory.find_entry(cluster.get_name().get_id(), WatchLevel::site);
+  EXPECT_TRUE(entry->watchers.front().interest.sites.contains(get_site(18)));
+}
+
 TEST(KeyframeRequestTest, IsRepeatedAfterParentFails) {
   DirectoryCluster cluster(4, 1, {{0, 1, 10ms}, {1, 3, 10ms}, {0, 2, 30ms}, {2, 3, 30ms}});
   cluster.publish_stream(0, 1);

@@ -334,6 +334,15 @@ TEST(StreamTableTest, CoalescesViewerCountsAndForgetsUnwatchedStreams) {
   EXPECT_EQ(worker.statistics.viewers.get(), 0);
 }
 
+TEST(StreamTableTest, ReportsResumedViewerOnce) {
+  VirtualWorker worker;
+  worker.add_viewer({.resume_after = FramePosition{}});
+  EXPECT_TRUE(std::get<SetViewerCount>(worker.commands.at(0)).has_resumed_viewer);
+  worker.commands.clear();
+  worker.add_viewer();
+  EXPECT_FALSE(std::get<SetViewerCount>(worker.commands.at(0)).has_resumed_viewer);
+}
+
 TEST(StreamTableTest, BoundsEntriesOfStreamThatDeliversOnlyGaps) {
   VirtualWorker worker;
   worker.add_viewer();

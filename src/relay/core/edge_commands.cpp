@@ -50,6 +50,9 @@ void NodeCore::execute_command(WorkerIndex worker, const SetViewerCount& command
   const uint32_t total =
       fan_out_.set_viewer_count(command.name.get_id(), worker, command.viewer_count, now);
   directory_.set_viewer_count(command.name, total, now);
+  if (command.has_resumed_viewer) {
+    directory_.expedite_watch(command.name.get_id(), now);
+  }
 }
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, const RequestKeyframe& command,
