@@ -27,7 +27,7 @@ constexpr int repeat_count = 5;
 size_t append_directly(const std::filesystem::path& directory, ByteSpan content) {
   const std::filesystem::path path = directory / "direct";
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_DIRECT, 0600));
-  const auto buffer = storage::allocate_block_buffer(append_bytes);
+  const auto buffer = storage::allocate_write_buffer(append_bytes);
   std::ranges::copy(content.first(append_bytes), buffer.get());
   size_t offset = 0;
   while (offset < total_bytes) {

@@ -143,7 +143,7 @@ class TransportStreamMuxer {
     if (const int code = av_new_packet(packet_, static_cast<int>(frame.payload.size())); code < 0) {
       return code;
     }
-    std::ranges::copy(frame.payload.get_span(), packet_->data);
+    std::copy_n(frame.payload.data(), frame.payload.size(), packet_->data);
     const auto to_ticks = [&](Duration time) {
       return av_rescale_q(time.count(), {1, Duration::period::den}, track.stream->time_base);
     };

@@ -61,8 +61,8 @@ Result<LogFile> LogFile::create_file(const std::filesystem::path& path) {
     return std::unexpected(synced.error());
   }
   file->salt_ = generate_random_uint64();
-  file->buffer_ = allocate_block_buffer(write_buffer_bytes);
-  file->spare_buffer_ = allocate_block_buffer(write_buffer_bytes);
+  file->buffer_ = allocate_write_buffer(write_buffer_bytes);
+  file->spare_buffer_ = allocate_write_buffer(write_buffer_bytes);
   Bytes header;
   ByteWriter writer(header);
   writer.write_uint<4>(log_magic);

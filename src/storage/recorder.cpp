@@ -8,6 +8,12 @@ namespace {
 constexpr uint32_t indexes_per_attempt = uint32_t{1} << 21;
 constexpr uint32_t max_attempt = UINT32_MAX / indexes_per_attempt;
 
+/// Segments that end together are encoded at this rate, about a tenth of that of a memory copy, so
+/// that live frames pass between them.
+constexpr double encoding_bytes_per_second = 400e6;
+/// Bounds the backlog. It is below the time that a draining node outlasts its last publisher.
+constexpr Duration max_encoding_delay = 400ms;
+
 }  // namespace
 
 bool Recorder::start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
@@ -17,11 +23,8 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
       (!options.has_client_segments && epoch.attempt > max_attempt)) {
     return false;
   }
-  Segmenter::Sink sink = [this, publisher](uint32_t index, const SegmentBuilder& segment,
-                                           TimePoint now) {
-    const SegmentId id = recordings_.at(publisher).get_segment_id(index);
-    submit_segment(publisher, id, segment.encode_segment(id), now);
-  };
+  const Session session{publisher, name, epoch, std::make_shared<SessionPlacement>()};
+  Segmenter::Sink sink = std::bind_front(&Recorder::schedule_encoding, this, session);
   std::unique_ptr<Segmenter> segmenter;
   if (options.has_client_segments) {
     segmenter = std::make_unique<ClientSegmenter>(std::move(sink), discarded_count_);
@@ -29,8 +32,7 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
     segmenter = std::make_unique<KeyframeSegmenter>(
         context_.config, epoch.attempt * indexes_per_attempt, std::move(sink));
   }
-  recordings_.try_emplace(publisher, Recording{name, epoch, std::move(segmenter),
-                                               std::make_shared<SessionPlacement>()});
+  recordings_.try_emplace(publisher, Recording{session, std::move(segmenter)});
   return true;
 }
 
@@ -49,13 +51,14 @@ Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now
   if (!segment) {
     return make_error("uploaded segment {} is invalid: {}", upload.index, segment.error().message);
   }
-  const SegmentId id = recording->second.get_segment_id(upload.index);
+  const Session& session = recording->second.session;
+  const SegmentId id = session.get_segment_id(upload.index);
   if (segment->header.id != id) {
     return make_error("uploaded segment has id {}; expected {} of stream {}",
                       format_segment_id(segment->header.id), format_segment_id(id),
-                      recording->second.name.get_text());
+                      session.name.get_text());
   }
-  submit_segment(upload.publisher, id, upload.bytes, now);
+  submit_segment(session, id, upload.bytes, now);
   return {};
 }
 
@@ -66,15 +69,25 @@ void Recorder::stop_recording(PublisherId publisher, TimePoint now) {
   }
 }
 
-void Recorder::submit_segment(PublisherId publisher, const SegmentId& id, SharedBytes bytes,
+void Recorder::schedule_encoding(const Session& session, uint32_t index,
+                                 const SegmentBuilder& segment, TimePoint now) {
+  const TimePoint start_time = std::clamp(next_encoding_time_, now, now + max_encoding_delay);
+  next_encoding_time_ = start_time + from_seconds(static_cast<double>(segment.get_size_bound()) /
+                                                  encoding_bytes_per_second);
+  context_.timers.schedule_timer(start_time, [this, session, index, segment](TimePoint time) {
+    const SegmentId id = session.get_segment_id(index);
+    submit_segment(session, id, segment.encode_segment(id), time);
+  });
+}
+
+void Recorder::submit_segment(const Session& session, const SegmentId& id, SharedBytes bytes,
                               TimePoint now) {
-  const Recording& recording = recordings_.at(publisher);
-  const auto acknowledge_segment = [this, publisher, id] {
+  const auto acknowledge_segment = [this, publisher = session.publisher, id] {
     if (recordings_.contains(publisher)) {
       listener_.on_segment_acknowledged({publisher, id});
     }
   };
-  replicator_.replicate_segment({recording.name, id, std::move(bytes)}, recording.placement,
+  replicator_.replicate_segment({session.name, id, std::move(bytes)}, session.placement,
                                 acknowledge_segment, now);
 }
 

@@ -23,10 +23,10 @@ class Recorder {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  struct Recording {
+  struct Session {
+    PublisherId publisher;
     StreamName name;
     Epoch epoch;
-    std::unique_ptr<Segmenter> segmenter;
     std::shared_ptr<SessionPlacement> placement;
 
     [[nodiscard]] SegmentId get_segment_id(uint32_t index) const {
@@ -34,12 +34,21 @@ class Recorder {
     }
   };
 
-  void submit_segment(PublisherId publisher, const SegmentId& id, SharedBytes bytes, TimePoint now);
+  struct Recording {
+    Session session;
+    std::unique_ptr<Segmenter> segmenter;
+  };
+
+  void schedule_encoding(const Session& session, uint32_t index, const SegmentBuilder& segment,
+                         TimePoint now);
+  void submit_segment(const Session& session, const SegmentId& id, SharedBytes bytes,
+                      TimePoint now);
 
   StorageContext& context_;
   Replicator& replicator_;
   StorageListener& listener_;
   absl::flat_hash_map<PublisherId, Recording> recordings_;
+  TimePoint next_encoding_time_ = TimePoint::min();
   uint64_t discarded_count_ = 0;
 };
 

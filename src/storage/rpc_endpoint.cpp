@@ -14,6 +14,14 @@ constexpr size_t max_window_bytes = size_t{64} << 20;
 /// Replay and repair start no chunk above this, so new segments never queue far behind them.
 constexpr size_t background_window_bytes = size_t{4} << 20;
 
+/// A window's unfinished bytes are spread over this time. A segment sent at once would delay live
+/// packets in each link's buffer and on each core thread of its path.
+constexpr Duration pacing_duration = 40ms;
+/// The lowest rate, as bytes per `pacing_duration`.
+constexpr size_t min_paced_bytes = size_t{1} << 20;
+/// A late wake-up may use the sending time of this much of the past.
+constexpr Duration max_pacing_credit = 2ms;
+
 /// Larger messages must not compete with live media.
 constexpr size_t max_control_message_bytes = size_t{4} << 10;
 
@@ -50,8 +58,10 @@ CallId RpcEndpoint::start_call(NodeId destination, pb::Request request, SharedBy
     call.deadline = now + options.timeout;
     transmit_request(id, now);
   } else {
-    get_window(destination).queues[std::to_underlying(options.priority)].push_back(id);
-    fill_window(destination, now);
+    Window& window = get_window(destination);
+    window.queues[std::to_underlying(options.priority)].push_back(id);
+    window.unfinished_bytes += options.transfer_bytes;
+    schedule_fill(destination, now);
   }
   return id;
 }
@@ -68,13 +78,8 @@ void RpcEndpoint::cancel_call(CallId id, TimePoint now) {
   }
   Window& window = get_window(call.destination);
   window.in_flight_bytes -= call.deadline ? call.options.transfer_bytes : 0;
-  // Deferred, so that cancelling a transfer does not transmit its own queued chunks.
-  if (!std::exchange(window.is_fill_scheduled, true)) {
-    timers_.schedule_timer(now, [this, destination = call.destination](TimePoint time) {
-      get_window(destination).is_fill_scheduled = false;
-      fill_window(destination, time);
-    });
-  }
+  window.unfinished_bytes -= call.options.transfer_bytes;
+  schedule_fill(call.destination, now);
 }
 
 void RpcEndpoint::send_response(const Caller& caller, pb::Response response, SharedBytes attachment,
@@ -149,15 +154,34 @@ RpcEndpoint::Window& RpcEndpoint::get_window(NodeId destination) {
   return windows_.try_emplace(destination, initial_window_bytes).first->second;
 }
 
+// Deferred, so that a transfer queues or cancels all its chunks before any is transmitted.
+void RpcEndpoint::schedule_fill(NodeId destination, TimePoint now) {
+  if (Window& window = get_window(destination); !std::exchange(window.is_fill_scheduled, true)) {
+    timers_.schedule_timer(std::max(now, window.next_send_time),
+                           [this, destination](TimePoint time) {
+                             get_window(destination).is_fill_scheduled = false;
+                             fill_window(destination, time);
+                           });
+  }
+}
+
 void RpcEndpoint::fill_window(NodeId destination, TimePoint now) {
   Window& window = get_window(destination);
   size_t limit_bytes = window.limit_bytes;
   for (std::deque<CallId>& queue : window.queues) {
     while (!queue.empty() && window.in_flight_bytes < limit_bytes) {
+      if (window.next_send_time > now) {
+        schedule_fill(destination, now);
+        return;
+      }
       const auto call = calls_.find(queue.front());
       queue.pop_front();
       if (call != calls_.end()) {
-        window.in_flight_bytes += call->second.options.transfer_bytes;
+        const size_t bytes = call->second.options.transfer_bytes;
+        window.in_flight_bytes += bytes;
+        window.next_send_time =
+            std::max(window.next_send_time, now - max_pacing_credit) +
+            pacing_duration * bytes / std::max(window.unfinished_bytes, min_paced_bytes);
         call->second.deadline = now + call->second.options.timeout;
         transmit_request(call->first, now);
       }

@@ -41,9 +41,10 @@ struct Caller {
   CallId call{};
 };
 
-/// Request-response calls over unreliable messages, with retries and a congestion window for each
-/// destination. A request can be handled more than once, so every handler is idempotent. Calls to
-/// the local node share their attachments instead of copying them. Callers bound their own calls.
+/// Request-response calls over unreliable messages, with retries and a paced congestion window for
+/// each destination. A request can be handled more than once, so every handler is idempotent. Calls
+/// to the local node share their attachments instead of copying them. Callers bound their own
+/// calls.
 class RpcEndpoint {
  public:
   using ReplyCallback = std::function<void(const Reply& reply, TimePoint now)>;
@@ -83,6 +84,9 @@ class RpcEndpoint {
   struct Window {
     size_t limit_bytes;
     size_t in_flight_bytes = 0;
+    /// In flight or queued.
+    size_t unfinished_bytes = 0;
+    TimePoint next_send_time = TimePoint::min();
     TimePoint next_reduction_time = TimePoint::min();
     bool is_fill_scheduled = false;
     /// Indexed by `TransferPriority`; may hold cancelled calls.
@@ -90,6 +94,7 @@ class RpcEndpoint {
   };
 
   Window& get_window(NodeId destination);
+  void schedule_fill(NodeId destination, TimePoint now);
   void fill_window(NodeId destination, TimePoint now);
   void transmit_request(CallId id, TimePoint now);
   void retry_call(CallId id, TimePoint now);

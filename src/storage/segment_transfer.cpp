@@ -92,7 +92,7 @@ bool ChunkAssembly::try_add_chunk(size_t offset, ByteSpan chunk) {
   if (!has_chunk_[offset / chunk_bytes]) {
     has_chunk_[offset / chunk_bytes] = true;
     --missing_chunk_count_;
-    std::ranges::copy(chunk, buffer_.get() + offset);
+    std::copy_n(chunk.data(), chunk.size(), buffer_.get() + offset);
   }
   return true;
 }
