@@ -28,16 +28,6 @@ struct alignas(cmsghdr) ControlBuffer {
   std::array<char, CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int))> bytes;
 };
 
-int bind_socket(const SocketAddress& address) {
-  const int descriptor = socket(address.get_family(), SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  if (descriptor < 0 || bind(descriptor, address.data(), address.size()) != 0) {
-    const int error = errno;
-    close(descriptor);
-    throw_error("cannot bind UDP address {}: {}", address.to_string(), std::strerror(error));
-  }
-  return descriptor;
-}
-
 void set_option(int descriptor, int level, int option, int value) {
   if (setsockopt(descriptor, level, option, &value, sizeof(value)) != 0) {
     throw_error("cannot set UDP socket option {} at level {}: {}", option, level,
@@ -54,7 +44,17 @@ T read_control_value(const cmsghdr* control) {
 
 }  // namespace
 
-UdpSocket::UdpSocket(const SocketAddress& address) : UdpSocket(bind_socket(address)) {}
+int bind_udp_socket(const SocketAddress& address) {
+  const int descriptor = socket(address.get_family(), SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  if (descriptor < 0 || bind(descriptor, address.data(), address.size()) != 0) {
+    const int error = errno;
+    close(descriptor);
+    throw_error("cannot bind UDP address {}: {}", address.to_string(), std::strerror(error));
+  }
+  return descriptor;
+}
+
+UdpSocket::UdpSocket(const SocketAddress& address) : UdpSocket(bind_udp_socket(address)) {}
 
 UdpSocket::UdpSocket(int descriptor)
     : descriptor_(descriptor),

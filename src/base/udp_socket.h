@@ -12,6 +12,9 @@
 
 namespace zephyr {
 
+/// Returns a descriptor that the caller owns, or throws.
+int bind_udp_socket(const SocketAddress& address);
+
 /// Consecutive datagrams from one source that the kernel delivered together (GRO).
 struct DatagramTrain {
   SocketAddress source;

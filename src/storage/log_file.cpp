@@ -16,7 +16,6 @@ constexpr uint64_t log_magic = 0x5a4c4f47;  // "ZLOG"
 constexpr uint64_t log_version = 1;
 /// Magic, version and salt; their CRC32C follows.
 constexpr size_t file_header_bytes = 4 + 1 + 8;
-constexpr size_t write_buffer_bytes = size_t{8} << 20;
 
 std::filesystem::path get_summary_path(std::filesystem::path log_path) {
   return log_path.replace_extension(".summary");
@@ -52,7 +51,8 @@ Result<LogFile> LogFile::open_file(const std::filesystem::path& path) {
   return open_with_flags(path, 0);
 }
 
-Result<LogFile> LogFile::create_file(const std::filesystem::path& path) {
+Result<LogFile> LogFile::create_file(const std::filesystem::path& path,
+                                     const WriteBuffers& buffers) {
   auto file = open_with_flags(path, O_CREAT | O_EXCL);
   if (!file) {
     return file;
@@ -61,8 +61,7 @@ Result<LogFile> LogFile::create_file(const std::filesystem::path& path) {
     return std::unexpected(synced.error());
   }
   file->salt_ = generate_random_uint64();
-  file->buffer_ = allocate_write_buffer(write_buffer_bytes);
-  file->spare_buffer_ = allocate_write_buffer(write_buffer_bytes);
+  file->buffers_ = buffers;
   Bytes header;
   ByteWriter writer(header);
   writer.write_uint<4>(log_magic);
@@ -181,14 +180,14 @@ Result<uint64_t> LogFile::append_record(const SegmentRecord& record, ByteSpan se
 
 Result<void> LogFile::append_bytes(ByteSpan bytes, size_t padded_size) {
   while (padded_size != 0) {
-    if (buffered_bytes_ == write_buffer_bytes) {
+    if (buffered_bytes_ == WriteBuffers::size_bytes) {
       if (auto result = start_write(std::launch::async); !result) {
         return result;
       }
     }
-    const size_t count = std::min(padded_size, write_buffer_bytes - buffered_bytes_);
+    const size_t count = std::min(padded_size, WriteBuffers::size_bytes - buffered_bytes_);
     const size_t copied_count = std::min(count, bytes.size());
-    uint8_t* output = buffer_.get() + buffered_bytes_;
+    uint8_t* output = buffers_->current.get() + buffered_bytes_;
     std::fill_n(std::copy_n(bytes.data(), copied_count, output), count - copied_count, 0);
     bytes = bytes.subspan(copied_count);
     padded_size -= count;
@@ -201,8 +200,8 @@ Result<void> LogFile::start_write(std::launch policy) {
   if (auto result = finish_write(); !result) {
     return result;
   }
-  std::swap(buffer_, spare_buffer_);
-  const ByteSpan bytes(spare_buffer_.get(), std::exchange(buffered_bytes_, 0));
+  std::swap(buffers_->current, buffers_->spare);
+  const ByteSpan bytes(buffers_->spare.get(), std::exchange(buffered_bytes_, 0));
   pending_write_ = std::async(policy, write_all, file_.get_value(), path_, bytes, written_bytes_);
   written_bytes_ += bytes.size();
   return {};

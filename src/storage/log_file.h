@@ -14,8 +14,18 @@ class LogFile {
  public:
   using Visitor = std::function<void(const SegmentRecord& record, uint64_t offset)>;
 
-  /// Creates the file and syncs its directory entry.
-  static Result<LogFile> create_file(const std::filesystem::path& path);
+  /// One is filled while the other is written. Successive files share them, because faulting in new
+  /// ones costs a third of the time that it takes to write a file.
+  struct WriteBuffers {
+    static constexpr size_t size_bytes = size_t{8} << 20;
+
+    std::shared_ptr<uint8_t[]> current = allocate_write_buffer(size_bytes);
+    std::shared_ptr<uint8_t[]> spare = allocate_write_buffer(size_bytes);
+  };
+
+  /// Creates the file and syncs its directory entry. No other file may be using `buffers`.
+  static Result<LogFile> create_file(const std::filesystem::path& path,
+                                     const WriteBuffers& buffers);
   static Result<LogFile> open_file(const std::filesystem::path& path);
 
   /// Removes the file and its summary. Returns false on failure.
@@ -50,7 +60,7 @@ class LogFile {
   static Result<LogFile> open_with_flags(const std::filesystem::path& path, int flags);
   /// Appends `bytes`, then zeros up to `padded_size` bytes in all.
   Result<void> append_bytes(ByteSpan bytes, size_t padded_size);
-  /// Waits for the previous write, then writes `buffer_` while the caller fills the other buffer.
+  /// Waits for the previous write, then writes the current buffer while the caller fills the other.
   Result<void> start_write(std::launch policy);
   Result<void> finish_write();
   void add_to_summary(uint64_t offset, ByteSpan header);
@@ -63,11 +73,10 @@ class LogFile {
   FileDescriptor file_;
   uint64_t salt_ = 0;
   uint64_t written_bytes_ = 0;
-  std::shared_ptr<uint8_t[]> buffer_;
+  std::optional<WriteBuffers> buffers_;
   size_t buffered_bytes_ = 0;
   Bytes summary_;
-  std::shared_ptr<uint8_t[]> spare_buffer_;
-  /// Writes `spare_buffer_`. Declared last, because its destructor waits for the write.
+  /// Writes the spare buffer. Declared last, because its destructor waits for the write.
   std::future<Result<void>> pending_write_;
 };
 

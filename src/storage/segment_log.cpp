@@ -174,7 +174,7 @@ class SegmentLog final : public SegmentDisk {
     file_.reset();
     remove_empty_files();
     record_counts_[++file_number_] = 0;
-    auto file = LogFile::create_file(get_path(file_number_));
+    auto file = LogFile::create_file(get_path(file_number_), write_buffers_);
     if (!file) {
       return std::unexpected(file.error());
     }
@@ -261,6 +261,7 @@ class SegmentLog final : public SegmentDisk {
   // Owned by the writer thread once `scan_segments` has read the directory.
   std::map<uint64_t, uint64_t> record_counts_;
   uint64_t file_number_ = 0;
+  LogFile::WriteBuffers write_buffers_;
   /// Each boot appends to a new file.
   std::optional<LogFile> file_;
 

@@ -141,6 +141,35 @@ TEST_F(ReplicationTest, FlushesEdgeChosenSegmentsOfEachAttemptUnderDistinctIds) 
   EXPECT_EQ(cluster.list_segments(5, name)->size(), 4);
 }
 
+TEST_F(ReplicationTest, SpreadsEncodingOfSegmentsThatEndTogether) {
+  constexpr uint32_t publisher_count = 40;
+  constexpr size_t payload_bytes = 500'000;
+  Storage& storage = *cluster.get_node(0).storage;
+  for (uint32_t attempt = 0; attempt < publisher_count; ++attempt) {
+    ASSERT_TRUE(storage.start_recording({}, name, {1, 1, attempt}, {}, cluster.now));
+    storage.record_frame({.media = make_keyframe(0s, payload_bytes, attempt)}, cluster.now);
+    storage.stop_recording({}, cluster.now);
+  }
+  storage.advance_time(cluster.now + 2ms);
+  EXPECT_LT(cluster.get_metric(0, "storage_pending_bytes"), 3 * payload_bytes);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.list_segments(5, name)->size(), publisher_count);
+}
+
+TEST_F(ReplicationTest, PacesChunksOfSegment) {
+  cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  std::map<TimePoint, int> message_counts;
+  cluster.filter = [&](size_t source, size_t) {
+    message_counts[cluster.now] += source == 0 ? 1 : 0;
+    return 0ms;
+  };
+  const SegmentId id = cluster.upload_segment(0, name, 1, 750'000);
+  cluster.run_for(300ms);
+  EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
+  EXPECT_THAT(message_counts, testing::Each(testing::Pair(testing::_, testing::Le(2))));
+}
+
 TEST_F(ReplicationTest, ToleratesLostAndDuplicatedMessages) {
   cluster.loss_ratio = 0.15;
   cluster.duplicate_ratio = 0.2;

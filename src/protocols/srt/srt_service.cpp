@@ -1,12 +1,15 @@
 #include "protocols/srt/srt_service.h"
 
+#include <fcntl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <srt/access_control.h>
 
 #include <atomic>
 #include <boost/asio/post.hpp>
 
-#include "base/socket_address.h"
+#include "base/file_descriptor.h"
+#include "base/udp_socket.h"
 #include "protocols/srt/srt_publisher.h"
 #include "protocols/srt/srt_stream_id.h"
 
@@ -72,21 +75,21 @@ class SrtService final : public EdgeService {
           return static_cast<SrtService*>(service)->admit_handshake(socket, stream_id) ? 0 : -1;
         },
         this);
-    if (srt_bind(listener_.socket, address.data(), static_cast<int>(address.size())) == SRT_ERROR ||
-        srt_listen(listener_.socket, listen_backlog) == SRT_ERROR) {
-      throw_error("cannot listen on UDP {}: {}; set srt.listen to another address", config.address,
-                  srt_getlasterror_str());
+    try {
+      udp_socket_ = FileDescriptor(bind_udp_socket(address));
+    } catch (const std::exception& error) {
+      throw_error("{}; set srt.listen to another address", error.what());
     }
-    const int events = SRT_EPOLL_IN;
-    srt_epoll_add_usock(listener_.poller, listener_.socket, &events);
-    thread_ = std::jthread([this](const std::stop_token& stop) { poll_sockets(stop); });
+    thread_ = std::jthread([this](const std::stop_token& stop) {
+      if (wait_for_datagram(stop)) {
+        start_listening();
+        poll_sockets(stop);
+      }
+    });
   }
 
   [[nodiscard]] uint16_t get_port() const {
-    sockaddr_in6 address{};
-    int size = sizeof(address);
-    srt_getsockname(listener_.socket, reinterpret_cast<sockaddr*>(&address), &size);
-    return ntohs(address.sin6_port);
+    return SocketAddress::from_socket(udp_socket_.get_value()).get_port();
   }
 
   void collect_metrics(MetricsSink& sink) const override {
@@ -120,6 +123,29 @@ class SrtService final : public EdgeService {
       return refuse(SRT_REJX_OVERLOAD, "this edge is full or draining");
     }
     return true;
+  }
+
+  /// libsrt polls a bound socket 100 times a second, which would be a third of an idle relay's CPU
+  /// time, so it gets the socket only when the first caller arrives.
+  [[nodiscard]] bool wait_for_datagram(const std::stop_token& stop) const {
+    pollfd descriptor{udp_socket_.get_value(), POLLIN, 0};
+    while (!stop.stop_requested()) {
+      if (poll(&descriptor, 1, poll_timeout_ms) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void start_listening() const {
+    const int events = SRT_EPOLL_IN;
+    // libsrt closes the descriptor that it acquires.
+    if (srt_bind_acquire(listener_.socket, fcntl(udp_socket_.get_value(), F_DUPFD_CLOEXEC, 0)) ==
+            SRT_ERROR ||
+        srt_listen(listener_.socket, listen_backlog) == SRT_ERROR ||
+        srt_epoll_add_usock(listener_.poller, listener_.socket, &events) == SRT_ERROR) {
+      spdlog::error("cannot accept SRT callers: {}", srt_getlasterror_str());
+    }
   }
 
   void poll_sockets(const std::stop_token& stop) {
@@ -212,6 +238,7 @@ class SrtService final : public EdgeService {
   EdgeServer& server_;
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<uint64_t> refused_handshake_count_ = 0;
+  FileDescriptor udp_socket_;
   SrtListener listener_;
   /// By worker index; each table belongs to its worker's thread.
   std::vector<PublisherTable> publishers_;
