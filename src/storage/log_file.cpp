@@ -16,6 +16,8 @@ constexpr uint64_t log_magic = 0x5a4c4f47;  // "ZLOG"
 constexpr uint64_t log_version = 1;
 /// Magic, version and salt; their CRC32C follows.
 constexpr size_t file_header_bytes = 4 + 1 + 8;
+constexpr size_t buffer_bytes = size_t{4} << 20;
+constexpr size_t buffer_count = 4;
 
 std::filesystem::path get_summary_path(std::filesystem::path log_path) {
   return log_path.replace_extension(".summary");
@@ -51,8 +53,12 @@ Result<LogFile> LogFile::open_file(const std::filesystem::path& path) {
   return open_with_flags(path, 0);
 }
 
+std::shared_ptr<uint8_t[]> LogFile::allocate_buffers() {
+  return allocate_write_buffer(buffer_count * buffer_bytes);
+}
+
 Result<LogFile> LogFile::create_file(const std::filesystem::path& path,
-                                     const WriteBuffers& buffers) {
+                                     std::shared_ptr<uint8_t[]> buffers) {
   auto file = open_with_flags(path, O_CREAT | O_EXCL);
   if (!file) {
     return file;
@@ -61,7 +67,7 @@ Result<LogFile> LogFile::create_file(const std::filesystem::path& path,
     return std::unexpected(synced.error());
   }
   file->salt_ = generate_random_uint64();
-  file->buffers_ = buffers;
+  file->buffers_ = std::move(buffers);
   Bytes header;
   ByteWriter writer(header);
   writer.write_uint<4>(log_magic);
@@ -180,14 +186,15 @@ Result<uint64_t> LogFile::append_record(const SegmentRecord& record, ByteSpan se
 
 Result<void> LogFile::append_bytes(ByteSpan bytes, size_t padded_size) {
   while (padded_size != 0) {
-    if (buffered_bytes_ == WriteBuffers::size_bytes) {
-      if (auto result = start_write(std::launch::async); !result) {
+    if (buffered_bytes_ == buffer_bytes) {
+      start_write(std::launch::async);
+      if (auto result = finish_writes(buffer_count - 1); !result) {
         return result;
       }
     }
-    const size_t count = std::min(padded_size, WriteBuffers::size_bytes - buffered_bytes_);
+    const size_t count = std::min(padded_size, buffer_bytes - buffered_bytes_);
     const size_t copied_count = std::min(count, bytes.size());
-    uint8_t* output = buffers_->current.get() + buffered_bytes_;
+    uint8_t* output = get_current_buffer() + buffered_bytes_;
     std::fill_n(std::copy_n(bytes.data(), copied_count, output), count - copied_count, 0);
     bytes = bytes.subspan(copied_count);
     padded_size -= count;
@@ -196,24 +203,33 @@ Result<void> LogFile::append_bytes(ByteSpan bytes, size_t padded_size) {
   return {};
 }
 
-Result<void> LogFile::start_write(std::launch policy) {
-  if (auto result = finish_write(); !result) {
-    return result;
-  }
-  std::swap(buffers_->current, buffers_->spare);
-  const ByteSpan bytes(buffers_->spare.get(), std::exchange(buffered_bytes_, 0));
-  pending_write_ = std::async(policy, write_all, file_.get_value(), path_, bytes, written_bytes_);
-  written_bytes_ += bytes.size();
-  return {};
+uint8_t* LogFile::get_current_buffer() const {
+  return buffers_.get() + buffer_index_ * buffer_bytes;
 }
 
-Result<void> LogFile::finish_write() {
-  return pending_write_.valid() ? pending_write_.get() : Result<void>();
+void LogFile::start_write(std::launch policy) {
+  const ByteSpan bytes(get_current_buffer(), std::exchange(buffered_bytes_, 0));
+  pending_writes_.push_back(
+      std::async(policy, write_all, file_.get_value(), path_, bytes, written_bytes_));
+  written_bytes_ += bytes.size();
+  buffer_index_ = (buffer_index_ + 1) % buffer_count;
+}
+
+Result<void> LogFile::finish_writes(size_t max_pending_count) {
+  Result<void> result;
+  while (pending_writes_.size() > (result ? max_pending_count : 0)) {
+    const Result<void> write_result = pending_writes_.front().get();
+    pending_writes_.erase(pending_writes_.begin());
+    result = result ? write_result : result;
+  }
+  return result;
 }
 
 Result<void> LogFile::sync_records() {
-  auto result = start_write(std::launch::deferred);
-  result = result ? finish_write() : result;
+  start_write(pending_writes_.empty() ? std::launch::deferred : std::launch::async);
+  const auto result = finish_writes(0);
+  // A lightly loaded log never touches the other buffers.
+  buffer_index_ = 0;
   if (result && fdatasync(file_.get_value()) != 0) {
     return make_file_error("sync", path_);
   }

@@ -14,18 +14,13 @@ class LogFile {
  public:
   using Visitor = std::function<void(const SegmentRecord& record, uint64_t offset)>;
 
-  /// One is filled while the other is written. Successive files share them, because faulting in new
-  /// ones costs a third of the time that it takes to write a file.
-  struct WriteBuffers {
-    static constexpr size_t size_bytes = size_t{8} << 20;
-
-    std::shared_ptr<uint8_t[]> current = allocate_write_buffer(size_bytes);
-    std::shared_ptr<uint8_t[]> spare = allocate_write_buffer(size_bytes);
-  };
+  /// A ring of buffers: one is filled while the others are written. Successive files share the
+  /// memory, because faulting it in would take a large part of the time to write a file.
+  static std::shared_ptr<uint8_t[]> allocate_buffers();
 
   /// Creates the file and syncs its directory entry. No other file may be using `buffers`.
   static Result<LogFile> create_file(const std::filesystem::path& path,
-                                     const WriteBuffers& buffers);
+                                     std::shared_ptr<uint8_t[]> buffers);
   static Result<LogFile> open_file(const std::filesystem::path& path);
 
   /// Removes the file and its summary. Returns false on failure.
@@ -60,9 +55,11 @@ class LogFile {
   static Result<LogFile> open_with_flags(const std::filesystem::path& path, int flags);
   /// Appends `bytes`, then zeros up to `padded_size` bytes in all.
   Result<void> append_bytes(ByteSpan bytes, size_t padded_size);
-  /// Waits for the previous write, then writes the current buffer while the caller fills the other.
-  Result<void> start_write(std::launch policy);
-  Result<void> finish_write();
+  [[nodiscard]] uint8_t* get_current_buffer() const;
+  /// Starts writing the current buffer and moves on to the next.
+  void start_write(std::launch policy);
+  /// Waits for the oldest writes until at most `max_pending_count` remain; after an error, for all.
+  Result<void> finish_writes(size_t max_pending_count);
   void add_to_summary(uint64_t offset, ByteSpan header);
   /// Returns false, without visiting any record, unless the summary is intact.
   [[nodiscard]] bool try_scan_summary(const Visitor& visitor) const;
@@ -73,11 +70,12 @@ class LogFile {
   FileDescriptor file_;
   uint64_t salt_ = 0;
   uint64_t written_bytes_ = 0;
-  std::optional<WriteBuffers> buffers_;
+  std::shared_ptr<uint8_t[]> buffers_;
+  size_t buffer_index_ = 0;
   size_t buffered_bytes_ = 0;
   Bytes summary_;
-  /// Writes the spare buffer. Declared last, because its destructor waits for the write.
-  std::future<Result<void>> pending_write_;
+  /// Declared last, because their destructors wait for the writes.
+  std::vector<std::future<Result<void>>> pending_writes_;
 };
 
 }  // namespace zephyr::storage

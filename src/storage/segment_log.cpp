@@ -261,7 +261,7 @@ class SegmentLog final : public SegmentDisk {
   // Owned by the writer thread once `scan_segments` has read the directory.
   std::map<uint64_t, uint64_t> record_counts_;
   uint64_t file_number_ = 0;
-  LogFile::WriteBuffers write_buffers_;
+  std::shared_ptr<uint8_t[]> write_buffers_ = LogFile::allocate_buffers();
   /// Each boot appends to a new file.
   std::optional<LogFile> file_;
 
