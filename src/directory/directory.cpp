@@ -182,6 +182,9 @@ void Directory::merge_record(WatchEntry& entry, const StreamRecord& record, bool
         !entry.parent || entry.parent->node.site == record.ingest_node.site;
     entry.has_location = entry.level != WatchLevel::site || !entry.receivers.empty();
     entry.reported.needs_location = false;
+    if (entry.level == WatchLevel::site) {
+      schedule_entry(entry, now);
+    }
   }
   if (!entry.has_location) {
     entry.record.ingest_node = {};

@@ -206,8 +206,9 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
                                     entry.may_report_to_ingest_site
                                 ? entry.report_interval
                                 : std::min(entry.report_interval, max_transit_report_interval);
-  // A burst of two reports passes at once; later ones are `interval` apart.
-  const TimePoint budget_time = std::max(entry.report_budget_time, now);
+  // A burst of two reports passes at once; later ones are `interval` apart, which may have fallen.
+  const TimePoint budget_time =
+      std::max(std::min(entry.report_budget_time, entry.report_time + 2 * interval), now);
   due_time = std::max(due_time, budget_time - interval);
   if (due_time > now) {
     return due_time;

@@ -197,6 +197,19 @@ TEST_F(ExhaustedBudgetTest, NewSiteReachesChildOfRootWithinTransitInterval) {
   EXPECT_TRUE(entry->watchers.front().interest.sites.contains(get_site(18)));
 }
 
+TEST(TransitIntervalTest, AppliesToReportsSentBeforeLocationWasKnown) {
+  DirectoryCluster cluster(25, 1, ExhaustedBudgetTest::create_links());
+  cluster.publish_stream(2, 1);
+  for (const int site : {17, 18, 19}) {
+    cluster.set_viewer_count(site, 0, 1);
+    cluster.run_for(5ms);
+  }
+  cluster.run_for(200ms);
+  const WatchEntry* entry =
+      cluster.get_owner(1).directory.find_entry(cluster.get_name().get_id(), WatchLevel::site);
+  EXPECT_EQ(entry->watchers.front().interest.sites.size(), 3);
+}
+
 TEST(KeyframeRequestTest, IsRepeatedAfterParentFails) {
   DirectoryCluster cluster(4, 1, {{0, 1, 10ms}, {1, 3, 10ms}, {0, 2, 30ms}, {2, 3, 30ms}});
   cluster.publish_stream(0, 1);
