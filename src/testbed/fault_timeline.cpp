@@ -82,7 +82,8 @@ FaultPhase::FaultPhase(const Scenario& scenario, Duration begin,
       running_sites.insert(node.site);
     }
   }
-  paths_ = compute_path_trees(scenario, directions, running_sites, max_healthy_loss_percent);
+  paths_ =
+      compute_path_trees(scenario, directions, running_sites, scenario.max_healthy_loss_percent);
   lossy_paths_ = compute_path_trees(scenario, directions, running_sites, std::nextafter(100.0, 0));
 }
 

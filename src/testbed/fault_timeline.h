@@ -21,7 +21,6 @@ struct PathTree {
 class FaultPhase {
  public:
   static constexpr double max_healthy_delay_ms = 400;
-  static constexpr double max_healthy_loss_percent = 5;
 
   /// `directions` is indexed by `DirectionIndex`; `down_nodes` are dead or paused.
   FaultPhase(const Scenario& scenario, Duration begin, const std::vector<LinkModel>& directions,
@@ -31,7 +30,7 @@ class FaultPhase {
   [[nodiscard]] bool is_node_up(NodeId node) const { return !down_nodes_.contains(node); }
 
   /// Over healthy links: both ends have a running node, and neither direction has failed or loses
-  /// more than `max_healthy_loss_percent`.
+  /// more than `Scenario::max_healthy_loss_percent`.
   [[nodiscard]] const PathTree& get_paths(SiteId source) const {
     return paths_[std::to_underlying(source)];
   }

@@ -148,6 +148,8 @@ struct Scenario {
   std::string name;
   uint64_t seed = 1;
   Duration duration{};
+  /// Viewers expect frames over links that lose at most this much. A file can only raise it.
+  double max_healthy_loss_percent = 5;
   std::vector<ScenarioSite> sites;
   std::vector<ScenarioLink> links;
   std::vector<PublisherGroup> publishers;

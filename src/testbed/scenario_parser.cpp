@@ -192,6 +192,9 @@ Scenario parse_scenario(std::string_view text, const std::string& file_name) {
   scenario.seed = root.find_integer("seed", 0, INT64_MAX).value_or(1);
   scenario.duration = from_seconds(
       root.find_number("duration_s", 1, max_scenario_duration_s).value_or(default_duration_s));
+  scenario.max_healthy_loss_percent =
+      root.find_number("max_healthy_loss_percent", scenario.max_healthy_loss_percent, 99)
+          .value_or(scenario.max_healthy_loss_percent);
   // A misspelled table name is reported before the errors that its absence causes.
   for (const char* key : {"sites", "links", "publishers", "viewers", "battles", "events"}) {
     root.find_node(key);

@@ -148,6 +148,16 @@ TEST_F(ViewerCheckerTest, ExcusesOnlyTimeWithoutHealthyPath) {
       Contains(StartsWith("stall:")));
 }
 
+TEST_F(ViewerCheckerTest, ExpectsFramesOverLossyLinksUpToMaxHealthyLoss) {
+  deliver_frames_with_gap(100, 150);
+  Scenario scenario = make_scenario(R"(
+      {at_s = 1, type = "set_link", sites = ["sin", "fra"], loss_percent = 20},
+      {at_s = 1, type = "set_link", sites = ["dxb", "fra"], loss_percent = 20})");
+  EXPECT_LT(check_history(scenario, history).frames.expected, 100);
+  scenario.max_healthy_loss_percent = 20;
+  EXPECT_EQ(check_history(scenario, history).frames.expected, frame_count);
+}
+
 TEST_F(ViewerCheckerTest, CountsLossOfOwnEdgeAsFailoverStall) {
   deliver_frames(0, 100);
   get_log().record_edge(dxb, 4300ms);
