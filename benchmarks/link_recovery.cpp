@@ -14,6 +14,8 @@ int main(int argument_count, char** arguments) {
   LinkConditions lossy{.loss_percent = 5, .capacity_mbps = 850};
   bool is_loss_on_all_hops = false;
   double pause_ms = 0;
+  double scheduling_delay_ms = 0;
+  double duration_s = 20;
   PathWorkload workload;
   double partial_margin_ms = to_milliseconds(workload.config.partial_parity_margin);
   const std::map<std::string, RecoveryMode> modes{{"arq", RecoveryMode::arq},
@@ -29,6 +31,9 @@ int main(int argument_count, char** arguments) {
   application.add_option("--burst-ms", lossy.loss_burst_ms);
   application.add_option("--capacity-mbps", lossy.capacity_mbps);
   application.add_option("--pause-ms", pause_ms, "Pause of the longest hop's receiver each second");
+  application.add_option("--scheduling-delay-ms", scheduling_delay_ms,
+                         "Mean of each node's random pauses, about one per second");
+  application.add_option("--duration-s", duration_s)->check(CLI::Range(3, 3600));
   application.add_option("--partial-parity-margin-ms", partial_margin_ms);
   application.add_option("--loss-safety-factor", workload.config.loss_safety_factor);
   application.add_flag("--prefer-parity", workload.prefers_parity);
@@ -36,6 +41,8 @@ int main(int argument_count, char** arguments) {
   application.add_option("--seed", workload.seed);
   CLI11_PARSE(application, argument_count, arguments);
 
+  workload.duration = from_seconds(duration_s);
+  workload.mean_scheduling_delay = from_milliseconds(scheduling_delay_ms);
   workload.pause_duration = from_milliseconds(pause_ms);
   workload.config.partial_parity_margin = from_milliseconds(partial_margin_ms);
   for (const double delay_ms : delays_ms) {

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "forwarding/packet_forwarder.h"
 
 // The functions of `PacketForwarder` that move packets around a failed or lossy channel.
@@ -37,7 +39,9 @@ void PacketForwarder::replay_retained_packets(Channel& channel, TimePoint now) {
   if (!router_.has_detour_capacity(failed_site)) {
     return;
   }
-  for (const RetainedPacket& retained : channel.take_retained_packets(now)) {
+  // Newest first: parity or a retransmission has most likely repaired a loss of the older ones.
+  const std::vector<RetainedPacket> packets = channel.take_retained_packets(now);
+  for (const RetainedPacket& retained : std::views::reverse(packets)) {
     auto [header, packet] = parse_pending_packet(retained.packet);
     SiteSet sites;
     visit_children(header.route, [&](RouteSpan child) {

@@ -28,7 +28,7 @@ struct ChannelConfig {
   double target_residual_loss = 1e-6;
   /// Parity is sized for the measured loss times this factor.
   double loss_safety_factor = 1.5;
-  /// A parity block closes after this time, or after half the slack of its most urgent datagram.
+  /// A parity block that serves to lower latency closes after this time at the latest.
   Duration max_block_duration = 20ms;
   /// Slack beyond one round trip that a retransmission needs: feedback delay and scheduling.
   Duration retransmission_margin = 20ms;

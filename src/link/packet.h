@@ -27,6 +27,8 @@ struct OutgoingPacket {
   Duration retention{};
   /// Adds parity to the first transmission even if a retransmission would meet the deadline.
   bool prefers_parity = false;
+  /// From another site, so the packet must survive a failure of this one.
+  bool is_transit = false;
   /// Replayed by local repair, so not counted in `ChannelMeasurements::offered_bps`.
   bool is_replay = false;
   /// Another copy takes a detour, so local repair sends no further one.

@@ -37,7 +37,7 @@ bool ParityDecoder::add_symbol(const BlockHeader& header, ByteSpan symbol, TimeP
   }
   auto& buffer = symbols[header.index];
   buffer = std::make_unique_for_overwrite<SymbolBuffer>();
-  std::fill(std::ranges::copy(symbol, buffer->begin()).out, buffer->end(), 0);
+  std::fill(std::copy_n(symbol.data(), symbol.size(), buffer->begin()), buffer->end(), 0);
   ++stored_symbol_count_;
   // If every source arrives, the first parity symbol already exceeds their number.
   if (++block.received_count >= block.source_count && block.source_count > 0) {

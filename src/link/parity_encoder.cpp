@@ -9,27 +9,48 @@
 namespace zephyr {
 namespace {
 
-/// Partial protection leaves this share of the losses to retransmission. It is omitted if it costs
-/// more than `max_partial_cost` parity symbols per expected loss, as in small blocks.
-constexpr double partial_residual_share = 0.005;
-constexpr double max_partial_cost = 3;
+/// Partial protection leaves this share of the losses to retransmission.
+constexpr double partial_residual_share = 0.002;
+/// Per source, it may cost this many parity symbols, plus `max_partial_cost` per expected loss.
+constexpr double base_partial_ratio = 0.03;
+constexpr double max_partial_cost = 8;
+/// It is omitted unless the affordable parity of a block covers this many mean bursts.
+constexpr double min_partial_burst_count = 2;
+/// Below this loss ratio, retransmissions are too rare to be worth avoiding.
+constexpr double min_partial_loss_ratio = 1e-4;
+/// A smaller block may fail as often as one of this size. The same residual loss per source would
+/// multiply the datagrams of a sparse channel.
+constexpr double min_sizing_source_count = 50;
 /// Parity never exceeds the larger of these two, however long the bursts are.
 constexpr size_t max_parity_per_source = 3;
 constexpr size_t max_small_block_parity = 24;
 /// Over a few seconds, parity is at most this multiple of the channel's media plus the free bytes.
 constexpr double max_parity_ratio = 3;
-constexpr double max_stressed_parity_ratio = 0.6;
 constexpr double free_parity_bytes = 40'000;
+/// Under stress, parity is at most this share of the media of about the last
+/// `stress_budget_period`.
+constexpr double max_stressed_parity_ratio = 0.15;
+constexpr Duration stress_budget_period = 300ms;
 /// Parity is spread over this many mean burst durations, if the slack allows.
 constexpr double spread_burst_count = 4;
 constexpr Duration max_spread = 100ms;
 /// Parity symbols that are due within this time leave together, to share a wake-up.
 constexpr Duration send_granularity = 1ms;
 
+size_t compute_affordable_parity_count(const LossModel& loss, double source_count) {
+  return static_cast<size_t>((base_partial_ratio + max_partial_cost * loss.loss_ratio) *
+                             source_count);
+}
+
+double compute_target_loss(const ChannelConfig& config, size_t source_count) {
+  return config.target_residual_loss *
+         std::max(min_sizing_source_count / static_cast<double>(source_count), 1.0);
+}
+
 }  // namespace
 
 ParityEncoder::ParityEncoder(const ChannelConfig& config)
-    : config_(config), budget_(free_parity_bytes) {}
+    : config_(config), budget_(free_parity_bytes), stress_budget_(0, stress_budget_period) {}
 
 LossModel ParityEncoder::get_design_loss() const {
   return {std::min(conditions_.upper_loss.loss_ratio * config_.loss_safety_factor, 0.6),
@@ -42,14 +63,35 @@ size_t ParityEncoder::get_max_source_count(Protection protection) const {
     return 1;
   }
   const double source_share = protection == Protection::partial
-                                  ? 0.95 - 1.4 * conditions_.measured_loss.loss_ratio
+                                  ? 0.92 - 1.4 * conditions_.measured_loss.loss_ratio
                                   : 0.8 - 1.2 * get_design_loss().loss_ratio;
   return static_cast<size_t>(std::max(source_share, 0.2) * max_block_symbols);
 }
 
-ParityEncoder::Placement ParityEncoder::add_source(Protection protection, ByteSpan symbol,
-                                                   uint64_t sequence, Duration slack,
+size_t ParityEncoder::get_available_parity_count(size_t symbol_size) const {
+  const size_t byte_count = conditions_.is_stressed
+                                ? stress_budget_.get_available_bytes(max_stressed_parity_ratio)
+                                : budget_.get_available_bytes(max_parity_ratio);
+  return byte_count / get_wire_size(block_header_bytes + symbol_size);
+}
+
+bool ParityEncoder::can_protect(const ProtectionRequest& request) const {
+  if (request.protection == Protection::full) {
+    return true;
+  }
+  const LossModel& loss = conditions_.measured_loss;
+  const double source_count =
+      std::min<double>(conditions_.datagrams_per_second * to_seconds(request.max_block_duration),
+                       get_max_source_count(Protection::partial));
+  return !conditions_.is_congested && loss.loss_ratio >= min_partial_loss_ratio &&
+         static_cast<double>(compute_affordable_parity_count(loss, source_count)) >=
+             min_partial_burst_count * loss.burst_length;
+}
+
+ParityEncoder::Placement ParityEncoder::add_source(const ProtectionRequest& request,
+                                                   ByteSpan symbol, uint64_t sequence,
                                                    TimePoint now) {
+  const Protection protection = request.protection;
   OpenBlock& block = blocks_[std::to_underlying(protection)];
   if (!block.outcome) {
     last_block_id_ = last_block_id_ % max_block_id + 1;
@@ -61,12 +103,13 @@ ParityEncoder::Placement ParityEncoder::add_source(Protection protection, ByteSp
   const size_t index = block.outcome->source_count++;
   block.sources.resize(std::max(block.sources.size(), index + 1));
   SymbolBuffer& buffer = block.sources[index];
-  std::fill(std::ranges::copy(symbol, buffer.begin()).out, buffer.end(), 0);
+  std::fill(std::copy_n(symbol.data(), symbol.size(), buffer.begin()), buffer.end(), 0);
   block.symbol_size = std::max(block.symbol_size, symbol.size());
   block.last_sequence = sequence;
-  block.close_time =
-      std::min(block.close_time, now + std::min(config_.max_block_duration, slack / 2));
-  block.repair_deadline = std::min(block.repair_deadline, now + slack);
+  block.close_time = std::min(block.close_time, now + request.max_block_duration);
+  block.repair_deadline = std::min(block.repair_deadline, now + request.slack);
+  block.retransmission_deadline =
+      std::min(block.retransmission_deadline, now + request.retransmission_slack);
 
   Placement placement{{block.id, static_cast<uint8_t>(index)}, block.outcome};
   if (index + 1 >= get_max_source_count(protection)) {
@@ -75,18 +118,22 @@ ParityEncoder::Placement ParityEncoder::add_source(Protection protection, ByteSp
   return placement;
 }
 
-size_t ParityEncoder::choose_partial_parity_count(size_t source_count) const {
+size_t ParityEncoder::choose_partial_parity_count(const OpenBlock& block, TimePoint now) const {
+  const size_t source_count = block.outcome->source_count;
   const LossModel& loss = conditions_.measured_loss;
-  const size_t affordable_count =
-      std::min(static_cast<size_t>(max_partial_cost * loss.loss_ratio * source_count),
-               max_block_symbols - source_count);
-  const size_t count = compute_parity_count(
-      loss, source_count, loss.loss_ratio * partial_residual_share, affordable_count + 1);
-  if (conditions_.is_congested) {
-    return 0;
+  const size_t max_count =
+      std::min({compute_affordable_parity_count(loss, static_cast<double>(source_count)),
+                max_block_symbols - source_count, get_available_parity_count(block.symbol_size)});
+  const size_t light_count = compute_parity_count(
+      loss, source_count, loss.loss_ratio * partial_residual_share, max_count + 1);
+  if (now <= block.retransmission_deadline) {
+    return std::min(light_count, max_count);
   }
-  const bool is_field_limited = affordable_count == max_block_symbols - source_count;
-  return count <= affordable_count || is_field_limited ? std::min(count, affordable_count) : 0;
+  // Parity now replaces the retransmission. Without any, each loss is retransmitted at once.
+  return light_count > max_count
+             ? 0
+             : compute_parity_count(conditions_.upper_loss, source_count,
+                                    compute_target_loss(config_, source_count), max_count);
 }
 
 size_t ParityEncoder::choose_full_parity_count(const OpenBlock& block, Duration spread) const {
@@ -101,8 +148,8 @@ size_t ParityEncoder::choose_full_parity_count(const OpenBlock& block, Duration 
     max_count = std::min(
         max_count, static_cast<size_t>(2 * (expected_losses + std::sqrt(expected_losses))) + 1);
   }
-  const size_t contiguous_count =
-      compute_parity_count(loss, source_count, config_.target_residual_loss, max_count);
+  const double target_loss = compute_target_loss(config_, source_count);
+  const size_t contiguous_count = compute_parity_count(loss, source_count, target_loss, max_count);
 
   // Other datagrams between the block's symbols shorten the bursts that the block experiences.
   double spacing = conditions_.datagrams_per_second * to_seconds(spread) /
@@ -117,8 +164,7 @@ size_t ParityEncoder::choose_full_parity_count(const OpenBlock& block, Duration 
     return std::min(max_count,
                     static_cast<size_t>(conditions_.measured_loss.loss_ratio * source_count) + 1);
   }
-  return spacing > 1 ? compute_parity_count(block_loss, source_count, config_.target_residual_loss,
-                                            max_count)
+  return spacing > 1 ? compute_parity_count(block_loss, source_count, target_loss, max_count)
                      : contiguous_count;
 }
 
@@ -128,7 +174,7 @@ void ParityEncoder::close_block(Protection protection, TimePoint now) {
   Duration spread{};
   size_t parity_count = 0;
   if (protection == Protection::partial) {
-    parity_count = choose_partial_parity_count(source_count);
+    parity_count = choose_partial_parity_count(block, now);
   } else {
     const Duration burst_duration =
         from_seconds(conditions_.measured_loss.burst_length /
@@ -139,10 +185,10 @@ void ParityEncoder::close_block(Protection protection, TimePoint now) {
     parity_count = choose_full_parity_count(block, spread);
   }
   if (config_.recovery_mode != RecoveryMode::duplicates) {
-    const size_t wire_size = get_wire_size(block_header_bytes + block.symbol_size);
-    const double max_ratio = conditions_.is_stressed ? max_stressed_parity_ratio : max_parity_ratio;
-    parity_count = std::min(parity_count, budget_.get_available_bytes(max_ratio) / wire_size);
-    budget_.record_repair(parity_count * wire_size);
+    parity_count = std::min(parity_count, get_available_parity_count(block.symbol_size));
+    const size_t byte_count = parity_count * get_wire_size(block_header_bytes + block.symbol_size);
+    budget_.record_repair(byte_count);
+    stress_budget_.record_repair(byte_count);
   }
   block.outcome->parity_count = parity_count;
 

@@ -13,10 +13,21 @@
 namespace zephyr {
 
 enum class Protection : uint8_t {
-  /// Light parity that repairs most losses, for symbols whose one retransmission barely fits.
+  /// Light parity where it is cheap, for symbols that have time for a retransmission.
   partial,
   /// Parity sized for `ChannelConfig::target_residual_loss`.
   full,
+};
+
+/// How one source symbol is to be protected. The durations start at its transmission.
+struct ProtectionRequest {
+  Protection protection = Protection::full;
+  /// How long its block may stay open.
+  Duration max_block_duration{};
+  /// How long its repair may take.
+  Duration slack{};
+  /// A block that closes later reports its failure too late for a retransmission.
+  Duration retransmission_slack{};
 };
 
 /// What the sender knows about the delivery of a block. The neighbor recovers every source once it
@@ -64,12 +75,17 @@ class ParityEncoder {
 
   /// Call it for each first transmission of media, protected or not: it funds parity.
   void record_media(size_t bytes, TimePoint now) {
-    budget_.advance_time(now);
-    budget_.record_original(bytes);
+    for (RepairBudget* const budget : {&budget_, &stress_budget_}) {
+      budget->advance_time(now);
+      budget->record_original(bytes);
+    }
   }
 
-  /// Adds a serialized symbol, sent as datagram `sequence`, whose repair may take `slack`.
-  Placement add_source(Protection protection, ByteSpan symbol, uint64_t sequence, Duration slack,
+  /// False if a block would get no parity, so that neither end needs to store its sources.
+  [[nodiscard]] bool can_protect(const ProtectionRequest& request) const;
+
+  /// Adds a serialized symbol, sent as datagram `sequence`.
+  Placement add_source(const ProtectionRequest& request, ByteSpan symbol, uint64_t sequence,
                        TimePoint now);
 
   /// Closes the blocks that are due, and returns a parity symbol if one is due.
@@ -91,11 +107,14 @@ class ParityEncoder {
     TimePoint close_time = never;
     /// Parity sent by this time repairs every source in time.
     TimePoint repair_deadline = never;
+    /// If the block closes by this time, every source can still be retransmitted after its failure.
+    TimePoint retransmission_deadline = never;
   };
 
   [[nodiscard]] size_t get_max_source_count(Protection protection) const;
   [[nodiscard]] LossModel get_design_loss() const;
-  [[nodiscard]] size_t choose_partial_parity_count(size_t source_count) const;
+  [[nodiscard]] size_t choose_partial_parity_count(const OpenBlock& block, TimePoint now) const;
+  [[nodiscard]] size_t get_available_parity_count(size_t symbol_size) const;
   [[nodiscard]] size_t choose_full_parity_count(const OpenBlock& block, Duration spread) const;
   void close_block(Protection protection, TimePoint now);
 
@@ -104,6 +123,8 @@ class ParityEncoder {
   /// Indexed by `Protection`.
   std::array<OpenBlock, 2> blocks_;
   RepairBudget budget_;
+  /// Applies under stress. Its memory is short, so that a quiet period earns no credit.
+  RepairBudget stress_budget_;
   uint32_t last_block_id_ = 0;
   /// By send time. Bounded, since parity takes precedence over new sources.
   std::multimap<TimePoint, ParitySymbol> scheduled_parity_;

@@ -12,8 +12,9 @@ namespace zephyr {
 /// repair from multiplying the traffic of an overloaded network.
 class RepairBudget {
  public:
-  /// `free_bytes` are available without any original traffic.
-  explicit RepairBudget(double free_bytes) : free_bytes_(free_bytes) {}
+  /// `free_bytes` are available without any original traffic. Totals decay with `time_constant`.
+  explicit RepairBudget(double free_bytes, Duration time_constant = 4s)
+      : free_bytes_(free_bytes), time_constant_(time_constant) {}
 
   void record_original(size_t bytes) { original_bytes_ += static_cast<double>(bytes); }
   void record_repair(size_t bytes) { repair_bytes_ += static_cast<double>(bytes); }
@@ -30,7 +31,7 @@ class RepairBudget {
       const double factor =
           decay_time_ == TimePoint::min()
               ? 1
-              : std::exp(-to_seconds(now - decay_time_) / to_seconds(time_constant));
+              : std::exp(-to_seconds(now - decay_time_) / to_seconds(time_constant_));
       original_bytes_ *= factor;
       repair_bytes_ *= factor;
       decay_time_ = now;
@@ -38,10 +39,10 @@ class RepairBudget {
   }
 
  private:
-  static constexpr Duration time_constant = 4s;
   static constexpr Duration decay_interval = 100ms;
 
   double free_bytes_;
+  Duration time_constant_;
   double original_bytes_ = 0;
   double repair_bytes_ = 0;
   TimePoint decay_time_ = TimePoint::min();

@@ -9,7 +9,14 @@ namespace {
 /// The queue alone can be the short burst of a replay.
 constexpr Duration congested_queue_delay = 20ms;
 constexpr double congested_spare_ratio = 0.3;
-/// A symbol that has missed its target time still gets a block of this slack.
+/// On a shorter round trip, as inside a site, a retransmission is about as fast as parity.
+constexpr Duration min_parity_round_trip = 5ms;
+/// A transit node holds the only copy of a lost symbol until it is repaired. If that takes longer
+/// than this and the node fails meanwhile, the upstream node's replay is often too late.
+constexpr Duration min_transit_parity_round_trip = 100ms;
+/// A sparse channel needs far less parity per source in blocks of up to this duration.
+constexpr Duration max_long_block_duration = 80ms;
+/// A symbol that is about to miss its target time still gets a block of this slack.
 constexpr Duration min_block_slack = 2ms;
 /// With less slack than this beyond one round trip, local repair would be too late for a symbol.
 constexpr Duration second_path_margin = 70ms;
@@ -46,7 +53,7 @@ void SessionSender::send_datagram(DatagramType type, size_t plaintext_size, Time
 void SessionSender::send_report(ByteSpan report, bool requests_report, TimePoint now) {
   dependencies_.counters.report_bytes += get_wire_size(report.size());
   send_datagram(DatagramType::report, report.size(), now, [&](uint8_t* output, SentDatagram& sent) {
-    std::ranges::copy(report, output);
+    std::copy_n(report.data(), report.size(), output);
     sent.requests_report = requests_report;
   });
 }
@@ -54,14 +61,15 @@ void SessionSender::send_report(ByteSpan report, bool requests_report, TimePoint
 void SessionSender::send_symbols(const ChannelMeasurements& measurements, bool is_stressed,
                                  TimePoint now) {
   pacer_.refill_tokens(measurements.capacity_bps, now);
+  const bool is_nearly_full =
+      measurements.spare_capacity_bps < congested_spare_ratio * measurements.capacity_bps;
+  has_headroom_ = !is_stressed && !is_nearly_full;
   const LossEstimator& loss = history_.get_loss_estimator();
   encoder_.set_conditions(
       {.measured_loss = loss.get_estimate(),
        .upper_loss = loss.get_upper_estimate(),
        .datagrams_per_second = measurements.sent_bps / (8 * get_wire_size(max_plaintext_bytes)),
-       .is_congested =
-           measurements.queue_delay > congested_queue_delay &&
-           measurements.spare_capacity_bps < congested_spare_ratio * measurements.capacity_bps,
+       .is_congested = measurements.queue_delay > congested_queue_delay && is_nearly_full,
        .is_stressed = is_stressed});
   while (pacer_.can_send() && send_next_symbol(now)) {
   }
@@ -99,12 +107,12 @@ bool SessionSender::send_next_parity(TimePoint now) {
   }
   const size_t plaintext_size = block_header_bytes + parity->bytes.size();
   dependencies_.counters.parity_bytes += get_wire_size(plaintext_size);
-  send_datagram(DatagramType::parity, plaintext_size, now,
-                [&](uint8_t* output, SentDatagram& sent) {
-                  write_block_header(parity->header, output);
-                  std::ranges::copy(parity->bytes.get_span(), output + block_header_bytes);
-                  sent.block = std::move(parity->outcome);
-                });
+  send_datagram(
+      DatagramType::parity, plaintext_size, now, [&](uint8_t* output, SentDatagram& sent) {
+        write_block_header(parity->header, output);
+        std::copy_n(parity->bytes.data(), parity->bytes.size(), output + block_header_bytes);
+        sent.block = std::move(parity->outcome);
+      });
   return true;
 }
 
@@ -141,37 +149,53 @@ bool SessionSender::needs_second_path(const Symbol& symbol, TimePoint now) const
              dependencies_.delay.get_round_trip_time() + second_path_margin;
 }
 
-std::optional<Protection> SessionSender::choose_protection(const Symbol& symbol,
-                                                           Duration slack) const {
+std::optional<ProtectionRequest> SessionSender::choose_protection(const Symbol& symbol,
+                                                                  TimePoint now) const {
   const ChannelConfig& config = dependencies_.config;
-  if (config.recovery_mode == RecoveryMode::arq) {
+  const DelayEstimator& delay = dependencies_.delay;
+  if (config.recovery_mode == RecoveryMode::arq || symbol.target_time == never ||
+      symbol.target_time < now + delay.get_minimum_delay()) {
     return std::nullopt;
   }
-  const Duration retransmission_slack = slack - dependencies_.delay.get_round_trip_time();
-  if (config.recovery_mode == RecoveryMode::fec || symbol.prefers_parity ||
-      retransmission_slack < config.retransmission_margin) {
-    return Protection::full;
+  const bool is_hybrid = config.recovery_mode == RecoveryMode::hybrid;
+  if (is_hybrid && 2 * delay.get_base_delay() < min_parity_round_trip) {
+    return std::nullopt;
   }
-  if (config.recovery_mode == RecoveryMode::hybrid &&
-      retransmission_slack < config.partial_parity_margin) {
-    return Protection::partial;
+  const Duration slack = std::max(get_slack(symbol.target_time, now), min_block_slack);
+  const Duration spare_time = slack - delay.get_round_trip_time();
+  const Duration short_duration = std::min(config.max_block_duration, slack / 2);
+  const Duration long_duration =
+      std::max(short_duration, std::min(slack / 3, max_long_block_duration));
+  const auto make_request = [&](Protection protection, Duration block_duration) {
+    return ProtectionRequest{protection, block_duration, slack,
+                             spare_time - config.retransmission_margin};
+  };
+  if (config.recovery_mode == RecoveryMode::fec || symbol.prefers_parity) {
+    return make_request(Protection::full, short_duration);
+  }
+  if (spare_time < config.retransmission_margin) {
+    return make_request(Protection::full, long_duration);
+  }
+  if (is_hybrid && spare_time < config.partial_parity_margin) {
+    return make_request(Protection::partial, long_duration);
+  }
+  if (is_hybrid && symbol.is_transit && has_headroom_ &&
+      2 * delay.get_base_delay() > min_transit_parity_round_trip) {
+    return make_request(Protection::partial, short_duration);
   }
   return std::nullopt;
 }
 
 void SessionSender::send_data(Symbol symbol, TimePoint now) {
+  const std::optional<ProtectionRequest> request = choose_protection(symbol, now);
   const uint64_t sequence = history_.get_next_sequence();
   send_datagram(DatagramType::data, block_header_bytes + symbol.size, now,
                 [&](uint8_t* output, SentDatagram& sent) {
                   const MutableByteSpan bytes(output + block_header_bytes, symbol.size);
                   symbol.write_bytes(bytes.data());
                   ParityEncoder::Placement placement;
-                  if (symbol.target_time != never) {
-                    const Duration slack = get_slack(symbol.target_time, now);
-                    if (const auto protection = choose_protection(symbol, slack)) {
-                      placement = encoder_.add_source(*protection, bytes, sequence,
-                                                      std::max(slack, min_block_slack), now);
-                    }
+                  if (request && encoder_.can_protect(*request)) {
+                    placement = encoder_.add_source(*request, bytes, sequence, now);
                   }
                   write_block_header(placement.header, output);
                   sent.block = std::move(placement.outcome);

@@ -43,8 +43,8 @@ class SessionSender {
   /// How long the repair of a symbol that is sent now may take for it to arrive by `time`.
   [[nodiscard]] Duration get_slack(TimePoint time, TimePoint now) const;
   [[nodiscard]] bool needs_second_path(const Symbol& symbol, TimePoint now) const;
-  [[nodiscard]] std::optional<Protection> choose_protection(const Symbol& symbol,
-                                                            Duration slack) const;
+  [[nodiscard]] std::optional<ProtectionRequest> choose_protection(const Symbol& symbol,
+                                                                   TimePoint now) const;
 
   /// `write_plaintext(uint8_t*, SentDatagram&)` fills the `plaintext_size` bytes and the record.
   template <typename Function>
@@ -56,6 +56,8 @@ class SessionSender {
   Pacer pacer_;
   ParityEncoder encoder_;
   SendHistory history_;
+  /// Both the link and the processor can afford parity that no deadline requires.
+  bool has_headroom_ = false;
 };
 
 }  // namespace zephyr

@@ -42,6 +42,7 @@ struct Symbol {
   /// The highest priority among the packets.
   TrafficClass traffic_class = TrafficClass::storage;
   bool prefers_parity = false;
+  bool is_transit = false;
   /// The latest transmission was lost in a long burst.
   bool is_burst_loss = false;
   /// The latest deadline among the packets.

@@ -298,6 +298,47 @@ TEST_F(ChannelTest, LimitsParityToAMultipleOfSparseMedia) {
   EXPECT_LT(counters.parity_bytes, 4 * counters.offered_bytes);
 }
 
+TEST_F(ChannelTest, LimitsParityAsSoonAsTheHostIsShortOfCpu) {
+  start_link({.delay_ms = 40, .loss_percent = 15});
+  run_traffic(20, 4s);
+  const auto run_with_scheduling_delays = [&] {
+    link->run_for(1s, [&] {
+      send_packet(600, TrafficClass::media, 140ms);
+      if (link->ends[0].resume_time < link->get_time()) {
+        link->ends[0].resume_time = link->get_time() + 30ms;
+      }
+    });
+    return get_sender().get_counters();
+  };
+  const ChannelCounters before = run_with_scheduling_delays();
+  const ChannelCounters after = run_with_scheduling_delays();
+  EXPECT_GT(after.parity_bytes, before.parity_bytes);
+  EXPECT_LT(after.parity_bytes - before.parity_bytes,
+            (after.offered_bytes - before.offered_bytes) / 5);
+}
+
+TEST_F(ChannelTest, SendsNoParityInsideASite) {
+  start_link({.delay_ms = 0.2, .loss_percent = 1});
+  link->run_for(1s, [&] { send_packet(600, TrafficClass::media, 15ms); });
+  EXPECT_EQ(get_sender().get_counters().parity_bytes, 0);
+}
+
+TEST_F(ChannelTest, RepairsOnlyTransitPacketsByParityWhileRetransmissionsHaveTime) {
+  for (const bool is_transit : {false, true}) {
+    start_link({.delay_ms = 80, .loss_percent = 0.3});
+    link->ends[1].handle_packet = [](const ReceivedPacket&) {};
+    link->run_for(4s, [&] {
+      link->send_packet(0, {.deadline = link->get_time() + 450ms,
+                            .is_transit = is_transit,
+                            .payload = SharedBytes(Bytes(3000))});
+    });
+    const ChannelCounters& counters = get_sender().get_counters();
+    const uint64_t lost_count = link->ends[0].outgoing_model.get_counters().loss_drop_count;
+    EXPECT_EQ(get_receiver().get_counters().recovered_symbols > lost_count * 3 / 4, is_transit);
+    EXPECT_LE(counters.parity_bytes, is_transit ? counters.offered_bytes / 25 : 0);
+  }
+}
+
 TEST_F(ChannelTest, CopiesEachUnacknowledgedPacketOnce) {
   start_link({.delay_ms = 10});
   send_packet(5000);

@@ -41,6 +41,16 @@ TEST(LossRecoveryTest, RepairsBurstsOnSingleStream) {
       1);
 }
 
+TEST(LossRecoveryTest, ToleratesPausesThatWouldMakeTheOnlyRetransmissionLate) {
+  for (const auto& [stream_count, loss_percent] : {std::pair{5UZ, 5.0}, {40UZ, 0.5}}) {
+    EXPECT_EQ(run_path({20, 125, 30}, {.loss_percent = loss_percent},
+                       {.stream_count = stream_count, .pause_duration = 80ms})
+                  .decodable_ratio,
+              1)
+        << stream_count << " streams";
+  }
+}
+
 TEST(LossRecoveryTest, PreferringParityAvoidsTheRetransmissionDelay) {
   const auto measure_p99 = [](bool prefers_parity) {
     return run_path({10, 60}, {.loss_percent = 2},

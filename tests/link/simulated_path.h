@@ -18,6 +18,9 @@ struct PathWorkload {
   bool prefers_parity = false;
   /// Once per second, the receiver of the longest hop does not run for this long.
   Duration pause_duration{};
+  /// Each node stops at random times, once per second on average, for an exponentially distributed
+  /// time with this mean, as on a shared virtual machine.
+  Duration mean_scheduling_delay{};
   uint64_t seed = 1;
 };
 
@@ -61,7 +64,8 @@ class SimulatedPath {
         send_frame(index);
         schedule.emplace(time + Duration(1s) / frames_per_second, index);
       }
-      if (now_.time_since_epoch() % 1s == 0s) {
+      deschedule_random_nodes(random);
+      if (now_.time_since_epoch() % 1s == 0s && workload_.pause_duration > 0s) {
         longest_link.ends[1].resume_time = now_ + workload_.pause_duration;
       }
       for (SimulatedLink& link : links_) {
@@ -88,6 +92,21 @@ class SimulatedPath {
     double bitrate_bps = 0;
     std::vector<FrameRecord> frames;
   };
+
+  void deschedule_random_nodes(std::mt19937_64& random) {
+    for (size_t hop = 0; hop < links_.size(); ++hop) {
+      if (random() % (1s / SimulatedLink::step_interval) != 0) {
+        continue;
+      }
+      const TimePoint resume_time =
+          now_ + from_seconds(to_seconds(workload_.mean_scheduling_delay) *
+                              std::exponential_distribution()(random));
+      links_[hop].ends[1].resume_time = resume_time;
+      if (hop + 1 < links_.size()) {
+        links_[hop + 1].ends[0].resume_time = resume_time;
+      }
+    }
+  }
 
   void send_frame(size_t stream_index) {
     Stream& stream = streams_[stream_index];
