@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/digest.h"
+#include "base/thread_priority.h"
 
 namespace zephyr {
 namespace {
@@ -78,6 +79,8 @@ PostCompletion Relay::create_completion_poster() {
 
 void Relay::run_until_stopped() {
   edge_.start();
+  // A delayed worker only writes larger batches; a delayed core thread is taken for failed.
+  raise_thread_priority();
   while (!is_stopped_) {
     const TimePoint start_time = clock_.get_time();
     run_iteration();
