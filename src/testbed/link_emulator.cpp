@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/thread_priority.h"
 #include "base/udp_socket.h"
 #include "testbed/wildcard_address.h"
 
@@ -22,14 +23,6 @@ namespace {
 /// For each thread: 3 s of a 2.5 Gbit/s link. Further packets count as overflow drops.
 constexpr size_t max_buffered_bytes = size_t{1} << 30;
 constexpr size_t max_forwarded_datagram_bytes = 65'000;
-/// Bounds the time between two sends when one socket has a backlog.
-constexpr size_t max_receive_calls_per_tick = 32;
-
-/// The datagrams of one route that are due in one tick.
-struct Batch {
-  Bytes bytes;
-  std::vector<uint16_t> sizes;
-};
 
 struct Route {
   LinkModel* model = nullptr;
@@ -38,8 +31,17 @@ struct Route {
   SocketAddress target;
   /// If set, the route whose target is the latest sender on this one.
   Route* reply_route = nullptr;
-  /// By send time.
-  std::map<TimePoint, Batch> batches;
+  TimePoint last_receive_time = TimePoint::min();
+  /// The datagrams that are due in each tick.
+  std::map<TimePoint, std::vector<SharedBytes>> batches;
+};
+
+/// A `DatagramTrain` that has not entered its link model yet.
+struct ReceivedTrain {
+  Route* route = nullptr;
+  TimePoint receive_time;
+  size_t segment_size = 0;
+  SharedBytes bytes;
 };
 
 }  // namespace
@@ -69,6 +71,7 @@ class EmulatorWorker {
   void start() {
     ready_events_.resize(routes_.size() + 1);
     thread_ = std::jthread([this](const std::stop_token& stop) {
+      raise_thread_priority();
       while (!stop.stop_requested()) {
         const TimePoint next_tick = round_up_to_tick(clock_.get_time() + 1us);
         run_tick();
@@ -99,16 +102,16 @@ class EmulatorWorker {
 
   void run_tick() {
     const std::lock_guard lock(mutex_);
+    const TimePoint start_time = clock_.get_time();
     const int count = epoll_wait(epoll_descriptor_, ready_events_.data(), ready_events_.size(), 0);
     for (int index = 0; index < count; ++index) {
       Route& route = *static_cast<Route*>(ready_events_[index].data.ptr);
-      for (size_t call = 0; call < max_receive_calls_per_tick; ++call) {
-        if (route.input->receive_trains(
-                [&](const DatagramTrain& train) { queue_train(route, train); }) == 0) {
-          break;
-        }
+      const auto handle_train = [&](const DatagramTrain& train) { store_train(route, train); };
+      while (route.input->receive_trains(handle_train) > 0 &&
+             route.last_receive_time <= start_time) {
       }
     }
+    transmit_trains(start_time);
     const TimePoint now = clock_.get_time();
     for (Route& route : routes_) {
       if (!route.batches.empty() && route.batches.begin()->first <= now) {
@@ -117,58 +120,51 @@ class EmulatorWorker {
     }
   }
 
-  void queue_train(Route& route, const DatagramTrain& train) {
+  void store_train(Route& route, const DatagramTrain& train) {
     if (route.reply_route != nullptr) {
       route.reply_route->target = train.source;
     }
-    const TimePoint receive_time = clock_.convert_kernel_timestamp(train.kernel_timestamp);
-    train.for_each_datagram([&](ByteSpan datagram) {
-      const std::optional<TimePoint> arrival =
-          route.model->transmit_packet(datagram.size(), receive_time);
-      if (!arrival) {
-        return;
-      }
-      if (buffered_bytes_ > max_buffered_bytes || datagram.size() > max_forwarded_datagram_bytes) {
-        ++overflow_drop_count_;
-        return;
-      }
-      Batch& batch = get_batch(route, round_up_to_tick(*arrival));
-      batch.bytes.insert(batch.bytes.end(), datagram.begin(), datagram.end());
-      batch.sizes.push_back(datagram.size());
-      buffered_bytes_ += datagram.size();
-    });
+    route.last_receive_time =
+        std::max(route.last_receive_time, clock_.convert_kernel_timestamp(train.kernel_timestamp));
+    if (buffered_bytes_ > max_buffered_bytes || train.segment_size > max_forwarded_datagram_bytes) {
+      train.for_each_datagram([&](ByteSpan /*datagram*/) { ++overflow_drop_count_; });
+      return;
+    }
+    received_trains_.push_back(
+        {&route, route.last_receive_time, train.segment_size, SharedBytes(to_bytes(train.bytes))});
   }
 
-  Batch& get_batch(Route& route, TimePoint send_time) {
-    if (!route.batches.empty() && route.batches.rbegin()->first == send_time) {
-      return route.batches.rbegin()->second;
+  /// Passes the trains that were received by `end_time` to their models. The routes of a direction
+  /// share its queue, in which an older packet that follows a newer one would seem to have waited.
+  void transmit_trains(TimePoint end_time) {
+    std::ranges::stable_sort(received_trains_, {}, &ReceivedTrain::receive_time);
+    const auto end =
+        std::ranges::upper_bound(received_trains_, end_time, {}, &ReceivedTrain::receive_time);
+    for (const auto& [route, receive_time, segment_size, bytes] :
+         std::span(received_trains_.begin(), end)) {
+      for (size_t offset = 0; offset < bytes.size(); offset += segment_size) {
+        const size_t size = std::min(segment_size, bytes.size() - offset);
+        if (const auto arrival_time = route->model->transmit_packet(size, receive_time)) {
+          route->batches[round_up_to_tick(*arrival_time)].push_back(bytes.get_slice(offset, size));
+          buffered_bytes_ += size;
+        }
+      }
     }
-    const auto [entry, is_new] = route.batches.try_emplace(send_time);
-    if (is_new && !free_batches_.empty()) {
-      entry->second = std::move(free_batches_.back());
-      free_batches_.pop_back();
-    }
-    return entry->second;
+    received_trains_.erase(received_trains_.begin(), end);
   }
 
   void send_due_batches(Route& route) {
     const TimePoint now = clock_.get_time();
     while (!route.batches.empty() && route.batches.begin()->first <= now) {
-      auto entry = route.batches.extract(route.batches.begin());
-      Batch& batch = entry.mapped();
+      const auto entry = route.batches.extract(route.batches.begin());
       max_lag_ = std::max(max_lag_, now - entry.key());
       if (now - entry.key() > LinkEmulator::max_send_lag) {
-        lagging_packet_count_ += batch.sizes.size();
+        lagging_packet_count_ += entry.mapped().size();
       }
-      ByteSpan remaining = batch.bytes;
-      for (const uint16_t size : batch.sizes) {
-        route.output->queue_datagram(route.target, remaining.first(size));
-        remaining = remaining.subspan(size);
+      for (const SharedBytes& datagram : entry.mapped()) {
+        route.output->queue_datagram(route.target, datagram.get_span());
+        buffered_bytes_ -= datagram.size();
       }
-      buffered_bytes_ -= batch.bytes.size();
-      batch.bytes.clear();
-      batch.sizes.clear();
-      free_batches_.push_back(std::move(batch));
     }
     route.output->flush_datagrams();
   }
@@ -180,7 +176,7 @@ class EmulatorWorker {
   std::deque<UdpSocket> sockets_;
   std::deque<Route> routes_;
   std::vector<epoll_event> ready_events_;
-  std::vector<Batch> free_batches_;
+  std::vector<ReceivedTrain> received_trains_;
   size_t buffered_bytes_ = 0;
   uint64_t lagging_packet_count_ = 0;
   uint64_t overflow_drop_count_ = 0;

@@ -64,5 +64,21 @@ TEST_F(LinkEmulatorTest, DropsWhileFailed) {
   EXPECT_EQ(receive_texts(1), std::vector<std::string>{"forwarded"});
 }
 
+TEST_F(LinkEmulatorTest, BacklogOnSeveralRoutesCausesNoQueueDrop) {
+  LinkEmulator late_emulator({conditions}, 1, 1);
+  const std::array addresses{late_emulator.add_route(0, socket.get_local_address()),
+                             late_emulator.add_route(0, socket.get_local_address())};
+  for (int round = 0; round < 3; ++round) {
+    for (const SocketAddress& address : addresses) {
+      socket.queue_datagram(address, to_byte_span("backlog"));
+    }
+    socket.flush_datagrams();
+    std::this_thread::sleep_for(2 * LinkModel::max_queue_delay);
+  }
+  late_emulator.start();
+  EXPECT_EQ(receive_texts(6).size(), 6);
+  EXPECT_EQ(late_emulator.get_statistics().directions[0].queue_drop_count, 0);
+}
+
 }  // namespace
 }  // namespace zephyr

@@ -11,7 +11,7 @@ constexpr Duration min_requested_keyframe_interval = 500ms;
 /// Sizes are uniform within this fraction of their mean.
 constexpr double frame_size_variation = 0.25;
 /// On a batching thread, the frames that are captured between two send times share a write.
-constexpr int send_times_per_frame_interval = 10;
+constexpr int send_times_per_frame_interval = 5;
 
 HandoverMode to_handover_mode(OldSession old_session) {
   switch (old_session) {
