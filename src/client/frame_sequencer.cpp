@@ -1,12 +1,19 @@
 #include "client/frame_sequencer.h"
 
+#include "base/late_join.h"
+
 namespace zephyr {
+
+void FrameSequencer::record_subscription(TimePoint now) {
+  first_subscribe_time_ = std::min(first_subscribe_time_, now);
+  is_subscription_late_ = now - first_subscribe_time_ > max_connect_delay;
+}
 
 void FrameSequencer::add_frame(const ReceivedFrame& received, GapReason skip_reason,
                                TimePoint now) {
   const Frame& frame = received.frame;
   if (!position_) {
-    position_ = Position{frame.epoch, frame.sequence};
+    position_ = compute_start({frame.epoch, frame.sequence}, frame.ingest_time);
     is_decodable_ = position_ == decode_only_end_;
   }
   if (!enter_epoch(frame.epoch) || frame.sequence < position_->sequence) {
@@ -25,7 +32,7 @@ void FrameSequencer::add_frame(const ReceivedFrame& received, GapReason skip_rea
 void FrameSequencer::add_gap(const Epoch& epoch, FrameSequence first, FrameSequence last,
                              GapReason reason, TimePoint now) {
   if (!position_) {
-    position_ = Position{epoch, first};
+    position_ = compute_start({epoch, first}, now);
   }
   if (enter_epoch(epoch)) {
     report_gap_before(last + 1, reason, now);
@@ -43,6 +50,14 @@ void FrameSequencer::add_decode_only_frame(const Frame& frame, TimePoint now) {
 bool FrameSequencer::would_skip_frames(const Frame& frame) const {
   return position_ && Position{frame.epoch, frame.sequence} >
                           std::max(*position_, Position{frame.epoch, FrameSequence{}});
+}
+
+FrameSequencer::Position FrameSequencer::compute_start(Position first,
+                                                       TimePoint ingest_time) const {
+  if (is_subscription_late_ && ingest_time - first_subscribe_time_ > max_join_delay) {
+    first.sequence = compute_earliest_sequence(first.sequence, ingest_time - first_subscribe_time_);
+  }
+  return first;
 }
 
 bool FrameSequencer::enter_epoch(const Epoch& epoch) {

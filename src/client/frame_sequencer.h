@@ -28,6 +28,8 @@ class FrameSequencer {
   FrameSequencer(StreamId stream, ViewerListener& listener)
       : stream_(stream), listener_(listener) {}
 
+  /// Call it for each subscription at an edge.
+  void record_subscription(TimePoint now);
   /// Frames that `received` skips become a gap with `skip_reason`.
   void add_frame(const ReceivedFrame& received, GapReason skip_reason, TimePoint now);
   void add_gap(const Epoch& epoch, FrameSequence first, FrameSequence last, GapReason reason,
@@ -42,6 +44,8 @@ class FrameSequencer {
   [[nodiscard]] bool is_decodable() const { return is_decodable_; }
 
  private:
+  /// Where the sequence starts if `first` is the first position to arrive.
+  [[nodiscard]] Position compute_start(Position first, TimePoint ingest_time) const;
   /// Returns false for an older epoch; a newer one becomes the current one.
   bool enter_epoch(const Epoch& epoch);
   /// Reports the frames from the position up to, not including, `end`.
@@ -52,6 +56,9 @@ class FrameSequencer {
   std::optional<Position> position_;
   /// The frame after the last decode-only frame.
   std::optional<Position> decode_only_end_;
+  TimePoint first_subscribe_time_ = never;
+  /// The current edge cannot know how long the viewer has waited.
+  bool is_subscription_late_ = false;
   bool is_decodable_ = false;
 };
 

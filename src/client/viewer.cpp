@@ -79,6 +79,7 @@ void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
   subscribe.set_stream(name_.get_text());
   subscribe.set_token(config_.token);
   subscribe.set_prefers_low_delay(config_.prefers_low_delay);
+  sequencer_.record_subscription(now);
   if (const auto& position = sequencer_.get_position()) {
     to_proto(position->epoch, subscribe.mutable_resume_epoch());
     subscribe.set_resume_sequence((position->sequence - 1).value);

@@ -44,6 +44,8 @@ constexpr Description summed_statistics[] = {
      "Connections closed because they did not read their replies."},
     {&S::paused_reads, "edge_paused_reads_total",
      "Socket reads postponed because the queue to the core was full."},
+    {&S::refused_keyframe_requests, "edge_refused_keyframe_requests_total",
+     "Keyframe requests after a gap that exceeded the budget."},
     {&S::dropped_events, "edge_dropped_events_total",
      "Frames dropped because the queue to a worker was full."},
 };

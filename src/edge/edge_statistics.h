@@ -46,6 +46,7 @@ struct EdgeStatistics {
   Statistic skipped_messages;
   Statistic backlog_overflows;
   Statistic paused_reads;
+  Statistic refused_keyframe_requests;
   /// Written by the core thread.
   Statistic dropped_events;
 };

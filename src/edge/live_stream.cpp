@@ -13,6 +13,11 @@ namespace {
 /// Publishers honor at most one request in this interval.
 constexpr Duration keyframe_request_interval = 500ms;
 
+/// When an overload interrupts thousands of streams, their keyframes and directory messages would
+/// sustain it. A worker therefore makes 1,000 recovery requests at once, and then 100 per second.
+constexpr Duration recovery_request_interval = 10ms;
+constexpr int recovery_request_burst_count = 1000;
+
 /// A joining viewer needs this much of a keyframe's deadline to receive it and the burst after it.
 constexpr Duration join_margin = 25ms;
 
@@ -167,6 +172,14 @@ void LiveStream::request_keyframe(TimePoint now) {
   }
 }
 
+void LiveStream::request_recovery_keyframe(TimePoint now) {
+  // A larger audience costs less, so it is served first when the budget is exhausted.
+  if (now >= next_keyframe_request_time_ &&
+      table_.try_charge_recovery_request(1.0 / viewer_count_, now)) {
+    request_keyframe(now);
+  }
+}
+
 EdgeStatistics& LiveStream::get_statistics() const {
   return table_.statistics_;
 }
@@ -213,6 +226,17 @@ void StreamTable::mark_changed(LiveStream& stream) {
   if (!std::exchange(stream.is_report_pending_, true)) {
     changed_streams_.push_back(&stream);
   }
+}
+
+bool StreamTable::try_charge_recovery_request(double cost, TimePoint now) {
+  const TimePoint refill_time = std::max(recovery_budget_refill_time_, now) +
+                                std::chrono::ceil<Duration>(cost * recovery_request_interval);
+  if (refill_time - now > recovery_request_burst_count * recovery_request_interval) {
+    statistics_.refused_keyframe_requests.add();
+    return false;
+  }
+  recovery_budget_refill_time_ = refill_time;
+  return true;
 }
 
 void StreamTable::report_changes() {

@@ -36,7 +36,10 @@ class LiveStream {
   void remove_viewer();
   /// Calls `subscription.schedule_write` at the next entry or state change.
   void add_idle_subscription(Subscription& subscription) { idle_.push_back(subscription); }
+  /// For a joining viewer.
   void request_keyframe(TimePoint now);
+  /// For a viewer whose decoding was interrupted; subject to the worker's budget.
+  void request_recovery_keyframe(TimePoint now);
 
   /// Returns the frames from the latest keyframe through the newest entry, if a viewer can start
   /// with that entry; otherwise none.
@@ -112,12 +115,15 @@ class StreamTable {
   friend class LiveStream;
 
   void mark_changed(LiveStream& stream);
+  bool try_charge_recovery_request(double cost, TimePoint now);
 
   EdgeStatistics& statistics_;
   std::function<void(EdgeCommand)> send_command_;
   absl::flat_hash_map<StreamId, std::unique_ptr<LiveStream>> streams_;
   std::vector<LiveStream*> changed_streams_;
   std::vector<StreamId> keyframe_requests_;
+  /// The budget of recovery requests is full again at this time.
+  TimePoint recovery_budget_refill_time_ = TimePoint::min();
 };
 
 }  // namespace zephyr

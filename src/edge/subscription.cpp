@@ -1,16 +1,23 @@
 #include "edge/subscription.h"
 
+#include "base/late_join.h"
 #include "base/prefetch.h"
 #include "edge/live_stream.h"
 #include "edge/write_scheduler.h"
 
 namespace zephyr {
+namespace {
+
+constexpr Duration max_first_frame_delay = max_join_delay - max_connect_delay;
+
+}  // namespace
 
 Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncoder& encoder,
                            const SubscriptionOptions& options, TimePoint now)
     : stream_(stream),
       target_(target),
       encoder_(encoder),
+      join_time_(now),
       prefers_low_delay_(options.prefers_low_delay) {
   stream_.add_viewer(options.resume_after.has_value());
   if (options.resume_after) {
@@ -45,7 +52,7 @@ Subscription::~Subscription() {
 }
 
 void Subscription::request_keyframe(TimePoint now) {
-  stream_.request_keyframe(now);
+  stream_.request_recovery_keyframe(now);
 }
 
 void Subscription::schedule_write(TimePoint ingest_time, TimePoint now) {
@@ -70,12 +77,12 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count, boo
     if (const auto* frame = std::get_if<StreamFrame>(&entry)) {
       write_frame(*frame, output, is_congested, now);
     } else {
-      skip_gap(std::get<Gap>(entry), output);
+      skip_gap(std::get<Gap>(entry), output, now);
     }
   }
   write_pending_gap(output);
   if (std::exchange(is_decoding_interrupted_, false)) {
-    stream_.request_keyframe(now);
+    stream_.request_recovery_keyframe(now);
   }
   if (cursor_ < end_index) {
     return false;
@@ -104,6 +111,7 @@ void Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bo
                                TimePoint now) {
   const Frame& frame = *entry.frame;
   const FramePosition position{frame.epoch, frame.sequence};
+  detect_late_join(position, frame.ingest_time);
   if (!next_) {
     if (!frame.media.is_keyframe) {
       is_decoding_interrupted_ = true;
@@ -150,7 +158,23 @@ void Subscription::skip_expired(const FramePosition& last, bool is_congested, Ou
   skip_until(last.sequence + 1, skip_reason_, output);
 }
 
-void Subscription::skip_gap(const Gap& gap, OutputBatch& output) {
+void Subscription::detect_late_join(const FramePosition& position, TimePoint ingest_time) {
+  if (next_ || join_time_ == never) {
+    return;
+  }
+  const Duration delay = ingest_time - std::exchange(join_time_, never);
+  if (delay > max_first_frame_delay && position.sequence.value > 0) {
+    next_ = {position.epoch, compute_earliest_sequence(position.sequence, delay)};
+  }
+}
+
+void Subscription::skip_gap(const Gap& gap, OutputBatch& output, TimePoint now) {
+  // A node that joins a running session takes the frames from before its join for lost.
+  if (!next_ && join_time_ != never && gap.reason == GapReason::expired && gap.first.value > 0 &&
+      now - join_time_ <= max_first_frame_delay) {
+    return;
+  }
+  detect_late_join({gap.epoch, gap.first}, now);
   if (!next_) {
     next_ = {gap.epoch, gap.first};
   }

@@ -75,7 +75,9 @@ class Subscription : public boost::intrusive::list_base_hook<
   bool write_decode_only_frames(OutputBatch& output, size_t max_byte_count);
   void write_frame(const StreamFrame& entry, OutputBatch& output, bool is_congested, TimePoint now);
   void skip_expired(const FramePosition& last, bool is_congested, OutputBatch& output);
-  void skip_gap(const Gap& gap, OutputBatch& output);
+  void skip_gap(const Gap& gap, OutputBatch& output, TimePoint now);
+  /// If `position` is the first to arrive and `ingest_time` makes the join late, sets `next_`.
+  void detect_late_join(const FramePosition& position, TimePoint ingest_time);
   /// Returns false if the viewer is already past `position`. Otherwise enters its session.
   bool try_enter_session(const FramePosition& position, OutputBatch& output);
   /// Marks the frames from `next_` up to `end`, exclusive, as lost.
@@ -93,6 +95,8 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// The first frame that is neither delivered nor in a gap; empty before the first keyframe or
   /// loss.
   std::optional<FramePosition> next_;
+  /// `never` once a frame has arrived.
+  TimePoint join_time_;
   std::optional<Gap> pending_gap_;
   /// The reason for frames that are absent from the stream's entries or skipped to a keyframe.
   GapReason skip_reason_ = GapReason::expired;

@@ -11,12 +11,6 @@
 namespace zephyr {
 namespace {
 
-/// A worker that coalesces writes also runs only this many times per delay. Each wake-up, its own
-/// and the core's, then serves many sockets with warm caches.
-constexpr int iterations_per_write_delay = 25;
-constexpr Duration min_batch_interval = 250us;
-constexpr Duration max_batch_interval = 4ms;
-
 /// The event loop alternates between at most this many I/O handlers and this long of writing.
 constexpr int max_handlers_per_iteration = 256;
 constexpr Duration max_write_time_per_iteration = 1ms;
@@ -148,13 +142,9 @@ void Worker::read_sockets() {
   scheduler_.set_read_interval(read_coalescer_.get_interval());
 }
 
-Duration Worker::get_batch_interval() const {
-  const Duration interval = scheduler_.get_delay() / iterations_per_write_delay;
-  return interval < min_batch_interval ? Duration::zero() : std::min(interval, max_batch_interval);
-}
-
 void Worker::send_buffered_commands() {
   streams_.report_changes();
+  exchanged_message_count_ += buffered_commands_.size();
   if (!buffered_commands_.empty() && commands_.push_all(buffered_commands_)) {
     notify_core_();
   }
@@ -163,7 +153,7 @@ void Worker::send_buffered_commands() {
 void Worker::wait_for_work(TimePoint iteration_start) {
   const TimePoint flush_time = scheduler_.get_next_wakeup();
   const TimePoint now = record_activity();
-  const Duration interval = get_batch_interval();
+  const Duration interval = scheduler_.get_batch_interval();
   if (flush_time <= iteration_start + interval || flush_time <= now || has_unread_input_) {
     return;
   }
@@ -194,7 +184,7 @@ void Worker::flush_due_targets() {
   connections_with_messages_.clear();
   TimePoint now = get_time();
   const TimePoint end_time = now + max_write_time_per_iteration;
-  const Duration lookahead = get_batch_interval();
+  const Duration lookahead = scheduler_.get_batch_interval();
   while (now < end_time && scheduler_.flush_next(now, lookahead)) {
     now = get_time();
   }
@@ -202,6 +192,7 @@ void Worker::flush_due_targets() {
 
 void Worker::process_events() {
   events_.pop_all(event_batch_);
+  exchanged_message_count_ += event_batch_.size();
   const TimePoint now = get_time();
   visit_prefetch_groups(std::span(event_batch_), [&](std::span<CoreEvent> events) {
     streams_.prefetch_streams(events);
@@ -360,7 +351,8 @@ void Worker::sample_utilization(TimePoint now) {
   sample_time_ = now;
   // Keyframes make single samples noisy.
   utilization_ += (utilization - utilization_) / 4;
-  scheduler_.record_utilization(utilization_);
+  scheduler_.record_utilization(
+      utilization_, static_cast<double>(std::exchange(exchanged_message_count_, 0)) / elapsed_s);
 
   overload_detector_.record_sample(utilization_, scheduler_.can_raise_delay(),
                                    count_viewer_connections());

@@ -73,8 +73,6 @@ class Worker {
   void read_sockets();
   void flush_due_targets();
   void wait_for_work(TimePoint iteration_start);
-  /// The time between two iterations of the event loop; 0 if it runs at every event.
-  [[nodiscard]] Duration get_batch_interval() const;
   void send_buffered_commands();
   void process_events();
   void handle_event(CoreEvent& event, TimePoint now);
@@ -134,6 +132,8 @@ class Worker {
   Duration sample_cpu_time_{};
   /// The time outside `wait_for_work` since the last sample.
   Duration busy_time_{};
+  /// Commands and events since the last sample, nearly all of them frames.
+  size_t exchanged_message_count_ = 0;
   double utilization_ = 0;
   TimePoint next_eviction_time_;
   OverloadDetector overload_detector_;

@@ -10,6 +10,18 @@ constexpr double high_utilization = 0.5;
 constexpr double low_utilization = 0.3;
 constexpr Duration min_delay = 1ms;
 
+/// A worker that coalesces writes also runs only this many times per delay. Each wake-up, its own
+/// and the core's, then serves many sockets with warm caches.
+constexpr int iterations_per_delay = 25;
+constexpr Duration min_batch_interval = 250us;
+constexpr Duration max_batch_interval = 4ms;
+
+/// From this rate on, waking for single frames costs the worker and the core thread more than the
+/// frames do, so the worker coalesces at any utilization.
+constexpr double high_frames_per_second = 8000;
+constexpr Duration high_frame_rate_delay = 15ms;
+constexpr int high_frame_rate_iterations_per_delay = 5;
+
 /// Coalescing ends this long before a frame expires, which covers a busy worker's lateness.
 constexpr Duration coalescing_margin = 75ms;
 
@@ -53,7 +65,7 @@ WriteScheduler::WriteScheduler(const EdgeConfig& config)
       max_delay_(config.max_write_delay),
       delay_(config.write_delay.value_or(Duration::zero())) {}
 
-void WriteScheduler::record_utilization(double utilization) {
+void WriteScheduler::record_utilization(double utilization, double frames_per_second) {
   if (!is_adaptive_) {
     return;
   }
@@ -62,6 +74,16 @@ void WriteScheduler::record_utilization(double utilization) {
   } else if (utilization < low_utilization) {
     delay_ = delay_ > min_delay ? delay_ - delay_ / 8 : Duration::zero();
   }
+  has_high_frame_rate_ = frames_per_second >= high_frames_per_second;
+  if (has_high_frame_rate_) {
+    delay_ = std::min(std::max(delay_, high_frame_rate_delay), max_delay_);
+  }
+}
+
+Duration WriteScheduler::get_batch_interval() const {
+  const Duration interval =
+      delay_ / (has_high_frame_rate_ ? high_frame_rate_iterations_per_delay : iterations_per_delay);
+  return interval < min_batch_interval ? Duration::zero() : std::min(interval, max_batch_interval);
 }
 
 TimePoint WriteScheduler::compute_flush_time(TimePoint ingest_time, TimePoint now) const {

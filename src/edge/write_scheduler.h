@@ -46,8 +46,9 @@ class WriteScheduler {
  public:
   explicit WriteScheduler(const EdgeConfig& config);
 
-  /// Adapts the delay to the worker's busy share, from 0 to 1, in the last sampling interval.
-  void record_utilization(double utilization);
+  /// Adapts the delay to the worker's busy share, from 0 to 1, and to the rate of the frames that
+  /// it took from publishers and from the core, in the last sampling interval.
+  void record_utilization(double utilization, double frames_per_second = 0);
 
   /// Sets how long a frame may have waited in a publisher's socket, which counts toward its delay.
   void set_read_interval(Duration interval) { read_interval_ = interval; }
@@ -59,6 +60,8 @@ class WriteScheduler {
 
   [[nodiscard]] TimePoint get_next_wakeup() const;
   [[nodiscard]] Duration get_delay() const { return delay_; }
+  /// The time between two iterations of the event loop; 0 if it runs at every event.
+  [[nodiscard]] Duration get_batch_interval() const;
   /// False if the delay is fixed or at its maximum.
   [[nodiscard]] bool can_raise_delay() const { return is_adaptive_ && delay_ < max_delay_; }
 
@@ -78,6 +81,7 @@ class WriteScheduler {
   void add_target(WriteTarget& target);
 
   bool is_adaptive_;
+  bool has_high_frame_rate_ = false;
   Duration max_delay_;
   Duration delay_;
   Duration read_interval_{};

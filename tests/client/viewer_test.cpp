@@ -246,5 +246,13 @@ TEST_F(ViewerTest, DestructionUnsubscribesAndLaterClosesConnection) {
   EXPECT_EQ(edges["a"].listener, nullptr);
 }
 
+TEST_F(ViewerTest, ReportsFramesMissedInFailoverBeforeFirstFrame) {
+  start_viewer({"a", "b"});
+  advance_time(2s);
+  start_draining("a");
+  send_frame("b", {60, true});
+  EXPECT_THAT(events, ElementsAre(testing::StartsWith("1:0-59"), "1:60"));
+}
+
 }  // namespace
 }  // namespace zephyr

@@ -135,6 +135,41 @@ TEST(SubscriptionTest, StartsAtKeyframeWithoutReportingEarlierFrames) {
   EXPECT_THAT(viewer.events, ElementsAre("1:6", "1:7"));
 }
 
+TEST(SubscriptionTest, ReportsFramesPublishedDuringLateJoin) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.advance_time(4s);
+  worker.deliver_frame(1, 9000);
+  worker.deliver_frame(1, 9001, keyframe);
+  EXPECT_THAT(viewer.events, ElementsAre("1:5000-9000 expired", "1:9001"));
+}
+
+TEST(SubscriptionTest, ExtendsFirstGapOfLateJoin) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.advance_time(4s);
+  worker.deliver_gap(1, 120, 121, GapReason::expired);
+  EXPECT_THAT(viewer.events, ElementsAre("1:0-121 expired"));
+}
+
+TEST(SubscriptionTest, OmitsGapBeforeFirstFrameOfTimelyJoin) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.advance_time(200ms);
+  worker.deliver_gap(1, 668, 681, GapReason::expired);
+  worker.deliver_frame(1, 682, keyframe);
+  EXPECT_THAT(viewer.events, ElementsAre("1:682"));
+}
+
+TEST(SubscriptionTest, LongWaitForKeyframeIsNoLateJoin) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 5);
+  worker.advance_time(4s);
+  worker.deliver_frame(1, 6, keyframe);
+  EXPECT_THAT(viewer.events, ElementsAre("1:6"));
+}
+
 TEST(SubscriptionTest, FastStartSendsExpiredFramesAsDecodeOnly) {
   VirtualWorker worker;
   worker.add_viewer({.uses_fast_start = true});
@@ -343,6 +378,23 @@ TEST(StreamTableTest, ReportsResumedViewerOnce) {
   EXPECT_FALSE(std::get<SetViewerCount>(worker.commands.at(0)).has_resumed_viewer);
 }
 
+TEST(StreamTableTest, LimitsKeyframeRequestsAfterGapsButNotForJoins) {
+  constexpr int stream_count = 3000;
+  VirtualWorker worker;
+  const auto count_requests = [&](const auto& act_on_stream) {
+    worker.commands.clear();
+    for (int index = 0; index < stream_count; ++index) {
+      worker.name = *StreamName::parse(fmt::format("stream-{}", index));
+      act_on_stream();
+    }
+    worker.advance_time(1s);
+    return worker.count_keyframe_requests();
+  };
+  EXPECT_EQ(count_requests([&] { worker.add_viewer(); }), stream_count);
+  EXPECT_EQ(count_requests([&] { worker.deliver_gap(1, 0, 0, GapReason::expired); }), 1000);
+  EXPECT_EQ(count_requests([&] { worker.deliver_gap(1, 1, 1, GapReason::expired); }), 100);
+}
+
 TEST(StreamTableTest, BoundsEntriesOfStreamThatDeliversOnlyGaps) {
   VirtualWorker worker;
   worker.add_viewer();
@@ -392,6 +444,18 @@ TEST(WriteSchedulerTest, StartsLargeAudienceEarlyButWithinQuarterOfDelay) {
   EXPECT_GE(count_served_viewers(), 1000);
   worker.advance_time(10ms);
   EXPECT_EQ(count_served_viewers(), 5000);
+}
+
+TEST(WriteSchedulerTest, CoalescesOnlyWhileFrameRateIsHigh) {
+  WriteScheduler scheduler({});
+  scheduler.record_utilization(0.1, 20'000);
+  EXPECT_EQ(scheduler.get_delay(), 15ms);
+  EXPECT_EQ(scheduler.get_batch_interval(), 3ms);
+  for (int sample = 0; sample < 30; ++sample) {
+    scheduler.record_utilization(0.1, 2000);
+  }
+  EXPECT_EQ(scheduler.get_delay(), 0ms);
+  EXPECT_EQ(scheduler.get_batch_interval(), 0ms);
 }
 
 TEST(WriteSchedulerTest, AdaptsDelayToUtilizationUnlessItIsFixed) {
