@@ -20,6 +20,8 @@ struct NodeStatus {
   bool is_accepting_clients = false;
   /// Edge utilization, 0 to 100.
   uint8_t edge_load_percent = 0;
+  /// Set by the site, not by the node: it lags, so it owns no streams and gets no new clients.
+  bool is_slow = false;
 
   bool operator==(const NodeStatus&) const = default;
 };

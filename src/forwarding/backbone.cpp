@@ -5,6 +5,7 @@
 #include "forwarding/message_transport.h"
 #include "forwarding/packet_forwarder.h"
 #include "forwarding/peer_table.h"
+#include "site/lag_monitor.h"
 
 namespace zephyr {
 
@@ -25,15 +26,20 @@ class Backbone::Implementation final : public PacketHandler {
         transport(config.forwarding, identity.boot_id, router, forwarder),
         egress(config.forwarding, router, forwarder, sender),
         ingest(config.forwarding, router, forwarder, egress),
+        lag_monitor(now),
         listener_(listener) {}
 
   void handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
     const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
+    if (header && peers.is_late_report(*header, now)) {
+      return;
+    }
     Channel* const channel = header ? peers.find_or_open_channel(header->sender, now) : nullptr;
     if (channel == nullptr) {
       ++foreign_datagram_count;
       return;
     }
+    lag_monitor.record_datagram(arrival_time, now);
     channel->receive_datagram(datagram, arrival_time, now, received_packets_);
     for (const ReceivedPacket& packet : received_packets_) {
       forwarder.handle_packet(header->sender, packet, now);
@@ -54,6 +60,7 @@ class Backbone::Implementation final : public PacketHandler {
       dispatch_message(message, now);
     }
     if (router.get_next_wakeup() <= now) {
+      router.set_local_health({lag_monitor.get_lag_percent(now), core_load_percent});
       router.advance_time(now);
     }
     notify_network_change(now);
@@ -82,6 +89,8 @@ class Backbone::Implementation final : public PacketHandler {
   MessageTransport transport;
   MediaEgress egress;
   MediaIngest ingest;
+  LagMonitor lag_monitor;
+  uint8_t core_load_percent = 0;
   uint64_t foreign_datagram_count = 0;
 
  private:
@@ -138,6 +147,10 @@ void Backbone::set_topology(Topology topology, TimePoint now) {
 
 void Backbone::set_local_status(const NodeStatus& status, TimePoint now) {
   implementation_->router.set_local_status(status, now);
+}
+
+void Backbone::set_core_load(uint8_t load_percent) {
+  implementation_->core_load_percent = load_percent;
 }
 
 void Backbone::send_message(NodeId destination, Service service, Bytes payload,
@@ -198,6 +211,14 @@ RouteTree Backbone::get_stream_tree(StreamId stream) const {
 
 size_t Backbone::get_stream_state_count() const {
   return implementation_->ingest.get_stream_count() + implementation_->egress.get_stream_count();
+}
+
+uint8_t Backbone::get_lag_percent(TimePoint now) const {
+  return implementation_->lag_monitor.get_lag_percent(now);
+}
+
+uint64_t Backbone::get_small_flush_count() const {
+  return implementation_->peers.get_small_flush_count();
 }
 
 void Backbone::collect_metrics(MetricsSink& sink) const {

@@ -65,6 +65,8 @@ class Backbone final : public MessageSender {
   /// `topology` must contain the local node.
   void set_topology(Topology topology, TimePoint now);
   void set_local_status(const NodeStatus& status, TimePoint now);
+  /// See `NodeHealth::core_load_percent`.
+  void set_core_load(uint8_t load_percent);
 
   void send_message(NodeId destination, Service service, Bytes payload, const SendOptions& options,
                     TimePoint now) override;
@@ -107,6 +109,11 @@ class Backbone final : public MessageSender {
 
   /// Per-stream entries of the ingest and egress tables; 0 at a node that only forwards.
   [[nodiscard]] size_t get_stream_state_count() const;
+
+  /// See `LagMonitor`.
+  [[nodiscard]] uint8_t get_lag_percent(TimePoint now) const;
+  /// See `PeerTable::get_small_flush_count`.
+  [[nodiscard]] uint64_t get_small_flush_count() const;
 
   void collect_metrics(MetricsSink& sink) const;
 

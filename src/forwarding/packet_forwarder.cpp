@@ -84,9 +84,10 @@ void PacketForwarder::send_to_site_nodes(std::span<const NodeIndex> nodes, const
                                          TimePoint now) {
   const size_t group_size = (nodes.size() + config_.site_fan_out - 1) / config_.site_fan_out;
   while (!nodes.empty()) {
-    // The head of each group forwards to the rest of it, unless it does not respond.
+    // The head of each group forwards to the rest of it, unless it is slow or does not respond.
     const NodeId head{local_node_.site, nodes.front()};
-    const bool can_forward = peers_.find_working_channel(head) != nullptr;
+    const bool can_forward =
+        peers_.find_working_channel(head) != nullptr && !router_.is_node_slow(head);
     const size_t count = can_forward ? std::min(group_size, nodes.size()) : 1;
     ByteWriter writer = start_header(header_);
     write_nodes_header(writer, nodes.subspan(1, count - 1));
@@ -233,15 +234,20 @@ std::optional<NodeId> PacketForwarder::find_preferred_node(SiteId site,
   if (!is_message(packet)) {
     return router_.find_stream_owner(site, packet.get_stream());
   }
-  // Messages open no channels where an open one leads to the site.
+  // Messages neither open a channel nor keep one open where a monitored one leads to the site.
   const NodeId destination = packet.prefix.destination;
-  if (destination.site == site && peers_.find_working_channel(destination) != nullptr) {
+  const std::span<const NodeId> monitored = router_.get_monitored_peers();
+  if (destination.site == site && std::ranges::binary_search(monitored, destination) &&
+      peers_.find_working_channel(destination) != nullptr) {
     return destination;
   }
-  if (const Channel* const channel = peers_.select_working_channel(site, packet.prefix.flow_id)) {
+  // Control messages are small: on one channel they share datagrams.
+  const uint64_t flow_hash = packet.traffic_class == TrafficClass::control
+                                 ? mix_bits(pack_node_id(local_node_))
+                                 : packet.prefix.flow_id;
+  if (const Channel* const channel = peers_.select_working_channel(site, flow_hash)) {
     return channel->get_neighbor();
   }
-  const std::span<const NodeId> monitored = router_.get_monitored_peers();
   const auto peer = std::ranges::find(monitored, site, &NodeId::site);
   return peer == monitored.end() ? std::nullopt : std::optional(*peer);
 }

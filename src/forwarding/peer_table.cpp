@@ -13,6 +13,13 @@ constexpr Duration backlog_drain_time = 100ms;
 
 constexpr Duration dormancy_delay = 3s;
 
+/// A channel that was opened on demand closes when neither end has sent data for this time.
+constexpr Duration idle_channel_timeout = 10s;
+/// Within this time the neighbor has closed its end too, at the latest because that is down.
+constexpr Duration close_linger = 2s;
+
+constexpr size_t small_flush_bytes = 2 * max_datagram_bytes;
+
 /// Repeated suspicions are mostly false, as on an overloaded host.
 constexpr Duration min_retained_replay_interval = 5s;
 
@@ -28,13 +35,7 @@ PeerTable::PeerTable(const BackboneConfig& config, const ChannelIdentity& identi
 }
 
 void PeerTable::apply_topology(TimePoint now) {
-  const size_t closed_count = std::erase_if(
-      peers_, [&](const auto& peer) { return !is_neighbor(peer->channel->get_neighbor()); });
-  generation_ += closed_count;
-  peers_by_site_.clear();
-  for (const auto& peer : peers_) {
-    index_peer(*peer);
-  }
+  close_channels([&](const Peer& peer) { return !is_neighbor(peer.channel->get_neighbor()); }, now);
   for (const NodeId node : router_.get_monitored_peers()) {
     find_or_open_channel(node, now);
   }
@@ -55,8 +56,17 @@ Channel* PeerTable::find_or_open_channel(NodeId node, TimePoint now) {
   Peer& peer = *peers_.emplace_back(std::make_unique<Peer>());
   peer.channel =
       std::make_unique<Channel>(config_.channel, identity, get_capacity_bps(node), sink_, now);
+  peer.last_use_time = now;
   index_peer(peer);
   return peer.channel.get();
+}
+
+bool PeerTable::is_late_report(const DatagramHeader& header, TimePoint now) const {
+  if (header.type != DatagramType::report || has_channel(header.sender)) {
+    return false;
+  }
+  const auto close_time = close_times_.find(header.sender);
+  return close_time != close_times_.end() && now < close_time->second + close_linger;
 }
 
 Channel* PeerTable::find_working_channel(NodeId node) const {
@@ -69,8 +79,17 @@ Channel* PeerTable::select_working_channel(SiteId site, uint64_t flow_hash) cons
     return nullptr;
   }
   absl::InlinedVector<Channel*, 16> candidates;
+  std::pair best_rank{true, true};
   for (const Peer* const peer : peers_by_site_[std::to_underlying(site)]) {
-    if (peer != nullptr && peer->is_working()) {
+    if (peer == nullptr || !peer->is_working()) {
+      continue;
+    }
+    const std::pair rank{router_.is_node_slow(peer->channel->get_neighbor()), !peer->is_monitored};
+    if (rank < best_rank) {
+      best_rank = rank;
+      candidates.clear();
+    }
+    if (rank == best_rank) {
       candidates.push_back(peer->channel.get());
     }
   }
@@ -79,18 +98,21 @@ Channel* PeerTable::select_working_channel(SiteId site, uint64_t flow_hash) cons
 
 void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
   absl::InlinedVector<Peer*, 4> failed_peers;
-  const bool is_dormant = now - last_traffic_time_ > dormancy_delay;
+  update_standby_nodes();
+  bool has_closable_channel = false;
+  const auto can_close = [now](const Peer& peer) {
+    return peer.usage.is_unused && now - peer.last_use_time > idle_channel_timeout &&
+           peer.channel->can_close();
+  };
   std::vector<OutgoingPacket> second_path_packets;
   // The router can open channels while it handles a report, so iterators would dangle.
   // NOLINTNEXTLINE(modernize-loop-convert)
   for (size_t index = 0, count = peers_.size(); index < count; ++index) {
     Peer& peer = *peers_[index];
     const bool was_working = peer.last_state == ChannelState::up && !peer.bypass_end;
-    if (std::exchange(peer.is_dormant, is_dormant) != is_dormant) {
-      peer.channel->set_dormant(is_dormant);
-    }
+    update_usage(peer, now);
     if (peer.channel->get_next_wakeup() <= now) {
-      peer.channel->advance_time(now);
+      advance_channel(peer, now);
       update_loss_bypass(peer, now);
       std::vector<OutgoingPacket> packets = peer.channel->take_second_path_packets();
       // The packets of a channel that does not work are replayed anyway.
@@ -107,6 +129,7 @@ void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
         now >= peer.next_report) {
       report_measurements(peer, now);
     }
+    has_closable_channel |= can_close(peer);
   }
   for (Peer* const peer : failed_peers) {
     repair_handler.replay_pending_packets(*peer->channel, now);
@@ -117,6 +140,9 @@ void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
   }
   for (const OutgoingPacket& packet : second_path_packets) {
     repair_handler.send_on_second_path(packet, now);
+  }
+  if (has_closable_channel) {
+    close_channels(can_close, now);
   }
 }
 
@@ -131,6 +157,8 @@ TimePoint PeerTable::get_next_wakeup() const {
 
 void PeerTable::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("channels", "Open channels to neighbor nodes.", peers_.size());
+  sink.add_counter("small_flushes_total", "Transmissions of less than two full datagrams of data.",
+                   small_flush_count_);
   for (const auto& peer : peers_) {
     const std::string neighbor = router_.get_topology().format_node(peer->channel->get_neighbor());
     peer->channel->collect_metrics(sink, {{"neighbor", neighbor}});
@@ -162,6 +190,62 @@ void PeerTable::index_peer(Peer& peer) {
   std::vector<Peer*>& site_peers = peers_by_site_[site];
   site_peers.resize(std::max<size_t>(site_peers.size(), node.index + 1));
   site_peers[node.index] = &peer;
+  peer.index = node.index;
+  peer.is_in_site = node.site == identity_.local_node.site;
+  peer.is_monitored = std::ranges::binary_search(router_.get_monitored_peers(), node);
+}
+
+void PeerTable::update_standby_nodes() {
+  const std::optional<NodeIndex> advertiser = router_.find_advertiser();
+  const std::pair inputs{router_.get_version(), advertiser};
+  if (std::exchange(standby_inputs_, inputs) == inputs) {
+    return;
+  }
+  standby_nodes_.reset();
+  if (advertiser && advertiser != identity_.local_node.index) {
+    for (const NodeIndex index : router_.get_live_nodes(identity_.local_node.site)) {
+      standby_nodes_[index] = index != advertiser;
+    }
+  }
+}
+
+void PeerTable::update_usage(Peer& peer, TimePoint now) const {
+  ChannelUsage usage{.is_unused =
+                         !peer.is_monitored && now - peer.last_use_time > idle_channel_timeout};
+  if (peer.is_in_site && standby_nodes_[peer.index]) {
+    usage.probe_mode = ProbeMode::standby;
+  } else if (now - last_traffic_time_ > dormancy_delay) {
+    usage.probe_mode = ProbeMode::dormant;
+  }
+  if (std::exchange(peer.usage, usage) != usage) {
+    peer.channel->set_usage(usage);
+  }
+}
+
+void PeerTable::advance_channel(Peer& peer, TimePoint now) {
+  const ChannelCounters& counters = peer.channel->get_counters();
+  const uint64_t previous_bytes = counters.sent_bytes - counters.report_bytes;
+  peer.channel->advance_time(now);
+  if (const uint64_t data_bytes = counters.sent_bytes - counters.report_bytes - previous_bytes;
+      data_bytes > 0) {
+    peer.last_use_time = now;
+    small_flush_count_ += data_bytes < small_flush_bytes ? 1 : 0;
+  }
+}
+
+void PeerTable::close_channels(absl::FunctionRef<bool(const Peer&)> should_close, TimePoint now) {
+  generation_ += std::erase_if(peers_, [&](const auto& peer) {
+    if (!should_close(*peer)) {
+      return false;
+    }
+    close_times_[peer->channel->get_neighbor()] = now;
+    router_.handle_channel_report(peer->channel->get_neighbor(), {}, now);
+    return true;
+  });
+  peers_by_site_.clear();
+  for (const auto& peer : peers_) {
+    index_peer(*peer);
+  }
 }
 
 void PeerTable::update_loss_bypass(Peer& peer, TimePoint now) const {

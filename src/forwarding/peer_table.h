@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -7,6 +10,7 @@
 #include "forwarding/backbone_config.h"
 #include "link/channel.h"
 #include "routing/router.h"
+#include "site/site_membership.h"
 
 namespace zephyr {
 
@@ -27,7 +31,7 @@ class RepairHandler {
 };
 
 /// The channels to the nodes of the local site and of the linked sites. Opens them on demand, runs
-/// their timers and passes their measurements to the router.
+/// their timers, passes their measurements to the router, and closes the unused ones.
 class PeerTable {
  public:
   /// `identity.neighbor` is ignored. `router` and `sink` must outlive the table.
@@ -37,8 +41,11 @@ class PeerTable {
   /// Closes the channels that the router's topology no longer allows, and opens the monitored ones.
   void apply_topology(TimePoint now);
 
-  /// Returns null if the topology allows no channel to `node`. Valid until `apply_topology`.
+  /// Returns null if the topology allows no channel to `node`. Valid until `apply_topology` or
+  /// the end of `advance_time`.
   Channel* find_or_open_channel(NodeId node, TimePoint now);
+  /// The datagram was in flight when its channel closed, and must not open it again.
+  [[nodiscard]] bool is_late_report(const DatagramHeader& header, TimePoint now) const;
   [[nodiscard]] bool has_channel(NodeId node) const { return find_peer(node) != nullptr; }
 
   /// Returns the open channel to `node` if it is working: `up`, and not bypassed after a sudden
@@ -46,6 +53,7 @@ class PeerTable {
   [[nodiscard]] Channel* find_working_channel(NodeId node) const;
 
   /// Returns one of the working channels to `site`, chosen by `flow_hash`; null if there is none.
+  /// It avoids slow nodes, and channels that could otherwise close.
   [[nodiscard]] Channel* select_working_channel(SiteId site, uint64_t flow_hash) const;
 
   /// Call it for each packet that follows a route. Without any for a while, the node is dormant.
@@ -54,6 +62,9 @@ class PeerTable {
   /// Advances the channels that are due. Calls `repair_handler` after all states are current.
   void advance_time(RepairHandler& repair_handler, TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
+
+  /// How often a channel has transmitted less than two full datagrams of data at once.
+  [[nodiscard]] uint64_t get_small_flush_count() const { return small_flush_count_; }
 
   void collect_metrics(MetricsSink& sink) const;
 
@@ -64,7 +75,12 @@ class PeerTable {
     TimePoint next_report;
     TimePoint next_retained_replay = TimePoint::min();
     bool is_lossy = false;
-    bool is_dormant = false;
+    NodeIndex index = 0;
+    bool is_in_site = false;
+    bool is_monitored = false;
+    ChannelUsage usage;
+    /// When the channel was opened or last transmitted data.
+    TimePoint last_use_time;
     /// Set while the channel is bypassed.
     std::optional<TimePoint> bypass_end;
 
@@ -77,6 +93,10 @@ class PeerTable {
   [[nodiscard]] Peer* find_peer(NodeId node) const;
   [[nodiscard]] double get_capacity_bps(NodeId node) const;
   void index_peer(Peer& peer);
+  void update_standby_nodes();
+  void update_usage(Peer& peer, TimePoint now) const;
+  void advance_channel(Peer& peer, TimePoint now);
+  void close_channels(absl::FunctionRef<bool(const Peer&)> should_close, TimePoint now);
   void update_loss_bypass(Peer& peer, TimePoint now) const;
   void report_measurements(Peer& peer, TimePoint now);
 
@@ -89,7 +109,14 @@ class PeerTable {
   std::vector<std::vector<Peer*>> peers_by_site_;
   /// Rises when channels are closed.
   uint64_t generation_ = 0;
+  /// When the channel to each node was last closed.
+  std::map<NodeId, TimePoint> close_times_;
+  /// The nodes of the site that the advertiser monitors for this one.
+  NodeSet standby_nodes_;
+  /// The view version and the advertiser from which that set was derived.
+  std::pair<uint64_t, std::optional<NodeIndex>> standby_inputs_;
   TimePoint last_traffic_time_;
+  uint64_t small_flush_count_ = 0;
 };
 
 }  // namespace zephyr

@@ -82,7 +82,7 @@ class Channel::Implementation {
   PacketQueue queue_;
   std::optional<LinkSession> session_;
   std::optional<BootId> neighbor_boot_id_;
-  bool is_dormant_ = false;
+  ChannelUsage usage_;
   double configured_capacity_bps_ = 0;
   double capacity_limit_bps_ = HUGE_VAL;
   /// Only its smoothed rates are set.
@@ -112,6 +112,7 @@ bool Channel::send_packet(OutgoingPacket packet, TimePoint now) {
     self.counters_.offered_bytes += estimate_wire_bytes(packet.get_size());
   }
   if (self.session_) {
+    self.session_->record_packet(packet, now);
     self.next_wakeup_ = std::min(self.next_wakeup_, self.session_->get_next_send_time());
   }
   return self.queue_.push_packet(std::move(packet), now);
@@ -146,7 +147,7 @@ void Channel::advance_time(TimePoint now) {
   }
   self.next_wakeup_ = self.handshake_.get_next_wakeup();
   if (self.session_) {
-    self.session_->advance_time(get_measurements(), self.is_dormant_, now);
+    self.session_->advance_time(get_measurements(), self.usage_, now);
     self.next_wakeup_ = std::min(self.next_wakeup_, self.session_->get_next_wakeup());
   }
 }
@@ -171,9 +172,14 @@ void Channel::set_capacity(double capacity_bps) {
   implementation_->configured_capacity_bps_ = std::max(capacity_bps, min_capacity_bps);
 }
 
-void Channel::set_dormant(bool is_dormant) {
-  implementation_->is_dormant_ = is_dormant;
+void Channel::set_usage(ChannelUsage usage) {
+  implementation_->usage_ = usage;
   implementation_->next_wakeup_ = TimePoint::min();
+}
+
+bool Channel::can_close() const {
+  return implementation_->usage_.is_unused &&
+         (get_state() == ChannelState::down || implementation_->session_->is_unused_at_both_ends());
 }
 
 ChannelState Channel::get_state() const {

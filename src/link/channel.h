@@ -22,6 +22,15 @@ struct ChannelIdentity {
   Digest link_secret{};
 };
 
+/// What the owner needs of a channel besides its packets.
+struct ChannelUsage {
+  ProbeMode probe_mode = ProbeMode::active;
+  /// The owner would close the channel.
+  bool is_unused = false;
+
+  bool operator==(const ChannelUsage&) const = default;
+};
+
 /// The sans-I/O, encrypted channel to one neighbor node; docs/links.md describes the protocol.
 /// Both nodes must create their end. Packets arrive in any order, and at most once while neither
 /// node restarts.
@@ -66,8 +75,9 @@ class Channel {
   /// Sets the configured pacing rate: this channel's share of the link.
   void set_capacity(double capacity_bps);
 
-  /// While both ends are dormant, the channel is probed at `dormant_report_interval`.
-  void set_dormant(bool is_dormant);
+  void set_usage(ChannelUsage usage);
+  /// The local end is unused, and the neighbor has agreed or does not respond.
+  [[nodiscard]] bool can_close() const;
 
   /// Changes only in `receive_datagram` and `advance_time`.
   [[nodiscard]] ChannelState get_state() const;

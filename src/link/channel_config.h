@@ -22,6 +22,15 @@ enum class RecoveryMode : uint8_t {
   hybrid,
 };
 
+/// How often a channel without data sends a report. The lower mode of its two ends applies.
+enum class ProbeMode : uint8_t {
+  active,
+  /// The node forwards no traffic.
+  dormant,
+  /// Another channel monitors the neighbor.
+  standby,
+};
+
 struct ChannelConfig {
   RecoveryMode recovery_mode = RecoveryMode::hybrid;
   /// The probability of missing the deadline on this hop that parity is sized for, per datagram.
@@ -39,11 +48,15 @@ struct ChannelConfig {
 
   /// Received data is acknowledged within this time.
   Duration feedback_interval = 5ms;
+  /// The same on a thin channel whose packets have slack; see journal/thin-channels.md.
+  Duration delayed_feedback_interval = 25ms;
   /// An idle channel sends a report, which also serves as a probe, at this interval.
   Duration idle_report_interval = 50ms;
-  /// The same while both nodes are dormant; see journal/idle-control-cost.md.
+  /// The same in the other `ProbeMode`s; see journal/idle-control-cost.md.
   Duration dormant_report_interval = 400ms;
-  /// Time without acknowledgement progress before the state becomes `suspect`, and `down`.
+  Duration standby_report_interval = 8s;
+  /// Time without acknowledgement progress before the state becomes `suspect`, and `down`. Both
+  /// grow with the neighbor's scheduling jitter.
   Duration suspect_timeout = 60ms;
   Duration down_timeout = 200ms;
 

@@ -10,20 +10,30 @@ namespace zephyr {
 ///
 /// Time alone does not prove a failure on an idle link, where one loss burst can swallow several
 /// reports. So the detector first probes quickly, and declares `down` only when enough datagrams
-/// are unanswered; on a busy link they already are.
+/// are unanswered; on a busy link they already are. The timeouts grow for a neighbor whose
+/// acknowledgements are repeatedly late without any loss.
 class FailureDetector {
  public:
+  /// When the neighbor's reports are expected.
+  struct Expectation {
+    Duration round_trip_time{};
+    /// Beyond `ChannelConfig::feedback_interval`.
+    Duration extra_feedback_delay{};
+    /// Of the unrequested reports.
+    Duration report_interval{};
+  };
+
   FailureDetector(const ChannelConfig& config, TimePoint now)
       : config_(config), progress_time_(now) {}
 
-  void record_progress(TimePoint now);
+  /// `follows_loss` tells that a datagram was lost since the previous progress.
+  void record_progress(TimePoint arrival_time, bool follows_loss, TimePoint now);
 
   /// Keeps `duration`, in which this process did not run, from counting as silence.
   void discount_local_pause(Duration duration, TimePoint now);
 
-  /// Returns when to call again. `report_interval` is that of the neighbor's unrequested reports.
-  TimePoint update_state(const SendHistory& history, Duration round_trip_time,
-                         Duration report_interval, TimePoint now);
+  /// Returns when to call again.
+  TimePoint update_state(const SendHistory& history, const Expectation& expectation, TimePoint now);
 
   [[nodiscard]] ChannelState get_state() const { return state_; }
 
@@ -35,6 +45,10 @@ class FailureDetector {
   ChannelState state_ = ChannelState::up;
   bool is_probing_ = false;
   TimePoint progress_time_;
+  /// When the answer to the oldest unanswered request is expected.
+  TimePoint answer_time_ = never;
+  /// A decaying peak of the lateness of answers.
+  double jitter_s_ = 0;
 };
 
 }  // namespace zephyr

@@ -92,7 +92,12 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
         .first_sample = {.outgoing = hello.echoed_arrival_time - hello.echoed_send_time,
                          .incoming = arrival_time - hello.send_time}};
   }
-  if (hello.requests_reply) {
+  // A restarted neighbor answers the session's hello with another nonce. If it holds an outdated
+  // session itself, it requests no reply.
+  const bool contradicts_session = session_ && !is_confirmed_ &&
+                                   hello.echoed_nonce == session_->nonce &&
+                                   hello.nonce != session_->echoed_nonce;
+  if (hello.requests_reply || contradicts_session) {
     pending_reply_ = reply;
   }
   return std::nullopt;

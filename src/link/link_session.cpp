@@ -23,6 +23,19 @@ constexpr Duration stressed_lag = 8ms;
 constexpr Duration stressed_queue = 20ms;
 constexpr Duration stress_duration = 1s;
 
+/// Below this rate most prompt reports would acknowledge only one or two datagrams.
+constexpr double thin_channel_bps = 6e6;
+/// A media packet with less slack than this beyond one round trip needs prompt feedback.
+constexpr Duration urgent_slack = 100ms;
+constexpr Duration urgency_duration = 1s;
+
+Duration get_report_interval(const ChannelConfig& config, ProbeMode mode) {
+  if (mode == ProbeMode::standby) {
+    return config.standby_report_interval;
+  }
+  return mode == ProbeMode::dormant ? config.dormant_report_interval : config.idle_report_interval;
+}
+
 }  // namespace
 
 LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& identity,
@@ -34,7 +47,7 @@ LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& ide
       delay_(config.max_clock_drift_ppm, parameters.first_sample, now),
       sender_({config, identity, sink, queue, counters, delay_}, parameters.send_key, now),
       failure_detector_(config, now),
-      report_writer_(config.feedback_interval),
+      report_writer_(config),
       decoder_(counters),
       assembler_(counters),
       last_lag_time_(now),
@@ -56,13 +69,19 @@ bool LinkSession::receive_datagram(const DatagramHeader& header, ByteSpan datagr
   if (!receive_aead_.open_datagram(sequence, datagram, datagram_header_bytes, plaintext)) {
     return false;
   }
+  has_incoming_loss_ |= sequence > report_writer_.get_end_sequence();
   if (header.type != DatagramType::report) {
-    return report_writer_.record_datagram(sequence, true, arrival_time) &&
+    const FeedbackRequest request = received_flags_.allows_delayed_feedback
+                                        ? FeedbackRequest::delayed
+                                        : FeedbackRequest::prompt;
+    return report_writer_.record_datagram(sequence, request, arrival_time) &&
            handle_symbol(header.type, plaintext, arrival_time, now, packets);
   }
   const std::optional<Report> report = parse_report(plaintext);
   if (!report || report->end_sequence > sender_.get_history().get_next_sequence() ||
-      !report_writer_.record_datagram(sequence, report->flags.requests_report, arrival_time)) {
+      !report_writer_.record_datagram(
+          sequence, report->flags.requests_report ? FeedbackRequest::prompt : FeedbackRequest::none,
+          arrival_time)) {
     return false;
   }
   handle_report(*report, arrival_time, now);
@@ -77,7 +96,11 @@ void LinkSession::handle_report(const Report& report, TimePoint arrival_time, Ti
   local_lag_ += (lag - local_lag_) * elapsed.count() / lag_time_constant.count();
   const HistoryUpdate update = sender_.get_history().handle_report(report);
   if (update.is_progress) {
-    failure_detector_.record_progress(now);
+    const uint64_t first_sequence = std::exchange(acknowledged_end_, report.end_sequence);
+    const bool follows_loss = std::exchange(has_incoming_loss_, false) ||
+                              first_sequence < report.get_first_sequence() ||
+                              !report.is_received(first_sequence);
+    failure_detector_.record_progress(arrival_time, follows_loss, now);
   }
   if (const auto& sample = update.sample) {
     delay_.add_sample({sample->arrival_time - sample->send_time, arrival_time - report.send_time},
@@ -112,9 +135,10 @@ TimePoint LinkSession::update_state(TimePoint now) {
   const ChannelState previous_state = get_state();
   const TimePoint next_time = failure_detector_.update_state(
       sender_.get_history(),
-      delay_.get_round_trip_time() + delay_.get_round_trip_deviation() + get_scheduling_margin(),
-      received_flags_.uses_dormant_interval ? config_.dormant_report_interval
-                                            : config_.idle_report_interval,
+      {.round_trip_time = delay_.get_round_trip_time() + delay_.get_round_trip_deviation() +
+                          get_scheduling_margin(),
+       .extra_feedback_delay = get_extra_feedback_delay(now),
+       .report_interval = get_report_interval(config_, received_flags_.applied_mode)},
       now);
   if (get_state() != previous_state) {
     ++(get_state() == ChannelState::down ? counters_.failures : counters_.suspicions);
@@ -127,29 +151,64 @@ Duration LinkSession::get_scheduling_margin() const {
   return 4 * local_lag_;
 }
 
+Duration LinkSession::get_extra_feedback_delay(TimePoint now) const {
+  return sent_flags_.allows_delayed_feedback || now < delayed_feedback_end_
+             ? std::max(config_.delayed_feedback_interval - config_.feedback_interval, 0us)
+             : 0us;
+}
+
 TimePoint LinkSession::get_report_time() const {
+  const ProbeMode mode =
+      std::min({sent_flags_.applied_mode, usage_.probe_mode, received_flags_.requested_mode});
   const bool is_up = get_state() == ChannelState::up;
   TimePoint time = get_next_multiple(last_report_time_, config_.idle_report_interval);
   if (failure_detector_.is_probing()) {
     time = last_report_time_ + probe_interval;
-  } else if (is_up && sent_flags_.uses_dormant_interval && is_dormant_ &&
-             received_flags_.is_dormant) {
-    time = get_next_multiple(last_report_time_, config_.dormant_report_interval);
+  } else if (is_up && mode != ProbeMode::active) {
+    time = get_next_multiple(last_report_time_, get_report_interval(config_, mode));
   } else if (is_up && get_loss().loss_ratio > elevated_loss_ratio) {
     time = last_report_time_ + elevated_loss_report_interval;
   }
   return std::min(time, report_writer_.get_due_time());
 }
 
-void LinkSession::advance_time(const ChannelMeasurements& measurements, bool is_dormant,
+void LinkSession::record_packet(const OutgoingPacket& packet, TimePoint now) {
+  const Duration slack = packet.deadline - packet.downstream_delay - now - delay_.get_delay();
+  if (packet.traffic_class == TrafficClass::media &&
+      (packet.prefers_parity || slack < delay_.get_round_trip_time() + urgent_slack)) {
+    urgency_end_ = now + urgency_duration;
+  }
+}
+
+void LinkSession::send_report(bool allows_delayed_feedback, TimePoint now) {
+  if (sent_flags_.allows_delayed_feedback) {
+    delayed_feedback_end_ = now + delay_.get_round_trip_time() + 2 * config_.idle_report_interval;
+  }
+  const ProbeMode mode = std::min(usage_.probe_mode, received_flags_.requested_mode);
+  // The neighbor may have failed seconds ago.
+  const bool leaves_standby =
+      sent_flags_.applied_mode == ProbeMode::standby && mode != ProbeMode::standby;
+  sent_flags_ = {.requests_report = failure_detector_.is_probing() ||
+                                    get_state() != ChannelState::up || leaves_standby,
+                 .requested_mode = usage_.probe_mode,
+                 .applied_mode = mode,
+                 .allows_delayed_feedback = allows_delayed_feedback,
+                 .is_unused = usage_.is_unused};
+  sender_.send_report(report_writer_.write_report(sent_flags_, now), sent_flags_.requests_report,
+                      now);
+  last_report_time_ = now;
+}
+
+void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelUsage usage,
                                TimePoint now) {
-  is_dormant_ = is_dormant;
+  const bool has_new_usage = std::exchange(usage_, usage) != usage;
   if (now - timer_time_ > local_pause_threshold) {
     failure_detector_.discount_local_pause(now - timer_time_, now);
   }
   SendHistory& history = sender_.get_history();
   const Duration timeout = delay_.get_round_trip_time() + 4 * delay_.get_round_trip_deviation() +
-                           config_.feedback_interval + timeout_margin + get_scheduling_margin();
+                           config_.feedback_interval + get_extra_feedback_delay(now) +
+                           timeout_margin + get_scheduling_margin();
   // Local repair has taken over the urgent packets of a channel that is not up.
   const TimePoint urgent_target_time = get_state() == ChannelState::up
                                            ? now + delay_.get_delay() + config_.suspect_timeout
@@ -163,15 +222,13 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, bool is_
       delay_.get_round_trip_time() > 2 * delay_.get_base_delay() + stressed_queue;
   sender_.send_symbols(measurements, local_lag_ > stressed_lag || (now < stress_end_ && has_queue),
                        now);
+  const bool allows_delayed_feedback = now >= urgency_end_ &&
+                                       measurements.sent_bps < thin_channel_bps &&
+                                       measurements.loss_ratio <= elevated_loss_ratio;
   // The report goes last: a shorter datagram ends a train, but does not need a train of its own.
-  if (now >= get_report_time()) {
-    sent_flags_ = {
-        .requests_report = failure_detector_.is_probing() || get_state() != ChannelState::up,
-        .is_dormant = is_dormant_,
-        .uses_dormant_interval = is_dormant_ && received_flags_.is_dormant};
-    sender_.send_report(report_writer_.write_report(sent_flags_, now), sent_flags_.requests_report,
-                        now);
-    last_report_time_ = now;
+  if (now >= get_report_time() || has_new_usage ||
+      (sent_flags_.allows_delayed_feedback && !allows_delayed_feedback)) {
+    send_report(allows_delayed_feedback, now);
     decoder_.expire_blocks(now - block_retention);
     assembler_.expire_packets(now);
   }

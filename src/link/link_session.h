@@ -21,7 +21,10 @@ class LinkSession {
   bool receive_datagram(const DatagramHeader& header, ByteSpan datagram, TimePoint arrival_time,
                         TimePoint now, std::vector<ReceivedPacket>& packets);
 
-  void advance_time(const ChannelMeasurements& measurements, bool is_dormant, TimePoint now);
+  /// Call it for each queued packet.
+  void record_packet(const OutgoingPacket& packet, TimePoint now);
+
+  void advance_time(const ChannelMeasurements& measurements, ChannelUsage usage, TimePoint now);
 
   [[nodiscard]] TimePoint get_next_wakeup() const;
   /// When pacing lets a new packet leave.
@@ -34,12 +37,18 @@ class LinkSession {
   [[nodiscard]] double get_capacity_limit_bps(TimePoint now) const {
     return capacity_.get_limit_bps(now);
   }
+  [[nodiscard]] bool is_unused_at_both_ends() const {
+    return sent_flags_.is_unused && received_flags_.is_unused;
+  }
 
  private:
   void handle_report(const Report& report, TimePoint arrival_time, TimePoint now);
   bool handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint arrival_time, TimePoint now,
                      std::vector<ReceivedPacket>& packets);
   TimePoint update_state(TimePoint now);
+  void send_report(bool allows_delayed_feedback, TimePoint now);
+  /// How much longer than `feedback_interval` the neighbor may hold a report.
+  [[nodiscard]] Duration get_extra_feedback_delay(TimePoint now) const;
   /// How much later than their recorded send time datagrams may leave.
   [[nodiscard]] Duration get_scheduling_margin() const;
   [[nodiscard]] TimePoint get_report_time() const;
@@ -59,7 +68,14 @@ class LinkSession {
   TimePoint last_lag_time_;
   TimePoint stress_end_ = TimePoint::min();
   TimePoint last_report_time_;
-  bool is_dormant_ = false;
+  ChannelUsage usage_;
+  /// Until then a recent packet with little slack keeps the neighbor's feedback prompt.
+  TimePoint urgency_end_ = TimePoint::min();
+  /// Until then reports may arrive that the neighbor has delayed.
+  TimePoint delayed_feedback_end_ = TimePoint::min();
+  /// An incoming sequence number was skipped since the last acknowledgement progress.
+  bool has_incoming_loss_ = false;
+  uint64_t acknowledged_end_ = 0;
   /// The flags of the last report in each direction.
   ReportFlags sent_flags_;
   ReportFlags received_flags_;

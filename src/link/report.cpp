@@ -1,7 +1,5 @@
 #include "link/report.h"
 
-#include <bitset>
-
 #include "base/byte_codec.h"
 
 namespace zephyr {
@@ -10,13 +8,51 @@ namespace {
 constexpr uint64_t max_bitmap_bytes = 1280;
 /// A report is due at once after this many datagrams, so that the bitmap still repeats them.
 constexpr size_t max_unreported_count = 2048;
+/// A report of this many datagrams is not delayed: the channel is no longer thin.
+constexpr size_t max_delayed_count = 32;
+
+constexpr uint8_t requests_report_bit = 0x01;
+constexpr uint8_t allows_delayed_feedback_bit = 0x20;
+constexpr uint8_t is_unused_bit = 0x40;
+/// A `ProbeMode` takes two bits, shifted by one of these. Standby sets both.
+constexpr uint8_t dormant_bit = 0x01;
+constexpr uint8_t standby_bit = 0x04;
+constexpr int requested_mode_shift = 1;
+constexpr int applied_mode_shift = 2;
+
+uint8_t encode_mode(ProbeMode mode) {
+  return (mode >= ProbeMode::dormant ? dormant_bit : 0) |
+         (mode == ProbeMode::standby ? standby_bit : 0);
+}
+
+ProbeMode decode_mode(uint8_t bits) {
+  if ((bits & standby_bit) != 0) {
+    return ProbeMode::standby;
+  }
+  return (bits & dormant_bit) != 0 ? ProbeMode::dormant : ProbeMode::active;
+}
+
+uint8_t encode_flags(const ReportFlags& flags) {
+  return (flags.requests_report ? requests_report_bit : 0) |
+         encode_mode(flags.requested_mode) << requested_mode_shift |
+         encode_mode(flags.applied_mode) << applied_mode_shift |
+         (flags.allows_delayed_feedback ? allows_delayed_feedback_bit : 0) |
+         (flags.is_unused ? is_unused_bit : 0);
+}
+
+ReportFlags decode_flags(uint8_t bits) {
+  return {.requests_report = (bits & requests_report_bit) != 0,
+          .requested_mode = decode_mode(bits >> requested_mode_shift),
+          .applied_mode = decode_mode(bits >> applied_mode_shift),
+          .allows_delayed_feedback = (bits & allows_delayed_feedback_bit) != 0,
+          .is_unused = (bits & is_unused_bit) != 0};
+}
 
 }  // namespace
 
 std::optional<Report> parse_report(ByteSpan plaintext) {
   ByteReader reader(plaintext);
-  const std::bitset<3> flags(reader.read_uint<1>());
-  const Report report{.flags = {flags[0], flags[1], flags[2]},
+  const Report report{.flags = decode_flags(reader.read_uint<1>()),
                       .send_time = TimePoint(Duration(reader.read_signed_varint())),
                       .end_sequence = reader.read_varint(),
                       .feedback_delay = Duration(reader.read_signed_varint()),
@@ -27,8 +63,9 @@ std::optional<Report> parse_report(ByteSpan plaintext) {
   return report;
 }
 
-bool ReportWriter::record_datagram(uint64_t sequence, bool requests_report,
+bool ReportWriter::record_datagram(uint64_t sequence, FeedbackRequest request,
                                    TimePoint arrival_time) {
+  const bool is_out_of_order = sequence != window_.get_end();
   if (!window_.insert_sequence(sequence)) {
     return false;
   }
@@ -37,7 +74,13 @@ bool ReportWriter::record_datagram(uint64_t sequence, bool requests_report,
   }
   if (++unreported_count_ >= max_unreported_count) {
     due_time_ = std::min(due_time_, arrival_time);
-  } else if (requests_report) {
+  }
+  if (request == FeedbackRequest::delayed && due_time_ == never) {
+    due_time_ = std::max(get_next_multiple(arrival_time, delayed_feedback_interval_),
+                         arrival_time + feedback_interval_);
+  }
+  if (request == FeedbackRequest::prompt ||
+      (due_time_ != never && (is_out_of_order || unreported_count_ >= max_delayed_count))) {
     due_time_ = std::min(due_time_, arrival_time + feedback_interval_);
   }
   return true;
@@ -47,8 +90,7 @@ ByteSpan ReportWriter::write_report(ReportFlags flags, TimePoint now) {
   const uint64_t end_sequence = window_.get_end();
   buffer_.clear();
   ByteWriter writer(buffer_);
-  writer.write_uint<1>((flags.requests_report ? 1 : 0) | (flags.is_dormant ? 2 : 0) |
-                       (flags.uses_dormant_interval ? 4 : 0));
+  writer.write_uint<1>(encode_flags(flags));
   writer.write_signed_varint(now.time_since_epoch().count());
   writer.write_varint(end_sequence);
   writer.write_signed_varint(end_sequence > 0 ? (now - largest_arrival_time_).count() : 0);

@@ -5,17 +5,22 @@
 
 #include "base/bytes.h"
 #include "base/sequence_window.h"
-#include "base/time.h"
+#include "link/channel_config.h"
 
 namespace zephyr {
 
 struct ReportFlags {
   bool requests_report = false;
-  /// The sender's node forwards no traffic.
-  bool is_dormant = false;
-  /// The sender's next report may take `dormant_report_interval`.
-  bool uses_dormant_interval = false;
+  ProbeMode requested_mode = ProbeMode::active;
+  /// The sender's next report may take this mode's interval.
+  ProbeMode applied_mode = ProbeMode::active;
+  /// The sender's timeouts allow for `delayed_feedback_interval`.
+  bool allows_delayed_feedback = false;
+  /// The sender closes the channel if the recipient does not need it either.
+  bool is_unused = false;
 };
+
+enum class FeedbackRequest : uint8_t { none, delayed, prompt };
 
 /// Acknowledges datagrams, carries timestamps and serves as a probe. Times are on the clock of the
 /// report's sender.
@@ -45,10 +50,12 @@ std::optional<Report> parse_report(ByteSpan plaintext);
 /// Records the arriving datagrams, rejects replays, and writes reports.
 class ReportWriter {
  public:
-  explicit ReportWriter(Duration feedback_interval) : feedback_interval_(feedback_interval) {}
+  explicit ReportWriter(const ChannelConfig& config)
+      : feedback_interval_(config.feedback_interval),
+        delayed_feedback_interval_(config.delayed_feedback_interval) {}
 
-  /// Returns false for a replay.
-  bool record_datagram(uint64_t sequence, bool requests_report, TimePoint arrival_time);
+  /// Returns false for a replay. A loss or a long burst makes a delayed report prompt.
+  bool record_datagram(uint64_t sequence, FeedbackRequest request, TimePoint arrival_time);
 
   /// The result is valid until the next call.
   ByteSpan write_report(ReportFlags flags, TimePoint now);
@@ -62,6 +69,7 @@ class ReportWriter {
   static constexpr size_t repetition_count = 16;
 
   Duration feedback_interval_;
+  Duration delayed_feedback_interval_;
   SequenceWindow window_{16};
   TimePoint largest_arrival_time_;
   TimePoint due_time_ = never;

@@ -15,6 +15,8 @@ constexpr uint64_t max_tail_timeout_count = 64;
 constexpr uint64_t long_burst_length = 8;
 /// An unanswered datagram is forgotten, and its symbol retransmitted, after this time.
 constexpr Duration max_history_age = 3s;
+/// This many reports stay longer, since a channel in standby answers them later.
+constexpr size_t max_old_report_count = 8;
 
 /// Whether the lost datagram `sequence` is part of a run of `long_burst_length` losses.
 bool is_in_long_burst(const Report& report, uint64_t sequence) {
@@ -151,7 +153,8 @@ void SendHistory::update_block(BlockOutcome& block) {
 
 TimePoint SendHistory::detect_timeouts(Duration timeout, TimePoint urgent_target_time,
                                        TimePoint now) {
-  while (!datagrams_.empty() && now - datagrams_.front().send_time > max_history_age) {
+  while (!datagrams_.empty() && now - datagrams_.front().send_time > max_history_age &&
+         (datagrams_.front().requests_report || datagrams_.size() > max_old_report_count)) {
     retire_oldest_datagram(false);
   }
   for (timeout_cursor_ = std::max(timeout_cursor_, first_sequence_);

@@ -30,7 +30,7 @@ std::vector<EdgeCandidate> collect_edge_candidates(const NetworkView& view) {
   for (const SiteSpec& site : view.get_topology().sites) {
     for (const NodeIndex index : view.get_live_nodes(site.id)) {
       const std::optional<NodeStatus> status = view.find_node_status({site.id, index});
-      if (status && status->is_accepting_clients && index < site.nodes.size()) {
+      if (status && status->is_accepting_clients && !status->is_slow && index < site.nodes.size()) {
         candidates.push_back({site.name, NodeId{site.id, index}, site.nodes[index], site.latitude,
                               site.longitude, status->edge_load_percent});
       }

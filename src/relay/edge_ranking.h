@@ -8,7 +8,7 @@
 
 namespace zephyr {
 
-/// A node that is alive, reachable and accepts clients.
+/// A node that is alive, reachable, not slow, and accepts clients.
 struct EdgeCandidate {
   std::string site_name;
   NodeId node;

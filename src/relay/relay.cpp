@@ -13,10 +13,6 @@ namespace {
 
 /// The core thread is busy while its iterations are fewer than this many batch intervals apart.
 constexpr int busy_interval_count = 2;
-/// The batch interval grows by its configured value with each step of the core thread's
-/// utilization. That saves 9 to 20% of a busy thread's time; see journal/herd-control.md.
-constexpr double batch_utilization_step = 0.12;
-constexpr int max_batch_factor = 4;
 constexpr Duration status_interval = 100ms;
 /// A draining node outlasts its last publisher by this time, which exceeds every lease.
 constexpr Duration publisher_handover_time = 1s;
@@ -50,6 +46,8 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
                    }
                    sink.add_counter("core_busy_seconds_total", "Time the core thread worked.",
                                     to_seconds(busy_time_));
+                   sink.add_gauge("core_batch_interval_seconds", "The current batch interval.",
+                                  to_seconds(batch_controller_.get_interval()));
                  }),
       next_status_time_(clock_.get_time()) {
   if (config_.webhook) {
@@ -104,21 +102,11 @@ void Relay::run_iteration() {
   update_edge_candidates(now);
 }
 
-void Relay::update_batch_factor(TimePoint now) {
-  if (const Duration elapsed = now - batch_update_time_; elapsed >= status_interval) {
-    const Duration busy_time = busy_time_ - std::exchange(busy_time_at_batch_update_, busy_time_);
-    const double utilization = to_seconds(busy_time) / to_seconds(elapsed);
-    batch_factor_ =
-        std::clamp(static_cast<int>(utilization / batch_utilization_step), 1, max_batch_factor);
-    batch_update_time_ = now;
-  }
-}
-
 void Relay::wait_for_work(TimePoint iteration_start) {
   TimePoint now = clock_.get_time();
   busy_time_ += now - iteration_start;
-  update_batch_factor(now);
-  const Duration batch_interval = config_.batch_interval * batch_factor_;
+  batch_controller_.record_totals({busy_time_, core_.get_backbone().get_small_flush_count()}, now);
+  const Duration batch_interval = batch_controller_.get_interval();
   // Work that arrives rarely fills no batch, and the pause would cost it a second context switch.
   const bool is_busy = iteration_start - std::exchange(last_iteration_start_, iteration_start) <
                        busy_interval_count * batch_interval;
@@ -146,6 +134,7 @@ void Relay::update_status(TimePoint now) {
   const bool is_draining = drain_deadline_ != never;
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
   core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent);
+  core_.set_core_load(static_cast<uint8_t>(batch_controller_.get_mean_utilization() * 100));
   // Until a registrar has this edge's release or has outlived its lease, it does not vote for the
   // successor, whose quorum may meanwhile depend on this node's registrar.
   if (edge_.get_publisher_count() > 0) {

@@ -4,6 +4,7 @@
 #include "edge/edge_server.h"
 #include "relay/admin/admin_api.h"
 #include "relay/backbone_socket.h"
+#include "relay/batch_controller.h"
 #include "relay/core_task_queue.h"
 #include "relay/edge_selection.h"
 #include "relay/link_logger.h"
@@ -33,7 +34,6 @@ class Relay final : CoreEventSink {
 
  private:
   void run_iteration();
-  void update_batch_factor(TimePoint now);
   void wait_for_work(TimePoint iteration_start);
   void update_status(TimePoint now);
   void update_edge_candidates(TimePoint now);
@@ -68,10 +68,7 @@ class Relay final : CoreEventSink {
   bool is_stopped_ = false;
   TimePoint last_iteration_start_;
   Duration busy_time_{};
-  /// Multiplies `config_.batch_interval`.
-  int batch_factor_ = 1;
-  TimePoint batch_update_time_;
-  Duration busy_time_at_batch_update_{};
+  BatchController batch_controller_{config_.batch_interval, clock_.get_time()};
 };
 
 }  // namespace zephyr

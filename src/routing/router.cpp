@@ -36,19 +36,28 @@ struct Router::Components {
 
   void rebuild_live_nodes() {
     std::ranges::for_each(live_nodes, &std::vector<NodeIndex>::clear);
+    std::ranges::for_each(owner_nodes, &std::vector<NodeIndex>::clear);
+    slow_nodes.fill({});
     for (const SiteSpec& site : topology.sites) {
       std::vector<NodeIndex>& nodes = live_nodes[std::to_underlying(site.id)];
+      NodeSet& slow = slow_nodes[std::to_underlying(site.id)];
       const Advertisement* advertisement = database.find_advertisement(site.id);
       if (advertisement != nullptr && graph.get_reachable_sites().contains(site.id)) {
         configured_node_counts[std::to_underlying(site.id)] = advertisement->configured_node_count;
         for (const auto& [index, status] : advertisement->nodes) {
           if (index < site.nodes.size()) {
             nodes.push_back(index);
+            slow[index] = status.is_slow;
           }
         }
       } else if (site.id == local_node.site) {
         nodes.push_back(local_node.index);
       }
+      if (slow.count() == nodes.size()) {
+        slow.reset();
+      }
+      std::ranges::copy_if(nodes, std::back_inserter(owner_nodes[std::to_underlying(site.id)]),
+                           [&](NodeIndex index) { return !slow[index]; });
     }
   }
 
@@ -64,6 +73,9 @@ struct Router::Components {
   uint64_t view_version = 0;
   /// By site id. Before the local site has an advertisement, it holds the local node alone.
   std::array<std::vector<NodeIndex>, max_site_count + 1> live_nodes;
+  /// The live nodes that are not slow, and those that are.
+  std::array<std::vector<NodeIndex>, max_site_count + 1> owner_nodes;
+  std::array<NodeSet, max_site_count + 1> slow_nodes;
   std::array<uint32_t, max_site_count + 1> configured_node_counts{};
 };
 
@@ -93,6 +105,19 @@ void Router::set_topology(Topology topology, TimePoint now) {
 
 void Router::set_local_status(const NodeStatus& status, TimePoint now) {
   components_->advertiser.set_local_status(status, now);
+}
+
+void Router::set_local_health(NodeHealth health) {
+  components_->advertiser.set_local_health(health);
+}
+
+std::optional<NodeIndex> Router::find_advertiser() const {
+  return components_->advertiser.find_advertiser();
+}
+
+bool Router::is_node_slow(NodeId node) const {
+  return node.index < max_nodes_per_site &&
+         components_->slow_nodes[std::to_underlying(node.site)][node.index];
 }
 
 std::span<const NodeId> Router::get_monitored_peers() const {
@@ -249,8 +274,9 @@ std::span<const NodeIndex> Router::get_live_nodes(SiteId site) const {
 }
 
 std::optional<NodeId> Router::find_stream_owner(SiteId site, StreamId stream) const {
-  const std::optional<NodeIndex> owner = select_owner(
-      get_live_nodes(site), components_->configured_node_counts[std::to_underlying(site)], stream);
+  const std::optional<NodeIndex> owner =
+      select_owner(components_->owner_nodes[std::to_underlying(site)],
+                   components_->configured_node_counts[std::to_underlying(site)], stream);
   return owner ? std::optional(NodeId{site, *owner}) : std::nullopt;
 }
 

@@ -11,6 +11,7 @@
 #include "routing/channel_report.h"
 #include "routing/placement.h"
 #include "routing/router_config.h"
+#include "site/node_health.h"
 
 namespace zephyr {
 
@@ -55,6 +56,12 @@ class Router final : public NetworkView {
   void set_topology(Topology topology, TimePoint now);
   /// The `boot_id` field is ignored.
   void set_local_status(const NodeStatus& status, TimePoint now);
+  void set_local_health(NodeHealth health);
+
+  /// The node that monitors and advertises the local site; empty until this node has joined it.
+  [[nodiscard]] std::optional<NodeIndex> find_advertiser() const;
+  /// `NodeStatus::is_slow`, in constant time.
+  [[nodiscard]] bool is_node_slow(NodeId node) const;
 
   /// The nodes to which the caller keeps probed channels, ascending: the rest of the site and a few
   /// nodes of each linked site. The relation is symmetric and changes only in `set_topology`.

@@ -37,6 +37,16 @@ LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
       .is_bottlenecked = report.bottleneck_bps.has_value()};
 }
 
+NodeSet collect_slow_nodes(const Advertisement* advertisement) {
+  NodeSet slow_nodes;
+  if (advertisement != nullptr) {
+    for (const auto& [index, status] : advertisement->nodes) {
+      slow_nodes[index] = status.is_slow;
+    }
+  }
+  return slow_nodes;
+}
+
 }  // namespace
 
 SiteAdvertiser::SiteAdvertiser(const RouterConfig& config, NodeId local_node, BootId boot_id,
@@ -107,6 +117,7 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   if (now - std::exchange(last_update_, now) > pause_threshold) {
     grace_end_ = now + grace_period;
     is_joined_ = false;
+    advertiser_.reset();
     membership_.withdraw_report();
   } else if (now >= grace_end_) {
     expire_channels(now);
@@ -122,14 +133,24 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   const Advertisement* previous = database_.find_advertisement(local_node_.site);
   const auto incumbent =
       previous != nullptr ? std::optional(previous->stamp.boot_id) : std::nullopt;
+  const NodeSet slow_nodes = collect_slow_nodes(previous);
   membership_.publish_report(
-      std::move(report), membership_.select_advertiser(incumbent).value_or(local_node_.index), now);
+      std::move(report),
+      membership_.select_advertiser(incumbent, slow_nodes).value_or(local_node_.index), now);
+  advertiser_ = membership_.select_advertiser(incumbent, slow_nodes);
   // Every node runs the monitors, so that a successor inherits their damping and capacity state.
-  Advertisement next = build_advertisement(now);
-  if (membership_.select_advertiser(incumbent) != local_node_.index ||
-      (now < grace_end_ && membership_.get_reports().size() < site_node_count_)) {
+  Advertisement next{.site = local_node_.site,
+                     .stamp{.boot_id = local_status_.boot_id},
+                     .links = update_links(now),
+                     .configured_node_count = site_node_count_};
+  if (advertiser_ != local_node_.index) {
+    slow_node_selector_ = {};
     return DatabaseChange::none;
   }
+  if (now < grace_end_ && membership_.get_reports().size() < site_node_count_) {
+    return DatabaseChange::none;
+  }
+  next.nodes = update_nodes(slow_nodes, now);
   if (const TimePoint due_time = get_origination_time(previous, next); now < due_time) {
     update_time_ = std::min(update_time_, due_time);
     return DatabaseChange::none;
@@ -184,6 +205,10 @@ double SiteAdvertiser::get_channel_capacity_bps(NodeId peer) const {
 void SiteAdvertiser::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("site_live_nodes", "Nodes of this site from which this node holds a report.",
                  membership_.get_reports().size());
+  sink.add_gauge("site_slow_nodes", "Live nodes of this site that lag too much to own streams.",
+                 collect_slow_nodes(database_.find_advertisement(local_node_.site)).count());
+  sink.add_gauge("core_lag_ratio", "Recent share of time in which datagrams waited over 30 ms.",
+                 local_health_.lag_percent / 100.0);
   sink.add_counter("site_invalid_messages_total", "Malformed node reports.",
                    membership_.get_invalid_message_count());
 }
@@ -196,7 +221,7 @@ void SiteAdvertiser::expire_channels(TimePoint now) {
 }
 
 NodeReport SiteAdvertiser::build_report() const {
-  NodeReport report{.status = local_status_};
+  NodeReport report{.status = local_status_, .health = local_health_};
   std::vector<LinkSample> samples;
   for (const auto& [neighbor, link] : links_) {
     samples.clear();
@@ -208,13 +233,19 @@ NodeReport SiteAdvertiser::build_report() const {
   return report;
 }
 
-Advertisement SiteAdvertiser::build_advertisement(TimePoint now) {
-  Advertisement advertisement{.site = local_node_.site,
-                              .stamp{.boot_id = local_status_.boot_id},
-                              .configured_node_count = site_node_count_};
+std::map<NodeIndex, NodeStatus> SiteAdvertiser::update_nodes(const NodeSet& advertised_slow_nodes,
+                                                             TimePoint now) {
+  const NodeSet slow_nodes =
+      slow_node_selector_.select_slow_nodes(membership_.get_reports(), advertised_slow_nodes, now);
+  std::map<NodeIndex, NodeStatus> nodes;
   for (const auto& [node, report] : membership_.get_reports()) {
-    advertisement.nodes[node] = report.status;
+    nodes.emplace_hint(nodes.end(), node, report.status)->second.is_slow = slow_nodes[node];
   }
+  return nodes;
+}
+
+std::map<SiteId, AdvertisedLink> SiteAdvertiser::update_links(TimePoint now) {
+  std::map<SiteId, AdvertisedLink> advertised_links;
   std::vector<LinkSample> samples;
   for (auto& [neighbor, link] : links_) {
     samples.clear();
@@ -223,10 +254,10 @@ Advertisement SiteAdvertiser::build_advertisement(TimePoint now) {
         samples.push_back(sample->second);
       }
     }
-    advertisement.links[neighbor] =
+    advertised_links[neighbor] =
         link.monitor.update_link(combine_samples(samples), link.configured_capacity_bps, now);
   }
-  return advertisement;
+  return advertised_links;
 }
 
 }  // namespace zephyr

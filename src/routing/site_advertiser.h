@@ -6,6 +6,7 @@
 #include "routing/channel_report.h"
 #include "routing/link_monitor.h"
 #include "routing/link_state_database.h"
+#include "routing/slow_node_selector.h"
 #include "site/site_membership.h"
 
 namespace zephyr {
@@ -19,6 +20,7 @@ class SiteAdvertiser {
 
   void set_topology(const Topology& topology, TimePoint now);
   void set_local_status(NodeStatus status, TimePoint now);
+  void set_local_health(NodeHealth health) { local_health_ = health; }
   void handle_channel_report(NodeId peer, const ChannelReport& report, TimePoint now);
   void handle_site_message(NodeIndex source, ByteSpan payload, TimePoint now);
 
@@ -29,6 +31,8 @@ class SiteAdvertiser {
   [[nodiscard]] TimePoint get_next_wakeup() const { return update_time_; }
 
   [[nodiscard]] const NodeStatus& get_local_status() const { return local_status_; }
+  /// Empty until the node has joined its site.
+  [[nodiscard]] std::optional<NodeIndex> find_advertiser() const { return advertiser_; }
   /// See `Router::get_channel_capacity_bps`.
   [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
   void collect_metrics(MetricsSink& sink) const;
@@ -51,7 +55,8 @@ class SiteAdvertiser {
   }
   void expire_channels(TimePoint now);
   [[nodiscard]] NodeReport build_report() const;
-  Advertisement build_advertisement(TimePoint now);
+  std::map<SiteId, AdvertisedLink> update_links(TimePoint now);
+  std::map<NodeIndex, NodeStatus> update_nodes(const NodeSet& advertised_slow_nodes, TimePoint now);
   /// When `next` may replace the site's advertisement `previous`, which is null before the first.
   [[nodiscard]] TimePoint get_origination_time(const Advertisement* previous,
                                                const Advertisement& next) const;
@@ -60,7 +65,10 @@ class SiteAdvertiser {
   NodeId local_node_;
   LinkStateDatabase& database_;
   SiteMembership membership_;
+  SlowNodeSelector slow_node_selector_;
+  std::optional<NodeIndex> advertiser_;
   NodeStatus local_status_;
+  NodeHealth local_health_;
   uint32_t site_node_count_ = 1;
   int site_count_ = 1;
   std::map<NodeId, Channel> channels_;

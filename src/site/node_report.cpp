@@ -4,6 +4,13 @@
 #include <cmath>
 
 namespace zephyr {
+namespace {
+
+uint8_t clamp_percent(uint32_t value) {
+  return std::min(value, 100U);
+}
+
+}  // namespace
 
 LinkSample combine_samples(std::span<const LinkSample> samples) {
   // Gives the probes of an idle channel some weight.
@@ -46,6 +53,7 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_is_store_writable(status.is_store_writable);
   output->set_is_accepting_clients(status.is_accepting_clients);
   output->set_edge_load_percent(status.edge_load_percent);
+  output->set_is_slow(status.is_slow);
 }
 
 NodeStatus from_proto(const proto::site::NodeStatus& status) {
@@ -53,11 +61,14 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
           .is_registrar_recovered = status.is_registrar_recovered(),
           .is_store_writable = status.is_store_writable(),
           .is_accepting_clients = status.is_accepting_clients(),
-          .edge_load_percent = static_cast<uint8_t>(std::min(status.edge_load_percent(), 100U))};
+          .edge_load_percent = clamp_percent(status.edge_load_percent()),
+          .is_slow = status.is_slow()};
 }
 
 void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
   to_proto(report.status, output->mutable_status());
+  output->set_lag_percent(report.health.lag_percent);
+  output->set_core_load_percent(report.health.core_load_percent);
   for (const auto& [neighbor, sample] : report.links) {
     proto::site::LinkSample* link = output->add_links();
     link->set_neighbor(std::to_underlying(neighbor));
@@ -74,7 +85,9 @@ void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
 }
 
 std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
-  NodeReport result{.status = from_proto(report.status())};
+  NodeReport result{
+      .status = from_proto(report.status()),
+      .health = {clamp_percent(report.lag_percent()), clamp_percent(report.core_load_percent())}};
   for (const proto::site::LinkSample& link : report.links()) {
     if (link.neighbor() > max_site_count || !is_valid_measurement(link.loss_ratio()) ||
         !is_valid_measurement(link.load_bps()) || !is_valid_measurement(link.delivered_bps()) ||

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/network_view.h"
+#include "site/node_health.h"
 #include "wire/site.pb.h"
 
 namespace zephyr {
@@ -31,6 +32,7 @@ LinkSample combine_samples(std::span<const LinkSample> samples);
 struct NodeReport {
   NodeStatus status;
   std::map<SiteId, LinkSample> links;
+  NodeHealth health;
 };
 
 void to_proto(const NodeStatus& status, proto::site::NodeStatus* output);

@@ -10,7 +10,9 @@ namespace zephyr {
 namespace {
 
 constexpr uint32_t protocol_version = 1;
-constexpr Duration broadcast_interval = 3s;
+/// An unchanged report is repeated to every node, at a rate that does not grow with the site.
+constexpr Duration min_broadcast_interval = 3s;
+constexpr Duration broadcast_interval_per_node = 400ms;
 
 bool has_structural_difference(const NodeReport& first, const NodeReport& second) {
   return has_structural_difference(first.status, second.status) ||
@@ -33,7 +35,12 @@ bool is_similar_sample(const LinkSample& first, const LinkSample& second) {
 }
 
 bool is_similar_report(const NodeReport& first, const NodeReport& second) {
+  constexpr int lag_tolerance_percent = 1;
+  constexpr int core_load_tolerance_percent = 10;
   return first.status == second.status &&
+         std::abs(first.health.lag_percent - second.health.lag_percent) <= lag_tolerance_percent &&
+         std::abs(first.health.core_load_percent - second.health.core_load_percent) <=
+             core_load_tolerance_percent &&
          std::ranges::equal(first.links | std::views::values, second.links | std::views::values,
                             is_similar_sample);
 }
@@ -68,10 +75,12 @@ void SiteMembership::publish_report(NodeReport report, NodeIndex advertiser, Tim
   const bool is_broadcast = is_changed || now >= next_broadcast_ ||
                             !has_similar_demands(broadcast_report_, local_report, reports_.size());
   if (is_broadcast) {
-    next_broadcast_ = now + broadcast_interval;
+    next_broadcast_ =
+        now + std::max(min_broadcast_interval, std::ssize(peers_) * broadcast_interval_per_node);
     broadcast_report_ = local_report;
   }
-  if (!is_broadcast && is_similar_report(published_report_, local_report)) {
+  const bool has_new_advertiser = std::exchange(advertiser_, advertiser) != advertiser;
+  if (!is_broadcast && !has_new_advertiser && is_similar_report(published_report_, local_report)) {
     return;
   }
   published_report_ = local_report;
@@ -128,9 +137,15 @@ bool SiteMembership::handle_message(NodeIndex source, ByteSpan payload, TimePoin
   return is_changed;
 }
 
-std::optional<NodeIndex> SiteMembership::select_advertiser(std::optional<BootId> incumbent) const {
+std::optional<NodeIndex> SiteMembership::select_advertiser(std::optional<BootId> incumbent,
+                                                           const NodeSet& slow_nodes) const {
   for (const auto& [node, report] : reports_) {
-    if (report.status.boot_id == incumbent) {
+    if (report.status.boot_id == incumbent && (!slow_nodes[node] || node == local_node_.index)) {
+      return node;
+    }
+  }
+  for (const auto& [node, report] : reports_) {
+    if (!slow_nodes[node]) {
       return node;
     }
   }

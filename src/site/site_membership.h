@@ -1,11 +1,15 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 
 #include "base/message_sender.h"
 #include "site/node_report.h"
 
 namespace zephyr {
+
+/// By node index.
+using NodeSet = std::bitset<max_nodes_per_site>;
 
 /// Tracks the live nodes of the local site and exchanges their reports. Another node is live while
 /// the channel to it is up and it has sent a report since.
@@ -14,7 +18,7 @@ class SiteMembership {
   SiteMembership(NodeId local_node, MessageSender& sender);
 
   /// Replaces the local report and sends it where it is due: to every node after a change of
-  /// status, link state or demand and every 3 s, and after a change of the measurements to
+  /// status, link state or demand and periodically, and after a change of the measurements to
   /// `advertiser` and its successor only.
   void publish_report(NodeReport report, NodeIndex advertiser, TimePoint now);
 
@@ -29,8 +33,10 @@ class SiteMembership {
   [[nodiscard]] const std::map<NodeIndex, NodeReport>& get_reports() const { return reports_; }
 
   /// Returns the node that advertises the site: the one with boot id `incumbent` while it is live,
-  /// so that a restart elsewhere changes nothing, and otherwise the lowest live index.
-  [[nodiscard]] std::optional<NodeIndex> select_advertiser(std::optional<BootId> incumbent) const;
+  /// so that a restart elsewhere changes nothing, and otherwise the lowest live index. The other
+  /// nodes displace an incumbent that is one of `slow_nodes`.
+  [[nodiscard]] std::optional<NodeIndex> select_advertiser(std::optional<BootId> incumbent,
+                                                           const NodeSet& slow_nodes = {}) const;
 
   [[nodiscard]] uint64_t get_invalid_message_count() const { return invalid_message_count_; }
 
@@ -52,6 +58,8 @@ class SiteMembership {
   /// The last reports that `publish_report` sent to any node, and to all.
   NodeReport published_report_;
   NodeReport broadcast_report_;
+  /// The recipient of `published_report_`.
+  NodeIndex advertiser_ = 0;
   uint64_t sequence_ = 0;
   TimePoint next_broadcast_ = TimePoint::min();
   uint64_t invalid_message_count_ = 0;

@@ -287,6 +287,77 @@ TEST_F(ChannelTest, DoesNotSuspectNeighborOnHostThatIsShortOfCpu) {
   EXPECT_EQ(get_sender().get_counters().retransmitted_bytes, before.retransmitted_bytes);
 }
 
+TEST_F(ChannelTest, TimeoutsFollowTheJitterOfTheNeighbor) {
+  start_link({.delay_ms = 5});
+  const auto run_with_neighbor_pauses = [&] {
+    for (int count = 0; count < 10; ++count) {
+      link->ends[1].resume_time = link->get_time() + 90ms;
+      run_traffic(10, 300ms);
+    }
+    return get_sender().get_counters().suspicions;
+  };
+  const uint64_t suspicion_count = run_with_neighbor_pauses();
+  EXPECT_EQ(run_with_neighbor_pauses(), suspicion_count);
+
+  run_traffic(10, 15s);
+  link->ends[0].outgoing_model.set_failed(true);
+  EXPECT_LE(run_until_state(ChannelState::suspect, true), 80ms);
+}
+
+TEST_F(ChannelTest, LossBurstsDoNotLengthenTheTimeouts) {
+  start_link({.delay_ms = 5});
+  for (size_t count = 0; count < 20; ++count) {
+    run_traffic(10, 500ms);
+    link->ends[count / 10].outgoing_model.set_failed(true);
+    EXPECT_LE(run_until_state(ChannelState::suspect, true), 80ms);
+    link->ends[count / 10].outgoing_model.set_failed(false);
+  }
+}
+
+TEST_F(ChannelTest, DelaysFeedbackOnlyForThinTrafficWithSlack) {
+  start_link({.delay_ms = 20});
+  size_t report_count = 0;
+  link->ends[1].observe_datagram = [&](const Bytes&) { ++report_count; };
+  const auto count_reports_per_second = [&](size_t packet_size, Duration lifetime) {
+    for (int index = 0; index < 1000; ++index) {
+      report_count = index == 500 ? 0 : report_count;
+      send_packet(packet_size, TrafficClass::media, lifetime);
+      link->run_for(2ms);
+    }
+    return report_count;
+  };
+  EXPECT_LE(count_reports_per_second(400, 475ms), 45);
+  EXPECT_GE(count_reports_per_second(400, 120ms), 150);
+  EXPECT_GE(count_reports_per_second(4000, 475ms), 150);
+  EXPECT_EQ(get_sender().get_counters().retransmitted_bytes, 0);
+}
+
+TEST_F(ChannelTest, StandbyChannelReportsRarelyAndDetectsAFailureWhenUsed) {
+  start_link({.delay_ms = 1});
+  get_sender().set_usage({.probe_mode = ProbeMode::standby});
+  get_receiver().set_usage({.probe_mode = ProbeMode::standby});
+  const uint64_t packet_count = link->ends[0].outgoing_model.get_counters().packet_count;
+  link->run_for(120s);
+  EXPECT_LE(link->ends[0].outgoing_model.get_counters().packet_count - packet_count, 20);
+
+  const TimePoint deadline = link->get_time() + relay_frame_deadline;
+  send_packet(100);
+  link->run_for(1s);
+  EXPECT_LT(std::chrono::abs(last_packet.deadline - deadline), 5ms);
+  link->ends[0].outgoing_model.set_failed(true);
+  EXPECT_LE(run_until_state(ChannelState::suspect, true), 90ms);
+}
+
+TEST_F(ChannelTest, CanCloseOnlyIfNeitherEndUsesIt) {
+  start_link({.delay_ms = 20});
+  get_receiver().set_usage({.is_unused = true});
+  link->run_for(1s);
+  EXPECT_FALSE(get_sender().can_close() || get_receiver().can_close());
+  get_sender().set_usage({.is_unused = true});
+  link->run_for(25ms);
+  EXPECT_TRUE(get_sender().can_close() && get_receiver().can_close());
+}
+
 TEST_F(ChannelTest, LimitsParityToAMultipleOfSparseMedia) {
   start_link({.delay_ms = 200, .loss_percent = 20, .loss_burst_packets = 4});
   for (int count = 0; count < 1000; ++count) {
@@ -328,7 +399,7 @@ TEST_F(ChannelTest, RepairsOnlyTransitPacketsByParityWhileRetransmissionsHaveTim
     start_link({.delay_ms = 80, .loss_percent = 0.3});
     link->ends[1].handle_packet = [](const ReceivedPacket&) {};
     link->run_for(4s, [&] {
-      link->send_packet(0, {.deadline = link->get_time() + 450ms,
+      link->send_packet(0, {.deadline = link->get_time() + 750ms,
                             .is_transit = is_transit,
                             .payload = SharedBytes(Bytes(3000))});
     });

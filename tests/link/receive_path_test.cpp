@@ -28,9 +28,9 @@ TEST(SequenceWindowTest, AcceptsEachRecentNumberOnce) {
 }
 
 TEST(ReportTest, DescribesReceivedDatagrams) {
-  ReportWriter writer(5ms);
+  ReportWriter writer(ChannelConfig{});
   for (const uint64_t sequence : {0, 1, 9, 3}) {
-    writer.record_datagram(sequence, true, TimePoint(Duration(sequence)));
+    writer.record_datagram(sequence, FeedbackRequest::prompt, TimePoint(Duration(sequence)));
   }
   EXPECT_EQ(writer.get_due_time(), TimePoint(5ms));
   const auto report = parse_report(writer.write_report({}, TimePoint(109us)));
@@ -40,6 +40,14 @@ TEST(ReportTest, DescribesReceivedDatagrams) {
   for (uint64_t sequence = 0; sequence < 10; ++sequence) {
     EXPECT_EQ(report->is_received(sequence), sequence < 2 || sequence == 3 || sequence == 9);
   }
+}
+
+TEST(ReportWriterTest, ReportsALossPromptlyAlthoughFeedbackIsDelayed) {
+  ReportWriter writer(ChannelConfig{});
+  writer.record_datagram(0, FeedbackRequest::delayed, TimePoint(1ms));
+  EXPECT_EQ(writer.get_due_time(), TimePoint(25ms));
+  writer.record_datagram(2, FeedbackRequest::delayed, TimePoint(2ms));
+  EXPECT_EQ(writer.get_due_time(), TimePoint(7ms));
 }
 
 // Under the sanitizers this checks memory safety against a neighbor that has the key.

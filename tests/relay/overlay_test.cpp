@@ -105,6 +105,52 @@ INSTANTIATE_TEST_SUITE_P(EachRole, NodeFaultTest,
                          testing::Combine(testing::Values("src", "hub", "dst"),
                                           testing::Values(0, 2), testing::Bool()));
 
+class SlowNodeTest : public OverlayTest, public testing::WithParamInterface<NodeIndex> {};
+
+TEST_P(SlowNodeTest, LosesItsTransitUntilItHasRecovered) {
+  start_workload(long_tail);
+  const NodeId slow_node{get_site("hub"), GetParam()};
+  for (Duration time = 2s; time < 7s; time += 250ms) {
+    get_simulation().schedule_action(SimulatedWorkload::start_delay + time,
+                                     [&] { get_simulation().pause_node(slow_node, 130ms); });
+  }
+  const auto count_forwarded_packets = [&](Duration start) {
+    // Without the node's own messages, which take up to two paths.
+    const auto get_total = [&] {
+      return workload->get_metric(slow_node, "forwarding_sent_packets_total") -
+             2 * workload->get_metric(slow_node, "messages_sent_total");
+    };
+    workload->run_until(start);
+    const double initial_count = get_total();
+    workload->run_until(start + 1s);
+    return get_total() - initial_count;
+  };
+  const double healthy_count = count_forwarded_packets(1s);
+  EXPECT_LT(count_forwarded_packets(4s), 0.1 * healthy_count);
+  EXPECT_LT(count_forwarded_packets(12s), 0.1 * healthy_count);
+  EXPECT_GT(count_forwarded_packets(24s), 0.7 * healthy_count);
+  EXPECT_EQ(workload->get_counts().missed_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(AdvertiserOrNot, SlowNodeTest, testing::Values(0, 2));
+
+TEST_F(OverlayTest, ClosesTheChannelsThatANodeFailureOpened) {
+  start_workload(long_tail);
+  workload->run_until(2s);
+  const double initial_count = workload->sum_metric("channels");
+  apply_event(R"({"type": "pause_node", "site": "dst", "node": 2, "duration_s": 2})");
+  workload->run_until(5s);
+  EXPECT_GT(workload->sum_metric("channels"), initial_count);
+  const double failure_count = workload->sum_metric("forwarding_local_repairs_total");
+  workload->run_until(18s);
+  EXPECT_LE(workload->sum_metric("channels"), initial_count);
+  EXPECT_EQ(workload->sum_metric("forwarding_local_repairs_total"), failure_count);
+
+  apply_event(R"({"type": "kill_node", "site": "dst", "node": 2})");
+  workload->run_until(20s);
+  EXPECT_EQ(workload->get_counts().missed_count, 0);
+}
+
 TEST_F(OverlayTest, LinkFailureBetweenLargeSitesLosesNoFrame) {
   start_workload(long_tail);
   workload->run_until(2s);

@@ -60,6 +60,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     backbone_.send_message(destination, Service::admin, std::move(payload), {}, now);
   }
   void set_edge_status(bool is_accepting_clients, uint8_t load_percent);
+  void set_core_load(uint8_t load_percent) { backbone_.set_core_load(load_percent); }
 
   /// The registrars have recovered and the node reaches a quorum.
   [[nodiscard]] bool is_healthy() const {

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace zephyr {
+
+/// Measures the share of the last seconds in which datagrams waited long for the core thread,
+/// whether that was descheduled, paused or saturated.
+class LagMonitor {
+ public:
+  explicit LagMonitor(TimePoint now) : update_time_(now) {}
+
+  void record_datagram(TimePoint arrival_time, TimePoint now) {
+    if (now - arrival_time > max_normal_wait && now > update_time_) {
+      record_lag(arrival_time, now);
+    }
+  }
+
+  [[nodiscard]] uint8_t get_lag_percent(TimePoint now) const;
+
+ private:
+  /// Half the default suspect timeout, and several batch intervals.
+  static constexpr Duration max_normal_wait = 30ms;
+
+  void record_lag(TimePoint start_time, TimePoint now);
+  [[nodiscard]] double get_lag_ratio(TimePoint now) const;
+
+  double lag_ratio_ = 0;
+  TimePoint update_time_;
+};
+
+}  // namespace zephyr
