@@ -25,6 +25,10 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
     needs_keyframe_ = false;
     skip_reason_ = GapReason::failover;
     cursor_ = stream_.get_begin_index();
+    // The stream has yet to reach this worker, so a gap is likely.
+    if (stream_.get_end_index() == 0) {
+      stream_.request_recovery_keyframe(now);
+    }
   } else if (options.uses_fast_start && try_fast_start(now)) {
     needs_keyframe_ = false;
   } else if (const auto start_index = stream_.find_start_index(now)) {

@@ -161,6 +161,12 @@ TEST(SubscriptionTest, OmitsGapBeforeFirstFrameOfTimelyJoin) {
   EXPECT_THAT(viewer.events, ElementsAre("1:682"));
 }
 
+TEST(SubscriptionTest, ResumeRequestsKeyframeBeforeStreamArrives) {
+  VirtualWorker worker;
+  worker.add_viewer({.resume_after = FramePosition{{1}, {5}}});
+  EXPECT_EQ(worker.count_keyframe_requests(), 1);
+}
+
 TEST(SubscriptionTest, LongWaitForKeyframeIsNoLateJoin) {
   VirtualWorker worker;
   const RecordingViewer& viewer = worker.add_viewer();
