@@ -132,6 +132,10 @@ void Backbone::handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePo
   implementation_->handle_datagram(datagram, arrival_time, now);
 }
 
+void Backbone::set_backlog_age(Duration age) {
+  implementation_->peers.set_backlog_age(age);
+}
+
 void Backbone::advance_time(TimePoint now) {
   implementation_->advance_time(now);
 }

@@ -46,9 +46,9 @@ class BackboneListener {
 /// One node's part of the overlay: its channels, its router, and the media and message paths over
 /// them. Sans-I/O; docs/forwarding.md describes the protocol.
 ///
-/// In each loop iteration the owner passes in *every* pending datagram, so that a node that was
-/// descheduled does not suspect its neighbors, then its own frames and messages, and then calls
-/// `advance_time`, which alone emits datagrams and calls the listener.
+/// In each loop iteration the owner passes in every pending datagram or calls `set_backlog_age`, so
+/// that a node that was descheduled does not suspect its neighbors, then its own frames and
+/// messages, and then calls `advance_time`, which alone emits datagrams and calls the listener.
 class Backbone final : public MessageSender {
  public:
   /// `sink` and `listener` must outlive the backbone.
@@ -58,6 +58,8 @@ class Backbone final : public MessageSender {
 
   /// `arrival_time` is the kernel's receive timestamp. Invalid datagrams are counted and ignored.
   void handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now);
+  /// The datagrams of the last `age` may be unread at the next `advance_time`.
+  void set_backlog_age(Duration age);
   void advance_time(TimePoint now);
   /// In the past while there are datagrams to emit or listener calls to make.
   [[nodiscard]] TimePoint get_next_wakeup() const;

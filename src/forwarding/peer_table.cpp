@@ -225,7 +225,7 @@ void PeerTable::update_usage(Peer& peer, TimePoint now) const {
 void PeerTable::advance_channel(Peer& peer, TimePoint now) {
   const ChannelCounters& counters = peer.channel->get_counters();
   const uint64_t previous_bytes = counters.sent_bytes - counters.report_bytes;
-  peer.channel->advance_time(now);
+  peer.channel->advance_time(now, backlog_age_);
   if (const uint64_t data_bytes = counters.sent_bytes - counters.report_bytes - previous_bytes;
       data_bytes > 0) {
     peer.last_use_time = now;

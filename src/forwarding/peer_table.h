@@ -59,6 +59,9 @@ class PeerTable {
   /// Call it for each packet that follows a route. Without any for a while, the node is dormant.
   void record_traffic(TimePoint now) { last_traffic_time_ = now; }
 
+  /// See `Channel::advance_time`.
+  void set_backlog_age(Duration age) { backlog_age_ = age; }
+
   /// Advances the channels that are due. Calls `repair_handler` after all states are current.
   void advance_time(RepairHandler& repair_handler, TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
@@ -116,6 +119,7 @@ class PeerTable {
   /// The view version and the advertiser from which that set was derived.
   std::pair<uint64_t, std::optional<NodeIndex>> standby_inputs_;
   TimePoint last_traffic_time_;
+  Duration backlog_age_{};
   uint64_t small_flush_count_ = 0;
 };
 

@@ -55,7 +55,9 @@ class Channel {
                         std::vector<ReceivedPacket>& packets);
 
   /// Runs timers and transmits as much as pacing allows.
-  void advance_time(TimePoint now);
+  /// The owner may not have read the datagrams of the last `backlog_age`, so timeouts are that much
+  /// longer.
+  void advance_time(TimePoint now, Duration backlog_age = {});
 
   /// In the past if there is something to transmit.
   [[nodiscard]] TimePoint get_next_wakeup() const;

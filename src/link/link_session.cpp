@@ -148,7 +148,7 @@ TimePoint LinkSession::update_state(TimePoint now) {
 
 Duration LinkSession::get_scheduling_margin() const {
   // An iteration takes about twice the mean lag, and those of a congested host vary as much again.
-  return 4 * local_lag_;
+  return 4 * local_lag_ + backlog_age_;
 }
 
 Duration LinkSession::get_extra_feedback_delay(TimePoint now) const {

@@ -24,6 +24,7 @@ class LinkSession {
   /// Call it for each queued packet.
   void record_packet(const OutgoingPacket& packet, TimePoint now);
 
+  void set_backlog_age(Duration age) { backlog_age_ = age; }
   void advance_time(const ChannelMeasurements& measurements, ChannelUsage usage, TimePoint now);
 
   [[nodiscard]] TimePoint get_next_wakeup() const;
@@ -66,6 +67,8 @@ class LinkSession {
   /// How long reports wait for this process, averaged over time: high while it is short of CPU.
   Duration local_lag_{};
   TimePoint last_lag_time_;
+  /// See `Channel::advance_time`.
+  Duration backlog_age_{};
   TimePoint stress_end_ = TimePoint::min();
   TimePoint last_report_time_;
   ChannelUsage usage_;

@@ -3,6 +3,16 @@
 #include <spdlog/spdlog.h>
 
 namespace zephyr {
+namespace {
+
+/// A pacer releases at most 10 ms of a link's capacity at once, so longer iterations of the core
+/// thread lower the send rate; see journal/herd-control.md.
+constexpr Duration max_receive_time = 3ms;
+/// An older backlog follows a pause. It is read first, because the timeouts of leases and of the
+/// directory make no allowance for unread messages.
+constexpr Duration max_backlog_age = 350ms;
+
+}  // namespace
 
 PeerAddresses resolve_peer_addresses(const Topology& topology, SiteId local_site) {
   PeerAddresses peers;
@@ -23,7 +33,8 @@ PeerAddresses resolve_peer_addresses(const Topology& topology, SiteId local_site
   return peers;
 }
 
-TimePoint BackboneSocket::receive_datagrams(NodeCore& core, const Clock& clock) {
+BackboneSocket::ReceiveResult BackboneSocket::receive_datagrams(DatagramHandler handle_datagram,
+                                                                const Clock& clock) {
   const TimePoint start_time = clock.get_time();
   TimePoint now = start_time;
   TimePoint arrival_time = TimePoint::min();
@@ -31,11 +42,15 @@ TimePoint BackboneSocket::receive_datagrams(NodeCore& core, const Clock& clock) 
     arrival_time = clock.convert_kernel_timestamp(train.kernel_timestamp);
     now = std::max(now, arrival_time);
     train.for_each_datagram(
-        [&](ByteSpan datagram) { core.handle_datagram(datagram, arrival_time, now); });
+        [&](ByteSpan datagram) { handle_datagram(datagram, arrival_time, now); });
   };
   while (socket_.receive_trains(handle_train) > 0 && arrival_time < start_time) {
+    if (now - arrival_time <= max_backlog_age &&
+        clock.get_time() - start_time >= max_receive_time) {
+      return {now, now - arrival_time};
+    }
   }
-  return now;
+  return {now};
 }
 
 MutableByteSpan BackboneSocket::allocate_datagram(NodeId destination, size_t size) {

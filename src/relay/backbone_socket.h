@@ -3,8 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/clock.h"
+#include "base/metrics.h"
+#include "base/topology.h"
 #include "base/udp_socket.h"
-#include "relay/core/node_core.h"
+#include "wire/datagram.h"
 
 namespace zephyr {
 
@@ -17,14 +19,24 @@ PeerAddresses resolve_peer_addresses(const Topology& topology, SiteId local_site
 /// The UDP socket between relays.
 class BackboneSocket final : public DatagramSink {
  public:
+  using DatagramHandler =
+      absl::FunctionRef<void(ByteSpan datagram, TimePoint arrival_time, TimePoint now)>;
+
+  struct ReceiveResult {
+    /// The latest time that was passed to the handler, or the start of the call.
+    TimePoint now;
+    /// Every datagram that arrived this long before `now` has been read.
+    Duration backlog_age{};
+  };
+
   BackboneSocket(const SocketAddress& address, PeerAddresses peers)
       : socket_(address), peers_(std::move(peers)) {}
 
   void set_peer_addresses(PeerAddresses peers) { peers_ = std::move(peers); }
 
-  /// Passes `core` every datagram that arrived before this call. Returns the time up to which
-  /// the socket has been drained, which is also the latest time that it passed to `core`.
-  TimePoint receive_datagrams(NodeCore& core, const Clock& clock);
+  /// Passes on the datagrams that arrived before this call. Leaves a short backlog unread if that
+  /// takes longer than a few milliseconds, so that the caller can transmit in between.
+  ReceiveResult receive_datagrams(DatagramHandler handle_datagram, const Clock& clock);
   MutableByteSpan allocate_datagram(NodeId destination, size_t size) override;
   void flush_datagrams() { socket_.flush_datagrams(); }
 

@@ -44,6 +44,9 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
                    if (webhooks_) {
                      webhooks_->collect_metrics(sink);
                    }
+                   sink.add_gauge("core_heap_reserve_bytes",
+                                  "Heap memory made resident for failovers.",
+                                  heap_reserve_.get_reserved_bytes());
                    sink.add_counter("core_busy_seconds_total", "Time the core thread worked.",
                                     to_seconds(busy_time_));
                    sink.add_gauge("core_batch_interval_seconds", "The current batch interval.",
@@ -93,7 +96,10 @@ void Relay::run_iteration() {
   });
   // Timeouts are judged at a time before the socket was drained. If the thread is descheduled in
   // between, datagrams that it has not read are then not mistaken for silence.
-  const TimePoint now = socket_.receive_datagrams(core_, clock_);
+  const auto [now, backlog_age] = socket_.receive_datagrams(
+      [this](auto... arguments) { core_.handle_datagram(arguments...); }, clock_);
+  core_.set_backlog_age(backlog_age);
+  has_backlog_ = backlog_age > 0us;
   update_status(now);
   admin_api_.get_tracer().advance_time(now);
   core_.advance_time(now);
@@ -110,7 +116,8 @@ void Relay::wait_for_work(TimePoint iteration_start) {
   // Work that arrives rarely fills no batch, and the pause would cost it a second context switch.
   const bool is_busy = iteration_start - std::exchange(last_iteration_start_, iteration_start) <
                        busy_interval_count * batch_interval;
-  if (const Duration pause = iteration_start + batch_interval - now; is_busy && pause > 0us) {
+  if (const Duration pause = iteration_start + batch_interval - now;
+      is_busy && !has_backlog_ && pause > 0us) {
     std::this_thread::sleep_for(pause);
     now = clock_.get_time();
   }
@@ -131,6 +138,7 @@ void Relay::update_status(TimePoint now) {
   }
   next_status_time_ = get_next_multiple(now, status_interval);
   link_logger_.log_changes(core_.get_backbone().get_network_view(), now);
+  heap_reserve_.update_reserve(core_.get_backbone().get_router().get_max_link_load_bps());
   const bool is_draining = drain_deadline_ != never;
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
   core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent);

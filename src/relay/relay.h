@@ -7,6 +7,7 @@
 #include "relay/batch_controller.h"
 #include "relay/core_task_queue.h"
 #include "relay/edge_selection.h"
+#include "relay/heap_reserve.h"
 #include "relay/link_logger.h"
 #include "relay/relay_config.h"
 #include "storage/lmdb_key_value_store.h"
@@ -59,6 +60,7 @@ class Relay final : CoreEventSink {
   AdminApi admin_api_;
   std::optional<WebhookSender> webhooks_;
   LinkLogger link_logger_;
+  HeapReserve heap_reserve_;
 
   TimePoint next_status_time_;
   TimePoint next_candidates_time_ = TimePoint::min();
@@ -66,6 +68,8 @@ class Relay final : CoreEventSink {
   TimePoint drain_deadline_ = never;
   TimePoint earliest_stop_time_ = TimePoint::min();
   bool is_stopped_ = false;
+  /// The last iteration left datagrams unread.
+  bool has_backlog_ = false;
   TimePoint last_iteration_start_;
   Duration busy_time_{};
   BatchController batch_controller_{config_.batch_interval, clock_.get_time()};

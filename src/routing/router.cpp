@@ -196,6 +196,14 @@ double Router::get_channel_capacity_bps(NodeId peer) const {
   return components_->advertiser.get_channel_capacity_bps(peer);
 }
 
+double Router::get_max_link_load_bps() const {
+  float load_bps = 0;
+  for (const GraphEdge& edge : components_->graph.get_edges()) {
+    load_bps = std::max(load_bps, edge.state.load_bps);
+  }
+  return load_bps;
+}
+
 uint64_t Router::get_graph_version() const {
   return components_->graph.get_version();
 }

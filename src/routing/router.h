@@ -104,6 +104,8 @@ class Router final : public NetworkView {
   /// The pacing limit of the channel to `peer` in a linked site: the link's configured capacity,
   /// divided by demand among the site's nodes and then among this node's channels.
   [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
+  /// The advertised load of the network's busiest link.
+  [[nodiscard]] double get_max_link_load_bps() const;
 
   /// Rises when an advertisement changes; a cache of routes or link delays is valid until then.
   [[nodiscard]] uint64_t get_graph_version() const;

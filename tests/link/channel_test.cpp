@@ -267,6 +267,15 @@ TEST_F(ChannelTest, DoesNotBlameNeighborForLocalPause) {
   EXPECT_EQ(get_sender().get_counters().suspicions, 0);
 }
 
+TEST_F(ChannelTest, UnreadBacklogCausesNoTimeout) {
+  start_link({.delay_ms = 30});
+  run_traffic(10, 1s);
+  link->ends[0].backlog_age = 200ms;
+  run_traffic(10, 1s);
+  EXPECT_EQ(get_sender().get_counters().suspicions, 0);
+  EXPECT_EQ(get_sender().get_counters().retransmitted_bytes, 0);
+}
+
 TEST_F(ChannelTest, DoesNotSuspectNeighborOnHostThatIsShortOfCpu) {
   start_link({.delay_ms = 5});
   std::mt19937 random(1);

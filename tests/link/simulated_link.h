@@ -37,6 +37,8 @@ class SimulatedLink {
     double drift_ppm = 0;
     /// The end does not run before this time; its datagrams wait as in a socket buffer.
     TimePoint resume_time;
+    /// The end reads each datagram this long after its arrival.
+    Duration backlog_age{};
     std::function<void(ReceivedPacket)> handle_packet = [](const ReceivedPacket&) {};
     /// Sees each datagram that this end emits.
     std::function<void(const Bytes&)> observe_datagram = [](const Bytes&) {};
@@ -106,7 +108,7 @@ class SimulatedLink {
  private:
   void receive_datagrams(End& end) {
     std::vector<ReceivedPacket> packets;
-    while (!end.incoming.empty() && end.incoming.begin()->first <= now_) {
+    while (!end.incoming.empty() && end.incoming.begin()->first + end.backlog_age <= now_) {
       const auto entry = end.incoming.extract(end.incoming.begin());
       end.channel->receive_datagram(entry.mapped(), end.to_local_time(entry.key()),
                                     end.to_local_time(now_), packets);
@@ -119,7 +121,7 @@ class SimulatedLink {
 
   void send_datagrams(End& end, End& neighbor) {
     if (end.channel->get_next_wakeup() <= end.to_local_time(now_)) {
-      end.channel->advance_time(end.to_local_time(now_));
+      end.channel->advance_time(end.to_local_time(now_), end.backlog_age);
     }
     for (Bytes& datagram : end.emitted) {
       end.observe_datagram(datagram);

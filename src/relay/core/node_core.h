@@ -51,6 +51,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   /// The same for each of `commands`, with fewer cache misses.
   void handle_commands(WorkerIndex worker, std::span<EdgeCommand> commands, TimePoint now);
 
+  /// See `Backbone::set_backlog_age`.
+  void set_backlog_age(Duration age) { backbone_.set_backlog_age(age); }
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
