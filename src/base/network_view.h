@@ -22,6 +22,8 @@ struct NodeStatus {
   uint8_t edge_load_percent = 0;
   /// Set by the site, not by the node: it lags, so it owns no streams and gets no new clients.
   bool is_slow = false;
+  /// The core thread is saturated, and takes no stream of lower `compute_shed_priority`.
+  float shed_level = 0;
 
   bool operator==(const NodeStatus&) const = default;
 };
@@ -36,7 +38,7 @@ class NetworkView {
   [[nodiscard]] virtual const Topology& get_topology() const = 0;
 
   /// Rises when the topology, reachability, a link's up/down state or base delay, a site's live
-  /// nodes, or a `NodeStatus` field other than the load changes.
+  /// nodes, or a `NodeStatus` field other than the load and the shed level changes.
   [[nodiscard]] virtual uint64_t get_version() const = 0;
 
   /// Empty unless the node is alive and its site is reachable.

@@ -70,6 +70,12 @@ void EdgeServer::start_drain() {
   }
 }
 
+void EdgeServer::set_core_saturated(bool is_saturated) {
+  for (const auto& worker : workers_) {
+    worker->is_core_saturated_ = is_saturated;
+  }
+}
+
 void EdgeServer::consume_commands(
     const std::function<void(WorkerIndex, std::span<EdgeCommand>)>& handle_commands) {
   for (const auto& worker : workers_) {

@@ -56,6 +56,8 @@ class EdgeServer {
   void stop();
   /// Refuses new viewers and publishers, and asks clients that can change edges to do so.
   void start_drain();
+  /// While set, new viewers and publishers are refused.
+  void set_core_saturated(bool is_saturated);
 
   /// Passes every queued command to `handle_commands`, in order for each worker, in groups of at
   /// most `prefetch_group_size`.

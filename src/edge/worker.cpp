@@ -245,7 +245,7 @@ Result<void> Worker::check_admission(const Statistic& count, size_t edge_limit) 
   if (status_.is_draining) {
     return make_error("this edge is draining; connect to another edge");
   }
-  if (overload_detector_.is_overloaded(count_viewer_connections())) {
+  if (is_core_saturated_ || overload_detector_.is_overloaded(count_viewer_connections())) {
     return make_error("this edge is at its CPU limit; connect to another edge");
   }
   if (static_cast<size_t>(count.get()) >= get_share(edge_limit)) {

@@ -137,6 +137,8 @@ class Worker {
   double utilization_ = 0;
   TimePoint next_eviction_time_;
   OverloadDetector overload_detector_;
+  /// Written by the core thread.
+  std::atomic<bool> is_core_saturated_ = false;
   bool is_stopping_ = false;
 
   std::thread thread_;

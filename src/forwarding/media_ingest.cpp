@@ -10,7 +10,8 @@ namespace {
 
 /// The oldest frame leaves a history of this length even if it has not expired.
 constexpr size_t max_history_frame_count = 256;
-constexpr Duration shed_notice_interval = 200ms;
+/// A notice costs a saturated node as much as a small frame.
+constexpr Duration shed_notice_interval = 400ms;
 /// The burst that the source repair budget allows.
 constexpr double max_repair_budget_bytes = 4 << 20;
 

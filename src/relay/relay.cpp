@@ -141,6 +141,7 @@ void Relay::update_status(TimePoint now) {
   heap_reserve_.update_reserve(core_.get_backbone().get_router().get_max_link_load_bps());
   const bool is_draining = drain_deadline_ != never;
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
+  edge_.set_core_saturated(core_.is_saturated());
   core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent);
   core_.set_core_load(static_cast<uint8_t>(batch_controller_.get_mean_utilization() * 100));
   // Until a registrar has this edge's release or has outlived its lease, it does not vote for the

@@ -60,8 +60,9 @@ bool is_significant_change(const Advertisement& previous, const Advertisement& n
   return !is_equivalent_map(previous.links, next.links, is_similar_link) ||
          !is_equivalent_map(previous.nodes, next.nodes,
                             [](const NodeStatus& left, const NodeStatus& right) {
-                              return std::abs(left.edge_load_percent - right.edge_load_percent) <
-                                     significant_edge_load_change_percent;
+                              return left.shed_level == right.shed_level &&
+                                     std::abs(left.edge_load_percent - right.edge_load_percent) <
+                                         significant_edge_load_change_percent;
                             });
 }
 

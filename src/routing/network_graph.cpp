@@ -68,6 +68,11 @@ void NetworkGraph::copy_advertised_links(const Advertisement& advertisement) {
       std::exchange(applied_stamps_[slot], advertisement.stamp) == advertisement.stamp) {
     return;
   }
+  saturated_sites_.erase(advertisement.site);
+  if (std::ranges::any_of(advertisement.nodes,
+                          [](const auto& node) { return node.second.shed_level > 0; })) {
+    saturated_sites_.insert(advertisement.site);
+  }
   for (size_t index = first_edges_[slot]; index < first_edges_[slot + 1]; ++index) {
     const auto link = advertisement.links.find(edges_[index].to);
     advertised_links_[index] = link != advertisement.links.end() ? link->second : AdvertisedLink{};

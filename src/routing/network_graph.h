@@ -96,6 +96,9 @@ class NetworkGraph {
     return cheapest_paths_.get_reachable_sites();
   }
 
+  /// The sites in which a node advertises a shed level.
+  [[nodiscard]] const SiteSet& get_saturated_sites() const { return saturated_sites_; }
+
   /// Returns the search that holds the best path to a reachable `site`: the cheapest path if it
   /// fits the deadline, and otherwise the fastest.
   [[nodiscard]] const ShortestPaths& get_best_paths(SiteId site) const {
@@ -129,6 +132,7 @@ class NetworkGraph {
   std::vector<AdvertisedLink> advertised_links_;
   /// By site id: the advertisement that `advertised_links_` holds.
   std::vector<AdvertisementStamp> applied_stamps_;
+  SiteSet saturated_sites_;
   ShortestPaths cheapest_paths_;
   ShortestPaths fastest_paths_;
   std::optional<TimePoint> last_update_;

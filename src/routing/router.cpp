@@ -12,15 +12,15 @@
 namespace zephyr {
 
 struct Router::Components {
-  Components(RouterConfig router_config, NodeId node, BootId boot_id, uint64_t seed,
-             MessageSender& sender, TimePoint now)
+  Components(const NetworkView& view, RouterConfig router_config, NodeId node, BootId boot_id,
+             uint64_t seed, MessageSender& sender, TimePoint now)
       : config(router_config),
         local_node(node),
         database(config, node, sender,
                  now + from_seconds(to_unit_interval(seed) * to_seconds(config.digest_interval))),
         advertiser(config, node, boot_id, sender, database, now),
         graph(config, node.site),
-        placer(config, graph, seed),
+        placer(config, graph, view, seed),
         detours(graph) {}
 
   void apply_change(DatabaseChange change, TimePoint now) {
@@ -81,7 +81,8 @@ struct Router::Components {
 
 Router::Router(RouterConfig config, Topology topology, NodeId local_node, BootId boot_id,
                uint64_t seed, MessageSender& sender, TimePoint now)
-    : components_(std::make_unique<Components>(config, local_node, boot_id, seed, sender, now)) {
+    : components_(
+          std::make_unique<Components>(*this, config, local_node, boot_id, seed, sender, now)) {
   set_topology(std::move(topology), now);
 }
 

@@ -82,7 +82,8 @@ void SiteAdvertiser::set_topology(const Topology& topology, TimePoint now) {
 
 void SiteAdvertiser::set_local_status(NodeStatus status, TimePoint now) {
   status.boot_id = local_status_.boot_id;
-  if (has_structural_difference(status, local_status_)) {
+  if (has_structural_difference(status, local_status_) ||
+      status.shed_level != local_status_.shed_level) {
     schedule_update(now);
   } else if (std::abs(status.edge_load_percent - local_status_.edge_load_percent) <
              edge_load_threshold_percent) {

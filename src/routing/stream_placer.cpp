@@ -66,8 +66,9 @@ bool has_edge(RouteSpan tree, SiteId from, SiteId to) {
 
 }  // namespace
 
-StreamPlacer::StreamPlacer(const RouterConfig& config, const NetworkGraph& graph, uint64_t seed)
-    : config_(config), graph_(graph), seed_(seed) {}
+StreamPlacer::StreamPlacer(const RouterConfig& config, const NetworkGraph& graph,
+                           const NetworkView& view, uint64_t seed)
+    : config_(config), graph_(graph), view_(view), seed_(seed) {}
 
 double StreamPlacer::get_rate_bps(const Placement::State& state) {
   return std::max<double>(state.rate_bps, 8.0 * state.rate_window_bytes / to_seconds(rate_window));
@@ -340,7 +341,10 @@ bool StreamPlacer::apply_shedding(Placement& placement, const StreamDemand& dema
   const RouteTree& full_tree = placement.state.full_tree;
   SiteSet shed_destinations;
   visit_tree_edges(full_tree, [&](SiteId parent, size_t index) {
-    const double level = graph_.find_edge(parent, full_tree[index].site)->state.shed_level;
+    const SiteId site = full_tree[index].site;
+    const double level = std::max({graph_.find_edge(parent, site)->state.shed_level,
+                                   get_node_shed_level(parent, demand.stream),
+                                   get_node_shed_level(site, demand.stream)});
     const bool is_shed = level > 0 && compute_shed_priority(demand.stream, demand.audience) < level;
     if (is_shed) {
       shed_destinations |= collect_destinations(get_subtree(full_tree, index));
@@ -359,6 +363,16 @@ bool StreamPlacer::apply_shedding(Placement& placement, const StreamDemand& dema
   placement.tree = std::move(tree);
   placement.shed_destinations = shed_destinations;
   return is_changed;
+}
+
+float StreamPlacer::get_node_shed_level(SiteId site, StreamId stream) const {
+  if (!graph_.get_saturated_sites().contains(site)) {
+    return 0;
+  }
+  const std::optional<NodeId> node = site == graph_.get_local_site()
+                                         ? view_.get_local_node()
+                                         : view_.find_stream_owner(site, stream);
+  return node ? view_.find_node_status(*node).value_or(NodeStatus{}).shed_level : 0;
 }
 
 double StreamPlacer::get_spare_bps(std::span<const SiteId> path) const {

@@ -12,7 +12,8 @@ namespace zephyr {
 /// placement is reviewed when its next frame arrives.
 class StreamPlacer {
  public:
-  StreamPlacer(const RouterConfig& config, const NetworkGraph& graph, uint64_t seed);
+  StreamPlacer(const RouterConfig& config, const NetworkGraph& graph, const NetworkView& view,
+               uint64_t seed);
 
   /// See `Router::place_frame`.
   bool place_frame(Placement& placement, const StreamDemand& demand, size_t frame_bytes,
@@ -77,6 +78,8 @@ class StreamPlacer {
   bool apply_shedding(Placement& placement, const StreamDemand& demand);
 
   /// In the first window, the bytes so far give a lower bound.
+  /// That of the node which handles `stream` in `site`: this node, or else the owner.
+  [[nodiscard]] float get_node_shed_level(SiteId site, StreamId stream) const;
   static double get_rate_bps(const Placement::State& state);
   /// The least spare capacity on `path`, less what this node has just placed there.
   [[nodiscard]] double get_spare_bps(std::span<const SiteId> path) const;
@@ -87,6 +90,7 @@ class StreamPlacer {
 
   const RouterConfig& config_;
   const NetworkGraph& graph_;
+  const NetworkView& view_;
   uint64_t seed_;
   uint64_t graph_version_ = 0;
   std::map<SiteId, std::vector<WeightedPath>> splits_;

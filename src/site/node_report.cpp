@@ -54,6 +54,7 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_is_accepting_clients(status.is_accepting_clients);
   output->set_edge_load_percent(status.edge_load_percent);
   output->set_is_slow(status.is_slow);
+  output->set_shed_level(status.shed_level);
 }
 
 NodeStatus from_proto(const proto::site::NodeStatus& status) {
@@ -62,7 +63,8 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
           .is_store_writable = status.is_store_writable(),
           .is_accepting_clients = status.is_accepting_clients(),
           .edge_load_percent = clamp_percent(status.edge_load_percent()),
-          .is_slow = status.is_slow()};
+          .is_slow = status.is_slow(),
+          .shed_level = is_valid_measurement(status.shed_level()) ? status.shed_level() : 0};
 }
 
 void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
@@ -110,6 +112,7 @@ std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
 
 bool has_structural_difference(NodeStatus first, NodeStatus second) {
   first.edge_load_percent = second.edge_load_percent;
+  first.shed_level = second.shed_level;
   return first != second;
 }
 

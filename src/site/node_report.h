@@ -42,7 +42,7 @@ void to_proto(const NodeReport& report, proto::site::NodeReport* output);
 /// Empty if a field is out of range.
 std::optional<NodeReport> from_proto(const proto::site::NodeReport& report);
 
-/// True if the statuses differ in more than the edge load.
+/// True if the statuses differ in more than the edge load and the shed level.
 bool has_structural_difference(NodeStatus first, NodeStatus second);
 
 /// True for a finite, non-negative number; checks measurements from the wire.

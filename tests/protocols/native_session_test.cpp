@@ -113,6 +113,16 @@ TEST_F(NativeSessionTest, InvalidRequestClosesOnlyItsChannel) {
   EXPECT_TRUE(wait_until([&] { return core_.get_subscribed_worker_count("show") == 1; }));
 }
 
+TEST_F(NativeSessionTest, RefusesViewerWhileCoreIsSaturated) {
+  send_hello();
+  core_.get_server().set_core_saturated(true);
+  send_subscribe(1, "show");
+  EXPECT_THAT(read_closed(1).detail(), HasSubstr("CPU limit"));
+  core_.get_server().set_core_saturated(false);
+  send_subscribe(2, "show");
+  EXPECT_TRUE(wait_until([&] { return core_.get_subscribed_worker_count("show") == 1; }));
+}
+
 TEST_F(NativeSessionTest, FullEdgeNamesAlternateEdge) {
   send_hello();
   send_subscribe(1, "show");

@@ -179,6 +179,25 @@ TEST(PlacementTest, ShedsSmallAudiencesOfAllSourcesFirstAndRestoresThem) {
   EXPECT_NEAR(network.get_direction(0, 1).load_bps, 400e6, 1);
 }
 
+TEST(PlacementTest, ShedsOnlySmallAudiencesOwnedBySaturatedNode) {
+  RouterNetwork network({1, 2, 1, 1}, {{0, 1}, {1, 2}, {0, 3}});
+  network.add_streams(40, to_node(0), {to_site(2), to_site(3)}, 1e6, 1000);
+  network.add_streams(40, to_node(0), {to_site(2), to_site(3)}, 1e6, 1);
+  Router& ingest_router = network.get_router(to_node(0));
+  const uint64_t view_version = ingest_router.get_version();
+  for (const float level : {1.0F, 0.0F}) {
+    network.get_router(to_node(1, 1)).set_local_status({.shed_level = level}, network.now);
+    network.run_for(500ms);
+    for (const RouterNetwork::Stream& stream : network.streams) {
+      const bool is_shed =
+          level > 0 && stream.demand.audience == 1 &&
+          ingest_router.find_stream_owner(to_site(1), stream.demand.stream) == to_node(1, 1);
+      EXPECT_EQ(format_tree(stream.placement.tree), is_shed ? "0(3*)" : "0(1(2*) 3*)");
+    }
+  }
+  EXPECT_EQ(ingest_router.get_version(), view_version);
+}
+
 TEST(PlacementTest, TreesStayValidUnderRandomFailures) {
   EXPECT_TRUE(rc::check([](uint64_t seed) {
     std::mt19937_64 random(seed);

@@ -27,6 +27,8 @@ void NodeCore::advance_time(TimePoint now) {
   directory_.advance_time(now);
   storage_.advance_time(now);
 
+  saturation_.advance_time(now);
+  status_.shed_level = saturation_.get_shed_level();
   status_.is_registrar_recovered = sessions_.is_recovered();
   status_.is_store_writable = storage_.is_store_writable();
   if (status_ != advertised_status_) {
@@ -66,6 +68,8 @@ void NodeCore::collect_metrics(MetricsSink& sink) const {
   directory_.collect_metrics(sink);
   sessions_.collect_metrics(sink);
   storage_.collect_metrics(sink);
+  sink.add_gauge("core_shed_level", "Above 0 while a saturated core thread sheds streams.",
+                 status_.shed_level);
   sink.add_counter("unleased_frames_total", "Frames dropped because their session had no lease.",
                    unleased_frame_count_);
 }

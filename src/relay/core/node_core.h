@@ -8,6 +8,7 @@
 #include "forwarding/backbone.h"
 #include "relay/core/core_event_sink.h"
 #include "relay/core/worker_fan_out.h"
+#include "routing/saturation_controller.h"
 #include "session/sessions.h"
 #include "storage/storage.h"
 
@@ -43,6 +44,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
            const NodeDevices& devices, TimePoint now);
 
   void handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
+    saturation_.record_datagram(now - arrival_time);
     backbone_.handle_datagram(datagram, arrival_time, now);
   }
 
@@ -62,7 +64,12 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     backbone_.send_message(destination, Service::admin, std::move(payload), {}, now);
   }
   void set_edge_status(bool is_accepting_clients, uint8_t load_percent);
-  void set_core_load(uint8_t load_percent) { backbone_.set_core_load(load_percent); }
+  void set_core_load(uint8_t load_percent) {
+    backbone_.set_core_load(load_percent);
+    saturation_.set_core_load(load_percent);
+  }
+  /// The core thread has no capacity for new clients.
+  [[nodiscard]] bool is_saturated() const { return saturation_.is_saturated(); }
 
   /// The registrars have recovered and the node reaches a quorum.
   [[nodiscard]] bool is_healthy() const {
@@ -151,6 +158,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   /// A subset of `publishers_`; ordered, so that simulations are deterministic.
   std::map<PublisherId, PendingClose> pending_closes_;
   absl::flat_hash_map<RequestId, WorkerIndex> request_workers_;
+  SaturationController saturation_;
   NodeStatus status_{.is_accepting_clients = true};
   std::optional<NodeStatus> advertised_status_;
   uint64_t unleased_frame_count_ = 0;
