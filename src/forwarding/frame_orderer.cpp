@@ -5,6 +5,13 @@
 #include "wire/media_codec.h"
 
 namespace zephyr {
+namespace {
+
+/// A first packet with a lower sequence number has most likely overtaken the session's first
+/// keyframe, as a small audio frame does when a datagram of that keyframe is lost.
+constexpr FrameSequence session_start_end{16};
+
+}  // namespace
 
 FrameOrderer::FrameOrderer(StreamId stream, std::vector<MediaEvent>& output)
     : stream_(stream), output_(output) {}
@@ -116,7 +123,7 @@ TimePoint FrameOrderer::find_oldest_missing_time() const {
 bool FrameOrderer::admit_position(const Epoch& epoch, FrameSequence sequence, TimePoint now) {
   if (!next_sequence_) {
     epoch_ = epoch;
-    next_sequence_ = sequence;
+    next_sequence_ = sequence < session_start_end ? FrameSequence{} : sequence;
   } else if (epoch > epoch_) {
     emit_slots({std::numeric_limits<uint64_t>::max()}, now);
     epoch_ = epoch;

@@ -116,21 +116,27 @@ TEST_F(FrameOrdererTest, NewerEpochEndsTheOlderOneAndStartsAtZero) {
   EXPECT_THAT(take_events(), ElementsAre("1:0", "1:1"));
 }
 
+TEST_F(FrameOrdererTest, WaitsForOvertakenFirstFrameOfASession) {
+  add_frame(1);
+  EXPECT_TRUE(add_frame(0, {.is_keyframe = true}));
+  EXPECT_THAT(take_events(), ElementsAre("0:0", "0:1"));
+}
+
 TEST_F(FrameOrdererTest, JoinWaitsForAnIncompleteFirstKeyframe) {
-  const auto keyframe = make_fragments(5, {.size_bytes = 300, .is_keyframe = true});
-  add_fragment(make_fragments(6, {.size_bytes = 300})[0]);
+  const auto keyframe = make_fragments(25, {.size_bytes = 300, .is_keyframe = true});
+  add_fragment(make_fragments(26, {.size_bytes = 300})[0]);
   add_fragment(keyframe[1]);
-  add_fragment(make_fragments(6, {.size_bytes = 300})[1]);
+  add_fragment(make_fragments(26, {.size_bytes = 300})[1]);
   EXPECT_THAT(take_events(), IsEmpty());
   add_fragment(keyframe[0]);
-  EXPECT_THAT(take_events(), ElementsAre("0:5", "0:6"));
+  EXPECT_THAT(take_events(), ElementsAre("0:25", "0:26"));
 }
 
 TEST_F(FrameOrdererTest, OnlyTheFirstKeyframeSkipsMissingFrames) {
-  add_fragment(make_fragments(5, {.size_bytes = 300})[1]);
-  add_frame(7, {.is_keyframe = true});
-  EXPECT_THAT(take_events(), ElementsAre("0:gap 5-5", "0:gap 6-6", "0:7"));
-  add_frame(9, {.is_keyframe = true});
+  add_fragment(make_fragments(25, {.size_bytes = 300})[1]);
+  add_frame(27, {.is_keyframe = true});
+  EXPECT_THAT(take_events(), ElementsAre("0:gap 25-25", "0:gap 26-26", "0:27"));
+  add_frame(29, {.is_keyframe = true});
   EXPECT_THAT(take_events(), IsEmpty());
 }
 
