@@ -23,6 +23,7 @@ constexpr uint64_t min_outage_datagrams = 16;
 /// Keeps the first losses of a session from giving an extreme ratio.
 constexpr double min_datagram_count = 50;
 constexpr double assumed_burst_length = 3;
+constexpr double min_long_burst_share = 0.3;
 
 }  // namespace
 
@@ -30,12 +31,14 @@ void LossEstimator::Counts::add_burst(double lost_run_length, double received_ru
   datagram_count += lost_run_length + received_run_length;
   lost_count += lost_run_length;
   ++burst_count;
+  long_burst_count += lost_run_length >= long_burst_length ? 1 : 0;
 }
 
 void LossEstimator::Counts::scale_counts(double factor) {
   datagram_count *= factor;
   lost_count *= factor;
   burst_count *= factor;
+  long_burst_count *= factor;
 }
 
 void LossEstimator::record_datagram(bool is_received, TimePoint send_time) {
@@ -96,6 +99,10 @@ void LossEstimator::detect_loss_rise() {
 LossModel LossEstimator::get_estimate() const {
   return {history_.lost_count / std::max(history_.datagram_count, min_datagram_count),
           history_.burst_count > 0 ? history_.lost_count / history_.burst_count : 1};
+}
+
+bool LossEstimator::has_long_bursts() const {
+  return history_.long_burst_count > std::max(min_long_burst_share * history_.burst_count, 1.0);
 }
 
 LossModel LossEstimator::get_upper_estimate() const {

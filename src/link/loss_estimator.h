@@ -6,6 +6,10 @@
 
 namespace zephyr {
 
+/// A run of this many lost datagrams is a long burst. It takes whole packets, so sending them on a
+/// second path costs little more than the lost bytes.
+inline constexpr uint64_t long_burst_length = 8;
+
 /// The two parameters of a Gilbert loss process.
 struct LossModel {
   double loss_ratio = 0;
@@ -24,11 +28,15 @@ class LossEstimator {
   /// Assumes one more burst than was observed, so it is high while there are few observations.
   [[nodiscard]] LossModel get_upper_estimate() const;
 
+  /// Whether many of the bursts are long. One outage among short bursts raises only their mean.
+  [[nodiscard]] bool has_long_bursts() const;
+
  private:
   struct Counts {
     double datagram_count = 0;
     double lost_count = 0;
     double burst_count = 0;
+    double long_burst_count = 0;
 
     void add_burst(double lost_run_length, double received_run_length);
     void scale_counts(double factor);

@@ -41,7 +41,7 @@ struct OutgoingPacket {
 
 struct RetainedPacket {
   OutgoingPacket packet;
-  /// The time since `Channel::send_packet`.
+  /// The time since `Channel::send_packet`, or since the latest retransmission.
   Duration age{};
 };
 

@@ -20,12 +20,22 @@ bool PacketQueue::push_packet(OutgoingPacket packet, TimePoint now) {
   }
   PendingPacketPtr pending(new PendingPacket(std::move(packet)));
   pending_.push_back(*pending);
-  if (const OutgoingPacket& added = pending->packet; added.retention > Duration::zero()) {
-    pending->is_retained = true;
-    retained_.push_back({now, std::min(now + added.retention, added.deadline), pending});
-  }
+  retain_packet(pending, now);
   enqueue_packet(std::move(pending));
   return true;
+}
+
+void PacketQueue::retain_packet(const PendingPacketPtr& pending, TimePoint now) {
+  if (const OutgoingPacket& packet = pending->packet; packet.retention > Duration::zero()) {
+    ++pending->retention_count;
+    retained_.push_back({now, std::min(now + packet.retention, packet.deadline), pending});
+  }
+}
+
+void PacketQueue::renew_retention(const Symbol& symbol, TimePoint now) {
+  for (const Symbol::Slice& slice : symbol.slices) {
+    retain_packet(slice.pending, now);
+  }
 }
 
 void PacketQueue::enqueue_packet(PendingPacketPtr pending) {
@@ -113,7 +123,7 @@ std::optional<Symbol> PacketQueue::pop_symbol(TimePoint arrival_time) {
 
 void PacketQueue::drop_expired_packets(TimePoint arrival_time) {
   while (!retained_.empty() && retained_.front().end_time < arrival_time) {
-    retained_.front().pending->is_retained = false;
+    --retained_.front().pending->retention_count;
     retained_.pop_front();
   }
   demote_late_media(arrival_time);
@@ -157,11 +167,12 @@ void PacketQueue::request_second_path(const Symbol& symbol) {
 
 std::vector<RetainedPacket> PacketQueue::take_retained_packets(TimePoint now) {
   std::vector<RetainedPacket> packets;
-  for (const auto& [start_time, end_time, pending] : std::exchange(retained_, {})) {
-    if (end_time >= now && pending->is_settled()) {
+  for (auto& [start_time, end_time, pending] : std::exchange(retained_, {})) {
+    if (end_time >= now && pending->is_settled() && pending->retention_count == 1) {
       packets.push_back({pending->packet, now - start_time});
     }
-    pending->is_retained = false;
+    --pending->retention_count;
+    pending.reset();
   }
   return packets;
 }

@@ -29,6 +29,9 @@ class PacketQueue {
   /// Queues every pending packet again, for a new session. Its symbols start from id 0.
   void requeue_pending_packets();
 
+  /// Restarts the retention of the packets of `symbol`, which the neighbor gets late.
+  void renew_retention(const Symbol& symbol, TimePoint now);
+
   /// Adds the media packets of `symbol` to the result of `take_second_path_packets`.
   void request_second_path(const Symbol& symbol);
 
@@ -66,6 +69,7 @@ class PacketQueue {
     PendingPacketPtr pending;
   };
 
+  void retain_packet(const PendingPacketPtr& pending, TimePoint now);
   void enqueue_packet(PendingPacketPtr pending);
   PendingPacketPtr dequeue_packet(TimePoint arrival_time);
   PendingPacketPtr pop_media_heap();

@@ -10,9 +10,6 @@ constexpr Duration max_reordering_window = 20ms;
 /// Beyond this many datagrams after the newest acknowledged one, only urgent ones time out. Longer
 /// silence is more likely a paused neighbor or a failed link, where retransmissions are waste.
 constexpr uint64_t max_tail_timeout_count = 64;
-/// A run of this many lost datagrams is a long burst. It takes whole packets, so sending them on a
-/// second path costs little more than the lost bytes.
-constexpr uint64_t long_burst_length = 8;
 /// An unanswered datagram is forgotten, and its symbol retransmitted, after this time.
 constexpr Duration max_history_age = 3s;
 /// This many reports stay longer, since a channel in standby answers them later.

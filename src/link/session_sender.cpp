@@ -5,19 +5,6 @@
 namespace zephyr {
 namespace {
 
-/// With more queued media and less spare capacity than these, generous parity would delay media.
-/// The queue alone can be the short burst of a replay.
-constexpr Duration congested_queue_delay = 20ms;
-constexpr double congested_spare_ratio = 0.3;
-/// On a shorter round trip, as inside a site, a retransmission is about as fast as parity.
-constexpr Duration min_parity_round_trip = 5ms;
-/// A transit node holds the only copy of a lost symbol until it is repaired. If that takes longer
-/// than this and the node fails meanwhile, the upstream node's replay is often too late.
-constexpr Duration min_transit_parity_round_trip = 100ms;
-/// A sparse channel needs far less parity per source in blocks of up to this duration.
-constexpr Duration max_long_block_duration = 80ms;
-/// A symbol that is about to miss its target time still gets a block of this slack.
-constexpr Duration min_block_slack = 2ms;
 /// With less slack than this beyond one round trip, local repair would be too late for a symbol.
 constexpr Duration second_path_margin = 70ms;
 /// A second path carries a whole packet of about six datagrams for each short burst. Up to this
@@ -33,7 +20,7 @@ void write_block_header(const BlockHeader& header, uint8_t* output) {
 }  // namespace
 
 SessionSender::SessionSender(const Dependencies& dependencies, const Digest& key, TimePoint now)
-    : dependencies_(dependencies), aead_(key), pacer_(now), encoder_(dependencies.config) {}
+    : dependencies_(dependencies), aead_(key), pacer_(now), policy_(dependencies.config) {}
 
 template <typename Function>
 void SessionSender::send_datagram(DatagramType type, size_t plaintext_size, TimePoint now,
@@ -61,16 +48,7 @@ void SessionSender::send_report(ByteSpan report, bool requests_report, TimePoint
 void SessionSender::send_symbols(const ChannelMeasurements& measurements, bool is_stressed,
                                  TimePoint now) {
   pacer_.refill_tokens(measurements.capacity_bps, now);
-  const bool is_nearly_full =
-      measurements.spare_capacity_bps < congested_spare_ratio * measurements.capacity_bps;
-  has_headroom_ = !is_stressed && !is_nearly_full;
-  const LossEstimator& loss = history_.get_loss_estimator();
-  encoder_.set_conditions(
-      {.measured_loss = loss.get_estimate(),
-       .upper_loss = loss.get_upper_estimate(),
-       .datagrams_per_second = measurements.sent_bps / (8 * get_wire_size(max_plaintext_bytes)),
-       .is_congested = measurements.queue_delay > congested_queue_delay && is_nearly_full,
-       .is_stressed = is_stressed});
+  policy_.update_conditions(measurements, history_.get_loss_estimator(), is_stressed);
   while (pacer_.can_send() && send_next_symbol(now)) {
   }
 }
@@ -90,7 +68,7 @@ bool SessionSender::send_next_symbol(TimePoint now) {
     return false;
   }
   if (auto symbol = queue.pop_symbol(now + dependencies_.delay.get_minimum_delay())) {
-    encoder_.record_media(symbol->target_time == never ? 0 : get_wire_size(symbol->size), now);
+    policy_.record_media(symbol->target_time == never ? 0 : get_wire_size(symbol->size), now);
     send_data(std::move(*symbol), now);
   }
   return true;
@@ -128,6 +106,7 @@ bool SessionSender::retransmit_next_symbol(TrafficClass traffic_class, TimePoint
     ++dependencies_.counters.expired_symbols;
     return true;
   }
+  dependencies_.queue.renew_retention(symbol, now);
   if (needs_second_path(symbol, now)) {
     dependencies_.queue.request_second_path(symbol);
   }
@@ -151,39 +130,11 @@ bool SessionSender::needs_second_path(const Symbol& symbol, TimePoint now) const
 
 std::optional<ProtectionRequest> SessionSender::choose_protection(const Symbol& symbol,
                                                                   TimePoint now) const {
-  const ChannelConfig& config = dependencies_.config;
-  const DelayEstimator& delay = dependencies_.delay;
-  if (config.recovery_mode == RecoveryMode::arq || symbol.target_time == never ||
-      symbol.target_time < now + delay.get_minimum_delay()) {
+  if (symbol.target_time == never ||
+      symbol.target_time < now + dependencies_.delay.get_minimum_delay()) {
     return std::nullopt;
   }
-  const bool is_hybrid = config.recovery_mode == RecoveryMode::hybrid;
-  if (is_hybrid && 2 * delay.get_base_delay() < min_parity_round_trip) {
-    return std::nullopt;
-  }
-  const Duration slack = std::max(get_slack(symbol.target_time, now), min_block_slack);
-  const Duration spare_time = slack - delay.get_round_trip_time();
-  const Duration short_duration = std::min(config.max_block_duration, slack / 2);
-  const Duration long_duration =
-      std::max(short_duration, std::min(slack / 3, max_long_block_duration));
-  const auto make_request = [&](Protection protection, Duration block_duration) {
-    return ProtectionRequest{protection, block_duration, slack,
-                             spare_time - config.retransmission_margin};
-  };
-  if (config.recovery_mode == RecoveryMode::fec || symbol.prefers_parity) {
-    return make_request(Protection::full, short_duration);
-  }
-  if (spare_time < config.retransmission_margin) {
-    return make_request(Protection::full, long_duration);
-  }
-  if (is_hybrid && spare_time < config.partial_parity_margin) {
-    return make_request(Protection::partial, long_duration);
-  }
-  if (is_hybrid && symbol.is_transit && has_headroom_ &&
-      2 * delay.get_base_delay() > min_transit_parity_round_trip) {
-    return make_request(Protection::partial, short_duration);
-  }
-  return std::nullopt;
+  return policy_.choose_protection(symbol, get_slack(symbol.target_time, now));
 }
 
 void SessionSender::send_data(Symbol symbol, TimePoint now) {
@@ -194,7 +145,7 @@ void SessionSender::send_data(Symbol symbol, TimePoint now) {
                   const MutableByteSpan bytes(output + block_header_bytes, symbol.size);
                   symbol.write_bytes(bytes.data());
                   ParityEncoder::Placement placement;
-                  if (request && encoder_.can_protect(*request)) {
+                  if (request) {
                     placement = encoder_.add_source(*request, bytes, sequence, now);
                   }
                   write_block_header(placement.header, output);

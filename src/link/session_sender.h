@@ -54,10 +54,9 @@ class SessionSender {
   Dependencies dependencies_;
   Aead aead_;
   Pacer pacer_;
-  ParityEncoder encoder_;
+  ParityPolicy policy_;
+  ParityEncoder encoder_{policy_};
   SendHistory history_;
-  /// Both the link and the processor can afford parity that no deadline requires.
-  bool has_headroom_ = false;
 };
 
 }  // namespace zephyr

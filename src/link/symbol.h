@@ -10,17 +10,18 @@
 namespace zephyr {
 
 /// A packet that is queued, unacknowledged or retained. Its queue entry, its symbols and its
-/// retention entry keep it alive.
+/// retention entries keep it alive.
 struct PendingPacket
     : boost::intrusive_ref_counter<PendingPacket, boost::thread_unsafe_counter>,
       boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   explicit PendingPacket(OutgoingPacket outgoing) : packet(std::move(outgoing)) {}
 
   /// The packet is acknowledged or abandoned, and only retained.
-  [[nodiscard]] bool is_settled() const { return is_retained && use_count() == 1; }
+  [[nodiscard]] bool is_settled() const { return use_count() == retention_count; }
 
   OutgoingPacket packet;
-  bool is_retained = false;
+  /// The retention entries that refer to it: one more for each retransmission.
+  uint16_t retention_count = 0;
   /// The packet has been offered to another path.
   bool has_second_path = false;
 };

@@ -41,7 +41,7 @@ inline constexpr size_t max_continuation_bytes =
 inline constexpr int deadline_bits = 24;
 inline constexpr int deadline_unit_shift = 6;
 
-/// A receiver keeps a block's symbols this long; a sender emits no parity after half of it.
+/// A receiver keeps a block's symbols this long.
 inline constexpr Duration block_retention = 400ms;
 
 using SymbolBuffer = std::array<uint8_t, max_symbol_bytes>;

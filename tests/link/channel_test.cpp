@@ -453,6 +453,20 @@ TEST_F(ChannelTest, RetainsAcknowledgedPacketsForTheirRetention) {
   EXPECT_THAT(get_sender().take_retained_packets(now), IsEmpty());
 }
 
+TEST_F(ChannelTest, RestartsRetentionAtARetransmission) {
+  start_link({.delay_ms = 30});
+  link->ends[1].handle_packet = [](const ReceivedPacket&) {};
+  link->ends[0].outgoing_model.set_failed(true);
+  link->send_packet(0, {.deadline = link->get_time() + 450ms,
+                        .retention = 250ms,
+                        .payload = SharedBytes(Bytes(3000))});
+  link->run_for(2ms);
+  link->ends[0].outgoing_model.set_failed(false);
+  link->run_for(280ms);
+  EXPECT_EQ(
+      get_sender().take_retained_packets(link->ends[0].to_local_time(link->get_time())).size(), 1);
+}
+
 TEST_F(ChannelTest, RequestsSecondPathOnlyForLastRetransmissionAfterLongBurst) {
   start_link({.delay_ms = 50});
   const auto lose_packet = [&](size_t size, Duration lifetime) {

@@ -7,13 +7,13 @@ namespace {
 
 /// The long hop of `hop_delays_ms` is the second one.
 PathResult run_path(const std::vector<double>& hop_delays_ms, const LinkConditions& long_hop,
-                    PathWorkload workload) {
+                    PathWorkload workload, Duration duration = 6s) {
   for (const double delay_ms : hop_delays_ms) {
     workload.hops.push_back(workload.hops.size() == 1 ? long_hop : LinkConditions{});
     workload.hops.back().delay_ms = delay_ms;
     workload.hops.back().jitter_ms = delay_ms / 30;
   }
-  workload.duration = 6s;
+  workload.duration = duration;
   return SimulatedPath(std::move(workload)).run_workload();
 }
 
@@ -49,6 +49,15 @@ TEST(LossRecoveryTest, ToleratesPausesThatWouldMakeTheOnlyRetransmissionLate) {
               1)
         << stream_count << " streams";
   }
+}
+
+TEST(LossRecoveryTest, RepairsMostLongBurstsThatAlsoTakeTheRetransmission) {
+  const auto measure_late_ratio = [](RecoveryMode mode) {
+    return 1 - run_path({20, 125, 30}, {.loss_percent = 5, .loss_burst_ms = 20},
+                        {.config = {.recovery_mode = mode}, .stream_count = 10}, 90s)
+                   .on_time_ratio;
+  };
+  EXPECT_LT(measure_late_ratio(RecoveryMode::hybrid), measure_late_ratio(RecoveryMode::arq) / 3);
 }
 
 TEST(LossRecoveryTest, PreferringParityAvoidsTheRetransmissionDelay) {

@@ -1,0 +1,252 @@
+#include "link/parity_policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "link/parity_sizing.h"
+#include "link/reed_solomon.h"
+
+namespace zephyr {
+namespace {
+
+/// With more queued media and less spare capacity than these, generous parity would delay media.
+/// The queue alone can be the short burst of a replay.
+constexpr Duration congested_queue_delay = 20ms;
+constexpr double congested_spare_ratio = 0.3;
+/// In a site of several nodes a channel's capacity grows with its queue, and so looks spare.
+constexpr Duration standing_queue_delay = 60ms;
+
+/// On a shorter round trip, as inside a site, a retransmission is about as fast as parity.
+constexpr Duration min_parity_round_trip = 5ms;
+/// A transit node holds the only copy of a lost symbol until it is repaired. If that takes longer
+/// than this and the node fails meanwhile, the upstream node's replay is often too late.
+constexpr Duration min_transit_parity_round_trip = 100ms;
+/// A sparse channel needs far less parity per source in blocks of up to this duration.
+constexpr Duration max_long_block_duration = 80ms;
+/// A symbol that is about to miss its target time still gets a block of this slack.
+constexpr Duration min_block_slack = 2ms;
+
+/// An interleaved block has this many sources, which divide their slack with one parity symbol.
+constexpr int interleaved_source_count = 3;
+constexpr Duration min_interleaved_slack = 100ms;
+constexpr Duration max_interleaved_slack = 300ms;
+/// Its cost needs this much loss to be justified, and this little load to fit the link.
+constexpr double min_interleaved_loss_ratio = 0.01;
+constexpr double max_interleaved_load_ratio = 0.65;
+/// The parity of consecutive sources covers bursts with a mean of this share of the block.
+constexpr double max_covered_burst_share = 0.125;
+
+/// Partial protection leaves this share of the losses to retransmission.
+constexpr double partial_residual_share = 0.002;
+/// Per source, it may cost this many parity symbols, plus `max_partial_cost` per expected loss.
+constexpr double base_partial_ratio = 0.03;
+constexpr double max_partial_cost = 8;
+/// It is omitted unless the affordable parity of a block covers this many mean bursts.
+constexpr double min_partial_burst_count = 2;
+/// Below this loss ratio, retransmissions are too rare to be worth avoiding.
+constexpr double min_partial_loss_ratio = 1e-4;
+
+/// A smaller block may fail as often as one of this size. The same residual loss per source would
+/// multiply the datagrams of a sparse channel.
+constexpr double min_sizing_source_count = 50;
+/// Parity never exceeds the larger of these two, however long the bursts are.
+constexpr size_t max_parity_per_source = 3;
+constexpr size_t max_small_block_parity = 24;
+/// Over a few seconds, parity is at most this multiple of the channel's media plus the free bytes.
+constexpr double max_parity_ratio = 3;
+constexpr double free_parity_bytes = 40'000;
+/// Under stress, parity is at most this share of the media of a much shorter period.
+constexpr double max_stressed_parity_ratio = 0.15;
+constexpr Duration stress_budget_period = 300ms;
+/// Parity is spread over this many mean burst durations, if the slack allows.
+constexpr int spread_burst_count = 4;
+constexpr Duration max_spread = 100ms;
+
+size_t compute_affordable_parity_count(const LossModel& loss, double source_count) {
+  return static_cast<size_t>((base_partial_ratio + max_partial_cost * loss.loss_ratio) *
+                             source_count);
+}
+
+double compute_target_loss(const ChannelConfig& config, size_t source_count) {
+  return config.target_residual_loss *
+         std::max(min_sizing_source_count / static_cast<double>(source_count), 1.0);
+}
+
+}  // namespace
+
+ParityPolicy::ParityPolicy(const ChannelConfig& config)
+    : config_(config), budget_(free_parity_bytes), stress_budget_(0, stress_budget_period) {}
+
+void ParityPolicy::update_conditions(const ChannelMeasurements& measurements,
+                                     const LossEstimator& loss, bool is_stressed) {
+  measured_loss_ = loss.get_estimate();
+  upper_loss_ = loss.get_upper_estimate();
+  round_trip_time_ = measurements.round_trip_time;
+  min_round_trip_time_ = 2 * measurements.base_delay;
+  datagrams_per_second_ = measurements.sent_bps / (8 * get_wire_size(max_plaintext_bytes));
+  is_stressed_ = is_stressed;
+  is_nearly_full_ =
+      measurements.spare_capacity_bps < congested_spare_ratio * measurements.capacity_bps;
+  is_congested_ =
+      measurements.queue_delay > (is_nearly_full_ ? congested_queue_delay : standing_queue_delay);
+  uses_interleaving_ =
+      loss.has_long_bursts() && !is_stressed_ && !is_congested_ &&
+      measured_loss_.loss_ratio >= min_interleaved_loss_ratio &&
+      measured_loss_.burst_length >
+          max_covered_burst_share * estimate_source_count(max_long_block_duration) &&
+      measurements.offered_bps < max_interleaved_load_ratio * measurements.capacity_bps;
+}
+
+std::optional<ProtectionRequest> ParityPolicy::choose_protection(const Symbol& symbol,
+                                                                 Duration slack) const {
+  const bool is_hybrid = config_.recovery_mode == RecoveryMode::hybrid;
+  if (config_.recovery_mode == RecoveryMode::arq ||
+      (is_hybrid && min_round_trip_time_ < min_parity_round_trip)) {
+    return std::nullopt;
+  }
+  slack = std::max(slack, min_block_slack);
+  const Duration spare_time = slack - round_trip_time_;
+  const Duration short_duration = std::min(config_.max_block_duration, slack / 2);
+  const Duration long_duration =
+      std::max(short_duration, std::min(slack / 3, max_long_block_duration));
+  if (config_.recovery_mode == RecoveryMode::fec || symbol.prefers_parity) {
+    return ProtectionRequest{Protection::full, short_duration, slack};
+  }
+  const bool is_urgent = spare_time < config_.partial_parity_margin;
+  if (is_hybrid && is_urgent && uses_interleaving_ && slack >= min_interleaved_slack) {
+    slack = std::min(slack, max_interleaved_slack);
+    const Duration spacing = slack / (interleaved_source_count + 1);
+    return ProtectionRequest{.protection = Protection::interleaved,
+                             .max_block_duration = slack - spacing,
+                             .slack = slack,
+                             .spacing = spacing};
+  }
+  if (spare_time < config_.retransmission_margin) {
+    return ProtectionRequest{Protection::full, long_duration, slack};
+  }
+  const bool needs_transit_parity = symbol.is_transit && !is_stressed_ && !is_nearly_full_ &&
+                                    min_round_trip_time_ > min_transit_parity_round_trip;
+  const Duration duration = is_urgent ? long_duration : short_duration;
+  if (is_hybrid && (is_urgent || needs_transit_parity) && can_afford_partial_parity(duration)) {
+    return ProtectionRequest{Protection::partial, duration, slack,
+                             spare_time - config_.retransmission_margin};
+  }
+  return std::nullopt;
+}
+
+// Larger blocks need less parity per source; the field size limits sources plus parity.
+size_t ParityPolicy::get_max_source_count(Protection protection) const {
+  if (config_.recovery_mode == RecoveryMode::duplicates) {
+    return 1;
+  }
+  if (protection == Protection::interleaved) {
+    return interleaved_source_count;
+  }
+  const double source_share = protection == Protection::partial
+                                  ? 0.92 - 1.4 * measured_loss_.loss_ratio
+                                  : 0.8 - 1.2 * get_design_loss().loss_ratio;
+  return static_cast<size_t>(std::max(source_share, 0.2) * max_block_symbols);
+}
+
+ParityPlan ParityPolicy::allocate_parity(const BlockSummary& block, TimePoint now) {
+  ParityPlan plan = plan_parity(block, now);
+  if (config_.recovery_mode != RecoveryMode::duplicates) {
+    plan.count = std::min(plan.count, get_available_parity_count(block.symbol_size));
+    const size_t byte_count = plan.count * get_wire_size(block_header_bytes + block.symbol_size);
+    budget_.record_repair(byte_count);
+    stress_budget_.record_repair(byte_count);
+  }
+  return plan;
+}
+
+LossModel ParityPolicy::get_design_loss() const {
+  return {std::min(upper_loss_.loss_ratio * config_.loss_safety_factor, 0.6),
+          upper_loss_.burst_length};
+}
+
+double ParityPolicy::estimate_source_count(Duration block_duration) const {
+  return std::min<double>(datagrams_per_second_ * to_seconds(block_duration),
+                          get_max_source_count(Protection::partial));
+}
+
+bool ParityPolicy::can_afford_partial_parity(Duration block_duration) const {
+  return !is_congested_ && measured_loss_.loss_ratio >= min_partial_loss_ratio &&
+         static_cast<double>(compute_affordable_parity_count(
+             measured_loss_, estimate_source_count(block_duration))) >=
+             min_partial_burst_count * measured_loss_.burst_length;
+}
+
+size_t ParityPolicy::get_available_parity_count(size_t symbol_size) const {
+  const size_t byte_count = is_stressed_
+                                ? stress_budget_.get_available_bytes(max_stressed_parity_ratio)
+                                : budget_.get_available_bytes(max_parity_ratio);
+  return byte_count / get_wire_size(block_header_bytes + symbol_size);
+}
+
+ParityPlan ParityPolicy::plan_parity(const BlockSummary& block, TimePoint now) const {
+  if (block.protection == Protection::partial) {
+    return {choose_partial_parity_count(block, now)};
+  }
+  if (block.protection == Protection::interleaved) {
+    return {1, std::max(std::min(block.next_symbol_time, block.repair_deadline), now) - now};
+  }
+  const Duration burst_duration =
+      from_seconds(measured_loss_.burst_length / std::max(datagrams_per_second_, 1000.0));
+  const Duration spread =
+      std::clamp(std::min(spread_burst_count * burst_duration, (block.repair_deadline - now) / 2),
+                 Duration::zero(), max_spread);
+  return {choose_full_parity_count(block, spread), spread};
+}
+
+size_t ParityPolicy::choose_partial_parity_count(const BlockSummary& block, TimePoint now) const {
+  const size_t source_count = block.source_count;
+  const LossModel& loss = measured_loss_;
+  const size_t max_count =
+      std::min({compute_affordable_parity_count(loss, static_cast<double>(source_count)),
+                max_block_symbols - source_count, get_available_parity_count(block.symbol_size)});
+  const size_t light_count = compute_parity_count(
+      loss, source_count, loss.loss_ratio * partial_residual_share, max_count + 1);
+  if (now <= block.retransmission_deadline) {
+    return std::min(light_count, max_count);
+  }
+  // Parity now replaces the retransmission. Without any, each loss is retransmitted at once.
+  return light_count > max_count
+             ? 0
+             : compute_parity_count(upper_loss_, source_count,
+                                    compute_target_loss(config_, source_count), max_count);
+}
+
+size_t ParityPolicy::choose_full_parity_count(const BlockSummary& block, Duration spread) const {
+  const size_t source_count = block.source_count;
+  const LossModel loss = get_design_loss();
+  size_t max_count =
+      std::min(std::max(max_parity_per_source * source_count, max_small_block_parity),
+               max_block_symbols - source_count);
+  if (is_congested_ || is_stressed_) {
+    // Twice the expected losses, and two standard deviations for the sake of small blocks.
+    // Queued symbols have little slack and form tiny blocks, so rounding up would double the load.
+    const double expected_losses = loss.loss_ratio * static_cast<double>(source_count);
+    max_count = std::min(max_count,
+                         static_cast<size_t>(2 * (expected_losses + std::sqrt(expected_losses))) +
+                             (is_congested_ ? 0 : 1));
+  }
+  const double target_loss = compute_target_loss(config_, source_count);
+  const size_t contiguous_count = compute_parity_count(loss, source_count, target_loss, max_count);
+
+  // Other datagrams between the block's symbols shorten the bursts that the block experiences.
+  double spacing = datagrams_per_second_ * to_seconds(spread) /
+                   static_cast<double>(std::max<size_t>(contiguous_count, 1));
+  if (source_count > 1) {
+    spacing = std::min(spacing, static_cast<double>(block.last_sequence - block.first_sequence) /
+                                    static_cast<double>(source_count - 1));
+  }
+  const LossModel block_loss = spacing > 1 ? sample_loss_model(loss, spacing) : loss;
+  if (block_loss.burst_length > static_cast<double>(max_count)) {
+    // No affordable parity covers such bursts; it would only delay the retransmissions.
+    return std::min(max_count, static_cast<size_t>(measured_loss_.loss_ratio * source_count) + 1);
+  }
+  return spacing > 1 ? compute_parity_count(block_loss, source_count, target_loss, max_count)
+                     : contiguous_count;
+}
+
+}  // namespace zephyr
