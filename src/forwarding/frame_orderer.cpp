@@ -9,7 +9,7 @@ namespace {
 
 /// A first packet with a lower sequence number has most likely overtaken the session's first
 /// keyframe, as a small audio frame does when a datagram of that keyframe is lost.
-constexpr FrameSequence session_start_end{16};
+constexpr FrameSequence session_start_end{8};
 
 }  // namespace
 
@@ -162,7 +162,9 @@ void FrameOrderer::emit_slots(FrameSequence wait_from, TimePoint now) {
         now < get_next_wakeup()) {
       return;
     }
-    if (follows_hole) {
+    if (follows_hole && is_start_open_) {
+      next_sequence_ = sequence;  // The earlier frames may precede the join.
+    } else if (follows_hole) {
       emit_gap(sequence, GapReason::expired);
     } else if (auto* const frame = std::get_if<FramePtr>(&slot.content)) {
       emit_frame(std::move(*frame), now);

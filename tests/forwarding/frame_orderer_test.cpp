@@ -122,6 +122,12 @@ TEST_F(FrameOrdererTest, WaitsForOvertakenFirstFrameOfASession) {
   EXPECT_THAT(take_events(), ElementsAre("0:0", "0:1"));
 }
 
+TEST_F(FrameOrdererTest, ReportsNoGapBeforeAnEarlyJoin) {
+  add_frame(2);
+  add_frame(3, {.is_keyframe = true});
+  EXPECT_THAT(take_events(), ElementsAre("0:2", "0:3"));
+}
+
 TEST_F(FrameOrdererTest, JoinWaitsForAnIncompleteFirstKeyframe) {
   const auto keyframe = make_fragments(25, {.size_bytes = 300, .is_keyframe = true});
   add_fragment(make_fragments(26, {.size_bytes = 300})[0]);
