@@ -9,6 +9,9 @@ namespace {
 /// A neighbor may hold the only copy of a packet for one round trip of its next link and a feedback
 /// delay. Its failure is suspected one round trip of this link and a timeout later.
 constexpr Duration retention_margin = 90ms;
+/// The retained packets of this last span include those that awaited parity or a retransmission on
+/// a short link, and keep their priority. Nearly all older ones have arrived, and yield to media.
+constexpr Duration urgent_replay_span = 60ms;
 
 /// Second copies add at most these shares to a node's traffic over about 4 s, so one failure can
 /// replay 1 s of it. The lower share keeps low-priority copies from using up the budget.
@@ -53,8 +56,9 @@ void PacketForwarder::replay_retained_packets(Channel& channel, TimePoint now) {
       continue;
     }
     header.route = prune_route(header.route, sites);
-    // Nearly all of these packets have arrived, so they yield to live media on every link.
-    packet.traffic_class = TrafficClass::storage;
+    if (retained.age > packets.back().age + urgent_replay_span) {
+      packet.traffic_class = TrafficClass::storage;
+    }
     if (!try_charge_replay(packet, now)) {
       return;
     }

@@ -181,7 +181,8 @@ std::vector<OutgoingPacket> PacketQueue::copy_pending_packets(TimePoint now) {
   std::vector<OutgoingPacket> packets;
   for (PendingPacket& pending : pending_) {
     if (pending.packet.deadline >= now && !pending.is_settled() && !pending.packet.is_duplicate &&
-        !std::exchange(pending.has_second_path, true)) {
+        !std::exchange(pending.is_replayed, true)) {
+      pending.has_second_path = true;
       packets.push_back(pending.packet);
     }
   }

@@ -24,6 +24,9 @@ struct PendingPacket
   uint16_t retention_count = 0;
   /// The packet has been offered to another path.
   bool has_second_path = false;
+  /// Local repair has taken the packet. It ignores `has_second_path`, since an offer can be
+  /// declined.
+  bool is_replayed = false;
 };
 
 using PendingPacketPtr = boost::intrusive_ptr<PendingPacket>;

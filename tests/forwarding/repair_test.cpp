@@ -224,6 +224,18 @@ TEST(LocalRepairTest, ReplaysAcknowledgedPacketsThatDiedInsideATransitSite) {
   EXPECT_EQ(count_frames_lost_inside_a_site({.enable_source_repair = false}), 0);
 }
 
+TEST(LocalRepairTest, ReplaysRecentlyAcknowledgedPacketsAheadOfTheDetoursBacklog) {
+  TestOverlay overlay({1, 1, 1, 1}, {{0, 1, {.delay_ms = 80}},
+                                     {1, 3, {.delay_ms = 10}},
+                                     {0, 2, {.delay_ms = 60, .capacity_mbps = 60}},
+                                     {2, 3, {.delay_ms = 60}}});
+  start_streams(overlay, make_node(0), {make_node(3)});
+  overlay.get_link(1, 3).set_failed(true);
+  overlay.run_for(35ms);
+  overlay.kill_node(make_node(1));
+  EXPECT_EQ(count_lost_frames(overlay, make_node(3)), 0);
+}
+
 TEST(SourceRepairTest, LeavesOrdinaryLossToTheLinks) {
   TestOverlay overlay({1, 1, 1, 1}, make_diamond_links(1));
   start_streams(overlay, make_node(0), {make_node(3)});

@@ -484,6 +484,16 @@ TEST_F(ChannelTest, RequestsSecondPathOnlyForLastRetransmissionAfterLongBurst) {
   expect_exactly_once_delivery();
 }
 
+TEST_F(ChannelTest, CopiesPendingPacketThatWasOfferedToASecondPath) {
+  start_link({.delay_ms = 50});
+  link->ends[0].outgoing_model.set_failed(true);
+  send_packet(5000, TrafficClass::media, 260ms);
+  link->run_for(150ms);
+  ASSERT_THAT(list_sizes(get_sender().take_second_path_packets()), ElementsAre(5000));
+  const TimePoint now = link->ends[0].to_local_time(link->get_time());
+  EXPECT_THAT(list_sizes(get_sender().copy_pending_packets(now)), ElementsAre(5000));
+}
+
 TEST_F(ChannelTest, NoticesSuddenLossWithinOneRoundTripAndFewBursts) {
   start_link({.delay_ms = 40, .loss_percent = 0.2});
   run_traffic(40, 5s);
