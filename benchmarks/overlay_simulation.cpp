@@ -18,6 +18,7 @@ struct Options {
   uint32_t viewer_factor = 1;
   uint32_t load_divisor = 1;
   int row_interval_ms = 1000;
+  double batch_interval_ms = 0.5;
   bool is_idle = false;
   std::vector<std::string> metric_names;
   /// Pairs of sites, such as `sin-fra`.
@@ -134,7 +135,6 @@ int main(int argc, char** argv) {
   using namespace zephyr;
   spdlog::set_level(spdlog::level::warn);
   Options options;
-  options.config.step_interval = 500us;
   CLI::App application("Runs a scenario in the simulator.");
   application.add_option("scenario", options.scenario_path, "Scenario file")->required();
   application.add_option("--seed", options.seed, "Replaces the scenario's seed");
@@ -155,6 +155,8 @@ int main(int argc, char** argv) {
       ->transform(CLI::CheckedTransformer(policies));
   application.add_option("--row-interval-ms", options.row_interval_ms, "Time per row")
       ->check(CLI::PositiveNumber);
+  application.add_option("--batch-interval-ms", options.batch_interval_ms, "Time per iteration")
+      ->check(CLI::PositiveNumber);
   application.add_flag("!--no-local-repair",
                        options.config.node.backbone.forwarding.enable_local_repair,
                        "Turns off detours and replays");
@@ -164,6 +166,7 @@ int main(int argc, char** argv) {
       ->delimiter(',');
   application.add_option("--metric", options.metric_names, "Adds a column")->delimiter(',');
   CLI11_PARSE(application, argc, argv);
+  options.config.step_interval = from_milliseconds(options.batch_interval_ms);
   SimulatedWorkload workload(options.config, load_scaled_scenario(options));
   run_workload(workload, options);
   print_summary(workload);
