@@ -45,16 +45,16 @@ std::string format_link(const json& link) {
 }
 
 void print_status(const json& network) {
-  fmt::print("node {} is {}\n\nsite     region               nodes up  accepting clients\n",
+  fmt::print("node {} is {}\n\nsite     region               nodes up  slow  accepting clients\n",
              get_text(network.at("node")), network.at("healthy") ? "healthy" : "not healthy");
   for (const json& site : network.at("sites")) {
     const auto count_nodes = [&](const char* flag) {
       return std::ranges::count_if(site.at("nodes"),
                                    [&](const json& node) { return node.value(flag, false); });
     };
-    fmt::print("{:<8} {:<20} {:>4}/{:<4} {}\n", get_text(site.at("name")),
+    fmt::print("{:<8} {:<20} {:>4}/{:<4} {:<5} {}\n", get_text(site.at("name")),
                get_text(site.at("region")), count_nodes("alive"), site.at("nodes").size(),
-               count_nodes("accepting_clients"));
+               count_nodes("slow"), count_nodes("accepting_clients"));
   }
   fmt::print("\n{}\n", link_header);
   for (const json& link : network.at("links")) {

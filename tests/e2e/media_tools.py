@@ -52,8 +52,8 @@ def assert_is_contiguous_part(checksums, source_checksums):
 class FlvViewer:
     """Reads HTTP-FLV tag by tag, and keeps the bytes."""
 
-    def __init__(self, cluster, site, stream):
-        url = f"{cluster.get_node(site)['http_url']}/live/{stream}.flv"
+    def __init__(self, cluster, site, stream, index=0):
+        url = f"{cluster.get_node(site, index)['http_url']}/live/{stream}.flv"
         self.response = urllib.request.urlopen(url, timeout=30)
         self.data = b""
         self.video_records = []

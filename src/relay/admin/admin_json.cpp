@@ -43,6 +43,7 @@ json describe_nodes(const NetworkView& view, const SiteSpec& site) {
                      {"registrar_recovered", status.is_registrar_recovered},
                      {"store_writable", status.is_store_writable},
                      {"accepting_clients", status.is_accepting_clients},
+                     {"slow", status.is_slow},
                      {"edge_load_percent", status.edge_load_percent}});
   }
   return nodes;
