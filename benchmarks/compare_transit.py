@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import dataclasses
 import functools
+import itertools
 import json
 import os
 import pathlib
@@ -29,6 +30,7 @@ from srt_chain import start_process
 SITES = ["ingest", "transit", "egress"]
 BACKBONE_PORT, RTMP_PORT, HTTP_PORT, ADMIN_PORT, SRT_PORT = 7400, 7410, 7420, 7430, 7440
 SRT_LATENCY_MS = 120
+CLUSTER_SECRET = secrets.token_hex()
 
 
 @dataclasses.dataclass
@@ -36,6 +38,11 @@ class Network:
     endpoint_host: str = "127.0.0.1"
     transit_host: str = "127.0.0.1"
     transit_prefix: list[str] = dataclasses.field(default_factory=list)
+
+    def get_addresses(self) -> dict[str, str]:
+        """Return the backbone address of each site."""
+        hosts = [self.endpoint_host, self.transit_host, self.endpoint_host]
+        return {site: f"{hosts[index]}:{BACKBONE_PORT + index}" for index, site in enumerate(SITES)}
 
 
 @dataclasses.dataclass
@@ -73,13 +80,13 @@ def create_veth_network(stack: contextlib.ExitStack) -> Network:
     return network
 
 
-def format_topology(network: Network) -> str:
+def format_topology(addresses: dict[str, str]) -> str:
+    """Return a chain of the sites in `addresses`, which holds their backbone addresses."""
     text = ""
-    for index, site in enumerate(SITES):
-        host = network.transit_host if site == "transit" else network.endpoint_host
+    for site, address in addresses.items():
         text += f'[[sites]]\nname = "{site}"\nregion = "benchmark"\nlatitude = 0\nlongitude = 0\n'
-        text += f'[[sites.nodes]]\nbackbone_address = "{host}:{BACKBONE_PORT + index}"\n'
-    for link in zip(SITES, SITES[1:]):
+        text += f'[[sites.nodes]]\nbackbone_address = "{address}"\n'
+    for link in itertools.pairwise(addresses):
         text += f"[[links]]\nsites = {json.dumps(link)}\ncapacity_mbps = 25000\n"
     return text
 
@@ -94,42 +101,72 @@ def wait_until_healthy(admin_port: int) -> None:
     raise SystemExit(f"the relay with admin port {admin_port} is not healthy after 30 s")
 
 
+def build_relay_command(
+    directory: pathlib.Path, site: str, addresses: dict[str, str], variant: list[str]
+) -> list[object]:
+    """Write the files of the relay of `site` to `directory` and return its command."""
+    binary = next((word for word in variant if "=" not in word), BUILD_DIRECTORY / "zephyr")
+    (directory / f"{site}.toml").write_text(format_topology(addresses))
+    (directory / f"{site}.secret").write_text(CLUSTER_SECRET)
+    index = SITES.index(site)
+    settings = [
+        f"node.name={site}/0",
+        f"node.topology_file={directory}/{site}.toml",
+        f"node.secret_file={directory}/{site}.secret",
+        f"rtmp.listen=127.0.0.1:{RTMP_PORT + index}",
+        f"http.listen=127.0.0.1:{HTTP_PORT + index}",
+        f"admin.listen=127.0.0.1:{ADMIN_PORT + index}",
+        "native.listen=127.0.0.1:0",
+        "auth.anonymous_publish=true",
+        "edge.workers=2",
+        *(word for word in variant if "=" in word),
+    ]
+    return [binary, "relay", "--data-dir", directory / site, *(f"--set={key}" for key in settings)]
+
+
 def measure_zephyr(
     variant: list[str], arguments: argparse.Namespace, network: Network
 ) -> Measurement:
-    binary = next((word for word in variant if "=" not in word), BUILD_DIRECTORY / "zephyr")
     with contextlib.ExitStack() as stack:
         directory = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        (directory / "topology.toml").write_text(format_topology(network))
-        (directory / "secret").write_text(secrets.token_hex())
         relays = {}
-        for index, site in enumerate(SITES):
-            settings = [
-                f"node.name={site}/0",
-                f"node.topology_file={directory}/topology.toml",
-                f"node.secret_file={directory}/secret",
-                f"rtmp.listen=127.0.0.1:{RTMP_PORT + index}",
-                f"http.listen=127.0.0.1:{HTTP_PORT + index}",
-                f"admin.listen=127.0.0.1:{ADMIN_PORT + index}",
-                "native.listen=127.0.0.1:0",
-                "auth.anonymous_publish=true",
-                "edge.workers=2",
-                *(word for word in variant if "=" in word),
-            ]
+        for site in SITES:
             prefix = network.transit_prefix if site == "transit" else []
-            command = [*prefix, binary, "relay", "--data-dir", directory / site]
-            relays[site] = start_process(stack, command + [f"--set={item}" for item in settings])
-        wait_until_healthy(ADMIN_PORT)
+            command = build_relay_command(directory, site, network.get_addresses(), variant)
+            relays[site] = start_process(stack, [*prefix, *command])
+        return measure_process(relays["transit"].pid, arguments)
 
+
+def measure_forwarder(
+    options: list[str], arguments: argparse.Namespace, network: Network
+) -> Measurement:
+    ingest, transit, egress = network.get_addresses().values()
+    with contextlib.ExitStack() as stack:
+        directory = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        command = [BUILD_DIRECTORY / "bin/minimal_forwarder", transit, ingest, egress, *options]
+        forwarder = start_process(stack, [*network.transit_prefix, *command])
+        # Each relay has the forwarder's address as that of the other relay.
+        for site, addresses in {
+            "ingest": {"ingest": ingest, "egress": transit},
+            "egress": {"ingest": transit, "egress": egress},
+        }.items():
+            start_process(stack, build_relay_command(directory, site, addresses, []))
+        return measure_process(forwarder.pid, arguments)
+
+
+def measure_process(pid: int, arguments: argparse.Namespace) -> Measurement:
+    """Send the streams from the ingest to the egress relay, and measure the CPU time of `pid`."""
+    with contextlib.ExitStack() as stack:
+        wait_until_healthy(ADMIN_PORT)
         command = [BUILD_DIRECTORY / "bin/rtmp_load", f"--clip={ensure_clip()}", "--threads=3"]
         command += [f"--rtmp=127.0.0.1:{RTMP_PORT}", f"--http=127.0.0.1:{HTTP_PORT + 2}"]
         command += [f"--streams={arguments.streams}", f"--viewers={arguments.streams}"]
         load = start_process(stack, command + [f"--duration-s={arguments.duration_s}"])
         assert load.stdout
         load.stdout.readline()
-        start_cpu_s = read_cpu_seconds(relays["transit"].pid)
+        start_cpu_s = read_cpu_seconds(pid)
         load.stdout.readline()
-        cpu_s = read_cpu_seconds(relays["transit"].pid) - start_cpu_s
+        cpu_s = read_cpu_seconds(pid) - start_cpu_s
         result = json.loads(load.stdout.read())
     lost_count = result["missing_frames"] + result["corrupt_frames"]
     return Measurement(
@@ -194,6 +231,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--zephyr", action="append", metavar="'LABEL [BINARY] [KEY=VALUE]...'", help="a variant"
     )
+    parser.add_argument(
+        "--forwarder",
+        action="append",
+        default=[],
+        metavar="'LABEL [OPTION]...'",
+        help="also measure minimal_forwarder with these options",
+    )
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -209,6 +253,8 @@ def main() -> None:
         label: functools.partial(measure_zephyr, words)
         for label, *words in map(str.split, arguments.zephyr or ["zephyr"])
     }
+    for label, *words in map(str.split, arguments.forwarder):
+        candidates[label] = functools.partial(measure_forwarder, words)
     if arguments.srt_mbps > 0 and shutil.which("srt-live-transmit"):
         candidates["srt-live-transmit"] = measure_srt
     print("| Path | Relay | Media Gbit/s per core (range) | Gbit/s | Delay p50, ms | Lost, % |")
