@@ -121,7 +121,8 @@ def build_relay_command(
         "edge.workers=2",
         *(word for word in variant if "=" in word),
     ]
-    return [binary, "relay", "--data-dir", directory / site, *(f"--set={key}" for key in settings)]
+    options = [f"--set={setting}" for setting in settings]
+    return [binary, "relay", "--data-dir", directory / site, *options]
 
 
 def measure_zephyr(
@@ -134,7 +135,8 @@ def measure_zephyr(
             prefix = network.transit_prefix if site == "transit" else []
             command = build_relay_command(directory, site, network.get_addresses(), variant)
             relays[site] = start_process(stack, [*prefix, *command])
-        return measure_process(relays["transit"].pid, arguments)
+        measurement = measure_process(relays["transit"].pid, arguments)
+    return measurement
 
 
 def measure_forwarder(
@@ -151,7 +153,8 @@ def measure_forwarder(
             "egress": {"ingest": transit, "egress": egress},
         }.items():
             start_process(stack, build_relay_command(directory, site, addresses, []))
-        return measure_process(forwarder.pid, arguments)
+        measurement = measure_process(forwarder.pid, arguments)
+    return measurement
 
 
 def measure_process(pid: int, arguments: argparse.Namespace) -> Measurement:

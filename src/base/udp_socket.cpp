@@ -17,8 +17,10 @@ namespace {
 constexpr size_t max_train_segments = 64;
 constexpr size_t max_train_bytes = 65'000;
 constexpr size_t max_queued_trains = 64;
-/// Small enough to stay in the L2 cache between being written and being sent.
-constexpr size_t send_queue_bytes = size_t{256} << 10;
+/// With these two sizes, one system call moves about one full train. Larger batches leave the L2
+/// cache before they are read; see journal/transit-cost.md.
+constexpr size_t send_queue_bytes = size_t{112} << 10;
+constexpr size_t target_read_bytes = 100'000;
 constexpr size_t receive_batch_trains = 8;
 constexpr size_t receive_slot_bytes = size_t{64} << 10;
 /// Without CAP_NET_ADMIN the kernel reduces this to net.core.rmem_max and net.core.wmem_max.
@@ -77,13 +79,28 @@ SocketAddress UdpSocket::get_local_address() const {
 }
 
 size_t UdpSocket::receive_trains(absl::FunctionRef<void(const DatagramTrain&)> handle_train) {
+  size_t train_count = 0;
+  while (train_count < receive_batch_trains) {
+    const size_t max_count = std::clamp<size_t>(target_read_bytes / mean_train_bytes_, 1,
+                                                receive_batch_trains - train_count);
+    const size_t count = read_trains(max_count, handle_train);
+    train_count += count;
+    if (count < max_count) {
+      break;
+    }
+  }
+  return train_count;
+}
+
+size_t UdpSocket::read_trains(size_t max_count,
+                              absl::FunctionRef<void(const DatagramTrain&)> handle_train) {
   // The sockets of a thread share one buffer, which therefore stays in the cache.
   thread_local Bytes buffer(receive_batch_trains * receive_slot_bytes);
   std::array<mmsghdr, receive_batch_trains> messages;
   std::array<iovec, receive_batch_trains> vectors;
   std::array<sockaddr_in6, receive_batch_trains> sources;
   std::array<ControlBuffer, receive_batch_trains> controls;
-  for (size_t index = 0; index < receive_batch_trains; ++index) {
+  for (size_t index = 0; index < max_count; ++index) {
     vectors[index] = {&buffer[index * receive_slot_bytes], receive_slot_bytes};
     messages[index].msg_hdr = {.msg_name = &sources[index],
                                .msg_namelen = sizeof(sockaddr_in6),
@@ -92,7 +109,7 @@ size_t UdpSocket::receive_trains(absl::FunctionRef<void(const DatagramTrain&)> h
                                .msg_control = &controls[index],
                                .msg_controllen = sizeof(ControlBuffer)};
   }
-  const int count = recvmmsg(descriptor_, messages.data(), messages.size(), MSG_DONTWAIT, nullptr);
+  const int count = recvmmsg(descriptor_, messages.data(), max_count, MSG_DONTWAIT, nullptr);
   for (int index = 0; index < count; ++index) {
     msghdr& message = messages[index].msg_hdr;
     DatagramTrain train{
@@ -109,6 +126,7 @@ size_t UdpSocket::receive_trains(absl::FunctionRef<void(const DatagramTrain&)> h
         counters_.receive_buffer_drops = read_control_value<uint32_t>(control);
       }
     }
+    mean_train_bytes_ = (3 * mean_train_bytes_ + train.bytes.size()) / 4 + 1;
     handle_train(train);
   }
   return std::max(count, 0);
@@ -136,7 +154,8 @@ MutableByteSpan UdpSocket::allocate_datagram(const SocketAddress& destination, s
 }
 
 void UdpSocket::queue_datagram(const SocketAddress& destination, ByteSpan datagram) {
-  std::ranges::copy(datagram, allocate_datagram(destination, datagram.size()).begin());
+  std::copy_n(datagram.data(), datagram.size(),
+              allocate_datagram(destination, datagram.size()).data());
 }
 
 void UdpSocket::flush_datagrams() {

@@ -82,10 +82,15 @@ class UdpSocket {
     [[nodiscard]] bool can_append(const SocketAddress& address, size_t datagram_size) const;
   };
 
+  /// Reads up to `max_count` trains with one system call.
+  size_t read_trains(size_t max_count, absl::FunctionRef<void(const DatagramTrain&)> handle_train);
+
   int descriptor_;
   std::unique_ptr<uint8_t[]> send_buffer_;
   size_t queued_bytes_ = 0;
   std::vector<QueuedTrain> trains_;
+  /// A moving average over the received trains; never 0.
+  size_t mean_train_bytes_ = 1;
   UdpSocketCounters counters_;
 };
 

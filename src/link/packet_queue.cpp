@@ -1,9 +1,15 @@
 #include "link/packet_queue.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "base/prefetch.h"
 
 namespace zephyr {
 namespace {
+
+/// The release of a retained packet prefetches the one that is this many entries later.
+constexpr size_t retention_prefetch_distance = 8;
 
 PendingPacketPtr take_front(std::deque<PendingPacketPtr>& queue) {
   PendingPacketPtr pending = std::move(queue.front());
@@ -55,6 +61,10 @@ PendingPacketPtr PacketQueue::pop_media_heap() {
   std::pop_heap(media_heap_.begin(), media_heap_.end());
   PendingPacketPtr pending = std::move(media_heap_.back().pending);
   media_heap_.pop_back();
+  // The next two packets are among the root and its children.
+  for (const MediaEntry& entry : media_heap_ | std::views::take(3)) {
+    prefetch_bytes(entry.pending.get(), sizeof(PendingPacket));
+  }
   return pending;
 }
 
@@ -117,12 +127,32 @@ std::optional<Symbol> PacketQueue::pop_symbol(TimePoint arrival_time) {
     symbol.reset();
   } else {
     symbol->id = next_symbol_id_++;
+    prefetch_next_symbol();
   }
   return symbol;
 }
 
+// The loads overlap with the encryption of the current symbol.
+void PacketQueue::prefetch_next_symbol() const {
+  size_t byte_count = max_symbol_bytes;
+  if (current_) {
+    const ByteSpan payload = current_->packet.payload.get_span();
+    const size_t unsent_bytes =
+        std::min(current_->packet.get_size() - current_offset_, payload.size());
+    prefetch_bytes(payload.last(unsent_bytes).data(), std::min(unsent_bytes, byte_count));
+    byte_count -= std::min(unsent_bytes, byte_count);
+  }
+  if (byte_count > 0 && !media_heap_.empty()) {
+    const SharedBytes& payload = media_heap_.front().pending->packet.payload;
+    prefetch_bytes(payload.data(), std::min(payload.size(), byte_count));
+  }
+}
+
 void PacketQueue::drop_expired_packets(TimePoint arrival_time) {
   while (!retained_.empty() && retained_.front().end_time < arrival_time) {
+    if (retained_.size() > retention_prefetch_distance) {
+      prefetch_bytes(retained_[retention_prefetch_distance].pending.get(), sizeof(PendingPacket));
+    }
     --retained_.front().pending->retention_count;
     retained_.pop_front();
   }

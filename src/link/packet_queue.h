@@ -73,6 +73,7 @@ class PacketQueue {
   void enqueue_packet(PendingPacketPtr pending);
   PendingPacketPtr dequeue_packet(TimePoint arrival_time);
   PendingPacketPtr pop_media_heap();
+  void prefetch_next_symbol() const;
   void demote_late_media(TimePoint arrival_time);
   /// If `pending` has expired, removes its last `unsent_bytes` from the totals.
   bool discard_if_expired(const PendingPacket& pending, size_t unsent_bytes, TimePoint time);

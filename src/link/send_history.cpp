@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace zephyr {
 namespace {
 
@@ -89,22 +91,19 @@ HistoryUpdate SendHistory::handle_report(const Report& report) {
                                sent_bytes_, delivered_bytes_}};
 }
 
-// Releasing a packet touches its record and its buffer, which left the cache a round trip ago.
-// Loading them all first overlaps the misses.
+// The records of the datagrams and of their packets left the cache a round trip ago. Loading them
+// all first overlaps the misses.
 void SendHistory::prefetch_packets(uint64_t first_sequence, uint64_t end_sequence) const {
-  const auto visit_packets = [&](auto visitor) {
-    for (uint64_t sequence = first_sequence; sequence < end_sequence; ++sequence) {
-      if (const auto& symbol = datagrams_[sequence - first_sequence_].symbol) {
-        std::ranges::for_each(symbol->slices, visitor, &Symbol::Slice::pending);
+  const auto first = datagrams_.nth(first_sequence - first_sequence_);
+  const auto end = datagrams_.nth(end_sequence - first_sequence_);
+  std::for_each(first, end,
+                [](const SentDatagram& datagram) { prefetch_bytes(&datagram, sizeof(datagram)); });
+  std::for_each(first, end, [](const SentDatagram& datagram) {
+    if (datagram.symbol) {
+      for (const Symbol::Slice& slice : datagram.symbol->slices) {
+        prefetch_bytes(slice.pending.get(), sizeof(PendingPacket));
       }
     }
-  };
-  visit_packets([](const PendingPacketPtr& pending) {
-    __builtin_prefetch(pending.get(), 1);
-    __builtin_prefetch(&pending->packet.payload);
-  });
-  visit_packets([](const PendingPacketPtr& pending) {
-    __builtin_prefetch(pending->packet.payload.data(), 1);
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <deque>
 #include <optional>
 
@@ -15,16 +16,15 @@ struct SentDatagram {
   SentDatagram(TimePoint time, size_t size) : send_time(time), wire_size(size) {}
 
   TimePoint send_time;
-  size_t wire_size = 0;
+  uint32_t wire_size = 0;
   bool requests_report = true;
+  bool is_received = false;
+  /// Declared lost because a later datagram arrived.
+  bool is_overtaken = false;
   /// Set in a data datagram until it is acknowledged or declared lost.
   std::optional<Symbol> symbol;
   /// Set in a datagram of a block until it is acknowledged or declared lost.
   std::shared_ptr<BlockOutcome> block;
-
-  bool is_received = false;
-  /// Declared lost because a later datagram arrived.
-  bool is_overtaken = false;
 };
 
 struct HistoryUpdate {
@@ -77,7 +77,10 @@ class SendHistory {
   void update_block(BlockOutcome& block);
   void retire_oldest_datagram(bool is_outcome_known);
 
-  std::deque<SentDatagram> datagrams_;
+  /// `std::deque` would allocate a block for every four datagrams.
+  boost::container::deque<SentDatagram, void,
+                          boost::container::deque_options_t<boost::container::block_size<32>>>
+      datagrams_;
   uint64_t first_sequence_ = 0;
   /// One more than the newest acknowledged sequence number.
   uint64_t acknowledged_end_ = 0;

@@ -38,6 +38,23 @@ TEST(UdpSocketTest, PreservesBoundariesAndDestinationsAcrossTrains) {
   EXPECT_EQ(receive_datagrams(receivers[1], expected[1].size()), expected[1]);
 }
 
+TEST(UdpSocketTest, ReceivesShortTrainsAfterLongOnes) {
+  UdpSocket sender(get_loopback_address());
+  UdpSocket receiver(get_loopback_address());
+  const Bytes long_datagram(60'000, 1);
+  for (size_t index = 0; index < 20; ++index) {
+    sender.queue_datagram(receiver.get_local_address(), long_datagram);
+    sender.flush_datagrams();
+    ASSERT_THAT(receive_datagrams(receiver, 1), testing::ElementsAre(long_datagram));
+  }
+  // Each datagram is longer than the previous one, so each is a train.
+  for (size_t size = 1; size <= 5; ++size) {
+    sender.queue_datagram(receiver.get_local_address(), Bytes(size, 2));
+  }
+  sender.flush_datagrams();
+  EXPECT_THAT(receive_datagrams(receiver, 5), testing::SizeIs(5));
+}
+
 TEST(UdpSocketTest, CountsRefusedDatagramAndSendsTheRest) {
   UdpSocket sender(get_loopback_address());
   UdpSocket receiver(get_loopback_address());
