@@ -10,12 +10,15 @@ from pathlib import Path
 from .check_targets import TARGET
 from .deployment import create_deployment, load_deployment
 from .injector import inject_faults
+from .local_audit import run_local_audit
+from .local_cluster import SITES, run_local_cluster
 from .relay_process import RelayProcess
 from .report import check_directory
 from .schedule import generate_schedule, start_schedule
 from .workload import run_final_replay, run_workload
 
 COMMANDS = {
+    "local": "run every step on this machine; each of --nodes is then REGION:SITE",
     "deploy": "write the configuration of --nodes",
     "start": "start the relay --node",
     "stop": "kill the relay --node",
@@ -40,7 +43,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--node", metavar="SITE-INDEX")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration-s", type=float, default=590)
-    parser.add_argument("--streams", type=int, nargs="+", help="stream numbers, which are seeds")
+    parser.add_argument(
+        "--streams", type=int, nargs="+", default=range(6), help="stream numbers, which are seeds"
+    )
     parser.add_argument("--failed", default="", metavar="SITE_OR_REGION")
     parser.add_argument(
         "--dedicated-machines", action="store_true",
@@ -88,9 +93,19 @@ def run_deployment_command(arguments: argparse.Namespace) -> None:
         asyncio.run(run_final_replay(deployment, output, arguments.streams, arguments.failed))
 
 
+def run_local_command(arguments: argparse.Namespace) -> None:
+    output, seed = arguments.output, arguments.seed
+    with run_local_cluster(arguments.binary, output, seed, arguments.nodes or SITES) as relays:
+        run_local_audit(
+            relays, output, seed, arguments.streams, arguments.duration_s, arguments.failed
+        )
+
+
 def main() -> int:
     arguments = parse_arguments()
-    if arguments.command == "check":
+    if arguments.command == "local":
+        run_local_command(arguments)
+    if arguments.command in ("local", "check"):
         return print_report(arguments)
     if arguments.command == "deploy":
         create_deployment(arguments.binary, arguments.deployment, arguments.nodes, arguments.seed)

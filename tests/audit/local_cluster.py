@@ -3,7 +3,7 @@
 import contextlib
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from .deployment import NATIVE_PORT, PORTS_PER_NODE, create_deployment, load_deployment
@@ -33,11 +33,12 @@ def wait_until_healthy(relays: list[RelayProcess]) -> None:
 
 @contextlib.contextmanager
 def run_local_cluster(
-    binary: Path, directory: Path, seed: int, settings: tuple[str, ...] = ()
+    binary: Path, directory: Path, seed: int, sites: Sequence[str] = SITES,
+    settings: tuple[str, ...] = (),
 ) -> Iterator[list[RelayProcess]]:
-    """Yield healthy relays whose configuration, data and logs are in `directory`."""
+    """Yield a healthy relay for each REGION:SITE of `sites`, with its files in `directory`."""
     ports = filter(is_port_range_free, BASE_PORTS)
-    addresses = [f"{site}:127.0.0.1:{port}" for site, port in zip(SITES, ports)]
+    addresses = [f"{site}:127.0.0.1:{port}" for site, port in zip(sites, ports)]
     create_deployment(binary, directory / "deployment", addresses, seed)
     deployment = load_deployment(binary, directory / "deployment")
     relays = [

@@ -71,8 +71,9 @@ def main() -> int:
     parser.add_argument("--duration-s", type=float, default=3600)
     arguments = parser.parse_args()
     settings = (f"record.retention_s={RETENTION_S}",)
-    with run_local_cluster(arguments.binary, arguments.output, arguments.seed, settings) as relays:
-        return run_soak(relays, arguments.output, arguments.seed, arguments.duration_s)
+    directory, seed = arguments.output, arguments.seed
+    with run_local_cluster(arguments.binary, directory, seed, settings=settings) as relays:
+        return run_soak(relays, directory, seed, arguments.duration_s)
 
 
 if __name__ == "__main__":

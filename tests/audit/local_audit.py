@@ -1,0 +1,31 @@
+"""The whole audit on one machine, with the faults that need no dedicated machine."""
+
+import asyncio
+import concurrent.futures
+from pathlib import Path
+
+from .injector import inject_faults
+from .local_cluster import wait_until_healthy
+from .relay_process import RelayProcess
+from .schedule import generate_schedule, start_schedule
+from .workload import run_final_replay, run_workload
+
+
+def run_local_audit(
+    relays: list[RelayProcess], directory: Path, seed: int, stream_numbers: list[int],
+    duration_s: float, failed_site: str,
+) -> None:
+    """Write the records to `directory`. The final replay runs while `failed_site` is down."""
+    deployment = relays[0].deployment
+    faults = generate_schedule(deployment, seed, duration_s, has_dedicated_machines=False)
+    faults = start_schedule(directory, seed, faults)
+    with concurrent.futures.ThreadPoolExecutor(len(relays)) as pool:
+        injections = [pool.submit(inject_faults, relay, faults) for relay in relays]
+        asyncio.run(run_workload(deployment, directory, stream_numbers, duration_s))
+        for injection in injections:
+            injection.result()
+    wait_until_healthy(relays)
+    for relay in relays:
+        if relay.node.site == failed_site:
+            relay.stop_relay()
+    asyncio.run(run_final_replay(deployment, directory, stream_numbers, failed_site))
