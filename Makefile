@@ -1,4 +1,4 @@
-.PHONY: all demo package test test-sanitize fuzz bench lint clean
+.PHONY: all demo package test test-sanitize fuzz soak bench lint clean
 
 all:
 	scripts/install-packages.sh build
@@ -38,6 +38,12 @@ fuzz:
 	cmake --build --preset fuzz
 	basename -s _fuzzer.cpp tests/fuzz/*_fuzzer.cpp | \
 	  xargs -P $$(nproc) -I NAME scripts/fuzz.sh NAME $(FUZZ_SECONDS)
+
+# One hour of client churn; see docs/guarantees.md.
+soak: all
+	scripts/install-packages.sh soak
+	rm -rf build/soak
+	PYTHONPATH=tests /usr/bin/python3 -m audit.soak --output build/soak
 
 # Options go in BENCH_ARGS, such as BENCH_ARGS='--srs PATH'; see docs/performance.md.
 bench: all

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: scripts/install-packages.sh GROUP...
-# Installs the missing Debian 12 packages of each GROUP: build, demo, test, bench, fuzz, package or lint.
+# Installs the missing Debian 12 packages of each GROUP:
+# build, demo, test, bench, fuzz, soak, package or lint.
 set -euo pipefail
 
 declare -A groups=(
@@ -13,6 +14,7 @@ declare -A groups=(
   [bench]="ethtool iproute2"
   [test]="ffmpeg openssl python3-pytest python3-selenium chromium chromium-driver"
   [fuzz]="clang-19 libclang-rt-19-dev ffmpeg"
+  [soak]="ffmpeg openssl python3-aiortc"
   [package]="dpkg-dev file"
   [lint]="git clang-format-19 clang-tidy-19 shellcheck flake8 mypy npm"
 )

@@ -14,7 +14,7 @@ from .local_audit import run_local_audit
 from .local_cluster import SITES, run_local_cluster
 from .relay_process import RelayProcess
 from .report import check_directory
-from .schedule import generate_schedule, start_schedule
+from .schedule import ENVIRONMENTS, generate_schedule, start_schedule
 from .workload import run_final_replay, run_workload
 
 COMMANDS = {
@@ -48,12 +48,16 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--failed", default="", metavar="SITE_OR_REGION")
     parser.add_argument(
-        "--dedicated-machines", action="store_true",
-        help="also fill the disk and step the clock of the machine, and schedule external faults",
+        "--environment", choices=ENVIRONMENTS, default="loopback",
+        help="selects the faults: link-proxies adds delay, loss and partitions to `local`; with"
+        " dedicated-machines, `inject` also fills the machine's disk and steps its clock",
     )
     parser.add_argument("--incomplete", action="store_true", help="check before the final replay")
     parser.add_argument("--examples", type=int, default=5, help="violations to print per rule")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.command == "local" and arguments.environment == "dedicated-machines":
+        parser.error("`local` needs --environment loopback or link-proxies")
+    return arguments
 
 
 def print_report(arguments: argparse.Namespace) -> int:
@@ -75,7 +79,7 @@ def run_deployment_command(arguments: argparse.Namespace) -> None:
         for node in deployment.nodes
     }
     faults = generate_schedule(
-        deployment, arguments.seed, arguments.duration_s, arguments.dedicated_machines
+        deployment, arguments.seed, arguments.duration_s, arguments.environment
     )
     if command == "start":
         relays[arguments.node].start_relay()
@@ -94,10 +98,14 @@ def run_deployment_command(arguments: argparse.Namespace) -> None:
 
 
 def run_local_command(arguments: argparse.Namespace) -> None:
-    output, seed = arguments.output, arguments.seed
-    with run_local_cluster(arguments.binary, output, seed, arguments.nodes or SITES) as relays:
+    output, seed, environment = arguments.output, arguments.seed, arguments.environment
+    with run_local_cluster(
+        arguments.binary, output, seed, arguments.nodes or SITES,
+        uses_proxies=environment == "link-proxies",
+    ) as relays:
         run_local_audit(
-            relays, output, seed, arguments.streams, arguments.duration_s, arguments.failed
+            relays, output, seed, arguments.streams, arguments.duration_s, arguments.failed,
+            environment,
         )
 
 

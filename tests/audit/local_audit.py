@@ -13,11 +13,11 @@ from .workload import run_final_replay, run_workload
 
 def run_local_audit(
     relays: list[RelayProcess], directory: Path, seed: int, stream_numbers: list[int],
-    duration_s: float, failed_site: str,
+    duration_s: float, failed_site: str, environment: str = "loopback",
 ) -> None:
     """Write the records to `directory`. The final replay runs while `failed_site` is down."""
     deployment = relays[0].deployment
-    faults = generate_schedule(deployment, seed, duration_s, has_dedicated_machines=False)
+    faults = generate_schedule(deployment, seed, duration_s, environment)
     faults = start_schedule(directory, seed, faults)
     with concurrent.futures.ThreadPoolExecutor(len(relays)) as pool:
         injections = [pool.submit(inject_faults, relay, faults) for relay in relays]

@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from .deployment import NATIVE_PORT, PORTS_PER_NODE, create_deployment, load_deployment
+from .link_proxy import run_link_proxies
 from .relay_process import RelayProcess
 
 SITES = ("east:ams", "east:ber", "west:sea", "west:sea", "west:den", "south:lim")
@@ -34,18 +35,23 @@ def wait_until_healthy(relays: list[RelayProcess]) -> None:
 @contextlib.contextmanager
 def run_local_cluster(
     binary: Path, directory: Path, seed: int, sites: Sequence[str] = SITES,
-    settings: tuple[str, ...] = (),
+    settings: tuple[str, ...] = (), uses_proxies: bool = False,
 ) -> Iterator[list[RelayProcess]]:
     """Yield a healthy relay for each REGION:SITE of `sites`, with its files in `directory`."""
     ports = filter(is_port_range_free, BASE_PORTS)
     addresses = [f"{site}:127.0.0.1:{port}" for site, port in zip(sites, ports)]
     create_deployment(binary, directory / "deployment", addresses, seed)
     deployment = load_deployment(binary, directory / "deployment")
-    relays = [
-        RelayProcess(deployment, node, directory / node.name, directory, settings)
-        for node in deployment.nodes
-    ]
     with contextlib.ExitStack() as cleanup:
+        proxy_addresses = {}
+        if uses_proxies:
+            proxy_addresses = cleanup.enter_context(run_link_proxies(deployment, directory, seed))
+        relays = [
+            RelayProcess(
+                deployment, node, directory / node.name, directory, settings, proxy_addresses
+            )
+            for node in deployment.nodes
+        ]
         for relay in relays:
             relay.start_relay()
             cleanup.callback(relay.stop_relay)

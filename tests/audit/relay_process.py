@@ -9,11 +9,12 @@ import time
 import tomllib
 import urllib.request
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from . import deployment as ports
 from .deployment import Deployment, Node
+from .link_proxy import ProxyAddresses
 
 EXIT_TIMEOUT_S = 30.0
 HEALTH_TIMEOUT_S = 5.0
@@ -31,6 +32,7 @@ class RelayProcess:
     output_directory: Path
     # Further configuration, as KEY=VALUE.
     settings: tuple[str, ...] = ()
+    proxy_addresses: ProxyAddresses = field(default_factory=dict)
 
     def get_output_path(self, suffix: str) -> Path:
         return self.output_directory / (self.node.name + suffix)
@@ -51,6 +53,9 @@ class RelayProcess:
         source = self.deployment.directory / "topology.toml"
         sites, *links = source.read_text().split("[[links]]")
         links = [link for link in links if set(tomllib.loads(link)["sites"]) != set(omitted_link)]
+        for node in self.deployment.nodes:
+            if address := self.proxy_addresses.get((self.node.name, node.name)):
+                sites = sites.replace(f'"{node.get_address(ports.BACKBONE_PORT)}"', f'"{address}"')
         self.get_output_path(".topology").write_text("[[links]]".join([sites, *links]))
 
     def is_healthy(self) -> bool:
@@ -71,6 +76,7 @@ class RelayProcess:
         ]
         settings += [
             f"admin.listen=127.0.0.1:{port + ports.ADMIN_PORT}", f"edge.workers={WORKER_COUNT}",
+            f"backbone.listen={host}:{port + ports.BACKBONE_PORT}",
             f"tls.certificate_file={self.deployment.get_certificate_path()}",
             f"node.topology_file={self.get_output_path('.topology').resolve()}", *self.settings,
         ]

@@ -13,17 +13,27 @@ from .deployment import Deployment
 PROCESS_FAULTS = ("kill", "pause")
 # These affect the whole machine, so each relay needs its own.
 MACHINE_FAULTS = ("full_disk", "clock_step")
-# Whoever operates the machines and their network applies these, at the scheduled times.
-EXTERNAL_FAULTS = (
-    "power_loss", "slow_disk", "link_cut", "one_way_link_cut", "site_partition",
-    "one_way_site_partition", "site_outage", "region_partition", "loss_burst", "link_loss_burst",
+# These affect only the traffic between sites.
+NETWORK_FAULTS = (
+    "link_cut", "one_way_link_cut", "site_partition", "one_way_site_partition", "region_partition",
+    "loss_burst", "link_loss_burst",
 )
+# Whoever operates the machines and their network applies these, at the scheduled times.
+# A site outage is a partition that also separates the site from the clients.
+EXTERNAL_FAULTS = ("power_loss", "slow_disk", "site_outage", *NETWORK_FAULTS)
+# The random faults that each environment allows. A repeated kind is drawn twice as often.
+ENVIRONMENTS = {
+    "loopback": (*PROCESS_FAULTS, "link_removal"),
+    "link-proxies": (*2 * PROCESS_FAULTS, "link_removal", *NETWORK_FAULTS),
+    "dedicated-machines": (*2 * PROCESS_FAULTS, "link_removal", *MACHINE_FAULTS, *EXTERNAL_FAULTS),
+}
 MULTIPLE_LINK_FAULTS = ("region_partition", "loss_burst")
 DURATION_RANGE_S = (0.5, 5.0)
 # Longer than the 5 s after which another store is chosen.
 DISK_FAULT_DURATION_S = 9.0
 # Longer than record.replacement_delay_s, and than every session timer.
 LONG_DURATION_S = 36.0
+MIN_DURATION_FOR_LONG_FAULTS_S = 400.0
 # After this time a restarted registrar has recovered: 2 s of silence, then the merge.
 RECOVERY_S = 5.0
 OVERLAP_PROBABILITY = 0.25
@@ -86,7 +96,7 @@ def shuffle_repeatedly(kinds: tuple[str, ...], generator: random.Random) -> Iter
 
 
 def generate_schedule(
-    deployment: Deployment, seed: int, duration_s: float, has_dedicated_machines: bool
+    deployment: Deployment, seed: int, duration_s: float, environment: str
 ) -> list[Fault]:
     """Return faults that start at 1 s or later and end before `duration_s`.
 
@@ -94,12 +104,10 @@ def generate_schedule(
     that repair completes between two such losses.
     """
     generator = random.Random(seed)
-    kinds: tuple[str, ...] = (*PROCESS_FAULTS, "link_removal")
     planned = [(0.0, "disk_snapshot"), (0.1, "stale_disk"), (0.5, "lost_disk")]
-    if has_dedicated_machines:
-        kinds += PROCESS_FAULTS + MACHINE_FAULTS + EXTERNAL_FAULTS
+    if duration_s >= MIN_DURATION_FOR_LONG_FAULTS_S:
         planned = sorted(planned + [(0.25, "rolling_restart"), (0.8, "long_outage")])
-    random_kinds = shuffle_repeatedly(kinds, generator)
+    random_kinds = shuffle_repeatedly(ENVIRONMENTS[environment], generator)
     stale_nodes = [generator.choice(deployment.nodes).name]
     faults: list[Fault] = []
     start_time = 1.0
@@ -136,7 +144,9 @@ def start_schedule(directory: Path, seed: int, faults: list[Fault]) -> list[Faul
         now = time.monotonic()
         rows = [dataclasses.asdict(f) | {"start_time": now + f.start_time} for f in faults]
         directory.mkdir(parents=True, exist_ok=True)
-        path.write_text(json.dumps(rows))
+        temporary_path = path.with_suffix(".tmp")
+        temporary_path.write_text(json.dumps(rows))
+        temporary_path.rename(path)
     return load_faults(path)
 
 
