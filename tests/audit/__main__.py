@@ -10,6 +10,7 @@ from pathlib import Path
 from .check_targets import TARGET
 from .deployment import create_deployment, load_deployment
 from .injector import inject_faults
+from .last_mile_probe import probe_machines
 from .local_audit import run_local_audit
 from .local_cluster import SITES, run_local_cluster
 from .relay_process import RelayProcess
@@ -25,6 +26,7 @@ COMMANDS = {
     "schedule": "print the faults of --seed",
     "inject": "start or resume the faults of --seed; without --node, only note the start time",
     "load": "run and record the clients of --streams",
+    "probe": "record the outages between this client machine and the relays' machines",
     "replay": "fetch every segment of --streams without the site or region --failed",
     "check": "check the records; exit with 1 if a promise is violated",
 }
@@ -42,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nodes", nargs="+", metavar="REGION:SITE:HOST:BASE_PORT")
     parser.add_argument("--node", metavar="SITE-INDEX")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--start-time", type=float, help="of `inject`, as Unix time; default now")
     parser.add_argument("--duration-s", type=float, default=590)
     parser.add_argument(
         "--streams", type=int, nargs="+", default=range(6), help="stream numbers, which are seeds"
@@ -88,9 +91,11 @@ def run_deployment_command(arguments: argparse.Namespace) -> None:
     elif command == "schedule":
         print(*(json.dumps(dataclasses.asdict(fault)) for fault in faults), sep="\n")
     elif command == "inject":
-        faults = start_schedule(output, arguments.seed, faults)
+        faults = start_schedule(output, arguments.seed, faults, arguments.start_time)
         if arguments.node:
             inject_faults(relays[arguments.node], faults)
+    elif command == "probe":
+        probe_machines(deployment, output, arguments.duration_s)
     elif command == "load":
         asyncio.run(run_workload(deployment, output, arguments.streams, arguments.duration_s))
     else:

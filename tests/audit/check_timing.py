@@ -86,7 +86,7 @@ class TimingChecker:
             if age_s > DEADLINE_S:
                 # RTMP and FLV carry no time, so no relay can see a delay in the last mile.
                 faults = self.history.list_faults(send_time, frame["time"])
-                outages = [fault for fault in faults if fault.kind == "site_outage"]
+                outages = [fault for fault in faults if fault.kind.endswith("_outage")]
                 if is_flv_edge_failed(viewer, outages) or (
                     session.protocol == "rtmp" and has_edge_failed(outages, session.edge)
                 ):

@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from .deployment import NATIVE_PORT, PORTS_PER_NODE, create_deployment, load_deployment
+from .deployment import PORTS_PER_NODE, create_deployment, load_deployment
 from .link_proxy import run_link_proxies
 from .relay_process import RelayProcess
 
@@ -18,10 +18,11 @@ HEALTH_TIMEOUT_S = 90.0
 
 def is_port_range_free(base_port: int) -> bool:
     try:
-        with socket.create_server(("127.0.0.1", base_port + NATIVE_PORT)):
-            return True
+        for port in range(base_port, base_port + PORTS_PER_NODE):
+            socket.create_server(("127.0.0.1", port)).close()
     except OSError:
         return False
+    return True
 
 
 def wait_until_healthy(relays: list[RelayProcess]) -> None:

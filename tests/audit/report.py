@@ -17,9 +17,10 @@ from .check_targets import check_targets
 from .check_timing import Measurements, TimingChecker
 from .history import History, Violation
 from .injector import HOST_SUFFIX
+from .last_mile_probe import load_unscheduled_outages
 from .media import FrameType
 from .record import read_events
-from .schedule import load_faults
+from .schedule import Fault, load_faults
 from .workload import FINAL_REPLAY_SUFFIX, RECORD_SUFFIX
 
 MAX_CHECK_PROCESS_COUNT = 8
@@ -79,17 +80,17 @@ def count_events(history: History) -> collections.Counter[str]:
     return counts
 
 
-def check_stream(path: Path, checks_timing: bool, is_complete: bool) -> Report:
+def check_stream(path: Path, faults: list[Fault], checks_timing: bool, is_complete: bool) -> Report:
     paths = [path, path.with_suffix(FINAL_REPLAY_SUFFIX)] if is_complete else [path]
     events = itertools.chain.from_iterable(map(read_events, paths))
-    history = History(events, load_faults(*path.parent.glob("*.faults")))
+    history = History(events, faults)
     report = Report(Measurements(count_events(history)))
     for violation in check_history(history, report.measurements, checks_timing, is_complete):
-        faults = [
+        labels = [
             f"{fault.kind}{fault.nodes}{violation.time - fault.start_time:+.2f}s"
             for fault in history.list_faults(violation.time, violation.time)
         ]
-        description = f"{path.stem} at {violation.time:.3f} {faults}: {violation.detail}"
+        description = f"{path.stem} at {violation.time:.3f} {labels}: {violation.detail}"
         rule = f"{violation.promise}/{violation.rule}"
         report.violations.setdefault(rule, []).append(description)
     return report
@@ -110,8 +111,15 @@ def check_host(path: Path) -> Report:
 
 def check_directory(directory: Path, checks_timing: bool, is_complete: bool) -> Report:
     """`is_complete` means that the final replay has run."""
+    faults = load_faults(*directory.glob("*.faults"))
+    outages = load_unscheduled_outages(directory, faults)
     report = Report()
-    check = functools.partial(check_stream, checks_timing=checks_timing, is_complete=is_complete)
+    for outage in outages:
+        report.measurements.counts["unscheduled_outages"] += 1
+        report.measurements.update_maximum("unscheduled_outage_s", outage.duration_s)
+    check = functools.partial(
+        check_stream, faults=faults + outages, checks_timing=checks_timing, is_complete=is_complete
+    )
     process_count = min(MAX_CHECK_PROCESS_COUNT, len(os.sched_getaffinity(0)))
     with concurrent.futures.ProcessPoolExecutor(process_count) as pool:
         for stream_report in pool.map(check, sorted(directory.glob("*" + RECORD_SUFFIX))):

@@ -137,12 +137,14 @@ def generate_schedule(
     return [mark_part_of_site(deployment, fault) for fault in faults]
 
 
-def start_schedule(directory: Path, seed: int, faults: list[Fault]) -> list[Fault]:
-    """Shift `faults` to this machine's clock. A repeated call keeps the first start time."""
+def start_schedule(
+    directory: Path, seed: int, faults: list[Fault], unix_time: float | None = None
+) -> list[Fault]:
+    """Start `faults` at `unix_time`, or now. A repeated call keeps the first start time."""
     path = directory / f"{seed}.faults"
     if not path.exists():
-        now = time.monotonic()
-        rows = [dataclasses.asdict(f) | {"start_time": now + f.start_time} for f in faults]
+        origin = time.monotonic() + (unix_time - time.time() if unix_time else 0)
+        rows = [dataclasses.asdict(f) | {"start_time": origin + f.start_time} for f in faults]
         directory.mkdir(parents=True, exist_ok=True)
         temporary_path = path.with_suffix(".tmp")
         temporary_path.write_text(json.dumps(rows))

@@ -8,6 +8,7 @@ import pytest
 
 from .check_timing import Measurements
 from .history import History
+from .last_mile_probe import load_unscheduled_outages
 from .media import FrameType, create_payload, identify_payload
 from .record import Event, Recorder
 from .report import check_directory, check_history
@@ -224,6 +225,17 @@ def test_relay_crash_is_found(tmp_path: Path) -> None:
     recorder.write_event("crash", node="ams-0")
     recorder.flush_events()
     assert list(check_directory(tmp_path, True, True).violations) == ["relay/crash"]
+
+
+def test_unscheduled_outage_excuses_late_frames_only_at_its_edge(tmp_path: Path) -> None:
+    for edge, is_excused in (("other", False), ("egress", True)):
+        recorder = Recorder(tmp_path / f"{edge}.probe")
+        recorder.write_event("outage", start_time=16, time=16.4)
+        recorder.flush_events()
+        outages = tuple(load_unscheduled_outages(tmp_path, []))
+        assert ("deadline/late_frame" not in find_rules(LATE_FRAME, faults=outages)) == is_excused
+    scheduled_outage = Fault("site_outage", 16, 1, ["other", "egress"], [])
+    assert load_unscheduled_outages(tmp_path, [scheduled_outage]) == []
 
 
 def test_payload_verification_detects_changed_bytes() -> None:

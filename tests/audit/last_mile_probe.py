@@ -1,0 +1,59 @@
+"""Detects unscheduled outages between a client machine and the relays' machines.
+
+The probe connects to a closed port, which the kernel refuses whatever the relay's state.
+"""
+
+import concurrent.futures
+import socket
+import time
+from pathlib import Path
+
+from .deployment import CLOSED_PORT, Deployment, Node
+from .history import SCHEDULE_ERROR_S
+from .record import Recorder, read_events
+from .schedule import Fault
+
+PROBE_SUFFIX = ".probe"
+PROBE_INTERVAL_S = 0.05
+PROBE_TIMEOUT_S = 0.15
+
+
+def is_machine_reachable(node: Node) -> bool:
+    try:
+        socket.create_connection((node.host, node.base_port + CLOSED_PORT), PROBE_TIMEOUT_S).close()
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    return True
+
+
+def probe_machine(node: Node, directory: Path, end_time: float) -> None:
+    recorder = Recorder(directory / (node.name + PROBE_SUFFIX))
+    while (start_time := time.monotonic()) < end_time:
+        if not is_machine_reachable(node):
+            while not is_machine_reachable(node) and time.monotonic() < end_time:
+                time.sleep(PROBE_INTERVAL_S)
+            recorder.write_event("outage", start_time=start_time)
+            recorder.flush_events()
+        time.sleep(PROBE_INTERVAL_S)
+
+
+def probe_machines(deployment: Deployment, directory: Path, duration_s: float) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    end_time = time.monotonic() + duration_s
+    with concurrent.futures.ThreadPoolExecutor(len(deployment.nodes)) as pool:
+        list(pool.map(lambda node: probe_machine(node, directory, end_time), deployment.nodes))
+
+
+def load_unscheduled_outages(directory: Path, scheduled_faults: list[Fault]) -> list[Fault]:
+    outages = [
+        Fault("unscheduled_outage", e["start_time"], e["time"] - e["start_time"], [path.stem], [])
+        for path in directory.glob("*" + PROBE_SUFFIX) for e in read_events(path)
+    ]
+    return [
+        outage for outage in outages
+        if not any(
+            fault.kind == "site_outage" and outage.nodes[0] in fault.nodes
+            and fault.overlaps_interval(outage.start_time, outage.start_time + SCHEDULE_ERROR_S)
+            for fault in scheduled_faults
+        )
+    ]
