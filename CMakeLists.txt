@@ -9,6 +9,10 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 add_compile_options(-Wall -Wextra -Wshadow=local -Wnon-virtual-dtor -Wno-restrict
                     -Wno-maybe-uninitialized -Wno-missing-field-initializers)
 
+if(CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
+  add_compile_definitions(ZEPHYR_USES_SANITIZERS)
+endif()
+
 include(CTest)
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <span>
 
@@ -14,12 +15,13 @@ inline constexpr size_t prefetch_group_size = 32;
 /// Starts loading the cache lines of `size` bytes. `address` need not be valid.
 [[gnu::always_inline]] inline void prefetch_bytes(const void* address, size_t size) {
   constexpr size_t line_bytes = 64;
-  const size_t end = size + reinterpret_cast<uintptr_t>(address) % line_bytes;
-  for (size_t offset = 0; offset < end; offset += line_bytes) {
-    __builtin_prefetch(static_cast<const char*>(address) + offset);
-    // g++ takes a function that only prefetches for one without effects, and removes its calls.
-    asm volatile("");
+  // A loop count that depended on `address` would be mispredicted, and serialize the misses.
+  for (size_t offset = 0; offset < size + line_bytes - 1; offset += line_bytes) {
+    const uintptr_t line = reinterpret_cast<uintptr_t>(address) + std::min(offset, size - 1);
+    __builtin_prefetch(std::bit_cast<const void*>(line));
   }
+  // g++ takes a function that only prefetches for one without effects, and removes its calls.
+  asm volatile("");
 }
 
 /// For memory that is accessed sequentially. The hardware prefetcher loads the rest of a long
@@ -33,9 +35,10 @@ inline constexpr size_t prefetch_group_size = 32;
   prefetch_bytes(&object, sizeof(object));
 }
 
-/// Includes the reference counts, which `std::make_shared` stores directly before `object`.
+/// Includes the reference counts, which `std::make_shared` and `make_slab_shared` store directly
+/// before `object`.
 [[gnu::always_inline]] inline void prefetch_shared_object(const auto& object) {
-  constexpr size_t control_block_bytes = 16;
+  constexpr size_t control_block_bytes = 32;
   prefetch_bytes(reinterpret_cast<const char*>(&object) - control_block_bytes,
                  control_block_bytes + sizeof(object));
 }

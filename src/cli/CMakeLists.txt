@@ -7,6 +7,5 @@ target_link_libraries(zephyr PRIVATE zephyr_relay zephyr_testbed zephyr_simulato
 if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
   find_package(mimalloc REQUIRED)
   target_link_libraries(zephyr PRIVATE mimalloc)
-  set_source_files_properties(allocator.cpp PROPERTIES COMPILE_DEFINITIONS ZEPHYR_USES_MIMALLOC)
 endif()
 set_target_properties(zephyr PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

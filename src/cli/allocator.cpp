@@ -1,5 +1,5 @@
 // Configures mimalloc for the whole program; journal/small-frame-cost.md has the gains.
-#ifdef ZEPHYR_USES_MIMALLOC
+#ifndef ZEPHYR_USES_SANITIZERS
 
 #include <mimalloc.h>
 

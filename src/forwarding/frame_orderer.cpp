@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "base/slab.h"
 #include "wire/media_codec.h"
 
 namespace zephyr {
@@ -40,9 +41,9 @@ bool FrameOrderer::add_fragment(FrameFragment fragment, TimePoint ingest_time, T
     ingest_time = slot.ingest_time;
   }
   if (Result<MediaFrame> media = parse_media_frame(content)) {
-    store_frame(std::make_shared<const Frame>(
-                    Frame{stream_, epoch_, fragment.sequence, ingest_time, std::move(*media)}),
-                now);
+    store_frame(
+        make_slab_shared(Frame{stream_, epoch_, fragment.sequence, ingest_time, std::move(*media)}),
+        now);
   } else {
     slots_[fragment.sequence] = {.ingest_time = ingest_time, .content = GapReason::expired};
     advance_time(now);

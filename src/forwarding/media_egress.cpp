@@ -76,7 +76,6 @@ void MediaEgress::remove_graft(StreamId stream, SiteId child) {
 }
 
 void MediaEgress::handle_packet(const Packet& packet, const Arrival& arrival, TimePoint now) {
-  streams_.prefetch(packet.get_stream());
   queued_packets_.emplace_back(packet, arrival,
                                RouteTree(arrival.route.begin(), arrival.route.end()));
   if (queued_packets_.size() == prefetch_group_size) {
@@ -88,9 +87,7 @@ void MediaEgress::process_queued_packets(TimePoint now) {
   for (const QueuedPacket& queued : queued_packets_) {
     if (const Stream* const stream = find_stream(queued.packet.get_stream())) {
       prefetch_object(*stream);
-      if (stream->orderer) {
-        prefetch_object(*stream->orderer);
-      }
+      prefetch_bytes(stream->orderer.get(), sizeof(FrameOrderer));
     }
   }
   for (QueuedPacket& queued : queued_packets_) {

@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
+#include "base/slab.h"
 #include "link/symbol_format.h"
 
 namespace zephyr {
@@ -76,7 +77,7 @@ bool PacketAssembler::add_record(const Record& record, TimePoint now,
     packet = &partial_packets_[record.first_symbol_id];
   }
   if (!packet->buffer) {
-    packet->buffer = std::make_shared_for_overwrite<uint8_t[]>(record.packet_size);
+    packet->buffer = allocate_slab_buffer(record.packet_size);
     packet->size = record.packet_size;
     // The buffer is not in the cache; it loads while the packet's next datagrams are decrypted.
     for (size_t offset = 0; offset < packet->size; offset += cache_line_bytes) {

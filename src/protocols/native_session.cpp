@@ -1,5 +1,6 @@
 #include "protocols/native_session.h"
 
+#include "base/slab.h"
 #include "wire/common_codec.h"
 
 namespace zephyr {
@@ -31,7 +32,7 @@ class NativeSession::PublisherChannel final : public PublicationListener {
       : session_(session), channel_(channel) {}
 
   Result<void> handle_frame(ByteSpan body, TimePoint arrival_time) {
-    Result<PublishedFrame> frame = parse_published_frame(SharedBytes(to_bytes(body)));
+    Result<PublishedFrame> frame = parse_published_frame(copy_to_slab(body));
     if (!frame) {
       return std::unexpected(frame.error());
     }

@@ -2,6 +2,8 @@
 
 #include <cassert>
 
+#include "base/slab.h"
+
 namespace zephyr {
 namespace {
 
@@ -99,20 +101,24 @@ BodyList build_fragment_bodies(ByteSpan body_head, ByteSpan content_head, ByteSp
   assert(count <= max_fragment_count);
   const size_t fragment_size = (content_size + count - 1) / count;
 
-  // The reserved capacity keeps the earlier bodies' addresses valid while later ones are written.
-  const auto buffer = std::make_shared<Bytes>();
-  buffer->reserve(content_size + count * (body_head.size() + max_position_bytes));
-  ByteWriter writer(*buffer);
+  const auto buffer =
+      allocate_slab_buffer(content_size + count * (body_head.size() + max_position_bytes));
+  uint8_t* end = buffer.get();
+  Bytes position;
+  position.reserve(max_position_bytes);
   BodyList bodies;
   for (size_t index = 0; index < count; ++index) {
-    const size_t offset = buffer->size();
-    writer.write_bytes(body_head);
+    position.clear();
+    ByteWriter writer(position);
     writer.write_varint(count);
     writer.write_varint(index);
     const ByteSpan head = take_front(content_head, fragment_size);
-    writer.write_bytes(head);
-    writer.write_bytes(take_front(content_tail, fragment_size - head.size()));
-    bodies.emplace_back(buffer, ByteSpan(*buffer).subspan(offset));
+    const ByteSpan tail = take_front(content_tail, fragment_size - head.size());
+    const uint8_t* const begin = end;
+    for (const ByteSpan part : {body_head, ByteSpan(position), head, tail}) {
+      end = std::copy_n(part.data(), part.size(), end);
+    }
+    bodies.emplace_back(buffer, ByteSpan(begin, end));
   }
   return bodies;
 }

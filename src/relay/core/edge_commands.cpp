@@ -1,4 +1,5 @@
 #include "base/prefetch.h"
+#include "base/slab.h"
 #include "relay/core/node_core.h"
 
 // Executes the edge workers' commands and routes the replies back to them.
@@ -109,10 +110,9 @@ void NodeCore::admit_frame(const Publisher& publisher, PublishFrame& frame, Time
   if (frame.media.is_keyframe) {
     directory_.handle_keyframe(stream, WatchLevel::ingest);
   }
-  backbone_.send_frame(
-      std::make_shared<const Frame>(Frame{stream, *publisher.epoch, frame.sequence,
-                                          frame.ingest_time, std::move(frame.media)}),
-      publisher.options.prefers_low_delay, now);
+  backbone_.send_frame(make_slab_shared(Frame{stream, *publisher.epoch, frame.sequence,
+                                              frame.ingest_time, std::move(frame.media)}),
+                       publisher.options.prefers_low_delay, now);
 }
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, const UploadSegment& command,
