@@ -20,10 +20,15 @@ struct NodeStatus {
   bool is_accepting_clients = false;
   /// Edge utilization, 0 to 100.
   uint8_t edge_load_percent = 0;
-  /// Set by the site, not by the node: it lags, so it owns no streams and gets no new clients.
+  /// Set by the site, not by the node: it lags, so it is bypassed and gets no new clients.
   bool is_slow = false;
   /// The core thread is saturated, and takes no stream of lower `compute_shed_priority`.
   float shed_level = 0;
+  /// The node is about to exit.
+  bool is_draining = false;
+
+  /// The site's other nodes take over the node's streams and transit.
+  [[nodiscard]] bool is_bypassed() const { return is_slow || is_draining; }
 
   bool operator==(const NodeStatus&) const = default;
 };

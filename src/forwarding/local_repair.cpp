@@ -8,7 +8,7 @@ namespace {
 
 /// A neighbor may hold the only copy of a packet for one round trip of its next link and a feedback
 /// delay. Its failure is suspected one round trip of this link and a timeout later.
-constexpr Duration retention_margin = 90ms;
+constexpr Duration retention_margin = 120ms;
 /// The retained packets of this last span include those that awaited parity or a retransmission on
 /// a short link, and keep their priority. Nearly all older ones have arrived, and yield to media.
 constexpr Duration urgent_replay_span = 60ms;
@@ -39,7 +39,7 @@ void PacketForwarder::replay_pending_packets(Channel& channel, TimePoint now) {
 void PacketForwarder::replay_retained_packets(Channel& channel, TimePoint now) {
   const SiteId failed_site = channel.get_neighbor().site;
   // In a mass reroute these copies would take processor time from packets that are surely lost.
-  if (!router_.has_detour_capacity(failed_site)) {
+  if (failed_site != local_node_.site && !router_.has_detour_capacity(failed_site)) {
     return;
   }
   // Newest first: parity or a retransmission has most likely repaired a loss of the older ones.
@@ -61,6 +61,10 @@ void PacketForwarder::replay_retained_packets(Channel& channel, TimePoint now) {
     }
     if (!try_charge_replay(packet, now)) {
       return;
+    }
+    if (failed_site == local_node_.site) {
+      forward_route(header.route, header.excluded_links, packet, local_node_, now);
+      continue;
     }
     Channel* const sibling = peers_.select_working_channel(failed_site, packet.prefix.flow_id);
     if (!try_detour(header.route, header.excluded_links, packet, now, true) && sibling != nullptr) {

@@ -84,10 +84,10 @@ void PacketForwarder::send_to_site_nodes(std::span<const NodeIndex> nodes, const
                                          TimePoint now) {
   const size_t group_size = (nodes.size() + config_.site_fan_out - 1) / config_.site_fan_out;
   while (!nodes.empty()) {
-    // The head of each group forwards to the rest of it, unless it is slow or does not respond.
+    // The head of each group forwards to the rest of it, unless it is bypassed or does not respond.
     const NodeId head{local_node_.site, nodes.front()};
     const bool can_forward =
-        peers_.find_working_channel(head) != nullptr && !router_.is_node_slow(head);
+        peers_.find_working_channel(head) != nullptr && !router_.is_node_bypassed(head);
     const size_t count = can_forward ? std::min(group_size, nodes.size()) : 1;
     ByteWriter writer = start_header(header_);
     write_nodes_header(writer, nodes.subspan(1, count - 1));
@@ -159,9 +159,11 @@ void PacketForwarder::deliver_to_site(const Packet& packet, const Arrival& arriv
     ByteWriter writer = start_header(header_);
     write_site_owner_header(writer);
     send_with_header(peers_.find_or_open_channel(node, now), packet, {}, now);
-    if (config_.enable_local_repair && peers_.find_working_channel(node) == nullptr) {
-      broadcast_in_site(packet, now);
-    }
+  }
+  if (config_.enable_local_repair && !is_message(packet) &&
+      ((node != local_node_ && peers_.find_working_channel(node) == nullptr) ||
+       router_.is_owner_failing_over(packet.get_stream(), now))) {
+    broadcast_in_site(packet, now);
   }
   // A former owner keeps serving its receivers until they have moved to the new one.
   handler_.handle_local_packet(packet, arrival, now);
@@ -179,8 +181,7 @@ void PacketForwarder::send_subtree(Channel& channel, RouteSpan subtree,
   }
   const SiteId next_site = subtree.front().site;
   if (config_.enable_local_repair && config_.enable_retained_replay &&
-      packet.traffic_class == TrafficClass::media && !packet.is_duplicate &&
-      next_site != local_node_.site) {
+      packet.traffic_class == TrafficClass::media && !packet.is_duplicate) {
     visit_children(subtree, [&](RouteSpan child) {
       options.retention =
           std::max(options.retention, compute_retention(next_site, child.front().site));

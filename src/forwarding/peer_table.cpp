@@ -84,7 +84,8 @@ Channel* PeerTable::select_working_channel(SiteId site, uint64_t flow_hash) cons
     if (peer == nullptr || !peer->is_working()) {
       continue;
     }
-    const std::pair rank{router_.is_node_slow(peer->channel->get_neighbor()), !peer->is_monitored};
+    const std::pair rank{router_.is_node_bypassed(peer->channel->get_neighbor()),
+                         !peer->is_monitored};
     if (rank < best_rank) {
       best_rank = rank;
       candidates.clear();

@@ -53,7 +53,7 @@ class PeerTable {
   [[nodiscard]] Channel* find_working_channel(NodeId node) const;
 
   /// Returns one of the working channels to `site`, chosen by `flow_hash`; null if there is none.
-  /// It avoids slow nodes, and channels that could otherwise close.
+  /// It avoids bypassed nodes, and channels that could otherwise close.
   [[nodiscard]] Channel* select_working_channel(SiteId site, uint64_t flow_hash) const;
 
   /// Call it for each packet that follows a route. Without any for a while, the node is dormant.

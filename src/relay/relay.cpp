@@ -16,6 +16,8 @@ constexpr int busy_interval_count = 2;
 constexpr Duration status_interval = 100ms;
 /// A draining node outlasts its last publisher by this time, which exceeds every lease.
 constexpr Duration publisher_handover_time = 1s;
+/// Within this time the linked sites stop sending streams to a draining node.
+constexpr Duration stream_handover_time = 500ms;
 /// Loads change without a new view version.
 constexpr Duration candidate_load_interval = 500ms;
 
@@ -197,6 +199,10 @@ void Relay::post_stop() {
     drain_deadline_ = now + config_.drain_timeout;
     next_status_time_ = now;
     edge_.start_drain();
+    core_.start_drain();
+    if (core_.get_backbone().get_network_view().get_live_nodes(config_.node.site).size() > 1) {
+      earliest_stop_time_ = std::max(earliest_stop_time_, now + stream_handover_time);
+    }
   });
 }
 

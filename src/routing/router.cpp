@@ -10,6 +10,12 @@
 #include "site/ownership.h"
 
 namespace zephyr {
+namespace {
+
+/// Within this time a site's nodes have reported their watches to a new owner.
+constexpr Duration owner_failover_time = 50ms;
+
+}  // namespace
 
 struct Router::Components {
   Components(const NetworkView& view, RouterConfig router_config, NodeId node, BootId boot_id,
@@ -29,7 +35,13 @@ struct Router::Components {
     }
     graph.apply_advertisements(database.get_advertisements(), now);
     if (change == DatabaseChange::structure) {
+      const size_t local_site = std::to_underlying(local_node.site);
+      std::vector<NodeIndex> owners = owner_nodes[local_site];
       rebuild_live_nodes();
+      if (!std::ranges::includes(live_nodes[local_site], owners)) {
+        owners_before_failure = std::move(owners);
+        owner_failover_end = now + owner_failover_time;
+      }
       ++view_version;
     }
   }
@@ -37,27 +49,27 @@ struct Router::Components {
   void rebuild_live_nodes() {
     std::ranges::for_each(live_nodes, &std::vector<NodeIndex>::clear);
     std::ranges::for_each(owner_nodes, &std::vector<NodeIndex>::clear);
-    slow_nodes.fill({});
+    bypassed_nodes.fill({});
     for (const SiteSpec& site : topology.sites) {
       std::vector<NodeIndex>& nodes = live_nodes[std::to_underlying(site.id)];
-      NodeSet& slow = slow_nodes[std::to_underlying(site.id)];
+      NodeSet& bypassed = bypassed_nodes[std::to_underlying(site.id)];
       const Advertisement* advertisement = database.find_advertisement(site.id);
       if (advertisement != nullptr && graph.get_reachable_sites().contains(site.id)) {
         configured_node_counts[std::to_underlying(site.id)] = advertisement->configured_node_count;
         for (const auto& [index, status] : advertisement->nodes) {
           if (index < site.nodes.size()) {
             nodes.push_back(index);
-            slow[index] = status.is_slow;
+            bypassed[index] = status.is_bypassed();
           }
         }
       } else if (site.id == local_node.site) {
         nodes.push_back(local_node.index);
       }
-      if (slow.count() == nodes.size()) {
-        slow.reset();
+      if (bypassed.count() == nodes.size()) {
+        bypassed.reset();
       }
       std::ranges::copy_if(nodes, std::back_inserter(owner_nodes[std::to_underlying(site.id)]),
-                           [&](NodeIndex index) { return !slow[index]; });
+                           [&](NodeIndex index) { return !bypassed[index]; });
     }
   }
 
@@ -73,9 +85,12 @@ struct Router::Components {
   uint64_t view_version = 0;
   /// By site id. Before the local site has an advertisement, it holds the local node alone.
   std::array<std::vector<NodeIndex>, max_site_count + 1> live_nodes;
-  /// The live nodes that are not slow, and those that are.
+  /// The live nodes that are not bypassed, and those that are.
   std::array<std::vector<NodeIndex>, max_site_count + 1> owner_nodes;
-  std::array<NodeSet, max_site_count + 1> slow_nodes;
+  std::array<NodeSet, max_site_count + 1> bypassed_nodes;
+  /// Of the local site.
+  std::vector<NodeIndex> owners_before_failure;
+  TimePoint owner_failover_end = TimePoint::min();
   std::array<uint32_t, max_site_count + 1> configured_node_counts{};
 };
 
@@ -116,9 +131,20 @@ std::optional<NodeIndex> Router::find_advertiser() const {
   return components_->advertiser.find_advertiser();
 }
 
-bool Router::is_node_slow(NodeId node) const {
+bool Router::is_owner_failing_over(StreamId stream, TimePoint now) const {
+  const Components& self = *components_;
+  if (now >= self.owner_failover_end) {
+    return false;
+  }
+  const SiteId site = self.local_node.site;
+  const std::optional<NodeIndex> owner = select_owner(
+      self.owners_before_failure, self.configured_node_counts[std::to_underlying(site)], stream);
+  return owner && !std::ranges::binary_search(get_live_nodes(site), *owner);
+}
+
+bool Router::is_node_bypassed(NodeId node) const {
   return node.index < max_nodes_per_site &&
-         components_->slow_nodes[std::to_underlying(node.site)][node.index];
+         components_->bypassed_nodes[std::to_underlying(node.site)][node.index];
 }
 
 std::span<const NodeId> Router::get_monitored_peers() const {

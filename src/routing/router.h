@@ -60,8 +60,11 @@ class Router final : public NetworkView {
 
   /// The node that monitors and advertises the local site; empty until this node has joined it.
   [[nodiscard]] std::optional<NodeIndex> find_advertiser() const;
-  /// `NodeStatus::is_slow`, in constant time.
-  [[nodiscard]] bool is_node_slow(NodeId node) const;
+  /// The stream's owner in the local site has just failed, so its successor may not yet know the
+  /// receivers.
+  [[nodiscard]] bool is_owner_failing_over(StreamId stream, TimePoint now) const;
+  /// `NodeStatus::is_bypassed`, in constant time.
+  [[nodiscard]] bool is_node_bypassed(NodeId node) const;
 
   /// The nodes to which the caller keeps probed channels, ascending: the rest of the site and a few
   /// nodes of each linked site. The relation is symmetric and changes only in `set_topology`.

@@ -1,6 +1,7 @@
 #include "routing/site_advertiser.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "routing/capacity_share.h"
 
@@ -37,14 +38,15 @@ LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
       .is_bottlenecked = report.bottleneck_bps.has_value()};
 }
 
-NodeSet collect_slow_nodes(const Advertisement* advertisement) {
-  NodeSet slow_nodes;
+template <typename Predicate>
+NodeSet collect_nodes(const Advertisement* advertisement, Predicate is_member) {
+  NodeSet nodes;
   if (advertisement != nullptr) {
     for (const auto& [index, status] : advertisement->nodes) {
-      slow_nodes[index] = status.is_slow;
+      nodes[index] = std::invoke(is_member, status);
     }
   }
-  return slow_nodes;
+  return nodes;
 }
 
 }  // namespace
@@ -134,11 +136,11 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   const Advertisement* previous = database_.find_advertisement(local_node_.site);
   const auto incumbent =
       previous != nullptr ? std::optional(previous->stamp.boot_id) : std::nullopt;
-  const NodeSet slow_nodes = collect_slow_nodes(previous);
+  const NodeSet bypassed_nodes = collect_nodes(previous, &NodeStatus::is_bypassed);
   membership_.publish_report(
       std::move(report),
-      membership_.select_advertiser(incumbent, slow_nodes).value_or(local_node_.index), now);
-  advertiser_ = membership_.select_advertiser(incumbent, slow_nodes);
+      membership_.select_advertiser(incumbent, bypassed_nodes).value_or(local_node_.index), now);
+  advertiser_ = membership_.select_advertiser(incumbent, bypassed_nodes);
   // Every node runs the monitors, so that a successor inherits their damping and capacity state.
   Advertisement next{.site = local_node_.site,
                      .stamp{.boot_id = local_status_.boot_id},
@@ -151,7 +153,7 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   if (now < grace_end_ && membership_.get_reports().size() < site_node_count_) {
     return DatabaseChange::none;
   }
-  next.nodes = update_nodes(slow_nodes, now);
+  next.nodes = update_nodes(collect_nodes(previous, &NodeStatus::is_slow), now);
   if (const TimePoint due_time = get_origination_time(previous, next); now < due_time) {
     update_time_ = std::min(update_time_, due_time);
     return DatabaseChange::none;
@@ -206,8 +208,9 @@ double SiteAdvertiser::get_channel_capacity_bps(NodeId peer) const {
 void SiteAdvertiser::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("site_live_nodes", "Nodes of this site from which this node holds a report.",
                  membership_.get_reports().size());
-  sink.add_gauge("site_slow_nodes", "Live nodes of this site that lag too much to own streams.",
-                 collect_slow_nodes(database_.find_advertisement(local_node_.site)).count());
+  sink.add_gauge(
+      "site_slow_nodes", "Live nodes of this site that lag too much to own streams.",
+      collect_nodes(database_.find_advertisement(local_node_.site), &NodeStatus::is_slow).count());
   sink.add_gauge("core_lag_ratio", "Recent share of time in which datagrams waited over 30 ms.",
                  local_health_.lag_percent / 100.0);
   sink.add_counter("site_invalid_messages_total", "Malformed node reports.",

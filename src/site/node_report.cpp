@@ -54,6 +54,7 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_is_accepting_clients(status.is_accepting_clients);
   output->set_edge_load_percent(status.edge_load_percent);
   output->set_is_slow(status.is_slow);
+  output->set_is_draining(status.is_draining);
   output->set_shed_level(status.shed_level);
 }
 
@@ -64,7 +65,8 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
           .is_accepting_clients = status.is_accepting_clients(),
           .edge_load_percent = clamp_percent(status.edge_load_percent()),
           .is_slow = status.is_slow(),
-          .shed_level = is_valid_measurement(status.shed_level()) ? status.shed_level() : 0};
+          .shed_level = is_valid_measurement(status.shed_level()) ? status.shed_level() : 0,
+          .is_draining = status.is_draining()};
 }
 
 void to_proto(const NodeReport& report, proto::site::NodeReport* output) {

@@ -138,14 +138,15 @@ bool SiteMembership::handle_message(NodeIndex source, ByteSpan payload, TimePoin
 }
 
 std::optional<NodeIndex> SiteMembership::select_advertiser(std::optional<BootId> incumbent,
-                                                           const NodeSet& slow_nodes) const {
+                                                           const NodeSet& bypassed_nodes) const {
   for (const auto& [node, report] : reports_) {
-    if (report.status.boot_id == incumbent && (!slow_nodes[node] || node == local_node_.index)) {
+    if (report.status.boot_id == incumbent &&
+        (!bypassed_nodes[node] || node == local_node_.index)) {
       return node;
     }
   }
   for (const auto& [node, report] : reports_) {
-    if (!slow_nodes[node]) {
+    if (!bypassed_nodes[node]) {
       return node;
     }
   }

@@ -34,9 +34,9 @@ class SiteMembership {
 
   /// Returns the node that advertises the site: the one with boot id `incumbent` while it is live,
   /// so that a restart elsewhere changes nothing, and otherwise the lowest live index. The other
-  /// nodes displace an incumbent that is one of `slow_nodes`.
-  [[nodiscard]] std::optional<NodeIndex> select_advertiser(std::optional<BootId> incumbent,
-                                                           const NodeSet& slow_nodes = {}) const;
+  /// nodes displace an incumbent that is one of `bypassed_nodes`.
+  [[nodiscard]] std::optional<NodeIndex> select_advertiser(
+      std::optional<BootId> incumbent, const NodeSet& bypassed_nodes = {}) const;
 
   [[nodiscard]] uint64_t get_invalid_message_count() const { return invalid_message_count_; }
 

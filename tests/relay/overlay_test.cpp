@@ -40,8 +40,8 @@ viewers = [{group = "s", count = 120, sites = ["dst"], start_s = 0.5, ramp_s = 0
 
 class OverlayTest : public testing::Test {
  protected:
-  void start_workload(std::string_view clients) {
-    workload.emplace(SimulationConfig{.step_interval = 1ms},
+  void start_workload(std::string_view clients, Duration step_interval = 1ms) {
+    workload.emplace(SimulationConfig{.step_interval = step_interval},
                      parse_scenario(fmt::format("{}{}", network, clients), "overlay"));
   }
 
@@ -104,6 +104,32 @@ TEST_P(NodeFaultTest, StallsTheViewersOfOtherNodesForAtMost400Ms) {
 INSTANTIATE_TEST_SUITE_P(EachRole, NodeFaultTest,
                          testing::Combine(testing::Values("src", "hub", "dst"),
                                           testing::Values(0, 2), testing::Bool()));
+
+TEST_F(OverlayTest, OwnerFailureAtTheSourceLosesNoFrameThatItsLinkHadDropped) {
+  start_workload(long_tail);
+  apply_event(R"({"type": "set_link", "sites": ["src", "hub"], "loss_percent": 0})");
+  workload->run_until(2s);
+  apply_event(R"({"type": "fail_link", "sites": ["src", "hub"], "one_way": true})");
+  workload->run_until(2020ms);
+  apply_event(R"({"type": "restore_link", "sites": ["src", "hub"]})");
+  workload->run_until(2080ms);
+  apply_event(R"({"type": "kill_node", "site": "src", "node": 2})");
+  workload->run_until(3s);
+  EXPECT_EQ(workload->get_counts().missed_count, 0);
+}
+
+TEST_F(OverlayTest, OwnerFailureAtASiteWithOneLinkLosesNoFrame) {
+  start_workload(R"(
+    publishers = [{group = "s", count = 200, sites = ["src"], bitrate_kbps = 50, ramp_s = 0.2, record = false}]
+    viewers = [{group = "s", count = 600, sites = ["dst"], start_s = 0.5, ramp_s = 0.2}])",
+                 8ms);
+  apply_event(R"({"type": "partition", "sides": [["dst"], ["alt", "far", "out"]]})");
+  workload->run_until(3s);
+  const uint64_t missed_count = workload->get_counts().missed_count;
+  apply_event(R"({"type": "kill_node", "site": "dst", "node": 2})");
+  workload->run_until(4s);
+  EXPECT_EQ(workload->get_counts().missed_count, missed_count);
+}
 
 class SlowNodeTest : public OverlayTest, public testing::WithParamInterface<NodeIndex> {};
 

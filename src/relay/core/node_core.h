@@ -64,6 +64,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     backbone_.send_message(destination, Service::admin, std::move(payload), {}, now);
   }
   void set_edge_status(bool is_accepting_clients, uint8_t load_percent);
+  /// Hands the node's streams and transit to the other nodes of its site.
+  void start_drain() { status_.is_draining = true; }
   void set_core_load(uint8_t load_percent) {
     backbone_.set_core_load(load_percent);
     saturation_.set_core_load(load_percent);
