@@ -277,7 +277,7 @@ void PeerTable::report_measurements(Peer& peer, TimePoint now) {
       .min_round_trip = 2 * measurements.base_delay,
       .jitter = measurements.jitter,
       .loss_ratio = measurements.loss_ratio,
-      .load_bps = measurements.offered_bps + measurements.repair_bps,
+      .load_bps = measurements.offered_bps + measurements.repair_bps + measurements.report_bps,
       .demand_bps = measurements.sent_bps + measurements.capacity_bps *
                                                 to_seconds(measurements.queue_delay) /
                                                 to_seconds(backlog_drain_time)};

@@ -66,6 +66,7 @@ class Channel::Implementation {
     const ChannelCounters& previous = counters_at_rate_update_;
     update_rate(rates_.sent_bps, counters_.sent_bytes - previous.sent_bytes);
     update_rate(rates_.offered_bps, counters_.offered_bytes - previous.offered_bytes);
+    update_rate(rates_.report_bps, counters_.report_bytes - previous.report_bytes);
     update_rate(rates_.storage_bps, counters_.storage_bytes - previous.storage_bytes);
     update_rate(rates_.repair_bps, counters_.retransmitted_bytes - previous.retransmitted_bytes +
                                        counters_.parity_bytes - previous.parity_bytes);

@@ -36,6 +36,8 @@ struct ChannelMeasurements {
   double offered_bps = 0;
   /// Retransmissions and parity, a part of `sent_bps`.
   double repair_bps = 0;
+  /// Reports, a part of `sent_bps`. With many thin channels they take several percent of a link.
+  double report_bps = 0;
   /// Storage packets, a part of `sent_bps`. They yield to media.
   double storage_bps = 0;
   /// The pacing rate: the configured capacity or, if `is_capacity_degraded`, the lower measured
