@@ -35,19 +35,52 @@ same minutes. What remains is the first buffer of each group, whose copy overlap
 file with a directory sync every 256 MiB. Building segments in aligned memory would remove the copy,
 but would tie the transfer code to the log's layout.
 
-On the idle machine the log ran at 920 to 1,050 MB/s while the reference rose as high as 2,232, for
-a median share of 0.71 (0.44 to 0.90). The log's rate hardly moved with the disk's, so something other
-than the disk limits it near 1 GB/s; that was not profiled.
+## Huge pages
+
+On the idle machine the log stayed near 1,000 MB/s while the reference varied up to 2,232. We guessed at
+queue depth and at appends that extend the file. A plain writer on a busy machine, three runs each, in MB/s:
+
+| | 4 KiB pages | Huge pages |
+| --- | --- | --- |
+| Appends | 1,187-1,227 | 1,780-2,460 |
+| After `fallocate` | 953-1,307 | 1,738-1,996 |
+| After `fallocate`, four threads | 888-1,251 | 2,067-2,489 |
+
+Both guesses were wrong. A request of this disk holds 254 memory ranges, so scattered pages limit it to
+1 MiB. The log's buffers are now huge pages, and so is the reference's, which raised the bar as well.
+
+| Change, on the busy machine | Log, MB/s: median | Share of the reference |
+| --- | --- | --- |
+| Before | 683 | 0.66 |
+| Huge pages in both | 1,128 | 0.67 |
+| Files share the buffers, instead of faulting in 16 MiB each | 1,348 | 0.60 |
+| Four buffers of 4 MiB, three writes in flight | 1,444 | 0.65 |
+
+The last two steps are near the noise. On an idle machine, old and new in turn, 15 samples each: 1,233
+(1,090-1,673) against 2,192 (1,918-3,080) MB/s, and a share of 0.68 (0.51-0.80) against 0.78 (0.63-0.96).
 
 ## Live video beside it
 
-| `recording.toml` | Live p99 off, on (ms) | `ack_ms_p99` |
-| --- | --- | --- |
-| A quarter: 275 streams, two relays, busy machine; one run | 52, 68 | 463 |
-| 1,100 streams, eight relays, busy machine | 49; 320 and 288 | 9,200 and 9,800 |
-| The same, idle machine | 47 and 46; 66 and 53 | 11,100 and 11,200 |
+With 1,100 streams the live p99 rose from 46 to 53-66 ms, frames were lost, and `ack_ms_p99` was 11 s. We
+blamed the disk and the emulator. In fact every loss was in the run's last second: all publishers stop
+together, and the core thread encoded and sent hundreds of segments in one iteration. Encoders with aligned
+keyframes would do the same every 2 s.
 
-The target of an unchanged p99 is missed. At full size the emulator was saturated too, and the
-acknowledgement delay suggests that eight logs on one disk did not sustain 820 MB/s. A chunk that is
-unanswered after about 1 s is sent again, so a slow disk also adds link traffic. The next step is a
-run without the emulator, and a receipt for the last chunk before its sync.
+A quarter of the scenario (275 streams, two relays) on the busy machine, one run each; 50 ms without recording:
+
+| Change | Live p99, ms | Frames lost | `ack_ms_p99` |
+| --- | --- | --- | --- |
+| Before (another run: 358 ms, 0.5% lost) | 78 | 38 | 11,403 |
+| `std::ranges::copy` of chunks, a byte loop in g++ 12 and 8% of the core thread, becomes `memmove` | 76 | 60 | 11,222 |
+| Chunks are paced over 40 ms | 75 | 31 | 8,927 |
+| Encoding is paced at 400 MB/s | 72 | 0 | 793 |
+
+Timing each iteration of the core thread explained the rest on that machine: preemption, and 8 to 10 ms for
+each first touch of a huge page while the heap grows, because the VM's host backs memory lazily.
+
+At full size on an idle machine, old and new in turn, three runs each:
+
+| | Live p99 without, with recording (ms) | `on_time_ratio` | `ack_ms_p99` |
+| --- | --- | --- | --- |
+| Before | 46.0-46.7, 52.1-54.4 | 0.9988-1 | 608-12,045 |
+| After | 47.2-47.3, 49.8-50.9 | 1 | 1,373-1,850 |
