@@ -1,44 +1,62 @@
 #include "base/slab.h"
 
+#include <utility>
+
 #include "base/prefetch.h"
 
 namespace zephyr {
 namespace {
 
-/// With its reference counts, a slab fits a heap block of 16 KiB.
-constexpr size_t slab_bytes = (size_t{16} << 10) - 64;
-/// The memory of a buffer is requested this many bytes of allocations before its use.
+/// The memory of a small buffer is requested this many bytes of allocations before its use.
 constexpr size_t prefetch_distance_bytes = 1024;
 
-/// A larger buffer is a heap block. AddressSanitizer checks the bounds of those only.
+template <size_t HeapBlockBytes>
+class Slab {
+ public:
+  /// A larger buffer is a heap block. AddressSanitizer checks the bounds of those only.
 #ifdef ZEPHYR_USES_SANITIZERS
-constexpr size_t max_buffer_bytes = 0;
+  static constexpr size_t max_buffer_bytes = 0;
 #else
-constexpr size_t max_buffer_bytes = 4096;
+  static constexpr size_t max_buffer_bytes = HeapBlockBytes / 4;
 #endif
 
-struct Slab {
-  std::shared_ptr<uint8_t[]> bytes;
-  size_t used_bytes = slab_bytes;
+  std::shared_ptr<uint8_t[]> allocate_buffer(size_t size) {
+    if (size > max_buffer_bytes) {
+      return std::make_shared_for_overwrite<uint8_t[]>(size);
+    }
+    const size_t aligned_size = (size + alignof(void*) - 1) / alignof(void*) * alignof(void*);
+    if (used_bytes_ + aligned_size >= slab_bytes) {
+      bytes_ = std::make_shared_for_overwrite<uint8_t[]>(slab_bytes);
+      used_bytes_ = 0;
+    }
+    return {bytes_, bytes_.get() + std::exchange(used_bytes_, used_bytes_ + aligned_size)};
+  }
+
+ private:
+  /// Leaves room for the reference counts.
+  static constexpr size_t slab_bytes = HeapBlockBytes - 64;
+
+  std::shared_ptr<uint8_t[]> bytes_;
+  size_t used_bytes_ = slab_bytes;
 };
+
+using SmallBufferSlab = Slab<size_t{16} << 10>;
+using PacketSlab = Slab<size_t{64} << 10>;
 
 }  // namespace
 
 std::shared_ptr<uint8_t[]> allocate_slab_buffer(size_t size) {
-  if (size > max_buffer_bytes) {
-    return std::make_shared_for_overwrite<uint8_t[]>(size);
+  thread_local SmallBufferSlab slab;
+  std::shared_ptr<uint8_t[]> buffer = slab.allocate_buffer(size);
+  if (size <= SmallBufferSlab::max_buffer_bytes) {
+    prefetch_bytes(buffer.get() + prefetch_distance_bytes, size);
   }
-  thread_local Slab slab;
-  const size_t aligned_size = (size + alignof(void*) - 1) / alignof(void*) * alignof(void*);
-  if (slab.used_bytes + aligned_size >= slab_bytes) {
-    slab = {std::make_shared_for_overwrite<uint8_t[]>(slab_bytes), 0};
-  }
-  uint8_t* const buffer = slab.bytes.get() + slab.used_bytes;
-  if (slab.used_bytes + prefetch_distance_bytes < slab_bytes) {
-    prefetch_bytes(buffer + prefetch_distance_bytes, aligned_size);
-  }
-  slab.used_bytes += aligned_size;
-  return {slab.bytes, buffer};
+  return buffer;
+}
+
+std::shared_ptr<uint8_t[]> allocate_packet_buffer(size_t size) {
+  thread_local PacketSlab slab;
+  return slab.allocate_buffer(size);
 }
 
 SharedBytes copy_to_slab(ByteSpan bytes) {

@@ -13,6 +13,10 @@ namespace zephyr {
 /// Returns `size` uninitialized bytes with the alignment of a pointer.
 std::shared_ptr<uint8_t[]> allocate_slab_buffer(size_t size);
 
+/// The same for a received media packet, which lives until its deadline. Packets share slabs of
+/// 64 KiB only with each other, so copy their bytes to keep them longer.
+std::shared_ptr<uint8_t[]> allocate_packet_buffer(size_t size);
+
 SharedBytes copy_to_slab(ByteSpan bytes);
 
 /// The allocator of `make_slab_shared`. A header before each allocation refers to the slab.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cassert>
 
+#include "base/slab.h"
+
 namespace zephyr {
 
 bool FragmentBuffer::add_fragment(Fragment fragment) {
@@ -24,19 +26,17 @@ bool FragmentBuffer::is_complete() const {
 SharedBytes FragmentBuffer::take_content() {
   assert(is_complete());
   auto fragments = std::exchange(fragments_, {});
-  if (fragments.size() == 1) {
-    return std::move(fragments.front().data);
-  }
   size_t size = 0;
   for (const Fragment& fragment : fragments) {
     size += fragment.data.size();
   }
-  Bytes content;
-  content.reserve(size);
+  auto content = allocate_slab_buffer(size);
+  const ByteSpan bytes(content.get(), size);
+  uint8_t* output = content.get();
   for (const Fragment& fragment : fragments) {
-    ByteWriter(content).write_bytes(fragment.data.get_span());
+    output = std::copy_n(fragment.data.data(), fragment.data.size(), output);
   }
-  return SharedBytes(std::move(content));
+  return {std::move(content), bytes};
 }
 
 }  // namespace zephyr

@@ -14,7 +14,7 @@ class FragmentBuffer {
 
   [[nodiscard]] bool is_complete() const;
 
-  /// Returns the joined data and empties the buffer. A single fragment is not copied.
+  /// Returns a copy of the joined data, which keeps no slab allocated, and empties the buffer.
   SharedBytes take_content();
 
  private:

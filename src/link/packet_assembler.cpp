@@ -3,13 +3,15 @@
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
+#include "base/prefetch.h"
 #include "base/slab.h"
 #include "link/symbol_format.h"
 
 namespace zephyr {
 namespace {
 
-constexpr size_t cache_line_bytes = 64;
+/// The memory for later records loads while the next two datagrams are decrypted.
+constexpr size_t prefetch_distance_bytes = 2 * max_datagram_bytes;
 constexpr size_t max_partial_bytes = size_t{256} << 20;
 constexpr Duration partial_packet_timeout = 5s;
 constexpr Duration expiry_interval = 500ms;
@@ -77,18 +79,18 @@ bool PacketAssembler::add_record(const Record& record, TimePoint now,
     packet = &partial_packets_[record.first_symbol_id];
   }
   if (!packet->buffer) {
-    packet->buffer = allocate_slab_buffer(record.packet_size);
+    // A packet of another class can live for a minute, and only the first record has the class.
+    packet->buffer = record.offset == 0 && record.traffic_class == TrafficClass::media
+                         ? allocate_packet_buffer(record.packet_size)
+                         : std::make_shared_for_overwrite<uint8_t[]>(record.packet_size);
     packet->size = record.packet_size;
-    // The buffer is not in the cache; it loads while the packet's next datagrams are decrypted.
-    for (size_t offset = 0; offset < packet->size; offset += cache_line_bytes) {
-      __builtin_prefetch(packet->buffer.get() + offset, 1);
-    }
     partial_bytes_ += packet->size;
   } else if (packet->size != record.packet_size) {
     return false;
   }
   uint8_t* const data = packet->buffer.get();
   std::memcpy(data + record.offset, record.bytes.data(), record.bytes.size());
+  prefetch_bytes(data + record.offset + prefetch_distance_bytes, record.bytes.size());
   packet->received_bytes += record.bytes.size();
   packet->last_update_time = now;
   if (record.offset == 0) {

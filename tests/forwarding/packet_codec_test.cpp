@@ -102,5 +102,16 @@ TEST(MediaPacketTest, RejectsARangeThatOverflows) {
       build_gap_notice_body({.type = BodyType::gap_notice}, {first_epoch, {1}, UINT64_MAX})));
 }
 
+TEST(FragmentBufferTest, ContentDoesNotKeepThePacketsMemoryAllocated) {
+  auto packet = std::make_shared<Bytes>(100, 7);
+  const std::weak_ptr<Bytes> weak_packet = packet;
+  const ByteSpan bytes = *packet;
+  FragmentBuffer buffer;
+  ASSERT_TRUE(buffer.add_fragment({.data = SharedBytes(std::move(packet), bytes)}));
+  const SharedBytes content = buffer.take_content();
+  EXPECT_TRUE(weak_packet.expired());
+  EXPECT_EQ(to_bytes(content.get_span()), Bytes(100, 7));
+}
+
 }  // namespace
 }  // namespace zephyr
