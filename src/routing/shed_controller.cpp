@@ -18,6 +18,8 @@ constexpr double max_level = 33;
 constexpr double min_step_response = 0.02;
 /// With few streams on a link, the response to one step predicts the next one poorly.
 constexpr double secant_damping = 0.6;
+/// Restoring too few streams delays only those, so the level falls more slowly than it rises.
+constexpr double restore_damping = 0.3;
 
 }  // namespace
 
@@ -30,11 +32,17 @@ void ShedController::record_utilization(double utilization, const RouterConfig& 
                                         TimePoint now) {
   // The streams that remain need some capacity for their keyframes.
   const double max_utilization = level_ > 0 ? config.overload_utilization : 1;
-  overload_start_ = utilization > max_utilization ? std::min(overload_start_, now) : never;
+  const bool is_overloaded = utilization > max_utilization;
+  if (is_overloaded) {
+    overload_start_ = std::min(overload_start_, now);
+  } else if (utilization < config.return_utilization) {
+    // The load of an overloaded link dips below its capacity between keyframes.
+    overload_start_ = never;
+  }
   underload_start_ =
       utilization < config.return_utilization ? std::min(underload_start_, now) : never;
   const bool must_shed =
-      overload_start_ != never && (level_ > 0 || now - overload_start_ >= config.shed_delay);
+      is_overloaded && (level_ > 0 || now - overload_start_ >= config.shed_delay);
   const bool can_restore =
       level_ > 0 && underload_start_ != never && now - underload_start_ >= config.shed_delay;
   if (!must_shed && !can_restore) {
@@ -44,9 +52,10 @@ void ShedController::record_utilization(double utilization, const RouterConfig& 
   if (now < next_step_time_) {
     return;
   }
+  const double excess =
+      utilization - (must_shed ? config.return_utilization : config.target_utilization);
   // Proportional to the excess, and too small rather than too large for streams of one audience.
-  double step =
-      priority_spread * (utilization - config.target_utilization) / std::max(utilization, 2.0);
+  double step = priority_spread * excess / std::max(utilization, 2.0);
   if (step * last_step_ > 0 && std::abs(utilization - last_utilization_) < min_step_response) {
     // Restoring too many streams damages all others, so that step shrinks with the spare capacity.
     const double max_restore_step =
@@ -56,11 +65,10 @@ void ShedController::record_utilization(double utilization, const RouterConfig& 
   } else if (step > 0 && last_step_ > 0) {
     // The secant method: the streams have several audiences, so the last step shed too few.
     const double response = std::max(last_utilization_ - utilization, min_step_response);
-    const double secant_step =
-        secant_damping * last_step_ * (utilization - config.target_utilization) / response;
+    const double secant_step = secant_damping * last_step_ * excess / response;
     step = std::max(step, std::min({secant_step, 2 * last_step_, priority_spread}));
   }
-  level_ = std::clamp(level_ + step, 0.0, max_level);
+  level_ = std::clamp(level_ + (must_shed ? 1 : restore_damping) * step, 0.0, max_level);
   last_step_ = step;
   last_utilization_ = utilization;
   next_step_time_ = now + config.rebalance_interval;
