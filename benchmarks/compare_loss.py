@@ -3,6 +3,7 @@
 
 SRT runs on the lossy hop only, with all the latency that the deadline leaves, and carries one
 stream of 3 Mbit/s. zephyr runs the scenario itself, with one such stream or with --streams.
+Every frame that is sent counts as expected, whatever the loss.
 """
 
 import argparse
@@ -23,18 +24,27 @@ SCENARIO = pathlib.Path(__file__).resolve().parents[1] / "scenarios/long-haul.to
 SRT_LATENCY_MS = 280  # With 175 ms of path delay, keyframes still arrive before the deadline.
 SRT_VARIANTS = {"SRT": "", "SRT, FEC 10x5": "&packetfilter=fec,cols:10,rows:5"}
 BITRATE_KBPS = 3000
+SECOND_LINK = """
+[[links]]
+sites = ["bkk", "lax"]
+delay_ms = 130.0
+jitter_ms = 4.7
+loss_percent = 5.0
+capacity_mbps = 850
+"""
 
 
-def format_row(result: StreamResult, overhead_ratio: float) -> str:
+def format_row(result: StreamResult, overhead_ratio: float | None) -> str:
+    overhead = "-" if overhead_ratio is None else f"{100 * overhead_ratio:.0f}"
     return (
         f"{100 * result.on_time_ratio:.2f} | {100 * result.decodable_ratio:.2f}"
-        f" | {100 * overhead_ratio:.0f} | {result.median_latency_ms:.0f}"
+        f" | {overhead} | {result.median_latency_ms:.0f}"
     )
 
 
 def measure_zephyr(arguments: argparse.Namespace, loss_percent: float, stream_count: int) -> str:
     replacements = {
-        "duration_s = 90": f"duration_s = {arguments.duration_s}",
+        "duration_s = 90": f"duration_s = {arguments.duration_s}\nmax_healthy_loss_percent = 99",
         "loss_percent = 5.0": f"loss_percent = {loss_percent}\n"
         f"loss_burst_ms = {arguments.burst_ms}",
         "count = 150": f"count = {stream_count}",
@@ -43,18 +53,19 @@ def measure_zephyr(arguments: argparse.Namespace, loss_percent: float, stream_co
     if stream_count == 1:
         replacements["[2000, 4000]"] = f"[{BITRATE_KBPS}, {BITRATE_KBPS}]"
     pattern = "|".join(map(re.escape, replacements))
+    text = SCENARIO.read_text() + (SECOND_LINK if arguments.second_path else "")
     with tempfile.TemporaryDirectory() as directory:
         scenario, report_path = (pathlib.Path(directory) / name for name in ["s.toml", "r.json"])
-        scenario.write_text(re.sub(pattern, lambda key: replacements[key[0]], SCENARIO.read_text()))
+        scenario.write_text(re.sub(pattern, lambda key: replacements[key[0]], text))
         command = [arguments.binary, "run", scenario, "--report", report_path]
         subprocess.run([*command, f"--seed={arguments.seed}"], capture_output=True)
         report = json.loads(report_path.read_text())
-    if report["is_vacuous"]:
-        return "not judged: the checker expects no frame over a link that loses over 5% | | |"
     result = StreamResult(
         report["on_time_ratio"], report["decodable_ratio"], report["latency_ms"]["p50"]
     )
-    return format_row(result, report["overhead_ratio"])
+    remark = " (harness saturated)" if report["harness_saturated"] else ""
+    # The report relates one link's bytes to all media, which two long hops would share.
+    return format_row(result, None if arguments.second_path else report["overhead_ratio"]) + remark
 
 
 def measure_srt(arguments: argparse.Namespace, loss_percent: float, options: str) -> str:
@@ -97,6 +108,9 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--loss-percent", type=float, nargs="+", default=[0.5, 2, 5, 10, 20])
     parser.add_argument("--burst-ms", type=float, default=0.0)
+    parser.add_argument(
+        "--second-path", action="store_true", help="give zephyr another long hop with the same loss"
+    )
     parser.add_argument("--streams", type=int, nargs="+", default=[1, 150])
     parser.add_argument("--duration-s", type=int, default=60)
     parser.add_argument("--seed", type=int, default=1)
