@@ -55,8 +55,11 @@ constexpr size_t max_small_block_parity = 24;
 /// Over a few seconds, parity is at most this multiple of the channel's media plus the free bytes.
 constexpr double max_parity_ratio = 3;
 constexpr double free_parity_bytes = 40'000;
-/// Under stress, parity is at most this share of the media of a much shorter period.
-constexpr double max_stressed_parity_ratio = 0.15;
+/// Under stress or congestion, parity is at most this share of the media of a much shorter period,
+/// plus a multiple of the loss ratio before the stress. Loss that comes with the stress is a
+/// symptom of it.
+constexpr double base_stressed_parity_ratio = 0.1;
+constexpr double stressed_parity_per_loss = 2;
 constexpr Duration stress_budget_period = 300ms;
 /// Parity is spread over this many mean burst durations, if the slack allows.
 constexpr int spread_burst_count = 4;
@@ -85,6 +88,10 @@ void ParityPolicy::update_conditions(const ChannelMeasurements& measurements,
   min_round_trip_time_ = 2 * measurements.base_delay;
   datagrams_per_second_ = measurements.sent_bps / (8 * get_wire_size(max_plaintext_bytes));
   is_stressed_ = is_stressed;
+  if (!is_stressed) {
+    max_stressed_parity_ratio_ =
+        base_stressed_parity_ratio + stressed_parity_per_loss * measured_loss_.loss_ratio;
+  }
   is_nearly_full_ =
       measurements.spare_capacity_bps < congested_spare_ratio * measurements.capacity_bps;
   is_congested_ =
@@ -160,8 +167,9 @@ ParityPlan ParityPolicy::allocate_parity(const BlockSummary& block, TimePoint no
 }
 
 LossModel ParityPolicy::get_design_loss() const {
-  return {std::min(upper_loss_.loss_ratio * config_.loss_safety_factor, 0.6),
-          upper_loss_.burst_length};
+  // On a nearly full link the factor would build a queue, which leaves more symbols without slack.
+  const double factor = is_nearly_full_ ? 1 : config_.loss_safety_factor;
+  return {std::min(upper_loss_.loss_ratio * factor, 0.6), upper_loss_.burst_length};
 }
 
 double ParityPolicy::estimate_source_count(Duration block_duration) const {
@@ -177,8 +185,8 @@ bool ParityPolicy::can_afford_partial_parity(Duration block_duration) const {
 }
 
 size_t ParityPolicy::get_available_parity_count(size_t symbol_size) const {
-  const size_t byte_count = is_stressed_
-                                ? stress_budget_.get_available_bytes(max_stressed_parity_ratio)
+  const size_t byte_count = is_stressed_ || is_congested_
+                                ? stress_budget_.get_available_bytes(max_stressed_parity_ratio_)
                                 : budget_.get_available_bytes(max_parity_ratio);
   return byte_count / get_wire_size(block_header_bytes + symbol_size);
 }

@@ -96,6 +96,7 @@ class ParityPolicy {
   Duration round_trip_time_{};
   Duration min_round_trip_time_{};
   double datagrams_per_second_ = 0;
+  double max_stressed_parity_ratio_ = 0;
   bool is_stressed_ = false;
   bool is_nearly_full_ = false;
   /// Media waits for the link, so parity delays it.
@@ -103,7 +104,8 @@ class ParityPolicy {
   /// Bursts outlast the parity of consecutive sources, and interleaved parity is affordable.
   bool uses_interleaving_ = false;
   RepairBudget budget_;
-  /// Applies under stress. Its time constant is short, so that a quiet period earns no credit.
+  /// Applies under stress or congestion. With its short time constant, a quiet period earns no
+  /// credit.
   RepairBudget stress_budget_;
 };
 

@@ -379,7 +379,7 @@ TEST_F(ChannelTest, LimitsParityToAMultipleOfSparseMedia) {
 }
 
 TEST_F(ChannelTest, LimitsParityAsSoonAsTheHostIsShortOfCpu) {
-  start_link({.delay_ms = 40, .loss_percent = 15});
+  start_link({.delay_ms = 40, .loss_percent = 1});
   run_traffic(20, 4s);
   const auto run_with_scheduling_delays = [&] {
     link->run_for(1s, [&] {
@@ -391,10 +391,20 @@ TEST_F(ChannelTest, LimitsParityAsSoonAsTheHostIsShortOfCpu) {
     return get_sender().get_counters();
   };
   const ChannelCounters before = run_with_scheduling_delays();
+  change_conditions([](LinkConditions& conditions) { conditions.loss_percent = 15; });
   const ChannelCounters after = run_with_scheduling_delays();
   EXPECT_GT(after.parity_bytes, before.parity_bytes);
   EXPECT_LT(after.parity_bytes - before.parity_bytes,
             (after.offered_bytes - before.offered_bytes) / 5);
+}
+
+TEST_F(ChannelTest, DoesNotFillALossyLinkWithParity) {
+  start_link({.delay_ms = 200, .loss_percent = 20, .capacity_mbps = 100});
+  for (int count = 0; count < 2000; ++count) {
+    send_packet(13'000);
+    link->run_for(2ms);
+  }
+  EXPECT_LT(get_sender().get_measurements().sent_bps, 92e6);
 }
 
 TEST_F(ChannelTest, SendsNoParityInsideASite) {
