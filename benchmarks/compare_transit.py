@@ -2,7 +2,8 @@
 """Measures encrypted transit in Gbit/s per core for zephyr and srt-live-transmit, alternately.
 
 The middle of three processes is measured. With the path `veth` it runs in a network namespace of
-its own, behind a veth pair that segments every send in software.
+its own, behind a veth pair that segments every send in software. `minimal_forwarder` in the same
+position gives the roofline.
 """
 
 import argparse
@@ -235,11 +236,7 @@ def parse_arguments() -> argparse.Namespace:
         "--zephyr", action="append", metavar="'LABEL [BINARY] [KEY=VALUE]...'", help="a variant"
     )
     parser.add_argument(
-        "--forwarder",
-        action="append",
-        default=[],
-        metavar="'LABEL [OPTION]...'",
-        help="also measure minimal_forwarder with these options",
+        "--forwarder", action="append", metavar="'LABEL [OPTION]...'", help="of minimal_forwarder"
     )
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
@@ -256,7 +253,7 @@ def main() -> None:
         label: functools.partial(measure_zephyr, words)
         for label, *words in map(str.split, arguments.zephyr or ["zephyr"])
     }
-    for label, *words in map(str.split, arguments.forwarder):
+    for label, *words in map(str.split, arguments.forwarder or ["minimal-forwarder --cipher"]):
         candidates[label] = functools.partial(measure_forwarder, words)
     if arguments.srt_mbps > 0 and shutil.which("srt-live-transmit"):
         candidates["srt-live-transmit"] = measure_srt

@@ -16,7 +16,8 @@ namespace {
 struct ForwarderOptions {
   std::string listen_address;
   std::array<std::string, 2> peer_addresses;
-  int batch_interval_us = 500;
+  /// A relay's interval at the benchmark's load.
+  int batch_interval_us = 1500;
   bool uses_cipher = false;
 };
 
