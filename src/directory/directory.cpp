@@ -63,7 +63,7 @@ void Directory::handle_registrar_record(StreamId stream, const StreamRecord& rec
   }
   if (const WatchEntry* standby = find_entry(stream, WatchLevel::standby);
       standby != nullptr && record.state == StreamState::claimed) {
-    hand_over_interest(*standby, record.ingest_node, now);
+    hand_over_interest(*standby, record.ingest_node, false, now);
   }
 }
 
@@ -126,8 +126,8 @@ void Directory::handle_watch(NodeId source, BootId boot_id, const proto::directo
     send_expedited_watch(*entry, now);
   } else if (*level == WatchLevel::standby && *sender_level == WatchLevel::site) {
     const std::optional<StreamRecord> record = host_.find_registrar_record(name->get_id());
-    if (record && record->state != StreamState::ended && !new_sites.empty()) {
-      hand_over_interest(*entry, record->ingest_node, now);
+    if (record && record->state != StreamState::ended && !sites.empty()) {
+      hand_over_interest(*entry, record->ingest_node, true, now);
     }
   } else if (*level == WatchLevel::site && *sender_level == WatchLevel::site) {
     entry->unreported_grafts |= SiteSet::decode(to_byte_span(watch.grafted_sites()));

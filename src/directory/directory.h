@@ -79,12 +79,13 @@ class Directory {
   TimePoint update_ingest(WatchEntry& entry, const Interest& interest, TimePoint now);
   TimePoint report_interest(WatchEntry& entry, const Interest& interest, TimePoint now);
   /// Gives an ingest node destinations that the root may not know, or cannot report.
-  void hand_over_interest(const WatchEntry& standby, NodeId ingest_node, TimePoint now);
+  void hand_over_interest(const WatchEntry& standby, NodeId ingest_node, bool needs_keyframe,
+                          TimePoint now);
   /// Sends a watch, and its unwatch after `parent_linger`.
-  void send_temporary_watch(const WatchEntry& entry, const Interest& interest,
-                            const EntryAddress& destination, TimePoint now);
-  void copy_interest(const WatchEntry& entry, const Interest& interest,
-                     const EntryAddress& destination, TimePoint now);
+  proto::directory::Watch& send_temporary_watch(const WatchEntry& entry, const Interest& interest,
+                                                const EntryAddress& destination, TimePoint now);
+  proto::directory::Watch& copy_interest(const WatchEntry& entry, const Interest& interest,
+                                         const EntryAddress& destination, TimePoint now);
   void update_parent(WatchEntry& entry, TimePoint now);
   proto::directory::Watch& add_watch(const StreamName& name, WatchLevel level,
                                      const EntryAddress& parent, uint64_t generation,

@@ -131,9 +131,11 @@ TimePoint Directory::update_ingest(WatchEntry& entry, const Interest& interest, 
                   entry.needs_keyframe ? entry.report_budget_time : never);
 }
 
-void Directory::hand_over_interest(const WatchEntry& standby, NodeId ingest_node, TimePoint now) {
+void Directory::hand_over_interest(const WatchEntry& standby, NodeId ingest_node,
+                                   bool needs_keyframe, TimePoint now) {
   send_temporary_watch(standby, compute_interest(standby, view_.get_local_node().site, now),
-                       {ingest_node, WatchLevel::ingest}, now);
+                       {ingest_node, WatchLevel::ingest}, now)
+      .set_needs_keyframe(needs_keyframe);
 }
 
 void Directory::send_expedited_watch(WatchEntry& site_entry, TimePoint now) {
@@ -147,19 +149,23 @@ void Directory::send_expedited_watch(WatchEntry& site_entry, TimePoint now) {
   }
 }
 
-void Directory::send_temporary_watch(const WatchEntry& entry, const Interest& interest,
-                                     const EntryAddress& destination, TimePoint now) {
-  copy_interest(entry, interest, destination, now);
+proto::directory::Watch& Directory::send_temporary_watch(const WatchEntry& entry,
+                                                         const Interest& interest,
+                                                         const EntryAddress& destination,
+                                                         TimePoint now) {
+  proto::directory::Watch& watch = copy_interest(entry, interest, destination, now);
   delayed_unwatches_.push_back(
       {now + parent_linger, entry.name, entry.level, destination, next_generation_++});
+  return watch;
 }
 
-void Directory::copy_interest(const WatchEntry& entry, const Interest& interest,
-                              const EntryAddress& destination, TimePoint now) {
+proto::directory::Watch& Directory::copy_interest(const WatchEntry& entry, const Interest& interest,
+                                                  const EntryAddress& destination, TimePoint now) {
   proto::directory::Watch& watch =
       add_watch(entry.name, entry.level, destination, next_generation_++, now);
   watch.set_sites(encode_sites(interest.sites));
   watch.set_audience(interest.audience);
+  return watch;
 }
 
 void Directory::update_parent(WatchEntry& entry, TimePoint now) {

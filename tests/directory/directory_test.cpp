@@ -189,6 +189,14 @@ TEST_F(ExhaustedBudgetTest, ExpeditedWatchReachesIngestWithoutDelay) {
       nullptr);
 }
 
+TEST_F(ExhaustedBudgetTest, ExpeditedWatchRequestsKeyframeAtWatchingSite) {
+  cluster.run_for(600ms);
+  const int request_count = cluster.get_node(2).keyframe_request_count;
+  cluster.expedite_watch(17, 0);
+  cluster.run_for(60ms);
+  EXPECT_EQ(cluster.get_node(2).keyframe_request_count, request_count + 1);
+}
+
 TEST_F(ExhaustedBudgetTest, NewSiteReachesChildOfRootWithinTransitInterval) {
   cluster.set_viewer_count(18, 0, 1);
   cluster.run_for(150ms);
