@@ -80,8 +80,18 @@ std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
     throw_error("--hosts has {} hosts without named sites, but only {} nodes remain for them",
                 automatic_hosts.size(), nodes.size());
   }
+  // Transit and the copies of a hot stream make a node's traffic grow with its site's link count.
+  std::map<SiteId, size_t> link_counts;
+  for (DirectionIndex direction = 0; direction < 2 * scenario.links.size(); ++direction) {
+    ++link_counts[scenario.get_source_site(direction)];
+  }
+  std::ranges::stable_sort(nodes, std::greater{},
+                           [&](NodeId node) { return link_counts[node.site]; });
+  const size_t host_count = automatic_hosts.size();
   for (size_t index = 0; index < nodes.size(); ++index) {
-    hosts[automatic_hosts[index % automatic_hosts.size()]].nodes.insert(nodes[index]);
+    // After the first round, the hosts with the least-connected nodes come first.
+    const size_t position = index < host_count ? index : host_count - 1 - index % host_count;
+    hosts[automatic_hosts[position]].nodes.insert(nodes[index]);
   }
   return hosts;
 }

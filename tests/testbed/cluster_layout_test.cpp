@@ -17,8 +17,17 @@ class ClusterLayoutTest : public testing::Test {
 
 TEST_F(ClusterLayoutTest, DividesSiteAmongHosts) {
   const std::vector<HostSpec> hosts = parse_host_list({"a", "b"}, scenario);
-  EXPECT_THAT(hosts[0].nodes, ElementsAre(NodeId{hub, 0}, NodeId{hub, 2}));
-  EXPECT_THAT(hosts[1].nodes, ElementsAre(NodeId{hub, 1}, NodeId{spoke, 0}));
+  EXPECT_THAT(hosts[0].nodes, ElementsAre(NodeId{hub, 0}, NodeId{spoke, 0}));
+  EXPECT_THAT(hosts[1].nodes, ElementsAre(NodeId{hub, 1}, NodeId{hub, 2}));
+}
+
+TEST_F(ClusterLayoutTest, SeparatesNodesOfHubSites) {
+  const Scenario large = load_scenario(ZEPHYR_SOURCE_DIR "/scenarios/scale-1000.toml");
+  const auto is_hub_node = [&](NodeId node) { return large.get_site(node.site).node_count > 30; };
+  for (const HostSpec& host : parse_host_list(std::vector<std::string>(250, "host"), large)) {
+    EXPECT_EQ(host.nodes.size(), 4);
+    EXPECT_LE(std::ranges::count_if(host.nodes, is_hub_node), 1);
+  }
 }
 
 TEST_F(ClusterLayoutTest, GivesEveryMachineTheSameAddresses) {
