@@ -6,6 +6,8 @@ namespace zephyr {
 namespace {
 
 constexpr Duration minimum_period = 1s;
+/// Long enough that a standing queue does not become the minimum.
+constexpr Duration round_trip_minimum_period = 15s;
 /// The offset follows the minima freely until this time has passed and this many samples arrived.
 constexpr Duration settling_time = 2s;
 constexpr uint64_t settling_sample_count = 20;
@@ -26,6 +28,8 @@ DelayEstimator::DelayEstimator(double max_drift_ppm, const DelaySample& first_sa
     : max_drift_ppm_(max_drift_ppm),
       min_outgoing_(minimum_period, first_sample.outgoing, now),
       min_incoming_(minimum_period, first_sample.incoming, now),
+      min_round_trip_(round_trip_minimum_period, first_sample.outgoing + first_sample.incoming,
+                      now),
       lowest_base_delay_(get_base_delay()),
       start_time_(now),
       last_sample_time_(now) {
@@ -48,6 +52,7 @@ void DelayEstimator::add_sample(const DelaySample& sample, TimePoint now) {
 
   min_outgoing_.add_sample(sample.outgoing, now);
   min_incoming_.add_sample(sample.incoming, now);
+  min_round_trip_.add_sample(sample.outgoing + sample.incoming, now);
   const double target_us =
       static_cast<double>((min_outgoing_.get_minimum() - min_incoming_.get_minimum()).count()) / 2;
   // A shorter round trip than ever before shows that the offset came from a delayed direction.

@@ -37,6 +37,10 @@ class DelayEstimator {
     return std::max((min_outgoing_.get_minimum() + min_incoming_.get_minimum()) / 2,
                     Duration::zero());
   }
+  /// How far the round trip exceeds its minimum of the last 15 to 30 s: a queue or a delay step.
+  [[nodiscard]] Duration get_excess_delay() const {
+    return get_round_trip_time() - min_round_trip_.get_minimum();
+  }
 
  private:
   struct MovingAverage {
@@ -53,6 +57,7 @@ class DelayEstimator {
   double max_drift_ppm_;
   WindowedMinimum min_outgoing_;
   WindowedMinimum min_incoming_;
+  WindowedMinimum min_round_trip_;
   double offset_us_ = 0;
   MovingAverage round_trip_;
   MovingAverage delay_;

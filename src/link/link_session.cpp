@@ -17,10 +17,11 @@ constexpr Duration local_pause_threshold = 10ms;
 /// One long pause raises the local lag by 5 ms at most.
 constexpr Duration max_lag_sample = 40ms;
 constexpr Duration lag_time_constant = 300ms;
-/// Overload is likely, and generous parity would add to it, with more local lag than this, or after
-/// a suspicion on a path with this much queueing. Lost reports cause suspicions without a queue.
+/// Overload is likely, and generous parity would add to it, with more local lag or path queueing
+/// than these. The lower queue applies for `stress_duration` after a suspicion.
 constexpr Duration stressed_lag = 8ms;
-constexpr Duration stressed_queue = 20ms;
+constexpr Duration stressed_queue = 50ms;
+constexpr Duration suspect_stressed_queue = 20ms;
 constexpr Duration stress_duration = 1s;
 
 /// Below this rate most prompt reports would acknowledge only one or two datagrams.
@@ -219,9 +220,8 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
     stress_end_ = now + stress_duration;
   }
   const bool has_queue =
-      delay_.get_round_trip_time() > 2 * delay_.get_base_delay() + stressed_queue;
-  sender_.send_symbols(measurements, local_lag_ > stressed_lag || (now < stress_end_ && has_queue),
-                       now);
+      delay_.get_excess_delay() > (now < stress_end_ ? suspect_stressed_queue : stressed_queue);
+  sender_.send_symbols(measurements, local_lag_ > stressed_lag || has_queue, now);
   const bool allows_delayed_feedback = now >= urgency_end_ &&
                                        measurements.sent_bps < thin_channel_bps &&
                                        measurements.loss_ratio <= elevated_loss_ratio;

@@ -53,6 +53,9 @@ constexpr double min_sizing_source_count = 50;
 constexpr size_t max_parity_per_source = 3;
 constexpr size_t max_small_block_parity = 24;
 /// Over a few seconds, parity is at most this multiple of the channel's media plus the free bytes.
+/// It grows with the loss: delay upstream takes the slack from many sparse channels at once.
+constexpr double base_parity_ratio = 0.15;
+constexpr double parity_ratio_per_loss = 30;
 constexpr double max_parity_ratio = 3;
 constexpr double free_parity_bytes = 40'000;
 /// Under stress or congestion, parity is at most this share of the media of a much shorter period,
@@ -185,9 +188,11 @@ bool ParityPolicy::can_afford_partial_parity(Duration block_duration) const {
 }
 
 size_t ParityPolicy::get_available_parity_count(size_t symbol_size) const {
+  const double max_ratio = std::min(
+      base_parity_ratio + parity_ratio_per_loss * measured_loss_.loss_ratio, max_parity_ratio);
   const size_t byte_count = is_stressed_ || is_congested_
                                 ? stress_budget_.get_available_bytes(max_stressed_parity_ratio_)
-                                : budget_.get_available_bytes(max_parity_ratio);
+                                : budget_.get_available_bytes(max_ratio);
   return byte_count / get_wire_size(block_header_bytes + symbol_size);
 }
 

@@ -398,6 +398,21 @@ TEST_F(ChannelTest, LimitsParityAsSoonAsTheHostIsShortOfCpu) {
             (after.offered_bytes - before.offered_bytes) / 5);
 }
 
+TEST_F(ChannelTest, SendsLittleParityIfDelayTakesTheSlackOfASparseChannel) {
+  // The delay is upstream of a nearly clean link, or a standing queue on a lossy one.
+  for (const auto& [initial_delay_ms, loss_percent] : {std::pair{240.0, 0.3}, {40.0, 5.0}}) {
+    start_link(
+        {.delay_ms = initial_delay_ms, .loss_percent = loss_percent, .loss_burst_packets = 4});
+    change_conditions([](LinkConditions& conditions) { conditions.delay_ms = 240; });
+    for (int count = 0; count < 1000; ++count) {
+      send_packet(1300, TrafficClass::media, 300ms);
+      link->run_for(10ms);
+    }
+    const ChannelCounters& counters = get_sender().get_counters();
+    EXPECT_LT(counters.parity_bytes, counters.offered_bytes / 2) << loss_percent << "% loss";
+  }
+}
+
 TEST_F(ChannelTest, DoesNotFillALossyLinkWithParity) {
   start_link({.delay_ms = 200, .loss_percent = 20, .capacity_mbps = 100});
   for (int count = 0; count < 2000; ++count) {
