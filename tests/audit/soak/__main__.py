@@ -8,7 +8,7 @@ import sys
 import time
 from pathlib import Path
 
-from ..local_cluster import run_local_cluster
+from ..local_cluster import run_local_cluster, wait_until_healthy
 from ..record import Recorder
 from ..relay_process import RelayProcess
 from .check_growth import TOLERANCES, Sample, check_growth, compute_quarter_medians
@@ -47,6 +47,7 @@ def run_soak(relays: list[RelayProcess], directory: Path, seed: int, duration_s:
         for future in futures:
             counts.update(future.result())
     time.sleep(IDLE_DURATION_S)
+    wait_until_healthy(relays)
     final = sample_relays(relays, recorder)
 
     print("served:", json.dumps(counts))
