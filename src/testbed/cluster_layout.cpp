@@ -21,6 +21,23 @@ bool is_port_free(boost::asio::io_context& context, uint16_t port) {
   return !socket.bind({boost::asio::ip::address_v4::loopback(), port}, error);
 }
 
+/// `name` is `SITE` or `SITE/INDEX`.
+std::vector<NodeId> list_named_nodes(const std::string& name, const Topology& topology) {
+  if (name.contains('/')) {
+    return {get_value_or_throw(topology.parse_node(name))};
+  }
+  const auto site = std::ranges::find(topology.sites, name, &SiteSpec::name);
+  if (site == topology.sites.end()) {
+    throw_error(R"(--hosts names unknown site "{}"; defined sites: {})", name,
+                topology.format_site_names());
+  }
+  std::vector<NodeId> nodes;
+  while (nodes.size() < site->nodes.size()) {
+    nodes.push_back({site->id, static_cast<NodeIndex>(nodes.size())});
+  }
+  return nodes;
+}
+
 }  // namespace
 
 std::string get_listen_host(const std::string& host) {
@@ -44,7 +61,8 @@ std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
                                       const Scenario& scenario) {
   std::vector<HostSpec> hosts;
   std::vector<size_t> automatic_hosts;
-  SiteSet unassigned_sites = scenario.get_all_sites();
+  const Topology topology = scenario.make_topology();
+  std::set<NodeId> assigned_nodes;
   for (const std::string& entry : entries) {
     const size_t separator = entry.find('=');
     HostSpec& host = hosts.emplace_back(entry.substr(0, separator));
@@ -59,20 +77,17 @@ std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
     }
     const std::vector<std::string> names = absl::StrSplit(entry.substr(separator + 1), '+');
     for (const std::string& name : names) {
-      const std::optional<SiteId> site = scenario.find_site(name);
-      if (!site || !unassigned_sites.contains(*site)) {
-        throw_error(R"(--hosts names {} site "{}"; defined sites: {})",
-                    site ? "the repeated" : "unknown", name,
-                    scenario.make_topology().format_site_names());
-      }
-      unassigned_sites.erase(*site);
-      for (uint32_t index = 0; index < scenario.get_site(*site).node_count; ++index) {
-        host.nodes.insert({*site, static_cast<NodeIndex>(index)});
+      for (const NodeId node : list_named_nodes(name, topology)) {
+        if (!assigned_nodes.insert(node).second) {
+          throw_error(R"(--hosts names the repeated {} "{}")", name.contains('/') ? "node" : "site",
+                      name);
+        }
+        host.nodes.insert(node);
       }
     }
   }
   std::vector<NodeId> nodes = scenario.list_nodes();
-  std::erase_if(nodes, [&](NodeId node) { return !unassigned_sites.contains(node.site); });
+  std::erase_if(nodes, [&](NodeId node) { return assigned_nodes.contains(node); });
   if (automatic_hosts.empty() && !nodes.empty()) {
     throw_error(R"(--hosts assigns site "{}" to no host)", scenario.get_site(nodes[0].site).name);
   }

@@ -38,9 +38,9 @@ struct HostSpec {
   std::set<NodeId> nodes;
 };
 
-/// Parses entries of the form `ADDRESS` or `ADDRESS=SITE+SITE`. The nodes of the sites that no
-/// entry names go round-robin to the entries that name none, which spreads a busy site over many
-/// machines. Throws unless each node gets one host and each host a node.
+/// Parses entries of the form `ADDRESS` or `ADDRESS=SITE+SITE/INDEX`. The nodes that no entry names
+/// go in turn to the entries that name none, which spreads a busy site over many machines.
+/// Throws unless each node gets one host and each host a node.
 std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
                                       const Scenario& scenario);
 

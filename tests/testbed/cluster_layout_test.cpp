@@ -21,6 +21,12 @@ TEST_F(ClusterLayoutTest, DividesSiteAmongHosts) {
   EXPECT_THAT(hosts[1].nodes, ElementsAre(NodeId{hub, 1}, NodeId{hub, 2}));
 }
 
+TEST_F(ClusterLayoutTest, AssignsNamedNodes) {
+  const std::vector<HostSpec> hosts = parse_host_list({"a=hub/1+spoke", "b"}, scenario);
+  EXPECT_THAT(hosts[0].nodes, ElementsAre(NodeId{hub, 1}, NodeId{spoke, 0}));
+  EXPECT_THAT(hosts[1].nodes, ElementsAre(NodeId{hub, 0}, NodeId{hub, 2}));
+}
+
 TEST_F(ClusterLayoutTest, SeparatesNodesOfHubSites) {
   const Scenario large = load_scenario(ZEPHYR_SOURCE_DIR "/scenarios/scale-1000.toml");
   const auto is_hub_node = [&](NodeId node) { return large.get_site(node.site).node_count > 30; };
@@ -44,6 +50,7 @@ TEST_F(ClusterLayoutTest, RejectsInvalidHostOptions) {
   const std::pair<HostOptions, std::string> cases[] = {
       {{{"a=hub"}}, R"(site "spoke" to no host)"},
       {{{"a=hub", "b=hub"}}, R"(repeated site "hub")"},
+      {{{"a=hub", "b=hub/1"}}, R"(repeated node "hub/1")"},
       {{{"a=rim"}}, R"(unknown site "rim")"},
       {{{"a:80"}}, "without a port"},
       {{{"a=hub", "b", "c"}}, "only 1 nodes remain"},
