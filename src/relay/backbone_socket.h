@@ -48,6 +48,10 @@ class BackboneSocket final : public DatagramSink {
   PeerAddresses peers_;
   /// Takes the datagrams for a node without an address.
   Bytes discard_buffer_;
+  TimePoint last_call_time_ = TimePoint::min();
+  /// Every call of `receive_datagrams` since this time has left a backlog.
+  TimePoint backlog_start_time_ = never;
+  uint64_t overload_drop_count_ = 0;
 };
 
 }  // namespace zephyr

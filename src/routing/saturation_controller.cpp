@@ -14,13 +14,13 @@ constexpr int recovered_load_percent = 85;
 /// A thread can be fully busy and keep up, because larger batches are cheaper; a paused thread has
 /// a backlog without load. Overload is this mean wait together with this load.
 constexpr Duration overload_wait = 100ms;
-constexpr int min_overload_percent = 80;
+constexpr int min_overload_percent = 50;
 /// The demand on an overloaded thread cannot be measured. With this utilization the first step
-/// sheds a tenth of the streams of the smallest audience.
+/// sheds 15% of the streams of the smallest audience.
 constexpr double assumed_overload_utilization = 1.1;
 
-/// The load is a mean over about one second, so each step needs that long to show its effect.
-constexpr RouterConfig shed_config{.rebalance_interval = 1s};
+/// A step needs this long to reach the ingest nodes and to drain the backlog.
+constexpr RouterConfig shed_config{.rebalance_interval = 750ms};
 
 }  // namespace
 
@@ -32,10 +32,11 @@ void SaturationController::advance_time(TimePoint now) {
   const Duration mean_wait =
       std::exchange(total_wait_, {}) / std::max<int64_t>(std::exchange(datagram_count_, 0), 1);
   const bool is_overloaded = mean_wait >= overload_wait && load_percent_ >= min_overload_percent;
-  shed_controller_.record_utilization(
-      is_overloaded ? assumed_overload_utilization
-                    : std::min(load_percent_ / 100.0, shed_config.target_utilization),
-      shed_config, now);
+  // The load alone starts no shedding and raises no level; it decides when streams are restored.
+  const double load =
+      get_shed_level() > 0 ? std::min(load_percent_ / 100.0, shed_config.target_utilization) : 0;
+  shed_controller_.record_utilization(is_overloaded ? assumed_overload_utilization : load,
+                                      shed_config, now);
   is_saturated_ = get_shed_level() > 0 || load_percent_ >= (is_saturated_ ? recovered_load_percent
                                                                           : saturated_load_percent);
 }

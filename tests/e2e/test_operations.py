@@ -154,3 +154,11 @@ def test_token_key_rotates_without_restart(start_relay, publish_stream, wait_unt
         relay.process.send_signal(signal.SIGHUP)
         wait_until(lambda: list_valid_keys() == names, description=f"the valid keys are {names}")
     assert publisher.poll() is None
+
+
+def test_relay_requests_huge_pages_for_its_heap(start_cluster):
+    if not pathlib.Path("/sys/kernel/mm/transparent_hugepage").exists():
+        pytest.skip("the kernel has no transparent huge pages")
+    process_directory = pathlib.Path("/proc", str(start_cluster("small").list_nodes()[0]["pid"]))
+    assert b"MIMALLOC" not in (process_directory / "environ").read_bytes()
+    assert re.search(r"^VmFlags:.* hg", (process_directory / "smaps").read_text(), re.MULTILINE)

@@ -9,7 +9,7 @@ namespace {
 
 class BackboneSocketTest : public testing::Test {
  protected:
-  static constexpr size_t datagram_count = 40;
+  static constexpr size_t datagram_count = 100;
 
   /// The socket sends to itself. Rising sizes keep the datagrams from forming a train.
   BackboneSocketTest() {
@@ -27,7 +27,7 @@ class BackboneSocketTest : public testing::Test {
         [this](ByteSpan /*datagram*/, TimePoint arrival_time, TimePoint now) {
           ++received_count;
           last_age = now - arrival_time;
-          std::this_thread::sleep_for(1ms);
+          std::this_thread::sleep_for(4ms);
         },
         clock);
   }
@@ -52,6 +52,17 @@ TEST_F(BackboneSocketTest, ReadsWholeBacklogOfPause) {
   std::this_thread::sleep_for(600ms);
   EXPECT_EQ(receive_slowly().backlog_age, 0ms);
   EXPECT_EQ(received_count, datagram_count);
+}
+
+TEST_F(BackboneSocketTest, DiscardsOldDatagramsUnderSustainedOverload) {
+  for (Duration backlog_age = 1ms; backlog_age > 0ms;) {
+    const Duration previous_age = last_age;
+    backlog_age = receive_slowly().backlog_age;
+    if (last_age - previous_age > 100ms) {
+      GTEST_SKIP() << "the test was descheduled, so the backlog counts as that of a pause";
+    }
+  }
+  EXPECT_LT(received_count, datagram_count);
 }
 
 }  // namespace

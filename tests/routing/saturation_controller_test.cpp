@@ -67,5 +67,13 @@ TEST_F(SaturationControllerTest, IgnoresBurstOfOneFailover) {
   }
 }
 
+TEST_F(SaturationControllerTest, SeparateBurstsOnBusyThreadShedNothing) {
+  for (int burst = 0; burst < 5; ++burst) {
+    run_for(5s, 0.85);
+    run_for(200ms, 2);
+    ASSERT_EQ(controller.get_shed_level(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace zephyr
