@@ -54,8 +54,8 @@ constexpr size_t max_parity_per_source = 3;
 constexpr size_t max_small_block_parity = 24;
 /// Over a few seconds, parity is at most this multiple of the channel's media plus the free bytes.
 /// It grows with the loss: delay upstream takes the slack from many sparse channels at once.
-constexpr double base_parity_ratio = 0.15;
-constexpr double parity_ratio_per_loss = 30;
+constexpr double base_parity_ratio = 0.5;
+constexpr double parity_ratio_per_loss = 25;
 constexpr double max_parity_ratio = 3;
 constexpr double free_parity_bytes = 40'000;
 /// Under stress or congestion, parity is at most this share of the media of a much shorter period,
@@ -124,7 +124,8 @@ std::optional<ProtectionRequest> ParityPolicy::choose_protection(const Symbol& s
   }
   const bool is_urgent = spare_time < config_.partial_parity_margin;
   if (is_hybrid && is_urgent && uses_interleaving_ && slack >= min_interleaved_slack) {
-    slack = std::min(slack, max_interleaved_slack);
+    // The parity symbol is due at the end of this slack, and needs a margin for queues.
+    slack = std::min(slack - config_.retransmission_margin, max_interleaved_slack);
     const Duration spacing = slack / (interleaved_source_count + 1);
     return ProtectionRequest{.protection = Protection::interleaved,
                              .max_block_duration = slack - spacing,

@@ -409,7 +409,8 @@ TEST_F(ChannelTest, SendsLittleParityIfDelayTakesTheSlackOfASparseChannel) {
       link->run_for(10ms);
     }
     const ChannelCounters& counters = get_sender().get_counters();
-    EXPECT_LT(counters.parity_bytes, counters.offered_bytes / 2) << loss_percent << "% loss";
+    EXPECT_LT(counters.parity_bytes, counters.offered_bytes * (loss_percent < 1 ? 0.9 : 0.5))
+        << loss_percent << "% loss";
   }
 }
 

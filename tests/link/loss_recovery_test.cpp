@@ -34,6 +34,13 @@ TEST(LossRecoveryTest, RepairsWithoutTimeForAnyRetransmission) {
             1);
 }
 
+TEST(LossRecoveryTest, RepairsRareBurstsOnSingleStreamWithoutRetransmission) {
+  EXPECT_GT(run_path({20, 125, 90, 40}, {.loss_percent = 0.3, .loss_burst_packets = 2},
+                     {.stream_count = 1}, 200s)
+                .decodable_ratio,
+            0.995);
+}
+
 TEST(LossRecoveryTest, RepairsBurstsOnSingleStream) {
   EXPECT_EQ(
       run_path({20, 125, 30}, {.loss_percent = 5, .loss_burst_packets = 4}, {.stream_count = 1})
