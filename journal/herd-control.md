@@ -14,7 +14,7 @@ with 32 EPYC cores. The simulator found the protocol faults, and said nothing ab
 | --- | --- | --- | --- | --- |
 | `shortest_path` | 0.993, 0.987, 0.991 | 106,000 to 121,000 | 0.974 | 54 |
 | `hysteresis` | 0.779, 0.812, 0.849 | 13,400 to 13,600 | 0.707 | 7.9 |
-| `full` | 1, 1, 1 | 7,300 to 7,500 | 0.981 then; 0.9997 now | 3.6 |
+| `full` | 1, 1, 1 | 7,300 to 7,500 | 0.981 | 3.6 |
 
 The real runs of all three were made before the last two changes of "Processor time" below.
 
@@ -66,10 +66,56 @@ late packets get parity and replays, and in one run that state lasted 26 s.
 | With adaptive batches and the links' prefetching | 0.989 (0.56) | 1.000 (1.00) | 1.000 (1.00) |
 | With huge pages | 0.9997 (0.980) | 1.000 (1.00) | 1.000 (1.00) |
 
-The margin is thin: every run on a shared machine, and every run with over 10% of steal, collapsed.
-The next gains are to drop duplicates before the in-site fan-out, and to replay last the packets that
-were sent more than half a round trip before the silence. Those are a third of the replay and have all
-arrived in our emulator; we left that because a real cut can lose them.
+The margin was thin: every run on a shared machine collapsed, and a later commit failed seed 1 on an idle one.
+
+## Why a busy node collapsed
+
+We had guessed that `fra` ran out of CPU. A profile of each core thread, with metrics every 250 ms, showed
+`fra` at 50 to 65% after the loss step, and five other causes.
+
+1. **Long iterations throttled the links.** An iteration read the whole socket before it sent, and a pacer
+   releases 10 ms of capacity at once. `ist`, one node that goes from idle to 1.3 Gbit/s, was offered
+   53 MB/s on one channel and sent 8. The receive phase now ends after 3 ms, and the channels add the age
+   of the unread input to their timeouts. A larger pacer burst was rejected, because it needs deep buffers
+   on the link. After a pause of over 350 ms the socket is still read first.
+2. **The heap grew at the worst moment.** Zeroing new huge pages was 23% of `ist`'s thread and 18% of
+   `bkk`'s after the step; on this VM one such fault takes up to 10 ms, which starts cause 1, whose queue
+   needs more pages. `HeapReserve` faults in 475 ms of the busiest link's traffic beforehand, up to 84 MB
+   per relay: 2.8% on the transit nodes.
+3. **Keyframe requests sustained the overload.** With gaps in every stream, one `sin` node received
+   38,000 directory entries per second instead of 8,000, and the publishers' bitrate rose by 20%. A worker now
+   has a budget for requests after gaps. By itself it did not end the collapse.
+4. **The emulator invented queue drops.** After a delay of its own it read one socket after the other, so
+   older packets entered a direction's queue after newer ones and seemed to have waited over 50 ms.
+   Channels that see drops lower their capacity for many seconds. In receive order, the queue drop
+   ratio of a collapsed run is 0 instead of 0.002 to 0.005.
+5. **Core threads waited for a processor** for 30 to 45% of the time, as long as the workers, to which a
+   delay is harmless. With a nice value lower by 10 they waited 10%, but the load generator was up to 387 ms
+   late, so it is lower by 5.
+
+The first 25 s of the scenario, with the step at 20 s, on 32 cores with a load average of 40 to 55; one
+run each, so only large differences count:
+
+| Version | On time (worst second) | Afterwards |
+| --- | --- | --- |
+| Prefetching, worker batches, causes 3 and 4 | 0.55 (0.09) | Collapsed before the step, and never recovered |
+| And cause 5 | 0.94 (0.35) | Recovered after 2 s |
+| And causes 1 and 2, with the links' cheaper parity | 0.94 (0.66) | Recovered |
+
+The whole scenario beside 11 looping compilers on an otherwise idle 32-core VM, alternately, seeds 1 to 3,
+before and after all of this and [the cheaper small frames](small-frame-cost.md):
+
+| Commit | On time | Longest stall (ms) | Mean busy share of `fra/0` |
+| --- | --- | --- | --- |
+| `3670fb9` | 0.324, 0.547, 0.509 | 16,395 to 39,927 | 75 to 78% |
+| `b81dea2` | 0.999998, 0.999999, 1.000000 | 582, 461, 444 | 34 to 35% |
+
+With a load average of 45 to 60 the scenario still failed (0.984 and 0.973), but recovered within 3 s of
+each fault. In the second run the backlog of the failover made the site take `fra/0` for slow, which moved
+its streams twice in half a second.
+
+Left undone: replaying last the packets that were sent more than half a round trip before the silence.
+They have all arrived in our emulator, but a real cut can lose them.
 
 ## A stall is not a capacity loss
 
@@ -94,3 +140,18 @@ links of 10 Mbit/s:
 The undamped step shed all ten streams of a small link at once, and we landed it before running that
 test. Until the search ends every stream on the link loses frames, which is the weakest part of this
 design; dropping by audience in the link's queue would fix it, at the price of a priority in each packet.
+
+The unit test of this case passed with its own seed, but with only 36 of 54 others. Keyframes make a 10 Mbit/s
+link's load vary by 30%, so each dip under 100% restarted the 1 s delay of an overloaded alternate, and
+restoring overshot.
+
+| Change alone | Seeds of 24 that pass |
+| --- | --- |
+| None | 14 |
+| Shed streams move to spare capacity with 0.4 times the probability | 12 |
+| They judge that capacity by the peak load | 17 |
+| Shedding aims at 80% instead of 90% (kept) | 17 |
+| Restore steps of 0.3 times the size (kept) | 20 |
+| Only a load under 80% restarts the delay (kept) | 20 |
+
+With the three together, 29 of 30 new seeds passed, against 22, and 1.5% more frames arrived on time.

@@ -37,12 +37,40 @@ above what a real failure needs: the site failure and the loss sweep gave the sa
 limit of one parity byte per media byte was rejected, because one stream on a bursty path without time
 for a retransmission uses three.
 
-## Not solved
+## Shedding for a saturated core thread
 
-Routing sheds streams when a link is full, but not when the core thread is. A relay whose core thread
-needs more than one core damages all its streams until the load falls.
+Routing shed streams for a full link, but a relay that lacked CPU damaged all of its streams. A node now
+advertises a shed level of its own. The signal is the mean wait of its datagrams: a thread at 100% often
+keeps up, because larger batches are cheaper, and the share of waits over 30 ms, which marks a slow node, is
+high on any VM with steal. The level changes no view version; otherwise each step would make every node review
+its directory and sessions.
 
-Starvation therefore still shows in scenario runs. With a load average of 50 to 68 on 32 cores, 5 of 7
+The test: 265 watched streams, 750 Mbit/s, cross one transit relay, whose core thread shares a core with ten
+busy loops for 22 s, which leaves it about half of what it needs. One run each:
+
+| Version | On time over 45 s | Stalls over 1 s | Until two thirds of the frames are decodable |
+| --- | --- | --- | --- |
+| No shedding for CPU | 0.54 | 2,734 | Not before the loops end |
+| Shedding | 0.77 | 1,755 | 10 s |
+| And datagrams older than 250 ms are discarded | 0.84 | 287 | 8 s |
+| And steps every 750 ms instead of 1 s, from 50% load instead of 80% | 0.84 | 596 | 9 s; 60% after 6 s |
+
+Without discarding, iterations grew to seconds, and the advertisements that should have ended the overload
+came late. The last row reacts a second earlier and sheds more than it must. With eight loops it lost 582
+viewer-frames as expired and 24,190 as shed.
+
+## Frames neither delivered nor reported
+
+Collapsed runs had such frames. We had guessed at viewers who left a silent stream. All 452 cases of one
+`herd` run were instead before the viewer's first frame: the watch took seconds, and the edge then started
+the viewer at a keyframe as if it had just joined. A late join is now a gap, and the next collapsed run had no case.
+
+One kind remains. If the overload cuts off the ingest node and the publisher reconnects elsewhere, the
+viewer learns nothing of the old session's last frames, since no reachable node knows their number.
+
+## Starvation before these changes
+
+With a load average of 50 to 68 on 32 cores, 5 of 7
 `transit-failure` runs lost no frame, one lost 5 viewer-frames and one broke a promise (0.987 decodable).
 Of 7 `long-haul` runs, 4 met the targets; the others had 0.9992 with an overhead of 0.196, 0.988, and 0.938.
 Of 4 `gray-failures` runs, 3 were at least 0.99997 on time and one was 0.991.
