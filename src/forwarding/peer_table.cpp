@@ -5,7 +5,8 @@
 namespace zephyr {
 namespace {
 
-/// Reports follow a channel's own wake-ups, so they need no timer.
+/// Reports follow a channel's own wake-ups, so they need no timer. Of an in-site channel the
+/// router needs only the state.
 constexpr Duration min_report_interval = 20ms;
 
 /// A channel asks for the pacing rate that sends its backlog in this time.
@@ -112,7 +113,8 @@ void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
     Peer& peer = *peers_[index];
     const bool was_working = peer.last_state == ChannelState::up && !peer.bypass_end;
     update_usage(peer, now);
-    if (peer.channel->get_next_wakeup() <= now) {
+    const bool is_due = peer.channel->get_next_wakeup() <= now;
+    if (is_due) {
       advance_channel(peer, now);
       update_loss_bypass(peer, now);
       std::vector<OutgoingPacket> packets = peer.channel->take_second_path_packets();
@@ -127,7 +129,7 @@ void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
       failed_peers.push_back(&peer);
     }
     if ((state == ChannelState::down) != (last_state == ChannelState::down) ||
-        now >= peer.next_report) {
+        (is_due && !peer.is_in_site && now >= peer.next_report)) {
       report_measurements(peer, now);
     }
     has_closable_channel |= can_close(peer);

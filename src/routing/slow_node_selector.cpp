@@ -26,6 +26,9 @@ constexpr FlapDamperConfig damper_config{
 constexpr size_t nodes_per_slow_node = 4;
 /// The mean core load that the remaining owners may reach.
 constexpr int max_owner_load_percent = 80;
+/// Above this load a lag must last: it may be the backlog of a failover, which a move would worsen.
+constexpr int light_owner_load_percent = 40;
+constexpr Duration confirmation_delay = 3s;
 
 struct OwnerSummary {
   int count = 0;
@@ -92,11 +95,18 @@ NodeSet SlowNodeSelector::select_slow_nodes(const std::map<NodeIndex, NodeReport
     }
   }
 
-  if (enter_threshold.is_reached(owners.max_lag_percent, owners.median_lag_percent) &&
-      are_owners_healthy &&
-      slow_nodes.count() < std::max<size_t>(reports.size() / nodes_per_slow_node, 1) &&
-      owners.total_load_percent <= max_owner_load_percent * (owners.count - 1)) {
+  const auto is_load_below = [&](int percent) {
+    return owners.total_load_percent <= percent * (owners.count - 1);
+  };
+  const bool has_candidate =
+      are_owners_healthy && is_load_below(max_owner_load_percent) &&
+      enter_threshold.is_reached(owners.max_lag_percent, owners.median_lag_percent) &&
+      slow_nodes.count() < std::max<size_t>(reports.size() / nodes_per_slow_node, 1);
+  candidate_time_ = has_candidate ? std::min(candidate_time_, now) : never;
+  if (has_candidate &&
+      (is_load_below(light_owner_load_percent) || now - candidate_time_ >= confirmation_delay)) {
     mark_slow(owners.most_lagging_node);
+    candidate_time_ = never;
   }
   return slow_nodes;
 }

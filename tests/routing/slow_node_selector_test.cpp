@@ -46,8 +46,13 @@ TEST_F(SlowNodeSelectorTest, SelectsAtMostTheWorstQuarter) {
 }
 
 TEST_F(SlowNodeSelectorTest, SelectsNoNodeWhoseLoadWouldSaturateTheOthers) {
-  EXPECT_EQ(run_with_lags({50, 0, 0, 0}, 1s, 70), 0);
-  EXPECT_EQ(run_with_lags({50, 0, 0, 0}, 1s, 55), 0b0001);
+  EXPECT_EQ(run_with_lags({50, 0, 0, 0}, 10s, 70), 0);
+}
+
+TEST_F(SlowNodeSelectorTest, IgnoresAShortBacklogInALoadedSite) {
+  EXPECT_EQ(run_with_lags({15, 0, 0, 0}, 2s, 55), 0);
+  EXPECT_EQ(run_with_lags({9, 0, 0, 0}, 2s, 55), 0);
+  EXPECT_EQ(run_with_lags({50, 0, 0, 0}, 4s, 55), 0b0001);
 }
 
 TEST_F(SlowNodeSelectorTest, ReleasesTheLastLiveNode) {
