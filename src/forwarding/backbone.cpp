@@ -60,6 +60,7 @@ class Backbone::Implementation final : public PacketHandler {
       dispatch_message(message, now);
     }
     if (router.get_next_wakeup() <= now) {
+      lag_monitor.record_site_round_trip(peers.compute_site_round_trip(now), now);
       router.set_local_health({lag_monitor.get_lag_percent(now), core_load_percent});
       router.advance_time(now);
     }

@@ -19,6 +19,8 @@ constexpr Duration idle_channel_timeout = 10s;
 /// Within this time the neighbor has closed its end too, at the latest because that is down.
 constexpr Duration close_linger = 2s;
 
+constexpr Duration max_round_trip_age = 200ms;
+
 constexpr size_t small_flush_bytes = 2 * max_datagram_bytes;
 
 /// Repeated suspicions are mostly false, as on an overloaded host.
@@ -158,6 +160,21 @@ TimePoint PeerTable::get_next_wakeup() const {
   return wakeup;
 }
 
+Duration PeerTable::compute_site_round_trip(TimePoint now) const {
+  absl::InlinedVector<Duration, max_nodes_per_site> round_trips;
+  for (const auto& peer : peers_) {
+    if (peer->is_in_site && peer->last_state != ChannelState::down &&
+        now - peer->last_advance_time < max_round_trip_age) {
+      round_trips.push_back(peer->channel->get_measurements().round_trip_time);
+    }
+  }
+  if (round_trips.size() < 2) {
+    return {};
+  }
+  std::ranges::sort(round_trips);
+  return round_trips[(round_trips.size() - 1) / 2];
+}
+
 void PeerTable::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("channels", "Open channels to neighbor nodes.", peers_.size());
   sink.add_counter("small_flushes_total", "Transmissions of less than two full datagrams of data.",
@@ -229,6 +246,7 @@ void PeerTable::advance_channel(Peer& peer, TimePoint now) {
   const ChannelCounters& counters = peer.channel->get_counters();
   const uint64_t previous_bytes = counters.sent_bytes - counters.report_bytes;
   peer.channel->advance_time(now, backlog_age_);
+  peer.last_advance_time = now;
   if (const uint64_t data_bytes = counters.sent_bytes - counters.report_bytes - previous_bytes;
       data_bytes > 0) {
     peer.last_use_time = now;

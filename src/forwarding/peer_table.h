@@ -66,6 +66,10 @@ class PeerTable {
   void advance_time(RepairHandler& repair_handler, TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
+  /// The lower median over the recently active in-site channels. It is 0 with fewer than two,
+  /// since one channel does not tell which end is slow.
+  [[nodiscard]] Duration compute_site_round_trip(TimePoint now) const;
+
   /// How often a channel has transmitted less than two full datagrams of data at once.
   [[nodiscard]] uint64_t get_small_flush_count() const { return small_flush_count_; }
 
@@ -84,6 +88,7 @@ class PeerTable {
     ChannelUsage usage;
     /// When the channel was opened or last transmitted data.
     TimePoint last_use_time;
+    TimePoint last_advance_time;
     /// Set while the channel is bypassed.
     std::optional<TimePoint> bypass_end;
 

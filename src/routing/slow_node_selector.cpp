@@ -18,12 +18,15 @@ struct LagThreshold {
 constexpr LagThreshold enter_threshold{10, 3};
 constexpr LagThreshold exit_threshold{4, 1.5};
 
-/// A saturated node recovers as soon as its streams have left, so its return is damped.
+/// A saturated node recovers as soon as its streams have left, and a busy host lags in episodes,
+/// so a node's return is damped.
 constexpr FlapDamperConfig damper_config{
-    .initial_hold_down = 5s, .max_hold_down = 320s, .decay_interval = 60s};
+    .initial_hold_down = 30s, .max_hold_down = 480s, .decay_interval = 120s};
 
 /// One node in this many may be slow, or one in a smaller site.
 constexpr size_t nodes_per_slow_node = 4;
+/// At that limit, a node displaces a slow one if its lag is this many times as high.
+constexpr int displacement_factor = 2;
 /// The mean core load that the remaining owners may reach.
 constexpr int max_owner_load_percent = 80;
 /// Above this load a lag must last: it may be the backlog of a failover, which a move would worsen.
@@ -56,6 +59,20 @@ OwnerSummary summarize_owners(const std::map<NodeIndex, NodeReport>& reports,
     std::tie(summary.max_lag_percent, summary.most_lagging_node) = lags.back();
   }
   return summary;
+}
+
+/// Returns the slow node with the least lag if the site may have no further one.
+std::optional<NodeIndex> find_displaced_node(const std::map<NodeIndex, NodeReport>& reports,
+                                             const NodeSet& slow_nodes) {
+  if (slow_nodes.count() < std::max<size_t>(reports.size() / nodes_per_slow_node, 1)) {
+    return std::nullopt;
+  }
+  return std::ranges::min_element(reports, {},
+                                  [&](const auto& entry) {
+                                    return std::pair(!slow_nodes[entry.first],
+                                                     entry.second.health.lag_percent);
+                                  })
+      ->first;
 }
 
 }  // namespace
@@ -95,18 +112,23 @@ NodeSet SlowNodeSelector::select_slow_nodes(const std::map<NodeIndex, NodeReport
     }
   }
 
+  const std::optional<NodeIndex> displaced_node = find_displaced_node(reports, slow_nodes);
   const auto is_load_below = [&](int percent) {
     return owners.total_load_percent <= percent * (owners.count - 1);
   };
   const bool has_candidate =
       are_owners_healthy && is_load_below(max_owner_load_percent) &&
       enter_threshold.is_reached(owners.max_lag_percent, owners.median_lag_percent) &&
-      slow_nodes.count() < std::max<size_t>(reports.size() / nodes_per_slow_node, 1);
+      (!displaced_node || owners.max_lag_percent >
+                              displacement_factor * reports.at(*displaced_node).health.lag_percent);
   candidate_time_ = has_candidate ? std::min(candidate_time_, now) : never;
   if (has_candidate &&
       (is_load_below(light_owner_load_percent) || now - candidate_time_ >= confirmation_delay)) {
     mark_slow(owners.most_lagging_node);
     candidate_time_ = never;
+    if (displaced_node) {
+      slow_nodes[*displaced_node] = nodes_.at(*displaced_node).is_slow = false;
+    }
   }
   return slow_nodes;
 }

@@ -77,6 +77,7 @@ class Simulation::Node final : public DatagramSink, public CoreEventSink {
   DiskSnapshot newer_snapshot;
   SimulatedClock clock;
   bool is_isolated = false;
+  Duration network_delay{};
   /// A min-heap by arrival.
   std::vector<InFlightDatagram> inbox;
   std::vector<EdgeCommand> commands;
@@ -202,6 +203,10 @@ void Simulation::pause_node(NodeId node_id, Duration duration) {
 
 void Simulation::set_node_isolated(NodeId node, bool is_isolated) {
   get_node(node).is_isolated = is_isolated;
+}
+
+void Simulation::set_node_delay(NodeId node, Duration delay) {
+  get_node(node).network_delay = delay;
 }
 
 void Simulation::apply_event(const ScenarioEvent& event) {
@@ -344,6 +349,7 @@ MutableByteSpan Simulation::transmit_datagram(const Node& source, NodeId destina
     discard_buffer_.resize(size);
     return discard_buffer_;
   }
+  *arrival_time += source.network_delay + target.network_delay;
   target.inbox.push_back({*arrival_time, ++datagram_count_, Bytes(size)});
   const MutableByteSpan bytes = target.inbox.back().bytes;
   std::ranges::push_heap(target.inbox, std::greater<>{});

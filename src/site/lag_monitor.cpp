@@ -12,6 +12,12 @@ constexpr Duration max_sample = 300ms;
 
 }  // namespace
 
+void LagMonitor::record_site_round_trip(Duration round_trip_time, TimePoint now) {
+  if (round_trip_time > 2 * max_normal_wait && now > update_time_) {
+    record_lag(now - round_trip_time, now);
+  }
+}
+
 uint8_t LagMonitor::get_lag_percent(TimePoint now) const {
   return static_cast<uint8_t>(100 * std::min(get_lag_ratio(now), 1.0));
 }

@@ -7,7 +7,7 @@
 namespace zephyr {
 
 /// Measures the share of the last seconds in which datagrams waited long for the core thread,
-/// whether that was descheduled, paused or saturated.
+/// whether that was descheduled, paused or saturated, or waited in the host's network.
 class LagMonitor {
  public:
   explicit LagMonitor(TimePoint now) : update_time_(now) {}
@@ -17,6 +17,9 @@ class LagMonitor {
       record_lag(arrival_time, now);
     }
   }
+
+  /// Call it periodically with the typical round trip to the other nodes of the site.
+  void record_site_round_trip(Duration round_trip_time, TimePoint now);
 
   [[nodiscard]] uint8_t get_lag_percent(TimePoint now) const;
 

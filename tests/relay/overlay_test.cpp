@@ -154,11 +154,28 @@ TEST_P(SlowNodeTest, LosesItsTransitUntilItHasRecovered) {
   const double healthy_count = count_forwarded_packets(1s);
   EXPECT_LT(count_forwarded_packets(4s), 0.1 * healthy_count);
   EXPECT_LT(count_forwarded_packets(12s), 0.1 * healthy_count);
-  EXPECT_GT(count_forwarded_packets(24s), 0.7 * healthy_count);
+  EXPECT_GT(count_forwarded_packets(48s), 0.7 * healthy_count);
   EXPECT_EQ(workload->get_counts().missed_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(AdvertiserOrNot, SlowNodeTest, testing::Values(0, 2));
+
+TEST_F(OverlayTest, BypassesOnlyTheNodeWhoseHostQueuesDatagrams) {
+  start_workload(long_tail);
+  workload->run_until(2s);
+  const NodeId slow_node{get_site("dst"), 3};
+  for (Duration delay = 10ms; delay <= 150ms; delay += 10ms) {
+    get_simulation().set_node_delay(slow_node, delay);
+    get_simulation().run_for(20ms);
+  }
+  const NetworkView& view =
+      get_simulation().find_core({get_site("hub"), 0})->get_backbone().get_network_view();
+  for (const Duration time : {2900ms, 6000ms}) {
+    workload->run_until(time);
+    EXPECT_TRUE(view.find_node_status(slow_node).value().is_slow);
+    EXPECT_EQ(workload->get_metric({slow_node.site, 0}, "site_slow_nodes"), 1);
+  }
+}
 
 TEST_F(OverlayTest, ClosesTheChannelsThatANodeFailureOpened) {
   start_workload(long_tail);

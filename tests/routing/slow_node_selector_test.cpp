@@ -29,10 +29,10 @@ TEST_F(SlowNodeSelectorTest, HasHysteresisAndDoublesTheHoldDown) {
   EXPECT_EQ(run_with_lags({0, 8, 0}), 0);
   EXPECT_EQ(run_with_lags({0, 12, 0}), 0b010);
   EXPECT_EQ(run_with_lags({0, 8, 0}, 60s), 0b010);
-  EXPECT_EQ(run_with_lags({0, 0, 0}, 4s), 0b010);
+  EXPECT_EQ(run_with_lags({0, 0, 0}, 29s), 0b010);
   EXPECT_EQ(run_with_lags({0, 0, 0}, 2s), 0);
   EXPECT_EQ(run_with_lags({0, 12, 0}), 0b010);
-  EXPECT_EQ(run_with_lags({0, 0, 0}, 9s), 0b010);
+  EXPECT_EQ(run_with_lags({0, 0, 0}, 59s), 0b010);
   EXPECT_EQ(run_with_lags({0, 0, 0}, 2s), 0);
 }
 
@@ -43,6 +43,7 @@ TEST_F(SlowNodeSelectorTest, SelectsNoNodeWhileTheWholeSiteLags) {
 
 TEST_F(SlowNodeSelectorTest, SelectsAtMostTheWorstQuarter) {
   EXPECT_EQ(run_with_lags({20, 50, 40, 0, 0, 0, 0, 0}), 0b110);
+  EXPECT_EQ(run_with_lags({20, 50, 5, 0, 0, 0, 0, 0}), 0b011);
 }
 
 TEST_F(SlowNodeSelectorTest, SelectsNoNodeWhoseLoadWouldSaturateTheOthers) {
@@ -62,7 +63,7 @@ TEST_F(SlowNodeSelectorTest, ReleasesTheLastLiveNode) {
 
 TEST_F(SlowNodeSelectorTest, SuccessorKeepsTheAdvertisedNodesForAHoldDown) {
   slow_nodes.set(1);
-  EXPECT_EQ(run_with_lags({0, 0, 0}, 4s), 0b010);
+  EXPECT_EQ(run_with_lags({0, 0, 0}, 29s), 0b010);
   EXPECT_EQ(run_with_lags({0, 0, 0}, 2s), 0);
 }
 
