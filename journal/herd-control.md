@@ -16,7 +16,9 @@ with 32 EPYC cores. The simulator found the protocol faults, and said nothing ab
 | `hysteresis` | 0.779, 0.812, 0.849 | 13,400 to 13,600 | 0.707 | 7.9 |
 | `full` | 1, 1, 1 | 7,300 to 7,500 | 0.981 | 3.6 |
 
-The real runs of all three were made before the last two changes of "Processor time" below.
+The real runs of all three were made before the last two changes of "Processor time" below. On `b50d1b3`, which
+has the CPU time for it, `shortest_path` held every promise with 0.9997 on time and 48 changes per stream, and kept
+`sin`-`dxb` at 90 to 100% (seed 1, one run).
 
 Shortest-path routing does overload and flap: `sin`-`dxb` stays at 100% for as long as the trunk is
 avoided, and each stream moves three or four times per second. We expected hysteresis to lie between the
@@ -112,7 +114,7 @@ before and after all of this and [the cheaper small frames](small-frame-cost.md)
 
 With a load average of 45 to 60 the scenario still failed (0.984 and 0.973), but recovered within 3 s of
 each fault. In the second run the backlog of the failover made the site take `fra/0` for slow, which moved
-its streams twice in half a second.
+its streams twice in half a second. In a loaded site, a node must now lag for 3 s first.
 
 Left undone: replaying last the packets that were sent more than half a round trip before the silence.
 They have all arrived in our emulator, but a real cut can lose them.

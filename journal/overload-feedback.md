@@ -46,18 +46,21 @@ high on any VM with steal. The level changes no view version; otherwise each ste
 its directory and sessions.
 
 The test: 265 watched streams, 750 Mbit/s, cross one transit relay, whose core thread shares a core with ten
-busy loops for 22 s, which leaves it about half of what it needs. One run each:
+busy loops for 22 s, which leaves it about half of what it needs. Two runs each, on a very busy machine:
 
-| Version | On time over 45 s | Stalls over 1 s | Until two thirds of the frames are decodable |
+| Version | On time over 45 s | Stalls over 1 s | Viewer-frames expired |
 | --- | --- | --- | --- |
-| No shedding for CPU | 0.54 | 2,734 | Not before the loops end |
-| Shedding | 0.77 | 1,755 | 10 s |
-| And datagrams older than 250 ms are discarded | 0.84 | 287 | 8 s |
-| And steps every 750 ms instead of 1 s, from 50% load instead of 80% | 0.84 | 596 | 9 s; 60% after 6 s |
+| No shedding for CPU | 0.54, 0.54 | 2,734, 2,379 | 513,000, 211,000 |
+| Shedding | 0.77, 0.72 | 1,755, 3,004 | 205,000, 212,000 |
+| And datagrams older than 250 ms are discarded (one run) | 0.84 | 287 | 123,000 |
+| And steps every 750 ms instead of 1 s, from 50% load instead of 80% | 0.84, 0.80 | 596, 662 | 104,000, 87,000 |
 
-Without discarding, iterations grew to seconds, and the advertisements that should have ended the overload
-came late. The last row reacts a second earlier and sheds more than it must. With eight loops it lost 582
+The first version also lacks the [cheaper frames](small-frame-cost.md). Without discarding, iterations grew to
+seconds. The last version reacts a second earlier and sheds more than it must. With eight loops it lost 582
 viewer-frames as expired and 24,190 as shed.
+
+In one of its runs the overload returned once: a thread that competes for its core appeared only 8% busy just below its
+limit, so the node restored too many streams. The load should include the run-queue wait before an iteration.
 
 ## Frames neither delivered nor reported
 
