@@ -19,6 +19,10 @@ constexpr Duration idle_channel_timeout = 10s;
 /// Within this time the neighbor has closed its end too, at the latest because that is down.
 constexpr Duration close_linger = 2s;
 
+/// Overdue acknowledgements from several sites at once point to an overloaded host or network, to
+/// which probes at the full rate would add.
+constexpr int max_probe_backoff = 6;
+
 constexpr Duration max_round_trip_age = 200ms;
 
 constexpr size_t small_flush_bytes = 2 * max_datagram_bytes;
@@ -104,6 +108,7 @@ void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
   absl::InlinedVector<Peer*, 4> failed_peers;
   update_standby_nodes();
   bool has_closable_channel = false;
+  SiteSet probed_sites;
   const auto can_close = [now](const Peer& peer) {
     return peer.usage.is_unused && now - peer.last_use_time > idle_channel_timeout &&
            peer.channel->can_close();
@@ -135,7 +140,11 @@ void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
       report_measurements(peer, now);
     }
     has_closable_channel |= can_close(peer);
+    if (peer.channel->is_probing()) {
+      probed_sites.insert(peer.channel->get_neighbor().site);
+    }
   }
+  probe_backoff_ = std::clamp(2 * static_cast<int>(probed_sites.size()) - 1, 1, max_probe_backoff);
   for (Peer* const peer : failed_peers) {
     repair_handler.replay_pending_packets(*peer->channel, now);
     if (peer->last_state != ChannelState::up && now >= peer->next_retained_replay) {
@@ -245,6 +254,7 @@ void PeerTable::update_usage(Peer& peer, TimePoint now) const {
 void PeerTable::advance_channel(Peer& peer, TimePoint now) {
   const ChannelCounters& counters = peer.channel->get_counters();
   const uint64_t previous_bytes = counters.sent_bytes - counters.report_bytes;
+  peer.channel->set_probe_backoff(probe_backoff_);
   peer.channel->advance_time(now, backlog_age_);
   peer.last_advance_time = now;
   if (const uint64_t data_bytes = counters.sent_bytes - counters.report_bytes - previous_bytes;

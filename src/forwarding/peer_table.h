@@ -125,6 +125,7 @@ class PeerTable {
   std::pair<uint64_t, std::optional<NodeIndex>> standby_inputs_;
   TimePoint last_traffic_time_;
   Duration backlog_age_{};
+  int probe_backoff_ = 1;
   uint64_t small_flush_count_ = 0;
 };
 

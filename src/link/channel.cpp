@@ -179,6 +179,16 @@ void Channel::set_usage(ChannelUsage usage) {
   implementation_->next_wakeup_ = TimePoint::min();
 }
 
+void Channel::set_probe_backoff(int factor) {
+  if (implementation_->session_) {
+    implementation_->session_->set_probe_backoff(factor);
+  }
+}
+
+bool Channel::is_probing() const {
+  return implementation_->session_ && implementation_->session_->is_probing();
+}
+
 bool Channel::can_close() const {
   return implementation_->usage_.is_unused &&
          (get_state() == ChannelState::down || implementation_->session_->is_unused_at_both_ends());

@@ -77,6 +77,10 @@ class Channel {
   /// Sets the configured pacing rate: this channel's share of the link.
   void set_capacity(double capacity_bps);
 
+  /// Multiplies the interval between the probes for an overdue acknowledgement.
+  void set_probe_backoff(int factor);
+  [[nodiscard]] bool is_probing() const;
+
   void set_usage(ChannelUsage usage);
   /// The local end is unused, and the neighbor has agreed or does not respond.
   [[nodiscard]] bool can_close() const;

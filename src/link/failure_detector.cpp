@@ -63,7 +63,8 @@ TimePoint FailureDetector::update_state(const SendHistory& history, const Expect
   if (now < probe_time) {
     return probe_time;
   }
-  is_probing_ = true;
+  const TimePoint last_request_time = history.find_unanswered_request_time(min_unanswered_count);
+  is_probing_ = last_request_time == never;
   const TimePoint suspect_time =
       add_duration(answer_time_, extend_timeout(config_.suspect_timeout, suspect_jitter_factor));
   if (now < suspect_time) {
@@ -74,8 +75,7 @@ TimePoint FailureDetector::update_state(const SendHistory& history, const Expect
       std::max(progress_time_, request_time - config_.idle_report_interval - answer_margin);
   const TimePoint down_time =
       std::max(silence_start + extend_timeout(config_.down_timeout, down_jitter_factor),
-               add_duration(history.find_unanswered_request_time(min_unanswered_count),
-                            expectation.round_trip_time + margin));
+               add_duration(last_request_time, expectation.round_trip_time + margin));
   if (now < down_time) {
     state_ = ChannelState::suspect;
     return down_time;

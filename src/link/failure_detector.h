@@ -37,7 +37,7 @@ class FailureDetector {
 
   [[nodiscard]] ChannelState get_state() const { return state_; }
 
-  /// An acknowledgement is overdue, and the state is not yet `down`.
+  /// An acknowledgement is overdue, and too few datagrams are unanswered to prove a failure.
   [[nodiscard]] bool is_probing() const { return is_probing_; }
 
  private:

@@ -164,7 +164,7 @@ TimePoint LinkSession::get_report_time() const {
   const bool is_up = get_state() == ChannelState::up;
   TimePoint time = get_next_multiple(last_report_time_, config_.idle_report_interval);
   if (failure_detector_.is_probing()) {
-    time = last_report_time_ + probe_interval;
+    time = last_report_time_ + probe_backoff_ * probe_interval;
   } else if (is_up && mode != ProbeMode::active) {
     time = get_next_multiple(last_report_time_, get_report_interval(config_, mode));
   } else if (is_up && get_loss().loss_ratio > elevated_loss_ratio) {

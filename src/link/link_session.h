@@ -27,6 +27,9 @@ class LinkSession {
   void set_backlog_age(Duration age) { backlog_age_ = age; }
   void advance_time(const ChannelMeasurements& measurements, ChannelUsage usage, TimePoint now);
 
+  void set_probe_backoff(int factor) { probe_backoff_ = factor; }
+  [[nodiscard]] bool is_probing() const { return failure_detector_.is_probing(); }
+
   [[nodiscard]] TimePoint get_next_wakeup() const;
   /// When pacing lets a new packet leave.
   [[nodiscard]] TimePoint get_next_send_time() const { return sender_.get_next_send_time(); }
@@ -72,6 +75,7 @@ class LinkSession {
   TimePoint stress_end_ = TimePoint::min();
   TimePoint last_report_time_;
   ChannelUsage usage_;
+  int probe_backoff_ = 1;
   /// Until then a recent packet with little slack keeps the neighbor's feedback prompt.
   TimePoint urgency_end_ = TimePoint::min();
   /// Until then reports may arrive that the neighbor has delayed.

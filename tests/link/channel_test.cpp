@@ -252,6 +252,15 @@ TEST_F(ChannelTest, DetectsFailureOfIdleLink) {
   EXPECT_LE(run_until_state(ChannelState::down, false), 400ms);
 }
 
+TEST_F(ChannelTest, SendsOnlyTheProbesThatProveAFailure) {
+  start_link({.delay_ms = 150});
+  link->ends[1].outgoing_model.set_failed(true);
+  size_t datagram_count = 0;
+  link->ends[0].observe_datagram = [&](const Bytes&) { ++datagram_count; };
+  EXPECT_LE(run_until_state(ChannelState::down, false), 700ms);
+  EXPECT_LE(datagram_count, 50);
+}
+
 TEST_F(ChannelTest, StaysUpThroughLossBurstsOnIdleLink) {
   start_link({.delay_ms = 60, .loss_percent = 0.5, .loss_burst_packets = 4});
   link->run_for(600s);

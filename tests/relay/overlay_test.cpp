@@ -177,8 +177,27 @@ TEST_F(OverlayTest, BypassesOnlyTheNodeWhoseHostQueuesDatagrams) {
   }
 }
 
+TEST_F(OverlayTest, ProbesSlowlyWhileEveryNeighborIsOverdue) {
+  start_workload("");
+  const NodeId node{get_site("dst"), 0};
+  const auto measure_report_bytes = [&] {
+    const double bytes = workload->get_metric(node, "channel_report_bytes_total");
+    get_simulation().run_for(200ms);
+    return workload->get_metric(node, "channel_report_bytes_total") - bytes;
+  };
+  get_simulation().run_until(1500ms);
+  const double normal_bytes = measure_report_bytes();
+  get_simulation().set_node_delay(node, 200ms);
+  EXPECT_LT(measure_report_bytes(), 3.5 * normal_bytes);
+}
+
 TEST_F(OverlayTest, ClosesTheChannelsThatANodeFailureOpened) {
   start_workload(long_tail);
+  // Without loss, only a closing channel can start a local repair.
+  for (const std::string_view sites :
+       {R"("src", "hub")", R"("hub", "dst")", R"("src", "alt")", R"("alt", "dst")"}) {
+    apply_event(fmt::format(R"({{"type": "set_link", "sites": [{}], "loss_percent": 0}})", sites));
+  }
   workload->run_until(2s);
   const double initial_count = workload->sum_metric("channels");
   apply_event(R"({"type": "pause_node", "site": "dst", "node": 2, "duration_s": 2})");
