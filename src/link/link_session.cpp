@@ -12,6 +12,9 @@ constexpr double elevated_loss_ratio = 0.015;
 constexpr Duration elevated_loss_report_interval = 10ms;
 /// Added to the retransmission timeout for the neighbor's scheduling delay.
 constexpr Duration timeout_margin = 4ms;
+/// Added to the suspect timeout on a link with frequent long bursts, where replays for false
+/// suspicions would lose more frames than the bursts.
+constexpr Duration burst_margin = 70ms;
 /// A timer that fires later than this means that the process was not running.
 constexpr Duration local_pause_threshold = 10ms;
 /// One long pause raises the local lag by 5 ms at most.
@@ -134,11 +137,13 @@ bool LinkSession::handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint
 
 TimePoint LinkSession::update_state(TimePoint now) {
   const ChannelState previous_state = get_state();
+  const bool is_bursty = get_loss().loss_ratio > elevated_loss_ratio &&
+                         sender_.get_history().get_loss_estimator().has_long_bursts();
   const TimePoint next_time = failure_detector_.update_state(
       sender_.get_history(),
       {.round_trip_time = delay_.get_round_trip_time() + delay_.get_round_trip_deviation() +
                           get_scheduling_margin(),
-       .extra_feedback_delay = get_extra_feedback_delay(now),
+       .extra_feedback_delay = get_extra_feedback_delay(now) + (is_bursty ? burst_margin : 0ms),
        .report_interval = get_report_interval(config_, received_flags_.applied_mode)},
       now);
   if (get_state() != previous_state) {

@@ -268,6 +268,14 @@ TEST_F(ChannelTest, StaysUpThroughLossBurstsOnIdleLink) {
   EXPECT_LT(link->ends[0].outgoing_model.get_counters().packet_count, 600 * 35);
 }
 
+TEST_F(ChannelTest, RarelySuspectsALinkWithFrequentLongBursts) {
+  start_link({.delay_ms = 50, .loss_percent = 5, .loss_burst_ms = 20});
+  run_traffic(10, 60s);
+  EXPECT_LE(get_sender().get_counters().suspicions, 4);
+  link->ends[0].outgoing_model.set_failed(true);
+  EXPECT_LT(run_until_state(ChannelState::suspect, true), 250ms);
+}
+
 TEST_F(ChannelTest, DoesNotBlameNeighborForLocalPause) {
   start_link({.delay_ms = 30});
   run_traffic(10, 1s);
