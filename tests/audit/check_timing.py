@@ -7,6 +7,7 @@ which their own process ran late is subtracted from a duration that exceeds its 
 import bisect
 import collections
 import itertools
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -64,6 +65,8 @@ class TimingChecker:
             yield from self.check_reconnects(viewer, frames)
             if viewer.protocol != "library":  # Its output omits undecodable frames.
                 self.count_on_time_frames(viewer, frames)
+        # The timing rules are weak on a machine where this is a large part of the run.
+        self.measurements.update_maximum("client_lag_s", self.history.measure_lag(0, math.inf))
         counts = self.measurements.counts
         if counts["on_time_frames"] < MIN_ON_TIME_RATIO * counts["expected_frames"]:
             detail = f"{counts['on_time_frames']} of {counts['expected_frames']} frames"

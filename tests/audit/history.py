@@ -176,10 +176,14 @@ def get_key(values: list[int]) -> SegmentKey:
     return values[0], values[1], values[2]
 
 
+def count_sites(node_names: list[str]) -> int:
+    return len({name.rpartition("-")[0] for name in node_names})
+
+
 def has_edge_failed(faults: list[Fault], edge: str) -> bool:
-    """Return whether the edge is down, or on the smaller side of a partition."""
+    """Return whether the edge is down, or on the side of a partition that has fewer sites."""
     return any(
-        edge in min(fault.nodes, fault.peers or fault.nodes, key=len)
+        edge in min(fault.nodes, fault.peers or fault.nodes, key=count_sites)
         for fault in faults if fault.kind not in HARMLESS_FAULTS
     )
 

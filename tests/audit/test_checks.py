@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from .check_timing import Measurements
-from .history import History
+from .history import History, has_edge_failed
 from .last_mile_probe import load_unscheduled_outages
 from .media import FrameType, create_payload, identify_payload
 from .record import Event, Recorder
@@ -175,6 +175,12 @@ def test_overlapping_faults_excuse_only_time() -> None:
     assert find_rules(STALL, faults=(first, second)) == set()
     for rule in ("deadline/late_frame", "order/older_session", "durability/lost_segment"):
         assert rule in find_rules(*VIOLATIONS[rule], faults=(first, second))
+
+
+def test_partitioned_site_is_the_failed_side_whatever_its_node_count() -> None:
+    faults = [Fault("one_way_site_partition", 0, 1, ["a-0", "b-0"], ["c-0", "c-1", "c-2"])]
+    assert has_edge_failed(faults, "c-1")
+    assert not has_edge_failed(faults, "a-0")
 
 
 def test_audio_does_not_hide_a_video_stall() -> None:

@@ -11,6 +11,7 @@ from pathlib import Path
 from ..deployment import Deployment
 from ..stream_context import StreamContext
 from .clients import SUCCESS_EVENTS, VIEWERS, Clients, list_publishers
+from .webrtc_clients import handle_task_exception
 
 CONCURRENT_STREAM_COUNT = 14
 PUBLISHERS_PER_STREAM, VIEWERS_PER_STREAM = 2, 8
@@ -58,6 +59,7 @@ class Churn:
             self.counts["streams"] += 1
 
     async def run_concurrent_streams(self, end_time: float) -> None:
+        asyncio.get_running_loop().set_exception_handler(handle_task_exception)
         await asyncio.gather(*(self.run_streams(end_time) for _ in range(CONCURRENT_STREAM_COUNT)))
 
 

@@ -32,6 +32,12 @@ async def create_peer() -> AsyncIterator[RTCPeerConnection]:
         await asyncio.shield(peer.close())
 
 
+def handle_task_exception(loop: asyncio.AbstractEventLoop, context: dict[str, object]) -> None:
+    """Ignore the error of aiortc's connection task for a peer that is closed while it connects."""
+    if not isinstance(context.get("exception"), aiortc.InvalidStateError):
+        loop.default_exception_handler(context)
+
+
 async def run_session(stream: StreamContext, peer: RTCPeerConnection, protocol: str) -> None:
     edge, carrier = EdgeSelector(stream).choose_edge(), stream.choose_carrier("http")
     path = f"/live/{stream.name}/{protocol}"
