@@ -24,7 +24,8 @@ Duration get_refresh_interval(const StorageConfig& config) {
 }
 
 Duration get_entry_lifetime(const StorageConfig& config) {
-  return config.retention_age + get_refresh_interval(config) + 2 * config.verification_interval;
+  return config.retention_age + get_refresh_interval(config) +
+         2 * config.get_verification_interval();
 }
 
 /// Memory keeps the entries, and a peer or a holder restores what a failed write loses.

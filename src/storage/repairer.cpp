@@ -270,7 +270,8 @@ void Repairer::finish_verification(const Verification& verification, TimePoint n
         verification.needs_retry || has_unreported_loss || !verification.missing_indexes.empty();
     deferred_verification_count_ += needs_retry ? 1 : 0;
     schedule_verification(
-        verification.id, now + (needs_retry ? retry_delay : context_.config.verification_interval));
+        verification.id,
+        now + (needs_retry ? retry_delay : context_.config.get_verification_interval()));
   }
   arm_timer();
 }

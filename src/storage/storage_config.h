@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
@@ -29,6 +30,11 @@ struct StorageConfig {
   uint64_t scrub_bytes_per_second = uint64_t{8} << 20;
   /// The pause between two scrub passes.
   Duration scrub_pause = 6h;
+
+  /// An index entry outlives its extent by two intervals, so a short retention shortens them.
+  [[nodiscard]] Duration get_verification_interval() const {
+    return std::min(verification_interval, std::max<Duration>(retention_age, 1min));
+  }
 };
 
 }  // namespace zephyr

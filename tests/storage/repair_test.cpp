@@ -117,6 +117,15 @@ TEST_F(RepairTest, CompletesSegmentWhoseIngestNodeDiedBetweenCopies) {
   EXPECT_EQ(cluster->count_regions(id), 2);
 }
 
+TEST_F(RepairTest, ExpiresIndexEntriesSoonAfterShortRetention) {
+  StorageCluster short_lived({.retention_age = 30s});
+  short_lived.upload_segment(0, make_stream_name("r2.show"), 0);
+  short_lived.run_for(60s);
+  EXPECT_EQ(short_lived.get_metric(6, "storage_index_entries"), 1);
+  short_lived.run_for(180s);
+  EXPECT_EQ(short_lived.get_metric(6, "storage_index_entries"), 0);
+}
+
 TEST_F(RepairTest, RetentionDeletesWholeExtentsAndTheirIndexEntries) {
   start_cluster({.retention_age = 100s, .verification_interval = 10s});
   record_segments(127, 2);
