@@ -112,7 +112,7 @@ def test_machines_run_their_shares_and_check_merges_them(zephyr_binary, start_pr
     command = [zephyr_binary, "check", *histories[:2]]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 1
-    assert "cover 4 of 5 nodes" in result.stderr
+    assert "cover 3 of 5 nodes" in result.stderr
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
