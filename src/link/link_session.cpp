@@ -21,11 +21,13 @@ constexpr Duration local_pause_threshold = 10ms;
 constexpr Duration max_lag_sample = 40ms;
 constexpr Duration lag_time_constant = 300ms;
 /// Overload is likely, and generous parity would add to it, with more local lag or path queueing
-/// than these. The lower queue applies for `stress_duration` after a suspicion.
+/// than these. The lower queue applies after a recent suspicion.
 constexpr Duration stressed_lag = 8ms;
 constexpr Duration stressed_queue = 50ms;
 constexpr Duration suspect_stressed_queue = 20ms;
-constexpr Duration stress_duration = 1s;
+constexpr Duration recent_suspicion_duration = 1s;
+/// Stress outlasts its symptoms, which come and go on a saturated host.
+constexpr Duration stress_duration = 2s;
 
 /// Below this rate most prompt reports would acknowledge only one or two datagrams.
 constexpr double thin_channel_bps = 6e6;
@@ -222,11 +224,14 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   history.detect_timeouts(timeout, urgent_target_time, now);
   update_state(now);
   if (get_state() != ChannelState::up) {
+    recent_suspicion_end_ = now + recent_suspicion_duration;
+  }
+  const bool has_queue = delay_.get_excess_delay() >
+                         (now < recent_suspicion_end_ ? suspect_stressed_queue : stressed_queue);
+  if (local_lag_ > stressed_lag || has_queue) {
     stress_end_ = now + stress_duration;
   }
-  const bool has_queue =
-      delay_.get_excess_delay() > (now < stress_end_ ? suspect_stressed_queue : stressed_queue);
-  sender_.send_symbols(measurements, local_lag_ > stressed_lag || has_queue, now);
+  sender_.send_symbols(measurements, now < stress_end_, now);
   const bool allows_delayed_feedback = now >= urgency_end_ &&
                                        measurements.sent_bps < thin_channel_bps &&
                                        measurements.loss_ratio <= elevated_loss_ratio;

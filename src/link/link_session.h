@@ -72,6 +72,7 @@ class LinkSession {
   TimePoint last_lag_time_;
   /// See `Channel::advance_time`.
   Duration backlog_age_{};
+  TimePoint recent_suspicion_end_ = TimePoint::min();
   TimePoint stress_end_ = TimePoint::min();
   TimePoint last_report_time_;
   ChannelUsage usage_;

@@ -63,6 +63,8 @@ constexpr double free_parity_bytes = 40'000;
 /// symptom of it.
 constexpr double base_stressed_parity_ratio = 0.1;
 constexpr double stressed_parity_per_loss = 2;
+/// With less earlier loss than this, a stressed channel only retransmits.
+constexpr double min_stressed_parity_loss_ratio = 0.01;
 constexpr Duration stress_budget_period = 300ms;
 /// Parity is spread over this many mean burst durations, if the slack allows.
 constexpr int spread_burst_count = 4;
@@ -92,8 +94,7 @@ void ParityPolicy::update_conditions(const ChannelMeasurements& measurements,
   datagrams_per_second_ = measurements.sent_bps / (8 * get_wire_size(max_plaintext_bytes));
   is_stressed_ = is_stressed;
   if (!is_stressed) {
-    max_stressed_parity_ratio_ =
-        base_stressed_parity_ratio + stressed_parity_per_loss * measured_loss_.loss_ratio;
+    unstressed_loss_ratio_ = measured_loss_.loss_ratio;
   }
   is_nearly_full_ =
       measurements.spare_capacity_bps < congested_spare_ratio * measurements.capacity_bps;
@@ -112,6 +113,9 @@ std::optional<ProtectionRequest> ParityPolicy::choose_protection(const Symbol& s
   const bool is_hybrid = config_.recovery_mode == RecoveryMode::hybrid;
   if (config_.recovery_mode == RecoveryMode::arq ||
       (is_hybrid && min_round_trip_time_ < min_parity_round_trip)) {
+    return std::nullopt;
+  }
+  if (is_hybrid && is_stressed_ && unstressed_loss_ratio_ < min_stressed_parity_loss_ratio) {
     return std::nullopt;
   }
   slack = std::max(slack, min_block_slack);
@@ -191,9 +195,11 @@ bool ParityPolicy::can_afford_partial_parity(Duration block_duration) const {
 size_t ParityPolicy::get_available_parity_count(size_t symbol_size) const {
   const double max_ratio = std::min(
       base_parity_ratio + parity_ratio_per_loss * measured_loss_.loss_ratio, max_parity_ratio);
-  const size_t byte_count = is_stressed_ || is_congested_
-                                ? stress_budget_.get_available_bytes(max_stressed_parity_ratio_)
-                                : budget_.get_available_bytes(max_ratio);
+  const size_t byte_count =
+      is_stressed_ || is_congested_
+          ? stress_budget_.get_available_bytes(base_stressed_parity_ratio +
+                                               stressed_parity_per_loss * unstressed_loss_ratio_)
+          : budget_.get_available_bytes(max_ratio);
   return byte_count / get_wire_size(block_header_bytes + symbol_size);
 }
 

@@ -96,7 +96,7 @@ class ParityPolicy {
   Duration round_trip_time_{};
   Duration min_round_trip_time_{};
   double datagrams_per_second_ = 0;
-  double max_stressed_parity_ratio_ = 0;
+  double unstressed_loss_ratio_ = 0;
   bool is_stressed_ = false;
   bool is_nearly_full_ = false;
   /// Media waits for the link, so parity delays it.

@@ -396,7 +396,7 @@ TEST_F(ChannelTest, LimitsParityToAMultipleOfSparseMedia) {
 }
 
 TEST_F(ChannelTest, LimitsParityAsSoonAsTheHostIsShortOfCpu) {
-  start_link({.delay_ms = 40, .loss_percent = 1});
+  start_link({.delay_ms = 40, .loss_percent = 2});
   run_traffic(20, 4s);
   const auto run_with_scheduling_delays = [&] {
     link->run_for(1s, [&] {
@@ -429,6 +429,19 @@ TEST_F(ChannelTest, SendsLittleParityIfDelayTakesTheSlackOfASparseChannel) {
     EXPECT_LT(counters.parity_bytes, counters.offered_bytes * (loss_percent < 1 ? 0.9 : 0.5))
         << loss_percent << "% loss";
   }
+}
+
+TEST_F(ChannelTest, SendsNoParityOnANearlyCleanLinkWhoseQueueComesAndGoes) {
+  start_link({.delay_ms = 200, .loss_percent = 0.3});
+  run_traffic(10, 3s);
+  const auto run_with_delay = [&](double delay_ms) {
+    change_conditions([&](LinkConditions& conditions) { conditions.delay_ms = delay_ms; });
+    run_traffic(10, 1s);
+    return get_sender().get_counters().parity_bytes;
+  };
+  const uint64_t parity_bytes = run_with_delay(280);
+  EXPECT_GT(parity_bytes, 0);
+  EXPECT_EQ(run_with_delay(200), parity_bytes);
 }
 
 TEST_F(ChannelTest, DoesNotFillALossyLinkWithParity) {
