@@ -52,6 +52,38 @@ that wait 40 to 70 ms behind the rest of the replay on a 400 Mbit/s detour.
 A first batch of 16 seeds suggested that the second path gained nothing, and it was nearly removed. That
 batch ran with the light parity on, and was too small.
 
+## The remaining losses at a site failure
+
+One real run in three still lost a frame and froze for 1,237 ms. The keyframe after the gap was not slow:
+`max_freeze_ms` counts to the next *scheduled* keyframe, so the only remedy is to lose nothing.
+
+Whole runs gave too few samples. We forked a warmed-up simulation every 230 ms, killed the hub in the
+child, and printed every transmission of each lost frame. The traces showed four causes:
+
+1. The hub had lost the packet on its 78 ms link. The useful copy then waited 50 to 180 ms behind the
+   rest of the replay.
+2. The hub had lost it on a short link. The retained copy, at storage priority, waited 40 to 140 ms behind
+   the replay of unacknowledged packets, which had later deadlines.
+3. The packet had reached the hub as a retransmission, but its retention ran from its first transmission.
+4. The packet was offered to a second path in the iteration in which its channel became suspect. The offer
+   was dropped because "it is replayed anyway", and the replay skipped it as already offered.
+
+| Variant | Kills that lost a frame |
+| --- | --- |
+| Before | 16 of 48 |
+| Light parity for transit packets on long links; replay newest first (1) | 4 of 128 |
+| And retention restarts at a retransmission; offers do not block the replay (3, 4) | 6 of 160 |
+| And the newest 60 ms are replayed as media (2); chosen | 0 of 160; 0 of 96 with new seeds |
+| The chosen variant, oldest first | 1 of 160 |
+| The chosen variant without the parity | 77 of 160 |
+
+Causes 3 and 4 are rare at a kill; pauses of a node went from 2 of 128 to 0 of 160. The parity adds 0.4% to
+all link traffic. It is off under stress and on links over 70% full, where a site failure still loses frames.
+
+We had rejected light parity above for having no gain. By its sizing rule, that experiment can hardly have sent
+any: it allowed three parity symbols per expected loss, 1.5 per block at 0.3% loss, and sent none if a
+block needed more. We had not looked at the parity counter.
+
 ## Found on the way
 
 A graft kept forwarding to a child that the packet's own route already named, so new subscriptions

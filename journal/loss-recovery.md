@@ -61,6 +61,62 @@ new media queued behind it and lost its time for a retransmission, and so got pa
 93.0) beat every variant with more parity. What remains is a retransmission that meets a second burst,
 which only a [second path](local-repair.md) repairs.
 
+## Few streams, or little loss
+
+On separate machines 25 streams were 99.78 to 99.86% decodable, and 150 streams did worse at 0.5% loss than at
+5%. Virtual time showed neither, until its nodes were paused at random (`--scheduling-delay-ms 20`). Both had
+one cause: light parity was omitted where it cost over three symbols per loss, as in small blocks and at low
+loss. Every loss then depended on a retransmission with 15 to 30 ms to spare.
+
+Blocks now stay open for up to 80 ms and may cost 0.03 + 8 × loss per source. A block that closes too late for
+a retransmission is sized to need none. These changes were measured together; decodable % / overhead %, mean
+of 4 to 8 seeds:
+
+| Streams, loss | Before | After |
+| --- | --- | --- |
+| 1, 5% | 87.9 / 44 | 99.96 / 54 |
+| 5, 5% | 89.2 / 29 | 99.96 / 30 |
+| 25, 5% | 99.86 / 21 | 99.98 / 24 |
+| 150, 5% | 99.97 / 18.7 | 100 / 19.5 (18.1 without pauses) |
+| 150, 0.5% | 98.9 / 8 | 100 / 10 |
+| 1, 2%, no time for ARQ, no pauses | 100 / 95 | 100 / 57 |
+
+The price in the last row is a p99 latency of 350 ms instead of 306.
+
+## Interleaving for long bursts
+
+A block of 200 consecutive symbols lasts 5 ms, so a burst of 20 ms takes it whole. Decodable % / overhead % of 25
+streams at 5% loss, mean of 8 seeds, which differ by up to 15 points. The narrow link is as full as `long-haul`'s.
+
+| Variant | 850 Mbit/s | 142 Mbit/s |
+| --- | --- | --- |
+| Before | 92.3 / 26 | 67.2 / 31 |
+| ARQ alone | 90.1 / 15 | 90.1 / 15 |
+| A second copy of the last retransmission, as late as possible | 96.0 / 23 | 84.5 / 21 |
+| Four sources and one parity symbol, spread over the slack | 96.8 / 43 | 93.1 / 42 |
+| The same with the second copy | 97.5 / 50 | 91.7 / 45 |
+| Three sources and one parity symbol | 98.6 / 51 | 93.5 / 51 |
+| The same, with block parity on retransmissions (chosen) | 97.6 / 52 | 92.1 / 51 |
+| Two sources and one parity symbol | | 93.9 / 68 |
+
+The chosen variant is the better one with 10 streams (98.2 against 97.1). The second copy is cheaper on an
+idle link, but on a busy one it builds a queue that makes other retransmissions late; it is kept as
+`experiments/delayed-retransmission-copy.patch`. Real relays with 150 streams, side by side, went from 77.4 to
+97.7% and from 56.0 to 90.4% (seeds 2 and 3).
+
+We expected a second long hop with the same bursts to help. It made 150 streams worse: 86.1 and 74.7%. One burst in
+twenty outlasts the suspect timeout, and each suspicion replayed 300 ms of traffic and moved new packets behind that
+backlog. Waiting 70 ms longer on such links gave 91.4 and 93.4%, and a third of the suspicions or fewer. Also
+dropping copies that are late for every destination gave 95.1 and 66.9%; in the second run routing had
+left a third of the streams on a path with no time for a retransmission, so the result is inconclusive and the
+change was not kept.
+
+## Twenty percent loss
+
+Channels alone were 100% decodable, but whole relays shed streams (0.986 on time, simulated). A short queue took
+the slack for a retransmission; parity for 1.5 times the loss then filled the link and kept the queue. On a link
+that is over 70% full, parity is now sized without that factor, and the same run loses nothing.
+
 ## Noticing a rise in loss
 
 `transit-failure` lost 407 viewer-frames when a link went from 0.2% to 30% loss. The estimate, an average
@@ -85,4 +141,5 @@ with 1.5% loss: p99 latency 404 -> 209 ms, overhead 15% -> 53%.
   the sparse reverse direction swallow 60 ms of reports about every 10 s, and FEC in row 4 fell from 98.5%
   to 93.4%. The cut now also needs a queue on the path.
 - Light parity on every link with a round trip over 80 ms was meant to shrink what a dying site holds.
-  Frames were lost in 5 of 48 simulated site failures with it, and in 4 of 32 without. Removed.
+  Frames were lost in 5 of 48 simulated site failures with it, and in 4 of 32 without. Removed, wrongly: see
+  [local-repair.md](local-repair.md#the-remaining-losses-at-a-site-failure).

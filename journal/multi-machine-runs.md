@@ -52,3 +52,7 @@ first two lost 12 and 30 viewer-frames in the second of the link failure: the de
 that the 250 ms hop needs for a retransmission, and the replay burst got too little parity. After that was
 changed, the third lost nothing to any failure, but 13 viewer-frames at 56 s, between the failures. With
 25 streams, one lost frame of a popular stream costs about 0.001 of `decodable_ratio`.
+
+Random scheduling delays reproduced that in virtual time, and
+[longer parity blocks](loss-recovery.md#few-streams-or-little-loss) removed it. Three more runs, with seeds 1 to 3,
+lost none of 1.5 million viewer-frames, with parity at 15% of the long hop's media.

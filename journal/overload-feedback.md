@@ -37,6 +37,32 @@ above what a real failure needs: the site failure and the loss sweep gave the sa
 limit of one parity byte per media byte was rejected, because one stream on a bursty path without time
 for a retransmission uses three.
 
+## Parity on saturated hosts
+
+Those parity limits did not hold where it mattered. A quiet channel had earned 2.4 s of media as credit even under
+stress. And in a run of 1,000 nodes, machines whose network queued for 100 to 300 ms were not considered stressed at
+all, having neither local lag nor suspicions: one node sent three parity bytes per media byte on 76 thin channels.
+
+| Change | Evidence |
+| --- | --- |
+| None inside a site or for late symbols; under stress, a budget over 300 ms | Parity had been 35% of a starved core thread. Not measured alone. |
+| A round trip 50 ms above its minimum of 15 to 30 s is stress | A thin channel behind a queue, in a test: 0.67 parity bytes per media byte before, under 0.5 after |
+| Rejected: without stress, at most 0.15 + 30 × loss | One stream with no time for ARQ, 0.3% loss in bursts of 2: 100% decodable fell to 97.4% |
+| At most 0.5 + 25 × loss | That stream is at 100% for 71% overhead instead of 210%. With bursts of 4: 99.68% for 71%, instead of 99.94% for 310%. |
+| Stress lasts 2 s, and means no parity if the earlier loss was under 1% | See below |
+
+The scale scenario with 24 nodes, shortened to 36 s and confined to a few cores; each pair of modes ran side by side:
+
+| Version, cores | Hybrid: on time | Parity per offered byte | ARQ: on time |
+| --- | --- | --- | --- |
+| Before, 6 | 0.23, 0.24 | 0.08-0.12 | 0.54, 0.37 |
+| Without the last change (and with cheaper thin channels), 6 | 0.99995, 0.99992 | 0.02 | 0.99996, 0.99991 |
+| The same, 4 | 0.41, 0.43, 0.43 | 0.11-0.13 | 0.62, 0.75, 0.89 |
+| With it, 4 | 0.50, 0.48, 0.47 | 0.01-0.04 | 0.42, 0.77, 0.73 |
+
+On four cores both modes collapse, and ARQ alone still did better in two runs of three. We did not find out whether
+that is noise from the shared machine.
+
 ## Shedding for a saturated core thread
 
 Routing shed streams for a full link, but a relay that lacked CPU damaged all of its streams. A node now
