@@ -28,7 +28,8 @@ versions ran at the same time, in two rounds. The figures are cores in the stead
   frames at a time. More stages before the write gained nothing either, and were removed.
 - **Worker batches.** The adaptive write delay holds a worker between 30 and 50% of a core, whatever its real
   work. A lower threshold would delay the viewers of lightly loaded edges, so the frame rate decides instead: from
-  8,000 frames per second the delay is at least 15 ms. That saved a third of the workers' time.
+  8,000 frames per second the delay is at least 15 ms. That saved a third of the workers' time. The rate alone raised
+  the clean-link median of 500 video streams from 5 to 20 ms, so the rule also needs 1,000 streams.
 - **Slabs** gained 16% on the core threads. mimalloc walks the list of blocks that other threads freed, one cache miss
   each; that and the free list were 18% of an egress node's core thread, and are now 6%. The price is that one
   live frame keeps its slab allocated.

@@ -352,7 +352,8 @@ void Worker::sample_utilization(TimePoint now) {
   // Keyframes make single samples noisy.
   utilization_ += (utilization - utilization_) / 4;
   scheduler_.record_utilization(
-      utilization_, static_cast<double>(std::exchange(exchanged_message_count_, 0)) / elapsed_s);
+      utilization_, static_cast<double>(std::exchange(exchanged_message_count_, 0)) / elapsed_s,
+      statistics_.streams.get() + statistics_.publishers.get());
 
   overload_detector_.record_sample(utilization_, scheduler_.can_raise_delay(),
                                    count_viewer_connections());

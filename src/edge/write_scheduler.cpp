@@ -19,6 +19,8 @@ constexpr Duration max_batch_interval = 4ms;
 /// From this rate on, waking for single frames costs the worker and the core thread more than the
 /// frames do, so the worker coalesces at any utilization.
 constexpr double high_frames_per_second = 8000;
+/// The state of fewer streams stays in the cache, so their latency matters more than the saving.
+constexpr size_t min_batched_stream_count = 1000;
 constexpr Duration high_frame_rate_delay = 15ms;
 constexpr int high_frame_rate_iterations_per_delay = 5;
 
@@ -65,7 +67,8 @@ WriteScheduler::WriteScheduler(const EdgeConfig& config)
       max_delay_(config.max_write_delay),
       delay_(config.write_delay.value_or(Duration::zero())) {}
 
-void WriteScheduler::record_utilization(double utilization, double frames_per_second) {
+void WriteScheduler::record_utilization(double utilization, double frames_per_second,
+                                        size_t stream_count) {
   if (!is_adaptive_) {
     return;
   }
@@ -74,7 +77,8 @@ void WriteScheduler::record_utilization(double utilization, double frames_per_se
   } else if (utilization < low_utilization) {
     delay_ = delay_ > min_delay ? delay_ - delay_ / 8 : Duration::zero();
   }
-  has_high_frame_rate_ = frames_per_second >= high_frames_per_second;
+  has_high_frame_rate_ =
+      frames_per_second >= high_frames_per_second && stream_count >= min_batched_stream_count;
   if (has_high_frame_rate_) {
     delay_ = std::min(std::max(delay_, high_frame_rate_delay), max_delay_);
   }

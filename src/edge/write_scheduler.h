@@ -48,7 +48,8 @@ class WriteScheduler {
 
   /// Adapts the delay to the worker's busy share, from 0 to 1, and to the rate of the frames that
   /// it took from publishers and from the core, in the last sampling interval.
-  void record_utilization(double utilization, double frames_per_second = 0);
+  void record_utilization(double utilization, double frames_per_second = 0,
+                          size_t stream_count = 0);
 
   /// Sets how long a frame may have waited in a publisher's socket, which counts toward its delay.
   void set_read_interval(Duration interval) { read_interval_ = interval; }

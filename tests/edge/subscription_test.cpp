@@ -454,11 +454,13 @@ TEST(WriteSchedulerTest, StartsLargeAudienceEarlyButWithinQuarterOfDelay) {
 
 TEST(WriteSchedulerTest, CoalescesOnlyWhileFrameRateIsHigh) {
   WriteScheduler scheduler({});
-  scheduler.record_utilization(0.1, 20'000);
+  scheduler.record_utilization(0.1, 20'000, 500);
+  EXPECT_EQ(scheduler.get_delay(), 0ms);
+  scheduler.record_utilization(0.1, 20'000, 2000);
   EXPECT_EQ(scheduler.get_delay(), 15ms);
   EXPECT_EQ(scheduler.get_batch_interval(), 3ms);
   for (int sample = 0; sample < 30; ++sample) {
-    scheduler.record_utilization(0.1, 2000);
+    scheduler.record_utilization(0.1, 2000, 2000);
   }
   EXPECT_EQ(scheduler.get_delay(), 0ms);
   EXPECT_EQ(scheduler.get_batch_interval(), 0ms);
