@@ -22,10 +22,7 @@ privileged relay now forces a 64 MiB buffer; the package raises the limit for an
 | Then receive and send batches of 128 KiB, in place of 512 and 256 | 2.53 (2.47-2.60) | Dropped: no gain, and more system calls where the kernel cannot merge datagrams. |
 | Or a batch interval of 1 ms in place of 0.5 | 2.54 (2.46-2.66) | Dropped. It saves 8-10% of relay CPU on `steady`, but adds 4 ms to the median latency over three hops. `backbone.batch_interval_ms` sets it. |
 
-Encrypting straight from the packet into the datagram was rejected on paper: it saves one copy within the
-cache, about 1% of the time per datagram, and needs the slower incremental GCM interface.
-
-## Where the time goes
+## The first profile
 
 The guess was that the machine's load explained the miss of 4.5 Gbit/s. It did not: with a load average
 under 10 the figure was still 2.47 (2.23-2.51), and SRT's 0.41. Samples of the transit relay on veth then:
@@ -37,13 +34,74 @@ under 10 the figure was still 2.47 (2.23-2.51), and SRT's 0.41. Samples of the t
 | Copies into and out of packet buffers | 7% |
 | Everything else, largely cache misses on packets that await their acknowledgement | 29% |
 
-The kernel and the cipher are the roofline: about 3.9 Gbit/s. AES-GCM took about 270 ns per datagram here,
-against 70-150 ns in the design study, so this VM was slower than the one that set the target. The rest
-needs a different design, such as decrypting into a ring from which packets are sent without a buffer of
-their own; it was not built. A packet must stay in memory for a round trip in any case.
-
 At 700 streams on the quiet machine, the first version collapsed in three runs of three (0.18-0.67 Gbit/s
 per core, up to 93% of the frames lost), and the current one lost nothing (2.29-2.57).
+
+## The roofline
+
+The second guess was that this VM is slower than the one on which the design study measured 6.2-8.9 Gbit/s.
+That was wrong too. Two processes that return trains to each other through the benchmark's veth pair reproduce
+the study's figures. But that loop has no cipher and keeps its caches warm. `benchmarks/minimal_forwarder.cpp`
+replaces the relay in the benchmark itself: the same traffic and the same sleep between batches, with no
+acknowledgements, queues or routes.
+
+| Forwarder on veth | Machine | Gbit/s per core |
+| --- | --- | --- |
+| Loop, trains of 16 (on loopback: 13-25) | busy | 5.2-7.6; 7.4-8.5 with both ends on one core |
+| Loop, trains of 45 | busy | 6.0-9.3; 9.6-11.4 on one core |
+| The same with connected sockets | busy | 7.0-8.2; 10.7-12.5 on one core |
+| `minimal_forwarder` without the cipher, one run | busy | 4.1; 5.1 pinned to a core |
+| With the cipher, a batch every 0.5 ms | quiet | 3.88 (3.51-3.93) |
+| With the cipher, every 2 ms | quiet | 4.04 (3.90-4.06) |
+| With the cipher and `MSG_ZEROCOPY`, one run | busy | 1.44, against 2.98 without |
+
+So the target of 4.5 is above the roofline of this benchmark. Two suspects were cleared: trains already
+hold 40 to 41 of at most 46 datagrams in both directions, and the cipher already runs `aes_gcm_*_vaes_avx512`.
+`MSG_ZEROCOPY` loses because veth copies each segment into new pages; a real interface was not tried.
+Connected sockets save a route lookup per train, and io_uring would save a system call per train; neither was
+built into the relay.
+
+## Designs for the relay's own share
+
+Two runs of one binary differ by up to 20% on the busy machine. The profiles were therefore divided by the samples
+in the kernel's segmentation and merging functions, whose work is the same in every design. That cost repeats
+within about 5%. The rows are cumulative, one run each, with huge pages.
+
+| Change | Cost | What the profile showed |
+| --- | --- | --- |
+| Before | 778 | |
+| Send history in blocks of 32 datagrams, not 3 | 783 | The allocator 34 -> 24; nothing in total. |
+| One full train per system call, in both directions | 688 | Decryption 69 -> 29, the kernel's copy at sending 20 -> 5. The cipher had not been slow: its input had left the L2 cache. Wall-clock runs had rejected nearly the same change, above. |
+| Media packets in 64 KiB slabs, with no heap block of their own | 636 | The allocator 24 -> 12, releases 14 -> 6. |
+| Prefetch the next symbol's bytes during encryption | 579 | Copies 60 -> 17. |
+| `minimal_forwarder` | 437 | |
+
+A packet keeps its slab allocated, so an egress node now also copies a frame of one fragment.
+
+Two more designs were built on that. *Cut-through* (`experiments/cut-through-transit.patch`) transmits a channel's
+queue as soon as it fills a train, while the socket is still being read. *In place*
+(`experiments/in-place-transit.patch`) decrypts a packet's full middle datagrams into the slab and encrypts them
+out of it, by borrowing the 13 bytes before them for the header. Nine runs each on a quiet machine, three at a time,
+at commit b81dea2:
+
+| Design | Gbit/s per core, 500 streams | 800 streams |
+| --- | --- | --- |
+| Before (3670fb9, without huge pages) | 2.75 (2.60-2.99) | 2.89 (1.45-2.98); one run lost 39% of its frames |
+| Small batches, prefetching, huge pages, slabs up to 4 KiB | 2.84 (2.71-2.96) | |
+| And slabs for all media: **the default** | 2.87 (2.79-3.04) | 3.10 (2.96-3.33) |
+| Default, cut-through | 2.86 (2.72-3.09) | |
+| Default, in place | 2.89 (2.82-3.17) | |
+| Default, pinned to one core | 3.01 (2.75-3.32) | |
+| `minimal_forwarder` | 3.58 (3.45-3.95) | |
+
+The profiles promised a third more, and the quiet machine gave 4 to 7%, with overlapping ranges. There a batch
+is 1.5 ms of traffic and mostly fits the cache anyway. The changes pay on a contended machine, where batches are
+longer: slabs alone gave 2.09 (2.04-2.25) -> 2.44 (2.25-2.46) at a load average of 45.
+
+Cut-through removes the same cache misses as the prefetch, but only on a channel that fills a train in one batch,
+and it transmits outside `advance_time`. In place saves copies that are 2 to 3% of the time, and writes to
+buffers that are otherwise immutable. Neither gain is measurable, so both were dropped. Doubling the batch interval gave
+2.99 -> 3.23, for 3 ms more latency.
 
 ## Measuring on a shared machine
 
