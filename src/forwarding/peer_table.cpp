@@ -33,6 +33,13 @@ constexpr Duration min_retained_replay_interval = 5s;
 /// The pacing rate between two nodes of one site, whose network has no configured capacity.
 constexpr double in_site_capacity_bps = 25e9;
 
+/// A capacity limit below this share of a link cannot relieve the link. Unless the site advertises
+/// a bottleneck within the timeout, its cause was a stall of one host.
+constexpr double max_unconfirmed_limit_share = 0.05;
+constexpr Duration limit_confirmation_timeout = 250ms;
+/// An advertised capacity below this share of the configured one is a bottleneck.
+constexpr double degraded_capacity_share = 0.98;
+
 }  // namespace
 
 PeerTable::PeerTable(const BackboneConfig& config, const ChannelIdentity& identity, Router& router,
@@ -124,6 +131,7 @@ void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
     if (is_due) {
       advance_channel(peer, now);
       update_loss_bypass(peer, now);
+      expire_unconfirmed_limit(peer, now);
       std::vector<OutgoingPacket> packets = peer.channel->take_second_path_packets();
       // The packets of a channel that does not work are replayed anyway.
       if (peer.is_working()) {
@@ -295,6 +303,31 @@ void PeerTable::update_loss_bypass(Peer& peer, TimePoint now) const {
     peer.bypass_end = now + config_.forwarding.loss_bypass_duration;
   }
   peer.is_lossy = is_lossy;
+}
+
+bool PeerTable::has_unconfirmed_limit(const Channel& channel) const {
+  const ChannelMeasurements measurements = channel.get_measurements();
+  if (!measurements.is_capacity_degraded) {
+    return false;
+  }
+  const SiteId site = channel.get_neighbor().site;
+  const LinkSpec* const link = router_.get_topology().find_link(identity_.local_node.site, site);
+  const double advertised_bps = router_.get_advertised_capacity_bps(site);
+  return link == nullptr ||
+         (advertised_bps > degraded_capacity_share * link->capacity_mbps * 1e6 &&
+          measurements.capacity_bps < max_unconfirmed_limit_share * advertised_bps);
+}
+
+void PeerTable::expire_unconfirmed_limit(Peer& peer, TimePoint now) const {
+  if (peer.channel->get_counters().capacity_reductions == 0 ||
+      !has_unconfirmed_limit(*peer.channel)) {
+    peer.unconfirmed_limit_time = never;
+    return;
+  }
+  peer.unconfirmed_limit_time = std::min(peer.unconfirmed_limit_time, now);
+  if (now - peer.unconfirmed_limit_time >= limit_confirmation_timeout) {
+    peer.channel->discard_capacity_limit();
+  }
 }
 
 void PeerTable::report_measurements(Peer& peer, TimePoint now) {

@@ -89,6 +89,8 @@ class PeerTable {
     /// When the channel was opened or last transmitted data.
     TimePoint last_use_time;
     TimePoint last_advance_time;
+    /// Since when the channel has had a capacity limit that its link does not confirm.
+    TimePoint unconfirmed_limit_time = never;
     /// Set while the channel is bypassed.
     std::optional<TimePoint> bypass_end;
 
@@ -106,6 +108,8 @@ class PeerTable {
   void advance_channel(Peer& peer, TimePoint now);
   void close_channels(absl::FunctionRef<bool(const Peer&)> should_close, TimePoint now);
   void update_loss_bypass(Peer& peer, TimePoint now) const;
+  [[nodiscard]] bool has_unconfirmed_limit(const Channel& channel) const;
+  void expire_unconfirmed_limit(Peer& peer, TimePoint now) const;
   void report_measurements(Peer& peer, TimePoint now);
 
   BackboneConfig config_;

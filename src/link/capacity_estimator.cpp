@@ -90,10 +90,9 @@ bool CapacityEstimator::reduce_limit(const Interval& interval, TimePoint now) {
       std::abs(interval.delivery_ratio - unverified_reduction_->delivery_ratio) <
           (base_delivery_ratio_ - unverified_reduction_->delivery_ratio) / 2) {
     // Sending less did not lower the loss: the cause is random loss together with a delay step.
-    limit_bps_ = std::numeric_limits<double>::infinity();
+    discard_limit();
     base_delay_.emplace(base_delay_period, interval_min_delay_, now);
     base_delivery_ratio_ = interval.delivery_ratio;
-    unverified_reduction_.reset();
     return false;
   }
   limit_bps_ =
@@ -101,6 +100,11 @@ bool CapacityEstimator::reduce_limit(const Interval& interval, TimePoint now) {
   reduction_time_ = now;
   unverified_reduction_ = interval;
   return true;
+}
+
+void CapacityEstimator::discard_limit() {
+  limit_bps_ = std::numeric_limits<double>::infinity();
+  unverified_reduction_.reset();
 }
 
 double CapacityEstimator::get_limit_bps(TimePoint now) const {

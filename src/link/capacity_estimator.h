@@ -26,6 +26,7 @@ class CapacityEstimator {
 
   /// Infinite while no reduction is remembered.
   [[nodiscard]] double get_limit_bps(TimePoint now) const;
+  void discard_limit();
 
  private:
   /// The outcome of about 100 ms of transmission.

@@ -179,6 +179,12 @@ void Channel::set_usage(ChannelUsage usage) {
   implementation_->next_wakeup_ = TimePoint::min();
 }
 
+void Channel::discard_capacity_limit() {
+  if (implementation_->session_) {
+    implementation_->session_->discard_capacity_limit();
+  }
+}
+
 void Channel::set_probe_backoff(int factor) {
   if (implementation_->session_) {
     implementation_->session_->set_probe_backoff(factor);

@@ -76,6 +76,8 @@ class Channel {
 
   /// Sets the configured pacing rate: this channel's share of the link.
   void set_capacity(double capacity_bps);
+  /// Paces at the configured capacity again, until a new bottleneck is measured.
+  void discard_capacity_limit();
 
   /// Multiplies the interval between the probes for an overdue acknowledgement.
   void set_probe_backoff(int factor);

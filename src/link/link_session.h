@@ -41,6 +41,7 @@ class LinkSession {
   [[nodiscard]] double get_capacity_limit_bps(TimePoint now) const {
     return capacity_.get_limit_bps(now);
   }
+  void discard_capacity_limit() { capacity_.discard_limit(); }
   [[nodiscard]] bool is_unused_at_both_ends() const {
     return sent_flags_.is_unused && received_flags_.is_unused;
   }

@@ -219,6 +219,11 @@ std::optional<Duration> Router::find_link_delay(SiteId from, SiteId to) const {
                                                            : std::nullopt;
 }
 
+double Router::get_advertised_capacity_bps(SiteId neighbor) const {
+  const GraphEdge* edge = components_->graph.find_edge(components_->local_node.site, neighbor);
+  return edge != nullptr ? edge->state.capacity_bps : 0;
+}
+
 double Router::get_channel_capacity_bps(NodeId peer) const {
   return components_->advertiser.get_channel_capacity_bps(peer);
 }

@@ -107,6 +107,8 @@ class Router final : public NetworkView {
   /// The pacing limit of the channel to `peer` in a linked site: the link's configured capacity,
   /// divided by demand among the site's nodes and then among this node's channels.
   [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
+  /// The capacity that the local site advertises for its link to `neighbor`; 0 without a link.
+  [[nodiscard]] double get_advertised_capacity_bps(SiteId neighbor) const;
   /// The advertised load of the network's busiest link.
   [[nodiscard]] double get_max_link_load_bps() const;
 

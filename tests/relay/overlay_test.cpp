@@ -191,6 +191,28 @@ TEST_F(OverlayTest, ProbesSlowlyWhileEveryNeighborIsOverdue) {
   EXPECT_LT(measure_report_bytes(), 3.5 * normal_bytes);
 }
 
+TEST_F(OverlayTest, LosesNoFrameOnceNetworkStallOfHostHasEnded) {
+  start_workload(R"(
+publishers = [{group = "s", count = 40, sites = ["src"], bitrate_kbps = 1000, ramp_s = 0.2, record = false}]
+viewers = [{group = "s", count = 240, sites = ["dst"], zipf_exponent = 0, start_s = 0.5, ramp_s = 0.2}]
+)");
+  workload->run_until(3s);
+  const NodeId stalled_node{get_site("dst"), 3};
+  for (Duration delay = 10ms; delay <= 700ms; delay += 10ms) {
+    get_simulation().set_node_delay(stalled_node, delay);
+    get_simulation().run_for(10ms);
+  }
+  for (Duration delay = 700ms; delay >= 0ms; delay -= 10ms) {
+    get_simulation().set_node_delay(stalled_node, delay);
+    get_simulation().run_for(12ms);
+  }
+  workload->run_until(5500ms);
+  const uint64_t missed_count = workload->get_counts().missed_count;
+  workload->run_until(9s);
+  EXPECT_GT(workload->sum_metric("channel_capacity_reductions_total"), 0);
+  EXPECT_EQ(workload->get_counts().missed_count, missed_count);
+}
+
 TEST_F(OverlayTest, ClosesTheChannelsThatANodeFailureOpened) {
   start_workload(long_tail);
   // Without loss, only a closing channel can start a local repair.
