@@ -51,6 +51,12 @@ groups:
         labels: {severity: critical, promise: single_publisher}
         annotations:
           summary: "{{ $labels.instance }} reaches no registrar quorum and accepts no publisher."
+      - alert: ZephyrNodeLagging
+        expr: zephyr_core_lag_ratio >= 0.1
+        for: 1m
+        labels: {severity: warning, promise: deadline}
+        annotations:
+          summary: Datagrams wait over 30 ms at {{ $labels.instance }}; check its host's CPU and network.
       - alert: ZephyrRegistrarNotRecovered
         expr: zephyr_registrar_recovered == 0 or zephyr_storage_index_recovered == 0
         for: 1m
