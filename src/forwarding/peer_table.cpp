@@ -29,6 +29,8 @@ constexpr size_t small_flush_bytes = 2 * max_datagram_bytes;
 
 /// Repeated suspicions are mostly false, as on an overloaded host.
 constexpr Duration min_retained_replay_interval = 5s;
+/// A suspicion was not false if the channel then stayed down for this time.
+constexpr Duration real_failure_duration = 500ms;
 
 /// The pacing rate between two nodes of one site, whose network has no configured capacity.
 constexpr double in_site_capacity_bps = 25e9;
@@ -140,6 +142,11 @@ void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
     }
     const ChannelState state = peer.channel->get_state();
     const ChannelState last_state = std::exchange(peer.last_state, state);
+    if (state == ChannelState::down && last_state != ChannelState::down) {
+      peer.failure_time = now;
+    } else if (state == ChannelState::down && now - peer.failure_time > real_failure_duration) {
+      peer.next_retained_replay = now;
+    }
     if (was_working && !peer.is_working()) {
       failed_peers.push_back(&peer);
     }

@@ -81,6 +81,7 @@ class PeerTable {
     ChannelState last_state = ChannelState::down;
     TimePoint next_report;
     TimePoint next_retained_replay = TimePoint::min();
+    TimePoint failure_time;
     bool is_lossy = false;
     NodeIndex index = 0;
     bool is_in_site = false;

@@ -33,6 +33,7 @@ void FailureDetector::record_progress(TimePoint arrival_time, bool follows_loss,
     jitter_s_ += jitter_sample_weight * std::max(lateness_s - jitter_s_, 0.0);
   }
   answer_time_ = never;
+  peak_probe_backoff_ = 1;
   state_ = ChannelState::up;
   is_probing_ = false;
   progress_time_ = now;
@@ -63,7 +64,9 @@ TimePoint FailureDetector::update_state(const SendHistory& history, const Expect
   if (now < probe_time) {
     return probe_time;
   }
-  const TimePoint last_request_time = history.find_unanswered_request_time(min_unanswered_count);
+  peak_probe_backoff_ = std::max(peak_probe_backoff_, expectation.probe_backoff);
+  const TimePoint last_request_time =
+      history.find_unanswered_request_time(min_unanswered_count / peak_probe_backoff_);
   is_probing_ = last_request_time == never;
   const TimePoint suspect_time =
       add_duration(answer_time_, extend_timeout(config_.suspect_timeout, suspect_jitter_factor));

@@ -21,6 +21,8 @@ class FailureDetector {
     Duration extra_feedback_delay{};
     /// Of the unrequested reports.
     Duration report_interval{};
+    /// Probes that are this many times as far apart prove a failure in the same time.
+    int probe_backoff = 1;
   };
 
   FailureDetector(const ChannelConfig& config, TimePoint now)
@@ -45,6 +47,8 @@ class FailureDetector {
   ChannelState state_ = ChannelState::up;
   bool is_probing_ = false;
   TimePoint progress_time_;
+  /// Since that time.
+  int peak_probe_backoff_ = 1;
   /// When the answer to the oldest unanswered request is expected.
   TimePoint answer_time_ = never;
   /// A decaying peak of the lateness of answers.

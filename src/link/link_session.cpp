@@ -146,7 +146,8 @@ TimePoint LinkSession::update_state(TimePoint now) {
       {.round_trip_time = delay_.get_round_trip_time() + delay_.get_round_trip_deviation() +
                           get_scheduling_margin(),
        .extra_feedback_delay = get_extra_feedback_delay(now) + (is_bursty ? burst_margin : 0ms),
-       .report_interval = get_report_interval(config_, received_flags_.applied_mode)},
+       .report_interval = get_report_interval(config_, received_flags_.applied_mode),
+       .probe_backoff = probe_backoff_},
       now);
   if (get_state() != previous_state) {
     ++(get_state() == ChannelState::down ? counters_.failures : counters_.suspicions);

@@ -109,12 +109,15 @@ TEST_F(OverlayTest, OwnerFailureAtTheSourceLosesNoFrameThatItsLinkHadDropped) {
   start_workload(long_tail);
   apply_event(R"({"type": "set_link", "sites": ["src", "hub"], "loss_percent": 0})");
   workload->run_until(2s);
+  // An earlier, real failure must not count against the limit on replays.
+  apply_event(R"({"type": "pause_node", "site": "src", "node": 2, "duration_s": 1})");
+  workload->run_until(5s);
   apply_event(R"({"type": "fail_link", "sites": ["src", "hub"], "one_way": true})");
-  workload->run_until(2020ms);
+  workload->run_until(5020ms);
   apply_event(R"({"type": "restore_link", "sites": ["src", "hub"]})");
-  workload->run_until(2080ms);
+  workload->run_until(5080ms);
   apply_event(R"({"type": "kill_node", "site": "src", "node": 2})");
-  workload->run_until(3s);
+  workload->run_until(6s);
   EXPECT_EQ(workload->get_counts().missed_count, 0);
 }
 
@@ -211,6 +214,14 @@ viewers = [{group = "s", count = 240, sites = ["dst"], zipf_exponent = 0, start_
   workload->run_until(9s);
   EXPECT_GT(workload->sum_metric("channel_capacity_reductions_total"), 0);
   EXPECT_EQ(workload->get_counts().missed_count, missed_count);
+}
+
+TEST_F(OverlayTest, SiteDetectsItsPartitionWithin500Ms) {
+  start_workload(long_tail);
+  workload->run_until(2s);
+  apply_event(R"({"type": "partition", "sides": [["dst"], ["hub", "alt", "far", "out"]]})");
+  workload->run_until(2500ms);
+  EXPECT_EQ(workload->get_metric({get_site("dst"), 3}, "routing_reachable_sites"), 1);
 }
 
 TEST_F(OverlayTest, ClosesTheChannelsThatANodeFailureOpened) {
