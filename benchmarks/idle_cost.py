@@ -14,12 +14,13 @@ SETTLING_TIME_S = 6
 
 
 def read_thread_usage(process_ids: list[int]) -> collections.Counter[tuple[str, str]]:
-    """Return the total "run_ns" and "wakeups" of the processes' threads, by thread name."""
+    """Return the total "run_ns" and "wakeups" by thread name, and "process_ns" by process id."""
     usage: collections.Counter[tuple[str, str]] = collections.Counter()
     for process_id in process_ids:
         for task in pathlib.Path(f"/proc/{process_id}/task").iterdir():
             name = (task / "comm").read_text().rstrip("-0123456789\n")
             run_ns, _, wakeup_count = map(int, (task / "schedstat").read_text().split())
+            usage[str(process_id), "process_ns"] += run_ns
             for key in (name, "total"):
                 usage.update({(key, "run_ns"): run_ns, (key, "wakeups"): wakeup_count})
     return usage
@@ -52,9 +53,11 @@ def main() -> None:
 
     node_seconds = len(process_ids) * arguments.duration_s
     print(f"Mean of {len(process_ids)} relays: percent of a core, wake-ups per second")
-    for name in sorted({name for name, _ in usage}, key=lambda name: usage[name, "run_ns"]):
+    for name in sorted({name for name, unit in usage if unit == "run_ns"}):
         percent = usage[name, "run_ns"] / 1e7 / node_seconds
         print(f"{name:16} {percent:6.2f} {usage[name, 'wakeups'] / node_seconds:6.0f}")
+    max_run_ns = max(usage[str(process_id), "process_ns"] for process_id in process_ids)
+    print(f"Busiest relay: {max_run_ns / 1e7 / arguments.duration_s:.2f} percent")
 
 
 if __name__ == "__main__":
