@@ -1,8 +1,9 @@
 # A thousand nodes on 250 machines
 
 Target: 90 sites, 1,000 relays, 250,000 streams at 16 kbit/s and 5 fps, 500 recorded streams and
-1,000,000 subscriptions through four faults, with every promise held and 99.9% on time. **Missed**: the
-best of four runs was 99.4% on time and broke the stall, deadline and reconnect bounds.
+1,000,000 subscriptions through four faults, with every promise held and 99.9% on time. **Partly met**: the
+last two of eight runs were 99.97% on time with default timers, but broke the stall and deadline bounds.
+[Runs 5 to 8](#runs-5-to-8-default-timers) are at the end.
 
 The machines were shared VMs behind a user-space tunnel. At 130 Mbit/s and 25,000 packets per second the
 tunnel took 1.3 of a machine's four cores, the four relays 1.5, and the emulator and load generator 0.5.
@@ -54,8 +55,10 @@ the channels that it has. Run 2 had 31 channels per node instead of 103, and 1.9
 701, though it also had longer timeouts. The 200-node rehearsal could not show this: its largest site
 had 11 nodes.
 
-In that run 73 acknowledged segments were not replayed within the 60 s allowed. We did not check whether
-they could be read afterwards.
+In that run 73 acknowledged segments were not replayed within the 60 s allowed. Those disks are gone, so we
+repeated the collapse with 12 relays on two cores (2% on time) and two replays. The one during the collapse
+missed 5 segments: the client gave up after 10 s of edge timeouts. The one after it returned every acknowledged
+segment, those 5 included, with `lon` still dead.
 
 **Run 2: our own emulator.** Each machine had been given its nodes' share of a link's capacity. For one
 node of a 42-node site that is 10 Mbit/s. Losses rose 30-fold in the second in which the celebrity's
@@ -69,7 +72,7 @@ worst in run 2. The eight nodes of two machines drew 64% of all suspicions. Two 
 - One slow node's bottleneck counted for its whole link, so links reported up to 4.8 times their
   capacity and shed streams: 534,000 `overload` gaps. A majority rule replaced that afterwards, and has
   not been run at this size.
-- A slow node stays live and keeps its streams. Its site should take them away. This is open.
+- A slow node stays live and keeps its streams. Its site should take them away, and from run 5 on does.
 
 Run 3 suggests that parity still hurts on saturated hosts (33 Mbit/s per node on the links, against 24),
 but its timers differed too.
@@ -89,3 +92,77 @@ The first five seconds of each run were meant to give the idle cost. They gave 4
 2.4% with default settings at 48 nodes; the figure rose as the fixed `edge.write_delay_ms` fell, so we
 blame the worker's ticks. A separate idle run of 1,000 nodes with defaults missed its start time, and
 there was no budget to repeat it.
+
+## Runs 5 to 8: default timers
+
+Before these, we traced [a stall after a hub's death](expedited-watches.md), channel timers began to follow
+traffic and jitter, and sites began to bypass slow nodes. A machine now sent 8,000 to 12,000 packets per second
+through its tunnel. The only override was `edge.workers=1`, and the scenario was unchanged.
+
+| Run | Nodes, machines | Change | On time | Stalls over 1 s | Busiest machine at 72-77 s, Mbit/s |
+| --- | --- | --- | --- | --- | --- |
+| Rehearsal | 200, 50 | | 0.99997 | 0 | 329 |
+| 5 | 1,000, 250 | | 0.9788 | 458,883 | 507 |
+| Rehearsal | 200, 30 | Parity falls on a path with a queue; hubs on different machines | 0.9964 | 11,547 | 393 |
+| Rehearsal | 200, 30 | A host's network queue makes a node slow; CUBIC | 0.9976 | 8,855 | 415 |
+| Rehearsal | 200, 30 | Nodes placed by measured traffic | 0.99999 | 0 | 336 |
+| 6 | 1,000, 245 | All of those; fewer probes | 0.9985 | 18,925 | 292 |
+| 7 | 1,000, 245 | Unconfirmed capacity limits expire; no parity under stress | 0.99973 | 4,967 | 277 |
+| 8 | 1,000, 235 | The same code and VMs, without the worst ones of run 7 | 0.99968 | 2,470 | 282 |
+
+**Run 5: parity again.** After `lon` died, some machines went from 240 to 550 Mbit/s and stayed there. One node
+sent 251 MB of parity for 289 MB of media. The limit on parity under stress needed a suspicion, and the new
+adaptive timeouts avoided suspicions. Round-robin placement in file order had also put nodes of `sin`, `bkk`,
+`fra` and `mad` on the same machines. The rehearsal had passed because it had neither.
+
+**The rehearsals on 30 machines** (eight cores each) were meant to be as tight as those machines. They showed
+that a tunnel queues for seconds near 370 Mbit/s of this traffic, although it carried 600 Mbit/s of evenly
+paced datagrams. The machines of `man` overflowed: `lon`'s clients stay on their machines when they fail over,
+so their media starts to cross the tunnels. No relay can route around its own clients' network. `--hosts` can now
+name single nodes, and we packed the nodes by their bytes in an earlier run, with allowances for `man`, the
+celebrity's owners, the switch targets and the replay. That uses knowledge of the scenario, and stands for
+machines whose network is not the limit. The default placement has not been run at 1,000 nodes since run 5.
+
+We changed the machines from BBR to CUBIC on the guess that BBR's periodic RTT probe caused the first rehearsal's 213
+`slow_viewer` gaps. The last rehearsal had 2, but nothing isolates the cause.
+
+**Run 6: a limit that outlived its cause.** No machine was overloaded, yet frames were lost in three episodes
+of 6 to 9 s. The 11 channels with the most expired packets each had exactly one capacity reduction, and all had
+an end on one of four machines. A short stall of a host's network looks like a bottleneck; a thin channel then
+measures a few Mbit/s, holds that for 2 s and recovers by 5% per second. The simulator reproduced it: after a
+stall of 1.5 s had ended, 123 more frames were lost. A limit below 5% of the link, or inside a site, now ends after 250 ms
+unless the site advertises a bottleneck, and none is lost. A faster recovery for all limits was not tried: it would
+also apply to links that really are full.
+
+**Runs 7 and 8: stalls of the machines.** Every machine now also sent UDP echoes to two others, independently of
+the relays.
+
+| | Run 7 | Run 8 |
+| --- | --- | --- |
+| Machines with over 20% steal; highest steal | 3; 59% | 3; 47% |
+| Seconds, of 70, in which some machine's echoes took over 150 ms; longest echo | 14; 443 ms | 10; 281 ms |
+| Stalls that began in or next to such a second | 4,961 of 4,967 | 2,422 of 2,470 |
+| Longest stall | 2,488 ms | 1,724 ms |
+| Frames older than 500 ms; the oldest | 2; 501 ms | 15; 551 ms |
+
+In run 8, 2,357 stalls belong to one machine's 2 s at 73 s, most of them its own viewers'. That machine had no
+steal. The coincidence is weaker evidence for the rest, since those windows cover up to half of a run.
+
+Selecting machines helped little. A busy loop showed no steal on machines that later lost 50%. Seven seconds of
+short sleeps and UDP traffic found some of them, but each run had new ones.
+
+Open, and not traced:
+
+- In run 8, 30 stalls began at the trunk's failure, and 18 (3 in run 7) at the hub's death, of up to 1.23 s. At 5 fps
+  a publisher's failover takes up to 900 ms on good machines, so there is little margin.
+- Run 8's late frames arrived just after that stall, mostly at a site of the stalled machine. Our guess: a channel that
+  opens while one direction has a queue takes half of it for a clock offset. The link's known base delay could
+  bound that error.
+- A channel whose delay is far above its link's is not bypassed until its node is declared slow.
+
+| Nodes | 12 | 48 | 96 | 1,000 |
+| --- | --- | --- | --- | --- |
+| Relay CPU seconds per delivered Gbit | 4.5 | 4.3 | 3.9 | 3.8, 3.9 |
+
+The cost no longer grows with size, but half of that is the smallest size getting worse: it took 3.7 s with the
+hand-set batch interval and write delay.
