@@ -116,6 +116,11 @@ With a load average of 45 to 60 the scenario still failed (0.984 and 0.973), but
 each fault. In the second run the backlog of the failover made the site take `fra/0` for slow, which moved
 its streams twice in half a second. In a loaded site, a node must now lag for 3 s first.
 
+About one join in 15,000 loses the one or two frames after its first keyframe. In the six cases examined, that
+keyframe was 280 to 460 ms old, so it was probably a retransmission that reached the node after the join, while its
+successors had passed before it. With seed 2 this hit 2 of the 117 frames of the first second with viewers, which made
+that the worst second (0.983). Not fixed.
+
 Left undone: replaying last the packets that were sent more than half a round trip before the silence.
 They have all arrived in our emulator, but a real cut can lose them.
 
