@@ -73,12 +73,14 @@ child, and printed every transmission of each lost frame. The traces showed four
 | Before | 16 of 48 |
 | Light parity for transit packets on long links; replay newest first (1) | 4 of 128 |
 | And retention restarts at a retransmission; offers do not block the replay (3, 4) | 6 of 160 |
-| And the newest 60 ms are replayed as media (2); chosen | 0 of 160; 0 of 96 with new seeds |
+| And the newest 60 ms are replayed as media (2); chosen | 0 of 160; with new seeds 0 of 96, and later 2 of 160 |
 | The chosen variant, oldest first | 1 of 160 |
 | The chosen variant without the parity | 77 of 160 |
 
 Causes 3 and 4 are rare at a kill; pauses of a node went from 2 of 128 to 0 of 160. The parity adds 0.4% to
 all link traffic. It is off under stress and on links over 70% full, where a site failure still loses frames.
+The last two losses, both of one seed, were unacknowledged packets whose detour came too late; one had waited
+over 100 ms for its first link.
 
 We had rejected light parity above for having no gain. By its sizing rule, that experiment can hardly have sent
 any: it allowed three parity symbols per expected loss, 1.5 per block at 0.3% loss, and sent none if a

@@ -109,7 +109,8 @@ twenty outlasts the suspect timeout, and each suspicion replayed 300 ms of traff
 backlog. Waiting 70 ms longer on such links gave 91.4 and 93.4%, and a third of the suspicions or fewer. Also
 dropping copies that are late for every destination gave 95.1 and 66.9%; in the second run routing had
 left a third of the streams on a path with no time for a retransmission, so the result is inconclusive and the
-change was not kept.
+change was not kept. A later run gave 87.7% with the second hop and 92.7% without, so on busy links
+it still does not help. A single stream gains: 99.6% against 96.9%.
 
 ## Twenty percent loss
 
