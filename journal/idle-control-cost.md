@@ -41,6 +41,26 @@ The price: in a completely idle part of the network a dead node is noticed after
 of 0.3 s. The interval was first 250 ms. It became 400 ms when the 1,000-node scenario turned out to
 have hubs of up to 47 nodes and a mean of 43 channels per node, before [range ownership](stream-ownership.md).
 
+## Large sites
+
+A node in a site of 100 still used 3.7 to 4.1%, for 99 in-site channels. Only the advertiser acts on a
+node's failure, so the channels between other live nodes now report every 8 s, also on busy nodes. One
+that carries data notices a failure by its acknowledgements, and a new advertiser probes all nodes at once.
+
+| Step; one run each, on a machine whose load varied | Core thread, site of 100 | Twelve sites of 11 on average |
+| --- | --- | --- |
+| Before | 5.4% | 1.8% |
+| Standby at 2.4 s; unchanged node reports at a rate independent of the site's size | 2.3% | 1.7% |
+| Standby at 8 s | 1.5% | 1.5% |
+| Measurements are read only from channels that ran | 1.2% | 1.4% |
+
+The first standby channels went from `up` to `down` without being suspect, because their last progress
+was always over 200 ms old. Silence now counts from shortly before the first unanswered request.
+
+With the idle SRT receiver gone as well (0.4%), three alternating runs gave 1.0 to 1.1% for the whole
+process in both layouts, against 3.7 to 4.1% and 1.9 to 2.1%. The busiest relay of the 100-node site
+still takes 3.6 to 3.8%; it should be the advertiser, which probes every node.
+
 ## Link state
 
 Every advertisement crosses every link, and one of 11 nodes and 5 links has about 450 bytes. With the

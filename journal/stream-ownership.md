@@ -44,3 +44,20 @@ replayed its copies along the detour again.
 
 Killing, pausing or restarting a node at the source, transit or destination site stalls the other
 nodes' viewers for 188 to 240 ms and loses no frame (`NodeFaultTest`, 12 cases, 70 ms trunk).
+
+## The same faults on real relays
+
+`node-faults.toml` has 300 streams instead of that test's 40, and batch intervals of several
+milliseconds. Its first runs lost up to 98 viewer-frames and stalled for up to 471 ms.
+Any lost frame breaks the 400 ms bound, because the egress node waits for it until its deadline. The simulator with `--batch-interval-ms 8` and a
+trace of each frame's hops found the first cause; the others were inferred and then reproduced in tests.
+
+| Cause | Fix |
+| --- | --- |
+| A packet was offered to a second path in the iteration in which its channel became suspect. The offer was discarded, and the replay skipped the packet. | The replay ignores earlier offers. |
+| The source site's owner acknowledged a packet, lost it on the link and died. Only hops between sites retained packets. | The ingest node retains them too: 15 lost in the test, then 0. |
+| A successor got packets one iteration before the watches. A detour usually hid that. | The in-site broadcast goes on for 50 ms: 16 lost, then 0. |
+| Retained packets are replayed once in 5 s, so a kill 4 s after a pause replayed none. | The limit is reset when the channel stays down. |
+
+A draining node used to exit with its streams, like a failed one. It is now bypassed first, like a
+[slow node](slow-nodes.md).
