@@ -6,6 +6,7 @@
 
 #include "protocols/flv_demuxer.h"
 #include "protocols/ingest_session.h"
+#include "protocols/ingest_time_estimator.h"
 #include "protocols/rtmp_messages.h"
 #include "protocols/rtmp_viewer.h"
 #include "protocols/stream_address.h"
@@ -162,7 +163,9 @@ class RtmpConnection final : public ConnectionHandler {
           static_cast<int64_t>(demuxer_->take_skipped_count()));
       return {};
     }
-    return ingest_->publish_frame(std::move(**frame), arrival_time_);
+    const TimePoint ingest_time = ingest_times_.estimate_ingest_time(
+        arrival_time_, (*frame)->decode_time, connection_.get_worker().get_time());
+    return ingest_->publish_frame(std::move(**frame), ingest_time);
   }
 
   /// The tags' timestamps are relative to the first tag's, which the message's replaces.
@@ -337,6 +340,7 @@ class RtmpConnection final : public ConnectionHandler {
   Bytes handshake_;
   RtmpChunkReader reader_{max_command_bytes};
   TimePoint arrival_time_;
+  IngestTimeEstimator ingest_times_;
   std::string app_;
   bool supports_reconnect_ = false;
 

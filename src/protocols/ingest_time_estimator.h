@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+
+namespace zephyr {
+
+/// Dates the frames of a TCP publisher that sends no clock readings.
+///
+/// While the edge is paused its receive window fills, and later frames wait at the sender. They
+/// arrive with recent kernel timestamps, so after a pause their decode times date them instead.
+class IngestTimeEstimator {
+ public:
+  /// Never later than `arrival_time`, which must not decrease, and never decreasing itself.
+  TimePoint estimate_ingest_time(TimePoint arrival_time, Duration decode_time, TimePoint now);
+
+ private:
+  /// When a frame with decode time 0 would have arrived, by the last frame that did not wait.
+  std::optional<TimePoint> origin_time_;
+  TimePoint backlog_end_time_ = TimePoint::min();
+  TimePoint last_ingest_time_ = TimePoint::min();
+};
+
+}  // namespace zephyr

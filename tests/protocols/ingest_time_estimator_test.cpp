@@ -1,0 +1,48 @@
+#include "protocols/ingest_time_estimator.h"
+
+#include <gtest/gtest.h>
+
+namespace zephyr {
+namespace {
+
+class IngestTimeEstimatorTest : public testing::Test {
+ protected:
+  /// All times count from the publisher's first frame.
+  Duration estimate_time(Duration arrival_time, Duration decode_time, Duration now) {
+    const TimePoint start_time{1h};
+    return estimator.estimate_ingest_time(start_time + arrival_time, decode_time,
+                                          start_time + now) -
+           start_time;
+  }
+
+  /// The edge is paused from 1 s to 6 s.
+  void pause_edge() {
+    EXPECT_EQ(estimate_time(1s, 1s, 1s), 1s);
+    EXPECT_EQ(estimate_time(1s, 2s, 6s), 1s);
+  }
+
+  IngestTimeEstimator estimator;
+};
+
+TEST_F(IngestTimeEstimatorTest, IgnoresDecodeTimesWithoutPause) {
+  EXPECT_EQ(estimate_time(0s, 0s, 0s), 0s);
+  EXPECT_EQ(estimate_time(5s, 1s, 5s), 5s);
+}
+
+TEST_F(IngestTimeEstimatorTest, DatesSenderBacklogByDecodeTimeUntilSenderCatchesUp) {
+  pause_edge();
+  EXPECT_EQ(estimate_time(6010ms, 4700ms, 6010ms), 4700ms);
+  EXPECT_EQ(estimate_time(6010ms, 4690ms, 6010ms), 4700ms);
+  EXPECT_EQ(estimate_time(7s, 6400ms, 7s), 6400ms);
+  EXPECT_EQ(estimate_time(8s, 7950ms, 8s), 8s);
+  EXPECT_EQ(estimate_time(9s, 8s, 9s), 9s);
+}
+
+TEST_F(IngestTimeEstimatorTest, ResumesEncoderWhoseClockStopped) {
+  pause_edge();
+  EXPECT_EQ(estimate_time(10s, 6s, 10s), 6s);
+  EXPECT_EQ(estimate_time(11s, 7s, 11s), 11s);
+}
+
+}  // namespace
+}  // namespace zephyr
