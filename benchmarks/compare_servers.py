@@ -118,6 +118,9 @@ def build_zephyr_command(variant: list[str], workload: Workload, instance: Insta
         "native.listen": f"127.0.0.1:{instance.native_port}",
         "admin.listen": "127.0.0.1:0",
         "backbone.listen": "127.0.0.1:0",
+        # By default these two use the TCP ports' numbers, which may be in use for UDP.
+        "srt.listen": "127.0.0.1:0",
+        "webrtc.listen": "127.0.0.1:0",
         "auth.anonymous_publish": "true",
         "edge.workers": workload.worker_count,
     }
