@@ -322,7 +322,12 @@ def main() -> None:
             for label, build_command in servers.items():
                 results[label].append(measure_server(build_command, workload, arguments.duration_s))
         print_results(name, workload, results)
-        samples[name] = {key: [run["per_core"] for run in runs] for key, runs in results.items()}
+        # A server that collapsed still has a figure per core, which the plot omits.
+        samples[name] = {
+            label: [run["per_core"] for run in runs]
+            for label, runs in results.items()
+            if all(run["on_time_ratio"] > 0 for run in runs)
+        }
     if arguments.plot:
         arguments.plot.write_text(render_bar_chart("Viewers per core: median and range", samples))
 

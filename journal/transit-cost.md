@@ -103,6 +103,18 @@ and it transmits outside `advance_time`. In place saves copies that are 2 to 3% 
 buffers that are otherwise immutable. Neither gain is measurable, so both were dropped. Doubling the batch interval gave
 2.99 -> 3.23, for 3 ms more latency.
 
+One at a time, commit 7f40a25 gave 3.13 (2.84-3.43) beside the forwarder's 4.12 (3.87-4.40). That machine was faster,
+so only the ratio compares with the table.
+
+The benchmark's delay column found a regression: an edge rule that coalesced from 8,000 frames per second had raised the
+median from 5 to 20 ms in every row but the first. The rule now also [needs 1,000 streams](small-frame-cost.md).
+
+## Latency on clean links
+
+`long-haul` without loss and jitter had a median of up to 5.8 ms over its propagation delay with 150 streams. On a
+quiet machine that did not reproduce: 4.1-4.4 ms before these changes and 4.0-4.1 after, alternately. A fixed write
+delay of 0 changed nothing, and an emulator tick of 0.1 ms saved at most 0.4 ms. The batch interval therefore stayed.
+
 ## Measuring on a shared machine
 
 Real-time priority (`chrt -r`) was tried to shield the runs from compilers. It was worse: SRT fell from

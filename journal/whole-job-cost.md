@@ -1,5 +1,22 @@
 # The whole job against the baseline
 
+## On a quiet machine
+
+All 60 s of `steady.toml` with recording off, the [baseline](baseline.md) and commit 7f40a25 alternately, each
+with its own harness. Every frame was on time and decodable. Each cell is baseline / 7f40a25.
+
+| Seed | Gbit/s per relay core | `relay_cpu_s` | Latency p99, ms | Peak relay memory, MB | The VM's wait for its host, s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1.91 / 2.14 | 366 / 326 | 310 / 306 | 78 / 119 | 25 / up to 26 |
+| 2 | 2.34 / 2.52 | 328 / 305 | 298 / 269 | 79 / 128 | 1 / up to 2 |
+| 3 | 1.99 / 2.34 | 353 / 300 | 309 / 285 | 78 / 120 | 13 / up to 2 |
+
+Each pair gains 8 to 18%, but the ranges overlap, and the host delayed the third baseline run more than its
+counterpart. The undisturbed pair gives 8%. In a profile on a busy machine, a quarter of the relays' samples were
+context switches and wake-ups, which only longer batches, and thus more latency, would remove.
+
+## On a busy machine
+
 `steady.toml` shortened to 30 s with recording off, the [baseline](baseline.md) and commit b521aff
 alternately, each with its own harness. The figure is `egress_gbps * decodable_ratio * 30 / relay_cpu_s`.
 
