@@ -39,3 +39,16 @@ only from the reply to its first report, and had by then charged two reports at 
 The remaining stall is a publisher's: the old lease (350 ms), a frame interval on each side (200 ms at 5 fps)
 and the path. With all 1,000 nodes in the simulator at 8 ms per step, the longest stalls were 864 ms for
 publishers of the dead hub, 646 ms for its viewers and 432 ms for everyone else.
+
+## A race between grafts and history
+
+`celebrity.toml` then missed its `decodable_ratio` with two seeds of three (0.9968, 0.9987), all in the star's first
+second. We guessed at too little parity for the bursts of recent frames, but the simulator missed 332 viewer-frames
+without any loss (514 with it), and none without grafts. A trace showed a site that received frames 0 to 2 and then 6:
+its parent had got 3 to 5 through a graft of its own, then grafted the site, and then got the source's history.
+
+| Option; simulated, seed 1 | Missed viewer-frames | Join p95, ms |
+| --- | --- | --- |
+| Before | 514 | 559 |
+| Graft only after 250 ms of reception | 0 | 937 |
+| **A graft forwards nothing older than the parent's newest frame at its start** | 0 | 604 |

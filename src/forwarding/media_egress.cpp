@@ -8,6 +8,9 @@ namespace {
 
 /// A graft needs a packet this recent as evidence that the stream arrives.
 constexpr Duration max_graft_silence = 500ms;
+/// The deadlines of one frame's packets differ by the changes of the clock offsets on their path.
+constexpr Duration deadline_tolerance = 1ms;
+
 /// Time that a grafted path must leave for hop-by-hop repair.
 constexpr Duration min_graft_slack = 50ms;
 
@@ -63,7 +66,7 @@ bool MediaEgress::try_add_graft(StreamId stream, SiteId child, TimePoint now) {
       state->arrival_age + *delay + min_graft_slack > relay_frame_deadline) {
     return false;
   }
-  state->graft_children.insert(child);
+  state->graft_children.try_emplace(child, state->newest_deadline);
   update_stream_state(stream, *state);
   return true;
 }
@@ -108,6 +111,9 @@ void MediaEgress::process_packet(const Packet& packet, const Arrival& arrival, T
                             ? std::min(age, stream->arrival_age + (age - stream->arrival_age) / 16)
                             : age;
   stream->last_arrival = now;
+  if (packet.prefix.type == BodyType::frame_fragment) {
+    stream->newest_deadline = std::max(stream->newest_deadline, packet.deadline);
+  }
   stream->ingest_node = packet.prefix.source;
 
   if (arrival.is_for_site && !stream->site_receivers.empty()) {
@@ -256,7 +262,14 @@ void MediaEgress::order_packet(Stream& stream, const Packet& packet, const Arriv
 
 void MediaEgress::forward_to_grafts(const Stream& stream, const Packet& packet, RouteSpan route,
                                     TimePoint now) {
-  const SiteSet children = stream.graft_children - collect_destinations(route);
+  SiteSet children;
+  for (const auto& [child, first_deadline] : stream.graft_children) {
+    // An older frame would start the child before the frames that passed ahead of its graft.
+    if (packet.deadline + deadline_tolerance >= first_deadline) {
+      children.insert(child);
+    }
+  }
+  children -= collect_destinations(route);
   if (children.empty()) {
     return;
   }

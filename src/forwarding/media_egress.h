@@ -52,7 +52,9 @@ class MediaEgress {
     std::unique_ptr<FrameOrderer> orderer;
     bool has_local_viewers = false;
     NodeList site_receivers;
-    SiteSet graft_children;
+    /// Each grafted site, and `newest_deadline` at the time of its graft.
+    std::map<SiteId, TimePoint> graft_children;
+    TimePoint newest_deadline = TimePoint::min();
     /// Of the latest packet; `last_arrival` is empty before the first.
     NodeId ingest_node;
     std::optional<TimePoint> last_arrival;

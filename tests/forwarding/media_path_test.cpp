@@ -129,6 +129,34 @@ TEST(MediaPathTest, GraftServesAChildUntilTheSourceDoes) {
   EXPECT_EQ(overlay.get_log(child).sequences.back() + 1, overlay.get_sent_frame_count());
 }
 
+TEST(MediaPathTest, GraftOmitsFramesOlderThanItsStart) {
+  for (Duration phase = 0ms; phase < TestOverlay::frame_interval; phase += 8ms) {
+    TestOverlay overlay(
+        {1, 1, 1, 1}, {{0, 1, {.delay_ms = 5}}, {1, 2, {.delay_ms = 5}}, {1, 3, {.delay_ms = 5}}});
+    const NodeId parent = make_node(1);
+    const NodeId child = make_node(2);
+    const auto add_graft = [&](NodeId node, SiteId site) {
+      return overlay.get_backbone(node).try_add_graft(test_stream, site,
+                                                      overlay.get_node_time(node));
+    };
+    overlay.start_stream(test_stream, make_node(0), {make_node(3)});
+    overlay.run_for(1s);
+    overlay.get_backbone(parent).set_site_receivers(test_stream, std::array{NodeIndex{1}});
+    ASSERT_TRUE(add_graft(make_node(3), parent.site));
+    overlay.run_for(100ms + phase);
+
+    // The source sends its recent frames to the parent just after the parent has grafted the child.
+    const uint64_t sent_count = overlay.get_sent_frame_count();
+    overlay.get_backbone(child).start_receiving(test_stream, overlay.get_node_time(child));
+    ASSERT_TRUE(add_graft(parent, child.site));
+    overlay.get_backbone(make_node(0))
+        .set_destinations(test_stream, {parent.site, make_node(3).site}, 1,
+                          overlay.get_node_time(make_node(0)));
+    overlay.run_for(500ms);
+    EXPECT_GE(overlay.get_log(child).sequences.at(0) + 2, sent_count);
+  }
+}
+
 TEST(MediaPathTest, RefusesAGraftThatMissesTheDeadline) {
   TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 240}}, {1, 2, {.delay_ms = 220}}});
   overlay.start_stream(test_stream, make_node(0), {make_node(1)});
