@@ -84,3 +84,7 @@ At full size on an idle machine, old and new in turn, three runs each:
 | --- | --- | --- | --- |
 | Before | 46.0-46.7, 52.1-54.4 | 0.9988-1 | 608-12,045 |
 | After | 47.2-47.3, 49.8-50.9 | 1 | 1,373-1,850 |
+
+Most of the remaining 2 to 3 ms is the batch interval, which grows with the core thread's load: a quarter of the
+interval gave 47.8-48.1 ms for 20% more CPU, so the default stays. One of three later runs still lost 14
+viewer-frames at the common stop; that was not traced.
