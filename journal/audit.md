@@ -3,8 +3,8 @@
 ## Problem
 
 The testbed's checker and the client library were written with the product. If they share a wrong
-assumption with the relay, every scenario passes. The audit's author wrote none of the product and
-read neither `src/testbed` nor `src/client`. The promises that it checks are the five of the brief,
+assumption with the relay, every scenario passes. The audit's authors wrote none of the product and
+took no code from `src/testbed` or `src/client`. The promises that it checks are the five of the brief,
 the two session rules of `docs/sessions.md`, "each sequence number once, as a frame or a gap"
 (`docs/native-protocol.md`), rising FLV timestamps and `onGap` (`docs/clients.md`), and complete
 listings (`docs/storage.md`).
@@ -19,6 +19,9 @@ listings (`docs/storage.md`).
 | RTMP acceptance | `Publish.Start`; or the first frame at any viewer | The first frame. It is a later time, so the rule is weaker by one path delay, but it needs no knowledge of when the edge claims. |
 | Fault times | Log them on each machine; or derive them from the seed | The seed. Each machine notes when the round starts, within 1 s of the others, and the checker widens each fault by that. |
 | A stale disk | Copy the directory; or hard-link the segment logs | Links, taken while the relay is down. A copy of 1 GB would have lasted longer than the fault. |
+| A VM's own network stalls | Judge such a case by eye; or measure it | A probe connects to a closed port of each relay's machine. The kernel answers even if the relay hangs, so the probe cannot excuse the product. |
+| Delay and loss on one machine | netem; the testbed's emulator; or a UDP proxy | A proxy of 100 lines. The kernel had no netem, and the emulator is not independent. It found violations 6 and 7; loopback alone found none. |
+| Memory | The audit's samples; or a separate run | A separate run without faults, because the audit restarts every relay each 10 minutes. Its limits were set before the first run. |
 
 ## Wrong guesses
 
@@ -29,10 +32,16 @@ listings (`docs/storage.md`).
   session's last frame can arrive after the new acceptance, which made a switch look like a stall.
 - Two facts needed for backfill were not in the documents: the stream id (the first 8 bytes of the
   name's SHA-256) and the segment's duration (the span plus one mean frame interval).
+- "Other nodes' viewers stall for 600 ms": the checker had missed that the publisher's own edge died
+  just before the viewer's last frame. With that corrected, the case did not occur.
+- A partition's failed side was taken to be the one with fewer nodes. With a site of five nodes that
+  blamed the product for 2.8 s stalls of cut-off RTMP publishers. Now sites are counted.
+- The first soak run would have passed with a hung relay, whose memory is flat. It now checks health.
 
-## Runs and violations
+## The first two violations
 
-`docs/guarantees.md` has the setup and the figures of the last two runs. The first, of 11 minutes on
+Three runs had 8 relays and 36 video-only streams; the last two lasted 30 and 10 minutes and checked
+12.7 million frames and 28,552 segments. The first, of 11 minutes on
 `c7e428d` (topology seed 31, fault seed 311), checked 3.4 million frames and 7,637 segments. No run
 found a violation of order, exclusivity or durability. Both findings were about keyframes: frames
 kept flowing, but the viewer could not use them.
@@ -50,9 +59,56 @@ The second result is weak evidence by itself: the old code had 3 cases in about 
 regression test in `tests/directory` is the stronger one. The audit's viewer requests a keyframe once
 per gap; a client that repeated its request would have hidden this bug, and it was left as it is.
 
+## With audio, TLS and sites of several nodes
+
+20 minutes on `3670fb9`: 12 relay VMs in 7 sites (topology seed 61, fault seeds 611 and 612), 126
+faults, 112 streams, 43.4 million frames, 99.96% on time with a healthy path. All 47,919 acknowledged
+segments were replayed with a site down. A replay with a region down was stopped after 110 s,
+incomplete and without a failure. Order and exclusivity held. Findings 1 to 5 are from that run, and
+6 and 7 from later runs on one machine. Every cause was read from the record and the code; none was
+traced inside a relay.
+
+| | Promise | Seen | Cause | Fix |
+| --- | --- | --- | --- | --- |
+| 1 | "Delivery begins at a keyframe" | 71 gaps before a viewer's first frame | A joining node reports the frames from before its join as lost | Partial: `26b2513`. A late join still begins with a gap, now documented. |
+| 2 | `single_publisher` | One viewer followed a reconnect after 2.62 s | Audio frame 1 overtook keyframe 0 at a node that had just joined, which then refused the keyframe | `6d090dd` |
+| 3, 4 | `stall` | 1.10 and 1.42 s after a site paused; in the second, its two nodes paused 0.45 s apart | The keyframe request took about 500 ms, behind the directory's report budgets | `242ac9e`, `c8bdf16`, `6eff90e` |
+| 5 | `stall` | 1.05 s for the library after its edge paused | The next site got the stream only after 805 ms | The same |
+| 6 | `stall` | 1.05 s after a site of five nodes was partitioned | A regression of `395f435`: slower probes delayed the detection of isolation to 680 ms | `7f40a25`: 320 to 470 ms on the same schedule |
+| 7 | `deadline` | 232 deliveries up to 1.25 s after the send, when an RTMP publisher's edge resumed after 4.8 s | The receive window was full, so the last frames waited at the sender and got new kernel timestamps | `fc4e0e8` |
+
+The checker reported three more groups, which changed the audit and not the product:
+
+- Four library viewers stalled for 1.08 to 1.21 s when a site of three nodes became silent. The audit
+  had shuffled all nodes into their edge list, so they probably tried the same site again, at 400 ms
+  per node. The list now has one node per site, and `docs/guarantees.md` states the assumption.
+- In one second, 181 frames were late and five viewers stalled for 1.03 s, all on one client machine
+  and all with an RTMP or FLV end. Two of the four client machines lost contact with the same relay
+  then. An outage of the VM network is the guess; the probe was added to decide such cases.
+- Two streams were under 99% on time in a local run whose clients got 10% of a core for minutes. The
+  report now prints the clients' lag.
+
+## Memory
+
+One hour on `3670fb9`, with 19,068 stream names and 153,000 served clients. Descriptors, threads and
+disk use were flat. The heap was not, and two of six relays exceeded the limit:
+
+| Cells in which the relay is a registrar | Heap in the second and the last quarter, MiB |
+| --- | --- |
+| 0 | 25.9, 27.3 (27.3 in the third) |
+| 1 | 27.5, 29.9; 26.9, 28.8 |
+| 2 | 27.5, 30.2; 28.8, 33.0 |
+| 3 | 28.3, 33.5 |
+
+The first guess was a leak, since the relay without a registrar grew too. heaptrack, over 971 names,
+found none. What remained was the epoch of each name, which exclusivity needs forever; its extent
+index entry, which lasted two hours whatever the retention (shortened by `e604ab0`); the open log
+file's summary; and buffers at their largest size. heaptrack needs a binary without mimalloc, and it
+deadlocks in `dlclose` unless NSS's modules, which libsrtp uses, are preloaded.
+
 ## Not done
 
-- A full 30 minutes of every fault on `5e2a46d`: the fix came 20 minutes into the last long run.
-- Memory over an hour. Every relay restarts at least once in 10 minutes, so the samples (77 MiB at
-  most) show no fast growth and say nothing about a slow leak.
-- Audio, clock drift, a slow last mile, and load near a relay's capacity.
+- 30 minutes of faults, and an hour of churn, on the last commit; `docs/guarantees.md` says which code
+  had how long.
+- SRT, WebRTC and the library's publisher under the checker; clock drift; a slow last mile; load near
+  a relay's capacity.
