@@ -88,6 +88,21 @@ The checker reported three more groups, which changed the audit and not the prod
 - Two streams were under 99% on time in a local run whose clients got 10% of a core for minutes. The
   report now prints the clients' lag.
 
+## The last run
+
+`docs/guarantees.md` has its figures. It was cut short, and two mistakes in ending it left durability
+undecided. The records were deleted with the machines, so neither explanation was confirmed.
+
+- 29 `lost_segment` reports are all on the one client machine whose replay was killed at its limit of
+  130 s; the other three needed 123 to 127 s. No listing omitted a segment, and no fetch failed.
+- 22 `corrupt_frame` reports are one segment each of 22 streams. The clients were killed without
+  flushing their records, so these are probably last segments whose send events are missing. No
+  segment with a recorded digest, which includes every acknowledged one, differed from it.
+
+Let `load` end by itself. The probe also reported 20 outages of up to 0.56 s, probably the five power
+losses on four machines; `load_unscheduled_outages` should discount those, as it does site outages.
+Finding 7's schedule, repeated on `5060955`, again paused an RTMP publisher's edge, with no late frame.
+
 ## Memory
 
 One hour on `3670fb9`, with 19,068 stream names and 153,000 served clients. Descriptors, threads and
