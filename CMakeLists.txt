@@ -23,6 +23,7 @@ foreach(module base wire link routing site forwarding directory session storage 
   add_subdirectory(src/${module})
 endforeach()
 
+add_subdirectory(benchmarks)
 if(BUILD_TESTING)
   add_subdirectory(tests/fuzz)
 endif()

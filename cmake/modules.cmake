@@ -1,19 +1,16 @@
-# zephyr_add_module(NAME [DEPENDS target...] [TEST_DEPENDS target...])
+# zephyr_add_module(NAME [SUBDIRECTORIES directory...] [EXCLUDE source...] [DEPENDS target...]
+#                   [TEST_DEPENDS target...])
 #
-# Builds the sources of the current directory as the library zephyr_NAME, and the sources of
-# tests/NAME as the GoogleTest executable NAME_tests.
+# Builds the sources of the current directory and of SUBDIRECTORIES, other than EXCLUDE, as the
+# library zephyr_NAME, and the sources of tests/NAME as the GoogleTest executable NAME_tests.
 function(zephyr_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-  if(sources)
-    add_library(zephyr_${name} STATIC ${sources})
-    set(scope PUBLIC)
-  else()
-    add_library(zephyr_${name} INTERFACE)
-    set(scope INTERFACE)
-  endif()
-  target_include_directories(zephyr_${name} ${scope} $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
-  target_link_libraries(zephyr_${name} ${scope} ${module_DEPENDS})
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "SUBDIRECTORIES;EXCLUDE;DEPENDS;TEST_DEPENDS")
+  list(TRANSFORM module_SUBDIRECTORIES APPEND /*.cpp OUTPUT_VARIABLE patterns)
+  file(GLOB sources RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS *.cpp ${patterns})
+  list(REMOVE_ITEM sources ${module_EXCLUDE})
+  add_library(zephyr_${name} STATIC ${sources})
+  target_include_directories(zephyr_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_link_libraries(zephyr_${name} PUBLIC ${module_DEPENDS})
 
   file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
   if(BUILD_TESTING AND test_sources)

@@ -25,6 +25,21 @@ inline Bytes to_bytes(ByteSpan bytes) {
   return {bytes.begin(), bytes.end()};
 }
 
+/// Removes up to `count` bytes from the front of `bytes` and returns them.
+inline ByteSpan take_front(ByteSpan& bytes, size_t count) {
+  const ByteSpan front = bytes.first(std::min(count, bytes.size()));
+  bytes = bytes.subspan(front.size());
+  return front;
+}
+
+/// Moves bytes from the front of `input` to `buffer` until it has at least `size` bytes. Returns
+/// false if `input` ends first.
+inline bool fill_buffer(Bytes& buffer, size_t size, ByteSpan& input) {
+  const ByteSpan bytes = take_front(input, size - std::min(size, buffer.size()));
+  buffer.insert(buffer.end(), bytes.begin(), bytes.end());
+  return buffer.size() >= size;
+}
+
 /// An immutable, reference-counted byte range that threads can share without copying.
 class SharedBytes {
  public:

@@ -1,5 +1,6 @@
 #include "base/digest.h"
 
+#include <fmt/format.h>
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
@@ -41,6 +42,10 @@ Bytes generate_random_bytes(size_t count) {
 
 uint64_t generate_random_uint64() {
   return ByteReader(generate_random_bytes(8)).read_uint<8>();
+}
+
+std::string format_hex_bytes(ByteSpan bytes) {
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
 }
 
 }  // namespace zephyr

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <string>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -21,5 +22,8 @@ bool is_equal_secret(ByteSpan left, ByteSpan right);
 /// Reads the operating system's cryptographic generator; not for protocol cores, which are seeded.
 Bytes generate_random_bytes(size_t count);
 uint64_t generate_random_uint64();
+
+/// Two lowercase hexadecimal digits for each byte.
+std::string format_hex_bytes(ByteSpan bytes);
 
 }  // namespace zephyr

@@ -12,6 +12,10 @@ inline constexpr size_t max_frame_payload_bytes = size_t{8} << 20;
 
 enum class Track : uint8_t { video, audio };
 
+constexpr std::string_view get_track_name(Track track) {
+  return track == Track::video ? "video" : "audio";
+}
+
 /// Payloads use the ISO BMFF sample format: length-prefixed NAL units for H.264 and HEVC, raw
 /// access units for AAC. `opaque` payloads are carried to native viewers only.
 enum class Codec : uint8_t { none, opaque, h264, hevc, av1, aac, opus, mp3 };

@@ -1,7 +1,5 @@
 #include "base/publish_token.h"
 
-#include <fmt/format.h>
-
 #include <jwt/jwt.hpp>
 #include <optional>
 
@@ -57,7 +55,7 @@ Result<void> check_claims(nlohmann::json claims, TokenScope scope, const StreamN
 
 Bytes derive_token_key(ByteSpan cluster_secret) {
   const Digest key = derive_key(cluster_secret, "zephyr token key 1");
-  return to_bytes(to_byte_span(fmt::format("{:02x}", fmt::join(key, ""))));
+  return to_bytes(to_byte_span(format_hex_bytes(key)));
 }
 
 std::string create_token(ByteSpan key, TokenScope scope, const StreamName& name, WallTime expiry) {

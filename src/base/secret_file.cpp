@@ -1,7 +1,6 @@
 #include "base/secret_file.h"
 
 #include <absl/strings/ascii.h>
-#include <fmt/format.h>
 
 #include "base/digest.h"
 #include "base/error.h"
@@ -26,9 +25,8 @@ Bytes read_secret_file(const std::filesystem::path& path) {
 
 void ensure_secret_file(const std::filesystem::path& path) {
   if (!std::filesystem::exists(path)) {
-    write_file_atomically(
-        path, fmt::format("{:02x}\n", fmt::join(generate_random_bytes(min_secret_size), "")),
-        std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+    write_file_atomically(path, format_hex_bytes(generate_random_bytes(min_secret_size)) + "\n",
+                          std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
   }
 }
 

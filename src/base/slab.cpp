@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "base/prefetch.h"
 
 namespace zephyr {
@@ -24,7 +25,7 @@ class Slab {
     if (size > max_buffer_bytes) {
       return std::make_shared_for_overwrite<uint8_t[]>(size);
     }
-    const size_t aligned_size = (size + alignof(void*) - 1) / alignof(void*) * alignof(void*);
+    const size_t aligned_size = divide_rounding_up(size, alignof(void*)) * alignof(void*);
     if (used_bytes_ + aligned_size >= slab_bytes) {
       bytes_ = std::make_shared_for_overwrite<uint8_t[]>(slab_bytes);
       used_bytes_ = 0;

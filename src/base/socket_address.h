@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <cstring>
 #include <string>
 #include <string_view>
 
@@ -58,7 +59,7 @@ class SocketAddress {
   template <typename Endpoint>
   [[nodiscard]] Endpoint to_endpoint() const {
     Endpoint endpoint;
-    __builtin_memcpy(endpoint.data(), data(), size_);
+    std::memcpy(endpoint.data(), data(), size_);
     return endpoint;
   }
 

@@ -77,10 +77,9 @@ const BIO_METHOD* TlsSession::get_bio_method() {
         BIO_set_retry_read(bio);
         return -1;
       }
-      const size_t size = std::min<size_t>(capacity, input.size());
-      std::memcpy(data, input.data(), size);
-      input = input.subspan(size);
-      return static_cast<int>(size);
+      const ByteSpan bytes = take_front(input, capacity);
+      std::memcpy(data, bytes.data(), bytes.size());
+      return static_cast<int>(bytes.size());
     });
     BIO_meth_set_write(created, [](BIO* bio, const char* data, int size) {
       Bytes& output = *static_cast<TlsSession*>(BIO_get_data(bio))->output_;

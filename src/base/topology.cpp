@@ -10,6 +10,14 @@
 
 namespace zephyr {
 
+std::vector<NodeId> SiteSpec::list_nodes() const {
+  std::vector<NodeId> node_ids(nodes.size());
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    node_ids[index] = {id, static_cast<NodeIndex>(index)};
+  }
+  return node_ids;
+}
+
 const SiteSpec* Topology::find_site(SiteId id) const {
   const auto site = std::ranges::find(sites, id, &SiteSpec::id);
   return site == sites.end() ? nullptr : &*site;
@@ -30,6 +38,14 @@ const LinkSpec* Topology::find_link(SiteId first, SiteId second) const {
     return std::minmax(candidate.first, candidate.second) == std::minmax(first, second);
   });
   return link == links.end() ? nullptr : &*link;
+}
+
+std::vector<NodeId> Topology::list_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const SiteSpec& site : sites) {
+    std::ranges::copy(site.list_nodes(), std::back_inserter(nodes));
+  }
+  return nodes;
 }
 
 std::string Topology::format_node(NodeId node) const {

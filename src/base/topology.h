@@ -29,6 +29,8 @@ struct SiteSpec {
   /// Indexed by `NodeIndex`.
   std::vector<NodeSpec> nodes;
 
+  [[nodiscard]] std::vector<NodeId> list_nodes() const;
+
   bool operator==(const SiteSpec&) const = default;
 };
 
@@ -62,6 +64,9 @@ struct Topology {
   [[nodiscard]] const SiteSpec* find_site(std::string_view name) const;
   [[nodiscard]] const NodeSpec* find_node(NodeId node) const;
   [[nodiscard]] const LinkSpec* find_link(SiteId first, SiteId second) const;
+
+  /// Every configured node, ascending within each site.
+  [[nodiscard]] std::vector<NodeId> list_nodes() const;
 
   /// Returns a label such as `sin/0`.
   [[nodiscard]] std::string format_node(NodeId node) const;

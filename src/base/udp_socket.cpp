@@ -1,7 +1,6 @@
 #include "base/udp_socket.h"
 
 #include <netinet/udp.h>
-#include <unistd.h>
 
 #include <array>
 #include <cassert>
@@ -46,11 +45,10 @@ T read_control_value(const cmsghdr* control) {
 
 }  // namespace
 
-int bind_udp_socket(const SocketAddress& address) {
-  const int descriptor = socket(address.get_family(), SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  if (descriptor < 0 || bind(descriptor, address.data(), address.size()) != 0) {
+FileDescriptor bind_udp_socket(const SocketAddress& address) {
+  FileDescriptor descriptor(socket(address.get_family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (!descriptor.is_open() || bind(descriptor.get_value(), address.data(), address.size()) != 0) {
     const int error = errno;
-    close(descriptor);
     throw_error("cannot bind UDP address {}: {}", address.to_string(), std::strerror(error));
   }
   return descriptor;
@@ -58,24 +56,20 @@ int bind_udp_socket(const SocketAddress& address) {
 
 UdpSocket::UdpSocket(const SocketAddress& address) : UdpSocket(bind_udp_socket(address)) {}
 
-UdpSocket::UdpSocket(int descriptor)
-    : descriptor_(descriptor),
+UdpSocket::UdpSocket(FileDescriptor descriptor)
+    : descriptor_(std::move(descriptor)),
       send_buffer_(std::make_unique_for_overwrite<uint8_t[]>(send_queue_bytes)) {
-  set_option(descriptor_, SOL_SOCKET, SO_RCVBUF, kernel_buffer_bytes);
+  set_option(get_descriptor(), SOL_SOCKET, SO_RCVBUF, kernel_buffer_bytes);
   // Fails harmlessly in an unprivileged process.
-  setsockopt(descriptor_, SOL_SOCKET, SO_RCVBUFFORCE, &kernel_buffer_bytes, sizeof(int));
-  set_option(descriptor_, SOL_SOCKET, SO_SNDBUF, kernel_buffer_bytes);
-  set_option(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  set_option(descriptor_, SOL_SOCKET, SO_RXQ_OVFL, 1);
-  set_option(descriptor_, SOL_UDP, UDP_GRO, 1);
-}
-
-UdpSocket::~UdpSocket() {
-  close(descriptor_);
+  setsockopt(get_descriptor(), SOL_SOCKET, SO_RCVBUFFORCE, &kernel_buffer_bytes, sizeof(int));
+  set_option(get_descriptor(), SOL_SOCKET, SO_SNDBUF, kernel_buffer_bytes);
+  set_option(get_descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_option(get_descriptor(), SOL_SOCKET, SO_RXQ_OVFL, 1);
+  set_option(get_descriptor(), SOL_UDP, UDP_GRO, 1);
 }
 
 SocketAddress UdpSocket::get_local_address() const {
-  return SocketAddress::from_socket(descriptor_);
+  return SocketAddress::from_socket(get_descriptor());
 }
 
 size_t UdpSocket::receive_trains(absl::FunctionRef<void(const DatagramTrain&)> handle_train) {
@@ -109,7 +103,7 @@ size_t UdpSocket::read_trains(size_t max_count,
                                .msg_control = &controls[index],
                                .msg_controllen = sizeof(ControlBuffer)};
   }
-  const int count = recvmmsg(descriptor_, messages.data(), max_count, MSG_DONTWAIT, nullptr);
+  const int count = recvmmsg(get_descriptor(), messages.data(), max_count, MSG_DONTWAIT, nullptr);
   for (int index = 0; index < count; ++index) {
     msghdr& message = messages[index].msg_hdr;
     DatagramTrain train{
@@ -183,7 +177,7 @@ void UdpSocket::flush_datagrams() {
     }
   }
   for (size_t index = 0; index < trains_.size();) {
-    int count = sendmmsg(descriptor_, &messages[index], trains_.size() - index, MSG_DONTWAIT);
+    int count = sendmmsg(get_descriptor(), &messages[index], trains_.size() - index, MSG_DONTWAIT);
     if (count <= 0) {
       counters_.unsent_datagrams += trains_[index++].segment_count;
     }

@@ -8,12 +8,13 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/file_descriptor.h"
 #include "base/socket_address.h"
 
 namespace zephyr {
 
-/// Returns a descriptor that the caller owns, or throws.
-int bind_udp_socket(const SocketAddress& address);
+/// Throws if `address` cannot be bound.
+FileDescriptor bind_udp_socket(const SocketAddress& address);
 
 /// Consecutive datagrams from one source that the kernel delivered together (GRO).
 struct DatagramTrain {
@@ -48,10 +49,7 @@ class UdpSocket {
   /// Throws if `address` cannot be bound. Port 0 selects a free port.
   explicit UdpSocket(const SocketAddress& address);
   /// Takes ownership of a bound UDP socket.
-  explicit UdpSocket(int descriptor);
-  ~UdpSocket();
-  UdpSocket(const UdpSocket&) = delete;
-  UdpSocket& operator=(const UdpSocket&) = delete;
+  explicit UdpSocket(FileDescriptor descriptor);
 
   /// Reads one batch of pending trains and returns their number; 0 means that none is pending.
   /// `handle_train` may send on any socket, but must not receive.
@@ -67,7 +65,7 @@ class UdpSocket {
   /// Sends the queued datagrams. Those that the kernel refuses are counted and dropped.
   void flush_datagrams();
 
-  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
   [[nodiscard]] SocketAddress get_local_address() const;
   [[nodiscard]] const UdpSocketCounters& get_counters() const { return counters_; }
 
@@ -85,7 +83,7 @@ class UdpSocket {
   /// Reads up to `max_count` trains with one system call.
   size_t read_trains(size_t max_count, absl::FunctionRef<void(const DatagramTrain&)> handle_train);
 
-  int descriptor_;
+  FileDescriptor descriptor_;
   std::unique_ptr<uint8_t[]> send_buffer_;
   size_t queued_bytes_ = 0;
   std::vector<QueuedTrain> trains_;

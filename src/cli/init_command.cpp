@@ -53,13 +53,12 @@ void write_deployment(const InitOptions& options) {
   const path topology_copy = options.directory / "topology.toml";
   write_file_atomically(topology_copy, read_file(options.topology_file));
   print_outcome(topology_copy, false);
-  for (const SiteSpec& site : topology->sites) {
-    for (size_t index = 0; index < site.nodes.size(); ++index) {
-      write_new_file(
-          options.directory / fmt::format("relay-{}-{}.toml", site.name, index),
-          format_config(fmt::format("name = \"{}/{}\"\ntopology_file = \"topology.toml\"\n",
-                                    site.name, index)));
-    }
+  for (const NodeId node : topology->list_nodes()) {
+    write_new_file(
+        options.directory /
+            fmt::format("relay-{}-{}.toml", topology->find_site(node.site)->name, node.index),
+        format_config(fmt::format("name = \"{}\"\ntopology_file = \"topology.toml\"\n",
+                                  topology->format_node(node))));
   }
 }
 

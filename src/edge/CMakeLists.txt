@@ -1,1 +1,1 @@
-zephyr_add_module(edge DEPENDS zephyr_wire Boost::headers)
+zephyr_add_module(edge DEPENDS zephyr_base Boost::headers)

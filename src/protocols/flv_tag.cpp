@@ -157,7 +157,7 @@ Result<std::optional<FlvMediaPacket>> parse_flv_media(Track track, ByteSpan body
                                           : read_legacy_header(track, first_byte, reader, header);
   if (!reader.is_valid()) {
     return make_error("the header of a {}-byte {} message is truncated", body.size(),
-                      track == Track::video ? "video" : "audio");
+                      get_track_name(track));
   }
   if (header.codec == Codec::none || packet_type > coded_frames_packet) {
     return std::nullopt;

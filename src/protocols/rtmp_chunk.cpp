@@ -161,8 +161,7 @@ Result<void> RtmpChunkReader::read_payload(ByteSpan& data, const MessageHandler&
     stream.body.reserve(
         std::min<size_t>(stream.header.length, 2 * stream.body.size() + data.size()));
   }
-  ByteWriter(stream.body).write_bytes(data.first(count));
-  data = data.subspan(count);
+  ByteWriter(stream.body).write_bytes(take_front(data, count));
   remaining_chunk_bytes_ -= count;
   buffered_bytes_ += count;
   if (buffered_bytes_ > 2 * max_message_bytes_) {

@@ -23,9 +23,8 @@ PeerAddresses resolve_peer_addresses(const Topology& topology, SiteId local_site
     if (site.id != local_site && topology.find_link(local_site, site.id) == nullptr) {
       continue;
     }
-    for (size_t index = 0; index < site.nodes.size(); ++index) {
-      const NodeId node{site.id, static_cast<NodeIndex>(index)};
-      if (const auto address = SocketAddress::resolve(site.nodes[index].backbone_address)) {
+    for (const NodeId node : site.list_nodes()) {
+      if (const auto address = SocketAddress::resolve(site.nodes[node.index].backbone_address)) {
         peers.emplace(node, *address);
       } else {
         spdlog::error("{} is unreachable until the next reload: {}", topology.format_node(node),

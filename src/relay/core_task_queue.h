@@ -1,12 +1,12 @@
 #pragma once
 
 #include <sys/eventfd.h>
-#include <unistd.h>
 
 #include <functional>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/file_descriptor.h"
 #include "edge/batch_queue.h"
 
 namespace zephyr {
@@ -16,11 +16,6 @@ class CoreTaskQueue {
  public:
   using Task = std::function<void(TimePoint now)>;
 
-  CoreTaskQueue() = default;
-  CoreTaskQueue(const CoreTaskQueue&) = delete;
-  CoreTaskQueue& operator=(const CoreTaskQueue&) = delete;
-  ~CoreTaskQueue() { close(descriptor_); }
-
   void post_task(Task task) {
     std::vector<Task> tasks{std::move(task)};
     if (queue_.push_all(tasks)) {
@@ -28,12 +23,12 @@ class CoreTaskQueue {
     }
   }
 
-  void wake_core() const { eventfd_write(descriptor_, 1); }
+  void wake_core() const { eventfd_write(get_descriptor(), 1); }
 
   /// Call it when the descriptor is readable, before looking for work.
   void clear_wakeups() const {
     eventfd_t count = 0;
-    eventfd_read(descriptor_, &count);
+    eventfd_read(get_descriptor(), &count);
   }
 
   void run_tasks(const Clock& clock) {
@@ -44,10 +39,10 @@ class CoreTaskQueue {
     }
   }
 
-  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
 
  private:
-  int descriptor_ = eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC);
+  FileDescriptor descriptor_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
   BatchQueue<Task> queue_;
 };
 

@@ -3,8 +3,9 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/batch_thread.h"
 #include "base/key_value_store.h"
-#include "storage/disk_thread.h"
+#include "storage/post_completion.h"
 
 struct MDB_env;
 
@@ -34,7 +35,7 @@ class LmdbKeyValueStore final : public KeyValueStore {
   PostCompletion post_;
   std::shared_ptr<MDB_env> environment_;
   unsigned int database_ = 0;
-  DiskThread<Commit> thread_;
+  BatchThread<Commit> thread_;
 };
 
 }  // namespace zephyr

@@ -193,10 +193,9 @@ Result<void> LogFile::append_bytes(ByteSpan bytes, size_t padded_size) {
       }
     }
     const size_t count = std::min(padded_size, buffer_bytes - buffered_bytes_);
-    const size_t copied_count = std::min(count, bytes.size());
+    const ByteSpan part = take_front(bytes, count);
     uint8_t* output = get_current_buffer() + buffered_bytes_;
-    std::fill_n(std::copy_n(bytes.data(), copied_count, output), count - copied_count, 0);
-    bytes = bytes.subspan(copied_count);
+    std::fill_n(std::copy_n(part.data(), part.size(), output), count - part.size(), 0);
     padded_size -= count;
     buffered_bytes_ += count;
   }

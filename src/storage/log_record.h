@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/arithmetic.h"
 #include "storage/segment_disk.h"
 
 /// The layout of a record in the segment log: a fixed-size header, the segment, and zero padding up
@@ -15,8 +16,7 @@ inline constexpr size_t log_header_bytes = 256;
 
 /// The size of the record of a segment of `segment_bytes`.
 constexpr size_t get_log_record_size(size_t segment_bytes) {
-  return (log_header_bytes + segment_bytes + log_block_bytes - 1) / log_block_bytes *
-         log_block_bytes;
+  return divide_rounding_up(log_header_bytes + segment_bytes, log_block_bytes) * log_block_bytes;
 }
 
 /// The header's checksum covers `salt`, which is secret and differs for each location. Hence a

@@ -8,7 +8,7 @@ PeerTracker::PeerTracker(const NetworkView& view, TimePoint now) : view_(view), 
 
 PeerTracker::Changes PeerTracker::update_peers(TimePoint now) {
   Changes changes;
-  for (const NodeId node : list_all_nodes(view_.get_topology())) {
+  for (const NodeId node : view_.get_topology().list_nodes()) {
     if (const auto status = view_.find_node_status(node)) {
       Peer& peer = peers_.try_emplace(node, Peer{.boot_id = status->boot_id}).first->second;
       changes.has_returned_node |= std::exchange(peer.departure_time, std::nullopt).has_value();
@@ -38,16 +38,6 @@ std::optional<Duration> PeerTracker::find_absence(NodeId node, TimePoint now) co
 TimePoint PeerTracker::get_restart_time(NodeId node) const {
   const auto peer = peers_.find(node);
   return peer == peers_.end() ? TimePoint::min() : peer->second.restart_time;
-}
-
-std::vector<NodeId> list_all_nodes(const Topology& topology) {
-  std::vector<NodeId> nodes;
-  for (const SiteSpec& site : topology.sites) {
-    for (size_t index = 0; index < site.nodes.size(); ++index) {
-      nodes.push_back({site.id, static_cast<NodeIndex>(index)});
-    }
-  }
-  return nodes;
 }
 
 }  // namespace zephyr::storage

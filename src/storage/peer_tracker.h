@@ -41,7 +41,4 @@ class PeerTracker {
   absl::btree_map<NodeId, Peer> peers_;
 };
 
-/// Every configured node, ascending within each site.
-std::vector<NodeId> list_all_nodes(const Topology& topology);
-
 }  // namespace zephyr::storage

@@ -84,7 +84,7 @@ void Recorder::submit_segment(const Session& session, const SegmentId& id, Share
                               TimePoint now) {
   const auto acknowledge_segment = [this, publisher = session.publisher, id] {
     if (recordings_.contains(publisher)) {
-      listener_.on_segment_acknowledged({publisher, id});
+      listener_.handle_segment_acknowledged({publisher, id});
     }
   };
   replicator_.replicate_segment({session.name, id, std::move(bytes)}, session.placement,

@@ -43,7 +43,7 @@ void Replayer::look_up_locations(const StreamName& name,
 void Replayer::list_segments(const ListSegments& request, TimePoint now) {
   if (active_listing_count_ >= max_active_listings) {
     ++overflow_count_;
-    listener_.on_segments_listed(
+    listener_.handle_segments_listed(
         {request.request,
          make_error("this edge is serving its limit of {} segment listings; retry later",
                     max_active_listings)});
@@ -65,7 +65,7 @@ void Replayer::query_holders(const std::shared_ptr<Listing>& listing, TimePoint 
       holders.insert_all(extent_holders);
     }
   } else {
-    holders.insert_all(list_all_nodes(context_.view.get_topology()));
+    holders.insert_all(context_.view.get_topology().list_nodes());
   }
   listing->pending_count = holders.size();
   for (const NodeId holder : holders) {
@@ -123,7 +123,7 @@ void Replayer::finish_listing(const Listing& listing) {
   if (const auto pair = find_silent_pair(listing)) {
     const Topology& topology = context_.view.get_topology();
     ++failed_count_;
-    listener_.on_segments_listed(
+    listener_.handle_segments_listed(
         {listing.request.request,
          make_error(
              "the segment list of stream {} could be incomplete because the stores {} and {} "
@@ -137,7 +137,7 @@ void Replayer::finish_listing(const Listing& listing) {
   for (const auto& [id, listed] : listing.segments) {
     segments.push_back(listed.info);
   }
-  listener_.on_segments_listed({listing.request.request, std::move(segments)});
+  listener_.handle_segments_listed({listing.request.request, std::move(segments)});
 }
 
 void Replayer::fetch_segment(const FetchSegment& request, TimePoint now) {
@@ -147,7 +147,7 @@ void Replayer::fetch_segment(const FetchSegment& request, TimePoint now) {
     waiting_fetches_.push_back(request);
   } else {
     ++overflow_count_;
-    listener_.on_segment_fetched(
+    listener_.handle_segment_fetched(
         {request.request,
          make_error("this edge has its limit of {} waiting segment requests; retry "
                     "later",
@@ -183,7 +183,7 @@ void Replayer::start_round(const std::shared_ptr<Fetch>& fetch, const Locations&
                            TimePoint now) {
   const NetworkView& view = context_.view;
   if (!locations) {
-    fetch->holders = list_all_nodes(view.get_topology());
+    fetch->holders = view.get_topology().list_nodes();
   } else if (const auto extent = locations->find(get_extent_id(fetch->request.id));
              extent != locations->end()) {
     fetch->holders.assign(extent->second.begin(), extent->second.end());
@@ -231,7 +231,7 @@ void Replayer::try_next_holder(const std::shared_ptr<Fetch>& fetch, TimePoint no
 void Replayer::finish_fetch(const Fetch& fetch, Result<SharedBytes> bytes, TimePoint now) {
   --active_fetch_count_;
   ++(bytes ? fetched_count_ : failed_count_);
-  listener_.on_segment_fetched({fetch.request.request, std::move(bytes)});
+  listener_.handle_segment_fetched({fetch.request.request, std::move(bytes)});
   if (!waiting_fetches_.empty()) {
     const FetchSegment next = std::move(waiting_fetches_.front());
     waiting_fetches_.pop_front();

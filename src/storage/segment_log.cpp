@@ -7,6 +7,7 @@
 #include <map>
 #include <variant>
 
+#include "base/batch_thread.h"
 #include "storage/log_file.h"
 
 namespace zephyr {
@@ -265,8 +266,8 @@ class SegmentLog final : public SegmentDisk {
   /// Each boot appends to a new file.
   std::optional<LogFile> file_;
 
-  DiskThread<Change> writer_;
-  DiskThread<Read> reader_;
+  BatchThread<Change> writer_;
+  BatchThread<Read> reader_;
 };
 
 }  // namespace

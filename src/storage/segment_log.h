@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "storage/disk_thread.h"
+#include "storage/post_completion.h"
 #include "storage/segment_disk.h"
 
 namespace zephyr {

@@ -1,5 +1,6 @@
 #include "storage/segment_transfer.h"
 
+#include "base/arithmetic.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -81,7 +82,7 @@ class Download : public std::enable_shared_from_this<Download> {
 ChunkAssembly::ChunkAssembly(size_t size_bytes)
     : size_bytes_(size_bytes),
       buffer_(std::make_unique_for_overwrite<uint8_t[]>(size_bytes)),
-      has_chunk_((size_bytes + chunk_bytes - 1) / chunk_bytes),
+      has_chunk_(divide_rounding_up(size_bytes, chunk_bytes)),
       missing_chunk_count_(has_chunk_.size()) {}
 
 bool ChunkAssembly::try_add_chunk(size_t offset, ByteSpan chunk) {

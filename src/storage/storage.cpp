@@ -113,7 +113,7 @@ Storage::Storage(const StorageConfig& config, BootId boot_id, const NetworkView&
 Storage::~Storage() = default;
 
 bool Storage::start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
-                              const PublishOptions& options, TimePoint /*now*/) {
+                              const PublishOptions& options) {
   return components_->recorder.start_recording(publisher, name, epoch, options);
 }
 

@@ -17,10 +17,10 @@ class StorageListener {
   virtual ~StorageListener() = default;
 
   /// Never called for a publisher after `stop_recording`.
-  virtual void on_segment_acknowledged(const SegmentAcknowledged& event) = 0;
+  virtual void handle_segment_acknowledged(const SegmentAcknowledged& event) = 0;
   /// Each request gets exactly one of these.
-  virtual void on_segments_listed(SegmentsListed event) = 0;
-  virtual void on_segment_fetched(SegmentFetched event) = 0;
+  virtual void handle_segments_listed(SegmentsListed event) = 0;
+  virtual void handle_segment_fetched(SegmentFetched event) = 0;
 };
 
 /// The sans-I/O recording subsystem of one node: recorder, store, extent index, repair and replay.
@@ -37,7 +37,7 @@ class Storage {
   /// Call it when a claim is accepted. Returns `ClaimAccepted::is_recording`. The three functions
   /// below ignore a publisher that is not recording.
   bool start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
-                       const PublishOptions& options, TimePoint now);
+                       const PublishOptions& options);
 
   /// Call it for each frame that passed the lease check, even one too old to send live. A
   /// client-chosen segment with a missing sequence number is discarded: the client uploads it.

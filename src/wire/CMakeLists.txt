@@ -16,9 +16,3 @@ target_link_libraries(zephyr_schemas PUBLIC protobuf::libprotobuf-lite)
 
 find_library(ipsec_mb_library IPSec_MB REQUIRED)
 zephyr_add_module(wire DEPENDS zephyr_base zephyr_schemas PkgConfig::isal ${ipsec_mb_library})
-
-add_executable(minimal_forwarder EXCLUDE_FROM_ALL
-               ${PROJECT_SOURCE_DIR}/benchmarks/minimal_forwarder.cpp)
-target_link_libraries(minimal_forwarder PRIVATE zephyr_wire)
-set_target_properties(minimal_forwarder PROPERTIES RUNTIME_OUTPUT_DIRECTORY
-                                                   ${PROJECT_BINARY_DIR}/bin)

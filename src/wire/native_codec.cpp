@@ -1,5 +1,7 @@
 #include "wire/native_codec.h"
 
+#include <boost/endian/conversion.hpp>
+
 #include "base/byte_codec.h"
 #include "wire/media_codec.h"
 #include "wire/segment_format.h"
@@ -34,21 +36,28 @@ NativeMessage split_message(ByteSpan bytes) {
   return {type, static_cast<ChannelId>(reader.read_uint<4>()), bytes.subspan(header_size)};
 }
 
-Result<MediaFrame> parse_remaining_media(const ByteReader& reader, const SharedBytes& body) {
+/// Completes `frame` with the media that follows `reader`'s position in `body`.
+template <typename FrameType>
+Result<FrameType> add_remaining_media(FrameType frame, const ByteReader& reader,
+                                      const SharedBytes& body) {
   if (!reader.is_valid()) {
     return make_error("frame message of {} bytes is truncated", body.size());
   }
-  return parse_media_frame(body.get_slice(body.size() - reader.get_remaining().size()));
+  Result<MediaFrame> media =
+      parse_media_frame(body.get_slice(body.size() - reader.get_remaining().size()));
+  if (!media) {
+    return std::unexpected(media.error());
+  }
+  frame.media = std::move(*media);
+  return frame;
 }
 
 }  // namespace
 
 NativeHeader encode_native_header(NativeMessageType type, ChannelId channel, size_t body_size) {
   NativeHeader header{std::to_underlying(type)};
-  for (size_t index = 0; index < 4; ++index) {
-    header[4 - index] = static_cast<uint8_t>(std::to_underlying(channel) >> (8 * index));
-    header[8 - index] = static_cast<uint8_t>(body_size >> (8 * index));
-  }
+  boost::endian::store_big_u32(&header[1], std::to_underlying(channel));
+  boost::endian::store_big_u32(&header[5], body_size);
   return header;
 }
 
@@ -60,7 +69,7 @@ Result<std::optional<NativeMessage>> NativeMessageReader::read_message(ByteSpan&
     }
   }
   const bool has_header_in_input = partial_.empty() && input.size() >= header_size;
-  if (!has_header_in_input && !fill_partial(input, header_size)) {
+  if (!has_header_in_input && !fill_buffer(partial_, header_size, input)) {
     return std::nullopt;
   }
   const Result<size_t> size = parse_message_size(has_header_in_input ? input : partial_);
@@ -70,18 +79,11 @@ Result<std::optional<NativeMessage>> NativeMessageReader::read_message(ByteSpan&
   if (partial_.empty() && input.size() >= *size) {
     return split_message(std::exchange(input, input.subspan(*size)).first(*size));
   }
-  if (!fill_partial(input, *size)) {
+  if (!fill_buffer(partial_, *size, input)) {
     return std::nullopt;
   }
   is_partial_complete_ = true;
   return split_message(partial_);
-}
-
-bool NativeMessageReader::fill_partial(ByteSpan& input, size_t size) {
-  const size_t count = std::min(input.size(), size - std::min(size, partial_.size()));
-  ByteWriter(partial_).write_bytes(input.first(count));
-  input = input.subspan(count);
-  return partial_.size() >= size;
 }
 
 Result<size_t> NativeMessageReader::parse_message_size(ByteSpan header) const {
@@ -143,12 +145,7 @@ Result<PublishedFrame> parse_published_frame(const SharedBytes& body) {
         SegmentPosition{static_cast<uint32_t>(reader.read_uint<4>()),
                         (flags & first_frame_flag) != 0, (flags & last_frame_flag) != 0};
   }
-  Result<MediaFrame> media = parse_remaining_media(reader, body);
-  if (!media) {
-    return std::unexpected(media.error());
-  }
-  frame.media = std::move(*media);
-  return frame;
+  return add_remaining_media(std::move(frame), reader, body);
 }
 
 void append_delivered_frame_prefix(Bytes& output, const Frame& frame) {
@@ -164,12 +161,7 @@ Result<Frame> parse_delivered_frame(const SharedBytes& body) {
   Frame frame{.epoch = read_epoch(reader),
               .sequence = {reader.read_varint()},
               .ingest_time = decode_time_point(reader.read_signed_varint())};
-  Result<MediaFrame> media = parse_remaining_media(reader, body);
-  if (!media) {
-    return std::unexpected(media.error());
-  }
-  frame.media = std::move(*media);
-  return frame;
+  return add_remaining_media(std::move(frame), reader, body);
 }
 
 void append_segment_chunk(Bytes& output, ChannelId channel, const SegmentChunk& chunk) {

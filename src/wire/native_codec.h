@@ -53,8 +53,6 @@ class NativeMessageReader {
   Result<std::optional<NativeMessage>> read_message(ByteSpan& input);
 
  private:
-  /// Moves bytes from `input` until `partial_` has `size` bytes; returns false if too few exist.
-  bool fill_partial(ByteSpan& input, size_t size);
   [[nodiscard]] Result<size_t> parse_message_size(ByteSpan header) const;
 
   size_t max_control_bytes_;

@@ -2,6 +2,7 @@
 
 #include <cassert>
 
+#include "base/arithmetic.h"
 #include "base/slab.h"
 
 namespace zephyr {
@@ -17,13 +18,6 @@ void write_first_byte(ByteWriter& writer, ForwardingMode mode, size_t excluded_l
 
 SiteId read_site(ByteReader& reader) {
   return static_cast<SiteId>(reader.read_uint<1>());
-}
-
-/// Removes up to `count` bytes from the front of `bytes` and returns them.
-ByteSpan take_front(ByteSpan& bytes, size_t count) {
-  const ByteSpan front = bytes.first(std::min(count, bytes.size()));
-  bytes = bytes.subspan(front.size());
-  return front;
 }
 
 }  // namespace
@@ -96,10 +90,9 @@ BodyPrefix read_body_prefix(ByteReader& reader) {
 BodyList build_fragment_bodies(ByteSpan body_head, ByteSpan content_head, ByteSpan content_tail,
                                size_t max_fragment_bytes) {
   const size_t content_size = content_head.size() + content_tail.size();
-  const size_t count =
-      std::max<size_t>(1, (content_size + max_fragment_bytes - 1) / max_fragment_bytes);
+  const size_t count = std::max<size_t>(1, divide_rounding_up(content_size, max_fragment_bytes));
   assert(count <= max_fragment_count);
-  const size_t fragment_size = (content_size + count - 1) / count;
+  const size_t fragment_size = divide_rounding_up(content_size, count);
 
   const auto buffer =
       allocate_slab_buffer(content_size + count * (body_head.size() + max_position_bytes));

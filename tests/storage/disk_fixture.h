@@ -6,7 +6,7 @@
 #include <filesystem>
 
 #include "base/digest.h"
-#include "storage/disk_thread.h"
+#include "storage/post_completion.h"
 
 namespace zephyr {
 

@@ -117,7 +117,7 @@ TEST_F(ReplicationTest, AcknowledgesIdenticalUploadAgainAndRefusesDifferentBytes
 
 TEST_F(ReplicationTest, RejectsUploadOfAnotherIdOrWithWrongChecksum) {
   Storage& storage = *cluster.get_node(0).storage;
-  ASSERT_TRUE(storage.start_recording({}, name, {2, 9}, {}, cluster.now));
+  ASSERT_TRUE(storage.start_recording({}, name, {2, 9}, {}));
   const SharedBytes foreign = make_segment({name.get_id(), 1, 9, 0}, 100);
   EXPECT_THAT(storage.upload_segment({{}, 0, foreign}, cluster.now).error().message,
               HasSubstr("expected 2-0000000000000009-0"));
@@ -129,7 +129,7 @@ TEST_F(ReplicationTest, RejectsUploadOfAnotherIdOrWithWrongChecksum) {
 TEST_F(ReplicationTest, FlushesEdgeChosenSegmentsOfEachAttemptUnderDistinctIds) {
   for (uint32_t attempt = 0; attempt < 2; ++attempt) {
     Storage& storage = *cluster.get_node(attempt).storage;
-    ASSERT_TRUE(storage.start_recording({}, name, {1, 1, attempt}, {}, cluster.now));
+    ASSERT_TRUE(storage.start_recording({}, name, {1, 1, attempt}, {}));
     for (uint64_t index = 0; index < 3; ++index) {
       storage.record_frame({.sequence = {index}, .media = make_keyframe(1s * index, 50, attempt)},
                            cluster.now);
@@ -146,7 +146,7 @@ TEST_F(ReplicationTest, SpreadsEncodingOfSegmentsThatEndTogether) {
   constexpr size_t payload_bytes = 500'000;
   Storage& storage = *cluster.get_node(0).storage;
   for (uint32_t attempt = 0; attempt < publisher_count; ++attempt) {
-    ASSERT_TRUE(storage.start_recording({}, name, {1, 1, attempt}, {}, cluster.now));
+    ASSERT_TRUE(storage.start_recording({}, name, {1, 1, attempt}, {}));
     storage.record_frame({.media = make_keyframe(0s, payload_bytes, attempt)}, cluster.now);
     storage.stop_recording({}, cluster.now);
   }
@@ -200,8 +200,8 @@ TEST(RecordingLimitTest, DropsSegmentsBeyondPendingLimit) {
 
 TEST(RecordingLimitTest, DoesNotRecordInOneRegion) {
   StorageCluster cluster({}, 1, 3);
-  EXPECT_FALSE(cluster.get_node(0).storage->start_recording({}, make_stream_name("show"), {1, 1},
-                                                            {}, cluster.now));
+  EXPECT_FALSE(
+      cluster.get_node(0).storage->start_recording({}, make_stream_name("show"), {1, 1}, {}));
 }
 
 }  // namespace

@@ -148,7 +148,7 @@ SegmentId StorageCluster::upload_segment(size_t site, const StreamName& name, ui
   const SharedBytes bytes = make_segment(id, payload_bytes, seed);
   uploaded_bytes_.emplace(id, bytes);
   Storage& storage = *get_node(site).storage;
-  EXPECT_TRUE(storage.start_recording(publisher, name, {1, 7}, {.has_client_segments = true}, now));
+  EXPECT_TRUE(storage.start_recording(publisher, name, {1, 7}, {.has_client_segments = true}));
   EXPECT_TRUE(storage.upload_segment({publisher, index, bytes}, now));
   return id;
 }

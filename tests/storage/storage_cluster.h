@@ -32,11 +32,13 @@ class StorageCluster {
     }
     void send_message(NodeId destination, Service service, Bytes payload,
                       const SendOptions& options, TimePoint now) override;
-    void on_segment_acknowledged(const SegmentAcknowledged& event) override {
+    void handle_segment_acknowledged(const SegmentAcknowledged& event) override {
       cluster.acknowledged_ids.insert(event.id);
     }
-    void on_segments_listed(SegmentsListed event) override { listing = std::move(event.segments); }
-    void on_segment_fetched(SegmentFetched event) override { fetched = std::move(event.bytes); }
+    void handle_segments_listed(SegmentsListed event) override {
+      listing = std::move(event.segments);
+    }
+    void handle_segment_fetched(SegmentFetched event) override { fetched = std::move(event.bytes); }
 
     StorageCluster& cluster;
     size_t site;

@@ -76,7 +76,7 @@ class SrtService final : public EdgeService {
         },
         this);
     try {
-      udp_socket_ = FileDescriptor(bind_udp_socket(address));
+      udp_socket_ = bind_udp_socket(address);
     } catch (const std::exception& error) {
       throw_error("{}; set srt.listen to another address", error.what());
     }

@@ -77,10 +77,7 @@ Result<std::vector<MediaFrame>> TransportStreamDemuxer::parse_data(ByteSpan data
       data = data.subspan(std::ranges::find(data, sync_byte) - data.begin());
       continue;
     }
-    const size_t count = std::min(packet_size - partial_packet_.size(), data.size());
-    ByteWriter(partial_packet_).write_bytes(data.first(count));
-    data = data.subspan(count);
-    if (partial_packet_.size() == packet_size) {
+    if (fill_buffer(partial_packet_, packet_size, data)) {
       if (const Result<void> result = parse_packet(partial_packet_); !result) {
         return std::unexpected(result.error());
       }

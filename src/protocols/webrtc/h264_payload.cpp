@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "base/byte_codec.h"
 
 namespace zephyr {
@@ -15,10 +16,6 @@ constexpr uint8_t first_fragment_flag = 0x80;
 constexpr uint8_t last_fragment_flag = 0x40;
 constexpr uint8_t fragment_header_size = 2;
 constexpr size_t aggregation_length_size = 2;
-
-size_t divide_rounding_up(size_t dividend, size_t divisor) {
-  return (dividend + divisor - 1) / divisor;
-}
 
 }  // namespace
 

@@ -76,7 +76,7 @@ std::string PlaybackChecker::describe_problem(Track track) const {
     return {};
   }
   return fmt::format("the {} is {}, but WHEP carries only {}; watch over WebSocket or HTTP-FLV",
-                     is_video ? "video" : "audio", get_codec_name(codec),
+                     get_track_name(track), get_codec_name(codec),
                      is_video ? "H.264" : "mono or stereo Opus");
 }
 

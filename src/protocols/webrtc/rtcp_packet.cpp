@@ -1,5 +1,6 @@
 #include "protocols/webrtc/rtcp_packet.h"
 
+#include "base/arithmetic.h"
 #include "protocols/counter_unwrapping.h"
 
 namespace zephyr {
@@ -140,7 +141,7 @@ void RtcpWriter::add_feedback(uint8_t type, uint8_t format, uint32_t media_ssrc,
 }
 
 void RtcpWriter::add_packet(uint8_t type, size_t count_or_format, ByteSpan body) {
-  const size_t body_word_count = (body.size() + 3) / 4;
+  const size_t body_word_count = divide_rounding_up(body.size(), 4);
   ByteWriter writer(packet_);
   writer.write_uint<1>(0x80 | count_or_format);
   writer.write_uint<1>(type);

@@ -165,8 +165,7 @@ std::string format_media_attributes(Track track, const RtpFormat& format, PeerRo
     return text + "a=recvonly\r\n";
   }
   return text + fmt::format("a=sendonly\r\na=msid:{0} {1}\r\na=ssrc:{2} cname:{0}\r\n",
-                            local_canonical_name, track == Track::video ? "video" : "audio",
-                            get_local_ssrc(track));
+                            local_canonical_name, get_track_name(track), get_local_ssrc(track));
 }
 
 std::string format_transport_attributes(const SdpOffer& offer, const LocalTransport& transport) {

@@ -12,7 +12,7 @@ WebrtcEndpoint::WebrtcEndpoint(Worker& worker, WebrtcContext& context,
                                const UdpSocket& shared_socket)
     : worker_(worker),
       context_(context),
-      socket_(fcntl(shared_socket.get_descriptor(), F_DUPFD_CLOEXEC, 0)) {}
+      socket_(FileDescriptor(fcntl(shared_socket.get_descriptor(), F_DUPFD_CLOEXEC, 0))) {}
 
 WebrtcEndpoint::~WebrtcEndpoint() {
   for (const auto& [id, session] : sessions_) {

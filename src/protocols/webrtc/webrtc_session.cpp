@@ -1,6 +1,5 @@
 #include "protocols/webrtc/webrtc_session.h"
 
-#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "protocols/webrtc/stun.h"
@@ -12,7 +11,7 @@ constexpr size_t secret_size = 16;
 constexpr Duration handshake_poll_interval = 50ms;
 
 std::string generate_secret() {
-  return fmt::format("{:02x}", fmt::join(generate_random_bytes(secret_size), ""));
+  return format_hex_bytes(generate_random_bytes(secret_size));
 }
 
 }  // namespace

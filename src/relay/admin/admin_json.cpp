@@ -34,11 +34,11 @@ json describe_record(const Topology& topology, const StreamRecord& record, bool 
 
 json describe_nodes(const NetworkView& view, const SiteSpec& site) {
   json nodes = json::array();
-  for (size_t index = 0; index < site.nodes.size(); ++index) {
-    const auto found = view.find_node_status({site.id, static_cast<NodeIndex>(index)});
+  for (const NodeId node : site.list_nodes()) {
+    const auto found = view.find_node_status(node);
     const NodeStatus status = found.value_or(NodeStatus{});
-    nodes.push_back({{"index", index},
-                     {"http_url", site.nodes[index].http_url},
+    nodes.push_back({{"index", node.index},
+                     {"http_url", site.nodes[node.index].http_url},
                      {"alive", found.has_value()},
                      {"registrar_recovered", status.is_registrar_recovered},
                      {"store_writable", status.is_store_writable},

@@ -59,7 +59,7 @@ void WebhookSender::post_events(std::span<const json> events) {
     const Result<std::string> reply = send_http_request(
         config_.url,
         {{"Content-Type: application/json",
-          fmt::format("Zephyr-Signature: t={},sha256={:02x}", time_s, fmt::join(signature, ""))},
+          fmt::format("Zephyr-Signature: t={},sha256={}", time_s, format_hex_bytes(signature))},
          body,
          request_timeout});
     if (reply) {

@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "base/batch_thread.h"
 #include "base/clock.h"
 #include "base/metrics.h"
 #include "relay/core/core_event_sink.h"
-#include "storage/disk_thread.h"
 
 namespace zephyr {
 
@@ -39,7 +39,7 @@ class WebhookSender {
   std::atomic<bool> is_stopping_ = false;
   std::atomic<size_t> pending_count_ = 0;
   std::atomic<uint64_t> dropped_count_ = 0;
-  DiskThread<nlohmann::json> thread_;
+  BatchThread<nlohmann::json> thread_;
 };
 
 }  // namespace zephyr

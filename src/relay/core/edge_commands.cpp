@@ -173,12 +173,11 @@ void NodeCore::handle_ticket_issued(TicketIssued event, TimePoint /*now*/) {
   post_publisher_event(publisher, std::move(event));
 }
 
-void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoint now) {
+void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoint /*now*/) {
   Publisher& publisher = publishers_.at(id);
   publisher.epoch = epoch;
   accepted_publishers_[publisher.name.get_id()] = id;
-  const bool is_recording =
-      storage_.start_recording(id, publisher.name, epoch, publisher.options, now);
+  const bool is_recording = storage_.start_recording(id, publisher.name, epoch, publisher.options);
   events_.post_event(publisher.worker, ClaimAccepted{id, epoch, is_recording});
   events_.handle_publication_event({PublicationEventType::started, publisher.name, epoch});
 }
@@ -221,19 +220,19 @@ void NodeCore::handle_isolation_change(bool is_isolated, TimePoint /*now*/) {
   events_.broadcast_event(ConnectivityChanged{is_isolated});
 }
 
-void NodeCore::on_segment_acknowledged(const SegmentAcknowledged& event) {
+void NodeCore::handle_segment_acknowledged(const SegmentAcknowledged& event) {
   const Publisher& publisher = publishers_.at(event.publisher);
   events_.post_event(publisher.worker, event);
   events_.handle_publication_event({PublicationEventType::segment_acknowledged, publisher.name,
                                     *publisher.epoch, event.id.index});
 }
 
-void NodeCore::on_segments_listed(SegmentsListed event) {
+void NodeCore::handle_segments_listed(SegmentsListed event) {
   const RequestId request = event.request;
   post_reply(request, std::move(event));
 }
 
-void NodeCore::on_segment_fetched(SegmentFetched event) {
+void NodeCore::handle_segment_fetched(SegmentFetched event) {
   const RequestId request = event.request;
   post_reply(request, std::move(event));
 }

@@ -149,9 +149,9 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void handle_isolation_change(bool is_isolated, TimePoint now) override;
 
   // StorageListener
-  void on_segment_acknowledged(const SegmentAcknowledged& event) override;
-  void on_segments_listed(SegmentsListed event) override;
-  void on_segment_fetched(SegmentFetched event) override;
+  void handle_segment_acknowledged(const SegmentAcknowledged& event) override;
+  void handle_segments_listed(SegmentsListed event) override;
+  void handle_segment_fetched(SegmentFetched event) override;
 
   CoreEventSink& events_;
   WorkerFanOut fan_out_;

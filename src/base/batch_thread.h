@@ -12,19 +12,15 @@
 
 namespace zephyr {
 
-/// Queues `completion` for the core thread, which calls it with the current time. Thread-safe, and
-/// first-in first-out.
-using PostCompletion = std::function<void(std::function<void(TimePoint now)> completion)>;
-
 /// Runs blocking operations on a thread of its own. All that queue up during one batch form the
 /// next, so they can share a sync. Callers bound the queue. The destructor finishes it.
 template <typename Operation>
-class DiskThread {
+class BatchThread {
  public:
   using BatchHandler = std::function<void(std::vector<Operation>& batch)>;
 
   /// `name` has at most 15 characters.
-  DiskThread(const std::string& name, BatchHandler handler)
+  BatchThread(const std::string& name, BatchHandler handler)
       : handler_(std::move(handler)),
         thread_([this](const std::stop_token& stop) { run_batches(stop); }) {
     pthread_setname_np(thread_.native_handle(), name.c_str());

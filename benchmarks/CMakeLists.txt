@@ -1,0 +1,23 @@
+# zephyr_add_benchmark(NAME SOURCES source... DEPENDS target...)
+#
+# Adds the executable bin/NAME, which is built only on request and may include headers of tests/.
+function(zephyr_add_benchmark name)
+  cmake_parse_arguments(PARSE_ARGV 1 benchmark "" "" "SOURCES;DEPENDS")
+  add_executable(${name} EXCLUDE_FROM_ALL ${benchmark_SOURCES})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PRIVATE ${benchmark_DEPENDS})
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+endfunction()
+
+zephyr_add_benchmark(cell_benchmark SOURCES session/cell_benchmark.cpp DEPENDS zephyr_testbed)
+zephyr_add_benchmark(link_recovery SOURCES link_recovery.cpp DEPENDS zephyr_link zephyr_link_model)
+zephyr_add_benchmark(minimal_forwarder SOURCES minimal_forwarder.cpp DEPENDS zephyr_wire)
+zephyr_add_benchmark(overlay_simulation
+                     SOURCES overlay_simulation.cpp ../tests/relay/simulated_workload.cpp
+                     DEPENDS zephyr_simulator)
+zephyr_add_benchmark(recording_benchmark SOURCES storage/recording_benchmark.cpp
+                     DEPENDS zephyr_storage)
+
+file(GLOB load_sources CONFIGURE_DEPENDS edge/*.cpp)
+zephyr_add_benchmark(rtmp_load SOURCES ${load_sources} ../tests/protocols/rtmp_client.cpp
+                     DEPENDS zephyr_protocols zephyr_client zephyr_http_request)
