@@ -62,7 +62,7 @@ enum class GapReason : uint8_t {
   overload,
   /// The viewer did not read fast enough.
   slow_viewer,
-  /// Published while the viewer was changing edges.
+  /// Published while the viewer or the publisher was changing edges.
   failover,
 };
 

@@ -116,14 +116,16 @@ void Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bo
   const Frame& frame = *entry.frame;
   const FramePosition position{frame.epoch, frame.sequence};
   detect_late_join(position, frame.ingest_time);
+  const bool is_expired = now - frame.ingest_time > relay_frame_deadline;
   if (!next_) {
-    if (!frame.media.is_keyframe) {
+    if (!frame.media.is_keyframe ||
+        (is_expired && !is_congested && is_within_join(frame.ingest_time))) {
       is_decoding_interrupted_ = true;
       return;
     }
     next_ = position;
   }
-  if (now - frame.ingest_time > relay_frame_deadline) {
+  if (is_expired) {
     skip_expired(position, is_congested, output);
     return;
   }
@@ -162,20 +164,24 @@ void Subscription::skip_expired(const FramePosition& last, bool is_congested, Ou
   skip_until(last.sequence + 1, skip_reason_, output);
 }
 
+bool Subscription::is_within_join(TimePoint ingest_time) const {
+  return !next_ && ingest_time - join_time_ <= max_first_frame_delay;
+}
+
 void Subscription::detect_late_join(const FramePosition& position, TimePoint ingest_time) {
-  if (next_ || join_time_ == never) {
+  if (next_ || std::exchange(has_stream_arrived_, true)) {
     return;
   }
-  const Duration delay = ingest_time - std::exchange(join_time_, never);
-  if (delay > max_first_frame_delay && position.sequence.value > 0) {
-    next_ = {position.epoch, compute_earliest_sequence(position.sequence, delay)};
+  if (!is_within_join(ingest_time) && position.sequence.value > 0) {
+    next_ = {position.epoch,
+             compute_earliest_sequence(position.sequence, ingest_time - join_time_)};
   }
 }
 
 void Subscription::skip_gap(const Gap& gap, OutputBatch& output, TimePoint now) {
   // A node that joins a running session takes the frames from before its join for lost.
-  if (!next_ && join_time_ != never && gap.reason == GapReason::expired && gap.first.value > 0 &&
-      now - join_time_ <= max_first_frame_delay) {
+  if (gap.reason != GapReason::overload && is_within_join(now - relay_frame_deadline)) {
+    is_decoding_interrupted_ = gap.reason == GapReason::expired;
     return;
   }
   detect_late_join({gap.epoch, gap.first}, now);
@@ -185,6 +191,8 @@ void Subscription::skip_gap(const Gap& gap, OutputBatch& output, TimePoint now) 
   if (try_enter_session({gap.epoch, gap.last}, output)) {
     skip_until(gap.first, skip_reason_, output);
     skip_until(gap.last + 1, gap.reason, output);
+    // The core's `failover` gap ends a session, and the next one starts with a keyframe.
+    is_decoding_interrupted_ = gap.reason == GapReason::expired;
   }
 }
 

@@ -76,6 +76,9 @@ class Subscription : public boost::intrusive::list_base_hook<
   void write_frame(const StreamFrame& entry, OutputBatch& output, bool is_congested, TimePoint now);
   void skip_expired(const FramePosition& last, bool is_congested, OutputBatch& output);
   void skip_gap(const Gap& gap, OutputBatch& output, TimePoint now);
+  /// True if the viewer has not started, and may start after a frame of `ingest_time` without a
+  /// gap.
+  [[nodiscard]] bool is_within_join(TimePoint ingest_time) const;
   /// If `position` is the first to arrive and `ingest_time` makes the join late, sets `next_`.
   void detect_late_join(const FramePosition& position, TimePoint ingest_time);
   /// Returns false if the viewer is already past `position`. Otherwise enters its session.
@@ -95,11 +98,11 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// The first frame that is neither delivered nor in a gap; empty before the first keyframe or
   /// loss.
   std::optional<FramePosition> next_;
-  /// `never` once a frame has arrived.
   TimePoint join_time_;
   std::optional<Gap> pending_gap_;
   /// The reason for frames that are absent from the stream's entries or skipped to a keyframe.
   GapReason skip_reason_ = GapReason::expired;
+  bool has_stream_arrived_ = false;
   bool needs_keyframe_ = true;
   /// The current write has skipped frames, and no keyframe has followed them.
   bool is_decoding_interrupted_ = false;

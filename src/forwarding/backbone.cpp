@@ -65,6 +65,7 @@ class Backbone::Implementation final : public PacketHandler {
       router.advance_time(now);
     }
     notify_network_change(now);
+    ingest.advance_time(now);
     egress.advance_time(now);
     const auto prefetch_stream = [&](StreamId stream) { listener_.prefetch_stream(stream); };
     egress.dispatch_events(prefetch_stream, [&](const MediaEvent& event) {
@@ -81,7 +82,8 @@ class Backbone::Implementation final : public PacketHandler {
     if (transport.has_messages() || router.get_version() != notified_version_) {
       return TimePoint::min();
     }
-    return std::min({router.get_next_wakeup(), egress.get_next_wakeup(), peers.get_next_wakeup()});
+    return std::min({router.get_next_wakeup(), ingest.get_next_wakeup(), egress.get_next_wakeup(),
+                     peers.get_next_wakeup()});
   }
 
   Router router;
@@ -171,8 +173,8 @@ void Backbone::prefetch_ingest_streams(std::span<const StreamId> streams) const 
   implementation_->ingest.prefetch_ingest_streams(streams);
 }
 
-void Backbone::finish_sending(StreamId stream, const Epoch& epoch, TimePoint now) {
-  implementation_->ingest.finish_sending(stream, epoch, now);
+void Backbone::finish_sending(StreamId stream, const SessionEnd& end, TimePoint now) {
+  implementation_->ingest.finish_sending(stream, end, now);
 }
 
 void Backbone::set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,

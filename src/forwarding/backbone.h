@@ -10,6 +10,7 @@
 #include "base/network_view.h"
 #include "base/site_set.h"
 #include "forwarding/backbone_config.h"
+#include "forwarding/session_end.h"
 #include "routing/router.h"
 #include "wire/datagram.h"
 
@@ -80,9 +81,9 @@ class Backbone final : public MessageSender {
   /// Starts loading what `send_frame` reads for `streams` into the cache.
   void prefetch_ingest_streams(std::span<const StreamId> streams) const;
 
-  /// At the ingest node: releases the state of `send_frame` if its latest epoch is `epoch`, and
-  /// announces the last sequence number, so that viewers learn of a loss at the very end.
-  void finish_sending(StreamId stream, const Epoch& epoch, TimePoint now);
+  /// At the ingest node: announces the session's last sequence number, so that viewers learn of a
+  /// loss at the very end, and releases the state of `send_frame` after the last repetition.
+  void finish_sending(StreamId stream, const SessionEnd& end, TimePoint now);
 
   /// At the ingest node; may precede the first frame. `sites` includes the local site if another
   /// of its nodes has viewers. An added site gets the recent frames that can still meet their

@@ -12,13 +12,21 @@ namespace {
 /// keyframe, as a small audio frame does when a datagram of that keyframe is lost.
 constexpr FrameSequence session_start_end{8};
 
+/// Frames are not evenly spaced, so a missing one is taken to be at most this much older than its
+/// successor.
+constexpr Duration max_assumed_frame_interval = 200ms;
+/// Once a hole's first frame is this old, its last frames do not justify a longer stall.
+constexpr Duration max_hole_age = 700ms;
+/// A publisher does not send to a failed edge for longer than this.
+constexpr Duration max_lost_tail_duration = 20s;
+
 }  // namespace
 
 FrameOrderer::FrameOrderer(StreamId stream, std::vector<MediaEvent>& output)
     : stream_(stream), output_(output) {}
 
 bool FrameOrderer::add_fragment(FrameFragment fragment, TimePoint ingest_time, TimePoint now) {
-  if (!admit_position(fragment.epoch, fragment.sequence, now)) {
+  if (!admit_position(fragment.epoch, fragment.sequence, ingest_time, now)) {
     return false;
   }
   SharedBytes content;
@@ -52,16 +60,22 @@ bool FrameOrderer::add_fragment(FrameFragment fragment, TimePoint ingest_time, T
 }
 
 void FrameOrderer::add_frame(FramePtr frame, TimePoint now) {
-  if (admit_position(frame->epoch, frame->sequence, now)) {
+  if (admit_position(frame->epoch, frame->sequence, frame->ingest_time, now)) {
     store_frame(std::move(frame), now);
   }
 }
 
 void FrameOrderer::add_gap_notice(const GapNotice& notice, TimePoint time, TimePoint now) {
   const FrameSequence end = notice.first + notice.count;
-  if (admit_position(notice.epoch, end, now) && end > *next_sequence_) {
+  if (!admit_position(notice.epoch, end, time, now)) {
+    return;
+  }
+  is_end_known_ = is_end_known_ || notice.is_final;
+  if (end > *next_sequence_) {
     const FrameSequence first = std::max(notice.first, *next_sequence_);
-    slots_.try_emplace(first, Slot{time, end - first, notice.reason});
+    if (!slots_.try_emplace(first, Slot{time, end - first, notice.reason}).second) {
+      slots_.try_emplace(end, Slot{time, 0, notice.reason});
+    }
     advance_time(now);
   }
 }
@@ -76,12 +90,26 @@ TimePoint FrameOrderer::get_next_wakeup() const {
   }
   const auto& [sequence, slot] = *slots_.begin();
   if (sequence > *next_sequence_) {
-    return slot.ingest_time + max_hold_age;
+    return compute_hole_expiry();
   }
   const TimePoint deadline = slot.ingest_time + relay_frame_deadline;
   const auto second = std::next(slots_.begin());
   return second == slots_.end() ? deadline
                                 : std::min(deadline, second->second.ingest_time + max_hold_age);
+}
+
+TimePoint FrameOrderer::compute_hole_expiry() const {
+  const auto& [sequence, slot] = *slots_.begin();
+  if (std::holds_alternative<GapReason>(slot.content)) {
+    return slot.ingest_time + max_hold_age;
+  }
+  const Duration interval =
+      std::min(frame_rate_.estimate_interval_before({sequence, slot.ingest_time}),
+               max_assumed_frame_interval);
+  const auto missing_count =
+      static_cast<int>(std::min<uint64_t>(sequence - *next_sequence_, max_slot_count));
+  return slot.ingest_time + std::min({max_hold_age, relay_frame_deadline - interval,
+                                      max_hole_age - missing_count * interval});
 }
 
 template <typename Visitor>
@@ -121,19 +149,35 @@ TimePoint FrameOrderer::find_oldest_missing_time() const {
   return oldest;
 }
 
-bool FrameOrderer::admit_position(const Epoch& epoch, FrameSequence sequence, TimePoint now) {
+bool FrameOrderer::admit_position(const Epoch& epoch, FrameSequence sequence, TimePoint ingest_time,
+                                  TimePoint now) {
   if (!next_sequence_) {
     epoch_ = epoch;
     next_sequence_ = sequence < session_start_end ? FrameSequence{} : sequence;
   } else if (epoch > epoch_) {
-    emit_slots({std::numeric_limits<uint64_t>::max()}, now);
+    finish_epoch(ingest_time, now);
     epoch_ = epoch;
     next_sequence_ = reported_end_ = {};
-    is_start_open_ = false;
+    is_start_open_ = is_end_known_ = false;
+    frame_rate_ = {};
   } else if (epoch == epoch_ && is_start_open_) {
     next_sequence_ = std::min(*next_sequence_, sequence);
   }
   return epoch == epoch_ && sequence >= *next_sequence_;
+}
+
+void FrameOrderer::finish_epoch(TimePoint ingest_time, TimePoint now) {
+  emit_slots({std::numeric_limits<uint64_t>::max()}, now);
+  const auto& newest = frame_rate_.get_newest_sample();
+  if (is_end_known_ || !newest || ingest_time - newest->ingest_time <= frame_deadline) {
+    return;
+  }
+  // The publisher may have kept sending to a failed node, so no node knows the number of frames.
+  const Duration silence = std::min(ingest_time - newest->ingest_time, max_lost_tail_duration);
+  const FrameSequence end = newest->sequence + 1 + silence / frame_rate_.estimate_interval();
+  if (end > *next_sequence_) {
+    emit_gap(end, GapReason::failover);
+  }
 }
 
 void FrameOrderer::store_frame(FramePtr frame, TimePoint now) {
@@ -178,6 +222,7 @@ void FrameOrderer::emit_slots(FrameSequence wait_from, TimePoint now) {
 
 void FrameOrderer::emit_frame(FramePtr frame, TimePoint now) {
   const FrameSequence end = frame->sequence + 1;
+  frame_rate_.add_sample({frame->sequence, frame->ingest_time});
   if (now > frame->ingest_time + relay_frame_deadline) {
     emit_gap(end, GapReason::expired);
     return;

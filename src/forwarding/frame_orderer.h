@@ -7,6 +7,7 @@
 
 #include "base/frame.h"
 #include "forwarding/fragment_buffer.h"
+#include "forwarding/frame_rate_estimator.h"
 #include "wire/media_packet.h"
 
 namespace zephyr {
@@ -21,10 +22,10 @@ struct FrameRange {
 };
 
 /// Reassembles one stream and emits its frames and gaps in `(epoch, sequence)` order, each
-/// sequence number once. A missing frame delays the later ones for as long as they can wait.
+/// sequence number once. A missing frame delays the later ones while it can still arrive.
 class FrameOrderer {
  public:
-  /// A frame that waits for an earlier one is released at this age, which leaves the edge time to
+  /// A frame that waits for an earlier one is released by this age, which leaves the edge time to
   /// write it before `relay_frame_deadline`.
   static constexpr Duration max_hold_age = relay_frame_deadline - 15ms;
   /// With more frames waiting, the oldest missing frame becomes a gap.
@@ -60,7 +61,12 @@ class FrameOrderer {
   };
 
   /// Moves to a newer epoch if necessary. Returns false if `sequence` can no longer be emitted.
-  bool admit_position(const Epoch& epoch, FrameSequence sequence, TimePoint now);
+  bool admit_position(const Epoch& epoch, FrameSequence sequence, TimePoint ingest_time,
+                      TimePoint now);
+  /// Emits what remains of the epoch, whose successor has a packet of `ingest_time`.
+  void finish_epoch(TimePoint ingest_time, TimePoint now);
+  /// When the frames from `next_sequence_` to before the first slot become a gap.
+  [[nodiscard]] TimePoint compute_hole_expiry() const;
   void store_frame(FramePtr frame, TimePoint now);
   /// Emits slots in order, and waits for no missing frame before `wait_from`.
   void emit_slots(FrameSequence wait_from, TimePoint now);
@@ -82,6 +88,9 @@ class FrameOrderer {
   bool is_start_open_ = true;
   /// Until the first keyframe, frames sent before the node joined look like missing ones.
   bool is_joining_ = true;
+  /// A final notice has named the end of the epoch.
+  bool is_end_known_ = false;
+  FrameRateEstimator frame_rate_;
   std::map<FrameSequence, Slot> slots_;
 };
 

@@ -106,15 +106,16 @@ void MediaEgress::process_packet(const Packet& packet, const Arrival& arrival, T
     ++unsubscribed_count_;
     return;
   }
-  const Duration age = now - (packet.deadline - relay_frame_deadline);
-  stream->arrival_age = stream->last_arrival
-                            ? std::min(age, stream->arrival_age + (age - stream->arrival_age) / 16)
-                            : age;
-  stream->last_arrival = now;
+  // A notice takes its own path, and may come from the previous session's ingest node.
   if (packet.prefix.type == BodyType::frame_fragment) {
+    const Duration age = now - (packet.deadline - relay_frame_deadline);
+    stream->arrival_age =
+        stream->last_arrival ? std::min(age, stream->arrival_age + (age - stream->arrival_age) / 16)
+                             : age;
+    stream->last_arrival = now;
     stream->newest_deadline = std::max(stream->newest_deadline, packet.deadline);
+    stream->ingest_node = packet.prefix.source;
   }
-  stream->ingest_node = packet.prefix.source;
 
   if (arrival.is_for_site && !stream->site_receivers.empty()) {
     NodeList receivers;

@@ -55,7 +55,7 @@ class MediaEgress {
     /// Each grafted site, and `newest_deadline` at the time of its graft.
     std::map<SiteId, TimePoint> graft_children;
     TimePoint newest_deadline = TimePoint::min();
-    /// Of the latest packet; `last_arrival` is empty before the first.
+    /// Of the latest fragment; `last_arrival` is empty before the first.
     NodeId ingest_node;
     std::optional<TimePoint> last_arrival;
     /// A low estimate of the age at which packets arrive, which repaired packets hardly raise.

@@ -12,6 +12,12 @@ namespace {
 constexpr size_t max_history_frame_count = 256;
 /// A notice costs a saturated node as much as a small frame.
 constexpr Duration shed_notice_interval = 400ms;
+/// No later frame reveals a loss at the end of a stream. This long after its last frame, a notice
+/// states that every frame has expired. The repetitions outlast a stalled node on the path.
+constexpr Duration expiry_notice_interval = frame_deadline;
+constexpr int expiry_notice_count = 6;
+/// Lets the timers of many streams share a wake-up.
+constexpr Duration timer_resolution = 25ms;
 /// The burst that the source repair budget allows.
 constexpr double max_repair_budget_bytes = 4 << 20;
 
@@ -27,10 +33,7 @@ MediaIngest::MediaIngest(const ForwardingConfig& config, Router& router, PacketF
       repair_budget_bytes_(max_repair_budget_bytes) {}
 
 void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now) {
-  Stream& stream = find_or_add_stream(frame->stream);
-  if (!stream.session || frame->epoch > stream.session->epoch) {
-    stream.session = Session{.epoch = frame->epoch};
-  }
+  Stream& stream = open_session(frame->stream, frame->epoch);
   Session& session = *stream.session;
   if (frame->epoch != session.epoch || frame->sequence < session.seen_end) {
     return;
@@ -38,13 +41,15 @@ void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, Time
   ++frame_count_;
   session.prefers_low_delay = prefers_low_delay;
   session.seen_end = frame->sequence + 1;
+  schedule_expiry_notices(stream, now);
   const TimePoint oldest_live_time = now - relay_frame_deadline;
   if (frame->ingest_time <= oldest_live_time) {
     ++expired_frame_count_;
     return;
   }
+  stream.next_notice_time = now + expiry_notice_interval;
   if (frame->sequence > session.sent_end) {
-    announce_gap(stream, frame->sequence, now);
+    announce_gap(stream, session.sent_end, frame->sequence, now);
   }
 
   const auto first_live = std::ranges::find_if(session.history, [&](const FramePtr& entry) {
@@ -93,19 +98,49 @@ void MediaIngest::prefetch_ingest_streams(std::span<const StreamId> streams) con
   }
 }
 
-void MediaIngest::finish_sending(StreamId stream, const Epoch& epoch, TimePoint now) {
+void MediaIngest::finish_sending(StreamId stream, const SessionEnd& end, TimePoint now) {
+  if (end.discarded_end.value > 0) {
+    open_session(stream, end.epoch);
+  }
   const auto position = streams_.find(stream);
   if (position == streams_.end()) {
     return;
   }
   Stream& state = position->second;
-  if (state.session && state.session->epoch == epoch) {
-    announce_gap(state, state.session->seen_end, now);
-    state.session.reset();
-    if (state.demand.destinations.empty()) {
-      streams_.erase(position);
+  if (state.session && state.session->epoch == end.epoch) {
+    Session& session = *state.session;
+    session.seen_end = std::max(session.seen_end, end.discarded_end);
+    session.last_destinations = state.demand.destinations;
+    session.is_final = end.is_final;
+    announce_gap(state, session.sent_end, session.seen_end, now);
+    schedule_expiry_notices(state, now);
+  }
+}
+
+void MediaIngest::advance_time(TimePoint now) {
+  while (!timers_.empty() && timers_.top().first <= now) {
+    const StreamId id = timers_.top().second;
+    timers_.pop();
+    Stream& stream = streams_.at(id);
+    if (stream.next_notice_time <= now) {
+      announce_gap(stream, {}, stream.session->seen_end, now);
+      stream.session->history.clear();
+      stream.next_notice_time = now + expiry_notice_interval;
+      --stream.remaining_notice_count;
+    }
+    if (stream.remaining_notice_count > 0) {
+      timers_.emplace(stream.next_notice_time, id);
+    } else if (!stream.is_sending()) {
+      stream.session.reset();
+      if (stream.demand.destinations.empty()) {
+        streams_.erase(id);
+      }
     }
   }
+}
+
+TimePoint MediaIngest::get_next_wakeup() const {
+  return timers_.empty() ? never : get_next_multiple(timers_.top().first, timer_resolution);
 }
 
 void MediaIngest::set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
@@ -118,7 +153,7 @@ void MediaIngest::set_destinations(StreamId stream, const SiteSet& sites, uint32
     streams_.erase(stream);
     return;
   }
-  if (!state.session || added_sites.empty()) {
+  if (!state.is_sending() || added_sites.empty()) {
     return;
   }
   router_.place_frame(state.placement, state.demand, 0, now);
@@ -139,7 +174,7 @@ void MediaIngest::set_destinations(StreamId stream, const SiteSet& sites, uint32
 
 void MediaIngest::send_history_locally(StreamId stream, TimePoint now) {
   const auto position = streams_.find(stream);
-  if (position == streams_.end() || !position->second.session) {
+  if (position == streams_.end() || !position->second.is_sending()) {
     return;
   }
   for (const FramePtr& frame : position->second.session->history) {
@@ -207,6 +242,21 @@ void MediaIngest::collect_metrics(MetricsSink& sink) const {
                    refused_repair_count_);
 }
 
+MediaIngest::Stream& MediaIngest::open_session(StreamId stream, const Epoch& epoch) {
+  Stream& state = find_or_add_stream(stream);
+  if (!state.session || epoch > state.session->epoch) {
+    state.session = Session{.epoch = epoch};
+  }
+  return state;
+}
+
+void MediaIngest::schedule_expiry_notices(Stream& stream, TimePoint now) {
+  if (std::exchange(stream.remaining_notice_count, expiry_notice_count) == 0) {
+    stream.next_notice_time = now + expiry_notice_interval;
+    timers_.emplace(stream.next_notice_time, stream.demand.stream);
+  }
+}
+
 MediaIngest::Stream& MediaIngest::find_or_add_stream(StreamId stream) {
   Stream& state = streams_[stream];
   state.demand.stream = stream;
@@ -232,13 +282,15 @@ void MediaIngest::send_frame_along(RouteSpan tree, const Session& session, const
   }
 }
 
-void MediaIngest::announce_gap(Stream& stream, FrameSequence end, TimePoint now) {
+void MediaIngest::announce_gap(Stream& stream, FrameSequence first, FrameSequence end,
+                               TimePoint now) {
   announce_shed_frames(stream, now);
   Session& session = *stream.session;
-  const GapNotice notice{session.epoch, session.sent_end, end - session.sent_end};
+  const GapNotice notice{session.epoch, first, end - first, GapReason::expired, session.is_final};
   session.sent_end = session.shed_first = end;
   egress_.handle_local_gap(stream.demand.stream, notice, now);
-  send_gap_notice(stream.demand.stream, stream.demand.destinations, notice, now);
+  send_gap_notice(stream.demand.stream,
+                  session.last_destinations.value_or(stream.demand.destinations), notice, now);
 }
 
 void MediaIngest::announce_shed_frames(Stream& stream, TimePoint now) {

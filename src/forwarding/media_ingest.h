@@ -3,10 +3,12 @@
 #include <absl/container/node_hash_map.h>
 
 #include <optional>
+#include <queue>
 #include <vector>
 
 #include "forwarding/media_egress.h"
 #include "forwarding/packet_forwarder.h"
+#include "forwarding/session_end.h"
 
 namespace zephyr {
 
@@ -20,7 +22,7 @@ class MediaIngest {
 
   void send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now);
   void prefetch_ingest_streams(std::span<const StreamId> streams) const;
-  void finish_sending(StreamId stream, const Epoch& epoch, TimePoint now);
+  void finish_sending(StreamId stream, const SessionEnd& end, TimePoint now);
   void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience, TimePoint now);
 
   /// Passes the stream's recent frames, if it is ingested here, to the local egress.
@@ -28,6 +30,10 @@ class MediaIngest {
 
   /// Source repair: sends the requested frames again, as far as deadline and budget allow.
   void handle_repair_request(NodeId requester, ByteSpan payload, TimePoint now);
+
+  /// Sends the expiry notices of the sessions that have stopped sending frames.
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
 
   [[nodiscard]] RouteTree get_stream_tree(StreamId stream) const;
   [[nodiscard]] size_t get_stream_count() const { return streams_.size(); }
@@ -47,19 +53,32 @@ class MediaIngest {
     SiteSet shed_sites;
     FrameSequence shed_first;
     TimePoint shed_since;
+    /// Set by `finish_sending`, after which the directory withdraws the destinations.
+    std::optional<SiteSet> last_destinations;
+    bool is_final = false;
   };
 
   struct Stream {
+    [[nodiscard]] bool is_sending() const { return session && !session->last_destinations; }
+
     StreamDemand demand;
     Placement placement;
-    /// Empty before the first frame and after `finish_sending`.
+    /// Empty before the first frame, and after the last expiry notice of a finished session.
     std::optional<Session> session;
+    /// Above 0 exactly while the stream has an entry in `timers_`.
+    int remaining_notice_count = 0;
+    TimePoint next_notice_time;
   };
+  using Timer = std::pair<TimePoint, StreamId>;
 
+  /// Starts a session unless the stream has one of `epoch` or a higher one.
+  Stream& open_session(StreamId stream, const Epoch& epoch);
   Stream& find_or_add_stream(StreamId stream);
+  /// Restarts the count of expiry notices, without postponing a scheduled one.
+  void schedule_expiry_notices(Stream& stream, TimePoint now);
   void send_frame_along(RouteSpan tree, const Session& session, const Frame& frame, TimePoint now);
-  /// Tells every destination that the frames from `sent_end` to before `end` will not come.
-  void announce_gap(Stream& stream, FrameSequence end, TimePoint now);
+  /// Tells every destination that the frames from `first` to before `end` will not come.
+  void announce_gap(Stream& stream, FrameSequence first, FrameSequence end, TimePoint now);
   /// Tells the shed sites of the frames that they have missed since the last notice.
   void announce_shed_frames(Stream& stream, TimePoint now);
   void send_gap_notice(StreamId stream, const SiteSet& sites, const GapNotice& notice,
@@ -73,6 +92,7 @@ class MediaIngest {
   MediaEgress& egress_;
   NodeId local_node_;
   absl::node_hash_map<StreamId, Stream> streams_;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   double repair_budget_bytes_;
 
   uint64_t frame_count_ = 0;

@@ -42,6 +42,9 @@ SharedBytes build_gap_notice_body(const BodyPrefix& prefix, const GapNotice& not
   writer.write_varint(notice.first.value);
   writer.write_varint(notice.count);
   writer.write_uint<1>(std::to_underlying(notice.reason));
+  if (notice.is_final) {
+    writer.write_uint<1>(1);
+  }
   return SharedBytes(std::move(body));
 }
 
@@ -59,7 +62,8 @@ std::optional<GapNotice> parse_gap_notice(const SharedBytes& body) {
   const GapNotice notice{read_epoch(reader),
                          {read_frame_number(reader)},
                          read_frame_number(reader),
-                         static_cast<GapReason>(reader.read_uint<1>())};
+                         static_cast<GapReason>(reader.read_uint<1>()),
+                         !reader.get_remaining().empty() && reader.read_uint<1>() != 0};
   const bool is_valid = reader.is_valid() && notice.reason <= GapReason::overload;
   return is_valid ? std::optional(notice) : std::nullopt;
 }

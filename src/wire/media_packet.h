@@ -22,6 +22,8 @@ struct GapNotice {
   FrameSequence first;
   uint64_t count = 0;
   GapReason reason = GapReason::expired;
+  /// The publisher closed the session, which has no frame from `first + count` on.
+  bool is_final = false;
 
   bool operator==(const GapNotice&) const = default;
 };

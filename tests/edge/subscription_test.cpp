@@ -161,6 +161,37 @@ TEST(SubscriptionTest, OmitsGapBeforeFirstFrameOfTimelyJoin) {
   EXPECT_THAT(viewer.events, ElementsAre("1:682"));
 }
 
+TEST(SubscriptionTest, OmitsLossesBetweenTimelyJoinAndFirstKeyframe) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 33, keyframe, 480ms);
+  worker.deliver_frame(1, 34);
+  worker.advance_time(900ms);
+  worker.deliver_gap(1, 35, 39, GapReason::expired);
+  worker.deliver_frame(1, 40, keyframe);
+  EXPECT_THAT(viewer.events, ElementsAre("1:40"));
+}
+
+TEST(SubscriptionTest, ReportsLossDuringLongWaitForKeyframe) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 34);
+  worker.advance_time(1300ms);
+  worker.deliver_gap(1, 35, 39, GapReason::expired);
+  EXPECT_THAT(viewer.events, ElementsAre("1:35-39 expired"));
+}
+
+TEST(SubscriptionTest, RequestsNoKeyframeForLostEndOfPreviousSession) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 0, keyframe);
+  worker.advance_time(1s);
+  worker.commands.clear();
+  worker.deliver_gap(1, 1, 30, GapReason::failover);
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:1-30 failover"));
+  EXPECT_EQ(worker.count_keyframe_requests(), 0);
+}
+
 TEST(SubscriptionTest, ResumeRequestsKeyframeBeforeStreamArrives) {
   VirtualWorker worker;
   worker.add_viewer({.resume_after = FramePosition{{1}, {5}}});
@@ -249,6 +280,7 @@ TEST(SubscriptionTest, ReportsCoreGapsAndSequenceHoles) {
 TEST(SubscriptionTest, ReportsFramesSkippedAfterLossOfFirstKeyframe) {
   VirtualWorker worker;
   const RecordingViewer& viewer = worker.add_viewer();
+  worker.advance_time(2s);
   worker.deliver_gap(1, 0, 0, GapReason::expired);
   worker.deliver_frame(1, 1);
   worker.deliver_frame(1, 2, keyframe);

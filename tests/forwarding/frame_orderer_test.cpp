@@ -61,6 +61,21 @@ class FrameOrdererTest : public ::testing::Test {
     ASSERT_THAT(take_events(), ElementsAre("0:0"));
   }
 
+  /// The frame is ingested at `start + offset`, and arrives without delay.
+  void add_frame_at(Duration offset, uint64_t sequence, const Epoch& epoch = first_epoch) {
+    now = start + offset;
+    orderer.add_frame(
+        make_test_frame(sequence, now, {.epoch = epoch, .is_keyframe = sequence == 0}), now);
+  }
+
+  /// Frame 10 is ingested at `start`.
+  void start_with_interval(Duration interval) {
+    for (int sequence = 0; sequence <= 10; ++sequence) {
+      add_frame_at((sequence - 10) * interval, sequence);
+    }
+    ASSERT_EQ(take_events().size(), 11);
+  }
+
   TimePoint now = start + 100ms;
   std::vector<MediaEvent> events;
   FrameOrderer orderer{test_stream, events};
@@ -87,6 +102,52 @@ TEST_F(FrameOrdererTest, ReleasesWaitingFramesBeforeTheirDeadline) {
   orderer.advance_time(now);
   EXPECT_THAT(take_events(), ElementsAre("0:gap 1-2", "0:3"));
   EXPECT_FALSE(add_frame(2));
+}
+
+TEST_F(FrameOrdererTest, WaitsOnlyUntilTheMissingFrameExpires) {
+  start_with_interval(200ms);
+  add_frame_at(400ms, 12);
+  EXPECT_EQ(orderer.get_next_wakeup(), start + 200ms + relay_frame_deadline);
+}
+
+TEST_F(FrameOrdererTest, DoesNotProlongAnOutage) {
+  start_with_interval(40ms);
+  add_frame_at(800ms, 30);
+  EXPECT_THAT(take_events(), ElementsAre("0:gap 11-29", "0:30"));
+}
+
+TEST_F(FrameOrdererTest, WaitsForTheFirstFrameAfterAPauseOfThePublisher) {
+  start_with_interval(40ms);
+  add_frame_at(5s, 12);
+  EXPECT_EQ(orderer.get_next_wakeup(), now - 40ms + relay_frame_deadline);
+}
+
+TEST_F(FrameOrdererTest, EstimatesTheLostEndOfASessionWithoutAFinalNotice) {
+  start_with_interval(40ms);
+  orderer.add_gap_notice({first_epoch, {11}, 0}, now, now);
+  add_frame_at(2s, 0, second_epoch);
+  EXPECT_THAT(take_events(), ElementsAre("0:gap 11-60", "1:0"));
+}
+
+TEST_F(FrameOrdererTest, ReportsNoGapAfterAClosedSession) {
+  start_with_interval(40ms);
+  orderer.add_gap_notice({.epoch = first_epoch, .first = {11}, .is_final = true}, now, now);
+  add_frame_at(2s, 0, second_epoch);
+  EXPECT_THAT(take_events(), ElementsAre("1:0"));
+}
+
+TEST_F(FrameOrdererTest, ReportsNoGapAtAPromptHandover) {
+  start_with_interval(40ms);
+  add_frame_at(300ms, 0, second_epoch);
+  EXPECT_THAT(take_events(), ElementsAre("1:0"));
+}
+
+TEST_F(FrameOrdererTest, KeepsANoticeThatStartsAtAnIncompleteFrame) {
+  start_at_keyframe();
+  add_fragment(make_fragments(1, {.size_bytes = 500})[1]);
+  orderer.add_gap_notice({first_epoch, {0}, 4}, now, now);
+  orderer.advance_time(now + frame_deadline);
+  EXPECT_THAT(take_events(), ElementsAre("0:gap 1-1", "0:gap 2-3"));
 }
 
 TEST_F(FrameOrdererTest, ReportsAnIncompleteFrameAtItsDeadline) {

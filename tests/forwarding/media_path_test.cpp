@@ -48,6 +48,7 @@ TEST(MediaPathTest, ReleasesAllStreamState) {
 
   overlay.set_viewers(test_stream, {});
   overlay.get_backbone(make_node(2)).stop_receiving(test_stream);
+  overlay.run_for(3s);
   EXPECT_EQ(overlay.get_backbone(make_node(0)).get_stream_state_count(), 0);
   EXPECT_EQ(overlay.get_backbone(make_node(2)).get_stream_state_count(), 0);
 }
@@ -86,6 +87,40 @@ TEST(MediaPathTest, ReportsFramesLostAtTheEndOfASession) {
   ASSERT_EQ(log.gaps.size(), 1);
   EXPECT_EQ(log.gaps[0].first.value, sequence);
   EXPECT_EQ(log.gaps[0].last.value, sequence);
+}
+
+TEST(MediaPathTest, ReportsExpiredLastFramesOfAnOpenSession) {
+  TestOverlay overlay({1, 1}, {{0, 1, {.delay_ms = 10}}});
+  overlay.start_stream(test_stream, make_node(0), {make_node(0), make_node(1)});
+  overlay.run_for(500ms);
+  overlay.stop_frames(test_stream);
+  const TimePoint now = overlay.get_node_time(make_node(0));
+  const uint64_t sequence = overlay.get_sent_frame_count();
+  overlay.get_backbone(make_node(0)).send_frame(make_test_frame(sequence, now - 1s), false, now);
+  overlay.run_for(600ms);
+
+  for (const NodeId viewer : {make_node(0), make_node(1)}) {
+    const StreamLog& log = overlay.get_log(viewer);
+    ASSERT_EQ(log.gaps.size(), 1);
+    EXPECT_EQ(log.gaps[0].first.value, sequence);
+    EXPECT_EQ(log.gaps[0].last.value, sequence);
+  }
+}
+
+TEST(MediaPathTest, ReportsLastFramesOfASessionThatEndsDuringAnOutage) {
+  TestOverlay overlay({1, 1}, {{0, 1, {.delay_ms = 10}}});
+  overlay.start_stream(test_stream, make_node(0), {make_node(1)});
+  overlay.run_for(500ms);
+  overlay.set_link_failed(0, 1, true);
+  overlay.run_for(100ms);
+  overlay.finish_streams();
+  overlay.set_viewers(test_stream, {});
+  overlay.set_link_failed(0, 1, false);
+  overlay.run_for(3s);
+
+  const StreamLog& log = overlay.get_log(make_node(1));
+  ASSERT_THAT(log.gaps, testing::Not(IsEmpty()));
+  EXPECT_EQ(log.gaps.back().last.value + 1, overlay.get_sent_frame_count());
 }
 
 TEST(MediaPathTest, FansOutInALargeSiteFromOneCopyOnTheLink) {

@@ -88,6 +88,12 @@ TEST(FragmentTest, RejectsAConflictingCount) {
   EXPECT_FALSE(buffer.is_complete());
 }
 
+TEST(MediaPacketTest, ParsesAFinalGapNotice) {
+  const GapNotice notice{.epoch = second_epoch, .first = {300}, .is_final = true};
+  EXPECT_EQ(parse_gap_notice(build_gap_notice_body({.type = BodyType::gap_notice}, notice)),
+            notice);
+}
+
 TEST(MediaPacketTest, ParsesAGapNoticeButNoPrefixOfIt) {
   const GapNotice notice{second_epoch, {300}, 7, GapReason::overload};
   const SharedBytes body = build_gap_notice_body({.type = BodyType::gap_notice}, notice);

@@ -144,10 +144,15 @@ void TestOverlay::set_viewers(StreamId stream, const std::vector<NodeId>& viewer
       .set_destinations(stream, sites, viewers.size(), get_node_time(ingest_node));
 }
 
+void TestOverlay::stop_frames(StreamId stream) {
+  publishers_.at(stream).next_frame_time = never;
+}
+
 void TestOverlay::finish_streams() {
   for (auto& [stream, publisher] : publishers_) {
-    publisher.next_frame_time = never;
-    get_backbone(publisher.node).finish_sending(stream, first_epoch, get_node_time(publisher.node));
+    stop_frames(stream);
+    get_backbone(publisher.node)
+        .finish_sending(stream, {first_epoch}, get_node_time(publisher.node));
   }
   run_for(2 * frame_deadline);
 }

@@ -54,7 +54,9 @@ class TestOverlay {
   void start_stream(StreamId stream, NodeId ingest_node, const std::vector<NodeId>& viewers,
                     size_t frame_bytes = 12'000);
   void set_viewers(StreamId stream, const std::vector<NodeId>& viewers);
-  /// Stops sending frames, and runs until all deadlines have passed.
+  /// The session stays open.
+  void stop_frames(StreamId stream);
+  /// Ends every session, and runs until all deadlines have passed.
   void finish_streams();
 
   void run_for(Duration duration);

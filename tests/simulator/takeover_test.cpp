@@ -63,13 +63,23 @@ class TakeoverTest : public testing::Test, public SimulationListener {
     }
   }
 
+  void start_watched_sessions(std::string_view publisher_site, std::string_view viewer_site) {
+    simulation_.run_until(4s);
+    simulation_.submit_command(get_node(viewer_site), SetViewerCount{get_name(PublisherId{0}), 1});
+    start_sessions(publisher_site);
+    send_frames_for(2s);
+  }
+
   void handle_core_event(NodeId node, const CoreEvent& event) override {
     if (const auto* issued = std::get_if<TicketIssued>(&event)) {
       tickets_[get_name(issued->publisher).get_id()] = issued->ticket;
       send_claim(issued->publisher);
     } else if (const auto* accepted = std::get_if<ClaimAccepted>(&event)) {
       sessions_[accepted->publisher].is_accepted = true;
-    } else if (std::holds_alternative<GapReported>(event)) {
+    } else if (const auto* reported = std::get_if<GapReported>(&event)) {
+      if (reported->gap.epoch.attempt == 0) {
+        first_session_gap_end_ = reported->gap.last + 1;
+      }
       ++gap_count_;
     } else if (const auto* delivered = std::get_if<FrameDelivered>(&event)) {
       if (delivered->frame->epoch.attempt == 1) {
@@ -83,6 +93,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
   std::map<PublisherId, Session> sessions_;
   std::map<StreamId, Bytes> tickets_;
   size_t gap_count_ = 0;
+  FrameSequence first_session_gap_end_;
   /// For each viewer, the first frame that it received of the second session.
   std::map<std::pair<NodeId, StreamId>, FrameSequence> first_frames_;
 };
@@ -111,16 +122,33 @@ TEST_P(RootFailureTest, LosesNoFrameOfTheNextSession) {
 INSTANTIATE_TEST_SUITE_P(Sites, RootFailureTest, testing::Values("sin", "cgk"));
 
 TEST_F(TakeoverTest, LosesNoFrameWhenTheLeasesLapseBriefly) {
-  simulation_.run_until(4s);
   const NodeId edge = get_node("sin");
-  simulation_.submit_command(edge, SetViewerCount{get_name(PublisherId{0}), 1});
-  start_sessions("sin");
-  send_frames_for(2s);
+  start_watched_sessions("sin", "sin");
   simulation_.pause_node(get_node("cgk"), 450ms);
   simulation_.pause_node(get_node("bkk"), 450ms);
   send_frames_for(2s);
   EXPECT_GT(sum_metric(*simulation_.find_core(edge), "session_failed_lease_checks_total"), 0);
   EXPECT_EQ(gap_count_, 0);
+}
+
+TEST_F(TakeoverTest, ReportsTheFramesThatAStalledIngestNodeNeverSent) {
+  start_watched_sessions("sin", "fra");
+  simulation_.pause_node(get_node("sin"), 5s);
+  send_frames_for(1500ms);
+  const FrameSequence sent_end = sessions_[PublisherId{0}].next_sequence;
+  start_sessions("bkk");
+  send_frames_for(5s);
+  EXPECT_GE(first_session_gap_end_.value, sent_end.value);
+  EXPECT_LE(first_session_gap_end_.value, sent_end.value + frame_deadline / frame_interval);
+}
+
+TEST_F(TakeoverTest, ReportsTheLastFramesOfASessionThatClosesWithoutLeases) {
+  start_watched_sessions("sin", "sin");
+  simulation_.set_node_isolated(get_node("sin"), true);
+  send_frames_for(2s);
+  simulation_.submit_command(get_node("sin"), ClosePublisher{PublisherId{0}});
+  simulation_.run_for(3s);
+  EXPECT_EQ(first_session_gap_end_.value, sessions_[PublisherId{0}].next_sequence.value);
 }
 
 }  // namespace

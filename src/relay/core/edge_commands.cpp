@@ -91,15 +91,18 @@ void NodeCore::admit_held_frames(Publisher& publisher, TimePoint now) {
 
 void NodeCore::hold_frame(PublishFrame&& frame) {
   const auto entry = publishers_.find(frame.publisher);
-  const size_t size = frame.media.payload.size();
-  if (entry == publishers_.end() || !entry->second.epoch ||
-      entry->second.held_frames.size() == max_held_frame_count ||
-      entry->second.held_bytes + size > max_held_bytes) {
-    ++unleased_frame_count_;
-    return;
+  if (entry != publishers_.end() && entry->second.epoch) {
+    Publisher& publisher = entry->second;
+    publisher.unleased_end = frame.sequence + 1;
+    const size_t size = frame.media.payload.size();
+    if (publisher.held_frames.size() < max_held_frame_count &&
+        publisher.held_bytes + size <= max_held_bytes) {
+      publisher.held_bytes += size;
+      publisher.held_frames.push_back(std::move(frame));
+      return;
+    }
   }
-  entry->second.held_bytes += size;
-  entry->second.held_frames.push_back(std::move(frame));
+  ++unleased_frame_count_;
 }
 
 void NodeCore::admit_frame(const Publisher& publisher, PublishFrame& frame, TimePoint now) {
@@ -201,7 +204,10 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
   const StreamId stream = entry.mapped().name.get_id();
   events_.handle_publication_event({cause, entry.mapped().name, *entry.mapped().epoch});
   storage_.stop_recording(id, now);
-  backbone_.finish_sending(stream, *entry.mapped().epoch, now);
+  const bool is_final =
+      cause == PublicationEventType::ended || cause == PublicationEventType::disconnected;
+  backbone_.finish_sending(stream, {*entry.mapped().epoch, entry.mapped().unleased_end, is_final},
+                           now);
   const auto accepted = accepted_publishers_.find(stream);
   if (accepted != accepted_publishers_.end() && accepted->second == id) {
     accepted_publishers_.erase(accepted);

@@ -94,6 +94,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     /// Frames that arrived while the leases had lapsed, and their payload bytes.
     std::vector<PublishFrame> held_frames;
     size_t held_bytes = 0;
+    /// After the last frame that arrived without a lease, whether it was held or dropped.
+    FrameSequence unleased_end;
   };
 
   /// The close of a publisher whose held frames still wait for the leases.

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/frame.h"
+
+namespace zephyr {
+
+/// How a publisher's session ended at its ingest node.
+struct SessionEnd {
+  Epoch epoch;
+  /// After the last frame that was discarded without a lease, or 0.
+  FrameSequence discarded_end;
+  /// The publisher closed the session after its last frame. Otherwise it may have sent frames that
+  /// the node has not read.
+  bool is_final = true;
+};
+
+}  // namespace zephyr
