@@ -34,6 +34,8 @@ constexpr Duration real_failure_duration = 500ms;
 
 /// The pacing rate between two nodes of one site, whose network has no configured capacity.
 constexpr double in_site_capacity_bps = 25e9;
+/// A longer one-way delay between two nodes of one site may be a queue in either direction.
+constexpr Duration in_site_base_delay = 1ms;
 
 /// A capacity limit below this share of a link cannot relieve the link. Unless the site advertises
 /// a bottleneck within the timeout, its cause was a stall of one host.
@@ -72,6 +74,9 @@ Channel* PeerTable::find_or_open_channel(NodeId node, TimePoint now) {
   Peer& peer = *peers_.emplace_back(std::make_unique<Peer>());
   peer.channel =
       std::make_unique<Channel>(config_.channel, identity, get_capacity_bps(node), sink_, now);
+  if (const std::optional<Duration> delay = find_known_base_delay(node.site)) {
+    peer.channel->set_known_base_delay(*delay);
+  }
   peer.last_use_time = now;
   index_peer(peer);
   return peer.channel.get();
@@ -225,6 +230,22 @@ PeerTable::Peer* PeerTable::find_peer(NodeId node) const {
 double PeerTable::get_capacity_bps(NodeId node) const {
   return node.site == identity_.local_node.site ? in_site_capacity_bps
                                                 : router_.get_channel_capacity_bps(node);
+}
+
+std::optional<Duration> PeerTable::find_known_base_delay(SiteId site) const {
+  if (site == identity_.local_node.site) {
+    return in_site_base_delay;
+  }
+  // Channels that open on demand would pass an outdated value on to each other indefinitely.
+  std::optional<Duration> lowest_delay;
+  for (const NodeId node : router_.get_monitored_peers()) {
+    const Peer* const peer = node.site == site ? find_peer(node) : nullptr;
+    if (const auto delay =
+            peer != nullptr ? peer->channel->find_known_base_delay() : std::nullopt) {
+      lowest_delay = std::min(*delay, lowest_delay.value_or(*delay));
+    }
+  }
+  return lowest_delay;
 }
 
 void PeerTable::index_peer(Peer& peer) {

@@ -103,6 +103,7 @@ class PeerTable {
   [[nodiscard]] bool is_neighbor(NodeId node) const;
   [[nodiscard]] Peer* find_peer(NodeId node) const;
   [[nodiscard]] double get_capacity_bps(NodeId node) const;
+  [[nodiscard]] std::optional<Duration> find_known_base_delay(SiteId site) const;
   void index_peer(Peer& peer);
   void update_standby_nodes();
   void update_usage(Peer& peer, TimePoint now) const;

@@ -126,6 +126,9 @@ void Channel::receive_datagram(ByteSpan datagram, TimePoint arrival_time, TimePo
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
   const bool is_from_neighbor = header && header->sender == self.identity_.neighbor;
   if (is_from_neighbor && header->type == DatagramType::hello) {
+    if (const std::optional<Duration> delay = find_known_base_delay()) {
+      set_known_base_delay(*delay);
+    }
     self.receive_hello(datagram, arrival_time, now);
   } else if (is_from_neighbor && self.session_ &&
              self.session_->receive_datagram(*header, datagram, arrival_time, now, packets)) {
@@ -172,6 +175,18 @@ std::vector<OutgoingPacket> Channel::take_second_path_packets() {
 
 void Channel::set_capacity(double capacity_bps) {
   implementation_->configured_capacity_bps_ = std::max(capacity_bps, min_capacity_bps);
+}
+
+void Channel::set_known_base_delay(Duration delay) {
+  implementation_->handshake_.set_known_base_delay(delay);
+}
+
+std::optional<Duration> Channel::find_known_base_delay() const {
+  const std::optional<LinkSession>& session = implementation_->session_;
+  if (!session) {
+    return std::nullopt;
+  }
+  return session->get_delay_estimator().get_clock_offset().get_known_base_delay();
 }
 
 void Channel::set_usage(ChannelUsage usage) {

@@ -79,6 +79,12 @@ class Channel {
   /// Paces at the configured capacity again, until a new bottleneck is measured.
   void discard_capacity_limit();
 
+  /// Gives a new channel the link's one-way delay without queues, so that it does not take a queue
+  /// for a clock offset. Too low a value makes packets look older for up to 10 minutes.
+  void set_known_base_delay(Duration delay);
+  /// That value for another channel of the same link; empty without a session.
+  [[nodiscard]] std::optional<Duration> find_known_base_delay() const;
+
   /// Multiplies the interval between the probes for an overdue acknowledgement.
   void set_probe_backoff(int factor);
   [[nodiscard]] bool is_probing() const;

@@ -8,12 +8,8 @@ namespace {
 constexpr Duration minimum_period = 1s;
 /// Long enough that a standing queue does not become the minimum.
 constexpr Duration round_trip_minimum_period = 15s;
-/// The offset follows the minima freely until this time has passed and this many samples arrived.
-constexpr Duration settling_time = 2s;
-constexpr uint64_t settling_sample_count = 20;
-constexpr Duration negative_delay_tolerance = 5ms;
-/// Negative delays for this long mean that a monotonic clock jumped, as in a VM migration.
-constexpr Duration clock_jump_timeout = 250ms;
+/// Clock drift during a standby channel's report interval stays below this.
+constexpr Duration negative_round_trip_tolerance = 5ms;
 constexpr double sample_weight = 1.0 / 8;
 
 }  // namespace
@@ -24,52 +20,30 @@ void DelayEstimator::MovingAverage::add_sample(Duration sample, double weight) {
   deviation_us += weight == 1 ? 0 : weight * (std::abs(error_us) - deviation_us);
 }
 
-DelayEstimator::DelayEstimator(double max_drift_ppm, const DelaySample& first_sample, TimePoint now)
-    : max_drift_ppm_(max_drift_ppm),
-      min_outgoing_(minimum_period, first_sample.outgoing, now),
-      min_incoming_(minimum_period, first_sample.incoming, now),
-      min_round_trip_(round_trip_minimum_period, first_sample.outgoing + first_sample.incoming,
-                      now),
-      lowest_base_delay_(get_base_delay()),
-      start_time_(now),
-      last_sample_time_(now) {
+DelayEstimator::DelayEstimator(double max_drift_ppm, const DelaySample& first_sample,
+                               std::optional<Duration> known_base_delay, TimePoint now)
+    : clock_offset_(max_drift_ppm, first_sample, known_base_delay, now),
+      recent_delays_(minimum_period, first_sample.outgoing - clock_offset_.get_min_offset(), now),
+      recent_round_trips_(minimum_period, first_sample.get_round_trip_time(), now),
+      min_round_trip_(round_trip_minimum_period, first_sample.get_round_trip_time(), now) {
   add_sample(first_sample, now);
 }
 
 void DelayEstimator::add_sample(const DelaySample& sample, TimePoint now) {
-  const bool is_settled =
-      sample_count_ >= settling_sample_count && now - start_time_ >= settling_time;
-  const Duration lower_delay =
-      std::min(sample.outgoing - get_clock_offset(), sample.incoming + get_clock_offset());
-  if (is_settled && lower_delay < -negative_delay_tolerance) {
-    inconsistent_since_ = std::min(inconsistent_since_, now);
-    if (now - inconsistent_since_ >= clock_jump_timeout) {
-      *this = DelayEstimator(max_drift_ppm_, sample, now);
-    }
+  const Duration round_trip_time = sample.get_round_trip_time();
+  if (round_trip_time < -negative_round_trip_tolerance) {
     return;
   }
-  inconsistent_since_ = never;
-
-  min_outgoing_.add_sample(sample.outgoing, now);
-  min_incoming_.add_sample(sample.incoming, now);
-  min_round_trip_.add_sample(sample.outgoing + sample.incoming, now);
-  const double target_us =
-      static_cast<double>((min_outgoing_.get_minimum() - min_incoming_.get_minimum()).count()) / 2;
-  // A shorter round trip than ever before shows that the offset came from a delayed direction.
-  const Duration correction = std::max(lowest_base_delay_ - get_base_delay(), Duration::zero());
-  lowest_base_delay_ -= correction;
-  const double max_step_us =
-      to_seconds(std::max(now - last_sample_time_, Duration::zero())) * max_drift_ppm_ +
-      static_cast<double>(correction.count());
-  offset_us_ = is_settled
-                   ? std::clamp(target_us, offset_us_ - max_step_us, offset_us_ + max_step_us)
-                   : target_us;
-  last_sample_time_ = std::max(last_sample_time_, now);
+  clock_offset_.add_sample(sample, now);
+  const Duration delay = sample.outgoing - clock_offset_.get_min_offset();
+  recent_delays_.add_sample(delay, now);
+  recent_round_trips_.add_sample(round_trip_time, now);
+  min_round_trip_.add_sample(round_trip_time, now);
 
   ++sample_count_;
   const double weight = std::max(sample_weight, 1 / static_cast<double>(sample_count_));
-  round_trip_.add_sample(sample.outgoing + sample.incoming, weight);
-  delay_.add_sample(sample.outgoing - get_clock_offset(), weight);
+  round_trip_.add_sample(round_trip_time, weight);
+  delay_.add_sample(delay, weight);
 }
 
 }  // namespace zephyr

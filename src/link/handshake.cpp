@@ -17,6 +17,19 @@ TimePoint read_time(ByteReader& reader) {
   return TimePoint(Duration(static_cast<int64_t>(reader.read_uint<8>())));
 }
 
+/// A hello has no sequence number. That field of its header holds the base delay, or 0.
+uint32_t encode_base_delay(std::optional<Duration> delay) {
+  return delay ? static_cast<uint32_t>(std::clamp<int64_t>(delay->count(), 1, UINT32_MAX)) : 0;
+}
+
+std::optional<Duration> select_base_delay(std::optional<Duration> local_delay, ByteSpan hello) {
+  const std::optional<DatagramHeader> header = parse_datagram_header(hello);
+  if (!header || header->truncated_sequence == 0) {
+    return local_delay;
+  }
+  return std::min(Duration(header->truncated_sequence), local_delay.value_or(Duration::max()));
+}
+
 }  // namespace
 
 Handshake::Handshake(const ChannelIdentity& identity, DatagramSink& sink, TimePoint now)
@@ -90,7 +103,8 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
         .send_key = derive_session_key(identity_.local_node, reply, hello),
         .receive_key = derive_session_key(identity_.neighbor, hello, reply),
         .first_sample = {.outgoing = hello.echoed_arrival_time - hello.echoed_send_time,
-                         .incoming = arrival_time - hello.send_time}};
+                         .incoming = arrival_time - hello.send_time},
+        .known_base_delay = select_base_delay(known_base_delay_, datagram)};
   }
   // A restarted neighbor answers the session's hello with another nonce. If it holds an outdated
   // session itself, it requests no reply.
@@ -105,7 +119,8 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
 
 void Handshake::send_hello(Hello hello, TimePoint now) {
   Bytes content(datagram_header_bytes);
-  write_datagram_header({DatagramType::hello, identity_.local_node}, content);
+  write_datagram_header(
+      {DatagramType::hello, identity_.local_node, encode_base_delay(known_base_delay_)}, content);
   ByteWriter writer(content);
   writer.write_uint<1>(hello.requests_reply ? 1 : 0);
   writer.write_uint<8>(std::to_underlying(identity_.local_boot_id));

@@ -13,6 +13,8 @@ struct SessionParameters {
   Digest send_key{};
   Digest receive_key{};
   DelaySample first_sample;
+  /// The lower one of the two ends' values; see `ClockOffsetEstimator`.
+  std::optional<Duration> known_base_delay;
 };
 
 /// Agrees on session keys by exchanging nonces in authenticated hello datagrams. A hello starts a
@@ -23,6 +25,9 @@ class Handshake {
 
   /// Returns the parameters of a new session, nothing for a hello that starts none, or an error.
   Result<std::optional<SessionParameters>> receive_hello(ByteSpan datagram, TimePoint arrival_time);
+
+  /// Each hello carries it, so that a neighbor that has restarted learns it.
+  void set_known_base_delay(Duration delay) { known_base_delay_ = delay; }
 
   /// Called when the neighbor has used the session's keys; ends the periodic hellos.
   void confirm_session() { is_confirmed_ = true; }
@@ -53,6 +58,7 @@ class Handshake {
 
   ChannelIdentity identity_;
   DatagramSink& sink_;
+  std::optional<Duration> known_base_delay_;
   uint64_t unused_nonce_ = 0;
   /// The hello that identifies the current session.
   std::optional<Hello> session_;

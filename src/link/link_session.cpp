@@ -50,7 +50,7 @@ LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& ide
     : config_(config),
       counters_(counters),
       receive_aead_(parameters.receive_key),
-      delay_(config.max_clock_drift_ppm, parameters.first_sample, now),
+      delay_(config.max_clock_drift_ppm, parameters.first_sample, parameters.known_base_delay, now),
       sender_({config, identity, sink, queue, counters, delay_}, parameters.send_key, now),
       failure_detector_(config, now),
       report_writer_(config),
@@ -81,7 +81,7 @@ bool LinkSession::receive_datagram(const DatagramHeader& header, ByteSpan datagr
                                         ? FeedbackRequest::delayed
                                         : FeedbackRequest::prompt;
     return report_writer_.record_datagram(sequence, request, arrival_time) &&
-           handle_symbol(header.type, plaintext, arrival_time, now, packets);
+           handle_symbol(header.type, plaintext, arrival_time, packets);
   }
   const std::optional<Report> report = parse_report(plaintext);
   if (!report || report->end_sequence > sender_.get_history().get_next_sequence() ||
@@ -110,14 +110,14 @@ void LinkSession::handle_report(const Report& report, TimePoint arrival_time, Ti
   }
   if (const auto& sample = update.sample) {
     delay_.add_sample({sample->arrival_time - sample->send_time, arrival_time - report.send_time},
-                      arrival_time);
+                      now);
     counters_.capacity_reductions +=
         capacity_.add_sample(*sample, get_scheduling_margin(), now) ? 1 : 0;
   }
 }
 
 bool LinkSession::handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint arrival_time,
-                                TimePoint now, std::vector<ReceivedPacket>& packets) {
+                                std::vector<ReceivedPacket>& packets) {
   if (plaintext.size() < block_header_bytes) {
     return false;
   }
@@ -126,7 +126,8 @@ bool LinkSession::handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint
   const ByteSpan symbol = plaintext.subspan(block_header_bytes);
   bool is_valid = true;
   const auto assemble_symbol = [&](ByteSpan source) {
-    is_valid &= assembler_.add_symbol(source, delay_.get_clock_offset(), now, packets);
+    is_valid &= assembler_.add_symbol(source, delay_.get_clock_offset().get_max_offset(),
+                                      arrival_time, packets);
   };
   if (type == DatagramType::data) {
     assemble_symbol(symbol);

@@ -48,7 +48,7 @@ class LinkSession {
 
  private:
   void handle_report(const Report& report, TimePoint arrival_time, TimePoint now);
-  bool handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint arrival_time, TimePoint now,
+  bool handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint arrival_time,
                      std::vector<ReceivedPacket>& packets);
   TimePoint update_state(TimePoint now);
   void send_report(bool allows_delayed_feedback, TimePoint now);

@@ -47,7 +47,8 @@ struct RetainedPacket {
 
 struct ReceivedPacket {
   TrafficClass traffic_class = TrafficClass::media;
-  /// Translated to the local clock, with a resolution of 64 us. It may have passed.
+  /// Translated to the local clock, with a resolution of 64 us; too early while the clock offset
+  /// is uncertain. It may have passed.
   TimePoint deadline;
   SharedBytes bytes;
 };

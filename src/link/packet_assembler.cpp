@@ -16,17 +16,18 @@ constexpr size_t max_partial_bytes = size_t{256} << 20;
 constexpr Duration partial_packet_timeout = 5s;
 constexpr Duration expiry_interval = 500ms;
 
-TimePoint translate_deadline(uint64_t truncated, Duration clock_offset, TimePoint now) {
-  const int64_t neighbor_now =
-      (now + clock_offset).time_since_epoch().count() >> deadline_unit_shift;
+/// The truncated deadline wraps after 18 minutes, which a datagram can wait for a paused process.
+TimePoint translate_deadline(uint64_t truncated, Duration clock_offset, TimePoint arrival_time) {
+  const int64_t arrival_units =
+      (arrival_time + clock_offset).time_since_epoch().count() >> deadline_unit_shift;
   const int64_t units =
-      neighbor_now + get_truncated_distance(truncated, deadline_bits, neighbor_now);
+      arrival_units + get_truncated_distance(truncated, deadline_bits, arrival_units);
   return TimePoint(Duration(units << deadline_unit_shift)) - clock_offset;
 }
 
 }  // namespace
 
-bool PacketAssembler::add_symbol(ByteSpan symbol, Duration clock_offset, TimePoint now,
+bool PacketAssembler::add_symbol(ByteSpan symbol, Duration clock_offset, TimePoint arrival_time,
                                  std::vector<ReceivedPacket>& packets) {
   if (symbol.size() < symbol_id_bytes) {
     return false;
@@ -55,19 +56,19 @@ bool PacketAssembler::add_symbol(ByteSpan symbol, Duration clock_offset, TimePoi
     } else {
       record.traffic_class = static_cast<TrafficClass>(kind);
       record.deadline =
-          translate_deadline(boost::endian::load_big_u24(&rest[2]), clock_offset, now);
+          translate_deadline(boost::endian::load_big_u24(&rest[2]), clock_offset, arrival_time);
       rest = rest.subspan(start_header_bytes);
     }
     record.bytes = rest.first(std::min(rest.size(), record.packet_size - record.offset));
     rest = rest.subspan(record.bytes.size());
-    if (!add_record(record, now, packets)) {
+    if (!add_record(record, arrival_time, packets)) {
       return false;
     }
   }
   return true;
 }
 
-bool PacketAssembler::add_record(const Record& record, TimePoint now,
+bool PacketAssembler::add_record(const Record& record, TimePoint arrival_time,
                                  std::vector<ReceivedPacket>& packets) {
   PartialPacket whole_packet;
   PartialPacket* packet = &whole_packet;
@@ -92,7 +93,7 @@ bool PacketAssembler::add_record(const Record& record, TimePoint now,
   std::memcpy(data + record.offset, record.bytes.data(), record.bytes.size());
   prefetch_bytes(data + record.offset + prefetch_distance_bytes, record.bytes.size());
   packet->received_bytes += record.bytes.size();
-  packet->last_update_time = now;
+  packet->last_update_time = arrival_time;
   if (record.offset == 0) {
     packet->traffic_class = record.traffic_class;
     packet->deadline = record.deadline;

@@ -17,7 +17,7 @@ class PacketAssembler {
 
   /// Appends the packets that `symbol` completes. `clock_offset` is the neighbor's clock minus the
   /// local one. Returns false if `symbol` is malformed.
-  bool add_symbol(ByteSpan symbol, Duration clock_offset, TimePoint now,
+  bool add_symbol(ByteSpan symbol, Duration clock_offset, TimePoint arrival_time,
                   std::vector<ReceivedPacket>& packets);
 
   /// Frees the partial packets that can no longer be completed in time. Cheap to call often.
@@ -45,7 +45,8 @@ class PacketAssembler {
     TimePoint deadline;
   };
 
-  bool add_record(const Record& record, TimePoint now, std::vector<ReceivedPacket>& packets);
+  bool add_record(const Record& record, TimePoint arrival_time,
+                  std::vector<ReceivedPacket>& packets);
 
   ChannelCounters& counters_;
   /// Spans 4 s at 500,000 symbols per second.

@@ -25,6 +25,8 @@ class WindowedMinimum {
   }
 
   [[nodiscard]] Duration get_minimum() const { return std::min(current_, previous_); }
+  /// The lowest value that both periods have reached.
+  [[nodiscard]] Duration get_confirmed_minimum() const { return std::max(current_, previous_); }
 
  private:
   Duration period_;

@@ -1,0 +1,100 @@
+#include "link/clock_offset_estimator.h"
+
+#include <utility>
+
+namespace zephyr {
+namespace {
+
+constexpr Duration recent_sample_period = 1s;
+/// A delay that lasts for one to two periods becomes part of the base delay.
+constexpr Duration base_delay_period = 300s;
+/// Longer than a stall of a host's network, which delays both directions.
+constexpr Duration common_delay_period = 15s;
+/// A shorter round trip counts once two successive periods have had it. A step of the wall clock
+/// falsifies the kernel timestamps of the datagrams that are unread at that moment.
+constexpr Duration confirmation_period = 100ms;
+/// Differences up to this are jitter.
+constexpr Duration offset_tolerance = 2ms;
+
+double to_microseconds(Duration duration) {
+  return static_cast<double>(duration.count());
+}
+
+Duration to_one_way_delay(Duration round_trip_time) {
+  return std::max(round_trip_time / 2, Duration::zero());
+}
+
+}  // namespace
+
+ClockOffsetEstimator::Direction::Direction(Duration first_sample, Duration base_delay,
+                                           TimePoint now)
+    : last_sample(first_sample),
+      recent_samples(recent_sample_period, first_sample, now),
+      max_offset_us(to_microseconds(first_sample - base_delay)) {}
+
+void ClockOffsetEstimator::Direction::add_sample(Duration sample, TimePoint now) {
+  last_sample = sample;
+  recent_samples.add_sample(sample, now);
+}
+
+void ClockOffsetEstimator::Direction::follow_drift(const Direction& reverse, Duration base_delay,
+                                                   double max_step_us) {
+  const Duration symmetric_offset =
+      (recent_samples.get_minimum() - reverse.recent_samples.get_minimum()) / 2;
+  const bool is_reverse_slower = symmetric_offset < get_max_offset() - offset_tolerance;
+  const Duration target =
+      is_reverse_slower ? recent_samples.get_minimum() - base_delay : symmetric_offset;
+  max_offset_us += std::clamp(to_microseconds(target) - max_offset_us, -max_step_us, max_step_us);
+}
+
+void ClockOffsetEstimator::Direction::apply_base_delay(const Direction& reverse,
+                                                       Duration base_delay) {
+  const Duration upper_limit = last_sample - base_delay;
+  const Duration lower_limit = base_delay - reverse.last_sample;
+  if (upper_limit < lower_limit - offset_tolerance) {
+    // The round trip is shorter than any confirmed one, so it may only raise the bound.
+    max_offset_us = std::max(max_offset_us, to_microseconds(upper_limit + lower_limit) / 2);
+  } else if (get_max_offset() > upper_limit || get_max_offset() < lower_limit - offset_tolerance) {
+    // A queue has drained, or a monotonic clock has jumped, as in a VM migration.
+    max_offset_us = to_microseconds(upper_limit);
+  }
+}
+
+ClockOffsetEstimator::ClockOffsetEstimator(double max_drift_ppm, const DelaySample& first_sample,
+                                           std::optional<Duration> known_base_delay, TimePoint now)
+    : max_drift_ppm_(max_drift_ppm),
+      recent_round_trips_(confirmation_period, first_sample.get_round_trip_time(), now),
+      base_delay_(base_delay_period,
+                  std::min(to_one_way_delay(first_sample.get_round_trip_time()),
+                           known_base_delay.value_or(Duration::max())),
+                  now),
+      common_delay_(common_delay_period, base_delay_.get_minimum(), now),
+      outgoing_(first_sample.outgoing, base_delay_.get_minimum(), now),
+      incoming_(first_sample.incoming, base_delay_.get_minimum(), now),
+      last_sample_time_(now) {}
+
+void ClockOffsetEstimator::add_sample(const DelaySample& sample, TimePoint now) {
+  const Duration previous_base_delay = base_delay_.get_minimum();
+  recent_round_trips_.add_sample(sample.get_round_trip_time(), now);
+  base_delay_.add_sample(to_one_way_delay(recent_round_trips_.get_confirmed_minimum()), now);
+  const Duration base_delay = base_delay_.get_minimum();
+  // Each bound has relied on the previous base delay.
+  const Duration correction = std::max(previous_base_delay - base_delay, Duration::zero());
+  const Duration elapsed = std::max(now - std::exchange(last_sample_time_, now), Duration::zero());
+
+  outgoing_.add_sample(sample.outgoing, now);
+  incoming_.add_sample(sample.incoming, now);
+  const auto update_bound = [&](Direction& direction, const Direction& reverse) {
+    direction.max_offset_us += to_microseconds(correction);
+    direction.follow_drift(reverse, base_delay, to_seconds(elapsed) * max_drift_ppm_);
+    direction.apply_base_delay(reverse, base_delay);
+  };
+  update_bound(outgoing_, incoming_);
+  update_bound(incoming_, outgoing_);
+
+  const Duration common_delay =
+      std::min(sample.outgoing - get_max_offset(), sample.incoming + get_min_offset());
+  common_delay_.add_sample(std::max(common_delay, base_delay), now);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+
+#include "link/windowed_minimum.h"
+
+namespace zephyr {
+
+/// Arrival time minus send time of one datagram in each direction. Each time is on its own node's
+/// clock, so `outgoing` includes the clock offset and `incoming` includes its negation.
+struct DelaySample {
+  Duration outgoing{};
+  Duration incoming{};
+
+  [[nodiscard]] Duration get_round_trip_time() const { return outgoing + incoming; }
+};
+
+/// Bounds the clock offset: the neighbor's clock minus the local clock.
+///
+/// It assumes that neither direction is faster than the base delay, which is half the link's
+/// shortest round trip of the last minutes. The bounds are equal while it is known which direction
+/// has the rest of the round trip. journal/clock-offset.md has the reasons.
+class ClockOffsetEstimator {
+ public:
+  /// `known_base_delay` comes from earlier sessions on the link. Without it, a queue that delays
+  /// every sample in one direction shifts both bounds by half its length.
+  ClockOffsetEstimator(double max_drift_ppm, const DelaySample& first_sample,
+                       std::optional<Duration> known_base_delay, TimePoint now);
+
+  void add_sample(const DelaySample& sample, TimePoint now);
+
+  /// Translates a time of the neighbor to the earliest local time that it can denote.
+  [[nodiscard]] Duration get_max_offset() const { return outgoing_.get_max_offset(); }
+  [[nodiscard]] Duration get_min_offset() const { return -incoming_.get_max_offset(); }
+
+  /// The `known_base_delay` for a new session: the delay that both directions have had for the last
+  /// 15 to 30 s.
+  [[nodiscard]] Duration get_known_base_delay() const { return common_delay_.get_minimum(); }
+
+ private:
+  /// One component of the samples, and the upper bound of the offset that it includes.
+  struct Direction {
+    Direction(Duration first_sample, Duration base_delay, TimePoint now);
+
+    void add_sample(Duration sample, TimePoint now);
+    void follow_drift(const Direction& reverse, Duration base_delay, double max_step_us);
+    void apply_base_delay(const Direction& reverse, Duration base_delay);
+    [[nodiscard]] Duration get_max_offset() const {
+      return Duration(static_cast<int64_t>(max_offset_us));
+    }
+
+    Duration last_sample;
+    WindowedMinimum recent_samples;
+    double max_offset_us;
+  };
+
+  double max_drift_ppm_;
+  WindowedMinimum recent_round_trips_;
+  WindowedMinimum base_delay_;
+  WindowedMinimum common_delay_;
+  Direction outgoing_;
+  Direction incoming_;
+  TimePoint last_sample_time_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,152 @@
+// Translation of deadlines between the clocks of a channel's ends.
+
+#include "link/channel_fixture.h"
+
+namespace zephyr {
+namespace {
+
+TEST_F(ChannelTest, TranslatesDeadlinesAcrossDriftAndOneWayDelayStep) {
+  start_link({.delay_ms = 40, .jitter_ms = 2});
+  const auto measure_deadline_error_ms = [&] {
+    const TimePoint deadline = link->get_time() + relay_frame_deadline;
+    send_packet(100);
+    link->run_for(300ms);
+    return std::abs(to_milliseconds(last_packet.deadline - deadline));
+  };
+  link->run_for(60s);
+  EXPECT_LT(measure_deadline_error_ms(), 1);
+
+  change_conditions([](LinkConditions& conditions) { conditions.delay_ms = 140; });
+  link->run_for(5s);
+  EXPECT_LT(measure_deadline_error_ms(), 4);
+  EXPECT_NEAR(to_milliseconds(get_sender().get_measurements().delay), 141, 4);
+  EXPECT_NEAR(to_milliseconds(get_receiver().get_measurements().delay), 41, 4);
+
+  link->ends[1].clock_offset += 10s;
+  link->run_for(3s);
+  EXPECT_LT(measure_deadline_error_ms(), 55);  // Half the asymmetry.
+}
+
+TEST_F(ChannelTest, CorrectsClockOffsetOfSessionThatStartedDuringOneWayDelay) {
+  start_link({.delay_ms = 60});
+  change_conditions([](LinkConditions& conditions) { conditions.delay_ms = 150; });
+  link->restart_end(1);
+  link->run_for(5s);
+  change_conditions([](LinkConditions& conditions) { conditions.delay_ms = 60; });
+  link->run_for(1s);
+  const TimePoint deadline = link->get_time() + relay_frame_deadline;
+  send_packet(100);
+  link->run_for(100ms);
+  EXPECT_LT(std::chrono::abs(last_packet.deadline - deadline), 2ms);
+}
+
+class DeadlineTranslationTest : public ChannelTest {
+ protected:
+  void set_delays(double forward_ms, double reverse_ms) {
+    link->ends[0].outgoing_model.set_conditions({.delay_ms = forward_ms, .jitter_ms = 1});
+    link->ends[1].outgoing_model.set_conditions({.delay_ms = reverse_ms, .jitter_ms = 1});
+  }
+
+  /// Positive if the packet looks younger than it is.
+  double measure_error_ms(Duration delivery_time = 400ms) {
+    const TimePoint deadline = link->get_time() + 1s;
+    send_packet(100, TrafficClass::media, 1s);
+    link->run_for(delivery_time);
+    EXPECT_EQ(received_ids.size(), sent_sizes.size());
+    return to_milliseconds(last_packet.deadline - deadline);
+  }
+};
+
+TEST_F(DeadlineTranslationTest, IsExactIfEitherEndRestartsDuringForwardQueue) {
+  for (const size_t end : {0, 1}) {
+    start_link({.delay_ms = 20});
+    set_delays(220, 20);
+    link->restart_end(end);
+    link->run_for(1s);
+    for (int count = 0; count < 20; ++count) {
+      ASSERT_NEAR(measure_error_ms(), 0, 2) << "end " << end;
+    }
+  }
+}
+
+TEST_F(DeadlineTranslationTest, ErrsTowardOlderUntilReverseQueueAtRestartHasDrained) {
+  start_link({.delay_ms = 20});
+  set_delays(20, 220);
+  link->restart_end(1);
+  link->run_for(3s);
+  EXPECT_NEAR(measure_error_ms(), -200, 3);
+  EXPECT_NEAR(to_milliseconds(get_sender().get_measurements().delay), 220, 3);
+  set_delays(20, 20);
+  link->run_for(400ms);
+  EXPECT_NEAR(measure_error_ms(), 0, 2);
+}
+
+TEST_F(DeadlineTranslationTest, IsExactDuringLongForwardQueueWithDriftOfEitherSign) {
+  for (const double drift_ppm : {-250, 400}) {
+    start_link({.delay_ms = 20});
+    link->ends[1].drift_ppm = drift_ppm;
+    set_delays(220, 20);
+    link->run_for(200s);
+    EXPECT_NEAR(measure_error_ms(), 0, 2) << drift_ppm << " ppm";
+  }
+}
+
+TEST_F(DeadlineTranslationTest, IsExactAfterSymmetricDelayStepsAndLaterRestart) {
+  start_link({.delay_ms = 40});
+  for (const double delay_ms : {190, 30}) {
+    set_delays(delay_ms, delay_ms);
+    link->run_for(40s);
+    EXPECT_NEAR(measure_error_ms(), 0, 2) << delay_ms << " ms";
+    link->restart_end(1);
+    link->run_for(2s);
+    EXPECT_NEAR(measure_error_ms(), 0, 2) << delay_ms << " ms";
+  }
+}
+
+TEST_F(DeadlineTranslationTest, RecoversFromWrongKnownBaseDelay) {
+  for (const auto& [known_delay, initial_error_ms] : {std::pair{100ms, -50}, {900ms, 0}}) {
+    start_link({.delay_ms = 150});
+    link->restart_end(0);
+    link->restart_end(1);
+    get_receiver().set_known_base_delay(known_delay);
+    link->run_for(1s);
+    EXPECT_NEAR(measure_error_ms(), initial_error_ms, 2);
+    link->run_for(601s);
+    EXPECT_NEAR(measure_error_ms(), 0, 2);
+  }
+}
+
+TEST_F(DeadlineTranslationTest, FollowsClockJumpDuringForwardQueue) {
+  for (const Duration jump : {-400ms, 400ms}) {
+    start_link({.delay_ms = 20});
+    set_delays(220, 20);
+    link->run_for(3s);
+    link->ends[jump > 0ms ? 0 : 1].clock_offset += std::chrono::abs(jump);
+    link->run_for(400ms);
+    EXPECT_NEAR(measure_error_ms(), 0, 2) << to_milliseconds(jump) << " ms";
+  }
+}
+
+TEST_F(DeadlineTranslationTest, IgnoresKernelTimestampThatWallClockStepHasFalsified) {
+  for (const size_t end : {0, 1}) {
+    start_link({.delay_ms = 150});
+    // The datagram is read when it arrives, but with a timestamp that is 130 ms too early.
+    auto& incoming = link->ends[end].incoming;
+    auto datagram = incoming.extract(incoming.begin());
+    link->run_for(datagram.key() - link->get_time());
+    datagram.key() -= 130ms;
+    incoming.insert(std::move(datagram));
+    for (int count = 0; count < 10; ++count) {
+      ASSERT_NEAR(measure_error_ms(), 0, 2) << "end " << end;
+    }
+  }
+}
+
+TEST_F(DeadlineTranslationTest, IsExactAfterPauseBeyondTheRangeOfTruncatedDeadlines) {
+  start_link({.delay_ms = 20});
+  link->ends[1].resume_time = link->get_time() + 600s;
+  EXPECT_NEAR(measure_error_ms(601s), 0, 2);
+}
+
+}  // namespace
+}  // namespace zephyr

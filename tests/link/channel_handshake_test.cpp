@@ -1,0 +1,71 @@
+// Sessions of a channel: restarts, replays and authentication.
+
+#include <random>
+
+#include "link/channel_fixture.h"
+
+namespace zephyr {
+namespace {
+
+TEST_F(ChannelTest, ResendsPendingPacketsAfterNeighborRestart) {
+  start_link({.delay_ms = 20, .loss_percent = 20});
+  for (int round = 0; round < 20; ++round) {
+    send_packet(5000, TrafficClass::control, 5s);
+    round % 2 == 0 ? link->restart_end(1) : link->recreate_channel(1);
+    link->run_for(2s);
+    EXPECT_EQ(get_sender().find_neighbor_boot_id(), link->ends[1].identity.local_boot_id);
+  }
+  expect_exactly_once_delivery();
+}
+
+TEST_F(ChannelTest, ConvergesAfterOverlappingRestarts) {
+  start_link({.delay_ms = 50, .jitter_ms = 30, .reorder_percent = 30, .loss_percent = 20});
+  std::mt19937 random(1);
+  for (int round = 0; round < 40; ++round) {
+    for (int restart = 0; restart < 4; ++restart) {
+      link->restart_end(random() % 2);
+      link->run_for(Duration(random() % 200'000));
+    }
+    link->run_for(1500ms);
+    send_packet(100, TrafficClass::control, 5s);
+    expect_exactly_once_delivery();
+  }
+}
+
+TEST_F(ChannelTest, IgnoresReplayedReflectedAndCorruptedDatagrams) {
+  start_link({.delay_ms = 10});
+  std::vector<Bytes> captured;
+  link->ends[0].observe_datagram = [&](const Bytes& datagram) { captured.push_back(datagram); };
+  for (int boot = 0; boot < 2; ++boot) {
+    link->restart_end(0);
+    send_packet(3000);
+    link->run_for(300ms);
+  }
+  const uint64_t session_count = get_receiver().get_counters().sessions;
+  for (Bytes datagram : std::vector(captured)) {
+    link->ends[0].incoming.emplace(link->get_time(), datagram);
+    link->ends[1].incoming.emplace(link->get_time(), datagram);
+    for (size_t index = datagram.size(); index-- > 0; datagram.pop_back()) {
+      datagram[index] ^= 1;
+      link->ends[1].incoming.emplace(link->get_time(), datagram);
+    }
+    link->run_for(30ms);
+  }
+  send_packet(3000);
+  expect_exactly_once_delivery();
+  EXPECT_EQ(get_receiver().get_counters().sessions, session_count);
+  EXPECT_GT(get_receiver().get_counters().rejected_datagrams, 6000);
+}
+
+TEST_F(ChannelTest, StaysDownWithDifferentSecret) {
+  link.emplace(LinkConditions{.delay_ms = 10});
+  link->ends[1].identity.link_secret[0] ^= 1;
+  link->restart_end(1);
+  link->run_for(1s);
+  EXPECT_EQ(get_sender().get_state(), ChannelState::down);
+  EXPECT_EQ(get_receiver().get_counters().sessions, 0);
+  EXPECT_GT(get_receiver().get_counters().rejected_datagrams, 0);
+}
+
+}  // namespace
+}  // namespace zephyr

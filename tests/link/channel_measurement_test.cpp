@@ -1,0 +1,99 @@
+// A channel's estimates of loss and capacity.
+
+#include "link/channel_fixture.h"
+
+namespace zephyr {
+namespace {
+
+TEST_F(ChannelTest, MeasuresLossAndBurstLengthPerDirection) {
+  start_link({.delay_ms = 30});
+  change_conditions([](LinkConditions& conditions) {
+    conditions.loss_percent = 8;
+    conditions.loss_burst_packets = 4;
+  });
+  run_traffic(200, 2s);
+  const ChannelMeasurements measurements = get_sender().get_measurements();
+  EXPECT_NEAR(measurements.loss_ratio, 0.08, 0.025);
+  EXPECT_NEAR(measurements.burst_length, 4, 1);
+  EXPECT_NEAR(measurements.offered_bps, 210e6, 5e6);
+  EXPECT_NEAR(to_milliseconds(measurements.round_trip_time), 60, 2);
+  EXPECT_FALSE(measurements.is_capacity_degraded);
+  EXPECT_EQ(get_receiver().get_measurements().loss_ratio, 0);
+}
+
+TEST_F(ChannelTest, FollowsLossChangesOnIdleLink) {
+  start_link({.delay_ms = 80});
+  change_conditions([](LinkConditions& conditions) { conditions.loss_percent = 30; });
+  link->run_for(10s);
+  EXPECT_NEAR(get_sender().get_measurements().loss_ratio, 0.3, 0.1);
+  change_conditions([](LinkConditions& conditions) { conditions.loss_percent = 0; });
+  link->run_for(5s);
+  EXPECT_LT(get_sender().get_measurements().loss_ratio, 0.02);
+  EXPECT_EQ(get_sender().get_counters().failures, 0);
+}
+
+TEST_F(ChannelTest, DoesNotMistakeReorderingForLoss) {
+  start_link({.delay_ms = 30, .jitter_ms = 8, .reorder_percent = 20});
+  run_traffic(50, 3s);
+  const ChannelCounters& counters = get_sender().get_counters();
+  EXPECT_LT(counters.retransmitted_bytes, counters.sent_bytes / 100);
+  EXPECT_LT(get_sender().get_measurements().loss_ratio, 0.001);
+}
+
+TEST_F(ChannelTest, NoticesSuddenLossWithinOneRoundTripAndFewBursts) {
+  start_link({.delay_ms = 40, .loss_percent = 0.2});
+  run_traffic(40, 5s);
+  change_conditions([](LinkConditions& conditions) { conditions.loss_percent = 30; });
+  run_traffic(40, 130ms);
+  EXPECT_GT(get_sender().get_measurements().loss_ratio, 0.1);
+}
+
+TEST_F(ChannelTest, DetectsSilentCapacityDropAndRaisesTheEstimateAgain) {
+  start_link({.delay_ms = 40, .jitter_ms = 2, .loss_percent = 0.3, .capacity_mbps = 200});
+  run_traffic(100, 1s);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 60; });
+  run_traffic(100, 600ms);
+  EXPECT_TRUE(get_sender().get_measurements().is_capacity_degraded);
+  for (int second = 0; second < 10; ++second) {
+    EXPECT_NEAR(get_sender().get_measurements().capacity_bps, 60e6, 8e6);
+    run_traffic(100, 1s);
+  }
+  link->run_for(30s);
+  EXPECT_FALSE(get_sender().get_measurements().is_capacity_degraded);
+}
+
+TEST_F(ChannelTest, LiftsTheCapacityLimitOnceTheLinkDeliversMore) {
+  start_link({.delay_ms = 40, .capacity_mbps = 200});
+  run_traffic(40, 1s);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 20; });
+  run_traffic(40, 600ms);
+  EXPECT_TRUE(get_sender().get_measurements().is_capacity_degraded);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 200; });
+  run_traffic(40, 10s);
+  EXPECT_FALSE(get_sender().get_measurements().is_capacity_degraded);
+}
+
+TEST_F(ChannelTest, DoesNotMistakeADelayRampForCapacityDrop) {
+  start_link({.delay_ms = 20, .capacity_mbps = 200});
+  run_traffic(20, 1s);
+  for (int step = 0; step < 50; ++step) {
+    change_conditions([](LinkConditions& conditions) { conditions.delay_ms += 2; });
+    run_traffic(20, 10ms);
+  }
+  run_traffic(20, 500ms);
+  EXPECT_FALSE(get_sender().get_measurements().is_capacity_degraded);
+}
+
+TEST_F(ChannelTest, DoesNotMistakeLossWithDelayStepForCapacityDrop) {
+  start_link({.delay_ms = 20, .capacity_mbps = 200});
+  run_traffic(50, 1s);
+  change_conditions([](LinkConditions& conditions) {
+    conditions.delay_ms = 60;
+    conditions.loss_percent = 20;
+  });
+  run_traffic(50, 2s);
+  EXPECT_FALSE(get_sender().get_measurements().is_capacity_degraded);
+}
+
+}  // namespace
+}  // namespace zephyr

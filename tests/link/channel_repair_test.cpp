@@ -1,0 +1,184 @@
+// The parity that a channel sends, and the packets that it offers to local repair.
+
+#include "link/channel_fixture.h"
+
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::vector<size_t> list_sizes(const std::vector<OutgoingPacket>& packets) {
+  std::vector<size_t> sizes;
+  std::ranges::transform(packets, std::back_inserter(sizes), &OutgoingPacket::get_size);
+  return sizes;
+}
+
+TEST_F(ChannelTest, LimitsParityToAMultipleOfSparseMedia) {
+  start_link({.delay_ms = 200, .loss_percent = 20, .loss_burst_packets = 4});
+  for (int count = 0; count < 1000; ++count) {
+    send_packet(1000);
+    link->run_for(30ms);
+  }
+  const ChannelCounters& counters = get_sender().get_counters();
+  EXPECT_GT(counters.parity_bytes, counters.offered_bytes / 2);
+  EXPECT_LT(counters.parity_bytes, 4 * counters.offered_bytes);
+}
+
+TEST_F(ChannelTest, LimitsParityAsSoonAsTheHostIsShortOfCpu) {
+  start_link({.delay_ms = 40, .loss_percent = 2});
+  run_traffic(20, 4s);
+  const auto run_with_scheduling_delays = [&] {
+    link->run_for(1s, [&] {
+      send_packet(600, TrafficClass::media, 140ms);
+      if (link->ends[0].resume_time < link->get_time()) {
+        link->ends[0].resume_time = link->get_time() + 30ms;
+      }
+    });
+    return get_sender().get_counters();
+  };
+  const ChannelCounters before = run_with_scheduling_delays();
+  change_conditions([](LinkConditions& conditions) { conditions.loss_percent = 15; });
+  const ChannelCounters after = run_with_scheduling_delays();
+  EXPECT_GT(after.parity_bytes, before.parity_bytes);
+  EXPECT_LT(after.parity_bytes - before.parity_bytes,
+            (after.offered_bytes - before.offered_bytes) / 5);
+}
+
+TEST_F(ChannelTest, SendsLittleParityIfDelayTakesTheSlackOfASparseChannel) {
+  // The delay is upstream of a nearly clean link, or a standing queue on a lossy one.
+  for (const auto& [initial_delay_ms, loss_percent] : {std::pair{240.0, 0.3}, {40.0, 5.0}}) {
+    start_link(
+        {.delay_ms = initial_delay_ms, .loss_percent = loss_percent, .loss_burst_packets = 4});
+    change_conditions([](LinkConditions& conditions) { conditions.delay_ms = 240; });
+    for (int count = 0; count < 1000; ++count) {
+      send_packet(1300, TrafficClass::media, 300ms);
+      link->run_for(10ms);
+    }
+    const ChannelCounters& counters = get_sender().get_counters();
+    EXPECT_LT(counters.parity_bytes, counters.offered_bytes * (loss_percent < 1 ? 0.9 : 0.5))
+        << loss_percent << "% loss";
+  }
+}
+
+TEST_F(ChannelTest, SendsNoParityOnANearlyCleanLinkWhoseQueueComesAndGoes) {
+  start_link({.delay_ms = 200, .loss_percent = 0.3});
+  run_traffic(10, 3s);
+  const auto run_with_delay = [&](double delay_ms) {
+    change_conditions([&](LinkConditions& conditions) { conditions.delay_ms = delay_ms; });
+    run_traffic(10, 1s);
+    return get_sender().get_counters().parity_bytes;
+  };
+  const uint64_t parity_bytes = run_with_delay(280);
+  EXPECT_GT(parity_bytes, 0);
+  EXPECT_EQ(run_with_delay(200), parity_bytes);
+}
+
+TEST_F(ChannelTest, DoesNotFillALossyLinkWithParity) {
+  start_link({.delay_ms = 200, .loss_percent = 20, .capacity_mbps = 100});
+  for (int count = 0; count < 2000; ++count) {
+    send_packet(13'000);
+    link->run_for(2ms);
+  }
+  EXPECT_LT(get_sender().get_measurements().sent_bps, 92e6);
+}
+
+TEST_F(ChannelTest, SendsNoParityInsideASite) {
+  start_link({.delay_ms = 0.2, .loss_percent = 1});
+  link->run_for(1s, [&] { send_packet(600, TrafficClass::media, 15ms); });
+  EXPECT_EQ(get_sender().get_counters().parity_bytes, 0);
+}
+
+TEST_F(ChannelTest, RepairsOnlyTransitPacketsByParityWhileRetransmissionsHaveTime) {
+  for (const bool is_transit : {false, true}) {
+    start_link({.delay_ms = 80, .loss_percent = 0.3});
+    link->ends[1].handle_packet = [](const ReceivedPacket&) {};
+    link->run_for(4s, [&] {
+      link->send_packet(0, {.deadline = link->get_time() + 750ms,
+                            .is_transit = is_transit,
+                            .payload = SharedBytes(Bytes(3000))});
+    });
+    const ChannelCounters& counters = get_sender().get_counters();
+    const uint64_t lost_count = link->ends[0].outgoing_model.get_counters().loss_drop_count;
+    EXPECT_EQ(get_receiver().get_counters().recovered_symbols > lost_count * 3 / 4, is_transit);
+    EXPECT_LE(counters.parity_bytes, is_transit ? counters.offered_bytes / 25 : 0);
+  }
+}
+
+TEST_F(ChannelTest, CopiesEachUnacknowledgedPacketOnce) {
+  start_link({.delay_ms = 10});
+  send_packet(5000);
+  link->run_for(50ms);
+  link->ends[0].outgoing_model.set_failed(true);
+  send_packet(5001);
+  link->run_for(10ms);
+  send_packet(5002);
+  link->run_for(10ms);
+  send_packet(5003, TrafficClass::media, 20ms);
+  link->run_for(100ms);
+  send_packet(5004);
+  const TimePoint now = link->ends[0].to_local_time(link->get_time());
+  EXPECT_THAT(list_sizes(get_sender().copy_pending_packets(now)), ElementsAre(5001, 5002, 5004));
+  EXPECT_THAT(get_sender().copy_pending_packets(now), IsEmpty());
+}
+
+TEST_F(ChannelTest, RetainsAcknowledgedPacketsForTheirRetention) {
+  start_link({.delay_ms = 10});
+  link->ends[1].handle_packet = [](const ReceivedPacket&) {};
+  for (const auto& [size, retention] : {std::pair{100, 200ms}, {101, 50ms}, {102, 0ms}}) {
+    link->send_packet(0, {.deadline = link->get_time() + 400ms,
+                          .retention = retention,
+                          .payload = SharedBytes(Bytes(size))});
+  }
+  link->run_for(100ms);
+  const TimePoint now = link->ends[0].to_local_time(link->get_time());
+  EXPECT_THAT(get_sender().copy_pending_packets(now), IsEmpty());
+  const std::vector<RetainedPacket> retained = get_sender().take_retained_packets(now);
+  ASSERT_EQ(retained.size(), 1);
+  EXPECT_EQ(retained.front().packet.get_size(), 100);
+  EXPECT_THAT(get_sender().take_retained_packets(now), IsEmpty());
+}
+
+TEST_F(ChannelTest, RestartsRetentionAtARetransmission) {
+  start_link({.delay_ms = 30});
+  link->ends[1].handle_packet = [](const ReceivedPacket&) {};
+  link->ends[0].outgoing_model.set_failed(true);
+  link->send_packet(0, {.deadline = link->get_time() + 450ms,
+                        .retention = 250ms,
+                        .payload = SharedBytes(Bytes(3000))});
+  link->run_for(2ms);
+  link->ends[0].outgoing_model.set_failed(false);
+  link->run_for(280ms);
+  EXPECT_EQ(
+      get_sender().take_retained_packets(link->ends[0].to_local_time(link->get_time())).size(), 1);
+}
+
+TEST_F(ChannelTest, RequestsSecondPathOnlyForLastRetransmissionAfterLongBurst) {
+  start_link({.delay_ms = 50});
+  const auto lose_packet = [&](size_t size, Duration lifetime) {
+    link->ends[0].outgoing_model.set_failed(true);
+    send_packet(size, TrafficClass::media, lifetime);
+    link->run_for(2ms);
+    link->ends[0].outgoing_model.set_failed(false);
+    send_packet(100);
+    link->run_for(1s);
+    return list_sizes(get_sender().take_second_path_packets());
+  };
+  EXPECT_THAT(lose_packet(14'000, 475ms), IsEmpty());
+  EXPECT_THAT(lose_packet(3000, 260ms), IsEmpty());
+  EXPECT_THAT(lose_packet(14'000, 260ms), ElementsAre(14'000));
+  expect_exactly_once_delivery();
+}
+
+TEST_F(ChannelTest, CopiesPendingPacketThatWasOfferedToASecondPath) {
+  start_link({.delay_ms = 50});
+  link->ends[0].outgoing_model.set_failed(true);
+  send_packet(5000, TrafficClass::media, 260ms);
+  link->run_for(150ms);
+  ASSERT_THAT(list_sizes(get_sender().take_second_path_packets()), ElementsAre(5000));
+  const TimePoint now = link->ends[0].to_local_time(link->get_time());
+  EXPECT_THAT(list_sizes(get_sender().copy_pending_packets(now)), ElementsAre(5000));
+}
+
+}  // namespace
+}  // namespace zephyr
