@@ -14,6 +14,8 @@ constexpr double extreme_drift_ppm = 23'000;
 constexpr Duration max_asymmetry = 2 * (frame_deadline - relay_frame_deadline);
 /// Covers a channel's handshake and the first measurement of its clock offset.
 constexpr Duration settling_time = 3s;
+/// Up to this length, half of a queue is within the deadline.
+constexpr Duration max_queue_delay = 2 * relay_frame_deadline;
 
 }  // namespace
 
@@ -29,11 +31,11 @@ FaultInjector::FaultInjector(const Scenario& scenario, Simulation& simulation,
 
 void FaultInjector::inject_fault() {
   static constexpr std::array faults{
-      &FaultInjector::crash_nodes,      &FaultInjector::roll_back_disks,
-      &FaultInjector::corrupt_segments, &FaultInjector::fill_disk,
-      &FaultInjector::pause_nodes,      &FaultInjector::partition_sites,
-      &FaultInjector::isolate_node,     &FaultInjector::degrade_link,
-      &FaultInjector::skew_clock_rate};
+      &FaultInjector::crash_nodes,          &FaultInjector::roll_back_disks,
+      &FaultInjector::corrupt_segments,     &FaultInjector::fill_disk,
+      &FaultInjector::pause_nodes,          &FaultInjector::partition_sites,
+      &FaultInjector::isolate_node,         &FaultInjector::degrade_link,
+      &FaultInjector::queue_node_datagrams, &FaultInjector::skew_clock_rate};
   (this->*random_.draw_element(faults))();
 }
 
@@ -67,17 +69,36 @@ void FaultInjector::start_dead_nodes(const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) {
     if (simulation_.find_core(node) == nullptr) {
       simulation_.restart_node(node);
-      settling_end_times_[node.site] = simulation_.get_time() + settling_time;
+      boot_times_[node.site] = simulation_.get_time();
     }
   }
   check_clock_assumptions();
 }
 
+std::function<void()> FaultInjector::mark_asymmetric(const std::vector<size_t>& links) {
+  asymmetric_links_.insert(links.begin(), links.end());
+  check_clock_assumptions();
+  return [this, links] {
+    for (const size_t link : links) {
+      asymmetric_links_.erase(asymmetric_links_.find(link));
+    }
+  };
+}
+
 void FaultInjector::check_clock_assumptions() {
-  if (std::ranges::any_of(asymmetric_sites_, [&](SiteId site) {
-        return settling_end_times_[site] > simulation_.get_time();
-      })) {
-    checker_.stop_checking_deadlines();
+  const auto get_uptime = [&](SiteId site) {
+    return boot_times_.contains(site) ? simulation_.get_time() - boot_times_[site]
+                                      : Duration::max();
+  };
+  for (const size_t link : asymmetric_links_) {
+    const auto [shorter, longer] =
+        std::minmax({get_uptime(scenario_.get_source_site(2 * link)),
+                     get_uptime(scenario_.get_destination_site(2 * link))});
+    // Neither end knows the link's delay if one boots, and the other booted while that one was
+    // dead.
+    if (shorter < settling_time && longer < settling_time + max_fault_duration) {
+      checker_.stop_checking_deadlines();
+    }
   }
 }
 
@@ -154,20 +175,40 @@ void FaultInjector::degrade_link() {
   degraded.jitter_ms = to_milliseconds(random_.draw_duration(1ms, 600ms));
   degraded.reorder_percent = random_.draw_real(0, 50);
   link.set_conditions(degraded);
-  std::vector<std::multiset<SiteId>::iterator> ends;
-  if (from_milliseconds(degraded.jitter_ms) > max_asymmetry) {
-    ends = {asymmetric_sites_.insert(source), asymmetric_sites_.insert(destination)};
-    check_clock_assumptions();
-  }
-  const auto restore_link = [this, &link, original, ends] {
+  const bool is_asymmetric = from_milliseconds(degraded.jitter_ms) > max_asymmetry;
+  const auto end_asymmetry =
+      mark_asymmetric(is_asymmetric ? std::vector<size_t>{direction / 2} : std::vector<size_t>{});
+  const auto restore_link = [&link, original, end_asymmetry] {
     link.set_conditions(original);
-    for (const auto end : ends) {
-      asymmetric_sites_.erase(end);
-    }
+    end_asymmetry();
   };
   register_fault(fmt::format("set {:.0f}% loss and {:.0f} ms jitter between", degraded.loss_percent,
                              degraded.jitter_ms),
                  {{source}, {destination}}, restore_link);
+}
+
+void FaultInjector::queue_node_datagrams() {
+  const NodeId node = random_.draw_element(nodes_);
+  const Duration delay = random_.draw_duration(max_asymmetry, max_queue_delay);
+  const bool is_outgoing = random_.draw_chance(50);
+  const bool reopens_channels = random_.draw_chance(50);
+  simulation_.set_node_delay(node, is_outgoing ? delay : 0ms, is_outgoing ? 0ms : delay);
+  if (reopens_channels) {
+    simulation_.kill_node(node);
+    start_dead_nodes({node});
+  }
+  std::vector<size_t> links;
+  for (DirectionIndex direction = 0; direction < 2 * scenario_.links.size(); ++direction) {
+    if (scenario_.get_source_site(direction) == node.site) {
+      links.push_back(direction / 2);
+    }
+  }
+  register_fault(fmt::format("queue for {} s (outgoing {}, restart {}) the datagrams of",
+                             to_seconds(delay), is_outgoing, reopens_channels),
+                 {node}, [this, node, end_asymmetry = mark_asymmetric(links)] {
+                   simulation_.set_node_delay(node, 0ms);
+                   end_asymmetry();
+                 });
 }
 
 void FaultInjector::skew_clock_rate() {

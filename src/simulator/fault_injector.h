@@ -29,8 +29,11 @@ class FaultInjector {
   void partition_sites();
   void isolate_node();
   void degrade_link();
+  void queue_node_datagrams();
   void skew_clock_rate();
 
+  /// Records that the directions of `links` differ in delay. The result ends that.
+  std::function<void()> mark_asymmetric(const std::vector<size_t>& links);
   void check_clock_assumptions();
   void start_dead_nodes(const std::vector<NodeId>& nodes);
   /// One node, one site or, rarely, a random subset or all of the nodes.
@@ -48,10 +51,10 @@ class FaultInjector {
   RandomSource& random_;
   /// The drift that clock faults set.
   const double drift_ppm_;
-  /// By site: when its channels have finished measuring their clock offsets.
-  std::map<SiteId, Duration> settling_end_times_;
-  /// The ends of the links whose directions currently have different delays.
-  std::multiset<SiteId> asymmetric_sites_;
+  /// By site: when a node last booted.
+  std::map<SiteId, Duration> boot_times_;
+  /// The indexes of the links whose directions currently have different delays.
+  std::multiset<size_t> asymmetric_links_;
   std::optional<SiteId> lossy_site_;
   std::map<uint64_t, std::function<void()>> undo_functions_;
   uint64_t next_fault_id_ = 0;

@@ -77,7 +77,8 @@ class Simulation::Node final : public DatagramSink, public CoreEventSink {
   DiskSnapshot newer_snapshot;
   SimulatedClock clock;
   bool is_isolated = false;
-  Duration network_delay{};
+  Duration send_delay{};
+  Duration receive_delay{};
   /// A min-heap by arrival.
   std::vector<InFlightDatagram> inbox;
   std::vector<EdgeCommand> commands;
@@ -205,8 +206,9 @@ void Simulation::set_node_isolated(NodeId node, bool is_isolated) {
   get_node(node).is_isolated = is_isolated;
 }
 
-void Simulation::set_node_delay(NodeId node, Duration delay) {
-  get_node(node).network_delay = delay;
+void Simulation::set_node_delay(NodeId node, Duration send_delay, Duration receive_delay) {
+  get_node(node).send_delay = send_delay;
+  get_node(node).receive_delay = receive_delay;
 }
 
 void Simulation::apply_event(const ScenarioEvent& event) {
@@ -349,7 +351,7 @@ MutableByteSpan Simulation::transmit_datagram(const Node& source, NodeId destina
     discard_buffer_.resize(size);
     return discard_buffer_;
   }
-  *arrival_time += source.network_delay + target.network_delay;
+  *arrival_time += source.send_delay + target.receive_delay;
   target.inbox.push_back({*arrival_time, ++datagram_count_, Bytes(size)});
   const MutableByteSpan bytes = target.inbox.back().bytes;
   std::ranges::push_heap(target.inbox, std::greater<>{});

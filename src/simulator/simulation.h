@@ -75,7 +75,8 @@ class Simulation {
   /// While set, every datagram from and to the node is lost, also within its site.
   void set_node_isolated(NodeId node, bool is_isolated);
   /// Delays every later datagram from and to the node, like a queue in its host's network.
-  void set_node_delay(NodeId node, Duration delay);
+  void set_node_delay(NodeId node, Duration send_delay, Duration receive_delay);
+  void set_node_delay(NodeId node, Duration delay) { set_node_delay(node, delay, delay); }
   /// Applies a link, site or node event now. `skew_clock` does nothing: cores read no wall clock.
   void apply_event(const ScenarioEvent& event);
 
