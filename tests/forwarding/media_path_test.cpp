@@ -222,5 +222,22 @@ TEST(MediaPathTest, ReportsShedStreamsAsOverloadGaps) {
   EXPECT_LT(shed_count, stream_count);
 }
 
+TEST(MediaPathTest, KeepsIngestTimeOnChannelThatOpensDuringOneWayQueue) {
+  TestOverlay overlay({4, 4}, {{0, 1, {.delay_ms = 20}}});
+  const double channel_count = overlay.read_metric(make_node(0), "channels");
+  overlay.get_link(0, 1).set_conditions({.delay_ms = 160});
+  constexpr uint64_t stream_count = 16;
+  for (uint64_t index = 1; index <= stream_count; ++index) {
+    overlay.start_stream(StreamId{mix_bits(index)}, make_node(0), {make_node(1)});
+  }
+  overlay.run_for(3s);
+  EXPECT_GT(overlay.read_metric(make_node(0), "channels"), channel_count);
+  for (uint64_t index = 1; index <= stream_count; ++index) {
+    const StreamLog& log = overlay.get_log(make_node(1), StreamId{mix_bits(index)});
+    EXPECT_GT(log.sequences.size(), 80);
+    EXPECT_LT(log.max_ingest_time_error, 3ms);
+  }
+}
+
 }  // namespace
 }  // namespace zephyr
