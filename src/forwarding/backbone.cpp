@@ -61,7 +61,7 @@ class Backbone::Implementation final : public PacketHandler {
     }
     if (router.get_next_wakeup() <= now) {
       lag_monitor.record_site_round_trip(peers.compute_site_round_trip(now), now);
-      router.set_local_health({lag_monitor.get_lag_percent(now), core_load_percent});
+      router.set_local_health(lag_monitor.get_health(now));
       router.advance_time(now);
     }
     notify_network_change(now);
@@ -93,7 +93,6 @@ class Backbone::Implementation final : public PacketHandler {
   MediaEgress egress;
   MediaIngest ingest;
   LagMonitor lag_monitor;
-  uint8_t core_load_percent = 0;
   uint64_t foreign_datagram_count = 0;
 
  private:
@@ -157,7 +156,7 @@ void Backbone::set_local_status(const NodeStatus& status, TimePoint now) {
 }
 
 void Backbone::set_core_load(uint8_t load_percent) {
-  implementation_->core_load_percent = load_percent;
+  implementation_->lag_monitor.set_core_load(load_percent);
 }
 
 void Backbone::send_message(NodeId destination, Service service, Bytes payload,
@@ -220,8 +219,8 @@ size_t Backbone::get_stream_state_count() const {
   return implementation_->ingest.get_stream_count() + implementation_->egress.get_stream_count();
 }
 
-uint8_t Backbone::get_lag_percent(TimePoint now) const {
-  return implementation_->lag_monitor.get_lag_percent(now);
+const CoreUsage& Backbone::get_core_usage() const {
+  return implementation_->lag_monitor.get_usage();
 }
 
 uint64_t Backbone::get_small_flush_count() const {

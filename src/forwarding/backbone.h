@@ -113,8 +113,7 @@ class Backbone final : public MessageSender {
   /// Per-stream entries of the ingest and egress tables; 0 at a node that only forwards.
   [[nodiscard]] size_t get_stream_state_count() const;
 
-  /// See `LagMonitor`.
-  [[nodiscard]] uint8_t get_lag_percent(TimePoint now) const;
+  [[nodiscard]] const CoreUsage& get_core_usage() const;
   /// See `PeerTable::get_small_flush_count`.
   [[nodiscard]] uint64_t get_small_flush_count() const;
 

@@ -24,21 +24,25 @@ constexpr RouterConfig shed_config{.rebalance_interval = 750ms};
 
 }  // namespace
 
-void SaturationController::advance_time(TimePoint now) {
+void SaturationController::advance_time(const CoreUsage& usage, TimePoint now) {
   if (now < next_sample_time_) {
     return;
   }
   next_sample_time_ = now + sample_interval;
-  const Duration mean_wait =
-      std::exchange(total_wait_, {}) / std::max<int64_t>(std::exchange(datagram_count_, 0), 1);
-  const bool is_overloaded = mean_wait >= overload_wait && load_percent_ >= min_overload_percent;
+  const CoreUsage previous = std::exchange(previous_usage_, usage);
+  const Duration mean_wait = (usage.total_wait - previous.total_wait) /
+                             std::max<int64_t>(usage.datagram_count - previous.datagram_count, 1);
+  const bool is_overloaded =
+      mean_wait >= overload_wait && usage.load_percent >= min_overload_percent;
   // The load alone starts no shedding and raises no level; it decides when streams are restored.
-  const double load =
-      get_shed_level() > 0 ? std::min(load_percent_ / 100.0, shed_config.target_utilization) : 0;
+  const double load = get_shed_level() > 0
+                          ? std::min(usage.load_percent / 100.0, shed_config.target_utilization)
+                          : 0;
   shed_controller_.record_utilization(is_overloaded ? assumed_overload_utilization : load,
                                       shed_config, now);
-  is_saturated_ = get_shed_level() > 0 || load_percent_ >= (is_saturated_ ? recovered_load_percent
-                                                                          : saturated_load_percent);
+  is_saturated_ =
+      get_shed_level() > 0 ||
+      usage.load_percent >= (is_saturated_ ? recovered_load_percent : saturated_load_percent);
 }
 
 }  // namespace zephyr

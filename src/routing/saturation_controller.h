@@ -1,6 +1,7 @@
 #pragma once
 
 #include "routing/shed_controller.h"
+#include "site/node_health.h"
 
 namespace zephyr {
 
@@ -8,16 +9,8 @@ namespace zephyr {
 /// its datagrams queue nevertheless, it raises the shed level that it advertises.
 class SaturationController {
  public:
-  /// `wait` is the time for which the datagram was unread.
-  void record_datagram(Duration wait) {
-    total_wait_ += wait;
-    ++datagram_count_;
-  }
-
-  /// See `NodeHealth::core_load_percent`.
-  void set_core_load(uint8_t load_percent) { load_percent_ = load_percent; }
   /// Needs no wake-up of its own: it has work only on a busy node.
-  void advance_time(TimePoint now);
+  void advance_time(const CoreUsage& usage, TimePoint now);
 
   [[nodiscard]] bool is_saturated() const { return is_saturated_; }
   [[nodiscard]] float get_shed_level() const {
@@ -27,9 +20,7 @@ class SaturationController {
  private:
   ShedController shed_controller_;
   TimePoint next_sample_time_ = TimePoint::min();
-  Duration total_wait_{};
-  int64_t datagram_count_ = 0;
-  uint8_t load_percent_ = 0;
+  CoreUsage previous_usage_;
   bool is_saturated_ = false;
 };
 

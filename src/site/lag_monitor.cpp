@@ -18,8 +18,8 @@ void LagMonitor::record_site_round_trip(Duration round_trip_time, TimePoint now)
   }
 }
 
-uint8_t LagMonitor::get_lag_percent(TimePoint now) const {
-  return static_cast<uint8_t>(100 * std::min(get_lag_ratio(now), 1.0));
+NodeHealth LagMonitor::get_health(TimePoint now) const {
+  return {static_cast<uint8_t>(100 * std::min(get_lag_ratio(now), 1.0)), usage_.load_percent};
 }
 
 void LagMonitor::record_lag(TimePoint start_time, TimePoint now) {

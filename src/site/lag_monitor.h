@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "base/time.h"
+#include "site/node_health.h"
 
 namespace zephyr {
 
@@ -13,6 +13,8 @@ class LagMonitor {
   explicit LagMonitor(TimePoint now) : update_time_(now) {}
 
   void record_datagram(TimePoint arrival_time, TimePoint now) {
+    usage_.total_wait += now - arrival_time;
+    ++usage_.datagram_count;
     if (now - arrival_time > max_normal_wait && now > update_time_) {
       record_lag(arrival_time, now);
     }
@@ -20,8 +22,10 @@ class LagMonitor {
 
   /// Call it periodically with the typical round trip to the other nodes of the site.
   void record_site_round_trip(Duration round_trip_time, TimePoint now);
+  void set_core_load(uint8_t load_percent) { usage_.load_percent = load_percent; }
 
-  [[nodiscard]] uint8_t get_lag_percent(TimePoint now) const;
+  [[nodiscard]] NodeHealth get_health(TimePoint now) const;
+  [[nodiscard]] const CoreUsage& get_usage() const { return usage_; }
 
  private:
   /// Half the default suspect timeout, and several batch intervals.
@@ -30,6 +34,7 @@ class LagMonitor {
   void record_lag(TimePoint start_time, TimePoint now);
   [[nodiscard]] double get_lag_ratio(TimePoint now) const;
 
+  CoreUsage usage_;
   double lag_ratio_ = 0;
   TimePoint update_time_;
 };

@@ -18,9 +18,9 @@ class SaturationControllerTest : public testing::Test {
       backlog = std::clamp<Duration>(backlog + from_seconds((work - 1) * to_seconds(step)), 0ms,
                                      relay_frame_deadline);
       load += ((backlog > 0ms ? 1 : work) - load) * to_seconds(step);
-      controller.record_datagram(backlog);
-      controller.set_core_load(static_cast<uint8_t>(100 * load));
-      controller.advance_time(now);
+      usage = {usage.total_wait + backlog, usage.datagram_count + 1,
+               static_cast<uint8_t>(100 * load)};
+      controller.advance_time(usage, now);
     }
   }
 
@@ -34,6 +34,7 @@ class SaturationControllerTest : public testing::Test {
   }
 
   SaturationController controller;
+  CoreUsage usage;
   TimePoint now{1h};
   Duration backlog{};
   double load = 0;

@@ -19,14 +19,14 @@ TEST(LagMonitorTest, MeasuresTheShareOfLongWaitsAndForgetsIt) {
     record_pause(monitor, now, 100ms);
     record_pause(monitor, now + 200ms, 25ms);
   }
-  EXPECT_NEAR(monitor.get_lag_percent(now), 25, 2);
-  EXPECT_EQ(monitor.get_lag_percent(now + 20s), 0);
+  EXPECT_NEAR(monitor.get_health(now).lag_percent, 25, 2);
+  EXPECT_EQ(monitor.get_health(now + 20s).lag_percent, 0);
 }
 
 TEST(LagMonitorTest, LimitsTheWeightOfOnePause) {
   LagMonitor monitor(TimePoint{});
   record_pause(monitor, TimePoint{}, 10s);
-  EXPECT_EQ(monitor.get_lag_percent(TimePoint(10s)), 7);
+  EXPECT_EQ(monitor.get_health(TimePoint(10s)).lag_percent, 7);
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ void NodeCore::advance_time(TimePoint now) {
   directory_.advance_time(now);
   storage_.advance_time(now);
 
-  saturation_.advance_time(now);
+  saturation_.advance_time(backbone_.get_core_usage(), now);
   status_.shed_level = saturation_.get_shed_level();
   status_.is_registrar_recovered = sessions_.is_recovered();
   status_.is_store_writable = storage_.is_store_writable();

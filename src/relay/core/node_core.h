@@ -44,7 +44,6 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
            const NodeDevices& devices, TimePoint now);
 
   void handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
-    saturation_.record_datagram(now - arrival_time);
     backbone_.handle_datagram(datagram, arrival_time, now);
   }
 
@@ -66,10 +65,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void set_edge_status(bool is_accepting_clients, uint8_t load_percent);
   /// Hands the node's streams and transit to the other nodes of its site.
   void start_drain() { status_.is_draining = true; }
-  void set_core_load(uint8_t load_percent) {
-    backbone_.set_core_load(load_percent);
-    saturation_.set_core_load(load_percent);
-  }
+  void set_core_load(uint8_t load_percent) { backbone_.set_core_load(load_percent); }
   /// The core thread has no capacity for new clients.
   [[nodiscard]] bool is_saturated() const { return saturation_.is_saturated(); }
 
