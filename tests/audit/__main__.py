@@ -25,7 +25,7 @@ COMMANDS = {
     "stop": "kill the relay --node",
     "schedule": "print the faults of --seed",
     "inject": "start or resume the faults of --seed; without --node, only note the start time",
-    "load": "run and record the clients of --streams",
+    "load": "run and record the clients of --streams, for --duration-s or until SIGINT",
     "probe": "record the outages between this client machine and the relays' machines",
     "replay": "fetch every segment of --streams without the site or region --failed",
     "check": "check the records; exit with 1 if a promise is violated",

@@ -1,10 +1,16 @@
 """Keeps a stream published: reconnects after failures, and switches publishers at random."""
 
 import asyncio
+import itertools
+import time
+from collections.abc import Callable
 
+from .deployment import Node
+from .library_publisher import LibrarySession
 from .native_publisher import Broadcast, NativeSession
 from .publisher_session import PublisherSession
 from .rtmp_publisher import RtmpSession
+from .srt_publisher import SrtSession
 from .stream_context import EdgeSelector, StreamContext
 
 SWITCH_INTERVAL_RANGE_S = (8.0, 50.0)
@@ -12,6 +18,11 @@ RETRY_DELAY_S = 0.01
 # How long a replaced session stays connected, unless the edge closes it.
 OLD_SESSION_LIFETIME_S = 10.0
 OBSOLETE_CLAIM_DELAY_S = 3.0
+# How long the next broadcast waits for the last acknowledgements of one that ends.
+END_TIMEOUT_S = 3.0
+SESSION_TYPES: dict[str, Callable[[StreamContext, Node], PublisherSession]] = {
+    "rtmp": RtmpSession, "srt": SrtSession, "library": LibrarySession,
+}
 
 
 class Broadcaster:
@@ -19,37 +30,50 @@ class Broadcaster:
         self.stream = stream
         self.tasks = tasks
         self.edges = EdgeSelector(stream)
+        self.protocols = itertools.cycle(stream.publisher_protocols)
+        self.start_broadcast()
 
-    def create_broadcast(self) -> Broadcast | None:
-        """Return None for an RTMP publisher, which keeps no state between connections."""
-        is_rtmp = self.stream.uses_rtmp and self.stream.generator.random() < 0.7
-        return None if is_rtmp else Broadcast()
+    def start_broadcast(self) -> None:
+        self.protocol, self.broadcast = next(self.protocols), Broadcast()
+
+    def create_session(self) -> PublisherSession:
+        edge = self.edges.choose_edge()
+        if self.protocol == "native":
+            return NativeSession(self.stream, edge, self.broadcast)
+        return SESSION_TYPES[self.protocol](self.stream, edge)
 
     async def run_sessions(self) -> None:
-        broadcast, cause = self.create_broadcast(), "start"
+        cause = "start"
         while True:
-            edge = self.edges.choose_edge()
-            session = (
-                NativeSession(self.stream, edge, broadcast)
-                if broadcast else RtmpSession(self.stream, edge)
-            )
+            session = self.create_session()
             task = self.tasks.create_task(session.run_session(cause))
             interval_s = self.stream.generator.uniform(*SWITCH_INTERVAL_RANGE_S)
             await asyncio.wait([session.failure], timeout=interval_s)
+            cause = "switch"
             if session.failure.done():
                 asyncio.get_running_loop().call_later(OLD_SESSION_LIFETIME_S, task.cancel)
-                self.edges.record_failure(edge)
+                self.edges.record_failure(session.edge)
                 cause = "failure"
                 if session.failure.result().startswith("superseded"):
-                    broadcast, cause = self.create_broadcast(), "superseded"
+                    self.start_broadcast()
+                    cause = "superseded"
                 await asyncio.sleep(RETRY_DELAY_S)
+            elif isinstance(session, LibrarySession) and self.stream.generator.random() < 0.7:
+                await self.end_broadcast(session, task)
             else:
-                broadcast, cause = self.replace_session(session, task), "switch"
+                self.replace_session(session, task)
 
-    def replace_session(
-        self, session: PublisherSession, task: asyncio.Task[None]
-    ) -> Broadcast | None:
-        """Close `session` or leave it sending or silent. Return the next session's broadcast."""
+    async def end_broadcast(self, session: LibrarySession, task: asyncio.Task[None]) -> None:
+        session.is_ending, start_time = True, time.monotonic()
+        asyncio.get_running_loop().call_later(OLD_SESSION_LIFETIME_S, task.cancel)
+        try:
+            await asyncio.wait([session.failure], timeout=END_TIMEOUT_S)
+        finally:
+            self.stream.recorder.write_event("idle", start_time=start_time)
+        self.start_broadcast()
+
+    def replace_session(self, session: PublisherSession, task: asyncio.Task[None]) -> None:
+        """Close `session` or leave it sending or silent."""
         behavior = self.stream.generator.choice(("sending", "sending", "silent", "closed"))
         session.is_silent = behavior == "silent"
         lifetime_s = 0 if behavior == "closed" else OLD_SESSION_LIFETIME_S
@@ -57,9 +81,9 @@ class Broadcaster:
         if isinstance(session, NativeSession):
             if self.stream.generator.random() < 0.5:  # The same device on another network.
                 session.stop_segmenting()
-                return session.broadcast
+                return
             self.tasks.create_task(self.claim_with_obsolete_ticket(session.broadcast))
-        return self.create_broadcast()
+        self.start_broadcast()
 
     async def claim_with_obsolete_ticket(self, broadcast: Broadcast) -> None:
         """Reconnect a replaced device, which must not take the stream back."""

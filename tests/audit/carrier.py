@@ -40,10 +40,12 @@ class Carrier:
 
     @contextlib.asynccontextmanager
     async def open_response(
-        self, edge: Node, method: str, path: str, sdp: str = "", port_offset: int = HTTP_PORT
+        self, edge: Node, method: str, path: str, sdp: str = "", port_offset: int = HTTP_PORT,
+        token: str = "",
     ) -> AsyncIterator[tuple[str, asyncio.StreamReader]]:
         """Yield the HTTP header and the body. Raise ConnectionError unless the status is 2xx."""
         fields = f"Content-Type: application/sdp\r\nContent-Length: {len(sdp)}\r\n" if sdp else ""
+        fields += f"Authorization: Bearer {token}\r\n" if token else ""
         async with self.open_connection(edge, port_offset) as (reader, writer):
             # An HTTP/1.0 response has no chunked coding.
             writer.write(f"{method} {path} HTTP/1.0\r\n{fields}\r\n{sdp}".encode())

@@ -1,5 +1,6 @@
 """Every acknowledged segment is listed and replayed with the bytes that were published."""
 
+import math
 from collections.abc import Iterator
 
 from .history import History, Violation, get_key, is_single_failure
@@ -38,7 +39,7 @@ def check_listing(history: History, listing: Event) -> Iterator[Violation]:
         yield Violation(PROMISE, "failed_listing", listing["time"], str(listing["errors"]))
         return
     listed_keys = set(map(get_key, listing["keys"]))
-    for key, time in history.acknowledgement_times.items():
+    for key, time in history.confirmation_times.items():
         if time < listing["start_time"] and key not in listed_keys:
             detail = f"{key}, acknowledged {listing['start_time'] - time:.1f} s earlier"
             yield Violation(PROMISE, "unlisted_segment", listing["time"], detail)
@@ -47,7 +48,7 @@ def check_listing(history: History, listing: Event) -> Iterator[Violation]:
 def check_fetch(history: History, fetch: Event) -> Iterator[Violation]:
     key, time = get_key(fetch["key"]), fetch["time"]
     if fetch["digest"] is None:
-        is_acknowledged = history.acknowledgement_times.get(key, time) < fetch["start_time"]
+        is_acknowledged = history.confirmation_times.get(key, time) < fetch["start_time"]
         if is_acknowledged and is_within_fault_limit(history, fetch):
             yield Violation(PROMISE, "failed_fetch", time, f"{key} {fetch['errors']}")
         return
@@ -63,6 +64,13 @@ def check_fetch(history: History, fetch: Event) -> Iterator[Violation]:
 def check_final_replay(history: History) -> Iterator[Violation]:
     """Apply to a complete record only."""
     replayed = {get_key(f["key"]) for f in history.fetches if f["is_final"] and f["digest"]}
-    for key, time in history.acknowledgement_times.items():
+    for key, time in history.confirmation_times.items():
         if key not in replayed:
             yield Violation(PROMISE, "lost_segment", time, str(key))
+    final_fetches = (fetch for fetch in history.fetches if fetch["is_final"])
+    frames = {(session, index) for f in final_fetches for session, index, _ in f["frames"]}
+    for session in history.sessions.values():
+        if (time := session.complete_acknowledgement_time) < math.inf:
+            indexes = [i for i in range(len(session.send_times)) if (session.id, i) not in frames]
+            if indexes:
+                yield Violation(PROMISE, "lost_frames", time, f"session {session.id}: {indexes}")

@@ -46,5 +46,6 @@ def check_epochs(history: History) -> Iterator[Violation]:
     for viewer in history.viewers.values():
         for frame in history.list_valid_frames(viewer):
             session = history.sessions[frame["session"]]
-            if frame.get("epoch", session.epoch) != session.epoch:
+            expected = session.epoch or []
+            if frame.get("epoch", expected)[:len(expected)] != expected:
                 yield Violation(PROMISE, "wrong_epoch", frame["time"], f"{session.epoch} {frame}")

@@ -3,17 +3,25 @@
 from collections.abc import Iterator
 
 from .history import History, Viewer, Violation
+from .media import FrameType
 from .record import Event
+
+# A frame of the library's new attempt can be read before the log line of its acceptance.
+MAX_LOG_DELAY_S = 0.1
 
 
 def check_order(history: History) -> Iterator[Violation]:
     for viewer in history.viewers.values():
         yield from check_published_order(history, viewer)
+        yield from check_keyframes(history, viewer)
         if viewer.protocol == "native":
             yield from check_sequence_numbers(viewer)
         if viewer.protocol == "library":
             for event in viewer.disconnections:
                 yield Violation("stall", "library_viewer_exit", event["time"], str(event))
+    for session in history.sessions.values():
+        if session.end_reason.startswith("exited"):
+            yield Violation("stall", "library_publisher_exit", session.end_time, session.end_reason)
 
 
 def check_published_order(history: History, viewer: Viewer) -> Iterator[Violation]:
@@ -33,7 +41,12 @@ def check_published_order(history: History, viewer: Viewer) -> Iterator[Violatio
         if previous and previous["session"] == session.id:
             if event["index"] <= previous["index"]:
                 rule = "repeated_or_reordered_frame"
-            elif event["index"] > previous["index"] + 1 and not may_skip:
+            elif event["index"] > previous["index"] + 1 and not (
+                # No edge ingests the frames between two attempts of the library.
+                may_skip or session.has_failed_over(
+                    session.send_times[previous["index"]], event["time"] + MAX_LOG_DELAY_S
+                )
+            ):
                 yield Violation("deadline", "unreported_gap", event["time"], f"{previous} {event}")
         elif previous:
             previous_sessions.add(previous["session"])
@@ -46,6 +59,21 @@ def check_published_order(history: History, viewer: Viewer) -> Iterator[Violatio
             yield Violation("order", rule, event["time"], f"{previous} {event}")
         # The output of `zephyr watch` has no gap reports.
         previous, may_skip = event, viewer.protocol == "library"
+
+
+def check_keyframes(history: History, viewer: Viewer) -> Iterator[Violation]:
+    """The video of each session begins with a keyframe, or after a gap report."""
+    session_id, has_gap = None, False
+    for event in viewer.events:
+        # A native client detects by itself what it missed between two connections.
+        has_gap |= event["kind"] != "frame" and event is not viewer.events[0]
+        if event["kind"] != "frame" or not history.was_sent(event["session"], event["index"]):
+            continue
+        frame_type = history.sessions[event["session"]].frame_types[event["index"]]
+        if frame_type == FrameType.DELTA and event["session"] != session_id and not has_gap:
+            yield Violation("order", "missing_keyframe", event["time"], str(event))
+        if frame_type != FrameType.AUDIO:
+            session_id, has_gap = event["session"], False
 
 
 def check_sequence_numbers(viewer: Viewer) -> Iterator[Violation]:

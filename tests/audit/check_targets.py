@@ -26,7 +26,7 @@ def check_gaps(history: History, viewer: Viewer) -> Iterator[Violation]:
             continue
         interval = event["time"] - MAX_GAP_DELAY_S, event["time"]
         faults, sessions = history.list_faults(*interval), history.list_sessions(*interval)
-        edges = [*(session.edge for session in sessions), viewer.get_edge(interval[0])]
+        edges = [client.get_edge(interval[0]) for client in (*sessions, viewer)]
         if (
             is_single_failure(faults) and all(fault.kind in LOSSLESS_FAULTS for fault in faults)
             and len(sessions) == 1 and not any(has_edge_failed(faults, edge) for edge in edges)
@@ -39,9 +39,13 @@ def check_gaps(history: History, viewer: Viewer) -> Iterator[Violation]:
 def check_session_ends(history: History) -> Iterator[Violation]:
     """One failure ends no accepted session of another edge (docs/sessions.md)."""
     for session in history.accepted_sessions:
-        if session.end_reason.partition(":")[0] in ("", "cancelled", "superseded"):
+        if session.end_reason.partition(":")[0] in ("", "cancelled", "ended", "superseded"):
             continue
         faults = history.list_faults(session.end_time, session.end_time)
+        # SRT gives no reason for closing a connection.
+        successors = history.list_sessions(session.end_time, session.end_time)
+        if session.protocol == "srt" and any(other.id > session.id for other in successors):
+            continue
         if is_single_failure(faults) and not has_edge_failed(faults, session.edge):
             detail = f"session {session.id} at {session.edge}: {session.end_reason}"
             yield Violation(TARGET, "interrupted_session", session.end_time, detail)

@@ -13,13 +13,16 @@ from dataclasses import dataclass, field
 
 from .check_targets import TARGET
 from .history import (
-    HARMLESS_FAULTS, History, Viewer, Violation, has_edge_failed, is_single_failure
+    ENCODER_PROTOCOLS, HARMLESS_FAULTS, History, Viewer, Violation, has_edge_failed,
+    is_single_failure,
 )
 from .media import FrameType
 from .record import Event
 from .schedule import Fault
 
 DEADLINE_S = 0.5
+# An SRT frame is ingested `srt.latency_ms` after its arrival (docs/srt.md).
+INGEST_DELAYS_S = {"srt": 0.12}
 MIN_ON_TIME_RATIO = 0.99
 MAX_STALL_S = 1.0
 MAX_OTHER_NODE_STALL_S = 0.4
@@ -85,7 +88,8 @@ class TimingChecker:
         for frame in frames:
             session = self.history.sessions[frame["session"]]
             send_time = session.send_times[frame["index"]]
-            age_s = self.measure_duration(send_time, frame["time"], DEADLINE_S)
+            delay_s = INGEST_DELAYS_S.get(session.protocol, 0)
+            age_s = self.measure_duration(send_time, frame["time"], DEADLINE_S + delay_s) - delay_s
             if age_s > DEADLINE_S:
                 # RTMP and FLV carry no time, so no relay can see a delay in the last mile.
                 faults = self.history.list_faults(send_time, frame["time"])
@@ -112,7 +116,7 @@ class TimingChecker:
             if is_keyframe or decodable_position == reference_position:
                 decodable_position = session.id, index
                 yield frame["time"]
-            elif session.protocol == "rtmp":
+            elif session.protocol != "native":
                 yield frame["time"]
 
     def check_stalls(self, viewer: Viewer, frames: list[Event]) -> Iterator[Violation]:
@@ -123,7 +127,8 @@ class TimingChecker:
             faults = self.history.list_faults(start_time, end_time)
             sessions = self.history.list_sessions(start_time, end_time)
             if is_flv_edge_failed(viewer, faults) or any(
-                s.protocol == "rtmp" and has_edge_failed(faults, s.edge) for s in sessions
+                s.protocol in ENCODER_PROTOCOLS and has_edge_failed(faults, s.edge)
+                for s in sessions
             ):
                 continue  # These clients have no failover.
             promise, rule, bound_s = "stall", "stall", MAX_STALL_S
@@ -135,9 +140,10 @@ class TimingChecker:
                 rule, bound_s = "join", bound_s + KEYFRAME_INTERVAL_S
             # These viewers output no video until a keyframe, which a fault can make them miss.
             needs_keyframe = bool(faults) if rule == "join" else viewer.protocol == "library"
-            if needs_keyframe and any(session.protocol == "rtmp" for session in sessions):
+            if needs_keyframe and any(session.protocol != "native" for session in sessions):
                 rule, bound_s = "keyframe_wait", bound_s + KEYFRAME_INTERVAL_S
-            stall_s = self.measure_duration(start_time, end_time, bound_s)
+            idle_s = self.history.measure_idle_time(start_time, end_time)
+            stall_s = self.measure_duration(start_time, end_time, bound_s + idle_s) - idle_s
             if not is_single_failure(faults):
                 self.measurements.update_maximum("stall_s/multiple_failures", stall_s)
                 continue
@@ -146,8 +152,8 @@ class TimingChecker:
             if rule == "stall":
                 kind = faults[0].kind if faults else "no_fault"
                 self.measurements.update_maximum(f"stall_s/{kind}", stall_s)
-                edges = [s.edge for s in self.history.list_sessions(ingest_time, end_time)]
-                edges.append(viewer.get_edge(start_time))
+                sessions = self.history.list_sessions(ingest_time, end_time)
+                edges = [*(s.get_edge(ingest_time) for s in sessions), viewer.get_edge(start_time)]
                 if viewer.protocol != "library" and is_other_node_failed(faults, edges):
                     self.measurements.update_maximum("stall_s/other_node_of_a_site", stall_s)
                     if stall_s > MAX_OTHER_NODE_STALL_S:
@@ -199,8 +205,8 @@ class TimingChecker:
                 counts["all_on_time_frames"] += is_on_time
                 faults = [f for f in viewer_faults if f.overlaps_interval(time, time + DEADLINE_S)]
                 if not faults or (
-                    is_single_failure(faults) and not has_edge_failed(faults, session.edge)
-                    and not is_flv_edge_failed(viewer, faults)
+                    is_single_failure(faults) and not is_flv_edge_failed(viewer, faults)
+                    and not has_edge_failed(faults, session.get_edge(time))
                 ):
                     counts["expected_frames"] += 1
                     counts["on_time_frames"] += is_on_time

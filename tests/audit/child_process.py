@@ -5,6 +5,20 @@ import contextlib
 import signal
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import Any
+
+
+@contextlib.asynccontextmanager
+async def start_child_process(
+    command: list[str | Path], stop_signal: signal.Signals = signal.SIGKILL, **pipes: Any
+) -> AsyncIterator[asyncio.subprocess.Process]:
+    process = await asyncio.create_subprocess_exec(*command, **pipes)
+    try:
+        yield process
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.send_signal(stop_signal)
+        await process.communicate()
 
 
 @contextlib.asynccontextmanager
@@ -12,12 +26,7 @@ async def run_child_process(
     command: list[str | Path], stop_signal: signal.Signals = signal.SIGKILL
 ) -> AsyncIterator[asyncio.StreamReader]:
     """Yield the standard output of `command`."""
-    process = await asyncio.create_subprocess_exec(
-        *command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.DEVNULL
-    )
-    try:
+    async with start_child_process(
+        command, stop_signal, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.DEVNULL
+    ) as process:
         yield process.stdout
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            process.send_signal(stop_signal)
-        await process.communicate()

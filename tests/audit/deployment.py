@@ -6,6 +6,7 @@ import hmac
 import itertools
 import json
 import random
+import secrets
 import ssl
 import subprocess
 import time
@@ -20,6 +21,7 @@ BACKBONE_PORT, NATIVE_PORT, RTMP_PORT, HTTP_PORT, ADMIN_PORT = range(5)
 TLS_PORTS = {NATIVE_PORT: 5, RTMP_PORT: 6, HTTP_PORT: 7}
 CLOSED_PORT, PORTS_PER_NODE = 8, 9
 CERTIFICATE_NAME, CERTIFICATE_FILE = "audit", "tls.pem"
+ADMIN_TOKEN_FILE = "audit-admin.token"
 
 
 @dataclass(frozen=True)
@@ -51,6 +53,9 @@ class Deployment:
 
     def get_certificate_path(self) -> Path:
         return self.directory / CERTIFICATE_FILE
+
+    def get_admin_token_path(self) -> Path:
+        return self.directory / ADMIN_TOKEN_FILE
 
     @functools.cached_property
     def tls_context(self) -> ssl.SSLContext:
@@ -115,6 +120,7 @@ def create_deployment(binary: Path, directory: Path, addresses: list[str], seed:
     source = directory / "source.toml"
     source.write_text("\n".join(lines) + "\n")
     subprocess.run([binary, "init", directory, "--topology", source], check=True)
+    (directory / ADMIN_TOKEN_FILE).write_text(secrets.token_hex())
     create_certificate(directory / CERTIFICATE_FILE, {row[2] for row in rows})
 
 

@@ -2,37 +2,25 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator
 
 from .carrier import Carrier
 from .child_process import run_child_process
-from .deployment import NATIVE_PORT, Node
+from .deployment import Node
+from .flv import AUDIO, SCRIPT, VIDEO, Tags, read_tags
+from .library_command import build_library_command
 from .media import FrameType, identify_payload
-from .rtmp_connection import AUDIO, SCRIPT, VIDEO, connect_rtmp, encode_amf_string
+from .rtmp_connection import connect_rtmp, encode_amf_string
 from .stream_context import EdgeSelector, StreamContext
 
 # A player without failover ends when its edge is silent for this long.
 READ_TIMEOUT_S = 6.0
-FILE_HEADER_BYTES, TAG_HEADER_BYTES, TAG_TRAILER_BYTES = 13, 11, 4
 VIDEO_HEADER_BYTES, AUDIO_HEADER_BYTES = 5, 2
 KEYFRAME_TYPE, MEDIA_PACKET = 1, 1
-
-# Yields each tag's type, timestamp in milliseconds and body.
-Tags = AsyncGenerator[tuple[int, int, bytes], None]
-
-
-async def read_flv_tags(reader: asyncio.StreamReader) -> Tags:
-    await reader.readexactly(FILE_HEADER_BYTES)
-    while True:
-        header = await reader.readexactly(TAG_HEADER_BYTES)
-        size = int.from_bytes(header[1:4], "big")
-        body = await reader.readexactly(size + TAG_TRAILER_BYTES)
-        yield header[0], int.from_bytes(header[7:8] + header[4:7], "big"), body[:size]
 
 
 async def receive_http_tags(stream: StreamContext, edge: Node, carrier: Carrier) -> Tags:
     async with carrier.open_response(edge, "GET", f"/live/{stream.name}.flv") as (_, reader):
-        async for tag in read_flv_tags(reader):
+        async for tag in read_tags(reader):
             yield tag
 
 
@@ -44,18 +32,9 @@ async def receive_rtmp_tags(stream: StreamContext, edge: Node, carrier: Carrier)
 
 
 async def receive_library_tags(stream: StreamContext, edge: Node, carrier: Carrier) -> Tags:
-    """Run `zephyr watch`, which starts at `edge` and fails over to one edge of each other site."""
-    deployment = stream.deployment
-    nodes = stream.generator.sample(deployment.nodes, len(deployment.nodes))
-    others = {node.site: node for node in nodes if node.site != edge.site}.values()
-    addresses = [carrier.get_connection_arguments(node, NATIVE_PORT) for node in (edge, *others)]
-    scheme = "tls://" if carrier.tls_context else ""
-    command = [
-        deployment.binary, "watch", "--follow", f"--ca-file={deployment.get_certificate_path()}",
-        stream.name, "-o", "-", *(f"--edge={scheme}{a['host']}:{a['port']}" for a in addresses),
-    ]
+    command = [*build_library_command("watch", stream, edge, carrier), "--follow", "-o", "-"]
     async with run_child_process(command) as output:
-        async for tag in read_flv_tags(output):
+        async for tag in read_tags(output):
             yield tag
 
 

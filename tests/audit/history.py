@@ -16,6 +16,8 @@ HARMLESS_FAULTS = (
     "clock_step", "full_disk", "slow_disk", "link_cut", "one_way_link_cut", "link_loss_burst",
     "link_removal",
 )
+# These publishers get no acceptance, send no ingest time and cannot fail over.
+ENCODER_PROTOCOLS = ("rtmp", "srt")
 
 
 @dataclass
@@ -26,16 +28,27 @@ class Session:
     edge: str
     cause: str
     start_time: float
-    # When Accepted arrived. RTMP has no such message: when a viewer first got a frame.
+    # When Accepted arrived. For ENCODER_PROTOCOLS, when a viewer first got a frame.
     accept_time: float = math.inf
     end_time: float = math.inf
     end_reason: str = ""
-    # For RTMP, as reported to native viewers.
+    # Except for native sessions, as reported to native viewers. The library's attempts share
+    # only the generation and the start nonce.
     epoch: list[int] | None = None
     send_times: list[float] = field(default_factory=list)
     frame_types: list[FrameType] = field(default_factory=list)
     # When a higher session was first accepted.
     supersession_time: float = math.inf
+    # Only for the library: each attempt's acceptance, and when every frame was acknowledged.
+    acceptances: list[Event] = field(default_factory=list)
+    complete_acknowledgement_time: float = math.inf
+
+    def get_edge(self, time: float) -> str:
+        edges = [event["edge"] for event in self.acceptances if event["time"] <= time]
+        return edges[-1] if edges else self.edge
+
+    def has_failed_over(self, start_time: float, end_time: float) -> bool:
+        return any(start_time <= event["time"] <= end_time for event in self.acceptances[1:])
 
     def is_higher_than(self, other: "Session") -> bool:
         if self.epoch and other.epoch:
@@ -81,10 +94,13 @@ class History:
         self.viewers: dict[int, Viewer] = {}
         self.segments: dict[SegmentKey, Event] = {}
         self.acknowledgement_times: dict[SegmentKey, float] = {}
+        # When an acknowledgement or the admin API first said that a segment is durable.
+        self.confirmation_times: dict[SegmentKey, float] = {}
         self.listings: list[Event] = []
         self.fetches: list[Event] = []
         self.edge_lists: list[Event] = []
         self.lags: list[Event] = []
+        self.idle_intervals: list[Event] = []
         self.end_time = 0.0
         for event in events:
             self.add_event(event)
@@ -105,7 +121,12 @@ class History:
             self.edge_lists.append(event)
         elif kind == "lag":
             self.lags.append(event)
-        else:
+        elif kind == "durable_segments":
+            for key in event["new_keys"]:
+                self.confirmation_times.setdefault(get_key(key), time)
+        elif kind == "idle":
+            self.idle_intervals.append(event)
+        elif kind not in ("start", "end"):
             self.end_time = time
             if "viewer" in event:
                 self.add_viewer_event(kind, time, event)
@@ -124,9 +145,10 @@ class History:
         if kind == "viewer_connect":
             self.viewers[event["viewer"]].connections.append(event)
         session = self.sessions.get(event["session"]) if kind == "frame" else None
-        if session and session.protocol == "rtmp":
+        if session and session.protocol in ENCODER_PROTOCOLS:
             session.accept_time = min(session.accept_time, time)
-            session.epoch = session.epoch or event.get("epoch")
+        if session and not session.epoch and "epoch" in event:
+            session.epoch = event["epoch"][:2] if session.protocol == "library" else event["epoch"]
 
     def add_session_event(self, kind: str, time: float, event: Event) -> None:
         if kind == "session_start":
@@ -140,12 +162,19 @@ class History:
             session.frame_types.append(event["type"])
         elif kind == "accept":
             session.accept_time, session.epoch = time, event["epoch"]
+        elif kind == "library_accept":
+            if not session.acceptances:  # The command holds its first frame until now.
+                session.accept_time = session.send_times[0] = time
+            session.acceptances.append(event)
+        elif kind == "complete_acknowledgement":
+            session.complete_acknowledgement_time = time
         elif kind == "session_end":
             session.end_time, session.end_reason = time, event["reason"]
         elif kind == "segment":
             self.segments[get_key(event["key"])] = event
         elif kind == "acknowledgement":
             self.acknowledgement_times.setdefault(get_key(event["key"]), time)
+            self.confirmation_times.setdefault(get_key(event["key"]), time)
 
     def was_sent(self, session: int, index: int) -> bool:
         return session in self.sessions and 0 <= index < len(self.sessions[session].send_times)
@@ -168,8 +197,16 @@ class History:
 
     def measure_lag(self, start_time: float, end_time: float) -> float:
         """Return for how long the clients' process ran late within the interval."""
-        overlaps = (min(end_time, e["time"]) - max(start_time, e["start_time"]) for e in self.lags)
-        return math.fsum(overlap for overlap in overlaps if overlap > 0)
+        return measure_overlap(self.lags, start_time, end_time)
+
+    def measure_idle_time(self, start_time: float, end_time: float) -> float:
+        """Return the part of the interval between the end of a broadcast and the next start."""
+        return measure_overlap(self.idle_intervals, start_time, end_time)
+
+
+def measure_overlap(events: list[Event], start_time: float, end_time: float) -> float:
+    overlaps = (min(end_time, e["time"]) - max(start_time, e["start_time"]) for e in events)
+    return math.fsum(overlap for overlap in overlaps if overlap > 0)
 
 
 def get_key(values: list[int]) -> SegmentKey:

@@ -16,6 +16,8 @@ from .schedule import Fault
 PROBE_SUFFIX = ".probe"
 PROBE_INTERVAL_S = 0.05
 PROBE_TIMEOUT_S = 0.15
+# The scheduled faults that the probe sees too.
+MACHINE_OUTAGES = ("site_outage", "power_loss")
 
 
 def is_machine_reachable(node: Node) -> bool:
@@ -52,7 +54,7 @@ def load_unscheduled_outages(directory: Path, scheduled_faults: list[Fault]) -> 
     return [
         outage for outage in outages
         if not any(
-            fault.kind == "site_outage" and outage.nodes[0] in fault.nodes
+            fault.kind in MACHINE_OUTAGES and outage.nodes[0] in fault.nodes
             and fault.overlaps_interval(outage.start_time, outage.start_time + SCHEDULE_ERROR_S)
             for fault in scheduled_faults
         )

@@ -12,14 +12,24 @@ FRAME_RATE = 25
 FRAME_INTERVAL_US = 1_000_000 // FRAME_RATE
 AUDIO_FLAG, KEYFRAME_FLAG, CONFIGURATION_FLAG = 1, 2, 4
 NO_CODEC, H264_CODEC, AAC_CODEC = 0, 2, 5
-# A baseline-profile SPS and PPS in an AVCDecoderConfigurationRecord.
-AVC_RECORD = bytes.fromhex("0142c00affe1000b6742c00ad90a37e4c0440001000468cb8cb2")
+# Baseline profile.
+SEQUENCE_PARAMETER_SET = bytes.fromhex("6742c00ad90a37e4c044")
+PICTURE_PARAMETER_SET = bytes.fromhex("68cb8cb2")
+# An AVCDecoderConfigurationRecord.
+AVC_RECORD = bytes.fromhex(
+    f"0142c00affe1000a{SEQUENCE_PARAMETER_SET.hex()}010004{PICTURE_PARAMETER_SET.hex()}"
+)
+# A keyframe from MPEG-TS keeps the parameter sets that were sent with it.
+IN_BAND_PARAMETER_SETS = b"".join(
+    len(unit).to_bytes(4, "big") + unit for unit in (SEQUENCE_PARAMETER_SET, PICTURE_PARAMETER_SET)
+)
 # An AudioSpecificConfig: AAC-LC, 44.1 kHz, stereo.
 AAC_RECORD = bytes.fromhex("1210")
 # The NAL unit's length and type, the session and the frame's index in the session.
-PAYLOAD_HEADER = struct.Struct(">IBII")
+# The last two are hexadecimal text, and FILLER has no zero byte, so no start code can occur.
+PAYLOAD_HEADER = struct.Struct(">IB8s8s")
 MAX_FILLER_BYTES = 1 << 19
-FILLER = random.Random(0).randbytes(2 * MAX_FILLER_BYTES)
+FILLER = random.Random(0).randbytes(2 * MAX_FILLER_BYTES).replace(b"\0", b"\1")
 
 
 class FrameType(enum.IntEnum):
@@ -48,15 +58,18 @@ def create_payload(
     stream: str, session: int, index: int, frame_type: FrameType, size: int
 ) -> bytes:
     """Return one length-prefixed NAL unit whose `size` bytes depend on every parameter."""
-    header = PAYLOAD_HEADER.pack(size - 4, frame_type, session, index)
+    header = PAYLOAD_HEADER.pack(size - 4, frame_type, b"%08x" % session, b"%08x" % index)
     offset = zlib.crc32(stream.encode() + header) % MAX_FILLER_BYTES
     return header + FILLER[offset:offset + size - len(header)]
 
 
 def identify_payload(stream: str, payload: bytes, frame_type: FrameType) -> FrameIdentity:
-    if len(payload) < PAYLOAD_HEADER.size:
+    if frame_type == FrameType.KEYFRAME:
+        payload = payload.removeprefix(IN_BAND_PARAMETER_SETS)
+    try:
+        session, index = (int(text, 16) for text in PAYLOAD_HEADER.unpack_from(payload)[2:])
+    except (struct.error, ValueError):
         return FrameIdentity(-1, -1, False)
-    _, _, session, index = PAYLOAD_HEADER.unpack_from(payload)
     expected = create_payload(stream, session, index, frame_type, len(payload))
     return FrameIdentity(session, index, payload == expected)
 

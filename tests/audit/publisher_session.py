@@ -1,4 +1,4 @@
-"""One connection of a publisher: the frame source and the events common to both protocols."""
+"""One connection of a publisher: the frame source and the events common to all protocols."""
 
 import abc
 import asyncio
@@ -17,6 +17,7 @@ AUDIO_FRAME_BYTES = 160
 
 class PublisherSession(abc.ABC):
     protocol: str
+    keyframe_interval_frames = KEYFRAME_INTERVAL_FRAMES
 
     def __init__(self, stream: StreamContext, edge: Node) -> None:
         self.stream = stream
@@ -63,17 +64,18 @@ class PublisherSession(abc.ABC):
 
     async def generate_frames(self) -> AsyncIterator[Frame]:
         """Yield frames in real time; the caller sends each one at once."""
-        start_time = time.monotonic()
         mean_size = self.stream.bitrate_kbps * 125 / FRAME_RATE
         for video_index in itertools.count():
             if self.is_silent:
                 return
             frame_type, scale = FrameType.DELTA, self.stream.generator.uniform(0.4, 1.4)
-            if video_index % KEYFRAME_INTERVAL_FRAMES == 0 or self.is_keyframe_requested:
+            if video_index % self.keyframe_interval_frames == 0 or self.is_keyframe_requested:
                 frame_type, scale = FrameType.KEYFRAME, KEYFRAME_SIZE_RATIO
             self.is_keyframe_requested = False
             decode_time_us = video_index * FRAME_INTERVAL_US
             yield self.create_frame(frame_type, decode_time_us, mean_size * scale)
             if self.stream.has_audio:
                 yield self.create_frame(FrameType.AUDIO, decode_time_us, AUDIO_FRAME_BYTES)
+            if video_index == 0:  # The caller may have waited for an acceptance.
+                start_time = time.monotonic()
             await asyncio.sleep(start_time + (video_index + 1) / FRAME_RATE - time.monotonic())

@@ -1,5 +1,6 @@
 """The record: one JSON object per line, with its `kind` and its monotonic `time`."""
 
+import itertools
 import json
 import time
 from collections.abc import Iterator
@@ -7,6 +8,8 @@ from pathlib import Path
 from typing import Any
 
 Event = dict[str, Any]
+# Events that are parsed together share their key strings.
+PARSE_BATCH_SIZE = 4096
 
 
 class Recorder:
@@ -20,10 +23,16 @@ class Recorder:
     def flush_events(self) -> None:
         self.file.flush()
 
+    def end_record(self) -> None:
+        """Mark the record as complete; the checker rejects one without the mark."""
+        self.write_event("end")
+        self.file.close()
+
 
 def read_events(path: Path, kind_prefix: str = "") -> Iterator[Event]:
     """Skip an incomplete last line, so that a record can be checked while it is written."""
     prefix = '{"kind": "' + kind_prefix
     with path.open() as file:
         lines = (line for line in file if line.startswith(prefix) and line.endswith("\n"))
-        yield from map(json.loads, lines)
+        while batch := ",".join(itertools.islice(lines, PARSE_BATCH_SIZE)):
+            yield from json.loads(f"[{batch}]")

@@ -75,7 +75,8 @@ class RelayProcess:
             for name, offset in LISTENERS.items()
         ]
         settings += [
-            f"admin.listen=127.0.0.1:{port + ports.ADMIN_PORT}", f"edge.workers={WORKER_COUNT}",
+            f"admin.listen={host}:{port + ports.ADMIN_PORT}", f"edge.workers={WORKER_COUNT}",
+            f"admin.token_file={self.deployment.get_admin_token_path()}",
             f"backbone.listen={host}:{port + ports.BACKBONE_PORT}",
             f"tls.certificate_file={self.deployment.get_certificate_path()}",
             f"node.topology_file={self.get_output_path('.topology').resolve()}", *self.settings,

@@ -2,8 +2,12 @@
 
 import collections
 import concurrent.futures
+import dataclasses
 import functools
+import gc
 import itertools
+import json
+import math
 import os
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -15,6 +19,7 @@ from .check_exclusivity import check_exclusivity
 from .check_order import check_order
 from .check_targets import check_targets
 from .check_timing import Measurements, TimingChecker
+from .evidence import EVIDENCE_DIRECTORY, write_evidence
 from .history import History, Violation
 from .injector import HOST_SUFFIX
 from .last_mile_probe import load_unscheduled_outages
@@ -60,7 +65,9 @@ def count_events(history: History) -> collections.Counter[str]:
         counts.update([f"accepted/{session.protocol}", f"accepted_over/{session.carrier}"])
     counts.update(f"sessions/{session.cause}" for session in history.sessions.values())
     for session in history.sessions.values():
-        counts["sent_frames"] += len(session.send_times)
+        counts[f"sent_frames/{session.protocol}"] += len(session.send_times)
+        counts["library_publisher_failovers"] += len(session.acceptances[1:])
+        counts["acknowledged_broadcasts"] += session.complete_acknowledgement_time < math.inf
         superseded = (time > session.supersession_time for time in session.send_times)
         counts["frames_sent_after_takeover"] += sum(superseded)
     for viewer in history.viewers.values():
@@ -73,6 +80,7 @@ def count_events(history: History) -> collections.Counter[str]:
             for frame in history.list_valid_frames(viewer)
         )
     counts["acknowledged_segments"] = len(history.acknowledgement_times)
+    counts["confirmed_segments"] = len(history.confirmation_times)
     counts["listings"] = len(history.listings)
     for fetch in history.fetches:
         outcome = "fetched" if fetch["digest"] else "unavailable"
@@ -82,10 +90,19 @@ def count_events(history: History) -> collections.Counter[str]:
 
 def check_stream(path: Path, faults: list[Fault], checks_timing: bool, is_complete: bool) -> Report:
     paths = [path, path.with_suffix(FINAL_REPLAY_SUFFIX)] if is_complete else [path]
-    events = itertools.chain.from_iterable(map(read_events, paths))
+    records = [list(read_events(path)) for path in paths]
+    events = list(itertools.chain(*records))
     history = History(events, faults)
     report = Report(Measurements(count_events(history)))
-    for violation in check_history(history, report.measurements, checks_timing, is_complete):
+    violations = list(check_history(history, report.measurements, checks_timing, is_complete))
+    violations += [
+        Violation("audit", "incomplete_record", history.end_time, f"{path.name} has no end mark")
+        for path, record in zip(paths, records)
+        if is_complete and not (record and record[-1]["kind"] == "end")
+    ]
+    if violations:
+        write_evidence(path, events, violations)
+    for violation in violations:
         labels = [
             f"{fault.kind}{fault.nodes}{violation.time - fault.start_time:+.2f}s"
             for fault in history.list_faults(violation.time, violation.time)
@@ -110,7 +127,12 @@ def check_host(path: Path) -> Report:
 
 
 def check_directory(directory: Path, checks_timing: bool, is_complete: bool) -> Report:
-    """`is_complete` means that the final replay has run."""
+    """`is_complete` means that the final replay has run.
+
+    Write the report, the faults and an extract of each record with a violation to
+    EVIDENCE_DIRECTORY, which is small enough to copy from a temporary machine.
+    """
+    (directory / EVIDENCE_DIRECTORY).mkdir(exist_ok=True)
     faults = load_faults(*directory.glob("*.faults"))
     outages = load_unscheduled_outages(directory, faults)
     report = Report()
@@ -121,9 +143,14 @@ def check_directory(directory: Path, checks_timing: bool, is_complete: bool) -> 
         check_stream, faults=faults + outages, checks_timing=checks_timing, is_complete=is_complete
     )
     process_count = min(MAX_CHECK_PROCESS_COUNT, len(os.sched_getaffinity(0)))
-    with concurrent.futures.ProcessPoolExecutor(process_count) as pool:
+    # A history has no reference cycles, and scanning its events is a large part of the work.
+    with concurrent.futures.ProcessPoolExecutor(process_count, initializer=gc.disable) as pool:
         for stream_report in pool.map(check, sorted(directory.glob("*" + RECORD_SUFFIX))):
             report.add_report(stream_report)
     for path in directory.glob("*" + HOST_SUFFIX):
         report.add_report(check_host(path))
+    summary = vars(report.measurements) | {
+        "violations": report.violations, "faults": list(map(dataclasses.asdict, faults + outages)),
+    }
+    (directory / EVIDENCE_DIRECTORY / "report.json").write_text(json.dumps(summary))
     return report

@@ -11,8 +11,8 @@ from .carrier import Carrier
 from .deployment import RTMP_PORT, Node
 
 HANDSHAKE_BYTES = 1536
-# Message types. AUDIO, VIDEO and SCRIPT are also the FLV tag types.
-SET_CHUNK_SIZE, USER_CONTROL, AUDIO, VIDEO, SCRIPT, COMMAND = 1, 4, 8, 9, 18, 20
+# Message types. Those of media are the FLV tag types.
+SET_CHUNK_SIZE, USER_CONTROL, COMMAND = 1, 4, 20
 PING_REQUEST, PING_RESPONSE = b"\0\x06", b"\0\x07"
 CHUNK_STREAM = 4
 # Larger than every message that the audit sends, so each is one chunk.

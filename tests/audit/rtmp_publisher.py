@@ -3,18 +3,12 @@
 import asyncio
 import socket
 
-from .media import AAC_RECORD, AVC_RECORD, FrameType
+from .flv import create_configuration_tags, create_media_tag
 from .publisher_session import PublisherSession
-from .rtmp_connection import AUDIO, VIDEO, RtmpConnection, connect_rtmp, encode_amf_string
+from .rtmp_connection import RtmpConnection, connect_rtmp, encode_amf_string
 
 START_TIMEOUT_S = 3.0
 UNACKNOWLEDGED_DATA_TIMEOUT_MS = 1500
-# The message type and the FLV tag's media header.
-TAG_FORMATS = {
-    FrameType.KEYFRAME: (VIDEO, b"\x17\x01\0\0\0"),
-    FrameType.DELTA: (VIDEO, b"\x27\x01\0\0\0"),
-    FrameType.AUDIO: (AUDIO, b"\xaf\x01"),
-}
 
 
 class RtmpSession(PublisherSession):
@@ -41,10 +35,8 @@ class RtmpSession(PublisherSession):
         raise ConnectionError("superseded")
 
     async def send_frames(self, connection: RtmpConnection) -> None:
-        connection.send_message(VIDEO, b"\x17\0\0\0\0" + AVC_RECORD)
-        if self.stream.has_audio:
-            connection.send_message(AUDIO, b"\xaf\0" + AAC_RECORD)
+        for tag_type, timestamp_ms, body in create_configuration_tags(self.stream.has_audio):
+            connection.send_message(tag_type, body, timestamp_ms)
         async for frame in self.generate_frames():
-            message_type, header = TAG_FORMATS[frame.type]
-            timestamp_ms = frame.decode_time_us // 1000
-            connection.send_message(message_type, header + frame.payload, timestamp_ms)
+            tag_type, timestamp_ms, body = create_media_tag(frame)
+            connection.send_message(tag_type, body, timestamp_ms)

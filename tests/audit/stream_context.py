@@ -20,7 +20,8 @@ class StreamContext:
     generator: random.Random
     bitrate_kbps: int = 0
     is_recorded: bool = True
-    uses_rtmp: bool = False
+    # Successive broadcasts use these in rotation.
+    publisher_protocols: tuple[str, ...] = ("native",)
     has_audio: bool = False
     last_id: int = 0
 
@@ -29,7 +30,7 @@ class StreamContext:
         return self.last_id
 
     def choose_carrier(self, protocol: str) -> Carrier:
-        uses_tls = self.generator.random() < TLS_PROBABILITY
+        uses_tls = protocol != "srt" and self.generator.random() < TLS_PROBABILITY
         uses_websocket = protocol == "native" and self.generator.random() < WEBSOCKET_PROBABILITY
         return Carrier(self.deployment.tls_context if uses_tls else None, uses_websocket)
 

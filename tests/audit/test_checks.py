@@ -1,5 +1,7 @@
 """Each rule of the checker fails on a record that breaks it, and passes on a correct one."""
 
+import gzip
+import json
 import random
 from collections.abc import Callable
 from pathlib import Path
@@ -111,12 +113,16 @@ STALL = expire_frames(range(50, 80))
 LIBRARY_VIEWER = update_events({"kind": "viewer_start", "viewer": FLV_VIEWER}, protocol="library")
 GAP = update_events(select_frame(NATIVE_VIEWER, 99), kind="gap", first=99, last=99)
 SESSION_END = insert_event("session_end", 7, session=FIRST_SESSION, reason="unavailable: quorum")
+FIRST_START = {"kind": "session_start", "session": FIRST_SESSION}
 VIOLATIONS: dict[str, list[Mutation]] = {
     "order/corrupt_frame": [update_events(select_frame(FLV_VIEWER, 5), is_intact=False)],
     "order/repeated_or_reordered_frame": [update_events(select_frame(FLV_VIEWER, 5), time=0.37)],
     "order/repeated_sequence": [duplicate_event(select_frame(NATIVE_VIEWER, 5))],
     "order/older_session": [update_events(select_frame(FLV_VIEWER, 199), time=8.13)],
     "order/decreasing_timestamp": [update_events(LAST_FRAME, timestamp_ms=0)],
+    "order/missing_keyframe": [
+        update_events({"session": SECOND_SESSION, "index": 0}, type=FrameType.DELTA),
+    ],
     "deadline/unreported_gap": [remove_frame(FLV_VIEWER, 5)],
     "deadline/omitted_sequence": [remove_frame(NATIVE_VIEWER, 5)],
     "deadline/late_frame": [LATE_FRAME],
@@ -141,12 +147,16 @@ VIOLATIONS: dict[str, list[Mutation]] = {
     "durability/unlisted_segment": [update_events(LISTING, keys=[])],
     "durability/failed_fetch": [update_events(FETCH, digest=None)],
     "durability/lost_segment": [update_events(FETCH, is_final=False)],
+    "durability/lost_frames": [insert_event("complete_acknowledgement", 8, session=FIRST_SESSION)],
     "durability/wrong_bytes": [update_events(FETCH, digest="b")],
     "durability/corrupt_frame": [update_events(FETCH, frames=[[1, 0, False]])],
     "durability/reordered_frames": [update_events(FETCH, frames=[[1, 1, True], [1, 0, True]])],
     "stall/stall": [STALL],
     "stall/library_viewer_exit": [
         LIBRARY_VIEWER, insert_event("viewer_disconnect", 16, viewer=FLV_VIEWER),
+    ],
+    "stall/library_publisher_exit": [
+        insert_event("session_end", 7, session=FIRST_SESSION, reason="exited: status 1"),
     ],
     "stall/keyframe_wait": [
         LIBRARY_VIEWER, update_events({"kind": "session_start"}, protocol="rtmp"),
@@ -240,8 +250,62 @@ def test_unscheduled_outage_excuses_late_frames_only_at_its_edge(tmp_path: Path)
         recorder.flush_events()
         outages = tuple(load_unscheduled_outages(tmp_path, []))
         assert ("deadline/late_frame" not in find_rules(LATE_FRAME, faults=outages)) == is_excused
-    scheduled_outage = Fault("site_outage", 16, 1, ["other", "egress"], [])
-    assert load_unscheduled_outages(tmp_path, [scheduled_outage]) == []
+    for kind, expected_count in (("site_outage", 0), ("power_loss", 0), ("kill", 2)):
+        scheduled_fault = Fault(kind, 16, 1, ["other", "egress"], [])
+        assert len(load_unscheduled_outages(tmp_path, [scheduled_fault])) == expected_count
+
+
+def test_segment_that_the_admin_api_calls_durable_must_be_replayed() -> None:
+    assert find_rules(insert_event("durable_segments", 5, new_keys=[SEGMENT_KEY])) == set()
+    assert find_rules(insert_event("durable_segments", 5, new_keys=[[1, 7, 1]])) == {
+        "durability/lost_segment", "durability/unlisted_segment"
+    }
+
+
+def test_srt_deadline_starts_after_the_receive_buffer() -> None:
+    srt_sessions = update_events({"kind": "session_start"}, protocol="srt")
+    for time, is_violation in ((16.59, False), (16.61, True)):
+        rules = find_rules(srt_sessions, update_events(LAST_FRAME, time=time))
+        assert ("deadline/late_frame" in rules) == is_violation
+
+
+def test_library_publisher_may_omit_frames_only_at_a_failover() -> None:
+    for time, is_violation in ((4.03, False), (3.9, True), (4.5, True)):
+        rules = find_rules(
+            update_events(FIRST_START, protocol="library"), remove_frame(FLV_VIEWER, 100),
+            insert_event("library_accept", 0.03, session=FIRST_SESSION, edge="ingest"),
+            insert_event("library_accept", time, session=FIRST_SESSION, edge="other"),
+        )
+        assert ("deadline/unreported_gap" in rules) == is_violation
+
+
+def write_record(path: Path, events: list[Event], is_complete: bool = True) -> None:
+    recorder = Recorder(path)
+    for event in sorted(events, key=lambda event: float(event["time"])):
+        recorder.write_event(**event)
+    recorder.flush_events()
+    if is_complete:
+        recorder.end_record()
+
+
+@pytest.mark.parametrize("interrupted_suffix", [".record", ".replay", None])
+def test_interrupted_record_is_rejected(tmp_path: Path, interrupted_suffix: str | None) -> None:
+    for suffix, events in ((".record", create_record()), (".replay", [])):
+        write_record(tmp_path / f"stream{suffix}", events, suffix != interrupted_suffix)
+    rules = list(check_directory(tmp_path, True, True).violations)
+    assert rules == (["audit/incomplete_record"] if interrupted_suffix else [])
+
+
+def test_evidence_has_only_the_frames_near_a_violation(tmp_path: Path) -> None:
+    events = create_record()
+    LATE_FRAME(events)
+    write_record(tmp_path / "stream.record", events)
+    check_directory(tmp_path, True, False)
+    with gzip.open(tmp_path / "evidence/stream.record.gz") as file:
+        evidence = list(map(json.loads, file))
+    assert select_events(evidence, LAST_FRAME) and select_events(evidence, FIRST_START)
+    assert not select_events(evidence, select_frame(FLV_VIEWER, 0))
+    assert "deadline/late_frame" in (tmp_path / "evidence/report.json").read_text()
 
 
 def test_payload_verification_detects_changed_bytes() -> None:

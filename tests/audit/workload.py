@@ -7,6 +7,7 @@ import random
 import time
 from pathlib import Path
 
+from .admin_client import poll_durable_segments
 from .broadcaster import Broadcaster
 from .deployment import Deployment
 from .edge_list_client import poll_edge_lists
@@ -17,7 +18,7 @@ from .record import Recorder, read_events
 from .replay_client import ReplayClient
 from .stream_context import StreamContext
 
-# The bitrates of each group of streams. Every third stream also has RTMP publishers.
+# The bitrates of each group of streams.
 BITRATES_KBPS = (150, 300, 200, 600, 100, 2500)
 MAX_RECORDED_BITRATE_KBPS = 1000
 VIEWER_PROTOCOLS = ("native", "native", "native", "native", "flv", "rtmp", "library")
@@ -36,10 +37,15 @@ def create_stream(
     name = f"{generator.choice(deployment.nodes).region}.audit-{number}"
     bitrate_kbps = BITRATES_KBPS[number % len(BITRATES_KBPS)]
     directory.mkdir(parents=True, exist_ok=True)
+    is_recorded = bitrate_kbps <= MAX_RECORDED_BITRATE_KBPS
+    # A keyframe of an unrecorded stream does not fit a PES packet.
+    uses_protocol = {
+        "library": number % 5 == 1, "srt": number % 5 == 3 and is_recorded, "rtmp": number % 3 == 1,
+    }
+    protocols = [protocol for protocol, is_used in uses_protocol.items() if is_used]
     return StreamContext(
         name, deployment, Recorder(directory / (name + suffix)), generator, bitrate_kbps,
-        is_recorded=bitrate_kbps <= MAX_RECORDED_BITRATE_KBPS, uses_rtmp=number % 3 == 1,
-        has_audio=number % 7 < 5,
+        is_recorded, publisher_protocols=(*2 * protocols, "native"), has_audio=number % 7 < 5,
     )
 
 
@@ -71,19 +77,22 @@ async def record_lag(streams: list[StreamContext]) -> None:
 async def run_workload(
     deployment: Deployment, directory: Path, stream_numbers: list[int], duration_s: float
 ) -> None:
+    """The records are complete after `duration_s`, and also after a cancellation."""
     streams = [create_stream(deployment, directory, n, RECORD_SUFFIX) for n in stream_numbers]
-    with contextlib.suppress(TimeoutError):
+    with contextlib.suppress(TimeoutError, asyncio.CancelledError):
         async with asyncio.timeout(duration_s), asyncio.TaskGroup() as tasks:
             tasks.create_task(record_lag(streams))
             tasks.create_task(poll_edge_lists(streams[0]))
             for stream in streams:
+                stream.recorder.write_event("start", unix_time=time.time())
                 tasks.create_task(Broadcaster(stream, tasks).run_sessions())
                 for protocol in VIEWER_PROTOCOLS:
                     tasks.create_task(run_viewers(stream, protocol))
                 if stream.is_recorded:
                     tasks.create_task(ReplayClient(stream, is_final=False).sample_segments())
+                    tasks.create_task(poll_durable_segments(stream))
     for stream in streams:
-        stream.recorder.flush_events()
+        stream.recorder.end_record()
 
 
 async def run_final_replay(
@@ -108,4 +117,4 @@ async def run_final_replay(
             else:
                 tasks.create_task(client.fetch_all_segments())
     for stream in streams:
-        stream.recorder.flush_events()
+        stream.recorder.end_record()

@@ -10,7 +10,7 @@ from audit import local_audit, local_cluster, report  # noqa: E402
 SEED = 8
 DURATION_S = 70
 FAILED_SITE = "sea"
-STREAM_NUMBERS = [0, 2, 4]
+STREAM_NUMBERS = [0, 2, 4, 6, 8]
 
 
 def test_promises_hold_under_random_faults(zephyr_binary, tmp_path):
@@ -23,8 +23,10 @@ def test_promises_hold_under_random_faults(zephyr_binary, tmp_path):
     print(counts)
     for name in (
         "frames/native", "frames/flv", "frames/rtmp", "frames/library", "received_audio_frames",
-        "accepted/native", "accepted/rtmp", "acknowledged_segments",
+        "accepted/native", "accepted/rtmp", "accepted/library", "accepted/srt",
+        "acknowledged_segments",
         "faults/stale_disk", "faults/lost_disk", "faults/pause", "faults/kill",
         "faults/link_removal",
     ):
         assert counts[name] > 0, f"the run has no {name}: {counts}"
+    assert counts["confirmed_segments"] > counts["acknowledged_segments"]

@@ -8,9 +8,9 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from .. import native_connection as native
-from ..carrier import Carrier
+from ..admin_client import send_admin_request
 from ..child_process import run_child_process
-from ..deployment import ADMIN_PORT, RTMP_PORT, TLS_PORTS
+from ..deployment import RTMP_PORT, TLS_PORTS
 from ..encoding import encode_field
 from ..flv_viewers import watch_tags
 from ..native_publisher import Broadcast, NativeSession
@@ -75,8 +75,7 @@ async def replay_hls(stream: StreamContext) -> None:
 async def query_admin_api(stream: StreamContext) -> None:
     paths = [f"/v1/streams/{stream.name}{suffix}" for suffix in ("", "/trace", "/segments")]
     path = stream.generator.choice([*paths, "/metrics", "/v1/network", "/v1/stream-statistics"])
-    edge = EdgeSelector(stream).choose_edge()
-    await Carrier(None, False).send_request(edge, "GET", path, port_offset=ADMIN_PORT)
+    await send_admin_request(stream, path)
     stream.recorder.write_event("response")
 
 
