@@ -148,7 +148,7 @@ TimePoint Backbone::get_next_wakeup() const {
 
 void Backbone::set_topology(Topology topology, TimePoint now) {
   implementation_->router.set_topology(std::move(topology), now);
-  implementation_->peers.apply_topology(now);
+  implementation_->peers.apply_topology(implementation_->forwarder, now);
 }
 
 void Backbone::set_local_status(const NodeStatus& status, TimePoint now) {

@@ -49,11 +49,19 @@ constexpr double degraded_capacity_share = 0.98;
 PeerTable::PeerTable(const BackboneConfig& config, const ChannelIdentity& identity, Router& router,
                      DatagramSink& sink, TimePoint now)
     : config_(config), identity_(identity), router_(router), sink_(sink), last_traffic_time_(now) {
-  apply_topology(now);
+  open_monitored_channels(now);
 }
 
-void PeerTable::apply_topology(TimePoint now) {
-  close_channels([&](const Peer& peer) { return !is_neighbor(peer.channel->get_neighbor()); }, now);
+void PeerTable::apply_topology(RepairHandler& repair_handler, TimePoint now) {
+  const auto closed_channels = close_channels(
+      [&](const Peer& peer) { return !is_neighbor(peer.channel->get_neighbor()); }, now);
+  open_monitored_channels(now);
+  for (const auto& channel : closed_channels) {
+    repair_handler.replay_pending_packets(*channel, now);
+  }
+}
+
+void PeerTable::open_monitored_channels(TimePoint now) {
   for (const NodeId node : router_.get_monitored_peers()) {
     find_or_open_channel(node, now);
   }
@@ -300,19 +308,24 @@ void PeerTable::advance_channel(Peer& peer, TimePoint now) {
   }
 }
 
-void PeerTable::close_channels(absl::FunctionRef<bool(const Peer&)> should_close, TimePoint now) {
-  generation_ += std::erase_if(peers_, [&](const auto& peer) {
-    if (!should_close(*peer)) {
-      return false;
+std::vector<std::unique_ptr<Channel>> PeerTable::close_channels(
+    absl::FunctionRef<bool(const Peer&)> should_close, TimePoint now) {
+  std::vector<std::unique_ptr<Channel>> closed_channels;
+  for (const auto& peer : peers_) {
+    if (should_close(*peer)) {
+      closed_channels.push_back(std::move(peer->channel));
     }
-    close_times_[peer->channel->get_neighbor()] = now;
-    router_.handle_channel_report(peer->channel->get_neighbor(), {}, now);
-    return true;
-  });
+  }
+  generation_ += std::erase_if(peers_, [](const auto& peer) { return !peer->channel; });
   peers_by_site_.clear();
   for (const auto& peer : peers_) {
     index_peer(*peer);
   }
+  for (const auto& channel : closed_channels) {
+    close_times_[channel->get_neighbor()] = now;
+    router_.handle_channel_report(channel->get_neighbor(), {}, now);
+  }
+  return closed_channels;
 }
 
 void PeerTable::update_loss_bypass(Peer& peer, TimePoint now) const {

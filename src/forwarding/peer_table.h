@@ -38,8 +38,9 @@ class PeerTable {
   PeerTable(const BackboneConfig& config, const ChannelIdentity& identity, Router& router,
             DatagramSink& sink, TimePoint now);
 
-  /// Closes the channels that the router's topology no longer allows, and opens the monitored ones.
-  void apply_topology(TimePoint now);
+  /// Closes the channels that the router's topology no longer allows, replays their pending
+  /// packets, and opens the monitored channels.
+  void apply_topology(RepairHandler& repair_handler, TimePoint now);
 
   /// Returns null if the topology allows no channel to `node`. Valid until `apply_topology` or
   /// the end of `advance_time`.
@@ -108,7 +109,10 @@ class PeerTable {
   void update_standby_nodes();
   void update_usage(Peer& peer, TimePoint now) const;
   void advance_channel(Peer& peer, TimePoint now);
-  void close_channels(absl::FunctionRef<bool(const Peer&)> should_close, TimePoint now);
+  void open_monitored_channels(TimePoint now);
+  /// Returns the closed channels.
+  std::vector<std::unique_ptr<Channel>> close_channels(
+      absl::FunctionRef<bool(const Peer&)> should_close, TimePoint now);
   void update_loss_bypass(Peer& peer, TimePoint now) const;
   [[nodiscard]] bool has_unconfirmed_limit(const Channel& channel) const;
   void expire_unconfirmed_limit(Peer& peer, TimePoint now) const;

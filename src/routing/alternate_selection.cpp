@@ -20,7 +20,7 @@ void StreamPlacer::move_subtree(const Review& review, RouteSpan subtree, TreeBui
     builder.extend_along(*path);
     visit_tree_edges(alternates.subtree, [&](SiteId parent, size_t index) {
       const GraphEdge* edge = graph_.find_edge(parent, alternates.subtree[index].site);
-      const bool is_healthy = edge != nullptr && edge->is_usable && !edge->state.is_lossy;
+      const bool is_healthy = edge != nullptr && edge->is_usable && !edge->is_avoided();
       if (is_healthy) {
         builder.add_site(parent, edge->to);
       }

@@ -73,7 +73,13 @@ void NetworkGraph::copy_advertised_links(const Advertisement& advertisement) {
                           [](const auto& node) { return node.second.shed_level > 0; })) {
     saturated_sites_.insert(advertisement.site);
   }
+  const bool is_draining =
+      advertisement.site != local_site_ &&
+      std::ranges::all_of(advertisement.nodes,
+                          [](const auto& node) { return node.second.is_draining; }) &&
+      !advertisement.nodes.empty();
   for (size_t index = first_edges_[slot]; index < first_edges_[slot + 1]; ++index) {
+    edges_[index].is_draining = is_draining;
     const auto link = advertisement.links.find(edges_[index].to);
     advertised_links_[index] = link != advertisement.links.end() ? link->second : AdvertisedLink{};
   }
@@ -150,7 +156,7 @@ Duration NetworkGraph::compute_cost(const GraphEdge& edge) const {
   const Duration repair_cost =
       from_seconds(repair_count * to_seconds(2 * edge.state.base_delay + loss_detection_delay));
   return edge.state.delay + hop_cost + repair_cost +
-         (edge.state.is_withheld ? withheld_cost : Duration{});
+         (edge.state.is_withheld || edge.is_draining ? withheld_cost : Duration{});
 }
 
 void NetworkGraph::sum_loads() {
@@ -160,7 +166,7 @@ void NetworkGraph::sum_loads() {
     if (!get_reachable_sites().contains(edge.from)) {
       continue;
     }
-    if (!edge.is_usable || edge.state.is_lossy) {
+    if (!edge.is_usable || edge.is_avoided()) {
       displaced_load_bps_ += edge.peak_load_bps;
     } else if (edge.get_utilization() > config_.overload_utilization) {
       excess_load_bps_ -= edge.spare_bps;

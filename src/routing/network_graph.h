@@ -26,12 +26,16 @@ struct GraphEdge {
   bool is_usable = false;
   /// The sending site's values; a link that either end withholds is withheld in both directions.
   AdvertisedLink state;
+  /// Every node of `from`, which is not the local site, is about to stop.
+  bool is_draining = false;
   Duration cost{};
   /// The load of the last second or so: what a failed link carried before it failed.
   double peak_load_bps = 0;
   /// Capacity left below the target utilization; negative above it.
   double spare_bps = 0;
 
+  /// Streams leave the link as far as other paths have spare capacity.
+  [[nodiscard]] bool is_avoided() const { return state.is_lossy || is_draining; }
   [[nodiscard]] double get_utilization() const {
     return state.capacity_bps > 0 ? state.load_bps / state.capacity_bps : 0;
   }

@@ -26,7 +26,7 @@ std::vector<WeightedPath> split_spare_capacity(
     const ShortestPaths paths = graph.compute_shortest_paths([&](const GraphEdge& edge) {
       const bool has_spare =
           residual_bps[edge.index] > min_spare_fraction * edge.state.capacity_bps;
-      const bool is_healthy = !edge.state.is_lossy && (allows_withheld || !edge.state.is_withheld);
+      const bool is_healthy = !edge.is_avoided() && (allows_withheld || !edge.state.is_withheld);
       return has_spare && is_healthy && is_allowed(edge) ? std::optional(edge.cost) : std::nullopt;
     });
     if (!paths.is_reachable(target)) {

@@ -200,7 +200,7 @@ bool StreamPlacer::must_leave_link(const Review& review, SiteId parent, size_t i
   const bool is_overloaded =
       review.is_rebalance &&
       (edge->get_utilization() > config_.overload_utilization || edge->state.shed_level > 0);
-  if (!edge->state.is_lossy && !is_overloaded) {
+  if (!edge->is_avoided() && !is_overloaded) {
     return false;
   }
   const RouteSpan subtree = get_subtree(tree, index);
@@ -215,7 +215,7 @@ bool StreamPlacer::must_leave_link(const Review& review, SiteId parent, size_t i
   }
   const double load_bps = std::max(1.0F, edge->state.load_bps);
   double probability = 0;
-  if (edge->state.is_lossy &&
+  if (edge->is_avoided() &&
       alternates.paths.front()->totals.cost < sum_path(graph_, current_path).cost) {
     // The part of the load that repairs losses does not move with the streams.
     probability = alternates.total_spare_bps / (load_bps * (1 - edge->state.loss_ratio) + 1);

@@ -54,6 +54,40 @@ TEST(LocalRepairTest, LosesNoFrameWhenATransitLinkFailsInEitherDirection) {
   }
 }
 
+TEST(LocalRepairTest, LosesNoFrameWhenBothEndsRemoveALinkAtOnce) {
+  TestOverlay overlay({1, 1, 1, 1}, make_diamond_links(),
+                      {.forwarding = {.enable_source_repair = false}});
+  start_streams(overlay, make_node(0), {make_node(3)});
+  Topology topology = overlay.get_backbone(make_node(0)).get_network_view().get_topology();
+  topology.links.erase(topology.links.begin());
+  for (const NodeId node : {make_node(0), make_node(1)}) {
+    overlay.get_backbone(node).set_topology(topology, overlay.get_node_time(node));
+  }
+  EXPECT_EQ(count_lost_frames(overlay, make_node(3)), 0);
+}
+
+TEST(DrainTest, MovesTransitOffASiteWhoseOnlyNodeDrains) {
+  TestOverlay overlay({1, 1, 1, 1}, make_diamond_links(),
+                      {.forwarding = {.enable_local_repair = false}});
+  const NodeId transit = make_node(1);
+  start_streams(overlay, make_node(0), {transit, make_node(3)});
+  overlay.get_backbone(transit).set_local_status({.is_draining = true},
+                                                 overlay.get_node_time(transit));
+  overlay.run_for(500ms);
+  overlay.kill_node(transit);
+  EXPECT_EQ(count_lost_frames(overlay, make_node(3)), 0);
+  EXPECT_LT(overlay.get_log(make_node(3), StreamId{0}).max_stall, 100ms);
+}
+
+TEST(DrainTest, KeepsUsingADrainingSiteOnTheOnlyPath) {
+  TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 20}}, {1, 2, {.delay_ms = 20}}});
+  const NodeId transit = make_node(1);
+  overlay.get_backbone(transit).set_local_status({.is_draining = true},
+                                                 overlay.get_node_time(transit));
+  start_streams(overlay, make_node(0), {make_node(2)});
+  EXPECT_EQ(count_lost_frames(overlay, make_node(2)), 0);
+}
+
 TEST(LocalRepairTest, LinkFailureLosesFramesWithoutIt) {
   TestOverlay overlay(
       {1, 1, 1, 1}, make_diamond_links(),
