@@ -59,8 +59,7 @@ Bytes derive_token_key(ByteSpan cluster_secret) {
 }
 
 std::string create_token(ByteSpan key, TokenScope scope, const StreamName& name, WallTime expiry) {
-  jwt::jwt_object token{jwt::params::algorithm("HS256"),
-                        jwt::params::secret(std::string(to_string_view(key)).c_str())};
+  jwt::jwt_object token{jwt::params::algorithm("HS256"), jwt::params::secret(to_string_view(key))};
   token.add_claim("sub", name.get_text());
   token.add_claim("scope", get_scope_name(scope));
   token.add_claim("exp", expiry);

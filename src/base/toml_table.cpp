@@ -24,12 +24,16 @@ std::string format_value(const toml::node& node) {
 
 }  // namespace
 
-toml::table read_toml_file(const std::filesystem::path& path) {
+toml::table parse_toml_text(std::string_view text, std::string_view file_name) {
   try {
-    return toml::parse(read_file(path), path.string());
+    return toml::parse(text, file_name);
   } catch (const toml::parse_error& error) {
-    throw_error("{}:{}: {}", path.string(), error.source().begin.line, error.description());
+    throw_error("{}:{}: {}", file_name, error.source().begin.line, error.description());
   }
+}
+
+toml::table read_toml_file(const std::filesystem::path& path) {
+  return parse_toml_text(read_file(path), path.string());
 }
 
 void apply_toml_override(toml::table& root, std::string_view assignment) {
@@ -132,8 +136,8 @@ std::optional<size_t> TomlTable::find_choice(std::string_view key,
   }
   const auto choice = std::ranges::find(choices, *value);
   if (choice == choices.end()) {
-    throw_key_error(key, fmt::format(R"(is "{}"; expected one of: {})", absl::CHexEscape(*value),
-                                     fmt::join(choices, ", ")));
+    throw_key_error(key, fmt::format(R"(is "{}"; expected one of: {})",
+                                     absl::Utf8SafeCHexEscape(*value), fmt::join(choices, ", ")));
   }
   return choice - choices.begin();
 }
@@ -196,13 +200,17 @@ void TomlTable::reject_unknown_keys() const {
   }
 }
 
-void TomlTable::throw_key_error(std::string_view key, std::string_view problem) const {
+std::string TomlTable::format_key_error(std::string_view key, std::string_view problem) const {
   const toml::node* node = table_->get(key);
   const toml::source_region& source = node != nullptr ? node->source() : table_->source();
   if (source.path) {
-    throw_error("{}:{}: {} {}", *source.path, source.begin.line, format_key(key), problem);
+    return fmt::format("{}:{}: {} {}", *source.path, source.begin.line, format_key(key), problem);
   }
-  throw_error("{} {}", format_key(key), problem);
+  return fmt::format("{} {}", format_key(key), problem);
+}
+
+void TomlTable::throw_key_error(std::string_view key, std::string_view problem) const {
+  throw_error("{}", format_key_error(key, problem));
 }
 
 std::string TomlTable::format_key(std::string_view key) const {

@@ -11,7 +11,8 @@
 
 namespace zephyr {
 
-/// Parses a TOML file. Throws an error that names the file and line.
+/// These throw an error that names the file and line.
+toml::table parse_toml_text(std::string_view text, std::string_view file_name);
 toml::table read_toml_file(const std::filesystem::path& path);
 
 /// Applies `KEY=VALUE` from the command line to `root`. KEY is dotted; a VALUE that is not a TOML
@@ -50,6 +51,7 @@ class TomlTable {
   /// Throws for a key that no accessor has asked for. Call it after the last accessor.
   void reject_unknown_keys() const;
 
+  [[nodiscard]] std::string format_key_error(std::string_view key, std::string_view problem) const;
   [[noreturn]] void throw_key_error(std::string_view key, std::string_view problem) const;
 
  private:

@@ -3,10 +3,12 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <sstream>
 
+#include "base/cell_map.h"
 #include "base/socket_address.h"
 
 namespace zephyr {
@@ -23,17 +25,40 @@ std::string read_identifier(TomlTable& table, std::string_view key) {
   };
   if (value.empty() || value.size() > max_length || !std::ranges::all_of(value, is_allowed)) {
     table.throw_key_error(key, fmt::format(R"(is "{}"; expected 1 to {} letters, digits, - or _)",
-                                           absl::CHexEscape(value), max_length));
+                                           absl::Utf8SafeCHexEscape(value), max_length));
   }
   return value;
 }
 
-NodeSpec read_node(TomlTable& table) {
+/// Relays append paths to the URL, so trailing slashes are removed.
+std::string read_client_url(TomlTable& table, std::string_view key, std::string_view scheme) {
+  std::string url = table.find_string(key).value_or("");
+  if (!url.empty() && !(url.starts_with(scheme) && url.contains("://"))) {
+    spdlog::warn("{}",
+                 table.format_key_error(
+                     key, fmt::format("is unusable for clients; expected {0}://HOST or {0}s://HOST",
+                                      scheme)));
+  }
+  url.erase(url.find_last_not_of('/') + 1);
+  return url;
+}
+
+/// A mistake that affects only one node is a warning, because every relay reads the file.
+NodeSpec read_node(TomlTable& table, std::set<std::string>& backbone_addresses) {
   NodeSpec node{
       table.get_string("backbone_address"), table.find_string("native_address").value_or(""),
-      table.find_string("rtmp_url").value_or(""), table.find_string("http_url").value_or("")};
+      read_client_url(table, "rtmp_url", "rtmp"), read_client_url(table, "http_url", "http")};
   if (const Result<HostPort> address = parse_host_port(node.backbone_address); !address) {
     table.throw_key_error("backbone_address", "is unusable: " + address.error().message);
+  }
+  if (!backbone_addresses.insert(node.backbone_address).second) {
+    spdlog::warn("{}",
+                 table.format_key_error("backbone_address", "repeats that of an earlier node"));
+  }
+  if (!node.native_address.empty() && !parse_host_port(node.native_address)) {
+    spdlog::warn("{}",
+                 table.format_key_error("native_address",
+                                        "is unusable for clients; expected [tls://]HOST:PORT"));
   }
   table.reject_unknown_keys();
   return node;
@@ -58,8 +83,10 @@ CellSpec read_cell(TomlTable& table, const Topology& topology) {
     }
     cell.members.push_back(*member);
   }
-  if (cell.members.empty()) {
-    table.throw_key_error("members", R"(is empty; expected nodes such as "sin/0")");
+  if (cell.members.empty() || cell.members.size() > max_cell_size) {
+    table.throw_key_error("members",
+                          fmt::format(R"(has {} entries; expected 1 to {} nodes such as "sin/0")",
+                                      cell.members.size(), max_cell_size));
   }
   table.reject_unknown_keys();
   return cell;
@@ -71,9 +98,9 @@ const SiteSpec& resolve_site_name(const TomlTable& table, std::string_view key,
                                   std::string_view name, const Topology& topology) {
   const SiteSpec* site = topology.find_site(name);
   if (site == nullptr) {
-    table.throw_key_error(
-        key, fmt::format(R"(names unknown site "{}"; defined sites: {})",
-                         absl::CHexEscape(std::string(name)), topology.format_site_names()));
+    table.throw_key_error(key, fmt::format(R"(names unknown site "{}"; defined sites: {})",
+                                           absl::Utf8SafeCHexEscape(std::string(name)),
+                                           topology.format_site_names()));
   }
   return *site;
 }
@@ -118,10 +145,11 @@ Topology read_topology_file(const std::filesystem::path& path) {
   TomlTable root(document);
   root.find_integer("format_version", format_version, format_version);
   Topology topology;
+  std::set<std::string> backbone_addresses;
   for (TomlTable& table : root.get_tables("sites")) {
     SiteSpec site = read_site_keys(table, topology);
     for (TomlTable& node_table : table.get_tables("nodes")) {
-      site.nodes.push_back(read_node(node_table));
+      site.nodes.push_back(read_node(node_table, backbone_addresses));
     }
     if (site.nodes.empty() || site.nodes.size() > max_nodes_per_site) {
       table.throw_key_error("nodes", fmt::format("has {} entries; expected 1 to {} [[sites.nodes]]",

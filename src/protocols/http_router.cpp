@@ -44,7 +44,7 @@ HttpResponse make_text_response(HttpStatus status, std::string_view text,
 std::string get_request_token(const HttpRequest& request) {
   constexpr std::string_view scheme = "Bearer ";
   const std::string_view authorization = request[boost::beast::http::field::authorization];
-  if (authorization.starts_with(scheme)) {
+  if (boost::beast::iequals(authorization.substr(0, scheme.size()), scheme)) {
     return std::string(authorization.substr(scheme.size()));
   }
   return find_query_parameter(request.target(), "token").value_or("");

@@ -73,7 +73,8 @@ class RtmpConnection final : public ConnectionHandler {
     }
     AmfObject request = make_rtmp_status("status", "NetConnection.Connect.ReconnectRequest",
                                          "this edge is draining or isolated");
-    if (const auto alternate = worker_.get_config().find_alternate_edge()) {
+    if (const auto alternate = worker_.get_config().find_alternate_edge();
+        alternate && !alternate->rtmp_url.empty()) {
       request.push_back({"tcUrl", fmt::format("{}/{}", alternate->rtmp_url, app_)});
     }
     connection_.send(serialize_rtmp_command(0, {"onStatus", 0.0, std::monostate(), request}));

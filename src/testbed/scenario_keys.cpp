@@ -47,7 +47,7 @@ size_t read_group_index(TomlTable& table, const Scenario& scenario) {
     std::ranges::transform(scenario.publishers, std::back_inserter(names), &PublisherGroup::name);
     table.throw_key_error("group",
                           fmt::format(R"(names unknown publisher group "{}"; defined groups: {})",
-                                      absl::CHexEscape(name), fmt::join(names, ", ")));
+                                      absl::Utf8SafeCHexEscape(name), fmt::join(names, ", ")));
   }
   return group - scenario.publishers.begin();
 }

@@ -156,8 +156,9 @@ StreamIndex resolve_stream_name(const TomlTable& table, const std::string& name,
     }
     ranges.push_back(fmt::format("{0}-0 to {0}-{1}", group.name, group.count - 1));
   }
-  table.throw_key_error("streams", fmt::format(R"(names unknown stream "{}"; defined streams: {})",
-                                               absl::CHexEscape(name), fmt::join(ranges, ", ")));
+  table.throw_key_error("streams",
+                        fmt::format(R"(names unknown stream "{}"; defined streams: {})",
+                                    absl::Utf8SafeCHexEscape(name), fmt::join(ranges, ", ")));
 }
 
 Battle read_battle(TomlTable& table, const Scenario& scenario, const Topology& topology) {
@@ -179,12 +180,7 @@ Battle read_battle(TomlTable& table, const Scenario& scenario, const Topology& t
 }  // namespace
 
 Scenario parse_scenario(std::string_view text, const std::string& file_name) {
-  toml::table document;
-  try {
-    document = toml::parse(text, std::string_view(file_name));
-  } catch (const toml::parse_error& error) {
-    throw_error("{}:{}: {}", file_name, error.source().begin.line, error.description());
-  }
+  const toml::table document = parse_toml_text(text, file_name);
   TomlTable root(document);
   Scenario scenario;
   scenario.source_text = text;

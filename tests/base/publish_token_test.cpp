@@ -26,6 +26,12 @@ TEST_F(TokenTest, AcceptsUntilExpiry) {
   EXPECT_THAT(get_error(valid_token, now + 60s), HasSubstr("expired"));
 }
 
+TEST_F(TokenTest, SignsWithAllBytesOfBinaryKey) {
+  key[3] = 0;
+  verifier.set_policy({.keys = {key}});
+  EXPECT_EQ(get_error(create_token(key, TokenScope::publish, name, now + 60s), now), "");
+}
+
 TEST_F(TokenTest, RejectsOtherStreamAndOtherScope) {
   const StreamName other = *StreamName::parse("europe.b");
   EXPECT_THAT(get_error(create_token(key, TokenScope::publish, other, now + 60s), now),

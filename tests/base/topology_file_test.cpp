@@ -2,7 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
+
+#include <sstream>
 
 #include "base/file_io.h"
 
@@ -54,6 +58,46 @@ TEST(TopologyFileTest, NamesLineAndCause) {
                R"(node "sin/1" does not exist)");
   expect_error("[[sites]\n", "topology.toml:1:");
   expect_error("", "sites is missing");
+}
+
+TEST(TopologyFileTest, RejectsCellAboveSizeLimit) {
+  Topology topology{.cells = {{.region = "asia"}}};
+  const auto add_member = [&] {
+    const auto id = static_cast<uint8_t>(topology.sites.size());
+    topology.sites.push_back(
+        {SiteId{id}, fmt::format("s{}", id), "asia", 0, 0, {{fmt::format("s{}:1", id)}}});
+    topology.cells[0].members.push_back({SiteId{id}, 0});
+  };
+  while (topology.sites.size() < 7) {
+    add_member();
+  }
+  EXPECT_EQ(read_topology_text(format_topology(topology)), topology);
+  add_member();
+  expect_error(format_topology(topology), "cells[0].members has 8 entries; expected 1 to 7");
+}
+
+TEST(TopologyFileTest, RemovesTrailingSlashesFromClientUrls) {
+  Topology topology = create_topology();
+  topology.sites[1].nodes[0] = {"b:1", "", "rtmp://b/", "https://b:8080//"};
+  EXPECT_EQ(read_topology_text(format_topology(topology)).sites[1].nodes[0],
+            (NodeSpec{"b:1", "", "rtmp://b", "https://b:8080"}));
+}
+
+TEST(TopologyFileTest, WarnsOfUnusableNodeAddresses) {
+  std::ostringstream log;
+  spdlog::default_logger()->sinks().push_back(
+      std::make_shared<spdlog::sinks::ostream_sink_st>(log));
+  const absl::Cleanup remover = [] { spdlog::default_logger()->sinks().pop_back(); };
+  Topology topology = create_topology();
+  topology.sites[1].nodes[0] = {"b:1", "tls://b:2", "rtmps://b", "http://b"};
+  read_topology_text(format_topology(topology));
+  EXPECT_EQ(log.str(), "");
+
+  topology.sites[1].nodes[0] = {"a:1", "b", "http://b", "b:8080"};
+  read_topology_text(format_topology(topology));
+  for (const std::string key : {"backbone_address", "native_address", "rtmp_url", "http_url"}) {
+    EXPECT_THAT(log.str(), testing::HasSubstr("sites[1].nodes[0]." + key));
+  }
 }
 
 TEST(TomlOverrideTest, SetsTypedAndBareValues) {

@@ -95,6 +95,7 @@ TEST_F(HttpConnectionTest, AnswersEachKindOfRequestWithItsStatus) {
       {"GET /live/private.flv HTTP/1.0", "403"},
       {"HEAD /live/private.flv?token=valid HTTP/1.0", "200"},
       {"HEAD /live/private.flv HTTP/1.0\r\nAuthorization: Bearer valid", "200"},
+      {"HEAD /live/private.flv HTTP/1.0\r\nAuthorization: bearer valid", "200"},
       {"not HTTP", "400"},
       {"GET /" + std::string(20'000, 'a') + " HTTP/1.0", "400"},
   };

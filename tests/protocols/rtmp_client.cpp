@@ -15,7 +15,7 @@ constexpr Duration reply_timeout = 30s;
 }  // namespace
 
 RtmpClient::RtmpClient(boost::asio::io_context& io_context, const SocketAddress& server,
-                       const std::string& app)
+                       const std::string& app, AmfObject connect_properties)
     : socket_(io_context) {
   socket_.connect(server.to_endpoint<tcp::endpoint>());
   socket_.set_option(tcp::no_delay(true));
@@ -26,9 +26,9 @@ RtmpClient::RtmpClient(boost::asio::io_context& io_context, const SocketAddress&
   send_bytes(ByteSpan(handshake).subspan(1, rtmp_handshake_size));
 
   send_bytes(serialize_rtmp_control(RtmpMessageType::set_chunk_size, rtmp_output_chunk_size));
-  const AmfObject properties = {{"app", app},
-                                {"tcUrl", fmt::format("rtmp://{}/{}", server.to_string(), app)}};
-  send_bytes(serialize_rtmp_command(0, {"connect", 1.0, properties}));
+  connect_properties.push_back({"app", app});
+  connect_properties.push_back({"tcUrl", fmt::format("rtmp://{}/{}", server.to_string(), app)});
+  send_bytes(serialize_rtmp_command(0, {"connect", 1.0, connect_properties}));
   read_command("_result");
   send_bytes(serialize_rtmp_command(0, {"createStream", 2.0, std::monostate()}));
   stream_id_ = static_cast<uint32_t>(get_amf_number(read_command("_result")[3]));
@@ -77,7 +77,8 @@ std::optional<RtmpMessage> RtmpClient::read_message(Duration timeout) {
 RtmpStatus RtmpClient::read_status() {
   const AmfValue status = read_command("onStatus")[3];
   return {std::string(get_amf_string(get_amf_property(status, "code"))),
-          std::string(get_amf_string(get_amf_property(status, "description")))};
+          std::string(get_amf_string(get_amf_property(status, "description"))),
+          std::string(get_amf_string(get_amf_property(status, "tcUrl")))};
 }
 
 std::vector<AmfValue> RtmpClient::read_command(std::string_view name) {

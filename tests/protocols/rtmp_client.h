@@ -12,6 +12,7 @@ namespace zephyr {
 struct RtmpStatus {
   std::string code;
   std::string description;
+  std::string reconnect_url;
 };
 
 /// A blocking RTMP client for tests and benchmarks. Its functions throw on failure.
@@ -19,7 +20,7 @@ class RtmpClient {
  public:
   /// Completes the handshake, `connect` and `createStream`.
   RtmpClient(boost::asio::io_context& io_context, const SocketAddress& server,
-             const std::string& app);
+             const std::string& app, AmfObject connect_properties = {});
 
   /// These return the first status other than `NetStream.Play.Reset`.
   RtmpStatus publish(const std::string& key);

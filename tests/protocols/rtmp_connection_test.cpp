@@ -276,5 +276,19 @@ TEST_F(RtmpConnectionTest, ExplainsInvalidRequests) {
   EXPECT_THAT(viewer.play("b").description, HasSubstr("one stream at a time"));
 }
 
+TEST_F(RtmpConnectionTest, ReconnectRequestNamesAlternateEdgeOnlyIfItServesRtmp) {
+  for (const auto& [rtmp_url, expected_url] :
+       {std::pair{"rtmp://other", "rtmp://other/live"}, {"", ""}}) {
+    const NodeSpec alternate{.rtmp_url = rtmp_url};
+    start_server({.find_alternate_edge = [alternate] { return alternate; }});
+    RtmpClient viewer(io_context_, address_, "live", {{"capsEx", 1.0}});
+    ASSERT_EQ(viewer.play("a").code, "NetStream.Play.Start");
+    core_->get_server().start_drain();
+    const RtmpStatus status = viewer.read_status();
+    EXPECT_EQ(status.code, "NetConnection.Connect.ReconnectRequest");
+    EXPECT_EQ(status.reconnect_url, expected_url);
+  }
+}
+
 }  // namespace
 }  // namespace zephyr
