@@ -78,7 +78,7 @@ void run_publishers(Load& load, size_t first_index, size_t index_step) {
   std::deque<Publisher> publishers;
   for (size_t index = first_index; index < load.options.stream_count; index += index_step) {
     RtmpClient client(io_context, load.rtmp_address, "live");
-    if (const RtmpStatus status = client.publish(get_stream_name(index));
+    if (const RtmpStatus status = client.start_publishing(get_stream_name(index));
         status.code != "NetStream.Publish.Start") {
       throw_error("publish failed with {}: {}", status.code, status.description);
     }

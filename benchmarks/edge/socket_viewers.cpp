@@ -44,7 +44,7 @@ class RtmpSocketViewer final : public SocketViewer {
       : SocketViewer(checker), client_(io_context, server, "live") {}
 
   bool start_playing(const std::string& stream, Bytes& /*buffer*/) override {
-    return client_.play(stream).code == "NetStream.Play.Start";
+    return client_.start_playing(stream).code == "NetStream.Play.Start";
   }
 
   void read_frames(Bytes& buffer) override {

@@ -8,10 +8,12 @@
 #include "base/fault_socket.h"
 #include "base/file_io.h"
 #include "base/http/http_request.h"
+#include "base/publish_token.h"
 #include "client/publisher.h"
 #include "client/tcp_client.h"
 #include "client/viewer.h"
 #include "testbed/cluster.h"
+#include "testbed/process_usage.h"
 
 namespace zephyr {
 namespace {

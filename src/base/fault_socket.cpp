@@ -1,19 +1,15 @@
 #include "base/fault_socket.h"
 
-#include <fcntl.h>
 #include <poll.h>
-#include <sys/file.h>
-
-#include <cstring>
 
 #include "base/digest.h"
 #include "base/error.h"
+#include "base/file_io.h"
 
 namespace zephyr {
 namespace {
 
 using boost::asio::local::datagram_protocol;
-using boost::asio::posix::stream_descriptor;
 
 constexpr size_t max_message_bytes = size_t{64} << 10;
 constexpr Duration reply_timeout = 60s;
@@ -21,18 +17,9 @@ constexpr Duration reply_timeout = 60s;
 constexpr char success_mark = '+';
 constexpr char failure_mark = '-';
 
-stream_descriptor open_directory(boost::asio::io_context& context,
-                                 const std::filesystem::path& path) {
-  const int descriptor = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) {
-    throw_error("cannot open state directory {}: {}", path.string(), std::strerror(errno));
-  }
-  return {context, descriptor};
-}
-
 /// A socket path holds 107 bytes; this one is short however deep the directory is.
-std::string get_socket_path(stream_descriptor& directory) {
-  return fmt::format("/proc/self/fd/{}/fault.sock", directory.native_handle());
+std::string get_socket_path(const FileDescriptor& directory) {
+  return fmt::format("/proc/self/fd/{}/fault.sock", directory.get_value());
 }
 
 bool wait_until_readable(datagram_protocol::socket& socket, Duration timeout) {
@@ -43,13 +30,13 @@ bool wait_until_readable(datagram_protocol::socket& socket, Duration timeout) {
 }  // namespace
 
 FaultServer::FaultServer(const std::filesystem::path& state_directory)
-    : directory_(context_), socket_(context_, datagram_protocol()) {
-  std::filesystem::create_directories(state_directory);
-  directory_ = open_directory(context_, state_directory);
-  if (flock(directory_.native_handle(), LOCK_EX | LOCK_NB) != 0) {
+    : socket_(context_, datagram_protocol()) {
+  std::optional<FileDescriptor> directory = try_lock_directory(state_directory);
+  if (!directory) {
     throw_error("another `zephyr up` uses state directory {}; stop it or choose another directory",
                 state_directory.string());
   }
+  directory_ = std::move(*directory);
   const std::string path = get_socket_path(directory_);
   std::filesystem::remove(path);
   socket_.bind(path);
@@ -84,7 +71,7 @@ std::string send_fault(const std::filesystem::path& state_directory, std::string
     throw_error("the event has {} bytes; the limit is {}", json_text.size(), max_message_bytes);
   }
   boost::asio::io_context context;
-  stream_descriptor directory = open_directory(context, state_directory);
+  const FileDescriptor directory = open_directory(state_directory);
   datagram_protocol::socket socket(
       context, fmt::format("{}zephyr-fault-{:x}", '\0', generate_random_uint64()));
   boost::system::error_code error;

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <boost/asio/local/datagram_protocol.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
 #include <filesystem>
 #include <functional>
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "base/time.h"
 
 /// Carries one JSON event from `zephyr fault` to `zephyr up`, over a Unix socket in the state
@@ -26,7 +26,7 @@ class FaultServer {
 
  private:
   boost::asio::io_context context_;
-  boost::asio::posix::stream_descriptor directory_;
+  FileDescriptor directory_;
   boost::asio::local::datagram_protocol::socket socket_;
 };
 

@@ -1,6 +1,7 @@
 #include "base/file_io.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -42,6 +43,26 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
     std::remove(temporary_path.c_str());
     throw_error("cannot write {}: {}", path.string(), std::strerror(error_number));
   }
+}
+
+FileDescriptor open_directory(const std::filesystem::path& path) {
+  FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open()) {
+    throw_error("cannot open directory {}: {}", path.string(), std::strerror(errno));
+  }
+  return directory;
+}
+
+std::optional<FileDescriptor> try_lock_directory(const std::filesystem::path& path) {
+  std::filesystem::create_directories(path);
+  FileDescriptor directory = open_directory(path);
+  if (flock(directory.get_value(), LOCK_EX | LOCK_NB) == 0) {
+    return directory;
+  }
+  if (errno != EWOULDBLOCK) {
+    throw_error("cannot lock directory {}: {}", path.string(), std::strerror(errno));
+  }
+  return std::nullopt;
 }
 
 }  // namespace zephyr

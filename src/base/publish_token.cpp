@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/digest.h"
+#include "base/secret_file.h"
 
 namespace zephyr {
 namespace {
@@ -56,6 +57,10 @@ Result<void> check_claims(nlohmann::json claims, TokenScope scope, const StreamN
 Bytes derive_token_key(ByteSpan cluster_secret) {
   const Digest key = derive_key(cluster_secret, "zephyr token key 1");
   return to_bytes(to_byte_span(format_hex_bytes(key)));
+}
+
+Bytes read_token_key(const std::filesystem::path& directory) {
+  return derive_token_key(read_secret_file(directory / cluster_secret_file_name));
 }
 
 std::string create_token(ByteSpan key, TokenScope scope, const StreamName& name, WallTime expiry) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <mutex>
 #include <string>
 #include <vector>
@@ -17,6 +18,9 @@ enum class TokenScope : uint8_t { publish, play };
 
 /// The default signing key. It does not reveal the cluster secret.
 Bytes derive_token_key(ByteSpan cluster_secret);
+
+/// The default signing key for the cluster secret in `directory`. Throws if that is unreadable.
+Bytes read_token_key(const std::filesystem::path& directory);
 
 std::string create_token(ByteSpan key, TokenScope scope, const StreamName& name, WallTime expiry);
 

@@ -6,19 +6,10 @@
 #include <array>
 #include <cstring>
 
+#include "base/openssl_adapters.h"
+
 namespace zephyr {
 namespace {
-
-/// Describes the thread's oldest OpenSSL error, and clears all of them.
-std::string take_openssl_error() {
-  const auto code = ERR_get_error();
-  ERR_clear_error();
-  if (ERR_SYSTEM_ERROR(code)) {
-    return std::generic_category().message(ERR_GET_REASON(code));
-  }
-  const char* reason = ERR_reason_error_string(code);
-  return reason != nullptr ? reason : "unknown error";
-}
 
 TlsContext create_context(const SSL_METHOD* method) {
   TlsContext context(SSL_CTX_new(method), SSL_CTX_free);
@@ -69,7 +60,7 @@ Result<TlsContext> load_tls_client_context(const std::filesystem::path& ca_file)
 
 const BIO_METHOD* TlsSession::get_bio_method() {
   static const BIO_METHOD* const method = [] {
-    BIO_METHOD* created = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "TlsSession");
+    BIO_METHOD* created = create_bio_method("TlsSession");
     BIO_meth_set_read(created, [](BIO* bio, char* data, int capacity) {
       ByteSpan& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
       BIO_clear_retry_flags(bio);
@@ -86,10 +77,6 @@ const BIO_METHOD* TlsSession::get_bio_method() {
       const ByteSpan bytes = to_byte_span({data, static_cast<size_t>(size)});
       output.insert(output.end(), bytes.begin(), bytes.end());
       return size;
-    });
-    // NOLINTNEXTLINE(google-runtime-int): OpenSSL's signature.
-    BIO_meth_set_ctrl(created, [](BIO*, int command, long, void*) -> long {
-      return command == BIO_CTRL_FLUSH ? 1 : 0;
     });
     return created;
   }();

@@ -1,15 +1,8 @@
 #include "cli/client_options.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/socket_address.h"
 
 namespace zephyr {
-namespace {
-
-constexpr size_t max_remembered_message_count = 64;
-
-}  // namespace
 
 void ClientOptions::add_to_command(CLI::App& command) {
   command.add_option("stream", stream_name, "Stream name")->required();
@@ -49,15 +42,6 @@ EdgeList ClientOptions::resolve_edges() const {
 
 TlsContext ClientOptions::load_tls_context() const {
   return ca_file.empty() ? nullptr : get_value_or_throw(load_tls_client_context(ca_file));
-}
-
-void RetryLog::log_error(const Error& error) {
-  if (messages_.size() == max_remembered_message_count) {
-    clear_errors();
-  }
-  if (messages_.insert(error.message).second) {
-    spdlog::warn("{:s}", error.message);
-  }
 }
 
 }  // namespace zephyr

@@ -5,6 +5,7 @@
 #include "cli/command_registry.h"
 #include "testbed/emulator_process.h"
 #include "testbed/scenario_keys.h"
+#include "testbed/shutdown_signal.h"
 
 namespace zephyr {
 namespace {
@@ -26,7 +27,7 @@ void emulate_flow(const EmulateOptions& options) {
   const SocketAddress address =
       emulator.add_flow(get_value_or_throw(SocketAddress::resolve(options.listen_address)),
                         get_value_or_throw(SocketAddress::resolve(options.target_address)));
-  emulator.start();
+  emulator.start_forwarding();
   std::cout << nlohmann::json{{"listen", address.to_string()}} << '\n' << std::flush;
   while (!is_shutdown_requested()) {
     std::this_thread::sleep_for(20ms);

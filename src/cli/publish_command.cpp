@@ -5,13 +5,14 @@
 #include "cli/client_options.h"
 #include "cli/command_registry.h"
 #include "cli/flv_input.h"
+#include "cli/retry_log.h"
 #include "client/publisher.h"
 #include "client/tcp_client.h"
 
 namespace zephyr {
 namespace {
 
-struct PublishOptions {
+struct PublishCommandOptions {
   ClientOptions client;
   std::filesystem::path input_path;
   bool record = true;
@@ -20,7 +21,7 @@ struct PublishOptions {
 
 class PublishCommand final : private PublisherListener {
  public:
-  explicit PublishCommand(const PublishOptions& options)
+  explicit PublishCommand(const PublishCommandOptions& options)
       : timeout_(options.timeout_s),
         tcp_client_(context_, {}, options.client.load_tls_context()),
         input_(context_, options.input_path, std::bind_front(&PublishCommand::handle_input, this)),
@@ -147,7 +148,7 @@ class PublishCommand final : private PublisherListener {
 
 void define_publish_command(CLI::App& command) {
   command.description("Publish an FLV file or pipe over the native protocol");
-  const auto options = std::make_shared<PublishOptions>();
+  const auto options = std::make_shared<PublishCommandOptions>();
   options->client.add_to_command(command);
   command.add_option("input", options->input_path, "FLV file, or - for the standard input")
       ->required();

@@ -6,6 +6,7 @@
 #include "cli/command_registry.h"
 #include "testbed/report.h"
 #include "testbed/scenario_runner.h"
+#include "testbed/shutdown_signal.h"
 
 namespace zephyr {
 namespace {

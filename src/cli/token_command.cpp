@@ -2,7 +2,6 @@
 #include "base/publish_token.h"
 #include "base/secret_file.h"
 #include "cli/command_registry.h"
-#include "testbed/cluster.h"
 
 namespace zephyr {
 namespace {

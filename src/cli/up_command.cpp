@@ -6,6 +6,7 @@
 #include "cli/command_registry.h"
 #include "testbed/cluster.h"
 #include "testbed/demo_streams.h"
+#include "testbed/shutdown_signal.h"
 
 namespace zephyr {
 namespace {

@@ -5,6 +5,7 @@
 #include "cli/client_options.h"
 #include "cli/command_registry.h"
 #include "cli/flv_output.h"
+#include "cli/retry_log.h"
 #include "client/tcp_client.h"
 #include "client/viewer.h"
 

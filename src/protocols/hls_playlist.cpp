@@ -1,18 +1,12 @@
 #include "protocols/hls_playlist.h"
 
-#include <absl/strings/ascii.h>
-
+#include "protocols/url_query.h"
 #include "wire/segment_format.h"
 
 namespace zephyr {
 
 std::string format_hls_playlist(std::span<const SegmentInfo> segments, std::string_view token) {
-  std::string query = token.empty() ? "" : "?token=";
-  for (const unsigned char character : token) {
-    const bool is_unreserved =
-        absl::ascii_isalnum(character) || std::string_view("-._~").contains(character);
-    query += is_unreserved ? std::string(1, character) : fmt::format("%{:02X}", character);
-  }
+  const std::string query = token.empty() ? "" : "?token=" + encode_url_component(token);
   std::chrono::seconds target_duration = 1s;
   std::string entries;
   std::optional<SegmentId> expected_id;

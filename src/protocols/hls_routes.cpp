@@ -3,6 +3,7 @@
 #include "edge/worker.h"
 #include "protocols/hls_playlist.h"
 #include "protocols/hls_transport_stream.h"
+#include "protocols/http_admission.h"
 #include "wire/segment_format.h"
 
 namespace zephyr {
@@ -11,7 +12,7 @@ namespace {
 using SegmentList = Result<std::vector<SegmentInfo>>;
 
 void respond_with_error(HttpExchange& exchange, HttpStatus status, const Error& error) {
-  exchange.respond(make_text_response(status, error.message + "\n"));
+  exchange.send_response(make_text_response(status, error.message + "\n"));
 }
 
 void serve_playlist(HttpExchange& exchange, const std::vector<std::string>& captures) {
@@ -30,10 +31,10 @@ void serve_playlist(HttpExchange& exchange, const std::vector<std::string>& capt
           HttpStatus::ok, format_hls_playlist(*segments, get_request_token(exchange.get_request())),
           "application/vnd.apple.mpegurl");
       response.headers.emplace_back("Cache-Control", "no-cache");
-      exchange.respond(response);
+      exchange.send_response(response);
     }
   };
-  exchange.retain(exchange.get_connection().get_worker().list_segments(*name, respond));
+  exchange.retain_state(exchange.get_connection().get_worker().list_segments(*name, respond));
 }
 
 /// Only a complete listing can tell a segment that does not exist from one that is unreachable.
@@ -45,7 +46,7 @@ void respond_to_failed_fetch(HttpExchange& exchange, const StreamName& name, con
     respond_with_error(exchange,
                        is_absent ? HttpStatus::not_found : HttpStatus::service_unavailable, error);
   };
-  exchange.retain(exchange.get_connection().get_worker().list_segments(name, respond));
+  exchange.retain_state(exchange.get_connection().get_worker().list_segments(name, respond));
 }
 
 void respond_with_segment(HttpExchange& exchange, const SharedBytes& bytes) {
@@ -56,9 +57,9 @@ void respond_with_segment(HttpExchange& exchange, const SharedBytes& bytes) {
     respond_with_error(exchange, HttpStatus::unprocessable_entity, body.error());
     return;
   }
-  exchange.respond({.content_type = "video/mp2t",
-                    .body = SharedBytes(std::move(*body)),
-                    .headers = {{"Cache-Control", "private, max-age=3600, immutable"}}});
+  exchange.send_response({.content_type = "video/mp2t",
+                          .body = SharedBytes(std::move(*body)),
+                          .headers = {{"Cache-Control", "private, max-age=3600, immutable"}}});
 }
 
 void serve_segment(HttpExchange& exchange, const std::vector<std::string>& captures) {
@@ -78,7 +79,7 @@ void serve_segment(HttpExchange& exchange, const std::vector<std::string>& captu
       respond_to_failed_fetch(exchange, name, id, bytes.error());
     }
   };
-  exchange.retain(exchange.get_connection().get_worker().fetch_segment(*name, *id, respond));
+  exchange.retain_state(exchange.get_connection().get_worker().fetch_segment(*name, *id, respond));
 }
 
 }  // namespace

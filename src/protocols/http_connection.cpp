@@ -50,7 +50,7 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
     } else if (state_ == State::reading) {
       connection_.close_after_sending();
     } else if (state_ == State::responding) {
-      respond(make_text_response(HttpStatus::gateway_timeout, "the request timed out\n"));
+      send_response(make_text_response(HttpStatus::gateway_timeout, "the request timed out\n"));
     } else if (connection_.get_backlog_bytes() > 0) {
       // A client that pipelines requests and reads nothing holds one response at most.
       connection_.set_timer(backlog_poll_interval);
@@ -89,7 +89,7 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
       parser_.reset();
       state_ = State::responding;
       connection_.set_timer(response_timeout);
-      router_->dispatch(*this);
+      router_->dispatch_request(*this);
       if (state_ == State::switched) {
         request_ = {};
         successor_->handle_data(to_byte_span(std::exchange(input_, {})),
@@ -104,7 +104,7 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
     request_.keep_alive(false);
     input_.clear();
     state_ = State::responding;
-    respond(make_text_response(
+    send_response(make_text_response(
         HttpStatus::bad_request,
         fmt::format("invalid HTTP request: {} (limits: {} header bytes, {} body bytes)\n",
                     error.message(), max_header_bytes, max_body_bytes)));
@@ -113,11 +113,11 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
   [[nodiscard]] const HttpRequest& get_request() const override { return request_; }
   [[nodiscard]] Connection& get_connection() const override { return connection_; }
 
-  void retain(std::shared_ptr<void> state) override {
+  void retain_state(std::shared_ptr<void> state) override {
     retained_states_.push_back(std::move(state));
   }
 
-  void respond(const HttpResponse& response) override {
+  void send_response(const HttpResponse& response) override {
     if (state_ != State::responding) {
       return;
     }

@@ -2,13 +2,14 @@
 
 #include "edge/worker.h"
 #include "protocols/flv_file_encoder.h"
+#include "protocols/http_admission.h"
 
 namespace zephyr {
 namespace {
 
 class HttpFlvViewer final : public FlvFileEncoder {
  public:
-  Result<void> subscribe(Connection& connection, const StreamName& name) {
+  Result<void> subscribe_to_stream(Connection& connection, const StreamName& name) {
     auto subscription = connection.get_worker().subscribe(connection, name, *this);
     if (!subscription) {
       return std::unexpected(subscription.error());
@@ -27,11 +28,11 @@ void start_playback(HttpExchange& exchange, const std::vector<std::string>& capt
     return;
   }
   const auto viewer = std::make_shared<HttpFlvViewer>();
-  if (const auto result = viewer->subscribe(exchange.get_connection(), *name); !result) {
-    exchange.respond(make_unavailable_response(exchange, result.error().message));
+  if (const auto result = viewer->subscribe_to_stream(exchange.get_connection(), *name); !result) {
+    exchange.send_response(make_unavailable_response(exchange, result.error().message));
     return;
   }
-  exchange.retain(viewer);
+  exchange.retain_state(viewer);
   exchange.start_streaming("video/x-flv");
 }
 

@@ -62,7 +62,7 @@ Bytes serialize_rtmp_message(const RtmpMessageHeader& header, ByteSpan body) {
   return bytes;
 }
 
-Result<void> RtmpChunkReader::read(ByteSpan data, const MessageHandler& handle_message) {
+Result<void> RtmpChunkReader::read_messages(ByteSpan data, const MessageHandler& handle_message) {
   received_bytes_ += data.size();
   Bytes joined_data = std::exchange(partial_header_, {});
   if (!joined_data.empty()) {

@@ -65,7 +65,7 @@ class RtmpChunkReader {
 
   /// Passes each message that `data` completes to `handle_message`. Stops at the first error,
   /// after which the reader is unusable.
-  Result<void> read(ByteSpan data, const MessageHandler& handle_message);
+  Result<void> read_messages(ByteSpan data, const MessageHandler& handle_message);
 
   /// Returns the received byte count modulo 2^32 if the peer is due an acknowledgement.
   std::optional<uint32_t> take_acknowledgement();

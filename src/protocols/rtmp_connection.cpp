@@ -7,6 +7,7 @@
 #include "protocols/flv_demuxer.h"
 #include "protocols/ingest_session.h"
 #include "protocols/ingest_time_estimator.h"
+#include "protocols/rtmp_handshake.h"
 #include "protocols/rtmp_messages.h"
 #include "protocols/rtmp_viewer.h"
 #include "protocols/stream_address.h"
@@ -40,12 +41,12 @@ class RtmpConnection final : public ConnectionHandler {
       : connection_(connection), worker_(connection.get_worker()) {}
 
   void handle_data(ByteSpan data, TimePoint arrival_time) override {
-    if (state_ < State::awaiting_connect && !read_handshake(data)) {
+    if (!handshake_.is_complete() && !read_handshake(data)) {
       return;
     }
     arrival_time_ = arrival_time;
-    const Result<void> result =
-        reader_.read(data, [this](const RtmpMessage& message) { return handle_message(message); });
+    const Result<void> result = reader_.read_messages(
+        data, [this](const RtmpMessage& message) { return handle_message(message); });
     if (!result) {
       worker_.get_statistics().protocol_errors.add();
       close_with_error("NetStream.Failed", result.error().message);
@@ -81,36 +82,18 @@ class RtmpConnection final : public ConnectionHandler {
   }
 
  private:
-  enum class State : uint8_t { awaiting_c1, awaiting_c2, awaiting_connect, connected };
-
   /// Consumes the handshake's part of `data`. Returns true once the handshake is complete.
   bool read_handshake(ByteSpan& data) {
-    while (state_ < State::awaiting_connect && !data.empty()) {
-      const size_t size = rtmp_handshake_size + (state_ == State::awaiting_c1 ? 1 : 0);
-      const size_t count = std::min(size - handshake_.size(), data.size());
-      ByteWriter(handshake_).write_bytes(data.first(count));
-      data = data.subspan(count);
-      if (state_ == State::awaiting_c1 && handshake_.front() != rtmp_version) {
-        worker_.get_statistics().protocol_errors.add();
-        spdlog::debug("closing the RTMP connection of {}: its version byte is {}, expected {}",
-                      connection_.get_peer_address(), handshake_.front(), rtmp_version);
-        connection_.close();
-        return false;
-      }
-      if (handshake_.size() < size) {
-        break;
-      }
-      if (state_ == State::awaiting_c1) {
-        // A zero version field in S1 selects the plain handshake, in which S2 repeats C1.
-        Bytes reply(1 + rtmp_handshake_size);
-        reply.front() = rtmp_version;
-        ByteWriter(reply).write_bytes(ByteSpan(handshake_).subspan(1));
-        connection_.send(std::move(reply));
-      }
-      state_ = state_ == State::awaiting_c1 ? State::awaiting_c2 : State::awaiting_connect;
-      handshake_ = Bytes();
+    Result<Bytes> reply = handshake_.read_input(data);
+    if (!reply) {
+      worker_.get_statistics().protocol_errors.add();
+      spdlog::debug("closing the RTMP connection of {}: {}", connection_.get_peer_address(),
+                    reply.error().message);
+      connection_.close();
+    } else if (!reply->empty()) {
+      connection_.send(std::move(*reply));
     }
-    return state_ == State::awaiting_connect;
+    return handshake_.is_complete();
   }
 
   Result<void> handle_message(const RtmpMessage& message) {
@@ -200,7 +183,7 @@ class RtmpConnection final : public ConnectionHandler {
     values->resize(4);
     const std::string_view name = get_amf_string((*values)[0]);
     const double transaction_id = get_amf_number((*values)[1]);
-    if ((name == "connect") != (state_ == State::awaiting_connect)) {
+    if ((name == "connect") == is_connected_) {
       return make_error("connect must be the first command, and occur once");
     }
     if (name == "connect") {
@@ -241,7 +224,7 @@ class RtmpConnection final : public ConnectionHandler {
     app_ = app;
     // Bit 0 of Enhanced RTMP's `capsEx`.
     supports_reconnect_ = std::fmod(get_amf_number(get_amf_property(properties, "capsEx")), 2) == 1;
-    state_ = State::connected;
+    is_connected_ = true;
 
     AmfObject status = make_rtmp_status("status", "NetConnection.Connect.Success", "connected");
     status.push_back({"objectEncoding", 0.0});
@@ -337,8 +320,8 @@ class RtmpConnection final : public ConnectionHandler {
 
   Connection& connection_;
   Worker& worker_;
-  State state_ = State::awaiting_c1;
-  Bytes handshake_;
+  RtmpHandshake handshake_;
+  bool is_connected_ = false;
   RtmpChunkReader reader_{max_command_bytes};
   TimePoint arrival_time_;
   IngestTimeEstimator ingest_times_;

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 
-#include <charconv>
 #include <vector>
 
 #include "protocols/url_query.h"
@@ -16,7 +15,7 @@ Result<StreamAddress> parse_stream_address(std::string_view text) {
     const std::pair<std::string, std::string> path_and_query =
         absl::StrSplit(part, absl::MaxSplits('?', 1));
     if (!path_and_query.first.empty()) {
-      segments.push_back(decode_percent_encoding(path_and_query.first));
+      segments.push_back(decode_url_component(path_and_query.first));
     }
     if (token.empty()) {
       token = find_query_parameter(part, "token").value_or("");
@@ -33,22 +32,6 @@ Result<StreamAddress> parse_stream_address(std::string_view text) {
         StreamName::max_length);
   }
   return StreamAddress{std::move(*name), std::move(token)};
-}
-
-std::string decode_percent_encoding(std::string_view text) {
-  std::string decoded;
-  for (size_t index = 0; index < text.size(); ++index) {
-    const char* digits = text.data() + index + 1;
-    uint8_t byte = 0;
-    if (text[index] == '%' && index + 2 < text.size() &&
-        std::from_chars(digits, digits + 2, byte, 16).ptr == digits + 2) {
-      decoded.push_back(static_cast<char>(byte));
-      index += 2;
-    } else {
-      decoded.push_back(text[index]);
-    }
-  }
-  return decoded;
 }
 
 }  // namespace zephyr

@@ -18,7 +18,4 @@ struct StreamAddress {
 /// Errors never repeat the query.
 Result<StreamAddress> parse_stream_address(std::string_view text);
 
-/// Replaces each `%XX` by its byte. Any other `%` stays.
-std::string decode_percent_encoding(std::string_view text);
-
 }  // namespace zephyr

@@ -1,5 +1,6 @@
 #include "protocols/web_routes.h"
 
+#include "protocols/http_admission.h"
 #include "protocols/web_assets.h"
 
 namespace zephyr {
@@ -12,24 +13,23 @@ constexpr std::string_view content_security_policy =
 void send_asset(HttpExchange& exchange, std::string_view name) {
   const std::optional<WebAsset> asset = find_web_asset(name);
   if (!asset) {
-    exchange.respond(make_text_response(HttpStatus::not_found, "unknown asset\n"));
+    exchange.send_response(make_text_response(HttpStatus::not_found, "unknown asset\n"));
     return;
   }
-  exchange.respond({.content_type = std::string(asset->content_type),
-                    .body = SharedBytes(nullptr, to_byte_span(asset->content)),
-                    .headers = {{"Content-Security-Policy", std::string(content_security_policy)},
-                                // A page's URL may contain a token.
-                                {"Referrer-Policy", "no-referrer"},
-                                {"Cache-Control", "no-cache"}}});
+  exchange.send_response(
+      {.content_type = std::string(asset->content_type),
+       .body = SharedBytes(nullptr, to_byte_span(asset->content)),
+       .headers = {{"Content-Security-Policy", std::string(content_security_policy)},
+                   // A page's URL may contain a token.
+                   {"Referrer-Policy", "no-referrer"},
+                   {"Cache-Control", "no-cache"}}});
 }
 
 /// The page reads the stream's name from its own URL, so no request text reaches the markup.
 HttpHandler make_stream_page_handler(std::string_view page) {
   return [page](HttpExchange& exchange, const std::vector<std::string>& captures) {
-    if (const Result<StreamName> name = StreamName::parse(captures[0]); name) {
+    if (parse_http_stream_name(exchange, captures[0])) {
       send_asset(exchange, page);
-    } else {
-      exchange.respond(make_text_response(HttpStatus::bad_request, name.error().message));
     }
   };
 }

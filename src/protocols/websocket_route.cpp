@@ -100,7 +100,7 @@ void accept_websocket(HttpExchange& exchange, const std::vector<std::string>& /*
         fmt::format("expected a WebSocket handshake of version {}\n", websocket_version));
     response.headers = {{"Upgrade", "websocket"},
                         {"Sec-WebSocket-Version", std::string(websocket_version)}};
-    exchange.respond(response);
+    exchange.send_response(response);
     return;
   }
   exchange.switch_protocol(

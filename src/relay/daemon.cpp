@@ -1,30 +1,19 @@
 #include "relay/daemon.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <thread>
 
 #include "base/descriptor_limit.h"
+#include "base/file_io.h"
 #include "relay/admin/dashboard.h"
 #include "relay/relay.h"
 
 namespace zephyr {
 namespace {
-
-/// The lock lasts until the process exits.
-void lock_data_directory(const std::filesystem::path& directory) {
-  std::filesystem::create_directories(directory);
-  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
-    throw_error("cannot lock data directory {}: {}", directory.string(),
-                errno == EWOULDBLOCK ? "another relay uses it" : std::strerror(errno));
-  }
-}
 
 void handle_signals(boost::asio::signal_set& signals, const RelayArguments& arguments, Relay& relay,
                     TlsContext& admin_tls_context) {
@@ -52,7 +41,11 @@ void handle_signals(boost::asio::signal_set& signals, const RelayArguments& argu
 }  // namespace
 
 void run_daemon(const RelayArguments& arguments) {
-  lock_data_directory(arguments.data_directory);
+  const std::optional<FileDescriptor> directory_lock = try_lock_directory(arguments.data_directory);
+  if (!directory_lock) {
+    throw_error("cannot lock data directory {}: another relay uses it",
+                arguments.data_directory.string());
+  }
   raise_descriptor_limit();
   const RelayConfig config = load_relay_config(arguments);
 

@@ -71,7 +71,7 @@ HttpRouter EdgeSelection::create_router(const ClientListenerPorts& local_ports) 
   HttpRouter router;
   router.add_route(HttpMethod::get, "/v1/edges",
                    [this, &local_ports](HttpExchange& exchange, const auto&) {
-                     exchange.respond(list_edges(exchange, local_ports));
+                     exchange.send_response(list_edges(exchange, local_ports));
                    });
   return router;
 }

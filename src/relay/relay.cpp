@@ -38,22 +38,7 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       core_(config_.core, config_.topology,
             {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
             {socket_, *this, metadata_, *segments_}, clock_.get_time()),
-      admin_api_(core_,
-                 [this](MetricsSink& sink) {
-                   core_.collect_metrics(sink);
-                   edge_.collect_metrics(sink);
-                   socket_.collect_metrics(sink);
-                   if (webhooks_) {
-                     webhooks_->collect_metrics(sink);
-                   }
-                   sink.add_gauge("core_heap_reserve_bytes",
-                                  "Heap memory made resident for failovers.",
-                                  heap_reserve_.get_reserved_bytes());
-                   sink.add_counter("core_busy_seconds_total", "Time the core thread worked.",
-                                    to_seconds(busy_time_));
-                   sink.add_gauge("core_batch_interval_seconds", "The current batch interval.",
-                                  to_seconds(batch_controller_.get_interval()));
-                 }),
+      admin_api_(core_, std::bind_front(&Relay::collect_metrics, this)),
       next_status_time_(clock_.get_time()) {
   if (config_.webhook) {
     webhooks_.emplace(*config_.webhook, config_.topology.format_node(config_.node), clock_);
@@ -62,6 +47,21 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
 
 Relay::~Relay() {
   edge_.stop();
+}
+
+void Relay::collect_metrics(MetricsSink& sink) const {
+  core_.collect_metrics(sink);
+  edge_.collect_metrics(sink);
+  socket_.collect_metrics(sink);
+  if (webhooks_) {
+    webhooks_->collect_metrics(sink);
+  }
+  sink.add_gauge("core_heap_reserve_bytes", "Heap memory made resident for failovers.",
+                 heap_reserve_.get_reserved_bytes());
+  sink.add_counter("core_busy_seconds_total", "Time the core thread worked.",
+                   to_seconds(busy_time_));
+  sink.add_gauge("core_batch_interval_seconds", "The current batch interval.",
+                 to_seconds(batch_controller_.get_interval()));
 }
 
 EdgeConfig Relay::create_edge_config() {

@@ -38,6 +38,7 @@ class Relay final : CoreEventSink {
   void wait_for_work(TimePoint iteration_start);
   void update_status(TimePoint now);
   void update_edge_candidates(TimePoint now);
+  void collect_metrics(MetricsSink& sink) const;
   [[nodiscard]] EdgeConfig create_edge_config();
   [[nodiscard]] PostCompletion create_completion_poster();
 

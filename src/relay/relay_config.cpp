@@ -187,46 +187,45 @@ void read_webhook(TomlTable table, RelayConfig& config) {
   config.webhook = {*url, read_secret_file(*secret_file)};
 }
 
-void read_backbone(TomlTable& root, RelayConfig& config) {
-  TomlTable backbone = root.get_table("backbone");
+void read_backbone(TomlTable table, RelayConfig& config) {
   const SocketAddress own_address = get_value_or_throw(
       SocketAddress::resolve(config.topology.find_node(config.node)->backbone_address));
   const std::string host = own_address.is_loopback()              ? own_address.get_host()
                            : own_address.get_family() == AF_INET6 ? "::"
                                                                   : "0.0.0.0";
   config.backbone_address =
-      read_listen_address(backbone, fmt::format("[{}]:{}", host, own_address.get_port()));
-  read_milliseconds(backbone, "batch_interval_ms", config.batch_interval);
-  backbone.reject_unknown_keys();
+      read_listen_address(table, fmt::format("[{}]:{}", host, own_address.get_port()));
+  read_milliseconds(table, "batch_interval_ms", config.batch_interval);
+  table.reject_unknown_keys();
+}
 
-  TomlTable link = root.get_table("link");
-  assign_if_present(config.core.backbone.channel.recovery_mode,
-                    link.find_choice("recovery_mode", {"arq", "duplicates", "fec", "hybrid"}));
-  ChannelConfig& channel = config.core.backbone.channel;
+void read_link(TomlTable table, ChannelConfig& channel) {
+  assign_if_present(channel.recovery_mode,
+                    table.find_choice("recovery_mode", {"arq", "duplicates", "fec", "hybrid"}));
   for (const auto& [key, field] :
        {std::pair("feedback_interval_ms", &channel.feedback_interval),
         std::pair("idle_report_interval_ms", &channel.idle_report_interval),
         std::pair("suspect_timeout_ms", &channel.suspect_timeout),
         std::pair("down_timeout_ms", &channel.down_timeout)}) {
-    assign_if_present(*field, link.find_number(key, 1, 1000).transform(from_milliseconds));
+    assign_if_present(*field, table.find_number(key, 1, 1000).transform(from_milliseconds));
   }
-  link.reject_unknown_keys();
+  table.reject_unknown_keys();
+}
 
-  TomlTable routing = root.get_table("routing");
-  assign_if_present(
-      config.core.backbone.router.placement_policy,
-      routing.find_choice("placement_policy", {"shortest_path", "hysteresis", "full"}));
-  routing.reject_unknown_keys();
+void read_routing(TomlTable table, RouterConfig& router) {
+  assign_if_present(router.placement_policy,
+                    table.find_choice("placement_policy", {"shortest_path", "hysteresis", "full"}));
+  table.reject_unknown_keys();
+}
 
-  TomlTable forwarding = root.get_table("forwarding");
-  ForwardingConfig& settings = config.core.backbone.forwarding;
-  assign_if_present(settings.enable_local_repair, forwarding.find_bool("local_repair"));
-  assign_if_present(settings.enable_retained_replay, forwarding.find_bool("retained_replay"));
-  assign_if_present(settings.enable_second_path, forwarding.find_bool("second_path"));
-  assign_if_present(settings.enable_source_repair, forwarding.find_bool("source_repair"));
+void read_forwarding(TomlTable table, ForwardingConfig& settings) {
+  assign_if_present(settings.enable_local_repair, table.find_bool("local_repair"));
+  assign_if_present(settings.enable_retained_replay, table.find_bool("retained_replay"));
+  assign_if_present(settings.enable_second_path, table.find_bool("second_path"));
+  assign_if_present(settings.enable_source_repair, table.find_bool("source_repair"));
   assign_if_present(settings.max_fragment_bytes,
-                    forwarding.find_integer("max_fragment_bytes", 500, 15'000));
-  forwarding.reject_unknown_keys();
+                    table.find_integer("max_fragment_bytes", 500, 15'000));
+  table.reject_unknown_keys();
 }
 
 void read_session(TomlTable table, SessionConfig& session) {
@@ -285,7 +284,10 @@ RelayConfig load_relay_config(const RelayArguments& arguments) {
   read_node(root.get_table("node"), arguments.data_directory, config);
   read_auth(root.get_table("auth"), config);
   read_webhook(root.get_table("webhook"), config);
-  read_backbone(root, config);
+  read_backbone(root.get_table("backbone"), config);
+  read_link(root.get_table("link"), config.core.backbone.channel);
+  read_routing(root.get_table("routing"), config.core.backbone.router);
+  read_forwarding(root.get_table("forwarding"), config.core.backbone.forwarding);
   const TlsContext tls_context = read_tls(root.get_table("tls"));
   config.edge.tls_context = tls_context;
   read_admin(root.get_table("admin"), config);

@@ -18,6 +18,11 @@ inline constexpr uint32_t segments_per_extent = 128;
 struct ExtentId {
   SegmentId first_segment;
 
+  /// `index` is in this extent.
+  [[nodiscard]] SegmentId get_segment_id(uint32_t index) const {
+    return {first_segment.stream, first_segment.generation, first_segment.start_nonce, index};
+  }
+
   auto operator<=>(const ExtentId&) const = default;
 };
 
@@ -48,6 +53,7 @@ class HolderSet {
   [[nodiscard]] bool contains(NodeId node) const {
     return std::ranges::binary_search(nodes_, node);
   }
+  [[nodiscard]] bool empty() const { return nodes_.empty(); }
   [[nodiscard]] size_t size() const { return nodes_.size(); }
   [[nodiscard]] const NodeId* begin() const { return nodes_.begin(); }
   [[nodiscard]] const NodeId* end() const { return nodes_.end(); }

@@ -4,8 +4,9 @@
 
 namespace zephyr::storage {
 
-/// This node's replica of one cell's index from extents to holders. Every boot and every change of
-/// the cell counts as amnesia: the replica merges its peers' entries before it votes.
+/// This node's replica of one cell's index from extents to holders. After every boot and every
+/// change of the cell its disk may be stale, so the replica merges its peers' entries before it
+/// votes.
 class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
  public:
   /// Loads the replica from the disk.

@@ -1,6 +1,7 @@
 #include "storage/log_file.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -18,6 +19,23 @@ constexpr uint64_t log_version = 1;
 constexpr size_t file_header_bytes = 4 + 1 + 8;
 constexpr size_t buffer_bytes = size_t{4} << 20;
 constexpr size_t buffer_count = 4;
+
+/// Uninitialized memory aligned to `log_block_bytes`; `size` is a multiple of that.
+std::shared_ptr<uint8_t[]> allocate_block_buffer(size_t size) {
+  constexpr std::align_val_t alignment{log_block_bytes};
+  return {static_cast<uint8_t*>(::operator new(size, alignment)),
+          [](uint8_t* buffer) { ::operator delete(buffer, alignment); }};
+}
+
+/// The same in huge pages, which let the kernel build disk requests of the full size.
+std::shared_ptr<uint8_t[]> allocate_write_buffer(size_t size) {
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) {
+    throw std::bad_alloc();
+  }
+  madvise(memory, size, MADV_HUGEPAGE);
+  return {static_cast<uint8_t*>(memory), [size](uint8_t* buffer) { munmap(buffer, size); }};
+}
 
 std::filesystem::path get_summary_path(std::filesystem::path log_path) {
   return log_path.replace_extension(".summary");

@@ -1,7 +1,5 @@
 #include "storage/log_record.h"
 
-#include <sys/mman.h>
-
 #include <cassert>
 
 #include "base/digest.h"
@@ -52,21 +50,6 @@ std::optional<SegmentRecord> parse_log_header(ByteSpan header, uint64_t salt) {
   }
   record.name = std::move(*name);
   return record;
-}
-
-std::shared_ptr<uint8_t[]> allocate_block_buffer(size_t size) {
-  constexpr std::align_val_t alignment{log_block_bytes};
-  return {static_cast<uint8_t*>(::operator new(size, alignment)),
-          [](uint8_t* buffer) { ::operator delete(buffer, alignment); }};
-}
-
-std::shared_ptr<uint8_t[]> allocate_write_buffer(size_t size) {
-  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) {
-    throw std::bad_alloc();
-  }
-  madvise(memory, size, MADV_HUGEPAGE);
-  return {static_cast<uint8_t*>(memory), [size](uint8_t* buffer) { munmap(buffer, size); }};
 }
 
 }  // namespace zephyr::storage

@@ -24,9 +24,4 @@ constexpr size_t get_log_record_size(size_t segment_bytes) {
 Bytes encode_log_header(const SegmentRecord& record, uint64_t salt);
 std::optional<SegmentRecord> parse_log_header(ByteSpan header, uint64_t salt);
 
-/// Uninitialized memory aligned to `log_block_bytes`; `size` is a multiple of that.
-std::shared_ptr<uint8_t[]> allocate_block_buffer(size_t size);
-/// The same in huge pages, which let the kernel build disk requests of the full size.
-std::shared_ptr<uint8_t[]> allocate_write_buffer(size_t size);
-
 }  // namespace zephyr::storage

@@ -50,7 +50,7 @@ void Repairer::handle_peer_changes(const PeerTracker::Changes& changes, TimePoin
       }
     }
   }
-  if (changes.departed_nodes.size() == 0) {
+  if (changes.departed_nodes.empty()) {
     return;
   }
   const Duration delay = context_.config.replacement_delay;
@@ -67,7 +67,7 @@ void Repairer::handle_peer_changes(const PeerTracker::Changes& changes, TimePoin
 }
 
 void Repairer::schedule_holders_of(const HolderSet& nodes, TimePoint now) {
-  if (nodes.size() == 0) {
+  if (nodes.empty()) {
     return;
   }
   for (const auto& [id, state] : states_) {
@@ -240,8 +240,8 @@ void Repairer::copy_segments(const VerificationPtr& verification, NodeId target,
   };
   while (!verification->missing_indexes.empty() &&
          verification->pending_count < max_copies_per_verification) {
-    SegmentId id = verification->id.first_segment;
-    id.index = verification->missing_indexes.extract(verification->missing_indexes.begin()).value();
+    const SegmentId id = verification->id.get_segment_id(
+        verification->missing_indexes.extract(verification->missing_indexes.begin()).value());
     ++verification->pending_count;
     const auto send_copy = [this, verification, target, id, finish_copy](
                                pb::Status status, const SharedBytes& bytes, TimePoint time) {

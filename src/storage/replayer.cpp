@@ -71,7 +71,7 @@ void Replayer::query_holders(const std::shared_ptr<Listing>& listing, TimePoint 
   for (const NodeId holder : holders) {
     request_page(listing, holder, {.stream = listing->request.name.get_id()}, now);
   }
-  if (holders.size() == 0) {
+  if (holders.empty()) {
     finish_listing(*listing);
   }
 }

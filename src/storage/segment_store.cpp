@@ -15,9 +15,6 @@ constexpr Duration retention_interval = 1s;
 constexpr int max_erased_extents_per_step = 256;
 /// The two copies of a segment are written at slightly different times.
 constexpr Duration age_tolerance = 1s;
-constexpr Duration first_scrub_delay = 10s;
-/// A disk read costs at least as much as this many bytes.
-constexpr uint64_t min_scrub_cost_bytes = uint64_t{64} << 10;
 
 }  // namespace
 
@@ -39,10 +36,6 @@ SegmentStore::SegmentStore(StorageContext& context, SegmentDisk& disk, ChangeCal
   });
   context_.timers.schedule_timer(now + retention_interval,
                                  [this](TimePoint time) { apply_retention(time); });
-  if (context_.config.scrub_bytes_per_second != 0) {
-    context_.timers.schedule_timer(now + first_scrub_delay,
-                                   [this](TimePoint time) { scrub_segment({}, time); });
-  }
 }
 
 pb::Status SegmentStore::check_segment(const SegmentId& id, uint32_t size_bytes,
@@ -216,33 +209,6 @@ void SegmentStore::apply_retention(TimePoint now) {
   }
   context_.timers.schedule_timer(now + retention_interval,
                                  [this](TimePoint time) { apply_retention(time); });
-}
-
-void SegmentStore::scrub_segment(const SegmentId& first, TimePoint now) {
-  const ExtentId first_extent = get_extent_id(first);
-  for (auto extent = extents_.lower_bound(first_extent); extent != extents_.end(); ++extent) {
-    const auto& segments = extent->second.segments;
-    const auto segment = segments.lower_bound(extent->first == first_extent ? first.index : 0);
-    if (segment == segments.end()) {
-      continue;
-    }
-    SegmentId id = extent->first.first_segment;
-    id.index = segment->first;
-    SegmentId next = id;
-    next.start_nonce += ++next.index == 0 ? 1 : 0;
-    const Duration delay =
-        from_seconds(static_cast<double>(std::max<uint64_t>(segment->second.range.size_bytes,
-                                                            min_scrub_cost_bytes)) /
-                     context_.config.scrub_bytes_per_second);
-    const auto schedule_next = [this, next, delay](pb::Status, const SharedBytes&, TimePoint end) {
-      context_.timers.schedule_timer(end + delay,
-                                     [this, next](TimePoint time) { scrub_segment(next, time); });
-    };
-    load_segment(id, schedule_next, now);
-    return;
-  }
-  context_.timers.schedule_timer(now + context_.config.scrub_pause,
-                                 [this](TimePoint time) { scrub_segment({}, time); });
 }
 
 }  // namespace zephyr::storage

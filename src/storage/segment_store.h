@@ -72,8 +72,6 @@ class SegmentStore {
   void finish_write(const SegmentRecord& record, const Result<DiskLocation>& location,
                     TimePoint now);
   void apply_retention(TimePoint now);
-  /// Verifies the first segment at or after `first`, then continues at the configured rate.
-  void scrub_segment(const SegmentId& first, TimePoint now);
 
   StorageContext& context_;
   SegmentDisk& disk_;

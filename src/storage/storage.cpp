@@ -4,6 +4,7 @@
 #include "storage/recorder.h"
 #include "storage/repairer.h"
 #include "storage/replayer.h"
+#include "storage/scrubber.h"
 #include "storage/store_service.h"
 
 namespace zephyr {
@@ -19,6 +20,7 @@ struct Storage::Components {
                 std::bind_front(&Components::handle_request, this), now),
         selector(context),
         store(context, disk, std::bind_front(&Repairer::handle_extent_change, &repairer), now),
+        scrubber(context, store, now),
         service(context, store),
         repairer(context, store, selector, now),
         replicator(context, selector),
@@ -95,6 +97,7 @@ struct Storage::Components {
   StorageContext context;
   StoreSelector selector;
   SegmentStore store;
+  Scrubber scrubber;
   StoreService service;
   Repairer repairer;
   Replicator replicator;

@@ -164,15 +164,13 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
   response.set_status(pb::STATUS_OK);
   for (auto extent = extents.lower_bound(get_extent_id(first));
        extent != extents.end() && extent->first.first_segment.stream == first.stream; ++extent) {
-    SegmentId id = extent->first.first_segment;
     if (response.segments_size() >= page_segment_count) {
-      to_proto(id, response.mutable_next());
+      to_proto(extent->first.first_segment, response.mutable_next());
       break;
     }
     for (const auto& [index, segment] : extent->second.segments) {
-      id.index = index;
       pb::ListedSegment& listed = *response.add_segments();
-      to_proto(id, listed.mutable_id());
+      to_proto(extent->first.get_segment_id(index), listed.mutable_id());
       listed.set_duration_us(segment.duration.count());
       listed.set_size_bytes(segment.range.size_bytes);
     }

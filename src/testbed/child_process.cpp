@@ -5,7 +5,6 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <csignal>
 #include <cstring>
 #include <deque>
@@ -15,8 +14,6 @@
 
 namespace zephyr {
 namespace {
-
-std::atomic<bool> has_shutdown_signal = false;
 
 /// Returns the child's id, or -1 with `errno` set. Unlike `fork`, `vfork` does not copy the page
 /// tables, which would pause the load generator; `posix_spawn` cannot set a parent-death signal.
@@ -44,31 +41,6 @@ pid_t spawn_process(char* const* arguments, const char* log_path, int channel_de
     return -1;
   }
   return pid;
-}
-
-/// `getrusage` would report the parent's peak, which a `vfork` child inherits.
-double read_peak_rss_mb(pid_t pid) {
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  double kibibytes = 0;
-  for (std::string word; status >> word;) {
-    if (word == "VmHWM:") {
-      status >> kibibytes;
-    }
-  }
-  return kibibytes * 1024 / 1e6;
-}
-
-double read_run_queue_wait_s(pid_t pid) {
-  double total_ns = 0;
-  std::error_code error;
-  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), error), end;
-       task != end; task.increment(error)) {
-    double run_ns = 0;
-    double wait_ns = 0;
-    std::ifstream(task->path() / "schedstat") >> run_ns >> wait_ns;
-    total_ns += wait_ns;
-  }
-  return total_ns / 1e9;
 }
 
 }  // namespace
@@ -99,20 +71,9 @@ void ChildProcess::send_signal(int signal_number) {
   }
 }
 
-std::optional<double> read_process_cpu_s(pid_t pid) {
-  clockid_t cpu_clock = 0;
-  timespec cpu_time{};
-  if (clock_getcpuclockid(pid, &cpu_clock) != 0 || clock_gettime(cpu_clock, &cpu_time) != 0) {
-    return std::nullopt;
-  }
-  return static_cast<double>(cpu_time.tv_sec) + static_cast<double>(cpu_time.tv_nsec) / 1e9;
-}
-
 const ProcessUsage& ChildProcess::measure_usage() {
-  if (const std::optional<double> cpu_s = wait_status_ ? std::nullopt : read_process_cpu_s(pid_)) {
-    usage_.cpu_s = *cpu_s;
-    usage_.run_queue_wait_s = std::max(usage_.run_queue_wait_s, read_run_queue_wait_s(pid_));
-    usage_.max_rss_mb = std::max(usage_.max_rss_mb, read_peak_rss_mb(pid_));
+  if (!wait_status_) {
+    update_process_usage(usage_, pid_);
   }
   return usage_;
 }
@@ -158,16 +119,6 @@ std::string ChildProcess::describe_exit() const {
 std::string get_own_executable() {
   static const std::string path = std::filesystem::read_symlink("/proc/self/exe");
   return path;
-}
-
-void install_shutdown_handlers() {
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
-    std::signal(signal_number, [](int) { has_shutdown_signal = true; });
-  }
-}
-
-bool is_shutdown_requested() {
-  return has_shutdown_signal;
 }
 
 }  // namespace zephyr

@@ -2,26 +2,14 @@
 
 #include <sys/types.h>
 
-#include <algorithm>
 #include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "testbed/process_usage.h"
+
 namespace zephyr {
-
-struct ProcessUsage {
-  double cpu_s = 0;
-  /// How long its threads were runnable without a processor.
-  double run_queue_wait_s = 0;
-  double max_rss_mb = 0;
-
-  void add_usage(const ProcessUsage& other) {
-    cpu_s += other.cpu_s;
-    run_queue_wait_s += other.run_queue_wait_s;
-    max_rss_mb = std::max(max_rss_mb, other.max_rss_mb);
-  }
-};
 
 /// A program in its own process group. The kernel kills it when the thread that started it ends,
 /// so a crash of the testbed leaves no process behind; the destructor kills it too.
@@ -58,14 +46,7 @@ class ChildProcess {
   ProcessUsage usage_;
 };
 
-/// The user and system time of any process; nothing if it does not exist.
-std::optional<double> read_process_cpu_s(pid_t pid);
-
 /// The path of the running `zephyr` binary.
 std::string get_own_executable();
-
-/// Makes SIGINT, SIGTERM and SIGHUP set the flag that `is_shutdown_requested` returns.
-void install_shutdown_handlers();
-bool is_shutdown_requested();
 
 }  // namespace zephyr

@@ -10,6 +10,7 @@
 #include "base/http/http_request.h"
 #include "base/secret_file.h"
 #include "base/topology_file.h"
+#include "testbed/shutdown_signal.h"
 
 namespace zephyr {
 namespace {
@@ -27,10 +28,6 @@ std::string get_topology_file_name(const ScenarioSite& site) {
 }
 
 }  // namespace
-
-Bytes read_token_key(const std::filesystem::path& state_directory) {
-  return derive_token_key(read_secret_file(state_directory / cluster_secret_file_name));
-}
 
 Cluster::Cluster(const Scenario& scenario, ClusterOptions options)
     : scenario_(scenario),
@@ -76,7 +73,7 @@ void Cluster::start_emulator_and_write_topologies() {
   // Each site addresses the nodes of a linked site through emulator ports of its own.
   std::vector<EmulatorRoute> routes;
   std::vector<std::string*> replaced_addresses;
-  for (DirectionIndex direction = 0; direction < 2 * scenario_.links.size(); ++direction) {
+  for (DirectionIndex direction = 0; direction < scenario_.get_direction_count(); ++direction) {
     const auto entry = topologies.find(scenario_.get_source_site(direction));
     if (entry == topologies.end()) {
       continue;
@@ -229,7 +226,7 @@ void Cluster::apply_node_event(const ScenarioEvent& event, NodeId id, Node& node
     node.wall_offset_ms += event.offset_ms;
     write_file_atomically(node.directory / wall_offset_file_name,
                           fmt::format("{}\n", node.wall_offset_ms));
-  } else if (event.type == EventType::pause_site || event.type == EventType::pause_node) {
+  } else if (event.is_pause_event()) {
     if (node.process) {
       node.process->send_signal(SIGSTOP);
       node.resume_time = std::max(node.resume_time, {clock_.get_time() + event.duration});

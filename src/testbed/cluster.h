@@ -9,6 +9,7 @@
 #include "testbed/cluster_layout.h"
 #include "testbed/emulator_process.h"
 #include "testbed/node_disk.h"
+#include "testbed/port_reservation.h"
 
 namespace zephyr {
 
@@ -27,9 +28,6 @@ struct ClusterOptions {
   /// The nodes whose disks are copied periodically, for restarts with `disk = "stale"`.
   std::set<NodeId> snapshot_nodes;
 };
-
-/// The default token key of the relays of the cluster in `state_directory`.
-Bytes read_token_key(const std::filesystem::path& state_directory);
 
 /// The relay processes of this machine, and the emulator of the links that leave them.
 /// Use it from one thread; the processes end with that thread.

@@ -26,7 +26,7 @@ EmulatorProcess::EmulatorProcess(const Scenario& scenario, const std::vector<Emu
   child_socket.close();
 
   std::vector<LinkConditions> directions;
-  for (DirectionIndex direction = 0; direction < 2 * scenario.links.size(); ++direction) {
+  for (DirectionIndex direction = 0; direction < scenario.get_direction_count(); ++direction) {
     directions.push_back(scenario.links[direction / 2].conditions);
     models_.emplace_back(directions.back(), 0);
   }
@@ -83,7 +83,7 @@ void serve_emulator_requests(std::istream& input, std::ostream& output) {
     const SocketAddress target = get_value_or_throw(SocketAddress::resolve(route.target));
     addresses.push_back(emulator.add_route(route.direction, target).to_string());
   }
-  emulator.start();
+  emulator.start_forwarding();
   output << nlohmann::json(addresses) << '\n' << std::flush;
 
   // Each further request is an array of changes, and its reply is the statistics.

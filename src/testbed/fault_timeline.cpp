@@ -58,13 +58,13 @@ std::vector<PathTree> compute_path_trees(const Scenario& scenario,
 /// `recovery_times` holds the end of each node's pause, or `Duration::max()` for a dead node.
 void apply_node_event(const ScenarioEvent& event, std::map<NodeId, Duration>& recovery_times) {
   for (const NodeId node : event.nodes) {
-    if (event.type == EventType::kill_site || event.type == EventType::kill_node) {
+    if (event.is_kill_event()) {
       recovery_times[node] = Duration::max();
-    } else if (event.type == EventType::pause_site || event.type == EventType::pause_node) {
+    } else if (event.is_pause_event()) {
       recovery_times[node] = std::max(recovery_times[node], event.time + event.duration);
     } else if (event.is_graceful) {
       recovery_times.erase(node);
-    } else if (event.type == EventType::restart_site || event.type == EventType::restart_node) {
+    } else if (event.is_restart_event()) {
       // Restarting a running node kills it first, which is a failure of its clients' edge.
       recovery_times[node] = event.time + (recovery_times[node] > event.time ? 0ms : 1ms);
     }
@@ -110,8 +110,8 @@ bool FaultPhase::reaches_quorum(SiteId site, const CellSpec& cell) const {
 
 FaultTimeline::FaultTimeline(const Scenario& scenario) {
   std::vector<LinkModel> directions;
-  directions.reserve(2 * scenario.links.size());
-  for (DirectionIndex direction = 0; direction < 2 * scenario.links.size(); ++direction) {
+  directions.reserve(scenario.get_direction_count());
+  for (DirectionIndex direction = 0; direction < scenario.get_direction_count(); ++direction) {
     directions.emplace_back(scenario.links[direction / 2].conditions, 0);
   }
   std::map<NodeId, Duration> recovery_times;

@@ -37,35 +37,6 @@ std::vector<Violation> ViolationList::get_earliest() const {
   return violations;
 }
 
-void DurationHistogram::add_sample(Duration value) {
-  const size_t index =
-      std::clamp<int64_t>((value + bucket_width - 1us) / bucket_width, 0, max_bucket_count - 1);
-  if (index >= buckets_.size()) {
-    buckets_.resize(index + 1);
-  }
-  ++buckets_[index];
-  ++count_;
-  maximum_ = std::max(maximum_, value);
-}
-
-void DurationHistogram::merge_histogram(const DurationHistogram& other) {
-  add_elements(buckets_, other.buckets_);
-  count_ += other.count_;
-  maximum_ = std::max(maximum_, other.maximum_);
-}
-
-Duration DurationHistogram::get_quantile(double quantile) const {
-  const auto rank = static_cast<uint64_t>(std::ceil(quantile * static_cast<double>(count_)));
-  uint64_t cumulative_count = 0;
-  for (int64_t index = 0; index + 1 < std::ssize(buckets_); ++index) {
-    cumulative_count += buckets_[index];
-    if (cumulative_count >= rank) {
-      return index * bucket_width;
-    }
-  }
-  return maximum_;
-}
-
 FrameCounts& FrameCounts::operator+=(const FrameCounts& other) {
   expected += other.expected;
   on_time += other.on_time;

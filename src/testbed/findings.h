@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "testbed/duration_histogram.h"
 #include "testbed/scenario.h"
 
 namespace zephyr {
@@ -39,28 +40,6 @@ class ViolationList {
   uint64_t count_ = 0;
   /// A max-heap.
   std::vector<Violation> earliest_;
-};
-
-/// Durations in buckets of 100 us, with an exact maximum.
-class DurationHistogram {
- public:
-  /// A negative value counts as 0.
-  void add_sample(Duration value);
-  void merge_histogram(const DurationHistogram& other);
-
-  [[nodiscard]] uint64_t get_count() const { return count_; }
-  /// The nearest-rank quantile, rounded up to its bucket's end; 0 without samples.
-  [[nodiscard]] Duration get_quantile(double quantile) const;
-  [[nodiscard]] Duration get_maximum() const { return maximum_; }
-
- private:
-  static constexpr Duration bucket_width = 100us;
-  /// The last bucket also holds every larger value.
-  static constexpr size_t max_bucket_count = 1'000'000;
-
-  std::vector<uint64_t> buckets_;
-  uint64_t count_ = 0;
-  Duration maximum_{};
 };
 
 struct FrameCounts {

@@ -8,6 +8,7 @@
 #include "base/byte_codec.h"
 #include "base/frame.h"
 #include "testbed/scenario.h"
+#include "testbed/viewer_log.h"
 
 /// What the clients of a run sent and received: the checker's input. Clients record facts and
 /// judge nothing but payload bytes. Every time is on the testbed's clock and counts from the start
@@ -26,7 +27,7 @@ struct SentFrame {
 };
 
 /// One transmission of a whole segment on a session, as live frames or as backfill.
-struct SegmentRecord {
+struct SentSegment {
   SegmentId id;
   /// Of the content, by the same function as `ReplayedSegment::checksum`.
   uint64_t checksum = 0;
@@ -59,7 +60,7 @@ struct SessionHistory {
   bool is_recording = false;
   /// Indexed by `FrameSequence`.
   std::vector<SentFrame> frames;
-  std::vector<SegmentRecord> segments;
+  std::vector<SentSegment> segments;
 };
 
 /// The planned life of a stream; equal on every machine.
@@ -71,53 +72,6 @@ struct StreamHistory {
   Duration start_time{};
   /// Frames are generated until this time.
   Duration stop_time{};
-};
-
-/// One entry of a `ViewerLog`.
-struct ViewerEvent {
-  enum class Type : uint8_t { frame, gap, edge, decode_only_frame };
-
-  Type type = Type::frame;
-  Duration time{};
-  Epoch epoch;
-  /// A frame has `first == last`.
-  FrameSequence first;
-  FrameSequence last;
-  bool is_intact = true;
-  std::optional<Duration> ingest_time;
-  GapReason gap_reason = GapReason::expired;
-  NodeId edge;
-};
-
-/// What the client library handed to a viewer, in call order. An intact frame that follows its
-/// predecessor takes 3 bytes.
-class ViewerLog {
- public:
-  /// `is_intact`: the payload is the one of this stream, session and sequence. `ingest_time` is the
-  /// library's estimate; only battle viewers record it.
-  void record_frame(const Epoch& epoch, FrameSequence sequence, Duration time, bool is_intact,
-                    std::optional<Duration> ingest_time = std::nullopt);
-  /// A frame of a fast start, which the viewer does not present.
-  void record_decode_only_frame(const Epoch& epoch, FrameSequence sequence, Duration time,
-                                bool is_intact);
-  void record_gap(const Gap& gap, Duration time);
-  /// The subscription was sent to `edge`: at the start, and after each failover.
-  void record_edge(NodeId edge, Duration time);
-
-  /// Replaces the contents of `events`.
-  void decode_events(std::vector<ViewerEvent>& events) const;
-
-  /// The encoded log, for history files.
-  Bytes& get_bytes() { return bytes_; }
-
- private:
-  void write_header(uint8_t tag, Duration time);
-  void write_epoch_change(const Epoch& epoch);
-
-  Bytes bytes_;
-  Epoch epoch_;
-  FrameSequence next_sequence_;
-  Duration time_{};
 };
 
 struct TimeRange {

@@ -1,7 +1,6 @@
 #include "testbed/link_emulator.h"
 
 #include <sys/epoll.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cassert>
@@ -13,6 +12,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/file_descriptor.h"
 #include "base/thread_priority.h"
 #include "base/udp_socket.h"
 #include "testbed/wildcard_address.h"
@@ -52,23 +52,20 @@ class EmulatorWorker {
  public:
   explicit EmulatorWorker(Duration tick_interval)
       : tick_interval_(tick_interval), epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {}
-  ~EmulatorWorker() {
-    thread_ = {};
-    close(epoll_descriptor_);
-  }
 
   UdpSocket& add_socket(const SocketAddress& address) { return sockets_.emplace_back(address); }
 
   Route& add_route(Route route) {
     Route& added = routes_.emplace_back(std::move(route));
     epoll_event event{.events = EPOLLIN, .data = {.ptr = &added}};
-    if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, added.input->get_descriptor(), &event) != 0) {
+    if (epoll_ctl(epoll_descriptor_.get_value(), EPOLL_CTL_ADD, added.input->get_descriptor(),
+                  &event) != 0) {
       throw_error("cannot poll an emulator socket: {}", std::strerror(errno));
     }
     return added;
   }
 
-  void start() {
+  void start_thread() {
     ready_events_.resize(routes_.size() + 1);
     thread_ = std::jthread([this](const std::stop_token& stop) {
       raise_thread_priority();
@@ -103,7 +100,8 @@ class EmulatorWorker {
   void run_tick() {
     const std::lock_guard lock(mutex_);
     const TimePoint start_time = clock_.get_time();
-    const int count = epoll_wait(epoll_descriptor_, ready_events_.data(), ready_events_.size(), 0);
+    const int count =
+        epoll_wait(epoll_descriptor_.get_value(), ready_events_.data(), ready_events_.size(), 0);
     for (int index = 0; index < count; ++index) {
       Route& route = *static_cast<Route*>(ready_events_[index].data.ptr);
       const auto handle_train = [&](const DatagramTrain& train) { store_train(route, train); };
@@ -171,7 +169,7 @@ class EmulatorWorker {
 
   Clock clock_;
   Duration tick_interval_;
-  int epoll_descriptor_;
+  FileDescriptor epoll_descriptor_;
   std::mutex mutex_;
   std::deque<UdpSocket> sockets_;
   std::deque<Route> routes_;
@@ -225,9 +223,9 @@ SocketAddress LinkEmulator::add_flow(const SocketAddress& listen_address,
   return client_socket.get_local_address();
 }
 
-void LinkEmulator::start() {
+void LinkEmulator::start_forwarding() {
   for (const auto& worker : workers_) {
-    worker->start();
+    worker->start_thread();
   }
 }
 

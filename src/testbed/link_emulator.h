@@ -31,14 +31,15 @@ class LinkEmulator {
                Duration tick_interval = default_tick_interval);
   ~LinkEmulator();
 
-  /// Forwards datagrams from the returned loopback address to `target`. Call before `start`.
+  /// Forwards datagrams from the returned loopback address to `target`. Call before
+  /// `start_forwarding`.
   SocketAddress add_route(DirectionIndex direction, const SocketAddress& target);
 
   /// Forwards datagrams from `listen_address` to `target` through direction 0, and the replies to
   /// the latest sender through direction 1. Needs `thread_count` 1. Returns the bound address.
   SocketAddress add_flow(const SocketAddress& listen_address, const SocketAddress& target);
 
-  void start();
+  void start_forwarding();
 
   /// These are thread-safe.
   void set_direction(DirectionIndex direction, const LinkConditions& conditions, bool is_failed);

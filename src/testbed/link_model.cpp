@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/ids.h"
 #include "wire/datagram.h"
 
 namespace zephyr {
@@ -18,7 +17,7 @@ LinkCounters& LinkCounters::operator+=(const LinkCounters& other) {
 }
 
 LinkModel::LinkModel(const LinkConditions& conditions, uint64_t seed)
-    : conditions_(conditions), random_state_(mix_bits(seed)) {}
+    : conditions_(conditions), random_(seed) {}
 
 void LinkModel::set_conditions(const LinkConditions& conditions) {
   conditions_ = conditions;
@@ -57,9 +56,7 @@ std::optional<TimePoint> LinkModel::transmit_packet(size_t payload_bytes, TimePo
 }
 
 double LinkModel::draw_uniform() {
-  constexpr uint64_t splitmix_increment = 0x9e3779b97f4a7c15;
-  random_state_ += splitmix_increment;
-  return static_cast<double>(mix_bits(random_state_) >> 11) * 0x1p-53;
+  return static_cast<double>(random_() >> 11) * 0x1p-53;
 }
 
 bool LinkModel::draw_loss(double time_us) {

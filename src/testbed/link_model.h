@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "testbed/split_mix.h"
 
 namespace zephyr {
 
@@ -61,7 +62,7 @@ class LinkModel {
   bool draw_loss(double time_us);
 
   LinkConditions conditions_;
-  uint64_t random_state_;
+  SplitMix64 random_;
   bool is_failed_ = false;
   bool is_in_burst_ = false;
   /// The time at which `is_in_burst_` was drawn; empty before the first packet.

@@ -58,9 +58,9 @@ bool is_ready(const std::future<T>& future) {
 NodeDisk::NodeDisk(const fs::path& node_directory)
     : data_directory_(node_directory / "data"),
       snapshot_directory_(node_directory / "snapshots"),
-      trash_directory_(node_directory / "trash") {
+      discarded_directory_(node_directory / "discarded") {
   fs::remove_all(snapshot_directory_);
-  fs::remove_all(trash_directory_);
+  fs::remove_all(discarded_directory_);
   fs::create_directories(data_directory_);
 }
 
@@ -110,8 +110,8 @@ std::string NodeDisk::replace_data(DiskState disk, TimePoint death_time) {
 
 void NodeDisk::discard_directory(const fs::path& directory) {
   std::erase_if(pending_removals_, is_ready<void>);
-  const fs::path target = trash_directory_ / std::to_string(next_name_++);
-  fs::create_directories(trash_directory_);
+  const fs::path target = discarded_directory_ / std::to_string(next_name_++);
+  fs::create_directories(discarded_directory_);
   fs::rename(directory, target);
   pending_removals_.push_back(std::async(std::launch::async, [target] { fs::remove_all(target); }));
 }

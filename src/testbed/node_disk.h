@@ -16,7 +16,7 @@ class NodeDisk {
   static constexpr Duration min_stale_age = 10s;
   static constexpr Duration snapshot_interval = 5s;
 
-  /// Uses `data`, `snapshots` and `trash` under `node_directory`, and empties the last two.
+  /// Uses `data`, `snapshots` and `discarded` under `node_directory`, and empties the last two.
   explicit NodeDisk(const std::filesystem::path& node_directory);
 
   [[nodiscard]] const std::filesystem::path& get_data_directory() const { return data_directory_; }
@@ -39,7 +39,7 @@ class NodeDisk {
 
   std::filesystem::path data_directory_;
   std::filesystem::path snapshot_directory_;
-  std::filesystem::path trash_directory_;
+  std::filesystem::path discarded_directory_;
   uint64_t next_name_ = 0;
   TimePoint next_snapshot_time_ = TimePoint::min();
   /// Oldest first.

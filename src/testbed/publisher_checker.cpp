@@ -56,7 +56,7 @@ void check_admission(const StreamEvidence& stream, const FaultTimeline& timeline
 SegmentMap collect_segments(const StreamEvidence& stream, Findings& findings) {
   SegmentMap segments;
   for (const AcceptedSession& session : stream.accepted_sessions) {
-    for (const SegmentRecord& record : session.history->segments) {
+    for (const SentSegment& record : session.history->segments) {
       SegmentEvidence& segment = segments[record.id];
       segment.first_send_time = std::min(segment.first_send_time, record.send_time);
       if (record.send_time <= session.fence_time) {

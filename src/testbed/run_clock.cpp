@@ -5,8 +5,8 @@
 #include <bit>
 
 #include "base/byte_codec.h"
-#include "testbed/child_process.h"
 #include "testbed/cluster_layout.h"
+#include "testbed/shutdown_signal.h"
 #include "testbed/wildcard_address.h"
 
 namespace zephyr {

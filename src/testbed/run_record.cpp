@@ -22,7 +22,7 @@ void visit_fields(auto& visit, Epoch& value) {
 void visit_fields(auto& visit, SegmentId& value) {
   visit(value.stream, value.generation, value.start_nonce, value.index);
 }
-void visit_fields(auto& visit, SegmentRecord& value) {
+void visit_fields(auto& visit, SentSegment& value) {
   visit(value.id, value.checksum, value.send_time, value.acknowledge_time);
 }
 void visit_fields(auto& visit, SessionHistory& value) {

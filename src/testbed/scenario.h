@@ -138,6 +138,9 @@ struct ScenarioEvent {
   [[nodiscard]] bool is_kill_event() const {
     return type == EventType::kill_site || type == EventType::kill_node;
   }
+  [[nodiscard]] bool is_pause_event() const {
+    return type == EventType::pause_site || type == EventType::pause_node;
+  }
   [[nodiscard]] bool is_restart_event() const {
     return type == EventType::restart_site || type == EventType::restart_node;
   }
@@ -170,6 +173,7 @@ struct Scenario {
   [[nodiscard]] StreamIndex get_stream_count() const;
   [[nodiscard]] const PublisherGroup& get_stream_group(StreamIndex stream) const;
 
+  [[nodiscard]] size_t get_direction_count() const { return 2 * links.size(); }
   [[nodiscard]] SiteId get_source_site(DirectionIndex direction) const {
     return direction % 2 == 0 ? links[direction / 2].first : links[direction / 2].second;
   }

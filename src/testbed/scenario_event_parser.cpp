@@ -42,7 +42,7 @@ class EventReader {
   /// event has `one_way = true`.
   void add_directions(const SiteSet& sources, const SiteSet& destinations) {
     const bool is_one_way = table_.find_bool("one_way").value_or(false);
-    for (DirectionIndex direction = 0; direction < 2 * scenario_.links.size(); ++direction) {
+    for (DirectionIndex direction = 0; direction < scenario_.get_direction_count(); ++direction) {
       if (sources.contains(scenario_.get_source_site(direction)) &&
           destinations.contains(scenario_.get_destination_site(direction))) {
         event_.directions.push_back(direction);
@@ -111,14 +111,12 @@ class EventReader {
       event_.nodes.push_back({site.id, static_cast<NodeIndex>(index)});
       event_.description += " " + topology_.format_node(event_.nodes.front());
     } else {
-      for (size_t index = 0; index < site.nodes.size(); ++index) {
-        event_.nodes.push_back({site.id, static_cast<NodeIndex>(index)});
-      }
+      event_.nodes = site.list_nodes();
       event_.description += " " + site.name;
     }
-    if (type == EventType::pause_site || type == EventType::pause_node) {
+    if (event_.is_pause_event()) {
       read_duration();
-    } else if (type == EventType::restart_site || type == EventType::restart_node) {
+    } else if (event_.is_restart_event()) {
       const std::vector<std::string_view> disk_names{"kept", "empty", "stale"};
       const size_t choice = table_.find_choice("disk", disk_names).value_or(0);
       event_.disk = static_cast<DiskState>(choice);

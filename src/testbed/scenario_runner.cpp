@@ -2,9 +2,11 @@
 
 #include <thread>
 
+#include "base/publish_token.h"
 #include "testbed/load/load_generator.h"
 #include "testbed/relay_statistics.h"
 #include "testbed/run_clock.h"
+#include "testbed/shutdown_signal.h"
 
 namespace zephyr {
 namespace {

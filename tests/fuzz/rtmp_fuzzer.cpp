@@ -17,7 +17,7 @@ void run_fuzz_input(ByteSpan input) {
   std::ignore = parse_command({.body = SharedBytes(to_bytes(input))});
   RtmpChunkReader reader(64 << 10);
   for (const Bytes& chunk : split_into_chunks(input)) {
-    if (!reader.read(chunk, parse_command)) {
+    if (!reader.read_messages(chunk, parse_command)) {
       return;
     }
     reader.take_acknowledgement();

@@ -23,10 +23,10 @@ using testing::HasSubstr;
 using testing::StartsWith;
 
 void count_segments(HttpExchange& exchange, const std::vector<std::string>& captures) {
-  exchange.retain(exchange.get_connection().get_worker().list_segments(
+  exchange.retain_state(exchange.get_connection().get_worker().list_segments(
       StreamName::parse(captures[0]).value(),
       [&exchange, name = captures[0]](const Result<std::vector<SegmentInfo>>& segments) {
-        exchange.respond(
+        exchange.send_response(
             make_text_response(HttpStatus::ok, fmt::format("{} has {}", name, segments->size())));
       }));
 }
@@ -123,7 +123,7 @@ TEST_F(HttpConnectionTest, StreamsAudioOnlyFlvToViewerThatArrivesEarly) {
   RtmpClient publisher(
       io_context_, SocketAddress::resolve(fmt::format("127.0.0.1:{}", ports_.rtmp.plain)).value(),
       "live");
-  publisher.publish("a");
+  publisher.start_publishing("a");
   publisher.send_media(RtmpMessageType::audio, 0, aac_header_tag);
   publisher.send_media(RtmpMessageType::audio, 0x12345678, aac_frame_tag);
   const Bytes expected = parse_hex(

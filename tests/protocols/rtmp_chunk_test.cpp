@@ -26,7 +26,7 @@ std::vector<std::string> read_messages(ByteSpan input, size_t read_size) {
   };
   for (size_t offset = 0; offset < input.size(); offset += read_size) {
     const ByteSpan part = input.subspan(offset, std::min(read_size, input.size() - offset));
-    if (const auto result = reader.read(part, record_message); !result) {
+    if (const auto result = reader.read_messages(part, record_message); !result) {
       messages.push_back(result.error().message);
       break;
     }
@@ -88,7 +88,7 @@ TEST(RtmpChunkTest, AllocatesAsBytesArriveNotAsDeclared) {
   RtmpChunkReader reader(8 << 20);
   const auto get_heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
   const size_t initial_bytes = get_heap_bytes();
-  ASSERT_TRUE(reader.read(input, {}));
+  ASSERT_TRUE(reader.read_messages(input, {}));
   EXPECT_LT(get_heap_bytes(), initial_bytes + (64 << 10));
 }
 
@@ -97,12 +97,12 @@ TEST(RtmpChunkTest, AcknowledgesModulo4GiB) {
   const auto ignore_message = [](const RtmpMessage&) -> Result<void> { return {}; };
   const Bytes preamble =
       serialize_rtmp_control(RtmpMessageType::set_chunk_size, rtmp_output_chunk_size);
-  ASSERT_TRUE(reader.read(preamble, ignore_message));
+  ASSERT_TRUE(reader.read_messages(preamble, ignore_message));
   const Bytes message = serialize_rtmp_message({RtmpMessageType::video}, Bytes(60'000));
   uint64_t sent_bytes = 3073 + preamble.size();
   uint64_t acknowledged_bytes = 0;
   while (sent_bytes < (uint64_t{1} << 32) + 3 * rtmp_default_window_bytes) {
-    ASSERT_TRUE(reader.read(message, ignore_message));
+    ASSERT_TRUE(reader.read_messages(message, ignore_message));
     sent_bytes += message.size();
     if (const auto value = reader.take_acknowledgement()) {
       ASSERT_EQ(*value, sent_bytes % (uint64_t{1} << 32));

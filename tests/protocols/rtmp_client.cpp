@@ -34,12 +34,12 @@ RtmpClient::RtmpClient(boost::asio::io_context& io_context, const SocketAddress&
   stream_id_ = static_cast<uint32_t>(get_amf_number(read_command("_result")[3]));
 }
 
-RtmpStatus RtmpClient::publish(const std::string& key) {
+RtmpStatus RtmpClient::start_publishing(const std::string& key) {
   send_bytes(serialize_rtmp_command(stream_id_, {"publish", 0.0, std::monostate(), key, "live"}));
   return read_status();
 }
 
-RtmpStatus RtmpClient::play(const std::string& key) {
+RtmpStatus RtmpClient::start_playing(const std::string& key) {
   send_command("play", key);
   const RtmpStatus status = read_status();
   return status.code == "NetStream.Play.Reset" ? read_status() : status;
@@ -64,7 +64,7 @@ std::optional<RtmpMessage> RtmpClient::read_message(Duration timeout) {
       return std::nullopt;
     }
     std::array<uint8_t, 64 << 10> buffer;
-    receive(buffer, [this](const RtmpMessage& message) -> Result<void> {
+    receive_messages(buffer, [this](const RtmpMessage& message) -> Result<void> {
       messages_.push_back(message);
       return {};
     });
@@ -104,16 +104,17 @@ void RtmpClient::poll_messages(MutableByteSpan buffer,
   for (; !messages_.empty(); messages_.pop_front()) {
     get_value_or_throw(handle_message(messages_.front()));
   }
-  receive(buffer, handle_message);
+  receive_messages(buffer, handle_message);
 }
 
-void RtmpClient::receive(MutableByteSpan buffer,
-                         const RtmpChunkReader::MessageHandler& handle_message) {
+void RtmpClient::receive_messages(MutableByteSpan buffer,
+                                  const RtmpChunkReader::MessageHandler& handle_message) {
   const ssize_t size = recv(socket_.native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
   if (size == 0 || (size < 0 && errno != EAGAIN)) {
     throw_error("the RTMP server closed the connection");
   }
-  get_value_or_throw(reader_.read(buffer.first(std::max<ssize_t>(size, 0)), handle_message));
+  get_value_or_throw(
+      reader_.read_messages(buffer.first(std::max<ssize_t>(size, 0)), handle_message));
   if (const auto byte_count = reader_.take_acknowledgement()) {
     send_bytes(serialize_rtmp_control(RtmpMessageType::acknowledgement, *byte_count));
   }

@@ -23,8 +23,8 @@ class RtmpClient {
              const std::string& app, AmfObject connect_properties = {});
 
   /// These return the first status other than `NetStream.Play.Reset`.
-  RtmpStatus publish(const std::string& key);
-  RtmpStatus play(const std::string& key);
+  RtmpStatus start_publishing(const std::string& key);
+  RtmpStatus start_playing(const std::string& key);
 
   void send_command(const std::string& name, const AmfValue& argument = {});
   void send_media(RtmpMessageType type, uint32_t timestamp_ms, ByteSpan body);
@@ -44,7 +44,8 @@ class RtmpClient {
 
  private:
   std::vector<AmfValue> read_command(std::string_view name);
-  void receive(MutableByteSpan buffer, const RtmpChunkReader::MessageHandler& handle_message);
+  void receive_messages(MutableByteSpan buffer,
+                        const RtmpChunkReader::MessageHandler& handle_message);
 
   boost::asio::ip::tcp::socket socket_;
   RtmpChunkReader reader_{0xffffff};

@@ -41,7 +41,7 @@ class RtmpConnectionTest : public testing::Test {
   RtmpClient start_viewer() {
     const size_t report_count = core_->get_commands<SetViewerCount>().size();
     RtmpClient viewer = connect_client();
-    EXPECT_EQ(viewer.play("a").code, "NetStream.Play.Start");
+    EXPECT_EQ(viewer.start_playing("a").code, "NetStream.Play.Start");
     EXPECT_TRUE(
         wait_until([&] { return core_->get_commands<SetViewerCount>().size() > report_count; }));
     return viewer;
@@ -49,7 +49,7 @@ class RtmpConnectionTest : public testing::Test {
 
   RtmpClient start_publisher() {
     RtmpClient publisher = connect_client();
-    EXPECT_EQ(publisher.publish("a?token=valid").code, "NetStream.Publish.Start");
+    EXPECT_EQ(publisher.start_publishing("a?token=valid").code, "NetStream.Publish.Start");
     publisher.send_media(video, 0, avc_header_tag);
     publisher.send_media(audio, 0, aac_header_tag);
     return publisher;
@@ -153,18 +153,19 @@ TEST_F(RtmpConnectionTest, SplitsAggregateMessages) {
 
 TEST_F(RtmpConnectionTest, WrongTokensNeverReachTheCore) {
   for (int attempt = 0; attempt < 50; ++attempt) {
-    const RtmpStatus status = connect_client().publish("a?token=wrong");
+    const RtmpStatus status = connect_client().start_publishing("a?token=wrong");
     EXPECT_EQ(status.code, "NetStream.Publish.Denied");
     EXPECT_EQ(status.description, "the token is invalid");
   }
-  EXPECT_EQ(connect_client("live/a?token=valid").publish("").code, "NetStream.Publish.Start");
+  EXPECT_EQ(connect_client("live/a?token=valid").start_publishing("").code,
+            "NetStream.Publish.Start");
   EXPECT_EQ(core_->get_commands<RequestTicket>().size(), 1);
   EXPECT_EQ(core_->get_metric("edge_refused_publishers_total"), 50);
 }
 
 TEST_F(RtmpConnectionTest, ClaimsBeforePublishStartIfClientAnswersPing) {
   RtmpClient publisher = connect_client();
-  EXPECT_EQ(publisher.publish("a?token=valid").code, "NetStream.Publish.Start");
+  EXPECT_EQ(publisher.start_publishing("a?token=valid").code, "NetStream.Publish.Start");
   EXPECT_EQ(core_->get_commands<ClaimStream>().size(), 1);
 }
 
@@ -231,8 +232,9 @@ TEST_F(RtmpConnectionTest, StalledViewerGetsGapThenKeyframeWhileOtherGetsEveryth
 
 TEST_F(RtmpConnectionTest, ReturnsToBaselineAfterShortLivedStreams) {
   for (int index = 0; index < 300; ++index) {
-    EXPECT_EQ(connect_client().play(fmt::format("s{}", index)).code, "NetStream.Play.Start");
-    EXPECT_EQ(connect_client().publish(fmt::format("s{}?token=valid", index)).code,
+    EXPECT_EQ(connect_client().start_playing(fmt::format("s{}", index)).code,
+              "NetStream.Play.Start");
+    EXPECT_EQ(connect_client().start_publishing(fmt::format("s{}?token=valid", index)).code,
               "NetStream.Publish.Start");
   }
   for (const char* name : {"edge_connections", "edge_viewers", "edge_publishers", "edge_streams"}) {
@@ -257,23 +259,24 @@ TEST_F(RtmpConnectionTest, RefusesViewersWithoutTokenBeyondLimitAndDuringDrain) 
   start_server({.max_viewer_count = 1, .authorize_viewer = check_token, .find_alternate_edge = [] {
                   return NodeSpec{.rtmp_url = "rtmp://other.example"};
                 }});
-  EXPECT_EQ(connect_client().play("a").description, "the token is invalid");
+  EXPECT_EQ(connect_client().start_playing("a").description, "the token is invalid");
   RtmpClient viewer = connect_client();
-  EXPECT_EQ(viewer.play("a?token=valid").code, "NetStream.Play.Start");
-  EXPECT_THAT(connect_client().play("a?token=valid").description,
+  EXPECT_EQ(viewer.start_playing("a?token=valid").code, "NetStream.Play.Start");
+  EXPECT_THAT(connect_client().start_playing("a?token=valid").description,
               HasSubstr("limit of 1; connect to another edge, such as rtmp://other.example"));
   EXPECT_TRUE(wait_until([&] { return core_->get_server().is_full(); }));
   core_->get_server().start_drain();
-  EXPECT_EQ(connect_client().publish("a?token=valid").code, "NetStream.Publish.Unavailable");
+  EXPECT_EQ(connect_client().start_publishing("a?token=valid").code,
+            "NetStream.Publish.Unavailable");
 }
 
 TEST_F(RtmpConnectionTest, ExplainsInvalidRequests) {
-  EXPECT_THAT(connect_client("vod").play("a").description, HasSubstr("live/STREAM"));
+  EXPECT_THAT(connect_client("vod").start_playing("a").description, HasSubstr("live/STREAM"));
   RtmpClient client = connect_client();
   client.send_media(video, 0, Bytes(100'000));
   EXPECT_THAT(client.read_status().description, HasSubstr("the limit is 65536"));
   RtmpClient viewer = start_viewer();
-  EXPECT_THAT(viewer.play("b").description, HasSubstr("one stream at a time"));
+  EXPECT_THAT(viewer.start_playing("b").description, HasSubstr("one stream at a time"));
 }
 
 TEST_F(RtmpConnectionTest, ReconnectRequestNamesAlternateEdgeOnlyIfItServesRtmp) {
@@ -282,7 +285,7 @@ TEST_F(RtmpConnectionTest, ReconnectRequestNamesAlternateEdgeOnlyIfItServesRtmp)
     const NodeSpec alternate{.rtmp_url = rtmp_url};
     start_server({.find_alternate_edge = [alternate] { return alternate; }});
     RtmpClient viewer(io_context_, address_, "live", {{"capsEx", 1.0}});
-    ASSERT_EQ(viewer.play("a").code, "NetStream.Play.Start");
+    ASSERT_EQ(viewer.start_playing("a").code, "NetStream.Play.Start");
     core_->get_server().start_drain();
     const RtmpStatus status = viewer.read_status();
     EXPECT_EQ(status.code, "NetConnection.Connect.ReconnectRequest");

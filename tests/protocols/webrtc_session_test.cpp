@@ -50,7 +50,7 @@ class WebrtcSessionTest : public testing::Test {
     RtmpClient publisher(io_context_,
                          *SocketAddress::resolve(fmt::format("127.0.0.1:{}", ports_.rtmp.plain)),
                          "live");
-    EXPECT_EQ(publisher.publish("a").code, "NetStream.Publish.Start");
+    EXPECT_EQ(publisher.start_publishing("a").code, "NetStream.Publish.Start");
     send_video(publisher, {.codec = Codec::h264, .is_configuration = true}, 0,
                make_h264_frame(true, 1, 0).configuration->video_record);
     return publisher;

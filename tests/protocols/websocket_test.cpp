@@ -135,7 +135,7 @@ TEST_F(WebSocketRouteTest, DeliversFramesOfEachLengthEncoding) {
   RtmpClient publisher(
       io_context_, SocketAddress::resolve(fmt::format("127.0.0.1:{}", ports_.rtmp.plain)).value(),
       "live");
-  publisher.publish("a");
+  publisher.start_publishing("a");
   publisher.send_media(RtmpMessageType::audio, 0, aac_header_tag);
   for (const size_t size : {4, 200, 70'000}) {
     Bytes tag = aac_frame_tag;

@@ -16,7 +16,7 @@ class LinkEmulatorTest : public testing::Test {
   static constexpr LinkConditions conditions{.delay_ms = 30};
   static constexpr Duration timeout = 30s;
 
-  LinkEmulatorTest() { emulator.start(); }
+  LinkEmulatorTest() { emulator.start_forwarding(); }
 
   void send_text(std::string_view text) {
     socket.queue_datagram(route_address, to_byte_span(text));
@@ -75,7 +75,7 @@ TEST_F(LinkEmulatorTest, BacklogOnSeveralRoutesCausesNoQueueDrop) {
     socket.flush_datagrams();
     std::this_thread::sleep_for(2 * LinkModel::max_queue_delay);
   }
-  late_emulator.start();
+  late_emulator.start_forwarding();
   EXPECT_EQ(receive_texts(6).size(), 6);
   EXPECT_EQ(late_emulator.get_statistics().directions[0].queue_drop_count, 0);
 }

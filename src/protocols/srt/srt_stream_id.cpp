@@ -4,12 +4,14 @@
 
 #include <map>
 
+#include "protocols/url_query.h"
+
 namespace zephyr {
 
 Result<StreamAddress> parse_srt_stream_id(std::string_view stream_id) {
   constexpr std::string_view prefix = "#!::";
   // Clients differ in whether they decode the id that they find in a URL.
-  const std::string text = decode_percent_encoding(stream_id);
+  const std::string text = decode_url_component(stream_id);
   if (!text.starts_with(prefix)) {
     return parse_stream_address(text);
   }

@@ -6,6 +6,8 @@
 
 #include <array>
 
+#include "base/openssl_adapters.h"
+
 namespace zephyr {
 namespace {
 
@@ -20,14 +22,11 @@ constexpr std::string_view exporter_label = "EXTRACTOR-dtls_srtp";
 /// A memory BIO would join the datagrams of a flight.
 const BIO_METHOD* get_sender_method() {
   static const BIO_METHOD* const method = [] {
-    BIO_METHOD* created = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "datagram");
+    BIO_METHOD* created = create_bio_method("datagram");
     BIO_meth_set_write(created, [](BIO* bio, const char* data, int size) {
       (*static_cast<DtlsTransport::Sender*>(BIO_get_data(bio)))(
           to_byte_span({data, static_cast<size_t>(size)}));
       return size;
-    });
-    BIO_meth_set_ctrl(created, [](BIO*, int command, long, void*) -> long {
-      return command == BIO_CTRL_FLUSH ? 1 : 0;
     });
     return created;
   }();
@@ -68,7 +67,7 @@ DtlsContext::DtlsContext() : context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) 
   if (context == nullptr || SSL_CTX_use_certificate(context, certificate.get()) != 1 ||
       SSL_CTX_use_PrivateKey(context, key.get()) != 1 ||
       SSL_CTX_set_tlsext_use_srtp(context, "SRTP_AEAD_AES_128_GCM:SRTP_AES128_CM_SHA1_80") != 0) {
-    throw_error("cannot initialize DTLS: {}", ERR_error_string(ERR_get_error(), nullptr));
+    throw_error("cannot initialize DTLS: {}", take_openssl_error());
   }
   fingerprint_ = compute_fingerprint(certificate.get());
   SSL_CTX_set_min_proto_version(context, DTLS1_2_VERSION);
@@ -115,9 +114,7 @@ Result<void> DtlsTransport::handle_datagram(ByteSpan datagram) {
   }
   const int error = SSL_get_error(connection, result);
   if (error != SSL_ERROR_WANT_READ && error != SSL_ERROR_ZERO_RETURN) {
-    const char* reason = ERR_reason_error_string(ERR_peek_error());
-    ERR_clear_error();
-    return make_error("DTLS failed: {}", reason != nullptr ? reason : "unknown cause");
+    return make_error("DTLS failed: {}", take_openssl_error());
   }
   if (is_connected_ || SSL_is_init_finished(connection) == 0) {
     return {};

@@ -28,7 +28,7 @@ class RtpReorderBuffer {
   /// A packet waits `max_wait` at most for the ones before it.
   explicit RtpReorderBuffer(Duration max_wait) : max_wait_(max_wait) {}
 
-  /// Ignores duplicates, and packets that were given up.
+  /// Ignores duplicates, and packets that were already declared lost.
   void insert_packet(const RtpHeader& header, ByteSpan payload, TimePoint arrival_time);
 
   /// Returns the next packet in sequence order if it need not wait any longer.

@@ -16,7 +16,7 @@ WebrtcEndpoint::WebrtcEndpoint(Worker& worker, WebrtcContext& context,
 
 WebrtcEndpoint::~WebrtcEndpoint() {
   for (const auto& [id, session] : sessions_) {
-    session->close("the relay stopped");
+    session->close_session("the relay stopped");
   }
   socket_.flush_datagrams();
 }

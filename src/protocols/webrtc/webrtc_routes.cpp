@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "protocols/http_admission.h"
 #include "protocols/webrtc/whep_session.h"
 #include "protocols/webrtc/whip_session.h"
 
@@ -64,7 +65,7 @@ void handle_offer(WebrtcEndpoints endpoints, PeerRole role, HttpExchange& exchan
   WebrtcEndpoint& endpoint = *endpoints[exchange.get_connection().get_worker().get_index()];
   if (const std::optional<HttpResponse> refusal = start_session(endpoint, role, exchange, *name)) {
     endpoint.get_statistics().refused_offers.add();
-    exchange.respond(*refusal);
+    exchange.send_response(*refusal);
   }
 }
 
@@ -91,7 +92,7 @@ void handle_session_request(WebrtcEndpoints endpoints, bool closes_session, Http
                             const std::vector<std::string>& captures) {
   const std::optional<WebrtcSessionId> id = parse_session_id(captures[1]);
   if (!id || get_worker_index(*id) >= endpoints.size()) {
-    exchange.respond(make_unknown_session_response());
+    exchange.send_response(make_unknown_session_response());
     return;
   }
   WebrtcEndpoint& endpoint = *endpoints[get_worker_index(*id)];

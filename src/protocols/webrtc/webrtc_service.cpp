@@ -1,15 +1,12 @@
 #include "protocols/webrtc/webrtc_service.h"
 
-#include <ifaddrs.h>
-#include <net/if.h>
-
+#include "protocols/webrtc/ice_candidates.h"
 #include "protocols/webrtc/stun.h"
 #include "protocols/webrtc/webrtc_routes.h"
 
 namespace zephyr {
 namespace {
 
-constexpr size_t max_candidate_count = 8;
 /// No WebRTC peer sends more than fits an Ethernet packet.
 constexpr size_t max_datagram_size = 1500;
 constexpr int max_receive_batches_per_wakeup = 16;
@@ -32,37 +29,6 @@ constexpr MetricDescription counter_descriptions[] = {
     {&WebrtcStatistics::unsent_datagrams, "webrtc_unsent_datagrams_total",
      "Datagrams that the kernel refused, usually because the send buffer was full."},
 };
-
-/// Returns `bound_address` or, for a wildcard, the addresses of the interfaces, loopback last.
-std::vector<HostPort> list_local_candidates(const SocketAddress& bound_address) {
-  const uint16_t port = bound_address.get_port();
-  if (std::ranges::any_of(bound_address.get_host_bytes(), [](uint8_t byte) { return byte != 0; })) {
-    return {{bound_address.get_host(), port}};
-  }
-  ifaddrs* interfaces = nullptr;
-  if (getifaddrs(&interfaces) != 0) {
-    throw_error("cannot list the network interfaces: {}; set webrtc.public_addresses",
-                std::strerror(errno));
-  }
-  std::vector<HostPort> candidates;
-  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
-    const int family = entry->ifa_addr != nullptr ? entry->ifa_addr->sa_family : AF_UNSPEC;
-    // An IPv6 wildcard socket receives IPv4 too.
-    if ((entry->ifa_flags & IFF_UP) == 0 ||
-        (family != AF_INET && family != bound_address.get_family())) {
-      continue;
-    }
-    const SocketAddress address(entry->ifa_addr,
-                                family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
-    if (const bool is_link_local = address.get_host().contains('%'); !is_link_local) {
-      candidates.insert(address.is_loopback() ? candidates.end() : candidates.begin(),
-                        {address.get_host(), port});
-    }
-  }
-  freeifaddrs(interfaces);
-  candidates.resize(std::min(candidates.size(), max_candidate_count));
-  return candidates;
-}
 
 UdpSocket bind_socket(const std::string& address) try {
   return UdpSocket(get_value_or_throw(SocketAddress::resolve(address)));

@@ -104,7 +104,7 @@ void WebrtcSession::remember_address(const SocketAddress& address) {
 void WebrtcSession::handle_dtls(ByteSpan datagram) {
   if (const Result<void> result = dtls_->handle_datagram(datagram); !result) {
     get_worker().get_statistics().protocol_errors.add();
-    close(result.error().message);
+    close_session(result.error().message);
   } else if (dtls_->is_closed_by_peer()) {
     close_by_peer();
   } else if (dtls_->is_connected() && !srtp_) {
@@ -147,7 +147,7 @@ void WebrtcSession::send_datagram(const SocketAddress& destination, ByteSpan dat
   }
 }
 
-void WebrtcSession::close(std::string reason, HttpStatus status) {
+void WebrtcSession::close_session(std::string reason, HttpStatus status) {
   if (is_closed()) {
     return;
   }
@@ -199,9 +199,10 @@ void WebrtcSession::run_timer() {
     return;
   }
   if (now >= expiry_time_) {
-    close(is_connected()  ? "the peer stopped responding"
-          : is_answered() ? "ICE and DTLS did not complete in time; is the UDP port reachable?"
-                          : "this edge cannot reach the stream's registrars");
+    close_session(is_connected() ? "the peer stopped responding"
+                  : is_answered()
+                      ? "ICE and DTLS did not complete in time; is the UDP port reachable?"
+                      : "this edge cannot reach the stream's registrars");
     return;
   }
   Duration delay = handle_timer(now);

@@ -37,9 +37,9 @@ class WebrtcSession : public std::enable_shared_from_this<WebrtcSession> {
   bool handle_datagram(ReceivedDatagram& datagram);
 
   /// Handles the peer's DELETE request or DTLS closure.
-  virtual void close_by_peer() { close("the peer closed the session"); }
+  virtual void close_by_peer() { close_session("the peer closed the session"); }
   /// If the offer is still unanswered, responds with `status` and `reason`.
-  void close(std::string reason, HttpStatus status = HttpStatus::service_unavailable);
+  void close_session(std::string reason, HttpStatus status = HttpStatus::service_unavailable);
 
   [[nodiscard]] WebrtcSessionId get_id() const { return id_; }
   /// Compares the last segment of a URL path in constant time.
@@ -54,7 +54,7 @@ class WebrtcSession : public std::enable_shared_from_this<WebrtcSession> {
   virtual void handle_rtcp(const RtcpContent& content, TimePoint arrival_time) = 0;
   /// Returns the delay until the next call.
   virtual Duration handle_timer(TimePoint now) = 0;
-  /// Called once after `close`, from the event loop.
+  /// Called once after `close_session`, from the event loop.
   virtual void release_stream() = 0;
   [[nodiscard]] virtual std::string describe_media_problems() const { return {}; }
 

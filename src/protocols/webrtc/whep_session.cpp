@@ -92,7 +92,7 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
     // Video without its audio is worth playing, but not the reverse.
     const std::string problems = describe_problems(probe_);
     if (!problems.empty() && !(is_offered(Track::video) && probe_.can_play(Track::video))) {
-      close(problems.substr(0, problems.size() - 1), HttpStatus::unprocessable_entity);
+      close_session(problems.substr(0, problems.size() - 1), HttpStatus::unprocessable_entity);
     } else {
       send_answer();
     }

@@ -15,7 +15,7 @@ class WhipSession final : public WebrtcSession {
     auto ingest = IngestSession::start(
         get_worker(), get_request().name, token,
         {.confirm_start = [this] { send_answer(); },
-         .close = [this](const PublisherClosed& event) { close(event.detail); },
+         .close = [this](const PublisherClosed& event) { close_session(event.detail); },
          .request_keyframe = [this] { request_keyframe(); }});
     if (!ingest) {
       return std::unexpected(ingest.error());
@@ -74,7 +74,7 @@ class WhipSession final : public WebrtcSession {
     statistics.skipped_messages.add(static_cast<int64_t>(receiver_->take_skipped_count()));
     if (!result) {
       statistics.protocol_errors.add();
-      close(result.error().message);
+      close_session(result.error().message);
     }
   }
 

@@ -165,7 +165,7 @@ void LoadPublisher::handle_finish(const Result<void>& result) {
 
 void LoadPublisher::handle_segment_acknowledged(Attempt attempt, const SegmentId& id,
                                                 TimePoint now) {
-  for (SegmentRecord& record : std::views::reverse(get_session(attempt).segments)) {
+  for (SentSegment& record : std::views::reverse(get_session(attempt).segments)) {
     if (record.id == id) {
       record.acknowledge_time = record.acknowledge_time.value_or(context_.to_run_time(now));
       ++thread_.get_counters().acknowledged_segment_count;

@@ -39,7 +39,7 @@ class LoadPublisher final : public LoadClient, private PublisherListener {
   Client& client_;
   const PublisherPlan& plan_;
   const PublisherGroup& group_;
-  ClientRandom random_;
+  SplitMix64 random_;
   uint64_t frames_per_keyframe_;
   std::optional<Publisher> publisher_;
 

@@ -42,11 +42,11 @@ Workload::Workload(const Scenario& scenario) : scenario_(scenario) {
   }
 }
 
-ClientRandom Workload::make_random(ClientKind kind, uint32_t index) const {
-  return ClientRandom(mix_bits(scenario_.seed) ^ (uint64_t{index} << 8 | std::to_underlying(kind)));
+SplitMix64 Workload::make_random(ClientKind kind, uint32_t index) const {
+  return SplitMix64(mix_bits(scenario_.seed) ^ (uint64_t{index} << 8 | std::to_underlying(kind)));
 }
 
-NodeId Workload::draw_edge(const std::vector<SiteId>& sites, ClientRandom& random) const {
+NodeId Workload::draw_edge(const std::vector<SiteId>& sites, SplitMix64& random) const {
   const SiteId site = sites[random() % sites.size()];
   return {site, static_cast<NodeIndex>(random() % scenario_.get_site(site).node_count)};
 }
@@ -134,7 +134,7 @@ std::vector<TimeRange> Workload::list_read_pauses(size_t group_index, uint32_t o
   return pauses;
 }
 
-StreamIndex Workload::draw_stream(size_t viewer_group_index, ClientRandom& random) const {
+StreamIndex Workload::draw_stream(size_t viewer_group_index, SplitMix64& random) const {
   const std::vector<double>& cumulative = cumulative_popularity_[viewer_group_index];
   const auto rank = std::ranges::lower_bound(cumulative, random.draw_real(0, cumulative.back())) -
                     cumulative.begin();

@@ -5,30 +5,10 @@
 
 #include "base/stream_name.h"
 #include "testbed/history.h"
+#include "testbed/split_mix.h"
 
 /// The clients of a scenario as a pure function of the scenario and its seed.
 namespace zephyr {
-
-/// A SplitMix64 generator. Its 8 bytes of state allow one independent sequence per client.
-class ClientRandom {
- public:
-  using result_type = uint64_t;
-
-  explicit ClientRandom(uint64_t seed) : state_(mix_bits(seed)) {}
-
-  static constexpr uint64_t min() { return 0; }
-  static constexpr uint64_t max() { return UINT64_MAX; }
-  uint64_t operator()() { return mix_bits(state_ += 0x9e3779b97f4a7c15); }
-
-  /// Uniform in [`low`, `high`).
-  double draw_real(double low, double high) {
-    return std::uniform_real_distribution(low, high)(*this);
-  }
-  Duration draw_duration(Duration limit) { return from_seconds(draw_real(0, to_seconds(limit))); }
-
- private:
-  uint64_t state_;
-};
 
 struct PublisherSwitch {
   Duration time{};
@@ -45,7 +25,7 @@ struct PublisherPlan {
   Duration stop_time{};
   bool is_battle_host = false;
   std::vector<PublisherSwitch> switches;
-  ClientRandom random{0};
+  SplitMix64 random{0};
 };
 
 enum class ViewerRole : uint8_t { audience, battle_audience, battle_host };
@@ -62,7 +42,7 @@ struct ViewerPlan {
   std::optional<size_t> viewer_group_index;
   /// Sorted and disjoint.
   std::vector<TimeRange> read_pauses;
-  ClientRandom random{0};
+  SplitMix64 random{0};
 };
 
 class Workload {
@@ -78,7 +58,7 @@ class Workload {
       const std::function<bool(NodeId)>& is_selected) const;
 
   /// Draws by the popularity distribution of `Scenario::viewers[viewer_group_index]`.
-  StreamIndex draw_stream(size_t viewer_group_index, ClientRandom& random) const;
+  StreamIndex draw_stream(size_t viewer_group_index, SplitMix64& random) const;
 
   /// Has the region of the first publisher as its prefix.
   [[nodiscard]] std::string format_stream_name(StreamIndex stream) const;
@@ -91,8 +71,8 @@ class Workload {
  private:
   enum class ClientKind : uint8_t { publisher, viewer };
 
-  [[nodiscard]] ClientRandom make_random(ClientKind kind, uint32_t index) const;
-  NodeId draw_edge(const std::vector<SiteId>& sites, ClientRandom& random) const;
+  [[nodiscard]] SplitMix64 make_random(ClientKind kind, uint32_t index) const;
+  NodeId draw_edge(const std::vector<SiteId>& sites, SplitMix64& random) const;
   void plan_switches(const ScenarioEvent& event);
   /// `ordinal` numbers the viewers of the publisher group `group_index` in file order.
   [[nodiscard]] std::vector<TimeRange> list_read_pauses(size_t group_index, uint32_t ordinal) const;

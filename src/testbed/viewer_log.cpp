@@ -1,4 +1,4 @@
-#include "testbed/history.h"
+#include "testbed/viewer_log.h"
 
 #include "base/error.h"
 #include "wire/media_codec.h"

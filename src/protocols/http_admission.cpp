@@ -1,0 +1,53 @@
+#include "protocols/http_admission.h"
+
+#include "edge/worker.h"
+#include "protocols/url_query.h"
+
+namespace zephyr {
+
+std::string get_request_token(const HttpRequest& request) {
+  constexpr std::string_view scheme = "Bearer ";
+  const std::string_view authorization = request[boost::beast::http::field::authorization];
+  if (boost::beast::iequals(authorization.substr(0, scheme.size()), scheme)) {
+    return std::string(authorization.substr(scheme.size()));
+  }
+  return find_query_parameter(request.target(), "token").value_or("");
+}
+
+HttpResponse make_unavailable_response(const HttpExchange& exchange, std::string_view reason) {
+  HttpResponse response = make_text_response(HttpStatus::service_unavailable, reason);
+  const auto alternate = exchange.get_connection().get_worker().get_config().find_alternate_edge();
+  if (alternate && !alternate->http_url.empty()) {
+    response.status = HttpStatus::temporary_redirect;
+    response.headers = {
+        {"Location", alternate->http_url + std::string(exchange.get_request().target())}};
+  }
+  return response;
+}
+
+std::optional<StreamName> parse_http_stream_name(HttpExchange& exchange, std::string_view name) {
+  Result<StreamName> parsed_name = StreamName::parse(name);
+  if (!parsed_name) {
+    exchange.send_response(
+        make_text_response(HttpStatus::bad_request, parsed_name.error().message));
+    return std::nullopt;
+  }
+  return std::move(*parsed_name);
+}
+
+std::optional<StreamName> authorize_http_viewer(HttpExchange& exchange, std::string_view name) {
+  std::optional<StreamName> parsed_name = parse_http_stream_name(exchange, name);
+  if (!parsed_name) {
+    return std::nullopt;
+  }
+  const Result<void> authorization = exchange.get_connection().get_worker().authorize_viewer(
+      *parsed_name, get_request_token(exchange.get_request()));
+  if (!authorization) {
+    exchange.send_response(
+        make_text_response(HttpStatus::forbidden, authorization.error().message));
+    return std::nullopt;
+  }
+  return parsed_name;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "protocols/http_exchange.h"
+
+namespace zephyr {
+
+/// Refuses a new client with `reason`: a redirect to another edge if there is one, otherwise 503.
+HttpResponse make_unavailable_response(const HttpExchange& exchange, std::string_view reason);
+
+/// On failure, responds with 400.
+std::optional<StreamName> parse_http_stream_name(HttpExchange& exchange, std::string_view name);
+
+/// Returns the request's bearer token, else its `token` query parameter, else an empty string.
+std::string get_request_token(const HttpRequest& request);
+
+/// Parses `name` and verifies the request's viewer token. On failure, responds with 400 or 403.
+std::optional<StreamName> authorize_http_viewer(HttpExchange& exchange, std::string_view name);
+
+}  // namespace zephyr
