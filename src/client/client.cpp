@@ -38,13 +38,21 @@ std::optional<size_t> Client::find_healthy_edge(const EdgeList& edges, size_t fi
                                                 TimePoint now) const {
   for (size_t offset = 0; offset < edges->size(); ++offset) {
     const size_t index = (first_index + offset) % edges->size();
-    const auto entry = edges_.find((*edges)[index]);
-    if (entry == edges_.end() || !entry->second.health.failure_time ||
-        now - *entry->second.health.failure_time >= config_.failure_hold_down) {
+    if (is_edge_healthy((*edges)[index], now)) {
       return index;
     }
   }
   return std::nullopt;
+}
+
+bool Client::is_edge_healthy(const std::string& address, TimePoint now) const {
+  const std::optional<TimePoint> failure_time = get_edge_health(address).failure_time;
+  return !failure_time || now - *failure_time >= config_.failure_hold_down;
+}
+
+EdgeConnection::Health Client::get_edge_health(const std::string& address) const {
+  const auto entry = edges_.find(address);
+  return entry == edges_.end() ? EdgeConnection::Health() : entry->second.health;
 }
 
 EdgeConnection& Client::acquire_connection(const std::string& address, TimePoint now) {

@@ -14,6 +14,8 @@ struct ClientConfig {
   size_t max_channels_per_connection = 256;
   /// An edge that failed is not chosen for this long, unless every edge has failed.
   Duration failure_hold_down = 3s;
+  /// After a failed connection, other edges are probed if the next one is silent for this long.
+  Duration probe_delay = 80ms;
   /// The wait before another attempt when every edge has failed.
   Duration retry_delay = 200ms;
 };
@@ -46,6 +48,13 @@ class Client {
   /// The first edge from `first_index` on, wrapping around, that is not in its hold-down.
   [[nodiscard]] std::optional<size_t> find_healthy_edge(const EdgeList& edges, size_t first_index,
                                                         TimePoint now) const;
+
+  [[nodiscard]] bool is_edge_healthy(const std::string& address, TimePoint now) const;
+  [[nodiscard]] EdgeConnection::Health get_edge_health(const std::string& address) const;
+  /// Makes a live edge send something, over a new connection if necessary.
+  void probe_edge(const std::string& address, TimePoint now) {
+    acquire_connection(address, now).request_reply(now);
+  }
 
   [[nodiscard]] const ClientConfig& get_config() const { return config_; }
   [[nodiscard]] const ClientStatistics& get_statistics() const { return statistics_; }

@@ -88,6 +88,12 @@ void EdgeConnection::advance_time(TimePoint now) {
   }
 }
 
+void EdgeConnection::request_reply(TimePoint now) {
+  if (!unanswered_ping_time_) {
+    send_ping(now);
+  }
+}
+
 void EdgeConnection::set_reading_paused(bool is_paused, TimePoint now) {
   is_reading_paused_ = is_paused;
   last_receive_time_ = now;
@@ -106,7 +112,7 @@ void EdgeConnection::handle_connect(TimePoint now) {
 }
 
 void EdgeConnection::handle_bytes(ByteSpan bytes, TimePoint now) {
-  last_receive_time_ = now;
+  health_.last_receive_time = last_receive_time_ = now;
   unanswered_ping_time_.reset();
   while (!bytes.empty() && !has_failed_) {
     const Result<std::optional<NativeMessage>> message = reader_.read_message(bytes);

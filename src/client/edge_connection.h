@@ -47,6 +47,7 @@ class EdgeConnection final : private ByteStreamListener {
   struct Health {
     std::optional<TimePoint> failure_time;
     uint32_t consecutive_failure_count = 0;
+    TimePoint last_receive_time = TimePoint::min();
   };
 
   EdgeConnection(Transport& transport, const std::string& address, const ConnectionConfig& config,
@@ -56,6 +57,9 @@ class EdgeConnection final : private ByteStreamListener {
   void remove_channel(ChannelId channel) { channels_.erase(channel); }
 
   void advance_time(TimePoint now);
+
+  /// Sends a ping unless one is unanswered.
+  void request_reply(TimePoint now);
 
   /// A paused connection does not judge silence.
   void set_reading_paused(bool is_paused, TimePoint now);

@@ -1,21 +1,26 @@
 #include "client/edge_selector.h"
 
+#include <bit>
+
 namespace zephyr {
 
 EdgeSelector::EdgeSelector(Client& client, EdgeList edges, ConnectCallback connect)
     : client_(client),
       edges_(std::move(edges)),
       connect_(std::move(connect)),
-      retry_timer_(client, [this](TimePoint now) { connect_((*edges_)[index_], now); }) {}
+      retry_timer_(client, std::bind_front(&EdgeSelector::start_attempt, this)),
+      probe_timer_(client, std::bind_front(&EdgeSelector::check_replies, this)) {}
 
 void EdgeSelector::connect_best_edge(TimePoint now) {
   cancel_retry();
   index_ = client_.find_healthy_edge(edges_, 0, now).value_or(0);
-  connect_((*edges_)[index_], now);
+  start_attempt(now);
 }
 
 void EdgeSelector::connect_next_edge(TimePoint now) {
   cancel_retry();
+  const bool has_connection_failed =
+      client_.get_edge_health((*edges_)[index_]).consecutive_failure_count > 0;
   // After a success the search restarts at the best rank, so a client does not drift away.
   std::optional<size_t> healthy = client_.find_healthy_edge(edges_, 0, now);
   if (failure_count_ > 0 || healthy == index_) {
@@ -23,10 +28,62 @@ void EdgeSelector::connect_next_edge(TimePoint now) {
   }
   index_ = healthy.value_or((index_ + 1) % edges_->size());
   if (++failure_count_ < edges_->size() && healthy) {
-    connect_((*edges_)[index_], now);
+    if (has_connection_failed) {
+      client_.probe_edge((*edges_)[index_], now);
+      probe_time_ = now;
+      probe_timer_.set_expiry(now + client_.get_config().probe_delay);
+    }
+    start_attempt(now);
   } else {
     retry_timer_.set_expiry(now + client_.get_config().retry_delay);
   }
+}
+
+void EdgeSelector::cancel_retry() {
+  retry_timer_.cancel_expiry();
+  probe_timer_.cancel_expiry();
+  probed_indexes_.clear();
+}
+
+void EdgeSelector::start_attempt(TimePoint now) {
+  connect_((*edges_)[index_], now);
+}
+
+void EdgeSelector::check_replies(TimePoint now) {
+  const auto has_replied = [&](const std::string& address) {
+    return client_.get_edge_health(address).last_receive_time >= probe_time_;
+  };
+  if (has_replied((*edges_)[index_])) {
+    return;
+  }
+  const auto replacement = std::ranges::find_if(probed_indexes_, [&](size_t index) {
+    return has_replied((*edges_)[index]) && client_.is_edge_healthy((*edges_)[index], now);
+  });
+  if (replacement != probed_indexes_.end()) {
+    index_ = *replacement;
+    start_attempt(now);
+    return;
+  }
+  if (probed_indexes_.empty()) {
+    start_probes(now);
+  }
+  probe_timer_.set_expiry(now + Duration(1));
+}
+
+void EdgeSelector::start_probes(TimePoint now) {
+  std::vector<size_t> candidates;
+  for (size_t index = 0; index < edges_->size(); ++index) {
+    if (index != index_ && client_.is_edge_healthy((*edges_)[index], now)) {
+      candidates.push_back(index);
+    }
+  }
+  // Ranks 1, 2, 4, 8 and so on, and the last, pass a run of any length with few connections.
+  for (size_t rank = 1; rank <= candidates.size(); ++rank) {
+    if (std::has_single_bit(rank) || rank == candidates.size()) {
+      client_.probe_edge((*edges_)[probed_indexes_.emplace_back(candidates[rank - 1])], now);
+    }
+  }
+  probe_time_ = now;
 }
 
 void EdgeSelector::add_alternate_edge(const std::string& address) {
@@ -42,9 +99,11 @@ void EdgeSelector::add_alternate_edge(const std::string& address) {
   }
   addresses.insert(addresses.begin() + static_cast<std::ptrdiff_t>(index_) + 1, address);
   edges_ = make_edge_list(std::move(addresses));
+  probed_indexes_.clear();
 }
 
 void EdgeSelector::set_edges(EdgeList edges) {
+  cancel_retry();
   edges_ = std::move(edges);
   index_ = 0;
   failure_count_ = 0;

@@ -6,10 +6,14 @@ namespace zephyr {
 
 /// Chooses the edge for each attempt of one publisher, viewer or replay reader: the best-ranked
 /// healthy one at once or, when none is left, the next one in turn after `retry_delay`.
+///
+/// The next edges of the list may have failed together with the current one, as the nodes of a site
+/// do. If the next edge is silent, the selector probes others and moves to the first that replies.
 class EdgeSelector {
  public:
   static constexpr size_t max_edge_count = 32;
 
+  /// Replaces the current attempt, if there is one.
   using ConnectCallback = std::function<void(const std::string& address, TimePoint now)>;
 
   EdgeSelector(Client& client, EdgeList edges, ConnectCallback connect);
@@ -29,15 +33,25 @@ class EdgeSelector {
   void add_alternate_edge(const std::string& address);
 
   void set_edges(EdgeList edges);
-  void cancel_retry() { retry_timer_.cancel_expiry(); }
+  void cancel_retry();
 
   [[nodiscard]] bool has_healthy_alternative(TimePoint now) const;
 
  private:
+  void start_attempt(TimePoint now);
+  /// Runs at each tick from `probe_delay` on, until the current edge or a probed one has replied.
+  void check_replies(TimePoint now);
+  void start_probes(TimePoint now);
+
   Client& client_;
   EdgeList edges_;
   ConnectCallback connect_;
   ClientTimer retry_timer_;
+  ClientTimer probe_timer_;
+  /// When the attempt started, and later when its probes did.
+  TimePoint probe_time_;
+  /// Into `edges_`, ascending.
+  std::vector<size_t> probed_indexes_;
   size_t index_ = 0;
   size_t failure_count_ = 0;
 };

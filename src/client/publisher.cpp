@@ -87,6 +87,7 @@ void Publisher::end_broadcast(TimePoint now) {
 }
 
 void Publisher::start_session(const std::string& address, TimePoint now) {
+  retire_current_session(HandoverMode::close);
   current_ =
       sessions_.emplace_back(std::make_unique<Session>(*this, ++last_attempt_, address, now)).get();
   accept_timer_.set_expiry(now + config_.accept_timeout);

@@ -104,6 +104,7 @@ void ReplayReader::start_next_request(TimePoint now) {
 
 void ReplayReader::close_request() {
   channel_.reset();
+  selector_.cancel_retry();
   request_timer_.cancel_expiry();
   received_.clear();
 }

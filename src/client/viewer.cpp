@@ -6,11 +6,14 @@ namespace zephyr {
 namespace {
 
 constexpr Duration keyframe_request_interval = 500ms;
-/// A handover waits this long for the draining edge to deliver what the new one skipped, and ends
-/// at once beyond `max_held_frame_count`.
-constexpr Duration max_hold_time = 100ms;
+/// A handover waits for the draining edge to deliver what the new one skipped until this long
+/// before a held frame expires, and ends at once beyond `max_held_frame_count`.
+constexpr Duration held_frame_margin = 3 * Client::tick_interval;
 constexpr size_t max_held_frame_count = 64;
-/// An unavailable edge that has delivered no frame for this long is left without a handover.
+/// An edge that has just joined the stream may skip frames until its first keyframe, or for this
+/// long.
+constexpr Duration max_edge_join_duration = 600ms;
+/// No frame is awaited from an unavailable edge that has delivered none for this long.
 constexpr Duration max_draining_silence = 400ms;
 
 }  // namespace
@@ -55,8 +58,14 @@ struct Viewer::Source final : ChannelListener {
     }
   }
 
+  [[nodiscard]] bool is_delivering(TimePoint now) const {
+    return last_frame_time > now - max_draining_silence;
+  }
+
   Viewer& viewer;
   EdgeChannel channel;
+  /// During a handover: the time from which the edge no longer skips frames.
+  TimePoint join_end_time = never;
   std::optional<TimePoint> last_frame_time;
 };
 
@@ -92,6 +101,10 @@ void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
 
 void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& message,
                             TimePoint now) {
+  if (message.has_gap() && &source == source_.get() && draining_source_ &&
+      !draining_source_->is_delivering(now)) {
+    complete_handover(now);
+  }
   // During a handover, the draining edge may still deliver what the new edge lacks.
   if (message.has_gap() && (!draining_source_ || &source == draining_source_.get())) {
     const proto::native::GapReport& gap = message.gap();
@@ -130,16 +143,31 @@ void Viewer::handle_frame(Source& source, ReceivedFrame received, TimePoint now)
   if (&source == draining_source_.get()) {
     sequencer_.add_frame(received, GapReason::expired, now);
   } else {
-    if (held_frames_.empty()) {
-      handover_timer_.set_expiry(now + max_hold_time);
-    }
+    source.join_end_time =
+        std::min(source.join_end_time,
+                 received.frame.media.is_keyframe ? now : now + max_edge_join_duration);
     SharedBytes& payload = received.frame.media.payload;
     payload = SharedBytes(to_bytes(payload.get_span()));
     held_frames_.push_back(std::move(received));
   }
-  if (!held_frames_.empty() && (held_frames_.size() > max_held_frame_count ||
-                                !sequencer_.would_skip_frames(held_frames_.front().frame))) {
+  if (!held_frames_.empty()) {
+    advance_handover(now);
+  }
+}
+
+void Viewer::advance_handover(TimePoint now) {
+  auto held = held_frames_.begin();
+  for (; held != held_frames_.end() && !sequencer_.would_skip_frames(held->frame); ++held) {
+    sequencer_.add_frame(*held, GapReason::failover, now);
+  }
+  held_frames_.erase(held_frames_.begin(), held);
+  handover_timer_.cancel_expiry();
+  if (held_frames_.size() > max_held_frame_count ||
+      (held_frames_.empty() && now >= source_->join_end_time)) {
     complete_handover(now);
+  } else if (!held_frames_.empty()) {
+    handover_timer_.set_expiry(std::min(held_frames_.front().expiry_time - held_frame_margin,
+                                        *draining_source_->last_frame_time + max_draining_silence));
   }
 }
 
@@ -161,7 +189,7 @@ void Viewer::handle_edge_unavailable(const std::string& alternate_address, TimeP
     return;
   }
   const Error error{"the edge is isolated or draining"};
-  if (!draining_source_ && source_->last_frame_time > now - max_draining_silence) {
+  if (!draining_source_ && source_->is_delivering(now)) {
     draining_source_ = std::move(source_);
     listener_.handle_edge_error(error);
     selector_.connect_next_edge(now);

@@ -39,6 +39,8 @@ class Viewer {
   void handle_frame(Source& source, ReceivedFrame received, TimePoint now);
   void handle_source_failure(Source& source, const Error& error, TimePoint now);
   void handle_edge_unavailable(const std::string& alternate_address, TimePoint now);
+  /// Delivers the held frames that continue the sequence, and completes the handover if it can.
+  void advance_handover(TimePoint now);
   /// Closes the draining source and delivers the held frames.
   void complete_handover(TimePoint now);
   void request_keyframe(TimePoint now);

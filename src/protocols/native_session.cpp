@@ -15,6 +15,8 @@ constexpr size_t max_request_count = 64;
 /// While a client is sending, it hears from the edge this often: its pings may be queued behind a
 /// large frame.
 constexpr Duration heartbeat_interval = 50ms;
+/// Keeps an arbitrary time from a client from overflowing later arithmetic.
+constexpr Duration max_claimed_frame_age = 1min;
 
 std::unexpected<PublisherClosed> make_refusal(CloseReason reason, std::string detail) {
   return std::unexpected(PublisherClosed{.reason = reason, .detail = std::move(detail)});
@@ -36,9 +38,9 @@ class NativeSession::PublisherChannel final : public PublicationListener {
     if (!frame) {
       return std::unexpected(frame.error());
     }
-    // The client's bound can only age a frame. It is kept within a sane distance of the present.
+    // The client's bound can only age a frame.
     const TimePoint ingest_time =
-        std::clamp(frame->latest_ingest_time, arrival_time - 1min, arrival_time);
+        std::clamp(frame->latest_ingest_time, arrival_time - max_claimed_frame_age, arrival_time);
     publication->publish_frame(std::exchange(next_sequence_, next_sequence_ + 1), ingest_time,
                                std::move(frame->media), frame->segment);
     return {};

@@ -22,8 +22,9 @@ class PublisherTest : public ScriptedEdgeTest, private PublisherListener {
     advance_time();
   }
 
-  void start_live_publisher(PublisherConfig config = {}) {
-    start_publisher({"a", "b"}, std::move(config));
+  void start_live_publisher(PublisherConfig config = {},
+                            std::vector<std::string> addresses = {"a", "b"}) {
+    start_publisher(std::move(addresses), std::move(config));
     send_control("a", [](auto& message) { message.mutable_ticket()->set_ticket("ticket"); });
     advance_time();
     accept_claim("a");
@@ -105,6 +106,17 @@ TEST_F(PublisherTest, FailoverKeepsTicketAndBackfillsOnlyUnacknowledgedSegments)
   ASSERT_EQ(edges["b"].frames.size(), frames_per_segment);
   EXPECT_FALSE(edges["b"].frames.front().segment);
   EXPECT_EQ(edges["b"].frames.back().segment.value().index, 3);
+}
+
+TEST_F(PublisherTest, PassesTheOtherNodesOfASilentSiteWithin100Ms) {
+  start_live_publisher({}, {"a", "a1", "a2", "b", "c"});
+  edges["a"].is_paused = edges["a1"].is_paused = edges["a2"].is_paused = true;
+  advance_time(client.get_config().connection.silence_timeout + 100ms);
+  ASSERT_EQ(edges["b"].requests.size(), 1);
+  accept_claim("b");
+  send_frames(frames_per_segment);
+  EXPECT_EQ(edges["b"].frames.size(), frames_per_segment);
+  EXPECT_THAT(edges["c"].requests, IsEmpty());
 }
 
 TEST_F(PublisherTest, UploadsAgainAfterAcknowledgementTimeout) {

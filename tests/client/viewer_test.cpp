@@ -184,7 +184,7 @@ TEST_F(ViewerTest, HandoverTakesSkippedFramesFromDrainingEdge) {
   start_handover();
   send_gap("b", 1, 2);
   send_frame("b", {3});
-  send_frame("b", {4});
+  send_frame("b", {4, true});
   send_frame("a", {1});
   send_frame("a", {2});
   EXPECT_THAT(events, ElementsAre("1:0", "1:1", "1:2", "1:3", "1:4"));
@@ -195,8 +195,72 @@ TEST_F(ViewerTest, HandoverTakesSkippedFramesFromDrainingEdge) {
 TEST_F(ViewerTest, HandoverReportsGapWhenDrainingEdgeStalls) {
   start_handover();
   send_frame("b", {3, true});
+  advance_time(400ms);
+  EXPECT_THAT(events, ElementsAre("1:0", "1:1-2", "1:3"));
+}
+
+TEST_F(ViewerTest, HandoverReleasesHeldFrameBeforeItExpires) {
+  start_handover();
+  send_frame("b", {.sequence = 3, .is_keyframe = true, .age = 420ms});
   advance_time(100ms);
   EXPECT_THAT(events, ElementsAre("1:0", "1:1-2", "1:3"));
+}
+
+TEST_F(ViewerTest, HandoverWaitsForRetransmissionToDrainingEdge) {
+  start_handover();
+  send_frame("b", {2});
+  advance_time(250ms);
+  send_frame("a", {1});
+  EXPECT_THAT(events, ElementsAre("1:0", "1:1", "1:2"));
+}
+
+TEST_F(ViewerTest, HandoverCoversFramesThatJoiningEdgeSkips) {
+  start_handover();
+  send_frame("b", {1});
+  send_gap("b", 2, 2);
+  send_frame("b", {3});
+  send_frame("a", {1});
+  send_frame("a", {2});
+  EXPECT_THAT(events, ElementsAre("1:0", "1:1", "1:2", "1:3"));
+  advance_time(600ms);
+  send_frame("b", {4});
+  advance_time();
+  EXPECT_TRUE(edges["a"].requests.back().has_close());
+}
+
+TEST_F(ViewerTest, HandoverReportsNewEdgesGapOnceDrainingEdgeIsSilent) {
+  start_handover();
+  advance_time(400ms);
+  send_gap("b", 1, 12);
+  EXPECT_THAT(events, ElementsAre("1:0", "1:1-12"));
+}
+
+class SiteFailureTest : public ViewerTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SiteFailureTest, PassesAnyNumberOfSilentEdgesWithin100Ms) {
+  std::vector<std::string> addresses;
+  while (std::ssize(addresses) < GetParam()) {
+    addresses.push_back(fmt::format("a{}", addresses.size()));
+  }
+  addresses.emplace_back("b");
+  start_viewer(addresses);
+  send_frame("a0", {7, true});
+  for (const std::string& address : addresses) {
+    edges[address].is_paused = address != "b";
+  }
+  advance_time(client.get_config().connection.silence_timeout + 100ms);
+  ASSERT_EQ(edges["b"].requests.size(), 1);
+  EXPECT_EQ(edges["b"].requests[0].subscribe().resume_sequence(), 7);
+  EXPECT_LE(client.get_statistics().opened_connection_count, 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, SiteFailureTest, testing::Values(2, 3, 4, 100));
+
+TEST_F(ViewerTest, ProbesNoOtherEdgeIfTheNextOneReplies) {
+  start_viewer({"a", "b", "c"});
+  reset_connection("a");
+  advance_time(1s);
+  EXPECT_EQ(edges["c"].connection_count, 0);
 }
 
 TEST_F(ViewerTest, HandoverSurvivesFailureOfEitherEdge) {

@@ -1,4 +1,4 @@
-"""Checks the browser client's own guards, with messages that a correct edge would not send."""
+"""Checks the browser client's own guards and its failover against scripted edges."""
 
 import struct
 
@@ -25,6 +25,39 @@ import("/web/zephyr.js").then(({ Viewer }) => new Viewer({
     events.push(`frame ${epoch[0]}/${sequence}${isDecodable ? "" : " undecodable"}`),
   onGap: ({ epoch, first, last }) => events.push(`gap ${epoch[0]}/${first}-${last}`),
   onError: (detail) => events.push(detail.split(": ")[1]),
+}));
+"""
+# The first edge closes the connection after `waitMs` on the replaced clock, the next
+# `silentCount` edges never answer, and the last one sends the messages.
+RUN_FAILOVER_SCRIPT = """
+const [messages, waitMs, silentCount, done] = arguments;
+const events = [];
+performance.now = () => 1000 - waitMs;
+window.fetch = () => Promise.reject(new Error("no discovery"));
+window.WebSocket = class {
+  constructor(url) {
+    queueMicrotask(() => {
+      if (url.includes("first")) {
+        this.onopen();
+        performance.now = () => 1000;
+        this.onclose();
+      } else if (url.includes("last")) {
+        this.onopen();
+        messages.forEach((bytes) => this.onmessage({ data: new Uint8Array(bytes).buffer }));
+        done(events);
+      }
+    });
+  }
+  send() {}
+  close() {}
+};
+const silentNames = Array.from({ length: silentCount }, (_, index) => `silent${index}`);
+import("/web/zephyr.js").then(({ Viewer }) => new Viewer({
+  edgeUrls: ["first", ...silentNames, "last"].map((name) => `${location.origin}/${name}`),
+  stream: "show",
+  onFrame: ({ sequence }) => events.push(`frame ${sequence}`),
+  onGap: ({ first, last }) => events.push(`gap ${first}-${last}`),
+  onError: () => events.push("error"),
 }));
 """
 CLIENT_TIME_MS = 1000
@@ -73,3 +106,19 @@ def test_viewer_enforces_order_and_deadline(start_relay, browser):
     ]
     events = browser.execute_async_script(RUN_VIEWER_SCRIPT, [message for message, _ in steps])
     assert events == [event for _, expected_events in steps for event in expected_events]
+
+
+def run_failover(browser, wait_ms, silent_count):
+    messages = [encode_pong(), encode_frame(1, 5000, is_keyframe=True)]
+    return browser.execute_async_script(RUN_FAILOVER_SCRIPT, messages, wait_ms, silent_count)
+
+
+def test_viewer_reports_frames_missed_before_its_first_edge_failed(start_relay, browser):
+    browser.get(start_relay().get_http_url())
+    events = run_failover(browser, wait_ms=2100, silent_count=0)
+    assert events == ["error", "gap 3000-4999", "frame 5000"]
+
+
+def test_viewer_passes_silent_edges_without_waiting_for_their_timeouts(start_relay, browser):
+    browser.get(start_relay().get_http_url())
+    assert run_failover(browser, wait_ms=300, silent_count=5) == ["error", "frame 5000"]

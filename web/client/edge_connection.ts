@@ -34,7 +34,7 @@ export class EdgeConnection {
   private isAwaitingReply = true;
 
   constructor(
-    edgeUrl: string,
+    readonly edgeUrl: string,
     private readonly listener: EdgeConnectionListener,
   ) {
     this.socket = new WebSocket(`${edgeUrl.replace(/^http/, "ws")}/v1/native`);

@@ -1,5 +1,5 @@
-import { EdgeConnection } from "./edge_connection";
-import { EdgeList } from "./edge_list";
+import type { EdgeConnection } from "./edge_connection";
+import { EdgeConnector } from "./edge_connector";
 import {
   type EdgeMessage,
   type Epoch,
@@ -16,6 +16,10 @@ import {
 /** A frame that is older on arrival becomes a gap. */
 export const FRAME_DEADLINE_MS = 500;
 const KEYFRAME_REQUEST_INTERVAL_MS = 500;
+/** The limits of a timely join, and the bound of a late join's gap; see src/base/late_join.h. */
+const MAX_JOIN_DELAY_MS = 1000;
+const MAX_CONNECT_DELAY_MS = 200;
+const MIN_FRAME_INTERVAL_MS = 1;
 
 export interface ViewerOptions {
   /** HTTP URLs of edges, best first. The viewer learns further ones from /v1/edges. */
@@ -44,10 +48,11 @@ export interface ViewerOptions {
  * deadline, across publisher sessions and edge failures; every other frame is reported in a gap.
  */
 export class Viewer {
-  private readonly edges: EdgeList;
-  private edgeUrl = "";
+  private readonly connector: EdgeConnector;
   private connection?: EdgeConnection;
-  private retryTimer?: number;
+  private readonly startTimeMs = performance.now();
+  /** The current edge cannot know how long the viewer has waited. */
+  private isSubscriptionLate = false;
   /** The first frame that is neither delivered nor in a gap. */
   private next?: Position;
   private isDecodable = false;
@@ -55,14 +60,23 @@ export class Viewer {
   private nextKeyframeRequestTimeMs = 0;
 
   constructor(private readonly options: ViewerOptions) {
-    this.edges = new EdgeList(options.edgeUrls.map((url) => url.replace(/\/$/, "")));
-    this.connectNextEdge();
+    this.connector = new EdgeConnector(options.edgeUrls, {
+      handleOpen: (connection) => {
+        this.subscribeAtEdge(connection);
+      },
+      handleMessage: (connection, message, nowMs) => {
+        this.handleMessage(connection, message, nowMs);
+      },
+      handleError: (detail) => {
+        this.hasFrameFromEdge = false;
+        options.onError?.(detail, false);
+      },
+    });
   }
 
   /** No callback follows. */
   close(): void {
-    clearTimeout(this.retryTimer);
-    this.connection?.close();
+    this.connector.closeConnections();
     this.connection = undefined;
   }
 
@@ -75,27 +89,6 @@ export class Viewer {
     }
   }
 
-  private connectNextEdge(): void {
-    this.close();
-    const { edgeUrl, delayMs } = this.edges.selectEdge(performance.now());
-    this.edgeUrl = edgeUrl;
-    this.hasFrameFromEdge = false;
-    this.retryTimer = setTimeout(() => {
-      const connection = new EdgeConnection(edgeUrl, {
-        handleOpen: () => {
-          this.subscribeAtEdge(connection);
-        },
-        handleMessage: (message, nowMs) => {
-          this.handleMessage(connection, message, nowMs);
-        },
-        handleFailure: (detail) => {
-          this.handleEdgeFailure(detail);
-        },
-      });
-      this.connection = connection;
-    }, delayMs);
-  }
-
   private subscribeAtEdge(connection: EdgeConnection): void {
     const { stream, token = "", prefersLowDelay = false } = this.options;
     const resumeAfter = this.next && { ...this.next, sequence: this.next.sequence - 1 };
@@ -103,42 +96,31 @@ export class Viewer {
     connection.send(
       encodeSubscribe({ stream, token, prefersLowDelay, usesFastStart, resumeAfter }),
     );
-    void this.edges.discoverEdges(this.edgeUrl);
-    this.options.onEdgeChange?.(this.edgeUrl);
-  }
-
-  private handleEdgeFailure(detail: string): void {
-    const failedUrl = this.edgeUrl;
-    this.edges.recordFailure(failedUrl, performance.now());
-    this.connectNextEdge();
-    this.options.onError?.(`edge ${failedUrl}: ${detail}`, false);
+    this.connection = connection;
+    this.isSubscriptionLate = performance.now() - this.startTimeMs > MAX_CONNECT_DELAY_MS;
+    this.options.onEdgeChange?.(connection.edgeUrl);
   }
 
   private handleMessage(connection: EdgeConnection, message: EdgeMessage, nowMs: number): void {
     if (message.type === "frame") {
       this.handleFrame(connection, message.frame, nowMs);
     } else if (message.type === "decode_only_frame") {
-      this.handleDecodeOnlyFrame(message.frame);
+      this.handleDecodeOnlyFrame(connection, message.frame);
     } else if (message.type === "gap") {
       const { epoch, first, last, reason } = message.gap;
+      this.detectLateJoin({ epoch, sequence: first }, nowMs);
       this.reportGapBefore(this.enterEpoch(epoch, first), last + 1, reason);
     } else if (message.type === "state") {
       this.options.onStreamState?.(message.state);
-    } else if (message.type === "closed" && message.isRejected) {
+    } else if (message.type === "closed") {
       this.close();
       this.options.onError?.(message.detail, true);
-    } else if (message.type === "closed") {
-      this.handleEdgeFailure(message.detail);
-    } else if (message.type === "edge_status" && message.isUnavailable) {
-      this.edges.recordFailure(this.edgeUrl, nowMs);
-      // An isolated edge still serves its local streams, so it is left only for another one.
-      if (this.edges.selectEdge(nowMs).delayMs === 0) {
-        this.handleEdgeFailure("it is isolated or draining");
-      }
     }
   }
 
   private handleFrame(connection: EdgeConnection, frame: Frame, nowMs: number): void {
+    const ingestTimeMs = connection.clock.estimateLocalTime(frame.ingestTimeMs);
+    this.detectLateJoin(frame, ingestTimeMs);
     const next = this.enterEpoch(frame.epoch, frame.sequence);
     if (!next || frame.sequence < next.sequence) {
       return;
@@ -150,7 +132,7 @@ export class Viewer {
       return;
     }
     next.sequence = frame.sequence + 1;
-    frame.ingestTimeMs = connection.clock.estimateLocalTime(frame.ingestTimeMs);
+    frame.ingestTimeMs = ingestTimeMs;
     this.isDecodable ||= frame.isKeyframe;
     if (!this.isDecodable) {
       this.requestKeyframe();
@@ -160,12 +142,25 @@ export class Viewer {
     }
   }
 
-  private handleDecodeOnlyFrame(frame: Frame): void {
+  private handleDecodeOnlyFrame(connection: EdgeConnection, frame: Frame): void {
+    if (!this.next) {
+      this.detectLateJoin(frame, connection.clock.estimateLocalTime(frame.ingestTimeMs));
+      this.reportGapBefore(this.next, frame.sequence, "failover");
+    }
     const next = this.enterEpoch(frame.epoch, frame.sequence);
-    if (next?.sequence === frame.sequence) {
+    if (next?.sequence === frame.sequence && this.connection) {
       next.sequence += 1;
       this.isDecodable ||= frame.isKeyframe;
       this.options.onDecodeOnlyFrame?.(frame);
+    }
+  }
+
+  /** Starts the sequence before `first` if the viewer has missed frames in its search for an edge. */
+  private detectLateJoin(first: Position, ingestTimeMs: number): void {
+    const delayMs = ingestTimeMs - this.startTimeMs;
+    if (!this.next && this.isSubscriptionLate && delayMs > MAX_JOIN_DELAY_MS) {
+      const missedCount = Math.floor(delayMs / MIN_FRAME_INTERVAL_MS);
+      this.next = { epoch: first.epoch, sequence: Math.max(0, first.sequence - missedCount) };
     }
   }
 

@@ -1,0 +1,103 @@
+import { EdgeConnection } from "./edge_connection";
+import { EdgeList } from "./edge_list";
+import type { EdgeMessage } from "./messages";
+
+/** After a lost connection, other edges are tried too if the next one is silent for this long. */
+const PROBE_DELAY_MS = 80;
+
+export interface EdgeConnectorListener {
+  handleOpen(connection: EdgeConnection): void;
+  handleMessage(connection: EdgeConnection, message: EdgeMessage, nowMs: number): void;
+  /** The connector moves to another edge by itself. */
+  handleError(detail: string): void;
+}
+
+/**
+ * Keeps one connection to a working edge. The next edges of the list may have failed together with
+ * the current one, as the nodes of a site do, so it tries several and keeps the first that opens.
+ */
+export class EdgeConnector {
+  private readonly edges: EdgeList;
+  /** Any number that are connecting, or one that is open. */
+  private readonly connections = new Set<EdgeConnection>();
+  private timer?: number;
+
+  constructor(
+    edgeUrls: string[],
+    private readonly listener: EdgeConnectorListener,
+  ) {
+    this.edges = new EdgeList(edgeUrls.map((url) => url.replace(/\/$/, "")));
+    this.connectNextEdge(false);
+  }
+
+  /** No call of the listener follows. */
+  closeConnections(): void {
+    this.closeOtherConnections(undefined);
+  }
+
+  private closeOtherConnections(keptConnection: EdgeConnection | undefined): void {
+    clearTimeout(this.timer);
+    for (const connection of this.connections) {
+      if (connection !== keptConnection) {
+        connection.close();
+        this.connections.delete(connection);
+      }
+    }
+  }
+
+  private connectNextEdge(probesOtherEdges: boolean): void {
+    const { edgeUrl, delayMs } = this.edges.selectEdge(performance.now());
+    this.timer = setTimeout(() => {
+      this.openConnection(edgeUrl);
+      if (probesOtherEdges) {
+        this.timer = setTimeout(() => {
+          for (const url of this.edges.selectProbeUrls(edgeUrl, performance.now())) {
+            this.openConnection(url);
+          }
+        }, PROBE_DELAY_MS);
+      }
+    }, delayMs);
+  }
+
+  private openConnection(edgeUrl: string): void {
+    const connection = new EdgeConnection(edgeUrl, {
+      handleOpen: () => {
+        this.closeOtherConnections(connection);
+        void this.edges.discoverEdges(edgeUrl);
+        this.listener.handleOpen(connection);
+      },
+      handleMessage: (message, nowMs) => {
+        this.handleMessage(connection, message, nowMs);
+      },
+      handleFailure: (detail) => {
+        this.leaveEdge(connection, detail, true);
+      },
+    });
+    this.connections.add(connection);
+  }
+
+  private handleMessage(connection: EdgeConnection, message: EdgeMessage, nowMs: number): void {
+    if (message.type === "closed" && !message.isRejected) {
+      this.leaveEdge(connection, message.detail, false);
+    } else if (message.type === "edge_status" && message.isUnavailable) {
+      this.edges.recordFailure(connection.edgeUrl, nowMs);
+      // An isolated edge still serves its local streams, so it is left only for another one.
+      if (this.edges.selectEdge(nowMs).delayMs === 0) {
+        this.leaveEdge(connection, "it is isolated or draining", false);
+      }
+    } else {
+      this.listener.handleMessage(connection, message, nowMs);
+    }
+  }
+
+  private leaveEdge(connection: EdgeConnection, detail: string, isConnectionLost: boolean): void {
+    connection.close();
+    this.connections.delete(connection);
+    this.edges.recordFailure(connection.edgeUrl, performance.now());
+    if (this.connections.size === 0) {
+      clearTimeout(this.timer);
+      this.connectNextEdge(isConnectionLost);
+    }
+    this.listener.handleError(`edge ${connection.edgeUrl}: ${detail}`);
+  }
+}
