@@ -19,8 +19,6 @@ constexpr size_t max_batch_bytes = 256 << 10;
 /// After a congestion, little is committed until the socket has proved that it drains.
 constexpr size_t max_congested_batch_bytes = 32 << 10;
 
-/// Every socket that holds data from a pause is read within this time after it.
-constexpr Duration pause_recovery_time = 250ms;
 /// Enough for a frame of the maximum size.
 constexpr int max_coalesced_read_count = max_frame_payload_bytes / ConnectionBuffers::read_bytes;
 /// How long a closing connection waits for the peer's end of stream after its own.
@@ -154,10 +152,7 @@ TimePoint Connection::compute_arrival_time(const msghdr& message, TimePoint now)
   }
   // TCP merges queued segments and keeps only the newest timestamp, so the age of data that
   // accumulated during a pause is unknown. The start of the pause is its upper bound.
-  if (drained_time_ < worker_.pause_end_time_ &&
-      now - worker_.pause_end_time_ < pause_recovery_time) {
-    time = std::min(time, worker_.pause_start_time_);
-  }
+  time = std::min(time, worker_.pause_detector_.find_pause_start(drained_time_, now));
   if (is_read_coalesced_) {
     time = std::min(time, drained_time_);
   }

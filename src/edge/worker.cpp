@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <csignal>
 
+#include "base/arithmetic.h"
 #include "base/prefetch.h"
 
 namespace zephyr {
@@ -23,7 +24,7 @@ constexpr size_t max_queued_event_count = 500'000;
 
 /// The maintenance timer keeps an idle worker active, so a longer inactivity is a pause.
 constexpr Duration maintenance_interval = OverloadDetector::sample_interval;
-constexpr Duration min_pause_duration = 100ms;
+static_assert(maintenance_interval < PauseDetector::min_pause_duration);
 constexpr Duration eviction_interval = 5s;
 
 Duration get_thread_cpu_time() {
@@ -110,7 +111,7 @@ void Worker::run() {
   sigaddset(&signals, SIGPIPE);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
-  last_activity_time_ = sample_time_ = next_eviction_time_ = get_time();
+  sample_time_ = next_eviction_time_ = get_time();
   run_maintenance();
   while (!io_context_.stopped()) {
     const TimePoint start_time = record_activity();
@@ -365,11 +366,7 @@ void Worker::sample_utilization(TimePoint now) {
 
 TimePoint Worker::record_activity() {
   const TimePoint now = get_time();
-  if (now - last_activity_time_ >= min_pause_duration) {
-    pause_start_time_ = last_activity_time_;
-    pause_end_time_ = now;
-  }
-  last_activity_time_ = now;
+  pause_detector_.record_activity(now);
   return now;
 }
 
@@ -378,7 +375,7 @@ uint64_t Worker::allocate_id() {
 }
 
 size_t Worker::get_share(size_t edge_limit) const {
-  return (edge_limit + config_.worker_count - 1) / config_.worker_count;
+  return divide_rounding_up(edge_limit, config_.worker_count);
 }
 
 bool Worker::is_core_backlogged() const {

@@ -13,6 +13,7 @@
 #include "edge/connection.h"
 #include "edge/live_stream.h"
 #include "edge/overload_detector.h"
+#include "edge/pause_detector.h"
 #include "edge/publication.h"
 
 namespace zephyr {
@@ -124,10 +125,7 @@ class Worker {
   /// A read filled the buffer, or not every ready socket was read.
   bool has_unread_input_ = false;
 
-  TimePoint last_activity_time_;
-  /// The last interval in which the thread did not run although it had work.
-  TimePoint pause_start_time_ = TimePoint::min();
-  TimePoint pause_end_time_ = TimePoint::min();
+  PauseDetector pause_detector_;
   TimePoint sample_time_;
   Duration sample_cpu_time_{};
   /// The time outside `wait_for_work` since the last sample.

@@ -5,8 +5,8 @@
 namespace zephyr {
 namespace {
 
-/// A frame that is read this long after its arrival shows a pause.
-constexpr Duration min_pause_duration = 300ms;
+/// A socket that was left unread for this long may have blocked its sender.
+constexpr Duration min_blocking_read_delay = 300ms;
 /// The sender has caught up once a frame is at most this late.
 constexpr Duration max_arrival_jitter = 100ms;
 
@@ -15,7 +15,7 @@ constexpr Duration max_arrival_jitter = 100ms;
 TimePoint IngestTimeEstimator::estimate_ingest_time(TimePoint arrival_time, Duration decode_time,
                                                     TimePoint now) {
   TimePoint ingest_time = arrival_time;
-  if (const Duration age = now - arrival_time; age >= min_pause_duration) {
+  if (const Duration age = now - arrival_time; age >= min_blocking_read_delay) {
     // An encoder whose clock stops while it is blocked never catches up, so the backlog may last
     // only as long as the pause did.
     backlog_end_time_ = std::max(backlog_end_time_, now + age);

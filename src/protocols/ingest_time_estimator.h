@@ -8,8 +8,9 @@ namespace zephyr {
 
 /// Dates the frames of a TCP publisher that sends no clock readings.
 ///
-/// While the edge is paused its receive window fills, and later frames wait at the sender. They
-/// arrive with recent kernel timestamps, so after a pause their decode times date them instead.
+/// While a socket is not read, because the worker is paused or overloaded or the core is
+/// backlogged, its receive window fills and later frames wait at the sender. They arrive with
+/// recent kernel timestamps, so their decode times date them instead.
 class IngestTimeEstimator {
  public:
   /// Never later than `arrival_time`, which must not decrease, and never decreasing itself.

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "edge/edge_server.h"
+#include "metric_sum.h"
 
 namespace zephyr {
 
@@ -78,21 +79,7 @@ class LoopbackCore {
   }
 
   /// The sum of the server's metrics that are called `name`.
-  double get_metric(std::string_view name) {
-    struct Sink final : MetricsSink {
-      void add_counter(std::string_view metric, std::string_view /*help*/, double value,
-                       const MetricLabels& /*labels*/) override {
-        values[metric] += value;
-      }
-      void add_gauge(std::string_view metric, std::string_view help, double value,
-                     const MetricLabels& labels) override {
-        add_counter(metric, help, value, labels);
-      }
-      std::map<std::string_view, double> values;
-    } sink;
-    server_.collect_metrics(sink);
-    return sink.values.at(name);
-  }
+  double get_metric(std::string_view name) { return sum_metric(server_, name); }
 
  private:
   struct Stream {

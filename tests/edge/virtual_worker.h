@@ -1,0 +1,122 @@
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "edge/live_stream.h"
+#include "edge/write_scheduler.h"
+
+namespace zephyr {
+
+/// Records a frame as `GENERATION:SEQUENCE` and a gap as `GENERATION:FIRST-LAST REASON`.
+class RecordingViewer final : public WriteTarget, public ViewerEncoder {
+ public:
+  using WriteTarget::WriteTarget;
+
+  void flush(TimePoint now) override {
+    if (!is_blocked) {
+      flush_time = now;
+      OutputBatch output;
+      collect_output(output, SIZE_MAX, std::exchange(is_congested, false), now);
+    }
+  }
+
+  void unblock(TimePoint now) {
+    is_blocked = false;
+    is_congested = true;
+    flush(now);
+  }
+
+  void write_frame(const StreamFrame& entry, OutputBatch& /*output*/) override {
+    const Frame& frame = *entry.frame;
+    EXPECT_LE(flush_time - frame.ingest_time, relay_frame_deadline);
+    events.push_back(fmt::format("{}:{}", frame.epoch.generation, frame.sequence.value));
+    frames.push_back(entry);
+    covered_sequences.push_back(frame.sequence.value);
+  }
+
+  void write_decode_only_frame(const StreamFrame& entry, OutputBatch& /*output*/) override {
+    events.push_back(fmt::format("decode {}", entry.frame->sequence.value));
+  }
+
+  void write_gap(const Gap& gap, OutputBatch& /*output*/) override {
+    constexpr const char* reasons[] = {"expired", "overload", "slow", "failover"};
+    events.push_back(fmt::format("{}:{}-{} {}", gap.epoch.generation, gap.first.value,
+                                 gap.last.value, reasons[std::to_underlying(gap.reason)]));
+    for (uint64_t sequence = gap.first.value; sequence <= gap.last.value; ++sequence) {
+      covered_sequences.push_back(sequence);
+    }
+  }
+
+  void write_stream_state(const Epoch& /*epoch*/, StreamState state,
+                          OutputBatch& /*output*/) override {
+    events.emplace_back(state == StreamState::ended ? "ended" : "not ended");
+  }
+
+  bool is_blocked = false;
+  bool is_congested = false;
+  TimePoint flush_time;
+  std::vector<std::string> events;
+  std::vector<StreamFrame> frames;
+  std::vector<uint64_t> covered_sequences;
+  std::unique_ptr<Subscription> subscription;
+};
+
+/// A worker's stream table and write scheduler in virtual time.
+struct VirtualWorker {
+  explicit VirtualWorker(std::optional<Duration> write_delay = std::nullopt)
+      : scheduler(EdgeConfig{.write_delay = write_delay}) {}
+
+  RecordingViewer& add_viewer(const SubscriptionOptions& options = {}) {
+    RecordingViewer& viewer = *viewers.emplace_back(std::make_unique<RecordingViewer>(scheduler));
+    viewer.subscription =
+        std::make_unique<Subscription>(**table.open_stream(name), viewer, viewer, options, now);
+    advance_time({});
+    return viewer;
+  }
+
+  void deliver_frame(uint64_t generation, uint64_t sequence, MediaFrame media = {},
+                     Duration age = {}) {
+    get_stream().append_frame(
+        std::make_shared<Frame>(
+            Frame{name.get_id(), {generation}, {sequence}, now - age, std::move(media)}),
+        now);
+    advance_time({});
+  }
+
+  void deliver_gap(uint64_t generation, uint64_t first, uint64_t last, GapReason reason) {
+    get_stream().append_gap({name.get_id(), {generation}, {first}, {last}, reason}, now);
+    advance_time({});
+  }
+
+  void advance_time(Duration duration) {
+    const TimePoint end_time = now + duration;
+    while (scheduler.get_next_wakeup() <= end_time) {
+      now = std::max(now, scheduler.get_next_wakeup());
+      scheduler.flush_next(now);
+    }
+    now = end_time;
+    table.report_changes();
+  }
+
+  [[nodiscard]] LiveStream& get_stream() const { return *table.find_stream(name.get_id()); }
+
+  [[nodiscard]] size_t count_keyframe_requests() const {
+    return std::ranges::count_if(commands, [](const EdgeCommand& command) {
+      return holds_alternative<RequestKeyframe>(command);
+    });
+  }
+
+  StreamName name = *StreamName::parse("stream");
+  TimePoint now{1000s};
+  EdgeStatistics statistics;
+  std::vector<EdgeCommand> commands;
+  StreamTable table{statistics,
+                    [this](EdgeCommand command) { commands.push_back(std::move(command)); }};
+  WriteScheduler scheduler;
+  std::vector<std::unique_ptr<RecordingViewer>> viewers;
+};
+
+inline const MediaFrame keyframe{.is_keyframe = true};
+
+}  // namespace zephyr
