@@ -19,6 +19,21 @@ would cause false failovers at a loaded edge, which coalesces writes for up to 1
   against 5,080 for RTMP. The delay is now 140 ms after media, with the same total, and clock pings
   went from 1 s to 4 s.
 
+## Passing a silent site
+
+With a site's nodes in a row in the edge list, each cost another timeout: the audit saw stalls of 1.08 to
+1.21 s. The browser's connect timeout is 3 s. Only the last option was built:
+
+| Option | Assessment |
+| --- | --- |
+| Skip the failed edge's site | A configured list has addresses only, and edges also fail together across sites. |
+| A shorter connect timeout | Still linear in the number of nodes, and too short for TLS over a mobile link. |
+| Connect to every edge at each failover | One node's failure would cause up to 32 handshakes per client. |
+| After 80 ms of silence, probe ranks 1, 2, 4, 8 and so on and the last (chosen) | In virtual time, 2 to 100 silent nodes add at most 100 ms and 8 connections. |
+
+A client whose handshakes take over 80 ms probes at each failover, but its next edge has a head start
+and normally replies first. Joins, drains and redirects never probe.
+
 ## Clock translation
 
 The usual estimate takes the sample with the least round trip and assumes symmetry. For a deadline
@@ -31,7 +46,7 @@ the midpoint.
 | Option | Behavior |
 | --- | --- |
 | Break before make | Close the subscription, resume at the next edge. That edge's site may need a round trip to the directory and the ingest node, whose history covers only frames that can still arrive in time. |
-| Make before break (chosen) | Keep both. Frames of the new edge that are ahead are held, for at most 100 ms, until the old edge has delivered up to them. |
+| Make before break (chosen) | Keep both. Frames of the new edge that are ahead are held until the old edge has delivered up to them. |
 
 `rolling-restart.toml`, both variants side by side, seeds 1 to 3, about 1,201,000 expected frames:
 
@@ -43,6 +58,20 @@ the midpoint.
 Both keep every promise, so the promises alone would not have shown the difference. On the four-site
 topology it is barely visible (5 missed frames against 0 in five seeds), because its short paths
 leave the history enough time.
+
+The history of another run, with 17 missed frames, showed when each of the rest was lost:
+
+| Cause | Fix |
+| --- | --- |
+| The hold was limited to 100 ms, less than a retransmission to the old edge | Hold until 30 ms before the frame expires, or until the old edge is silent for 400 ms |
+| The old edge was closed at the new one's first frame, whose first keyframe then skipped a frame under repair | Keep both until that keyframe, or for 600 ms |
+| A site of one node carried transit until it exited, which then acted as a failure | Routing avoids a site whose nodes all drain |
+
+Together they gave 0 missed frames; they were not measured separately. The audit's gaps at link removals had
+another cause: a channel that a reload closed discarded its pending packets. They now take a detour.
+
+When a publisher moves, its new session's first packet still ends the wait for an old frame under repair: 4
+frames in that run. Waiting would delay the keyframe that replaces them.
 
 ## The lease lapse after a drain
 

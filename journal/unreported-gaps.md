@@ -1,0 +1,46 @@
+# Gaps at the start and the end of a session
+
+**Problem.** A missing frame is revealed by a later one, and a session's last frames have none. At the
+other end, a joining node took frames from before its join for lost.
+
+## The last frames
+
+`benchmarks/storage/recording.toml` on `13d698c` lost 14 viewer-frames when its 1,100 publishers stopped
+together, and broke `deadline`. In the history, each unreported frame was the last of its stream. Only
+the end notice revealed such a loss, and a recorded publisher closes its session after its last
+acknowledgement, which took up to a second or more. Its viewers had left by then.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| The session stays open after its last frame | An expiry notice after 500 ms without a frame | `ReportsExpiredLastFramesOfAnOpenSession` |
+| The one end notice expired in a stalled transit node (25 cases at 1,000 nodes) | Six expiry notices, also after the end | `ReportsLastFramesOfASessionThatEndsDuringAnOutage` |
+| Frames that waited for a lease were discarded at the close, and the notice omitted them | The notice includes them | `ReportsTheLastFramesOfASessionThatClosesWithoutLeases` |
+| The ingest node stalls or dies, and the publisher moves (12 cases at 1,000 nodes) | An estimated gap | `ReportsTheFramesThatAStalledIngestNodeNeverSent` |
+
+With these, the next recording run reported all of its 98 lost viewer-frames, the last ones about 0.7 s
+after their send. That run shared the machine with other work; the link emulator was saturated in both.
+
+The options for the last cause were judged by reasoning; only the chosen one was built:
+
+| Option | Assessment |
+| --- | --- |
+| Deliver the old node's notice when it comes | It would follow the new session's frames, which breaks the order of positions. A dead node sends none. |
+| The publisher tells the new edge how many frames it sent | Exact, but RTMP, SRT and WHIP cannot, and the count would race the first keyframe to every site. |
+| One frame per millisecond of silence, as for a late join | It inflates the gap counters 30 times at each site failure. |
+| The recent frame rate times the silence (chosen) | Works for every protocol. It includes the time in which the publisher reconnected and sent nothing. |
+
+A silence of under 500 ms gets no estimate, so a planned handover has no false gap. A relay of the previous
+release does not mark its end notice as final; during an upgrade, its closed sessions get an estimate too.
+
+## A gap before the first frame
+
+`rolling-restart` showed it in over 20 of 600 joins. A new node gets a few delta frames, a hole, and then
+the requested keyframe, which waits for nothing. The edge omitted a leading gap only if no frame at all had
+arrived. It now omits every loss among the frames of the join's first 800 ms: none in the same run.
+
+## The wait behind a hole
+
+A frame after a hole waited until it was 460 ms old. At 5 fps the missing frame had by then been expired
+for 185 ms; at 1,000 nodes, 820 stalls exceeded 1 s only through the wait. It now ends at the missing frame's
+estimated deadline. Interpolating between its neighbors would give up at once after a pause of the publisher,
+so the estimate takes the least of that interval, the recent mean and 200 ms.
