@@ -154,6 +154,7 @@ proto::directory::Watch& Directory::send_temporary_watch(const WatchEntry& entry
                                                          const EntryAddress& destination,
                                                          TimePoint now) {
   proto::directory::Watch& watch = copy_interest(entry, interest, destination, now);
+  outbox_.expedite_batch(destination.node);
   delayed_unwatches_.push_back(
       {now + parent_linger, entry.name, entry.level, destination, next_generation_++});
   return watch;

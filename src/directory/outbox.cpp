@@ -33,6 +33,10 @@ proto::directory::Record& DirectoryOutbox::add_record(NodeId destination, TimePo
   return *get_open_batch(destination, now).add_records();
 }
 
+void DirectoryOutbox::expedite_batch(NodeId destination) {
+  open_batches_.at(destination).is_expedited = true;
+}
+
 void DirectoryOutbox::handle_batch(NodeId source, const proto::directory::Batch& batch,
                                    TimePoint now) {
   for (const uint64_t batch_id : batch.acknowledged_batch_ids()) {
@@ -44,17 +48,17 @@ void DirectoryOutbox::handle_batch(NodeId source, const proto::directory::Batch&
 }
 
 proto::directory::Batch& DirectoryOutbox::get_open_batch(NodeId destination, TimePoint now) {
-  proto::directory::Batch& batch = open_batches_[destination];
-  if (batch.watches_size() + batch.records_size() >= max_batch_entry_count) {
+  OpenBatch& batch = open_batches_[destination];
+  if (batch.message.watches_size() + batch.message.records_size() >= max_batch_entry_count) {
     send_batch(destination, batch, now);
-    batch.Clear();
+    batch = {};
   }
   flush_time_ = std::min(flush_time_, now + batch_delay);
-  return batch;
+  return batch.message;
 }
 
-void DirectoryOutbox::send_batch(NodeId destination, proto::directory::Batch& batch,
-                                 TimePoint now) {
+void DirectoryOutbox::send_batch(NodeId destination, OpenBatch& open_batch, TimePoint now) {
+  proto::directory::Batch& batch = open_batch.message;
   batch.set_boot_id(std::to_underlying(boot_id_));
   if (destination == view_.get_local_node() || batch.watches_size() + batch.records_size() == 0) {
     sender_.send_message(destination, Service::directory, serialize_message(batch), {}, now);
@@ -66,16 +70,19 @@ void DirectoryOutbox::send_batch(NodeId destination, proto::directory::Batch& ba
   }
   batch.set_batch_id(next_batch_id_++);
   SentBatch& sent = sent_batches_[batch.batch_id()];
-  sent = {.destination = destination, .payload = serialize_message(batch)};
+  sent = {.destination = destination,
+          .payload = serialize_message(batch),
+          .is_expedited = open_batch.is_expedited};
   transmit_batch(sent, now);
 }
 
 void DirectoryOutbox::transmit_batch(SentBatch& batch, TimePoint now) {
   const Duration path_delay = view_.find_path_delay(batch.destination.site).value_or(100ms);
-  batch.retry_time = now + 4 * path_delay + retry_margin * (1 << batch.attempt_count);
+  const Duration acknowledgement_delay = batch.is_expedited ? Duration{} : 4 * path_delay;
+  batch.retry_time = now + acknowledgement_delay + retry_margin * (1 << batch.attempt_count);
   retry_time_ = std::min(retry_time_, batch.retry_time);
   sender_.send_message(batch.destination, Service::directory, batch.payload,
-                       {.use_two_paths = batch.attempt_count > 0}, now);
+                       {.use_two_paths = batch.is_expedited || batch.attempt_count > 0}, now);
   ++batch.attempt_count;
 }
 

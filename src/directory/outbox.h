@@ -18,6 +18,9 @@ class DirectoryOutbox {
   /// The returned entry is valid until the next call.
   proto::directory::Watch& add_watch(NodeId destination, TimePoint now);
   proto::directory::Record& add_record(NodeId destination, TimePoint now);
+  /// Sends the open batch for `destination` over two paths, and repeats it without waiting for a
+  /// round trip. For the entries of a failover, whose best path may cross the failed site.
+  void expedite_batch(NodeId destination);
 
   /// Processes the acknowledgements in a received batch, and acknowledges it.
   void handle_batch(NodeId source, const proto::directory::Batch& batch, TimePoint now);
@@ -27,21 +30,27 @@ class DirectoryOutbox {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  struct OpenBatch {
+    proto::directory::Batch message;
+    bool is_expedited = false;
+  };
+
   struct SentBatch {
     NodeId destination;
     Bytes payload;
+    bool is_expedited = false;
     TimePoint retry_time;
     int attempt_count = 0;
   };
 
   proto::directory::Batch& get_open_batch(NodeId destination, TimePoint now);
-  void send_batch(NodeId destination, proto::directory::Batch& batch, TimePoint now);
+  void send_batch(NodeId destination, OpenBatch& open_batch, TimePoint now);
   void transmit_batch(SentBatch& batch, TimePoint now);
 
   BootId boot_id_;
   const NetworkView& view_;
   MessageSender& sender_;
-  std::map<NodeId, proto::directory::Batch> open_batches_;
+  std::map<NodeId, OpenBatch> open_batches_;
   std::map<uint64_t, SentBatch> sent_batches_;
   uint64_t next_batch_id_;
   TimePoint flush_time_ = never;

@@ -31,6 +31,8 @@ struct DirectoryNetwork {
   std::mt19937_64 random{1};
   double loss_ratio = 0;
   Duration max_jitter{};
+  /// A failure that the view does not show yet.
+  bool is_first_path_failed = false;
 };
 
 /// A directory with a host that records its outputs for one stream.
@@ -79,8 +81,11 @@ class DirectoryNode final : NetworkView, MessageSender, DirectoryHost {
   }
 
   void send_message(NodeId destination, Service /*service*/, Bytes payload,
-                    const SendOptions& /*options*/, TimePoint now) override {
+                    const SendOptions& options, TimePoint now) override {
     Duration delay = *find_path_delay(destination.site);
+    if (network_.is_first_path_failed && !options.use_two_paths && destination.site != node_.site) {
+      return;
+    }
     if (destination != node_) {
       if (std::bernoulli_distribution(network_.loss_ratio)(network_.random)) {
         return;
@@ -180,6 +185,7 @@ class DirectoryCluster {
       node.directory.handle_network_change();
     }
   }
+  void fail_first_paths() { network_.is_first_path_failed = true; }
   void set_message_faults(double loss_ratio, Duration max_jitter) {
     network_.loss_ratio = loss_ratio;
     network_.max_jitter = max_jitter;

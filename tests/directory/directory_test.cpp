@@ -189,6 +189,24 @@ TEST_F(ExhaustedBudgetTest, ExpeditedWatchReachesIngestWithoutDelay) {
       nullptr);
 }
 
+TEST_F(ExhaustedBudgetTest, ExpeditedWatchAvoidsUndetectedFailure) {
+  cluster.fail_first_paths();
+  cluster.set_viewer_count(18, 0, 1);
+  cluster.expedite_watch(18, 0);
+  cluster.run_for(60ms);
+  EXPECT_TRUE(cluster.get_node(2).destinations.contains(get_site(18)));
+}
+
+TEST_F(ExhaustedBudgetTest, ExpeditedWatchIsRepeatedRegardlessOfRoundTrip) {
+  cluster.set_message_faults(1, 0ms);
+  cluster.set_viewer_count(18, 1, 1);
+  cluster.expedite_watch(18, 1);
+  cluster.run_for(50ms);
+  cluster.set_message_faults(0, 0ms);
+  cluster.run_for(110ms);
+  EXPECT_TRUE(cluster.get_node(2).destinations.contains(get_site(18)));
+}
+
 TEST_F(ExhaustedBudgetTest, ExpeditedWatchRequestsKeyframeAtWatchingSite) {
   cluster.run_for(600ms);
   const int request_count = cluster.get_node(2).keyframe_request_count;
