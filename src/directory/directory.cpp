@@ -153,11 +153,19 @@ void Directory::handle_record(NodeId source, const proto::directory::Record& mes
 
 void Directory::count_arrival(NodeId source, const WatchEntry& entry, TimePoint now) {
   ++received_entry_count_;
-  const bool is_home = entry.is_root_site || entry.is_ingest_site ||
-                       entry.level == WatchLevel::root || entry.level == WatchLevel::ingest;
-  if (is_home && source.site != view_.get_local_node().site) {
+  if (source.site != view_.get_local_node().site && is_home_site(entry)) {
     home_load_.record_entry(entry.name.get_id(), now);
   }
+}
+
+bool Directory::is_home_site(const WatchEntry& entry) const {
+  if (entry.level != WatchLevel::standby) {
+    return entry.is_root_site || entry.is_ingest_site || entry.level == WatchLevel::root ||
+           entry.level == WatchLevel::ingest;
+  }
+  const std::optional<StreamRecord> record = host_.find_registrar_record(entry.name.get_id());
+  return parent_selector_.is_root_site(entry.name) ||
+         (record && record->ingest_node.site == view_.get_local_node().site);
 }
 
 void Directory::merge_record(WatchEntry& entry, const StreamRecord& record, bool has_location,

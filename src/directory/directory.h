@@ -67,6 +67,7 @@ class Directory {
   void send_expedited_watch(WatchEntry& site_entry, TimePoint now);
   void handle_record(NodeId source, const proto::directory::Record& message, TimePoint now);
   void count_arrival(NodeId source, const WatchEntry& entry, TimePoint now);
+  [[nodiscard]] bool is_home_site(const WatchEntry& entry) const;
   void merge_record(WatchEntry& entry, const StreamRecord& record, bool has_location,
                     TimePoint now);
   void send_record(const WatchEntry& entry, Watcher& watcher, const StreamRecord& record,

@@ -62,6 +62,11 @@ std::vector<NodeId> ParentSelector::select_two_registrars(const StreamName& name
   return registrars;
 }
 
+bool ParentSelector::is_root_site(const StreamName& name) const {
+  const std::optional<NodeId> root = cell_map_.find_root(name, view_);
+  return root && root->site == view_.get_local_node().site;
+}
+
 std::optional<ParentChoice> ParentSelector::select_site_parent(const StreamName& name) {
   const std::optional<NodeId> root = cell_map_.find_root(name, view_);
   const SiteId local_site = view_.get_local_node().site;

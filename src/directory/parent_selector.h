@@ -30,6 +30,7 @@ class ParentSelector {
 
   /// The two highest-ranked live registrars of the stream; fewer if fewer are live.
   [[nodiscard]] std::vector<NodeId> select_two_registrars(const StreamName& name) const;
+  [[nodiscard]] bool is_root_site(const StreamName& name) const;
 
  private:
   std::optional<ParentChoice> select_site_parent(const StreamName& name);

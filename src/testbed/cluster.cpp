@@ -19,8 +19,6 @@ constexpr std::string_view description_file_name = "cluster.json";
 constexpr std::string_view config_file_name = "relay.toml";
 constexpr std::string_view wall_offset_file_name = "wall-offset-ms";
 constexpr int64_t max_clock_offset_ms = 10'000'000;
-/// A common tolerance of server oscillators.
-constexpr int64_t max_clock_drift_ppm = 50;
 constexpr size_t max_default_edge_workers = 4;
 
 std::string get_topology_file_name(const ScenarioSite& site) {

@@ -34,6 +34,8 @@ struct ClusterOptions {
 class Cluster {
  public:
   static constexpr Duration start_timeout = 60s;
+  /// A common tolerance of server oscillators.
+  static constexpr int64_t max_clock_drift_ppm = 50;
 
   /// Starts the processes. `scenario` must outlive the cluster.
   Cluster(const Scenario& scenario, ClusterOptions options);

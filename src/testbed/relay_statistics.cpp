@@ -1,5 +1,6 @@
 #include "testbed/relay_statistics.h"
 
+#include "base/clock.h"
 #include "base/file_io.h"
 #include "base/http/http_request.h"
 
@@ -11,40 +12,51 @@ void RelayStatisticsCollector::request_statistics(const Cluster& cluster, NodeId
       std::launch::async,
       [timeout, url = cluster.get_layout().nodes.at(node).get_admin_url(),
        label = cluster.get_topology().format_node(node),
-       metrics_path = cluster.get_node_directory(node) / "metrics.txt"]() -> Result<std::string> {
+       metrics_path = cluster.get_node_directory(node) / "metrics.txt"]() -> Result<Reply> {
+        const Clock clock;
+        const TimePoint request_time = clock.get_time();
         Result<std::string> reply =
             send_http_request(url + "/v1/stream-statistics", {.timeout = timeout});
         if (!reply) {
           return make_error("the figures of relay {} are missing: {}", label,
                             reply.error().message);
         }
+        const TimePoint receive_time = clock.get_time();
         if (const Result<std::string> metrics =
                 send_http_request(url + "/metrics", {.timeout = timeout})) {
           write_file_atomically(metrics_path, *metrics);
         }
-        return reply;
+        return Reply{std::move(*reply), request_time, receive_time};
       });
 }
 
-void RelayStatisticsCollector::add_to_measurements(RunMeasurements& measurements) {
-  std::map<std::pair<NodeId, uint64_t>, uint64_t> node_peaks;
+void RelayStatisticsCollector::add_to_measurements(RunMeasurements& measurements,
+                                                   TimePoint start_time) {
   for (auto& [process, future] : std::exchange(replies_, {})) {
-    const Result<std::string> reply = future.get();
+    const Result<Reply> reply = future.get();
     if (!reply) {
       measurements.warnings.push_back(reply.error().message);
       continue;
     }
-    const auto statistics = nlohmann::json::parse(*reply);
+    const auto statistics = nlohmann::json::parse(reply->body);
     for (const auto& [changes, count] : statistics.at("stream_count_by_path_changes").items()) {
       measurements.stream_count_by_path_changes[std::stoul(changes)] += count.get<uint64_t>();
     }
+    // The relay measures ages on its own clock, at some time between the request and the reply.
+    const Duration request_time = reply->request_time - start_time;
+    const Duration max_drift = request_time * Cluster::max_clock_drift_ppm / 1'000'000;
     for (const auto& [stream, count] : statistics.at("home_directory_messages").items()) {
-      uint64_t& peak = node_peaks[{process.first, std::stoull(stream, nullptr, 16)}];
-      peak = std::max(peak, count.get<uint64_t>());
+      NodeHomeLoad load{.site = process.first.site,
+                        .stream = StreamId{std::stoull(stream, nullptr, 16)},
+                        .peak_count = count.get<uint64_t>(),
+                        .time_error = reply->receive_time - reply->request_time + 2 * max_drift};
+      // A relay of an earlier release reports no ages.
+      const auto ages_path = "/home_directory_ages_us"_json_pointer / stream;
+      for (const int64_t age_us : statistics.value(ages_path, std::vector<int64_t>())) {
+        load.arrival_times.push_back(request_time - max_drift - Duration(age_us));
+      }
+      measurements.home_loads.push_back(std::move(load));
     }
-  }
-  for (const auto& [key, peak] : node_peaks) {
-    measurements.home_load_peaks.push_back({key.first.site, StreamId{key.second}, peak});
   }
 }
 

@@ -15,11 +15,17 @@ class RelayStatisticsCollector {
   void request_statistics(const Cluster& cluster, NodeId node);
 
   /// Waits for the replies and adds them up. A node that did not answer gives a warning.
-  void add_to_measurements(RunMeasurements& measurements);
+  void add_to_measurements(RunMeasurements& measurements, TimePoint start_time);
 
  private:
+  struct Reply {
+    std::string body;
+    TimePoint request_time;
+    TimePoint receive_time;
+  };
+
   /// By node and process id.
-  std::map<std::pair<NodeId, pid_t>, std::future<Result<std::string>>> replies_;
+  std::map<std::pair<NodeId, pid_t>, std::future<Result<Reply>>> replies_;
 };
 
 }  // namespace zephyr

@@ -178,14 +178,15 @@ Report describe_links(const Scenario& scenario, const RunMeasurements& measureme
   return links;
 }
 
-/// The sum of a stream's peaks over a site's nodes is an upper bound of the site's peak.
-uint64_t compute_max_home_load(const std::vector<HomeLoadPeak>& node_peaks) {
-  std::map<std::pair<SiteId, StreamId>, uint64_t> site_peaks;
-  uint64_t max_count = 0;
-  for (const HomeLoadPeak& peak : node_peaks) {
-    max_count = std::max(max_count, site_peaks[{peak.site, peak.stream}] += peak.entry_count);
+uint64_t compute_max_home_load(std::vector<NodeHomeLoad> loads,
+                               const std::vector<double>& clock_error_bounds_ms) {
+  if (!clock_error_bounds_ms.empty()) {
+    const Duration clock_error = from_milliseconds(2 * std::ranges::max(clock_error_bounds_ms));
+    for (NodeHomeLoad& load : loads) {
+      load.time_error += clock_error;
+    }
   }
-  return max_count;
+  return compute_site_home_load(loads);
 }
 
 SiteSet find_missing_sites(const Scenario& scenario, const RunRecord& record) {
@@ -216,7 +217,8 @@ void add_relay_figures(const RunMeasurements& measurements, Report& report) {
   report["rerouted_stream_count"] = total_streams;
   report["path_changes"] = {
       {"mean", divide_counts(total_changes, std::max<uint64_t>(total_streams, 1))}, {"p99", p99}};
-  report["home_directory_messages"] = compute_max_home_load(measurements.home_load_peaks);
+  report["home_directory_messages"] =
+      compute_max_home_load(measurements.home_loads, measurements.clock_error_bounds_ms);
   report["relay_cpu_s"] = absl::c_accumulate(measurements.relay_cpu_s_by_second, 0.0);
   report["relay_wait_s"] = absl::c_accumulate(measurements.relay_wait_s_by_second, 0.0);
   report["relay_cpu_s_by_second"] = measurements.relay_cpu_s_by_second;

@@ -10,7 +10,7 @@ namespace zephyr {
 namespace {
 
 /// The magic and the format version. The file ends with the SHA-256 digest of all that precedes it.
-constexpr std::string_view file_header = "zephyr-history 1\n";
+constexpr std::string_view file_header = "zephyr-history 2\n";
 
 // Each overload lists a type's fields once, for both `RecordWriter` and `RecordReader`.
 void visit_fields(auto& visit, NodeId& value) {
@@ -53,12 +53,12 @@ void visit_fields(auto& visit, LinkCounters& value) {
 void visit_fields(auto& visit, EmulatorStatistics& value) {
   visit(value.directions, value.lagging_packet_count, value.max_lag_ms, value.overflow_drop_count);
 }
-void visit_fields(auto& visit, HomeLoadPeak& value) {
-  visit(value.site, value.stream, value.entry_count);
+void visit_fields(auto& visit, NodeHomeLoad& value) {
+  visit(value.site, value.stream, value.peak_count, value.arrival_times, value.time_error);
 }
 void visit_fields(auto& visit, RunMeasurements& value) {
   visit(value.emulator, value.link_bytes_by_second, value.stream_count_by_path_changes,
-        value.home_load_peaks, value.relay_cpu_s_by_second, value.relay_wait_s_by_second,
+        value.home_loads, value.relay_cpu_s_by_second, value.relay_wait_s_by_second,
         value.relay_max_rss_mb, value.relay_settings, value.relay_crashes, value.warnings,
         value.clock_error_bounds_ms);
 }
@@ -178,7 +178,7 @@ void merge_measurements(RunMeasurements& merged, RunMeasurements& other) {
   for (const auto& [change_count, stream_count] : other.stream_count_by_path_changes) {
     merged.stream_count_by_path_changes[change_count] += stream_count;
   }
-  append_elements(merged.home_load_peaks, other.home_load_peaks);
+  append_elements(merged.home_loads, other.home_loads);
   add_elements(merged.relay_cpu_s_by_second, other.relay_cpu_s_by_second);
   add_elements(merged.relay_wait_s_by_second, other.relay_wait_s_by_second);
   merged.relay_max_rss_mb = std::max(merged.relay_max_rss_mb, other.relay_max_rss_mb);

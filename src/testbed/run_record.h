@@ -2,17 +2,11 @@
 
 #include <map>
 
+#include "directory/home_load_meter.h"
 #include "testbed/history.h"
 #include "testbed/link_emulator.h"
 
 namespace zephyr {
-
-/// The most directory entries for `stream` that one node of `site` received in any 2 s.
-struct HomeLoadPeak {
-  SiteId site{};
-  StreamId stream{};
-  uint64_t entry_count = 0;
-};
 
 /// What the testbed measures besides the clients' histories. No promise depends on it.
 struct RunMeasurements {
@@ -22,7 +16,7 @@ struct RunMeasurements {
   std::vector<std::vector<uint64_t>> link_bytes_by_second;
   /// From the relays: how many streams had each number of path changes.
   std::map<uint32_t, uint64_t> stream_count_by_path_changes;
-  std::vector<HomeLoadPeak> home_load_peaks;
+  std::vector<NodeHomeLoad> home_loads;
   /// By second of the run, summed over the relays; see `ProcessUsage`.
   std::vector<double> relay_cpu_s_by_second;
   std::vector<double> relay_wait_s_by_second;

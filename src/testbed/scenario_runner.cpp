@@ -137,7 +137,7 @@ class ScenarioRunner {
     if (cluster_.get_emulator() != nullptr) {
       measurements_.emulator = cluster_.get_emulator()->fetch_statistics();
     }
-    relay_statistics_.add_to_measurements(measurements_);
+    relay_statistics_.add_to_measurements(measurements_, start_time_);
     measurements_.relay_crashes = cluster_.get_crashes();
     return {.scenario_name = scenario_.name,
             .scenario_text = scenario_.source_text,

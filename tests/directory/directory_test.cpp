@@ -133,6 +133,15 @@ TEST_F(DirectoryTest, ConvergesOverALossyReorderingNetwork) {
   EXPECT_EQ(cluster.get_node(2).state, StreamState::live);
 }
 
+TEST_F(DirectoryTest, CountsAnExpeditedWatchAsHomeLoad) {
+  cluster.publish_stream(5, 1);
+  cluster.set_viewer_count(2, 0, 1);
+  cluster.expedite_watch(2, 0);
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.get_node(0).directory.get_home_load().get_peaks(),
+              ElementsAre(testing::Pair(name.get_id(), 1)));
+}
+
 TEST(DirectoryCelebrityTest, BoundsTheHomeLoadOfAStarOf90Sites) {
   std::vector<TestLink> links;
   for (int site = 1; site < 90; ++site) {

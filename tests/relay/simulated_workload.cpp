@@ -242,16 +242,21 @@ Duration SimulatedWorkload::get_max_stall() const {
 }
 
 uint32_t SimulatedWorkload::get_home_directory_message_count() const {
-  std::map<std::pair<SiteId, StreamId>, uint32_t> counts;
-  uint32_t max_count = 0;
+  std::vector<NodeHomeLoad> loads;
   for (const NodeId node : scenario_.list_nodes()) {
-    if (const NodeCore* core = simulation_.find_core(node)) {
-      for (const auto& [stream, peak] : core->get_directory().get_home_load().get_peaks()) {
-        max_count = std::max(max_count, counts[{node.site, stream}] += peak);
+    const NodeCore* core = simulation_.find_core(node);
+    if (core == nullptr) {
+      continue;
+    }
+    const HomeLoadMeter& meter = core->get_directory().get_home_load();
+    for (const auto& [stream, peak] : meter.get_peaks()) {
+      loads.push_back({node.site, stream, peak});
+      for (const Duration age : meter.list_entry_ages(stream, simulation_.get_node_time(node))) {
+        loads.back().arrival_times.push_back(simulation_.get_time() - age);
       }
     }
   }
-  return max_count;
+  return compute_site_home_load(loads);
 }
 
 double SimulatedWorkload::get_metric(NodeId node, std::string_view name) const {

@@ -68,8 +68,7 @@ TEST_F(ReportTest, MergesMachinesOfOneRunOnly) {
 
   first.nodes = {sin, dxb};
   first.history.viewers.clear();
-  first.measurements = {.home_load_peaks = {{sin.site, StreamId{1}, 5}},
-                        .clock_error_bounds_ms = {0.5}};
+  first.measurements = {.home_loads = {{sin.site, StreamId{1}, 5}}, .clock_error_bounds_ms = {0.5}};
   second.nodes = {fra};
   second.history.sessions.clear();
   second.measurements = first.measurements;

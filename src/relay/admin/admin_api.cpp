@@ -18,7 +18,7 @@ void AdminApi::handle_request(std::string_view path, const AdminResponder& respo
   } else if (path == "/v1/network") {
     respond(make_json_response(describe_network(core_)));
   } else if (path == "/v1/stream-statistics") {
-    respond(make_json_response(describe_stream_statistics(core_)));
+    respond(make_json_response(describe_stream_statistics(core_, now)));
   } else if (path.starts_with(streams_prefix)) {
     handle_stream_request(path.substr(streams_prefix.size()), respond, now);
   } else {

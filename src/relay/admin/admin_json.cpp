@@ -131,18 +131,26 @@ json describe_network(const NodeCore& core) {
           {"links", std::move(links)}};
 }
 
-json describe_stream_statistics(const NodeCore& core) {
+json describe_stream_statistics(const NodeCore& core, TimePoint now) {
   json path_changes = json::object();
   for (const auto& [change_count, stream_count] :
        core.get_backbone().get_router().take_snapshot().stream_count_by_path_changes) {
     path_changes[std::to_string(change_count)] = stream_count;
   }
   json home_messages = json::object();
-  for (const auto& [stream, peak] : core.get_directory().get_home_load().get_peaks()) {
-    home_messages[format_hex(std::to_underlying(stream))] = peak;
+  json home_ages = json::object();
+  const HomeLoadMeter& home_load = core.get_directory().get_home_load();
+  for (const auto& [stream, peak] : home_load.get_peaks()) {
+    const std::string key = format_hex(std::to_underlying(stream));
+    home_messages[key] = peak;
+    json& ages = home_ages[key] = json::array();
+    for (const Duration age : home_load.list_entry_ages(stream, now)) {
+      ages.push_back(age.count());
+    }
   }
   return {{"stream_count_by_path_changes", std::move(path_changes)},
-          {"home_directory_messages", std::move(home_messages)}};
+          {"home_directory_messages", std::move(home_messages)},
+          {"home_directory_ages_us", std::move(home_ages)}};
 }
 
 json describe_stream(const NodeCore& core, const StreamName& name) {
