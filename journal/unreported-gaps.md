@@ -36,7 +36,8 @@ release does not mark its end notice as final; during an upgrade, its closed ses
 
 `rolling-restart` showed it in over 20 of 600 joins. A new node gets a few delta frames, a hole, and then
 the requested keyframe, which waits for nothing. The edge omitted a leading gap only if no frame at all had
-arrived. It now omits every loss among the frames of the join's first 800 ms: none in the same run.
+arrived. It now omits every loss among the frames of the join's first 800 ms: none in the same run. The
+audit then found one more path: a keyframe that expired at the join and was evicted before the first write.
 
 ## The wait behind a hole
 

@@ -73,7 +73,9 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count, boo
   }
   if (cursor_ < stream_.get_begin_index()) {
     cursor_ = stream_.get_begin_index();
-    skip_expired(*stream_.get_evicted_position(), is_congested, output);
+    if (is_congested || !is_within_join(now - relay_frame_deadline)) {
+      skip_expired(*stream_.get_evicted_position(), is_congested, output);
+    }
   }
   const uint64_t end_index = stream_.get_end_index();
   for (; cursor_ < end_index && output.get_byte_count() < max_byte_count; ++cursor_) {

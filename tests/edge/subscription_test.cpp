@@ -58,6 +58,19 @@ TEST(SubscriptionTest, OmitsLossesBetweenTimelyJoinAndFirstKeyframe) {
   EXPECT_THAT(viewer.events, ElementsAre("1:40"));
 }
 
+TEST(SubscriptionTest, OmitsKeyframeThatIsEvictedBeforeFirstWrite) {
+  VirtualWorker worker(20ms);
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.get_stream().append_frame(
+      std::make_shared<Frame>(
+          Frame{worker.name.get_id(), {1}, {2100}, worker.now - 476ms, keyframe}),
+      worker.now);
+  worker.deliver_frame(1, 2101);
+  worker.deliver_frame(1, 2102, keyframe);
+  worker.advance_time(20ms);
+  EXPECT_THAT(viewer.events, ElementsAre("1:2102"));
+}
+
 TEST(SubscriptionTest, ReportsLossDuringLongWaitForKeyframe) {
   VirtualWorker worker;
   const RecordingViewer& viewer = worker.add_viewer();
