@@ -79,6 +79,7 @@ class Simulation::Node final : public DatagramSink, public CoreEventSink {
   bool is_isolated = false;
   Duration send_delay{};
   Duration receive_delay{};
+  double loss_ratio = 0;
   /// A min-heap by arrival.
   std::vector<InFlightDatagram> inbox;
   std::vector<EdgeCommand> commands;
@@ -204,6 +205,10 @@ void Simulation::pause_node(NodeId node_id, Duration duration) {
 
 void Simulation::set_node_isolated(NodeId node, bool is_isolated) {
   get_node(node).is_isolated = is_isolated;
+}
+
+void Simulation::set_node_loss(NodeId node, double loss_ratio) {
+  get_node(node).loss_ratio = loss_ratio;
 }
 
 void Simulation::set_node_delay(NodeId node, Duration send_delay, Duration receive_delay) {
@@ -346,6 +351,10 @@ MutableByteSpan Simulation::transmit_datagram(const Node& source, NodeId destina
   // Datagrams that reached a dead node are gone; those in flight may find it restarted.
   while (!target.core && !target.inbox.empty() && target.inbox.front().arrival_time <= time_) {
     target.pop_datagram();
+  }
+  if (const double loss_ratio = std::max(source.loss_ratio, target.loss_ratio);
+      loss_ratio > 0 && to_unit_interval(random_()) < loss_ratio) {
+    arrival_time.reset();
   }
   if (!arrival_time || (is_paused(destination) && target.inbox.size() >= max_paused_inbox_size)) {
     discard_buffer_.resize(size);

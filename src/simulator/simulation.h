@@ -77,6 +77,8 @@ class Simulation {
   /// Delays every later datagram from and to the node, like a queue in its host's network.
   void set_node_delay(NodeId node, Duration send_delay, Duration receive_delay);
   void set_node_delay(NodeId node, Duration delay) { set_node_delay(node, delay, delay); }
+  /// Drops this share of the datagrams from and to the node.
+  void set_node_loss(NodeId node, double loss_ratio);
   /// Applies a link, site or node event now. `skew_clock` does nothing: cores read no wall clock.
   void apply_event(const ScenarioEvent& event);
 
