@@ -88,8 +88,10 @@ bool PacketForwarder::try_working_channels(const Channel* preferred_channel, Rou
   Channel* const sibling =
       peers_.select_working_channel(subtree.front().site, packet.prefix.flow_id);
   // A sibling that is idle notices a failure of the whole link one round trip later.
-  const bool has_failed =
-      preferred_channel != nullptr && preferred_channel->find_neighbor_boot_id().has_value();
+  const bool has_failed = preferred_channel != nullptr &&
+                          preferred_channel->find_neighbor_boot_id().has_value() &&
+                          (preferred_channel->get_state() != ChannelState::up ||
+                           !peers_.has_neighbor_queue(preferred_channel->get_neighbor()));
   // A channel that is up has failed by its loss, which its siblings share.
   const bool is_lossy = has_failed && preferred_channel->get_state() == ChannelState::up;
   const bool is_detoured =

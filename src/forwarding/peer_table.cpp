@@ -12,8 +12,6 @@ constexpr Duration min_report_interval = 20ms;
 /// A channel asks for the pacing rate that sends its backlog in this time.
 constexpr Duration backlog_drain_time = 100ms;
 
-constexpr Duration dormancy_delay = 3s;
-
 /// A channel that was opened on demand closes when neither end has sent data for this time.
 constexpr Duration idle_channel_timeout = 10s;
 /// Within this time the neighbor has closed its end too, at the latest because that is down.
@@ -37,18 +35,15 @@ constexpr double in_site_capacity_bps = 25e9;
 /// A longer one-way delay between two nodes of one site may be a queue in either direction.
 constexpr Duration in_site_base_delay = 1ms;
 
-/// A capacity limit below this share of a link cannot relieve the link. Unless the site advertises
-/// a bottleneck within the timeout, its cause was a stall of one host.
-constexpr double max_unconfirmed_limit_share = 0.05;
-constexpr Duration limit_confirmation_timeout = 250ms;
-/// An advertised capacity below this share of the configured one is a bottleneck.
-constexpr double degraded_capacity_share = 0.98;
-
 }  // namespace
 
 PeerTable::PeerTable(const BackboneConfig& config, const ChannelIdentity& identity, Router& router,
                      DatagramSink& sink, TimePoint now)
-    : config_(config), identity_(identity), router_(router), sink_(sink), last_traffic_time_(now) {
+    : config_(config),
+      identity_(identity),
+      router_(router),
+      sink_(sink),
+      probe_modes_(router, now) {
   open_monitored_channels(now);
 }
 
@@ -103,6 +98,11 @@ Channel* PeerTable::find_working_channel(NodeId node) const {
   return peer != nullptr && peer->is_working() ? peer->channel.get() : nullptr;
 }
 
+bool PeerTable::has_neighbor_queue(NodeId node) const {
+  const Peer* const peer = find_peer(node);
+  return peer != nullptr && peer->bypass.has_neighbor_queue();
+}
+
 Channel* PeerTable::select_working_channel(SiteId site, uint64_t flow_hash) const {
   if (std::to_underlying(site) >= peers_by_site_.size()) {
     return nullptr;
@@ -128,7 +128,7 @@ Channel* PeerTable::select_working_channel(SiteId site, uint64_t flow_hash) cons
 
 void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
   absl::InlinedVector<Peer*, 4> failed_peers;
-  update_standby_nodes();
+  const bool has_new_modes = probe_modes_.update_modes(now);
   bool has_closable_channel = false;
   SiteSet probed_sites;
   const auto can_close = [now](const Peer& peer) {
@@ -140,13 +140,15 @@ void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
   // NOLINTNEXTLINE(modernize-loop-convert)
   for (size_t index = 0, count = peers_.size(); index < count; ++index) {
     Peer& peer = *peers_[index];
-    const bool was_working = peer.last_state == ChannelState::up && !peer.bypass_end;
-    update_usage(peer, now);
+    const bool was_working = peer.last_state == ChannelState::up && !peer.bypass.is_active();
+    if (has_new_modes || peer.channel->get_next_wakeup() <= now) {
+      update_usage(peer, now);
+    }
     const bool is_due = peer.channel->get_next_wakeup() <= now;
     if (is_due) {
       advance_channel(peer, now);
-      update_loss_bypass(peer, now);
-      expire_unconfirmed_limit(peer, now);
+      update_bypass(peer);
+      peer.limit_timer.expire_unconfirmed_limit(*peer.channel, router_, now);
       std::vector<OutgoingPacket> packets = peer.channel->take_second_path_packets();
       // The packets of a channel that does not work are replayed anyway.
       if (peer.is_working()) {
@@ -164,7 +166,7 @@ void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
       failed_peers.push_back(&peer);
     }
     if ((state == ChannelState::down) != (last_state == ChannelState::down) ||
-        (is_due && !peer.is_in_site && now >= peer.next_report)) {
+        (is_due && !is_in_site(peer) && now >= peer.next_report)) {
       report_measurements(peer, now);
     }
     has_closable_channel |= can_close(peer);
@@ -200,7 +202,7 @@ TimePoint PeerTable::get_next_wakeup() const {
 Duration PeerTable::compute_site_round_trip(TimePoint now) const {
   absl::InlinedVector<Duration, max_nodes_per_site> round_trips;
   for (const auto& peer : peers_) {
-    if (peer->is_in_site && peer->last_state != ChannelState::down &&
+    if (is_in_site(*peer) && peer->last_state != ChannelState::down &&
         now - peer->last_advance_time < max_round_trip_age) {
       round_trips.push_back(peer->channel->get_measurements().round_trip_time);
     }
@@ -216,6 +218,9 @@ void PeerTable::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("channels", "Open channels to neighbor nodes.", peers_.size());
   sink.add_counter("small_flushes_total", "Transmissions of less than two full datagrams of data.",
                    small_flush_count_);
+  sink.add_counter("forwarding_queue_bypasses_total",
+                   "Times that a channel was bypassed because only it had a long queue.",
+                   queue_bypass_count_);
   for (const auto& peer : peers_) {
     const std::string neighbor = router_.get_topology().format_node(peer->channel->get_neighbor());
     peer->channel->collect_metrics(sink, {{"neighbor", neighbor}});
@@ -263,33 +268,13 @@ void PeerTable::index_peer(Peer& peer) {
   std::vector<Peer*>& site_peers = peers_by_site_[site];
   site_peers.resize(std::max<size_t>(site_peers.size(), node.index + 1));
   site_peers[node.index] = &peer;
-  peer.index = node.index;
-  peer.is_in_site = node.site == identity_.local_node.site;
   peer.is_monitored = std::ranges::binary_search(router_.get_monitored_peers(), node);
 }
 
-void PeerTable::update_standby_nodes() {
-  const std::optional<NodeIndex> advertiser = router_.find_advertiser();
-  const std::pair inputs{router_.get_version(), advertiser};
-  if (std::exchange(standby_inputs_, inputs) == inputs) {
-    return;
-  }
-  standby_nodes_.reset();
-  if (advertiser && advertiser != identity_.local_node.index) {
-    for (const NodeIndex index : router_.get_live_nodes(identity_.local_node.site)) {
-      standby_nodes_[index] = index != advertiser;
-    }
-  }
-}
-
 void PeerTable::update_usage(Peer& peer, TimePoint now) const {
-  ChannelUsage usage{.is_unused =
-                         !peer.is_monitored && now - peer.last_use_time > idle_channel_timeout};
-  if (peer.is_in_site && standby_nodes_[peer.index]) {
-    usage.probe_mode = ProbeMode::standby;
-  } else if (now - last_traffic_time_ > dormancy_delay) {
-    usage.probe_mode = ProbeMode::dormant;
-  }
+  const ChannelUsage usage{
+      .probe_mode = probe_modes_.get_mode(peer.channel->get_neighbor()),
+      .is_unused = !peer.is_monitored && now - peer.last_use_time > idle_channel_timeout};
   if (std::exchange(peer.usage, usage) != usage) {
     peer.channel->set_usage(usage);
   }
@@ -328,46 +313,26 @@ std::vector<std::unique_ptr<Channel>> PeerTable::close_channels(
   return closed_channels;
 }
 
-void PeerTable::update_loss_bypass(Peer& peer, TimePoint now) const {
-  if (peer.bypass_end && now >= *peer.bypass_end) {
-    peer.bypass_end.reset();
-  }
-  if (!config_.forwarding.enable_local_repair ||
-      peer.channel->get_neighbor().site == identity_.local_node.site) {
+void PeerTable::update_bypass(Peer& peer) {
+  if (!config_.forwarding.enable_local_repair) {
     return;
   }
-  // The loss must halve before it can start another bypass: a link that routing keeps using in
-  // spite of its loss is the best one that there is.
-  const double threshold = config_.forwarding.loss_bypass_ratio / (peer.is_lossy ? 2 : 1);
-  const bool is_lossy = peer.channel->get_measurements().loss_ratio > threshold;
-  if (is_lossy && !peer.is_lossy) {
-    peer.bypass_end = now + config_.forwarding.loss_bypass_duration;
+  const QueueSample sample = peer.channel->get_queue_sample();
+  if (peer.bypass.needs_sibling_samples(sample)) {
+    absl::InlinedVector<QueueSample, 16> sibling_samples;
+    for (const Peer* const sibling :
+         peers_by_site_[std::to_underlying(peer.channel->get_neighbor().site)]) {
+      if (sibling != nullptr && sibling != &peer && sibling->last_state == ChannelState::up) {
+        sibling_samples.push_back(sibling->channel->get_queue_sample());
+      }
+    }
+    const bool had_queue = peer.bypass.has_neighbor_queue();
+    peer.bypass.update_queue(sample, sibling_samples);
+    queue_bypass_count_ += peer.bypass.has_neighbor_queue() && !had_queue ? 1 : 0;
   }
-  peer.is_lossy = is_lossy;
-}
-
-bool PeerTable::has_unconfirmed_limit(const Channel& channel) const {
-  const ChannelMeasurements measurements = channel.get_measurements();
-  if (!measurements.is_capacity_degraded) {
-    return false;
-  }
-  const SiteId site = channel.get_neighbor().site;
-  const LinkSpec* const link = router_.get_topology().find_link(identity_.local_node.site, site);
-  const double advertised_bps = router_.get_advertised_capacity_bps(site);
-  return link == nullptr ||
-         (advertised_bps > degraded_capacity_share * link->capacity_mbps * 1e6 &&
-          measurements.capacity_bps < max_unconfirmed_limit_share * advertised_bps);
-}
-
-void PeerTable::expire_unconfirmed_limit(Peer& peer, TimePoint now) const {
-  if (peer.channel->get_counters().capacity_reductions == 0 ||
-      !has_unconfirmed_limit(*peer.channel)) {
-    peer.unconfirmed_limit_time = never;
-    return;
-  }
-  peer.unconfirmed_limit_time = std::min(peer.unconfirmed_limit_time, now);
-  if (now - peer.unconfirmed_limit_time >= limit_confirmation_timeout) {
-    peer.channel->discard_capacity_limit();
+  if (!is_in_site(peer)) {
+    peer.bypass.update_loss(peer.channel->get_measurements(), config_.forwarding,
+                            peer.last_advance_time);
   }
 }
 

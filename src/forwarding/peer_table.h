@@ -8,9 +8,11 @@
 #include <vector>
 
 #include "forwarding/backbone_config.h"
+#include "forwarding/capacity_limit_timer.h"
+#include "forwarding/channel_bypass.h"
+#include "forwarding/probe_mode_selector.h"
 #include "link/channel.h"
 #include "routing/router.h"
-#include "site/site_membership.h"
 
 namespace zephyr {
 
@@ -49,16 +51,18 @@ class PeerTable {
   [[nodiscard]] bool is_late_report(const DatagramHeader& header, TimePoint now) const;
   [[nodiscard]] bool has_channel(NodeId node) const { return find_peer(node) != nullptr; }
 
-  /// Returns the open channel to `node` if it is working: `up`, and not bypassed after a sudden
-  /// rise in loss. Otherwise null.
+  /// Returns the open channel to `node` if it is working: `up`, and without an active
+  /// `ChannelBypass`. Otherwise null.
   [[nodiscard]] Channel* find_working_channel(NodeId node) const;
+  /// See `ChannelBypass`.
+  [[nodiscard]] bool has_neighbor_queue(NodeId node) const;
 
   /// Returns one of the working channels to `site`, chosen by `flow_hash`; null if there is none.
   /// It avoids bypassed nodes, and channels that could otherwise close.
   [[nodiscard]] Channel* select_working_channel(SiteId site, uint64_t flow_hash) const;
 
   /// Call it for each packet that follows a route. Without any for a while, the node is dormant.
-  void record_traffic(TimePoint now) { last_traffic_time_ = now; }
+  void record_traffic(TimePoint now) { probe_modes_.record_traffic(now); }
 
   /// See `Channel::advance_time`.
   void set_backlog_age(Duration age) { backlog_age_ = age; }
@@ -83,39 +87,34 @@ class PeerTable {
     TimePoint next_report;
     TimePoint next_retained_replay = TimePoint::min();
     TimePoint failure_time;
-    bool is_lossy = false;
-    NodeIndex index = 0;
-    bool is_in_site = false;
     bool is_monitored = false;
     ChannelUsage usage;
     /// When the channel was opened or last transmitted data.
     TimePoint last_use_time;
     TimePoint last_advance_time;
-    /// Since when the channel has had a capacity limit that its link does not confirm.
-    TimePoint unconfirmed_limit_time = never;
-    /// Set while the channel is bypassed.
-    std::optional<TimePoint> bypass_end;
+    CapacityLimitTimer limit_timer;
+    ChannelBypass bypass;
 
     [[nodiscard]] bool is_working() const {
-      return !bypass_end && channel->get_state() == ChannelState::up;
+      return !bypass.is_active() && channel->get_state() == ChannelState::up;
     }
   };
 
   [[nodiscard]] bool is_neighbor(NodeId node) const;
+  [[nodiscard]] bool is_in_site(const Peer& peer) const {
+    return peer.channel->get_neighbor().site == identity_.local_node.site;
+  }
   [[nodiscard]] Peer* find_peer(NodeId node) const;
   [[nodiscard]] double get_capacity_bps(NodeId node) const;
   [[nodiscard]] std::optional<Duration> find_known_base_delay(SiteId site) const;
   void index_peer(Peer& peer);
-  void update_standby_nodes();
   void update_usage(Peer& peer, TimePoint now) const;
   void advance_channel(Peer& peer, TimePoint now);
   void open_monitored_channels(TimePoint now);
   /// Returns the closed channels.
   std::vector<std::unique_ptr<Channel>> close_channels(
       absl::FunctionRef<bool(const Peer&)> should_close, TimePoint now);
-  void update_loss_bypass(Peer& peer, TimePoint now) const;
-  [[nodiscard]] bool has_unconfirmed_limit(const Channel& channel) const;
-  void expire_unconfirmed_limit(Peer& peer, TimePoint now) const;
+  void update_bypass(Peer& peer);
   void report_measurements(Peer& peer, TimePoint now);
 
   BackboneConfig config_;
@@ -129,14 +128,11 @@ class PeerTable {
   uint64_t generation_ = 0;
   /// When the channel to each node was last closed.
   std::map<NodeId, TimePoint> close_times_;
-  /// The nodes of the site that the advertiser monitors for this one.
-  NodeSet standby_nodes_;
-  /// The view version and the advertiser from which that set was derived.
-  std::pair<uint64_t, std::optional<NodeIndex>> standby_inputs_;
-  TimePoint last_traffic_time_;
+  ProbeModeSelector probe_modes_;
   Duration backlog_age_{};
   int probe_backoff_ = 1;
   uint64_t small_flush_count_ = 0;
+  uint64_t queue_bypass_count_ = 0;
 };
 
 }  // namespace zephyr

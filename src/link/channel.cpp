@@ -243,6 +243,10 @@ ChannelMeasurements Channel::get_measurements() const {
   return measurements;
 }
 
+QueueSample Channel::get_queue_sample() const {
+  return implementation_->session_ ? implementation_->session_->get_queue_sample() : QueueSample{};
+}
+
 NodeId Channel::get_neighbor() const {
   return implementation_->identity_.neighbor;
 }

@@ -96,6 +96,7 @@ class Channel {
   /// Changes only in `receive_datagram` and `advance_time`.
   [[nodiscard]] ChannelState get_state() const;
   [[nodiscard]] ChannelMeasurements get_measurements() const;
+  [[nodiscard]] QueueSample get_queue_sample() const;
   [[nodiscard]] const ChannelCounters& get_counters() const;
   [[nodiscard]] NodeId get_neighbor() const;
 

@@ -15,6 +15,13 @@ enum class ChannelState : uint8_t {
   up,
 };
 
+/// How far the latest round trip exceeded that of the link without queues.
+struct QueueSample {
+  Duration delay{};
+  /// When the round trip would have started without the neighbor's feedback delay.
+  TimePoint send_time;
+};
+
 /// The outgoing direction of a channel. Rates are bits per second, IP headers included.
 struct ChannelMeasurements {
   /// Smoothed, without the neighbor's feedback delay.

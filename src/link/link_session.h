@@ -35,6 +35,7 @@ class LinkSession {
   [[nodiscard]] TimePoint get_next_send_time() const { return sender_.get_next_send_time(); }
   [[nodiscard]] ChannelState get_state() const { return failure_detector_.get_state(); }
   [[nodiscard]] const DelayEstimator& get_delay_estimator() const { return delay_; }
+  [[nodiscard]] QueueSample get_queue_sample() const { return queue_sample_; }
   [[nodiscard]] LossModel get_loss() const {
     return sender_.get_history().get_loss_estimator().get_estimate();
   }
@@ -62,6 +63,7 @@ class LinkSession {
   ChannelCounters& counters_;
   Aead receive_aead_;
   DelayEstimator delay_;
+  QueueSample queue_sample_;
   CapacityEstimator capacity_;
   SessionSender sender_;
   FailureDetector failure_detector_;
