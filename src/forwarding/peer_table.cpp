@@ -140,7 +140,9 @@ void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
   // NOLINTNEXTLINE(modernize-loop-convert)
   for (size_t index = 0, count = peers_.size(); index < count; ++index) {
     Peer& peer = *peers_[index];
-    const bool was_working = peer.last_state == ChannelState::up && !peer.bypass.is_active();
+    // A channel that has come up since the last call may have taken packets too.
+    const bool was_working =
+        peer.is_working() || (peer.last_state == ChannelState::up && !peer.bypass.is_active());
     if (has_new_modes || peer.channel->get_next_wakeup() <= now) {
       update_usage(peer, now);
     }
@@ -166,7 +168,7 @@ void PeerTable::advance_time(RepairHandler& repair_handler, TimePoint now) {
       failed_peers.push_back(&peer);
     }
     if ((state == ChannelState::down) != (last_state == ChannelState::down) ||
-        (is_due && !is_in_site(peer) && now >= peer.next_report)) {
+        (is_in_site(peer) ? state != last_state : is_due && now >= peer.next_report)) {
       report_measurements(peer, now);
     }
     has_closable_channel |= can_close(peer);
@@ -342,6 +344,7 @@ void PeerTable::report_measurements(Peer& peer, TimePoint now) {
   const ChannelMeasurements measurements = channel.get_measurements();
   ChannelReport report{
       .is_up = channel.get_state() != ChannelState::down,
+      .is_suspect = channel.get_state() == ChannelState::suspect,
       .delay = measurements.delay,
       .min_round_trip = 2 * measurements.base_delay,
       .jitter = measurements.jitter,

@@ -11,6 +11,7 @@ struct ChannelReport {
   /// False before the first round trip, and after about 200 ms without acknowledgement progress.
   /// Mere suspicion, which starts local repair, leaves it true.
   bool is_up = false;
+  bool is_suspect = false;
   /// Smoothed one-way delay.
   Duration delay{};
   /// The minimum round-trip time over the last seconds.

@@ -27,6 +27,13 @@ DatabaseChange LinkStateDatabase::originate_advertisement(Advertisement advertis
   return install_advertisement(std::move(advertisement), local_node_, now);
 }
 
+DatabaseChange LinkStateDatabase::store_provisional_advertisement(Advertisement advertisement) {
+  const Advertisement* previous = find_advertisement(advertisement.site);
+  advertisement.stamp = {.sequence = previous == nullptr ? 0 : previous->stamp.sequence,
+                         .boot_id = provisional_boot_id};
+  return store_advertisement(std::move(advertisement));
+}
+
 void LinkStateDatabase::handle_peer_state(NodeId peer, bool is_up, TimePoint now) {
   if (!is_up) {
     up_peers_.erase(peer);
@@ -95,11 +102,20 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
     }
     return DatabaseChange::none;
   }
-  if (source.site != local_node_.site || source == local_node_) {
+  // A node of this site floods to all the others, but the copies of a slow one arrive far apart.
+  const auto source_status = advertisement.nodes.find(source.index);
+  const bool is_source_slow = site == source.site && source_status != advertisement.nodes.end() &&
+                              source_status->second.is_slow;
+  if (source.site != local_node_.site || source == local_node_ || is_source_slow) {
     pending_floods_[site] = source == local_node_ ? SiteSet{} : SiteSet{source.site};
     const bool is_immediate = source == local_node_ || is_urgent_change(stored, advertisement);
     flood_time_ = std::min(flood_time_, is_immediate ? now : now + flood_batch_delay);
   }
+  return store_advertisement(std::move(advertisement));
+}
+
+DatabaseChange LinkStateDatabase::store_advertisement(Advertisement advertisement) {
+  Advertisement& stored = advertisements_[advertisement.site];
   const bool is_structural = has_structural_difference(stored, advertisement);
   stored = std::move(advertisement);
   return is_structural ? DatabaseChange::structure : DatabaseChange::measurements;

@@ -11,6 +11,9 @@
 
 namespace zephyr {
 
+/// Ranks a stamp below every other one of the same sequence.
+inline constexpr BootId provisional_boot_id{};
+
 /// How the database changed, in increasing order of consequence.
 enum class DatabaseChange : uint8_t { none, measurements, structure };
 
@@ -24,6 +27,9 @@ class LinkStateDatabase {
 
   /// Sets the stamp's sequence above the stored one, then stores and floods `advertisement`.
   DatabaseChange originate_advertisement(Advertisement advertisement, TimePoint now);
+  /// Stores `advertisement` without flooding it, under the stored sequence and
+  /// `provisional_boot_id`.
+  DatabaseChange store_provisional_advertisement(Advertisement advertisement);
 
   /// For monitored peers. A peer that comes up is sent a digest.
   void handle_peer_state(NodeId peer, bool is_up, TimePoint now);
@@ -40,6 +46,7 @@ class LinkStateDatabase {
   /// Stores an advertisement if it is newer and, unless `source` is another node of the local site,
   /// queues it for flooding.
   DatabaseChange install_advertisement(Advertisement advertisement, NodeId source, TimePoint now);
+  DatabaseChange store_advertisement(Advertisement advertisement);
   void flood_pending(TimePoint now);
   void answer_digest(NodeId source, const proto::link_state::Digest& digest, TimePoint now);
   void send_digest(NodeId peer, TimePoint now);

@@ -38,7 +38,7 @@ struct Router::Components {
       const size_t local_site = std::to_underlying(local_node.site);
       std::vector<NodeIndex> owners = owner_nodes[local_site];
       rebuild_live_nodes();
-      if (!std::ranges::includes(live_nodes[local_site], owners)) {
+      if (!std::ranges::includes(owner_nodes[local_site], owners)) {
         owners_before_failure = std::move(owners);
         owner_failover_end = now + owner_failover_time;
       }
@@ -139,7 +139,7 @@ bool Router::is_owner_failing_over(StreamId stream, TimePoint now) const {
   const SiteId site = self.local_node.site;
   const std::optional<NodeIndex> owner = select_owner(
       self.owners_before_failure, self.configured_node_counts[std::to_underlying(site)], stream);
-  return owner && !std::ranges::binary_search(get_live_nodes(site), *owner);
+  return owner && !std::ranges::binary_search(self.owner_nodes[std::to_underlying(site)], *owner);
 }
 
 bool Router::is_node_bypassed(NodeId node) const {

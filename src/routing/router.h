@@ -60,8 +60,8 @@ class Router final : public NetworkView {
 
   /// The node that monitors and advertises the local site; empty until this node has joined it.
   [[nodiscard]] std::optional<NodeIndex> find_advertiser() const;
-  /// The stream's owner in the local site has just failed, so its successor may not yet know the
-  /// receivers.
+  /// The stream's owner in the local site has just failed or been bypassed, so its successor may
+  /// not yet know the receivers.
   [[nodiscard]] bool is_owner_failing_over(StreamId stream, TimePoint now) const;
   /// `NodeStatus::is_bypassed`, in constant time.
   [[nodiscard]] bool is_node_bypassed(NodeId node) const;

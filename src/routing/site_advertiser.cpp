@@ -103,6 +103,9 @@ void SiteAdvertiser::handle_channel_report(NodeId peer, const ChannelReport& rep
       membership_.handle_channel_state(peer.index, report.is_up, now);
     }
   }
+  if (peer.site == local_node_.site) {
+    membership_.set_channel_suspect(peer.index, report.is_suspect);
+  }
   channel = {report, now};
 }
 
@@ -134,13 +137,14 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     return DatabaseChange::none;
   }
   const Advertisement* previous = database_.find_advertisement(local_node_.site);
-  const auto incumbent =
-      previous != nullptr ? std::optional(previous->stamp.boot_id) : std::nullopt;
+  if (previous != nullptr && previous->stamp.boot_id != provisional_boot_id) {
+    incumbent_ = previous->stamp.boot_id;
+  }
   const NodeSet bypassed_nodes = collect_nodes(previous, &NodeStatus::is_bypassed);
   membership_.publish_report(
       std::move(report),
-      membership_.select_advertiser(incumbent, bypassed_nodes).value_or(local_node_.index), now);
-  advertiser_ = membership_.select_advertiser(incumbent, bypassed_nodes);
+      membership_.select_advertiser(incumbent_, bypassed_nodes).value_or(local_node_.index), now);
+  advertiser_ = membership_.select_advertiser(incumbent_, bypassed_nodes);
   // Every node runs the monitors, so that a successor inherits their damping and capacity state.
   Advertisement next{.site = local_node_.site,
                      .stamp{.boot_id = local_status_.boot_id},
@@ -154,6 +158,11 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     return DatabaseChange::none;
   }
   next.nodes = update_nodes(collect_nodes(previous, &NodeStatus::is_slow), now);
+  // If the cause is a queue in this host's network, the advertisement would arrive late and replace
+  // that of the majority.
+  if (membership_.has_lost_majority(now)) {
+    return database_.store_provisional_advertisement(std::move(next));
+  }
   if (const TimePoint due_time = get_origination_time(previous, next); now < due_time) {
     update_time_ = std::min(update_time_, due_time);
     return DatabaseChange::none;

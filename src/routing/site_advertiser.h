@@ -67,6 +67,8 @@ class SiteAdvertiser {
   SiteMembership membership_;
   SlowNodeSelector slow_node_selector_;
   std::optional<NodeIndex> advertiser_;
+  /// The writer of the site's newest flooded advertisement.
+  std::optional<BootId> incumbent_;
   NodeStatus local_status_;
   NodeHealth local_health_;
   uint32_t site_node_count_ = 1;

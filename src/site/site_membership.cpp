@@ -13,6 +13,10 @@ constexpr uint32_t protocol_version = 1;
 /// An unchanged report is repeated to every node, at a rate that does not grow with the site.
 constexpr Duration min_broadcast_interval = 3s;
 constexpr Duration broadcast_interval_per_node = 400ms;
+/// Longer than most stalls of a host's network.
+constexpr Duration peak_node_count_lifetime = 2s;
+/// Channels return one by one, and that of the advertiser may be the last.
+constexpr Duration majority_confirmation_delay = 200ms;
 
 bool has_structural_difference(const NodeReport& first, const NodeReport& second) {
   return has_structural_difference(first.status, second.status) ||
@@ -71,6 +75,7 @@ SiteMembership::SiteMembership(NodeId local_node, MessageSender& sender)
 
 void SiteMembership::publish_report(NodeReport report, NodeIndex advertiser, TimePoint now) {
   const bool is_changed = store_report(reports_, local_node_.index, std::move(report));
+  update_majority(now);
   const NodeReport& local_report = reports_.at(local_node_.index);
   const bool is_broadcast = is_changed || now >= next_broadcast_ ||
                             !has_similar_demands(broadcast_report_, local_report, reports_.size());
@@ -151,6 +156,19 @@ std::optional<NodeIndex> SiteMembership::select_advertiser(std::optional<BootId>
     }
   }
   return reports_.empty() ? std::nullopt : std::optional(reports_.begin()->first);
+}
+
+void SiteMembership::update_majority(TimePoint now) {
+  if (reports_.size() >= peak_node_count_ || now >= peak_expiry_time_) {
+    peak_node_count_ = reports_.size();
+    peak_expiry_time_ = now + peak_node_count_lifetime;
+    return;
+  }
+  const size_t responsive_count = std::ranges::count_if(
+      reports_ | std::views::keys, [&](NodeIndex node) { return !suspect_nodes_[node]; });
+  if (2 * responsive_count < peak_node_count_) {
+    minority_end_time_ = now + majority_confirmation_delay;
+  }
 }
 
 void SiteMembership::send_report(NodeIndex destination, TimePoint now) {

@@ -32,6 +32,11 @@ class SiteMembership {
   /// The reports of the live nodes, the local one included.
   [[nodiscard]] const std::map<NodeIndex, NodeReport>& get_reports() const { return reports_; }
 
+  void set_channel_suspect(NodeIndex node, bool is_suspect) { suspect_nodes_[node] = is_suspect; }
+  /// At a recent `publish_report` a node had left, and fewer than half of the nodes of the last 2 s
+  /// responded.
+  [[nodiscard]] bool has_lost_majority(TimePoint now) const { return now < minority_end_time_; }
+
   /// Returns the node that advertises the site: the one with boot id `incumbent` while it is live,
   /// so that a restart elsewhere changes nothing, and otherwise the lowest live index. The other
   /// nodes displace an incumbent that is one of `bypassed_nodes`.
@@ -49,6 +54,7 @@ class SiteMembership {
     std::optional<NodeReport> early_report;
   };
 
+  void update_majority(TimePoint now);
   void send_report(NodeIndex destination, TimePoint now);
 
   NodeId local_node_;
@@ -60,6 +66,10 @@ class SiteMembership {
   NodeReport broadcast_report_;
   /// The recipient of `published_report_`.
   NodeIndex advertiser_ = 0;
+  NodeSet suspect_nodes_;
+  TimePoint minority_end_time_ = TimePoint::min();
+  size_t peak_node_count_ = 0;
+  TimePoint peak_expiry_time_ = TimePoint::min();
   uint64_t sequence_ = 0;
   TimePoint next_broadcast_ = TimePoint::min();
   uint64_t invalid_message_count_ = 0;

@@ -105,6 +105,74 @@ INSTANTIATE_TEST_SUITE_P(EachRole, NodeFaultTest,
                          testing::Combine(testing::Values("src", "hub", "dst"),
                                           testing::Values(0, 2), testing::Bool()));
 
+struct HostStall {
+  std::string name;
+  std::string site;
+  NodeIndex index = 0;
+  Duration send_delay{};
+  Duration receive_delay{};
+  /// The delays rise over this time; then the loss starts.
+  Duration ramp_duration = 10ms;
+  double loss_ratio = 0;
+};
+
+std::ostream& operator<<(std::ostream& output, const HostStall& stall) {
+  return output << stall.name;
+}
+
+class HostStallTest : public OverlayTest, public testing::WithParamInterface<HostStall> {};
+
+TEST_P(HostStallTest, CostsTheViewersOfOtherNodesNoFrame) {
+  const HostStall& stall = GetParam();
+  start_workload(R"(
+    publishers = [{group = "s", count = 150, sites = ["src"], bitrate_kbps = 100, ramp_s = 0.2, record = false}]
+    viewers = [{group = "s", count = 600, sites = ["dst"], start_s = 0.5, ramp_s = 0.2}])");
+  const NodeId node{get_site(stall.site), stall.index};
+  workload->exclude_node(node);
+  workload->run_until(3s);
+  const int64_t step_count = stall.ramp_duration / 10ms;
+  for (int64_t step = 1; step <= step_count; ++step) {
+    get_simulation().set_node_delay(node, stall.send_delay * step / step_count,
+                                    stall.receive_delay * step / step_count);
+    get_simulation().run_for(10ms);
+  }
+  get_simulation().set_node_loss(node, stall.loss_ratio);
+  workload->run_until(5500ms);
+  EXPECT_LE(workload->get_max_stall(), 400ms);
+  EXPECT_EQ(workload->get_counts().missed_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    EachRole, HostStallTest,
+    testing::Values(HostStall{"SourceOwner", "src", 2, 300ms, 300ms, 600ms},
+                    HostStall{"TransitOwner", "hub", 2, 250ms, 250ms, 500ms, 0.4},
+                    HostStall{"TransitOwnerThatRejoins", "hub", 2, 0ms, 600ms},
+                    HostStall{"DestinationOwner", "dst", 2, 600ms, 0ms, 1s},
+                    HostStall{"NodeThatLosesItsSite", "dst", 2, 400ms, 400ms},
+                    HostStall{"AdvertiserThatLosesItsSite", "dst", 0, 600ms, 0ms},
+                    HostStall{"SlowAdvertiser", "dst", 0, 120ms, 120ms, 300ms, 0.4}));
+
+TEST_F(OverlayTest, DelayStepOfAWholeLinkBypassesNoChannel) {
+  start_workload(long_tail);
+  workload->run_until(2s);
+  apply_event(R"({"type": "set_link", "sites": ["hub", "dst"], "delay_ms": 150, "one_way": true})");
+  workload->run_until(4s);
+  EXPECT_EQ(workload->sum_metric("forwarding_queue_bypasses_total"), 0);
+}
+
+TEST_F(OverlayTest, MinorityAdvertisesItsSiteAfterTheOtherNodesHaveDied) {
+  start_workload(long_tail);
+  workload->run_until(2s);
+  for (int index = 0; index < 5; ++index) {
+    apply_event(fmt::format(R"({{"type": "kill_node", "site": "dst", "node": {}}})", index));
+  }
+  workload->run_until(5500ms);
+  const Backbone& backbone = get_simulation().find_core({get_site("src"), 0})->get_backbone();
+  EXPECT_EQ(backbone.get_network_view().get_live_nodes(get_site("dst")).size(), 2);
+  EXPECT_LE(workload->get_max_stall(), 1s);
+  RecordProperty("max_stall_ms", static_cast<int>(workload->get_max_stall() / 1ms));
+}
+
 TEST_F(OverlayTest, OwnerFailureAtTheSourceLosesNoFrameThatItsLinkHadDropped) {
   start_workload(long_tail);
   apply_event(R"({"type": "set_link", "sites": ["src", "hub"], "loss_percent": 0})");

@@ -35,6 +35,8 @@ class SimulatedWorkload final : SimulationListener {
   void run_until(Duration scenario_time) { simulation_.run_until(start_delay + scenario_time); }
   /// Applies a link, site or node event now.
   void apply_event(const ScenarioEvent& event);
+  /// Takes the clients of `node` out of the statistics, as a kill does.
+  void exclude_node(NodeId node) { failed_nodes_.insert(node); }
 
   [[nodiscard]] Simulation& get_simulation() { return simulation_; }
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
