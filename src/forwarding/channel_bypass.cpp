@@ -34,7 +34,8 @@ void ChannelBypass::update_queue(const QueueSample& sample,
   // A sibling's earlier sample may precede a delay step of the whole link.
   const auto has_short_queue = [&](const QueueSample& sibling) {
     return sibling.delay <= short_queue_delay &&
-           (has_neighbor_queue_ || sibling.send_time >= sample.send_time);
+           (has_neighbor_queue_ || (sibling.send_time >= sample.send_time &&
+                                    sibling.delayed_send_time >= sample.delayed_send_time));
   };
   has_neighbor_queue_ =
       sample.delay > (has_neighbor_queue_ ? short_queue_delay : long_queue_delay) &&

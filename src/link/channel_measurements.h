@@ -18,8 +18,9 @@ enum class ChannelState : uint8_t {
 /// How far the latest round trip exceeded that of the link without queues.
 struct QueueSample {
   Duration delay{};
-  /// When the round trip would have started without the neighbor's feedback delay.
   TimePoint send_time;
+  /// The same plus the neighbor's feedback delay.
+  TimePoint delayed_send_time;
 };
 
 /// The outgoing direction of a channel. Rates are bits per second, IP headers included.

@@ -31,6 +31,10 @@ class DelayEstimator {
   [[nodiscard]] Duration get_excess_delay() const {
     return get_round_trip_time() - min_round_trip_.get_minimum();
   }
+  /// The same for one sample; unlike that minimum, its reference can precede the session.
+  [[nodiscard]] Duration get_queue_delay(const DelaySample& sample) const {
+    return sample.get_round_trip_time() - 2 * clock_offset_.get_known_base_delay();
+  }
 
  private:
   struct MovingAverage {

@@ -42,13 +42,6 @@ Duration get_report_interval(const ChannelConfig& config, ProbeMode mode) {
   return mode == ProbeMode::dormant ? config.dormant_report_interval : config.idle_report_interval;
 }
 
-QueueSample make_queue_sample(const DelaySample& sample, const DelayEstimator& estimator,
-                              TimePoint arrival_time) {
-  const Duration round_trip_time = sample.get_round_trip_time();
-  return {.delay = round_trip_time - 2 * estimator.get_clock_offset().get_known_base_delay(),
-          .send_time = arrival_time - round_trip_time};
-}
-
 }  // namespace
 
 LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& identity,
@@ -58,7 +51,9 @@ LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& ide
       counters_(counters),
       receive_aead_(parameters.receive_key),
       delay_(config.max_clock_drift_ppm, parameters.first_sample, parameters.known_base_delay, now),
-      queue_sample_(make_queue_sample(parameters.first_sample, delay_, now)),
+      queue_sample_{.delay = delay_.get_queue_delay(parameters.first_sample),
+                    .send_time = now - delay_.get_round_trip_time(),
+                    .delayed_send_time = now - delay_.get_round_trip_time()},
       sender_({config, identity, sink, queue, counters, delay_}, parameters.send_key, now),
       failure_detector_(config, now),
       report_writer_(config),
@@ -120,7 +115,9 @@ void LinkSession::handle_report(const Report& report, TimePoint arrival_time, Ti
     const DelaySample delays{sample->arrival_time - sample->send_time,
                              arrival_time - report.send_time};
     delay_.add_sample(delays, now);
-    queue_sample_ = make_queue_sample(delays, delay_, arrival_time);
+    queue_sample_ = {.delay = delay_.get_queue_delay(delays),
+                     .send_time = sample->send_time,
+                     .delayed_send_time = arrival_time - delays.get_round_trip_time()};
     counters_.capacity_reductions +=
         capacity_.add_sample(*sample, get_scheduling_margin(), now) ? 1 : 0;
   }
