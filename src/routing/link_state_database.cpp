@@ -107,7 +107,7 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
   const bool is_source_slow = site == source.site && source_status != advertisement.nodes.end() &&
                               source_status->second.is_slow;
   if (source.site != local_node_.site || source == local_node_ || is_source_slow) {
-    pending_floods_[site] = source == local_node_ ? SiteSet{} : SiteSet{source.site};
+    pending_floods_[site] = source.site == local_node_.site ? SiteSet{} : SiteSet{source.site};
     const bool is_immediate = source == local_node_ || is_urgent_change(stored, advertisement);
     flood_time_ = std::min(flood_time_, is_immediate ? now : now + flood_batch_delay);
   }

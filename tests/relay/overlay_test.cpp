@@ -170,7 +170,6 @@ TEST_F(OverlayTest, MinorityAdvertisesItsSiteAfterTheOtherNodesHaveDied) {
   const Backbone& backbone = get_simulation().find_core({get_site("src"), 0})->get_backbone();
   EXPECT_EQ(backbone.get_network_view().get_live_nodes(get_site("dst")).size(), 2);
   EXPECT_LE(workload->get_max_stall(), 1s);
-  RecordProperty("max_stall_ms", static_cast<int>(workload->get_max_stall() / 1ms));
 }
 
 TEST_F(OverlayTest, OwnerFailureAtTheSourceLosesNoFrameThatItsLinkHadDropped) {
