@@ -17,8 +17,8 @@ import tempfile
 import time
 
 import srt_chain
-from compare_servers import BUILD_DIRECTORY, find_free_ports
-from srt_chain import StreamResult, start_process
+from benchmark_tools import BUILD_DIRECTORY, find_free_ports, start_process
+from srt_chain import StreamResult
 
 SCENARIO = pathlib.Path(__file__).resolve().parents[1] / "scenarios/long-haul.toml"
 SRT_LATENCY_MS = 280  # With 175 ms of path delay, keyframes still arrive before the deadline.

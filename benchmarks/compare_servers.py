@@ -19,8 +19,15 @@ import time
 from collections.abc import Callable
 
 from bar_chart import render_bar_chart
+from benchmark_tools import (
+    BUILD_DIRECTORY,
+    add_variant_option,
+    ensure_clip,
+    find_free_ports,
+    parse_variant,
+    read_cpu_seconds,
+)
 
-BUILD_DIRECTORY = pathlib.Path(__file__).resolve().parents[1] / "build/release"
 NGINX_MODULE = pathlib.Path("/usr/lib/nginx/modules/ngx_rtmp_module.so")
 CERTIFICATE_FILE_NAME = "tls.pem"
 
@@ -111,7 +118,7 @@ def write_certificate(directory: pathlib.Path) -> str:
 
 
 def build_zephyr_command(variant: list[str], workload: Workload, instance: Instance) -> list[str]:
-    binary = next((word for word in variant if "=" not in word), str(BUILD_DIRECTORY / "zephyr"))
+    binary, variant_settings = parse_variant(variant)
     keys = {
         "rtmp.listen": f"127.0.0.1:{instance.rtmp_port}",
         "http.listen": f"127.0.0.1:{instance.http_port}",
@@ -130,7 +137,7 @@ def build_zephyr_command(variant: list[str], workload: Workload, instance: Insta
     if workload.write_delay_ms is not None:
         keys["edge.write_delay_ms"] = workload.write_delay_ms
     options = [f"--set={key}={value}" for key, value in keys.items()]
-    options += [f"--set={word}" for word in variant if "=" in word]
+    options += [f"--set={setting}" for setting in variant_settings]
     return [binary, "relay", f"--data-dir={instance.directory}", *options]
 
 
@@ -162,14 +169,6 @@ def list_servers(arguments: argparse.Namespace, workload: Workload) -> dict[str,
     return servers
 
 
-def find_free_ports(count: int) -> list[int]:
-    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    ports = [listener.getsockname()[1] for listener in listeners]
-    for listener in listeners:
-        listener.close()
-    return ports
-
-
 def wait_for_listener(server: subprocess.Popen[bytes], port: int, log_path: pathlib.Path) -> None:
     deadline = time.monotonic() + 30
     while server.poll() is None and time.monotonic() < deadline:
@@ -177,12 +176,6 @@ def wait_for_listener(server: subprocess.Popen[bytes], port: int, log_path: path
             return
         time.sleep(0.1)
     raise SystemExit(f"the server does not listen on port {port}:\n{log_path.read_text()}")
-
-
-def read_cpu_seconds(pid: int) -> float:
-    """Return the user and system time of all threads."""
-    fields = pathlib.Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def read_resident_kb(pid: int) -> float:
@@ -250,19 +243,6 @@ def measure_server(build_command: CommandBuilder, workload: Workload, duration_s
     }
 
 
-def ensure_clip() -> pathlib.Path:
-    """Return a file with 10 s of 2.9 Mbit/s H.264 and AAC with a keyframe every 2 s."""
-    path = BUILD_DIRECTORY / "benchmark-clip.flv"
-    command = (
-        "ffmpeg -nostdin -loglevel error -f lavfi -i testsrc2=size=1280x720:rate=30 -f lavfi"
-        " -i anoisesrc=sample_rate=44100:seed=1 -t 10 -c:v libx264 -preset veryfast -g 60 -bf 0"
-        " -sc_threshold 0 -b:v 2770k -maxrate 2770k -bufsize 2770k -c:a aac -ac 2 -b:a 128k"
-    )
-    if not path.exists():
-        subprocess.run([*command.split(), str(path)], check=True)
-    return path
-
-
 def print_results(name: str, workload: Workload, results: dict[str, list[Figures]]) -> None:
     unit = "joins/s" if workload.measures_joins else "viewers"
     print(f"\n{name}: {workload.stream_count} streams, {workload.viewer_count} viewers\n")
@@ -292,9 +272,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--viewers", type=int, help="replaces each workload's viewer count")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duration-s", type=float, default=10)
-    parser.add_argument(
-        "--zephyr", action="append", metavar="'LABEL [BINARY] [KEY=VALUE]...'", help="a variant"
-    )
+    add_variant_option(parser)
     parser.add_argument("--plot", type=pathlib.Path, metavar="SVG_FILE")
     parser.add_argument("--no-nginx", action="store_true")
     parser.add_argument("--srs", type=lambda path: os.path.abspath(str(path)), metavar="BINARY")

@@ -25,8 +25,14 @@ import urllib.request
 from collections.abc import Callable
 
 import srt_chain
-from compare_servers import BUILD_DIRECTORY, ensure_clip, read_cpu_seconds
-from srt_chain import start_process
+from benchmark_tools import (
+    BUILD_DIRECTORY,
+    add_variant_option,
+    ensure_clip,
+    parse_variant,
+    read_cpu_seconds,
+    start_process,
+)
 
 SITES = ["ingest", "transit", "egress"]
 BACKBONE_PORT, RTMP_PORT, HTTP_PORT, ADMIN_PORT, SRT_PORT = 7400, 7410, 7420, 7430, 7440
@@ -106,7 +112,7 @@ def build_relay_command(
     directory: pathlib.Path, site: str, addresses: dict[str, str], variant: list[str]
 ) -> list[object]:
     """Write the files of the relay of `site` to `directory` and return its command."""
-    binary = next((word for word in variant if "=" not in word), BUILD_DIRECTORY / "zephyr")
+    binary, variant_settings = parse_variant(variant)
     (directory / f"{site}.toml").write_text(format_topology(addresses))
     (directory / f"{site}.secret").write_text(CLUSTER_SECRET)
     index = SITES.index(site)
@@ -120,7 +126,7 @@ def build_relay_command(
         "native.listen=127.0.0.1:0",
         "auth.anonymous_publish=true",
         "edge.workers=2",
-        *(word for word in variant if "=" in word),
+        *variant_settings,
     ]
     options = [f"--set={setting}" for setting in settings]
     return [binary, "relay", "--data-dir", directory / site, *options]
@@ -232,9 +238,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--srt-mbps", type=float, default=300, help="0 omits SRT")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--duration-s", type=float, default=8)
-    parser.add_argument(
-        "--zephyr", action="append", metavar="'LABEL [BINARY] [KEY=VALUE]...'", help="a variant"
-    )
+    add_variant_option(parser)
     parser.add_argument(
         "--forwarder", action="append", metavar="'LABEL [OPTION]...'", help="of minimal_forwarder"
     )

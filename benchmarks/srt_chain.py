@@ -6,9 +6,7 @@ import dataclasses
 import random
 import socket
 import struct
-import subprocess
 import time
-from collections.abc import Sequence
 
 FRAMES_PER_SECOND = 30
 KEYFRAME_INTERVAL = 60
@@ -36,16 +34,6 @@ def format_srt_url(address: str, mode: str, latency_ms: float, extra_options: st
 
 def format_input_url(port: int) -> str:
     return f"udp://127.0.0.1:{port}?rcvbuf={SOCKET_BUFFER_BYTES}"
-
-
-def start_process(
-    stack: contextlib.ExitStack, command: Sequence[object]
-) -> subprocess.Popen[str]:
-    """Start `command`, whose output is piped, and kill it when `stack` closes."""
-    process = subprocess.Popen([str(word) for word in command], stdout=subprocess.PIPE, text=True)
-    stack.enter_context(process)
-    stack.callback(process.kill)
-    return process
 
 
 def build_transmit_command(input_url: str, output_url: str) -> list[str]:

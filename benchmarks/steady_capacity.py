@@ -12,7 +12,7 @@ import tempfile
 import time
 import tomllib
 
-from compare_servers import BUILD_DIRECTORY
+from benchmark_tools import BUILD_DIRECTORY
 
 SCENARIO_PATH = pathlib.Path(__file__).resolve().parents[1] / "scenarios/steady.toml"
 SCALES = [3.2, 2.4, 2.0, 1.6, 1.28, 1.0]

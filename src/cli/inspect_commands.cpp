@@ -128,7 +128,11 @@ std::shared_ptr<InspectOptions> define_inspect_command(CLI::App& command, const 
     if (!body) {
       throw_error("GET {} failed: {}", url, body.error().message);
     }
-    const json document = json::parse(*body);
+    const json document = json::parse(*body, nullptr, false);
+    if (!document.is_object()) {
+      throw_error("GET {} returned no JSON object; --admin-url must name a node's admin.listen",
+                  url);
+    }
     options->prints_json ? fmt::print("{}\n", document.dump(2)) : print_document(document);
   });
   return options;

@@ -156,7 +156,7 @@ void define_publish_command(CLI::App& command) {
   command
       .add_option("--timeout-s", options->timeout_s,
                   "Seconds to wait for the first edge, and for the last acknowledgements")
-      ->check(CLI::PositiveNumber)
+      ->check(CLI::Range(1U, UINT32_MAX))
       ->capture_default_str();
   command.callback([options] { PublishCommand(*options).run_broadcast(); });
 }

@@ -61,10 +61,10 @@ void define_simulate_command(CLI::App& command) {
   command.add_option("--seed", options->first_seed, "First seed")->capture_default_str();
   command
       .add_option("--count", options->seed_count, "Number of seeds; a single one logs its faults")
-      ->check(CLI::PositiveNumber)
+      ->check(CLI::Range(1U, UINT32_MAX))
       ->capture_default_str();
   command.add_option("--jobs", options->job_count, "Threads; default: one per core")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(1U, UINT32_MAX));
   command.callback([options] { run_seeds(*options); });
 }
 

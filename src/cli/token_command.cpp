@@ -27,7 +27,7 @@ void define_token_command(CLI::App& command) {
                                                      "Stream that the token may play and replay");
   scopes.require_option(1);
   command.add_option("--lifetime-s", options->lifetime_s, "Seconds until the token expires")
-      ->check(CLI::PositiveNumber)
+      ->check(CLI::Range(1U, UINT32_MAX))
       ->capture_default_str();
   command.callback([options, play_option] {
     const TokenScope scope = play_option->empty() ? TokenScope::publish : TokenScope::play;

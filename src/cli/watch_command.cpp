@@ -142,7 +142,7 @@ void define_watch_command(CLI::App& command) {
   CLI::Option* output = command.add_option("-o,--output", options->output_path,
                                            "FLV file to write, or - for the standard output");
   command.add_option("--duration-s", options->duration_s, "Stop after this many seconds")
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(1U, UINT32_MAX));
   command.add_flag("--follow", options->follows_next_broadcast,
                    "Wait for the next broadcast when one ends");
   command

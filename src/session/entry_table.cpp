@@ -27,11 +27,11 @@ Result<RegistrarEntry> parse_entry(const session_proto::Entry& input) {
 }
 
 EntryTable::EntryTable(SessionContext& context, KeyValueStore& store, const std::string& region,
-                       SyncCallback on_synced)
+                       SyncCallback handle_sync)
     : context_(context),
       store_(store),
       key_prefix_(fmt::format("session/1/{}/", region)),
-      on_synced_(std::move(on_synced)) {
+      handle_sync_(std::move(handle_sync)) {
   store.scan_prefix(key_prefix_,
                     [this](std::string_view key, ByteSpan value) { load_entry(key, value); });
 }
@@ -98,7 +98,7 @@ void EntryTable::handle_commit(const Result<void>& result, TimePoint now) {
   }
   for (const StreamId stream : streams) {
     if (is_synced(stream)) {
-      on_synced_(stream);
+      handle_sync_(stream);
     }
   }
 }

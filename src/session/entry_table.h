@@ -29,9 +29,9 @@ class EntryTable {
  public:
   using SyncCallback = std::function<void(StreamId stream)>;
 
-  /// Loads the entries of `region`. `on_synced` is called for each entry that becomes synced.
+  /// Loads the entries of `region`. `handle_sync` is called for each entry that becomes synced.
   EntryTable(SessionContext& context, KeyValueStore& store, const std::string& region,
-             SyncCallback on_synced);
+             SyncCallback handle_sync);
 
   [[nodiscard]] const std::map<StreamId, RegistrarEntry>& get_entries() const { return entries_; }
   [[nodiscard]] RegistrarEntry* find_entry(StreamId stream);
@@ -60,7 +60,7 @@ class EntryTable {
   SessionContext& context_;
   KeyValueStore& store_;
   std::string key_prefix_;
-  SyncCallback on_synced_;
+  SyncCallback handle_sync_;
   std::map<StreamId, RegistrarEntry> entries_;
   absl::btree_set<StreamId> changed_;
   absl::btree_set<StreamId> committing_;

@@ -95,7 +95,7 @@ void LeaseTable::acknowledge_revocations(Lease& lease, uint64_t applied_count) {
 void LeaseTable::remove_blocker(StreamId stream) {
   if (--blocker_counts_.at(stream) == 0) {
     blocker_counts_.erase(stream);
-    callbacks_.on_unblocked(stream);
+    callbacks_.handle_unblocked_stream(stream);
   }
 }
 
@@ -124,7 +124,7 @@ void LeaseTable::expire_leases(TimePoint now) {
     }
     const TimePoint removal_time = lease.expiry + context_.config.edge_timeout;
     if (removal_time <= now) {
-      callbacks_.on_edge_removed(item->first, now);
+      callbacks_.handle_edge_removal(item->first, now);
       changed_edges_.erase(item->first);
       item = leases_.erase(item);
     } else {

@@ -24,9 +24,9 @@ class LeaseTable {
  public:
   struct Callbacks {
     /// Every revoked holder of the stream has acknowledged or has outlived its lease.
-    std::function<void(StreamId stream)> on_unblocked;
+    std::function<void(StreamId stream)> handle_unblocked_stream;
     /// The edge's grant has been discarded; its lease expired `edge_timeout` ago.
-    std::function<void(const EdgeId& edge, TimePoint now)> on_edge_removed;
+    std::function<void(const EdgeId& edge, TimePoint now)> handle_edge_removal;
   };
 
   LeaseTable(SessionContext& context, Callbacks callbacks)

@@ -8,9 +8,10 @@ Registrar::Registrar(SessionContext& context, KeyValueStore& store, const CellSp
                      TimePoint now)
     : context_(context),
       table_(context, store, cell.region, [this](StreamId stream) { answer_requests(stream); }),
-      leases_(context, {.on_unblocked = [this](StreamId stream) { answer_requests(stream); },
-                        .on_edge_removed = [this](const EdgeId& edge,
-                                                  TimePoint time) { remove_edge(edge, time); }}),
+      leases_(context,
+              {.handle_unblocked_stream = [this](StreamId stream) { answer_requests(stream); },
+               .handle_edge_removal = [this](const EdgeId& edge,
+                                             TimePoint time) { remove_edge(edge, time); }}),
       orphans_(context.config.orphan_timeout) {
   set_membership(cell, now);
 }

@@ -75,7 +75,7 @@ void RegistrarChannel::flush_heartbeats(const CellSpec& cell, bool is_heartbeat_
     heartbeat.set_has_reclaimed(has_reclaimed());
     while (has_sendable_request() &&
            std::cmp_less(heartbeat.requests_size(), context_->config.max_batch_size)) {
-      // Newest first: under overload the oldest requests are those whose clients give up next, and
+      // Newest first: under overload the oldest requests are those whose clients time out next, and
       // releases, which nobody waits for, are older than the claims that caused them.
       const uint64_t request_id =
           unsent_requests_.extract(std::prev(unsent_requests_.end())).value();

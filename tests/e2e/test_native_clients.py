@@ -69,15 +69,15 @@ def test_recording_is_complete_after_publisher_edge_dies(
     assert_exit_code(start_client("watch", *discover_at["cgk"]), 1, "cannot discover edges")
 
 
-def test_full_edge_redirects_newcomer(start_cluster, start_client, publish_stream, wait_until):
+def test_full_edge_redirects_new_viewer(start_cluster, start_client, publish_stream, wait_until):
     cluster = start_cluster("small", "--set", "edge.workers=1", "--set", "edge.max_viewers=1")
     publish_stream(cluster.create_publish_url("sin", STREAM))
     edge = cluster.get_node("fra")["native_address"]
     admitted = start_client("watch", "--edge", edge)
     wait_until(lambda: "first picture" in admitted.read_log())
-    newcomer = start_client("watch", "--edge", edge)
+    new_viewer = start_client("watch", "--edge", edge)
     expected_edge = cluster.get_node("lon")["native_address"]
-    wait_until(lambda: f"{expected_edge}: " in newcomer.read_log(), description="lon serves it")
+    wait_until(lambda: f"{expected_edge}: " in new_viewer.read_log(), description="lon serves it")
     assert f"{edge}: " in admitted.read_log()
 
 

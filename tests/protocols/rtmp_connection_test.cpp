@@ -283,7 +283,7 @@ TEST_F(RtmpConnectionTest, ReconnectRequestNamesAlternateEdgeOnlyIfItServesRtmp)
   for (const auto& [rtmp_url, expected_url] :
        {std::pair{"rtmp://other", "rtmp://other/live"}, {"", ""}}) {
     const NodeSpec alternate{.rtmp_url = rtmp_url};
-    start_server({.find_alternate_edge = [alternate] { return alternate; }});
+    start_server({.find_alternate_edge = [alternate] { return std::optional(alternate); }});
     RtmpClient viewer(io_context_, address_, "live", {{"capsEx", 1.0}});
     ASSERT_EQ(viewer.start_playing("a").code, "NetStream.Play.Start");
     core_->get_server().start_drain();

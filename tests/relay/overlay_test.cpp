@@ -408,12 +408,12 @@ TEST_F(OverlayTest, IdleNodesProbeLessOftenAndStillDetectAFailure) {
   };
   const double active_bytes = measure_report_bytes(1s);
   EXPECT_LT(measure_report_bytes(8s), active_bytes / 3);
-  const NodeId victim{get_site("dst"), 3};
-  get_simulation().kill_node(victim);
+  const NodeId killed_node{get_site("dst"), 3};
+  get_simulation().kill_node(killed_node);
   get_simulation().run_for(1s);
   EXPECT_FALSE(
       get_simulation().find_core(observer)->get_backbone().get_network_view().find_node_status(
-          victim));
+          killed_node));
 }
 
 TEST_F(OverlayTest, OverloadShedsWholeStreamsAndTellsTheirViewers) {
