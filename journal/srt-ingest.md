@@ -26,6 +26,13 @@ lines; its tests take their input from libavformat's muxer and from ffmpeg. We d
 early at a stuffed transport packet, which would save one frame interval: the format allows stuffing
 anywhere, and a wrong guess corrupts a frame.
 
+**Uplink loss.** After a packet that SRT cannot repair, video is skipped to the next keyframe. We first numbered
+only the published frames, taking frames that never entered the backbone to be outside the promises. An audit
+cut a publisher's edge off for 2.6 s: intact frames were then skipped, and no viewer got a gap. The loss and
+each skipped frame now use up a sequence number, over WHIP too. Lost WHIP audio does not: it is never
+retransmitted, so it is frequent, and each gap would stop video until a keyframe. The gap travels with the
+next published frame, so a stream without audio reports it only at that keyframe.
+
 **Which libsrt.** The machine had the OpenSSL build's headers, but Debian's libavformat loads the GnuTLS
 build. Two builds in one process export the same symbols, so we link the GnuTLS one.
 

@@ -33,7 +33,7 @@ class Publication {
   /// `ticket` comes from `handle_ticket`, at any edge. Ignored after an earlier `claim`.
   void claim(Bytes ticket, uint32_t attempt, const PublishOptions& options);
 
-  /// These are ignored unless `is_accepted`. `sequence` counts from 0 without holes.
+  /// These are ignored unless `is_accepted`. `sequence` rises from 0; a hole becomes a gap.
   void publish_frame(FrameSequence sequence, TimePoint ingest_time, MediaFrame media,
                      std::optional<SegmentPosition> segment = std::nullopt);
   void upload_segment(uint32_t index, SharedBytes bytes);

@@ -28,7 +28,7 @@ Result<std::optional<MediaFrame>> FlvDemuxer::parse_tag(Track track, uint32_t ti
     builder_.set_record(track, packet.header.codec, packet.payload);
     return std::nullopt;
   }
-  std::optional<MediaFrame> frame = builder_.build_frame(
+  std::optional<BuiltFrame> frame = builder_.build_frame(
       packet.header.codec,
       {.track = track,
        .is_keyframe = packet.header.is_keyframe,
@@ -36,7 +36,7 @@ Result<std::optional<MediaFrame>> FlvDemuxer::parse_tag(Track track, uint32_t ti
        .composition_offset = packet.header.composition_offset,
        .payload = body.get_slice(packet.payload.data() - body.data(), packet.payload.size())});
   skipped_count_ += frame ? 0 : 1;
-  return frame;
+  return frame ? std::optional(std::move(frame->media)) : std::nullopt;
 }
 
 }  // namespace zephyr

@@ -6,9 +6,19 @@
 
 namespace zephyr {
 
-std::optional<MediaFrame> FrameBuilder::build_frame(Codec codec, MediaFrame frame) {
+void FrameBuilder::interrupt_video() {
+  if (std::exchange(has_video_started_, false)) {
+    was_video_interrupted_ = true;
+    record_lost_frame();
+  }
+}
+
+std::optional<BuiltFrame> FrameBuilder::build_frame(Codec codec, MediaFrame frame) {
   if (!(frame.track == Track::video ? prepare_video_frame(codec, frame)
                                     : prepare_audio_frame(codec, frame))) {
+    if (frame.track == Track::video && was_video_interrupted_) {
+      record_lost_frame();
+    }
     return std::nullopt;
   }
   if (configuration_->video_codec == Codec::none &&
@@ -20,7 +30,7 @@ std::optional<MediaFrame> FrameBuilder::build_frame(Codec codec, MediaFrame fram
   if (std::exchange(is_configuration_changed_, false) || frame.is_keyframe) {
     frame.configuration = configuration_;
   }
-  return frame;
+  return BuiltFrame{std::move(frame), std::exchange(lost_frame_count_, 0)};
 }
 
 bool FrameBuilder::prepare_video_frame(Codec codec, const MediaFrame& frame) {

@@ -50,9 +50,9 @@ void IngestSession::claim_stream() {
 }
 
 Result<void> IngestSession::publish_frame(MediaFrame media, TimePoint ingest_time) {
+  const FrameSequence sequence = std::exchange(next_sequence_, next_sequence_ + 1);
   if (publication_->is_accepted()) {
-    publication_->publish_frame(std::exchange(next_sequence_, next_sequence_ + 1), ingest_time,
-                                std::move(media));
+    publication_->publish_frame(sequence, ingest_time, std::move(media));
     return {};
   }
   if (ingest_time >= confirmation_time_) {
@@ -68,14 +68,13 @@ Result<void> IngestSession::publish_frame(MediaFrame media, TimePoint ingest_tim
         "more than {} bytes of media arrived before the claim was accepted; send in real time",
         max_pending_bytes);
   }
-  pending_frames_.push_back({std::move(media), ingest_time});
+  pending_frames_.push_back({sequence, std::move(media), ingest_time});
   return {};
 }
 
 void IngestSession::handle_claim_accepted(const ClaimAccepted& /*event*/) {
   for (PendingFrame& frame : std::exchange(pending_frames_, {})) {
-    publication_->publish_frame(std::exchange(next_sequence_, next_sequence_ + 1),
-                                frame.ingest_time, std::move(frame.media));
+    publication_->publish_frame(frame.sequence, frame.ingest_time, std::move(frame.media));
   }
   if (ping_state_ == PingState::answered) {
     callbacks_.confirm_start();

@@ -45,10 +45,13 @@ class IngestSession final : private PublicationListener {
   void handle_ping_timeout();
 
   Result<void> publish_frame(MediaFrame media, TimePoint ingest_time);
+  /// Leaves `count` sequence numbers unused; viewers get them as a gap before the next frame.
+  void skip_frames(uint64_t count) { next_sequence_ = next_sequence_ + count; }
   void end_stream() { publication_->end_stream(); }
 
  private:
   struct PendingFrame {
+    FrameSequence sequence;
     MediaFrame media;
     TimePoint ingest_time;
   };

@@ -96,6 +96,19 @@ def start_relay(zephyr_binary, start_process, tmp_path):
 
 
 @pytest.fixture
+def start_lossy_proxy(zephyr_binary, start_process):
+    """start_lossy_proxy(target, delay_ms, loss_percent) returns a loopback UDP port."""
+
+    def start_proxy(target, delay_ms, loss_percent):
+        arguments = [zephyr_binary, "emulate", f"--target={target}", f"--delay-ms={delay_ms}"]
+        arguments += [f"--loss-percent={loss_percent}"]
+        process = start_process(arguments, stdout=subprocess.PIPE)
+        return json.loads(process.stdout.readline())["listen"].rpartition(":")[2]
+
+    return start_proxy
+
+
+@pytest.fixture
 def publish_stream(start_process):
     """publish_stream(rtmp_url) starts ffmpeg with a small H.264 test picture."""
 

@@ -3,6 +3,7 @@
 import signal
 import subprocess
 import urllib.parse
+import urllib.request
 
 import pytest
 from http_tools import count_durable_segments
@@ -103,6 +104,23 @@ def test_backlog_of_paused_edge_is_reported_as_gap(start_cluster, start_publishe
     timestamps_ms = viewer.video_timestamps_ms
     assert max(b - a for a, b in zip(timestamps_ms, timestamps_ms[1:])) >= 1300
     assert b"onGap" in viewer.data
+
+
+def test_unrepaired_uplink_loss_is_reported_as_gap(
+    start_relay, start_lossy_proxy, start_publisher, wait_until
+):
+    relay = start_relay()
+    # The round trip exceeds srt.latency_ms, so every retransmission is too late.
+    port = start_lossy_proxy(relay.get_address("SRT"), delay_ms=100, loss_percent=2)
+    start_publisher(f"srt://127.0.0.1:{port}", format_stream_id(relay.create_token(STREAM)))
+    data = bytearray()
+    with urllib.request.urlopen(f"{relay.get_http_url()}/live/{STREAM}.flv", timeout=30) as viewer:
+
+        def has_received_gap():
+            data.extend(viewer.read1())
+            return b"onGap" in data
+
+        wait_until(has_received_gap, description="the viewer receives onGap")
 
 
 def test_relay_checks_token_and_passphrase(start_relay, start_publisher, clip, tmp_path):

@@ -1,6 +1,5 @@
 """Publishes over WHIP and plays over WHEP in Chromium, from a page of another origin."""
 
-import json
 import pathlib
 import subprocess
 import urllib.request
@@ -89,20 +88,19 @@ def test_browser_stream_crosses_sites_and_follows_takeover(
         wait_until(lambda: read_metrics(admin_url)[f"edge_{metric}"] == count - 1)
 
 
-def test_nack_repairs_loss_on_both_last_miles(start_relay, start_process, open_page):
+def test_nack_repairs_loss_on_both_last_miles(start_relay, start_lossy_proxy, open_page):
     relay = start_relay()
     http_url = relay.get_http_url()
     admin_url = relay.get_http_url("admin")
 
-    def start_lossy_proxy():
-        arguments = [relay.binary, "emulate", "--target", relay.get_address("WebRTC")]
-        arguments += ["--delay-ms", "10", "--loss-percent", "4"]
-        process = start_process(arguments, stdout=subprocess.PIPE)
-        return json.loads(process.stdout.readline())["listen"].rpartition(":")[2]
+    uplink_port, downlink_port = (
+        start_lossy_proxy(relay.get_address("WebRTC"), delay_ms=10, loss_percent=4)
+        for _ in range(2)
+    )
 
     page = open_page(f"{http_url}/v1/edges")
-    page.publish_stream("publisher", http_url, relay.create_token(STREAM), start_lossy_proxy())
-    page.play_stream("viewer", http_url, proxy_port=start_lossy_proxy())
+    page.publish_stream("publisher", http_url, relay.create_token(STREAM), uplink_port)
+    page.play_stream("viewer", http_url, proxy_port=downlink_port)
     page.wait_for_increase("viewer", INBOUND_VIDEO, "framesDecoded", 1)
     first_sent_count = page.read_statistic("publisher", OUTBOUND_VIDEO, "framesSent")
     page.wait_for_increase("viewer", INBOUND_VIDEO, "framesDecoded", 100)

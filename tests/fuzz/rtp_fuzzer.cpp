@@ -8,8 +8,8 @@ namespace zephyr {
 /// The datagrams of a WHIP publisher: STUN, SRTP and, as if decrypted, RTCP, and RTP with H.264 and
 /// Opus.
 void run_fuzz_input(ByteSpan input) {
-  const auto publish_frame = [](const MediaFrame& frame, TimePoint /*ingest_time*/) {
-    check_ingested_frame(frame);
+  const auto publish_frame = [](const BuiltFrame& frame, TimePoint /*ingest_time*/) {
+    check_ingested_frame(frame.media);
     return Result<void>();
   };
   const auto send_rtcp = [](const Bytes& packet) {

@@ -14,7 +14,7 @@ void run_fuzz_input(ByteSpan input) {
     if (!frames) {
       return;
     }
-    std::ranges::for_each(*frames, check_ingested_frame);
+    std::ranges::for_each(*frames, check_ingested_frame, &BuiltFrame::media);
   }
 }
 

@@ -61,11 +61,13 @@ class RtpMediaTest : public testing::Test {
   std::vector<Bytes> packets_;
   RtpSender sender_{formats, std::bind_front(&RtpMediaTest::record_packet, this)};
   std::vector<MediaFrame> frames_;
+  std::vector<uint64_t> lost_frame_counts_;
   std::vector<uint16_t> missing_sequences_;
   size_t keyframe_request_count_ = 0;
   RtpReceiver receiver_{formats,
-                        {[this](MediaFrame frame, TimePoint /*ingest_time*/) {
-                           frames_.push_back(std::move(frame));
+                        {[this](BuiltFrame frame, TimePoint /*ingest_time*/) {
+                           frames_.push_back(std::move(frame.media));
+                           lost_frame_counts_.push_back(frame.lost_frame_count);
                            return Result<void>();
                          },
                          [this](const Bytes& packet) { record_feedback(packet); }}};
@@ -168,6 +170,18 @@ TEST_F(RtpMediaTest, NeverPublishesFrameThatLostAnyPacketOrItsReference) {
       EXPECT_EQ(frames_.size(), frame_count + 1);
     }
   }
+}
+
+TEST_F(RtpMediaTest, CountsDamagedAndSkippedFramesAtNextKeyframe) {
+  receive_packets(send_video(true));
+  std::vector<Bytes> packets = send_video(false);
+  packets.erase(packets.begin() + 1);
+  receive_packets(packets);
+  receive_packets(send_video(false));
+  ASSERT_TRUE(receiver_.handle_timer(now_ += RtpReceiver::max_video_wait));
+  receive_packets(send_video(true));
+  receive_packets(send_video(false));
+  EXPECT_THAT(lost_frame_counts_, ElementsAre(0, 2, 0));
 }
 
 TEST_F(RtpMediaTest, AsksForKeyframesPeriodically) {

@@ -32,7 +32,8 @@ std::vector<MediaFrame> demux_frames(ByteSpan stream, size_t read_size = 7 * pac
   std::vector<MediaFrame> frames;
   for (size_t offset = 0; offset < stream.size(); offset += read_size) {
     const ByteSpan data = stream.subspan(offset, std::min(read_size, stream.size() - offset));
-    std::ranges::move(demuxer.parse_data(data).value(), std::back_inserter(frames));
+    std::ranges::transform(demuxer.parse_data(data).value(), std::back_inserter(frames),
+                           &BuiltFrame::media);
   }
   return frames;
 }
@@ -69,6 +70,33 @@ TEST(TransportStreamTest, SkipsFromLostPacketToNextKeyframeAndIgnoresDuplicate) 
   Bytes with_duplicate(stream.begin(), packet + packet_size);
   with_duplicate.insert(with_duplicate.end(), packet, stream.end());
   EXPECT_EQ(demux_frames(with_duplicate).at(1).payload, demux_frames(stream).at(1).payload);
+}
+
+TEST(TransportStreamTest, CountsLostAndSkippedFramesAtNextKeyframeButNotAtFirst) {
+  const Bytes stream = mux_video_frames(7, 0s, 20 * packet_size);
+  const auto list_lost_frame_counts = [&](size_t lost_packet_index) {
+    Bytes with_loss = stream;
+    const auto packet = with_loss.begin() + lost_packet_index * packet_size;
+    with_loss.erase(packet, packet + packet_size);
+    std::vector<uint64_t> counts;
+    std::ranges::transform(TransportStreamDemuxer().parse_data(with_loss).value(),
+                           std::back_inserter(counts), &BuiltFrame::lost_frame_count);
+    return counts;
+  };
+  EXPECT_THAT(list_lost_frame_counts(35), testing::ElementsAre(0, keyframe_period - 1, 0));
+  EXPECT_THAT(list_lost_frame_counts(10), testing::ElementsAre(0, 0));
+}
+
+TEST(TransportStreamTest, CountsLossInStreamWithoutVideo) {
+  const MediaFrame frame{.track = Track::audio,
+                         .configuration = std::make_shared<CodecConfiguration>(CodecConfiguration{
+                             .audio_codec = Codec::aac, .audio_record = {0x14, 0x08}}),
+                         .payload = SharedBytes(Bytes(240))};
+  const Bytes stream = *mux_transport_stream({&frame, 1});
+  TransportStreamDemuxer demuxer;
+  EXPECT_EQ(demuxer.parse_data(stream)->at(0).lost_frame_count, 0);
+  demuxer.handle_loss();
+  EXPECT_EQ(demuxer.parse_data(stream)->at(0).lost_frame_count, 1);
 }
 
 TEST(TransportStreamTest, AcceptsLargeKeyframeAndNamesLimitAndWrongFormat) {

@@ -42,8 +42,8 @@ class WhepClient {
         dtls_(context, description_.is_dtls_passive, description_.fingerprint,
               [this](ByteSpan datagram) { socket_.queue_datagram(server_, datagram); }),
         receiver_(description_.formats,
-                  {[handle_frame = std::move(handle_frame)](MediaFrame frame, TimePoint) {
-                     handle_frame(std::move(frame));
+                  {[handle_frame = std::move(handle_frame)](BuiltFrame frame, TimePoint) {
+                     handle_frame(std::move(frame.media));
                      return Result<void>();
                    },
                    [this](Bytes packet) {

@@ -89,16 +89,17 @@ Result<void> SrtPublisher::publish_message(ByteSpan message, const SRT_MSGCTRL& 
   }
   expected_sequence_ = control.pktseq == max_sequence_number ? 0 : control.pktseq + 1;
 
-  Result<std::vector<MediaFrame>> frames = demuxer_.parse_data(message);
+  Result<std::vector<BuiltFrame>> frames = demuxer_.parse_data(message);
   EdgeStatistics& statistics = worker_.get_statistics();
   statistics.received_bytes.add(static_cast<int64_t>(message.size()));
   statistics.skipped_messages.add(static_cast<int64_t>(demuxer_.take_skipped_count()));
   if (!frames) {
     return std::unexpected(frames.error());
   }
-  for (MediaFrame& frame : *frames) {
+  for (BuiltFrame& frame : *frames) {
+    ingest_->skip_frames(frame.lost_frame_count);
     last_frame_time_ = last_message_time_;
-    if (auto result = ingest_->publish_frame(std::move(frame), last_message_time_); !result) {
+    if (auto result = ingest_->publish_frame(std::move(frame.media), last_message_time_); !result) {
       return result;
     }
   }

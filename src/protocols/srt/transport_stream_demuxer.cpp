@@ -67,7 +67,7 @@ size_t get_declared_pes_size(ByteSpan packet) {
 
 }  // namespace
 
-Result<std::vector<MediaFrame>> TransportStreamDemuxer::parse_data(ByteSpan data) {
+Result<std::vector<BuiltFrame>> TransportStreamDemuxer::parse_data(ByteSpan data) {
   while (!data.empty()) {
     if (partial_packet_.empty() && data[0] != sync_byte) {
       if (map_pid_ == null_pid) {
@@ -91,6 +91,9 @@ void TransportStreamDemuxer::handle_loss() {
   partial_packet_.clear();
   discard_packet(Track::video);
   discard_packet(Track::audio);
+  if (get_stream(Track::video).pid == null_pid && get_stream(Track::audio).pid != null_pid) {
+    builder_.record_lost_frame();
+  }
 }
 
 Result<void> TransportStreamDemuxer::parse_packet(ByteSpan packet) {
@@ -311,7 +314,7 @@ void TransportStreamDemuxer::add_audio_frames(ByteSpan payload, Duration present
 }
 
 void TransportStreamDemuxer::add_frame(Codec codec, MediaFrame frame) {
-  if (std::optional<MediaFrame> built = builder_.build_frame(codec, std::move(frame))) {
+  if (std::optional<BuiltFrame> built = builder_.build_frame(codec, std::move(frame))) {
     frames_.push_back(std::move(*built));
   } else {
     ++skipped_count_;

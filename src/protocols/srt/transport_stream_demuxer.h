@@ -20,7 +20,7 @@ class TransportStreamDemuxer {
 
   /// Returns the frames that `data` completes; it may start and end within a packet. A video frame
   /// whose PES packet declares no length is complete when the next one starts.
-  Result<std::vector<MediaFrame>> parse_data(ByteSpan data);
+  Result<std::vector<BuiltFrame>> parse_data(ByteSpan data);
 
   /// Discards incomplete frames, and video up to the next keyframe.
   void handle_loss();
@@ -64,7 +64,7 @@ class TransportStreamDemuxer {
   Duration next_audio_time_{};
   TimestampUnwrapper<33> timestamps_{ticks_per_second};
   FrameBuilder builder_;
-  std::vector<MediaFrame> frames_;
+  std::vector<BuiltFrame> frames_;
   size_t skipped_count_ = 0;
 };
 

@@ -176,7 +176,7 @@ Result<void> RtpReceiver::publish_frame(Codec codec, MediaFrame frame, uint32_t 
         "turn B-frames off in the encoder, or publish over RTMP or SRT");
   }
   frame.decode_time = state.source->convert_timestamp(timestamp);
-  std::optional<MediaFrame> built = builder_.build_frame(codec, std::move(frame));
+  std::optional<BuiltFrame> built = builder_.build_frame(codec, std::move(frame));
   if (!built) {
     ++skipped_count_;
     return {};

@@ -24,7 +24,7 @@ class RtpReceiver {
   static constexpr Duration min_keyframe_request_interval = 300ms;
 
   struct Callbacks {
-    std::function<Result<void>(MediaFrame frame, TimePoint ingest_time)> publish_frame;
+    std::function<Result<void>(BuiltFrame frame, TimePoint ingest_time)> publish_frame;
     std::function<void(Bytes packet)> send_rtcp;
   };
 

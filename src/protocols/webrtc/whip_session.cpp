@@ -37,8 +37,13 @@ class WhipSession final : public WebrtcSession {
     receiver_ = std::make_unique<RtpReceiver>(
         get_request().offer.formats,
         RtpReceiver::Callbacks{
-            .publish_frame = std::bind_front(&IngestSession::publish_frame, ingest_.get()),
+            .publish_frame = std::bind_front(&WhipSession::publish_frame, this),
             .send_rtcp = [this](Bytes packet) { send_rtcp(std::move(packet)); }});
+  }
+
+  Result<void> publish_frame(BuiltFrame frame, TimePoint ingest_time) {
+    ingest_->skip_frames(frame.lost_frame_count);
+    return ingest_->publish_frame(std::move(frame.media), ingest_time);
   }
 
   void handle_rtp(ByteSpan packet, TimePoint arrival_time) override {
