@@ -80,7 +80,7 @@ class FlvSocketViewer final : public SocketViewer {
         read_socket(buffer);
       }
       request.clear();
-      get_value_or_throw(tls_->encrypt(to_byte_span(text), request));
+      get_value_or_throw(tls_->encrypt_bytes(to_byte_span(text), request));
     }
     boost::asio::write(socket_, boost::asio::buffer(request));
     constexpr std::string_view header_end = "\r\n\r\n";
@@ -118,7 +118,7 @@ class FlvSocketViewer final : public SocketViewer {
       return;
     }
     Bytes reply;
-    get_value_or_throw(tls_->decrypt(bytes, input_, reply));
+    get_value_or_throw(tls_->decrypt_bytes(bytes, input_, reply));
     boost::asio::write(socket_, boost::asio::buffer(reply));
   }
 

@@ -36,7 +36,7 @@ class WebSocketViewer : public std::enable_shared_from_this<WebSocketViewer> {
     read_message();
   }
 
-  void close() { socket_.next_layer().close(); }
+  void close_socket() { socket_.next_layer().close(); }
 
  private:
   void read_message() {
@@ -86,7 +86,7 @@ class WebSocketViewerGroup final : public ViewerGroup {
   }
 
   void remove_newest_viewer() override {
-    viewers_.back()->close();
+    viewers_.back()->close_socket();
     viewers_.pop_back();
   }
 

@@ -108,7 +108,7 @@ TlsSession::~TlsSession() {
   SSL_free(ssl_);
 }
 
-Result<void> TlsSession::decrypt(ByteSpan input, Bytes& plaintext, Bytes& output) {
+Result<void> TlsSession::decrypt_bytes(ByteSpan input, Bytes& plaintext, Bytes& output) {
   input_ = input;
   output_ = &output;
   ERR_clear_error();
@@ -126,7 +126,7 @@ Result<void> TlsSession::decrypt(ByteSpan input, Bytes& plaintext, Bytes& output
   return {};
 }
 
-Result<void> TlsSession::encrypt(ByteSpan plaintext, Bytes& output) {
+Result<void> TlsSession::encrypt_bytes(ByteSpan plaintext, Bytes& output) {
   output_ = &output;
   size_t size = 0;
   if (!plaintext.empty() && SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &size) != 1) {
@@ -135,7 +135,7 @@ Result<void> TlsSession::encrypt(ByteSpan plaintext, Bytes& output) {
   return {};
 }
 
-void TlsSession::close(Bytes& output) {
+void TlsSession::write_closure_alert(Bytes& output) {
   output_ = &output;
   if (is_established_ && (SSL_get_shutdown(ssl_) & SSL_SENT_SHUTDOWN) == 0) {
     SSL_shutdown(ssl_);

@@ -30,18 +30,18 @@ class TlsSession {
   /// Creates the server's end.
   explicit TlsSession(const TlsContext& context);
   /// Creates the client's end, which requires a certificate for `host`, a name or an IP address.
-  /// Call `decrypt` with no input to start the handshake.
+  /// Call `decrypt_bytes` with no input to start the handshake.
   TlsSession(const TlsContext& context, const std::string& host);
   ~TlsSession();
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
   /// Consumes all of `input`, advances the handshake, and appends application data to `plaintext`.
-  Result<void> decrypt(ByteSpan input, Bytes& plaintext, Bytes& output);
+  Result<void> decrypt_bytes(ByteSpan input, Bytes& plaintext, Bytes& output);
   /// Requires `is_established()`.
-  Result<void> encrypt(ByteSpan plaintext, Bytes& output);
+  Result<void> encrypt_bytes(ByteSpan plaintext, Bytes& output);
   /// Writes the closure alert, once.
-  void close(Bytes& output);
+  void write_closure_alert(Bytes& output);
 
   [[nodiscard]] bool is_established() const { return is_established_; }
   /// True after the peer's closure alert.

@@ -83,7 +83,7 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
   void decrypt_input(ByteSpan input) {
     const bool was_established = tls->is_established();
     plaintext.clear();
-    if (const Result<void> result = tls->decrypt(input, plaintext, tls_output); !result) {
+    if (const Result<void> result = tls->decrypt_bytes(input, plaintext, tls_output); !result) {
       report_error(result.error());
       return;
     }
@@ -104,7 +104,7 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
     if (!tls || !tls->is_established()) {
       return {};
     }
-    Result<void> result = tls->encrypt(pending, writing);
+    Result<void> result = tls->encrypt_bytes(pending, writing);
     pending.clear();
     return result;
   }

@@ -44,12 +44,12 @@ Connection::~Connection() {
   worker_.statistics_.connections.add(-1);
 }
 
-void Connection::start(const HandlerFactory& create_handler) {
+void Connection::start_reading(const HandlerFactory& create_handler) {
   start_timer(worker_.config_.handshake_timeout, true);
   handler_ = create_handler(*this);
   if (!worker_.poller_.add_socket(socket_.get_value(), *this)) {
     worker_.statistics_.refused_connections.add();
-    close();
+    close_socket();
   }
 }
 
@@ -97,7 +97,7 @@ bool Connection::read_input() {
   const TimePoint now = worker_.record_activity();
   const ssize_t size = recvmsg(socket_.get_value(), &message, MSG_DONTWAIT);
   if (size == 0 || (size < 0 && errno != EAGAIN && errno != EINTR)) {
-    close();
+    close_socket();
   }
   if (size > 0 && is_open()) {
     worker_.statistics_.received_bytes.add(size);
@@ -121,7 +121,7 @@ void Connection::handle_ciphertext(ByteSpan ciphertext, TimePoint arrival_time) 
   plaintext.clear();
   reply.clear();
   const bool was_established = tls_->is_established();
-  Result<void> result = tls_->decrypt(ciphertext, plaintext, reply);
+  Result<void> result = tls_->decrypt_bytes(ciphertext, plaintext, reply);
   writer_.write_bytes(reply);
   if (result && was_established && !reply.empty() && !has_written_everything()) {
     result = make_error("the client provokes TLS alerts and does not read them");
@@ -129,7 +129,7 @@ void Connection::handle_ciphertext(ByteSpan ciphertext, TimePoint arrival_time) 
   if (!result) {
     worker_.statistics_.protocol_errors.add();
     spdlog::debug("closing the connection of {}: {}", get_peer_address(), result.error().message);
-    close();
+    close_socket();
     return;
   }
   if (get_backlog_bytes() > 0) {
@@ -160,14 +160,14 @@ TimePoint Connection::compute_arrival_time(const msghdr& message, TimePoint now)
   return last_arrival_time_;
 }
 
-void Connection::send(SharedBytes bytes) {
+void Connection::send_bytes(SharedBytes bytes) {
   if (!is_open() || bytes.empty()) {
     return;
   }
   if (get_backlog_bytes() + bytes.size() > max_backlog_bytes ||
       messages_.size() >= max_backlog_count) {
     worker_.statistics_.backlog_overflows.add();
-    close();
+    close_socket();
     return;
   }
   message_bytes_ += bytes.size();
@@ -177,7 +177,7 @@ void Connection::send(SharedBytes bytes) {
   }
 }
 
-void Connection::flush(TimePoint now) {
+void Connection::flush_output(TimePoint now) {
   if (state_ != State::closed && !is_waiting_for_writability_ &&
       !(write_messages() && (is_open() ? write_frames(now) : write_end_of_stream()))) {
     handle_blocked_write();
@@ -193,7 +193,7 @@ void Connection::flush_messages() {
 
 void Connection::handle_blocked_write() {
   if (writer_.has_failed()) {
-    close();
+    close_socket();
   } else if (state_ != State::closed) {
     worker_.statistics_.congestion_events.add();
     is_congested_ = true;
@@ -262,8 +262,8 @@ bool Connection::write_batch(const OutputBatch& batch) {
   }
   batch.copy_to(buffers.contiguous_output);
   buffers.encrypted_output.clear();
-  if (!tls_->encrypt(buffers.contiguous_output, buffers.encrypted_output)) {
-    close();
+  if (!tls_->encrypt_bytes(buffers.contiguous_output, buffers.encrypted_output)) {
+    close_socket();
     return false;
   }
   writer_.write_bytes(buffers.encrypted_output);
@@ -273,7 +273,7 @@ bool Connection::write_batch(const OutputBatch& batch) {
 bool Connection::write_end_of_stream() {
   if (tls_) {
     Bytes alert;
-    tls_->close(alert);
+    tls_->write_closure_alert(alert);
     writer_.write_bytes(alert);
     if (!has_written_everything()) {
       return false;
@@ -330,11 +330,11 @@ void Connection::start_timer(Duration delay, bool closes_connection) {
     if (self->is_open()) {
       self->worker_.statistics_.protocol_errors.add();
     }
-    self->close();
+    self->close_socket();
   });
 }
 
-void Connection::close() {
+void Connection::close_socket() {
   if (state_ == State::closed) {
     return;
   }

@@ -44,7 +44,7 @@ class Connection final : public WriteTarget,
                          private CoalescedReader,
                          public std::enable_shared_from_this<Connection> {
  public:
-  /// A connection with more unwritten bytes or messages from `send` is closed.
+  /// A connection with more unwritten bytes or messages from `send_bytes` is closed.
   static constexpr size_t max_backlog_bytes = size_t{128} << 20;
   static constexpr size_t max_backlog_count = size_t{1} << 18;
 
@@ -53,12 +53,12 @@ class Connection final : public WriteTarget,
   ~Connection() override;
 
   /// Creates the handler, and sets the timer to the handshake timeout.
-  void start(const HandlerFactory& create_handler);
+  void start_reading(const HandlerFactory& create_handler);
 
   /// Queues a message that is never dropped. It is written at the end of this event loop
   /// iteration, ahead of frames that are not encoded yet, and never inside a frame.
-  void send(SharedBytes bytes);
-  void send(Bytes bytes) { send(SharedBytes(std::move(bytes))); }
+  void send_bytes(SharedBytes bytes);
+  void send_bytes(Bytes bytes) { send_bytes(SharedBytes(std::move(bytes))); }
 
   /// Replaces the one-shot timer. Until the first call to this function or to `cancel_timer`, the
   /// timer is the handshake timeout, which closes the connection.
@@ -70,19 +70,19 @@ class Connection final : public WriteTarget,
   void allow_read_coalescing();
 
   /// Stops all calls to the handler and discards unwritten bytes.
-  void close();
-  /// Stops all calls to the handler, and closes once the peer has the bytes from `send`.
+  void close_socket();
+  /// Stops all calls to the handler, and closes once the peer has the bytes from `send_bytes`.
   void close_after_sending();
 
   void notify_status_change(const EdgeStatus& status);
-  void flush(TimePoint now) override;
-  /// Writes the bytes from `send`. Frames keep their schedule, and so their share of a batch.
+  void flush_output(TimePoint now) override;
+  /// Writes the bytes from `send_bytes`. Frames keep their schedule, and so their share of a batch.
   void flush_messages();
 
   [[nodiscard]] Worker& get_worker() const { return worker_; }
   [[nodiscard]] bool is_tls() const { return tls_ != nullptr; }
   [[nodiscard]] bool is_open() const { return state_ == State::open; }
-  /// Bytes from `send`, and remainders of frames, that the kernel has not accepted yet.
+  /// Bytes from `send_bytes`, and remainders of frames, that the kernel has not accepted yet.
   [[nodiscard]] size_t get_backlog_bytes() const {
     return message_bytes_ + writer_.get_remainder_bytes();
   }
@@ -121,7 +121,7 @@ class Connection final : public WriteTarget,
   std::unique_ptr<TlsSession> tls_;
   size_t message_bytes_ = 0;
   SocketWriter writer_;
-  /// The bytes from `send` that `writer_` has not got yet.
+  /// The bytes from `send_bytes` that `writer_` has not got yet.
   std::vector<SharedBytes> messages_;
 
   boost::asio::steady_timer timer_;

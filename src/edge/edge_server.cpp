@@ -32,7 +32,7 @@ EdgeServer::EdgeServer(EdgeConfig config, const Clock& clock,
 }
 
 EdgeServer::~EdgeServer() {
-  stop();
+  stop_workers();
 }
 
 uint16_t EdgeServer::add_listener(const std::string& key, const std::string& address,
@@ -50,15 +50,15 @@ void EdgeServer::dispatch_connection(bool uses_tls, int descriptor,
       descriptor, create_handler, uses_tls ? tls_context_.load() : nullptr);
 }
 
-void EdgeServer::start() {
+void EdgeServer::start_workers() {
   for (const auto& worker : workers_) {
-    worker->start();
+    worker->start_thread();
   }
 }
 
-void EdgeServer::stop() {
+void EdgeServer::stop_workers() {
   for (const auto& worker : workers_) {
-    worker->stop();
+    worker->stop_thread();
   }
   listeners_.clear();
   services_.clear();

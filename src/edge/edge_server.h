@@ -33,17 +33,18 @@ class EdgeServer {
   /// `clock` outlives the server. A worker thread calls `notify_core` when commands become
   /// available; the core thread then calls `consume_commands`.
   EdgeServer(EdgeConfig config, const Clock& clock, const std::function<void()>& notify_core);
-  /// Calls `stop`.
+  /// Calls `stop_workers`.
   ~EdgeServer();
 
   /// Binds `address` (`host:port`, with `SO_REUSEADDR`) and returns the bound port, or throws.
-  /// Valid before `start`. `key` names the listener in errors. TLS needs `config.tls_context`.
+  /// Valid before `start_workers`. `key` names the listener in errors. TLS needs
+  /// `config.tls_context`.
   uint16_t add_listener(const std::string& key, const std::string& address,
                         HandlerFactory create_handler, bool uses_tls = false);
   /// Applies to later connections. `context` is not null.
   void set_tls_context(TlsContext context) { tls_context_ = std::move(context); }
 
-  /// Valid before `start`.
+  /// Valid before `start_workers`.
   void add_service(std::unique_ptr<EdgeService> service) {
     services_.push_back(std::move(service));
   }
@@ -51,9 +52,9 @@ class EdgeServer {
   [[nodiscard]] Worker& get_worker(size_t index) const { return *workers_[index]; }
 
   /// Starts the worker threads.
-  void start();
+  void start_workers();
   /// Joins the worker threads and closes every connection. Idempotent.
-  void stop();
+  void stop_workers();
   /// Refuses new viewers and publishers, and asks clients that can change edges to do so.
   void start_drain();
   /// While set, new viewers and publishers are refused.

@@ -12,7 +12,7 @@ Publication::Publication(Worker& worker, PublisherId id, StreamName name,
 }
 
 Publication::~Publication() {
-  close(false);
+  close_publisher(false);
   worker_.publications_.erase(id_);
   worker_.statistics_.publishers.add(-1);
 }
@@ -24,7 +24,7 @@ void Publication::request_ticket() {
   }
 }
 
-void Publication::claim(Bytes ticket, uint32_t attempt, const PublishOptions& options) {
+void Publication::claim_stream(Bytes ticket, uint32_t attempt, const PublishOptions& options) {
   if (state_ == State::idle || state_ == State::ticket_requested) {
     state_ = State::claiming;
     worker_.send_command(ClaimStream{id_, name_, std::move(ticket), attempt, options});
@@ -46,10 +46,10 @@ void Publication::upload_segment(uint32_t index, SharedBytes bytes) {
 }
 
 void Publication::end_stream() {
-  close(true);
+  close_publisher(true);
 }
 
-void Publication::close(bool ends_stream) {
+void Publication::close_publisher(bool ends_stream) {
   if (state_ != State::idle && state_ != State::closed) {
     worker_.send_command(ClosePublisher{id_, ends_stream});
   }

@@ -28,10 +28,10 @@ class Publication {
   Publication(const Publication&) = delete;
   Publication& operator=(const Publication&) = delete;
 
-  /// Starts a new generation. Ignored after an earlier `request_ticket` or `claim`.
+  /// Starts a new generation. Ignored after an earlier `request_ticket` or `claim_stream`.
   void request_ticket();
-  /// `ticket` comes from `handle_ticket`, at any edge. Ignored after an earlier `claim`.
-  void claim(Bytes ticket, uint32_t attempt, const PublishOptions& options);
+  /// `ticket` comes from `handle_ticket`, at any edge. Ignored after an earlier `claim_stream`.
+  void claim_stream(Bytes ticket, uint32_t attempt, const PublishOptions& options);
 
   /// These are ignored unless `is_accepted`. `sequence` rises from 0; a hole becomes a gap.
   void publish_frame(FrameSequence sequence, TimePoint ingest_time, MediaFrame media,
@@ -50,7 +50,7 @@ class Publication {
  private:
   enum class State : uint8_t { idle, ticket_requested, claiming, accepted, closed };
 
-  void close(bool ends_stream);
+  void close_publisher(bool ends_stream);
 
   Worker& worker_;
   PublisherId id_;

@@ -12,7 +12,7 @@ class LiveStream;
 class WriteTarget;
 
 /// Serializes what one viewer receives. Called immediately before the socket write, in delivery
-/// order. The functions must not create or destroy subscriptions, or call `Connection::send`.
+/// order. The functions must not create or destroy subscriptions, or call `Connection::send_bytes`.
 class ViewerEncoder {
  public:
   virtual ~ViewerEncoder() = default;
@@ -50,7 +50,7 @@ struct SubscriptionOptions {
 class Subscription : public boost::intrusive::list_base_hook<
                          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  /// Adapters call `Worker::subscribe`. `target` and `encoder` outlive the subscription.
+  /// Adapters call `Worker::open_subscription`. `target` and `encoder` outlive the subscription.
   Subscription(LiveStream& stream, WriteTarget& target, ViewerEncoder& encoder,
                const SubscriptionOptions& options, TimePoint now);
   ~Subscription();

@@ -45,15 +45,15 @@ Worker::Worker(WorkerIndex index, const EdgeConfig& config, const Clock& clock,
       streams_(statistics_, [this](EdgeCommand command) { send_command(std::move(command)); }) {}
 
 Worker::~Worker() {
-  stop();
+  stop_thread();
 }
 
-void Worker::start() {
-  thread_ = std::thread([this] { run(); });
+void Worker::start_thread() {
+  thread_ = std::thread([this] { run_event_loop(); });
   pthread_setname_np(thread_.native_handle(), fmt::format("edge-{}", index_).c_str());
 }
 
-void Worker::stop() {
+void Worker::stop_thread() {
   if (!thread_.joinable()) {
     return;
   }
@@ -65,7 +65,7 @@ void Worker::stop() {
   is_stopping_ = true;
   while (statistics_.connections.get() > 0) {
     for (const auto& [key, connection] : connections_) {
-      connection->close();
+      connection->close_socket();
     }
     connections_with_messages_.clear();
     io_context_.poll();
@@ -83,7 +83,7 @@ void Worker::post_connection(int descriptor, const HandlerFactory& create_handle
         }
         const auto connection = std::make_shared<Connection>(*this, descriptor, tls_context);
         connections_.emplace(connection.get(), connection);
-        connection->start(create_handler);
+        connection->start_reading(create_handler);
       });
 }
 
@@ -104,7 +104,7 @@ void Worker::post_drain() {
   });
 }
 
-void Worker::run() {
+void Worker::run_event_loop() {
   // `splice` has no flag that suppresses this signal.
   sigset_t signals;
   sigemptyset(&signals);
@@ -264,9 +264,9 @@ Result<void> Worker::authorize_viewer(const StreamName& name, std::string_view t
   return result;
 }
 
-Result<std::unique_ptr<Subscription>> Worker::subscribe(WriteTarget& target, const StreamName& name,
-                                                        ViewerEncoder& encoder,
-                                                        const SubscriptionOptions& options) {
+Result<std::unique_ptr<Subscription>> Worker::open_subscription(
+    WriteTarget& target, const StreamName& name, ViewerEncoder& encoder,
+    const SubscriptionOptions& options) {
   if (auto admission = check_admission(statistics_.viewers, config_.max_viewer_count); !admission) {
     statistics_.refused_viewers.add();
     return std::unexpected(admission.error());

@@ -28,14 +28,15 @@ class Worker {
          std::function<void()> notify_core);
   ~Worker();
 
-  /// Adapters call this before `subscribe`, `list_segments` and `fetch_segment`.
+  /// Adapters call this before `open_subscription`, `list_segments` and `fetch_segment`.
   Result<void> authorize_viewer(const StreamName& name, std::string_view token);
 
   /// Adds a viewer to `target`, usually a `Connection`. The stream need not be live yet. Fails if
   /// the edge is full or draining. `encoder` outlives the subscription.
-  Result<std::unique_ptr<Subscription>> subscribe(WriteTarget& target, const StreamName& name,
-                                                  ViewerEncoder& encoder,
-                                                  const SubscriptionOptions& options = {});
+  Result<std::unique_ptr<Subscription>> open_subscription(WriteTarget& target,
+                                                          const StreamName& name,
+                                                          ViewerEncoder& encoder,
+                                                          const SubscriptionOptions& options = {});
 
   /// Verifies `token`. The error's reason is `rejected` for an invalid token, and `unavailable`
   /// if the edge is full or draining. `listener` outlives the publication.
@@ -63,14 +64,14 @@ class Worker {
   friend class Publication;
 
   // Called from other threads.
-  void start();
-  void stop();
+  void start_thread();
+  void stop_thread();
   void post_connection(int descriptor, const HandlerFactory& create_handler,
                        TlsContext tls_context);
   void post_events(std::vector<CoreEvent>& events);
   void post_drain();
 
-  void run();
+  void run_event_loop();
   void read_sockets();
   void flush_due_targets();
   void wait_for_work(TimePoint iteration_start);

@@ -124,7 +124,7 @@ bool WriteScheduler::flush_next(TimePoint now, Duration lookahead) {
     }
     WriteTarget& target = targets.front();
     targets.pop_front();
-    target.flush(now);
+    target.flush_output(now);
     return true;
   }
   return false;

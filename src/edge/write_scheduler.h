@@ -18,7 +18,7 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   virtual ~WriteTarget() = default;
 
   /// Called by the scheduler. Implementations call `collect_output`.
-  virtual void flush(TimePoint now) = 0;
+  virtual void flush_output(TimePoint now) = 0;
 
   /// Queues `subscription` for the next flush, which occurs no later than `time`.
   void add_ready_subscription(Subscription& subscription, TimePoint time);
@@ -30,7 +30,7 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   void collect_output(OutputBatch& output, size_t max_byte_count, bool is_congested, TimePoint now);
   [[nodiscard]] bool has_ready_subscriptions() const { return !ready_subscriptions_.empty(); }
 
-  /// Schedules `flush` for `time`, unless it is already scheduled earlier.
+  /// Schedules `flush_output` for `time`, unless it is already scheduled earlier.
   void schedule_flush(TimePoint time);
 
  private:

@@ -40,7 +40,7 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
     }
     if (input_.size() > max_unparsed_bytes) {
       connection_.get_worker().get_statistics().protocol_errors.add();
-      connection_.close();
+      connection_.close_socket();
     }
   }
 
@@ -131,7 +131,7 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
     }
     send_header(header, response.content_type);
     if (request_.method() != HttpMethod::head) {
-      connection_.send(response.body);
+      connection_.send_bytes(response.body);
     }
     state_ = State::responded;
     if (request_.keep_alive()) {
@@ -176,7 +176,7 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
     header.set("X-Content-Type-Options", "nosniff");
     std::ostringstream text;
     text << header.base();
-    connection_.send(to_bytes(to_byte_span(text.view())));
+    connection_.send_bytes(to_bytes(to_byte_span(text.view())));
   }
 
   Connection& connection_;

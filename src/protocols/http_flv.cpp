@@ -10,7 +10,7 @@ namespace {
 class HttpFlvViewer final : public FlvFileEncoder {
  public:
   Result<void> subscribe_to_stream(Connection& connection, const StreamName& name) {
-    auto subscription = connection.get_worker().subscribe(connection, name, *this);
+    auto subscription = connection.get_worker().open_subscription(connection, name, *this);
     if (!subscription) {
       return std::unexpected(subscription.error());
     }

@@ -2,7 +2,7 @@
 
 namespace zephyr {
 
-std::expected<std::unique_ptr<IngestSession>, PublisherClosed> IngestSession::start(
+std::expected<std::unique_ptr<IngestSession>, PublisherClosed> IngestSession::start_session(
     Worker& worker, const StreamName& name, std::string_view token, Callbacks callbacks) {
   auto session = std::make_unique<IngestSession>(worker, std::move(callbacks));
   auto publication = worker.open_publication(name, token, *session);
@@ -45,8 +45,8 @@ void IngestSession::start_before_claim() {
 
 void IngestSession::claim_stream() {
   confirmation_time_ = never;
-  publication_->claim(std::move(ticket_), 0,
-                      {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr});
+  publication_->claim_stream(std::move(ticket_), 0,
+                             {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr});
 }
 
 Result<void> IngestSession::publish_frame(MediaFrame media, TimePoint ingest_time) {

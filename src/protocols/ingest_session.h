@@ -30,7 +30,7 @@ class IngestSession final : private PublicationListener {
     std::function<void()> send_ping;
   };
 
-  static std::expected<std::unique_ptr<IngestSession>, PublisherClosed> start(
+  static std::expected<std::unique_ptr<IngestSession>, PublisherClosed> start_session(
       Worker& worker, const StreamName& name, std::string_view token, Callbacks callbacks);
 
   IngestSession(Worker& worker, Callbacks callbacks)

@@ -14,7 +14,7 @@ class TcpCarrier final : public NativeCarrier {
  public:
   explicit TcpCarrier(Connection& connection) : connection_(connection) {}
 
-  void send_message(Bytes message) override { connection_.send(std::move(message)); }
+  void send_message(Bytes message) override { connection_.send_bytes(std::move(message)); }
 
  private:
   Connection& connection_;
@@ -43,7 +43,7 @@ class NativeHandler final : public ConnectionHandler {
     if (std::exchange(has_received_data_, false)) {
       connection_.set_timer(client_silence_period);
     } else {
-      connection_.close();
+      connection_.close_socket();
     }
   }
 

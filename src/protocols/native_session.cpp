@@ -194,11 +194,11 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
         return std::unexpected(publication.error());
       }
       (*publication)
-          ->claim(to_bytes(to_byte_span(claim.ticket())), claim.attempt(),
-                  {.record = claim.record(),
-                   .has_client_segments = true,
-                   .accepts_keyframe_requests = claim.accepts_keyframe_requests(),
-                   .prefers_low_delay = claim.prefers_low_delay()});
+          ->claim_stream(to_bytes(to_byte_span(claim.ticket())), claim.attempt(),
+                         {.record = claim.record(),
+                          .has_client_segments = true,
+                          .accepts_keyframe_requests = claim.accepts_keyframe_requests(),
+                          .prefers_low_delay = claim.prefers_low_delay()});
       return {};
     }
     case ClientMessage::kListSegments:
@@ -262,7 +262,7 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
     options.resume_after = {from_proto(request.resume_epoch()), {request.resume_sequence()}};
   }
   auto viewer = std::make_unique<NativeViewerChannel>(carrier_, channel);
-  auto subscription = worker_.subscribe(target_, *name, *viewer, options);
+  auto subscription = worker_.open_subscription(target_, *name, *viewer, options);
   if (!subscription) {
     return make_refusal(CloseReason::unavailable, subscription.error().message);
   }

@@ -51,7 +51,7 @@ class RtmpConnection final : public ConnectionHandler {
       worker_.get_statistics().protocol_errors.add();
       close_with_error("NetStream.Failed", result.error().message);
     } else if (const auto byte_count = reader_.take_acknowledgement()) {
-      connection_.send(serialize_rtmp_control(RtmpMessageType::acknowledgement, *byte_count));
+      connection_.send_bytes(serialize_rtmp_control(RtmpMessageType::acknowledgement, *byte_count));
     }
   }
 
@@ -78,7 +78,7 @@ class RtmpConnection final : public ConnectionHandler {
         alternate && !alternate->rtmp_url.empty()) {
       request.push_back({"tcUrl", fmt::format("{}/{}", alternate->rtmp_url, app_)});
     }
-    connection_.send(serialize_rtmp_command(0, {"onStatus", 0.0, std::monostate(), request}));
+    connection_.send_bytes(serialize_rtmp_command(0, {"onStatus", 0.0, std::monostate(), request}));
   }
 
  private:
@@ -89,9 +89,9 @@ class RtmpConnection final : public ConnectionHandler {
       worker_.get_statistics().protocol_errors.add();
       spdlog::debug("closing the RTMP connection of {}: {}", connection_.get_peer_address(),
                     reply.error().message);
-      connection_.close();
+      connection_.close_socket();
     } else if (!reply->empty()) {
-      connection_.send(std::move(*reply));
+      connection_.send_bytes(std::move(*reply));
     }
     return handshake_.is_complete();
   }
@@ -126,7 +126,7 @@ class RtmpConnection final : public ConnectionHandler {
     const auto event = static_cast<RtmpUserEvent>(reader.read_uint<2>());
     const auto value = static_cast<uint32_t>(reader.read_uint<4>());
     if (event == RtmpUserEvent::ping_request) {
-      connection_.send(serialize_rtmp_user_event(RtmpUserEvent::ping_response, value));
+      connection_.send_bytes(serialize_rtmp_user_event(RtmpUserEvent::ping_response, value));
     } else if (event == RtmpUserEvent::ping_response && ingest_ && value == ping_count_) {
       ingest_->handle_ping_reply();
     }
@@ -210,7 +210,7 @@ class RtmpConnection final : public ConnectionHandler {
       // Clients wait for replies to `releaseStream` and the like, but ignore their content.
       const AmfValue result =
           name == "createStream" ? AmfValue(static_cast<double>(rtmp_media_stream_id)) : AmfValue();
-      connection_.send(
+      connection_.send_bytes(
           serialize_rtmp_command(0, {"_result", transaction_id, std::monostate(), result}));
     }
     return {};
@@ -229,12 +229,12 @@ class RtmpConnection final : public ConnectionHandler {
     AmfObject status = make_rtmp_status("status", "NetConnection.Connect.Success", "connected");
     status.push_back({"objectEncoding", 0.0});
     const AmfObject server = {{"fmsVer", "FMS/3,0,1,123"}, {"capabilities", 31.0}};
-    connection_.send(
+    connection_.send_bytes(
         serialize_rtmp_control(RtmpMessageType::window_size, rtmp_default_window_bytes));
-    connection_.send(serialize_rtmp_peer_bandwidth(rtmp_default_window_bytes));
-    connection_.send(
+    connection_.send_bytes(serialize_rtmp_peer_bandwidth(rtmp_default_window_bytes));
+    connection_.send_bytes(
         serialize_rtmp_control(RtmpMessageType::set_chunk_size, rtmp_output_chunk_size));
-    connection_.send(serialize_rtmp_command(0, {"_result", transaction_id, server, status}));
+    connection_.send_bytes(serialize_rtmp_command(0, {"_result", transaction_id, server, status}));
     return {};
   }
 
@@ -243,7 +243,7 @@ class RtmpConnection final : public ConnectionHandler {
       close_with_error("NetStream.Play.Failed", result.error().message);
       return;
     }
-    auto viewer = RtmpViewer::start(connection_, address.name);
+    auto viewer = RtmpViewer::start_playback(connection_, address.name);
     if (!viewer) {
       refuse_with_redirect("NetStream.Play.Failed", viewer.error().message);
       return;
@@ -254,19 +254,19 @@ class RtmpConnection final : public ConnectionHandler {
 
   void start_publishing(const StreamAddress& address) {
     const auto confirm_start = [this, name = address.name.get_text()] {
-      connection_.send(
+      connection_.send_bytes(
           serialize_rtmp_user_event(RtmpUserEvent::stream_begin, rtmp_media_stream_id));
-      connection_.send(serialize_rtmp_status(rtmp_media_stream_id, "status",
-                                             "NetStream.Publish.Start", "publishing " + name));
+      connection_.send_bytes(serialize_rtmp_status(
+          rtmp_media_stream_id, "status", "NetStream.Publish.Start", "publishing " + name));
     };
     const auto close = [this](const PublisherClosed& event) {
       close_with_error(get_close_code(event.reason), event.detail);
     };
     const auto send_ping = [this] {
-      connection_.send(serialize_rtmp_user_event(RtmpUserEvent::ping_request, ++ping_count_));
+      connection_.send_bytes(serialize_rtmp_user_event(RtmpUserEvent::ping_request, ++ping_count_));
       connection_.set_timer(ping_timeout);
     };
-    auto ingest = IngestSession::start(
+    auto ingest = IngestSession::start_session(
         worker_, address.name, address.token,
         {.confirm_start = confirm_start, .close = close, .send_ping = send_ping});
     if (!ingest && ingest.error().reason == CloseReason::unavailable) {
@@ -314,7 +314,7 @@ class RtmpConnection final : public ConnectionHandler {
     spdlog::log(ingest_ ? spdlog::level::info : spdlog::level::debug,
                 "closing the RTMP connection of {}: {}: {}", connection_.get_peer_address(), code,
                 description);
-    connection_.send(serialize_rtmp_status(rtmp_media_stream_id, "error", code, description));
+    connection_.send_bytes(serialize_rtmp_status(rtmp_media_stream_id, "error", code, description));
     connection_.close_after_sending();
   }
 

@@ -12,17 +12,18 @@ RtmpMessageHeader make_header(FlvTagType type, uint32_t timestamp_ms) {
 
 }  // namespace
 
-Result<std::unique_ptr<RtmpViewer>> RtmpViewer::start(Connection& connection,
-                                                      const StreamName& name) {
+Result<std::unique_ptr<RtmpViewer>> RtmpViewer::start_playback(Connection& connection,
+                                                               const StreamName& name) {
   auto viewer = std::make_unique<RtmpViewer>();
-  auto subscription = connection.get_worker().subscribe(connection, name, *viewer);
+  auto subscription = connection.get_worker().open_subscription(connection, name, *viewer);
   if (!subscription) {
     return std::unexpected(subscription.error());
   }
   viewer->subscription_ = std::move(*subscription);
-  connection.send(serialize_rtmp_user_event(RtmpUserEvent::stream_begin, rtmp_media_stream_id));
-  connection.send(serialize_rtmp_status(rtmp_media_stream_id, "status", "NetStream.Play.Start",
-                                        "playing " + name.get_text()));
+  connection.send_bytes(
+      serialize_rtmp_user_event(RtmpUserEvent::stream_begin, rtmp_media_stream_id));
+  connection.send_bytes(serialize_rtmp_status(
+      rtmp_media_stream_id, "status", "NetStream.Play.Start", "playing " + name.get_text()));
   return viewer;
 }
 

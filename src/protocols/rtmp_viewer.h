@@ -9,7 +9,8 @@ namespace zephyr {
 class RtmpViewer final : public FlvViewerEncoder {
  public:
   /// Subscribes and confirms the `play` command.
-  static Result<std::unique_ptr<RtmpViewer>> start(Connection& connection, const StreamName& name);
+  static Result<std::unique_ptr<RtmpViewer>> start_playback(Connection& connection,
+                                                            const StreamName& name);
 
  private:
   void write_tag(FlvTagType type, uint32_t timestamp_ms, ByteSpan body,

@@ -18,7 +18,7 @@ constexpr std::string_view websocket_version = "13";
 void send_frame(Connection& connection, WebSocketOpcode opcode, ByteSpan payload) {
   Bytes frame = to_bytes(encode_websocket_header(opcode, payload.size()));
   ByteWriter(frame).write_bytes(payload);
-  connection.send(std::move(frame));
+  connection.send_bytes(std::move(frame));
 }
 
 class WebSocketCarrier final : public NativeCarrier {

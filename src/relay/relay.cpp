@@ -46,7 +46,7 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
 }
 
 Relay::~Relay() {
-  edge_.stop();
+  edge_.stop_workers();
 }
 
 void Relay::collect_metrics(MetricsSink& sink) const {
@@ -81,7 +81,7 @@ PostCompletion Relay::create_completion_poster() {
 }
 
 void Relay::run_until_stopped() {
-  edge_.start();
+  edge_.start_workers();
   // A delayed worker only writes larger batches; a delayed core thread is taken for failed.
   raise_thread_priority();
   while (!is_stopped_) {

@@ -13,13 +13,15 @@ class TlsSessionTest : public testing::Test {
  protected:
   /// Exchanges pending bytes one at a time until none remains. Returns the first error.
   Result<void> exchange_bytes(TlsSession& client) {
-    Result<void> result = client.decrypt({}, client_plaintext_, client_output_);
+    Result<void> result = client.decrypt_bytes({}, client_plaintext_, client_output_);
     while (!client_output_.empty() || !server_output_.empty()) {
       for (const uint8_t byte : std::exchange(client_output_, {})) {
-        result = result ? server_.decrypt({&byte, 1}, server_plaintext_, server_output_) : result;
+        result =
+            result ? server_.decrypt_bytes({&byte, 1}, server_plaintext_, server_output_) : result;
       }
       for (const uint8_t byte : std::exchange(server_output_, {})) {
-        result = result ? client.decrypt({&byte, 1}, client_plaintext_, client_output_) : result;
+        result =
+            result ? client.decrypt_bytes({&byte, 1}, client_plaintext_, client_output_) : result;
       }
     }
     return result;
@@ -40,9 +42,9 @@ TEST_F(TlsSessionTest, CarriesDataAndClosureInBothDirections) {
   ASSERT_TRUE(exchange_bytes(client));
   ASSERT_TRUE(client.is_established() && server_.is_established());
   const Bytes request(3 * TlsSession::max_record_bytes + 1, 7);
-  ASSERT_TRUE(client.encrypt(request, client_output_));
-  ASSERT_TRUE(server_.encrypt(to_byte_span("reply"), server_output_));
-  server_.close(server_output_);
+  ASSERT_TRUE(client.encrypt_bytes(request, client_output_));
+  ASSERT_TRUE(server_.encrypt_bytes(to_byte_span("reply"), server_output_));
+  server_.write_closure_alert(server_output_);
   ASSERT_TRUE(exchange_bytes(client));
   EXPECT_EQ(server_plaintext_, request);
   EXPECT_EQ(to_string_view(client_plaintext_), "reply");
@@ -52,7 +54,7 @@ TEST_F(TlsSessionTest, CarriesDataAndClosureInBothDirections) {
 TEST_F(TlsSessionTest, RejectsModifiedRecord) {
   TlsSession client(client_context_, "127.0.0.1");
   ASSERT_TRUE(exchange_bytes(client));
-  ASSERT_TRUE(client.encrypt(to_byte_span("request"), client_output_));
+  ASSERT_TRUE(client.encrypt_bytes(to_byte_span("request"), client_output_));
   client_output_.back() ^= 1;
   EXPECT_FALSE(exchange_bytes(client));
   EXPECT_TRUE(server_plaintext_.empty());

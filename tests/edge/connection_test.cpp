@@ -40,7 +40,7 @@ class ConnectionTest : public testing::Test {
           return std::make_unique<Handler>(connection, handle_data_);
         },
         uses_tls);
-    core_->start();
+    core_->start_threads();
   }
 
   tcp::socket connect_client() {
@@ -74,7 +74,7 @@ DataHandler reply_in_slices(const Bytes& reply) {
     // Short ranges are copied and long ones are shared; together they exceed `IOV_MAX`.
     for (size_t offset = 0, size = 0; offset < bytes.size(); offset += size) {
       size = std::min(size == 50 ? size_t{5000} : size_t{50}, bytes.size() - offset);
-      connection.send(bytes.get_slice(offset, size));
+      connection.send_bytes(bytes.get_slice(offset, size));
     }
     connection.close_after_sending();
   };
@@ -117,7 +117,7 @@ TEST_F(ConnectionTest, SharedPagesKeepTheirBytesUntilEachClientReadsThem) {
   const std::array replies{SharedBytes(generate_bytes(20'001)), SharedBytes(generate_bytes(20'002)),
                            SharedBytes(generate_bytes(100'000))};
   start_server({}, [&](Connection& connection, ByteSpan data, TimePoint) {
-    connection.send(replies[data.front()]);
+    connection.send_bytes(replies[data.front()]);
     connection.close_after_sending();
   });
   constexpr size_t audience_size = 2 * RepeatedBatchCache::min_repeat_count;
@@ -139,7 +139,7 @@ TEST_F(ConnectionTest, ClosesClientThatReadsNoReplies) {
   start_server({}, [](Connection& connection, ByteSpan, TimePoint) {
     const SharedBytes reply(Bytes(1 << 20));
     for (size_t size = 0; size <= Connection::max_backlog_bytes; size += reply.size()) {
-      connection.send(reply);
+      connection.send_bytes(reply);
     }
   });
   tcp::socket client = connect_client();

@@ -30,12 +30,12 @@ class LoopbackCore {
  public:
   explicit LoopbackCore(EdgeConfig config) : server_(std::move(config), clock_, [] {}) {}
 
-  /// Add the listeners before `start`.
+  /// Add the listeners before `start_threads`.
   EdgeServer& get_server() { return server_; }
   const Clock& get_clock() { return clock_; }
 
-  void start() {
-    server_.start();
+  void start_threads() {
+    server_.start_workers();
     thread_ = std::jthread([this](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
         std::this_thread::sleep_for(500us);

@@ -13,7 +13,7 @@ class RecordingViewer final : public WriteTarget, public ViewerEncoder {
  public:
   using WriteTarget::WriteTarget;
 
-  void flush(TimePoint now) override {
+  void flush_output(TimePoint now) override {
     if (!is_blocked) {
       flush_time = now;
       OutputBatch output;
@@ -24,7 +24,7 @@ class RecordingViewer final : public WriteTarget, public ViewerEncoder {
   void unblock(TimePoint now) {
     is_blocked = false;
     is_congested = true;
-    flush(now);
+    flush_output(now);
   }
 
   void write_frame(const StreamFrame& entry, OutputBatch& /*output*/) override {

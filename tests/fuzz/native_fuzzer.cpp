@@ -11,7 +11,7 @@ class DiscardingCarrier final : public NativeCarrier, public WriteTarget {
   using WriteTarget::WriteTarget;
 
   void send_message(Bytes /*message*/) override {}
-  void flush(TimePoint /*now*/) override {}
+  void flush_output(TimePoint /*now*/) override {}
 };
 
 }  // namespace

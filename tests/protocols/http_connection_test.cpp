@@ -38,7 +38,7 @@ class HttpConnectionTest : public testing::Test {
     router.add_route(HttpMethod::get, "/count/*.txt", count_segments);
     ports_ = add_client_listeners(
         core_.get_server(), {.rtmp = {"127.0.0.1:0"}, .http = {"127.0.0.1:0"}}, std::move(router));
-    core_.start();
+    core_.start_threads();
   }
 
   static Result<void> check_token(const StreamName& name, std::string_view token) {

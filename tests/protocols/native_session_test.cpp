@@ -24,7 +24,7 @@ class NativeSessionTest : public testing::Test {
   NativeSessionTest() {
     const ClientListenerPorts ports =
         add_client_listeners(core_.get_server(), {.native = {"127.0.0.1:0"}});
-    core_.start();
+    core_.start_threads();
     socket_.connect({boost::asio::ip::address_v4::loopback(), ports.native.plain});
   }
 

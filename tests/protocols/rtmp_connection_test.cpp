@@ -31,7 +31,7 @@ class RtmpConnectionTest : public testing::Test {
     const uint16_t port =
         core_->get_server().add_listener("rtmp", "127.0.0.1:0", create_rtmp_handler);
     address_ = SocketAddress::resolve(fmt::format("127.0.0.1:{}", port)).value();
-    core_->start();
+    core_->start_threads();
   }
 
   RtmpClient connect_client(const std::string& app = "live") {

@@ -22,7 +22,7 @@ class WebrtcSessionTest : public testing::Test {
     ports_ = add_client_listeners(
         core_->get_server(),
         {.rtmp = {"127.0.0.1:0"}, .http = {"127.0.0.1:0"}, .webrtc = {"127.0.0.1:0"}});
-    core_->start();
+    core_->start_threads();
   }
 
   Result<std::string> request_answer(const std::string& offer, std::string_view protocol = "whep") {

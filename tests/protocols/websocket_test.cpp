@@ -78,7 +78,7 @@ class WebSocketRouteTest : public testing::Test {
   WebSocketRouteTest() {
     ports_ = add_client_listeners(core_.get_server(),
                                   {.rtmp = {"127.0.0.1:0"}, .http = {"127.0.0.1:0"}});
-    core_.start();
+    core_.start_threads();
     client_.next_layer().connect({boost::asio::ip::address_v4::loopback(), ports_.http.plain});
     client_.binary(true);
   }

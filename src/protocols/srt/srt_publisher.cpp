@@ -35,7 +35,7 @@ void SrtPublisher::start_publishing(const StreamAddress& address) {
     close_connection("the publisher sends no timestamps (tsbpdmode is off), which deadlines need");
     return;
   }
-  auto ingest = IngestSession::start(
+  auto ingest = IngestSession::start_session(
       worker_, address.name, address.token,
       {.confirm_start = [this] { confirm_start(); },
        .close = [this](const PublisherClosed& event) { close_connection(event.detail); }});

@@ -25,7 +25,7 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
                 }) {}
 
   Result<void> subscribe_to_stream() {
-    auto subscription = get_worker().subscribe(*this, get_request().name, sender_);
+    auto subscription = get_worker().open_subscription(*this, get_request().name, sender_);
     if (!subscription) {
       return std::unexpected(subscription.error());
     }
@@ -41,7 +41,7 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
                                                    SubscriptionOptions{}, get_worker().get_time());
   }
 
-  void flush(TimePoint now) override {
+  void flush_output(TimePoint now) override {
     if (is_connected() && !is_closed()) {
       OutputBatch unused_output;
       sender_.set_write_time(now);

@@ -12,7 +12,7 @@ class WhipSession final : public WebrtcSession {
 
   std::expected<void, PublisherClosed> start_publishing(std::string_view token) {
     // Media can follow only the answer, which makes it the round trip that the claim needs.
-    auto ingest = IngestSession::start(
+    auto ingest = IngestSession::start_session(
         get_worker(), get_request().name, token,
         {.confirm_start = [this] { send_answer(); },
          .close = [this](const PublisherClosed& event) { close_session(event.detail); },
