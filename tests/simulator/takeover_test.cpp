@@ -131,6 +131,21 @@ TEST_F(TakeoverTest, LosesNoFrameWhenTheLeasesLapseBriefly) {
   EXPECT_EQ(gap_count_, 0);
 }
 
+TEST_F(TakeoverTest, SendsHeldFramesWithoutWaitingForTheNextFrame) {
+  const NodeId edge = get_node("sin");
+  start_watched_sessions("sin", "sin");
+  simulation_.pause_node(get_node("cgk"), 650ms);
+  simulation_.pause_node(get_node("bkk"), 650ms);
+  send_frames_for(600ms);
+  const auto count_missing_frames = [&] {
+    return sessions_[PublisherId{0}].next_sequence.value -
+           sum_metric(*simulation_.find_core(edge), "egress_frames_total");
+  };
+  EXPECT_GT(count_missing_frames(), 0);
+  simulation_.run_for(1s);
+  EXPECT_EQ(count_missing_frames(), 0);
+}
+
 TEST_F(TakeoverTest, ReportsTheFramesThatAStalledIngestNodeNeverSent) {
   start_watched_sessions("sin", "fra");
   simulation_.pause_node(get_node("sin"), 5s);

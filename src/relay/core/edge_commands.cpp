@@ -11,6 +11,8 @@ constexpr size_t max_held_frame_count = 256;
 constexpr size_t max_held_bytes = size_t{2} << 20;
 /// How long a closed publisher's held frames wait for the leases, which take a few round trips.
 constexpr Duration max_close_delay = 2s;
+/// Limits the cost of checking the leases of every publisher that has held frames.
+constexpr Duration lease_check_interval = 25ms;
 
 }  // namespace
 
@@ -89,10 +91,25 @@ void NodeCore::admit_held_frames(Publisher& publisher, TimePoint now) {
   publisher.held_bytes = 0;
 }
 
+void NodeCore::resume_held_publishers(TimePoint now) {
+  if (now < next_lease_check_time_) {
+    return;
+  }
+  next_lease_check_time_ = now + lease_check_interval;
+  std::erase_if(held_publishers_, [&](PublisherId publisher) {
+    const bool is_leased = sessions_.find_leased_epoch(publisher, now).has_value();
+    if (is_leased) {
+      admit_held_frames(publishers_.at(publisher), now);
+    }
+    return is_leased;
+  });
+}
+
 void NodeCore::hold_frame(PublishFrame&& frame) {
   const auto entry = publishers_.find(frame.publisher);
   if (entry != publishers_.end() && entry->second.epoch) {
     Publisher& publisher = entry->second;
+    held_publishers_.insert(frame.publisher);
     publisher.unleased_end = frame.sequence + 1;
     const size_t size = frame.media.payload.size();
     if (publisher.held_frames.size() < max_held_frame_count &&
@@ -144,11 +161,7 @@ void NodeCore::complete_pending_closes(TimePoint now) {
   for (auto entry = pending_closes_.begin(); entry != pending_closes_.end();) {
     // Closing erases the entry.
     const auto [command, deadline] = (entry++)->second;
-    const bool is_leased = sessions_.find_leased_epoch(command.publisher, now).has_value();
-    if (is_leased) {
-      admit_held_frames(publishers_.at(command.publisher), now);
-    }
-    if (is_leased || now >= deadline) {
+    if (publishers_.at(command.publisher).held_frames.empty() || now >= deadline) {
       close_publisher(command, now);
     }
   }
@@ -195,6 +208,7 @@ void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
 }
 
 void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, TimePoint now) {
+  held_publishers_.erase(id);
   pending_closes_.erase(id);
   const auto entry = publishers_.extract(id);
   if (!entry || !entry.mapped().epoch) {

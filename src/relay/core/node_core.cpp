@@ -23,6 +23,7 @@ void NodeCore::advance_time(TimePoint now) {
   // The backbone goes first: it delivers the messages that the other modules' timeouts wait for.
   backbone_.advance_time(now);
   sessions_.advance_time(now);
+  resume_held_publishers(now);
   complete_pending_closes(now);
   directory_.advance_time(now);
   storage_.advance_time(now);

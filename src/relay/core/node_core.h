@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <set>
 
 #include "directory/directory.h"
 #include "forwarding/backbone.h"
@@ -113,6 +114,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void prefetch_publishers(std::span<const EdgeCommand> commands) const;
   void hold_frame(PublishFrame&& frame);
   void admit_held_frames(Publisher& publisher, TimePoint now);
+  /// Admits the held frames of the publishers whose leases have been renewed.
+  void resume_held_publishers(TimePoint now);
   void admit_frame(const Publisher& publisher, PublishFrame& frame, TimePoint now);
   void post_publisher_event(PublisherId publisher, CoreEvent event);
   void post_reply(RequestId request, CoreEvent event);
@@ -155,8 +158,10 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   WorkerFanOut fan_out_;
   absl::flat_hash_map<PublisherId, Publisher> publishers_;
   absl::flat_hash_map<StreamId, PublisherId> accepted_publishers_;
-  /// A subset of `publishers_`; ordered, so that simulations are deterministic.
+  /// Subsets of `publishers_`; ordered, so that simulations are deterministic.
+  std::set<PublisherId> held_publishers_;
   std::map<PublisherId, PendingClose> pending_closes_;
+  TimePoint next_lease_check_time_ = TimePoint::min();
   absl::flat_hash_map<RequestId, WorkerIndex> request_workers_;
   SaturationController saturation_;
   NodeStatus status_{.is_accepting_clients = true};
