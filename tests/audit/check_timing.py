@@ -126,14 +126,15 @@ class TimingChecker:
                 continue
             faults = self.history.list_faults(start_time, end_time)
             sessions = self.history.list_sessions(start_time, end_time)
+            # A session's last frame can arrive after its end, and after the next acceptance.
+            ingest_time = start_time - DEADLINE_S
+            sending_sessions = self.history.list_sessions(ingest_time, end_time)
             if is_flv_edge_failed(viewer, faults) or any(
                 s.protocol in ENCODER_PROTOCOLS and has_edge_failed(faults, s.edge)
-                for s in sessions
+                for s in sending_sessions
             ):
-                continue  # These clients have no failover.
+                continue  # These clients have no failover; check_reconnects covers the publishers.
             promise, rule, bound_s = "stall", "stall", MAX_STALL_S
-            # The old session's last frame can arrive after the new session's acceptance.
-            ingest_time = start_time - DEADLINE_S
             if any(s.cause != "failure" and s.accept_time > ingest_time for s in sessions):
                 promise, rule, bound_s = "single_publisher", "switch_stall", MAX_RECONNECT_S
             if start_time == viewer.start_time:
@@ -152,8 +153,8 @@ class TimingChecker:
             if rule == "stall":
                 kind = faults[0].kind if faults else "no_fault"
                 self.measurements.update_maximum(f"stall_s/{kind}", stall_s)
-                sessions = self.history.list_sessions(ingest_time, end_time)
-                edges = [*(s.get_edge(ingest_time) for s in sessions), viewer.get_edge(start_time)]
+                edges = [session.get_edge(ingest_time) for session in sending_sessions]
+                edges.append(viewer.get_edge(start_time))
                 if viewer.protocol != "library" and is_other_node_failed(faults, edges):
                     self.measurements.update_maximum("stall_s/other_node_of_a_site", stall_s)
                     if stall_s > MAX_OTHER_NODE_STALL_S:

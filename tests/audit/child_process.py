@@ -19,6 +19,9 @@ async def start_child_process(
         with contextlib.suppress(ProcessLookupError):
             process.send_signal(stop_signal)
         await process.communicate()
+        if process.stdin:
+            with contextlib.suppress(BrokenPipeError):
+                await process.stdin.wait_closed()
 
 
 @contextlib.asynccontextmanager

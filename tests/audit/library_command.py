@@ -15,10 +15,10 @@ def get_edge_address(edge: Node, carrier: Carrier) -> str:
 def build_library_command(
     subcommand: str, stream: StreamContext, edge: Node, carrier: Carrier
 ) -> list[str | Path]:
-    """The client starts at `edge`, and fails over to one edge of each other site."""
+    """The client starts at `edge`, and fails over to the others in random order."""
     deployment = stream.deployment
-    nodes = stream.generator.sample(deployment.nodes, len(deployment.nodes))
-    others = {node.site: node for node in nodes if node.site != edge.site}.values()
+    others = [node for node in deployment.nodes if node != edge]
+    stream.generator.shuffle(others)
     return [
         deployment.binary, subcommand,
         *(f"--edge={get_edge_address(node, carrier)}" for node in (edge, *others)),

@@ -1,8 +1,8 @@
 """A connection of the native protocol (docs/native-protocol.md) with its clock and liveness."""
 
 import asyncio
-import collections
 import contextlib
+import math
 import struct
 import time
 from collections.abc import AsyncIterator
@@ -24,7 +24,7 @@ CLOSE_REASONS = ("superseded", "unavailable", "rejected")
 HEADER = struct.Struct(">BII")
 IDLE_PING_INTERVAL_S = 0.07
 CLOCK_PING_INTERVAL_S = 1.0
-CLOCK_SAMPLE_COUNT = 4
+MAX_CLOCK_DRIFT = 400e-6
 POLL_INTERVAL_S = 0.02
 
 Epoch = tuple[int, int, int, int]
@@ -71,11 +71,12 @@ class NativeConnection(asyncio.Protocol):
         self.buffer = bytearray()
         self.deliveries: asyncio.Queue[Delivery | ConnectionError] = asyncio.Queue()
         self.input_time = self.ping_time = time.monotonic()
-        self.offset_bounds: collections.deque[float] = collections.deque(maxlen=CLOCK_SAMPLE_COUNT)
+        # The lowest bound of all pings, extrapolated to the local time 0 at MAX_CLOCK_DRIFT.
+        self.offset_bound = math.inf
 
     def get_max_clock_offset(self) -> float:
         """Return an upper bound of the edge's clock minus the local clock, in seconds."""
-        return min(self.offset_bounds)
+        return self.offset_bound + MAX_CLOCK_DRIFT * time.monotonic()
 
     def send_message(self, message_type: int, body: bytes, channel: int | None = None) -> None:
         if not self.transport.is_closing():
@@ -144,7 +145,8 @@ class NativeConnection(asyncio.Protocol):
             message = envelope.get_message(control_type)
         if control_type == PONG:
             client_time, edge_time = (decode_zigzag(message.get_integer(n)) for n in (1, 2))
-            self.offset_bounds.append((edge_time - client_time) / 1e6)
+            bound = (edge_time - client_time * (1 + MAX_CLOCK_DRIFT)) / 1e6
+            self.offset_bound = min(self.offset_bound, bound)
         elif control_type == EDGE_STATUS:
             if message.get_integer(1):
                 self.report_failure(EdgeUnavailableError("unavailable: edge status"))

@@ -269,6 +269,21 @@ def test_srt_deadline_starts_after_the_receive_buffer() -> None:
         assert ("deadline/late_frame" in rules) == is_violation
 
 
+def test_encoder_whose_edge_failed_gets_the_reconnect_bound() -> None:
+    reconnect = (
+        update_events({"kind": "session_start"}, protocol="srt", cause="failure"),
+        update_events({"kind": "session_start", "session": SECOND_SESSION}, edge="other"),
+        insert_event("session_end", 7.99, session=FIRST_SESSION, reason="disconnected"),
+    )
+    for node, frame_count, expected_rules in (
+        ("ingest", 30, set()), ("ingest", 50, {"single_publisher/reconnect"}),
+        ("transit", 30, {"stall/stall", "target/interrupted_session"}),
+    ):
+        stall = expire_frames(range(frame_count), SECOND_SESSION)
+        rules = find_rules(*reconnect, stall, faults=(Fault("kill", 7.9, 1, [node], []),))
+        assert rules - {"deadline/on_time_ratio"} == expected_rules
+
+
 def test_library_publisher_may_omit_frames_only_at_a_failover() -> None:
     for time, is_violation in ((4.03, False), (3.9, True), (4.5, True)):
         rules = find_rules(
