@@ -40,6 +40,14 @@ the requested keyframe, which waits for nothing. The edge omitted a leading gap 
 arrived. It now omits every loss among the frames of the join's first 800 ms: none in the same run. The
 audit then found one more path: a keyframe that expired at the join and was evicted before the first write.
 
+## A gap just after the first frame
+
+In 2 of 100 simulated ramps of 1,200 viewers over a site of seven nodes, a join lost 3 or 4 frames on a healthy
+network. The packet trace showed a retransmitted keyframe, 250 ms old, among the first packets that the stream's
+owner passed to the joining node; the frames after it had passed before the join. The owner now withholds
+older packets, as it does for a graft. It does not after a change of the view, when a "new" receiver can be a
+previous owner's and needs the replayed packets.
+
 ## The wait behind a hole
 
 A frame after a hole waited until it was 460 ms old. At 5 fps the missing frame had by then been expired

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration max_graft_silence = 500ms;
 /// The deadlines of one frame's packets differ by the changes of the clock offsets on their path.
 constexpr Duration deadline_tolerance = 1ms;
+/// This long after a change of the view, a new receiver may be one that a previous owner served.
+constexpr Duration owner_handover_time = 1s;
 
 /// Time that a grafted path must leave for hop-by-hop repair.
 constexpr Duration min_graft_slack = 50ms;
@@ -20,6 +22,12 @@ constexpr Duration min_repair_age = 200ms;
 constexpr Duration retransmission_margin = 30ms;
 /// Keeps a request below `max_message_bytes`.
 constexpr int max_ranges_per_request = 2048;
+
+/// An older packet, such as a retransmission, would start the receiver before the frames that
+/// passed ahead of its join, which it would then take for lost.
+bool is_after_join(const Packet& packet, TimePoint first_deadline) {
+  return packet.deadline + deadline_tolerance >= first_deadline;
+}
 
 StreamId get_event_stream(const MediaEvent& event) {
   const auto* const frame = std::get_if<FramePtr>(&event);
@@ -38,8 +46,15 @@ MediaEgress::MediaEgress(const ForwardingConfig& config, Router& router, PacketF
 
 void MediaEgress::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) {
   Stream& state = streams_[stream];
-  state.site_receivers.clear();
-  std::ranges::remove_copy(nodes, std::back_inserter(state.site_receivers), local_node_.index);
+  const auto previous_receivers = std::exchange(state.site_receivers, {});
+  for (const NodeIndex index : nodes) {
+    const auto* const previous = std::ranges::find(previous_receivers, index, &SiteReceiver::index);
+    if (previous != previous_receivers.end()) {
+      state.site_receivers.push_back(*previous);
+    } else if (index != local_node_.index) {
+      state.site_receivers.push_back({index, get_join_deadline(state)});
+    }
+  }
   update_stream_state(stream, state);
 }
 
@@ -119,14 +134,16 @@ void MediaEgress::process_packet(const Packet& packet, const Arrival& arrival, T
 
   if (arrival.is_for_site && !stream->site_receivers.empty()) {
     NodeList receivers;
-    std::ranges::copy_if(stream->site_receivers, std::back_inserter(receivers),
-                         [&](NodeIndex index) {
-                           const NodeId node{local_node_.site, index};
-                           return node != arrival.previous_hop && node != packet.prefix.source;
-                         });
+    for (const auto& [index, first_deadline] : stream->site_receivers) {
+      const NodeId node{local_node_.site, index};
+      if (node != arrival.previous_hop && node != packet.prefix.source &&
+          is_after_join(packet, first_deadline)) {
+        receivers.push_back(index);
+      }
+    }
     forwarder_.send_to_site_nodes(receivers, packet, now);
   }
-  if (stream->orderer) {
+  if (stream->orderer && is_after_join(packet, stream->first_deadline)) {
     order_packet(*stream, packet, arrival, now);
   }
 }
@@ -168,6 +185,11 @@ void MediaEgress::dispatch_events(absl::FunctionRef<void(StreamId)> prefetch_str
 }
 
 void MediaEgress::advance_time(TimePoint now) {
+  if (std::exchange(view_version_, router_.get_version()) != router_.get_version()) {
+    view_change_time_ = now;
+  } else if (view_change_time_ < now - owner_handover_time) {
+    view_change_time_.reset();
+  }
   process_queued_packets(now);
   while (!timers_.empty() && timers_.top().first <= now) {
     const auto [time, id] = timers_.top();
@@ -219,10 +241,16 @@ MediaEgress::Stream* MediaEgress::find_stream(StreamId stream) {
   return position == streams_.end() ? nullptr : &position->second;
 }
 
+TimePoint MediaEgress::get_join_deadline(const Stream& stream) const {
+  const bool is_view_stable = !view_change_time_ && view_version_ == router_.get_version();
+  return is_view_stable ? stream.newest_deadline : TimePoint::min();
+}
+
 void MediaEgress::update_stream_state(StreamId id, Stream& stream) {
   if (stream.has_local_viewers || !stream.graft_children.empty()) {
     if (!stream.orderer) {
       stream.orderer = std::make_unique<FrameOrderer>(id, events_);
+      stream.first_deadline = get_join_deadline(stream);
     }
     return;
   }
@@ -265,8 +293,7 @@ void MediaEgress::forward_to_grafts(const Stream& stream, const Packet& packet, 
                                     TimePoint now) {
   SiteSet children;
   for (const auto& [child, first_deadline] : stream.graft_children) {
-    // An older frame would start the child before the frames that passed ahead of its graft.
-    if (packet.deadline + deadline_tolerance >= first_deadline) {
+    if (is_after_join(packet, first_deadline)) {
       children.insert(child);
     }
   }

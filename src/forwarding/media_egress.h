@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <map>
 #include <queue>
@@ -47,11 +48,19 @@ class MediaEgress {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  struct SiteReceiver {
+    NodeIndex index = 0;
+    /// From `get_join_deadline`.
+    TimePoint first_deadline;
+  };
+
   struct Stream {
     /// Exists while there are local viewers or grafts.
     std::unique_ptr<FrameOrderer> orderer;
     bool has_local_viewers = false;
-    NodeList site_receivers;
+    /// From `get_join_deadline`, for the orderer.
+    TimePoint first_deadline = TimePoint::min();
+    absl::InlinedVector<SiteReceiver, 2> site_receivers;
     /// Each grafted site, and `newest_deadline` at the time of its graft.
     std::map<SiteId, TimePoint> graft_children;
     TimePoint newest_deadline = TimePoint::min();
@@ -75,6 +84,8 @@ class MediaEgress {
   void process_queued_packets(TimePoint now);
   void process_packet(const Packet& packet, const Arrival& arrival, TimePoint now);
   Stream* find_stream(StreamId stream);
+  /// The earliest deadline of the packets for a node that joins the stream now.
+  [[nodiscard]] TimePoint get_join_deadline(const Stream& stream) const;
   /// Creates or destroys the orderer as needed, and erases the entry if nothing uses it.
   void update_stream_state(StreamId id, Stream& stream);
   void order_packet(Stream& stream, const Packet& packet, const Arrival& arrival, TimePoint now);
@@ -99,6 +110,9 @@ class MediaEgress {
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   /// Batched by ingest node until the next `advance_time`.
   std::map<NodeId, proto::media_repair::RepairRequest> repair_requests_;
+  uint64_t view_version_ = 0;
+  /// Empty once the view has been stable for a while.
+  std::optional<TimePoint> view_change_time_;
 
   uint64_t delivered_frame_count_ = 0;
   uint64_t gap_frame_count_ = 0;

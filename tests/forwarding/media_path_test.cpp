@@ -192,6 +192,31 @@ TEST(MediaPathTest, GraftOmitsFramesOlderThanItsStart) {
   }
 }
 
+TEST(MediaPathTest, NodeThatJoinsItsSitesStreamDoesNotStartAtARetransmission) {
+  for (const bool is_owner_joining : {false, true}) {
+    for (Duration join_delay = 240ms; join_delay < 340ms; join_delay += 10ms) {
+      TestOverlay overlay({1, 2}, {{0, 1, {.delay_ms = 100}}});
+      const NodeId owner = overlay.get_backbone(make_node(1))
+                               .get_network_view()
+                               .find_stream_owner(make_node(1).site, test_stream)
+                               .value();
+      const NodeId other_node = make_node(1, 1 - owner.index);
+      const NodeId joining_node = is_owner_joining ? owner : other_node;
+      overlay.start_stream(test_stream, make_node(0), {is_owner_joining ? other_node : owner});
+      overlay.run_for(2s);
+      overlay.set_link_failed(0, 1, true);
+      overlay.run_for(TestOverlay::frame_interval);
+      overlay.set_link_failed(0, 1, false);
+      overlay.run_for(join_delay);
+      overlay.set_viewers(test_stream, {owner, other_node});
+      overlay.run_for(500ms);
+      overlay.finish_streams();
+      EXPECT_THAT(overlay.get_log(joining_node).gaps, IsEmpty()) << is_owner_joining;
+      EXPECT_GE(overlay.get_log(joining_node).sequences.size(), 15);
+    }
+  }
+}
+
 TEST(MediaPathTest, RefusesAGraftThatMissesTheDeadline) {
   TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 240}}, {1, 2, {.delay_ms = 220}}});
   overlay.start_stream(test_stream, make_node(0), {make_node(1)});
