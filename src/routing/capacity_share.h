@@ -1,11 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 namespace zephyr {
 
 /// One sender's part of a capacity that several senders pace to. Each gets its demand and an equal
-/// part of the remainder, scaled down under overload, so the parts always add up to the capacity.
+/// part of the remainder, scaled down under overload. Near the capacity the parts add up to it.
+/// Below, they exceed it, because a burst at a few senders would otherwise queue on an underused
+/// link.
 class CapacityShare {
  public:
   /// Call it once for each sender.
@@ -18,13 +21,18 @@ class CapacityShare {
   [[nodiscard]] double compute_share_bps(double capacity_bps) const {
     const double headroom_bps =
         std::max(capacity_bps - total_demand_bps_, min_headroom_ratio * capacity_bps);
-    return capacity_bps * (own_demand_bps_ + headroom_bps / std::max(sender_count_, 1)) /
-           (total_demand_bps_ + headroom_bps);
+    const double equal_part = 1.0 / std::max(sender_count_, 1);
+    const double exclusive_bps = capacity_bps * (own_demand_bps_ + headroom_bps * equal_part) /
+                                 (total_demand_bps_ + headroom_bps);
+    const double overcommitted_bps =
+        std::max(max_overcommitted_load_ratio * capacity_bps - total_demand_bps_, 0.0);
+    return exclusive_bps + overcommitted_bps * (std::sqrt(equal_part) - equal_part);
   }
 
  private:
   /// Lets an idle sender start while the others fill the capacity.
   static constexpr double min_headroom_ratio = 0.05;
+  static constexpr double max_overcommitted_load_ratio = 0.8;
 
   double own_demand_bps_ = 0;
   double total_demand_bps_ = 0;
