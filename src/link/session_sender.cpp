@@ -7,6 +7,8 @@ namespace {
 
 /// With less slack than this beyond one round trip, local repair would be too late for a symbol.
 constexpr Duration second_path_margin = 70ms;
+/// A retransmission that reaches a failed node stalls viewers for two round trips and 120 ms.
+constexpr Duration long_round_trip_time = 120ms;
 /// A second path carries a whole packet of about six datagrams for each short burst. Up to this
 /// many bursts per datagram, that adds at most 3% of traffic.
 constexpr double max_second_path_burst_ratio = 0.005;
@@ -121,11 +123,13 @@ Duration SessionSender::get_slack(TimePoint time, TimePoint now) const {
 
 bool SessionSender::needs_second_path(const Symbol& symbol, TimePoint now) const {
   const LossModel loss = history_.get_loss_estimator().get_estimate();
-  return symbol.target_time != never &&
-         (symbol.is_burst_loss ||
-          loss.loss_ratio < max_second_path_burst_ratio * loss.burst_length) &&
-         get_slack(symbol.target_time, now) <
-             dependencies_.delay.get_round_trip_time() + second_path_margin;
+  const bool is_loss_rare = loss.loss_ratio < max_second_path_burst_ratio * loss.burst_length;
+  const Duration round_trip_time = dependencies_.delay.get_round_trip_time();
+  if (symbol.target_time == never || (!symbol.is_burst_loss && !is_loss_rare)) {
+    return false;
+  }
+  return get_slack(symbol.target_time, now) < round_trip_time + second_path_margin ||
+         (is_loss_rare && round_trip_time > long_round_trip_time);
 }
 
 std::optional<ProtectionRequest> SessionSender::choose_protection(const Symbol& symbol,

@@ -170,6 +170,17 @@ TEST_F(ChannelTest, RequestsSecondPathOnlyForLastRetransmissionAfterLongBurst) {
   expect_exactly_once_delivery();
 }
 
+TEST_F(ChannelTest, RequestsSecondPathForFirstRetransmissionOnLongLink) {
+  start_link({.delay_ms = 70});
+  run_traffic(20, 2s);
+  link->ends[0].outgoing_model.set_failed(true);
+  send_packet(1000);
+  link->run_for(2ms);
+  link->ends[0].outgoing_model.set_failed(false);
+  run_traffic(20, 200ms);
+  EXPECT_THAT(list_sizes(get_sender().take_second_path_packets()), ElementsAre(1000));
+}
+
 TEST_F(ChannelTest, CopiesPendingPacketThatWasOfferedToASecondPath) {
   start_link({.delay_ms = 50});
   link->ends[0].outgoing_model.set_failed(true);
