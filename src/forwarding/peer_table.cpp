@@ -274,8 +274,10 @@ void PeerTable::index_peer(Peer& peer) {
 }
 
 void PeerTable::update_usage(Peer& peer, TimePoint now) const {
+  const NodeId neighbor = peer.channel->get_neighbor();
   const ChannelUsage usage{
-      .probe_mode = probe_modes_.get_mode(peer.channel->get_neighbor()),
+      .probe_mode = probe_modes_.get_mode(neighbor),
+      .aligns_reports = probe_modes_.should_align_reports(neighbor),
       .is_unused = !peer.is_monitored && now - peer.last_use_time > idle_channel_timeout};
   if (std::exchange(peer.usage, usage) != usage) {
     peer.channel->set_usage(usage);

@@ -31,4 +31,14 @@ ProbeMode ProbeModeSelector::get_mode(NodeId neighbor) const {
   return is_dormant_ ? ProbeMode::dormant : ProbeMode::active;
 }
 
+bool ProbeModeSelector::should_align_reports(NodeId neighbor) const {
+  if (!is_dormant_) {
+    return false;
+  }
+  const SiteId site = router_.get_local_node().site;
+  return neighbor.site == site ? neighbor.index == router_.find_advertiser()
+                               : 2 * router_.get_live_nodes(neighbor.site).size() <
+                                     router_.get_live_nodes(site).size();
+}
+
 }  // namespace zephyr

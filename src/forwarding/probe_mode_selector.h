@@ -17,6 +17,8 @@ class ProbeModeSelector {
   /// Returns true if a result of `get_mode` may have changed.
   bool update_modes(TimePoint now);
   [[nodiscard]] ProbeMode get_mode(NodeId neighbor) const;
+  /// `neighbor` monitors many nodes of this site: it is the advertiser, or in a much smaller site.
+  [[nodiscard]] bool should_align_reports(NodeId neighbor) const;
 
  private:
   const Router& router_;

@@ -25,6 +25,9 @@ struct ChannelIdentity {
 /// What the owner needs of a channel besides its packets.
 struct ChannelUsage {
   ProbeMode probe_mode = ProbeMode::active;
+  /// Dormant reports arrive when the neighbor sends its own. That saves it a wake-up per report and
+  /// costs this node one.
+  bool aligns_reports = false;
   /// The owner would close the channel.
   bool is_unused = false;
 

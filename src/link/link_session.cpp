@@ -10,6 +10,8 @@ constexpr Duration probe_interval = 3ms;
 /// An idle link with more loss than this reports faster, to notice soon when the loss ends.
 constexpr double elevated_loss_ratio = 0.015;
 constexpr Duration elevated_loss_report_interval = 10ms;
+/// Keeps a change of the clock offset from repeating an aligned report.
+constexpr Duration alignment_tolerance = 5ms;
 /// Added to the retransmission timeout for the neighbor's scheduling delay.
 constexpr Duration timeout_margin = 4ms;
 /// Added to the suspect timeout on a link with frequent long bursts, where replays for false
@@ -181,6 +183,11 @@ TimePoint LinkSession::get_report_time() const {
   TimePoint time = get_next_multiple(last_report_time_, config_.idle_report_interval);
   if (failure_detector_.is_probing()) {
     time = last_report_time_ + probe_backoff_ * probe_interval;
+  } else if (is_up && mode == ProbeMode::dormant && usage_.aligns_reports) {
+    const Duration shift = delay_.get_clock_offset().get_min_offset() + delay_.get_minimum_delay();
+    time = get_next_multiple(last_report_time_ + shift + alignment_tolerance,
+                             config_.dormant_report_interval) -
+           shift;
   } else if (is_up && mode != ProbeMode::active) {
     time = get_next_multiple(last_report_time_, get_report_interval(config_, mode));
   } else if (is_up && get_loss().loss_ratio > elevated_loss_ratio) {

@@ -151,6 +151,23 @@ TEST_F(ChannelTest, StandbyChannelReportsRarelyAndDetectsAFailureWhenUsed) {
   EXPECT_LE(run_until_state(ChannelState::suspect, true), 90ms);
 }
 
+TEST_F(ChannelTest, AlignedDormantReportsArriveWhenTheNeighborSends) {
+  start_link({.delay_ms = 30});
+  get_sender().set_usage({.probe_mode = ProbeMode::dormant, .aligns_reports = true});
+  get_receiver().set_usage({.probe_mode = ProbeMode::dormant});
+  link->run_for(2s);
+  std::vector<TimePoint> arrival_times;
+  std::vector<TimePoint> send_times;
+  link->ends[0].observe_datagram = [&](const Bytes&) {
+    arrival_times.push_back(link->get_time() + 30ms);
+  };
+  link->ends[1].observe_datagram = [&](const Bytes&) { send_times.push_back(link->get_time()); };
+  link->run_for(20100ms);
+  ASSERT_NEAR(arrival_times.size(), 50, 1);
+  ASSERT_NEAR(send_times.size(), 50, 1);
+  EXPECT_LT(std::chrono::abs(arrival_times.back() - send_times.back()), 1ms);
+}
+
 TEST_F(ChannelTest, CanCloseOnlyIfNeitherEndUsesIt) {
   start_link({.delay_ms = 20});
   get_receiver().set_usage({.is_unused = true});
