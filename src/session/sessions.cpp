@@ -162,8 +162,7 @@ void Sessions::collect_metrics(MetricsSink& sink) const {
     add_counter("session_closed_publishers_total", "Publishers closed by the session protocol.",
                 count, {{"reason", reason}});
   }
-  add_counter("session_failed_lease_checks_total",
-              "Frames and uploads that arrived while leases had lapsed.",
+  add_counter("session_failed_lease_checks_total", "Lease checks that found the leases lapsed.",
               counters.failed_lease_checks);
   add_counter("session_retransmitted_requests_total", "Requests resent to a registrar.",
               counters.retransmitted_requests);
