@@ -48,6 +48,14 @@ owner passed to the joining node; the frames after it had passed before the join
 older packets, as it does for a graft. It does not after a change of the view, when a "new" receiver can be a
 previous owner's and needs the replayed packets.
 
+## A new session's lost first keyframe
+
+The audit saw a reconnect of 2.24 s: an RTMP publisher took over while the viewers changed edges, and they missed
+its first keyframe. Only keyframes carried the codec configuration, so the audio too waited for the next one.
+Assuming the previous session's configuration would feed a decoder the wrong codec if the publisher had changed.
+The configuration is repeated on early audio frames instead. The picture still needs a keyframe, which RTMP and SRT
+cannot request.
+
 ## The wait behind a hole
 
 A frame after a hole waited until it was 460 ms old. At 5 fps the missing frame had by then been expired

@@ -22,7 +22,7 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
   stream_.add_viewer(options.resume_after.has_value());
   if (options.resume_after) {
     next_ = {options.resume_after->epoch, options.resume_after->sequence + 1};
-    needs_keyframe_ = false;
+    awaited_frame_ = AwaitedFrame::none;
     skip_reason_ = GapReason::failover;
     cursor_ = stream_.get_begin_index();
     // The stream has yet to reach this worker, so a gap is likely.
@@ -30,7 +30,7 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
       stream_.request_recovery_keyframe(now);
     }
   } else if (options.uses_fast_start && try_fast_start(now)) {
-    needs_keyframe_ = false;
+    awaited_frame_ = AwaitedFrame::none;
   } else if (const auto start_index = stream_.find_start_index(now)) {
     cursor_ = *start_index;
   } else {
@@ -134,7 +134,7 @@ void Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bo
   if (!try_enter_session(position, output)) {
     return;
   }
-  if (needs_keyframe_ && !frame.media.is_keyframe) {
+  if (awaited_frame_ != AwaitedFrame::none && !try_resume_track(frame.media)) {
     skip_until(frame.sequence + 1, skip_reason_, output);
     return;
   }
@@ -143,11 +143,22 @@ void Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bo
   if (frame.media.is_keyframe) {
     is_decoding_interrupted_ = false;
   }
-  needs_keyframe_ = false;
   skip_reason_ = GapReason::expired;
   next_->sequence = frame.sequence + 1;
   encoder_.write_frame(entry, output);
   stream_.get_statistics().delivered_frames.add();
+}
+
+bool Subscription::try_resume_track(const MediaFrame& frame) {
+  if (frame.is_keyframe) {
+    awaited_frame_ = AwaitedFrame::none;
+    return true;
+  }
+  if (frame.track == Track::audio && frame.configuration &&
+      awaited_frame_ == AwaitedFrame::session_start) {
+    awaited_frame_ = AwaitedFrame::video_keyframe;
+  }
+  return frame.track == Track::audio && awaited_frame_ == AwaitedFrame::video_keyframe;
 }
 
 void Subscription::skip_expired(const FramePosition& last, bool is_congested, OutputBatch& output) {
@@ -160,7 +171,7 @@ void Subscription::skip_expired(const FramePosition& last, bool is_congested, Ou
   }
   if (is_congested) {
     // Frames that the viewer cannot decode would only prolong the congestion.
-    needs_keyframe_ = true;
+    awaited_frame_ = AwaitedFrame::keyframe;
     skip_reason_ = GapReason::slow_viewer;
   }
   skip_until(last.sequence + 1, skip_reason_, output);
@@ -205,7 +216,7 @@ bool Subscription::try_enter_session(const FramePosition& position, OutputBatch&
   if (position.epoch != next_->epoch) {
     write_pending_gap(output);
     next_ = {position.epoch, FrameSequence{}};
-    needs_keyframe_ = true;
+    awaited_frame_ = AwaitedFrame::session_start;
   }
   return true;
 }

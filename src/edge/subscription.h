@@ -45,8 +45,9 @@ struct SubscriptionOptions {
 };
 
 /// One viewer of one stream: a cursor into the stream's recent frames, which all viewers share.
-/// Delivery starts at a keyframe, and so does each later publisher session. From its first frame
-/// on, the viewer gets every sequence number as a frame or in a gap. Destruction unsubscribes.
+/// Delivery starts at a keyframe, and so does each later publisher session's video. From its first
+/// frame on, the viewer gets every sequence number as a frame or in a gap. Destruction
+/// unsubscribes.
 class Subscription : public boost::intrusive::list_base_hook<
                          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
@@ -70,6 +71,18 @@ class Subscription : public boost::intrusive::list_base_hook<
   bool write_pending(OutputBatch& output, size_t max_byte_count, bool is_congested, TimePoint now);
 
  private:
+  /// The frame before which others are skipped.
+  enum class AwaitedFrame : uint8_t {
+    none,
+    keyframe,
+    /// At a new session: a keyframe, or an audio frame with the configuration.
+    session_start,
+    /// Audio is delivered meanwhile.
+    video_keyframe,
+  };
+
+  /// Returns false if `frame` is skipped. Otherwise updates `awaited_frame_`.
+  bool try_resume_track(const MediaFrame& frame);
   bool try_fast_start(TimePoint now);
   /// Returns true if none remains.
   bool write_decode_only_frames(OutputBatch& output, size_t max_byte_count);
@@ -103,7 +116,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// The reason for frames that are absent from the stream's entries or skipped to a keyframe.
   GapReason skip_reason_ = GapReason::expired;
   bool has_stream_arrived_ = false;
-  bool needs_keyframe_ = true;
+  AwaitedFrame awaited_frame_ = AwaitedFrame::keyframe;
   /// The current write has skipped frames, and no keyframe has followed them.
   bool is_decoding_interrupted_ = false;
   bool prefers_low_delay_;

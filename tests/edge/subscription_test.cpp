@@ -240,6 +240,21 @@ TEST(SubscriptionTest, FollowsNewSessionFromItsKeyframeAndIgnoresOldOne) {
   EXPECT_THAT(viewer.events, ElementsAre("1:0", "2:0-0 expired", "2:1"));
 }
 
+TEST(SubscriptionTest, ResumesAudioOfNewSessionWhoseFirstKeyframeIsLost) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 0, keyframe);
+  worker.deliver_frame(2, 1, {.track = Track::audio});
+  worker.deliver_frame(
+      2, 2, {.track = Track::audio, .configuration = std::make_shared<CodecConfiguration>()});
+  worker.deliver_frame(2, 3);
+  worker.deliver_frame(2, 4, {.track = Track::audio});
+  worker.deliver_frame(2, 5, keyframe);
+  worker.deliver_frame(2, 6);
+  EXPECT_THAT(viewer.events,
+              ElementsAre("1:0", "2:0-1 expired", "2:2", "2:3-3 expired", "2:4", "2:5", "2:6"));
+}
+
 TEST(SubscriptionTest, RebasesBothTracksOfNewSessionByOneOffset) {
   VirtualWorker worker;
   const RecordingViewer& viewer = worker.add_viewer();

@@ -55,8 +55,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
               session.node,
               PublishFrame{publisher,
                            std::exchange(session.next_sequence, session.next_sequence + 1),
-                           simulation_.get_node_time(session.node),
-                           {.payload = SharedBytes(Bytes(100))}});
+                           simulation_.get_node_time(session.node), media_});
         }
       }
       simulation_.run_for(frame_interval);
@@ -82,6 +81,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
       }
       ++gap_count_;
     } else if (const auto* delivered = std::get_if<FrameDelivered>(&event)) {
+      configuration_count_ += delivered->frame->media.configuration ? 1 : 0;
       if (delivered->frame->epoch.attempt == 1) {
         first_frames_.try_emplace({node, delivered->frame->stream}, delivered->frame->sequence);
       }
@@ -92,6 +92,8 @@ class TakeoverTest : public testing::Test, public SimulationListener {
   Simulation simulation_{{.step_interval = 1ms}, scenario_, 1, *this};
   std::map<PublisherId, Session> sessions_;
   std::map<StreamId, Bytes> tickets_;
+  MediaFrame media_{.payload = SharedBytes(Bytes(100))};
+  size_t configuration_count_ = 0;
   size_t gap_count_ = 0;
   FrameSequence first_session_gap_end_;
   /// For each viewer, the first frame that it received of the second session.
@@ -144,6 +146,15 @@ TEST_F(TakeoverTest, SendsHeldFramesWithoutWaitingForTheNextFrame) {
   EXPECT_GT(count_missing_frames(), 0);
   simulation_.run_for(1s);
   EXPECT_EQ(count_missing_frames(), 0);
+}
+
+TEST_F(TakeoverTest, RepeatsTheConfigurationOnlyOnTheFirstAudioFrames) {
+  start_watched_sessions("sin", "fra");
+  media_.configuration = std::make_shared<CodecConfiguration>();
+  send_frames_for(frame_interval);
+  media_ = {.track = Track::audio};
+  send_frames_for(4s);
+  EXPECT_EQ(configuration_count_, 1 + 20);
 }
 
 TEST_F(TakeoverTest, ReportsTheFramesThatAStalledIngestNodeNeverSent) {

@@ -122,7 +122,7 @@ void NodeCore::hold_frame(PublishFrame&& frame) {
   ++unleased_frame_count_;
 }
 
-void NodeCore::admit_frame(const Publisher& publisher, PublishFrame& frame, TimePoint now) {
+void NodeCore::admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint now) {
   const StreamId stream = publisher.name.get_id();
   if (publisher.options.record) {
     storage_.record_frame(frame, now);
@@ -130,6 +130,7 @@ void NodeCore::admit_frame(const Publisher& publisher, PublishFrame& frame, Time
   if (frame.media.is_keyframe) {
     directory_.handle_keyframe(stream, WatchLevel::ingest);
   }
+  publisher.configuration_repeater.update_frame(frame.media, frame.ingest_time);
   backbone_.send_frame(make_slab_shared(Frame{stream, *publisher.epoch, frame.sequence,
                                               frame.ingest_time, std::move(frame.media)}),
                        publisher.options.prefers_low_delay, now);

@@ -7,6 +7,7 @@
 
 #include "directory/directory.h"
 #include "forwarding/backbone.h"
+#include "relay/core/configuration_repeater.h"
 #include "relay/core/core_event_sink.h"
 #include "relay/core/worker_fan_out.h"
 #include "routing/saturation_controller.h"
@@ -93,6 +94,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     size_t held_bytes = 0;
     /// After the last frame that arrived without a lease, whether it was held or dropped.
     FrameSequence unleased_end;
+    ConfigurationRepeater configuration_repeater;
   };
 
   /// The close of a publisher whose held frames still wait for the leases.
@@ -116,7 +118,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void admit_held_frames(Publisher& publisher, TimePoint now);
   /// Admits the held frames of the publishers whose leases have been renewed.
   void resume_held_publishers(TimePoint now);
-  void admit_frame(const Publisher& publisher, PublishFrame& frame, TimePoint now);
+  void admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint now);
   void post_publisher_event(PublisherId publisher, CoreEvent event);
   void post_reply(RequestId request, CoreEvent event);
   void complete_pending_closes(TimePoint now);
