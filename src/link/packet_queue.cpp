@@ -63,7 +63,7 @@ PendingPacketPtr PacketQueue::pop_media_heap() {
   media_heap_.pop_back();
   // The next two packets are among the root and its children.
   for (const MediaEntry& entry : media_heap_ | std::views::take(3)) {
-    prefetch_bytes(entry.pending.get(), sizeof(PendingPacket));
+    prefetch_object(*entry.pending);
   }
   return pending;
 }
@@ -151,7 +151,7 @@ void PacketQueue::prefetch_next_symbol() const {
 void PacketQueue::drop_expired_packets(TimePoint arrival_time) {
   while (!retained_.empty() && retained_.front().end_time < arrival_time) {
     if (retained_.size() > retention_prefetch_distance) {
-      prefetch_bytes(retained_[retention_prefetch_distance].pending.get(), sizeof(PendingPacket));
+      prefetch_object(*retained_[retention_prefetch_distance].pending);
     }
     --retained_.front().pending->retention_count;
     retained_.pop_front();

@@ -96,12 +96,11 @@ HistoryUpdate SendHistory::handle_report(const Report& report) {
 void SendHistory::prefetch_packets(uint64_t first_sequence, uint64_t end_sequence) const {
   const auto first = datagrams_.nth(first_sequence - first_sequence_);
   const auto end = datagrams_.nth(end_sequence - first_sequence_);
-  std::for_each(first, end,
-                [](const SentDatagram& datagram) { prefetch_bytes(&datagram, sizeof(datagram)); });
+  std::for_each(first, end, [](const SentDatagram& datagram) { prefetch_object(datagram); });
   std::for_each(first, end, [](const SentDatagram& datagram) {
     if (datagram.symbol) {
       for (const Symbol::Slice& slice : datagram.symbol->slices) {
-        prefetch_bytes(slice.pending.get(), sizeof(PendingPacket));
+        prefetch_object(*slice.pending);
       }
     }
   });
