@@ -164,6 +164,11 @@ void SimulatedWorkload::handle_core_event(NodeId node, const CoreEvent& event) {
       counts_.missed_count += count;
       counts_.shed_count += gap.reason == GapReason::overload ? count : 0;
       subscription.next_sequence = gap.last + 1;
+      if (gap.reason == GapReason::expired &&
+          now - subscription.last_request_time >= min_keyframe_request_interval) {
+        subscription.last_request_time = now;
+        simulation_.submit_command(node, RequestKeyframe{gap.stream});
+      }
     }
   } else if (const auto* issued = std::get_if<TicketIssued>(&event)) {
     const Stream& stream = streams_[std::to_underlying(issued->publisher)];
@@ -207,9 +212,15 @@ void SimulatedWorkload::handle_frame(NodeId node, const Frame& frame) {
     return;
   }
   counts_.missed_count += (frame.sequence - expected_sequence) * subscription.viewer_count;
-  (now - frame.media.decode_time <= viewer_deadline ? counts_.on_time_count
-                                                    : counts_.missed_count) +=
-      subscription.viewer_count;
+  const bool is_on_time = now - frame.media.decode_time <= viewer_deadline;
+  (is_on_time ? counts_.on_time_count : counts_.missed_count) += subscription.viewer_count;
+  const bool is_scheduled_keyframe =
+      frame.sequence.value % get_frames_per_keyframe(*streams_[stream].group) == 0;
+  if (is_on_time &&
+      (is_scheduled_keyframe || frame.sequence == subscription.next_decodable_sequence)) {
+    counts_.decodable_count += subscription.viewer_count;
+    subscription.next_decodable_sequence = frame.sequence + 1;
+  }
   subscription.next_sequence = frame.sequence + 1;
   max_stall_ = std::max(max_stall_, now - subscription.last_frame_time.value_or(now));
   subscription.last_frame_time = now;

@@ -16,9 +16,14 @@ struct DeliveryCounts {
   uint64_t missed_count = 0;
   /// The part of `missed_count` that gaps attributed to overload.
   uint64_t shed_count = 0;
+  /// The part of `on_time_count` with no missed frame since the last scheduled keyframe.
+  uint64_t decodable_count = 0;
 
   [[nodiscard]] double get_on_time_ratio() const {
     return static_cast<double>(on_time_count) / std::max<double>(on_time_count + missed_count, 1);
+  }
+  [[nodiscard]] double get_decodable_ratio() const {
+    return static_cast<double>(decodable_count) / std::max<double>(on_time_count + missed_count, 1);
   }
 };
 
@@ -77,6 +82,9 @@ class SimulatedWorkload final : SimulationListener {
     std::optional<FrameSequence> next_sequence;
     std::optional<Duration> last_frame_time;
     Duration last_keyframe_send_time = -1s;
+    Duration last_request_time = -1s;
+    /// The successor of the last decodable frame.
+    FrameSequence next_decodable_sequence;
   };
 
   void handle_core_event(NodeId node, const CoreEvent& event) override;
