@@ -228,7 +228,7 @@ ChannelMeasurements Channel::get_measurements() const {
     measurements.base_delay = delay.get_base_delay();
     measurements.delay = delay.get_delay();
     measurements.jitter = delay.get_jitter();
-    const LossModel loss = self.session_->get_loss();
+    const LossModel loss = self.session_->get_routing_loss();
     measurements.loss_ratio = loss.loss_ratio;
     measurements.burst_length = loss.burst_length;
   }

@@ -39,6 +39,9 @@ class LinkSession {
   [[nodiscard]] LossModel get_loss() const {
     return sender_.get_history().get_loss_estimator().get_estimate();
   }
+  [[nodiscard]] LossModel get_routing_loss() const {
+    return sender_.get_history().get_loss_estimator().get_routing_estimate();
+  }
   [[nodiscard]] double get_capacity_limit_bps(TimePoint now) const {
     return capacity_.get_limit_bps(now);
   }

@@ -13,6 +13,8 @@ constexpr Duration min_history = 200ms;
 constexpr double aging_factor = 0.97;
 /// A loss-free run of this many mean burst intervals has probability e^-8: the loss has fallen.
 constexpr double improbable_run_intervals = 8;
+/// The run must also last this many mean times between bursts.
+constexpr double min_confirming_burst_count = 4;
 /// The loss has risen once this multiple of the burst rate explains the recent bursts e^14 times
 /// better. That takes 8 bursts or more, and a steady link has under one false alarm in 10^6 bursts.
 constexpr double rise_factor = 6;
@@ -23,7 +25,13 @@ constexpr uint64_t min_outage_datagrams = 16;
 /// Keeps the first losses of a session from giving an extreme ratio.
 constexpr double min_datagram_count = 50;
 constexpr double assumed_burst_length = 3;
-constexpr double min_long_burst_share = 0.3;
+/// With this mean length, 30% of the bursts reach `long_burst_length`.
+constexpr double min_long_burst_mean = 6;
+/// Fewer long bursts than this are discounted: their ratio is often twice the true one.
+constexpr double min_conclusive_burst_count = 16;
+constexpr Duration sampling_interval = 10ms;
+/// A shorter history is recent as a whole, and its ratio per datagram is more precise.
+constexpr double min_interval_count = 50;
 
 }  // namespace
 
@@ -39,9 +47,13 @@ void LossEstimator::Counts::scale_counts(double factor) {
   lost_count *= factor;
   burst_count *= factor;
   long_burst_count *= factor;
+  interval_count *= factor;
+  interval_loss_sum *= factor;
+  duration_s *= factor;
 }
 
 void LossEstimator::record_datagram(bool is_received, TimePoint send_time) {
+  interval_start_time_ = interval_start_time_.value_or(send_time);
   if (!is_received) {
     if (lost_run_length_++ == 0) {
       burst_start_time_ = send_time;
@@ -53,10 +65,18 @@ void LossEstimator::record_datagram(bool is_received, TimePoint send_time) {
     finish_burst(send_time);
   }
   ++history_.datagram_count;
+  ++interval_.datagram_count;
+  if (send_time - *interval_start_time_ >= sampling_interval) {
+    finish_interval(send_time);
+  }
+  if (received_run_length_ == 0) {
+    received_run_start_time_ = send_time;
+  }
   const auto run_length = static_cast<double>(++received_run_length_);
   if (history_.burst_count >= 1 &&
       run_length * history_.burst_count >
-          improbable_run_intervals * (history_.datagram_count - run_length)) {
+          improbable_run_intervals * (history_.datagram_count - run_length) &&
+      predict_burst_count(send_time) > min_confirming_burst_count) {
     history_.scale_counts(0.5);
     received_run_length_ = 0;
     rise_log_likelihood_ = 0;
@@ -74,11 +94,26 @@ void LossEstimator::finish_burst(TimePoint send_time) {
         to_seconds(send_time - previous_burst_time_) / to_seconds(min_history);
     history_.scale_counts(1 - std::clamp(elapsed_share, 0.0, 1 / history_burst_count));
     history_.add_burst(static_cast<double>(lost_run_length_), 0);
+    interval_.add_burst(static_cast<double>(lost_run_length_), 0);
     detect_loss_rise();
     previous_burst_time_ = send_time;
     received_run_length_ = 0;
   }
   lost_run_length_ = 0;
+}
+
+void LossEstimator::finish_interval(TimePoint send_time) {
+  const Duration duration = send_time - *interval_start_time_;
+  interval_start_time_ = send_time;
+  // A burst extends the interval to its end. Idle times and outages have no samples.
+  const double weight =
+      std::min(to_seconds(std::min(duration, min_outage_duration + sampling_interval)) /
+                   to_seconds(sampling_interval),
+               interval_.datagram_count);
+  history_.duration_s += to_seconds(duration);
+  history_.interval_count += weight;
+  history_.interval_loss_sum += weight * interval_.lost_count / interval_.datagram_count;
+  interval_ = {};
 }
 
 void LossEstimator::detect_loss_rise() {
@@ -87,7 +122,8 @@ void LossEstimator::detect_loss_rise() {
   }
   const auto distance = static_cast<double>(received_run_length_);
   recent_.add_burst(static_cast<double>(lost_run_length_), distance);
-  const double expected_bursts = distance * history_.burst_count / history_.datagram_count;
+  const double expected_bursts = std::max(distance * history_.burst_count / history_.datagram_count,
+                                          predict_burst_count(burst_start_time_));
   rise_log_likelihood_ = std::max(
       rise_log_likelihood_ + std::log(rise_factor) - (rise_factor - 1) * expected_bursts, 0.0);
   if (rise_log_likelihood_ > rise_log_likelihood_threshold) {
@@ -96,13 +132,30 @@ void LossEstimator::detect_loss_rise() {
   }
 }
 
+double LossEstimator::predict_burst_count(TimePoint end_time) const {
+  const double run_duration_s = to_seconds(end_time - received_run_start_time_);
+  return run_duration_s * history_.burst_count /
+         std::max(history_.duration_s - run_duration_s, to_seconds(sampling_interval));
+}
+
 LossModel LossEstimator::get_estimate() const {
   return {history_.lost_count / std::max(history_.datagram_count, min_datagram_count),
           history_.burst_count > 0 ? history_.lost_count / history_.burst_count : 1};
 }
 
+LossModel LossEstimator::get_routing_estimate() const {
+  LossModel estimate = get_estimate();
+  if (history_.interval_count >= min_interval_count) {
+    estimate.loss_ratio = history_.interval_loss_sum / history_.interval_count;
+  }
+  if (estimate.burst_length >= min_long_burst_mean) {
+    estimate.loss_ratio *= std::min(history_.burst_count / min_conclusive_burst_count, 1.0);
+  }
+  return estimate;
+}
+
 bool LossEstimator::has_long_bursts() const {
-  return history_.long_burst_count > std::max(min_long_burst_share * history_.burst_count, 1.0);
+  return history_.long_burst_count > 1 && get_estimate().burst_length >= min_long_burst_mean;
 }
 
 LossModel LossEstimator::get_upper_estimate() const {

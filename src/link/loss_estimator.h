@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 
@@ -28,7 +29,12 @@ class LossEstimator {
   /// Assumes one more burst than was observed, so it is high while there are few observations.
   [[nodiscard]] LossModel get_upper_estimate() const;
 
-  /// Whether many of the bursts are long. One outage among short bursts raises only their mean.
+  /// Weights equal times equally, whatever was sent in them. Unlike the ratio per
+  /// datagram, it is not dominated by the first burst after a rise in traffic, or by traffic that
+  /// has left.
+  [[nodiscard]] LossModel get_routing_estimate() const;
+
+  /// Whether long bursts cause most of the loss. One outage among short bursts does not count.
   [[nodiscard]] bool has_long_bursts() const;
 
  private:
@@ -37,21 +43,33 @@ class LossEstimator {
     double lost_count = 0;
     double burst_count = 0;
     double long_burst_count = 0;
+    /// The sampling intervals that had a datagram, and the sum of their loss ratios.
+    double interval_count = 0;
+    double interval_loss_sum = 0;
+    double duration_s = 0;
 
     void add_burst(double lost_run_length, double received_run_length);
     void scale_counts(double factor);
   };
 
   void finish_burst(TimePoint send_time);
+  void finish_interval(TimePoint send_time);
   /// A CUSUM test on the distances between bursts. Restarts the history at a rise in their rate.
   void detect_loss_rise();
+  /// The bursts that the history predicts from `received_run_start_time_` to `end_time`. Some links
+  /// lose per datagram and others per time, so a change in loss must show by both measures.
+  [[nodiscard]] double predict_burst_count(TimePoint end_time) const;
 
   Counts history_;
   /// Since `rise_log_likelihood_` was last 0.
   Counts recent_;
   double rise_log_likelihood_ = 0;
+  /// Since `interval_start_time_`.
+  Counts interval_;
+  std::optional<TimePoint> interval_start_time_;
   uint64_t lost_run_length_ = 0;
   uint64_t received_run_length_ = 0;
+  TimePoint received_run_start_time_;
   TimePoint burst_start_time_;
   TimePoint burst_end_time_;
   TimePoint previous_burst_time_;
