@@ -32,7 +32,7 @@ constexpr Duration min_interleaved_slack = 100ms;
 constexpr Duration max_interleaved_slack = 300ms;
 /// Its cost needs this much loss to be justified, and this little load to fit the link.
 constexpr double min_interleaved_loss_ratio = 0.01;
-constexpr double max_interleaved_load_ratio = 0.65;
+constexpr double max_interleaved_load_ratio = 0.72;
 /// The parity of consecutive sources covers bursts with a mean of this share of the block.
 constexpr double max_covered_burst_share = 0.125;
 
@@ -98,14 +98,18 @@ void ParityPolicy::update_conditions(const ChannelMeasurements& measurements,
   }
   is_nearly_full_ =
       measurements.spare_capacity_bps < congested_spare_ratio * measurements.capacity_bps;
-  is_congested_ =
-      measurements.queue_delay > (is_nearly_full_ ? congested_queue_delay : standing_queue_delay);
-  uses_interleaving_ =
-      loss.has_long_bursts() && !is_stressed_ && !is_congested_ &&
-      measured_loss_.loss_ratio >= min_interleaved_loss_ratio &&
+  has_uncovered_bursts_ =
+      loss.has_long_bursts() && measured_loss_.loss_ratio >= min_interleaved_loss_ratio &&
       measured_loss_.burst_length >
-          max_covered_burst_share * estimate_source_count(max_long_block_duration) &&
+          max_covered_burst_share * estimate_source_count(max_long_block_duration);
+  uses_interleaving_ =
+      has_uncovered_bursts_ && !is_stressed_ && measurements.queue_delay <= standing_queue_delay &&
       measurements.offered_bps < max_interleaved_load_ratio * measurements.capacity_bps;
+  // The retransmissions of one long burst build a short queue. The media in it loses its time for a
+  // retransmission, and so needs its interleaved parity most.
+  is_congested_ =
+      measurements.queue_delay >
+      (is_nearly_full_ && !uses_interleaving_ ? congested_queue_delay : standing_queue_delay);
 }
 
 std::optional<ProtectionRequest> ParityPolicy::choose_protection(const Symbol& symbol,
@@ -135,6 +139,10 @@ std::optional<ProtectionRequest> ParityPolicy::choose_protection(const Symbol& s
                              .max_block_duration = slack - spacing,
                              .slack = slack,
                              .spacing = spacing};
+  }
+  if (is_hybrid && has_uncovered_bursts_ && is_nearly_full_) {
+    // The parity of consecutive sources would repair little, and delay the retransmissions.
+    return std::nullopt;
   }
   if (spare_time < config_.retransmission_margin) {
     return ProtectionRequest{Protection::full, long_duration, slack};

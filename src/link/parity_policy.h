@@ -101,7 +101,9 @@ class ParityPolicy {
   bool is_nearly_full_ = false;
   /// Media waits for the link, so parity delays it.
   bool is_congested_ = false;
-  /// Bursts outlast the parity of consecutive sources, and interleaved parity is affordable.
+  /// Bursts outlast the parity of consecutive sources.
+  bool has_uncovered_bursts_ = false;
+  /// There are such bursts, and interleaved parity is affordable.
   bool uses_interleaving_ = false;
   RepairBudget budget_;
   /// Applies under stress or congestion. With its short time constant, a quiet period earns no

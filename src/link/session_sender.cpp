@@ -61,7 +61,7 @@ bool SessionSender::send_next_symbol(TimePoint now) {
     return true;
   }
   if (queue.get_queued_bytes(TrafficClass::control) == 0 &&
-      (send_next_parity(now) || retransmit_next_symbol(TrafficClass::media, now) ||
+      (retransmit_next_symbol(TrafficClass::media, now) || send_next_parity(now) ||
        (queue.get_queued_bytes(TrafficClass::media) == 0 &&
         retransmit_next_symbol(TrafficClass::storage, now)))) {
     return true;

@@ -23,7 +23,7 @@ class SessionSender {
 
   SessionSender(const Dependencies& dependencies, const Digest& key, TimePoint now);
 
-  /// Sends parity, retransmissions and new symbols as pacing allows. `is_stressed` reduces parity.
+  /// Sends retransmissions, parity and new symbols as pacing allows. `is_stressed` reduces parity.
   void send_symbols(const ChannelMeasurements& measurements, bool is_stressed, TimePoint now);
 
   /// A report is not delayed by pacing.

@@ -191,5 +191,21 @@ TEST_F(ChannelTest, CopiesPendingPacketThatWasOfferedToASecondPath) {
   EXPECT_THAT(list_sizes(get_sender().copy_pending_packets(now)), ElementsAre(5000));
 }
 
+TEST_F(ChannelTest, RetransmitsBeforeWaitingParity) {
+  start_link({.delay_ms = 15, .capacity_mbps = 2});
+  link->ends[0].outgoing_model.set_failed(true);
+  send_packet(100);
+  link->run_for(1ms);
+  link->ends[0].outgoing_model.set_failed(false);
+  // The parity of this packet occupies the link for over 100 ms.
+  sent_sizes.push_back(1200);
+  link->send_packet(0, {.traffic_class = TrafficClass::media,
+                        .deadline = link->get_time() + relay_frame_deadline,
+                        .prefers_parity = true,
+                        .payload = SharedBytes(make_content(1, sent_sizes.back()))});
+  link->run_for(90ms);
+  EXPECT_THAT(received_ids, testing::ElementsAre(1, 0));
+}
+
 }  // namespace
 }  // namespace zephyr
