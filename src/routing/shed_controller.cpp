@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "routing/path_split.h"
 
@@ -10,6 +11,9 @@ namespace {
 
 /// The width of the priority interval of one audience size.
 constexpr double priority_spread = 0.5;
+
+/// The utilization is a mean over about this time, and says nothing about earlier times.
+constexpr Duration max_sample_duration = 100ms;
 
 /// Above the priority of any 32-bit audience.
 constexpr double max_level = 33;
@@ -33,10 +37,13 @@ void ShedController::record_utilization(double utilization, const RouterConfig& 
   // The streams that remain need some capacity for their keyframes.
   const double max_utilization = level_ > 0 ? config.overload_utilization : 1;
   const bool is_overloaded = utilization > max_utilization;
+  const Duration elapsed = std::min(now - std::exchange(sample_time_, now), max_sample_duration);
+  backlog_s_ =
+      (overload_start_ == never ? 0 : backlog_s_) + (utilization - 1) * to_seconds(elapsed);
   if (is_overloaded) {
     overload_start_ = std::min(overload_start_, now);
-  } else if (utilization < config.return_utilization) {
-    // The load of an overloaded link dips below its capacity between keyframes.
+  } else if (utilization < config.return_utilization || backlog_s_ < 0) {
+    // The load of an overloaded link dips below its capacity between keyframes, but not on average.
     overload_start_ = never;
   }
   underload_start_ =

@@ -24,6 +24,9 @@ class ShedController {
  private:
   double level_ = 0;
   TimePoint overload_start_ = never;
+  /// The integral of the utilization above 1 since `overload_start_`.
+  double backlog_s_ = 0;
+  TimePoint sample_time_;
   TimePoint underload_start_ = never;
   TimePoint next_step_time_ = TimePoint::min();
   double last_step_ = 0;
