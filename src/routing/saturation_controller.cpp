@@ -16,11 +16,13 @@ constexpr int recovered_load_percent = 85;
 constexpr Duration overload_wait = 100ms;
 constexpr int min_overload_percent = 50;
 /// The demand on an overloaded thread cannot be measured. With this utilization the first step
-/// sheds 15% of the streams of the smallest audience.
-constexpr double assumed_overload_utilization = 1.1;
+/// sheds 25% of the streams of the smallest audience.
+constexpr double assumed_overload_utilization = 1.3;
 
-/// A step needs this long to reach the ingest nodes and to drain the backlog.
-constexpr RouterConfig shed_config{.rebalance_interval = 750ms};
+/// A step needs this long to reach the ingest nodes and to shorten the wait.
+constexpr RouterConfig shed_config{.rebalance_interval = 500ms};
+/// Restored streams show in the load, a mean over 1 s, later than that.
+constexpr RouterConfig restore_config{.rebalance_interval = 750ms};
 
 }  // namespace
 
@@ -39,7 +41,7 @@ void SaturationController::advance_time(const CoreUsage& usage, TimePoint now) {
                           ? std::min(usage.load_percent / 100.0, shed_config.target_utilization)
                           : 0;
   shed_controller_.record_utilization(is_overloaded ? assumed_overload_utilization : load,
-                                      shed_config, now);
+                                      is_overloaded ? shed_config : restore_config, now);
   is_saturated_ =
       get_shed_level() > 0 ||
       usage.load_percent >= (is_saturated_ ? recovered_load_percent : saturated_load_percent);

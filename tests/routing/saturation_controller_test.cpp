@@ -53,6 +53,12 @@ TEST_F(SaturationControllerTest, ShedsUntilBacklogIsGoneAndRestoresLater) {
   EXPECT_FALSE(controller.is_saturated());
 }
 
+TEST_F(SaturationControllerTest, ShedsEnoughForTwiceItsCapacityWithinThreeSeconds) {
+  run_for(5s, 0.6);
+  run_for(3s, 2);
+  EXPECT_LT(backlog, 100ms);
+}
+
 TEST_F(SaturationControllerTest, BusyThreadWithoutBacklogOnlyRefusesClients) {
   run_for(10s, 0.99);
   EXPECT_TRUE(controller.is_saturated());
