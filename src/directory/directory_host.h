@@ -29,7 +29,8 @@ class DirectoryHost {
   /// At the ingest node, possibly before the publisher is accepted.
   virtual void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
                                 TimePoint now) = 0;
-  virtual void request_publisher_keyframe(StreamId stream) = 0;
+  /// Returns false if the request must wait for link capacity.
+  virtual bool try_request_publisher_keyframe(StreamId stream, TimePoint now) = 0;
 };
 
 }  // namespace zephyr

@@ -123,9 +123,9 @@ TimePoint Directory::update_ingest(WatchEntry& entry, const Interest& interest, 
   }
 
   if (entry.needs_keyframe && now >= entry.report_budget_time) {
-    entry.needs_keyframe = false;
-    entry.report_budget_time = now + publisher_keyframe_interval;
-    host_.request_publisher_keyframe(entry.name.get_id());
+    entry.needs_keyframe = !host_.try_request_publisher_keyframe(entry.name.get_id(), now);
+    entry.report_budget_time =
+        now + (entry.needs_keyframe ? keyframe_admission_interval : publisher_keyframe_interval);
   }
   return std::min(find_earliest_expiry(entry.departed_sites),
                   entry.needs_keyframe ? entry.report_budget_time : never);

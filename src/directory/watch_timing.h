@@ -34,5 +34,7 @@ inline constexpr Duration max_transit_report_interval = 125ms;
 
 /// Publishers honor one request per 500 ms; the excess absorbs jitter on the client connection.
 inline constexpr Duration publisher_keyframe_interval = 510ms;
+/// A request that waits for link capacity is tried again at this interval.
+inline constexpr Duration keyframe_admission_interval = 50ms;
 
 }  // namespace zephyr

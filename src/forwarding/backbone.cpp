@@ -181,6 +181,10 @@ void Backbone::set_destinations(StreamId stream, const SiteSet& sites, uint32_t 
   implementation_->ingest.set_destinations(stream, sites, audience, now);
 }
 
+bool Backbone::try_admit_keyframe(StreamId stream, TimePoint now) {
+  return implementation_->ingest.try_admit_keyframe(stream, now);
+}
+
 void Backbone::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) {
   implementation_->egress.set_site_receivers(stream, nodes);
 }

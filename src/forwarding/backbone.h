@@ -89,6 +89,8 @@ class Backbone final : public MessageSender {
   /// of its nodes has viewers. An added site gets the recent frames that can still meet their
   /// deadline. An empty set releases the state.
   void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience, TimePoint now);
+  /// At the ingest node; see `Router::try_admit_keyframe`.
+  bool try_admit_keyframe(StreamId stream, TimePoint now);
 
   /// At the stream's owner node: the nodes of the site that get its packets. The local node's own
   /// index is ignored. An empty list releases the state.

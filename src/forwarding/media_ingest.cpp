@@ -220,6 +220,11 @@ void MediaIngest::handle_repair_request(NodeId requester, ByteSpan payload, Time
   }
 }
 
+bool MediaIngest::try_admit_keyframe(StreamId stream, TimePoint now) {
+  const auto entry = streams_.find(stream);
+  return entry == streams_.end() || router_.try_admit_keyframe(entry->second.placement, now);
+}
+
 RouteTree MediaIngest::get_stream_tree(StreamId stream) const {
   const auto position = streams_.find(stream);
   return position == streams_.end() ? RouteTree() : position->second.placement.tree;

@@ -24,6 +24,7 @@ class MediaIngest {
   void prefetch_ingest_streams(std::span<const StreamId> streams) const;
   void finish_sending(StreamId stream, const SessionEnd& end, TimePoint now);
   void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience, TimePoint now);
+  bool try_admit_keyframe(StreamId stream, TimePoint now);
 
   /// Passes the stream's recent frames, if it is ingested here, to the local egress.
   void send_history_locally(StreamId stream, TimePoint now);

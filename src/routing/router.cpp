@@ -5,6 +5,7 @@
 #include <cassert>
 
 #include "routing/detour_planner.h"
+#include "routing/keyframe_pacer.h"
 #include "routing/site_advertiser.h"
 #include "routing/stream_placer.h"
 #include "site/ownership.h"
@@ -27,6 +28,7 @@ struct Router::Components {
         advertiser(config, node, boot_id, sender, database, now),
         graph(config, node.site),
         placer(config, graph, view, seed),
+        keyframe_pacer(graph),
         detours(graph) {}
 
   void apply_change(DatabaseChange change, TimePoint now) {
@@ -81,6 +83,7 @@ struct Router::Components {
   SiteAdvertiser advertiser;
   NetworkGraph graph;
   StreamPlacer placer;
+  KeyframePacer keyframe_pacer;
   DetourPlanner detours;
   uint64_t view_version = 0;
   /// By site id. Before the local site has an advertisement, it holds the local node alone.
@@ -197,6 +200,11 @@ TimePoint Router::get_next_wakeup() const {
 bool Router::place_frame(Placement& placement, const StreamDemand& demand, size_t frame_bytes,
                          TimePoint now) {
   return components_->placer.place_frame(placement, demand, frame_bytes, now);
+}
+
+bool Router::try_admit_keyframe(const Placement& placement, TimePoint now) {
+  return components_->keyframe_pacer.try_admit_keyframe(
+      placement.tree, StreamPlacer::get_rate_bps(placement.state), now);
 }
 
 RouteSpan Router::find_detour(const SiteSet& destinations,

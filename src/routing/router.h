@@ -85,6 +85,9 @@ class Router final : public NetworkView {
   bool place_frame(Placement& placement, const StreamDemand& demand, size_t frame_bytes,
                    TimePoint now);
 
+  /// Whether the links of `placement` can carry a requested keyframe now; see `KeyframePacer`.
+  bool try_admit_keyframe(const Placement& placement, TimePoint now);
+
   /// Returns a tree from the local site to those of `destinations` that are reachable without
   /// `excluded_links` (in either direction); it is empty if there is none. Paths that fit
   /// `time_left` are split by spare capacity according to `flow_hash`, such as a stream id. Sites

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "routing/baseline_placement.h"
 #include "routing/shed_controller.h"
+#include "routing/stream_shedding.h"
 
 namespace zephyr {
 namespace {
@@ -15,12 +17,8 @@ constexpr Duration rate_window = 2s;
 constexpr Duration min_return_gain = 4ms;
 constexpr double min_return_gain_ratio = 0.03;
 
-/// The parameters of `PlacementPolicy::hysteresis`.
-constexpr double hysteresis_gain_ratio = 0.2;
-constexpr Duration hysteresis_hold_down = 5s;
-
 /// A stream on its best path leaves an overloaded link with this fraction of the probability of a
-/// displaced stream, so that newcomers leave first.
+/// displaced stream, so that displaced streams leave first.
 constexpr double resident_move_factor = 0.25;
 
 /// The shed traffic is unknown, so a shed stream takes new spare capacity with a probability that
@@ -53,6 +51,13 @@ bool is_path_usable(const NetworkGraph& graph, const SitePath& path) {
            const GraphEdge* edge = graph.find_edge(from, to);
            return edge == nullptr || !edge->is_usable;
          }) == path.end();
+}
+
+bool is_displaced(const PathTotals& current, const ShortestPaths::Vertex& best) {
+  // Estimates of equal loss differ by up to a factor of 2, while a longer delay is certain to leave
+  // less time for repair. A slower path must therefore be cheaper with its repair cost doubled.
+  const Duration loss_margin = best.delay > current.delay ? best.cost - best.delay : Duration{};
+  return current.cost > (1 + min_return_gain_ratio) * best.cost + min_return_gain + loss_margin;
 }
 
 bool has_edge(RouteSpan tree, SiteId from, SiteId to) {
@@ -93,9 +98,10 @@ bool StreamPlacer::place_frame(Placement& placement, const StreamDemand& demand,
     const double scale = is_new ? 1 + draw_number(review, phase_draw) : 1;
     state.next_rebalance = now + from_seconds(scale * to_seconds(config_.rebalance_interval));
   }
-  std::optional<RouteTree> tree = config_.placement_policy == PlacementPolicy::full
-                                      ? review_with_herd_control(review)
-                                      : review_without_herd_control(review);
+  std::optional<RouteTree> tree =
+      config_.placement_policy == PlacementPolicy::full
+          ? review_with_herd_control(review)
+          : build_baseline_tree(graph_, config_.placement_policy, state, review.destinations, now);
   if (tree) {
     commit_tree(review, std::move(*tree));
   }
@@ -138,33 +144,6 @@ std::optional<RouteTree> StreamPlacer::review_with_herd_control(const Review& re
   return builder.build_tree(review.destinations);
 }
 
-std::optional<RouteTree> StreamPlacer::review_without_herd_control(const Review& review) {
-  const SiteId root = graph_.get_local_site();
-  const RouteSpan tree = review.state.full_tree;
-  TreeBuilder builder(root);
-  if (config_.placement_policy == PlacementPolicy::hysteresis) {
-    visit_tree_edges(tree, [&](SiteId parent, size_t index) {
-      const GraphEdge* edge = graph_.find_edge(parent, tree[index].site);
-      if (edge != nullptr && edge->is_usable) {
-        builder.add_site(parent, edge->to);
-      }
-      return builder.contains(tree[index].site);
-    });
-  }
-  const bool is_held_down = review.state.path_change_count > 0 &&
-                            review.now - review.state.last_path_change < hysteresis_hold_down;
-  for (const SiteId site : review.destinations) {
-    const SitePath path = get_best_path(site);
-    if (!builder.contains(site)) {
-      builder.extend_along(path);
-    } else if (!is_held_down && sum_path(graph_, builder.get_path(site)).cost >
-                                    (1 + hysteresis_gain_ratio) * sum_path(graph_, path).cost) {
-      builder.override_along(path);
-    }
-  }
-  return builder.build_tree(review.destinations);
-}
-
 StreamPlacer::TreeCondition StreamPlacer::inspect_tree(const Review& review) {
   const RouteSpan tree = review.state.full_tree;
   TreeCondition condition;
@@ -182,7 +161,7 @@ StreamPlacer::TreeCondition StreamPlacer::inspect_tree(const Review& review) {
       const auto& best = graph_.get_best_paths(entry.site).get_vertex(entry.site);
       if (totals.delay > config_.max_path_delay && best.delay <= config_.max_path_delay) {
         condition.late_destinations.insert(entry.site);
-      } else if (totals.cost > (1 + min_return_gain_ratio) * best.cost + min_return_gain) {
+      } else if (is_displaced(totals, best)) {
         condition.displaced_destinations.insert(entry.site);
       }
     }
@@ -339,18 +318,7 @@ void StreamPlacer::commit_tree(const Review& review, RouteTree tree) {
 
 bool StreamPlacer::apply_shedding(Placement& placement, const StreamDemand& demand) {
   const RouteTree& full_tree = placement.state.full_tree;
-  SiteSet shed_destinations;
-  visit_tree_edges(full_tree, [&](SiteId parent, size_t index) {
-    const SiteId site = full_tree[index].site;
-    const double level = std::max({graph_.find_edge(parent, site)->state.shed_level,
-                                   get_node_shed_level(parent, demand.stream),
-                                   get_node_shed_level(site, demand.stream)});
-    const bool is_shed = level > 0 && compute_shed_priority(demand.stream, demand.audience) < level;
-    if (is_shed) {
-      shed_destinations |= collect_destinations(get_subtree(full_tree, index));
-    }
-    return !is_shed;
-  });
+  const SiteSet shed_destinations = find_shed_destinations(graph_, view_, full_tree, demand);
   if (shed_destinations.empty() && placement.shed_destinations.empty() &&
       placement.tree == full_tree) {
     return false;
@@ -363,16 +331,6 @@ bool StreamPlacer::apply_shedding(Placement& placement, const StreamDemand& dema
   placement.tree = std::move(tree);
   placement.shed_destinations = shed_destinations;
   return is_changed;
-}
-
-float StreamPlacer::get_node_shed_level(SiteId site, StreamId stream) const {
-  if (!graph_.get_saturated_sites().contains(site)) {
-    return 0;
-  }
-  const std::optional<NodeId> node = site == graph_.get_local_site()
-                                         ? view_.get_local_node()
-                                         : view_.find_stream_owner(site, stream);
-  return node ? view_.find_node_status(*node).value_or(NodeStatus{}).shed_level : 0;
 }
 
 double StreamPlacer::get_spare_bps(std::span<const SiteId> path) const {

@@ -19,6 +19,9 @@ class StreamPlacer {
   bool place_frame(Placement& placement, const StreamDemand& demand, size_t frame_bytes,
                    TimePoint now);
 
+  /// In the first rate window, the bytes so far give a lower bound.
+  static double get_rate_bps(const Placement::State& state);
+
   [[nodiscard]] const std::map<uint32_t, uint64_t>& get_path_change_histogram() const {
     return path_change_histogram_;
   }
@@ -57,9 +60,8 @@ class StreamPlacer {
     Duration lowest_cost = Duration::max();
   };
 
-  /// These return the new tree, or nothing if the current one stays.
+  /// Returns the new tree, or nothing if the current one stays.
   std::optional<RouteTree> review_with_herd_control(const Review& review);
-  std::optional<RouteTree> review_without_herd_control(const Review& review);
 
   TreeCondition inspect_tree(const Review& review);
   bool must_leave_link(const Review& review, SiteId parent, size_t index);
@@ -77,10 +79,6 @@ class StreamPlacer {
   void commit_tree(const Review& review, RouteTree tree);
   bool apply_shedding(Placement& placement, const StreamDemand& demand);
 
-  /// In the first window, the bytes so far give a lower bound.
-  /// That of the node which handles `stream` in `site`: this node, or else the owner.
-  [[nodiscard]] float get_node_shed_level(SiteId site, StreamId stream) const;
-  static double get_rate_bps(const Placement::State& state);
   /// The least spare capacity on `path`, less what this node has just placed there.
   [[nodiscard]] double get_spare_bps(std::span<const SiteId> path) const;
   [[nodiscard]] SitePath get_best_path(SiteId site) const;

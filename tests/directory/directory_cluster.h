@@ -52,6 +52,7 @@ class DirectoryNode final : NetworkView, MessageSender, DirectoryHost {
   SiteSet destinations;
   uint32_t audience = 0;
   int destination_change_count = 0;
+  bool admits_keyframes = true;
   int keyframe_request_count = 0;
 
  private:
@@ -122,7 +123,10 @@ class DirectoryNode final : NetworkView, MessageSender, DirectoryHost {
     destinations = sites;
     audience = viewer_count;
   }
-  void request_publisher_keyframe(StreamId /*stream*/) override { ++keyframe_request_count; }
+  bool try_request_publisher_keyframe(StreamId /*stream*/, TimePoint /*now*/) override {
+    keyframe_request_count += admits_keyframes ? 1 : 0;
+    return admits_keyframes;
+  }
 };
 
 /// Directories in virtual time. Node 0 of site 0 is the only registrar, and the last node of each

@@ -245,6 +245,18 @@ TEST(TransitIntervalTest, AppliesToReportsSentBeforeLocationWasKnown) {
   EXPECT_EQ(entry->watchers.front().interest.sites.size(), 3);
 }
 
+TEST(KeyframeRequestTest, WaitsAtIngestForLinkCapacity) {
+  DirectoryCluster cluster(2, 1, {{0, 1, 10ms}});
+  cluster.publish_stream(0, 1);
+  cluster.get_node(0).admits_keyframes = false;
+  cluster.set_viewer_count(1, 0, 1);
+  cluster.run_for(1s);
+
+  cluster.get_node(0).admits_keyframes = true;
+  cluster.run_for(60ms);
+  EXPECT_EQ(cluster.get_node(0).keyframe_request_count, 1);
+}
+
 TEST(KeyframeRequestTest, IsRepeatedAfterParentFails) {
   DirectoryCluster cluster(4, 1, {{0, 1, 10ms}, {1, 3, 10ms}, {0, 2, 30ms}, {2, 3, 30ms}});
   cluster.publish_stream(0, 1);

@@ -95,6 +95,19 @@ TEST(PlacementTest, LeavesLossyAndSlowLinksButIgnoresNoise) {
   }
 }
 
+TEST(PlacementTest, TakesSlowerPathOnlyForClearlyLowerLoss) {
+  RouterNetwork network({1, 1, 1}, {{0, 1, 120ms}, {0, 2, 10ms}, {2, 1, 120ms}});
+  network.add_streams(1, to_node(0), {to_site(1)}, 3e6);
+  network.run_for(1s);
+  network.get_direction(0, 1).loss_ratio = 0.06;
+  network.get_direction(2, 1).loss_ratio = 0.04;
+  network.run_for(15s);
+  EXPECT_EQ(get_first_tree(network), "0(1*)");
+  network.get_direction(2, 1).loss_ratio = 0.02;
+  network.run_for(15s);
+  EXPECT_EQ(get_first_tree(network), "0(2(1*))");
+}
+
 TEST(PlacementTest, KeepsALossyLinkWhenTheAlternateMissesTheDeadline) {
   RouterNetwork network({1, 1, 1}, {{0, 1, 100ms}, {0, 2, 250ms}, {2, 1, 250ms}});
   network.add_streams(1, to_node(0), {to_site(1)}, 3e6);

@@ -229,12 +229,16 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
   }
 }
 
-void NodeCore::request_publisher_keyframe(StreamId stream) {
+bool NodeCore::try_request_publisher_keyframe(StreamId stream, TimePoint now) {
   const auto accepted = accepted_publishers_.find(stream);
   if (accepted != accepted_publishers_.end() &&
       publishers_.at(accepted->second).options.accepts_keyframe_requests) {
+    if (!backbone_.try_admit_keyframe(stream, now)) {
+      return false;
+    }
     post_publisher_event(accepted->second, KeyframeRequested{accepted->second});
   }
+  return true;
 }
 
 void NodeCore::handle_isolation_change(bool is_isolated, TimePoint /*now*/) {

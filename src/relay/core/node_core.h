@@ -141,7 +141,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void remove_graft(StreamId stream, SiteId site) override;
   void set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
                         TimePoint now) override;
-  void request_publisher_keyframe(StreamId stream) override;
+  bool try_request_publisher_keyframe(StreamId stream, TimePoint now) override;
 
   // SessionListener
   void handle_ticket_issued(TicketIssued event, TimePoint now) override;

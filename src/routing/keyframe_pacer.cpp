@@ -1,0 +1,46 @@
+#include "routing/keyframe_pacer.h"
+
+#include <algorithm>
+
+#include "routing/tree_builder.h"
+
+namespace zephyr {
+namespace {
+
+/// On a link with less loss, a short queue rarely coincides with a repair.
+constexpr double min_paced_loss_ratio = 0.01;
+/// A typical keyframe has the bytes of this duration of its stream.
+constexpr Duration keyframe_media_duration = 250ms;
+/// Keyframes get this share of a link that has less spare capacity.
+constexpr double min_capacity_share = 0.1;
+/// The spare capacity of this duration is available at once.
+constexpr Duration max_burst_duration = 100ms;
+
+}  // namespace
+
+bool KeyframePacer::try_admit_keyframe(RouteSpan tree, double rate_bps, TimePoint now) {
+  drain_times_.resize(graph_.get_edges().size(), now);
+  absl::InlinedVector<const GraphEdge*, 4> edges;
+  visit_tree_edges(tree, [&](SiteId parent, size_t index) {
+    const GraphEdge* edge = graph_.find_edge(parent, tree[index].site);
+    if (edge != nullptr && edge->is_usable && edge->state.loss_ratio > min_paced_loss_ratio) {
+      edges.push_back(edge);
+    }
+    return true;
+  });
+  if (std::ranges::any_of(edges, [&](const GraphEdge* edge) {
+        return drain_times_[edge->index] > now + max_burst_duration;
+      })) {
+    return false;
+  }
+  for (const GraphEdge* edge : edges) {
+    const double spare_bps =
+        std::max({edge->spare_bps, min_capacity_share * edge->state.capacity_bps, rate_bps, 1.0});
+    TimePoint& drain_time = drain_times_[edge->index];
+    drain_time = std::max(drain_time, now) +
+                 from_seconds(to_seconds(keyframe_media_duration) * rate_bps / spare_bps);
+  }
+  return true;
+}
+
+}  // namespace zephyr

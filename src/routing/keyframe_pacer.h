@@ -1,0 +1,25 @@
+#pragma once
+
+#include "routing/network_graph.h"
+#include "wire/route.h"
+
+namespace zephyr {
+
+/// Spreads the keyframes that this node requests from its publishers over the spare capacity of
+/// links with loss. One burst interrupts every stream on a link; their keyframes together would
+/// leave no capacity to repair the next burst. See journal/loss-recovery.md.
+class KeyframePacer {
+ public:
+  explicit KeyframePacer(const NetworkGraph& graph) : graph_(graph) {}
+
+  /// Charges one keyframe of a stream of `rate_bps` to the links of `tree`. Returns false, and
+  /// charges nothing, if earlier keyframes still occupy one of them.
+  bool try_admit_keyframe(RouteSpan tree, double rate_bps, TimePoint now);
+
+ private:
+  const NetworkGraph& graph_;
+  /// By edge index: when the spare capacity will have carried the admitted keyframes.
+  std::vector<TimePoint> drain_times_;
+};
+
+}  // namespace zephyr
