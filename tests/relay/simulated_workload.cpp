@@ -216,8 +216,8 @@ void SimulatedWorkload::handle_frame(NodeId node, const Frame& frame) {
   (is_on_time ? counts_.on_time_count : counts_.missed_count) += subscription.viewer_count;
   const bool is_scheduled_keyframe =
       frame.sequence.value % get_frames_per_keyframe(*streams_[stream].group) == 0;
-  if (is_on_time &&
-      (is_scheduled_keyframe || frame.sequence == subscription.next_decodable_sequence)) {
+  if (is_on_time && (is_scheduled_keyframe || !subscription.next_sequence ||
+                     frame.sequence == subscription.next_decodable_sequence)) {
     counts_.decodable_count += subscription.viewer_count;
     subscription.next_decodable_sequence = frame.sequence + 1;
   }
