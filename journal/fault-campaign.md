@@ -38,7 +38,7 @@ Only a frozen one sees nothing.
 asymmetry at a channel's start cannot be measured. The check was wrong to demand otherwise. It now
 stops only when a node boots within 3 s of such a fault on one of its own links, or when the 2.3%
 drift is really applied. Before, it was off for the whole of three seeds in ten. Large one-way delays
-on established channels remain checked, and pass.
+on established channels remain checked, and pass. [Later](clock-offset.md) the limit proved narrower than that.
 
 ## Determinism
 
