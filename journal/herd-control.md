@@ -162,3 +162,7 @@ restoring overshot.
 | Only a load under 80% restarts the delay (kept) | 20 |
 
 With the three together, 29 of 30 new seeds passed, against 22, and 1.5% more frames arrived on time.
+
+The last change had a price. A link at 80% with interleaved parity passes 100% with the retransmissions of each long
+burst, and two such peaks a second apart shed streams. The load must now also average over 100% in between. The test
+then passed with 36 of 36 further seeds, against 35 before.

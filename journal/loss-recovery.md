@@ -111,6 +111,7 @@ dropping copies that are late for every destination gave 95.1 and 66.9%; in the 
 left a third of the streams on a path with no time for a retransmission, so the result is inconclusive and the
 change was not kept. A later run gave 87.7% with the second hop and 92.7% without, so on busy links
 it still does not help. A single stream gains: 99.6% against 96.9%.
+[long-bursts.md](long-bursts.md) traces the cause.
 
 ## Twenty percent loss
 
@@ -131,6 +132,16 @@ false alarm rate it misses rises by less than a factor of 17.
 
 A low-delay feed asks for full parity on its first transmission. Two streams over hops of 97 and 84 ms
 with 1.5% loss: p99 latency 404 -> 209 ms, overhead 15% -> 53%.
+
+## An overhead of 2.7 that was none
+
+`gray-failures` reported an `overhead_ratio` of 2.7 with seeds 1 and 3, and 0.10 with seed 2. The report divides the
+busiest link's bytes by the media whose initial minimum-delay tree has that link. With those two seeds the busiest link
+is `ruh`-`mad`, which is on few such trees (41 Mbit/s) but carries 151. It is the detour around most of the faults, and
+routing prefers it from `bkk` to `mad`, where it is 1 ms slower but one hop shorter.
+
+The channels' own counters, in a run that reported 2.57: `ruh`-`mad` sent 1.046 times the bytes offered to it (2.4%
+parity, 0.1% retransmissions), and all links together 1.029 times. Nothing was changed.
 
 ## Mistakes
 

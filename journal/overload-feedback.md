@@ -88,6 +88,23 @@ viewer-frames as expired and 24,190 as shed.
 In one of its runs the overload returned once: a thread that competes for its core appeared only 8% busy just below its
 limit, so the node restored too many streams. The load should include the run-queue wait before an iteration.
 
+### Why it took 6 s
+
+A trace of the same test, shortened to 32 s: 1.6 s passed until the first step, and five steps of 0.84 s followed. They
+start small, and one crosses the empty interval between the priorities of one viewer and of two. The duration below is
+that of the first period with a mean wait over 100 ms.
+
+| Variant | Seconds, each run | Remark |
+| --- | --- | --- |
+| Before | 3.8 once; 5.2 to 5.8 in eight runs | |
+| Steps every 500 ms | 4.3, 4.4, 4.6 | Restoring was faster too, and the overload returned in each run. |
+| And no empty interval | 4.1, 4.1 | It shed larger audiences than it had to. |
+| Steps every 500 ms, the first shedding 25% instead of 15% | 3.0, 3.8, 3.8 | Chosen, with restoring left at 750 ms. |
+
+Over the whole run the gain disappears in the noise: 0.78, 0.86 and 0.83 on time, against 0.82, 0.84 and 0.90 side by
+side, with 64,000 expired viewer-frames on average in both. The larger steps shed more, and the underestimated load
+still restores too many streams.
+
 ## Frames neither delivered nor reported
 
 Collapsed runs had such frames. We had guessed at viewers who left a silent stream. All 452 cases of one
