@@ -98,6 +98,7 @@ class TimingChecker:
                     session.protocol == "rtmp" and has_edge_failed(outages, session.edge)
                 ):
                     self.measurements.counts["frames_delayed_in_last_mile"] += 1
+                    self.measurements.update_maximum("frame_age_s/last_mile_outage", age_s)
                     continue
                 detail = f"{age_s:.3f} s, {session.protocol} at {session.edge} to {frame}"
                 yield Violation("deadline", "late_frame", frame["time"], detail)

@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from .deployment import PORTS_PER_NODE, create_deployment, load_deployment
+from .deployment import CLOSED_PORT, PORTS_PER_NODE, create_deployment, load_deployment
 from .link_proxy import run_link_proxies
 from .relay_process import RelayProcess
 
@@ -16,13 +16,18 @@ BASE_PORTS = range(14000, 16000, PORTS_PER_NODE)
 HEALTH_TIMEOUT_S = 90.0
 
 
-def is_port_range_free(base_port: int) -> bool:
-    try:
-        for port in range(base_port, base_port + PORTS_PER_NODE):
-            socket.create_server(("127.0.0.1", port)).close()
-    except OSError:
-        return False
-    return True
+def reserve_port_range(cleanup: contextlib.ExitStack) -> int:
+    """Return a base port. Its CLOSED_PORT stays bound, so that no other run takes the range."""
+    for base_port in BASE_PORTS:
+        with contextlib.suppress(OSError), socket.socket() as reservation:
+            reservation.bind(("127.0.0.1", base_port + CLOSED_PORT))
+            for port in range(base_port, base_port + CLOSED_PORT):
+                socket.create_server(("127.0.0.1", port)).close()
+                with socket.socket(type=socket.SOCK_DGRAM) as datagram_socket:
+                    datagram_socket.bind(("127.0.0.1", port))
+            cleanup.enter_context(reservation.dup())
+            return base_port
+    raise OSError(f"no {PORTS_PER_NODE} consecutive ports are free in {BASE_PORTS}")
 
 
 def wait_until_healthy(relays: list[RelayProcess]) -> None:
@@ -39,11 +44,10 @@ def run_local_cluster(
     settings: tuple[str, ...] = (), uses_proxies: bool = False,
 ) -> Iterator[list[RelayProcess]]:
     """Yield a healthy relay for each REGION:SITE of `sites`, with its files in `directory`."""
-    ports = filter(is_port_range_free, BASE_PORTS)
-    addresses = [f"{site}:127.0.0.1:{port}" for site, port in zip(sites, ports)]
-    create_deployment(binary, directory / "deployment", addresses, seed)
-    deployment = load_deployment(binary, directory / "deployment")
     with contextlib.ExitStack() as cleanup:
+        addresses = [f"{site}:127.0.0.1:{reserve_port_range(cleanup)}" for site in sites]
+        create_deployment(binary, directory / "deployment", addresses, seed)
+        deployment = load_deployment(binary, directory / "deployment")
         proxy_addresses = {}
         if uses_proxies:
             proxy_addresses = cleanup.enter_context(run_link_proxies(deployment, directory, seed))

@@ -18,11 +18,11 @@ from .check_edge_lists import check_edge_lists
 from .check_exclusivity import check_exclusivity
 from .check_order import check_order
 from .check_targets import check_targets
-from .check_timing import Measurements, TimingChecker
+from .check_timing import DEADLINE_S, MAX_STALL_S, Measurements, TimingChecker
 from .evidence import EVIDENCE_DIRECTORY, write_evidence
 from .history import History, Violation
 from .injector import HOST_SUFFIX
-from .last_mile_probe import load_unscheduled_outages
+from .last_mile_probe import describe_delays, load_probe_events, load_unscheduled_outages
 from .media import FrameType
 from .record import read_events
 from .schedule import Fault, load_faults
@@ -102,11 +102,14 @@ def check_stream(path: Path, faults: list[Fault], checks_timing: bool, is_comple
     ]
     if violations:
         write_evidence(path, events, violations)
+    probe_events = load_probe_events(path.parent)
     for violation in violations:
         labels = [
             f"{fault.kind}{fault.nodes}{violation.time - fault.start_time:+.2f}s"
             for fault in history.list_faults(violation.time, violation.time)
         ]
+        interval = violation.time - DEADLINE_S, violation.time + MAX_STALL_S
+        labels += describe_delays(probe_events, *interval)
         description = f"{path.stem} at {violation.time:.3f} {labels}: {violation.detail}"
         rule = f"{violation.promise}/{violation.rule}"
         report.violations.setdefault(rule, []).append(description)

@@ -315,7 +315,10 @@ def test_evidence_has_only_the_frames_near_a_violation(tmp_path: Path) -> None:
     events = create_record()
     LATE_FRAME(events)
     write_record(tmp_path / "stream.record", events)
-    check_directory(tmp_path, True, False)
+    delay = {"kind": "delay", "start_time": 16.4, "time": 16.45}
+    write_record(tmp_path / "egress.probe", [delay], is_complete=False)
+    (description,) = check_directory(tmp_path, True, False).violations["deadline/late_frame"]
+    assert "probe of egress took 0.050s" in description
     with gzip.open(tmp_path / "evidence/stream.record.gz") as file:
         evidence = list(map(json.loads, file))
     assert select_events(evidence, LAST_FRAME) and select_events(evidence, FIRST_START)
