@@ -59,7 +59,13 @@ was always over 200 ms old. Silence now counts from shortly before the first una
 
 With the idle SRT receiver gone as well (0.4%), three alternating runs gave 1.0 to 1.1% for the whole
 process in both layouts, against 3.7 to 4.1% and 1.9 to 2.1%. The busiest relay of the 100-node site
-still takes 3.6 to 3.8%; it should be the advertiser, which probes every node.
+still took 3.6 to 3.8%.
+
+It was the advertiser, with 355 wake-ups per second: each node sent its reports at multiples of 400 ms on its
+own clock. They now use the advertiser's clock, which the channel knows, so they arrive together; that left 91
+wake-ups. The nodes of a small site that is linked to a large one had the same problem (2.3 to 2.6%), and get the same
+treatment. Three alternating runs on a busier machine gave 1.8 to 1.9% for the busiest relay, against 4.2 to 4.6%.
+The mean stayed at 1.2%. Probing less often was not tried: it would delay the detection of a failure.
 
 ## Link state
 

@@ -47,7 +47,7 @@ began one round trip earlier, which fits a lost datagram whose retransmission wa
 | Option | Seeds | Median of the longest stall | Seeds over 345 ms at a transit fault | Longest |
 | --- | --- | --- | --- | --- |
 | Before | 30 | 331 ms | 10 | 402 ms |
-| Parity on replayed packets: a wrong guess, dropped | 30 | 337 ms | 11 | 399 ms |
+| Parity on replayed packets: a wrong guess, dropped | 30 | 337 ms | 12 | 399 ms |
 | Every retransmission on a long link with rare loss also takes a second path: chosen | 60 | 258 ms | 1 | 387 ms |
 | Both | 60 | 262 ms | 1 | 399 ms |
 
