@@ -8,7 +8,7 @@
 
 #include "base/digest.h"
 #include "storage/file_system.h"
-#include "storage/log_record.h"
+#include "storage/log_file.h"
 #include "storage/segment_log.h"
 
 namespace zephyr {
@@ -19,6 +19,7 @@ constexpr size_t segment_bytes = 750'000;
 constexpr size_t segment_count = 2800;
 constexpr size_t concurrent_write_count = 128;
 constexpr size_t total_bytes = segment_bytes * segment_count;
+/// Half of the log's write buffers.
 constexpr size_t append_bytes = size_t{8} << 20;
 constexpr size_t appends_per_sync = 8;
 constexpr int repeat_count = 5;
@@ -27,7 +28,7 @@ constexpr int repeat_count = 5;
 size_t append_directly(const std::filesystem::path& directory, ByteSpan content) {
   const std::filesystem::path path = directory / "direct";
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_DIRECT, 0600));
-  const auto buffer = storage::allocate_write_buffer(append_bytes);
+  const auto buffer = storage::LogFile::allocate_buffers();
   std::ranges::copy(content.first(append_bytes), buffer.get());
   size_t offset = 0;
   while (offset < total_bytes) {
