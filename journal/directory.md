@@ -51,3 +51,20 @@ keyframe, and the slowest joins take a whole keyframe interval.
 
 Each entry refreshes on its own phase, so with the 1 ms batch delay most refreshes were a message and
 an acknowledgement of their own. They are now due at multiples of 200 ms. We did not time that alone.
+
+## The home count in large sites
+
+The count rose from 24 or 25 to between 30 and 32 with four nodes per site. We blamed the measure, which added the peaks of a site's
+nodes whether or not they coincided. It now merges the nodes' arrival times, and also counts the expedited watches that it had
+missed.
+
+The guess was mostly wrong: one simulated run had 33 entries at a single node. The ingest site gets about 20 from its children and
+12 from the root, each at its rate limit. More nodes, like more viewers, probably just keep those limits saturated with keyframe
+requests.
+
+| Nodes per site; the star alone at 100 kbit/s, simulated, seeds 1 to 3 | 1 | 4 | 11 |
+| --- | --- | --- | --- |
+| `home_directory_messages` | 29, 29, 30 | 30, 29, 29 | 33, 33, 32 |
+
+Real relays gave 24 and 23 with one node. Those with four
+[collapsed](thousand-nodes.md#a-link-state-storm) on the one machine available.

@@ -40,6 +40,16 @@ The remaining stall is a publisher's: the old lease (350 ms), a frame interval o
 and the path. With all 1,000 nodes in the simulator at 8 ms per step, the longest stalls were 864 ms for
 publishers of the dead hub, 646 ms for its viewers and 432 ms for everyone else.
 
+## The watch itself crossed the failed site
+
+A site that takes over viewers is usually a neighbor of the failed one, and its best path to a registrar starts there.
+The watch waited for local repair, or for a retry after four path delays. It now takes two paths, as does the
+registrar's message to the ingest node, and the first retry comes after 100 ms.
+
+In the [simulated hub failure](site-capacity-shares.md#options), with two seeds, the last ingest node learned of the
+new site after 425 and 405 ms instead of 515 and 485. Stalls over 700 ms fell from 43 and 45 to 14 and 16, but
+a later commit gave 44 and 10: queues at the pacers dominated.
+
 ## A race between grafts and history
 
 `celebrity.toml` then missed its `decodable_ratio` with two seeds of three (0.9968, 0.9987), all in the star's first
