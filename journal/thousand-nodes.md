@@ -3,7 +3,7 @@
 Target: 90 sites, 1,000 relays, 250,000 streams at 16 kbit/s and 5 fps, 500 recorded streams and
 1,000,000 subscriptions through four faults, with every promise held and 99.9% on time. **Partly met**: the
 last two of eight runs were 99.97% on time with default timers, but broke the stall and deadline bounds.
-[Runs 5 to 8](#runs-5-to-8-default-timers) are at the end.
+We then [traced their violations](#the-violations-of-runs-7-and-8) and fixed the product's share.
 
 The machines were shared VMs behind a user-space tunnel. At 130 Mbit/s and 25,000 packets per second the
 tunnel took 1.3 of a machine's four cores, the four relays 1.5, and the emulator and load generator 0.5.
@@ -151,18 +151,58 @@ steal. The coincidence is weaker evidence for the rest, since those windows cove
 Selecting machines helped little. A busy loop showed no steal on machines that later lost 50%. Seven seconds of
 short sleeps and UDP traffic found some of them, but each run had new ones.
 
-Open, and not traced:
-
-- In run 8, 30 stalls began at the trunk's failure, and 18 (3 in run 7) at the hub's death, of up to 1.23 s. At 5 fps
-  a publisher's failover takes up to 900 ms on good machines, so there is little margin.
-- Run 8's late frames arrived just after that stall, mostly at a site of the stalled machine. Our guess: a channel that
-  opens while one direction has a queue takes half of it for a clock offset. The link's known base delay could
-  bound that error.
-- A channel whose delay is far above its link's is not bypassed until its node is declared slow.
-
 | Nodes | 12 | 48 | 96 | 1,000 |
 | --- | --- | --- | --- | --- |
 | Relay CPU seconds per delivered Gbit | 4.5 | 4.3 | 3.9 | 3.8, 3.9 |
 
 The cost no longer grows with size, but half of that is the smallest size getting worse: it took 3.7 s with the
 hand-set batch interval and write delay.
+
+## The violations of runs 7 and 8
+
+Coincidence in time had said little. So for each stall we computed the stream's owner at every site of the shortest path, and
+looked for the machine that the stalls of one second had in common.
+
+| Run, second | Stalls | Common machine | Its echoes; steal |
+| --- | --- | --- | --- |
+| 7, 52-53 | 952 | That of the publisher or the viewer | 541 ms; 71% |
+| 7, 55-56 | 2,428 | 2,358 shared one, mostly as transit (`lon/7`, `pty/3`) | Under 100 ms; 2% |
+| 7, 77-83 | 1,516 | Mostly publishers that left the first row's machine, and needed up to 1.1 s to be accepted | 364 ms; 62% |
+| 8, 60: the trunk fails | 30 | 29 crossed `fra/10` | 236 ms; 47% |
+| 8, 65: the hub dies | 31 | None | |
+| 8, 73-74 | 2,357 | 2,183 had their publisher or viewer on one | 644 ms; 2% |
+
+We had blamed the trunk failure for a stalled machine. The second row is unexplained: four relays of one machine lost packets
+together, and the probe recorded only late echoes, not lost ones.
+
+| Cause | Runs 7; 8 | Remedy |
+| --- | --- | --- |
+| A transit node kept its streams while its host's network queued | Most stalls of viewers on other machines | [The channel is bypassed](stalled-hosts.md). |
+| The frame after a loss waited for frames that had already expired | 254; 569 stalls would have been under 1 s | [A shorter wait](unreported-gaps.md#the-wait-behind-a-hole) |
+| The hub's detours queued at pacers (reproduced only in the simulator) | 0; up to 29 stalls | [Larger shares](site-capacity-shares.md), and [watches on two paths](expedited-watches.md#the-watch-itself-crossed-the-failed-site) |
+| A publisher of the hub missed four frame times, and its first frame was slow | 3; 2 stalls | None. A shorter lease would lapse in more host stalls. |
+| Late frames | 2; 15 | [An upper bound of the clock offset](clock-offset.md) |
+| A session's last frames were not reported | 25; 12 | [Expiry notices and estimated gaps](unreported-gaps.md) |
+| The viewer left during an outage, before any packet had revealed the gap | 21; 0 | Expiry notices, if they get through |
+| A stream was under 99% on time; 27 and 5 of them were published on the worst machine | 61; 7 | None for those |
+
+We checked the remedies in the simulator, with 90 sites and streams at 5 fps.
+
+| Simulated fault | Nodes | Before | After |
+| --- | --- | --- | --- |
+| 12 stalls of 0.3 to 2 s (queues, loss, freezes), each of four hub nodes, registrars among them: stalls over 1 s of other nodes' clients; the longest | 128 | 14; 1,368 ms | 0; 750 ms |
+| The hub dies: longest stall of its viewers, two seeds | 160 | 894, 849 ms | 739, 708 ms |
+| Of its publishers' viewers | 160 | 1,024, 933 ms | 896, 930 ms |
+| The same two figures, with less jitter and load; one seed | 1,000 | | 716; 857 ms |
+
+A client whose own machine stalls for a second still breaks the bound, and each large run had such a machine.
+
+The run that was to confirm all this did not start: the request for 247 machines failed after three minutes, and
+cost half of the budget for it.
+
+## A link-state storm
+
+360 relays in 90 sites, started on one busy 32-core machine, collapsed in three runs of three, with and without these remedies.
+Starved channels go down; each change is an urgent advertisement, limited only to one per 10 ms; and flooding those
+starves more channels. One run had 37,681 advertisements and 5.8 GB of link state, and accepted no publisher. Earlier runs
+of that size had started. It is not fixed. A budget for urgent advertisements might end the loop, but would delay real failures.
