@@ -70,4 +70,7 @@ retransmission, which has at most 20 ms to spare; with routing pinned to the fas
 unused link looks clean at first, so streams often start on it. The cost should know whether a path leaves time for a
 retransmission, but that is not a sum over its links.
 
+Real relays, seeds 1 to 5: 91.9 to 95.5% decodable with one path (mean 93.8) and 91.7 to 97.9% with two (94.7). With a
+load average over 40 on 32 cores they gave 85 to 96% and 86 to 93%, and three of nine runs broke a promise.
+
 Parity that yields to all new media was no better than C. Blocks of two or four sources were no better than three.
