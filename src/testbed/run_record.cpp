@@ -11,6 +11,8 @@ namespace {
 
 /// The magic and the format version. The file ends with the SHA-256 digest of all that precedes it.
 constexpr std::string_view file_header = "zephyr-history 2\n";
+/// Version 1 has no arrival times in `NodeHomeLoad`.
+constexpr std::string_view version_1_header = "zephyr-history 1\n";
 
 // Each overload lists a type's fields once, for both `RecordWriter` and `RecordReader`.
 void visit_fields(auto& visit, NodeId& value) {
@@ -119,7 +121,7 @@ class RecordWriter {
 
 class RecordReader {
  public:
-  explicit RecordReader(ByteSpan input) : reader_(input) {}
+  RecordReader(ByteSpan input, bool is_version_1) : reader_(input), is_version_1_(is_version_1) {}
 
   void operator()(auto&... values) { (read_value(values), ...); }
   [[nodiscard]] bool is_complete() const {
@@ -156,8 +158,16 @@ class RecordReader {
       read_value(values[reader_.read_varint()]);
     }
   }
+  void read_value(NodeHomeLoad& value) {
+    if (is_version_1_) {
+      (*this)(value.site, value.stream, value.peak_count);
+    } else {
+      visit_fields(*this, value);
+    }
+  }
 
   ByteReader reader_;
+  bool is_version_1_;
 };
 
 template <typename T>
@@ -199,8 +209,10 @@ void write_run_record(const std::filesystem::path& path, RunRecord& record) {
 
 RunRecord read_run_record(const std::filesystem::path& path) {
   const std::string text = read_file(path);
-  if (!text.starts_with(file_header) || text.size() < file_header.size() + sizeof(Digest)) {
-    throw_error("{} is not a history file of version 1; write one with `zephyr run --history`",
+  const bool is_version_1 = text.starts_with(version_1_header);
+  if (!(is_version_1 || text.starts_with(file_header)) ||
+      text.size() < file_header.size() + sizeof(Digest)) {
+    throw_error("{} is not a history file of version 1 or 2; write one with `zephyr run --history`",
                 path.string());
   }
   const ByteSpan content = to_byte_span(text).first(text.size() - sizeof(Digest));
@@ -208,7 +220,7 @@ RunRecord read_run_record(const std::filesystem::path& path) {
     throw_error("{} is truncated or corrupt: its checksum does not match", path.string());
   }
   RunRecord record;
-  RecordReader reader(content.subspan(file_header.size()));
+  RecordReader reader(content.subspan(file_header.size()), is_version_1);
   reader(record);
   if (!reader.is_complete()) {
     throw_error("{} is malformed", path.string());

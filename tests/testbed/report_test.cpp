@@ -6,6 +6,7 @@
 
 #include "base/file_io.h"
 #include "testbed/history_fixture.h"
+#include "testbed/load/workload.h"
 
 namespace zephyr {
 namespace {
@@ -98,6 +99,18 @@ TEST_F(ReportTest, HistoryFilePreservesReportAndDetectsTruncation) {
   std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
   EXPECT_THAT([&] { read_run_record(path); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("truncated or corrupt")));
+}
+
+// The file is a run of scenarios/small.toml; the expected values are from that run's report.
+TEST(HistoryFileTest, ReadsVersion1) {
+  RunRecord record = read_run_record(ZEPHYR_SOURCE_DIR "/tests/testbed/data/version-1.history");
+  const Scenario scenario = parse_scenario(record.scenario_text, record.scenario_name);
+  record.history.streams = Workload(scenario).list_streams();
+  const Report report = create_report(scenario, record);
+  EXPECT_EQ(report["on_time_ratio"], 1);
+  EXPECT_EQ(report["segments"]["acknowledged"], 30);
+  EXPECT_EQ(report["home_directory_messages"], 7);
+  EXPECT_NEAR(report["relay_cpu_s"].get<double>(), 3.4, 0.05);
 }
 
 }  // namespace
