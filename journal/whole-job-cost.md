@@ -39,3 +39,15 @@ With 9,000 or 14,000 more viewers at one site on that machine, the backbone coll
 no edge refused anyone, and the busiest link's overhead reached 0.3 to 2.7. Core threads that waited for a
 processor were the visible cause. Admission that watches the core thread was not built: refusing local viewers
 does not lower a hub's transit load, and sends them to neighbors that then pull the same streams.
+
+## The cost of the clock bounds, bypasses and expiry notices
+
+Commits 13d698c and 339e856 alternately, on an otherwise idle VM, seeds 1 to 3. `herd` ran on f0e156e, whose source is the same.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| `steady` without recording, Gbit/s per core | 2.26, 2.66, 2.33 | 2.27, 2.62, 2.42 |
+| `herd`, relay CPU in s | 524, 517, 525 | 534, 517, 532 |
+| Transit on loopback, Gbit/s per core | 4.18, 4.18, 4.03 | 4.06, 4.03, 4.31 |
+
+Only `herd` shows a cost, of up to 2%.
