@@ -21,6 +21,8 @@ listings (`docs/storage.md`).
 | A stale disk | Copy the directory; or hard-link the segment logs | Links, taken while the relay is down. A copy of 1 GB would have lasted longer than the fault. |
 | A VM's own network stalls | Judge such a case by eye; or measure it | A probe connects to a closed port of each relay's machine. The kernel answers even if the relay hangs, so the probe cannot excuse the product. |
 | Delay and loss on one machine | netem; the testbed's emulator; or a UDP proxy | A proxy of 100 lines. The kernel had no netem, and the emulator is not independent. It found violations 6 and 7; loopback alone found none. |
+| The library's publisher | One audit session per attempt; or one per `zephyr publish` process | Per process. The command logs no epoch, and a frame in its pipe can go to either attempt. Its exit status 0 promises every frame, so the final replay must hold every frame. The audit follows each acceptance with a keyframe, as the library requires; ffmpeg in a pipe would not. |
+| SRT | ffmpeg; or libsrt with an own MPEG-TS multiplexer | The multiplexer, since ffmpeg gives no send time per frame. |
 | Memory | The audit's samples; or a separate run | A separate run without faults, because the audit restarts every relay each 10 minutes. Its limits were set before the first run. |
 
 ## Wrong guesses
@@ -81,17 +83,18 @@ The checker reported three more groups, which changed the audit and not the prod
 
 - Four library viewers stalled for 1.08 to 1.21 s when a site of three nodes became silent. The audit
   had shuffled all nodes into their edge list, so they probably tried the same site again, at 400 ms
-  per node. The list now has one node per site, and `docs/guarantees.md` states the assumption.
+  per node. The list then got one node per site; it is shuffled again now that the library probes edges.
 - In one second, 181 frames were late and five viewers stalled for 1.03 s, all on one client machine
   and all with an RTMP or FLV end. Two of the four client machines lost contact with the same relay
   then. An outage of the VM network is the guess; the probe was added to decide such cases.
 - Two streams were under 99% on time in a local run whose clients got 10% of a core for minutes. The
   report now prints the clients' lag.
 
-## The last run
+## An inconclusive run
 
-`docs/guarantees.md` has its figures. It was cut short, and two mistakes in ending it left durability
-undecided. The records were deleted with the machines, so neither explanation was confirmed.
+18 minutes on `7f40a25` and `5060955`: 14 relay VMs, 110 faults, 37 million frames, no violation of
+order, exclusivity, deadline or stall. Two mistakes in ending it left durability undecided. The
+records were deleted with the machines, so neither explanation was confirmed.
 
 - 29 `lost_segment` reports are all on the one client machine whose replay was killed at its limit of
   130 s; the other three needed 123 to 127 s. No listing omitted a segment, and no fetch failed.
@@ -99,9 +102,56 @@ undecided. The records were deleted with the machines, so neither explanation wa
   flushing their records, so these are probably last segments whose send events are missing. No
   segment with a recorded digest, which includes every acknowledged one, differed from it.
 
-Let `load` end by itself. The probe also reported 20 outages of up to 0.56 s, probably the five power
-losses on four machines; `load_unscheduled_outages` should discount those, as it does site outages.
-Finding 7's schedule, repeated on `5060955`, again paused an RTMP publisher's edge, with no late frame.
+The probe also counted each power loss as a second fault, so the stall rule skipped them. Since then:
+
+- a record ends with a mark, and the checker rejects one without it;
+- the probe discounts power losses;
+- the final replay runs eight fetches per stream, not four, and took 64 s for 43,376 segments;
+- `check` writes about 100 KB of evidence per flagged stream.
+
+Neither report has recurred in 75,922 confirmed segments on VMs.
+
+## With SRT and the library's publisher
+
+Two VM runs (16 minutes on `c56131e`, 8 on `0fa33a3`) and 15 local ones (98 minutes) preceded the last.
+Six of the local runs switched publishers every 3.5 to 7 s. The second VM run was clean.
+
+| | Promise | Seen | Cause | Fix |
+| --- | --- | --- | --- | --- |
+| 8 | `deadline` | Seven viewers missed a video frame without a gap, after an SRT publisher's edge was cut off | The relay skips video after an unrepaired packet, and gave those frames no sequence number | `cb2c4d4`, for WHIP too |
+| 9 | `single_publisher` | 2.2 to 2.3 s to follow a takeover, three times locally | The viewer's edge fails at the takeover, so it misses the first keyframe of a publisher that takes no requests | Partial: audio follows at once (`6aec9cf`). Sending the undecodable video would satisfy the rule and show no picture, so the limit is documented and the rule kept. |
+| 10 | `stall`, `deadline` | Four stalls of 1.2 to 1.6 s; 30 frames 501 to 549 ms after their send | One VM had about 17 network stalls of 0.15 to 1.3 s, which the probe saw. The stalled stream and 24 of the frames were published there. | None in the product. The audit's client kept only four clock samples, which let an uplink queue into its ingest times; it now keeps the tightest bound. |
+
+Two stalls of 1.18 s were the checker's error. An SRT publisher's own edge had stopped, which falls
+under the 2 s rule, but its session had ended 41 ms before the viewers' last frame and was not found.
+
+After finding 10, subtracting the probe's measured delay from a frame's age was proposed, since the
+promise counts from ingest. The reviewer refused it: it passes frames that the present rule fails.
+Violations carry the probe's delays as a note.
+
+## The last run
+
+`docs/guarantees.md` has its figures. The checker reported no violation, and that was wrong. It
+subtracted the sum of all lags of the clients' process from a duration over its bound, and one client
+VM lost 18% of its time to its host. A second check without the subtraction flagged 65 deliveries and
+three viewers of one reconnect.
+
+The reconnect was finding 9 again. Its gap reports show that the viewers waited about 2.4 s for the
+second keyframe. 25 short lags added up to 0.73 s, but none of them delayed that keyframe, which
+follows a fixed schedule. Now only the two longest lags count, one for each end, which gives 2.2 s;
+and every duration that needs the subtraction is listed with its evidence. On the 15 local records
+the new rule found one more case of finding 9 and nothing else.
+
+Ten of the 65 deliveries pass the new rule too. The other 55 were on the starved VM, whose second
+evidence exceeded the limit of a fetch; it was released before that was noticed. Read the result of
+a fetch before releasing a machine.
+
+Before the run, 30 s of probes and CPU load screened the machines, and two relay VMs with 4 and 6%
+steal were replaced. The client VM showed 5% and was kept, which was a mistake.
+
+All 39 stalls over the 400 ms target had one relay at an end, whose machine took up to 113 ms to
+answer the probe in that second. Twelve of the 14 gaps at restarts are one SRT reconnect whose first
+keyframe expired.
 
 ## Memory
 
@@ -123,7 +173,6 @@ deadlocks in `dlclose` unless NSS's modules, which libsrtp uses, are preloaded.
 
 ## Not done
 
-- 30 minutes of faults, and an hour of churn, on the last commit; `docs/guarantees.md` says which code
-  had how long.
-- SRT, WebRTC and the library's publisher under the checker; clock drift; a slow last mile; load near
-  a relay's capacity.
+- A VM run under the stricter lag rule.
+- WebRTC, HLS and the browser under the checker; clock drift; a slow last mile; load near a relay's
+  capacity.

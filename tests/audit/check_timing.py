@@ -1,13 +1,12 @@
 """The deadline, the on-time ratio, the stall bound and the reconnect bound.
 
-A stream's clients read one monotonic clock, so a duration has no clock error. The time for
-which their own process ran late is subtracted from a duration that exceeds its bound.
+A stream's clients read one monotonic clock, so a duration has no clock error. The two
+longest lags of their own process are subtracted from a duration that exceeds its bound.
 """
 
 import bisect
 import collections
 import itertools
-import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -59,6 +58,7 @@ class TimingChecker:
         self.history = history
         self.measurements = measurements
         self.sessions = [s for s in history.sessions.values() if s.cause != "obsolete"]
+        self.lagged_durations: list[Violation] = []
 
     def check_timing(self) -> Iterator[Violation]:
         for viewer in self.history.viewers.values():
@@ -68,8 +68,10 @@ class TimingChecker:
             yield from self.check_reconnects(viewer, frames)
             if viewer.protocol != "library":  # Its output omits undecodable frames.
                 self.count_on_time_frames(viewer, frames)
+        yield from self.lagged_durations
         # The timing rules are weak on a machine where this is a large part of the run.
-        self.measurements.update_maximum("client_lag_s", self.history.measure_lag(0, math.inf))
+        lag_s = sum(lag["time"] - lag["start_time"] for lag in self.history.lags)
+        self.measurements.update_maximum("client_lag_s", lag_s)
         counts = self.measurements.counts
         if counts["on_time_frames"] < MIN_ON_TIME_RATIO * counts["expected_frames"]:
             detail = f"{counts['on_time_frames']} of {counts['expected_frames']} frames"
@@ -79,7 +81,9 @@ class TimingChecker:
         duration_s = end_time - start_time
         if duration_s > bound_s:
             duration_s -= self.history.measure_lag(start_time, end_time)
-            self.measurements.counts["bounds_exceeded_by_client_lag"] += duration_s <= bound_s
+            if duration_s <= bound_s:
+                detail = f"{end_time - start_time:.3f} s exceeds {bound_s:.2f} s only with the lag"
+                self.lagged_durations.append(Violation(TARGET, "client_lag", start_time, detail))
         return duration_s
 
     def check_deadline(self, viewer: Viewer, frames: list[Event]) -> Iterator[Violation]:

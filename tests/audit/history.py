@@ -1,5 +1,6 @@
 """One stream's record, indexed for the checks."""
 
+import heapq
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -196,17 +197,20 @@ class History:
         return [fault for fault in self.faults if fault.overlaps_interval(start_time, end_time)]
 
     def measure_lag(self, start_time: float, end_time: float) -> float:
-        """Return for how long the clients' process ran late within the interval."""
-        return measure_overlap(self.lags, start_time, end_time)
+        """Return by how much the clients' process can have lengthened the interval.
+
+        One lag can delay each end. The others do not add up, since frames follow a fixed schedule.
+        """
+        return sum(heapq.nlargest(2, list_overlaps(self.lags, start_time, end_time)))
 
     def measure_idle_time(self, start_time: float, end_time: float) -> float:
         """Return the part of the interval between the end of a broadcast and the next start."""
-        return measure_overlap(self.idle_intervals, start_time, end_time)
+        return sum(list_overlaps(self.idle_intervals, start_time, end_time))
 
 
-def measure_overlap(events: list[Event], start_time: float, end_time: float) -> float:
+def list_overlaps(events: list[Event], start_time: float, end_time: float) -> list[float]:
     overlaps = (min(end_time, e["time"]) - max(start_time, e["start_time"]) for e in events)
-    return math.fsum(overlap for overlap in overlaps if overlap > 0)
+    return [overlap for overlap in overlaps if overlap > 0]
 
 
 def get_key(values: list[int]) -> SegmentKey:

@@ -219,7 +219,13 @@ def test_targets_depend_on_the_fault() -> None:
 
 def test_client_lag_excuses_only_its_own_duration() -> None:
     assert "stall/stall" in find_rules(STALL, insert_event("lag", 2.6, start_time=2.5))
-    assert "stall/stall" not in find_rules(STALL, insert_event("lag", 3.0, start_time=2.5))
+    rules = find_rules(STALL, insert_event("lag", 3.0, start_time=2.5))
+    assert "stall/stall" not in rules and "target/client_lag" in rules
+
+
+def test_short_client_lags_do_not_add_up() -> None:
+    lags = [insert_event("lag", 2.25 + step / 10, start_time=2.2 + step / 10) for step in range(10)]
+    assert "stall/stall" in find_rules(STALL, *lags)
 
 
 @pytest.mark.parametrize("seed", range(20))
