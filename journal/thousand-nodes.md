@@ -3,7 +3,7 @@
 Target: 90 sites, 1,000 relays, 250,000 streams at 16 kbit/s and 5 fps, 500 recorded streams and
 1,000,000 subscriptions through four faults, with every promise held and 99.9% on time. **Partly met**: the
 last two of eight runs were 99.97% on time with default timers, but broke the stall and deadline bounds.
-We then [traced their violations](#the-violations-of-runs-7-and-8) and fixed the product's share.
+We then [traced their violations](#the-violations-of-runs-7-and-8) and fixed several causes; the fixes are unconfirmed on 1,000 real nodes.
 
 The machines were shared VMs behind a user-space tunnel. At 130 Mbit/s and 25,000 packets per second the
 tunnel took 1.3 of a machine's four cores, the four relays 1.5, and the emulator and load generator 0.5.
@@ -191,14 +191,19 @@ We checked the remedies in the simulator, with 90 sites and streams at 5 fps.
 | Simulated fault | Nodes | Before | After |
 | --- | --- | --- | --- |
 | 12 stalls of 0.3 to 2 s (queues, loss, freezes), each of four hub nodes, registrars among them: stalls over 1 s of other nodes' clients; the longest | 128 | 14; 1,368 ms | 0; 750 ms |
+| Six such stalls | 1,000 | | 0; 776 ms |
 | The hub dies: longest stall of its viewers, two seeds | 160 | 894, 849 ms | 739, 708 ms |
 | Of its publishers' viewers | 160 | 1,024, 933 ms | 896, 930 ms |
 | The same two figures, with less jitter and load; one seed | 1,000 | | 716; 857 ms |
 
 A client whose own machine stalls for a second still breaks the bound, and each large run had such a machine.
 
-The run that was to confirm all this did not start: the request for 247 machines failed after three minutes, and
-cost half of the budget for it.
+**Two attempts to confirm this on real machines gave no result**, and used up the budget. In the first, the request for 247
+machines failed after three minutes. The second ran on 238 four-core machines, and a timer that enforced the budget destroyed
+them 113 s after the start of the 90 s workload, before any history had been collected. Earlier runs had ended at 104 to 113 s,
+so we cannot tell whether it was healthy. We had set the timer in advance, from a rehearsal on four machines, and the set-up took 77 s
+instead of about 40. Setting it from the remaining budget would have given 40 s more, and sending the
+progress logs during the run would have saved a partial result.
 
 ## A link-state storm
 
