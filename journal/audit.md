@@ -119,7 +119,7 @@ Six of the local runs switched publishers every 3.5 to 7 s. The second VM run wa
 | | Promise | Seen | Cause | Fix |
 | --- | --- | --- | --- | --- |
 | 8 | `deadline` | Seven viewers missed a video frame without a gap, after an SRT publisher's edge was cut off | The relay skips video after an unrepaired packet, and gave those frames no sequence number | `cb2c4d4`, for WHIP too |
-| 9 | `single_publisher` | 2.2 to 2.3 s to follow a takeover, three times locally | The viewer's edge fails at the takeover, so it misses the first keyframe of a publisher that takes no requests | Partial: audio follows at once (`6aec9cf`). Sending the undecodable video would satisfy the rule and show no picture, so the limit is documented and the rule kept. |
+| 9 | `single_publisher` | 2.2 to 2.3 s to follow a takeover, in three local runs | The viewer's edge fails at the takeover, so it misses the first keyframe of a publisher that takes no requests | Partial: audio follows at once (`6aec9cf`). Sending the undecodable video would satisfy the rule and show no picture, so the limit is documented and the rule kept. |
 | 10 | `stall`, `deadline` | Four stalls of 1.2 to 1.6 s; 30 frames 501 to 549 ms after their send | One VM had about 17 network stalls of 0.15 to 1.3 s, which the probe saw. The stalled stream and 24 of the frames were published there. | None in the product. The audit's client kept only four clock samples, which let an uplink queue into its ingest times; it now keeps the tightest bound. |
 
 Two stalls of 1.18 s were the checker's error. An SRT publisher's own edge had stopped, which falls
@@ -170,6 +170,10 @@ found none. What remained was the epoch of each name, which exclusivity needs fo
 index entry, which lasted two hours whatever the retention (shortened by `e604ab0`); the open log
 file's summary; and buffers at their largest size. heaptrack needs a binary without mimalloc, and it
 deadlocks in `dlclose` unless NSS's modules, which libsrtp uses, are preloaded.
+
+On `339e856` all six relays stayed within the limit. The one without a registrar had quarter medians
+of 34.8, 35.6, 37.2 and 38.0 MiB: 2.4 MiB from the second to the last, against 1.0 on `7f40a25`. That
+was not traced, and one hour cannot tell it from a slow leak.
 
 ## Not done
 
