@@ -143,7 +143,7 @@ void FaultInjector::partition_sites() {
   const bool cuts_outgoing = random_.draw_chance(75);
   const bool cuts_incoming = !cuts_outgoing || random_.draw_chance(66);
   const auto set_failed = [this, side, cuts_outgoing, cuts_incoming](bool is_failed) {
-    for (DirectionIndex direction = 0; direction < 2 * scenario_.links.size(); ++direction) {
+    for (DirectionIndex direction = 0; direction < scenario_.get_direction_count(); ++direction) {
       const SiteId source = scenario_.get_source_site(direction);
       const SiteId destination = scenario_.get_destination_site(direction);
       if (side.contains(source) != side.contains(destination) &&
@@ -165,7 +165,7 @@ void FaultInjector::isolate_node() {
 }
 
 void FaultInjector::degrade_link() {
-  const DirectionIndex direction = random_.draw_index(2 * scenario_.links.size());
+  const DirectionIndex direction = random_.draw_index(scenario_.get_direction_count());
   const SiteId source = scenario_.get_source_site(direction);
   const SiteId destination = scenario_.get_destination_site(direction);
   LinkModel& link = simulation_.get_link(source, destination);
@@ -198,7 +198,7 @@ void FaultInjector::queue_node_datagrams() {
     start_dead_nodes({node});
   }
   std::vector<size_t> links;
-  for (DirectionIndex direction = 0; direction < 2 * scenario_.links.size(); ++direction) {
+  for (DirectionIndex direction = 0; direction < scenario_.get_direction_count(); ++direction) {
     if (scenario_.get_source_site(direction) == node.site) {
       links.push_back(direction / 2);
     }

@@ -104,7 +104,7 @@ Simulation::Simulation(const SimulationConfig& config, const Scenario& scenario,
       nodes_(scenario.sites.size()) {
   current_simulation = this;
   std::signal(SIGABRT, print_seed_on_abort);
-  for (DirectionIndex direction = 0; direction < 2 * scenario.links.size(); ++direction) {
+  for (DirectionIndex direction = 0; direction < scenario.get_direction_count(); ++direction) {
     links_.emplace_back(scenario.links[direction / 2].conditions, random_());
     link_indexes_[{scenario.get_source_site(direction), scenario.get_destination_site(direction)}] =
         direction;

@@ -50,9 +50,7 @@ void RelayStatisticsCollector::add_to_measurements(RunMeasurements& measurements
                         .stream = StreamId{std::stoull(stream, nullptr, 16)},
                         .peak_count = count.get<uint64_t>(),
                         .time_error = reply->receive_time - reply->request_time + 2 * max_drift};
-      // A relay of an earlier release reports no ages.
-      const auto ages_path = "/home_directory_ages_us"_json_pointer / stream;
-      for (const int64_t age_us : statistics.value(ages_path, std::vector<int64_t>())) {
+      for (const int64_t age_us : statistics.at("home_directory_ages_us").at(stream)) {
         load.arrival_times.push_back(request_time - max_drift - Duration(age_us));
       }
       measurements.home_loads.push_back(std::move(load));
