@@ -42,6 +42,9 @@ struct SubscriptionOptions {
   /// If possible, delivery starts at the newest frame, preceded by the rest of its group of
   /// pictures as decode-only frames.
   bool uses_fast_start = false;
+  /// If the viewer loses a later session's first keyframe, that session's first video frame is
+  /// preceded by the video since the keyframe, as decode-only frames.
+  bool accepts_decode_only_frames = false;
 };
 
 /// One viewer of one stream: a cursor into the stream's recent frames, which all viewers share.
