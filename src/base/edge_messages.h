@@ -28,6 +28,12 @@ struct RequestKeyframe {
   StreamId stream{};
 };
 
+/// A viewer has lost the first keyframe of the stream's newest session. May be answered by
+/// `ReferenceFramesFetched`. The core coalesces requests.
+struct FetchReferenceFrames {
+  StreamId stream{};
+};
+
 /// Starts a new generation. Answered by `TicketIssued` or `PublisherClosed`.
 struct RequestTicket {
   PublisherId publisher{};
@@ -96,8 +102,8 @@ struct FetchSegment {
 };
 
 using EdgeCommand =
-    std::variant<SetViewerCount, RequestKeyframe, RequestTicket, ClaimStream, PublishFrame,
-                 UploadSegment, ClosePublisher, ListSegments, FetchSegment>;
+    std::variant<SetViewerCount, RequestKeyframe, FetchReferenceFrames, RequestTicket, ClaimStream,
+                 PublishFrame, UploadSegment, ClosePublisher, ListSegments, FetchSegment>;
 
 /// Frames and gaps of one stream arrive in `(epoch, sequence)` order without duplicates.
 struct FrameDelivered {
@@ -106,6 +112,11 @@ struct FrameDelivered {
 
 struct GapReported {
   Gap gap;
+};
+
+struct ReferenceFramesFetched {
+  /// From the latest keyframe through the stream's last `FrameDelivered`.
+  std::vector<FramePtr> frames;
 };
 
 struct StreamStateChanged {
@@ -178,8 +189,8 @@ struct ConnectivityChanged {
 };
 
 using CoreEvent =
-    std::variant<FrameDelivered, GapReported, StreamStateChanged, TicketIssued, ClaimAccepted,
-                 PublisherClosed, KeyframeRequested, SegmentAcknowledged, SegmentsListed,
-                 SegmentFetched, ConnectivityChanged>;
+    std::variant<FrameDelivered, GapReported, ReferenceFramesFetched, StreamStateChanged,
+                 TicketIssued, ClaimAccepted, PublisherClosed, KeyframeRequested,
+                 SegmentAcknowledged, SegmentsListed, SegmentFetched, ConnectivityChanged>;
 
 }  // namespace zephyr

@@ -7,7 +7,16 @@
 namespace zephyr {
 
 /// The module that receives a node-to-node message.
-enum class Service : uint8_t { link_state, site, media_repair, directory, session, admin, storage };
+enum class Service : uint8_t {
+  link_state,
+  site,
+  media_repair,
+  directory,
+  session,
+  admin,
+  storage,
+  reference_frames
+};
 
 /// In order of priority.
 enum class TrafficClass : uint8_t { control, media, storage };

@@ -18,6 +18,9 @@ constexpr Duration keyframe_request_interval = 500ms;
 constexpr Duration recovery_request_interval = 10ms;
 constexpr int recovery_request_burst_count = 1000;
 
+/// Coalesces the viewers that wait for reference frames.
+constexpr Duration fetch_command_interval = 100ms;
+
 /// A joining viewer needs this much of a keyframe's deadline to receive it and the burst after it.
 constexpr Duration join_margin = 25ms;
 
@@ -37,6 +40,9 @@ void LiveStream::append_frame(FramePtr frame, TimePoint now) {
   // After a quick resubscription, the core's replay can overlap frames that were still queued.
   if (newest_position_ >= FramePosition{frame->epoch, frame->sequence}) {
     return;
+  }
+  if (frame->media.is_keyframe && !has_fast_start_request_) {
+    group_of_pictures_.reset();
   }
   if (group_of_pictures_) {
     group_of_pictures_->append_frame(frame);
@@ -138,6 +144,7 @@ std::optional<uint64_t> LiveStream::find_start_index(TimePoint now) const {
 }
 
 std::vector<FramePtr> LiveStream::request_fast_start(TimePoint now) {
+  has_fast_start_request_ = true;
   if (!group_of_pictures_) {
     group_of_pictures_.emplace();
   }
@@ -149,6 +156,24 @@ std::vector<FramePtr> LiveStream::request_fast_start(TimePoint now) {
     return {};
   }
   return frames;
+}
+
+std::span<const FramePtr> LiveStream::request_reference_frames(const Frame& frame, TimePoint now) {
+  const auto frames = group_of_pictures_
+                          ? group_of_pictures_->find_frames_through(frame.epoch, frame.sequence)
+                          : std::span<const FramePtr>();
+  if (frames.empty() && now >= next_fetch_time_) {
+    next_fetch_time_ = now + fetch_command_interval;
+    table_.requests_.emplace_back(frame.stream, FetchReferenceFrames{frame.stream});
+  }
+  return frames;
+}
+
+void LiveStream::set_group_of_pictures(std::span<const FramePtr> frames) {
+  group_of_pictures_.emplace();
+  for (const FramePtr& frame : frames) {
+    group_of_pictures_->append_frame(frame);
+  }
 }
 
 void LiveStream::add_viewer(bool is_resuming) {
@@ -168,7 +193,7 @@ void LiveStream::remove_viewer() {
 void LiveStream::request_keyframe(TimePoint now) {
   if (now >= next_keyframe_request_time_) {
     next_keyframe_request_time_ = now + keyframe_request_interval;
-    table_.keyframe_requests_.push_back(name_.get_id());
+    table_.requests_.emplace_back(name_.get_id(), RequestKeyframe{name_.get_id()});
   }
 }
 
@@ -253,12 +278,12 @@ void StreamTable::report_changes() {
     }
   }
   changed_streams_.clear();
-  for (const StreamId stream : keyframe_requests_) {
+  for (auto& [stream, command] : requests_) {
     if (streams_.contains(stream)) {
-      send_command_(RequestKeyframe{stream});
+      send_command_(std::move(command));
     }
   }
-  keyframe_requests_.clear();
+  requests_.clear();
 }
 
 void StreamTable::evict_expired_entries(TimePoint now) {

@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/edge_messages.h"
+#include "base/group_of_pictures.h"
 #include "edge/edge_statistics.h"
-#include "edge/group_of_pictures.h"
 #include "edge/subscription.h"
 
 namespace zephyr {
@@ -44,6 +44,11 @@ class LiveStream {
   /// Returns the frames from the latest keyframe through the newest entry, if a viewer can start
   /// with that entry; otherwise none.
   std::vector<FramePtr> request_fast_start(TimePoint now);
+  /// Returns the frames from the latest keyframe through `frame`. If one is missing, returns none
+  /// and asks the core to fetch them.
+  std::span<const FramePtr> request_reference_frames(const Frame& frame, TimePoint now);
+  /// See `ReferenceFramesFetched`.
+  void set_group_of_pictures(std::span<const FramePtr> frames);
 
   /// Entries are indexed from the creation of this object.
   [[nodiscard]] uint64_t get_begin_index() const { return begin_index_; }
@@ -84,13 +89,16 @@ class LiveStream {
   uint32_t reported_viewer_count_ = 0;
   bool has_resumed_viewer_ = false;
   bool is_report_pending_ = false;
+  bool has_fast_start_request_ = false;
   TimePoint next_keyframe_request_time_ = TimePoint::min();
+  TimePoint next_fetch_time_ = TimePoint::min();
 
   StreamStateChanged state_;
   uint64_t state_version_ = 0;
   std::optional<FramePosition> newest_position_;
   StreamFrameBuilder frame_builder_;
-  /// Kept from the first fast start request on, so other streams pay nothing for it.
+  /// Kept from the first fast start request on, or from a fetch until the next keyframe, so other
+  /// streams pay nothing for it.
   std::optional<GroupOfPictures> group_of_pictures_;
 };
 
@@ -105,7 +113,7 @@ class StreamTable {
   /// Starts loading what `LiveStream::append_frame` reads for the frames among `events`.
   void prefetch_streams(std::span<const CoreEvent> events) const;
 
-  /// Sends the changed viewer counts and the keyframe requests, and deletes the streams that have
+  /// Sends the changed viewer counts and the requests, and deletes the streams that have
   /// no viewer. Call once per event loop iteration.
   void report_changes();
   /// Frees the frames of streams that have stopped. Visits every stream, so call it rarely.
@@ -121,7 +129,7 @@ class StreamTable {
   std::function<void(EdgeCommand)> send_command_;
   absl::flat_hash_map<StreamId, std::unique_ptr<LiveStream>> streams_;
   std::vector<LiveStream*> changed_streams_;
-  std::vector<StreamId> keyframe_requests_;
+  std::vector<std::pair<StreamId, EdgeCommand>> requests_;
   /// The budget of recovery requests is full again at this time.
   TimePoint recovery_budget_refill_time_ = TimePoint::min();
 };

@@ -18,11 +18,13 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
       target_(target),
       encoder_(encoder),
       join_time_(now),
-      prefers_low_delay_(options.prefers_low_delay) {
+      prefers_low_delay_(options.prefers_low_delay),
+      accepts_decode_only_frames_(options.accepts_decode_only_frames) {
   stream_.add_viewer(options.resume_after.has_value());
   if (options.resume_after) {
     next_ = {options.resume_after->epoch, options.resume_after->sequence + 1};
-    awaited_frame_ = AwaitedFrame::none;
+    awaited_frame_ =
+        options.lacks_first_keyframe ? AwaitedFrame::video_keyframe : AwaitedFrame::none;
     skip_reason_ = GapReason::failover;
     cursor_ = stream_.get_begin_index();
     // The stream has yet to reach this worker, so a gap is likely.
@@ -48,6 +50,21 @@ bool Subscription::try_fast_start(TimePoint now) {
   next_ = {decode_only_frames_.back()->epoch, decode_only_frames_.back()->sequence};
   cursor_ = stream_.get_end_index() - 1;
   decode_only_frames_.pop_back();
+  return true;
+}
+
+bool Subscription::try_queue_reference_frames(const Frame& frame, TimePoint now) {
+  if (!accepts_decode_only_frames_ || awaited_frame_ == AwaitedFrame::keyframe ||
+      frame.media.track != Track::video) {
+    return false;
+  }
+  const std::span<const FramePtr> frames = stream_.request_reference_frames(frame, now);
+  if (frames.empty()) {
+    return false;
+  }
+  std::ranges::copy_if(frames.first(frames.size() - 1), std::back_inserter(decode_only_frames_),
+                       [](const FramePtr& entry) { return entry->media.track == Track::video; });
+  awaited_frame_ = AwaitedFrame::none;
   return true;
 }
 
@@ -81,7 +98,9 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count, boo
   for (; cursor_ < end_index && output.get_byte_count() < max_byte_count; ++cursor_) {
     const LiveStream::Entry& entry = stream_.get_entry(cursor_);
     if (const auto* frame = std::get_if<StreamFrame>(&entry)) {
-      write_frame(*frame, output, is_congested, now);
+      if (!write_frame(*frame, output, is_congested, now)) {
+        break;
+      }
     } else {
       skip_gap(std::get<Gap>(entry), output, now);
     }
@@ -104,6 +123,7 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count, boo
 bool Subscription::write_decode_only_frames(OutputBatch& output, size_t max_byte_count) {
   if (decode_only_cursor_ == decode_only_frames_.size()) {
     decode_only_frames_ = std::vector<FramePtr>();
+    decode_only_cursor_ = 0;
     return true;
   }
   while (decode_only_cursor_ < decode_only_frames_.size() &&
@@ -113,7 +133,7 @@ bool Subscription::write_decode_only_frames(OutputBatch& output, size_t max_byte
   return decode_only_cursor_ == decode_only_frames_.size();
 }
 
-void Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bool is_congested,
+bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bool is_congested,
                                TimePoint now) {
   const Frame& frame = *entry.frame;
   const FramePosition position{frame.epoch, frame.sequence};
@@ -123,23 +143,28 @@ void Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bo
     if (!frame.media.is_keyframe ||
         (is_expired && !is_congested && is_within_join(frame.ingest_time))) {
       is_decoding_interrupted_ = true;
-      return;
+      return true;
     }
     next_ = position;
   }
   if (is_expired) {
     skip_expired(position, is_congested, output);
-    return;
+    return true;
   }
   if (!try_enter_session(position, output)) {
-    return;
+    return true;
   }
-  if (awaited_frame_ != AwaitedFrame::none && !try_resume_track(frame.media)) {
+  if (awaited_frame_ != AwaitedFrame::none && !try_resume_track(frame.media) &&
+      !try_queue_reference_frames(frame, now)) {
     skip_until(frame.sequence + 1, skip_reason_, output);
-    return;
+    return true;
   }
   skip_until(frame.sequence, skip_reason_, output);
   write_pending_gap(output);
+  if (decode_only_cursor_ < decode_only_frames_.size()) {
+    is_decoding_interrupted_ = false;
+    return false;
+  }
   if (frame.media.is_keyframe) {
     is_decoding_interrupted_ = false;
   }
@@ -147,6 +172,7 @@ void Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bo
   next_->sequence = frame.sequence + 1;
   encoder_.write_frame(entry, output);
   stream_.get_statistics().delivered_frames.add();
+  return true;
 }
 
 bool Subscription::try_resume_track(const MediaFrame& frame) {

@@ -19,7 +19,7 @@ class ViewerEncoder {
 
   /// `frame` is within its deadline.
   virtual void write_frame(const StreamFrame& frame, OutputBatch& output) = 0;
-  /// Only with `SubscriptionOptions::uses_fast_start`. `frame` may be past its deadline.
+  /// Only if `SubscriptionOptions` asks for them. `frame` may be past its deadline.
   virtual void write_decode_only_frame(const StreamFrame& /*frame*/, OutputBatch& /*output*/) {}
   virtual void write_gap(const Gap& gap, OutputBatch& output) = 0;
   virtual void write_stream_state(const Epoch& /*epoch*/, StreamState /*state*/,
@@ -37,6 +37,8 @@ struct SubscriptionOptions {
   /// The last frame that the viewer received, or was told is lost, at another edge. Delivery
   /// continues after it without waiting for a keyframe; missed frames are a `failover` gap.
   std::optional<FramePosition> resume_after;
+  /// The viewer has had no keyframe of the session of `resume_after`, so its video waits for one.
+  bool lacks_first_keyframe = false;
   /// Exempts the viewer from write coalescing, as for a co-host feed.
   bool prefers_low_delay = false;
   /// If possible, delivery starts at the newest frame, preceded by the rest of its group of
@@ -87,9 +89,13 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// Returns false if `frame` is skipped. Otherwise updates `awaited_frame_`.
   bool try_resume_track(const MediaFrame& frame);
   bool try_fast_start(TimePoint now);
+  /// If `frame` is the first video of a session whose keyframe the viewer lost, and the frames
+  /// that it depends on are available, queues them as decode-only frames and returns true.
+  bool try_queue_reference_frames(const Frame& frame, TimePoint now);
   /// Returns true if none remains.
   bool write_decode_only_frames(OutputBatch& output, size_t max_byte_count);
-  void write_frame(const StreamFrame& entry, OutputBatch& output, bool is_congested, TimePoint now);
+  /// Returns false if decode-only frames must be written first.
+  bool write_frame(const StreamFrame& entry, OutputBatch& output, bool is_congested, TimePoint now);
   void skip_expired(const FramePosition& last, bool is_congested, OutputBatch& output);
   void skip_gap(const Gap& gap, OutputBatch& output, TimePoint now);
   /// True if the viewer has not started, and may start after a frame of `ingest_time` without a
@@ -123,6 +129,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// The current write has skipped frames, and no keyframe has followed them.
   bool is_decoding_interrupted_ = false;
   bool prefers_low_delay_;
+  bool accepts_decode_only_frames_;
 };
 
 using SubscriptionList =

@@ -215,6 +215,10 @@ void Worker::handle_event(CoreEvent& event, TimePoint now) {
           if (LiveStream* stream = streams_.find_stream(content.gap.stream)) {
             stream->append_gap(content.gap, now);
           }
+        } else if constexpr (std::is_same_v<Event, ReferenceFramesFetched>) {
+          if (LiveStream* stream = streams_.find_stream(content.frames.front()->stream)) {
+            stream->set_group_of_pictures(content.frames);
+          }
         } else if constexpr (std::is_same_v<Event, StreamStateChanged>) {
           if (LiveStream* stream = streams_.find_stream(content.stream)) {
             stream->set_state(content.epoch, content.state, now);

@@ -199,6 +199,10 @@ void Backbone::stop_receiving(StreamId stream) {
   implementation_->egress.stop_receiving(stream);
 }
 
+std::optional<NodeId> Backbone::find_ingest_node(StreamId stream) const {
+  return implementation_->egress.find_ingest_node(stream);
+}
+
 bool Backbone::try_add_graft(StreamId stream, SiteId child, TimePoint now) {
   return implementation_->egress.try_add_graft(stream, child, now);
 }

@@ -30,7 +30,7 @@ class BackboneListener {
  public:
   virtual ~BackboneListener() = default;
 
-  /// For `Service::directory`, `Service::session` and `Service::storage`.
+  /// For every service from `Service::directory` on.
   virtual void handle_message(NodeId source, Service service, ByteSpan payload, TimePoint now) = 0;
 
   /// Between `start_receiving` and `stop_receiving`, a stream's frames and gaps come in
@@ -99,6 +99,8 @@ class Backbone final : public MessageSender {
   /// At a node with viewers. Both are idempotent.
   void start_receiving(StreamId stream, TimePoint now);
   void stop_receiving(StreamId stream);
+  /// At a node with viewers: the source of the stream's latest fragment.
+  [[nodiscard]] std::optional<NodeId> find_ingest_node(StreamId stream) const;
 
   /// At the stream's owner node: forwards the first copy of each packet to `child` too, until
   /// `remove_graft`. Returns false unless packets currently arrive here from another site, early

@@ -220,6 +220,13 @@ TimePoint MediaEgress::get_next_wakeup() const {
   return timers_.empty() ? never : timers_.top().first;
 }
 
+std::optional<NodeId> MediaEgress::find_ingest_node(StreamId stream) const {
+  const auto position = streams_.find(stream);
+  return position != streams_.end() && position->second.last_arrival
+             ? std::optional(position->second.ingest_node)
+             : std::nullopt;
+}
+
 void MediaEgress::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("egress_streams", "Streams with viewers, site receivers or grafts at this node.",
                  streams_.size());

@@ -44,6 +44,7 @@ class MediaEgress {
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
+  [[nodiscard]] std::optional<NodeId> find_ingest_node(StreamId stream) const;
   [[nodiscard]] size_t get_stream_count() const { return streams_.size(); }
   void collect_metrics(MetricsSink& sink) const;
 

@@ -139,6 +139,67 @@ TEST(SubscriptionTest, FastStartNeedsCompleteAndCurrentGroupOfPictures) {
   expect_no_start();
 }
 
+TEST(SubscriptionTest, PrecedesNewSessionWithFetchedReferenceFrames) {
+  VirtualWorker worker;
+  const FramePosition position{{1}, {9}};
+  const RecordingViewer& viewer =
+      worker.add_viewer({.resume_after = position, .accepts_decode_only_frames = true});
+  const RecordingViewer& other_viewer = worker.add_viewer({.resume_after = position});
+  for (uint64_t generation = 2; generation <= 3; ++generation) {
+    worker.advance_time(1s);
+    worker.deliver_frame(generation, 2);
+    EXPECT_EQ(worker.count_commands<FetchReferenceFrames>(), generation - 1);
+    worker.get_stream().set_group_of_pictures(
+        std::array{worker.make_frame(generation, 0, keyframe, 1s),
+                   worker.make_frame(generation, 1, {.track = Track::audio}, 1s),
+                   worker.make_frame(generation, 2)});
+    worker.deliver_frame(generation, 3);
+  }
+  EXPECT_THAT(viewer.events, ElementsAre("2:0-2 failover", "decode 0", "decode 2", "2:3",
+                                         "3:0-2 expired", "decode 0", "decode 2", "3:3"));
+  EXPECT_THAT(other_viewer.events,
+              ElementsAre("2:0-2 failover", "2:3-3 failover", "3:0-2 failover", "3:3-3 failover"));
+}
+
+TEST(SubscriptionTest, SendsReferenceFramesToResumedViewerOnlyIfItLacksFirstKeyframe) {
+  VirtualWorker worker;
+  SubscriptionOptions options{.resume_after = FramePosition{{1}, {0}},
+                              .accepts_decode_only_frames = true};
+  const RecordingViewer& other_viewer = worker.add_viewer(options);
+  options.lacks_first_keyframe = true;
+  const RecordingViewer& viewer = worker.add_viewer(options);
+  worker.get_stream().set_group_of_pictures(std::array{worker.make_frame(1, 0, keyframe, 1s)});
+  worker.deliver_frame(1, 1);
+  EXPECT_THAT(viewer.events, ElementsAre("decode 0", "1:1"));
+  EXPECT_THAT(other_viewer.events, ElementsAre("1:1"));
+}
+
+TEST(SubscriptionTest, ReleasesReferenceFramesAtNextKeyframe) {
+  VirtualWorker worker;
+  worker.add_viewer();
+  const FramePtr frame = worker.make_frame(1, 0, keyframe);
+  worker.get_stream().set_group_of_pictures(std::array{frame});
+  worker.deliver_frame(1, 1, keyframe);
+  EXPECT_EQ(frame.use_count(), 1);
+  EXPECT_THAT(worker.get_stream().request_reference_frames(*worker.make_frame(1, 1), worker.now),
+              IsEmpty());
+}
+
+TEST(SubscriptionTest, FetchesNoReferenceFramesForJoiningOrSlowViewer) {
+  VirtualWorker worker;
+  RecordingViewer& viewer = worker.add_viewer({.accepts_decode_only_frames = true});
+  worker.deliver_frame(1, 5);
+  worker.deliver_frame(1, 6, keyframe);
+  viewer.is_blocked = true;
+  worker.deliver_frame(2, 0, keyframe);
+  worker.advance_time(1s);
+  worker.deliver_frame(2, 1);
+  viewer.unblock(worker.now);
+  worker.deliver_frame(2, 2);
+  EXPECT_EQ(viewer.frames.size(), 1);
+  EXPECT_EQ(worker.count_commands<FetchReferenceFrames>(), 0);
+}
+
 TEST(SubscriptionTest, JoinsAtRecentKeyframeAndOtherwiseRequestsOne) {
   VirtualWorker worker;
   worker.add_viewer();

@@ -75,12 +75,15 @@ struct VirtualWorker {
     return viewer;
   }
 
+  [[nodiscard]] FramePtr make_frame(uint64_t generation, uint64_t sequence, MediaFrame media = {},
+                                    Duration age = {}) const {
+    return std::make_shared<Frame>(
+        Frame{name.get_id(), {generation}, {sequence}, now - age, std::move(media)});
+  }
+
   void deliver_frame(uint64_t generation, uint64_t sequence, MediaFrame media = {},
                      Duration age = {}) {
-    get_stream().append_frame(
-        std::make_shared<Frame>(
-            Frame{name.get_id(), {generation}, {sequence}, now - age, std::move(media)}),
-        now);
+    get_stream().append_frame(make_frame(generation, sequence, std::move(media), age), now);
     advance_time({});
   }
 
@@ -101,11 +104,13 @@ struct VirtualWorker {
 
   [[nodiscard]] LiveStream& get_stream() const { return *table.find_stream(name.get_id()); }
 
-  [[nodiscard]] size_t count_keyframe_requests() const {
-    return std::ranges::count_if(commands, [](const EdgeCommand& command) {
-      return holds_alternative<RequestKeyframe>(command);
-    });
+  template <typename Command>
+  [[nodiscard]] size_t count_commands() const {
+    return std::ranges::count_if(
+        commands, [](const EdgeCommand& command) { return holds_alternative<Command>(command); });
   }
+
+  [[nodiscard]] size_t count_keyframe_requests() const { return count_commands<RequestKeyframe>(); }
 
   StreamName name = *StreamName::parse("stream");
   TimePoint now{1000s};

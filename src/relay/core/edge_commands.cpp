@@ -63,6 +63,13 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const RequestKeyframe& co
   directory_.request_keyframe(command.stream, now);
 }
 
+void NodeCore::execute_command(WorkerIndex /*worker*/, const FetchReferenceFrames& command,
+                               TimePoint now) {
+  if (const std::optional<NodeId> ingest_node = backbone_.find_ingest_node(command.stream)) {
+    reference_frame_repair_.start_fetch(command.stream, *ingest_node, now);
+  }
+}
+
 void NodeCore::execute_command(WorkerIndex worker, const RequestTicket& command, TimePoint now) {
   publishers_[command.publisher] = {.worker = worker, .name = command.name};
   sessions_.request_ticket(command, now);
@@ -131,9 +138,10 @@ void NodeCore::admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint 
     directory_.handle_keyframe(stream, WatchLevel::ingest);
   }
   publisher.configuration_repeater.update_frame(frame.media, frame.ingest_time);
-  backbone_.send_frame(make_slab_shared(Frame{stream, *publisher.epoch, frame.sequence,
-                                              frame.ingest_time, std::move(frame.media)}),
-                       publisher.options.prefers_low_delay, now);
+  const FramePtr admitted_frame = make_slab_shared(
+      Frame{stream, *publisher.epoch, frame.sequence, frame.ingest_time, std::move(frame.media)});
+  reference_frame_repair_.handle_ingested_frame(admitted_frame);
+  backbone_.send_frame(admitted_frame, publisher.options.prefers_low_delay, now);
 }
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, const UploadSegment& command,
@@ -190,10 +198,13 @@ void NodeCore::handle_ticket_issued(TicketIssued event, TimePoint /*now*/) {
   post_publisher_event(publisher, std::move(event));
 }
 
-void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoint /*now*/) {
+void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoint now) {
   Publisher& publisher = publishers_.at(id);
   publisher.epoch = epoch;
   accepted_publishers_[publisher.name.get_id()] = id;
+  if (!publisher.options.accepts_keyframe_requests) {
+    reference_frame_repair_.start_session(publisher.name.get_id(), now);
+  }
   const bool is_recording = storage_.start_recording(id, publisher.name, epoch, publisher.options);
   events_.post_event(publisher.worker, ClaimAccepted{id, epoch, is_recording});
   events_.handle_publication_event({PublicationEventType::started, publisher.name, epoch});

@@ -27,6 +27,7 @@ void NodeCore::advance_time(TimePoint now) {
   complete_pending_closes(now);
   directory_.advance_time(now);
   storage_.advance_time(now);
+  reference_frame_repair_.advance_time(now);
 
   saturation_.advance_time(backbone_.get_core_usage(), now);
   status_.shed_level = saturation_.get_shed_level();
@@ -66,6 +67,7 @@ void NodeCore::set_edge_status(bool is_accepting_clients, uint8_t load_percent) 
 
 void NodeCore::collect_metrics(MetricsSink& sink) const {
   backbone_.collect_metrics(sink);
+  reference_frame_repair_.collect_metrics(sink);
   directory_.collect_metrics(sink);
   sessions_.collect_metrics(sink);
   storage_.collect_metrics(sink);
@@ -82,6 +84,11 @@ void NodeCore::handle_message(NodeId source, Service service, ByteSpan payload, 
     sessions_.handle_message(source, payload, now);
   } else if (service == Service::storage) {
     storage_.handle_message(source, payload, now);
+  } else if (service == Service::reference_frames) {
+    if (auto frames = reference_frame_repair_.handle_message(source, payload, now);
+        !frames.empty()) {
+      fan_out_.deliver_reference_frames(std::move(frames));
+    }
   } else if (service == Service::admin) {
     events_.handle_admin_message(source, payload, now);
   }
@@ -91,6 +98,7 @@ void NodeCore::handle_frame(const FramePtr& frame, TimePoint now) {
   if (frame->media.is_keyframe) {
     directory_.handle_keyframe(frame->stream, WatchLevel::node);
   }
+  reference_frame_repair_.handle_delivered_frame(frame, now);
   fan_out_.deliver_frame(frame, now);
 }
 

@@ -7,6 +7,7 @@
 
 #include "directory/directory.h"
 #include "forwarding/backbone.h"
+#include "forwarding/reference_frame_repair.h"
 #include "relay/core/configuration_repeater.h"
 #include "relay/core/core_event_sink.h"
 #include "relay/core/worker_fan_out.h"
@@ -105,6 +106,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
 
   void execute_command(WorkerIndex worker, const SetViewerCount& command, TimePoint now);
   void execute_command(WorkerIndex worker, const RequestKeyframe& command, TimePoint now);
+  void execute_command(WorkerIndex worker, const FetchReferenceFrames& command, TimePoint now);
   void execute_command(WorkerIndex worker, const RequestTicket& command, TimePoint now);
   void execute_command(WorkerIndex worker, const ClaimStream& command, TimePoint now);
   void execute_command(WorkerIndex worker, PublishFrame& command, TimePoint now);
@@ -171,6 +173,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   uint64_t unleased_frame_count_ = 0;
 
   Backbone backbone_;
+  ReferenceFrameRepair reference_frame_repair_{backbone_};
   Directory directory_;
   Sessions sessions_;
   Storage storage_;

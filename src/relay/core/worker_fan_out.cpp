@@ -75,6 +75,12 @@ void WorkerFanOut::deliver_gap(const Gap& gap) {
   }
 }
 
+void WorkerFanOut::deliver_reference_frames(std::vector<FramePtr> frames) {
+  if (const auto position = streams_.find(frames.front()->stream); position != streams_.end()) {
+    post_to_workers(position->second, ReferenceFramesFetched{std::move(frames)});
+  }
+}
+
 void WorkerFanOut::deliver_state(const StreamStateChanged& state) {
   if (const auto position = streams_.find(state.stream); position != streams_.end()) {
     position->second.state = state;
