@@ -257,7 +257,8 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
     return std::unexpected(name.error());
   }
   SubscriptionOptions options{.prefers_low_delay = request.prefers_low_delay(),
-                              .uses_fast_start = request.uses_fast_start()};
+                              .uses_fast_start = request.uses_fast_start(),
+                              .accepts_decode_only_frames = request.accepts_decode_only_frames()};
   if (request.has_resume_epoch()) {
     options.resume_after = {from_proto(request.resume_epoch()), {request.resume_sequence()}};
   }
