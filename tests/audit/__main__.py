@@ -55,6 +55,11 @@ def parse_arguments() -> argparse.Namespace:
         help="selects the faults: link-proxies adds delay, loss and partitions to `local`; with"
         " dedicated-machines, `inject` also fills the machine's disk and steps its clock",
     )
+    parser.add_argument(
+        "--directed", action="store_true",
+        help="`local` switches publishers at the start of every fault, and adds a native viewer"
+        " that accepts no decode-only frames",
+    )
     parser.add_argument("--incomplete", action="store_true", help="check before the final replay")
     parser.add_argument("--examples", type=int, default=5, help="violations to print per rule")
     arguments = parser.parse_args()
@@ -110,7 +115,7 @@ def run_local_command(arguments: argparse.Namespace) -> None:
     ) as relays:
         run_local_audit(
             relays, output, seed, arguments.streams, arguments.duration_s, arguments.failed,
-            environment,
+            environment, arguments.directed,
         )
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from .deployment import Node
 from .library_publisher import LibrarySession
@@ -14,6 +14,9 @@ from .srt_publisher import SrtSession
 from .stream_context import EdgeSelector, StreamContext
 
 SWITCH_INTERVAL_RANGE_S = (8.0, 50.0)
+# A directed switch starts this long after a fault, so that its first keyframe meets the fault.
+DIRECTED_SWITCH_OFFSET_RANGE_S = (-0.6, 0.2)
+MIN_DIRECTED_SWITCH_INTERVAL_S = 3.5
 RETRY_DELAY_S = 0.01
 # How long a replaced session stays connected, unless the edge closes it.
 OLD_SESSION_LIFETIME_S = 10.0
@@ -26,9 +29,13 @@ SESSION_TYPES: dict[str, Callable[[StreamContext, Node], PublisherSession]] = {
 
 
 class Broadcaster:
-    def __init__(self, stream: StreamContext, tasks: asyncio.TaskGroup) -> None:
+    def __init__(
+        self, stream: StreamContext, tasks: asyncio.TaskGroup, fault_times: Sequence[float] = ()
+    ) -> None:
+        """Switch publishers at each of the ascending `fault_times`, and at random after them."""
         self.stream = stream
         self.tasks = tasks
+        self.fault_times = fault_times
         self.edges = EdgeSelector(stream)
         self.protocols = itertools.cycle(stream.publisher_protocols)
         self.start_broadcast()
@@ -42,13 +49,19 @@ class Broadcaster:
             return NativeSession(self.stream, edge, self.broadcast)
         return SESSION_TYPES[self.protocol](self.stream, edge)
 
+    def choose_switch_interval(self) -> float:
+        now, generator = time.monotonic(), self.stream.generator
+        for fault_time in self.fault_times:
+            if fault_time - now > MIN_DIRECTED_SWITCH_INTERVAL_S:
+                return fault_time - now + generator.uniform(*DIRECTED_SWITCH_OFFSET_RANGE_S)
+        return generator.uniform(*SWITCH_INTERVAL_RANGE_S)
+
     async def run_sessions(self) -> None:
         cause = "start"
         while True:
             session = self.create_session()
             task = self.tasks.create_task(session.run_session(cause))
-            interval_s = self.stream.generator.uniform(*SWITCH_INTERVAL_RANGE_S)
-            await asyncio.wait([session.failure], timeout=interval_s)
+            await asyncio.wait([session.failure], timeout=self.choose_switch_interval())
             cause = "switch"
             if session.failure.done():
                 asyncio.get_running_loop().call_later(OLD_SESSION_LIFETIME_S, task.cancel)

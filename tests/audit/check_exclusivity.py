@@ -20,7 +20,7 @@ def check_exclusivity(history: History) -> Iterator[Violation]:
 def list_frame_uses(history: History) -> Iterator[tuple[str, float, int, int]]:
     """Yield the use, its time, the session and the frame index."""
     for viewer in history.viewers.values():
-        for frame in history.list_valid_frames(viewer):
+        for frame in history.list_received_frames(viewer):
             yield "delivered", frame["time"], frame["session"], frame["index"]
     for key, time in history.acknowledgement_times.items():
         if segment := history.segments.get(key):
@@ -44,7 +44,7 @@ def check_epochs(history: History) -> Iterator[Violation]:
                 detail = f"session {session.id} {epoch} {detail} session {other.id} {other_epoch}"
                 yield Violation(PROMISE, rule, session.accept_time, detail)
     for viewer in history.viewers.values():
-        for frame in history.list_valid_frames(viewer):
+        for frame in history.list_received_frames(viewer):
             session = history.sessions[frame["session"]]
             expected = session.epoch or []
             if frame.get("epoch", expected)[:len(expected)] != expected:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from .history import History, Viewer, Violation
+from .history import NATIVE_VIEWER_PROTOCOLS, History, Viewer, Violation
 from .media import FrameType
 from .record import Event
 
@@ -14,7 +14,7 @@ def check_order(history: History) -> Iterator[Violation]:
     for viewer in history.viewers.values():
         yield from check_published_order(history, viewer)
         yield from check_keyframes(history, viewer)
-        if viewer.protocol == "native":
+        if viewer.protocol in NATIVE_VIEWER_PROTOCOLS:
             yield from check_sequence_numbers(viewer)
         if viewer.protocol == "library":
             for event in viewer.disconnections:

@@ -188,7 +188,8 @@ class TimingChecker:
             self.measurements.counts["followed_reconnects"] += 1
             self.measurements.update_maximum("reconnect_s", delay_s)
             if delay_s > MAX_RECONNECT_S:
-                detail = f"{delay_s:.3f} s for viewer {viewer.id} to follow session {session.id}"
+                detail = f"{delay_s:.3f} s for {viewer.protocol} viewer {viewer.id}"
+                detail += f" to follow {session.protocol} session {session.id}"
                 yield Violation("single_publisher", "reconnect", start_time, detail)
 
     def count_on_time_frames(self, viewer: Viewer, frames: list[Event]) -> None:

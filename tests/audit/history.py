@@ -1,6 +1,7 @@
 """One stream's record, indexed for the checks."""
 
 import heapq
+import itertools
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -19,6 +20,8 @@ HARMLESS_FAULTS = (
 )
 # These publishers get no acceptance, send no ingest time and cannot fail over.
 ENCODER_PROTOCOLS = ("rtmp", "srt")
+# A "native_live_only" viewer does not set Subscribe.accepts_decode_only_frames.
+NATIVE_VIEWER_PROTOCOLS = ("native", "native_live_only")
 
 
 @dataclass
@@ -70,6 +73,8 @@ class Viewer:
     events: list[Event] = field(default_factory=list)
     connections: list[Event] = field(default_factory=list)
     disconnections: list[Event] = field(default_factory=list)
+    # By the index in `events` of the event that follows them.
+    decode_only_frames: dict[int, list[Event]] = field(default_factory=dict)
 
     def get_edge(self, time: float) -> str:
         """Return the edge at `time`. For the client library, only the first edge is known."""
@@ -141,6 +146,9 @@ class History:
             self.viewers[event["viewer"]].end_time = time
         elif kind == "viewer_disconnect":
             self.viewers[event["viewer"]].disconnections.append(event)
+        elif kind == "decode_only_frame":
+            viewer = self.viewers[event["viewer"]]
+            viewer.decode_only_frames.setdefault(len(viewer.events), []).append(event)
         else:
             self.viewers[event["viewer"]].events.append(event)
         if kind == "viewer_connect":
@@ -183,6 +191,11 @@ class History:
     def list_valid_frames(self, viewer: Viewer) -> list[Event]:
         """Omit corrupt frames, which the order check reports."""
         return [f for f in viewer.list_frames() if self.was_sent(f["session"], f["index"])]
+
+    def list_received_frames(self, viewer: Viewer) -> list[Event]:
+        """Return the valid frames, followed by the valid decode-only frames."""
+        frames = itertools.chain(viewer.list_frames(), *viewer.decode_only_frames.values())
+        return [frame for frame in frames if self.was_sent(frame["session"], frame["index"])]
 
     def list_sessions(self, start_time: float, end_time: float) -> list[Session]:
         """Return the broadcaster's sessions that were connecting or current in the interval."""

@@ -13,15 +13,16 @@ from .workload import run_final_replay, run_workload
 
 def run_local_audit(
     relays: list[RelayProcess], directory: Path, seed: int, stream_numbers: list[int],
-    duration_s: float, failed_site: str, environment: str = "loopback",
+    duration_s: float, failed_site: str, environment: str = "loopback", is_directed: bool = False,
 ) -> None:
     """Write the records to `directory`. The final replay runs while `failed_site` is down."""
     deployment = relays[0].deployment
     faults = generate_schedule(deployment, seed, duration_s, environment)
     faults = start_schedule(directory, seed, faults)
+    fault_times = [fault.start_time for fault in faults] if is_directed else []
     with concurrent.futures.ThreadPoolExecutor(len(relays)) as pool:
         injections = [pool.submit(inject_faults, relay, faults) for relay in relays]
-        asyncio.run(run_workload(deployment, directory, stream_numbers, duration_s))
+        asyncio.run(run_workload(deployment, directory, stream_numbers, duration_s, fault_times))
         for injection in injections:
             injection.result()
     wait_until_healthy(relays)

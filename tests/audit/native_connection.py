@@ -15,7 +15,7 @@ from .encoding import (
 )
 from .websocket import UPGRADE_REQUEST, WebSocketDecoder, encode_websocket_frame
 
-CONTROL, FRAME, SEGMENT = 1, 2, 3
+CONTROL, FRAME, SEGMENT, DECODE_ONLY_FRAME = 1, 2, 3, 4
 # The field numbers of ClientMessage and of EdgeMessage in src/wire/native.proto.
 HELLO, PING, SUBSCRIBE, REQUEST_KEYFRAME, REQUEST_TICKET, CLAIM, LIST, FETCH, CLOSE = range(1, 10)
 PONG, EDGE_STATUS, GAP, STREAM_STATUS, TICKET, ACCEPTED = range(1, 7)

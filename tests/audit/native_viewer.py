@@ -14,9 +14,10 @@ MAX_FRAME_AGE_S = 0.49
 
 
 class NativeViewer:
-    def __init__(self, stream: StreamContext, viewer_id: int) -> None:
+    def __init__(self, stream: StreamContext, viewer_id: int, accepts_decode_only: bool) -> None:
         self.stream = stream
         self.id = viewer_id
+        self.accepts_decode_only = accepts_decode_only
         self.position: tuple[native.Epoch, int] | None = None
 
     def write_event(self, kind: str, **fields: object) -> None:
@@ -37,13 +38,14 @@ class NativeViewer:
 
     async def receive_frames(self, connection: native.NativeConnection) -> None:
         request = encode_field(1, self.stream.name.encode())
+        request += encode_field(7, int(self.accepts_decode_only))
         if self.position:
             epoch, sequence = self.position
             request += encode_field(2, native.encode_epoch(epoch)) + encode_field(3, sequence)
         connection.open_channel(native.SUBSCRIBE, request)
         while True:
             delivery = await connection.receive_delivery()
-            if delivery.message_type == native.FRAME:
+            if delivery.message_type in (native.FRAME, native.DECODE_ONLY_FRAME):
                 self.record_frame(connection, delivery)
             elif delivery.control_type == native.GAP:
                 epoch = native.decode_epoch(delivery.message.get_message(1))
@@ -59,15 +61,19 @@ class NativeViewer:
         sequence = read_varint()
         ingest_time = decode_zigzag(read_varint()) / 1e6 - connection.get_max_clock_offset()
         session, index, is_intact = identify_media(self.stream.name, reader)
+        fields = {
+            "time": delivery.time, "session": session, "index": index, "is_intact": is_intact,
+            "epoch": epoch, "sequence": sequence,
+        }
+        if delivery.message_type == native.DECODE_ONLY_FRAME:
+            self.write_event("decode_only_frame", **fields)
+            return
         is_presented = delivery.time - ingest_time <= MAX_FRAME_AGE_S
         if not is_presented or (self.position and self.position < (epoch, sequence - 1)
                                 and sequence > 0):
             request_keyframe(connection)
         self.position = epoch, sequence
-        self.write_event(
-            "frame", time=delivery.time, session=session, index=index, is_intact=is_intact,
-            is_presented=is_presented, epoch=epoch, sequence=sequence,
-        )
+        self.write_event("frame", is_presented=is_presented, **fields)
 
 
 def request_keyframe(connection: native.NativeConnection) -> None:

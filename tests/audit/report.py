@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from .check_decode_only import check_decode_only_frames
 from .check_durability import check_durability, check_final_replay
 from .check_edge_lists import check_edge_lists
 from .check_exclusivity import check_exclusivity
@@ -49,6 +50,7 @@ def check_history(
     history: History, measurements: Measurements, checks_timing: bool, is_complete: bool
 ) -> Iterator[Violation]:
     yield from check_order(history)
+    yield from check_decode_only_frames(history)
     yield from check_exclusivity(history)
     yield from check_durability(history)
     if is_complete:
@@ -72,6 +74,7 @@ def count_events(history: History) -> collections.Counter[str]:
         counts["frames_sent_after_takeover"] += sum(superseded)
     for viewer in history.viewers.values():
         counts.update(f"{event['kind']}s/{viewer.protocol}" for event in viewer.events)
+        counts["decode_only_chains"] += len(viewer.decode_only_frames)
         for event, next_event in itertools.pairwise(viewer.events):
             if event["kind"] == "viewer_connect" != next_event["kind"]:
                 counts[f"served/{viewer.protocol}/{event['carrier']}"] += 1

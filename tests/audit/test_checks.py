@@ -104,6 +104,22 @@ def expire_frames(indexes: range, session: int = FIRST_SESSION) -> Mutation:
     return mutate
 
 
+def replace_with_decode_only_frames(events: list[Event]) -> None:
+    """Report the second session's frames 0 to 5 as a gap, and send their video before frame 6."""
+    for index in range(6):
+        (frame,) = select_events(events, select_frame(NATIVE_VIEWER, index, SECOND_SESSION))
+        if index % 2:
+            events.remove(frame)
+        else:
+            frame.update(kind="decode_only_frame")
+    insert_event("gap", 8.11, viewer=NATIVE_VIEWER, epoch=frame["epoch"], first=0, last=5)(events)
+
+
+def update_decode_only_frame(frame_index: int, **changes: object) -> list[Mutation]:
+    selector = {"kind": "decode_only_frame", "index": frame_index}
+    return [replace_with_decode_only_frames, update_events(selector, **changes)]
+
+
 FETCH, LISTING = {"kind": "fetch"}, {"kind": "listing"}
 SECOND_ACCEPT = {"kind": "accept", "session": SECOND_SESSION}
 LAST_FRAME = select_frame(FLV_VIEWER, FRAMES_PER_SESSION - 1, SECOND_SESSION)
@@ -122,6 +138,16 @@ VIOLATIONS: dict[str, list[Mutation]] = {
     "order/decreasing_timestamp": [update_events(LAST_FRAME, timestamp_ms=0)],
     "order/missing_keyframe": [
         update_events({"session": SECOND_SESSION, "index": 0}, type=FrameType.DELTA),
+    ],
+    "order/decode_only_corrupt": update_decode_only_frame(2, is_intact=False),
+    "order/decode_only_broken_chain": update_decode_only_frame(2, index=1),
+    "order/decode_only_not_in_gap": [
+        replace_with_decode_only_frames, update_events({"kind": "gap"}, last=3),
+    ],
+    "order/decode_only_older_session": update_decode_only_frame(0, epoch=[1, 7, 0, 9]),
+    "order/decode_only_unrequested": [
+        replace_with_decode_only_frames,
+        update_events({"viewer": NATIVE_VIEWER}, protocol="native_live_only"),
     ],
     "deadline/unreported_gap": [remove_frame(FLV_VIEWER, 5)],
     "deadline/omitted_sequence": [remove_frame(NATIVE_VIEWER, 5)],
@@ -177,6 +203,29 @@ def test_correct_record_has_no_violation() -> None:
 @pytest.mark.parametrize("rule", VIOLATIONS)
 def test_violation_is_found(rule: str) -> None:
     assert rule in find_rules(*VIOLATIONS[rule])
+
+
+def test_decode_only_frames_are_no_deliveries() -> None:
+    rules = find_rules(replace_with_decode_only_frames)
+    assert all(rule.startswith("target/") for rule in rules)
+    rules = find_rules(replace_with_decode_only_frames, expire_frames(range(50), SECOND_SESSION))
+    assert {"single_publisher/reconnect", "single_publisher/switch_stall"} <= rules
+
+
+@pytest.mark.parametrize("index", [0, 2, 4, 6])
+def test_decode_only_chain_needs_every_frame_up_to_the_live_one(index: int) -> None:
+    selector = {"viewer": NATIVE_VIEWER, "session": SECOND_SESSION, "index": index}
+    assert "order/decode_only_broken_chain" in find_rules(
+        replace_with_decode_only_frames,
+        lambda events: events.remove(select_events(events, selector)[0]),
+    )
+
+
+def test_decode_only_frame_of_a_superseded_session_is_found() -> None:
+    assert "single_publisher/superseded_frame_delivered" in find_rules(
+        SUPERSEDED_SEND, remove_frame(FLV_VIEWER, 199),
+        update_events(select_frame(NATIVE_VIEWER, 199), kind="decode_only_frame"),
+    )
 
 
 def test_overlapping_faults_excuse_only_time() -> None:

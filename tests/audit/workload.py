@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import random
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from .admin_client import poll_durable_segments
@@ -12,7 +13,7 @@ from .broadcaster import Broadcaster
 from .deployment import Deployment
 from .edge_list_client import poll_edge_lists
 from .flv_viewers import watch_tags
-from .history import get_key
+from .history import NATIVE_VIEWER_PROTOCOLS, get_key
 from .native_viewer import NativeViewer
 from .record import Recorder, read_events
 from .replay_client import ReplayClient
@@ -22,6 +23,7 @@ from .stream_context import StreamContext
 BITRATES_KBPS = (150, 300, 200, 600, 100, 2500)
 MAX_RECORDED_BITRATE_KBPS = 1000
 VIEWER_PROTOCOLS = ("native", "native", "native", "native", "flv", "rtmp", "library")
+DIRECTED_VIEWER_PROTOCOLS = (*VIEWER_PROTOCOLS, "library", "native_live_only")
 WATCH_DURATION_RANGE_S = (15.0, 120.0)
 REJOIN_DELAY_S = 0.3
 LAG_POLL_INTERVAL_S = 0.01
@@ -57,8 +59,8 @@ async def run_viewers(stream: StreamContext, protocol: str) -> None:
         stream.recorder.write_event("viewer_start", viewer=viewer_id, protocol=protocol)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(stream.generator.uniform(*WATCH_DURATION_RANGE_S)):
-                if protocol == "native":
-                    await NativeViewer(stream, viewer_id).watch_stream()
+                if protocol in NATIVE_VIEWER_PROTOCOLS:
+                    await NativeViewer(stream, viewer_id, protocol == "native").watch_stream()
                 else:
                     await watch_tags(stream, viewer_id, protocol)
         stream.recorder.write_event("viewer_end", viewer=viewer_id)
@@ -75,9 +77,13 @@ async def record_lag(streams: list[StreamContext]) -> None:
 
 
 async def run_workload(
-    deployment: Deployment, directory: Path, stream_numbers: list[int], duration_s: float
+    deployment: Deployment, directory: Path, stream_numbers: list[int], duration_s: float,
+    fault_times: Sequence[float] = (),
 ) -> None:
-    """The records are complete after `duration_s`, and also after a cancellation."""
+    """The records are complete after `duration_s`, and also after a cancellation.
+
+    `fault_times` selects the directed workload, whose publishers switch at those times.
+    """
     streams = [create_stream(deployment, directory, n, RECORD_SUFFIX) for n in stream_numbers]
     with contextlib.suppress(TimeoutError, asyncio.CancelledError):
         async with asyncio.timeout(duration_s), asyncio.TaskGroup() as tasks:
@@ -85,8 +91,8 @@ async def run_workload(
             tasks.create_task(poll_edge_lists(streams[0]))
             for stream in streams:
                 stream.recorder.write_event("start", unix_time=time.time())
-                tasks.create_task(Broadcaster(stream, tasks).run_sessions())
-                for protocol in VIEWER_PROTOCOLS:
+                tasks.create_task(Broadcaster(stream, tasks, fault_times).run_sessions())
+                for protocol in DIRECTED_VIEWER_PROTOCOLS if fault_times else VIEWER_PROTOCOLS:
                     tasks.create_task(run_viewers(stream, protocol))
                 if stream.is_recorded:
                     tasks.create_task(ReplayClient(stream, is_final=False).sample_segments())

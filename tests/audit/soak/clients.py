@@ -105,7 +105,7 @@ def list_publishers(clip: Path) -> Clients:
 
 
 VIEWERS: Clients = {
-    "native_viewer": (12, lambda stream: NativeViewer(stream, 0).watch_stream()),
+    "native_viewer": (12, lambda stream: NativeViewer(stream, 0, True).watch_stream()),
     "flv_viewer": (6, lambda stream: watch_tags(stream, 0, "flv")),
     "rtmp_viewer": (6, lambda stream: watch_tags(stream, 0, "rtmp")),
     "library_viewer": (0.5, lambda stream: watch_tags(stream, 0, "library")),
