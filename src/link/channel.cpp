@@ -38,6 +38,9 @@ class Channel::Implementation {
   friend class Channel;
 
   void receive_hello(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
+    if (session_) {
+      handshake_.set_known_base_delay(session_->get_known_base_delay());
+    }
     const auto result = handshake_.receive_hello(datagram, arrival_time);
     if (!result) {
       ++counters_.rejected_datagrams;
@@ -126,9 +129,6 @@ void Channel::receive_datagram(ByteSpan datagram, TimePoint arrival_time, TimePo
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
   const bool is_from_neighbor = header && header->sender == self.identity_.neighbor;
   if (is_from_neighbor && header->type == DatagramType::hello) {
-    if (const std::optional<Duration> delay = find_known_base_delay()) {
-      set_known_base_delay(*delay);
-    }
     self.receive_hello(datagram, arrival_time, now);
   } else if (is_from_neighbor && self.session_ &&
              self.session_->receive_datagram(*header, datagram, arrival_time, now, packets)) {
@@ -183,10 +183,7 @@ void Channel::set_known_base_delay(Duration delay) {
 
 std::optional<Duration> Channel::find_known_base_delay() const {
   const std::optional<LinkSession>& session = implementation_->session_;
-  if (!session) {
-    return std::nullopt;
-  }
-  return session->get_delay_estimator().get_clock_offset().get_known_base_delay();
+  return session ? std::optional(session->get_known_base_delay()) : std::nullopt;
 }
 
 void Channel::set_usage(ChannelUsage usage) {

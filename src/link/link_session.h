@@ -35,6 +35,9 @@ class LinkSession {
   [[nodiscard]] TimePoint get_next_send_time() const { return sender_.get_next_send_time(); }
   [[nodiscard]] ChannelState get_state() const { return failure_detector_.get_state(); }
   [[nodiscard]] const DelayEstimator& get_delay_estimator() const { return delay_; }
+  [[nodiscard]] Duration get_known_base_delay() const {
+    return delay_.get_clock_offset().get_known_base_delay();
+  }
   [[nodiscard]] QueueSample get_queue_sample() const { return queue_sample_; }
   [[nodiscard]] LossModel get_loss() const {
     return sender_.get_history().get_loss_estimator().get_estimate();
