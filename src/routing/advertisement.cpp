@@ -22,25 +22,32 @@ constexpr double significant_loss_change = 0.03;
 constexpr Duration significant_delay_change = 10ms;
 constexpr int significant_edge_load_change_percent = 20;
 
-bool is_similar_link(const AdvertisedLink& first, const AdvertisedLink& second) {
+bool has_similar_load(const AdvertisedLink& first, const AdvertisedLink& second) {
   const bool is_busy =
       std::max(first.load_bps, second.load_bps) > busy_utilization * first.capacity_bps;
-  return first.is_withheld == second.is_withheld && first.shed_level == second.shed_level &&
-         first.capacity_bps == second.capacity_bps &&
+  return first.shed_level == second.shed_level && first.capacity_bps == second.capacity_bps &&
          std::abs(first.load_bps - second.load_bps) <=
-             (is_busy ? 0 : significant_utilization_change * first.capacity_bps) &&
+             (is_busy ? 0 : significant_utilization_change * first.capacity_bps);
+}
+
+bool has_similar_cost(const AdvertisedLink& first, const AdvertisedLink& second) {
+  return first.is_withheld == second.is_withheld &&
          std::abs(first.loss_ratio - second.loss_ratio) <= significant_loss_change &&
-         std::chrono::abs(first.delay - second.delay) <= significant_delay_change;
+         !has_delay_difference(first, second);
 }
 
 }  // namespace
 
-bool has_structural_difference(const Advertisement& first, const Advertisement& second) {
+bool has_membership_difference(const Advertisement& first, const Advertisement& second) {
   return first.configured_node_count != second.configured_node_count ||
          !is_equivalent_map(first.nodes, second.nodes,
                             [](const NodeStatus& left, const NodeStatus& right) {
                               return !has_structural_difference(left, right);
-                            }) ||
+                            });
+}
+
+bool has_structural_difference(const Advertisement& first, const Advertisement& second) {
+  return has_membership_difference(first, second) ||
          !is_equivalent_map(first.links, second.links,
                             [](const AdvertisedLink& left, const AdvertisedLink& right) {
                               return left.is_up == right.is_up &&
@@ -48,22 +55,34 @@ bool has_structural_difference(const Advertisement& first, const Advertisement& 
                             });
 }
 
-bool is_urgent_change(const Advertisement& previous, const Advertisement& next) {
-  return has_structural_difference(previous, next) ||
-         !is_equivalent_map(previous.links, next.links,
+bool has_link_state_difference(const Advertisement& first, const Advertisement& second) {
+  return !is_equivalent_map(first.links, second.links,
                             [](const AdvertisedLink& left, const AdvertisedLink& right) {
-                              return left.is_lossy == right.is_lossy;
+                              return left.is_up == right.is_up && left.is_lossy == right.is_lossy;
                             });
 }
 
-bool is_significant_change(const Advertisement& previous, const Advertisement& next) {
-  return !is_equivalent_map(previous.links, next.links, is_similar_link) ||
+bool is_urgent_change(const Advertisement& previous, const Advertisement& next) {
+  return has_membership_difference(previous, next) || has_link_state_difference(previous, next);
+}
+
+bool is_significant_cost_change(const Advertisement& previous, const Advertisement& next) {
+  return !is_equivalent_map(previous.links, next.links, has_similar_cost);
+}
+
+bool is_significant_load_change(const Advertisement& previous, const Advertisement& next) {
+  return !is_equivalent_map(previous.links, next.links, has_similar_load) ||
          !is_equivalent_map(previous.nodes, next.nodes,
                             [](const NodeStatus& left, const NodeStatus& right) {
                               return left.shed_level == right.shed_level &&
                                      std::abs(left.edge_load_percent - right.edge_load_percent) <
                                          significant_edge_load_change_percent;
                             });
+}
+
+bool has_delay_difference(const AdvertisedLink& first, const AdvertisedLink& second) {
+  return std::chrono::abs(first.delay - second.delay) > significant_delay_change ||
+         std::chrono::abs(first.base_delay - second.base_delay) > significant_delay_change;
 }
 
 void to_proto(SiteId site, const AdvertisementStamp& stamp, proto::link_state::Stamp* output) {

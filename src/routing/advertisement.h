@@ -45,16 +45,26 @@ struct Advertisement {
 
 using AdvertisementMap = std::map<SiteId, Advertisement>;
 
+/// True if the site's size, its live nodes or their status differ structurally.
+bool has_membership_difference(const Advertisement& first, const Advertisement& second);
+
 /// True if the difference changes what a `NetworkView` reports under one version.
 bool has_structural_difference(const Advertisement& first, const Advertisement& second);
 
-/// True if `next` differs from `previous` in a way that must be flooded without delay: structurally
-/// or in a link's lossy state.
+/// True if a link's up/down or lossy state differs.
+bool has_link_state_difference(const Advertisement& first, const Advertisement& second);
+
+/// True if `next` must be flooded without delay: it changes the membership or a link's state.
 bool is_urgent_change(const Advertisement& previous, const Advertisement& next);
 
-/// True if `next`, which is no urgent change of `previous`, is likely to change a placement or the
-/// choice of an edge. Other differences are measurement noise or slow drift.
-bool is_significant_change(const Advertisement& previous, const Advertisement& next);
+/// True if the difference is likely to change a placement or the choice of an edge; smaller ones
+/// are measurement noise or slow drift. The cost covers delays, loss and the withheld state; the
+/// load includes capacities and shed levels.
+bool is_significant_cost_change(const Advertisement& previous, const Advertisement& next);
+bool is_significant_load_change(const Advertisement& previous, const Advertisement& next);
+
+/// True if the delay or the base delay differs significantly.
+bool has_delay_difference(const AdvertisedLink& first, const AdvertisedLink& second);
 
 void to_proto(SiteId site, const AdvertisementStamp& stamp, proto::link_state::Stamp* output);
 AdvertisementStamp from_proto(const proto::link_state::Stamp& stamp);

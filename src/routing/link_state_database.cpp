@@ -102,6 +102,7 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
     }
     return DatabaseChange::none;
   }
+  congestion_detector_.record_advertisement(stored, advertisement, now);
   // A node of this site floods to all the others, but the copies of a slow one arrive far apart.
   const auto source_status = advertisement.nodes.find(source.index);
   const bool is_source_slow = site == source.site && source_status != advertisement.nodes.end() &&

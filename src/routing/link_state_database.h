@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "base/site_set.h"
 #include "routing/advertisement.h"
+#include "routing/congestion_detector.h"
 #include "routing/router_config.h"
 
 namespace zephyr {
@@ -30,6 +31,11 @@ class LinkStateDatabase {
   /// Stores `advertisement` without flooding it, under the stored sequence and
   /// `provisional_boot_id`.
   DatabaseChange store_provisional_advertisement(Advertisement advertisement);
+
+  /// See `CongestionDetector`.
+  [[nodiscard]] bool is_network_congested(TimePoint now) const {
+    return congestion_detector_.is_congested(now);
+  }
 
   /// For monitored peers. A peer that comes up is sent a digest.
   void handle_peer_state(NodeId peer, bool is_up, TimePoint now);
@@ -57,6 +63,7 @@ class LinkStateDatabase {
   NodeId local_node_;
   MessageSender& sender_;
   AdvertisementMap advertisements_;
+  CongestionDetector congestion_detector_;
   std::set<NodeId> up_peers_;
   /// For each advertisement that waits to be flooded, the sites known to hold it.
   std::map<SiteId, SiteSet> pending_floods_;

@@ -35,6 +35,8 @@ struct RouterConfig {
   /// number of sites: for significant changes, and for all others.
   Duration significant_interval_per_site = 6ms;
   Duration routine_interval_per_site = 100ms;
+  /// The same for changes of link costs and states while the network is congested.
+  Duration congested_interval_per_site = 30ms;
   Duration advertisement_refresh_interval = 30s;
   /// A node compares its database with one peer's at this interval.
   Duration digest_interval = 1s;

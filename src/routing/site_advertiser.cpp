@@ -14,7 +14,9 @@ constexpr Duration update_interval = 50ms;
 constexpr Duration min_urgent_interval = 10ms;
 
 /// This many significant changes pass at `advertisement_interval`, which covers one mass reroute.
-constexpr int origination_burst_count = 20;
+constexpr int significant_burst_count = 20;
+/// In a congested network, this many further changes of link states follow the first at once.
+constexpr int congested_burst_count = 4;
 
 /// Updates this far apart mean that the process was paused and the site may have dropped it.
 constexpr Duration pause_threshold = 400ms;
@@ -60,7 +62,9 @@ SiteAdvertiser::SiteAdvertiser(const RouterConfig& config, NodeId local_node, Bo
       local_status_{.boot_id = boot_id},
       update_time_(now),
       last_update_(now),
-      grace_end_(now + grace_period) {}
+      grace_end_(now + grace_period),
+      significant_budget_(significant_burst_count),
+      congested_budget_(congested_burst_count) {}
 
 void SiteAdvertiser::set_topology(const Topology& topology, TimePoint now) {
   site_node_count_ = topology.find_site(local_node_.site)->nodes.size();
@@ -120,6 +124,7 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     return DatabaseChange::none;
   }
   update_time_ = get_next_multiple(now, update_interval);
+  is_network_congested_ = database_.is_network_congested(now);
   if (now - std::exchange(last_update_, now) > pause_threshold) {
     grace_end_ = now + grace_period;
     is_joined_ = false;
@@ -167,11 +172,7 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     update_time_ = std::min(update_time_, due_time);
     return DatabaseChange::none;
   }
-  last_origination_ = now;
-  const Duration sustained_interval = site_count_ * config_.significant_interval_per_site;
-  origination_budget_time_ = std::clamp(origination_budget_time_, now,
-                                        now + origination_burst_count * sustained_interval) +
-                             sustained_interval;
+  record_origination(previous, next, now);
   return database_.originate_advertisement(std::move(next), now);
 }
 
@@ -180,17 +181,39 @@ TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
   if (!last_origination_) {
     return TimePoint::min();
   }
-  if (previous->stamp.boot_id != local_status_.boot_id || is_urgent_change(*previous, next)) {
-    return *last_origination_ + min_urgent_interval;
-  }
-  if (is_significant_change(*previous, next)) {
-    return std::max(*last_origination_ + config_.advertisement_interval,
-                    origination_budget_time_ - origination_burst_count * site_count_ *
-                                                   config_.significant_interval_per_site);
+  const TimePoint urgent_time = *last_origination_ + min_urgent_interval;
+  if (previous->stamp.boot_id != local_status_.boot_id ||
+      has_membership_difference(*previous, next)) {
+    return urgent_time;
   }
   const bool is_changed = previous->links != next.links || previous->nodes != next.nodes;
-  return *last_origination_ + (is_changed ? site_count_ * config_.routine_interval_per_site
-                                          : config_.advertisement_refresh_interval);
+  TimePoint due_time =
+      *last_origination_ + (is_changed ? site_count_ * config_.routine_interval_per_site
+                                       : config_.advertisement_refresh_interval);
+  const TimePoint significant_time = std::max(*last_origination_ + config_.advertisement_interval,
+                                              significant_budget_.get_due_time());
+  // Congestion changes the costs and states of links, and flooding those changes adds to it.
+  if (is_significant_load_change(*previous, next)) {
+    due_time = significant_time;
+  } else if (is_significant_cost_change(*previous, next)) {
+    due_time =
+        is_network_congested_ ? *last_origination_ + get_congested_interval() : significant_time;
+  }
+  if (!has_link_state_difference(*previous, next)) {
+    return due_time;
+  }
+  return is_network_congested_
+             ? std::max(urgent_time, std::min(due_time, congested_budget_.get_due_time()))
+             : urgent_time;
+}
+
+void SiteAdvertiser::record_origination(const Advertisement* previous, const Advertisement& next,
+                                        TimePoint now) {
+  last_origination_ = now;
+  significant_budget_.record_origination(site_count_ * config_.significant_interval_per_site, now);
+  if (is_network_congested_ && previous != nullptr && has_link_state_difference(*previous, next)) {
+    congested_budget_.record_origination(get_congested_interval(), now);
+  }
 }
 
 double SiteAdvertiser::get_channel_capacity_bps(NodeId peer) const {
@@ -222,6 +245,9 @@ void SiteAdvertiser::collect_metrics(MetricsSink& sink) const {
       collect_nodes(database_.find_advertisement(local_node_.site), &NodeStatus::is_slow).count());
   sink.add_gauge("core_lag_ratio", "Recent share of time in which datagrams waited over 30 ms.",
                  local_health_.lag_percent / 100.0);
+  sink.add_gauge("routing_network_congested",
+                 "1 while changing delays on many links limit the rate of advertisements.",
+                 is_network_congested_ ? 1 : 0);
   sink.add_counter("site_invalid_messages_total", "Malformed node reports.",
                    membership_.get_invalid_message_count());
 }

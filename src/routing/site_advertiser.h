@@ -6,6 +6,7 @@
 #include "routing/channel_report.h"
 #include "routing/link_monitor.h"
 #include "routing/link_state_database.h"
+#include "routing/origination_budget.h"
 #include "routing/slow_node_selector.h"
 #include "site/site_membership.h"
 
@@ -60,6 +61,10 @@ class SiteAdvertiser {
   /// When `next` may replace the site's advertisement `previous`, which is null before the first.
   [[nodiscard]] TimePoint get_origination_time(const Advertisement* previous,
                                                const Advertisement& next) const;
+  [[nodiscard]] Duration get_congested_interval() const {
+    return site_count_ * config_.congested_interval_per_site;
+  }
+  void record_origination(const Advertisement* previous, const Advertisement& next, TimePoint now);
 
   const RouterConfig& config_;
   NodeId local_node_;
@@ -81,8 +86,10 @@ class SiteAdvertiser {
   TimePoint grace_end_;
   bool is_joined_ = false;
   std::optional<TimePoint> last_origination_;
-  /// The theoretical arrival time (GCRA) of the rate limit on significant changes.
-  TimePoint origination_budget_time_ = TimePoint::min();
+  bool is_network_congested_ = false;
+  OriginationBudget significant_budget_;
+  /// For changes of link states while the network is congested.
+  OriginationBudget congested_budget_;
 };
 
 }  // namespace zephyr

@@ -1,0 +1,141 @@
+#include <gmock/gmock.h>
+
+#include "metric_sum.h"
+#include "routing/router_network.h"
+
+namespace zephyr {
+namespace {
+
+constexpr int site_count = 40;
+constexpr Duration link_delay = 10ms;
+constexpr Duration step = 10ms;
+/// `RouterNetwork` detects a failure after 200 ms.
+constexpr Duration undelayed_reaction_time = 200ms + 2 * step;
+
+std::vector<TestLink> make_links() {
+  std::vector<TestLink> links;
+  for (int site = 0; site < site_count; ++site) {
+    links.push_back({site, (site + 1) % site_count, link_delay});
+    links.push_back({site, (site + 7) % site_count, link_delay});
+  }
+  return links;
+}
+
+class CongestionTest : public testing::Test {
+ protected:
+  void set_queue_delay(Duration queue_delay) {
+    for (const TestLink& link : links) {
+      network.get_direction(link.first, link.second).delay = link_delay + queue_delay;
+      network.get_direction(link.second, link.first).delay = link_delay + queue_delay;
+    }
+  }
+
+  void start_congestion() {
+    set_queue_delay(20ms);
+    network.run_for(400ms);
+    ASSERT_TRUE(is_congested());
+  }
+
+  double read_metric(std::string_view name) {
+    return sum_metric(network.get_router(to_node(0)), name);
+  }
+
+  bool is_congested() { return read_metric("routing_network_congested") > 0; }
+
+  bool is_link_up(int neighbor) {
+    return network.get_router(to_node(0))
+        .find_base_link_delay(to_site(0), to_site(neighbor))
+        .has_value();
+  }
+
+  std::vector<TestLink> links = make_links();
+  RouterNetwork network{std::vector(site_count, 1), links};
+};
+
+TEST_F(CongestionTest, SharedQueueDrainsAfterOverload) {
+  // All messages pass one queue, whose delay every link measures.
+  constexpr double service_bytes_per_second = 1e6;
+  constexpr Duration max_queue_delay = 500ms;
+  Duration queue_delay = max_queue_delay;
+  const auto measure_peak_queue_delay = [&](Duration duration) {
+    Duration peak_delay{};
+    for (Duration elapsed{}; elapsed < duration; elapsed += step) {
+      set_queue_delay(queue_delay);
+      network.inter_site_message_bytes = 0;
+      network.run_for(step);
+      const Duration service_time =
+          from_seconds(network.inter_site_message_bytes / service_bytes_per_second);
+      queue_delay = std::clamp(queue_delay + service_time - step, Duration{}, max_queue_delay);
+      peak_delay = std::max(peak_delay, queue_delay);
+    }
+    return peak_delay;
+  };
+  measure_peak_queue_delay(8s);
+  EXPECT_LT(measure_peak_queue_delay(4s), step);
+  EXPECT_EQ(network.get_router(to_node(0)).find_path_delay(to_site(14)), 2 * link_delay);
+  EXPECT_FALSE(is_congested());
+}
+
+TEST_F(CongestionTest, SmallChangesOfBaseDelayAreRoutine) {
+  const double initial_count = read_metric("link_state_originated_total");
+  for (int index = 0; index < 100; ++index) {
+    network.get_direction(0, 1).delay = link_delay + index % 2 * 5ms;
+    network.run_for(50ms);
+  }
+  EXPECT_LE(read_metric("link_state_originated_total") - initial_count, 2);
+}
+
+TEST_F(CongestionTest, LimitsFlappingLinkWhileCongested) {
+  start_congestion();
+  const double initial_count = read_metric("link_state_originated_total");
+  for (int index = 0; index < 10; ++index) {
+    network.set_link_failed(0, 1, true);
+    network.run_for(250ms);
+    network.set_link_failed(0, 1, false);
+    network.run_for(50ms);
+  }
+  EXPECT_LE(read_metric("link_state_originated_total") - initial_count, 8);
+  network.run_for(site_count * RouterConfig{}.congested_interval_per_site);
+  EXPECT_TRUE(is_link_up(1));
+}
+
+TEST_F(CongestionTest, AdvertisesStatusChangesAndFailureAtOnceWhileCongested) {
+  start_congestion();
+  for (int index = 0; index < 10; ++index) {
+    const bool is_writable = index % 2 == 0;
+    network.get_router(to_node(0))
+        .set_local_status({.is_store_writable = is_writable}, network.now);
+    network.run_for(50ms);
+    ASSERT_EQ(network.get_router(to_node(1)).find_node_status(to_node(0))->is_store_writable,
+              is_writable);
+  }
+  network.kill_node(to_node(1));
+  network.run_for(undelayed_reaction_time);
+  EXPECT_FALSE(is_link_up(1));
+  EXPECT_TRUE(is_congested());
+}
+
+TEST_F(CongestionTest, RepeatedFailuresOfManyLinksAreNotDelayed) {
+  for (int index = 0; index < 16; ++index) {
+    const bool is_failed = index % 2 == 0;
+    for (int site = 0; site < site_count; ++site) {
+      network.set_link_failed(site, (site + 1) % site_count, is_failed);
+    }
+    network.run_for(undelayed_reaction_time);
+    ASSERT_NE(is_link_up(1), is_failed);
+    ASSERT_FALSE(is_congested());
+  }
+}
+
+TEST_F(CongestionTest, DelayChangesOfFewLinksAreNotDelayed) {
+  for (Duration delay = 30ms; delay < 200ms; delay += 20ms) {
+    for (int site = 0; site < site_count; ++site) {
+      network.get_direction(site, (site + 1) % site_count).delay = delay;
+    }
+    network.run_for(150ms);
+    ASSERT_EQ(network.get_router(to_node(0)).find_link_delay(to_site(0), to_site(1)), delay);
+  }
+}
+
+}  // namespace
+}  // namespace zephyr
