@@ -56,7 +56,8 @@ an acknowledgement of their own. They are now due at multiples of 200 ms. We did
 
 The count rose from 24 or 25 to between 30 and 32 with four nodes per site. We blamed the measure, which added the peaks of a site's
 nodes whether or not they coincided. It now merges the nodes' arrival times, and also counts the expedited watches that it had
-missed.
+missed. At first every relay logged those times, up to 256 KiB. Only the testbed reads them, so it now enables the log with
+`admin.home_directory_ages`. Keeping only each node's peak window would need no option, but a site's peak can lie outside all of them.
 
 The guess was mostly wrong: one simulated run had 33 entries at a single node. The ingest site gets about 20 from its children and
 12 from the root, each at its rate limit. More nodes, like more viewers, probably just keep those limits saturated with keyframe

@@ -19,8 +19,12 @@ std::optional<WatchLevel> parse_level(uint32_t value) {
 }  // namespace
 
 Directory::Directory(BootId boot_id, const NetworkView& view, MessageSender& sender,
-                     DirectoryHost& host)
-    : view_(view), host_(host), outbox_(boot_id, view, sender), parent_selector_(view) {}
+                     DirectoryHost& host, bool logs_home_arrivals)
+    : view_(view),
+      host_(host),
+      outbox_(boot_id, view, sender),
+      parent_selector_(view),
+      home_load_(logs_home_arrivals) {}
 
 void Directory::set_viewer_count(const StreamName& name, uint32_t viewer_count, TimePoint now) {
   WatchEntry* entry = viewer_count > 0 ? ensure_entry(name, WatchLevel::node, now)

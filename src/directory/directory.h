@@ -19,8 +19,9 @@ class Directory {
   /// Further streams are not watched until entries are released.
   static constexpr size_t max_entry_count = 2'000'000;
 
-  /// The references outlive this object.
-  Directory(BootId boot_id, const NetworkView& view, MessageSender& sender, DirectoryHost& host);
+  /// The references outlive this object. `HomeLoadMeter` explains `logs_home_arrivals`.
+  Directory(BootId boot_id, const NetworkView& view, MessageSender& sender, DirectoryHost& host,
+            bool logs_home_arrivals = false);
 
   /// Sets the number of viewers at this node.
   void set_viewer_count(const StreamName& name, uint32_t viewer_count, TimePoint now);

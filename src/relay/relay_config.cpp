@@ -162,6 +162,7 @@ void read_admin(TomlTable table, RelayConfig& config) {
   }
   assign_if_present(config.admin_token, find_path(table, "token_file").transform(read_secret_file));
   config.admin_fault_directory = find_path(table, "fault_directory");
+  assign_if_present(config.core.logs_home_arrivals, table.find_bool("home_directory_ages"));
   table.reject_unknown_keys();
   for (const auto& [key, address] : {std::pair{"listen", std::optional(config.admin_address)},
                                      {"tls_listen", config.admin_tls_address}}) {

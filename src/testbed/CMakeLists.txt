@@ -3,4 +3,4 @@ add_library(zephyr_link_model STATIC link_model.cpp)
 target_link_libraries(zephyr_link_model PUBLIC zephyr_base)
 
 zephyr_add_module(testbed SUBDIRECTORIES load EXCLUDE link_model.cpp
-                  DEPENDS zephyr_client zephyr_directory zephyr_http_request zephyr_link_model)
+                  DEPENDS zephyr_client zephyr_http_request zephyr_link_model)

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "directory/home_load_meter.h"
 #include "testbed/history.h"
+#include "testbed/home_load.h"
 #include "testbed/link_emulator.h"
 
 namespace zephyr {

@@ -8,7 +8,7 @@ namespace {
 constexpr StreamId stream{1};
 
 TEST(HomeLoadMeterTest, ListsAgesOnlyWhileTheLogIsComplete) {
-  HomeLoadMeter meter;
+  HomeLoadMeter meter(/*logs_arrivals=*/true);
   meter.record_entry(stream, TimePoint{1s});
   for (size_t count = 1; count < HomeLoadMeter::max_logged_count; ++count) {
     meter.record_entry(StreamId{2}, TimePoint{2s});
@@ -17,16 +17,15 @@ TEST(HomeLoadMeterTest, ListsAgesOnlyWhileTheLogIsComplete) {
   meter.record_entry(stream, TimePoint{2s});
   EXPECT_TRUE(meter.list_entry_ages(stream, TimePoint{5s}).empty());
   EXPECT_EQ(meter.get_peaks().at(stream), 2);
+  meter.record_entry(stream, TimePoint{3s});
+  EXPECT_TRUE(meter.list_entry_ages(stream, TimePoint{5s}).empty());
 }
 
-TEST(SiteHomeLoadTest, AddsOnlyEntriesThatCanShareAWindow) {
-  const NodeHomeLoad first{.peak_count = 3, .arrival_times = {0s, 100ms, 200ms}};
-  NodeHomeLoad second{.peak_count = 2, .arrival_times = {2050ms, 2060ms}};
-  EXPECT_EQ(compute_site_home_load({first, second}), 4);
-  second.time_error = 100ms;
-  EXPECT_EQ(compute_site_home_load({first, second}), 5);
-  EXPECT_EQ(compute_site_home_load({first, {.peak_count = 7}}), 10);
-  EXPECT_EQ(compute_site_home_load({first, {.site = SiteId{1}, .peak_count = 7}}), 7);
+TEST(HomeLoadMeterTest, KeepsOnlyPeaksIfTheLogIsDisabled) {
+  HomeLoadMeter meter(/*logs_arrivals=*/false);
+  meter.record_entry(stream, TimePoint{1s});
+  EXPECT_TRUE(meter.list_entry_ages(stream, TimePoint{5s}).empty());
+  EXPECT_EQ(meter.get_peaks().at(stream), 1);
 }
 
 }  // namespace

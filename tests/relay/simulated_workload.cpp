@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "testbed/home_load.h"
+
 namespace zephyr {
 namespace {
 
@@ -33,11 +35,16 @@ uint64_t get_frames_per_keyframe(const PublisherGroup& group) {
   return std::llround(group.fps * to_seconds(group.keyframe_interval));
 }
 
+SimulationConfig enable_home_arrival_log(SimulationConfig config) {
+  config.node.logs_home_arrivals = true;
+  return config;
+}
+
 }  // namespace
 
 SimulatedWorkload::SimulatedWorkload(const SimulationConfig& config, Scenario scenario)
     : scenario_(std::move(scenario)),
-      simulation_(config, scenario_, scenario_.seed, *this),
+      simulation_(enable_home_arrival_log(config), scenario_, scenario_.seed, *this),
       random_(scenario_.seed) {
   for (const PublisherGroup& group : scenario_.publishers) {
     add_publishers(group);

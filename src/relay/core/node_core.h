@@ -21,6 +21,9 @@ struct NodeCoreConfig {
   BackboneConfig backbone;
   SessionConfig session;
   StorageConfig storage;
+  /// Lets the testbed merge the `home_directory_messages` of a site's nodes exactly. Off, because
+  /// the log takes up to 256 KiB and has no other reader; see journal/directory.md.
+  bool logs_home_arrivals = false;
 };
 
 struct NodeIdentity {
