@@ -19,6 +19,13 @@ class FramePrinter final : public zephyr::ViewerListener {
   void handle_gap(const zephyr::Gap& gap, zephyr::TimePoint /*now*/) override {
     fmt::print("gap {} to {}\n", gap.first.value, gap.last.value);
   }
+
+  [[nodiscard]] bool accepts_decode_only_frames() const override { return true; }
+
+  /// A player passes `frame` to its decoder and discards the picture.
+  void handle_decode_only_frame(const zephyr::Frame& frame, zephyr::TimePoint /*now*/) override {
+    fmt::print("decode-only frame {}\n", frame.sequence.value);
+  }
 };
 
 }  // namespace

@@ -52,10 +52,8 @@ class WatchCommand final : private ViewerListener {
 
  private:
   void handle_frame(const Frame& frame, bool is_decodable, TimePoint now) override {
-    if (is_decodable && !std::exchange(has_picture_, true)) {
-      spdlog::info("first picture after {:.0f} ms and {} decode-only frames",
-                   to_milliseconds(now - start_time_), decode_only_frame_count_);
-      report_time_ = now;
+    if (is_decodable && picture_epoch_ != frame.epoch) {
+      report_first_picture(frame.epoch, now);
     }
     if (output_ && (is_decodable || frame.media.track == Track::audio)) {
       output_->write_frame(frame);
@@ -69,9 +67,21 @@ class WatchCommand final : private ViewerListener {
     retry_log_.clear_errors();
     interval_bytes_ += frame.media.payload.size();
     interval_max_age_ = std::max(interval_max_age_, now - frame.ingest_time);
-    if (has_picture_ && now - report_time_ >= report_interval) {
+    if (picture_epoch_ && now - report_time_ >= report_interval) {
       report_interval_statistics(now);
     }
+  }
+
+  void report_first_picture(const Epoch& epoch, TimePoint now) {
+    if (std::exchange(picture_epoch_, epoch)) {
+      spdlog::info("picture of a new session after {} decode-only frames",
+                   decode_only_frame_count_);
+    } else {
+      spdlog::info("first picture after {:.0f} ms and {} decode-only frames",
+                   to_milliseconds(now - start_time_), decode_only_frame_count_);
+      report_time_ = now;
+    }
+    decode_only_frame_count_ = 0;
   }
 
   void report_interval_statistics(TimePoint now) {
@@ -86,6 +96,9 @@ class WatchCommand final : private ViewerListener {
   void handle_gap(const Gap& gap, TimePoint /*now*/) override {
     gap_frame_count_ += gap.last - gap.first + 1;
   }
+
+  /// FLV players would present them; see journal/flv-decode-only-frames.md.
+  [[nodiscard]] bool accepts_decode_only_frames() const override { return !output_; }
 
   void handle_decode_only_frame(const Frame& /*frame*/, TimePoint /*now*/) override {
     ++decode_only_frame_count_;
@@ -124,7 +137,8 @@ class WatchCommand final : private ViewerListener {
   /// Of the latest frame.
   std::optional<Epoch> epoch_;
   std::optional<Epoch> ended_epoch_;
-  bool has_picture_ = false;
+  /// Of the latest decodable frame.
+  std::optional<Epoch> picture_epoch_;
 
   TimePoint start_time_;
   TimePoint report_time_;

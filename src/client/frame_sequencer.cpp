@@ -14,7 +14,6 @@ void FrameSequencer::add_frame(const ReceivedFrame& received, GapReason skip_rea
   const Frame& frame = received.frame;
   if (!position_) {
     position_ = compute_start({frame.epoch, frame.sequence}, frame.ingest_time);
-    is_decodable_ = position_ == decode_only_end_;
   }
   if (!enter_epoch(frame.epoch) || frame.sequence < position_->sequence) {
     return;
@@ -24,8 +23,11 @@ void FrameSequencer::add_frame(const ReceivedFrame& received, GapReason skip_rea
     report_gap_before(frame.sequence + 1, GapReason::expired, now);
     return;
   }
+  is_decodable_ = is_decodable_ || frame.media.is_keyframe || position_ == decode_only_end_;
   position_->sequence = frame.sequence + 1;
-  is_decodable_ = is_decodable_ || frame.media.is_keyframe;
+  if (frame.media.is_keyframe || frame.media.track == Track::video) {
+    lacks_first_keyframe_ = false;
+  }
   listener_.handle_frame(frame, is_decodable_, now);
 }
 
@@ -40,11 +42,25 @@ void FrameSequencer::add_gap(const Epoch& epoch, FrameSequence first, FrameSeque
 }
 
 void FrameSequencer::add_decode_only_frame(const Frame& frame, TimePoint now) {
-  if (!position_ &&
-      (frame.media.is_keyframe || decode_only_end_ == Position{frame.epoch, frame.sequence})) {
-    decode_only_end_ = Position{frame.epoch, frame.sequence + 1};
-    listener_.handle_decode_only_frame(frame, now);
+  if (!needs_decode_only_frame(frame)) {
+    return;
   }
+  if (position_ && enter_epoch(frame.epoch)) {
+    report_gap_before(frame.sequence + 1, GapReason::failover, now);
+  }
+  decode_only_end_ = position_.value_or(Position{frame.epoch, frame.sequence + 1});
+  listener_.handle_decode_only_frame(frame, now);
+}
+
+bool FrameSequencer::needs_decode_only_frame(const Frame& frame) const {
+  if (!position_) {
+    return frame.media.is_keyframe || decode_only_end_ == Position{frame.epoch, frame.sequence};
+  }
+  if (frame.epoch != position_->epoch) {
+    return frame.epoch > position_->epoch && frame.media.is_keyframe;
+  }
+  // Unlike a fast start, these omit the audio, so their sequence numbers need not be consecutive.
+  return lacks_first_keyframe_ && (frame.media.is_keyframe || decode_only_end_ == position_);
 }
 
 bool FrameSequencer::would_skip_frames(const Frame& frame) const {
@@ -64,6 +80,7 @@ bool FrameSequencer::enter_epoch(const Epoch& epoch) {
   if (epoch > position_->epoch) {
     position_ = Position{epoch, {}};
     is_decodable_ = false;
+    lacks_first_keyframe_ = true;
   }
   return epoch == position_->epoch;
 }

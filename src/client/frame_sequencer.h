@@ -34,14 +34,20 @@ class FrameSequencer {
   void add_frame(const ReceivedFrame& received, GapReason skip_reason, TimePoint now);
   void add_gap(const Epoch& epoch, FrameSequence first, FrameSequence last, GapReason reason,
                TimePoint now);
-  /// Ignored once the sequence has a position.
+  /// Ignored unless `needs_decode_only_frame(frame)`.
   void add_decode_only_frame(const Frame& frame, TimePoint now);
+  /// Call it on leaving an edge, whose decode-only frames may be incomplete.
+  void cancel_decode_only_frames() { decode_only_end_.reset(); }
 
+  /// True if `frame` starts or continues the decode-only frames before a session's video.
+  [[nodiscard]] bool needs_decode_only_frame(const Frame& frame) const;
   /// True if `add_frame` would report a gap before `frame`.
   [[nodiscard]] bool would_skip_frames(const Frame& frame) const;
   /// Empty before the first frame or gap.
   [[nodiscard]] const std::optional<Position>& get_position() const { return position_; }
   [[nodiscard]] bool is_decodable() const { return is_decodable_; }
+  /// True until a keyframe or a video frame of the current session has been delivered.
+  [[nodiscard]] bool lacks_first_keyframe() const { return lacks_first_keyframe_; }
 
  private:
   /// Where the sequence starts if `first` is the first position to arrive.
@@ -54,12 +60,13 @@ class FrameSequencer {
   StreamId stream_;
   ViewerListener& listener_;
   std::optional<Position> position_;
-  /// The frame after the last decode-only frame.
+  /// The frame that the decode-only frames so far make decodable.
   std::optional<Position> decode_only_end_;
   TimePoint first_subscribe_time_ = never;
   /// The current edge cannot know how long the viewer has waited.
   bool is_subscription_late_ = false;
   bool is_decodable_ = false;
+  bool lacks_first_keyframe_ = true;
 };
 
 }  // namespace zephyr

@@ -41,7 +41,7 @@ struct Viewer::Source final : ChannelListener {
     frame->stream = viewer.name_.get_id();
     frame->ingest_time = clock.estimate_local_time(frame->ingest_time);
     if (message.type == NativeMessageType::decode_only_frame) {
-      viewer.sequencer_.add_decode_only_frame(*frame, now);
+      viewer.handle_decode_only_frame(*this, *frame, now);
     } else {
       viewer.handle_frame(*this, {std::move(*frame), expiry_time}, now);
     }
@@ -88,10 +88,13 @@ void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
   subscribe.set_stream(name_.get_text());
   subscribe.set_token(config_.token);
   subscribe.set_prefers_low_delay(config_.prefers_low_delay);
+  subscribe.set_accepts_decode_only_frames(listener_.accepts_decode_only_frames());
   sequencer_.record_subscription(now);
   if (const auto& position = sequencer_.get_position()) {
     to_proto(position->epoch, subscribe.mutable_resume_epoch());
     subscribe.set_resume_sequence((position->sequence - 1).value);
+    subscribe.set_lacks_first_keyframe(subscribe.accepts_decode_only_frames() &&
+                                       sequencer_.lacks_first_keyframe());
   } else {
     subscribe.set_uses_fast_start(config_.uses_fast_start);
   }
@@ -155,6 +158,14 @@ void Viewer::handle_frame(Source& source, ReceivedFrame received, TimePoint now)
   }
 }
 
+void Viewer::handle_decode_only_frame(const Source& source, const Frame& frame, TimePoint now) {
+  if (&source == source_.get() && sequencer_.needs_decode_only_frame(frame)) {
+    // No frame of another edge may come between these frames and the one that they precede.
+    complete_handover(now);
+    sequencer_.add_decode_only_frame(frame, now);
+  }
+}
+
 void Viewer::advance_handover(TimePoint now) {
   auto held = held_frames_.begin();
   for (; held != held_frames_.end() && !sequencer_.would_skip_frames(held->frame); ++held) {
@@ -177,6 +188,7 @@ void Viewer::handle_source_failure(Source& source, const Error& error, TimePoint
     return;
   }
   source_.reset();
+  sequencer_.cancel_decode_only_frames();
   held_frames_.clear();
   handover_timer_.cancel_expiry();
   listener_.handle_edge_error(error);
@@ -191,6 +203,7 @@ void Viewer::handle_edge_unavailable(const std::string& alternate_address, TimeP
   const Error error{"the edge is isolated or draining"};
   if (!draining_source_ && source_->is_delivering(now)) {
     draining_source_ = std::move(source_);
+    sequencer_.cancel_decode_only_frames();
     listener_.handle_edge_error(error);
     selector_.connect_next_edge(now);
   } else {

@@ -12,12 +12,17 @@ class ViewerListener {
 
   /// Frames and gaps come in `(epoch, sequence)` order, each sequence of an epoch exactly once.
   /// `frame.ingest_time` is on the local clock. The payload is valid only during the call.
-  /// `is_decodable` is false from a gap or a new epoch until the next keyframe.
+  /// `is_decodable` is false from a gap or a new epoch until the next keyframe, which may be a
+  /// decode-only frame.
   virtual void handle_frame(const Frame& frame, bool is_decodable, TimePoint now) = 0;
   virtual void handle_gap(const Gap& gap, TimePoint now) = 0;
 
-  /// Fast start only: the frames since the latest keyframe, before the first `handle_frame`.
-  /// They may be past their deadline, so decode them but never present them.
+  /// Return true if `handle_decode_only_frame` feeds the decoder. The picture then does not wait
+  /// for the next keyframe if a fault costs the viewer the first one of a new session.
+  [[nodiscard]] virtual bool accepts_decode_only_frames() const { return false; }
+  /// Only with `accepts_decode_only_frames` or fast start: the frames since the latest keyframe,
+  /// before a session's first video frame. They may be past their deadline and part of a reported
+  /// gap, so decode them but never present them.
   virtual void handle_decode_only_frame(const Frame& /*frame*/, TimePoint /*now*/) {}
 
   virtual void handle_stream_state(const Epoch& /*epoch*/, StreamState /*state*/) {}

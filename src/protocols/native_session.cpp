@@ -261,6 +261,7 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
                               .accepts_decode_only_frames = request.accepts_decode_only_frames()};
   if (request.has_resume_epoch()) {
     options.resume_after = {from_proto(request.resume_epoch()), {request.resume_sequence()}};
+    options.lacks_first_keyframe = request.lacks_first_keyframe();
   }
   auto viewer = std::make_unique<NativeViewerChannel>(carrier_, channel);
   auto subscription = worker_.open_subscription(target_, *name, *viewer, options);

@@ -15,6 +15,8 @@ struct FrameOutcome {
 
   Status status = Status::absent;
   GapReason gap_reason = GapReason::expired;
+  /// Every frame from a keyframe up to this one, exclusive, arrived as a decode-only frame.
+  bool follows_decode_only_frames = false;
   Duration receive_time{};
 };
 
@@ -105,7 +107,6 @@ class ViewerChecker {
     for (std::vector<FrameOutcome>& outcomes : outcomes_) {
       std::ranges::fill(outcomes, FrameOutcome{});
     }
-    decode_only_end_.reset();
     const ViewerEvent* newest_frame = nullptr;
     SiteId edge_site = viewer_->site;
     for (const ViewerEvent& event : events_) {
@@ -123,6 +124,11 @@ class ViewerChecker {
       } else if (event.first.value >= outcomes_[*session].size()) {
         report_frame(Promise::order, event, "was never sent");
       } else if (event.type == ViewerEvent::Type::decode_only_frame) {
+        if (newest_frame != nullptr && newest_frame->epoch >= event.epoch) {
+          report_frame(
+              Promise::order, event,
+              "is decode-only, and follows a presented frame of its session or a newer one");
+        }
         mark_decode_only_frame(event, *session);
       } else {
         if (newest_frame == nullptr || std::tie(event.epoch, event.first) >
@@ -143,7 +149,8 @@ class ViewerChecker {
     for (size_t index = gap.first.value; index <= gap.last.value && index < outcomes.size();
          ++index) {
       if (outcomes[index].status == FrameOutcome::Status::absent) {
-        outcomes[index] = {FrameOutcome::Status::reported, gap.gap_reason};
+        outcomes[index].status = FrameOutcome::Status::reported;
+        outcomes[index].gap_reason = gap.gap_reason;
       }
     }
   }
@@ -151,16 +158,15 @@ class ViewerChecker {
   void mark_decode_only_frame(const ViewerEvent& event, size_t session_index) {
     const AcceptedSession& session = stream_.accepted_sessions[session_index];
     const SentFrame& sent = session.history->frames[event.first.value];
-    if (!event.is_intact || !arrivals_.frames.empty() ||
-        sent.get_send_time() > session.fence_time) {
-      report_frame(Promise::order, event,
-                   "is decode-only, and is corrupt, fenced or after a presented frame");
+    if (!event.is_intact || sent.get_send_time() > session.fence_time) {
+      report_frame(Promise::order, event, "is decode-only, and is corrupt or fenced");
     }
     findings_.delivered_bytes += sent.payload_bytes;
-    const bool is_decodable = sent.kind != FrameKind::delta ||
-                              decode_only_end_ == std::pair(session_index, event.first.value);
-    decode_only_end_ = is_decodable ? std::optional(std::pair(session_index, event.first.value + 1))
-                                    : std::nullopt;
+    std::vector<FrameOutcome>& outcomes = outcomes_[session_index];
+    if (const size_t sequence = event.first.value; sequence + 1 < outcomes.size()) {
+      outcomes[sequence + 1].follows_decode_only_frames =
+          sent.kind != FrameKind::delta || outcomes[sequence].follows_decode_only_frames;
+    }
   }
 
   void mark_frame(const ViewerEvent& event, size_t session_index) {
@@ -223,7 +229,7 @@ class ViewerChecker {
       const bool is_expected = is_due && send_time < excused_range->begin;
       const FrameOutcome& outcome = outcomes_[session_index][sequence];
       const bool is_on_time = outcome.status == FrameOutcome::Status::on_time;
-      decoder.has_picture |= decode_only_end_ == std::pair(session_index, sequence);
+      decoder.has_picture |= outcome.follows_decode_only_frames;
       decoder.add_frame(frames[sequence].kind, is_on_time, is_expected);
       if (decoder.is_decodable) {
         arrivals_.decodable_times.push_back(outcome.receive_time);
@@ -278,8 +284,6 @@ class ViewerChecker {
   std::vector<ViewerEvent> events_;
   std::vector<std::vector<FrameOutcome>> outcomes_;
   ViewerArrivals arrivals_;
-  /// The session and sequence after a complete run of decode-only frames from a keyframe.
-  std::optional<std::pair<size_t, uint64_t>> decode_only_end_;
   /// The send time of the first expected frame.
   Duration expected_begin_{};
 };

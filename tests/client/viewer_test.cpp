@@ -9,12 +9,15 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+constexpr auto decode_only = NativeMessageType::decode_only_frame;
+
 struct ScriptedFrame {
   uint64_t sequence = 0;
   bool is_keyframe = false;
   uint64_t generation = 1;
   Duration age{};
   NativeMessageType type = NativeMessageType::frame;
+  Track track = Track::video;
 };
 
 /// Records a frame as `GENERATION:SEQUENCE` and a gap as `GENERATION:FIRST-LAST`.
@@ -29,20 +32,21 @@ class ViewerTest : public ScriptedEdgeTest, private ViewerListener {
 
   void send_frame(const std::string& address, const ScriptedFrame& script) {
     Bytes body;
-    append_delivered_frame_prefix(body,
-                                  {.epoch = {script.generation},
-                                   .sequence = {script.sequence},
-                                   .ingest_time = now + ScriptedEdge::clock_offset - script.age,
-                                   .media = {.is_keyframe = script.is_keyframe}});
+    append_delivered_frame_prefix(
+        body, {.epoch = {script.generation},
+               .sequence = {script.sequence},
+               .ingest_time = now + ScriptedEdge::clock_offset - script.age,
+               .media = {.track = script.track, .is_keyframe = script.is_keyframe}});
     body.push_back(static_cast<uint8_t>(script.sequence));
     Bytes bytes = to_bytes(encode_native_header(script.type, edges[address].channel, body.size()));
     bytes.insert(bytes.end(), body.begin(), body.end());
     send_bytes(address, bytes);
   }
 
-  void send_gap(const std::string& address, uint64_t first, uint64_t last) {
+  void send_gap(const std::string& address, uint64_t first, uint64_t last,
+                uint64_t generation = 1) {
     send_control(address, [&](auto& message) {
-      to_proto(Epoch{1}, message.mutable_gap()->mutable_epoch());
+      to_proto(Epoch{generation}, message.mutable_gap()->mutable_epoch());
       message.mutable_gap()->set_first(first);
       message.mutable_gap()->set_last(last);
     });
@@ -54,7 +58,17 @@ class ViewerTest : public ScriptedEdgeTest, private ViewerListener {
     start_draining("a");
   }
 
+  /// Leaves the viewer at edge `a` and frame 3 of session 2, of which it has had only audio.
+  void lose_first_keyframe() {
+    start_viewer({"a", "b"});
+    send_frame("a", {0, true});
+    send_frame("a", {.sequence = 1, .generation = 2, .track = Track::audio});
+    send_gap("a", 2, 2, 2);
+    EXPECT_THAT(std::exchange(events, {}), ElementsAre("1:0", "2:0-0", "2:1 undecodable", "2:2-2"));
+  }
+
   std::optional<Viewer> viewer;
+  bool overrides_decode_only_acceptance = true;
   std::vector<std::string> events;
   Duration last_frame_age{};
 
@@ -68,6 +82,9 @@ class ViewerTest : public ScriptedEdgeTest, private ViewerListener {
   void handle_gap(const Gap& gap, TimePoint /*now*/) override {
     events.push_back(
         fmt::format("{}:{}-{}", gap.epoch.generation, gap.first.value, gap.last.value));
+  }
+  [[nodiscard]] bool accepts_decode_only_frames() const override {
+    return overrides_decode_only_acceptance || ViewerListener::accepts_decode_only_frames();
   }
   void handle_decode_only_frame(const Frame& frame, TimePoint /*now*/) override {
     events.push_back(fmt::format("decode {}", frame.sequence.value));
@@ -283,7 +300,6 @@ TEST_F(ViewerTest, LeavesDrainingEdgeOnlyForAnAlternative) {
 }
 
 TEST_F(ViewerTest, FastStartMakesFirstDeltaFrameDecodable) {
-  constexpr auto decode_only = NativeMessageType::decode_only_frame;
   start_viewer({"a"}, {.uses_fast_start = true});
   EXPECT_TRUE(edges["a"].requests[0].subscribe().uses_fast_start());
   send_frame("a", {4, true, 1, 2s, decode_only});
@@ -295,9 +311,75 @@ TEST_F(ViewerTest, FastStartMakesFirstDeltaFrameDecodable) {
 
 TEST_F(ViewerTest, IncompleteFastStartIsUndecodable) {
   start_viewer({"a"}, {.uses_fast_start = true});
-  send_frame("a", {4, true, 1, 2s, NativeMessageType::decode_only_frame});
+  send_frame("a", {4, true, 1, 2s, decode_only});
   send_frame("a", {6});
   EXPECT_THAT(events, ElementsAre("decode 4", "1:6 undecodable"));
+}
+
+TEST_F(ViewerTest, DecodeOnlyFramesReplaceLostFirstKeyframe) {
+  lose_first_keyframe();
+  EXPECT_TRUE(edges["a"].requests[0].subscribe().accepts_decode_only_frames());
+  send_frame("a", {0, true, 1, 2s, decode_only});
+  send_frame("a", {0, true, 2, 1s, decode_only});
+  send_frame("a", {2, false, 2, 1s, decode_only});
+  send_frame("a", {3, false, 2});
+  EXPECT_THAT(events, ElementsAre("decode 0", "decode 2", "2:3"));
+  start_draining("a");
+  EXPECT_FALSE(edges["b"].requests.at(0).subscribe().lacks_first_keyframe());
+}
+
+TEST_F(ViewerTest, DefaultListenerRequestsNoDecodeOnlyFrames) {
+  overrides_decode_only_acceptance = false;
+  lose_first_keyframe();
+  start_draining("a");
+  EXPECT_FALSE(edges["b"].requests.at(0).subscribe().accepts_decode_only_frames());
+  EXPECT_FALSE(edges["b"].requests.at(0).subscribe().lacks_first_keyframe());
+}
+
+TEST_F(ViewerTest, GapAfterDecodeOnlyFramesLeavesVideoUndecodable) {
+  lose_first_keyframe();
+  send_frame("a", {0, true, 2, 1s, decode_only});
+  send_frame("a", {2, false, 2, 1s, decode_only});
+  send_frame("a", {3, false, 2, 491ms});
+  send_frame("a", {4, false, 2});
+  EXPECT_THAT(events, ElementsAre("decode 0", "decode 2", "2:3-3", "2:4 undecodable"));
+}
+
+TEST_F(ViewerTest, EdgeFailureAmongDecodeOnlyFramesLeavesVideoUndecodable) {
+  lose_first_keyframe();
+  send_frame("a", {0, true, 2, 1s, decode_only});
+  reset_connection("a");
+  EXPECT_TRUE(edges["b"].requests.at(0).subscribe().lacks_first_keyframe());
+  send_frame("b", {3, false, 2});
+  EXPECT_THAT(events, ElementsAre("decode 0", "2:3 undecodable"));
+}
+
+TEST_F(ViewerTest, HandoverAmongDecodeOnlyFramesLeavesVideoUndecodable) {
+  lose_first_keyframe();
+  send_frame("a", {0, true, 2, 1s, decode_only});
+  start_draining("a");
+  send_frame("b", {3, false, 2});
+  EXPECT_THAT(events, ElementsAre("decode 0", "2:3 undecodable"));
+}
+
+TEST_F(ViewerTest, DecodeOnlyFramesOfNewSessionCompleteHandover) {
+  start_handover();
+  send_gap("b", 0, 1, 2);
+  send_frame("b", {0, true, 2, 1s, decode_only});
+  send_frame("a", {2, false, 2});
+  send_frame("b", {1, false, 2, 1s, decode_only});
+  send_frame("b", {2, false, 2});
+  EXPECT_THAT(events, ElementsAre("1:0", "2:0-0", "decode 0", "2:1-1", "decode 1", "2:2"));
+}
+
+TEST_F(ViewerTest, IgnoresDecodeOnlyFramesOfSessionThatDrainingEdgeDelivers) {
+  start_handover();
+  send_frame("a", {0, true, 2});
+  send_frame("b", {0, true, 2, 0s, decode_only});
+  send_frame("b", {1, false, 2, 0s, decode_only});
+  send_frame("b", {2, false, 2});
+  send_frame("a", {1, false, 2});
+  EXPECT_THAT(events, ElementsAre("1:0", "2:0", "2:1", "2:2"));
 }
 
 TEST_F(ViewerTest, DestructionUnsubscribesAndLaterClosesConnection) {

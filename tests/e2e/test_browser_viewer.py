@@ -23,6 +23,7 @@ import("/web/zephyr.js").then(({ Viewer }) => new Viewer({
   stream: "show",
   onFrame: ({ epoch, sequence }, isDecodable) =>
     events.push(`frame ${epoch[0]}/${sequence}${isDecodable ? "" : " undecodable"}`),
+  onDecodeOnlyFrame: ({ epoch, sequence }) => events.push(`decode ${epoch[0]}/${sequence}`),
   onGap: ({ epoch, first, last }) => events.push(`gap ${epoch[0]}/${first}-${last}`),
   onError: (detail) => events.push(detail.split(": ")[1]),
 }));
@@ -62,6 +63,8 @@ import("/web/zephyr.js").then(({ Viewer }) => new Viewer({
 """
 CLIENT_TIME_MS = 1000
 EDGE_TIME_MS = 5000
+FRAME_MESSAGE = 2
+DECODE_ONLY_FRAME_MESSAGE = 4
 
 
 def encode_varint(value):
@@ -81,11 +84,22 @@ def encode_pong():
     return encode_message(1, bytes([0x0A, len(pong)]) + pong)
 
 
-def encode_frame(generation, sequence, age_ms=100, is_keyframe=False):
+def encode_frame(generation, sequence, age_ms=100, is_keyframe=False, message_type=FRAME_MESSAGE):
     epoch = encode_varint(generation) + bytes(17)
     header = bytes([2 * is_keyframe, 0, 0])
     position = epoch + encode_varint(sequence)
-    return encode_message(2, position + encode_time(EDGE_TIME_MS - age_ms) + header + b"payload")
+    body = position + encode_time(EDGE_TIME_MS - age_ms) + header + b"payload"
+    return encode_message(message_type, body)
+
+
+def encode_decode_only_frame(generation, sequence):
+    return encode_frame(generation, sequence, 900, sequence == 0, DECODE_ONLY_FRAME_MESSAGE)
+
+
+def assert_viewer_events(browser, steps):
+    """Each of `steps` is a message and the events that it must cause."""
+    events = browser.execute_async_script(RUN_VIEWER_SCRIPT, [message for message, _ in steps])
+    assert events == [event for _, expected_events in steps for event in expected_events]
 
 
 def test_viewer_enforces_order_and_deadline(start_relay, browser):
@@ -104,8 +118,25 @@ def test_viewer_enforces_order_and_deadline(start_relay, browser):
         (encode_frame(2, 1)[:20], ["malformed message"]),
         (encode_frame(2, 2), []),
     ]
-    events = browser.execute_async_script(RUN_VIEWER_SCRIPT, [message for message, _ in steps])
-    assert events == [event for _, expected_events in steps for event in expected_events]
+    assert_viewer_events(browser, steps)
+
+
+def test_decode_only_frames_replace_lost_first_keyframe(start_relay, browser):
+    browser.get(start_relay().get_http_url())
+    steps = [
+        (encode_pong(), []),
+        (encode_frame(1, 0, is_keyframe=True), ["frame 1/0"]),
+        (encode_frame(2, 2, age_ms=505), ["gap 2/0-1", "gap 2/2-2"]),
+        (encode_decode_only_frame(1, 0), []),
+        (encode_decode_only_frame(2, 0), ["decode 2/0"]),
+        (encode_decode_only_frame(2, 2), ["decode 2/2"]),
+        (encode_frame(2, 3), ["frame 2/3"]),
+        (encode_decode_only_frame(2, 0), []),
+        (encode_frame(3, 0, age_ms=505), ["gap 3/0-0"]),
+        (encode_decode_only_frame(3, 0), ["decode 3/0"]),
+        (encode_frame(3, 2), ["gap 3/1-1", "frame 3/2 undecodable"]),
+    ]
+    assert_viewer_events(browser, steps)
 
 
 def run_failover(browser, wait_ms, silent_count):

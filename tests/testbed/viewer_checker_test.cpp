@@ -38,6 +38,19 @@ TEST_F(ViewerCheckerTest, JoinsAtDeltaFrameOnlyAfterCompleteFastStart) {
   EXPECT_EQ(measure_join({1, 2}), 1s + normal_latency);
 }
 
+TEST_F(ViewerCheckerTest, AcceptsDecodeOnlyFramesOnlyBeforeFirstFrameOfTheirSession) {
+  add_session(dxb, SessionCause::network_switch, 4800ms, 5s);
+  const Epoch epoch = history.sessions[1].epoch;
+  const auto has_decode_only_violation = Contains(ContainsRegex("^order: .* is decode-only"));
+  deliver_frames(0, 125);
+  get_log().record_gap({.epoch = epoch, .first = {0}, .last = {0}}, 5100ms);
+  get_log().record_decode_only_frame(epoch, {0}, 5100ms, true);
+  deliver_frames(1, frame_count, 1);
+  EXPECT_THAT(list_violations(run_checker()), Not(has_decode_only_violation));
+  get_log().record_decode_only_frame(epoch, {0}, 10100ms, true);
+  EXPECT_THAT(list_violations(run_checker()), has_decode_only_violation);
+}
+
 TEST_F(ViewerCheckerTest, RejectsDuplicate) {
   deliver_frames(0, 100);
   deliver_frames(99);

@@ -74,7 +74,9 @@ export interface Subscription {
   token: string;
   prefersLowDelay: boolean;
   usesFastStart: boolean;
+  acceptsDecodeOnlyFrames: boolean;
   resumeAfter?: Position;
+  lacksFirstKeyframe: boolean;
 }
 
 export type EdgeMessage =
@@ -118,6 +120,8 @@ export function encodeSubscribe(subscription: Subscription): ArrayBuffer {
     encodeVarintField(4, subscription.prefersLowDelay),
     encodeTextField(5, subscription.token),
     encodeVarintField(6, subscription.usesFastStart),
+    encodeVarintField(7, subscription.acceptsDecodeOnlyFrames),
+    encodeVarintField(8, subscription.lacksFirstKeyframe),
   ];
   if (subscription.resumeAfter) {
     const [generation, startNonce, attempt, connectionId] = subscription.resumeAfter.epoch;

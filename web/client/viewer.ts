@@ -31,10 +31,13 @@ export interface ViewerOptions {
   /** `isDecodable` is false from a gap or a new session until the next keyframe. */
   onFrame?: (frame: Frame, isDecodable: boolean) => void;
   /**
-   * Setting this opts in to fast start: before the first frame, it may get the current group of
-   * pictures. Those frames are past their deadline: decode them, and never present them.
+   * If set, a session's first video frame may follow the frames since the latest keyframe: at a
+   * fast start, or if a fault cost the viewer a new session's first keyframe. Those frames are past
+   * their deadline: decode them, and never present them.
    */
   onDecodeOnlyFrame?: (frame: Frame) => void;
+  /** Needs `onDecodeOnlyFrame`, and is the default with it. */
+  usesFastStart?: boolean;
   onGap?: (gap: Gap) => void;
   onStreamState?: (state: StreamState) => void;
   /** The viewer has subscribed at `edgeUrl`. */
@@ -56,6 +59,10 @@ export class Viewer {
   /** The first frame that is neither delivered nor in a gap. */
   private next?: Position;
   private isDecodable = false;
+  /** No keyframe or video frame of the current session has been delivered. */
+  private lacksFirstKeyframe = true;
+  /** The current edge's decode-only frames make the frame at `next` decodable. */
+  private hasDecodeOnlyFrames = false;
   private hasFrameFromEdge = false;
   private nextKeyframeRequestTimeMs = 0;
 
@@ -90,13 +97,22 @@ export class Viewer {
   }
 
   private subscribeAtEdge(connection: EdgeConnection): void {
-    const { stream, token = "", prefersLowDelay = false } = this.options;
+    const { stream, token = "", prefersLowDelay = false, usesFastStart = true } = this.options;
     const resumeAfter = this.next && { ...this.next, sequence: this.next.sequence - 1 };
-    const usesFastStart = !resumeAfter && this.options.onDecodeOnlyFrame !== undefined;
+    const acceptsDecodeOnlyFrames = this.options.onDecodeOnlyFrame !== undefined;
     connection.send(
-      encodeSubscribe({ stream, token, prefersLowDelay, usesFastStart, resumeAfter }),
+      encodeSubscribe({
+        stream,
+        token,
+        prefersLowDelay,
+        usesFastStart: acceptsDecodeOnlyFrames && usesFastStart && !resumeAfter,
+        acceptsDecodeOnlyFrames,
+        resumeAfter,
+        lacksFirstKeyframe: acceptsDecodeOnlyFrames && this.lacksFirstKeyframe,
+      }),
     );
     this.connection = connection;
+    this.hasDecodeOnlyFrames = false;
     this.isSubscriptionLate = performance.now() - this.startTimeMs > MAX_CONNECT_DELAY_MS;
     this.options.onEdgeChange?.(connection.edgeUrl);
   }
@@ -133,7 +149,8 @@ export class Viewer {
     }
     next.sequence = frame.sequence + 1;
     frame.ingestTimeMs = ingestTimeMs;
-    this.isDecodable ||= frame.isKeyframe;
+    this.isDecodable ||= frame.isKeyframe || this.hasDecodeOnlyFrames;
+    this.lacksFirstKeyframe &&= !frame.isKeyframe && frame.track === "audio";
     if (!this.isDecodable) {
       this.requestKeyframe();
     }
@@ -148,9 +165,10 @@ export class Viewer {
       this.reportGapBefore(this.next, frame.sequence, "failover");
     }
     const next = this.enterEpoch(frame.epoch, frame.sequence);
-    if (next?.sequence === frame.sequence && this.connection) {
-      next.sequence += 1;
-      this.isDecodable ||= frame.isKeyframe;
+    // A fast start continues the sequence. The frames after a lost keyframe are already in a gap.
+    if (next && frame.sequence <= next.sequence && this.lacksFirstKeyframe && this.connection) {
+      next.sequence = Math.max(next.sequence, frame.sequence + 1);
+      this.hasDecodeOnlyFrames ||= frame.isKeyframe;
       this.options.onDecodeOnlyFrame?.(frame);
     }
   }
@@ -170,7 +188,8 @@ export class Viewer {
     const order = compareEpochs(epoch, this.next.epoch);
     if (order > 0) {
       this.next = { epoch, sequence: 0 };
-      this.isDecodable = false;
+      this.isDecodable = this.hasDecodeOnlyFrames = false;
+      this.lacksFirstKeyframe = true;
     }
     return order < 0 ? undefined : this.next;
   }
@@ -179,7 +198,7 @@ export class Viewer {
     if (next && next.sequence < end && this.connection) {
       const gap = { epoch: next.epoch, first: next.sequence, last: end - 1, reason };
       next.sequence = end;
-      this.isDecodable = false;
+      this.isDecodable = this.hasDecodeOnlyFrames = false;
       this.options.onGap?.(gap);
     }
   }

@@ -40,7 +40,8 @@ export class WebSocketPlayer {
     this.audio = new AudioOutput((detail) => options.onDecodeError?.(detail));
     this.viewer = new Viewer({
       ...options,
-      onDecodeOnlyFrame: options.usesFastStart ? this.queueDecodeOnlyFrame.bind(this) : undefined,
+      usesFastStart: options.usesFastStart ?? false,
+      onDecodeOnlyFrame: this.queueDecodeOnlyFrame.bind(this),
       onFrame: (frame, isDecodable) => {
         this.queueFrame(frame, isDecodable);
         options.onFrame?.(frame, isDecodable);

@@ -18,6 +18,7 @@ class LoadViewer final : public LoadClient, private ViewerListener {
   void end_subscription(Duration time);
 
   void handle_frame(const Frame& frame, bool is_decodable, TimePoint now) override;
+  [[nodiscard]] bool accepts_decode_only_frames() const override { return true; }
   void handle_decode_only_frame(const Frame& frame, TimePoint now) override;
   void handle_gap(const Gap& gap, TimePoint now) override;
   void handle_edge_change(const std::string& address, TimePoint now) override;
