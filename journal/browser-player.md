@@ -51,3 +51,15 @@ machine's load varied between them, so we ran both binaries at the same time, si
 The first version wrote the current value into retransmissions. They keep their sequence number, so that
 reused an AES-GCM nonce with a different header. Review caught it before it was merged; each sent frame
 now keeps its value.
+
+## System sleep
+
+`performance.now()` can stop in system sleep. Afterwards the frames in the socket buffer and in the
+playout queue looked fresh. The test blocks the page for 3 s and hides that time from
+`performance.now()`; the player then showed pictures that were 3.4 s old. No real suspend was tested.
+
+| Option | Verdict |
+| --- | --- |
+| Drop frames until the next pong | A buffered pong confirms the old offset, and the playout queue is not covered. |
+| Use `Date.now()` for all times | A backward step would make late frames look fresh, and `ingestTimeMs` is public on the `performance.now()` scale. |
+| Compare the two clocks; when the wall clock gains over 250 ms, reconnect and discard the queue | Chosen. A connection rarely survives sleep anyway. A forward step of the wall clock costs one failover and the queued 400 ms. |

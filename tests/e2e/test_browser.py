@@ -35,6 +35,19 @@ VideoDecoder.prototype.decode = function (chunk) {
 };
 """
 
+# Blocks the page for `sleepMs`, which performance.now() does not count, as in system sleep.
+# Returns the wall-clock time of the wake-up.
+SLEEP_SCRIPT = """
+const [sleepMs, done] = arguments;
+const readClock = performance.now.bind(performance);
+requestAnimationFrame(() => {
+  const endTimeMs = readClock() + sleepMs;
+  while (readClock() < endTimeMs);
+  performance.now = () => readClock() - sleepMs;
+  done(Date.now());
+});
+"""
+
 
 @pytest.fixture(scope="module")
 def clip(tmp_path_factory):
@@ -141,6 +154,22 @@ def test_slow_decoder_shows_no_late_picture(start_relay, browser, clip, wait_unt
         picture_count = len(probe.list_pictures())
         wait_until(lambda: browser.execute_script("return delayedCount") > 2 * FRAME_RATE)
         assert len(probe.list_pictures()) == picture_count
+
+
+def test_player_shows_no_buffered_picture_after_system_sleep(
+    start_relay, browser, clip, wait_until
+):
+    sleep_ms = 3000
+    relay = start_relay()
+    browser.get(f"{relay.get_http_url()}/live/{STREAM}")
+    probe = DisplayProbe(browser)
+    with publish_clip(clip, relay.create_publish_url(STREAM)) as send_times_ms:
+        wait_until(lambda: len(probe.list_pictures()) > FRAME_RATE)
+        wake_time_ms = browser.execute_async_script(SLEEP_SCRIPT, sleep_ms)
+        indexes = wait_until(
+            lambda: [index for index, time_ms in probe.list_pictures() if time_ms >= wake_time_ms]
+        )
+    assert wake_time_ms - send_times_ms[min(indexes)] < sleep_ms / 2
 
 
 def test_camera_goes_live_and_plays_over_both_transports(start_cluster, browser, wait_until):

@@ -6,7 +6,7 @@ import struct
 RUN_VIEWER_SCRIPT = """
 const [messages, done] = arguments;
 const events = [];
-performance.now = () => 1000;
+Date.now = performance.now = () => 1000;
 window.WebSocket = class {
   constructor() {
     queueMicrotask(() => {
@@ -34,6 +34,7 @@ RUN_FAILOVER_SCRIPT = """
 const [messages, waitMs, silentCount, done] = arguments;
 const events = [];
 performance.now = () => 1000 - waitMs;
+Date.now = () => performance.now();
 window.fetch = () => Promise.reject(new Error("no discovery"));
 window.WebSocket = class {
   constructor(url) {

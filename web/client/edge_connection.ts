@@ -1,5 +1,6 @@
 import { EdgeClock } from "./edge_clock";
 import { type EdgeMessage, encodeHello, encodePing, parseEdgeMessage } from "./messages";
+import { SleepDetector } from "./sleep_detector";
 
 const TICK_INTERVAL_MS = 50;
 /** The edge has failed when nothing arrives for this long after a ping, plus the round trip. */
@@ -22,6 +23,7 @@ export interface EdgeConnectionListener {
 /** One WebSocket to an edge: the handshake, clock samples and failure detection. */
 export class EdgeConnection {
   readonly clock = new EdgeClock();
+  private readonly sleepDetector = new SleepDetector();
   private readonly socket: WebSocket;
   private readonly timer = setInterval(() => {
     this.checkLiveness();
@@ -64,6 +66,11 @@ export class EdgeConnection {
   }
 
   private receiveMessage(bytes: Uint8Array): void {
+    // The clock offset is invalid, and buffered pongs would confirm it.
+    if (this.sleepDetector.detectSleep()) {
+      this.failConnection("the system slept, or its wall clock stepped forward");
+      return;
+    }
     const nowMs = performance.now();
     this.lastReceiveTimeMs = nowMs;
     this.isAwaitingReply = false;

@@ -31,9 +31,13 @@ export class AudioOutput {
   setMuted(isMuted: boolean): void {
     this.isMuted = isMuted;
     if (isMuted) {
-      this.decoder.close();
-      this.closeContext();
+      this.discardQueuedFrames();
     }
+  }
+
+  discardQueuedFrames(): void {
+    this.decoder.close();
+    this.closeContext();
   }
 
   queueFrame(frame: Frame, track: TrackConfiguration, dueTimeMs: number): void {

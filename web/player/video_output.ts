@@ -31,6 +31,7 @@ export class VideoOutput {
   private readonly frames: QueuedFrame[] = [];
   /** Decoded, in presentation order. A timestamp is a due time in microseconds. */
   private readonly pictures: VideoFrame[] = [];
+  /** By timestamp. A picture without an entry is not drawn. */
   private readonly ingestTimesMs = new Map<number, number>();
   private readonly decoder: TrackDecoder<VideoDecoder>;
 
@@ -67,6 +68,12 @@ export class VideoOutput {
     for (const duePicture of duePictures) {
       duePicture.close();
     }
+  }
+
+  /** None of the frames queued so far is drawn. They are still decoded, as later ones need. */
+  discardQueuedFrames(): void {
+    this.decodeDueFrames(Infinity);
+    this.ingestTimesMs.clear();
   }
 
   close(): void {
@@ -118,7 +125,10 @@ export class VideoOutput {
   }
 
   private drawPicture(picture: VideoFrame, nowMs: number): void {
-    const ingestTimeMs = this.ingestTimesMs.get(picture.timestamp) ?? -Infinity;
+    const ingestTimeMs = this.ingestTimesMs.get(picture.timestamp);
+    if (ingestTimeMs === undefined) {
+      return;
+    }
     // Skipping a late picture also leaves the page the time that its decoder needs to catch up.
     if (
       nowMs - ingestTimeMs > FRAME_DEADLINE_MS &&

@@ -1,4 +1,5 @@
 import type { CodecConfiguration, Frame } from "../client/messages";
+import { SleepDetector } from "../client/sleep_detector";
 import { Viewer, type ViewerOptions } from "../client/viewer";
 import { AudioOutput } from "./audio_output";
 import { PlayoutClock } from "./playout_clock";
@@ -21,7 +22,8 @@ export interface PlayerOptions extends Omit<ViewerOptions, "onDecodeOnlyFrame"> 
 /** Plays a stream in a canvas with WebCodecs, at a steady delay after ingest. Starts muted. */
 export class WebSocketPlayer {
   playoutDelayMs: number;
-  private readonly clock = new PlayoutClock();
+  private readonly sleepDetector = new SleepDetector();
+  private clock = new PlayoutClock();
   private readonly video: VideoOutput;
   private readonly audio: AudioOutput;
   private readonly viewer: Viewer;
@@ -62,6 +64,7 @@ export class WebSocketPlayer {
   }
 
   private queueFrame(frame: Frame, isDecodable: boolean): void {
+    this.discardFramesAfterSleep();
     this.configuration = frame.configuration ?? this.configuration;
     const track = this.configuration?.[frame.track];
     const dueTimeMs = this.clock.mapFrame(frame) + this.playoutDelayMs;
@@ -83,6 +86,15 @@ export class WebSocketPlayer {
     this.animationRequest = requestAnimationFrame(() => {
       this.renderContinuously();
     });
+    this.discardFramesAfterSleep();
     this.video.advanceTime(performance.now());
+  }
+
+  private discardFramesAfterSleep(): void {
+    if (this.sleepDetector.detectSleep()) {
+      this.clock = new PlayoutClock();
+      this.video.discardQueuedFrames();
+      this.audio.discardQueuedFrames();
+    }
   }
 }
