@@ -19,7 +19,7 @@ PAUSE_SENDING_SCRIPT = """
 const send = WebSocket.prototype.send;
 const pendingSends = [];
 WebSocket.prototype.send = function (message) {
-  pendingSends.push(() => send.call(this, message));
+  pendingSends.push(() => this.readyState === this.OPEN && send.call(this, message));
 };
 window.resumeSending = () => {
   WebSocket.prototype.send = send;
