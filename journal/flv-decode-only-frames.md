@@ -60,3 +60,18 @@ remains the declaration.
 These frames omit the audio, so a client cannot check their sequence numbers for holes. It relies on
 the order of one connection instead: a gap or a change of edge before the live frame cancels them, and
 they end a handover, so that the draining edge cannot interleave its frames.
+
+## The library's viewers under faults
+
+The `small` topology, 30 streams without keyframe requests and 90 viewers at one site. All streams
+switch six times in 64 s; during four of the switches the viewers' site is cut off for 1.1 s, and
+during two another site pauses. Both versions ran side by side, with seeds 1, 2 and 3.
+
+| | Longest reconnect, ms | On time, % | Longest picture freeze, ms |
+| --- | --- | --- | --- |
+| Before | 2,002, 1,798, 2,333 | 98.95, 98.97, 99.18 | 1,992, 1,954, 1,920 |
+| `d29b1ee` | 747, 760, 747 | 99.44, 99.32, 99.52 | 1,746, 1,964, 1,898 |
+
+Every run of both versions failed `deadline`; at `d29b1ee`, 4 to 10 streams were under 99% on time.
+The freeze hardly changed. Our guess, not traced: those viewers got the first keyframe and then a gap,
+after which the picture still waits for the next keyframe.
