@@ -23,6 +23,8 @@ OLD_SESSION_LIFETIME_S = 10.0
 OBSOLETE_CLAIM_DELAY_S = 3.0
 # How long the next broadcast waits for the last acknowledgements of one that ends.
 END_TIMEOUT_S = 3.0
+# The time from those acknowledgements to the next broadcast.
+IDLE_DURATIONS_S = (0.0, 3.0)
 SESSION_TYPES: dict[str, Callable[[StreamContext, Node], PublisherSession]] = {
     "rtmp": RtmpSession, "srt": SrtSession, "library": LibrarySession,
 }
@@ -81,6 +83,7 @@ class Broadcaster:
         asyncio.get_running_loop().call_later(OLD_SESSION_LIFETIME_S, task.cancel)
         try:
             await asyncio.wait([session.failure], timeout=END_TIMEOUT_S)
+            await asyncio.sleep(self.stream.generator.choice(IDLE_DURATIONS_S))
         finally:
             self.stream.recorder.write_event("idle", start_time=start_time)
         self.start_broadcast()

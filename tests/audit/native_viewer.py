@@ -4,7 +4,7 @@ import asyncio
 
 from . import native_connection as native
 from .encoding import Reader, decode_zigzag, encode_field
-from .media import identify_media
+from .media import AUDIO_FLAG, identify_media
 from .stream_context import EdgeSelector, StreamContext
 
 SILENCE_TIMEOUT_S = 0.25
@@ -19,6 +19,7 @@ class NativeViewer:
         self.id = viewer_id
         self.accepts_decode_only = accepts_decode_only
         self.position: tuple[native.Epoch, int] | None = None
+        self.video_epoch: native.Epoch | None = None
 
     def write_event(self, kind: str, **fields: object) -> None:
         self.stream.recorder.write_event(kind, viewer=self.id, **fields)
@@ -42,6 +43,7 @@ class NativeViewer:
         if self.position:
             epoch, sequence = self.position
             request += encode_field(2, native.encode_epoch(epoch)) + encode_field(3, sequence)
+            request += encode_field(8, int(self.accepts_decode_only and epoch != self.video_epoch))
         connection.open_channel(native.SUBSCRIBE, request)
         while True:
             delivery = await connection.receive_delivery()
@@ -60,6 +62,7 @@ class NativeViewer:
         epoch = read_varint(), read_integer(8), read_varint(), read_integer(8)
         sequence = read_varint()
         ingest_time = decode_zigzag(read_varint()) / 1e6 - connection.get_max_clock_offset()
+        is_video = not delivery.body[reader.offset] & AUDIO_FLAG
         session, index, is_intact = identify_media(self.stream.name, reader)
         fields = {
             "time": delivery.time, "session": session, "index": index, "is_intact": is_intact,
@@ -73,6 +76,8 @@ class NativeViewer:
                                 and sequence > 0):
             request_keyframe(connection)
         self.position = epoch, sequence
+        if is_video:
+            self.video_epoch = epoch
         self.write_event("frame", is_presented=is_presented, **fields)
 
 

@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from .check_broadcast_ends import check_broadcast_ends
 from .check_decode_only import check_decode_only_frames
 from .check_durability import check_durability, check_final_replay
 from .check_edge_lists import check_edge_lists
@@ -57,6 +58,7 @@ def check_history(
         yield from check_final_replay(history)
     if checks_timing:
         yield from TimingChecker(history, measurements).check_timing()
+        yield from check_broadcast_ends(history)
         yield from check_edge_lists(history)
         yield from check_targets(history)
 
@@ -70,6 +72,7 @@ def count_events(history: History) -> collections.Counter[str]:
         counts[f"sent_frames/{session.protocol}"] += len(session.send_times)
         counts["library_publisher_failovers"] += len(session.acceptances[1:])
         counts["acknowledged_broadcasts"] += session.complete_acknowledgement_time < math.inf
+        counts["ended_broadcasts"] += session.end_reason == "ended"
         superseded = (time > session.supersession_time for time in session.send_times)
         counts["frames_sent_after_takeover"] += sum(superseded)
     for viewer in history.viewers.values():

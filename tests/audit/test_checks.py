@@ -228,6 +228,20 @@ def test_decode_only_frame_of_a_superseded_session_is_found() -> None:
     )
 
 
+@pytest.mark.parametrize("viewer", [NATIVE_VIEWER, FLV_VIEWER])
+def test_last_frames_of_an_ended_broadcast_must_be_reported(viewer: int) -> None:
+    rule = "deadline/unreported_last_frames"
+    loss = remove_frame(viewer, 198), remove_frame(viewer, 199)
+    end = insert_event("session_end", 7.99, session=FIRST_SESSION, reason="ended")
+    assert rule not in find_rules(*loss)
+    for node, is_violation in (("transit", True), ("ingest", False), ("egress", False)):
+        rules = find_rules(*loss, end, faults=(Fault("pause", 7, 2, [node], []),))
+        assert (rule in rules) == is_violation
+    for last, is_violation in ((198, viewer == NATIVE_VIEWER), (199, False)):
+        gap = insert_event("gap", 8.1, viewer=viewer, epoch=[1, 7, 0, 9], first=198, last=last)
+        assert (rule in find_rules(*loss, end, gap)) == is_violation
+
+
 def test_overlapping_faults_excuse_only_time() -> None:
     first, second = (Fault("kill", 0, 20, [node], []) for node in ("a", "b"))
     assert "stall/stall" in find_rules(STALL, faults=(first,))

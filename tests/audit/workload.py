@@ -51,19 +51,23 @@ def create_stream(
     )
 
 
+async def run_viewer(stream: StreamContext, protocol: str) -> None:
+    viewer_id = stream.allocate_id()
+    stream.recorder.write_event("viewer_start", viewer=viewer_id, protocol=protocol)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(stream.generator.uniform(*WATCH_DURATION_RANGE_S)):
+            if protocol in NATIVE_VIEWER_PROTOCOLS:
+                await NativeViewer(stream, viewer_id, protocol == "native").watch_stream()
+            else:
+                await watch_tags(stream, viewer_id, protocol)
+    stream.recorder.write_event("viewer_end", viewer=viewer_id)
+
+
 async def run_viewers(stream: StreamContext, protocol: str) -> None:
     """Run one viewer after another."""
     while True:
         await asyncio.sleep(REJOIN_DELAY_S)
-        viewer_id = stream.allocate_id()
-        stream.recorder.write_event("viewer_start", viewer=viewer_id, protocol=protocol)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(stream.generator.uniform(*WATCH_DURATION_RANGE_S)):
-                if protocol in NATIVE_VIEWER_PROTOCOLS:
-                    await NativeViewer(stream, viewer_id, protocol == "native").watch_stream()
-                else:
-                    await watch_tags(stream, viewer_id, protocol)
-        stream.recorder.write_event("viewer_end", viewer=viewer_id)
+        await run_viewer(stream, protocol)
 
 
 async def record_lag(streams: list[StreamContext]) -> None:

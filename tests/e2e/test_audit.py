@@ -1,11 +1,12 @@
 """The audit of tests/audit on one machine: safety and progress under seeded faults, no timing."""
 
+import asyncio
 import pathlib
 import sys
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[1]))
 
-from audit import local_audit, local_cluster, report  # noqa: E402
+from audit import check_timing, local_audit, local_cluster, missed_keyframe, report  # noqa: E402
 
 SEED = 8
 DURATION_S = 70
@@ -30,3 +31,14 @@ def test_promises_hold_under_random_faults(zephyr_binary, tmp_path):
     ):
         assert counts[name] > 0, f"the run has no {name}: {counts}"
     assert counts["confirmed_segments"] > counts["acknowledged_segments"]
+
+
+def test_viewers_follow_a_takeover_after_missing_its_first_keyframe(zephyr_binary, tmp_path):
+    with local_cluster.run_local_cluster(zephyr_binary, tmp_path, SEED) as relays:
+        history = asyncio.run(missed_keyframe.run_missed_keyframe(relays[0], relays[-1], tmp_path))
+
+    measurements = check_timing.Measurements()
+    violations = report.check_history(history, measurements, checks_timing=False, is_complete=False)
+    assert list(violations) == []
+    viewers = history.viewers.values()
+    assert [viewer.protocol for viewer in viewers if viewer.decode_only_frames] == ["native"]
