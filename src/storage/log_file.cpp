@@ -4,8 +4,6 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "base/digest.h"
 #include "base/file_io.h"
 #include "wire/segment_format.h"
@@ -35,10 +33,6 @@ std::shared_ptr<uint8_t[]> allocate_write_buffer(size_t size) {
   }
   madvise(memory, size, MADV_HUGEPAGE);
   return {static_cast<uint8_t*>(memory), [size](uint8_t* buffer) { munmap(buffer, size); }};
-}
-
-std::filesystem::path get_summary_path(std::filesystem::path log_path) {
-  return log_path.replace_extension(".summary");
 }
 
 Result<void> write_all(int descriptor, const std::filesystem::path& path, ByteSpan bytes,
@@ -126,7 +120,7 @@ void LogFile::scan_records(bool verifies_segments, const Visitor& visitor) {
     }
     if (!verifies_segments ||
         verify_segment(get_value_or_throw(read_segment(offset, record->size_bytes)).get_span())) {
-      add_to_summary(offset, block.get_span().first(log_header_bytes));
+      summary_.add_entry(offset, block.get_span().first(log_header_bytes));
       visitor(*record, offset);
     } else {
       get_value_or_throw(erase_record(offset, record->size_bytes));
@@ -139,34 +133,15 @@ void LogFile::scan_records(bool verifies_segments, const Visitor& visitor) {
   if (verifies_segments) {
     get_value_or_throw(sync_records());
   }
-  write_summary();
-}
-
-void LogFile::add_to_summary(uint64_t offset, ByteSpan header) {
-  ByteWriter writer(summary_);
-  writer.write_uint<8>(offset);
-  writer.write_bytes(header);
-}
-
-void LogFile::write_summary() const {
-  Bytes content;
-  ByteWriter writer(content);
-  writer.write_uint<8>(salt_);
-  writer.write_uint<4>(compute_crc32c(summary_));
-  writer.write_length_prefixed(summary_);
-  std::ofstream(get_summary_path(path_), std::ios::binary) << to_string_view(content);
+  finish_summary();
 }
 
 bool LogFile::try_scan_summary(const Visitor& visitor) const {
-  const std::filesystem::path path = get_summary_path(path_);
-  const std::string content = std::filesystem::exists(path) ? read_file(path) : "";
-  ByteReader reader(to_byte_span(content));
-  const uint64_t salt = reader.read_uint<8>();
-  const uint64_t checksum = reader.read_uint<4>();
-  ByteReader entries(reader.read_length_prefixed());
-  if (!reader.is_valid() || salt != salt_ || checksum != compute_crc32c(entries.get_remaining())) {
+  const std::optional<Bytes> entry_bytes = read_summary_entries(path_, salt_);
+  if (!entry_bytes) {
     return false;
   }
+  ByteReader entries(*entry_bytes);
   // The summary never changes, so the holes tell which records have been erased.
   off_t data_start = 0;
   off_t data_end = 0;
@@ -194,7 +169,7 @@ bool LogFile::remove_file(const std::filesystem::path& path) {
 Result<uint64_t> LogFile::append_record(const SegmentRecord& record, ByteSpan segment) {
   const uint64_t offset = get_size();
   const Bytes header = encode_log_header(record, salt_ + offset);
-  add_to_summary(offset, header);
+  summary_.add_entry(offset, header);
   auto result = append_bytes(header, log_header_bytes);
   if (result) {
     result = append_bytes(segment, get_log_record_size(segment.size()) - log_header_bytes);

@@ -4,12 +4,12 @@
 
 #include "storage/file_system.h"
 #include "storage/log_record.h"
+#include "storage/log_summary.h"
 
 namespace zephyr::storage {
 
 /// One file of the segment log: a header block with the version and a random salt, then records.
-/// A complete file also gets a summary file with a copy of the record headers, which only speeds up
-/// the scan. Every function blocks.
+/// A complete file also has a valid summary file. Every function blocks.
 class LogFile {
  public:
   using Visitor = std::function<void(const SegmentRecord& record, uint64_t offset)>;
@@ -37,7 +37,7 @@ class LogFile {
   Result<void> sync_records();
 
   /// Call it after the last sync. A failure only costs time at the next start.
-  void write_summary() const;
+  void finish_summary() { summary_.finish_summary(salt_); }
 
   /// Follows `SegmentDisk::read_segment`.
   [[nodiscard]] Result<SharedBytes> read_segment(uint64_t offset, size_t segment_bytes) const;
@@ -50,7 +50,7 @@ class LogFile {
 
  private:
   LogFile(std::filesystem::path path, FileDescriptor file)
-      : path_(std::move(path)), file_(std::move(file)) {}
+      : path_(std::move(path)), file_(std::move(file)), summary_(path_) {}
 
   static Result<LogFile> open_with_flags(const std::filesystem::path& path, int flags);
   /// Appends `bytes`, then zeros up to `padded_size` bytes in all.
@@ -60,7 +60,6 @@ class LogFile {
   void start_write(std::launch policy);
   /// Waits for the oldest writes until at most `max_pending_count` remain; after an error, for all.
   Result<void> finish_writes(size_t max_pending_count);
-  void add_to_summary(uint64_t offset, ByteSpan header);
   /// Returns false, without visiting any record, unless the summary is intact.
   [[nodiscard]] bool try_scan_summary(const Visitor& visitor) const;
   /// Returns an empty range if the blocks are beyond the end or unreadable.
@@ -73,7 +72,7 @@ class LogFile {
   std::shared_ptr<uint8_t[]> buffers_;
   size_t buffer_index_ = 0;
   size_t buffered_bytes_ = 0;
-  Bytes summary_;
+  LogSummaryWriter summary_;
   /// Declared last, because their destructors wait for the writes.
   std::vector<std::future<Result<void>>> pending_writes_;
 };

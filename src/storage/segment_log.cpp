@@ -170,7 +170,7 @@ class SegmentLog final : public SegmentDisk {
 
   Result<void> start_file() {
     if (file_) {
-      file_->write_summary();
+      file_->finish_summary();
     }
     file_.reset();
     remove_empty_files();

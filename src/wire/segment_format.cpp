@@ -148,9 +148,10 @@ Result<Segment> parse_segment(const SharedBytes& bytes) {
   return segment;
 }
 
-uint32_t compute_crc32c(ByteSpan bytes) {
+uint32_t compute_crc32c(ByteSpan bytes, uint32_t prefix_crc) {
   // ISA-L does not modify the buffer, and leaves the final inversion to its caller.
-  return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~0U);
+  return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()),
+                      ~prefix_crc);
 }
 
 void write_segment_id(ByteWriter& writer, const SegmentId& id) {

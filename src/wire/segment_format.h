@@ -55,7 +55,8 @@ uint32_t read_segment_checksum(ByteSpan bytes);
 Result<Segment> parse_segment(const SharedBytes& bytes);
 
 /// The CRC32C (Castagnoli) of `bytes`.
-uint32_t compute_crc32c(ByteSpan bytes);
+/// `prefix_crc` is the result for the bytes that precede `bytes`.
+uint32_t compute_crc32c(ByteSpan bytes, uint32_t prefix_crc = 0);
 
 void write_segment_id(ByteWriter& writer, const SegmentId& id);
 SegmentId read_segment_id(ByteReader& reader);

@@ -39,6 +39,11 @@ TEST_F(RelayConfigTest, OverridesTakePrecedence) {
   EXPECT_EQ(load_config("[edge]\nworkers = 2", {"edge.workers=5"}).edge.worker_count, 5);
 }
 
+TEST_F(RelayConfigTest, LogsHomeArrivalsOnlyIfConfigured) {
+  EXPECT_FALSE(load_config("").core.logs_home_arrivals);
+  EXPECT_TRUE(load_config("admin.home_directory_ages = true").core.logs_home_arrivals);
+}
+
 TEST_F(RelayConfigTest, NamesTheCauseOfAnError) {
   expect_error("[edge]\nworker = 2", "relay.toml:2: edge.worker is an unknown key");
   expect_error("[rtmp]\nlisten = '1935'", "relay.toml:2: rtmp.listen is unusable");

@@ -71,6 +71,7 @@ class SegmentLogTest : public DiskFixture {
 
   const StreamName name = make_stream_name(std::string(StreamName::max_length, 'n'));
   const std::filesystem::path first_file = directory / "0000000001.log";
+  const std::filesystem::path summary_file = directory / "0000000001.summary";
   std::unique_ptr<SegmentDisk> log;
   std::map<uint32_t, DiskRange> ranges;
 };
@@ -132,7 +133,6 @@ TEST_F(SegmentLogTest, ErasesRecordsAndRemovesEmptyFiles) {
 }
 
 TEST_F(SegmentLogTest, SummaryReflectsErasuresAndIsOptional) {
-  const std::filesystem::path summary_file = directory / "0000000001.summary";
   write_three_segments();
   reopen_log();
   log->erase_segments({ranges.at(0), ranges.at(2)});
@@ -145,6 +145,22 @@ TEST_F(SegmentLogTest, SummaryReflectsErasuresAndIsOptional) {
   overwrite_bytes(storage::log_block_bytes + record_bytes);
   reopen_log();
   EXPECT_EQ(read_segment(1), make_bytes(1));
+}
+
+TEST_F(SegmentLogTest, WritesTheOpenFilesSummaryToDiskAndIgnoresItAfterARestart) {
+  constexpr uint32_t segment_count = 100;
+  reopen_log();
+  for (uint32_t index = 0; index < segment_count; ++index) {
+    ASSERT_TRUE(write_segment(index));
+  }
+  EXPECT_GT(std::filesystem::file_size(summary_file),
+            segment_count / 2 * storage::log_header_bytes);
+  reopen_log();
+  EXPECT_EQ(ranges.size(), segment_count);
+  // Only the rebuilt summary still has this header.
+  overwrite_bytes(storage::log_block_bytes);
+  reopen_log();
+  EXPECT_EQ(ranges.size(), segment_count);
 }
 
 TEST_F(SegmentLogTest, ReportsDeletedFileAsLostBytes) {

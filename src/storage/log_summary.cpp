@@ -1,0 +1,74 @@
+#include "storage/log_summary.h"
+
+#include <fstream>
+
+#include "base/byte_codec.h"
+#include "base/file_io.h"
+#include "wire/segment_format.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// The header is written last, so its varint is padded to a fixed length.
+constexpr size_t size_varint_bytes = 5;
+constexpr size_t summary_header_bytes = 8 + 4 + size_varint_bytes;
+constexpr size_t flush_threshold_bytes = size_t{16} << 10;
+
+Bytes encode_summary_header(uint64_t salt, uint32_t crc, uint64_t entry_bytes) {
+  Bytes header;
+  ByteWriter writer(header);
+  writer.write_uint<8>(salt);
+  writer.write_uint<4>(crc);
+  for (size_t index = 1; index < size_varint_bytes; ++index, entry_bytes >>= 7) {
+    writer.write_uint<1>(entry_bytes | 0x80);
+  }
+  writer.write_uint<1>(entry_bytes);
+  return header;
+}
+
+}  // namespace
+
+std::filesystem::path get_summary_path(std::filesystem::path log_path) {
+  return log_path.replace_extension(".summary");
+}
+
+std::optional<Bytes> read_summary_entries(const std::filesystem::path& log_path, uint64_t salt) {
+  const std::filesystem::path path = get_summary_path(log_path);
+  const std::string content = std::filesystem::exists(path) ? read_file(path) : "";
+  ByteReader reader(to_byte_span(content));
+  const uint64_t stored_salt = reader.read_uint<8>();
+  const uint64_t stored_crc = reader.read_uint<4>();
+  const ByteSpan entries = reader.read_length_prefixed();
+  if (!reader.is_valid() || stored_salt != salt || stored_crc != compute_crc32c(entries)) {
+    return std::nullopt;
+  }
+  return Bytes(entries.begin(), entries.end());
+}
+
+void LogSummaryWriter::add_entry(uint64_t offset, ByteSpan header) {
+  ByteWriter writer(buffered_entries_);
+  writer.write_uint<8>(offset);
+  writer.write_bytes(header);
+  if (buffered_entries_.size() >= flush_threshold_bytes) {
+    flush_entries();
+  }
+}
+
+void LogSummaryWriter::finish_summary(uint64_t salt) {
+  flush_entries();
+  std::fstream(path_, std::ios::binary | std::ios::in | std::ios::out)
+      << to_string_view(encode_summary_header(salt, flushed_crc_, flushed_bytes_));
+}
+
+void LogSummaryWriter::flush_entries() {
+  if (flushed_bytes_ == 0) {
+    // The size in this placeholder header exceeds the file, so readers reject it.
+    std::ofstream(path_, std::ios::binary) << std::string(summary_header_bytes, '\xff');
+  }
+  std::ofstream(path_, std::ios::binary | std::ios::app) << to_string_view(buffered_entries_);
+  flushed_crc_ = compute_crc32c(buffered_entries_, flushed_crc_);
+  flushed_bytes_ += buffered_entries_.size();
+  buffered_entries_.clear();
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/bytes.h"
+
+// A log file's summary is a copy of its record headers, which only speeds up the scan. It holds the
+// log file's salt, the CRC32C of the entries, their size as a varint, and the entries. Each entry
+// is a record's offset in 8 bytes and its header.
+namespace zephyr::storage {
+
+std::filesystem::path get_summary_path(std::filesystem::path log_path);
+
+/// Returns the entries, unless the summary is missing, unfinished, damaged or for another `salt`.
+std::optional<Bytes> read_summary_entries(const std::filesystem::path& log_path, uint64_t salt);
+
+/// Writes a summary incrementally, in constant memory. Write errors are ignored: they leave an
+/// invalid summary, which only costs time at the next start.
+class LogSummaryWriter {
+ public:
+  explicit LogSummaryWriter(const std::filesystem::path& log_path)
+      : path_(get_summary_path(log_path)) {}
+
+  void add_entry(uint64_t offset, ByteSpan header);
+
+  /// Makes the summary valid. Call it after the log file's last sync.
+  void finish_summary(uint64_t salt);
+
+ private:
+  void flush_entries();
+
+  std::filesystem::path path_;
+  Bytes buffered_entries_;
+  uint64_t flushed_bytes_ = 0;
+  uint32_t flushed_crc_ = 0;
+};
+
+}  // namespace zephyr::storage
