@@ -16,6 +16,10 @@ void FrameSequencer::add_frame(const ReceivedFrame& received, GapReason skip_rea
     position_ = compute_start({frame.epoch, frame.sequence}, frame.ingest_time);
   }
   if (!enter_epoch(frame.epoch) || frame.sequence < position_->sequence) {
+    // The previous edge has reported this frame as lost, but the decoder needs it.
+    if (position_ == decode_only_end_ && frame.media.track == Track::video) {
+      add_decode_only_frame(frame, now);
+    }
     return;
   }
   report_gap_before(frame.sequence, skip_reason, now);

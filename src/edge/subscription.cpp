@@ -58,6 +58,13 @@ bool Subscription::try_queue_reference_frames(const Frame& frame, TimePoint now)
       frame.media.track != Track::video) {
     return false;
   }
+  // An older frame could expire at the client behind the decode-only frames.
+  for (uint64_t index = cursor_ + 1; index < stream_.get_end_index(); ++index) {
+    const auto* entry = std::get_if<StreamFrame>(&stream_.get_entry(index));
+    if (entry != nullptr && entry->frame->media.track == Track::video) {
+      return false;
+    }
+  }
   const std::span<const FramePtr> frames = stream_.request_reference_frames(frame, now);
   if (frames.empty()) {
     return false;

@@ -89,7 +89,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// Returns false if `frame` is skipped. Otherwise updates `awaited_frame_`.
   bool try_resume_track(const MediaFrame& frame);
   bool try_fast_start(TimePoint now);
-  /// If `frame` is the first video of a session whose keyframe the viewer lost, and the frames
+  /// If `frame` is the newest video of a session whose keyframe the viewer lost, and the frames
   /// that it depends on are available, queues them as decode-only frames and returns true.
   bool try_queue_reference_frames(const Frame& frame, TimePoint now);
   /// Returns true if none remains.

@@ -108,6 +108,7 @@ class ViewerChecker {
       std::ranges::fill(outcomes, FrameOutcome{});
     }
     const ViewerEvent* newest_frame = nullptr;
+    const ViewerEvent* last_decode_only_frame = nullptr;
     SiteId edge_site = viewer_->site;
     for (const ViewerEvent& event : events_) {
       if (event.type == ViewerEvent::Type::edge) {
@@ -123,13 +124,15 @@ class ViewerChecker {
         report_frame(Promise::single_publisher, event, "belongs to no accepted session");
       } else if (event.first.value >= outcomes_[*session].size()) {
         report_frame(Promise::order, event, "was never sent");
+      } else if (last_decode_only_frame != nullptr && event.epoch < last_decode_only_frame->epoch) {
+        report_frame(Promise::order, event, "follows a decode-only frame of a newer session");
       } else if (event.type == ViewerEvent::Type::decode_only_frame) {
         if (newest_frame != nullptr && newest_frame->epoch >= event.epoch) {
           report_frame(
               Promise::order, event,
               "is decode-only, and follows a presented frame of its session or a newer one");
         }
-        mark_decode_only_frame(event, *session);
+        mark_decode_only_frame(event, *session, std::exchange(last_decode_only_frame, &event));
       } else {
         if (newest_frame == nullptr || std::tie(event.epoch, event.first) >
                                            std::tie(newest_frame->epoch, newest_frame->first)) {
@@ -155,11 +158,16 @@ class ViewerChecker {
     }
   }
 
-  void mark_decode_only_frame(const ViewerEvent& event, size_t session_index) {
+  void mark_decode_only_frame(const ViewerEvent& event, size_t session_index,
+                              const ViewerEvent* previous) {
     const AcceptedSession& session = stream_.accepted_sessions[session_index];
     const SentFrame& sent = session.history->frames[event.first.value];
     if (!event.is_intact || sent.get_send_time() > session.fence_time) {
       report_frame(Promise::order, event, "is decode-only, and is corrupt or fenced");
+    }
+    if (sent.kind == FrameKind::delta && (previous == nullptr || previous->epoch != event.epoch ||
+                                          previous->first + 1 != event.first)) {
+      report_frame(Promise::order, event, "is decode-only, and does not follow its predecessor");
     }
     findings_.delivered_bytes += sent.payload_bytes;
     std::vector<FrameOutcome>& outcomes = outcomes_[session_index];
@@ -229,7 +237,11 @@ class ViewerChecker {
       const bool is_expected = is_due && send_time < excused_range->begin;
       const FrameOutcome& outcome = outcomes_[session_index][sequence];
       const bool is_on_time = outcome.status == FrameOutcome::Status::on_time;
-      decoder.has_picture |= outcome.follows_decode_only_frames;
+      if (outcome.follows_decode_only_frames) {
+        decoder.has_picture = true;
+        decoder.has_unrepaired_loss |=
+            outcomes_[session_index][sequence - 1].status == FrameOutcome::Status::reported;
+      }
       decoder.add_frame(frames[sequence].kind, is_on_time, is_expected);
       if (decoder.is_decodable) {
         arrivals_.decodable_times.push_back(outcome.receive_time);

@@ -372,6 +372,17 @@ TEST_F(ViewerTest, DecodeOnlyFramesOfNewSessionCompleteHandover) {
   EXPECT_THAT(events, ElementsAre("1:0", "2:0-0", "decode 0", "2:1-1", "decode 1", "2:2"));
 }
 
+TEST_F(ViewerTest, LiveFrameInGapOfDrainingEdgeContinuesDecodeOnlyFrames) {
+  lose_first_keyframe();
+  start_draining("a");
+  send_gap("a", 3, 3, 2);
+  send_frame("b", {0, true, 2, 1s, decode_only});
+  send_frame("b", {2, false, 2, 1s, decode_only});
+  send_frame("b", {3, false, 2});
+  send_frame("b", {4, false, 2});
+  EXPECT_THAT(events, ElementsAre("2:3-3", "decode 0", "decode 2", "decode 3", "2:4"));
+}
+
 TEST_F(ViewerTest, IgnoresDecodeOnlyFramesOfSessionThatDrainingEdgeDelivers) {
   start_handover();
   send_frame("a", {0, true, 2});

@@ -174,6 +174,17 @@ TEST(SubscriptionTest, SendsReferenceFramesToResumedViewerOnlyIfItLacksFirstKeyf
   EXPECT_THAT(other_viewer.events, ElementsAre("1:1"));
 }
 
+TEST(SubscriptionTest, SendsReferenceFramesUpToNewestVideoFrame) {
+  VirtualWorker worker;
+  worker.add_viewer();
+  worker.get_stream().set_group_of_pictures(std::array{worker.make_frame(2, 0, keyframe, 1s)});
+  worker.deliver_frame(2, 1, {}, 460ms);
+  worker.deliver_frame(2, 2);
+  const RecordingViewer& viewer = worker.add_viewer(
+      {.resume_after = FramePosition{{1}, {9}}, .accepts_decode_only_frames = true});
+  EXPECT_THAT(viewer.events, ElementsAre("2:0-1 failover", "decode 0", "decode 1", "2:2"));
+}
+
 TEST(SubscriptionTest, ReleasesReferenceFramesAtNextKeyframe) {
   VirtualWorker worker;
   worker.add_viewer();

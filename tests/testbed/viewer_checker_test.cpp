@@ -51,6 +51,16 @@ TEST_F(ViewerCheckerTest, AcceptsDecodeOnlyFramesOnlyBeforeFirstFrameOfTheirSess
   EXPECT_THAT(list_violations(run_checker()), has_decode_only_violation);
 }
 
+TEST_F(ViewerCheckerTest, RejectsDecodeOnlyFramesOutOfOrder) {
+  add_session(dxb, SessionCause::network_switch, 4800ms, 5s);
+  deliver_frames(0, 100);
+  get_log().record_decode_only_frame(history.sessions[1].epoch, {2}, 4s + normal_latency, true);
+  deliver_frames(100, 101);
+  const auto violations = list_violations(run_checker());
+  EXPECT_THAT(violations, Contains(ContainsRegex("^order: .* does not follow its predecessor")));
+  EXPECT_THAT(violations, Contains(ContainsRegex("^order: .* follows a decode-only frame")));
+}
+
 TEST_F(ViewerCheckerTest, RejectsDuplicate) {
   deliver_frames(0, 100);
   deliver_frames(99);
