@@ -30,10 +30,13 @@ deterministic byte string for a given end, so a repeated request fills in the fr
 | Simulated; 3 Mbit/s over two hops, 200 ms round trip, 2% loss each; subscription to complete list | | 700 to 750 ms |
 
 In the second case the longest picture freeze hardly changed: 1,920 to 1,992 ms before and 1,746 to 1,964 ms after. The
-untraced guess is that those viewers got the keyframe and then a gap, which this design does not repair.
+untraced guess is that those viewers got the keyframe and then a gap, which this design does not repair. Nor does it help a
+viewer that returns after the session's first 3 s.
 
 ## Wrong guesses
 
 - The directory was to name the ingest node, but a node's entry has no location. The source of the packets does.
 - A resume position seemed enough to tell who needs the frames. A viewer that got only a gap or audio of the new session
   resumes inside it, so `Subscribe` also has `lacks_first_keyframe`.
+- The decode-only frames first ended at the oldest unexpired frame, which could be 462 ms old and expire behind them. A review
+  found that, and that the testbed's checker let them raise `decodable_ratio`, whose definition needs predecessors on time.

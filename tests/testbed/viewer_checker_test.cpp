@@ -61,6 +61,25 @@ TEST_F(ViewerCheckerTest, RejectsDecodeOnlyFramesOutOfOrder) {
   EXPECT_THAT(violations, Contains(ContainsRegex("^order: .* follows a decode-only frame")));
 }
 
+TEST_F(ViewerCheckerTest, DecodeOnlyFramesDoNotHideLossFromDecodableRatio) {
+  add_session(dxb, SessionCause::network_switch, 4800ms, 5s);
+  const Epoch epoch = history.sessions[1].epoch;
+  const auto count_decodable_frames = [&](uint64_t decode_only_count) {
+    get_log() = {};
+    deliver_frames(0, 125);
+    get_log().record_gap({.epoch = epoch, .first = {0}, .last = {2}}, 5200ms);
+    for (uint64_t sequence = 0; sequence < decode_only_count; ++sequence) {
+      get_log().record_decode_only_frame(epoch, {sequence}, 5200ms, true);
+    }
+    deliver_frames(3, frame_count, 1);
+    return run_checker(R"(
+        {at_s = 4.9, type = "partition", sides = [["sin", "dxb"], ["fra"]]},
+        {at_s = 5.1, type = "heal", sides = [["sin", "dxb"], ["fra"]]})")
+        .frames.decodable;
+  };
+  EXPECT_EQ(count_decodable_frames(3), count_decodable_frames(0));
+}
+
 TEST_F(ViewerCheckerTest, RejectsDuplicate) {
   deliver_frames(0, 100);
   deliver_frames(99);
