@@ -86,6 +86,8 @@ struct ClosePublisher {
   PublisherId publisher{};
   /// The broadcast is over, as opposed to a lost connection.
   bool ends_stream = false;
+  /// Frames that the edge discarded after the last `PublishFrame`.
+  uint64_t lost_frame_count = 0;
 };
 
 /// Answered by `SegmentsListed`.
@@ -123,6 +125,8 @@ struct StreamStateChanged {
   StreamId stream{};
   Epoch epoch;
   StreamState state = StreamState::unknown;
+  /// See `StreamRecord`. It can overtake the last frames.
+  FrameSequence end_sequence;
 };
 
 struct TicketIssued {

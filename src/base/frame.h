@@ -83,6 +83,8 @@ struct StreamRecord {
   Epoch epoch;
   StreamState state = StreamState::unknown;
   NodeId ingest_node;
+  /// After the session's last frame; 0 until its ingest node has released it.
+  FrameSequence end_sequence;
 
   auto operator<=>(const StreamRecord&) const = default;
 };

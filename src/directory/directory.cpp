@@ -174,8 +174,8 @@ bool Directory::is_home_site(const WatchEntry& entry) const {
 
 void Directory::merge_record(WatchEntry& entry, const StreamRecord& record, bool has_location,
                              TimePoint now) {
-  const auto order =
-      std::tie(record.epoch, record.state) <=> std::tie(entry.record.epoch, entry.record.state);
+  const auto order = std::tie(record.epoch, record.state, record.end_sequence) <=>
+                     std::tie(entry.record.epoch, entry.record.state, entry.record.end_sequence);
   if (order < 0) {
     return;
   }
@@ -188,6 +188,7 @@ void Directory::merge_record(WatchEntry& entry, const StreamRecord& record, bool
   entry.may_report_to_ingest_site |= record.epoch != entry.record.epoch;
   entry.record.epoch = record.epoch;
   entry.record.state = record.state;
+  entry.record.end_sequence = record.end_sequence;
   if (has_location) {
     entry.is_ingest_site = record.ingest_node.site == view_.get_local_node().site;
     entry.may_report_to_ingest_site =
@@ -204,7 +205,7 @@ void Directory::merge_record(WatchEntry& entry, const StreamRecord& record, bool
     entry.record.ingest_node = record.ingest_node;
   }
   if (order > 0 && entry.level == WatchLevel::node) {
-    host_.handle_stream_state(entry.name.get_id(), record.epoch, record.state);
+    host_.handle_stream_record(entry.name.get_id(), record);
   }
 }
 

@@ -19,7 +19,7 @@ class DirectoryHost {
 
   /// At a node with viewers.
   virtual void set_receiving(StreamId stream, bool is_receiving, TimePoint now) = 0;
-  virtual void handle_stream_state(StreamId stream, const Epoch& epoch, StreamState state) = 0;
+  virtual void handle_stream_record(StreamId stream, const StreamRecord& record) = 0;
 
   /// At the stream's owner in a site.
   virtual void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) = 0;

@@ -98,10 +98,10 @@ struct WatchEntry {
   std::vector<SiteExpiry> departed_sites;
 };
 
-/// Identifies a record's epoch and state.
+/// Identifies a record's epoch, state and end sequence.
 inline uint32_t compute_record_digest(const StreamRecord& record) {
   const Epoch& epoch = record.epoch;
-  uint64_t digest = std::to_underlying(record.state);
+  uint64_t digest = record.end_sequence.value << 8 | std::to_underlying(record.state);
   for (const uint64_t part :
        {epoch.generation, epoch.start_nonce, uint64_t{epoch.attempt}, epoch.connection_id}) {
     digest = mix_bits(digest) ^ part;

@@ -86,9 +86,15 @@ void LiveStream::append_entry(Entry entry, TimePoint ingest_time, TimePoint now)
   wake_idle_subscriptions(ingest_time, now);
 }
 
-void LiveStream::set_state(const Epoch& epoch, StreamState state, TimePoint now) {
-  state_ = {name_.get_id(), epoch, state};
-  ++state_version_;
+void LiveStream::set_state(const StreamStateChanged& state, TimePoint now) {
+  if (state.epoch != state_.epoch || state.state != state_.state) {
+    ++state_version_;
+  }
+  state_ = state;
+  if (state.end_sequence.value > 0) {
+    closed_session_ = {{state.epoch, state.end_sequence - 1}, now + relay_frame_deadline};
+    table_.session_expiries_.emplace_back(closed_session_->expiry_time, name_.get_id());
+  }
   wake_idle_subscriptions(now, now);
 }
 
@@ -284,6 +290,15 @@ void StreamTable::report_changes() {
     }
   }
   requests_.clear();
+}
+
+void StreamTable::expire_closed_sessions(TimePoint now) {
+  for (; !session_expiries_.empty() && session_expiries_.front().first <= now;
+       session_expiries_.pop_front()) {
+    if (LiveStream* stream = find_stream(session_expiries_.front().second)) {
+      stream->wake_idle_subscriptions(now, now);
+    }
+  }
 }
 
 void StreamTable::evict_expired_entries(TimePoint now) {

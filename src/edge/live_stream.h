@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <boost/circular_buffer.hpp>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <variant>
@@ -22,6 +23,13 @@ class LiveStream {
  public:
   using Entry = std::variant<StreamFrame, Gap>;
 
+  /// A session that its ingest node has released.
+  struct ClosedSession {
+    FramePosition last_frame;
+    /// From this time on, all its frames are past their deadline.
+    TimePoint expiry_time;
+  };
+
   /// The oldest entry is evicted beyond this count, which viewers that still need it see as a gap.
   static constexpr size_t max_entry_count = 4096;
 
@@ -29,7 +37,7 @@ class LiveStream {
 
   void append_frame(FramePtr frame, TimePoint now);
   void append_gap(const Gap& gap, TimePoint now);
-  void set_state(const Epoch& epoch, StreamState state, TimePoint now);
+  void set_state(const StreamStateChanged& state, TimePoint now);
   void evict_expired_entries(TimePoint now);
 
   void add_viewer(bool is_resuming);
@@ -65,8 +73,11 @@ class LiveStream {
 
   [[nodiscard]] const StreamName& get_name() const { return name_; }
   [[nodiscard]] const StreamStateChanged& get_state() const { return state_; }
-  /// Rises with each `set_state`; 0 before the first.
+  /// Rises with each change of the epoch or the state; 0 before the first.
   [[nodiscard]] uint64_t get_state_version() const { return state_version_; }
+  [[nodiscard]] const std::optional<ClosedSession>& get_closed_session() const {
+    return closed_session_;
+  }
   [[nodiscard]] EdgeStatistics& get_statistics() const;
 
  private:
@@ -95,6 +106,8 @@ class LiveStream {
 
   StreamStateChanged state_;
   uint64_t state_version_ = 0;
+  /// The newest one; it outlasts the next session's claim.
+  std::optional<ClosedSession> closed_session_;
   std::optional<FramePosition> newest_position_;
   StreamFrameBuilder frame_builder_;
   /// Kept from the first fast start request on, or from a fetch until the next keyframe, so other
@@ -116,6 +129,8 @@ class StreamTable {
   /// Sends the changed viewer counts and the requests, and deletes the streams that have
   /// no viewer. Call once per event loop iteration.
   void report_changes();
+  /// Wakes the viewers that may still wait for the last frames of an expired session.
+  void expire_closed_sessions(TimePoint now);
   /// Frees the frames of streams that have stopped. Visits every stream, so call it rarely.
   void evict_expired_entries(TimePoint now);
 
@@ -130,6 +145,8 @@ class StreamTable {
   absl::flat_hash_map<StreamId, std::unique_ptr<LiveStream>> streams_;
   std::vector<LiveStream*> changed_streams_;
   std::vector<std::pair<StreamId, EdgeCommand>> requests_;
+  /// The `expiry_time` of each unexpired closed session, in rising order.
+  std::deque<std::pair<TimePoint, StreamId>> session_expiries_;
   /// The budget of recovery requests is full again at this time.
   TimePoint recovery_budget_refill_time_ = TimePoint::min();
 };

@@ -45,13 +45,9 @@ void Publication::upload_segment(uint32_t index, SharedBytes bytes) {
   }
 }
 
-void Publication::end_stream() {
-  close_publisher(true);
-}
-
-void Publication::close_publisher(bool ends_stream) {
+void Publication::close_publisher(bool ends_stream, uint64_t lost_frame_count) {
   if (state_ != State::idle && state_ != State::closed) {
-    worker_.send_command(ClosePublisher{id_, ends_stream});
+    worker_.send_command(ClosePublisher{id_, ends_stream, lost_frame_count});
   }
   state_ = State::closed;
 }

@@ -38,8 +38,9 @@ class Publication {
                      std::optional<SegmentPosition> segment = std::nullopt);
   void upload_segment(uint32_t index, SharedBytes bytes);
 
-  /// Tells viewers that the broadcast is over. No call to the listener follows.
-  void end_stream();
+  /// See `ClosePublisher`. No call to the listener follows.
+  void close_publisher(bool ends_stream, uint64_t lost_frame_count = 0);
+  void end_stream() { close_publisher(true); }
 
   /// Called by the worker with the events that carry this publication's id.
   void handle_event(const CoreEvent& event);
@@ -49,8 +50,6 @@ class Publication {
 
  private:
   enum class State : uint8_t { idle, ticket_requested, claiming, accepted, closed };
-
-  void close_publisher(bool ends_stream);
 
   Worker& worker_;
   PublisherId id_;

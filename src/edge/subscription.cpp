@@ -112,6 +112,10 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count, boo
       skip_gap(std::get<Gap>(entry), output, now);
     }
   }
+  if (const auto last = find_missing_last_frame();
+      last && cursor_ == end_index && now >= stream_.get_closed_session()->expiry_time) {
+    skip_expired(*last, false, output);
+  }
   write_pending_gap(output);
   if (std::exchange(is_decoding_interrupted_, false)) {
     stream_.request_recovery_keyframe(now);
@@ -119,7 +123,8 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count, boo
   if (cursor_ < end_index) {
     return false;
   }
-  if (state_version_ != stream_.get_state_version()) {
+  // A viewer may leave at `ended`, so the state follows the last frame or its gap.
+  if (state_version_ != stream_.get_state_version() && !find_missing_last_frame()) {
     state_version_ = stream_.get_state_version();
     encoder_.write_stream_state(stream_.get_state().epoch, stream_.get_state().state, output);
   }
@@ -242,11 +247,20 @@ void Subscription::skip_gap(const Gap& gap, OutputBatch& output, TimePoint now) 
   }
 }
 
+std::optional<FramePosition> Subscription::find_missing_last_frame() const {
+  const auto& session = stream_.get_closed_session();
+  return session && next_ && *next_ <= session->last_frame ? std::optional(session->last_frame)
+                                                           : std::nullopt;
+}
+
 bool Subscription::try_enter_session(const FramePosition& position, OutputBatch& output) {
   if (position < *next_) {
     return false;
   }
   if (position.epoch != next_->epoch) {
+    if (const auto last = find_missing_last_frame(); last && last->epoch == next_->epoch) {
+      skip_until(last->sequence + 1, skip_reason_, output);
+    }
     write_pending_gap(output);
     next_ = {position.epoch, FrameSequence{}};
     awaited_frame_ = AwaitedFrame::session_start;

@@ -103,6 +103,9 @@ class Subscription : public boost::intrusive::list_base_hook<
   [[nodiscard]] bool is_within_join(TimePoint ingest_time) const;
   /// If `position` is the first to arrive and `ingest_time` makes the join late, sets `next_`.
   void detect_late_join(const FramePosition& position, TimePoint ingest_time);
+  /// The last frame of the stream's closed session, if the viewer has started and has yet to get
+  /// that frame or its gap.
+  [[nodiscard]] std::optional<FramePosition> find_missing_last_frame() const;
   /// Returns false if the viewer is already past `position`. Otherwise enters its session.
   bool try_enter_session(const FramePosition& position, OutputBatch& output);
   /// Marks the frames from `next_` up to `end`, exclusive, as lost.

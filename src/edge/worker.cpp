@@ -221,7 +221,7 @@ void Worker::handle_event(CoreEvent& event, TimePoint now) {
           }
         } else if constexpr (std::is_same_v<Event, StreamStateChanged>) {
           if (LiveStream* stream = streams_.find_stream(content.stream)) {
-            stream->set_state(content.epoch, content.state, now);
+            stream->set_state(content, now);
           }
         } else if constexpr (std::is_same_v<Event, ConnectivityChanged>) {
           status_.is_isolated = content.is_isolated;
@@ -333,6 +333,7 @@ void Worker::complete_request(RequestId request, CoreEvent& event) {
 void Worker::run_maintenance() {
   const TimePoint now = record_activity();
   sample_utilization(now);
+  streams_.expire_closed_sessions(now);
   if (now >= next_eviction_time_) {
     next_eviction_time_ = now + eviction_interval;
     streams_.evict_expired_entries(now);

@@ -99,17 +99,12 @@ void MediaIngest::prefetch_ingest_streams(std::span<const StreamId> streams) con
 }
 
 void MediaIngest::finish_sending(StreamId stream, const SessionEnd& end, TimePoint now) {
-  if (end.discarded_end.value > 0) {
-    open_session(stream, end.epoch);
-  }
-  const auto position = streams_.find(stream);
-  if (position == streams_.end()) {
+  if (end.end_sequence.value == 0) {
     return;
   }
-  Stream& state = position->second;
-  if (state.session && state.session->epoch == end.epoch) {
-    Session& session = *state.session;
-    session.seen_end = std::max(session.seen_end, end.discarded_end);
+  Stream& state = open_session(stream, end.epoch);
+  if (Session& session = *state.session; session.epoch == end.epoch) {
+    session.seen_end = std::max(session.seen_end, end.end_sequence);
     session.last_destinations = state.demand.destinations;
     session.is_final = end.is_final;
     announce_gap(state, session.sent_end, session.seen_end, now);

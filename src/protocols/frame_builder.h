@@ -33,6 +33,8 @@ class FrameBuilder {
   void interrupt_video();
 
   void record_lost_frame() { ++lost_frame_count_; }
+  /// The losses that no built frame has reported yet.
+  [[nodiscard]] uint64_t get_lost_frame_count() const { return lost_frame_count_; }
 
   [[nodiscard]] bool has_video_started() const { return has_video_started_; }
 

@@ -49,8 +49,10 @@ void IngestSession::claim_stream() {
                              {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr});
 }
 
-Result<void> IngestSession::publish_frame(MediaFrame media, TimePoint ingest_time) {
-  const FrameSequence sequence = std::exchange(next_sequence_, next_sequence_ + 1);
+Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_time) {
+  MediaFrame& media = frame.media;
+  const FrameSequence sequence = next_sequence_ + frame.lost_frame_count;
+  next_sequence_ = sequence + 1;
   if (publication_->is_accepted()) {
     publication_->publish_frame(sequence, ingest_time, std::move(media));
     return {};

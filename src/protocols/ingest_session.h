@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "edge/worker.h"
+#include "protocols/frame_builder.h"
 
 namespace zephyr {
 
@@ -44,10 +45,12 @@ class IngestSession final : private PublicationListener {
   void handle_ping_reply();
   void handle_ping_timeout();
 
-  Result<void> publish_frame(MediaFrame media, TimePoint ingest_time);
-  /// Leaves `count` sequence numbers unused; viewers get them as a gap before the next frame.
-  void skip_frames(uint64_t count) { next_sequence_ = next_sequence_ + count; }
-  void end_stream() { publication_->end_stream(); }
+  /// Viewers get `frame.lost_frame_count` frames as a gap before it.
+  Result<void> publish_frame(BuiltFrame frame, TimePoint ingest_time);
+  /// See `ClosePublisher`. Only the first call has an effect.
+  void close_session(bool ends_stream, uint64_t lost_frame_count = 0) {
+    publication_->close_publisher(ends_stream, lost_frame_count);
+  }
 
  private:
   struct PendingFrame {

@@ -149,7 +149,7 @@ class RtmpConnection final : public ConnectionHandler {
     }
     const TimePoint ingest_time = ingest_times_.estimate_ingest_time(
         arrival_time_, (*frame)->decode_time, connection_.get_worker().get_time());
-    return ingest_->publish_frame(std::move(**frame), ingest_time);
+    return ingest_->publish_frame({std::move(**frame)}, ingest_time);
   }
 
   /// The tags' timestamps are relative to the first tag's, which the message's replaces.
@@ -290,7 +290,7 @@ class RtmpConnection final : public ConnectionHandler {
       return;
     }
     if (ingest_) {
-      ingest_->end_stream();
+      ingest_->close_session(/*ends_stream=*/true);
     }
     ingest_.reset();
     viewer_.reset();

@@ -145,6 +145,7 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
   } else {
     to_proto(request.epoch, output.mutable_claim()->mutable_epoch());
     output.mutable_claim()->set_phase(static_cast<session_proto::Phase>(request.target_level));
+    output.mutable_claim()->set_end_sequence(request.end_sequence.value);
   }
 }
 
@@ -318,6 +319,9 @@ void Claimant::release_request(Request& request, bool ends_stream, TimePoint now
   if (request.stage == Stage::reserving || !request.was_sent) {
     erase_request(request);
     return;
+  }
+  if (request.stage == Stage::accepted) {
+    request.end_sequence = context_.listener.get_end_sequence(request.publisher);
   }
   request.stage = Stage::releasing;
   request.cell->undecided_request_ids.erase(request.id);

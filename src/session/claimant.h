@@ -61,6 +61,8 @@ class Claimant {
     /// What each member has confirmed under its current grant; 0 for nothing.
     std::array<uint64_t, max_cell_size> levels{};
     TimePoint deadline;
+    /// Set at the release of an accepted claim.
+    FrameSequence end_sequence;
     /// Until it is set, no registrar knows the request, and closing it needs no release.
     bool was_sent = false;
 

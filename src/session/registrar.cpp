@@ -116,8 +116,11 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
       holders_.erase(holder);
       orphans_.add_orphan(stream, now);
     }
+    const FrameSequence end_sequence{claim.end_sequence()};
     if (claim.phase() == session_proto::PHASE_ENDED) {
-      merge_record(entry, {epoch, StreamState::ended, ingest_node}, now);
+      merge_record(entry, {epoch, StreamState::ended, ingest_node, end_sequence}, now);
+    } else if (end_sequence.value > 0) {
+      merge_record(entry, {epoch, StreamState::live, ingest_node, end_sequence}, now);
     }
     leases_.add_answer(requester.edge, requester.request_id, claim.phase());
     return;
@@ -157,7 +160,12 @@ void Registrar::answer_requests(StreamId stream) {
   }
 }
 
-void Registrar::merge_record(RegistrarEntry& entry, const StreamRecord& record, TimePoint now) {
+void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoint now) {
+  // A quorum can end a session before its release arrives.
+  if (record.epoch == entry.record.epoch) {
+    record.state = std::max(record.state, entry.record.state);
+    record.end_sequence = std::max(record.end_sequence, entry.record.end_sequence);
+  }
   if (record <= entry.record) {
     return;
   }

@@ -57,7 +57,7 @@ class Registrar {
   /// Sends the vote and the reservations of `stream` that no longer wait for anything.
   void answer_requests(StreamId stream);
   /// Revokes the holder if `record` supersedes or ends its epoch.
-  void merge_record(RegistrarEntry& entry, const StreamRecord& record, TimePoint now);
+  void merge_record(RegistrarEntry& entry, StreamRecord record, TimePoint now);
   RegistrarEntry* merge_entry(const session_proto::Entry& input, TimePoint now);
   void remove_edge(const EdgeId& edge, TimePoint now);
 

@@ -15,6 +15,9 @@ class SessionListener {
   /// A quorum has voted, so no lower epoch can admit another frame.
   virtual void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint now) = 0;
 
+  /// The sequence number after the last frame of a publisher whose claim is being released.
+  [[nodiscard]] virtual FrameSequence get_end_sequence(PublisherId publisher) const = 0;
+
   /// The last event for the publisher. Never follows `Sessions::close_publisher`.
   virtual void handle_publisher_closed(PublisherClosed event, TimePoint now) = 0;
 

@@ -103,9 +103,8 @@ class DirectoryNode final : NetworkView, MessageSender, DirectoryHost {
   void set_receiving(StreamId /*stream*/, bool value, TimePoint /*now*/) override {
     is_receiving = value;
   }
-  void handle_stream_state(StreamId /*stream*/, const Epoch& /*epoch*/,
-                           StreamState value) override {
-    state = value;
+  void handle_stream_record(StreamId /*stream*/, const StreamRecord& value) override {
+    state = value.state;
   }
   void set_site_receivers(StreamId /*stream*/, std::span<const NodeIndex> nodes) override {
     receivers.assign(nodes.begin(), nodes.end());

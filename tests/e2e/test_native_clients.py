@@ -1,7 +1,9 @@
 """`zephyr publish`, `watch` and `replay`, and the client library's failover, on real relays."""
 
+import re
 import socket
 import subprocess
+import time
 
 import pytest
 from http_tools import fetch_json
@@ -10,6 +12,8 @@ from scenario_tools import assert_promises_held, write_small_scenario
 
 STREAM = "europe.show"
 CLIP_DURATION_S = 6
+# After the end of a session, until its last gap notice has expired.
+GAP_NOTICE_DURATION_S = 3.5
 
 
 @pytest.fixture(scope="module")
@@ -67,6 +71,22 @@ def test_recording_is_complete_after_publisher_edge_dies(
     assert_exit_code(replay, 0)
     assert decode_video(tmp_path / "replay.flv") == expected_frames
     assert_exit_code(start_client("watch", *discover_at["cgk"]), 1, "cannot discover edges")
+
+
+def test_isolated_edge_reports_last_frames_as_gap(start_cluster, start_client, wait_until, clip):
+    cluster = start_cluster("small")
+    sides = [["cgk"], ["sin", "fra", "lon"]]
+    viewer = start_client("watch", "--edge", cluster.get_node("cgk")["native_address"])
+    edge = cluster.get_node("lon")["native_address"]
+    token = cluster.create_token(STREAM)
+    publisher = start_client("publish", clip, "--edge", edge, "--token", token)
+    wait_until(lambda: "kbit/s" in viewer.read_log(), description="two seconds arrive")
+    cluster.apply_fault(type="partition", sides=sides)
+    assert_exit_code(publisher, 0)
+    time.sleep(GAP_NOTICE_DURATION_S)
+    cluster.apply_fault(type="heal", sides=sides)
+    assert_exit_code(viewer, 0)
+    assert re.search(r"frames; [1-9]\d* in gaps", viewer.read_log())
 
 
 def test_full_edge_redirects_new_viewer(start_cluster, start_client, publish_stream, wait_until):

@@ -123,6 +123,17 @@ def test_unrepaired_uplink_loss_is_reported_as_gap(
         wait_until(has_received_gap, description="the viewer receives onGap")
 
 
+def test_frame_that_is_incomplete_at_disconnect_is_reported_as_gap(start_cluster, start_publisher):
+    cluster = start_cluster("small")
+    viewer = FlvViewer(cluster, "lon", STREAM)
+    stream_id = format_stream_id(cluster.create_token(STREAM))
+    start_publisher(cluster.get_node("lon")["srt_url"], stream_id, "-t", "4")
+    viewer.read_video_frames(1)
+    start_offset = len(viewer.data)
+    while b"onGap" not in viewer.data[start_offset:]:
+        viewer.read_tag()
+
+
 def test_relay_checks_token_and_passphrase(start_relay, start_publisher, clip, tmp_path):
     passphrase = "p" * 32
     (tmp_path / "passphrase").write_text(passphrase)

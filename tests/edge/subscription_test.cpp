@@ -294,11 +294,45 @@ TEST(SubscriptionTest, ReportsEvictedTailOfEndedStream) {
   viewer.is_blocked = true;
   worker.deliver_frame(1, 1);
   worker.deliver_frame(1, 2);
-  worker.get_stream().set_state({1}, StreamState::ended, worker.now);
+  worker.deliver_state(1, StreamState::ended);
   worker.advance_time(5s);
   worker.table.evict_expired_entries(worker.now);
   viewer.unblock(worker.now);
   EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:1-2 slow", "ended"));
+}
+
+TEST(SubscriptionTest, DeliversLastFramesThatTheEndedStateOvertakes) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 0, keyframe);
+  worker.deliver_state(1, StreamState::ended, 2);
+  worker.advance_time(400ms);
+  worker.deliver_frame(1, 1, {}, 450ms);
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:1", "ended"));
+}
+
+TEST(SubscriptionTest, ReportsMissingLastFramesOnlyToViewersThatHaveStarted) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 0, keyframe);
+  worker.advance_time(10s);
+  const RecordingViewer& new_viewer = worker.add_viewer();
+  worker.deliver_state(1, StreamState::ended, 9);
+  worker.expire_closed_sessions();
+  const RecordingViewer& resumed_viewer = worker.add_viewer({.resume_after = {{{1}, {5}}}});
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:1-8 expired", "ended"));
+  EXPECT_THAT(new_viewer.events, ElementsAre("ended"));
+  EXPECT_THAT(resumed_viewer.events, ElementsAre("1:6-8 failover", "ended"));
+}
+
+TEST(SubscriptionTest, ReportsMissingLastFramesBeforeTheNextSession) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer({.resume_after = {{{1}, {5}}}});
+  worker.deliver_state(1, StreamState::live);
+  worker.deliver_state(1, StreamState::live, 9);
+  worker.deliver_state(2, StreamState::live);
+  worker.deliver_frame(2, 0, keyframe);
+  EXPECT_THAT(viewer.events, ElementsAre("not ended", "1:6-8 failover", "2:0", "not ended"));
 }
 
 TEST(SubscriptionTest, FollowsNewSessionFromItsKeyframeAndIgnoresOldOne) {

@@ -92,6 +92,17 @@ struct VirtualWorker {
     advance_time({});
   }
 
+  void deliver_state(uint64_t generation, StreamState state, uint64_t end_sequence = 0) {
+    get_stream().set_state({name.get_id(), {generation}, state, {end_sequence}}, now);
+    advance_time({});
+  }
+
+  void expire_closed_sessions() {
+    advance_time(relay_frame_deadline);
+    table.expire_closed_sessions(now);
+    advance_time({});
+  }
+
   void advance_time(Duration duration) {
     const TimePoint end_time = now + duration;
     while (scheduler.get_next_wakeup() <= end_time) {

@@ -152,7 +152,8 @@ void TestOverlay::finish_streams() {
   for (auto& [stream, publisher] : publishers_) {
     stop_frames(stream);
     get_backbone(publisher.node)
-        .finish_sending(stream, {first_epoch}, get_node_time(publisher.node));
+        .finish_sending(stream, {first_epoch, {publisher.ingest_times.size()}},
+                        get_node_time(publisher.node));
   }
   run_for(2 * frame_deadline);
 }

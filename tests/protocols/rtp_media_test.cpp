@@ -172,6 +172,18 @@ TEST_F(RtpMediaTest, NeverPublishesFrameThatLostAnyPacketOrItsReference) {
   }
 }
 
+TEST_F(RtpMediaTest, CountsUnpublishedFramesDuringAndAfterTheWaitForALostPacket) {
+  receive_packets(send_video(true));
+  EXPECT_EQ(receiver_.count_unpublished_frames(), 0);
+  std::vector<Bytes> packets = send_video(false);
+  packets.erase(packets.begin() + 1);
+  receive_packets(packets);
+  receive_packets(send_video(false));
+  EXPECT_EQ(receiver_.count_unpublished_frames(), 2);
+  ASSERT_TRUE(receiver_.handle_timer(now_ += RtpReceiver::max_video_wait));
+  EXPECT_EQ(receiver_.count_unpublished_frames(), 2);
+}
+
 TEST_F(RtpMediaTest, CountsDamagedAndSkippedFramesAtNextKeyframe) {
   receive_packets(send_video(true));
   std::vector<Bytes> packets = send_video(false);

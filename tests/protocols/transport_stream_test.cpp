@@ -87,6 +87,15 @@ TEST(TransportStreamTest, CountsLostAndSkippedFramesAtNextKeyframeButNotAtFirst)
   EXPECT_THAT(list_lost_frame_counts(10), testing::ElementsAre(0, 0));
 }
 
+TEST(TransportStreamTest, CountsLostAndIncompleteFramesAfterTheLastReturnedOne) {
+  const Bytes stream = mux_video_frames(3, 0s, 20 * packet_size);
+  TransportStreamDemuxer demuxer;
+  ASSERT_EQ(demuxer.parse_data(ByteSpan(stream).first(35 * packet_size))->size(), 1);
+  demuxer.handle_loss();
+  ASSERT_EQ(demuxer.parse_data(ByteSpan(stream).subspan(36 * packet_size))->size(), 0);
+  EXPECT_EQ(demuxer.count_unpublished_frames(), 3);
+}
+
 TEST(TransportStreamTest, CountsLossInStreamWithoutVideo) {
   const MediaFrame frame{.track = Track::audio,
                          .configuration = std::make_shared<CodecConfiguration>(CodecConfiguration{

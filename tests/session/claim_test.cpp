@@ -129,6 +129,20 @@ TEST_F(ClaimTest, EndsTheSessionOfADeadEdgeByQuorum) {
   EXPECT_EQ(cluster_.get_state(registrar_a, stream), StreamState::live);
 }
 
+TEST_F(ClaimTest, KeepsTheEndSequenceThatOneRegistrarReceivedAcrossACellRestart) {
+  const PublisherId publisher = establish_session(first_edge, 0);
+  cluster_.disconnect_node(first_edge, {registrar_a, registrar_b});
+  cluster_.close_publisher(publisher, false);
+  cluster_.run_for(20s);
+  for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
+    cluster_.restart_node(registrar);
+    const StreamRecord record =
+        cluster_.get_sessions(registrar).find_record(StreamName::parse(stream)->get_id()).value();
+    EXPECT_EQ(record.state, StreamState::ended);
+    EXPECT_EQ(record.end_sequence, SessionCluster::end_sequence);
+  }
+}
+
 TEST_F(ClaimTest, KeepsASessionThatOnlyOneRegistrarHasLost) {
   const PublisherId publisher = establish_session(first_edge, 0);
   cluster_.disconnect_node(first_edge, {registrar_c});

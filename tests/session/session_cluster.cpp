@@ -76,6 +76,7 @@ class SessionCluster::Node final : public NetworkView,
     highest = std::max(highest, epoch);
     cluster_.accepted_publishers_.push_back(publisher);
   }
+  FrameSequence get_end_sequence(PublisherId) const override { return end_sequence; }
   void handle_publisher_closed(PublisherClosed event, TimePoint) override {
     PublisherHistory& history = cluster_.histories_[std::to_underlying(event.publisher)];
     if (std::exchange(history.is_gone, true)) {

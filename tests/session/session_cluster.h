@@ -36,6 +36,9 @@ class SessionCluster {
 
   class Node;
 
+  /// Of every session.
+  static constexpr FrameSequence end_sequence{100};
+
   SessionCluster(size_t node_count, size_t member_count, SessionConfig config = {});
   ~SessionCluster();
 

@@ -75,6 +75,8 @@ class TakeoverTest : public testing::Test, public SimulationListener {
       send_claim(issued->publisher);
     } else if (const auto* accepted = std::get_if<ClaimAccepted>(&event)) {
       sessions_[accepted->publisher].is_accepted = true;
+    } else if (const auto* state = std::get_if<StreamStateChanged>(&event)) {
+      end_sequences_[node] = state->end_sequence;
     } else if (const auto* reported = std::get_if<GapReported>(&event)) {
       if (reported->gap.epoch.attempt == 0) {
         first_session_gap_end_ = reported->gap.last + 1;
@@ -96,6 +98,7 @@ class TakeoverTest : public testing::Test, public SimulationListener {
   size_t configuration_count_ = 0;
   size_t gap_count_ = 0;
   FrameSequence first_session_gap_end_;
+  std::map<NodeId, FrameSequence> end_sequences_;
   /// For each viewer, the first frame that it received of the second session.
   std::map<std::pair<NodeId, StreamId>, FrameSequence> first_frames_;
 };
@@ -176,6 +179,31 @@ TEST_F(TakeoverTest, ReportsTheLastFramesOfASessionThatClosesWithoutLeases) {
   simulation_.run_for(3s);
   EXPECT_EQ(first_session_gap_end_.value, sessions_[PublisherId{0}].next_sequence.value);
 }
+
+/// The parameter is `ClosePublisher::ends_stream`.
+class SessionEndTest : public TakeoverTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(SessionEndTest, TellsTheEndSequenceToAnIsolatedEdgeAndToALaterOne) {
+  constexpr uint64_t lost_frame_count = 3;
+  start_watched_sessions("sin", "fra");
+  simulation_.set_node_isolated(get_node("fra"), true);
+  send_frames_for(500ms);
+  simulation_.submit_command(get_node("sin"),
+                             ClosePublisher{PublisherId{0}, GetParam(), lost_frame_count});
+  simulation_.run_for(100ms);
+  const uint64_t expected_end = sessions_[PublisherId{0}].next_sequence.value + lost_frame_count;
+
+  simulation_.submit_command(get_node("bkk"), SetViewerCount{get_name(PublisherId{0}), 1, true});
+  simulation_.run_for(1s);
+  EXPECT_EQ(end_sequences_[get_node("bkk")].value, expected_end);
+
+  simulation_.run_for(12s);
+  simulation_.set_node_isolated(get_node("fra"), false);
+  simulation_.run_for(8s);
+  EXPECT_EQ(end_sequences_[get_node("fra")].value, expected_end);
+}
+
+INSTANTIATE_TEST_SUITE_P(EndsStream, SessionEndTest, testing::Bool());
 
 }  // namespace
 }  // namespace zephyr

@@ -63,10 +63,8 @@ bool SrtPublisher::read_messages() {
     if (size <= 0) {
       // libsrt reports a shutdown and a timeout alike, but only a shutdown closely follows data.
       const bool is_shutdown = worker_.get_time() - last_message_time_ < peer_idle_timeout / 2;
-      if (is_shutdown) {
-        ingest_->end_stream();
-      }
-      close_connection(is_shutdown ? "the publisher disconnected" : "the publisher timed out");
+      close_connection(is_shutdown ? "the publisher disconnected" : "the publisher timed out",
+                       is_shutdown);
     } else if (const auto result = publish_message(
                    to_byte_span({buffer.data(), static_cast<size_t>(size)}), control);
                !result) {
@@ -97,9 +95,8 @@ Result<void> SrtPublisher::publish_message(ByteSpan message, const SRT_MSGCTRL& 
     return std::unexpected(frames.error());
   }
   for (BuiltFrame& frame : *frames) {
-    ingest_->skip_frames(frame.lost_frame_count);
     last_frame_time_ = last_message_time_;
-    if (auto result = ingest_->publish_frame(std::move(frame.media), last_message_time_); !result) {
+    if (auto result = ingest_->publish_frame(std::move(frame), last_message_time_); !result) {
       return result;
     }
   }
@@ -114,7 +111,10 @@ void SrtPublisher::check_media_timeout() {
   }
 }
 
-void SrtPublisher::close_connection(std::string_view reason) {
+void SrtPublisher::close_connection(std::string_view reason, bool ends_stream) {
+  if (ingest_) {
+    ingest_->close_session(ends_stream, demuxer_.count_unpublished_frames());
+  }
   if (handle_close_) {
     // SRT's shutdown message has no field for a reason.
     spdlog::info("closing the SRT connection of stream {}: {}", stream_name_, reason);

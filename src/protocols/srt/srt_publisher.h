@@ -31,7 +31,7 @@ class SrtPublisher {
  private:
   Result<void> publish_message(ByteSpan message, const SRT_MSGCTRL& control);
   void confirm_start();
-  void close_connection(std::string_view reason);
+  void close_connection(std::string_view reason, bool ends_stream = false);
 
   Worker& worker_;
   SRTSOCKET socket_;

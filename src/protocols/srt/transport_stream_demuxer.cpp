@@ -96,6 +96,11 @@ void TransportStreamDemuxer::handle_loss() {
   }
 }
 
+uint64_t TransportStreamDemuxer::count_unpublished_frames() const {
+  return builder_.get_lost_frame_count() +
+         std::ranges::count_if(streams_, [](const auto& stream) { return !stream.packet.empty(); });
+}
+
 Result<void> TransportStreamDemuxer::parse_packet(ByteSpan packet) {
   ByteReader reader(packet);
   const uint64_t header = reader.read_uint<4>();

@@ -25,6 +25,9 @@ class TransportStreamDemuxer {
   /// Discards incomplete frames, and video up to the next keyframe.
   void handle_loss();
 
+  /// The lost and incomplete frames after the last returned one; a lower bound.
+  [[nodiscard]] uint64_t count_unpublished_frames() const;
+
   /// Returns the number of PES packets and frames skipped since the last call.
   size_t take_skipped_count() { return std::exchange(skipped_count_, 0); }
 

@@ -101,6 +101,15 @@ void RtpReceiver::request_keyframe(TimePoint now) {
   send_requests(now);
 }
 
+uint64_t RtpReceiver::count_unpublished_frames() const {
+  std::set<uint32_t> timestamps =
+      tracks_[std::to_underlying(Track::video)].buffer.collect_timestamps();
+  if (pending_timestamp_) {
+    timestamps.insert(*pending_timestamp_);
+  }
+  return builder_.get_lost_frame_count() + timestamps.size();
+}
+
 Result<void> RtpReceiver::release_packets(TimePoint now) {
   for (const Track track : {Track::video, Track::audio}) {
     while (std::optional<OrderedPacket> packet = get_track(track).buffer.pop_packet(now)) {

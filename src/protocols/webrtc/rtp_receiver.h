@@ -38,6 +38,9 @@ class RtpReceiver {
   /// Asks the publisher until a keyframe arrives.
   void request_keyframe(TimePoint now);
 
+  /// The lost, incomplete and waiting video frames after the last published frame; a lower bound.
+  [[nodiscard]] uint64_t count_unpublished_frames() const;
+
   /// Returns the number of packets and frames skipped since the last call.
   size_t take_skipped_count() { return std::exchange(skipped_count_, 0); }
 

@@ -52,4 +52,14 @@ std::vector<uint16_t> RtpReorderBuffer::collect_requests(TimePoint now) {
   return sequences;
 }
 
+std::set<uint32_t> RtpReorderBuffer::collect_timestamps() const {
+  std::set<uint32_t> timestamps;
+  for (const auto& [sequence, packet] : packets_) {
+    if (!packet.payload.empty()) {
+      timestamps.insert(packet.header.timestamp);
+    }
+  }
+  return timestamps;
+}
+
 }  // namespace zephyr

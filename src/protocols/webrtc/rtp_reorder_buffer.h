@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocols/webrtc/rtp_packet.h"
@@ -36,6 +37,9 @@ class RtpReorderBuffer {
 
   /// Returns the missing sequence numbers that were not requested within `request_interval`.
   std::vector<uint16_t> collect_requests(TimePoint now);
+
+  /// Returns the timestamps of the frames that have a waiting packet.
+  [[nodiscard]] std::set<uint32_t> collect_timestamps() const;
 
  private:
   Duration max_wait_;

@@ -28,7 +28,7 @@ class WhipSession final : public WebrtcSession {
  private:
   void close_by_peer() override {
     if (!is_closed()) {
-      ingest_->end_stream();
+      close_ingest(/*ends_stream=*/true);
     }
     WebrtcSession::close_by_peer();
   }
@@ -37,13 +37,8 @@ class WhipSession final : public WebrtcSession {
     receiver_ = std::make_unique<RtpReceiver>(
         get_request().offer.formats,
         RtpReceiver::Callbacks{
-            .publish_frame = std::bind_front(&WhipSession::publish_frame, this),
+            .publish_frame = std::bind_front(&IngestSession::publish_frame, ingest_.get()),
             .send_rtcp = [this](Bytes packet) { send_rtcp(std::move(packet)); }});
-  }
-
-  Result<void> publish_frame(BuiltFrame frame, TimePoint ingest_time) {
-    ingest_->skip_frames(frame.lost_frame_count);
-    return ingest_->publish_frame(std::move(frame.media), ingest_time);
   }
 
   void handle_rtp(ByteSpan packet, TimePoint arrival_time) override {
@@ -64,8 +59,15 @@ class WhipSession final : public WebrtcSession {
   }
 
   void release_stream() override {
+    close_ingest(/*ends_stream=*/false);
     receiver_.reset();
     ingest_.reset();
+  }
+
+  void close_ingest(bool ends_stream) {
+    if (ingest_) {
+      ingest_->close_session(ends_stream, receiver_ ? receiver_->count_unpublished_frames() : 0);
+    }
   }
 
   void request_keyframe() {

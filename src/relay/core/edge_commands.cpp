@@ -86,6 +86,7 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, PublishFrame& command, Ti
     return;
   }
   Publisher& publisher = publishers_.at(command.publisher);
+  publisher.end_sequence = command.sequence + 1;
   admit_held_frames(publisher, now);
   admit_frame(publisher, command, now);
 }
@@ -117,7 +118,7 @@ void NodeCore::hold_frame(PublishFrame&& frame) {
   if (entry != publishers_.end() && entry->second.epoch) {
     Publisher& publisher = entry->second;
     held_publishers_.insert(frame.publisher);
-    publisher.unleased_end = frame.sequence + 1;
+    publisher.end_sequence = frame.sequence + 1;
     const size_t size = frame.media.payload.size();
     if (publisher.held_frames.size() < max_held_frame_count &&
         publisher.held_bytes + size <= max_held_bytes) {
@@ -159,7 +160,12 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const UploadSegment& comm
 void NodeCore::execute_command(WorkerIndex /*worker*/, const ClosePublisher& command,
                                TimePoint now) {
   const auto entry = publishers_.find(command.publisher);
-  if (entry != publishers_.end() && !entry->second.held_frames.empty()) {
+  if (entry == publishers_.end()) {
+    return;
+  }
+  Publisher& publisher = entry->second;
+  publisher.end_sequence = publisher.end_sequence + command.lost_frame_count;
+  if (!publisher.held_frames.empty()) {
     pending_closes_.emplace(command.publisher, PendingClose{command, now + max_close_delay});
   } else {
     close_publisher(command, now);
@@ -232,7 +238,7 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
   storage_.stop_recording(id, now);
   const bool is_final =
       cause == PublicationEventType::ended || cause == PublicationEventType::disconnected;
-  backbone_.finish_sending(stream, {*entry.mapped().epoch, entry.mapped().unleased_end, is_final},
+  backbone_.finish_sending(stream, {*entry.mapped().epoch, entry.mapped().end_sequence, is_final},
                            now);
   const auto accepted = accepted_publishers_.find(stream);
   if (accepted != accepted_publishers_.end() && accepted->second == id) {

@@ -126,8 +126,8 @@ void NodeCore::set_receiving(StreamId stream, bool is_receiving, TimePoint now) 
   }
 }
 
-void NodeCore::handle_stream_state(StreamId stream, const Epoch& epoch, StreamState state) {
-  fan_out_.deliver_state({stream, epoch, state});
+void NodeCore::handle_stream_record(StreamId stream, const StreamRecord& record) {
+  fan_out_.deliver_state({stream, record.epoch, record.state, record.end_sequence});
 }
 
 void NodeCore::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) {

@@ -96,8 +96,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     /// Frames that arrived while the leases had lapsed, and their payload bytes.
     std::vector<PublishFrame> held_frames;
     size_t held_bytes = 0;
-    /// After the last frame that arrived without a lease, whether it was held or dropped.
-    FrameSequence unleased_end;
+    /// After the last frame, whether it was admitted, held or dropped.
+    FrameSequence end_sequence;
     ConfigurationRepeater configuration_repeater;
   };
 
@@ -140,7 +140,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   // DirectoryHost
   [[nodiscard]] std::optional<StreamRecord> find_registrar_record(StreamId stream) const override;
   void set_receiving(StreamId stream, bool is_receiving, TimePoint now) override;
-  void handle_stream_state(StreamId stream, const Epoch& epoch, StreamState state) override;
+  void handle_stream_record(StreamId stream, const StreamRecord& record) override;
   void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) override;
   bool try_add_graft(StreamId stream, SiteId site, TimePoint now) override;
   void remove_graft(StreamId stream, SiteId site) override;
@@ -151,6 +151,9 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   // SessionListener
   void handle_ticket_issued(TicketIssued event, TimePoint now) override;
   void handle_claim_accepted(PublisherId publisher, const Epoch& epoch, TimePoint now) override;
+  [[nodiscard]] FrameSequence get_end_sequence(PublisherId publisher) const override {
+    return publishers_.at(publisher).end_sequence;
+  }
   void handle_publisher_closed(PublisherClosed event, TimePoint now) override;
   void handle_record_change(const StreamName& name, const StreamRecord& record,
                             TimePoint now) override;
