@@ -23,18 +23,16 @@ constexpr Duration retransmission_margin = 30ms;
 /// Keeps a request below `max_message_bytes`.
 constexpr int max_ranges_per_request = 2048;
 
-/// An older packet, such as a retransmission, would start the receiver before the frames that
-/// passed ahead of its join, which it would then take for lost.
-bool is_after_join(const Packet& packet, TimePoint first_deadline) {
-  return packet.deadline + deadline_tolerance >= first_deadline;
-}
-
 StreamId get_event_stream(const MediaEvent& event) {
   const auto* const frame = std::get_if<FramePtr>(&event);
   return frame != nullptr ? (*frame)->stream : std::get<Gap>(event).stream;
 }
 
 }  // namespace
+
+bool MediaEgress::JoinFilter::accepts_packet(const Packet& packet) const {
+  return packet.deadline + deadline_tolerance >= first_deadline;
+}
 
 MediaEgress::MediaEgress(const ForwardingConfig& config, Router& router, PacketForwarder& forwarder,
                          MessageSender& sender)
@@ -48,11 +46,11 @@ void MediaEgress::set_site_receivers(StreamId stream, std::span<const NodeIndex>
   Stream& state = streams_[stream];
   const auto previous_receivers = std::exchange(state.site_receivers, {});
   for (const NodeIndex index : nodes) {
-    const auto* const previous = std::ranges::find(previous_receivers, index, &SiteReceiver::index);
-    if (previous != previous_receivers.end()) {
-      state.site_receivers.push_back(*previous);
+    if (const auto previous = previous_receivers.find(index);
+        previous != previous_receivers.end()) {
+      state.site_receivers.insert(*previous);
     } else if (index != local_node_.index) {
-      state.site_receivers.push_back({index, get_join_deadline(state)});
+      state.site_receivers.emplace(index, create_join_filter(state));
     }
   }
   update_stream_state(stream, state);
@@ -81,7 +79,7 @@ bool MediaEgress::try_add_graft(StreamId stream, SiteId child, TimePoint now) {
       state->arrival_age + *delay + min_graft_slack > relay_frame_deadline) {
     return false;
   }
-  state->graft_children.try_emplace(child, state->newest_deadline);
+  state->graft_children.try_emplace(child, JoinFilter{state->newest_deadline});
   update_stream_state(stream, *state);
   return true;
 }
@@ -134,16 +132,16 @@ void MediaEgress::process_packet(const Packet& packet, const Arrival& arrival, T
 
   if (arrival.is_for_site && !stream->site_receivers.empty()) {
     NodeList receivers;
-    for (const auto& [index, first_deadline] : stream->site_receivers) {
+    for (const auto& [index, filter] : stream->site_receivers) {
       const NodeId node{local_node_.site, index};
       if (node != arrival.previous_hop && node != packet.prefix.source &&
-          is_after_join(packet, first_deadline)) {
+          filter.accepts_packet(packet)) {
         receivers.push_back(index);
       }
     }
     forwarder_.send_to_site_nodes(receivers, packet, now);
   }
-  if (stream->orderer && is_after_join(packet, stream->first_deadline)) {
+  if (stream->orderer && stream->orderer_filter.accepts_packet(packet)) {
     order_packet(*stream, packet, arrival, now);
   }
 }
@@ -248,16 +246,16 @@ MediaEgress::Stream* MediaEgress::find_stream(StreamId stream) {
   return position == streams_.end() ? nullptr : &position->second;
 }
 
-TimePoint MediaEgress::get_join_deadline(const Stream& stream) const {
+MediaEgress::JoinFilter MediaEgress::create_join_filter(const Stream& stream) const {
   const bool is_view_stable = !view_change_time_ && view_version_ == router_.get_version();
-  return is_view_stable ? stream.newest_deadline : TimePoint::min();
+  return is_view_stable ? JoinFilter{stream.newest_deadline} : JoinFilter{};
 }
 
 void MediaEgress::update_stream_state(StreamId id, Stream& stream) {
   if (stream.has_local_viewers || !stream.graft_children.empty()) {
     if (!stream.orderer) {
       stream.orderer = std::make_unique<FrameOrderer>(id, events_);
-      stream.first_deadline = get_join_deadline(stream);
+      stream.orderer_filter = create_join_filter(stream);
     }
     return;
   }
@@ -299,8 +297,8 @@ void MediaEgress::order_packet(Stream& stream, const Packet& packet, const Arriv
 void MediaEgress::forward_to_grafts(const Stream& stream, const Packet& packet, RouteSpan route,
                                     TimePoint now) {
   SiteSet children;
-  for (const auto& [child, first_deadline] : stream.graft_children) {
-    if (is_after_join(packet, first_deadline)) {
+  for (const auto& [child, filter] : stream.graft_children) {
+    if (filter.accepts_packet(packet)) {
       children.insert(child);
     }
   }

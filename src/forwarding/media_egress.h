@@ -1,8 +1,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <queue>
 #include <vector>
@@ -49,21 +50,22 @@ class MediaEgress {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  struct SiteReceiver {
-    NodeIndex index = 0;
-    /// From `get_join_deadline`.
-    TimePoint first_deadline;
+  /// Withholds the packets that are older than a receiver's join. One of them, such as a
+  /// retransmission, would start the receiver before the frames that passed ahead of its join,
+  /// which it would then take for lost.
+  struct JoinFilter {
+    [[nodiscard]] bool accepts_packet(const Packet& packet) const;
+
+    TimePoint first_deadline = TimePoint::min();
   };
 
   struct Stream {
     /// Exists while there are local viewers or grafts.
     std::unique_ptr<FrameOrderer> orderer;
     bool has_local_viewers = false;
-    /// From `get_join_deadline`, for the orderer.
-    TimePoint first_deadline = TimePoint::min();
-    absl::InlinedVector<SiteReceiver, 2> site_receivers;
-    /// Each grafted site, and `newest_deadline` at the time of its graft.
-    std::map<SiteId, TimePoint> graft_children;
+    JoinFilter orderer_filter;
+    boost::container::small_flat_map<NodeIndex, JoinFilter, 2> site_receivers;
+    boost::container::flat_map<SiteId, JoinFilter> graft_children;
     TimePoint newest_deadline = TimePoint::min();
     /// Of the latest fragment; `last_arrival` is empty before the first.
     NodeId ingest_node;
@@ -85,8 +87,8 @@ class MediaEgress {
   void process_queued_packets(TimePoint now);
   void process_packet(const Packet& packet, const Arrival& arrival, TimePoint now);
   Stream* find_stream(StreamId stream);
-  /// The earliest deadline of the packets for a node that joins the stream now.
-  [[nodiscard]] TimePoint get_join_deadline(const Stream& stream) const;
+  /// For a node that joins the stream now.
+  [[nodiscard]] JoinFilter create_join_filter(const Stream& stream) const;
   /// Creates or destroys the orderer as needed, and erases the entry if nothing uses it.
   void update_stream_state(StreamId id, Stream& stream);
   void order_packet(Stream& stream, const Packet& packet, const Arrival& arrival, TimePoint now);
