@@ -70,7 +70,11 @@ void FrameOrderer::add_gap_notice(const GapNotice& notice, TimePoint time, TimeP
   if (!admit_position(notice.epoch, end, time, now)) {
     return;
   }
-  is_end_known_ = is_end_known_ || notice.is_final;
+  if (notice.is_final) {
+    end_notice_ = EndNotice::final;
+  } else if (notice.count == 0) {
+    end_notice_ = EndNotice::provisional;
+  }
   if (end > *next_sequence_) {
     const FrameSequence first = std::max(notice.first, *next_sequence_);
     if (!slots_.try_emplace(first, Slot{time, end - first, notice.reason}).second) {
@@ -158,7 +162,8 @@ bool FrameOrderer::admit_position(const Epoch& epoch, FrameSequence sequence, Ti
     finish_epoch(ingest_time, now);
     epoch_ = epoch;
     next_sequence_ = reported_end_ = {};
-    is_start_open_ = is_end_known_ = false;
+    is_start_open_ = false;
+    end_notice_ = EndNotice::none;
     frame_rate_ = {};
   } else if (epoch == epoch_ && is_start_open_) {
     next_sequence_ = std::min(*next_sequence_, sequence);
@@ -169,11 +174,13 @@ bool FrameOrderer::admit_position(const Epoch& epoch, FrameSequence sequence, Ti
 void FrameOrderer::finish_epoch(TimePoint ingest_time, TimePoint now) {
   emit_slots({std::numeric_limits<uint64_t>::max()}, now);
   const auto& newest = frame_rate_.get_newest_sample();
-  if (is_end_known_ || !newest || ingest_time - newest->ingest_time <= frame_deadline) {
+  if (!newest || end_notice_ == EndNotice::final ||
+      (end_notice_ == EndNotice::provisional &&
+       ingest_time - newest->ingest_time <= frame_deadline)) {
     return;
   }
-  // The publisher may have kept sending to a failed node, so no node knows the number of frames.
-  const Duration silence = std::min(ingest_time - newest->ingest_time, max_lost_tail_duration);
+  // An unknown number of frames is still in flight, or was sent to a failed node.
+  const Duration silence = std::min(now - newest->ingest_time, max_lost_tail_duration);
   const FrameSequence end = newest->sequence + 1 + silence / frame_rate_.estimate_interval();
   if (end > *next_sequence_) {
     emit_gap(end, GapReason::failover);

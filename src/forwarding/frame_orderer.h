@@ -60,6 +60,14 @@ class FrameOrderer {
     std::variant<FragmentBuffer, FramePtr, GapReason> content;
   };
 
+  /// The notice that has named the end of the epoch.
+  enum class EndNotice : uint8_t {
+    none,
+    /// It named the last ingested frame, but the publisher may have sent more.
+    provisional,
+    final,
+  };
+
   /// Moves to a newer epoch if necessary. Returns false if `sequence` can no longer be emitted.
   bool admit_position(const Epoch& epoch, FrameSequence sequence, TimePoint ingest_time,
                       TimePoint now);
@@ -88,8 +96,7 @@ class FrameOrderer {
   bool is_start_open_ = true;
   /// Until the first keyframe, frames sent before the node joined look like missing ones.
   bool is_joining_ = true;
-  /// A final notice has named the end of the epoch.
-  bool is_end_known_ = false;
+  EndNotice end_notice_ = EndNotice::none;
   FrameRateEstimator frame_rate_;
   std::map<FrameSequence, Slot> slots_;
 };

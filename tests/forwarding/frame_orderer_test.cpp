@@ -138,8 +138,15 @@ TEST_F(FrameOrdererTest, ReportsNoGapAfterAClosedSession) {
 
 TEST_F(FrameOrdererTest, ReportsNoGapAtAPromptHandover) {
   start_with_interval(40ms);
+  orderer.add_gap_notice({first_epoch, {11}, 0}, now, now);
   add_frame_at(300ms, 0, second_epoch);
   EXPECT_THAT(take_events(), ElementsAre("1:0"));
+}
+
+TEST_F(FrameOrdererTest, EstimatesTheLostEndIfTheNextSessionOvertakesTheEndNotice) {
+  start_with_interval(40ms);
+  add_frame_at(100ms, 0, second_epoch);
+  EXPECT_THAT(take_events(), ElementsAre("0:gap 11-12", "1:0"));
 }
 
 TEST_F(FrameOrdererTest, KeepsANoticeThatStartsAtAnIncompleteFrame) {
@@ -170,6 +177,7 @@ TEST_F(FrameOrdererTest, ReportsLateAndMalformedFramesAsGaps) {
 TEST_F(FrameOrdererTest, NewerEpochEndsTheOlderOneAndStartsAtZero) {
   start_at_keyframe();
   add_frame(2);
+  orderer.add_gap_notice({first_epoch, {3}, 0}, now, now);
   add_frame(1, {.epoch = second_epoch});
   EXPECT_THAT(take_events(), ElementsAre("0:gap 1-1", "0:2"));
   EXPECT_FALSE(add_frame(3));
