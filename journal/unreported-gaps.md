@@ -30,8 +30,40 @@ The options for the last cause were judged by reasoning; only the chosen one was
 | One frame per millisecond of silence, as for a late join | It inflates the gap counters 30 times at each site failure. |
 | The recent frame rate times the silence (chosen) | Works for every protocol. It includes the time in which the publisher reconnected and sent nothing. |
 
-A silence of under 500 ms gets no estimate, so a planned handover has no false gap. A relay of the previous
+A silence of under 500 ms after an end notice gets no estimate. A relay of the previous
 release does not mark its end notice as final; during an upgrade, its closed sessions get an estimate too.
+
+## Viewers that miss the notices
+
+Notices last 3 s and go to the sites that watched at the end. With real relays, a viewer whose site was cut off
+until 3.5 s after the end got `ended` and no gap (`test_isolated_edge_reports_last_frames_as_gap`). An edge that a
+viewer moves to gets no notice either.
+
+| Option; only the chosen one was built | Assessment |
+| --- | --- |
+| Repeat the notices for longer, or let the edge ask the ingest node | It moves the limit, and the ingest node keeps every ended session. |
+| Put the end into the record, and pass it to the `FrameOrderer` | A new edge's orderer has no position; only the viewer's cursor knows what is missing. |
+| Put the end into the record, and compare it with each cursor (chosen) | Registrars keep the record, and a watch fetches it after any outage. It costs 8 bytes per name, and one more record per watching site when a publisher disconnects. |
+
+The record cannot replace the notices. They also serve an open session without frames, a superseded session, an
+ingest node without a quorum, source repair of the last frames, and edges of the previous release. Those relays drop the
+new field, which then reads as unknown.
+
+SRT and WHIP counted lost frames only into the next frame's sequence number. The close now carries that count and
+the incomplete frames. ffmpeg writes video PES packets without a length, so the last one of each SRT broadcast
+had been dropped without a report.
+
+## A takeover within 500 ms
+
+The first rule made no estimate for a silence under 500 ms, on the guess that such a handover loses nothing.
+Comparing the audit's viewers with each other showed otherwise: on `d747c2c`, 31 of 3,502 session changes
+omitted frames that another viewer had received. 1 or 2 frames were still in flight when the new session arrived,
+or a partitioned edge had delivered 9 to 16 only locally before its publisher moved.
+
+A superseded edge sends its end notice before the next session can be accepted. The orderer now makes the estimate
+whenever that notice is missing. The estimate runs to the new session's arrival, because its first frame can
+be ingested before its acceptance. The cost is a gap that names unsent frames when only the notice was overtaken; a keyframe follows it
+anyway. Waiting for the notice would delay every failover.
 
 ## A gap before the first frame
 
