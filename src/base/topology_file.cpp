@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -64,6 +65,20 @@ NodeSpec read_node(TomlTable& table, std::set<std::string>& backbone_addresses) 
   return node;
 }
 
+/// Both copies of a segment could be stored in what the operator meant as one region.
+void warn_of_region_case(const TomlTable& table, const std::string& region,
+                         const Topology& topology) {
+  const auto first_site = std::ranges::find_if(topology.sites, [&](const SiteSpec& site) {
+    return absl::EqualsIgnoreCase(site.region, region);
+  });
+  if (first_site != topology.sites.end() && first_site->region != region) {
+    const std::string problem =
+        fmt::format(R"(is "{}", a different region from "{}"; region names are case-sensitive)",
+                    region, first_site->region);
+    spdlog::warn("{}", table.format_key_error("region", problem));
+  }
+}
+
 CellSpec read_cell(TomlTable& table, const Topology& topology) {
   CellSpec cell{.region = table.get_string("region"),
                 .version = static_cast<uint32_t>(table.get_integer("version", 1, UINT32_MAX))};
@@ -122,6 +137,7 @@ SiteSpec read_site_keys(TomlTable& table, const Topology& topology) {
   if (const SiteSpec* other = topology.find_site(site.id)) {
     table.throw_key_error("id", fmt::format(R"(is {}, the id of site "{}")", id, other->name));
   }
+  warn_of_region_case(table, site.region, topology);
   return site;
 }
 

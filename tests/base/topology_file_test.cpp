@@ -83,20 +83,32 @@ TEST(TopologyFileTest, RemovesTrailingSlashesFromClientUrls) {
             (NodeSpec{"b:1", "", "rtmp://b", "https://b:8080"}));
 }
 
-TEST(TopologyFileTest, WarnsOfUnusableNodeAddresses) {
+std::string collect_warnings(const Topology& topology) {
   std::ostringstream log;
   spdlog::default_logger()->sinks().push_back(
       std::make_shared<spdlog::sinks::ostream_sink_st>(log));
   const absl::Cleanup remover = [] { spdlog::default_logger()->sinks().pop_back(); };
+  read_topology_text(format_topology(topology));
+  return log.str();
+}
+
+TEST(TopologyFileTest, WarnsOfRegionsThatDifferOnlyInCase) {
+  Topology topology = create_topology();
+  topology.cells.clear();
+  topology.sites[0].region = topology.sites[1].region = "east";
+  EXPECT_EQ(collect_warnings(topology), "");
+  topology.sites[1].region = "East";
+  EXPECT_THAT(collect_warnings(topology), testing::HasSubstr(R"(sites[1].region is "East")"));
+}
+
+TEST(TopologyFileTest, WarnsOfUnusableNodeAddresses) {
   Topology topology = create_topology();
   topology.sites[1].nodes[0] = {"b:1", "tls://b:2", "rtmps://b", "http://b"};
-  read_topology_text(format_topology(topology));
-  EXPECT_EQ(log.str(), "");
+  EXPECT_EQ(collect_warnings(topology), "");
 
   topology.sites[1].nodes[0] = {"a:1", "b", "http://b", "b:8080"};
-  read_topology_text(format_topology(topology));
   for (const std::string key : {"backbone_address", "native_address", "rtmp_url", "http_url"}) {
-    EXPECT_THAT(log.str(), testing::HasSubstr("sites[1].nodes[0]." + key));
+    EXPECT_THAT(collect_warnings(topology), testing::HasSubstr("sites[1].nodes[0]." + key));
   }
 }
 
