@@ -132,7 +132,7 @@ void print_summary(const SimulatedWorkload& workload) {
 }  // namespace
 }  // namespace zephyr
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) try {
   using namespace zephyr;
   spdlog::set_level(spdlog::level::warn);
   Options options;
@@ -171,4 +171,7 @@ int main(int argc, char** argv) {
   SimulatedWorkload workload(options.config, load_scaled_scenario(options));
   run_workload(workload, options);
   print_summary(workload);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "overlay_simulation: {}\n", error.what());
+  return 1;
 }
