@@ -1,7 +1,5 @@
 #include "testbed/cluster.h"
 
-#include <spdlog/spdlog.h>
-
 #include <csignal>
 #include <sstream>
 
@@ -17,7 +15,6 @@ namespace {
 
 constexpr std::string_view description_file_name = "cluster.json";
 constexpr std::string_view config_file_name = "relay.toml";
-constexpr std::string_view wall_offset_file_name = "wall-offset-ms";
 constexpr int64_t max_clock_offset_ms = 10'000'000;
 constexpr size_t max_default_edge_workers = 4;
 
@@ -140,16 +137,6 @@ void Cluster::start_node(Node& node) {
   node.last_pid = node.process->get_pid();
 }
 
-void Cluster::reap_node(Node& node) {
-  node.restart_disk.reset();
-  if (node.process) {
-    ended_usage_.add_usage(node.process->measure_usage());
-    node.process.reset();
-    node.resume_time.reset();
-    node.death_time = clock_.get_time();
-  }
-}
-
 void Cluster::wait_until_ready(TimePoint deadline) {
   for (const auto& [id, node] : nodes_) {
     const std::string url = layout_.nodes.at(id).get_admin_url() + "/healthz";
@@ -197,84 +184,6 @@ void Cluster::write_description() {
       options_.state_directory / description_file_name,
       description.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
   has_description_ = true;
-}
-
-void Cluster::apply_event(const ScenarioEvent& event) {
-  if (emulator_ && !event.directions.empty()) {
-    emulator_->apply_event(event);
-  }
-  // A site's nodes die together, before the wait for any one of them.
-  for (auto& [id, node] : nodes_) {
-    if ((event.is_kill_event() || event.is_restart_event()) && !event.is_graceful && node.process &&
-        std::ranges::count(event.nodes, id) != 0) {
-      node.process->send_signal(SIGKILL);
-    }
-  }
-  for (const NodeId id : event.nodes) {
-    if (const auto entry = nodes_.find(id); entry != nodes_.end()) {
-      apply_node_event(event, id, entry->second);
-    }
-  }
-  if (event.is_restart_event() && has_description_) {
-    write_description();
-  }
-}
-
-void Cluster::apply_node_event(const ScenarioEvent& event, NodeId id, Node& node) {
-  if (event.type == EventType::skew_clock) {
-    node.wall_offset_ms += event.offset_ms;
-    write_file_atomically(node.directory / wall_offset_file_name,
-                          fmt::format("{}\n", node.wall_offset_ms));
-  } else if (event.is_pause_event()) {
-    if (node.process) {
-      node.process->send_signal(SIGSTOP);
-      node.resume_time = std::max(node.resume_time, {clock_.get_time() + event.duration});
-    }
-  } else if (event.is_graceful && node.process) {
-    node.process->send_signal(SIGTERM);
-    node.restart_disk = event.disk;
-  } else {
-    reap_node(node);
-    if (event.is_restart_event()) {
-      restart_node(id, node, event.disk);
-    }
-  }
-}
-
-void Cluster::restart_node(NodeId id, Node& node, DiskState disk) {
-  spdlog::info("restarting {} with {}", topology_.format_node(id),
-               node.disk.replace_data(disk, node.death_time));
-  start_node(node);
-}
-
-void Cluster::update_nodes() {
-  const TimePoint now = clock_.get_time();
-  for (auto& [id, node] : nodes_) {
-    if (!node.process) {
-      continue;
-    }
-    if (node.restart_disk && node.process->has_exited() && node.process->has_succeeded()) {
-      const DiskState disk = *node.restart_disk;
-      reap_node(node);
-      restart_node(id, node, disk);
-      if (has_description_) {
-        write_description();
-      }
-    } else if (node.process->has_exited()) {
-      crashes_.push_back(
-          fmt::format("relay {} {}", topology_.format_node(id), node.process->describe_exit()));
-      spdlog::error("{}", crashes_.back());
-      reap_node(node);
-      continue;
-    }
-    if (node.resume_time && now >= *node.resume_time) {
-      node.resume_time.reset();
-      node.process->send_signal(SIGCONT);
-    }
-    if (options_.snapshot_nodes.contains(id)) {
-      node.disk.update_snapshots(now);
-    }
-  }
 }
 
 ProcessUsage Cluster::measure_usage() {

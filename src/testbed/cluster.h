@@ -73,6 +73,8 @@ class Cluster {
   [[nodiscard]] EmulatorProcess* get_emulator() { return emulator_.get(); }
 
  private:
+  static constexpr std::string_view wall_offset_file_name = "wall-offset-ms";
+
   struct Node {
     explicit Node(const std::filesystem::path& path) : directory(path), disk(path) {}
 

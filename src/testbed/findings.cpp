@@ -8,7 +8,7 @@
 namespace zephyr {
 namespace {
 
-double divide_counts(uint64_t count, uint64_t expected_count) {
+double compute_frame_ratio(uint64_t count, uint64_t expected_count) {
   return expected_count == 0 ? 1 : static_cast<double>(count) / static_cast<double>(expected_count);
 }
 
@@ -45,11 +45,11 @@ FrameCounts& FrameCounts::operator+=(const FrameCounts& other) {
 }
 
 double FrameCounts::get_on_time_ratio() const {
-  return divide_counts(on_time, expected);
+  return compute_frame_ratio(on_time, expected);
 }
 
 double FrameCounts::get_decodable_ratio() const {
-  return divide_counts(decodable, expected);
+  return compute_frame_ratio(decodable, expected);
 }
 
 void Findings::merge_findings(const Findings& other) {
