@@ -6,8 +6,8 @@ namespace zephyr {
 namespace {
 
 constexpr Duration change_lifetime = 5s;
-/// Outlasts the advertisements that correct the delays once the queues have drained.
-constexpr Duration congestion_hold_time = 5s;
+/// Congestion recurs in waves, and the advertisements that reveal a wave are delayed by it.
+constexpr Duration congestion_hold_time = 30s;
 constexpr double min_changed_link_ratio = 1.0 / 3;
 /// Fewer links cause too few advertisements to sustain congestion, and may all end at one site.
 constexpr size_t min_changed_link_count = 64;

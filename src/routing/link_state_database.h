@@ -37,7 +37,8 @@ class LinkStateDatabase {
     return congestion_detector_.is_congested(now);
   }
 
-  /// For monitored peers. A peer that comes up is sent a digest.
+  /// For monitored peers. A peer that comes up is sent a digest, except after a short outage in a
+  /// congested network.
   void handle_peer_state(NodeId peer, bool is_up, TimePoint now);
 
   DatabaseChange handle_message(NodeId source, ByteSpan payload, TimePoint now);
@@ -65,6 +66,8 @@ class LinkStateDatabase {
   AdvertisementMap advertisements_;
   CongestionDetector congestion_detector_;
   std::set<NodeId> up_peers_;
+  /// Of the peers that were up before.
+  std::map<NodeId, TimePoint> failure_times_;
   /// For each advertisement that waits to be flooded, the sites known to hold it.
   std::map<SiteId, SiteSet> pending_floods_;
   TimePoint flood_time_ = never;

@@ -73,6 +73,7 @@ TEST_F(CongestionTest, SharedQueueDrainsAfterOverload) {
   measure_peak_queue_delay(8s);
   EXPECT_LT(measure_peak_queue_delay(4s), step);
   EXPECT_EQ(network.get_router(to_node(0)).find_path_delay(to_site(14)), 2 * link_delay);
+  network.run_for(30s);
   EXPECT_FALSE(is_congested());
 }
 
@@ -113,6 +114,20 @@ TEST_F(CongestionTest, AdvertisesStatusChangesAndFailureAtOnceWhileCongested) {
   network.run_for(undelayed_reaction_time);
   EXPECT_FALSE(is_link_up(1));
   EXPECT_TRUE(is_congested());
+}
+
+TEST_F(CongestionTest, OmitsDigestOnlyAfterShortOutageWhileCongested) {
+  const auto count_bytes_after_outage = [&](Duration duration) {
+    const double initial_bytes = read_metric("link_state_sent_bytes_total");
+    Router& router = network.get_router(to_node(0));
+    router.handle_channel_report(to_node(1), {.is_up = false}, network.now);
+    router.handle_channel_report(to_node(1), {.is_up = true}, network.now + duration);
+    return read_metric("link_state_sent_bytes_total") - initial_bytes;
+  };
+  EXPECT_GT(count_bytes_after_outage(0s), 0);
+  start_congestion();
+  EXPECT_EQ(count_bytes_after_outage(0s), 0);
+  EXPECT_GT(count_bytes_after_outage(10s), 0);
 }
 
 TEST_F(CongestionTest, RepeatedFailuresOfManyLinksAreNotDelayed) {
