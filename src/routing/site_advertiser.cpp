@@ -186,25 +186,30 @@ TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
       has_membership_difference(*previous, next)) {
     return urgent_time;
   }
-  const bool is_changed = previous->links != next.links || previous->nodes != next.nodes;
-  TimePoint due_time =
-      *last_origination_ + (is_changed ? site_count_ * config_.routine_interval_per_site
-                                       : config_.advertisement_refresh_interval);
-  const TimePoint significant_time = std::max(*last_origination_ + config_.advertisement_interval,
-                                              significant_budget_.get_due_time());
-  // Congestion changes the costs and states of links, and flooding those changes adds to it.
-  if (is_significant_load_change(*previous, next)) {
-    due_time = significant_time;
-  } else if (is_significant_cost_change(*previous, next)) {
-    due_time =
-        is_network_congested_ ? *last_origination_ + get_congested_interval() : significant_time;
-  }
+  const TimePoint measurement_time = get_measurement_due_time(*previous, next, *last_origination_);
   if (!has_link_state_difference(*previous, next)) {
-    return due_time;
+    return measurement_time;
   }
-  return is_network_congested_
-             ? std::max(urgent_time, std::min(due_time, congested_budget_.get_due_time()))
-             : urgent_time;
+  if (!is_network_congested_) {
+    return urgent_time;
+  }
+  return std::max(urgent_time, std::min(measurement_time, congested_budget_.get_due_time()));
+}
+
+TimePoint SiteAdvertiser::get_measurement_due_time(const Advertisement& previous,
+                                                   const Advertisement& next,
+                                                   TimePoint previous_time) const {
+  const bool is_cost_changed = is_significant_cost_change(previous, next);
+  if (is_significant_load_change(previous, next) || (is_cost_changed && !is_network_congested_)) {
+    return std::max(previous_time + config_.advertisement_interval,
+                    significant_budget_.get_due_time());
+  }
+  if (is_cost_changed) {
+    return previous_time + get_congested_interval();
+  }
+  const bool is_changed = previous.links != next.links || previous.nodes != next.nodes;
+  return previous_time + (is_changed ? site_count_ * config_.routine_interval_per_site
+                                     : config_.advertisement_refresh_interval);
 }
 
 void SiteAdvertiser::record_origination(const Advertisement* previous, const Advertisement& next,

@@ -61,6 +61,10 @@ class SiteAdvertiser {
   /// When `next` may replace the site's advertisement `previous`, which is null before the first.
   [[nodiscard]] TimePoint get_origination_time(const Advertisement* previous,
                                                const Advertisement& next) const;
+  /// The same without regard to urgent changes; `previous` was originated at `previous_time`.
+  [[nodiscard]] TimePoint get_measurement_due_time(const Advertisement& previous,
+                                                   const Advertisement& next,
+                                                   TimePoint previous_time) const;
   [[nodiscard]] Duration get_congested_interval() const {
     return site_count_ * config_.congested_interval_per_site;
   }
@@ -86,6 +90,7 @@ class SiteAdvertiser {
   TimePoint grace_end_;
   bool is_joined_ = false;
   std::optional<TimePoint> last_origination_;
+  /// Congestion changes the costs and states of links, and flooding those changes adds to it.
   bool is_network_congested_ = false;
   OriginationBudget significant_budget_;
   /// For changes of link states while the network is congested.
