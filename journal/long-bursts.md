@@ -73,4 +73,9 @@ retransmission, but that is not a sum over its links.
 Real relays, seeds 1 to 5: 91.9 to 95.5% decodable with one path (mean 93.8) and 91.7 to 97.9% with two (94.7). With a
 load average over 40 on 32 cores they gave 85 to 96% and 86 to 93%, and three of nine runs broke a promise.
 
+The stalls of such runs had two causes. Those of 1.9 to 2.3 s were single streams in runs with `overload` gaps, so probably shed.
+Those of 1.0 to 1.7 s were `slow_viewer` gaps, also in runs whose load generator was never 100 ms late. We traced one starved run: in all
+six episodes with such a gap, the buffer of a socket with dozens of subscriptions had been full for only 5 to 46 ms. The edge took any short write for
+congestion. A repaired frame is about 450 ms old, so it expired meanwhile, and its viewer waited for the next keyframe. This is not fixed.
+
 Parity that yields to all new media was no better than C. Blocks of two or four sources were no better than three.

@@ -207,7 +207,53 @@ progress logs during the run would have saved a partial result.
 
 ## A link-state storm
 
-360 relays in 90 sites, started on one busy 32-core machine, collapsed in three runs of three, with and without these remedies.
-Starved channels go down; each change is an urgent advertisement, limited only to one per 10 ms; and flooding those
-starves more channels. One run had 37,681 advertisements and 5.8 GB of link state, and accepted no publisher. Earlier runs
-of that size had started. It is not fixed. A budget for urgent advertisements might end the loop, but would delay real failures.
+360 relays in 90 sites, started on one busy 32-core machine, collapsed in three runs of three. One run had 37,681
+advertisements and 5.8 GB of link state, and accepted no publisher.
+
+We had inferred that starved relays take channels down, and that each such change is urgent. That was the smaller half. We
+logged the reason for each advertisement of 180 relays on six cores:
+
+| Reason | Advertisements |
+| --- | --- |
+| A base delay moved by 2 ms and 10%, which was urgent | 4,673 |
+| A significant change, such as 10 ms of delay | 2,977 |
+| A link went up or down | 467 |
+| All others | 220 |
+
+The relays hardly lagged. The queue was in the starved link emulator, up to 1.1 s long, and all links shared it, as they would
+share a saturated host network. It changed every delay, and each advertisement then crossed every link. On fewer cores the
+queue also took channels down, in waves.
+
+| Option | Result |
+| --- | --- |
+| Back off while the node lags | Rejected: the lag was under 10% at 6,961 of 7,008 originations. |
+| A fixed budget or exponential back-off per site, as in OSPF | Not run. It also delays a site's repeated real failures in a healthy network. |
+| A: base delay is not urgent | 90 relays on two cores: 25% fewer advertisements, and the same collapse. |
+| A, and base delay never rises | No further gain. |
+| B: A, and limits on costs and link states for 5 s after many links changed their delay | 90 relays on three cores: 1,832, 1,053 and 1,104 advertisements instead of 11,271, 3,745 and 6,664; 0.999, 1 and 0.993 on time instead of 0.456, 1 and 0.937. Two cores are too few with any option. |
+| B, and floods wait 50 ms for a batch | Up to 30% fewer messages and no better delivery. Rejected: every hop would delay a failure. |
+| C: B, held for 30 s, and no digest after a short outage | Chosen. B's state lapsed between waves. Omitting the digests alone saved 37 and 48% of the bytes. |
+| C, and idle channels are probed as if dormant | Half the datagrams; in one run it recovered as fast as C. Rejected: an idle channel would notice every failure up to 350 ms later. |
+
+The signal is the share of links whose delay changed. Every node has it in its database, no series of failures raises it, and one stalled
+site of a full mesh changes few links, though it makes every site advertise. Our first version compared that count with the configured
+links, and limited only delays; the withheld state, which follows each recovery, bypassed its limit.
+
+B started 360 relays with 925 advertisements instead of 5,371, and we took it for the fix. Then we paused the emulator for 1 s while
+3,000 viewers watched. Other work shared the 32 cores, and its load varied between the runs.
+
+| Code | Advertisements | Link state, GB | Delivery after the pause began |
+| --- | --- | --- | --- |
+| Before | 52,739; 61,969 | 8.1; 10.1 | Had collapsed when the viewers joined, and stayed under 36% |
+| Before | 11,833 | 1.9 | Complete after 2 s |
+| B | 5,637 | 1.4 | Failed again about every 10 s |
+| C | 2,094; 3,656 (a run of 80 s instead of 36) | 0.25; 0.59 | Complete after 5 s; after 4 s |
+| C | 2,539 | 0.36 | Failed again about every 5 s; 51% on time |
+
+So C bounds the flooding, at a price: links and delays that wait for their budget make its recovery slower than a lucky run
+without limits. In its bad run channels failed 48,000 times although link state was small. We suspect the probes of overdue channels.
+
+Reactions to failures are unchanged outside congestion. In the simulator, six fault scenarios with three seeds each, and seven
+faults in 10 s on 90 sites, gave the same on-time ratios and longest stalls before and after. `gray-failures`, which has a delay
+step, stalled for 299, 291 and 343 ms instead of 280, 286 and 344. With the delay of all links also changing every 3 s, the 90 sites
+stayed 0.99998 on time. A congested site that has used its burst advertises a real failure up to 2.7 s late; local repair covers that time.
