@@ -76,6 +76,6 @@ load average over 40 on 32 cores they gave 85 to 96% and 86 to 93%, and three of
 The stalls of such runs had two causes. Those of 1.9 to 2.3 s were single streams in runs with `overload` gaps, so probably shed.
 Those of 1.0 to 1.7 s were `slow_viewer` gaps, also in runs whose load generator was never 100 ms late. We traced one starved run: in all
 six episodes with such a gap, the buffer of a socket with dozens of subscriptions had been full for only 5 to 46 ms. The edge took any short write for
-congestion. A repaired frame is about 450 ms old, so it expired meanwhile, and its viewer waited for the next keyframe. This is not fixed.
+congestion. A repaired frame is about 450 ms old, so it expired meanwhile, and its viewer waited for the next keyframe. Now a full socket counts as congested only after 100 ms.
 
 Parity that yields to all new media was no better than C. Blocks of two or four sources were no better than three.

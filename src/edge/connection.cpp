@@ -196,7 +196,7 @@ void Connection::handle_blocked_write() {
     close_socket();
   } else if (state_ != State::closed) {
     worker_.statistics_.congestion_events.add();
-    is_congested_ = true;
+    writer_.start_backpressure(worker_.get_time());
     set_waiting_for_writability(true);
   }
 }
@@ -241,15 +241,15 @@ bool Connection::write_frames(TimePoint now) {
   }
   OutputBatch& batch = worker_.buffers_.output;
   batch.clear();
-  collect_output(batch, is_congested_ ? max_congested_batch_bytes : max_batch_bytes, is_congested_,
-                 now);
+  collect_output(batch, writer_.has_backpressure() ? max_congested_batch_bytes : max_batch_bytes,
+                 writer_.is_congested(now), now);
   if (!write_batch(batch)) {
     return false;
   }
   if (has_ready_subscriptions()) {
     schedule_flush(now);
   } else {
-    is_congested_ = false;
+    writer_.end_backpressure();
   }
   return true;
 }

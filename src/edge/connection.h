@@ -116,8 +116,6 @@ class Connection final : public WriteTarget,
   FileDescriptor socket_;
   State state_ = State::open;
   bool is_waiting_for_writability_ = false;
-  /// The socket has held back frames that are still pending.
-  bool is_congested_ = false;
   std::unique_ptr<TlsSession> tls_;
   size_t message_bytes_ = 0;
   SocketWriter writer_;

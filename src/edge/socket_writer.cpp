@@ -86,6 +86,10 @@ void SocketWriter::append_remainder(SharedBytes bytes) {
   remainder_.push_back(std::move(bytes));
 }
 
+void SocketWriter::start_backpressure(TimePoint now) {
+  congestion_time_ = std::min(congestion_time_, now + max_kernel_queue_age);
+}
+
 bool SocketWriter::is_kernel_queue_stale(TimePoint now) {
   if (now < checkpoint_time_ + max_kernel_queue_age) {
     return false;
@@ -93,6 +97,7 @@ bool SocketWriter::is_kernel_queue_stale(TimePoint now) {
   int unsent_bytes = 0;
   ioctl(descriptor_, SIOCOUTQNSD, &unsent_bytes);
   if (unsent_bytes >= congested_unsent_bytes && written_bytes_ - unsent_bytes < checkpoint_bytes_) {
+    congestion_time_ = now;
     return true;
   }
   checkpoint_bytes_ = written_bytes_;

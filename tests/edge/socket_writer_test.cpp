@@ -53,5 +53,18 @@ TEST(SocketWriterTest, KeepsByteOrderWhenSocketAcceptsPartOfSharedBatch) {
   EXPECT_GT(statistics.zero_copy_writes.get(), 0);
 }
 
+TEST(SocketWriterTest, IsCongestedOnlyAfterSustainedBackpressure) {
+  EdgeStatistics statistics;
+  SocketWriter writer(-1, statistics);
+  const TimePoint start_time{1000s};
+  writer.start_backpressure(start_time);
+  writer.start_backpressure(start_time + 50ms);
+  EXPECT_TRUE(writer.has_backpressure());
+  EXPECT_FALSE(writer.is_congested(start_time + 50ms));
+  EXPECT_TRUE(writer.is_congested(start_time + 100ms));
+  writer.end_backpressure();
+  EXPECT_FALSE(writer.is_congested(start_time + 1s));
+}
+
 }  // namespace
 }  // namespace zephyr
