@@ -40,6 +40,17 @@ The long lease had been hiding a slow failover of the directory's root. With 300
 accepted before it could learn its destinations; see
 [takeover-destinations.md](takeover-destinations.md).
 
+## A site that stops receiving
+
+The audit saw a stall of 1.04 s: a publisher's site stopped receiving but still sent, and the next claim took 0.87 s.
+Such a site declares its links down one by one, sees ever longer paths to the registrars, and asks for ever longer
+leases. It never gets the renewals, but the takeover waits for them. The request is now limited to its value at
+the latest renewal.
+
+Simulated on the topology of `publisher-switch.toml`, with the incoming links of each of 11 sites cut 300 or 430 ms before
+a claim (66 cases): no claim got slower, and 21 got faster, by up to 380 ms. With the old edge in the home region, the slowest
+took 375 ms instead of 740.
+
 ## Not built
 
 Skipping the wait when the old edge is *known* to be dead. Link state cannot tell dead from cut off,

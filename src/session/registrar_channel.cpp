@@ -40,6 +40,7 @@ void RegistrarChannel::apply_renewal(const session_proto::Renewal& renewal,
   }
   answered_heartbeat_time_ =
       std::max(answered_heartbeat_time_, TimePoint(Duration(renewal.heartbeat_time_us())));
+  lease_limit_ = compute_lease();
   schedule_retransmissions();
 }
 
@@ -69,7 +70,7 @@ void RegistrarChannel::flush_heartbeats(const CellSpec& cell, bool is_heartbeat_
     heartbeat.set_edge_boot_id(std::to_underlying(context_->boot_id));
     heartbeat.set_sequence(++sequence_);
     heartbeat.set_send_time_us(now.time_since_epoch().count());
-    heartbeat.set_lease_us(compute_lease().count());
+    heartbeat.set_lease_us(std::min(compute_lease(), lease_limit_).count());
     *heartbeat.mutable_grant() = grant_;
     heartbeat.set_applied_revocation_count(applied_revocation_count_);
     heartbeat.set_has_reclaimed(has_reclaimed());

@@ -49,6 +49,9 @@ class RegistrarChannel {
   NodeId registrar_;
   session_proto::Grant grant_;
   TimePoint lease_expiry_ = TimePoint::min();
+  /// `compute_lease` at the latest renewal. A node that has stopped receiving sees ever longer
+  /// detours as its links fail, and a longer lease would only delay its publishers' takeovers.
+  Duration lease_limit_ = Duration::max();
   /// The send time of the newest heartbeat that the registrar has answered.
   TimePoint answered_heartbeat_time_ = TimePoint::min();
   TimePoint next_retransmission_scan_ = TimePoint::min();

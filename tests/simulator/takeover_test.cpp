@@ -180,6 +180,21 @@ TEST_F(TakeoverTest, ReportsTheLastFramesOfASessionThatClosesWithoutLeases) {
   EXPECT_EQ(first_session_gap_end_.value, sessions_[PublisherId{0}].next_sequence.value);
 }
 
+TEST_F(TakeoverTest, WaitsForNoLongerLeaseIfTheOldSiteStopsReceiving) {
+  start_watched_sessions("cgk", "bkk");
+  send_frames_for(1s);
+  const SiteId old_site = get_node("cgk").site;
+  for (DirectionIndex direction = 0; direction < scenario_.get_direction_count(); ++direction) {
+    if (scenario_.get_destination_site(direction) == old_site) {
+      simulation_.get_link(scenario_.get_source_site(direction), old_site).set_failed(true);
+    }
+  }
+  send_frames_for(430ms);
+  start_sessions("bkk");
+  simulation_.run_for(500ms);
+  EXPECT_TRUE(sessions_[PublisherId{stream_count}].is_accepted);
+}
+
 /// The parameter is `ClosePublisher::ends_stream`.
 class SessionEndTest : public TakeoverTest, public testing::WithParamInterface<bool> {};
 
