@@ -46,3 +46,9 @@ Abseil's hash tables iterate in a different order in each process, so any use of
 make a seed unrepeatable. The trace hash covers the time and the authentication tag of every
 datagram. It was equal across processes for 30 seeds on three threads, and every failure above
 reproduced from its seed alone.
+
+## A recovery that was declared too early
+
+One seed of 1,000 failed the final replay with "both did not answer; retry later". A node's pause of 5.8 s had ended 8 ms
+before the campaign declared the recovery and killed a site. That node was still absent from every view, so the replay
+ran with two failures. Recovery now also requires that every node reaches every other.

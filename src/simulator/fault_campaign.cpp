@@ -122,6 +122,12 @@ class FaultCampaign final : public SimulationListener {
       if (!simulation_.find_core(node)->is_healthy() || simulation_.is_paused(node)) {
         return fmt::format("node {} is not healthy", format_node(node));
       }
+      const NetworkView& view = simulation_.find_core(node)->get_backbone().get_network_view();
+      for (const NodeId peer : nodes_) {
+        if (!view.find_node_status(peer)) {
+          return fmt::format("node {} does not reach {}", format_node(node), format_node(peer));
+        }
+      }
     }
     for (const SimulatedPublisher& publisher : publishers_) {
       const std::string& name = publisher.get_name().get_text();
