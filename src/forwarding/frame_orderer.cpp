@@ -71,7 +71,7 @@ void FrameOrderer::add_gap_notice(const GapNotice& notice, TimePoint time, TimeP
     return;
   }
   if (notice.is_final) {
-    end_notice_ = EndNotice::final;
+    end_notice_ = EndNotice::definite;
   } else if (notice.count == 0) {
     end_notice_ = EndNotice::provisional;
   }
@@ -174,7 +174,7 @@ bool FrameOrderer::admit_position(const Epoch& epoch, FrameSequence sequence, Ti
 void FrameOrderer::finish_epoch(TimePoint ingest_time, TimePoint now) {
   emit_slots({std::numeric_limits<uint64_t>::max()}, now);
   const auto& newest = frame_rate_.get_newest_sample();
-  if (!newest || end_notice_ == EndNotice::final ||
+  if (!newest || end_notice_ == EndNotice::definite ||
       (end_notice_ == EndNotice::provisional &&
        ingest_time - newest->ingest_time <= frame_deadline)) {
     return;

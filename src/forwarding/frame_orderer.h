@@ -65,7 +65,8 @@ class FrameOrderer {
     none,
     /// It named the last ingested frame, but the publisher may have sent more.
     provisional,
-    final,
+    /// The publisher closed the session.
+    definite,
   };
 
   /// Moves to a newer epoch if necessary. Returns false if `sequence` can no longer be emitted.

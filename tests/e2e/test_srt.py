@@ -123,7 +123,7 @@ def test_unrepaired_uplink_loss_is_reported_as_gap(
         wait_until(has_received_gap, description="the viewer receives onGap")
 
 
-def test_frame_that_is_incomplete_at_disconnect_is_reported_as_gap(start_cluster, start_publisher):
+def test_unterminated_last_pes_packet_is_reported_as_gap(start_cluster, start_publisher):
     cluster = start_cluster("small")
     viewer = FlvViewer(cluster, "lon", STREAM)
     stream_id = format_stream_id(cluster.create_token(STREAM))
