@@ -40,7 +40,6 @@ class Publication {
 
   /// See `ClosePublisher`. No call to the listener follows.
   void close_publisher(bool ends_stream, uint64_t lost_frame_count = 0);
-  void end_stream() { close_publisher(true); }
 
   /// Called by the worker with the events that carry this publication's id.
   void handle_event(const CoreEvent& event);

@@ -207,7 +207,7 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
     case ClientMessage::kClose:
       if (const auto entry = publishers_.find(channel);
           entry != publishers_.end() && message.close().ends_stream()) {
-        entry->second->publication->end_stream();
+        entry->second->publication->close_publisher(/*ends_stream=*/true);
         return make_refusal(CloseReason::unavailable, "the broadcast has ended");
       }
       remove_channel(channel);
