@@ -51,3 +51,15 @@ Commits 13d698c and 339e856 alternately, on an otherwise idle VM, seeds 1 to 3. 
 | Transit on loopback, Gbit/s per core | 4.18, 4.18, 4.03 | 4.06, 4.03, 4.31 |
 
 Only `herd` shows a cost, of up to 2%.
+
+## The cost of reference frames, end sequences and the limits on link state
+
+Commits d747c2c and 914dbee alternately, on an otherwise idle VM.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| `steady` without recording, seed 5, Gbit/s per core | 2.54, 2.50, 2.51, 2.45 | 2.37, 2.60, 2.50, 2.61 |
+| `long-haul`, `transit-failure` and `gray-failures` side by side, seed 2, relay CPU in s | 636, 631, 632 | 635, 643, 640 |
+| Viewer-frames that `gray-failures` lost, of 3 million | 1, 0, 0 | 7, 1, 3 |
+
+The last row was not traced. One candidate is that a change of base delay is no longer advertised at once.
