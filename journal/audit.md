@@ -129,9 +129,10 @@ After finding 10, subtracting the probe's measured delay from a frame's age was 
 promise counts from ingest. The reviewer refused it: it passes frames that the present rule fails.
 Violations carry the probe's delays as a note.
 
-## The last run
+## The run that confirmed finding 9
 
-`docs/guarantees.md` has its figures. The checker reported no violation, and that was wrong. It
+31.7 minutes on `339e856`: 11 relay VMs (topology seed 163), 191 faults, 54 streams, 29.9 million
+frames. Three of 20,017 viewer reconnects took 2.4 s. The checker reported no violation, and that was wrong. It
 subtracted the sum of all lags of the clients' process from a duration over its bound, and one client
 VM lost 18% of its time to its host. A second check without the subtraction flagged 65 deliveries and
 three viewers of one reconnect.
@@ -153,6 +154,51 @@ All 39 stalls over the 400 ms target had one relay at an end, whose machine took
 answer the probe in that second. Twelve of the 14 gaps at restarts are one SRT reconnect whose first
 keyframe expired.
 
+## Directed runs
+
+Random switches met finding 9 once in 30 minutes, too rarely to judge a fix. Three workloads were tried
+on the unfixed code, all on streams without audio:
+
+| Workload | Reconnects over 2 s |
+| --- | --- |
+| `--directed`: a switch from 0.6 s before to 0.2 s after each fault; links of 70 to 130 ms between regions | 0 of 1,612. Viewers changed edges before the keyframe expired. |
+| The same with only pauses and site partitions, 0.15 to 0.55 s after the switch; links of 140 to 170 ms | 13 of 2,143: 10 native viewers, 3 `zephyr watch -o` |
+| `missed_keyframe.py`: the viewers' only edge pauses until the keyframe has expired | All five kinds of viewer |
+
+The second workload changes constants in `schedule.py`, `broadcaster.py` and `link_proxy.py`.
+
+| | Promise | Seen | Cause | Fix |
+| --- | --- | --- | --- | --- |
+| 9 | `single_publisher` | Above | Above | Partial: `e0de62f`. In four runs of the second workload, 9,571 reconnects: none over 2 s for native viewers with decode-only frames (199 chains verified), 15 for `zephyr watch -o`, 13 for native viewers without them, 1 for HTTP-FLV. |
+| 11 | `stall` | 1.04 and 1.09 s in the second workload, at or just beyond the assumed 170 ms to a quorum | A publisher's site that could send but not receive asked for longer leases as its links failed, so the next claim took 0.87 and 0.96 s | `087fb07`: at most 0.53 and 0.69 s with the same seeds |
+| 12 | `deadline` | 2 and 9 last frames unreported, in 188 broadcasts that ended at a fault | The viewer changed edges as the broadcast ended | `7f8be8e`: none in 296 |
+
+- The guess that finding 9 needs a failure of the viewer's own edge was wrong. The HTTP-FLV viewer's
+  edge was healthy, and a transit site paused at about the time that the keyframe passed it.
+- The workload's native viewers now set `accepts_decode_only_frames`, as the browser does. Earlier runs'
+  viewers did not, and such a viewer remains only in the directed runs. `zephyr watch -o`, RTMP and
+  HTTP-FLV stay in every run under the unchanged rule, so a random run can still fail.
+- The checker had accepted any new epoch that starts at 0, and so could not see finding 12. A frame
+  that any viewer received was ingested, which gives the new rule its expected frames. Applied to
+  takeovers on `d747c2c`, it flagged 31 of 3,502: 1 or 2 frames still in flight, or 9 to 16 that a
+  partitioned edge had delivered only locally. The promise excludes those sessions.
+- Three runs reported crashes, lost segments and stalls of 7 s, or did not start. An interrupted audit
+  had survived in each output directory, so two clusters shared their disks and pid files; the logs had
+  over 450 refusals of a locked directory or a bound port. Alone, the same seeds showed none of it.
+
+## The last run
+
+`docs/guarantees.md` has its figures. It was the only VM run on `914dbee`, and its seeds were chosen
+before their schedules were generated. It is weaker than the previous run in two ways: it had 36 streams
+instead of 54, to fit relays of 2 cores, and no replay with a region down. That it did not meet finding 9
+says little: the directed runs suggest a chance of a few percent per run.
+
+One relay VM was replaced beforehand for 2% steal, after which all were under 0.4%. Under the real
+load they had 2 to 7%, and one had 16%, so a screening with pure CPU load predicts little. The probe
+saw no unscheduled outage, and no client process lagged for more than 3.7 s in all.
+
+The six frames that needed the lag subtraction reached two viewers while all clients started at once.
+
 ## Memory
 
 One hour on `3670fb9`, with 19,068 stream names and 153,000 served clients. Descriptors, threads and
@@ -173,10 +219,10 @@ deadlocks in `dlclose` unless NSS's modules, which libsrtp uses, are preloaded.
 
 On `339e856` all six relays stayed within the limit. The one without a registrar had quarter medians
 of 34.8, 35.6, 37.2 and 38.0 MiB: 2.4 MiB from the second to the last, against 1.0 on `7f40a25`. That
-was not traced, and one hour cannot tell it from a slow leak.
+is traced in [heap-growth.md](heap-growth.md).
 
 ## Not done
 
-- A VM run under the stricter lag rule.
+- The library's own handling of decode-only frames under the checker: `zephyr watch -o` declines them.
 - WebRTC, HLS and the browser under the checker; clock drift; a slow last mile; load near a relay's
   capacity.
