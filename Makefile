@@ -14,11 +14,20 @@ package: all
 	scripts/install-packages.sh package
 	cpack --config build/release/CPackConfig.cmake -B build/packages
 
-test: all build/tools/usr/bin/promtool
+test: all build/tools/usr/bin/promtool build/released/zephyr
 	scripts/install-packages.sh test package
 	cmake --build --preset release
 	ctest --preset release --parallel $$(nproc)
-	/usr/bin/python3 -m pytest tests/audit tests/e2e
+	/usr/bin/python3 -m pytest tests/audit tests/e2e --numprocesses $$(( ($$(nproc) + 3) / 4 ))
+
+# The last release, from which the upgrade tests start.
+RELEASED_COMMIT = 5e72855
+build/released/zephyr: | all
+	mkdir -p build/released/source
+	git archive $(RELEASED_COMMIT) | tar -x -C build/released/source
+	cd build/released/source && cmake --preset release && cmake --build --preset release -t zephyr
+	mv build/released/source/build/release/zephyr $@
+	rm -rf build/released/source
 
 # Unpacked, because installing the package would start a Prometheus server.
 build/tools/usr/bin/promtool: | all

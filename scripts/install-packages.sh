@@ -12,7 +12,8 @@ declare -A groups=(
     libsrt-gnutls-dev libsrtp2-dev libgtest-dev libgmock-dev librapidcheck-dev"
   [demo]="ffmpeg"
   [bench]="ethtool iproute2"
-  [test]="ffmpeg openssl python3-pytest python3-selenium chromium chromium-driver"
+  [test]="ffmpeg git openssl python3-pytest python3-pytest-xdist python3-selenium chromium
+    chromium-driver"
   [fuzz]="clang-19 libclang-rt-19-dev ffmpeg"
   [soak]="ffmpeg openssl python3-aiortc"
   [package]="dpkg-dev file"

@@ -10,6 +10,10 @@ namespace zephyr {
 inline CLI::Option* add_cluster_options(CLI::App& command, ClusterOptions& options) {
   command.add_option("--set", options.relay_settings, "Relay setting KEY=VALUE")
       ->allow_extra_args(false);
+  command
+      .add_option("--upgrade-from", options.initial_executable,
+                  "Executable that each relay runs until its first restart")
+      ->check(CLI::ExistingFile);
   command.add_flag_callback(
       "--no-emulator", [&options] { options.uses_emulator = false; },
       "Leave delay, loss and link events to the real network");

@@ -45,7 +45,8 @@ Cluster::Cluster(const Scenario& scenario, ClusterOptions options)
   }
   for (auto& [id, node] : nodes_) {
     write_node_config(id, node);
-    start_node(node);
+    start_node(node, options_.initial_executable.empty() ? get_own_executable()
+                                                         : options_.initial_executable.string());
   }
 }
 
@@ -126,10 +127,10 @@ void Cluster::write_node_config(NodeId id, const Node& node) const {
   write_file_atomically(node.directory / wall_offset_file_name, "0\n");
 }
 
-void Cluster::start_node(Node& node) {
-  std::vector<std::string> arguments{get_own_executable(), "relay",
-                                     "--config",           node.directory / config_file_name,
-                                     "--data-dir",         node.disk.get_data_directory()};
+void Cluster::start_node(Node& node, const std::string& executable) {
+  std::vector<std::string> arguments{executable,   "relay",
+                                     "--config",   node.directory / config_file_name,
+                                     "--data-dir", node.disk.get_data_directory()};
   for (const std::string& setting : options_.relay_settings) {
     arguments.insert(arguments.end(), {"--set", setting});
   }

@@ -21,6 +21,8 @@ struct ClusterOptions {
   std::filesystem::path secret_file;
   /// `KEY=VALUE`, passed to every relay.
   std::vector<std::string> relay_settings;
+  /// If set, each node runs this executable until its first restart.
+  std::filesystem::path initial_executable;
   /// If false, linked sites exchange packets directly, and link events have no effect.
   bool uses_emulator = true;
   /// A longer tick saves wake-ups, and adds up to its length to each hop's delay.
@@ -92,7 +94,7 @@ class Cluster {
 
   void start_emulator_and_write_topologies();
   void write_node_config(NodeId id, const Node& node) const;
-  void start_node(Node& node);
+  void start_node(Node& node, const std::string& executable);
   void restart_node(NodeId id, Node& node, DiskState disk);
   void reap_node(Node& node);
   void apply_node_event(const ScenarioEvent& event, NodeId id, Node& node);

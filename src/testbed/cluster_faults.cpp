@@ -53,7 +53,7 @@ void Cluster::apply_node_event(const ScenarioEvent& event, NodeId id, Node& node
 void Cluster::restart_node(NodeId id, Node& node, DiskState disk) {
   spdlog::info("restarting {} with {}", topology_.format_node(id),
                node.disk.replace_data(disk, node.death_time));
-  start_node(node);
+  start_node(node, get_own_executable());
 }
 
 void Cluster::update_nodes() {

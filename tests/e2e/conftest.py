@@ -29,6 +29,12 @@ def zephyr_binary():
     return pathlib.Path(os.environ.get("ZEPHYR_BINARY", SOURCE_DIRECTORY / "build/release/zephyr"))
 
 
+@pytest.fixture(scope="session")
+def released_binary():
+    """The last release, which `make test` builds."""
+    return SOURCE_DIRECTORY / "build/released/zephyr"
+
+
 @pytest.fixture
 def wait_until():
     """wait_until(predicate, timeout_s=30, description=...) polls until predicate() is true."""
