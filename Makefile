@@ -16,6 +16,7 @@ package: all
 
 test: all build/tools/usr/bin/promtool build/released/zephyr
 	scripts/install-packages.sh test package
+	cd web && npm ci --silent
 	cmake --build --preset release
 	ctest --preset release --parallel $$(nproc)
 	/usr/bin/python3 -m pytest tests/audit tests/e2e --numprocesses $$(( ($$(nproc) + 3) / 4 ))

@@ -13,7 +13,7 @@ declare -A groups=(
   [demo]="ffmpeg"
   [bench]="ethtool iproute2"
   [test]="ffmpeg git openssl python3-pytest python3-pytest-xdist python3-selenium chromium
-    chromium-driver"
+    chromium-driver npm"
   [fuzz]="clang-19 libclang-rt-19-dev ffmpeg"
   [soak]="ffmpeg openssl python3-aiortc"
   [package]="dpkg-dev file"
