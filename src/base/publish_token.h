@@ -11,10 +11,11 @@
 #include "base/time.h"
 
 /// Access tokens are HS256 JSON Web Tokens with the claims `sub` (the stream name), `scope` and
-/// `exp`, so an application backend can issue them with any JWT library.
+/// `exp`, and optionally `nbf` and `aud`, so an application backend can issue them with any JWT
+/// library.
 namespace zephyr {
 
-enum class TokenScope : uint8_t { publish, play };
+enum class TokenScope : uint8_t { publish, play, replay };
 
 /// The default signing key. It does not reveal the cluster secret.
 Bytes derive_token_key(ByteSpan cluster_secret);
@@ -29,6 +30,20 @@ struct TokenPolicy {
   std::vector<Bytes> keys;
   bool allows_anonymous_publish = false;
   bool allows_anonymous_play = true;
+  bool allows_anonymous_replay = false;
+  /// The `aud` claim of a token, if it has one, must contain this.
+  std::string audience = "zephyr";
+
+  [[nodiscard]] bool allows_anonymous(TokenScope scope) const;
+};
+
+/// A credential that an edge issues to an authorized client, so that the client can continue at any
+/// edge after its token has expired. A grant is never valid as a token.
+struct Grant {
+  TokenScope scope = TokenScope::replay;
+  WallTime expiry;
+  /// The newest broadcast that the grant covers.
+  uint64_t max_generation = UINT64_MAX;
 };
 
 /// Thread-safe.
@@ -42,7 +57,19 @@ class TokenVerifier {
   [[nodiscard]] Result<void> verify_token(std::string_view token, TokenScope scope,
                                           const StreamName& name, WallTime now) const;
 
+  /// `credential` is a token or a grant that the caller has verified. The grant is signed with the
+  /// same key, so removing that key revokes both. Returns an empty string if none is needed.
+  [[nodiscard]] std::string create_grant(std::string_view credential, const StreamName& name,
+                                         const Grant& grant) const;
+
+  /// Accepts what `verify_token` accepts, and a grant that covers `generation`.
+  [[nodiscard]] Result<void> verify_token_or_grant(std::string_view credential, TokenScope scope,
+                                                   const StreamName& name, WallTime now,
+                                                   uint64_t generation = 0) const;
+
  private:
+  [[nodiscard]] std::shared_ptr<const TokenPolicy> get_policy() const;
+
   mutable std::mutex mutex_;
   std::shared_ptr<const TokenPolicy> policy_;
 };

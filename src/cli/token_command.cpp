@@ -14,7 +14,7 @@ struct TokenOptions {
 };
 
 void define_token_command(CLI::App& command) {
-  command.description("Print a publish or play token for one stream");
+  command.description("Print a publish, play or replay token for one stream");
   const auto options = std::make_shared<TokenOptions>();
   CLI::Option_group& keys = *command.add_option_group("Key");
   keys.add_option("--state-dir", options->state_directory,
@@ -23,14 +23,18 @@ void define_token_command(CLI::App& command) {
   keys.require_option(1);
   CLI::Option_group& scopes = *command.add_option_group("Scope");
   scopes.add_option("--publish", options->stream_name, "Stream that the token may publish");
-  const CLI::Option* play_option = scopes.add_option("--play", options->stream_name,
-                                                     "Stream that the token may play and replay");
+  const CLI::Option* play_option =
+      scopes.add_option("--play", options->stream_name, "Stream that the token may watch live");
+  const CLI::Option* replay_option = scopes.add_option(
+      "--replay", options->stream_name, "Stream whose recordings the token may list and fetch");
   scopes.require_option(1);
   command.add_option("--lifetime-s", options->lifetime_s, "Seconds until the token expires")
       ->check(CLI::Range(1U, UINT32_MAX))
       ->capture_default_str();
-  command.callback([options, play_option] {
-    const TokenScope scope = play_option->empty() ? TokenScope::publish : TokenScope::play;
+  command.callback([options, play_option, replay_option] {
+    const TokenScope scope = !play_option->empty()     ? TokenScope::play
+                             : !replay_option->empty() ? TokenScope::replay
+                                                       : TokenScope::publish;
     const StreamName name = get_value_or_throw(StreamName::parse(options->stream_name));
     const Bytes key = options->key_file.empty() ? read_token_key(options->state_directory)
                                                 : read_secret_file(options->key_file);

@@ -41,6 +41,9 @@ void ReplayReader::handle_control(const proto::native::EdgeMessage& message, Tim
   } else if (message.has_closed()) {
     handle_edge_failure({message.closed().detail()}, now);
   } else if (message.has_segment_list() && !segments_) {
+    if (!message.segment_list().grant().empty()) {
+      config_.token = message.segment_list().grant();
+    }
     segments_.emplace();
     for (const auto& entry : message.segment_list().entries()) {
       segments_->push_back({from_proto(name_.get_id(), entry.key()), Duration(entry.duration_us()),

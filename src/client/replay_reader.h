@@ -6,7 +6,7 @@
 namespace zephyr {
 
 struct ReplayConfig {
-  /// A play token; needed only if the deployment requires viewer tokens.
+  /// A replay token. It must be valid until the segments are listed.
   std::string token;
   /// For one request at one edge.
   Duration request_timeout = 15s;

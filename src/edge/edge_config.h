@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "base/publish_token.h"
 #include "base/stream_name.h"
 #include "base/time.h"
 #include "base/tls_session.h"
@@ -39,8 +40,10 @@ struct EdgeConfig {
 
   /// If unset, every publisher is refused.
   Authorizer authorize_publisher;
-  /// Covers live viewing and replay. If unset, every viewer is permitted.
+  /// Covers live viewing. If unset, every viewer is permitted.
   Authorizer authorize_viewer;
+  /// Authorizes replays, and issues and verifies grants. If null, every replay is permitted.
+  const TokenVerifier* token_verifier = nullptr;
   /// Chooses the edge that a refused client is sent to. Called from every worker thread.
   std::function<std::optional<NodeSpec>()> find_alternate_edge = [] { return std::nullopt; };
 };

@@ -27,6 +27,9 @@ constexpr Duration maintenance_interval = OverloadDetector::sample_interval;
 static_assert(maintenance_interval < PauseDetector::min_pause_duration);
 constexpr Duration eviction_interval = 5s;
 
+/// A replay grant lasts for the duration of the listed segments plus this.
+constexpr Duration max_replay_pause = 24h;
+
 Duration get_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -259,13 +262,46 @@ Result<void> Worker::check_admission(const Statistic& count, size_t edge_limit) 
   return {};
 }
 
-Result<void> Worker::authorize_viewer(const StreamName& name, std::string_view token) {
-  Result<void> result =
-      config_.authorize_viewer ? config_.authorize_viewer(name, token) : Result<void>();
-  if (!result) {
+Result<void> Worker::count_viewer_refusal(Result<void> authorization) {
+  if (!authorization) {
     statistics_.refused_viewers.add();
   }
-  return result;
+  return authorization;
+}
+
+Result<void> Worker::authorize_viewer(const StreamName& name, std::string_view token) {
+  return config_.authorize_viewer ? count_viewer_refusal(config_.authorize_viewer(name, token))
+                                  : Result<void>();
+}
+
+Result<void> Worker::authorize_replay(const StreamName& name, std::string_view token) {
+  if (config_.token_verifier == nullptr) {
+    return {};
+  }
+  return count_viewer_refusal(config_.token_verifier->verify_token(token, TokenScope::replay, name,
+                                                                   clock_.get_wall_time()));
+}
+
+Result<void> Worker::authorize_replay(const StreamName& name, std::string_view credential,
+                                      uint64_t generation) {
+  if (config_.token_verifier == nullptr) {
+    return {};
+  }
+  return count_viewer_refusal(config_.token_verifier->verify_token_or_grant(
+      credential, TokenScope::replay, name, clock_.get_wall_time(), generation));
+}
+
+std::string Worker::create_replay_grant(const StreamName& name, std::string_view credential,
+                                        std::span<const SegmentInfo> segments) const {
+  if (config_.token_verifier == nullptr || segments.empty()) {
+    return "";
+  }
+  WallTime expiry = clock_.get_wall_time() + max_replay_pause;
+  for (const SegmentInfo& segment : segments) {
+    expiry += segment.duration;
+  }
+  return config_.token_verifier->create_grant(
+      credential, name, {TokenScope::replay, expiry, segments.back().id.generation});
 }
 
 Result<std::unique_ptr<Subscription>> Worker::open_subscription(

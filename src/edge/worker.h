@@ -28,8 +28,17 @@ class Worker {
          std::function<void()> notify_core);
   ~Worker();
 
-  /// Adapters call this before `open_subscription`, `list_segments` and `fetch_segment`.
+  /// Adapters call this before `open_subscription`.
   Result<void> authorize_viewer(const StreamName& name, std::string_view token);
+  /// Adapters call this before they answer with the result of `list_segments`.
+  Result<void> authorize_replay(const StreamName& name, std::string_view token);
+  /// Adapters call this before `fetch_segment`. `credential` is a replay token or a replay grant.
+  Result<void> authorize_replay(const StreamName& name, std::string_view credential,
+                                uint64_t generation);
+  /// Returns a grant with which a client that was authorized by `credential` can fetch `segments`,
+  /// and the rest of their last broadcast, after `credential` expires. Empty if none is needed.
+  [[nodiscard]] std::string create_replay_grant(const StreamName& name, std::string_view credential,
+                                                std::span<const SegmentInfo> segments) const;
 
   /// Adds a viewer to `target`, usually a `Connection`. The stream need not be live yet. Fails if
   /// the edge is full or draining. `encoder` outlives the subscription.
@@ -86,6 +95,7 @@ class Worker {
   [[nodiscard]] size_t count_viewer_connections() const;
   /// Explains why a client is refused, if it is.
   [[nodiscard]] Result<void> check_admission(const Statistic& count, size_t edge_limit) const;
+  Result<void> count_viewer_refusal(Result<void> authorization);
   void notify_status_change();
   void send_command(EdgeCommand command) { buffered_commands_.push_back(std::move(command)); }
   /// Records that the thread is running, to detect pauses. Returns the time.

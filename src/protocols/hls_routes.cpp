@@ -16,11 +16,13 @@ void respond_with_error(HttpExchange& exchange, HttpStatus status, const Error& 
 }
 
 void serve_playlist(HttpExchange& exchange, const std::vector<std::string>& captures) {
-  const auto name = authorize_http_viewer(exchange, captures[0]);
-  if (!name) {
+  const auto name = parse_http_stream_name(exchange, captures[0]);
+  Worker& worker = exchange.get_connection().get_worker();
+  const std::string token = get_request_token(exchange.get_request());
+  if (!name || !check_http_authorization(exchange, worker.authorize_replay(*name, token))) {
     return;
   }
-  const auto respond = [&exchange, name = *name](const SegmentList& segments) {
+  const auto respond = [&exchange, &worker, token, name = *name](const SegmentList& segments) {
     if (!segments) {
       respond_with_error(exchange, HttpStatus::service_unavailable, segments.error());
     } else if (segments->empty()) {
@@ -28,7 +30,8 @@ void serve_playlist(HttpExchange& exchange, const std::vector<std::string>& capt
                          {fmt::format("stream {} has no recording", name.get_text())});
     } else {
       HttpResponse response = make_text_response(
-          HttpStatus::ok, format_hls_playlist(*segments, get_request_token(exchange.get_request())),
+          HttpStatus::ok,
+          format_hls_playlist(*segments, worker.create_replay_grant(name, token, *segments)),
           "application/vnd.apple.mpegurl");
       response.headers.emplace_back("Cache-Control", "no-cache");
       exchange.send_response(response);
@@ -63,13 +66,18 @@ void respond_with_segment(HttpExchange& exchange, const SharedBytes& bytes) {
 }
 
 void serve_segment(HttpExchange& exchange, const std::vector<std::string>& captures) {
-  const auto name = authorize_http_viewer(exchange, captures[0]);
+  const auto name = parse_http_stream_name(exchange, captures[0]);
   if (!name) {
     return;
   }
   const auto id = parse_segment_id(name->get_id(), captures[1]);
   if (!id) {
     respond_with_error(exchange, HttpStatus::bad_request, id.error());
+    return;
+  }
+  if (!check_http_authorization(
+          exchange, exchange.get_connection().get_worker().authorize_replay(
+                        *name, get_request_token(exchange.get_request()), id->generation))) {
     return;
   }
   const auto respond = [&exchange, name = *name, id = *id](const Result<SharedBytes>& bytes) {

@@ -35,19 +35,22 @@ std::optional<StreamName> parse_http_stream_name(HttpExchange& exchange, std::st
   return std::move(*parsed_name);
 }
 
-std::optional<StreamName> authorize_http_viewer(HttpExchange& exchange, std::string_view name) {
-  std::optional<StreamName> parsed_name = parse_http_stream_name(exchange, name);
-  if (!parsed_name) {
-    return std::nullopt;
-  }
-  const Result<void> authorization = exchange.get_connection().get_worker().authorize_viewer(
-      *parsed_name, get_request_token(exchange.get_request()));
+bool check_http_authorization(HttpExchange& exchange, const Result<void>& authorization) {
   if (!authorization) {
     exchange.send_response(
         make_text_response(HttpStatus::forbidden, authorization.error().message));
-    return std::nullopt;
   }
-  return parsed_name;
+  return authorization.has_value();
+}
+
+std::optional<StreamName> authorize_http_viewer(HttpExchange& exchange, std::string_view name) {
+  const std::optional<StreamName> parsed_name = parse_http_stream_name(exchange, name);
+  Worker& worker = exchange.get_connection().get_worker();
+  const std::string token = get_request_token(exchange.get_request());
+  return parsed_name &&
+                 check_http_authorization(exchange, worker.authorize_viewer(*parsed_name, token))
+             ? parsed_name
+             : std::nullopt;
 }
 
 }  // namespace zephyr

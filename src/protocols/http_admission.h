@@ -13,6 +13,9 @@ std::optional<StreamName> parse_http_stream_name(HttpExchange& exchange, std::st
 /// Returns the request's bearer token, else its `token` query parameter, else an empty string.
 std::string get_request_token(const HttpRequest& request);
 
+/// Returns whether `authorization` succeeded. On failure, responds with 403.
+bool check_http_authorization(HttpExchange& exchange, const Result<void>& authorization);
+
 /// Parses `name` and verifies the request's viewer token. On failure, responds with 400 or 403.
 std::optional<StreamName> authorize_http_viewer(HttpExchange& exchange, std::string_view name);
 

@@ -239,22 +239,14 @@ std::expected<StreamName, PublisherClosed> NativeSession::validate_opening(
   return std::move(*name);
 }
 
-std::expected<StreamName, PublisherClosed> NativeSession::validate_playback(ChannelId channel,
-                                                                            const auto& request) {
-  auto name = validate_opening(channel, request.stream());
-  if (name) {
-    if (const Result<void> result = worker_.authorize_viewer(*name, request.token()); !result) {
-      return make_refusal(CloseReason::rejected, result.error().message);
-    }
-  }
-  return name;
-}
-
 std::expected<void, PublisherClosed> NativeSession::open_viewer(
     ChannelId channel, const proto::native::Subscribe& request) {
-  const auto name = validate_playback(channel, request);
+  const auto name = validate_opening(channel, request.stream());
   if (!name) {
     return std::unexpected(name.error());
+  }
+  if (const Result<void> result = worker_.authorize_viewer(*name, request.token()); !result) {
+    return make_refusal(CloseReason::rejected, result.error().message);
   }
   SubscriptionOptions options{.prefers_low_delay = request.prefers_low_delay(),
                               .uses_fast_start = request.uses_fast_start(),
@@ -294,10 +286,17 @@ std::expected<Publication*, PublisherClosed> NativeSession::acquire_publication(
 std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId channel,
                                                                   const ClientMessage& message) {
   const bool is_fetch = message.has_fetch_segment();
-  const auto name = is_fetch ? validate_playback(channel, message.fetch_segment())
-                             : validate_playback(channel, message.list_segments());
+  const auto& fetch = message.fetch_segment();
+  const auto& listing = message.list_segments();
+  const auto name = validate_opening(channel, is_fetch ? fetch.stream() : listing.stream());
   if (!name) {
     return std::unexpected(name.error());
+  }
+  const Result<void> authorization =
+      is_fetch ? worker_.authorize_replay(*name, fetch.token(), fetch.key().generation())
+               : worker_.authorize_replay(*name, listing.token());
+  if (!authorization) {
+    return make_refusal(CloseReason::rejected, authorization.error().message);
   }
   if (requests_.size() >= max_request_count) {
     return make_refusal(
@@ -316,7 +315,7 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
     };
   };
   if (is_fetch) {
-    const SegmentId id = from_proto(name->get_id(), message.fetch_segment().key());
+    const SegmentId id = from_proto(name->get_id(), fetch.key());
     requests_[channel] = worker_.fetch_segment(
         *name, id, make_callback([this, channel, id](const SharedBytes& segment) {
           Bytes reply;
@@ -326,9 +325,11 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
     return {};
   }
   requests_[channel] = worker_.list_segments(
-      *name, make_callback([this, channel](const std::vector<SegmentInfo>& segments) {
+      *name, make_callback([this, channel, name = *name,
+                            token = listing.token()](const std::vector<SegmentInfo>& segments) {
         EdgeMessage reply;
         proto::native::SegmentList& list = *reply.mutable_segment_list();
+        list.set_grant(worker_.create_replay_grant(name, token, segments));
         for (const SegmentInfo& info : segments) {
           proto::native::SegmentList::Entry& entry = *list.add_entries();
           to_proto(info.id, entry.mutable_key());

@@ -40,9 +40,6 @@ class NativeSession {
   /// Validates a message that opens `channel`.
   std::expected<StreamName, PublisherClosed> validate_opening(ChannelId channel,
                                                               std::string_view stream);
-  /// The same for a `request` that needs a play token.
-  std::expected<StreamName, PublisherClosed> validate_playback(ChannelId channel,
-                                                               const auto& request);
 
   void send_control(ChannelId channel, const proto::native::EdgeMessage& message);
   void send_status();

@@ -72,6 +72,7 @@ EdgeConfig Relay::create_edge_config() {
   edge.authorize_viewer = [this](const StreamName& name, std::string_view token) {
     return token_verifier_.verify_token(token, TokenScope::play, name, clock_.get_wall_time());
   };
+  edge.token_verifier = &token_verifier_;
   edge.find_alternate_edge = [this] { return edge_selection_.find_alternate_edge(); };
   return edge;
 }

@@ -145,6 +145,8 @@ void read_auth(TomlTable table, RelayConfig& config) {
   TokenPolicy& policy = config.token_policy;
   assign_if_present(policy.allows_anonymous_publish, table.find_bool("anonymous_publish"));
   assign_if_present(policy.allows_anonymous_play, table.find_bool("anonymous_play"));
+  assign_if_present(policy.allows_anonymous_replay, table.find_bool("anonymous_replay"));
+  assign_if_present(policy.audience, table.find_string("token_audience"));
   if (const auto files = table.find_strings("token_key_files")) {
     for (const std::string& file : *files) {
       policy.keys.push_back(read_secret_file(resolve_path(table, "token_key_files", file)));

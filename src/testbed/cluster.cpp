@@ -112,6 +112,7 @@ void Cluster::write_node_config(NodeId id, const Node& node) const {
        toml::table{{"name", topology_.format_node(id)},
                    {"topology_file", "../" + get_topology_file_name(scenario_.get_site(id.site))},
                    {"secret_file", fmt::format("../{}", cluster_secret_file_name)}}},
+      {"auth", toml::table{{"anonymous_replay", true}}},
       {"backbone", make_listener(PortRole::backbone)},
       {"native", make_listener(PortRole::native)},
       {"rtmp", make_listener(PortRole::rtmp)},

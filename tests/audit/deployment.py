@@ -62,7 +62,10 @@ class Deployment:
         return ssl.create_default_context(cafile=self.get_certificate_path())
 
     def create_publish_token(self, stream: str) -> bytes:
-        claims = {"sub": stream, "scope": "publish", "exp": int(time.time()) + TOKEN_LIFETIME_S}
+        return self.create_token(stream, "publish")
+
+    def create_token(self, stream: str, scope: str) -> bytes:
+        claims = {"sub": stream, "scope": scope, "exp": int(time.time()) + TOKEN_LIFETIME_S}
         parts = ({"alg": "HS256", "typ": "JWT"}, claims)
         signed = b".".join(encode_base64(json.dumps(part).encode()) for part in parts)
         key = (self.directory / "token.key").read_bytes().strip()

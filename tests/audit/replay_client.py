@@ -27,6 +27,7 @@ class ReplayClient:
         self.stream = stream
         self.is_final = is_final
         self.edges = EdgeSelector(stream)
+        self.token = stream.deployment.create_token(stream.name, "replay")
 
     async def send_request(
         self,
@@ -53,7 +54,8 @@ class ReplayClient:
 
     async def list_segments(self) -> list[SegmentKey]:
         start_time = time.monotonic()
-        keys, errors = await self.send_request(native.LIST, b"", receive_listing)
+        fields = encode_field(2, self.token)
+        keys, errors = await self.send_request(native.LIST, fields, receive_listing)
         self.stream.recorder.write_event(
             "listing", start_time=start_time, is_final=self.is_final, keys=keys, errors=errors
         )
@@ -61,7 +63,7 @@ class ReplayClient:
 
     async def fetch_segment(self, key: SegmentKey) -> None:
         start_time = time.monotonic()
-        fields = encode_field(2, native.encode_triple(key))
+        fields = encode_field(2, native.encode_triple(key)) + encode_field(3, self.token)
         content, errors = await self.send_request(native.FETCH, fields, receive_segment)
         self.stream.recorder.write_event(
             "fetch", start_time=start_time, is_final=self.is_final, key=key, errors=errors,

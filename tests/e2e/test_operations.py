@@ -136,7 +136,7 @@ def test_token_key_rotates_without_restart(start_relay, publish_stream, wait_unt
     (tmp_path / "next.key").write_text("n" * 32)
 
     def create_token(key_name):
-        command = [relay.binary, "token", "--key-file", tmp_path / key_name, "--play", "show"]
+        command = [relay.binary, "token", "--key-file", tmp_path / key_name, "--replay", "show"]
         return subprocess.check_output(command, text=True).strip()
 
     def list_valid_keys():

@@ -65,7 +65,9 @@ async def publish_srt(stream: StreamContext, clip: Path) -> None:
 
 async def replay_hls(stream: StreamContext) -> None:
     edge, carrier = EdgeSelector(stream).choose_edge(), stream.choose_carrier("http")
-    _, playlist = await carrier.send_request(edge, "GET", f"/replay/{stream.name}/index.m3u8")
+    token = stream.deployment.create_token(stream.name, "replay").decode()
+    path = f"/replay/{stream.name}/index.m3u8?token={token}"
+    _, playlist = await carrier.send_request(edge, "GET", path)
     for line in playlist.decode().split():
         if not line.startswith("#"):
             await carrier.send_request(edge, "GET", f"/replay/{stream.name}/{line}")
