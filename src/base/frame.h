@@ -36,6 +36,9 @@ struct MediaFrame {
   /// A viewer can start here: a video keyframe or, in a stream without video, a periodic audio
   /// frame.
   bool is_keyframe = false;
+  /// An audio frame with the configuration, during a pause of the video. A viewer's audio can start
+  /// here; its video still waits for a keyframe. Set by the ingest node, and never recorded.
+  bool is_audio_join_point = false;
   Duration decode_time{};
   Duration composition_offset{};
   /// Set on every keyframe and on the first frame after a change, so it never expires.

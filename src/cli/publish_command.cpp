@@ -12,6 +12,9 @@
 namespace zephyr {
 namespace {
 
+/// A file has no arrival times, so a longer step of its timestamps is taken for a jump.
+constexpr Duration max_file_pause = 30s;
+
 struct PublishCommandOptions {
   ClientOptions client;
   std::filesystem::path input_path;
@@ -60,6 +63,9 @@ class PublishCommand final : private PublisherListener {
 
   /// The claim waits for the first frame, so that invalid input cannot supersede a live session.
   void handle_input(std::optional<MediaFrame> frame) {
+    if (frame && input_.is_regular_file()) {
+      file_timeline_.normalize_frame(*frame, TimePoint());
+    }
     if (!frame) {
       end_broadcast();
     } else if (time_origin_) {
@@ -133,6 +139,7 @@ class PublishCommand final : private PublisherListener {
   boost::asio::steady_timer pacing_timer_{context_};
   TcpClient tcp_client_;
   FlvInput input_;
+  TimelineNormalizer file_timeline_{max_file_pause};
   Publisher publisher_;
   RetryLog retry_log_;
   std::string edge_address_;

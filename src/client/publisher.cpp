@@ -221,7 +221,7 @@ void Publisher::finish_broadcast(const Result<void>& result) {
   listener_.handle_finish(result);
 }
 
-Result<void> Publisher::send_frame(const MediaFrame& frame, TimePoint now, bool is_last_frame) {
+Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last_frame) {
   if (frame.payload.size() > max_frame_payload_bytes) {
     return make_error("frame payload has {} bytes; the limit is {}", frame.payload.size(),
                       max_frame_payload_bytes);
@@ -229,6 +229,7 @@ Result<void> Publisher::send_frame(const MediaFrame& frame, TimePoint now, bool 
   if (is_ending_ || is_finished_) {
     return {};
   }
+  timeline_.normalize_frame(frame, now);
   std::optional<SegmentPosition> position;
   if (is_recording_) {
     // A session that missed part of the open segment starts a new one as early as possible.

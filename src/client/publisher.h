@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/timeline_normalizer.h"
 #include "client/edge_selector.h"
 #include "client/segment_backlog.h"
 
@@ -74,7 +75,8 @@ class Publisher {
   /// Sends `frame` on the accepted sessions and records it. Frames before the first acceptance are
   /// ignored. The payload must own its bytes, and keyframes must carry the configuration.
   /// `is_last_frame` completes the segment without backfill. Fails for an oversized frame.
-  Result<void> send_frame(const MediaFrame& frame, TimePoint now, bool is_last_frame = false);
+  /// Jumps and resets of the decode time are removed; see `TimelineNormalizer`.
+  Result<void> send_frame(MediaFrame frame, TimePoint now, bool is_last_frame = false);
 
   /// Starts a session at the best of `edges`, as after a change of network.
   void switch_edge(EdgeList edges, HandoverMode mode, TimePoint now);
@@ -121,6 +123,7 @@ class Publisher {
   ClientTimer accept_timer_;
   ClientTimer backfill_timer_;
   SegmentBacklog backlog_;
+  TimelineNormalizer timeline_;
 
   std::string ticket_;
   Attempt last_attempt_ = 0;

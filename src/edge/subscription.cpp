@@ -152,7 +152,7 @@ bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bo
   detect_late_join(position, frame.ingest_time);
   const bool is_expired = now - frame.ingest_time > relay_frame_deadline;
   if (!next_) {
-    if (!frame.media.is_keyframe ||
+    if (!(frame.media.is_keyframe || frame.media.is_audio_join_point) ||
         (is_expired && !is_congested && is_within_join(frame.ingest_time))) {
       is_decoding_interrupted_ = true;
       return true;
@@ -192,8 +192,8 @@ bool Subscription::try_resume_track(const MediaFrame& frame) {
     awaited_frame_ = AwaitedFrame::none;
     return true;
   }
-  if (frame.track == Track::audio && frame.configuration &&
-      awaited_frame_ == AwaitedFrame::session_start) {
+  if (frame.is_audio_join_point || (frame.track == Track::audio && frame.configuration &&
+                                    awaited_frame_ == AwaitedFrame::session_start)) {
     awaited_frame_ = AwaitedFrame::video_keyframe;
   }
   return frame.track == Track::audio && awaited_frame_ == AwaitedFrame::video_keyframe;

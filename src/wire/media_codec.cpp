@@ -6,6 +6,7 @@ namespace {
 constexpr uint64_t audio_flag = 1;
 constexpr uint64_t keyframe_flag = 2;
 constexpr uint64_t configuration_flag = 4;
+constexpr uint64_t audio_join_point_flag = 8;
 
 Codec read_codec(ByteReader& reader) {
   const uint64_t value = reader.read_uint<1>();
@@ -39,6 +40,7 @@ Epoch read_epoch(ByteReader& reader) {
 void write_media_header(ByteWriter& writer, const MediaFrame& frame) {
   writer.write_uint<1>((frame.track == Track::audio ? audio_flag : 0) |
                        (frame.is_keyframe ? keyframe_flag : 0) |
+                       (frame.is_audio_join_point ? audio_join_point_flag : 0) |
                        (frame.configuration ? configuration_flag : 0));
   writer.write_signed_varint(frame.decode_time.count());
   writer.write_signed_varint(frame.composition_offset.count());
@@ -55,6 +57,7 @@ Result<MediaFrame> parse_media_frame(const SharedBytes& bytes) {
   const uint64_t flags = reader.read_uint<1>();
   MediaFrame frame{.track = (flags & audio_flag) != 0 ? Track::audio : Track::video,
                    .is_keyframe = (flags & keyframe_flag) != 0,
+                   .is_audio_join_point = (flags & audio_join_point_flag) != 0,
                    .decode_time = read_timestamp(reader),
                    .composition_offset = read_timestamp(reader)};
   if ((flags & configuration_flag) != 0) {

@@ -13,6 +13,8 @@ constexpr size_t max_held_bytes = size_t{2} << 20;
 constexpr Duration max_close_delay = 2s;
 /// Limits the cost of checking the leases of every publisher that has held frames.
 constexpr Duration lease_check_interval = 25ms;
+/// A native client drops frames while its uplink is congested, and their sequence shows no hole.
+constexpr Duration max_native_forward_step = 10s;
 
 }  // namespace
 
@@ -132,8 +134,15 @@ void NodeCore::hold_frame(PublishFrame&& frame) {
 
 void NodeCore::admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint now) {
   const StreamId stream = publisher.name.get_id();
+  // A client's segments keep its own times, so that they equal the ones that it uploads.
+  if (!publisher.options.has_client_segments) {
+    publisher.timeline.normalize_frame(frame.media, frame.ingest_time);
+  }
   if (publisher.options.record) {
     storage_.record_frame(frame, now);
+  }
+  if (publisher.options.has_client_segments) {
+    publisher.timeline.normalize_frame(frame.media, frame.ingest_time);
   }
   if (frame.media.is_keyframe) {
     directory_.handle_keyframe(stream, WatchLevel::ingest);
@@ -207,6 +216,9 @@ void NodeCore::handle_ticket_issued(TicketIssued event, TimePoint /*now*/) {
 void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoint now) {
   Publisher& publisher = publishers_.at(id);
   publisher.epoch = epoch;
+  if (publisher.options.has_client_segments) {
+    publisher.timeline = TimelineNormalizer(max_native_forward_step);
+  }
   accepted_publishers_[publisher.name.get_id()] = id;
   if (!publisher.options.accepts_keyframe_requests) {
     reference_frame_repair_.start_session(publisher.name.get_id(), now);

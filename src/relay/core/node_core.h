@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/timeline_normalizer.h"
 #include "directory/directory.h"
 #include "forwarding/backbone.h"
 #include "forwarding/reference_frame_repair.h"
@@ -98,6 +99,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     size_t held_bytes = 0;
     /// After the last frame, whether it was admitted, held or dropped.
     FrameSequence end_sequence;
+    TimelineNormalizer timeline;
     ConfigurationRepeater configuration_repeater;
   };
 
