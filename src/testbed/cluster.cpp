@@ -112,7 +112,6 @@ void Cluster::write_node_config(NodeId id, const Node& node) const {
        toml::table{{"name", topology_.format_node(id)},
                    {"topology_file", "../" + get_topology_file_name(scenario_.get_site(id.site))},
                    {"secret_file", fmt::format("../{}", cluster_secret_file_name)}}},
-      {"auth", toml::table{{"anonymous_replay", true}}},
       {"backbone", make_listener(PortRole::backbone)},
       {"native", make_listener(PortRole::native)},
       {"rtmp", make_listener(PortRole::rtmp)},
@@ -132,6 +131,10 @@ void Cluster::start_node(Node& node, const std::string& executable) {
   std::vector<std::string> arguments{executable,   "relay",
                                      "--config",   node.directory / config_file_name,
                                      "--data-dir", node.disk.get_data_directory()};
+  // Not in the configuration file, which an earlier version must be able to read.
+  if (executable == get_own_executable()) {
+    arguments.insert(arguments.end(), {"--set", "auth.anonymous_replay=true"});
+  }
   for (const std::string& setting : options_.relay_settings) {
     arguments.insert(arguments.end(), {"--set", setting});
   }
