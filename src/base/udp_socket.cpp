@@ -26,7 +26,9 @@ constexpr size_t receive_slot_bytes = size_t{64} << 10;
 constexpr int kernel_buffer_bytes = 64 << 20;
 
 struct alignas(cmsghdr) ControlBuffer {
-  std::array<char, CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int))> bytes;
+  std::array<char, CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int)) +
+                       CMSG_SPACE(sizeof(in6_pktinfo))>
+      bytes;
 };
 
 void set_option(int descriptor, int level, int option, int value) {
@@ -43,10 +45,55 @@ T read_control_value(const cmsghdr* control) {
   return value;
 }
 
+/// `message.msg_control` points to a `ControlBuffer`.
+template <typename T>
+void append_control_value(msghdr& message, int level, int type, const T& value) {
+  char* const output = static_cast<char*>(message.msg_control) + message.msg_controllen;
+  const cmsghdr header{.cmsg_len = CMSG_LEN(sizeof(T)), .cmsg_level = level, .cmsg_type = type};
+  std::memset(output, 0, CMSG_SPACE(sizeof(T)));
+  std::memcpy(output, &header, sizeof(header));
+  std::memcpy(output + CMSG_LEN(0), &value, sizeof(T));
+  message.msg_controllen += CMSG_SPACE(sizeof(T));
+}
+
+/// The caller sets `msg_iov` to one vector.
+msghdr create_message(const SocketAddress& destination, const SocketAddress& local_address,
+                      ControlBuffer& control) {
+  msghdr message{.msg_name = const_cast<sockaddr*>(destination.data()),
+                 .msg_namelen = destination.size(),
+                 .msg_iovlen = 1,
+                 .msg_control = &control};
+  if (local_address.get_family() == AF_INET) {
+    in_pktinfo info{};
+    std::memcpy(&info.ipi_spec_dst, local_address.get_host_bytes().data(), sizeof(in_addr));
+    append_control_value(message, IPPROTO_IP, IP_PKTINFO, info);
+  } else if (local_address.get_family() == AF_INET6) {
+    in6_pktinfo info{};
+    std::memcpy(&info.ipi6_addr, local_address.get_host_bytes().data(), sizeof(in6_addr));
+    append_control_value(message, IPPROTO_IPV6, IPV6_PKTINFO, info);
+  }
+  return message;
+}
+
+template <typename Address>
+SocketAddress to_socket_address(const Address& address) {
+  return {reinterpret_cast<const sockaddr*>(&address), sizeof(address)};
+}
+
+/// Faster than `operator==`, and false for equal addresses whose padding differs.
+bool has_same_bytes(const SocketAddress& first, const SocketAddress& second) {
+  return first.size() == second.size() &&
+         (first.size() == 0 || std::memcmp(first.data(), second.data(), first.size()) == 0);
+}
+
 }  // namespace
 
 FileDescriptor bind_udp_socket(const SocketAddress& address) {
   FileDescriptor descriptor(socket(address.get_family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  // An IPv6 wildcard receives IPv4 too, whatever net.ipv6.bindv6only says.
+  if (descriptor.is_open() && address.get_family() == AF_INET6) {
+    set_option(descriptor.get_value(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  }
   if (!descriptor.is_open() || bind(descriptor.get_value(), address.data(), address.size()) != 0) {
     const int error = errno;
     throw_error("cannot bind UDP address {}: {}", address.to_string(), std::strerror(error));
@@ -65,7 +112,15 @@ UdpSocket::UdpSocket(FileDescriptor descriptor)
   set_option(get_descriptor(), SOL_SOCKET, SO_SNDBUF, kernel_buffer_bytes);
   set_option(get_descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(get_descriptor(), SOL_SOCKET, SO_RXQ_OVFL, 1);
-  set_option(get_descriptor(), SOL_UDP, UDP_GRO, 1);
+  // Without GRO, each train has one datagram.
+  const int enabled = 1;
+  setsockopt(get_descriptor(), SOL_UDP, UDP_GRO, &enabled, sizeof(enabled));
+  const SocketAddress address = get_local_address();
+  if (std::ranges::all_of(address.get_host_bytes(), std::logical_not())) {
+    const bool is_ipv6 = address.get_family() == AF_INET6;
+    set_option(get_descriptor(), is_ipv6 ? IPPROTO_IPV6 : IPPROTO_IP,
+               is_ipv6 ? IPV6_RECVPKTINFO : IP_PKTINFO, 1);
+  }
 }
 
 SocketAddress UdpSocket::get_local_address() const {
@@ -118,6 +173,14 @@ size_t UdpSocket::read_trains(size_t max_count,
         train.kernel_timestamp = read_control_value<timespec>(control);
       } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_RXQ_OVFL) {
         counters_.receive_buffer_drops = read_control_value<uint32_t>(control);
+      } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_PKTINFO) {
+        train.local_address = to_socket_address(
+            sockaddr_in{.sin_family = AF_INET,
+                        .sin_addr = read_control_value<in_pktinfo>(control).ipi_spec_dst});
+      } else if (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
+        train.local_address = to_socket_address(
+            sockaddr_in6{.sin6_family = AF_INET6,
+                         .sin6_addr = read_control_value<in6_pktinfo>(control).ipi6_addr});
       }
     }
     mean_train_bytes_ = (3 * mean_train_bytes_ + train.bytes.size()) / 4 + 1;
@@ -126,20 +189,24 @@ size_t UdpSocket::read_trains(size_t max_count,
   return std::max(count, 0);
 }
 
-bool UdpSocket::QueuedTrain::can_append(const SocketAddress& address, size_t datagram_size) const {
+bool UdpSocket::QueuedTrain::can_append(size_t datagram_size) const {
   return datagram_size <= segment_size && size == segment_size * segment_count &&
-         segment_count < max_train_segments && size + datagram_size <= max_train_bytes &&
-         address.size() == destination.size() &&
-         std::memcmp(address.data(), destination.data(), address.size()) == 0;
+         segment_count < max_train_segments && size + datagram_size <= max_train_bytes;
 }
 
-MutableByteSpan UdpSocket::allocate_datagram(const SocketAddress& destination, size_t size) {
+MutableByteSpan UdpSocket::allocate_datagram(const SocketAddress& destination, size_t size,
+                                             const SocketAddress& local_address) {
   assert(size > 0 && size <= max_train_bytes);
-  if (trains_.empty() || !trains_.back().can_append(destination, size)) {
+  if (trains_.empty() || !trains_.back().can_append(size) ||
+      !has_same_bytes(trains_.back().destination, destination) ||
+      !has_same_bytes(trains_.back().local_address, local_address)) {
     if (trains_.size() == max_queued_trains || queued_bytes_ + max_train_bytes > send_queue_bytes) {
       flush_datagrams();
     }
-    trains_.push_back({.destination = destination, .offset = queued_bytes_, .segment_size = size});
+    trains_.push_back({.destination = destination,
+                       .local_address = local_address,
+                       .offset = queued_bytes_,
+                       .segment_size = size});
   }
   trains_.back().size += size;
   ++trains_.back().segment_count;
@@ -160,25 +227,19 @@ void UdpSocket::flush_datagrams() {
     const QueuedTrain& train = trains_[index];
     vectors[index] = {&send_buffer_[train.offset], train.size};
     msghdr& message = messages[index].msg_hdr;
-    message = {.msg_name = const_cast<sockaddr*>(train.destination.data()),
-               .msg_namelen = train.destination.size(),
-               .msg_iov = &vectors[index],
-               .msg_iovlen = 1};
+    message = create_message(train.destination, train.local_address, controls[index]);
+    message.msg_iov = &vectors[index];
     if (train.segment_count > 1) {
-      const auto segment_size = static_cast<uint16_t>(train.segment_size);
-      controls[index] = {};
-      message.msg_control = &controls[index];
-      message.msg_controllen = CMSG_SPACE(sizeof(segment_size));
-      cmsghdr* control = CMSG_FIRSTHDR(&message);
-      control->cmsg_level = SOL_UDP;
-      control->cmsg_type = UDP_SEGMENT;
-      control->cmsg_len = CMSG_LEN(sizeof(segment_size));
-      std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
+      append_control_value(message, SOL_UDP, UDP_SEGMENT,
+                           static_cast<uint16_t>(train.segment_size));
     }
   }
   for (size_t index = 0; index < trains_.size();) {
     int count = sendmmsg(get_descriptor(), &messages[index], trains_.size() - index, MSG_DONTWAIT);
-    if (count <= 0) {
+    if (count <= 0 && trains_[index].segment_count > 1 && errno != EAGAIN) {
+      // The error depends on the cause (MTU, IPsec, no checksum offload) and the kernel version.
+      send_separately(trains_[index++]);
+    } else if (count <= 0) {
       counters_.unsent_datagrams += trains_[index++].segment_count;
     }
     for (; count > 0; --count) {
@@ -187,6 +248,35 @@ void UdpSocket::flush_datagrams() {
   }
   trains_.clear();
   queued_bytes_ = 0;
+}
+
+void UdpSocket::send_separately(const QueuedTrain& train) {
+  std::array<mmsghdr, max_train_segments> messages;
+  std::array<iovec, max_train_segments> vectors;
+  ControlBuffer control;
+  const msghdr message = create_message(train.destination, train.local_address, control);
+  for (size_t index = 0; index < train.segment_count; ++index) {
+    const size_t offset = index * train.segment_size;
+    vectors[index] = {&send_buffer_[train.offset + offset],
+                      std::min(train.segment_size, train.size - offset)};
+    messages[index].msg_hdr = message;
+    messages[index].msg_hdr.msg_iov = &vectors[index];
+  }
+  for (size_t index = 0; index < train.segment_count;) {
+    const int count =
+        sendmmsg(get_descriptor(), &messages[index], train.segment_count - index, MSG_DONTWAIT);
+    (count > 0 ? counters_.sent_datagrams : counters_.unsent_datagrams) += std::max(count, 1);
+    index += std::max(count, 1);
+  }
+}
+
+void UdpSocket::disable_fragmentation() {
+  // An IPv6 socket applies the first option to IPv4-mapped destinations.
+  set_option(get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  if (get_local_address().get_family() == AF_INET6) {
+    set_option(get_descriptor(), IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
+    set_option(get_descriptor(), IPPROTO_IPV6, IPV6_DONTFRAG, 1);
+  }
 }
 
 }  // namespace zephyr

@@ -19,6 +19,9 @@ FileDescriptor bind_udp_socket(const SocketAddress& address);
 /// Consecutive datagrams from one source that the kernel delivered together (GRO).
 struct DatagramTrain {
   SocketAddress source;
+  /// The address that `source` sent to, with port 0. Empty unless the socket is bound to a
+  /// wildcard.
+  SocketAddress local_address;
   /// On `CLOCK_REALTIME`; see `Clock::convert_kernel_timestamp`.
   timespec kernel_timestamp{};
   /// Valid until the callback returns.
@@ -57,13 +60,20 @@ class UdpSocket {
 
   /// Queues a datagram of 1 to 65,000 bytes and returns its memory, which the caller fills before
   /// its next call on this socket. Consecutive datagrams of one size and destination form a train,
-  /// so callers group them by destination. A full queue is flushed first.
-  MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size);
+  /// so callers group them by destination. A full queue is flushed first. A reply passes the
+  /// `local_address` of the request, since the kernel would choose the route's primary address.
+  MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size,
+                                    const SocketAddress& local_address = {});
 
   void queue_datagram(const SocketAddress& destination, ByteSpan datagram);
 
-  /// Sends the queued datagrams. Those that the kernel refuses are counted and dropped.
+  /// Sends the queued datagrams, one by one where the kernel refuses to segment a train. Datagrams
+  /// that it refuses are counted and dropped.
   void flush_datagrams();
+
+  /// For an owner that discovers the path MTU itself: datagrams are never fragmented, and ICMP
+  /// messages do not limit their size.
+  void disable_fragmentation();
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
   [[nodiscard]] SocketAddress get_local_address() const;
@@ -72,16 +82,19 @@ class UdpSocket {
  private:
   struct QueuedTrain {
     SocketAddress destination;
+    SocketAddress local_address;
     size_t offset = 0;
     size_t size = 0;
     size_t segment_size = 0;
     size_t segment_count = 0;
 
-    [[nodiscard]] bool can_append(const SocketAddress& address, size_t datagram_size) const;
+    [[nodiscard]] bool can_append(size_t datagram_size) const;
   };
 
   /// Reads up to `max_count` trains with one system call.
   size_t read_trains(size_t max_count, absl::FunctionRef<void(const DatagramTrain&)> handle_train);
+
+  void send_separately(const QueuedTrain& train);
 
   FileDescriptor descriptor_;
   std::unique_ptr<uint8_t[]> send_buffer_;

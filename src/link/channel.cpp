@@ -224,6 +224,7 @@ ChannelMeasurements Channel::get_measurements() const {
     measurements.round_trip_time = delay.get_round_trip_time();
     measurements.base_delay = delay.get_base_delay();
     measurements.delay = delay.get_delay();
+    measurements.datagram_bytes = self.session_->get_datagram_bytes();
     measurements.jitter = delay.get_jitter();
     const LossModel loss = self.session_->get_routing_loss();
     measurements.loss_ratio = loss.loss_ratio;

@@ -36,7 +36,7 @@ struct ChannelUsage {
 
 /// The sans-I/O, encrypted channel to one neighbor node; docs/links.md describes the protocol.
 /// Both nodes must create their end. Packets arrive in any order, and at most once while neither
-/// node restarts.
+/// node restarts and the path MTU does not fall.
 ///
 /// In each loop iteration the owner passes in every pending datagram, selecting the channel by
 /// `parse_datagram_header(datagram)->sender`, queues packets, and then calls `advance_time` on the

@@ -56,6 +56,8 @@ struct ChannelMeasurements {
   double spare_capacity_bps = 0;
   /// Time to transmit the queued control and media packets at `capacity_bps`.
   Duration queue_delay{};
+  /// The largest UDP payload that is sent on this path; 0 without a session.
+  size_t datagram_bytes = 0;
 };
 
 }  // namespace zephyr

@@ -66,6 +66,8 @@ void collect_channel_metrics(ChannelState state, const ChannelMeasurements& meas
   sink.add_gauge("channel_queue_delay_seconds",
                  "Time to transmit the queued control and media packets.",
                  to_seconds(measurements.queue_delay), labels);
+  sink.add_gauge("channel_datagram_bytes", "Largest UDP payload sent, limited by the path MTU.",
+                 static_cast<double>(measurements.datagram_bytes), labels);
   for (const auto& [name, help, field] : counter_descriptions) {
     sink.add_counter(name, help, static_cast<double>(counters.*field), labels);
   }

@@ -193,7 +193,14 @@ TimePoint LinkSession::get_report_time() const {
   } else if (is_up && get_loss().loss_ratio > elevated_loss_ratio) {
     time = last_report_time_ + elevated_loss_report_interval;
   }
-  return std::min(time, report_writer_.get_due_time());
+  return std::min({time, report_writer_.get_due_time(), get_mtu_probe_time()});
+}
+
+TimePoint LinkSession::get_mtu_probe_time() const {
+  // Before its first report the neighbor may not have the session's keys.
+  return get_state() == ChannelState::up && acknowledged_end_ > 0
+             ? sender_.get_history().get_path_mtu().get_probe_time()
+             : never;
 }
 
 void LinkSession::record_packet(const OutgoingPacket& packet, TimePoint now) {
@@ -221,6 +228,8 @@ void LinkSession::send_report(bool allows_delayed_feedback, TimePoint now) {
   sender_.send_report(report_writer_.write_report(sent_flags_, now), sent_flags_.requests_report,
                       now);
   last_report_time_ = now;
+  decoder_.expire_blocks(now - block_retention);
+  assembler_.expire_packets(now);
 }
 
 void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelUsage usage,
@@ -241,22 +250,31 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   update_state(now);
   if (get_state() != ChannelState::up) {
     recent_suspicion_end_ = now + recent_suspicion_duration;
+    history.get_path_mtu().record_suspicion();
   }
   const bool has_queue = delay_.get_excess_delay() >
                          (now < recent_suspicion_end_ ? suspect_stressed_queue : stressed_queue);
   if (local_lag_ > stressed_lag || has_queue) {
     stress_end_ = now + stress_duration;
   }
-  sender_.send_symbols(measurements, now < stress_end_, now);
   const bool allows_delayed_feedback = now >= urgency_end_ &&
                                        measurements.sent_bps < thin_channel_bps &&
                                        measurements.loss_ratio <= elevated_loss_ratio;
-  // The report goes last: a shorter datagram ends a train, but does not need a train of its own.
-  if (now >= get_report_time() || has_new_usage ||
-      (sent_flags_.allows_delayed_feedback && !allows_delayed_feedback)) {
+  const bool is_report_due = now >= get_report_time() || has_new_usage ||
+                             (sent_flags_.allows_delayed_feedback && !allows_delayed_feedback);
+  const bool is_mtu_probe_due = now >= get_mtu_probe_time();
+  // A report after the symbols ends their train, which saves a train but shares their fate at a
+  // router with a smaller MTU.
+  const bool is_report_first = is_mtu_probe_due || get_state() != ChannelState::up;
+  if (is_report_due && is_report_first) {
     send_report(allows_delayed_feedback, now);
-    decoder_.expire_blocks(now - block_retention);
-    assembler_.expire_packets(now);
+  }
+  if (is_mtu_probe_due) {
+    sender_.send_mtu_probe(now);
+  }
+  sender_.send_symbols(measurements, now < stress_end_, now);
+  if (is_report_due && !is_report_first) {
+    send_report(allows_delayed_feedback, now);
   }
   const TimePoint state_time = update_state(now);
   timer_time_ = std::min(

@@ -38,6 +38,9 @@ class LinkSession {
   [[nodiscard]] Duration get_known_base_delay() const {
     return delay_.get_clock_offset().get_known_base_delay();
   }
+  [[nodiscard]] size_t get_datagram_bytes() const {
+    return sender_.get_history().get_path_mtu().get_datagram_bytes();
+  }
   [[nodiscard]] QueueSample get_queue_sample() const { return queue_sample_; }
   [[nodiscard]] LossModel get_loss() const {
     return sender_.get_history().get_loss_estimator().get_estimate();
@@ -64,6 +67,7 @@ class LinkSession {
   /// How much later than their recorded send time datagrams may leave.
   [[nodiscard]] Duration get_scheduling_margin() const;
   [[nodiscard]] TimePoint get_report_time() const;
+  [[nodiscard]] TimePoint get_mtu_probe_time() const;
 
   const ChannelConfig& config_;
   ChannelCounters& counters_;

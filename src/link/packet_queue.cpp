@@ -102,6 +102,9 @@ bool PacketQueue::discard_if_expired(const PendingPacket& pending, size_t unsent
 
 std::optional<Symbol> PacketQueue::pop_symbol(TimePoint arrival_time) {
   std::optional<Symbol> symbol(std::in_place);
+  if (!current_ || current_->packet.get_size() <= max_base_packet_bytes) {
+    symbol->capacity = symbol_capacity_;
+  }
   while (symbol->has_room()) {
     if (!current_) {
       current_ = dequeue_packet(arrival_time);
@@ -114,6 +117,10 @@ std::optional<Symbol> PacketQueue::pop_symbol(TimePoint arrival_time) {
     if (discard_if_expired(*current_, packet.get_size() - current_offset_, arrival_time)) {
       current_.reset();
       continue;
+    }
+    if (current_offset_ == 0 && !symbol->can_start_packet(packet.get_size())) {
+      symbol->size = symbol->capacity;
+      break;
     }
     const size_t slice_size = symbol->append_slice(current_, current_offset_);
     queued_bytes_[std::to_underlying(packet.traffic_class)] -= slice_size;
@@ -130,6 +137,27 @@ std::optional<Symbol> PacketQueue::pop_symbol(TimePoint arrival_time) {
     prefetch_next_symbol();
   }
   return symbol;
+}
+
+void PacketQueue::set_symbol_capacity(size_t capacity, TimePoint now) {
+  if (std::exchange(symbol_capacity_, capacity) > capacity && current_) {
+    const OutgoingPacket& packet = current_->packet;
+    queued_bytes_[std::to_underlying(packet.traffic_class)] -= packet.get_size() - current_offset_;
+    requeue_packet(*current_, now);
+    current_.reset();
+  }
+}
+
+void PacketQueue::requeue_packets(const Symbol& symbol, TimePoint now) {
+  for (const Symbol::Slice& slice : symbol.slices) {
+    requeue_packet(*slice.pending, now);
+  }
+}
+
+void PacketQueue::requeue_packet(PendingPacket& pending, TimePoint now) {
+  if (!std::exchange(pending.is_requeued, true)) {
+    push_packet(pending.packet, now);
+  }
 }
 
 // The loads overlap with the encryption of the current symbol.
@@ -168,7 +196,7 @@ void PacketQueue::drop_expired_packets(TimePoint arrival_time) {
 void PacketQueue::requeue_pending_packets() {
   std::vector<PendingPacketPtr> packets;
   for (PendingPacket& pending : pending_) {
-    if (!pending.is_settled()) {
+    if (!pending.is_settled() && !pending.is_requeued) {
       packets.emplace_back(&pending);
     }
   }

@@ -23,6 +23,13 @@ class PacketQueue {
   /// Drops the packets that expire before then.
   std::optional<Symbol> pop_symbol(TimePoint arrival_time);
 
+  /// Limits the size of the following symbols.
+  void set_symbol_capacity(size_t capacity, TimePoint now);
+  [[nodiscard]] size_t get_symbol_capacity() const { return symbol_capacity_; }
+
+  /// Queues a copy of each packet of `symbol`, which exceeds the capacity, unless one was queued.
+  void requeue_packets(const Symbol& symbol, TimePoint now);
+
   /// Drops expired packets from the front of each queue, while nothing can be transmitted.
   void drop_expired_packets(TimePoint arrival_time);
 
@@ -70,6 +77,7 @@ class PacketQueue {
   };
 
   void retain_packet(const PendingPacketPtr& pending, TimePoint now);
+  void requeue_packet(PendingPacket& pending, TimePoint now);
   void enqueue_packet(PendingPacketPtr pending);
   PendingPacketPtr dequeue_packet(TimePoint arrival_time);
   PendingPacketPtr pop_media_heap();
@@ -93,6 +101,7 @@ class PacketQueue {
   /// The packet that the previous symbol left unfinished. Its parts use consecutive symbols.
   PendingPacketPtr current_;
   size_t current_offset_ = 0;
+  size_t symbol_capacity_ = max_symbol_bytes;
   uint64_t media_count_ = 0;
   uint32_t next_symbol_id_ = 0;
 };

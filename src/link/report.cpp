@@ -5,7 +5,8 @@
 namespace zephyr {
 namespace {
 
-constexpr uint64_t max_bitmap_bytes = 1280;
+/// With 31 bytes of other fields, a report fits `base_datagram_bytes`.
+constexpr uint64_t max_bitmap_bytes = 1176;
 /// A report is due at once after this many datagrams, so that the bitmap still repeats them.
 constexpr size_t max_unreported_count = 2048;
 /// A report of this many datagrams is not delayed: the channel is no longer thin.

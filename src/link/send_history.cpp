@@ -110,7 +110,11 @@ void SendHistory::retire_oldest_datagram(bool is_outcome_known) {
   SentDatagram& datagram = datagrams_.front();
   resolve_datagram(datagram, datagram.is_received);
   if (is_outcome_known) {
-    loss_estimator_.record_datagram(datagram.is_received, datagram.send_time);
+    const size_t size = datagram.wire_size - ip_udp_header_bytes;
+    if (!datagram.is_mtu_probe && size <= path_mtu_.get_datagram_bytes()) {
+      loss_estimator_.record_datagram(datagram.is_received, datagram.send_time);
+    }
+    path_mtu_.record_datagram(size, datagram.is_received, datagram.send_time);
   }
   datagrams_.pop_front();
   ++first_sequence_;

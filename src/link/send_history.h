@@ -7,6 +7,7 @@
 #include "link/capacity_estimator.h"
 #include "link/loss_estimator.h"
 #include "link/parity_encoder.h"
+#include "link/path_mtu_discovery.h"
 #include "link/report.h"
 #include "link/symbol.h"
 
@@ -19,6 +20,7 @@ struct SentDatagram {
   uint32_t wire_size = 0;
   bool requests_report = true;
   bool is_received = false;
+  bool is_mtu_probe = false;
   /// Declared lost because a later datagram arrived.
   bool is_overtaken = false;
   /// Set in a data datagram until it is acknowledged or declared lost.
@@ -69,6 +71,8 @@ class SendHistory {
   }
   [[nodiscard]] bool has_lost_symbols() const;
   [[nodiscard]] const LossEstimator& get_loss_estimator() const { return loss_estimator_; }
+  PathMtuDiscovery& get_path_mtu() { return path_mtu_; }
+  [[nodiscard]] const PathMtuDiscovery& get_path_mtu() const { return path_mtu_; }
 
  private:
   [[nodiscard]] size_t get_first_unanswered_index() const;
@@ -93,6 +97,7 @@ class SendHistory {
   Duration reordering_window_{};
   std::array<std::deque<Symbol>, 3> lost_symbols_;
   LossEstimator loss_estimator_;
+  PathMtuDiscovery path_mtu_;
 };
 
 }  // namespace zephyr

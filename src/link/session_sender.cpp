@@ -47,8 +47,22 @@ void SessionSender::send_report(ByteSpan report, bool requests_report, TimePoint
   });
 }
 
+void SessionSender::send_mtu_probe(TimePoint now) {
+  history_.get_path_mtu().record_probe(now);
+  dependencies_.counters.report_bytes += get_wire_size(max_plaintext_bytes);
+  // Parity of block 0, which does not exist.
+  send_datagram(DatagramType::parity, max_plaintext_bytes, now,
+                [](uint8_t* output, SentDatagram& sent) {
+                  std::fill_n(output, max_plaintext_bytes, 0);
+                  sent.requests_report = false;
+                  sent.is_mtu_probe = true;
+                });
+}
+
 void SessionSender::send_symbols(const ChannelMeasurements& measurements, bool is_stressed,
                                  TimePoint now) {
+  dependencies_.queue.set_symbol_capacity(
+      get_symbol_capacity(history_.get_path_mtu().get_datagram_bytes()), now);
   pacer_.refill_tokens(measurements.capacity_bps, now);
   policy_.update_conditions(measurements, history_.get_loss_estimator(), is_stressed);
   while (pacer_.can_send() && send_next_symbol(now)) {
@@ -106,6 +120,10 @@ bool SessionSender::retransmit_next_symbol(TrafficClass traffic_class, TimePoint
   if (symbol.deadline < now + dependencies_.delay.get_minimum_delay() ||
       (dependencies_.config.recovery_mode == RecoveryMode::fec && symbol.has_only_media())) {
     ++dependencies_.counters.expired_symbols;
+    return true;
+  }
+  if (symbol.size > dependencies_.queue.get_symbol_capacity()) {
+    dependencies_.queue.requeue_packets(symbol, now);
     return true;
   }
   dependencies_.queue.renew_retention(symbol, now);

@@ -29,6 +29,9 @@ class SessionSender {
   /// A report is not delayed by pacing.
   void send_report(ByteSpan report, bool requests_report, TimePoint now);
 
+  /// Sends a datagram of `max_datagram_bytes` that the neighbor only acknowledges.
+  void send_mtu_probe(TimePoint now);
+
   [[nodiscard]] TimePoint get_next_wakeup() const;
   [[nodiscard]] TimePoint get_next_send_time() const { return pacer_.get_next_send_time(); }
   SendHistory& get_history() { return history_; }

@@ -9,10 +9,10 @@ static_assert(max_packet_bytes < 1U << record_size_bits);
 size_t Symbol::append_slice(const PendingPacketPtr& pending, size_t offset) {
   const OutgoingPacket& packet = pending->packet;
   size += offset == 0 ? start_header_bytes : continuation_header_bytes;
-  const size_t slice_size = std::min(packet.get_size() - offset, max_symbol_bytes - size);
+  const size_t slice_size = std::min<size_t>(packet.get_size() - offset, capacity - size);
   size += slice_size;
   if (!has_room()) {
-    size = max_symbol_bytes;  // Padding keeps the datagrams of a train equal in size.
+    size = capacity;  // Padding keeps the datagrams of a train equal in size.
   }
   slices.push_back({pending, static_cast<uint16_t>(offset), static_cast<uint16_t>(slice_size)});
   traffic_class = std::min(traffic_class, packet.traffic_class);

@@ -27,6 +27,8 @@ struct PendingPacket
   /// Local repair has taken the packet. It ignores `has_second_path`, since an offer can be
   /// declined.
   bool is_replayed = false;
+  /// A copy has been queued, because a symbol of this packet exceeds the path MTU.
+  bool is_requeued = false;
 };
 
 using PendingPacketPtr = boost::intrusive_ptr<PendingPacket>;
@@ -43,6 +45,8 @@ struct Symbol {
   uint32_t id = 0;
   /// Serialized bytes.
   uint16_t size = symbol_id_bytes;
+  /// The limit of `size`.
+  uint16_t capacity = max_symbol_bytes;
   /// The highest priority among the packets.
   TrafficClass traffic_class = TrafficClass::storage;
   bool prefers_parity = false;
@@ -58,7 +62,12 @@ struct Symbol {
   /// Appends as much of `pending`, from `offset`, as fits, and returns that number of bytes.
   size_t append_slice(const PendingPacketPtr& pending, size_t offset);
 
-  [[nodiscard]] bool has_room() const { return size + start_header_bytes < max_symbol_bytes; }
+  [[nodiscard]] bool has_room() const { return size + start_header_bytes < capacity; }
+  /// Whether a packet of `packet_size` bytes can start in the remaining room.
+  [[nodiscard]] bool can_start_packet(size_t packet_size) const {
+    return packet_size > max_base_packet_bytes ||
+           can_address_continuations(packet_size, capacity - size - start_header_bytes, capacity);
+  }
   [[nodiscard]] bool has_only_media() const;
 
   /// Writes `size` bytes.

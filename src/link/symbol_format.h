@@ -28,6 +28,13 @@ inline constexpr size_t max_plaintext_bytes =
 inline constexpr size_t max_symbol_bytes = max_plaintext_bytes - block_header_bytes;
 inline constexpr size_t symbol_id_bytes = 4;
 
+/// The UDP payload that fits every path: an MTU of 1,280 with IPv6 and UDP headers.
+inline constexpr size_t base_datagram_bytes = 1232;
+
+constexpr size_t get_symbol_capacity(size_t datagram_bytes) {
+  return max_symbol_bytes - (max_datagram_bytes - datagram_bytes);
+}
+
 /// A record starts with a 2-bit kind and the 14-bit size of the whole packet; size 0 is padding.
 inline constexpr int record_size_bits = 14;
 /// The kind of a record that starts a packet is the packet's `TrafficClass`.
@@ -36,6 +43,25 @@ inline constexpr size_t start_header_bytes = 5;
 inline constexpr size_t continuation_header_bytes = 4;
 inline constexpr size_t max_continuation_bytes =
     max_symbol_bytes - symbol_id_bytes - continuation_header_bytes;
+
+/// A receiver finds a packet's first symbol by dividing a continuation's offset by
+/// `max_continuation_bytes`. With a `capacity` below `max_symbol_bytes`, that is correct only if
+/// the first record holds at least the bytes by which the continuations before the last fall short.
+constexpr bool can_address_continuations(size_t packet_size, size_t first_record_bytes,
+                                         size_t capacity) {
+  const size_t shortfall = max_symbol_bytes - capacity;
+  return shortfall == 0 || packet_size <= first_record_bytes ||
+         (packet_size - first_record_bytes - 1) / (max_continuation_bytes - shortfall) *
+                 shortfall <=
+             first_record_bytes;
+}
+
+/// The continuations of a larger packet need `max_datagram_bytes` on every path.
+inline constexpr size_t max_base_packet_bytes = 10'763;
+static_assert(can_address_continuations(max_base_packet_bytes,
+                                        get_symbol_capacity(base_datagram_bytes) - symbol_id_bytes -
+                                            start_header_bytes,
+                                        get_symbol_capacity(base_datagram_bytes)));
 
 /// A deadline travels as the low 24 bits of the sender's clock, in units of 64 us.
 inline constexpr int deadline_bits = 24;

@@ -30,7 +30,9 @@ class BackboneSocket final : public DatagramSink {
   };
 
   BackboneSocket(const SocketAddress& address, PeerAddresses peers)
-      : socket_(address), peers_(std::move(peers)) {}
+      : socket_(address), peers_(std::move(peers)) {
+    socket_.disable_fragmentation();
+  }
 
   void set_peer_addresses(PeerAddresses peers) { peers_ = std::move(peers); }
 

@@ -66,6 +66,42 @@ TEST(UdpSocketTest, CountsRefusedDatagramAndSendsTheRest) {
   EXPECT_THAT(receive_datagrams(receiver, 1), testing::ElementsAre(datagram));
 }
 
+TEST(UdpSocketTest, SendsDatagramsSeparatelyWhenKernelRefusesSegmentation) {
+  UdpSocket sender(get_loopback_address());
+  UdpSocket receiver(get_loopback_address());
+  const int enabled = 1;  // The kernel does not segment for a socket without checksums.
+  ASSERT_EQ(setsockopt(sender.get_descriptor(), SOL_SOCKET, SO_NO_CHECK, &enabled, sizeof(int)), 0);
+  const std::vector<Bytes> expected{Bytes(1400, 1), Bytes(1400, 2), Bytes(90, 3), Bytes(500, 4)};
+  for (const Bytes& datagram : expected) {
+    sender.queue_datagram(receiver.get_local_address(), datagram);
+  }
+  sender.flush_datagrams();
+  EXPECT_EQ(sender.get_counters().sent_datagrams, expected.size());
+  EXPECT_EQ(receive_datagrams(receiver, expected.size()), expected);
+}
+
+TEST(UdpSocketTest, RepliesFromAddressOfRequest) {
+  UdpSocket server(get_value_or_throw(SocketAddress::resolve("0.0.0.0:0")));
+  UdpSocket client(get_loopback_address());
+  const auto receive_train = [](UdpSocket& socket) {
+    pollfd descriptor{socket.get_descriptor(), POLLIN, 0};
+    poll(&descriptor, 1, 5000);
+    DatagramTrain result;
+    socket.receive_trains([&](const DatagramTrain& train) { result = train; });
+    return result;
+  };
+  const SocketAddress secondary_address = get_value_or_throw(
+      SocketAddress::resolve(fmt::format("127.0.0.2:{}", server.get_local_address().get_port())));
+  client.queue_datagram(secondary_address, Bytes(10, 1));
+  client.flush_datagrams();
+  const DatagramTrain request = receive_train(server);
+  for (int count = 0; count < 2; ++count) {
+    std::ranges::fill(server.allocate_datagram(request.source, 10, request.local_address), 2);
+  }
+  server.flush_datagrams();
+  EXPECT_EQ(receive_train(client).source, secondary_address);
+}
+
 TEST(UdpSocketTest, NamesAddressThatIsInUse) {
   const UdpSocket socket(get_loopback_address());
   const SocketAddress address = socket.get_local_address();

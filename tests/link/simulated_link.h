@@ -39,6 +39,10 @@ class SimulatedLink {
     TimePoint resume_time;
     /// The end reads each datagram this long after its arrival.
     Duration backlog_age{};
+    /// Larger outgoing datagrams are dropped.
+    size_t path_datagram_bytes = max_datagram_bytes;
+    /// The datagram that follows such a one in the same step is dropped too, as in a GSO batch.
+    bool drops_whole_trains = false;
     std::function<void(ReceivedPacket)> handle_packet = [](const ReceivedPacket&) {};
     /// Sees each datagram that this end emits.
     std::function<void(const Bytes&)> observe_datagram = [](const Bytes&) {};
@@ -123,8 +127,14 @@ class SimulatedLink {
     if (end.channel->get_next_wakeup() <= end.to_local_time(now_)) {
       end.channel->advance_time(end.to_local_time(now_), end.backlog_age);
     }
+    bool is_oversized = false;
     for (Bytes& datagram : end.emitted) {
       end.observe_datagram(datagram);
+      const bool follows_oversized =
+          std::exchange(is_oversized, datagram.size() > end.path_datagram_bytes);
+      if (is_oversized || (follows_oversized && end.drops_whole_trains)) {
+        continue;
+      }
       if (const auto arrival_time = end.outgoing_model.transmit_packet(datagram.size(), now_)) {
         neighbor.incoming.emplace(*arrival_time, std::move(datagram));
       }
