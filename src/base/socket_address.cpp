@@ -30,6 +30,14 @@ SocketAddress::SocketAddress(const sockaddr* address, socklen_t size) : size_(si
 }
 
 Result<SocketAddress> SocketAddress::resolve(std::string_view text) {
+  const Result<std::vector<SocketAddress>> addresses = resolve_all(text);
+  if (!addresses) {
+    return std::unexpected(addresses.error());
+  }
+  return addresses->front();
+}
+
+Result<std::vector<SocketAddress>> SocketAddress::resolve_all(std::string_view text) {
   const Result<HostPort> parts = parse_host_port(text);
   if (!parts) {
     return std::unexpected(parts.error());
@@ -41,9 +49,12 @@ Result<SocketAddress> SocketAddress::resolve(std::string_view text) {
   if (status != 0) {
     return make_error(R"(cannot resolve "{}": {})", text, gai_strerror(status));
   }
-  const SocketAddress address(results->ai_addr, results->ai_addrlen);
+  std::vector<SocketAddress> addresses;
+  for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
+    addresses.emplace_back(result->ai_addr, result->ai_addrlen);
+  }
   freeaddrinfo(results);
-  return address;
+  return addresses;
 }
 
 SocketAddress SocketAddress::from_socket(int descriptor) {

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -28,6 +29,9 @@ class SocketAddress {
 
   /// Parses `host:port`. Blocks while a host name is resolved, and takes its first address.
   static Result<SocketAddress> resolve(std::string_view text);
+
+  /// Returns every address of the host, at least one, in the resolver's order of preference.
+  static Result<std::vector<SocketAddress>> resolve_all(std::string_view text);
 
   /// The address that a socket is bound to.
   static SocketAddress from_socket(int descriptor);

@@ -3,6 +3,7 @@
 #include "base/secret_file.h"
 #include "base/topology_file.h"
 #include "cli/command_registry.h"
+#include "relay/relay_config.h"
 
 namespace zephyr {
 namespace {
@@ -47,18 +48,18 @@ void write_deployment(const InitOptions& options) {
         cluster_secret_file_name);
   };
   if (!topology) {
-    write_new_file(options.directory / "relay.toml", format_config(""));
+    write_new_file(options.directory / relay_config_file_name, format_config(""));
     return;
   }
-  const path topology_copy = options.directory / "topology.toml";
+  const path topology_copy = options.directory / topology_file_name;
   write_file_atomically(topology_copy, read_file(options.topology_file));
   print_outcome(topology_copy, false);
   for (const NodeId node : topology->list_nodes()) {
     write_new_file(
         options.directory /
             fmt::format("relay-{}-{}.toml", topology->find_site(node.site)->name, node.index),
-        format_config(fmt::format("name = \"{}\"\ntopology_file = \"topology.toml\"\n",
-                                  topology->format_node(node))));
+        format_config(fmt::format("name = \"{}\"\ntopology_file = \"{}\"\n",
+                                  topology->format_node(node), topology_file_name)));
   }
 }
 

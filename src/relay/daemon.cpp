@@ -10,31 +10,23 @@
 #include "base/descriptor_limit.h"
 #include "base/file_io.h"
 #include "relay/admin/dashboard.h"
+#include "relay/config_reloader.h"
 #include "relay/relay.h"
 
 namespace zephyr {
 namespace {
 
-void handle_signals(boost::asio::signal_set& signals, const RelayArguments& arguments, Relay& relay,
-                    TlsContext& admin_tls_context) {
+void handle_signals(boost::asio::signal_set& signals, Relay& relay, ConfigReloader& reloader) {
   signals.async_wait([&](const boost::system::error_code& error, int signal) {
     if (error) {
       return;
     }
-    if (signal != SIGHUP) {
-      relay.post_stop();
+    if (signal == SIGHUP) {
+      reloader.reload_config();
     } else {
-      try {
-        const RelayConfig config = load_relay_config(arguments);
-        relay.post_reload(config);
-        if (config.edge.tls_context) {
-          admin_tls_context = config.edge.tls_context;
-        }
-      } catch (const std::exception& failure) {
-        spdlog::error("reload refused; the running configuration stays: {}", failure.what());
-      }
+      relay.post_stop();
     }
-    handle_signals(signals, arguments, relay, admin_tls_context);
+    handle_signals(signals, relay, reloader);
   });
 }
 
@@ -53,11 +45,11 @@ void run_daemon(const RelayArguments& arguments) {
   boost::asio::io_context control_context;
   boost::asio::signal_set signals(control_context, SIGINT, SIGTERM, SIGHUP);
   Relay relay(config, arguments.data_directory);
-  TlsContext admin_tls_context = config.edge.tls_context;
-  handle_signals(signals, arguments, relay, admin_tls_context);
+  ConfigReloader reloader(arguments, config, relay, control_context);
+  handle_signals(signals, relay, reloader);
   Dashboard dashboard(config.admin_fault_directory);
-  const auto serve_admin_api = [&](const SocketAddress& address, const TlsContext* tls_context) {
-    return start_admin_server(control_context, address, tls_context, config.admin_token,
+  const auto serve_admin_api = [&](const SocketAddress& address, bool uses_tls) {
+    return start_admin_server(control_context, address, uses_tls, reloader.get_admin_credentials(),
                               [&](AdminRequest request, AdminResponder respond) {
                                 if (!dashboard.try_handle_request(request, respond)) {
                                   relay.post_admin_request(std::move(request.path),
@@ -65,10 +57,10 @@ void run_daemon(const RelayArguments& arguments) {
                                 }
                               });
   };
-  const SocketAddress admin_address = serve_admin_api(config.admin_address, nullptr);
+  const SocketAddress admin_address = serve_admin_api(config.admin_address, /*uses_tls=*/false);
   const uint16_t admin_tls_port =
       config.admin_tls_address
-          ? serve_admin_api(*config.admin_tls_address, &admin_tls_context).get_port()
+          ? serve_admin_api(*config.admin_tls_address, /*uses_tls=*/true).get_port()
           : 0;
   const std::jthread control_thread([&control_context] { control_context.run(); });
   const absl::Cleanup control_stopper = [&control_context] { control_context.stop(); };

@@ -16,6 +16,10 @@ class EdgeSelection {
   EdgeSelection(NodeId local_node, const SiteSpec& local_site)
       : local_node_(local_node), latitude_(local_site.latitude), longitude_(local_site.longitude) {}
 
+  void set_local_site(const SiteSpec& local_site) {
+    latitude_ = local_site.latitude;
+    longitude_ = local_site.longitude;
+  }
   void set_candidates(std::vector<EdgeCandidate> candidates);
 
   /// A nearby node other than this one, for a client that this one refuses.
@@ -31,8 +35,8 @@ class EdgeSelection {
                                         const ClientListenerPorts& local_ports) const;
 
   NodeId local_node_;
-  double latitude_;
-  double longitude_;
+  std::atomic<double> latitude_;
+  std::atomic<double> longitude_;
   std::atomic<Candidates> candidates_{std::make_shared<const std::vector<EdgeCandidate>>()};
 };
 

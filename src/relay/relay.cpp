@@ -39,11 +39,8 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
             {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
             {socket_, *this, metadata_, *segments_}, clock_.get_time()),
       admin_api_(core_, std::bind_front(&Relay::collect_metrics, this)),
-      next_status_time_(clock_.get_time()) {
-  if (config_.webhook) {
-    webhooks_.emplace(*config_.webhook, config_.topology.format_node(config_.node), clock_);
-  }
-}
+      webhooks_(config_.webhook, config_.topology.format_node(config_.node), clock_),
+      next_status_time_(clock_.get_time()) {}
 
 Relay::~Relay() {
   edge_.stop_workers();
@@ -53,9 +50,7 @@ void Relay::collect_metrics(MetricsSink& sink) const {
   core_.collect_metrics(sink);
   edge_.collect_metrics(sink);
   socket_.collect_metrics(sink);
-  if (webhooks_) {
-    webhooks_->collect_metrics(sink);
-  }
+  webhooks_.collect_metrics(sink);
   sink.add_gauge("core_heap_reserve_bytes", "Heap memory made resident for failovers.",
                  heap_reserve_.get_reserved_bytes());
   sink.add_counter("core_busy_seconds_total", "Time the core thread worked.",
@@ -174,30 +169,37 @@ void Relay::post_admin_request(std::string path, AdminResponder respond) {
   });
 }
 
-void Relay::post_reload(RelayConfig config) {
+void Relay::post_reload(RelayConfig config,
+                        std::function<void(const Result<void>&)> report_result) {
   PeerAddresses peers = resolve_peer_addresses(config.topology, config_.node.site);
-  tasks_.post_task([this, config = std::move(config), peers = std::move(peers)](TimePoint now) {
-    const Result<void> result =
-        config.node != config_.node || config.cluster_secret != config_.cluster_secret
-            ? make_error("a change of node.name or of the cluster secret needs a restart")
-            : core_.set_topology(config.topology, now);
-    if (!result) {
-      spdlog::error("reload refused; the running configuration stays: {}", result.error().message);
-      return;
+  tasks_.post_task([this, config = std::move(config), peers = std::move(peers),
+                    report_result = std::move(report_result)](TimePoint now) {
+    const Result<void> result = apply_config(config, now);
+    if (result) {
+      socket_.set_peer_addresses(peers);
     }
-    socket_.set_peer_addresses(peers);
-    token_verifier_.set_policy(config.token_policy);
-    if (config.edge.tls_context) {
-      edge_.set_tls_context(config.edge.tls_context);
-    }
-    spdlog::info("configuration reloaded");
+    report_result(result);
   });
+}
+
+Result<void> Relay::apply_config(const RelayConfig& config, TimePoint now) {
+  if (Result<void> result = core_.set_topology(config.topology, now); !result) {
+    return result;
+  }
+  edge_selection_.set_local_site(*config.topology.find_site(config_.node.site));
+  token_verifier_.set_policy(config.token_policy);
+  if (config.edge.tls_context) {
+    edge_.set_tls_context(config.edge.tls_context);
+  }
+  webhooks_.set_config(config.webhook);
+  drain_timeout_ = config.drain_timeout;
+  return {};
 }
 
 void Relay::post_stop() {
   tasks_.post_task([this](TimePoint now) {
     is_stopped_ = drain_deadline_ != never;
-    drain_deadline_ = now + config_.drain_timeout;
+    drain_deadline_ = now + drain_timeout_;
     next_status_time_ = now;
     edge_.start_drain();
     core_.start_drain();
@@ -216,9 +218,7 @@ void Relay::post_event(WorkerIndex worker, CoreEvent event) {
 }
 
 void Relay::handle_publication_event(const PublicationEvent& event) {
-  if (webhooks_) {
-    webhooks_->send_event(event);
-  }
+  webhooks_.send_event(event);
 }
 
 void Relay::handle_admin_message(NodeId source, ByteSpan payload, TimePoint now) {

@@ -25,15 +25,16 @@ class Relay final : CoreEventSink {
   void run_until_stopped();
 
   void post_admin_request(std::string path, AdminResponder respond);
-  /// Applies the topology, the token policy and the certificate of `config`. Resolves host names in
-  /// the caller.
-  void post_reload(RelayConfig config);
+  /// Applies the topology, the token policy, the certificate, the webhook and the drain timeout of
+  /// `config`, or none of them, and then calls `report_result` on the core thread.
+  void post_reload(RelayConfig config, std::function<void(const Result<void>&)> report_result);
   /// The first call drains the clients and then stops; a second one stops at once.
   void post_stop();
 
   [[nodiscard]] const ClientListenerPorts& get_ports() const { return ports_; }
 
  private:
+  Result<void> apply_config(const RelayConfig& config, TimePoint now);
   void run_iteration();
   void wait_for_work(TimePoint iteration_start);
   void update_status(TimePoint now);
@@ -47,6 +48,7 @@ class Relay final : CoreEventSink {
   void handle_publication_event(const PublicationEvent& event) override;
   void handle_admin_message(NodeId source, ByteSpan payload, TimePoint now) override;
 
+  /// As at the start; a reload does not change it.
   const RelayConfig config_;
   Clock clock_;
   CoreTaskQueue tasks_;
@@ -59,13 +61,14 @@ class Relay final : CoreEventSink {
   ClientListenerPorts ports_;
   NodeCore core_;
   AdminApi admin_api_;
-  std::optional<WebhookSender> webhooks_;
+  WebhookSender webhooks_;
   LinkLogger link_logger_;
   HeapReserve heap_reserve_;
 
   TimePoint next_status_time_;
   TimePoint next_candidates_time_ = TimePoint::min();
   std::pair<uint64_t, bool> candidates_version_;
+  Duration drain_timeout_ = config_.drain_timeout;
   TimePoint drain_deadline_ = never;
   TimePoint earliest_stop_time_ = TimePoint::min();
   bool is_stopped_ = false;

@@ -28,10 +28,8 @@ void read_seconds(TomlTable& table, std::string_view key, Duration& field) {
   assign_if_present(field, table.find_number(key, 0, max_duration_s).transform(from_seconds));
 }
 
-/// A path in a file starts at that file's directory, and one in `--set` at the working directory.
 path resolve_path(TomlTable& table, std::string_view key, const std::string& value) {
-  const toml::source_path_ptr& file = table.find_node(key)->source().path;
-  return file ? path(*file).parent_path() / value : path(value);
+  return resolve_setting_path(*table.find_node(key), value);
 }
 
 std::optional<path> find_path(TomlTable& table, std::string_view key) {
@@ -174,12 +172,12 @@ void read_admin(TomlTable table, RelayConfig& config) {
   }
 }
 
-void read_webhook(TomlTable table, RelayConfig& config) {
+std::optional<WebhookConfig> read_webhook(TomlTable table) {
   const std::optional<std::string> url = table.find_string("url");
   const std::optional<path> secret_file = find_path(table, "secret_file");
   table.reject_unknown_keys();
   if (!url) {
-    return;
+    return std::nullopt;
   }
   if (!url->starts_with("http://") && !url->starts_with("https://")) {
     table.throw_key_error("url", "must start with http:// or https://");
@@ -187,7 +185,7 @@ void read_webhook(TomlTable table, RelayConfig& config) {
   if (!secret_file) {
     table.throw_key_error("url", "needs webhook.secret_file");
   }
-  config.webhook = {*url, read_secret_file(*secret_file)};
+  return WebhookConfig{*url, read_secret_file(*secret_file)};
 }
 
 void read_backbone(TomlTable table, RelayConfig& config) {
@@ -272,21 +270,63 @@ void read_clock(TomlTable table, ClockConfig& clock) {
   table.reject_unknown_keys();
 }
 
+std::optional<path> find_config_file(const RelayArguments& arguments) {
+  if (arguments.config_file) {
+    return arguments.config_file;
+  }
+  const path file = arguments.data_directory / relay_config_file_name;
+  // A dangling link is an unreadable configuration, not an absent one.
+  return exists(symlink_status(file)) ? std::optional(file) : std::nullopt;
+}
+
+/// The defaults, a one-site deployment that anyone may watch, must not stand in for a
+/// configuration that was truncated or not passed.
+void reject_accidental_defaults(const RelayArguments& arguments, const RelayConfig& config,
+                                bool has_file_keys) {
+  if (config.config_file && !has_file_keys) {
+    throw_error(
+        "{} has no keys; restore it, or replace it with the one-site configuration that "
+        "`zephyr init` writes",
+        config.config_file->string());
+  }
+  if (config.settings.contains("node.topology_file")) {
+    return;
+  }
+  if (!config.config_file && exists(arguments.data_directory / topology_file_name)) {
+    throw_error("{} has a {} but no {}; pass this node's relay-SITE-INDEX.toml with --config",
+                arguments.data_directory.string(), topology_file_name, relay_config_file_name);
+  }
+}
+
+/// Returns the file's keys with `--set` applied, and fills the settings of `config`.
+toml::table read_document(const RelayArguments& arguments, RelayConfig& config) {
+  config.config_file = find_config_file(arguments);
+  toml::table document = config.config_file ? read_toml_file(*config.config_file) : toml::table();
+  const Settings file_settings = collect_settings(document);
+  toml::table overrides;
+  for (const std::string& assignment : arguments.overrides) {
+    apply_toml_override(document, assignment);
+    apply_toml_override(overrides, assignment);
+  }
+  for (const auto& [key, value] : collect_settings(overrides)) {
+    if (const auto setting = file_settings.find(key); setting != file_settings.end()) {
+      config.overridden_settings.insert(*setting);
+    }
+  }
+  config.settings = collect_settings(document);
+  reject_accidental_defaults(arguments, config, !file_settings.empty());
+  return document;
+}
+
 }  // namespace
 
 RelayConfig load_relay_config(const RelayArguments& arguments) {
-  toml::table document;
-  if (!arguments.config_file.empty()) {
-    document = read_toml_file(arguments.config_file);
-  }
-  for (const std::string& assignment : arguments.overrides) {
-    apply_toml_override(document, assignment);
-  }
-  TomlTable root(document);
   RelayConfig config;
+  const toml::table document = read_document(arguments, config);
+  TomlTable root(document);
   read_node(root.get_table("node"), arguments.data_directory, config);
   read_auth(root.get_table("auth"), config);
-  read_webhook(root.get_table("webhook"), config);
+  config.webhook = read_webhook(root.get_table("webhook"));
   read_backbone(root.get_table("backbone"), config);
   read_link(root.get_table("link"), config.core.backbone.channel);
   read_routing(root.get_table("routing"), config.core.backbone.router);

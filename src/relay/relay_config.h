@@ -11,14 +11,19 @@
 #include "protocols/client_listeners.h"
 #include "relay/admin/webhook_sender.h"
 #include "relay/core/node_core.h"
+#include "relay/relay_settings.h"
 #include "storage/segment_log.h"
 
 namespace zephyr {
 
+/// The names under which `zephyr init` writes these files.
+inline constexpr std::string_view relay_config_file_name = "relay.toml";
+inline constexpr std::string_view topology_file_name = "topology.toml";
+
 /// The arguments of `zephyr relay`.
 struct RelayArguments {
-  /// Empty for the defaults.
-  std::filesystem::path config_file;
+  /// If unset, `relay.toml` in `data_directory` is read, provided that it exists.
+  std::optional<std::filesystem::path> config_file;
   std::filesystem::path data_directory = "zephyr-data";
   /// Each has the form `KEY=VALUE`.
   std::vector<std::string> overrides;
@@ -26,6 +31,13 @@ struct RelayArguments {
 
 /// Everything that docs/configuration.md describes, validated, with the files it names read.
 struct RelayConfig {
+  /// The file that was read, if any.
+  std::optional<std::filesystem::path> config_file;
+  /// The keys in effect.
+  Settings settings;
+  /// The keys of `config_file` that `--set` overrides, with the file's values.
+  Settings overridden_settings;
+
   Topology topology;
   NodeId node;
   Bytes cluster_secret;

@@ -48,8 +48,8 @@ bool is_cross_origin(std::string_view origin, const std::string& host_header) {
 struct AdminListener {
   tcp::acceptor acceptor;
   asio::steady_timer retry_timer;
-  const TlsContext* tls_context;
-  Bytes token;
+  bool uses_tls;
+  const AdminCredentials& credentials;
   AdminHandler handler;
 };
 
@@ -89,14 +89,15 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
                                request_.target().substr(0, request_.target().find('?'))};
     const bool is_public = !request.is_post && (request.path == "/healthz" || request.path == "/" ||
                                                 request.path.starts_with(admin_asset_prefix));
-    const std::string expected = "Bearer " + std::string(to_string_view(listener_->token));
+    const Bytes& token = listener_->credentials.token;
+    const std::string expected = "Bearer " + std::string(to_string_view(token));
     const std::string presented = request_[http::field::authorization];
     const std::string host = request_[http::field::host];
-    if (!is_public && !listener_->token.empty() &&
+    if (!is_public && !token.empty() &&
         !is_equal_secret(to_byte_span(presented), to_byte_span(expected))) {
       response_.set(http::field::www_authenticate, "Bearer");
       write_response(make_error_response(401, "expected the admin token as a bearer token"));
-    } else if (!is_public && listener_->token.empty() && is_rebindable_host(host)) {
+    } else if (!is_public && token.empty() && is_rebindable_host(host)) {
       write_response(make_error_response(
           403, "without admin.token_file the Host header must be localhost or an IP address"));
     } else if (is_cross_origin(request_[http::field::origin], host)) {
@@ -140,11 +141,11 @@ void accept_connections(const std::shared_ptr<AdminListener>& listener) {
       return;
     }
     tcp_stream stream(std::move(socket));
-    if (listener->tls_context == nullptr) {
+    if (!listener->uses_tls) {
       std::make_shared<AdminConnection<tcp_stream>>(std::move(stream), listener)->read_request();
     } else {
       std::make_shared<AdminConnection<TlsStream>>(
-          TlsStream(std::move(stream), SSL_new(listener->tls_context->get())), listener)
+          TlsStream(std::move(stream), SSL_new(listener->credentials.tls_context.get())), listener)
           ->perform_handshake();
     }
     accept_connections(listener);
@@ -162,11 +163,12 @@ AdminResponse make_error_response(unsigned status, const std::string& message) {
 }
 
 SocketAddress start_admin_server(asio::io_context& context, const SocketAddress& address,
-                                 const TlsContext* tls_context, Bytes token, AdminHandler handler) {
+                                 bool uses_tls, const AdminCredentials& credentials,
+                                 AdminHandler handler) {
   try {
-    const auto listener = std::make_shared<AdminListener>(AdminListener{
-        tcp::acceptor(context, address.to_endpoint<tcp::endpoint>()), asio::steady_timer(context),
-        tls_context, std::move(token), std::move(handler)});
+    const auto listener = std::make_shared<AdminListener>(
+        AdminListener{tcp::acceptor(context, address.to_endpoint<tcp::endpoint>()),
+                      asio::steady_timer(context), uses_tls, credentials, std::move(handler)});
     accept_connections(listener);
     return SocketAddress::from_socket(listener->acceptor.native_handle());
   } catch (const boost::system::system_error& error) {

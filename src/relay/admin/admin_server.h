@@ -35,11 +35,17 @@ AdminResponse make_error_response(unsigned status, const std::string& message);
 using AdminResponder = std::function<void(AdminResponse)>;
 using AdminHandler = std::function<void(AdminRequest request, AdminResponder respond)>;
 
-/// Serves HTTP on `context` until it stops; throws if `address` cannot be bound. If `token` is not
-/// empty, every request but `/healthz` and the dashboard's files must carry it as a bearer token.
-/// Unless `tls_context` is null it serves HTTPS, with the context that it points to at each accept.
-/// Returns the bound address.
+struct AdminCredentials {
+  /// If not empty, every request but `/healthz` and the dashboard's files must carry it as a bearer
+  /// token.
+  Bytes token;
+  TlsContext tls_context;
+};
+
+/// Serves HTTP, or HTTPS if `uses_tls`, on `context` until it stops; throws if `address` cannot be
+/// bound. `credentials` may be changed on the thread of `context`. Returns the bound address.
 SocketAddress start_admin_server(boost::asio::io_context& context, const SocketAddress& address,
-                                 const TlsContext* tls_context, Bytes token, AdminHandler handler);
+                                 bool uses_tls, const AdminCredentials& credentials,
+                                 AdminHandler handler);
 
 }  // namespace zephyr

@@ -22,9 +22,9 @@ constexpr std::array event_names{"session.started",    "session.ended",  "sessio
 
 }  // namespace
 
-WebhookSender::WebhookSender(WebhookConfig config, std::string node_name, const Clock& clock)
-    : config_(std::move(config)),
-      node_name_(std::move(node_name)),
+WebhookSender::WebhookSender(const std::optional<WebhookConfig>& config, std::string node_name,
+                             const Clock& clock)
+    : node_name_(std::move(node_name)),
       clock_(clock),
       thread_("webhooks", [this](const std::vector<json>& events) {
         for (std::span rest = events; !rest.empty();) {
@@ -33,9 +33,18 @@ WebhookSender::WebhookSender(WebhookConfig config, std::string node_name, const 
           rest = rest.subspan(count);
           pending_count_ -= count;
         }
-      }) {}
+      }) {
+  set_config(config);
+}
+
+void WebhookSender::set_config(const std::optional<WebhookConfig>& config) {
+  config_ = config ? std::make_shared<const WebhookConfig>(*config) : nullptr;
+}
 
 void WebhookSender::send_event(const PublicationEvent& event) {
+  if (!config_.load()) {
+    return;
+  }
   if (pending_count_ >= max_pending_count) {
     ++dropped_count_;
     return;
@@ -53,11 +62,18 @@ void WebhookSender::send_event(const PublicationEvent& event) {
 void WebhookSender::post_events(std::span<const json> events) {
   const std::string body = json{{"node", node_name_}, {"events", events}}.dump();
   for (int attempt = 0;; ++attempt) {
+    const std::shared_ptr<const WebhookConfig> config = config_;
+    if (!config || is_stopping_) {
+      spdlog::warn("dropped {} webhook events: {}", events.size(),
+                   config ? "the relay stops" : "webhook.url was removed");
+      dropped_count_ += events.size();
+      return;
+    }
     const int64_t time_s = clock_.get_wall_time().time_since_epoch() / 1s;
     const Digest signature =
-        compute_hmac_sha256(config_.secret, to_byte_span(fmt::format("{}.{}", time_s, body)));
+        compute_hmac_sha256(config->secret, to_byte_span(fmt::format("{}.{}", time_s, body)));
     const Result<std::string> reply = send_http_request(
-        config_.url,
+        config->url,
         {{"Content-Type: application/json",
           fmt::format("Zephyr-Signature: t={},sha256={}", time_s, format_hex_bytes(signature))},
          body,

@@ -22,18 +22,22 @@ class WebhookSender {
   /// Beyond this many waiting events, new ones are dropped and counted.
   static constexpr size_t max_pending_count = 100'000;
 
-  /// `clock` outlives the sender.
-  WebhookSender(WebhookConfig config, std::string node_name, const Clock& clock);
-  /// Gives the waiting events one attempt.
+  /// `clock` outlives the sender. Without a `config`, events are discarded.
+  WebhookSender(const std::optional<WebhookConfig>& config, std::string node_name,
+                const Clock& clock);
+  /// Waits for the request in progress, and drops the other events.
   ~WebhookSender() { is_stopping_ = true; }
 
+  /// Applies from the next attempt on, also to the events that wait.
+  void set_config(const std::optional<WebhookConfig>& config);
   void send_event(const PublicationEvent& event);
+  [[nodiscard]] bool has_pending_events() const { return pending_count_ > 0; }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
   void post_events(std::span<const nlohmann::json> events);
 
-  WebhookConfig config_;
+  std::atomic<std::shared_ptr<const WebhookConfig>> config_;
   std::string node_name_;
   const Clock& clock_;
   std::atomic<bool> is_stopping_ = false;
