@@ -44,17 +44,32 @@ std::string format_link(const json& link) {
                      link.value("capacity_mbps", 0.0));
 }
 
+void print_storage_status(const json& storage) {
+  const uint64_t unstored_count = storage.at("unstored_segments");
+  fmt::print("its store is {}{}\n", storage.at("store_writable") ? "writable" : "full or failing",
+             unstored_count == 0 ? "" : "; RECORDING FAILS: no store accepts new segments");
+  fmt::print("segments: {} lost, {} only in memory, {} only in this region\n",
+             storage.at("lost_segments").dump(), unstored_count,
+             storage.at("single_region_segments").dump());
+}
+
 void print_status(const json& network) {
-  fmt::print("node {} is {}\n\nsite     region               nodes up  slow  accepting clients\n",
-             get_text(network.at("node")), network.at("healthy") ? "healthy" : "not healthy");
+  fmt::print("node {} is {}\n", get_text(network.at("node")),
+             network.at("healthy") ? "healthy" : "not healthy");
+  if (network.contains("storage")) {
+    print_storage_status(network.at("storage"));
+  }
+  fmt::print(
+      "\nsite     region               nodes up  slow  accepting clients  writable stores\n");
   for (const json& site : network.at("sites")) {
     const auto count_nodes = [&](const char* flag) {
       return std::ranges::count_if(site.at("nodes"),
                                    [&](const json& node) { return node.value(flag, false); });
     };
-    fmt::print("{:<8} {:<20} {:>4}/{:<4} {:<5} {}\n", get_text(site.at("name")),
+    fmt::print("{:<8} {:<20} {:>4}/{:<4} {:<5} {:<18} {}\n", get_text(site.at("name")),
                get_text(site.at("region")), count_nodes("alive"), site.at("nodes").size(),
-               count_nodes("slow"), count_nodes("accepting_clients"));
+               count_nodes("slow"), count_nodes("accepting_clients"),
+               count_nodes("store_writable"));
   }
   fmt::print("\n{}\n", link_header);
   for (const json& link : network.at("links")) {

@@ -111,7 +111,8 @@ class PublishCommand final : private PublisherListener {
   }
 
   void handle_accept(const Epoch& /*epoch*/, bool is_recording, TimePoint /*now*/) override {
-    spdlog::info("live at {}; {}", edge_address_, is_recording ? "recording" : "not recording");
+    spdlog::info("live at {}; {}", edge_address_,
+                 is_recording ? "recording" : "no segment will be acknowledged");
     retry_log_.clear_errors();
     if (first_frame_ && !time_origin_ && !is_ending_) {
       timeout_timer_.cancel();

@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <bitset>
+#include <optional>
 
 #include "base/ids.h"
 #include "wire/storage.pb.h"
@@ -58,8 +60,32 @@ class HolderSet {
   [[nodiscard]] const NodeId* begin() const { return nodes_.begin(); }
   [[nodiscard]] const NodeId* end() const { return nodes_.end(); }
 
+  bool operator==(const HolderSet&) const = default;
+
  private:
   absl::InlinedVector<NodeId, 8> nodes_;
+};
+
+/// Segments of one extent, by `get_segment_offset`.
+using SegmentSet = std::bitset<segments_per_extent>;
+
+inline uint32_t get_segment_offset(uint32_t segment_index) {
+  return segment_index % segments_per_extent;
+}
+
+/// What the index knows about an extent. Every field only grows, so merges commute.
+struct ExtentRecord {
+  HolderSet holders;
+  /// Segments that have been seen in two regions. Empty in an entry of an older relay, for which
+  /// any segment may be durable.
+  std::optional<SegmentSet> durable_segments;
+  /// A holder's retention has deleted the extent.
+  bool is_expired = false;
+
+  /// Returns whether this record changed.
+  bool merge_record(const ExtentRecord& other);
+
+  bool operator==(const ExtentRecord&) const = default;
 };
 
 inline void to_proto(const SegmentId& id, pb::SegmentId* output) {
@@ -73,19 +99,7 @@ inline SegmentId from_proto(const pb::SegmentId& id) {
   return {static_cast<StreamId>(id.stream()), id.generation(), id.start_nonce(), id.index()};
 }
 
-inline void to_proto(const ExtentId& id, const HolderSet& holders, pb::Extent* output) {
-  to_proto(id.first_segment, output->mutable_id());
-  for (const NodeId node : holders) {
-    output->add_holders(pack_node_id(node));
-  }
-}
-
-inline HolderSet get_holders(const pb::Extent& extent) {
-  HolderSet holders;
-  for (const uint32_t packed : extent.holders()) {
-    holders.insert(unpack_node_id(packed));
-  }
-  return holders;
-}
+void to_proto(const ExtentId& id, const ExtentRecord& record, pb::Extent* output);
+ExtentRecord from_proto(const pb::Extent& extent);
 
 }  // namespace zephyr::storage

@@ -1,6 +1,7 @@
 #include "storage/extent_index.h"
 
 #include "storage/index_client.h"
+#include "wire/common_codec.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -12,7 +13,7 @@ constexpr Duration recovery_silence = registration_timeout + 500ms;
 constexpr Duration recovery_retry_interval = 1s;
 
 constexpr int page_entry_count = 1024;
-/// About 5 GB of memory. Beyond it new extents are refused, which withholds acknowledgements.
+/// About 6 GB of memory. Beyond it new extents are refused, which withholds acknowledgements.
 constexpr size_t max_entry_count = 50'000'000;
 
 constexpr Duration expiry_interval = 1s;
@@ -20,12 +21,31 @@ constexpr size_t expiry_batch_size = 4096;
 
 /// Holders register an extent at each verification, but that is written only once per interval.
 Duration get_refresh_interval(const StorageConfig& config) {
-  return config.retention_age / 4;
+  return std::min(config.retention_age, default_retention_age) / 4;
 }
 
-Duration get_entry_lifetime(const StorageConfig& config) {
-  return config.retention_age + get_refresh_interval(config) +
+/// The holders' retention may differ from this node's, so a short one applies only after a holder
+/// has reported the expiry, and a long one only until then.
+Duration get_entry_lifetime(const StorageConfig& config, const ExtentRecord& record) {
+  const auto [shorter_age, longer_age] = std::minmax(config.retention_age, default_retention_age);
+  return (record.is_expired ? shorter_age : longer_age) + get_refresh_interval(config) +
          2 * config.get_verification_interval();
+}
+
+std::string format_key_prefix(std::string_view table, const CellSpec& cell) {
+  return fmt::format("storage/1/{}/{}:{}/", table, cell.region.size(), cell.region);
+}
+
+std::string format_key(const std::string& prefix, const ExtentId& id) {
+  Bytes suffix;
+  ByteWriter writer(suffix);
+  write_segment_id(writer, id.first_segment);
+  return prefix + std::string(to_string_view(suffix));
+}
+
+ExtentId parse_key(std::string_view prefix, std::string_view key) {
+  ByteReader reader(to_byte_span(key.substr(prefix.size())));
+  return get_extent_id(read_segment_id(reader));
 }
 
 /// Memory keeps the entries, and a peer or a holder restores what a failed write loses.
@@ -36,17 +56,25 @@ void ignore_commit_result(const Result<void>&, TimePoint) {}
 ExtentIndex::ExtentIndex(StorageContext& context, CellSpec cell, TimePoint now)
     : context_(context),
       cell_(std::move(cell)),
-      key_prefix_(fmt::format("storage/1/extent/{}:{}/", cell_.region.size(), cell_.region)) {
-  context_.metadata.scan_prefix(key_prefix_, [&](std::string_view key, ByteSpan value) {
-    ByteReader key_reader(to_byte_span(key.substr(key_prefix_.size())));
-    Entry& entry = entries_[get_extent_id(read_segment_id(key_reader))];
+      holders_key_prefix_(format_key_prefix("extent", cell_)),
+      contents_key_prefix_(format_key_prefix("extent_contents", cell_)) {
+  load_entries(now);
+}
+
+void ExtentIndex::load_entries(TimePoint now) {
+  context_.metadata.scan_prefix(holders_key_prefix_, [&](std::string_view key, ByteSpan value) {
+    Entry& entry = entries_[parse_key(holders_key_prefix_, key)];
     ByteReader reader(value);
     entry.registered_uptime = Duration(reader.read_signed_varint());
     while (!reader.get_remaining().empty()) {
-      entry.holders.insert(unpack_node_id(reader.read_uint<2>()));
+      entry.record.holders.insert(unpack_node_id(reader.read_uint<2>()));
     }
-    entry.synced_holder_count = entry.holders.size();
     context_.uptime.raise_uptime(entry.registered_uptime, now);
+  });
+  context_.metadata.scan_prefix(contents_key_prefix_, [&](std::string_view key, ByteSpan value) {
+    if (const auto contents = parse_message<pb::Extent>(value)) {
+      entries_[parse_key(contents_key_prefix_, key)].record.merge_record(from_proto(*contents));
+    }
   });
 }
 
@@ -64,32 +92,34 @@ void ExtentIndex::change_cell(CellSpec cell, TimePoint now) {
 void ExtentIndex::handle_register(const Caller& caller, const pb::RegisterExtent& request,
                                   TimePoint now) {
   const ExtentId id = get_extent_id(from_proto(request.extent().id()));
-  const bool is_full = entries_.size() >= max_entry_count && !entries_.contains(id);
-  overflow_count_ += is_full ? 1 : 0;
-  if (!is_recovered_ || is_full) {
+  if (entries_.size() >= max_entry_count && !entries_.contains(id)) {
+    ++overflow_count_;
     context_.rpc.send_status(caller, pb::STATUS_UNAVAILABLE, now);
     return;
   }
+  // An unrecovered member does not vote, but what it knows serves callers that get no quorum.
   Entry& entry = entries_[id];
   const bool has_changed = merge_extent(entry, request.extent(), now);
   pb::Response response;
-  response.set_status(pb::STATUS_OK);
-  to_proto(id, entry.holders, response.add_extents());
-  if (!has_changed && entry.synced_holder_count == entry.holders.size()) {
+  response.set_status(is_recovered_ ? pb::STATUS_OK : pb::STATUS_UNAVAILABLE);
+  to_proto(id, entry.record, response.add_extents());
+  if (!has_changed && entry.synced_revision == entry.revision) {
     context_.rpc.send_response(caller, std::move(response), {}, now);
     return;
   }
-  const auto send_vote = [this, caller, id, response, holder_count = entry.holders.size()](
+  const auto send_vote = [this, caller, id, response, revision = entry.revision](
                              const Result<void>& result, TimePoint time) {
     const auto synced = entries_.find(id);
     if (!result || synced == entries_.end()) {
       context_.rpc.send_status(caller, pb::STATUS_UNAVAILABLE, time);
       return;
     }
-    synced->second.synced_holder_count = holder_count;
+    synced->second.synced_revision = revision;
     context_.rpc.send_response(caller, response, {}, time);
   };
-  context_.metadata.commit_writes({encode_entry(id, entry)}, guard_callback(send_vote));
+  std::vector<KeyValueWrite> writes;
+  append_entry_writes(id, entry, writes);
+  context_.metadata.commit_writes(std::move(writes), guard_callback(send_vote));
 }
 
 void ExtentIndex::handle_scan(const Caller& caller, const pb::ScanExtents& request,
@@ -107,18 +137,17 @@ void ExtentIndex::handle_scan(const Caller& caller, const pb::ScanExtents& reque
       break;
     }
     pb::Extent* extent = response.add_extents();
-    to_proto(entry->first, entry->second.holders, extent);
+    to_proto(entry->first, entry->second.record, extent);
     extent->set_age_us((context_.uptime.get_uptime(now) - entry->second.registered_uptime).count());
   }
   context_.rpc.send_response(caller, std::move(response), {}, now);
 }
 
 bool ExtentIndex::merge_extent(Entry& entry, const pb::Extent& extent, TimePoint now) const {
-  const size_t holder_count = entry.holders.size();
-  entry.holders.insert_all(get_holders(extent));
+  const bool has_changed = entry.record.merge_record(from_proto(extent));
+  entry.revision += has_changed ? 1 : 0;
   const Duration uptime = context_.uptime.get_uptime(now) - Duration(extent.age_us());
-  if (entry.holders.size() == holder_count &&
-      uptime - get_refresh_interval(context_.config) <= entry.registered_uptime) {
+  if (!has_changed && uptime - get_refresh_interval(context_.config) <= entry.registered_uptime) {
     return false;
   }
   entry.registered_uptime = std::max(entry.registered_uptime, uptime);
@@ -130,7 +159,7 @@ void ExtentIndex::merge_page(const pb::Response& page, TimePoint now) {
   for (const pb::Extent& extent : page.extents()) {
     const ExtentId id = get_extent_id(from_proto(extent.id()));
     if (Entry& entry = entries_[id]; merge_extent(entry, extent, now)) {
-      writes.push_back(encode_entry(id, entry));
+      append_entry_writes(id, entry, writes);
     }
   }
   if (!writes.empty()) {
@@ -178,13 +207,14 @@ void ExtentIndex::run_recovery_round(TimePoint now) {
 }
 
 void ExtentIndex::expire_entries(ExtentId first, TimePoint now) {
-  const Duration oldest_uptime =
-      context_.uptime.get_uptime(now) - get_entry_lifetime(context_.config);
+  const Duration uptime = context_.uptime.get_uptime(now);
   std::vector<KeyValueWrite> writes;
   auto entry = entries_.lower_bound(first);
   for (size_t count = 0; count < expiry_batch_size && entry != entries_.end(); ++count) {
-    if (entry->second.registered_uptime < oldest_uptime) {
-      writes.push_back({format_key(entry->first), std::nullopt});
+    if (entry->second.registered_uptime <
+        uptime - get_entry_lifetime(context_.config, entry->second.record)) {
+      writes.push_back({format_key(holders_key_prefix_, entry->first), std::nullopt});
+      writes.push_back({format_key(contents_key_prefix_, entry->first), std::nullopt});
       entry = entries_.erase(entry);
     } else {
       ++entry;
@@ -199,21 +229,20 @@ void ExtentIndex::expire_entries(ExtentId first, TimePoint now) {
       guard_callback([this, next](TimePoint time) { expire_entries(next, time); }));
 }
 
-std::string ExtentIndex::format_key(const ExtentId& id) const {
-  Bytes suffix;
-  ByteWriter writer(suffix);
-  write_segment_id(writer, id.first_segment);
-  return key_prefix_ + std::string(to_string_view(suffix));
-}
-
-KeyValueWrite ExtentIndex::encode_entry(const ExtentId& id, const Entry& entry) const {
+void ExtentIndex::append_entry_writes(const ExtentId& id, const Entry& entry,
+                                      std::vector<KeyValueWrite>& writes) const {
   Bytes value;
   ByteWriter writer(value);
   writer.write_signed_varint(entry.registered_uptime.count());
-  for (const NodeId node : entry.holders) {
+  for (const NodeId node : entry.record.holders) {
     writer.write_uint<2>(pack_node_id(node));
   }
-  return {format_key(id), std::move(value)};
+  writes.push_back({format_key(holders_key_prefix_, id), std::move(value)});
+  pb::Extent contents;
+  to_proto(id, entry.record, &contents);
+  contents.clear_id();
+  contents.clear_holders();
+  writes.push_back({format_key(contents_key_prefix_, id), serialize_message(contents)});
 }
 
 }  // namespace zephyr::storage

@@ -29,10 +29,11 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
 
  private:
   struct Entry {
-    HolderSet holders;
+    ExtentRecord record;
     Duration registered_uptime = Duration::min();
-    /// The disk has at least this many of `holders`' insertions.
-    size_t synced_holder_count = 0;
+    /// Counts the changes of `record`; the disk has at least the first `synced_revision`.
+    uint32_t revision = 0;
+    uint32_t synced_revision = 0;
   };
 
   /// Returns whether the entry changed enough to be written.
@@ -41,8 +42,9 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   void schedule_recovery(TimePoint time);
   void run_recovery_round(TimePoint now);
   void expire_entries(ExtentId first, TimePoint now);
-  [[nodiscard]] std::string format_key(const ExtentId& id) const;
-  [[nodiscard]] KeyValueWrite encode_entry(const ExtentId& id, const Entry& entry) const;
+  void load_entries(TimePoint now);
+  void append_entry_writes(const ExtentId& id, const Entry& entry,
+                           std::vector<KeyValueWrite>& writes) const;
 
   /// Wraps `function` so that it is skipped once this replica is destroyed.
   template <typename Function>
@@ -56,7 +58,9 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
 
   StorageContext& context_;
   CellSpec cell_;
-  std::string key_prefix_;
+  /// An entry is stored under two keys: its uptime and holders, and the other fields of its record.
+  std::string holders_key_prefix_;
+  std::string contents_key_prefix_;
   absl::btree_map<ExtentId, Entry> entries_;
   bool is_recovered_ = false;
   /// Rises with each scheduled recovery round; answers to earlier rounds are ignored.

@@ -11,30 +11,31 @@ void to_proto(const CellSpec& cell, pb::Cell* output) {
   output->set_version(cell.version);
 }
 
-/// Collects one answer from each member of a cell until the outcome is known.
+/// Collects one answer from each member of a cell, until `quorum_size` have voted or all answered.
 template <typename Value>
 class QuorumRound {
  public:
-  using Callback = std::function<void(std::optional<Value>, TimePoint)>;
+  using Callback = std::function<void(const IndexAnswer<Value>&, TimePoint)>;
 
-  QuorumRound(const CellSpec& cell, Callback callback)
-      : missing_vote_count_(get_quorum_size(cell)),
-        tolerated_failure_count_(cell.members.size() - missing_vote_count_),
+  QuorumRound(const CellSpec& cell, size_t quorum_size, Callback callback)
+      : missing_vote_count_(quorum_size),
+        missing_answer_count_(cell.members.size()),
         callback_(std::move(callback)) {}
 
-  Value& get_value() { return value_; }
+  Value& get_value() { return answer_.value; }
 
   void record_answer(bool is_vote, TimePoint now) {
-    if (callback_ && (is_vote ? --missing_vote_count_ == 0 : tolerated_failure_count_-- == 0)) {
-      std::exchange(callback_, {})(is_vote ? std::optional(value_) : std::nullopt, now);
+    answer_.has_quorum = is_vote && --missing_vote_count_ == 0;
+    if (callback_ && (answer_.has_quorum || --missing_answer_count_ == 0)) {
+      std::exchange(callback_, {})(answer_, now);
     }
   }
 
  private:
   size_t missing_vote_count_;
-  size_t tolerated_failure_count_;
+  size_t missing_answer_count_;
   Callback callback_;
-  Value value_;
+  IndexAnswer<Value> answer_;
 };
 
 struct MemberScan {
@@ -69,18 +70,20 @@ void request_page(StorageContext& context, const std::shared_ptr<MemberScan>& sc
 }  // namespace
 
 void register_extent(StorageContext& context, const StreamName& name, const ExtentId& id,
-                     const HolderSet& holders,
-                     std::function<void(const std::optional<HolderSet>&, TimePoint)> callback,
-                     TimePoint now) {
+                     const ExtentRecord& record,
+                     std::function<void(const Registration&, TimePoint)> callback, TimePoint now) {
   const CellSpec& cell = context.cells.get_home_cell(name);
   pb::Request request;
   to_proto(cell, request.mutable_register_extent()->mutable_cell());
-  storage::to_proto(id, holders, request.mutable_register_extent()->mutable_extent());
-  const auto round = std::make_shared<QuorumRound<HolderSet>>(cell, std::move(callback));
+  pb::Extent* registered = request.mutable_register_extent()->mutable_extent();
+  storage::to_proto(id, record, registered);
+  registered->set_age_us(record.is_expired ? context.config.retention_age.count() : 0);
+  const auto round =
+      std::make_shared<QuorumRound<ExtentRecord>>(cell, get_quorum_size(cell), std::move(callback));
   const auto handle_reply = [round, deadline = now + registration_timeout](const Reply& reply,
                                                                            TimePoint time) {
     for (const pb::Extent& extent : reply.response.extents()) {
-      round->get_value().insert_all(get_holders(extent));
+      round->get_value().merge_record(from_proto(extent));
     }
     // A node that was paused reads replies after the deadline and before its timers fire.
     round->record_answer(reply.is_ok() && time <= deadline, time);
@@ -92,18 +95,15 @@ void register_extent(StorageContext& context, const StreamName& name, const Exte
 }
 
 void look_up_extents(StorageContext& context, const StreamName& name,
-                     std::function<void(std::optional<ExtentHolders>, TimePoint)> callback,
-                     TimePoint now) {
+                     std::function<void(const ExtentLookup&, TimePoint)> callback, TimePoint now) {
   const CellSpec& cell = context.cells.get_home_cell(name);
-  if (cell.members.size() < min_trusted_cell_size) {
-    context.timers.schedule_timer(
-        now, [callback = std::move(callback)](TimePoint time) { callback(std::nullopt, time); });
-    return;
-  }
-  const auto round = std::make_shared<QuorumRound<ExtentHolders>>(cell, std::move(callback));
+  const size_t quorum_size =
+      cell.members.size() < min_trusted_cell_size ? SIZE_MAX : get_quorum_size(cell);
+  const auto round = std::make_shared<QuorumRound<decltype(ExtentLookup::value)>>(
+      cell, quorum_size, std::move(callback));
   const auto merge_page = [round](const pb::Response& page, TimePoint) {
     for (const pb::Extent& extent : page.extents()) {
-      round->get_value()[get_extent_id(from_proto(extent.id()))].insert_all(get_holders(extent));
+      round->get_value()[get_extent_id(from_proto(extent.id()))].merge_record(from_proto(extent));
     }
   };
   const auto record_result = [round](ScanResult result, TimePoint time) {

@@ -8,20 +8,27 @@ namespace zephyr::storage {
 /// A registration counts only the votes that arrive within this time of its start.
 inline constexpr Duration registration_timeout = 1500ms;
 
-using ExtentHolders = absl::btree_map<ExtentId, HolderSet>;
+/// The union of the answers of a cell's members.
+template <typename Value>
+struct IndexAnswer {
+  Value value;
+  /// If false, `value` may lack anything that was registered.
+  bool has_quorum = false;
+};
 
-/// Adds `holders` to the extent at a quorum of the name's cell. `callback` gets all holders that
-/// the quorum knows, or nothing if there was no quorum.
+using Registration = IndexAnswer<ExtentRecord>;
+using ExtentLookup = IndexAnswer<absl::btree_map<ExtentId, ExtentRecord>>;
+
+/// Merges `record` into the extent's entry at the members of the name's cell. A record with
+/// `is_expired` does not prolong the entry's life.
 void register_extent(StorageContext& context, const StreamName& name, const ExtentId& id,
-                     const HolderSet& holders,
-                     std::function<void(const std::optional<HolderSet>&, TimePoint)> callback,
-                     TimePoint now);
+                     const ExtentRecord& record,
+                     std::function<void(const Registration&, TimePoint)> callback, TimePoint now);
 
-/// Unions the stream's extents at a quorum of recovered members. `callback` gets nothing if there
-/// is no such quorum, or if the cell is too small to survive the loss of a disk.
+/// Reads the stream's extents. Only recovered members count for the quorum, and a cell that is too
+/// small to survive the loss of a disk has none.
 void look_up_extents(StorageContext& context, const StreamName& name,
-                     std::function<void(std::optional<ExtentHolders>, TimePoint)> callback,
-                     TimePoint now);
+                     std::function<void(const ExtentLookup&, TimePoint)> callback, TimePoint now);
 
 enum class ScanResult : uint8_t { failed, unrecovered, recovered };
 

@@ -15,8 +15,8 @@ class PeerTracker {
     HolderSet restarted_nodes;
     /// Nodes that became unreachable.
     HolderSet departed_nodes;
-    /// An unreachable node became reachable.
-    bool has_returned_node = false;
+    /// A node became reachable, or its store became writable.
+    bool has_returned_store = false;
   };
 
   PeerTracker(const NetworkView& view, TimePoint now);
@@ -26,18 +26,25 @@ class PeerTracker {
   /// Empty for a reachable node. A node that was never seen counts from this node's start.
   [[nodiscard]] std::optional<Duration> find_absence(NodeId node, TimePoint now) const;
 
+  /// True if the two nodes, which do not answer, left the view at most `interval` apart. Of nodes
+  /// that were never seen, this is assumed only while no other site has been seen at all.
+  [[nodiscard]] bool have_departed_together(NodeId first, NodeId second, Duration interval,
+                                            TimePoint now) const;
+
   /// `TimePoint::min()` if no restart was seen.
   [[nodiscard]] TimePoint get_restart_time(NodeId node) const;
 
  private:
   struct Peer {
     BootId boot_id{};
+    bool is_store_writable = false;
     std::optional<TimePoint> departure_time;
     TimePoint restart_time = TimePoint::min();
   };
 
   const NetworkView& view_;
   TimePoint start_time_;
+  bool has_seen_other_site_ = false;
   absl::btree_map<NodeId, Peer> peers_;
 };
 

@@ -18,22 +18,24 @@ constexpr Duration max_encoding_delay = 400ms;
 
 bool Recorder::start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                                const PublishOptions& options) {
-  const bool has_two_regions = context_.cells.get_cells().size() >= 2;
-  if (!options.record || !context_.config.is_recording_enabled || !has_two_regions ||
-      (!options.has_client_segments && epoch.attempt > max_attempt)) {
+  // A client keeps the segments that it chooses until they are acknowledged.
+  const bool is_acknowledging = context_.has_two_regions();
+  const bool has_client_segments = options.has_client_segments && is_acknowledging;
+  if (!options.record || !context_.config.is_recording_enabled ||
+      (!has_client_segments && epoch.attempt > max_attempt)) {
     return false;
   }
   const Session session{publisher, name, epoch, std::make_shared<SessionPlacement>()};
   Segmenter::Sink sink = std::bind_front(&Recorder::schedule_encoding, this, session);
   std::unique_ptr<Segmenter> segmenter;
-  if (options.has_client_segments) {
+  if (has_client_segments) {
     segmenter = std::make_unique<ClientSegmenter>(std::move(sink), discarded_count_);
   } else {
     segmenter = std::make_unique<KeyframeSegmenter>(
         context_.config, epoch.attempt * indexes_per_attempt, std::move(sink));
   }
   recordings_.try_emplace(publisher, Recording{session, std::move(segmenter)});
-  return true;
+  return is_acknowledging;
 }
 
 void Recorder::record_frame(const PublishFrame& frame, TimePoint now) {
@@ -74,7 +76,9 @@ void Recorder::schedule_encoding(const Session& session, uint32_t index,
   const TimePoint start_time = std::clamp(next_encoding_time_, now, now + max_encoding_delay);
   next_encoding_time_ = start_time + from_seconds(static_cast<double>(segment.get_size_bound()) /
                                                   encoding_bytes_per_second);
+  ++scheduled_encoding_count_;
   context_.timers.schedule_timer(start_time, [this, session, index, segment](TimePoint time) {
+    --scheduled_encoding_count_;
     const SegmentId id = session.get_segment_id(index);
     submit_segment(session, id, segment.encode_segment(id), time);
   });
@@ -82,13 +86,14 @@ void Recorder::schedule_encoding(const Session& session, uint32_t index,
 
 void Recorder::submit_segment(const Session& session, const SegmentId& id, SharedBytes bytes,
                               TimePoint now) {
-  const auto acknowledge_segment = [this, publisher = session.publisher, id] {
-    if (recordings_.contains(publisher)) {
-      listener_.handle_segment_acknowledged({publisher, id});
+  const auto report_outcome = [this, session](uint32_t index, SegmentOutcome outcome) {
+    if (outcome == SegmentOutcome::acknowledged && recordings_.contains(session.publisher)) {
+      listener_.handle_segment_acknowledged({session.publisher, session.get_segment_id(index)});
     }
+    listener_.handle_segment_outcome(session.name, session.epoch, index, outcome);
   };
   replicator_.replicate_segment({session.name, id, std::move(bytes)}, session.placement,
-                                acknowledge_segment, now);
+                                report_outcome, now);
 }
 
 void Recorder::collect_metrics(MetricsSink& sink) const {

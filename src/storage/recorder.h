@@ -20,6 +20,9 @@ class Recorder {
   void record_frame(const PublishFrame& frame, TimePoint now);
   Result<void> upload_segment(const UploadSegment& upload, TimePoint now);
   void stop_recording(PublisherId publisher, TimePoint now);
+  [[nodiscard]] bool has_pending_segments() const {
+    return scheduled_encoding_count_ != 0 || replicator_.has_pending_segments();
+  }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -49,6 +52,7 @@ class Recorder {
   StorageListener& listener_;
   absl::flat_hash_map<PublisherId, Recording> recordings_;
   TimePoint next_encoding_time_ = TimePoint::min();
+  size_t scheduled_encoding_count_ = 0;
   uint64_t discarded_count_ = 0;
 };
 

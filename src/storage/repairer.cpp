@@ -1,6 +1,5 @@
 #include "storage/repairer.h"
 
-#include "storage/index_client.h"
 #include "storage/segment_transfer.h"
 
 namespace zephyr::storage {
@@ -13,6 +12,13 @@ constexpr Duration startup_delay = 3s;
 /// Covers an ingest node that failed between the two copies, or a store that did so just after.
 constexpr Duration write_verification_delay = 15s;
 constexpr Duration retry_delay = 2s;
+/// A blocked extent's `retry_delay` doubles this often, to 32 s. A returning store resets it.
+constexpr uint32_t max_retry_doubling_count = 4;
+/// A deleted extent is reported to an index without a quorum for about an hour.
+constexpr uint32_t max_expiry_report_count = 120;
+/// An extent with a younger segment is probably growing. Registering its durable segments at every
+/// verification would multiply the index's writes.
+constexpr Duration min_settled_age = 7s;
 /// The ingest node is probably still sending a younger segment's other copy.
 constexpr Duration min_repair_age = 2s;
 
@@ -27,26 +33,57 @@ Repairer::Repairer(StorageContext& context, SegmentStore& store, StoreSelector& 
 void Repairer::handle_extent_change(const ExtentId& id, ExtentChange change, TimePoint now) {
   switch (change) {
     case ExtentChange::segment_written:
-      states_[id].has_new_segments = true;
       schedule_verification(id, now + write_verification_delay);
+      states_.at(id).has_new_segments = true;
       break;
     case ExtentChange::segment_lost:
-      states_[id].has_lost_segments = true;
       schedule_verification(id, now);
+      states_.at(id).has_lost_segments = true;
       break;
     case ExtentChange::erased:
-      queue_.erase({states_[id].due_time, id});
-      states_.erase(id);
+      ExtentState& state = states_.at(id);
+      state.blocked_count = 0;
+      state.adopted_segments.reset();
+      enqueue_extent(id, state, now);
       break;
+  }
+}
+
+void Repairer::handle_inventory_request(const ExtentId& id, NodeId holder, bool has_lost_segments,
+                                        TimePoint now) {
+  if (const auto state = states_.find(id); state != states_.end()) {
+    state->second.holders.insert(holder);
+  }
+  if (has_lost_segments) {
+    schedule_verification(id, now);
+  }
+}
+
+void Repairer::adopt_segment(const SegmentId& id, DurableCallback callback, TimePoint now) {
+  const auto state = states_.find(get_extent_id(id));
+  if (state == states_.end()) {
+    return;
+  }
+  state->second.adopted_segments.set(get_segment_offset(id.index));
+  state->second.durable_callback = std::move(callback);
+  if (state->second.blocked_count == 0) {
+    schedule_verification(state->first, now);
+  }
+}
+
+void Repairer::release_segment(const SegmentId& id) {
+  if (const auto state = states_.find(get_extent_id(id)); state != states_.end()) {
+    state->second.adopted_segments.reset(get_segment_offset(id.index));
   }
 }
 
 void Repairer::handle_peer_changes(const PeerTracker::Changes& changes, TimePoint now) {
   schedule_holders_of(changes.restarted_nodes, now);
-  if (changes.has_returned_node) {
-    for (const auto& [id, state] : states_) {
-      if (state.has_lost_segments || state.is_verifying) {
-        schedule_verification(id, now);
+  if (changes.has_returned_store) {
+    for (auto& [id, state] : states_) {
+      if (std::exchange(state.blocked_count, 0) != 0 || state.has_lost_segments ||
+          state.is_verifying) {
+        enqueue_extent(id, state, now);
       }
     }
   }
@@ -85,10 +122,19 @@ void Repairer::schedule_all_verifications(TimePoint time) {
 }
 
 void Repairer::schedule_verification(const ExtentId& id, TimePoint time) {
-  if (store_.find_extent(id) == nullptr) {
+  const StoredExtent* extent = store_.find_extent(id);
+  if (extent == nullptr) {
     return;
   }
-  ExtentState& state = states_[id];
+  const auto [state, is_new] = states_.try_emplace(id);
+  if (is_new) {
+    state->second.name = extent->name;
+    state->second.first_due_time = time;
+  }
+  enqueue_extent(id, state->second, time);
+}
+
+void Repairer::enqueue_extent(const ExtentId& id, ExtentState& state, TimePoint time) {
   queue_.erase({state.due_time, id});
   state.due_time = std::min(state.due_time, time);
   if (!state.is_verifying) {
@@ -119,38 +165,44 @@ void Repairer::start_verification(const ExtentId& id, TimePoint now) {
   state.is_verifying = true;
   state.has_new_segments = false;
   state.due_time = never;
-  const StoredExtent& extent = *store_.find_extent(id);
   const auto verification = std::make_shared<Verification>(
       Verification{.id = id,
-                   .name = extent.name,
+                   .name = state.name,
+                   .start_time = now,
+                   .next_delay = context_.config.get_verification_interval(),
                    .has_lost_segments = std::exchange(state.has_lost_segments, false)});
-  for (const auto& [index, segment] : extent.segments) {
-    verification->missing_indexes.insert(index);
+  ExtentRecord record;
+  if (const StoredExtent* extent = store_.find_extent(id)) {
+    record.holders.insert(context_.view.get_local_node());
+    for (const auto& [index, segment] : extent->segments) {
+      verification->missing_indexes.insert(index);
+    }
+  } else {
+    record.is_expired = true;
   }
-  const auto handle_holders = [this, verification](const std::optional<HolderSet>& holders,
-                                                   TimePoint time) {
-    if (holders) {
-      query_holders(verification, *holders, time);
-    } else {
-      verification->needs_retry = true;
-      verification->has_unanswered_holder = true;
+  const auto handle_registration = [this, verification, is_deleted = record.is_expired](
+                                       const Registration& registration, TimePoint time) {
+    verification->registration = registration;
+    verification->is_blocked = !registration.has_quorum;
+    if (is_deleted || !context_.has_two_regions()) {
+      set_single_region_count(states_.at(verification->id), verification->missing_indexes.size());
       finish_verification(*verification, time);
+    } else {
+      query_holders(verification, time);
     }
   };
-  register_extent(context_, extent.name, id, {context_.view.get_local_node()}, handle_holders, now);
+  register_extent(context_, state.name, id, record, handle_registration, now);
 }
 
-void Repairer::query_holders(const VerificationPtr& verification, const HolderSet& holders,
-                             TimePoint now) {
-  if (const auto state = states_.find(verification->id); state != states_.end()) {
-    state->second.holders.insert_all(holders);
-  }
+void Repairer::query_holders(const VerificationPtr& verification, TimePoint now) {
+  ExtentState& state = states_.at(verification->id);
+  state.holders.insert_all(verification->registration.value.holders);
   pb::Request request;
   pb::GetInventory& inventory = *request.mutable_get_inventory();
   to_proto(verification->id.first_segment, inventory.mutable_extent());
   inventory.set_age_us(get_extent_age(verification->id, now).count());
   inventory.set_has_lost_segments(verification->has_lost_segments);
-  for (const NodeId holder : holders) {
+  for (const NodeId holder : state.holders) {
     if (!context_.are_in_different_regions(holder, context_.view.get_local_node())) {
       continue;
     }
@@ -158,12 +210,16 @@ void Repairer::query_holders(const VerificationPtr& verification, const HolderSe
     const auto handle_reply = [this, verification, holder](const Reply& reply, TimePoint time) {
       record_inventory(*verification, holder, reply, time);
       if (--verification->pending_count == 0) {
-        start_repair(verification, time);
+        register_durable_segments(verification, time);
       }
     };
     context_.rpc.start_call(holder, request, {}, {}, handle_reply, now);
   }
   if (verification->pending_count == 0) {
+    // An index without a quorum is awaited like an absent holder, because it may know one.
+    verification->has_unanswered_holder =
+        !verification->registration.has_quorum &&
+        now < state.first_due_time + context_.config.replacement_delay;
     start_repair(verification, now);
   }
 }
@@ -175,6 +231,17 @@ void Repairer::record_inventory(Verification& verification, NodeId holder, const
     for (const uint32_t index : reply.response.segment_indexes()) {
       verification.missing_indexes.erase(index);
     }
+    const StoredExtent* extent = store_.find_extent(verification.id);
+    const pb::Response& inventory = reply.response;
+    const int count =
+        std::min(inventory.segment_indexes_size(), inventory.segment_checksums_size());
+    for (int position = 0; position < count; ++position) {
+      const uint32_t index = inventory.segment_indexes(position);
+      if (extent != nullptr && extent->segments.contains(index) &&
+          extent->segments.at(index).checksum == inventory.segment_checksums(position)) {
+        verification.durable_segments.set(get_segment_offset(index));
+      }
+    }
   } else if (reply.response.status() == pb::STATUS_EXPIRED) {
     verification.is_expired = true;
   } else if (context_.peers.find_absence(holder, now) < context_.config.replacement_delay) {
@@ -184,42 +251,98 @@ void Repairer::record_inventory(Verification& verification, NodeId holder, const
   }
 }
 
+void Repairer::register_durable_segments(const VerificationPtr& verification, TimePoint now) {
+  const SegmentSet& durable_segments = verification->durable_segments;
+  const auto& indexed_segments = verification->registration.value.durable_segments;
+  const bool has_unindexed_segments =
+      (durable_segments & ~indexed_segments.value_or(SegmentSet())).any();
+  const bool is_urgent = (durable_segments & states_.at(verification->id).adopted_segments).any() ||
+                         (has_unindexed_segments && !indexed_segments);
+  if (!is_urgent &&
+      (!has_unindexed_segments || get_extent_age(verification->id, now) < min_settled_age)) {
+    if (has_unindexed_segments) {
+      verification->next_delay = write_verification_delay;
+    }
+    start_repair(verification, now);
+    return;
+  }
+  ExtentRecord record{{context_.view.get_local_node()}, durable_segments};
+  record.holders.insert_all(verification->answering_holders);
+  const auto handle_registration = [this, verification](const Registration& registration,
+                                                        TimePoint time) {
+    if (registration.has_quorum) {
+      acknowledge_adopted_segments(*verification, time);
+    } else {
+      verification->is_blocked = true;
+    }
+    start_repair(verification, time);
+  };
+  register_extent(context_, verification->name, verification->id, record, handle_registration, now);
+}
+
+void Repairer::acknowledge_adopted_segments(Verification& verification, TimePoint now) {
+  // A holder that has failed since its answer may have lost its copies.
+  if (std::ranges::any_of(verification.answering_holders, [&](NodeId holder) {
+        return context_.peers.find_absence(holder, now) ||
+               context_.peers.get_restart_time(holder) >= verification.start_time;
+      })) {
+    verification.next_delay = 0s;
+    return;
+  }
+  ExtentState& state = states_.at(verification.id);
+  const SegmentSet segments = state.adopted_segments & verification.durable_segments;
+  state.adopted_segments &= ~segments;
+  const DurableCallback callback = state.adopted_segments.none()
+                                       ? std::exchange(state.durable_callback, {})
+                                       : state.durable_callback;
+  for (uint32_t offset = 0; offset < segments_per_extent; ++offset) {
+    if (segments.test(offset)) {
+      callback(verification.id.first_segment.index + offset);
+    }
+  }
+}
+
 void Repairer::start_repair(const VerificationPtr& verification, TimePoint now) {
+  ExtentState& state = states_.at(verification->id);
   const StoredExtent* extent = store_.find_extent(verification->id);
   auto& missing_indexes = verification->missing_indexes;
   if (extent == nullptr || verification->is_expired) {
     missing_indexes.clear();
   }
+  set_single_region_count(state, missing_indexes.size());
   const size_t deferred_count = absl::erase_if(missing_indexes, [&](uint32_t index) {
     const auto segment = extent->segments.find(index);
-    return verification->has_unanswered_holder || segment == extent->segments.end() ||
-           context_.uptime.get_uptime(now) - segment->second.recorded_uptime < min_repair_age;
+    return segment == extent->segments.end() ||
+           (!state.adopted_segments.test(get_segment_offset(index)) &&
+            (verification->has_unanswered_holder ||
+             context_.uptime.get_uptime(now) - segment->second.recorded_uptime < min_repair_age));
   });
   verification->needs_retry = deferred_count != 0;
+  if (missing_indexes.empty()) {
+    finish_verification(*verification, now);
+    return;
+  }
   // A holder that restarted is the one that lost the copies.
   std::ranges::sort(verification->answering_holders, std::greater(), [&](NodeId node) {
     return std::pair(context_.peers.get_restart_time(node), node);
   });
   const auto target =
-      missing_indexes.empty()
-          ? std::nullopt
-          : selector_.select_store(verification->name.get_id(), context_.view.get_local_node(),
-                                   verification->answering_holders, now);
+      selector_.select_store(verification->name.get_id(), context_.view.get_local_node(),
+                             verification->answering_holders, now);
   if (!target) {
+    verification->is_blocked = true;
     finish_verification(*verification, now);
     return;
   }
-  const auto handle_holders = [this, verification, target](const std::optional<HolderSet>& holders,
-                                                           TimePoint time) {
-    const auto state = states_.find(verification->id);
-    if (!holders || state == states_.end()) {
-      finish_verification(*verification, time);
-      return;
-    }
-    state->second.holders.insert(*target);
-    copy_segments(verification, *target, time);
-  };
-  register_extent(context_, verification->name, verification->id, {*target}, handle_holders, now);
+  state.holders.insert(*target);
+  // The copies do not depend on a quorum: without one, replay asks every store, and each holder
+  // repeats its own registration until there is one.
+  register_extent(
+      context_, verification->name, verification->id, {.holders = {*target}},
+      [this, verification, target](const Registration& /*registration*/, TimePoint time) {
+        copy_segments(verification, *target, time);
+      },
+      now);
 }
 
 void Repairer::copy_segments(const VerificationPtr& verification, NodeId target, TimePoint now) {
@@ -231,6 +354,8 @@ void Repairer::copy_segments(const VerificationPtr& verification, NodeId target,
     --verification->pending_count;
     if (status == pb::STATUS_OK) {
       ++repaired_segment_count_;
+      // The next verification registers and acknowledges the copy.
+      verification->next_delay = 0s;
     } else if (status == pb::STATUS_UNAVAILABLE || status == pb::STATUS_INVALID) {
       selector_.record_failure(target, time);
       verification->needs_retry = true;
@@ -259,21 +384,38 @@ void Repairer::copy_segments(const VerificationPtr& verification, NodeId target,
 
 void Repairer::finish_verification(const Verification& verification, TimePoint now) {
   --active_count_;
-  if (const auto state = states_.find(verification.id); state != states_.end()) {
-    state->second.is_verifying = false;
-    const bool has_unreported_loss =
-        verification.has_lost_segments && verification.has_unanswered_holder;
-    // A holder that was only paused returns with the same boot id, and has the remaining copy.
-    state->second.has_lost_segments |=
-        has_unreported_loss || (verification.has_lost_segments && verification.has_absent_holder);
-    const bool needs_retry =
-        verification.needs_retry || has_unreported_loss || !verification.missing_indexes.empty();
-    deferred_verification_count_ += needs_retry ? 1 : 0;
-    schedule_verification(
-        verification.id,
-        now + (needs_retry ? retry_delay : context_.config.get_verification_interval()));
+  ExtentState& state = states_.at(verification.id);
+  state.is_verifying = false;
+  state.blocked_count = verification.is_blocked ? state.blocked_count + 1 : 0;
+  const bool has_unreported_loss =
+      verification.has_lost_segments && verification.has_unanswered_holder;
+  // A holder that was only paused returns with the same boot id, and has the remaining copy.
+  state.has_lost_segments |=
+      has_unreported_loss || (verification.has_lost_segments && verification.has_absent_holder);
+  Duration delay = verification.next_delay;
+  if (verification.needs_retry || has_unreported_loss) {
+    delay = std::min(delay, retry_delay);
+    ++deferred_verification_count_;
+  } else if (verification.is_blocked) {
+    delay = std::min(
+        delay, retry_delay * (1 << std::min(state.blocked_count - 1, max_retry_doubling_count)));
+    ++deferred_verification_count_;
+  }
+  const bool is_expiry_reported =
+      verification.registration.value.is_expired && !verification.is_blocked;
+  if (store_.find_extent(verification.id) == nullptr &&
+      (is_expiry_reported || state.blocked_count >= max_expiry_report_count)) {
+    set_single_region_count(state, 0);
+    states_.erase(verification.id);
+  } else {
+    enqueue_extent(verification.id, state, now + delay);
   }
   arm_timer();
+}
+
+void Repairer::set_single_region_count(ExtentState& state, size_t count) {
+  single_region_count_ += count;
+  single_region_count_ -= std::exchange(state.single_region_count, count);
 }
 
 Duration Repairer::get_extent_age(const ExtentId& id, TimePoint now) const {
@@ -283,6 +425,9 @@ Duration Repairer::get_extent_age(const ExtentId& id, TimePoint now) const {
 }
 
 void Repairer::collect_metrics(MetricsSink& sink) const {
+  sink.add_gauge("storage_single_region_segments",
+                 "Local segments whose last verification found no copy in another region.",
+                 single_region_count_);
   sink.add_counter("storage_repaired_segments_total",
                    "Segments that this node copied to restore the second region.",
                    repaired_segment_count_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/index_client.h"
 #include "storage/segment_store.h"
 #include "storage/store_selector.h"
 
@@ -9,23 +10,45 @@ namespace zephyr::storage {
 /// segments, so a store that lost its disk is refilled without knowing what it had.
 class Repairer {
  public:
+  using DurableCallback = std::function<void(uint32_t segment_index)>;
+
   Repairer(StorageContext& context, SegmentStore& store, StoreSelector& selector, TimePoint now);
 
   void handle_extent_change(const ExtentId& id, ExtentChange change, TimePoint now);
   void handle_peer_changes(const PeerTracker::Changes& changes, TimePoint now);
+  /// `holder` has asked for this node's inventory of the extent.
+  void handle_inventory_request(const ExtentId& id, NodeId holder, bool has_lost_segments,
+                                TimePoint now);
+
+  /// Takes over a new segment whose only copy is local. `callback` runs once the segment is synced
+  /// in a second region and registered at a quorum. It replaces the extent's earlier callback, so
+  /// the waiting segments need no memory of their own.
+  void adopt_segment(const SegmentId& id, DurableCallback callback, TimePoint now);
+  /// Cancels the callback for a segment that has been acknowledged in another way.
+  void release_segment(const SegmentId& id);
 
   /// Verifies a local extent no later than `time`. Ignores an extent that this node does not hold.
   void schedule_verification(const ExtentId& id, TimePoint time);
   /// Registers every local extent again, as a change of the cells requires.
   void schedule_all_verifications(TimePoint time);
 
+  /// As of each extent's last verification.
+  [[nodiscard]] uint64_t get_single_region_count() const { return single_region_count_; }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  /// Outlives a deleted extent until the index has been told.
   struct ExtentState {
-    /// As of the last verification.
+    StreamName name;
+    TimePoint first_due_time;
+    /// All that the index or the holders themselves have reported.
     HolderSet holders;
+    SegmentSet adopted_segments;
+    DurableCallback durable_callback;
     TimePoint due_time = never;
+    /// Consecutive verifications that found no quorum or no store for a copy.
+    uint32_t blocked_count = 0;
+    uint32_t single_region_count = 0;
     bool is_verifying = false;
     /// Written since the last verification started, so `holders` may be incomplete.
     bool has_new_segments = false;
@@ -37,31 +60,47 @@ class Repairer {
   struct Verification {
     ExtentId id;
     StreamName name;
+    TimePoint start_time;
+    /// The index's answer at the start.
+    Registration registration;
     /// The local segments, less those that a holder in another region has reported.
     absl::btree_set<uint32_t> missing_indexes;
+    /// The local segments of which a holder in another region has reported equal bytes.
+    SegmentSet durable_segments;
     std::vector<NodeId> answering_holders;
     /// Inventory calls, and later copies, that are in progress.
     size_t pending_count = 0;
+    /// The longest acceptable wait for the next verification.
+    Duration next_delay{};
     bool has_lost_segments = false;
     bool is_expired = false;
     /// A holder that did not answer is expected back.
     bool has_unanswered_holder = false;
     /// A holder has been unreachable for `replacement_delay`.
     bool has_absent_holder = false;
+    /// There was no quorum, or no store for a copy.
+    bool is_blocked = false;
     bool needs_retry = false;
   };
   using VerificationPtr = std::shared_ptr<Verification>;
 
   void schedule_holders_of(const HolderSet& nodes, TimePoint now);
+  void enqueue_extent(const ExtentId& id, ExtentState& state, TimePoint time);
   void arm_timer();
   void start_due_verifications(TimePoint now);
+
+  // The steps of a verification, in order.
   void start_verification(const ExtentId& id, TimePoint now);
-  void query_holders(const VerificationPtr& verification, const HolderSet& holders, TimePoint now);
+  void query_holders(const VerificationPtr& verification, TimePoint now);
   void record_inventory(Verification& verification, NodeId holder, const Reply& reply,
                         TimePoint now) const;
+  void register_durable_segments(const VerificationPtr& verification, TimePoint now);
+  void acknowledge_adopted_segments(Verification& verification, TimePoint now);
   void start_repair(const VerificationPtr& verification, TimePoint now);
   void copy_segments(const VerificationPtr& verification, NodeId target, TimePoint now);
   void finish_verification(const Verification& verification, TimePoint now);
+
+  void set_single_region_count(ExtentState& state, size_t count);
   [[nodiscard]] Duration get_extent_age(const ExtentId& id, TimePoint now) const;
 
   StorageContext& context_;
@@ -72,6 +111,7 @@ class Repairer {
   absl::btree_set<std::pair<TimePoint, ExtentId>> queue_;
   TimerQueue::TimerId timer_;
   size_t active_count_ = 0;
+  uint64_t single_region_count_ = 0;
   uint64_t repaired_segment_count_ = 0;
   uint64_t deferred_verification_count_ = 0;
 };

@@ -1,5 +1,7 @@
 #include "storage/replayer.h"
 
+#include <fmt/format.h>
+
 #include "storage/segment_transfer.h"
 #include "wire/segment_format.h"
 
@@ -23,14 +25,10 @@ void Replayer::look_up_locations(const StreamName& name,
                                  std::function<void(const Locations&, TimePoint)> callback,
                                  TimePoint now) {
   const auto handle_result = [this, stream = name.get_id(), callback = std::move(callback)](
-                                 std::optional<ExtentHolders> extents, TimePoint time) {
-    if (!extents) {
-      ++missing_quorum_count_;
-      callback(nullptr, time);
-      return;
-    }
-    const auto locations = std::make_shared<const ExtentHolders>(std::move(*extents));
-    if (location_cache_.size() < max_cached_streams &&
+                                 const ExtentLookup& lookup, TimePoint time) {
+    const auto locations = std::make_shared<const ExtentLookup>(lookup);
+    missing_quorum_count_ += lookup.has_quorum ? 0 : 1;
+    if (lookup.has_quorum && location_cache_.size() < max_cached_streams &&
         location_cache_.insert_or_assign(stream, locations).second) {
       context_.timers.schedule_timer(time + cache_lifetime,
                                      [this, stream](TimePoint) { location_cache_.erase(stream); });
@@ -60,9 +58,9 @@ void Replayer::list_segments(const ListSegments& request, TimePoint now) {
 
 void Replayer::query_holders(const std::shared_ptr<Listing>& listing, TimePoint now) {
   HolderSet holders;
-  if (listing->locations) {
-    for (const auto& [id, extent_holders] : *listing->locations) {
-      holders.insert_all(extent_holders);
+  if (listing->locations->has_quorum) {
+    for (const auto& [id, record] : listing->locations->value) {
+      holders.insert_all(record.holders);
     }
   } else {
     holders.insert_all(context_.view.get_topology().list_nodes());
@@ -72,7 +70,7 @@ void Replayer::query_holders(const std::shared_ptr<Listing>& listing, TimePoint 
     request_page(listing, holder, {.stream = listing->request.name.get_id()}, now);
   }
   if (holders.empty()) {
-    finish_listing(*listing);
+    finish_listing(*listing, now);
   }
 }
 
@@ -85,16 +83,18 @@ void Replayer::request_page(const std::shared_ptr<Listing>& listing, NodeId hold
       ListedSegment& listed =
           listing->segments.try_emplace(info.id, ListedSegment{info, holder}).first->second;
       listed.info.is_durable |= context_.are_in_different_regions(holder, listed.first_holder);
+      listing->answers.listed_segments[get_extent_id(info.id)].set(
+          get_segment_offset(info.id.index));
     }
     if (reply.response.has_next()) {
       request_page(listing, holder, from_proto(reply.response.next()), time);
       return;
     }
     if (!reply.is_ok()) {
-      listing->silent_holders.insert(holder);
+      listing->answers.silent_stores.insert(holder);
     }
     if (--listing->pending_count == 0) {
-      finish_listing(*listing);
+      finish_listing(*listing, time);
     }
   };
   pb::Request request;
@@ -102,34 +102,20 @@ void Replayer::request_page(const std::shared_ptr<Listing>& listing, NodeId hold
   context_.rpc.start_call(holder, std::move(request), {}, {}, handle_reply, now);
 }
 
-std::optional<std::pair<NodeId, NodeId>> Replayer::find_silent_pair(const Listing& listing) const {
-  const auto share_extent = [&](NodeId first, NodeId second) {
-    return !listing.locations || std::ranges::any_of(*listing.locations, [&](const auto& extent) {
-      return extent.second.contains(first) && extent.second.contains(second);
-    });
-  };
-  for (const NodeId first : listing.silent_holders) {
-    for (const NodeId second : listing.silent_holders) {
-      if (context_.are_in_different_regions(first, second) && share_extent(first, second)) {
-        return std::pair(first, second);
-      }
-    }
-  }
-  return std::nullopt;
-}
-
-void Replayer::finish_listing(const Listing& listing) {
+void Replayer::finish_listing(const Listing& listing, TimePoint now) {
   --active_listing_count_;
-  if (const auto pair = find_silent_pair(listing)) {
-    const Topology& topology = context_.view.get_topology();
+  std::vector<std::string> hiding_stores;
+  for (const NodeId store :
+       find_hiding_stores(context_, *listing.locations, listing.answers, now)) {
+    hiding_stores.push_back(context_.view.get_topology().format_node(store));
+  }
+  if (!hiding_stores.empty()) {
     ++failed_count_;
     listener_.handle_segments_listed(
         {listing.request.request,
-         make_error(
-             "the segment list of stream {} could be incomplete because the stores {} and {} "
-             "both did not answer; retry later",
-             listing.request.name.get_text(), topology.format_node(pair->first),
-             topology.format_node(pair->second))});
+         make_error("the segment list of stream {} could be incomplete because {} did not answer; "
+                    "retry later",
+                    listing.request.name.get_text(), fmt::join(hiding_stores, " and "))});
     return;
   }
   std::vector<SegmentInfo> segments;
@@ -162,7 +148,7 @@ void Replayer::start_fetch(const FetchSegment& request, TimePoint now) {
   fetch->request.id.stream = request.name.get_id();
   const auto cached = location_cache_.find(request.name.get_id());
   if (cached != location_cache_.end() &&
-      cached->second->contains(get_extent_id(fetch->request.id))) {
+      cached->second->value.contains(get_extent_id(fetch->request.id))) {
     start_round(fetch, cached->second, now);
   } else {
     start_round_with_lookup(fetch, now);
@@ -182,11 +168,11 @@ void Replayer::start_round_with_lookup(const std::shared_ptr<Fetch>& fetch, Time
 void Replayer::start_round(const std::shared_ptr<Fetch>& fetch, const Locations& locations,
                            TimePoint now) {
   const NetworkView& view = context_.view;
-  if (!locations) {
+  if (!locations->has_quorum) {
     fetch->holders = view.get_topology().list_nodes();
-  } else if (const auto extent = locations->find(get_extent_id(fetch->request.id));
-             extent != locations->end()) {
-    fetch->holders.assign(extent->second.begin(), extent->second.end());
+  } else if (const auto extent = locations->value.find(get_extent_id(fetch->request.id));
+             extent != locations->value.end()) {
+    fetch->holders.assign(extent->second.holders.begin(), extent->second.holders.end());
   }
   std::erase_if(fetch->holders, [&](NodeId node) { return !context_.find_region(node); });
   std::ranges::sort(fetch->holders, std::greater(), [&](NodeId node) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/index_client.h"
+#include "storage/listing_check.h"
 #include "storage/storage.h"
 
 namespace zephyr::storage {
@@ -16,8 +16,8 @@ class Replayer {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  /// Empty if the index had no quorum, in which case any node may be a holder.
-  using Locations = std::shared_ptr<const ExtentHolders>;
+  /// Without a quorum, any node may be a holder.
+  using Locations = std::shared_ptr<const ExtentLookup>;
 
   struct ListedSegment {
     SegmentInfo info;
@@ -28,7 +28,7 @@ class Replayer {
     ListSegments request;
     Locations locations;
     absl::btree_map<SegmentId, ListedSegment> segments;
-    HolderSet silent_holders;
+    StoreAnswers answers;
     size_t pending_count = 0;
   };
 
@@ -46,10 +46,7 @@ class Replayer {
   void query_holders(const std::shared_ptr<Listing>& listing, TimePoint now);
   void request_page(const std::shared_ptr<Listing>& listing, NodeId holder, const SegmentId& first,
                     TimePoint now);
-  void finish_listing(const Listing& listing);
-  /// Returns two silent holders of one extent in different regions, which could hide a segment.
-  [[nodiscard]] std::optional<std::pair<NodeId, NodeId>> find_silent_pair(
-      const Listing& listing) const;
+  void finish_listing(const Listing& listing, TimePoint now);
 
   void start_fetch(const FetchSegment& request, TimePoint now);
   void start_round_with_lookup(const std::shared_ptr<Fetch>& fetch, TimePoint now);

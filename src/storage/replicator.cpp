@@ -9,15 +9,17 @@ namespace zephyr::storage {
 namespace {
 
 constexpr Duration failure_retry_delay = 100ms;
-/// Applies while no store in a second region is reachable and writable.
+/// Applies while a store or the index's quorum is missing.
 constexpr Duration selection_retry_delay = 500ms;
+/// A segment is reported if writable stores have failed to sync any copy for this long.
+constexpr Duration first_copy_timeout = 5s;
 constexpr size_t max_remembered_extents = 4;
 
 }  // namespace
 
 void Replicator::replicate_segment(OutgoingSegment segment,
                                    std::shared_ptr<SessionPlacement> placement,
-                                   DurableCallback callback, TimePoint now) {
+                                   OutcomeCallback callback, TimePoint now) {
   if (const auto existing = pending_.find(segment.id); existing != pending_.end()) {
     if (existing->second->segment.bytes == segment.bytes) {
       existing->second->callback = std::move(callback);
@@ -27,51 +29,93 @@ void Replicator::replicate_segment(OutgoingSegment segment,
     return;
   }
   if (pending_bytes_ + segment.bytes.size() > context_.config.max_pending_bytes) {
-    ++overflow_count_;
+    write_overflow_segment(segment, std::move(callback), now);
     return;
   }
   pending_bytes_ += segment.bytes.size();
   const auto pending = std::make_shared<PendingSegment>(
-      PendingSegment{std::move(segment), std::move(placement), std::move(callback)});
+      PendingSegment{std::move(segment), std::move(placement), std::move(callback), now});
   pending_[pending->segment.id] = pending;
   advance_segment(pending, now);
+}
+
+void Replicator::write_overflow_segment(const OutgoingSegment& segment, OutcomeCallback callback,
+                                        TimePoint now) {
+  ++overflow_write_count_;
+  const auto handle_status = [this, segment, callback = std::move(callback)](pb::Status status,
+                                                                             TimePoint time) {
+    --overflow_write_count_;
+    if (status == pb::STATUS_OK) {
+      defer_second_copy(segment.id, callback, time);
+    } else if (status == pb::STATUS_CONFLICT) {
+      report_conflict(segment);
+    } else {
+      ++lost_count_;
+      callback(segment.id.index, SegmentOutcome::lost);
+    }
+  };
+  send_segment(context_, context_.view.get_local_node(), segment, TransferPriority::recording,
+               handle_status, now);
 }
 
 void Replicator::advance_segment(const PendingPtr& pending, TimePoint now) {
   if (pending->is_finished) {
     return;
   }
-  auto& copies = pending->copies;
-  SessionPlacement& placement = *pending->placement;
-  for (size_t index = 0; index < copies.size(); ++index) {
-    // A store that failed while the segment waited for another step may have lost its copy.
-    if (copies[index].is_synced && find_boot_id(*copies[index].store) != copies[index].boot_id) {
-      copies[index] = {};
+  start_missing_copies(pending, now);
+  HolderSet stores;
+  for (const Copy& copy : pending->copies) {
+    if (copy.store) {
+      stores.insert(*copy.store);
     }
+  }
+  const size_t synced_count = std::ranges::count_if(pending->copies, &Copy::is_synced);
+  if (synced_count != 0) {
+    set_unstored(*pending, false);
+  } else if (stores.empty() || now >= pending->start_time + first_copy_timeout) {
+    set_unstored(*pending, true);
+  }
+  if (stores.empty()) {
+    schedule_retry(pending, selection_retry_delay, now);
+    return;
+  }
+  SessionPlacement& placement = *pending->placement;
+  const auto extent = placement.extents.find(get_extent_id(pending->segment.id));
+  if (extent == placement.extents.end() || !std::ranges::includes(extent->second.holders, stores)) {
+    start_registration(pending, stores, now);
+  } else if (synced_count == pending->copies.size()) {
+    acknowledge_segment(*pending, stores, now);
+  } else if (synced_count == stores.size()) {
+    finish_single_copy(pending, *stores.begin(), now);
+  }
+}
+
+void Replicator::start_missing_copies(const PendingPtr& pending, TimePoint now) {
+  auto& copies = pending->copies;
+  for (Copy& copy : copies) {
+    // A store that failed while the segment waited for another step may have lost its copy.
+    if (copy.is_synced && find_boot_id(*copy.store) != copy.boot_id) {
+      copy = {};
+    }
+  }
+  if (copies[0].store && copies[1].store) {
+    return;
+  }
+  std::vector<NodeId>& session_stores = pending->placement->stores;
+  std::vector<NodeId> preferred = std::exchange(session_stores, {});
+  preferred.push_back(context_.view.get_local_node());
+  for (size_t index = 0; index < copies.size(); ++index) {
     if (copies[index].store) {
       continue;
     }
-    std::vector<NodeId> preferred = placement.stores;
-    preferred.push_back(context_.view.get_local_node());
-    const auto store =
-        selector_.select_store(pending->segment.id.stream, copies[1 - index].store, preferred, now);
-    if (!store) {
-      schedule_retry(pending, selection_retry_delay, now);
-      return;
+    if (const auto store = selector_.select_store(pending->segment.id.stream,
+                                                  copies[1 - index].store, preferred, now)) {
+      start_copy(pending, index, *store, now);
     }
-    start_copy(pending, index, *store, now);
   }
-  const NodeId first = *copies[0].store;
-  const NodeId second = *copies[1].store;
-  const auto registered = placement.registered_holders.find(get_extent_id(pending->segment.id));
-  if (registered == placement.registered_holders.end() || !registered->second.contains(first) ||
-      !registered->second.contains(second)) {
-    placement.stores = {first, second};
-    start_registration(pending, {first, second}, now);
-  } else if (copies[0].is_synced && copies[1].is_synced) {
-    ++durable_count_;
-    finish_segment(*pending);
-    pending->callback();
+  // A session without a pair starts from the local store again.
+  if (copies[0].store && copies[1].store) {
+    session_stores = {*copies[0].store, *copies[1].store};
   }
 }
 
@@ -103,22 +147,84 @@ void Replicator::start_registration(const PendingPtr& pending, const HolderSet& 
     return;
   }
   const ExtentId id = get_extent_id(pending->segment.id);
-  const auto handle_result = [this, pending, id, holders](const std::optional<HolderSet>& result,
+  const auto handle_result = [this, pending, id, holders](const Registration& registration,
                                                           TimePoint time) {
     pending->is_registering = false;
-    if (!result) {
+    if (!registration.has_quorum) {
       schedule_retry(pending, selection_retry_delay, time);
       return;
     }
-    auto& registered = pending->placement->registered_holders;
-    if (registered.size() >= max_remembered_extents && !registered.contains(id)) {
-      registered.erase(registered.begin());
+    auto& extents = pending->placement->extents;
+    if (extents.size() >= max_remembered_extents && !extents.contains(id)) {
+      extents.erase(extents.begin());
     }
-    // Other holders in `result` may be known to a minority only.
-    registered[id].insert_all(holders);
+    // Other holders in `registration` may be known to a minority only.
+    extents[id].holders.insert_all(holders);
+    extents[id].has_durable_segment = false;
     advance_segment(pending, time);
   };
-  register_extent(context_, pending->segment.name, id, holders, handle_result, now);
+  register_extent(context_, pending->segment.name, id, {holders, SegmentSet()}, handle_result, now);
+}
+
+void Replicator::acknowledge_segment(PendingSegment& pending, const HolderSet& stores,
+                                     TimePoint now) {
+  const SegmentId& id = pending.segment.id;
+  // One segment of each pair of stores lets a listing notice that both are down, until their
+  // verifications have registered the others.
+  if (!std::exchange(pending.placement->extents.at(get_extent_id(id)).has_durable_segment, true)) {
+    register_extent(
+        context_, pending.segment.name, get_extent_id(id),
+        {stores, SegmentSet().set(get_segment_offset(id.index))},
+        [](const Registration& /*registration*/, TimePoint /*time*/) {}, now);
+  }
+  ++durable_count_;
+  repairer_.release_segment(id);
+  finish_segment(pending);
+  pending.callback(id.index, SegmentOutcome::acknowledged);
+}
+
+void Replicator::finish_single_copy(const PendingPtr& pending, NodeId store, TimePoint now) {
+  if (store == context_.view.get_local_node()) {
+    finish_segment(*pending);
+    defer_second_copy(pending->segment.id, pending->callback, now);
+  } else if (context_.has_two_regions() &&
+             pending_bytes_ <= context_.config.max_pending_bytes / 2) {
+    // The repair of another store acknowledges nothing, so the segment waits while there is room.
+    schedule_retry(pending, selection_retry_delay, now);
+  } else {
+    finish_segment(*pending);
+  }
+}
+
+void Replicator::defer_second_copy(const SegmentId& id, OutcomeCallback callback, TimePoint now) {
+  if (!context_.has_two_regions()) {
+    return;
+  }
+  repairer_.adopt_segment(
+      id,
+      [this, callback = std::move(callback)](uint32_t segment_index) {
+        ++durable_count_;
+        callback(segment_index, SegmentOutcome::acknowledged);
+      },
+      now);
+}
+
+void Replicator::set_unstored(PendingSegment& pending, bool is_unstored) {
+  if (std::exchange(pending.is_unstored, is_unstored) == is_unstored) {
+    return;
+  }
+  if (!is_unstored) {
+    --unstored_count_;
+    return;
+  }
+  if (unstored_count_++ == 0) {
+    spdlog::error(
+        "no store accepts segment {} of stream {}; recordings stay in memory, and are lost beyond "
+        "{} bytes or at a restart",
+        format_segment_id(pending.segment.id), pending.segment.name.get_text(),
+        context_.config.max_pending_bytes);
+  }
+  pending.callback(pending.segment.id.index, SegmentOutcome::store_failed);
 }
 
 void Replicator::schedule_retry(const PendingPtr& pending, Duration delay, TimePoint now) {
@@ -137,6 +243,7 @@ std::optional<BootId> Replicator::find_boot_id(NodeId store) const {
 
 void Replicator::finish_segment(PendingSegment& pending) {
   pending.is_finished = true;
+  set_unstored(pending, false);
   pending_bytes_ -= pending.segment.bytes.size();
   pending_.erase(pending.segment.id);
 }
@@ -148,12 +255,15 @@ void Replicator::report_conflict(const OutgoingSegment& segment) {
 }
 
 void Replicator::collect_metrics(MetricsSink& sink) const {
-  sink.add_gauge("storage_pending_bytes", "Recorded bytes that are not durable yet.",
+  sink.add_gauge("storage_pending_bytes", "Recorded bytes that wait in memory for their copies.",
                  pending_bytes_);
+  sink.add_gauge("storage_unstored_segments", "Segments in memory that no store has accepted.",
+                 unstored_count_);
   sink.add_counter("storage_durable_segments_total", "Segments that this node made durable.",
                    durable_count_);
   sink.add_counter("storage_dropped_segments_total",
-                   "Segments dropped because too many were not durable yet.", overflow_count_);
+                   "Segments lost because neither memory nor the local store had room.",
+                   lost_count_);
   sink.add_counter("storage_conflicting_segments_total",
                    "Segments refused because different bytes exist under their id.",
                    conflict_count_);

@@ -1,30 +1,44 @@
 #pragma once
 
+#include "storage/repairer.h"
 #include "storage/segment_transfer.h"
-#include "storage/store_selector.h"
+#include "storage/storage.h"
 
 namespace zephyr::storage {
 
-/// The stores that one session uses, which stay the same until one fails, and the holders that it
-/// has registered for its recent extents.
+/// The stores that one session uses, which stay the same until one fails, and what it has
+/// registered for its recent extents.
 struct SessionPlacement {
+  struct RegisteredExtent {
+    HolderSet holders;
+    /// The index has been told of a durable segment since `holders` grew.
+    bool has_durable_segment = false;
+  };
+
   std::vector<NodeId> stores;
-  absl::btree_map<ExtentId, HolderSet> registered_holders;
+  absl::btree_map<ExtentId, RegisteredExtent> extents;
 };
 
 /// Makes new segments durable: two synced copies in different regions, and both stores registered
-/// at a quorum. The three steps run in parallel, and each is retried until it succeeds.
+/// at a quorum. The three steps run in parallel, and each is retried until it succeeds. A segment
+/// that cannot get its second copy now leaves memory, and the `Repairer` completes it.
 class Replicator {
  public:
-  using DurableCallback = std::function<void()>;
+  /// Also gets the outcomes of other segments that the same start submitted earlier.
+  using OutcomeCallback = std::function<void(uint32_t segment_index, SegmentOutcome outcome)>;
 
-  Replicator(StorageContext& context, StoreSelector& selector)
-      : context_(context), selector_(selector) {}
+  Replicator(StorageContext& context, StoreSelector& selector, Repairer& repairer)
+      : context_(context), selector_(selector), repairer_(repairer) {}
 
-  /// `callback` never runs if the queue is full or if other bytes exist under the segment's id.
+  /// `callback` never runs if other bytes exist under the segment's id.
   void replicate_segment(OutgoingSegment segment, std::shared_ptr<SessionPlacement> placement,
-                         DurableCallback callback, TimePoint now);
+                         OutcomeCallback callback, TimePoint now);
 
+  [[nodiscard]] bool has_pending_segments() const {
+    return !pending_.empty() || overflow_write_count_ != 0;
+  }
+  [[nodiscard]] uint64_t get_unstored_count() const { return unstored_count_; }
+  [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -38,18 +52,29 @@ class Replicator {
     OutgoingSegment segment;
     std::shared_ptr<SessionPlacement> placement;
     /// The last submitter's; an earlier session of the same start has lost its client.
-    DurableCallback callback;
+    OutcomeCallback callback;
+    TimePoint start_time;
     std::array<Copy, 2> copies;
+    /// `SegmentOutcome::store_failed` has been reported, and no copy has been synced since.
+    bool is_unstored = false;
     bool is_registering = false;
     bool is_retry_scheduled = false;
     bool is_finished = false;
   };
   using PendingPtr = std::shared_ptr<PendingSegment>;
 
+  /// Stores a segment that exceeds `max_pending_bytes`. The local store bounds its own queue.
+  void write_overflow_segment(const OutgoingSegment& segment, OutcomeCallback callback,
+                              TimePoint now);
   /// Starts whichever steps are missing, or finishes the segment.
   void advance_segment(const PendingPtr& pending, TimePoint now);
+  void start_missing_copies(const PendingPtr& pending, TimePoint now);
   void start_copy(const PendingPtr& pending, size_t copy_index, NodeId store, TimePoint now);
   void start_registration(const PendingPtr& pending, const HolderSet& holders, TimePoint now);
+  void acknowledge_segment(PendingSegment& pending, const HolderSet& stores, TimePoint now);
+  void finish_single_copy(const PendingPtr& pending, NodeId store, TimePoint now);
+  void defer_second_copy(const SegmentId& id, OutcomeCallback callback, TimePoint now);
+  void set_unstored(PendingSegment& pending, bool is_unstored);
   void schedule_retry(const PendingPtr& pending, Duration delay, TimePoint now);
   [[nodiscard]] std::optional<BootId> find_boot_id(NodeId store) const;
   void finish_segment(PendingSegment& pending);
@@ -57,10 +82,13 @@ class Replicator {
 
   StorageContext& context_;
   StoreSelector& selector_;
+  Repairer& repairer_;
   absl::btree_map<SegmentId, PendingPtr> pending_;
   uint64_t pending_bytes_ = 0;
   uint64_t durable_count_ = 0;
-  uint64_t overflow_count_ = 0;
+  uint64_t overflow_write_count_ = 0;
+  uint64_t unstored_count_ = 0;
+  uint64_t lost_count_ = 0;
   uint64_t conflict_count_ = 0;
 };
 

@@ -23,7 +23,7 @@ struct Storage::Components {
         scrubber(context, store, now),
         service(context, store),
         repairer(context, store, selector, now),
-        replicator(context, selector),
+        replicator(context, selector, repairer),
         recorder(context, replicator, listener),
         replayer(context, listener) {
     update_indexes(now);
@@ -81,10 +81,9 @@ struct Storage::Components {
       case pb::Request::kListSegments:
         return service.handle_list(caller, request.list_segments(), now);
       case pb::Request::kGetInventory:
-        if (request.get_inventory().has_lost_segments()) {
-          repairer.schedule_verification(
-              get_extent_id(from_proto(request.get_inventory().extent())), now);
-        }
+        repairer.handle_inventory_request(
+            get_extent_id(from_proto(request.get_inventory().extent())), caller.node,
+            request.get_inventory().has_lost_segments(), now);
         return service.handle_inventory(caller, request.get_inventory(), now);
       case pb::Request::KIND_NOT_SET:
         break;
@@ -132,6 +131,10 @@ void Storage::stop_recording(PublisherId publisher, TimePoint now) {
   components_->recorder.stop_recording(publisher, now);
 }
 
+bool Storage::has_pending_segments() const {
+  return components_->recorder.has_pending_segments();
+}
+
 void Storage::list_segments(const ListSegments& request, TimePoint now) {
   components_->replayer.list_segments(request, now);
 }
@@ -169,6 +172,13 @@ bool Storage::is_store_writable() const {
 bool Storage::is_recovered() const {
   return std::ranges::all_of(components_->indexes,
                              [](const auto& index) { return index.second->is_recovered(); });
+}
+
+StorageStatus Storage::get_status() const {
+  return {.is_store_writable = is_store_writable(),
+          .unstored_segment_count = components_->replicator.get_unstored_count(),
+          .lost_segment_count = components_->replicator.get_lost_count(),
+          .single_region_segment_count = components_->repairer.get_single_region_count()};
 }
 
 void Storage::collect_metrics(MetricsSink& sink) const {

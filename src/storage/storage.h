@@ -12,12 +12,34 @@
 
 namespace zephyr {
 
+enum class SegmentOutcome : uint8_t {
+  /// Synced in two regions, and registered at a quorum.
+  acknowledged,
+  /// No store has accepted the segment. It stays in memory, and is tried again.
+  store_failed,
+  /// Neither memory nor the local store had room for the segment.
+  lost,
+};
+
+struct StorageStatus {
+  bool is_store_writable = false;
+  /// Segments in memory that have had `SegmentOutcome::store_failed`.
+  uint64_t unstored_segment_count = 0;
+  /// Since this node started.
+  uint64_t lost_segment_count = 0;
+  /// Local segments whose last verification found no copy in another region.
+  uint64_t single_region_segment_count = 0;
+};
+
 class StorageListener {
  public:
   virtual ~StorageListener() = default;
 
   /// Never called for a publisher after `stop_recording`.
   virtual void handle_segment_acknowledged(const SegmentAcknowledged& event) = 0;
+  /// Also called after `stop_recording`.
+  virtual void handle_segment_outcome(const StreamName& name, const Epoch& epoch,
+                                      uint32_t segment_index, SegmentOutcome outcome) = 0;
   /// Each request gets exactly one of these.
   virtual void handle_segments_listed(SegmentsListed event) = 0;
   virtual void handle_segment_fetched(SegmentFetched event) = 0;
@@ -34,8 +56,8 @@ class Storage {
           StorageListener& listener, TimePoint now);
   ~Storage();
 
-  /// Call it when a claim is accepted. Returns `ClaimAccepted::is_recording`. The three functions
-  /// below ignore a publisher that is not recording.
+  /// Call it when a claim is accepted. Returns whether segments will be acknowledged, which needs
+  /// two regions. The three functions below ignore a publisher that is not recorded.
   bool start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                        const PublishOptions& options);
 
@@ -49,6 +71,9 @@ class Storage {
 
   /// Call it when the publisher closes or is closed. Complete segments are still replicated.
   void stop_recording(PublisherId publisher, TimePoint now);
+
+  /// True while a complete segment is being encoded or copied, or waits in memory for a store.
+  [[nodiscard]] bool has_pending_segments() const;
 
   void list_segments(const ListSegments& request, TimePoint now);
   void fetch_segment(const FetchSegment& request, TimePoint now);
@@ -65,6 +90,7 @@ class Storage {
   /// For the health check: a rolling restart keeps the index quorums if it waits for this.
   [[nodiscard]] bool is_recovered() const;
 
+  [[nodiscard]] StorageStatus get_status() const;
   void collect_metrics(MetricsSink& sink) const;
 
  private:

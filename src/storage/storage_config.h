@@ -7,6 +7,8 @@
 
 namespace zephyr {
 
+inline constexpr Duration default_retention_age = 72h;
+
 struct StorageConfig {
   /// If false, this node records none of its publishers; it still stores, indexes and replays.
   bool is_recording_enabled = true;
@@ -14,11 +16,13 @@ struct StorageConfig {
   Duration target_segment_duration = 2s;
   /// Such a segment ends after this time even without a keyframe.
   Duration max_segment_duration = 6s;
-  /// Unacknowledged segments that an ingest node holds; beyond this, new ones are dropped.
+  /// Segments that an ingest node holds in memory while it copies them. Beyond this, new ones go to
+  /// the local disk only, and repair makes their second copies.
   uint64_t max_pending_bytes = uint64_t{1} << 30;
 
   /// An extent is deleted when the node has run for this long since the extent's last segment.
-  Duration retention_age = 72h;
+  /// 0 sets no limit.
+  Duration retention_age = default_retention_age;
   /// Above this many stored bytes a node deletes its oldest extents. 0 sets no limit.
   uint64_t retention_bytes = 0;
 

@@ -7,12 +7,20 @@
 
 namespace zephyr::storage {
 
+/// Replaces a `retention_age` of 0 with an age that no segment reaches and no sum overflows.
+inline StorageConfig resolve_unlimited_retention(StorageConfig config) {
+  if (config.retention_age == Duration::zero()) {
+    config.retention_age = std::chrono::years(100);
+  }
+  return config;
+}
+
 /// The services that all storage components of a node share.
 struct StorageContext {
   StorageContext(const StorageConfig& storage_config, BootId boot_id,
                  const NetworkView& network_view, MessageSender& sender,
                  KeyValueStore& metadata_store, RpcEndpoint::RequestHandler handler, TimePoint now)
-      : config(storage_config),
+      : config(resolve_unlimited_retention(storage_config)),
         view(network_view),
         metadata(metadata_store),
         cells(view.get_topology()),
@@ -34,6 +42,13 @@ struct StorageContext {
     const auto first_region = find_region(first);
     const auto second_region = find_region(second);
     return first_region && second_region && *first_region != *second_region;
+  }
+
+  /// If false, each segment has one copy and none is acknowledged.
+  [[nodiscard]] bool has_two_regions() const {
+    const std::vector<SiteSpec>& sites = view.get_topology().sites;
+    return std::ranges::any_of(
+        sites, [&](const SiteSpec& site) { return site.region != sites.front().region; });
   }
 
   const StorageConfig config;

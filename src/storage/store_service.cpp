@@ -187,6 +187,7 @@ void StoreService::handle_inventory(const Caller& caller, const pb::GetInventory
           store_.find_extent(get_extent_id(from_proto(request.extent())))) {
     for (const auto& [index, segment] : extent->segments) {
       response.add_segment_indexes(index);
+      response.add_segment_checksums(segment.checksum);
     }
   }
   context_.rpc.send_response(caller, std::move(response), {}, now);

@@ -187,22 +187,5 @@ TEST_F(ReplicationTest, CountsMalformedMessages) {
   EXPECT_EQ(cluster.get_metric(0, "storage_invalid_messages_total"), 2);
 }
 
-TEST(RecordingLimitTest, DropsSegmentsBeyondPendingLimit) {
-  StorageCluster cluster({.max_pending_bytes = 400'000});
-  for (uint32_t index = 0; index < 3; ++index) {
-    cluster.upload_segment(0, make_stream_name("show"), index);
-  }
-  cluster.run_for(1s);
-  EXPECT_EQ(cluster.acknowledged_ids.size(), 2);
-  EXPECT_EQ(cluster.get_metric(0, "storage_dropped_segments_total"), 1);
-  EXPECT_EQ(cluster.get_metric(0, "storage_pending_bytes"), 0);
-}
-
-TEST(RecordingLimitTest, DoesNotRecordInOneRegion) {
-  StorageCluster cluster({}, 1, 3);
-  EXPECT_FALSE(
-      cluster.get_node(0).storage->start_recording({}, make_stream_name("show"), {1, 1}, {}));
-}
-
 }  // namespace
 }  // namespace zephyr

@@ -35,6 +35,10 @@ class StorageCluster {
     void handle_segment_acknowledged(const SegmentAcknowledged& event) override {
       cluster.acknowledged_ids.insert(event.id);
     }
+    void handle_segment_outcome(const StreamName&, const Epoch&, uint32_t segment_index,
+                                SegmentOutcome outcome) override {
+      cluster.outcomes[outcome].push_back(segment_index);
+    }
     void handle_segments_listed(SegmentsListed event) override {
       listing = std::move(event.segments);
     }
@@ -93,6 +97,8 @@ class StorageCluster {
   /// Returns an extra delay for a message, or nothing to drop it. The view does not notice.
   std::function<std::optional<Duration>(size_t source, size_t destination)> filter;
   std::set<SegmentId> acknowledged_ids;
+  /// The segment indexes that each outcome was reported for, in order.
+  std::map<SegmentOutcome, std::vector<uint32_t>> outcomes;
   std::mt19937_64 random;
 
  private:

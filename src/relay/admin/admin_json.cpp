@@ -49,6 +49,13 @@ json describe_nodes(const NetworkView& view, const SiteSpec& site) {
   return nodes;
 }
 
+json describe_storage(const StorageStatus& status) {
+  return {{"store_writable", status.is_store_writable},
+          {"unstored_segments", status.unstored_segment_count},
+          {"lost_segments", status.lost_segment_count},
+          {"single_region_segments", status.single_region_segment_count}};
+}
+
 json describe_link(const Topology& topology, const LinkSnapshot& link) {
   return {{"from", describe_site(topology, link.from)},
           {"to", describe_site(topology, link.to)},
@@ -127,6 +134,7 @@ json describe_network(const NodeCore& core) {
   }
   return {{"node", topology.format_node(view.get_local_node())},
           {"healthy", core.is_healthy()},
+          {"storage", describe_storage(core.get_storage().get_status())},
           {"sites", std::move(sites)},
           {"links", std::move(links)}};
 }
@@ -185,17 +193,16 @@ json describe_stream(const NodeCore& core, const StreamName& name) {
 }
 
 json describe_segments(const std::vector<SegmentInfo>& segments) {
-  json list = json::array();
+  json lists = {{"segments", json::array()}, {"single_region_segments", json::array()}};
   for (const SegmentInfo& segment : segments) {
-    if (segment.is_durable) {
-      list.push_back({{"generation", segment.id.generation},
-                      {"start_nonce", format_hex(segment.id.start_nonce)},
-                      {"index", segment.id.index},
-                      {"duration_ms", to_milliseconds(segment.duration)},
-                      {"size_bytes", segment.size_bytes}});
-    }
+    lists[segment.is_durable ? "segments" : "single_region_segments"].push_back(
+        {{"generation", segment.id.generation},
+         {"start_nonce", format_hex(segment.id.start_nonce)},
+         {"index", segment.id.index},
+         {"duration_ms", to_milliseconds(segment.duration)},
+         {"size_bytes", segment.size_bytes}});
   }
-  return {{"segments", std::move(list)}};
+  return lists;
 }
 
 }  // namespace zephyr

@@ -17,8 +17,9 @@ constexpr int max_attempt_count = 5;
 constexpr Duration first_retry_delay = 250ms;
 constexpr Duration request_timeout = 3s;
 
-constexpr std::array event_names{"session.started",    "session.ended",  "session.disconnected",
-                                 "session.superseded", "session.closed", "segment.acknowledged"};
+constexpr std::array event_names{"session.started",      "session.ended",  "session.disconnected",
+                                 "session.superseded",   "session.closed", "segment.acknowledged",
+                                 "segment.store_failed", "segment.lost"};
 
 }  // namespace
 
@@ -52,8 +53,8 @@ void WebhookSender::send_event(const PublicationEvent& event) {
   json document = {{"type", event_names.at(std::to_underlying(event.type))},
                    {"stream", event.name.get_text()},
                    {"epoch", describe_epoch(event.epoch)}};
-  if (event.type == PublicationEventType::segment_acknowledged) {
-    document["segment_index"] = event.segment_index;
+  if (event.segment_index) {
+    document["segment_index"] = *event.segment_index;
   }
   ++pending_count_;
   thread_.submit_operation(std::move(document));

@@ -13,14 +13,17 @@ enum class PublicationEventType : uint8_t {
   superseded,
   /// The edge closed the session: it lost its quorum, or the publisher sent invalid data.
   closed,
+  /// The values of `SegmentOutcome`. They can follow the end of the session.
   segment_acknowledged,
+  segment_store_failed,
+  segment_lost,
 };
 
 struct PublicationEvent {
   PublicationEventType type = PublicationEventType::started;
   StreamName name;
   Epoch epoch;
-  uint32_t segment_index = 0;
+  std::optional<uint32_t> segment_index;
 };
 
 /// Receives the core's events. It may call only the core's const functions and

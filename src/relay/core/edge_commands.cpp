@@ -224,6 +224,8 @@ void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoi
     reference_frame_repair_.start_session(publisher.name.get_id(), now);
   }
   const bool is_recording = storage_.start_recording(id, publisher.name, epoch, publisher.options);
+  // A client that gets no acknowledgements marks no segments.
+  publisher.options.has_client_segments &= is_recording;
   events_.post_event(publisher.worker, ClaimAccepted{id, epoch, is_recording});
   events_.handle_publication_event({PublicationEventType::started, publisher.name, epoch});
 }
@@ -275,10 +277,16 @@ void NodeCore::handle_isolation_change(bool is_isolated, TimePoint /*now*/) {
 }
 
 void NodeCore::handle_segment_acknowledged(const SegmentAcknowledged& event) {
-  const Publisher& publisher = publishers_.at(event.publisher);
-  events_.post_event(publisher.worker, event);
-  events_.handle_publication_event({PublicationEventType::segment_acknowledged, publisher.name,
-                                    *publisher.epoch, event.id.index});
+  events_.post_event(publishers_.at(event.publisher).worker, event);
+}
+
+void NodeCore::handle_segment_outcome(const StreamName& name, const Epoch& epoch,
+                                      uint32_t segment_index, SegmentOutcome outcome) {
+  constexpr std::array event_types{PublicationEventType::segment_acknowledged,
+                                   PublicationEventType::segment_store_failed,
+                                   PublicationEventType::segment_lost};
+  events_.handle_publication_event(
+      {event_types.at(std::to_underlying(outcome)), name, epoch, segment_index});
 }
 
 void NodeCore::handle_segments_listed(SegmentsListed event) {

@@ -76,6 +76,9 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   /// The core thread has no capacity for new clients.
   [[nodiscard]] bool is_saturated() const { return saturation_.is_saturated(); }
 
+  /// See `Storage::has_pending_segments`.
+  [[nodiscard]] bool has_pending_segments() const { return storage_.has_pending_segments(); }
+
   /// The registrars have recovered and the node reaches a quorum.
   [[nodiscard]] bool is_healthy() const {
     return sessions_.is_ready() && sessions_.can_reach_quorum() && storage_.is_recovered();
@@ -84,6 +87,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   [[nodiscard]] const Backbone& get_backbone() const { return backbone_; }
   [[nodiscard]] const Directory& get_directory() const { return directory_; }
   [[nodiscard]] const Sessions& get_sessions() const { return sessions_; }
+  [[nodiscard]] const Storage& get_storage() const { return storage_; }
   [[nodiscard]] const WorkerFanOut& get_fan_out() const { return fan_out_; }
   void collect_metrics(MetricsSink& sink) const;
 
@@ -163,6 +167,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
 
   // StorageListener
   void handle_segment_acknowledged(const SegmentAcknowledged& event) override;
+  void handle_segment_outcome(const StreamName& name, const Epoch& epoch, uint32_t segment_index,
+                              SegmentOutcome outcome) override;
   void handle_segments_listed(SegmentsListed event) override;
   void handle_segment_fetched(SegmentFetched event) override;
 

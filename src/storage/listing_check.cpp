@@ -1,0 +1,70 @@
+#include "storage/listing_check.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// The nodes beyond a partition leave the view within this time of each other.
+constexpr Duration max_partition_spread = 2s;
+
+/// Returns the first two of `stores` that are in different regions and satisfy `is_match`.
+HolderSet find_store_pair(const StorageContext& context, const HolderSet& stores,
+                          const std::function<bool(NodeId, NodeId)>& is_match) {
+  for (const NodeId first : stores) {
+    for (const NodeId second : stores) {
+      if (is_match(first, second) && context.are_in_different_regions(first, second)) {
+        return {first, second};
+      }
+    }
+  }
+  return {};
+}
+
+HolderSet find_hiding_holders(const StorageContext& context, const ExtentId& id,
+                              const ExtentRecord& record, const StoreAnswers& answers) {
+  HolderSet silent_holders;
+  for (const NodeId holder : record.holders) {
+    if (answers.silent_stores.contains(holder) && context.find_region(holder)) {
+      silent_holders.insert(holder);
+    }
+  }
+  // Not even a segment with one copy may be reported as "no recording".
+  if (answers.listed_segments.empty() && silent_holders == record.holders) {
+    return silent_holders;
+  }
+  const auto listed = answers.listed_segments.find(id);
+  const SegmentSet unlisted_segments =
+      listed == answers.listed_segments.end() ? ~SegmentSet() : ~listed->second;
+  if (record.durable_segments && (*record.durable_segments & unlisted_segments).none()) {
+    return {};
+  }
+  return find_store_pair(context, silent_holders, [](NodeId, NodeId) { return true; });
+}
+
+}  // namespace
+
+HolderSet find_hiding_stores(const StorageContext& context, const ExtentLookup& lookup,
+                             const StoreAnswers& answers, TimePoint now) {
+  if (answers.silent_stores.empty()) {
+    return {};
+  }
+  for (const auto& [id, record] : lookup.value) {
+    if (record.is_expired) {
+      continue;
+    }
+    if (HolderSet holders = find_hiding_holders(context, id, record, answers); !holders.empty()) {
+      return holders;
+    }
+  }
+  if (lookup.has_quorum) {
+    return {};
+  }
+  // Any two stores may share an extent that `lookup` lacks. If they failed one after the other,
+  // repair has copied it; if they left together, they may even be recording beyond a partition.
+  const Duration interval = std::min(max_partition_spread, context.config.replacement_delay / 2);
+  return find_store_pair(context, answers.silent_stores, [&](NodeId first, NodeId second) {
+    return answers.listed_segments.empty() ||
+           context.peers.have_departed_together(first, second, interval, now);
+  });
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,215 @@
+#include <gmock/gmock.h>
+
+#include "storage/storage_cluster.h"
+
+// Segments that cannot get their second copy at once, or any copy.
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// The stream's cell is sites 0 to 2. Sites 3 to 5 are the only other region. The memory holds two
+/// segments of the default size.
+class SingleCopyTest : public testing::Test {
+ protected:
+  void set_other_region_isolated(bool is_isolated) {
+    for (const size_t site : {3, 4, 5}) {
+      cluster.set_isolated(site, is_isolated);
+    }
+  }
+
+  void set_every_store_full(bool is_full) {
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      cluster.set_full(site, is_full);
+    }
+  }
+
+  void upload_segments(uint32_t count, Duration interval, size_t payload_bytes = 150'000) {
+    for (uint32_t index = 0; index < count; ++index) {
+      cluster.upload_segment(0, name, index, payload_bytes);
+      cluster.run_for(interval);
+    }
+  }
+
+  Storage& get_storage() { return *cluster.get_node(0).storage; }
+
+  StorageCluster cluster{{.max_pending_bytes = 400'000}, 2, 3};
+  StreamName name = make_stream_name("r0.show");
+};
+
+TEST_F(SingleCopyTest, WritesLocalCopyWhileOtherRegionIsDownAndAcknowledgesOnItsReturn) {
+  set_other_region_isolated(true);
+  upload_segments(300, 500ms, 10'000);
+  cluster.run_for(40s);
+  EXPECT_THAT(cluster.outcomes, IsEmpty());
+  EXPECT_FALSE(get_storage().has_pending_segments());
+  EXPECT_EQ(get_storage().get_status().single_region_segment_count, 300);
+  EXPECT_EQ(cluster.list_segments(1, name)->size(), 300);
+
+  set_other_region_isolated(false);
+  cluster.run_for(4s);
+  EXPECT_EQ(cluster.acknowledged_ids.size(), 300);
+  cluster.run_for(60s);
+  EXPECT_EQ(cluster.outcomes[SegmentOutcome::acknowledged].size(), 300);
+  EXPECT_EQ(get_storage().get_status().single_region_segment_count, 0);
+  cluster.kill_node(0);
+  EXPECT_TRUE(cluster.check_replay(4, name));
+}
+
+TEST_F(SingleCopyTest, RepairsAfterIngestNodeRestartedDuringOutage) {
+  set_other_region_isolated(true);
+  upload_segments(5, 500ms);
+  cluster.kill_node(0);
+  cluster.start_node(0);
+  cluster.run_for(100s);
+  set_other_region_isolated(false);
+  cluster.run_for(2s);
+  EXPECT_THAT(*cluster.list_segments(4, name),
+              testing::AllOf(testing::SizeIs(5),
+                             testing::Each(testing::Field(&SegmentInfo::is_durable, true))));
+}
+
+TEST_F(SingleCopyTest, WritesSegmentsBeyondPendingLimitToLocalStore) {
+  for (const size_t site : {3, 4, 5}) {
+    cluster.get_node(site).is_disk_stalled = true;
+  }
+  upload_segments(10, 100ms);
+  EXPECT_LE(cluster.get_metric(0, "storage_pending_bytes"), 400'000);
+  EXPECT_EQ(cluster.get_metric(0, "storage_stored_segments"), 10);
+  EXPECT_THAT(cluster.outcomes, IsEmpty());
+  for (const size_t site : {3, 4, 5}) {
+    cluster.get_node(site).is_disk_stalled = false;
+  }
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.outcomes[SegmentOutcome::acknowledged].size(), 10);
+  EXPECT_TRUE(cluster.check_replay(4, name));
+}
+
+TEST_F(SingleCopyTest, WithholdsLateAcknowledgementWithoutQuorum) {
+  set_other_region_isolated(true);
+  upload_segments(1, 1s);
+  cluster.set_isolated(1, true);
+  cluster.set_isolated(2, true);
+  set_other_region_isolated(false);
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.count_regions({name.get_id(), 1, 7, 0}), 2);
+  EXPECT_THAT(cluster.outcomes, IsEmpty());
+  cluster.set_isolated(1, false);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.acknowledged_ids.size(), 1);
+}
+
+TEST_F(SingleCopyTest, WithholdsLateAcknowledgementIfOtherRegionHasDifferentBytes) {
+  set_every_store_full(true);
+  cluster.set_full(3, false);
+  cluster.upload_segment(3, name, 0);
+  cluster.run_for(1s);
+  set_other_region_isolated(true);
+  cluster.set_full(0, false);
+  cluster.upload_segment(0, name, 0, 150'000, /*seed=*/5);
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.get_metric(0, "storage_stored_segments"), 1);
+  set_other_region_isolated(false);
+  cluster.run_for(60s);
+  EXPECT_THAT(cluster.outcomes, IsEmpty());
+}
+
+TEST_F(SingleCopyTest, UsesOtherStoreOfRegionWhileLocalDiskIsFullAndOtherRegionIsDown) {
+  cluster.set_full(0, true);
+  set_other_region_isolated(true);
+  upload_segments(10, 1s);
+  EXPECT_THAT(cluster.outcomes, IsEmpty());
+  set_other_region_isolated(false);
+  cluster.run_for(20s);
+  for (uint32_t index = 0; index < 10; ++index) {
+    EXPECT_EQ(cluster.count_regions({name.get_id(), 1, 7, index}), 2) << index;
+  }
+}
+
+TEST_F(SingleCopyTest, ReportsSegmentsThatNoStoreAccepts) {
+  set_every_store_full(true);
+  upload_segments(3, 2s);
+  EXPECT_THAT(cluster.outcomes[SegmentOutcome::store_failed], ElementsAre(0, 1));
+  EXPECT_THAT(cluster.outcomes[SegmentOutcome::lost], ElementsAre(2));
+  EXPECT_EQ(get_storage().get_status().unstored_segment_count, 2);
+  EXPECT_EQ(get_storage().get_status().lost_segment_count, 1);
+  EXPECT_TRUE(get_storage().has_pending_segments());
+
+  set_every_store_full(false);
+  cluster.run_for(2s);
+  EXPECT_THAT(cluster.outcomes[SegmentOutcome::acknowledged], testing::UnorderedElementsAre(0, 1));
+  EXPECT_EQ(get_storage().get_status().unstored_segment_count, 0);
+  EXPECT_FALSE(get_storage().has_pending_segments());
+}
+
+TEST_F(SingleCopyTest, ReportsSegmentThatWritableStoresNeverSync) {
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.get_node(site).is_disk_stalled = true;
+  }
+  upload_segments(1, 7s);
+  EXPECT_THAT(cluster.outcomes[SegmentOutcome::store_failed], ElementsAre(0));
+}
+
+TEST_F(SingleCopyTest, ReportsLastSegmentAfterSessionHasEnded) {
+  ASSERT_TRUE(get_storage().start_recording({}, name, {1, 1}, {}));
+  get_storage().record_frame({.media = make_keyframe(0s, 50, 0)}, cluster.now);
+  get_storage().stop_recording({}, cluster.now);
+  EXPECT_TRUE(get_storage().has_pending_segments());
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.outcomes[SegmentOutcome::acknowledged], ElementsAre(0));
+  EXPECT_FALSE(get_storage().has_pending_segments());
+}
+
+TEST(UnlimitedRetentionTest, KeepsAndRepairsSegmentsWithRetentionAgeOfZero) {
+  StorageCluster cluster({.retention_age = 0s});
+  const StreamName name = make_stream_name("r2.show");
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  cluster.now += 1000h;
+  cluster.run_for(5s);
+  cluster.wipe_node(0);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.count_regions(id), 2);
+  EXPECT_TRUE(cluster.check_replay(1, name));
+}
+
+/// The parameter is the number of sites.
+class OneRegionTest : public testing::TestWithParam<size_t> {
+ protected:
+  void record_three_segments(const PublishOptions& options) {
+    Storage& storage = *cluster.get_node(0).storage;
+    EXPECT_FALSE(storage.start_recording({}, name, {1, 1}, options));
+    for (uint64_t index = 0; index < 3; ++index) {
+      storage.record_frame({.sequence = {index}, .media = make_keyframe(2s * index, 50, 0)},
+                           cluster.now);
+    }
+    storage.stop_recording({}, cluster.now);
+    cluster.run_for(500ms);
+  }
+
+  StorageCluster cluster{{}, 1, GetParam()};
+  StreamName name = make_stream_name("show");
+};
+
+TEST_P(OneRegionTest, RecordsAndReplaysWithoutAcknowledging) {
+  record_three_segments({.has_client_segments = true});
+  const size_t site = GetParam() - 1;
+  const std::vector<SegmentInfo> segments = cluster.list_segments(site, name).value();
+  ASSERT_EQ(segments.size(), 3);
+  EXPECT_TRUE(cluster.fetch_segment(site, name, segments.back().id));
+  cluster.run_for(60s);
+  EXPECT_THAT(cluster.outcomes, IsEmpty());
+  EXPECT_FALSE(cluster.get_node(0).storage->has_pending_segments());
+  EXPECT_EQ(cluster.get_metric(0, "storage_deferred_verifications_total"), 0);
+  if (GetParam() >= 3) {
+    cluster.kill_node(0);
+    EXPECT_THAT(cluster.list_segments(site, name).error().message, HasSubstr("s0/0"));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(SiteCounts, OneRegionTest, testing::Values(1, 2, 3));
+
+}  // namespace
+}  // namespace zephyr
