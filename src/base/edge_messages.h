@@ -56,6 +56,8 @@ struct ClaimStream {
   Bytes ticket;
   uint32_t attempt = 0;
   PublishOptions options;
+  /// The token has expired, so the ticket's broadcast must have started and must not have ended.
+  bool is_resume_only = false;
 };
 
 struct SegmentPosition {

@@ -182,6 +182,17 @@ Result<void> TokenVerifier::verify_token(std::string_view token, TokenScope scop
                 : std::unexpected(claims.error());
 }
 
+bool TokenVerifier::has_only_expired(std::string_view token, TokenScope scope,
+                                     const StreamName& name, WallTime now) const {
+  const auto policy = get_policy();
+  Result<json> claims = read_signed_claims(token, scope, name, *policy);
+  if (!claims || read_time_claim(*claims, "exp", now).value_or(1) > 0) {
+    return false;
+  }
+  (*claims)["exp"] = max_claim_time_s - 1;
+  return check_claims(*claims, get_scope_name(scope), name, *policy, now).has_value();
+}
+
 std::string TokenVerifier::create_grant(std::string_view credential, const StreamName& name,
                                         const Grant& grant) const {
   const auto policy = get_policy();

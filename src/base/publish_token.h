@@ -57,6 +57,10 @@ class TokenVerifier {
   [[nodiscard]] Result<void> verify_token(std::string_view token, TokenScope scope,
                                           const StreamName& name, WallTime now) const;
 
+  /// True if `verify_token` refuses `token` only because it has expired.
+  [[nodiscard]] bool has_only_expired(std::string_view token, TokenScope scope,
+                                      const StreamName& name, WallTime now) const;
+
   /// `credential` is a token or a grant that the caller has verified. The grant is signed with the
   /// same key, so removing that key revokes both. Returns an empty string if none is needed.
   [[nodiscard]] std::string create_grant(std::string_view credential, const StreamName& name,

@@ -1,5 +1,6 @@
 #include "client/edge_discovery.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
 #include <nlohmann/json.hpp>
@@ -27,7 +28,8 @@ Result<EdgeList> discover_edges(const std::string& http_url, std::optional<Clien
   } catch (const nlohmann::json::exception& error) {
     return make_error("{} did not return an edge list: {}", url, error.what());
   }
-  const std::string_view required_prefix = url.starts_with("https://") ? tls_address_prefix : "";
+  const std::string_view required_prefix =
+      absl::StartsWithIgnoreCase(url, "https://") ? tls_address_prefix : "";
   std::erase_if(addresses, [&](const std::string& address) {
     return address.empty() || !address.starts_with(required_prefix);
   });

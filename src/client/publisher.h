@@ -84,7 +84,8 @@ class Publisher {
   /// Waits for the outstanding acknowledgements, ends the stream and calls `handle_finish`.
   void end_broadcast(TimePoint now);
 
-  /// For later attempts, when the first token is about to expire.
+  /// For later attempts. Without it, an expired token resumes the broadcast only until the
+  /// registrars end it, 10 s after its last session.
   void set_token(std::string token) { config_.token = std::move(token); }
 
  private:

@@ -87,6 +87,7 @@ void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
   proto::native::Subscribe& subscribe = *message.mutable_subscribe();
   subscribe.set_stream(name_.get_text());
   subscribe.set_token(config_.token);
+  subscribe.set_grant(grant_);
   subscribe.set_prefers_low_delay(config_.prefers_low_delay);
   subscribe.set_accepts_decode_only_frames(listener_.accepts_decode_only_frames());
   sequencer_.record_subscription(now);
@@ -121,6 +122,8 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
       listener_.handle_stream_state(from_proto(status.epoch()),
                                     static_cast<StreamState>(status.state()));
     }
+  } else if (message.has_play_grant()) {
+    grant_ = message.play_grant().grant();
   } else if (is_rejection(message)) {
     complete_handover(now);
     source_.reset();

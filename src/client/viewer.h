@@ -50,6 +50,8 @@ class Viewer {
   StreamName name_;
   ViewerListener& listener_;
   ViewerConfig config_;
+  /// Admits a later subscription after the token has expired.
+  std::string grant_;
   EdgeSelector selector_;
   FrameSequencer sequencer_;
   /// The newest subscription; null while waiting to retry.

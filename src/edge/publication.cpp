@@ -5,8 +5,12 @@
 namespace zephyr {
 
 Publication::Publication(Worker& worker, PublisherId id, StreamName name,
-                         PublicationListener& listener)
-    : worker_(worker), id_(id), name_(std::move(name)), listener_(listener) {
+                         PublicationListener& listener, bool is_resume_only)
+    : worker_(worker),
+      id_(id),
+      name_(std::move(name)),
+      listener_(listener),
+      is_resume_only_(is_resume_only) {
   worker_.publications_.emplace(id_, this);
   worker_.statistics_.publishers.add();
 }
@@ -27,7 +31,8 @@ void Publication::request_ticket() {
 void Publication::claim_stream(Bytes ticket, uint32_t attempt, const PublishOptions& options) {
   if (state_ == State::idle || state_ == State::ticket_requested) {
     state_ = State::claiming;
-    worker_.send_command(ClaimStream{id_, name_, std::move(ticket), attempt, options});
+    worker_.send_command(
+        ClaimStream{id_, name_, std::move(ticket), attempt, options, is_resume_only_});
   }
 }
 

@@ -22,8 +22,9 @@ class PublicationListener {
 /// An authorized publisher of one stream. Destruction releases it as a lost connection would.
 class Publication {
  public:
-  /// Adapters call `Worker::open_publication`.
-  Publication(Worker& worker, PublisherId id, StreamName name, PublicationListener& listener);
+  /// Adapters call `Worker::open_publication`. For `is_resume_only`, see `ClaimStream`.
+  Publication(Worker& worker, PublisherId id, StreamName name, PublicationListener& listener,
+              bool is_resume_only);
   ~Publication();
   Publication(const Publication&) = delete;
   Publication& operator=(const Publication&) = delete;
@@ -54,6 +55,7 @@ class Publication {
   PublisherId id_;
   StreamName name_;
   PublicationListener& listener_;
+  bool is_resume_only_;
   State state_ = State::idle;
 };
 

@@ -8,6 +8,7 @@
 
 #include "base/arithmetic.h"
 #include "base/prefetch.h"
+#include "edge/tls_addresses.h"
 
 namespace zephyr {
 namespace {
@@ -274,6 +275,25 @@ Result<void> Worker::authorize_viewer(const StreamName& name, std::string_view t
                                   : Result<void>();
 }
 
+Result<std::string_view> Worker::authorize_viewer(const StreamName& name, std::string_view token,
+                                                  std::string_view grant) {
+  if (!grant.empty() && config_.token_verifier != nullptr &&
+      config_.token_verifier->verify_token_or_grant(grant, TokenScope::play, name,
+                                                    clock_.get_wall_time())) {
+    return grant;
+  }
+  const Result<void> result = authorize_viewer(name, token);
+  return result ? Result<std::string_view>(token) : std::unexpected(result.error());
+}
+
+std::string Worker::create_play_grant(const StreamName& name, std::string_view credential) const {
+  if (config_.token_verifier == nullptr || credential.empty()) {
+    return "";
+  }
+  return config_.token_verifier->create_grant(
+      credential, name, {TokenScope::play, clock_.get_wall_time() + play_grant_lifetime});
+}
+
 Result<void> Worker::authorize_replay(const StreamName& name, std::string_view token) {
   if (config_.token_verifier == nullptr) {
     return {};
@@ -319,7 +339,8 @@ Result<std::unique_ptr<Subscription>> Worker::open_subscription(
 }
 
 std::expected<std::unique_ptr<Publication>, PublisherClosed> Worker::open_publication(
-    const StreamName& name, std::string_view token, PublicationListener& listener) {
+    const StreamName& name, std::string_view token, PublicationListener& listener,
+    bool has_ticket) {
   const auto refuse = [this](CloseReason reason, std::string detail) {
     statistics_.refused_publishers.add();
     return std::unexpected(PublisherClosed{.reason = reason, .detail = std::move(detail)});
@@ -327,14 +348,24 @@ std::expected<std::unique_ptr<Publication>, PublisherClosed> Worker::open_public
   if (!config_.authorize_publisher) {
     return refuse(CloseReason::rejected, "this edge accepts no publishers");
   }
-  if (const auto authorization = config_.authorize_publisher(name, token); !authorization) {
+  const Result<void> authorization = config_.authorize_publisher(name, token);
+  const bool is_resume_only = !authorization && has_ticket && config_.token_verifier != nullptr &&
+                              config_.token_verifier->has_only_expired(
+                                  token, TokenScope::publish, name, clock_.get_wall_time());
+  if (!authorization && !is_resume_only) {
     return refuse(CloseReason::rejected, authorization.error().message);
   }
   if (const auto admission = check_admission(statistics_.publishers, config_.max_publisher_count);
       !admission) {
     return refuse(CloseReason::unavailable, admission.error().message);
   }
-  return std::make_unique<Publication>(*this, PublisherId{allocate_id()}, name, listener);
+  return std::make_unique<Publication>(*this, PublisherId{allocate_id()}, name, listener,
+                                       is_resume_only);
+}
+
+NodeSpec Worker::find_alternate_edge(bool is_tls) const {
+  const NodeSpec addresses = config_.find_alternate_edge().value_or(NodeSpec{});
+  return is_tls ? select_tls_addresses(addresses) : addresses;
 }
 
 RequestHandle Worker::list_segments(

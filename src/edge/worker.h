@@ -24,12 +24,22 @@ using RequestHandle = std::shared_ptr<void>;
 /// One thread that serves clients, and the services that protocol adapters use on that thread.
 class Worker {
  public:
+  static constexpr Duration play_grant_lifetime = 3min;
+
   Worker(WorkerIndex index, const EdgeConfig& config, const Clock& clock,
          std::function<void()> notify_core);
   ~Worker();
 
   /// Adapters call this before `open_subscription`.
   Result<void> authorize_viewer(const StreamName& name, std::string_view token);
+  /// The same for a viewer that may have a `grant` from an earlier connection. Returns the
+  /// credential that is valid.
+  Result<std::string_view> authorize_viewer(const StreamName& name, std::string_view token,
+                                            std::string_view grant);
+  /// Returns a grant with which a viewer that was authorized by `credential` can fail over within
+  /// `play_grant_lifetime`. Empty if none is needed.
+  [[nodiscard]] std::string create_play_grant(const StreamName& name,
+                                              std::string_view credential) const;
   /// Adapters call this before they answer with the result of `list_segments`.
   Result<void> authorize_replay(const StreamName& name, std::string_view token);
   /// Adapters call this before `fetch_segment`. `credential` is a replay token or a replay grant.
@@ -49,14 +59,21 @@ class Worker {
 
   /// Verifies `token`. The error's reason is `rejected` for an invalid token, and `unavailable`
   /// if the edge is full or draining. `listener` outlives the publication.
+  /// `has_ticket` says that `claim_stream` follows at once. An expired token then still resumes the
+  /// ticket's broadcast.
   std::expected<std::unique_ptr<Publication>, PublisherClosed> open_publication(
-      const StreamName& name, std::string_view token, PublicationListener& listener);
+      const StreamName& name, std::string_view token, PublicationListener& listener,
+      bool has_ticket = false);
 
   /// `callback` runs once, in a later event loop iteration, and may destroy the handle.
   [[nodiscard]] RequestHandle list_segments(
       const StreamName& name, std::function<void(Result<std::vector<SegmentInfo>>)> callback);
   [[nodiscard]] RequestHandle fetch_segment(const StreamName& name, const SegmentId& id,
                                             std::function<void(Result<SharedBytes>)> callback);
+
+  /// The addresses of the edge that a refused client is sent to; each may be empty. A client that
+  /// came over TLS gets only TLS addresses.
+  [[nodiscard]] NodeSpec find_alternate_edge(bool is_tls) const;
 
   [[nodiscard]] WorkerIndex get_index() const { return index_; }
   [[nodiscard]] TimePoint get_time() const { return clock_.get_time(); }

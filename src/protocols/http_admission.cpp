@@ -1,5 +1,8 @@
 #include "protocols/http_admission.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include "edge/worker.h"
 #include "protocols/url_query.h"
 
@@ -14,13 +17,22 @@ std::string get_request_token(const HttpRequest& request) {
   return find_query_parameter(request.target(), "token").value_or("");
 }
 
+bool is_tls_request(const HttpExchange& exchange) {
+  const HttpRequest& request = exchange.get_request();
+  const std::string forwarded = absl::AsciiStrToLower(std::string(request["Forwarded"]));
+  return exchange.get_connection().is_tls() ||
+         absl::StartsWithIgnoreCase(std::string(request["X-Forwarded-Proto"]), "https") ||
+         forwarded.contains("proto=https") || forwarded.contains(R"(proto="https")");
+}
+
 HttpResponse make_unavailable_response(const HttpExchange& exchange, std::string_view reason) {
   HttpResponse response = make_text_response(HttpStatus::service_unavailable, reason);
-  const auto alternate = exchange.get_connection().get_worker().get_config().find_alternate_edge();
-  if (alternate && !alternate->http_url.empty()) {
+  const NodeSpec alternate =
+      exchange.get_connection().get_worker().find_alternate_edge(is_tls_request(exchange));
+  if (!alternate.http_url.empty()) {
     response.status = HttpStatus::temporary_redirect;
     response.headers = {
-        {"Location", alternate->http_url + std::string(exchange.get_request().target())}};
+        {"Location", alternate.http_url + std::string(exchange.get_request().target())}};
   }
   return response;
 }

@@ -4,6 +4,10 @@
 
 namespace zephyr {
 
+/// True if the client uses TLS, to this edge or to a proxy that says so. A forged header only
+/// narrows the addresses that its sender is offered.
+bool is_tls_request(const HttpExchange& exchange);
+
 /// Refuses a new client with `reason`: a redirect to another edge if there is one, otherwise 503.
 HttpResponse make_unavailable_response(const HttpExchange& exchange, std::string_view reason);
 

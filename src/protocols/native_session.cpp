@@ -15,15 +15,14 @@ constexpr size_t max_request_count = 64;
 /// While a client is sending, it hears from the edge this often: its pings may be queued behind a
 /// large frame.
 constexpr Duration heartbeat_interval = 50ms;
+constexpr Duration play_grant_renewal_interval = Worker::play_grant_lifetime / 3;
+/// At one ping in 4 s, this visits `max_channel_count` channels in about one renewal interval.
+constexpr size_t max_renewals_per_ping = 256;
 /// Keeps an arbitrary time from a client from overflowing later arithmetic.
 constexpr Duration max_claimed_frame_age = 1min;
 
 std::unexpected<PublisherClosed> make_refusal(CloseReason reason, std::string detail) {
   return std::unexpected(PublisherClosed{.reason = reason, .detail = std::move(detail)});
-}
-
-std::string find_alternate_address(const Worker& worker) {
-  return worker.get_config().find_alternate_edge().value_or(NodeSpec{}).native_address;
 }
 
 }  // namespace
@@ -95,8 +94,13 @@ class NativeSession::PublisherChannel final : public PublicationListener {
   Bytes upload_;
 };
 
-NativeSession::NativeSession(Worker& worker, WriteTarget& target, NativeCarrier& carrier)
-    : worker_(worker), target_(target), carrier_(carrier), reader_(max_control_bytes) {}
+NativeSession::NativeSession(Worker& worker, WriteTarget& target, NativeCarrier& carrier,
+                             bool is_tls)
+    : worker_(worker),
+      target_(target),
+      carrier_(carrier),
+      is_tls_(is_tls),
+      reader_(max_control_bytes) {}
 
 NativeSession::~NativeSession() = default;
 
@@ -164,6 +168,7 @@ Result<void> NativeSession::handle_connection_control(const ClientMessage& messa
     pong.set_client_time(message.ping().client_time());
     pong.set_edge_time(worker_.get_time().time_since_epoch().count());
     send_control(connection_channel, reply);
+    renew_play_grants();
   }
   return {};
 }
@@ -180,7 +185,8 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
       return {};
     case ClientMessage::kRequestTicket: {
       const auto& request = message.request_ticket();
-      const auto publication = acquire_publication(channel, request.stream(), request.token());
+      const auto publication =
+          acquire_publication(channel, request.stream(), request.token(), /*has_ticket=*/false);
       if (!publication) {
         return std::unexpected(publication.error());
       }
@@ -189,7 +195,8 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
     }
     case ClientMessage::kClaim: {
       const auto& claim = message.claim();
-      const auto publication = acquire_publication(channel, claim.stream(), claim.token());
+      const auto publication =
+          acquire_publication(channel, claim.stream(), claim.token(), /*has_ticket=*/true);
       if (!publication) {
         return std::unexpected(publication.error());
       }
@@ -245,8 +252,9 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
   if (!name) {
     return std::unexpected(name.error());
   }
-  if (const Result<void> result = worker_.authorize_viewer(*name, request.token()); !result) {
-    return make_refusal(CloseReason::rejected, result.error().message);
+  const auto credential = worker_.authorize_viewer(*name, request.token(), request.grant());
+  if (!credential) {
+    return make_refusal(CloseReason::rejected, credential.error().message);
   }
   SubscriptionOptions options{.prefers_low_delay = request.prefers_low_delay(),
                               .uses_fast_start = request.uses_fast_start(),
@@ -262,11 +270,38 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
   }
   viewer->subscription = std::move(*subscription);
   viewers_.emplace(channel, std::move(viewer));
+  send_play_grant(channel, *name, *credential);
   return {};
 }
 
+void NativeSession::send_play_grant(ChannelId channel, const StreamName& name,
+                                    std::string_view credential) {
+  std::string grant = worker_.create_play_grant(name, credential);
+  if (grant.empty()) {
+    return;
+  }
+  EdgeMessage message;
+  message.mutable_play_grant()->set_grant(grant);
+  send_control(channel, message);
+  play_grants_[channel] = {std::move(grant), worker_.get_time() + play_grant_renewal_interval};
+}
+
+void NativeSession::renew_play_grants() {
+  const TimePoint now = worker_.get_time();
+  for (size_t count = 0; count < std::min(max_renewals_per_ping, play_grants_.size()); ++count) {
+    auto entry = play_grants_.upper_bound(last_checked_grant_);
+    entry = entry == play_grants_.end() ? play_grants_.begin() : entry;
+    last_checked_grant_ = entry->first;
+    if (now >= entry->second.renewal_time) {
+      send_play_grant(entry->first,
+                      viewers_.at(entry->first)->subscription->get_stream().get_name(),
+                      entry->second.grant);
+    }
+  }
+}
+
 std::expected<Publication*, PublisherClosed> NativeSession::acquire_publication(
-    ChannelId channel, std::string_view stream, std::string_view token) {
+    ChannelId channel, std::string_view stream, std::string_view token, bool has_ticket) {
   if (const auto entry = publishers_.find(channel); entry != publishers_.end()) {
     return entry->second->publication.get();
   }
@@ -275,7 +310,7 @@ std::expected<Publication*, PublisherClosed> NativeSession::acquire_publication(
     return std::unexpected(name.error());
   }
   auto publisher = std::make_unique<PublisherChannel>(*this, channel);
-  auto publication = worker_.open_publication(*name, token, *publisher);
+  auto publication = worker_.open_publication(*name, token, *publisher, has_ticket);
   if (!publication) {
     return std::unexpected(publication.error());
   }
@@ -353,7 +388,7 @@ void NativeSession::send_status() {
   proto::native::EdgeStatus& body = *message.mutable_edge_status();
   if (status.is_draining || status.is_isolated) {
     body.set_is_unavailable(true);
-    body.set_alternate_address(find_alternate_address(worker_));
+    body.set_alternate_address(worker_.find_alternate_edge(is_tls_).native_address);
   }
   send_control(connection_channel, message);
   last_status_time_ = worker_.get_time();
@@ -364,7 +399,8 @@ void NativeSession::send_closed(ChannelId channel, CloseReason reason, const std
   message.mutable_closed()->set_reason(std::to_underlying(reason));
   message.mutable_closed()->set_detail(detail);
   if (reason == CloseReason::unavailable) {
-    message.mutable_closed()->set_alternate_address(find_alternate_address(worker_));
+    message.mutable_closed()->set_alternate_address(
+        worker_.find_alternate_edge(is_tls_).native_address);
   }
   send_control(channel, message);
   remove_channel(channel);
@@ -372,6 +408,7 @@ void NativeSession::send_closed(ChannelId channel, CloseReason reason, const std
 
 void NativeSession::remove_channel(ChannelId channel) {
   viewers_.erase(channel);
+  play_grants_.erase(channel);
   publishers_.erase(channel);
   requests_.erase(channel);
 }

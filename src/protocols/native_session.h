@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "edge/worker.h"
@@ -11,7 +12,7 @@ namespace zephyr {
 class NativeSession {
  public:
   /// `target` and `carrier` outlive the session.
-  NativeSession(Worker& worker, WriteTarget& target, NativeCarrier& carrier);
+  NativeSession(Worker& worker, WriteTarget& target, NativeCarrier& carrier, bool is_tls = false);
   ~NativeSession();
 
   /// After an error, which has been sent to the client, the caller closes the connection.
@@ -23,6 +24,11 @@ class NativeSession {
  private:
   class PublisherChannel;
 
+  struct PlayGrant {
+    std::string grant;
+    TimePoint renewal_time;
+  };
+
   Result<void> handle_message(const NativeMessage& message, TimePoint arrival_time);
   Result<void> handle_connection_control(const proto::native::ClientMessage& message);
   /// An error closes only `channel`.
@@ -31,10 +37,14 @@ class NativeSession {
 
   std::expected<void, PublisherClosed> open_viewer(ChannelId channel,
                                                    const proto::native::Subscribe& request);
+  /// Does nothing if `credential` yields no grant; see `Worker::create_play_grant`.
+  void send_play_grant(ChannelId channel, const StreamName& name, std::string_view credential);
+  void renew_play_grants();
   /// Returns the channel's publisher, opening it if `channel` is new.
   std::expected<Publication*, PublisherClosed> acquire_publication(ChannelId channel,
                                                                    std::string_view stream,
-                                                                   std::string_view token);
+                                                                   std::string_view token,
+                                                                   bool has_ticket);
   std::expected<void, PublisherClosed> start_request(ChannelId channel,
                                                      const proto::native::ClientMessage& message);
   /// Validates a message that opens `channel`.
@@ -49,12 +59,16 @@ class NativeSession {
   Worker& worker_;
   WriteTarget& target_;
   NativeCarrier& carrier_;
+  bool is_tls_;
   NativeMessageReader reader_;
   bool has_completed_handshake_ = false;
   TimePoint last_status_time_;
   ChannelId last_opened_channel_ = connection_channel;
 
   absl::flat_hash_map<ChannelId, std::unique_ptr<NativeViewerChannel>> viewers_;
+  /// The latest grant of each viewer that needs one.
+  absl::btree_map<ChannelId, PlayGrant> play_grants_;
+  ChannelId last_checked_grant_ = connection_channel;
   absl::flat_hash_map<ChannelId, std::unique_ptr<PublisherChannel>> publishers_;
   absl::flat_hash_map<ChannelId, RequestHandle> requests_;
 };

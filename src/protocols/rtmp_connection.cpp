@@ -74,9 +74,9 @@ class RtmpConnection final : public ConnectionHandler {
     }
     AmfObject request = make_rtmp_status("status", "NetConnection.Connect.ReconnectRequest",
                                          "this edge is draining or isolated");
-    if (const auto alternate = worker_.get_config().find_alternate_edge();
-        alternate && !alternate->rtmp_url.empty()) {
-      request.push_back({"tcUrl", fmt::format("{}/{}", alternate->rtmp_url, app_)});
+    if (const auto alternate = worker_.find_alternate_edge(connection_.is_tls());
+        !alternate.rtmp_url.empty()) {
+      request.push_back({"tcUrl", fmt::format("{}/{}", alternate.rtmp_url, app_)});
     }
     connection_.send_bytes(serialize_rtmp_command(0, {"onStatus", 0.0, std::monostate(), request}));
   }
@@ -300,9 +300,9 @@ class RtmpConnection final : public ConnectionHandler {
 
   /// RTMP has no redirect that common clients follow, so the reason names the alternate edge.
   void refuse_with_redirect(const std::string& code, const std::string& reason) {
-    const auto alternate = worker_.get_config().find_alternate_edge();
-    close_with_error(code, alternate && !alternate->rtmp_url.empty()
-                               ? fmt::format("{}, such as {}", reason, alternate->rtmp_url)
+    const auto alternate = worker_.find_alternate_edge(connection_.is_tls());
+    close_with_error(code, !alternate.rtmp_url.empty()
+                               ? fmt::format("{}, such as {}", reason, alternate.rtmp_url)
                                : reason);
   }
 

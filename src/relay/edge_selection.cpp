@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/digest.h"
+#include "edge/tls_addresses.h"
+#include "protocols/http_admission.h"
 #include "protocols/url_query.h"
 
 namespace zephyr {
@@ -50,6 +52,10 @@ NodeSpec derive_local_addresses(const HttpExchange& exchange, const ClientListen
           .http_url = format_address(is_tls ? "https://" : "http://", ports.http)};
 }
 
+bool has_client_address(const NodeSpec& node) {
+  return !node.native_address.empty() || !node.rtmp_url.empty() || !node.http_url.empty();
+}
+
 }  // namespace
 
 void EdgeSelection::set_candidates(std::vector<EdgeCandidate> candidates) {
@@ -92,15 +98,25 @@ HttpResponse EdgeSelection::list_edges(const HttpExchange& exchange,
     return make_text_response(HttpStatus::service_unavailable,
                               "this node reaches no edge that accepts clients");
   }
+  const bool is_tls = is_tls_request(exchange);
+  const auto select_addresses = [&](const EdgeCandidate& edge) {
+    const auto select_usable = [is_tls](const NodeSpec& node) {
+      return is_tls ? select_tls_addresses(node) : node;
+    };
+    const NodeSpec addresses = select_usable(edge.addresses);
+    return has_client_address(addresses) || edge.node != local_node_
+               ? addresses
+               : select_usable(derive_local_addresses(exchange, local_ports));
+  };
   nlohmann::json edges = nlohmann::json::array();
-  for (const EdgeCandidate* edge : rank_edges(*candidates, *latitude, *longitude,
-                                              static_cast<size_t>(*count), get_thread_random())) {
-    const bool has_addresses = !edge->addresses.native_address.empty() ||
-                               !edge->addresses.rtmp_url.empty() ||
-                               !edge->addresses.http_url.empty();
-    const NodeSpec addresses = has_addresses || edge->node != local_node_
-                                   ? edge->addresses
-                                   : derive_local_addresses(exchange, local_ports);
+  // Ranks spare edges, since one that has no TLS address is omitted.
+  const auto ranked_count = static_cast<size_t>(is_tls ? max_edge_count : *count);
+  for (const EdgeCandidate* edge :
+       rank_edges(*candidates, *latitude, *longitude, ranked_count, get_thread_random())) {
+    const NodeSpec addresses = select_addresses(*edge);
+    if ((is_tls && !has_client_address(addresses)) || edges.size() == static_cast<size_t>(*count)) {
+      continue;
+    }
     edges.push_back({{"site", edge->site_name},
                      {"index", edge->node.index},
                      {"native_address", addresses.native_address},

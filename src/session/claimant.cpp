@@ -19,6 +19,8 @@ std::pair<CloseReason, const char*> describe_refusal(session_proto::RefusalReaso
       return {CloseReason::unavailable, "a registrar has reached max_stream_count"};
     case session_proto::REFUSAL_WRONG_CELL:
       return {CloseReason::unavailable, "the edge and a registrar have different sets of regions"};
+    case session_proto::REFUSAL_NOT_RESUMABLE:
+      return {CloseReason::rejected, "the token has expired, and the broadcast is not running"};
     default:
       return {CloseReason::unavailable, "a registrar refused the request"};
   }
@@ -47,6 +49,7 @@ void Claimant::claim_stream(const ClaimStream& command, TimePoint now) {
     report_closure({command.publisher, CloseReason::rejected, ticket.error().message}, now);
   } else if (Request* request = try_add_request(command.publisher, command.name, now)) {
     request->stage = Stage::claiming;
+    request->is_resume_only = command.is_resume_only;
     request->epoch = {ticket->generation, ticket->start_nonce, command.attempt, context_.random()};
     set_target_level(*request, session_proto::PHASE_CLAIMED);
   }
@@ -146,6 +149,8 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
     to_proto(request.epoch, output.mutable_claim()->mutable_epoch());
     output.mutable_claim()->set_phase(static_cast<session_proto::Phase>(request.target_level));
     output.mutable_claim()->set_end_sequence(request.end_sequence.value);
+    output.mutable_claim()->set_is_resume_only(request.is_resume_only &&
+                                               request.stage == Stage::claiming);
   }
 }
 

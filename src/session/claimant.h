@@ -65,6 +65,8 @@ class Claimant {
     FrameSequence end_sequence;
     /// Until it is set, no registrar knows the request, and closing it needs no release.
     bool was_sent = false;
+    /// See `ClaimStream`.
+    bool is_resume_only = false;
 
     [[nodiscard]] bool is_confirmed_by(size_t member_index) const {
       return levels[member_index] >= std::max<uint64_t>(target_level, 1);

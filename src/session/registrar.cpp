@@ -129,6 +129,12 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
     leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_SUPERSEDED);
     return;
   }
+  if (claim.is_resume_only() && (entry.record.state == StreamState::ended ||
+                                 epoch.generation != entry.record.epoch.generation ||
+                                 epoch.start_nonce != entry.record.epoch.start_nonce)) {
+    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_NOT_RESUMABLE);
+    return;
+  }
   if (epoch == entry.record.epoch && entry.record.state == StreamState::ended) {
     leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_ENDED);
     return;

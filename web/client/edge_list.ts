@@ -23,8 +23,9 @@ export class EdgeList {
       .catch(() => undefined);
     if (reply) {
       const urls = reply.edges.map((edge) => edge.http_url);
-      // A page that was loaded over HTTPS cannot open a plain WebSocket.
-      const scheme = location.protocol === "https:" ? "https:" : "http";
+      // A plain edge would reveal the token, and an HTTPS page cannot open a plain WebSocket.
+      const needsTls = location.protocol === "https:" || new URL(edgeUrl).protocol === "https:";
+      const scheme = needsTls ? "https:" : "http";
       this.setDiscoveredUrls(urls.filter((url) => url.startsWith(scheme)));
     }
   }

@@ -72,6 +72,8 @@ export interface Gap {
 export interface Subscription {
   stream: string;
   token: string;
+  /** The latest `play_grant`, which admits the viewer if its token has expired. */
+  grant: string;
   prefersLowDelay: boolean;
   usesFastStart: boolean;
   acceptsDecodeOnlyFrames: boolean;
@@ -86,6 +88,7 @@ export type EdgeMessage =
   | { type: "state"; state: StreamState }
   | { type: "pong"; clientTimeMs: number; edgeTimeMs: number }
   | { type: "edge_status"; isUnavailable: boolean }
+  | { type: "play_grant"; grant: string }
   | { type: "closed"; isRejected: boolean; detail: string }
   | { type: "unknown" };
 
@@ -122,6 +125,7 @@ export function encodeSubscribe(subscription: Subscription): ArrayBuffer {
     encodeVarintField(6, subscription.usesFastStart),
     encodeVarintField(7, subscription.acceptsDecodeOnlyFrames),
     encodeVarintField(8, subscription.lacksFirstKeyframe),
+    encodeTextField(15, subscription.grant),
   ];
   if (subscription.resumeAfter) {
     const [generation, startNonce, attempt, connectionId] = subscription.resumeAfter.epoch;
@@ -215,6 +219,7 @@ const CONTROL_DECODERS = new Map<number, (body: ProtobufMessage) => EdgeMessage>
       detail: closed.getText(2),
     }),
   ],
+  [15, (message) => ({ type: "play_grant", grant: message.getText(1) })],
 ]);
 
 /** Parses one WebSocket message, or throws a `RangeError`. */

@@ -64,6 +64,7 @@ export class Viewer {
   /** The current edge's decode-only frames make the frame at `next` decodable. */
   private hasDecodeOnlyFrames = false;
   private hasFrameFromEdge = false;
+  private grant = "";
   private nextKeyframeRequestTimeMs = 0;
 
   constructor(private readonly options: ViewerOptions) {
@@ -104,6 +105,7 @@ export class Viewer {
       encodeSubscribe({
         stream,
         token,
+        grant: this.grant,
         prefersLowDelay,
         usesFastStart: acceptsDecodeOnlyFrames && usesFastStart && !resumeAfter,
         acceptsDecodeOnlyFrames,
@@ -128,6 +130,8 @@ export class Viewer {
       this.reportGapBefore(this.enterEpoch(epoch, first), last + 1, reason);
     } else if (message.type === "state") {
       this.options.onStreamState?.(message.state);
+    } else if (message.type === "play_grant") {
+      this.grant = message.grant;
     } else if (message.type === "closed") {
       this.close();
       this.options.onError?.(message.detail, true);
