@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "base/address_scope.h"
 #include "base/error.h"
 
 namespace zephyr {
@@ -116,7 +117,7 @@ UdpSocket::UdpSocket(FileDescriptor descriptor)
   const int enabled = 1;
   setsockopt(get_descriptor(), SOL_UDP, UDP_GRO, &enabled, sizeof(enabled));
   const SocketAddress address = get_local_address();
-  if (std::ranges::all_of(address.get_host_bytes(), std::logical_not())) {
+  if (is_wildcard_address(address)) {
     const bool is_ipv6 = address.get_family() == AF_INET6;
     set_option(get_descriptor(), is_ipv6 ? IPPROTO_IPV6 : IPPROTO_IP,
                is_ipv6 ? IPV6_RECVPKTINFO : IP_PKTINFO, 1);

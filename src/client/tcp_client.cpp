@@ -3,11 +3,11 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 
-#include "base/socket_address.h"
+#include "base/congestion_control.h"
+#include "client/tcp_connector.h"
 
 namespace zephyr {
 namespace {
@@ -51,7 +51,7 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
 
   /// `tls_context` is null for plain TCP.
   void start_connecting(std::string_view host_port, const TlsContext& tls_context) {
-    const Result<SocketAddress> resolved = SocketAddress::resolve(host_port);
+    Result<std::vector<SocketAddress>> resolved = SocketAddress::resolve_all(host_port);
     if (!resolved) {
       post_callback([this, error = resolved.error()] { report_error(error); });
       return;
@@ -59,8 +59,16 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
     if (tls_context) {
       tls.emplace(tls_context, parse_host_port(host_port)->host);
     }
-    socket.async_connect(resolved->to_endpoint<tcp::endpoint>(),
-                         make_handler([this] { finish_connecting(); }));
+    connector = std::make_shared<TcpConnector>(socket.get_executor(), std::move(*resolved));
+    connector->start_connecting([this](Result<tcp::socket> result) {
+      const auto self = shared_from_this();
+      if (result) {
+        socket = std::move(*result);
+        finish_connecting();
+      } else {
+        report_error(result.error());
+      }
+    });
   }
 
   void finish_connecting() {
@@ -68,6 +76,8 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
     socket.set_option(tcp::no_delay(true));
     setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_kernel_bytes,
                sizeof max_unsent_kernel_bytes);
+    // A host without it keeps its default, which only lowers a publisher's rate under loss.
+    std::ignore = select_media_congestion_control(socket.native_handle());
     is_connected = true;
     if (tls) {
       decrypt_input({});
@@ -164,6 +174,7 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
                             }));
   }
 
+  std::shared_ptr<TcpConnector> connector;
   tcp::socket socket;
   const Clock& clock;
   Bytes& read_buffer;
@@ -191,6 +202,9 @@ class TcpStream final : public ByteStream {
   TcpStream& operator=(const TcpStream&) = delete;
   ~TcpStream() override {
     state_->listener = nullptr;
+    if (state_->connector) {
+      state_->connector->cancel_attempts();
+    }
     const tcp::socket closed_socket = std::move(state_->socket);
   }
 
@@ -207,10 +221,10 @@ class TcpStream final : public ByteStream {
   [[nodiscard]] uint64_t get_written_bytes() const override { return state_->written_bytes; }
 
   [[nodiscard]] bool has_pending_input() override {
-    pollfd descriptor{state_->socket.native_handle(), POLLIN, 0};
     if (!state_->is_connected) {
-      descriptor.events = POLLOUT;
+      return state_->connector && state_->connector->has_pending_result();
     }
+    pollfd descriptor{state_->socket.native_handle(), POLLIN, 0};
     return poll(&descriptor, 1, 0) > 0;
   }
 

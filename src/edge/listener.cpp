@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
+#include "base/congestion_control.h"
 #include "base/socket_address.h"
 
 namespace zephyr {
@@ -49,6 +50,10 @@ Listener::Listener(boost::asio::io_context& io_context, std::string key, const s
                 error.code().message(), key_);
   }
   set_connection_options(acceptor_.native_handle(), config);
+  if (const Result<void> result = select_media_congestion_control(acceptor_.native_handle());
+      !result) {
+    spdlog::warn("{}: {}", key_, result.error().message);
+  }
   wait_for_connections();
 }
 

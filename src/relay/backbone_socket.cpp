@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/address_scope.h"
+
 namespace zephyr {
 namespace {
 
@@ -35,6 +37,33 @@ PeerAddresses resolve_peer_addresses(const Topology& topology, SiteId local_site
   return peers;
 }
 
+void BackboneSocket::set_peer_addresses(const PeerAddresses& peers) {
+  absl::erase_if(peers_, [&](const auto& entry) {
+    const auto peer = peers.find(entry.first);
+    return peer == peers.end() || peer->second != entry.second.address;
+  });
+  for (const auto& [node, address] : peers) {
+    peers_[node].address = address;
+  }
+}
+
+// The header is not authenticated. A forged one can only select another address of this host,
+// until the peer's next datagram.
+void BackboneSocket::record_local_address(const DatagramTrain& train) {
+  const std::optional<DatagramHeader> header = parse_datagram_header(train.bytes);
+  const auto peer = header ? peers_.find(header->sender) : peers_.end();
+  if (peer == peers_.end() || peer->second.local_address == train.local_address) {
+    return;
+  }
+  const auto classify_address = [](const SocketAddress& address) {
+    return std::pair(get_unmapped_host_bytes(address).size(),
+                     get_address_scope(address) == AddressScope::loopback);
+  };
+  if (classify_address(train.local_address) == classify_address(peer->second.address)) {
+    peer->second.local_address = train.local_address;
+  }
+}
+
 BackboneSocket::ReceiveResult BackboneSocket::receive_datagrams(DatagramHandler handle_datagram,
                                                                 const Clock& clock) {
   const TimePoint start_time = clock.get_time();
@@ -49,6 +78,9 @@ BackboneSocket::ReceiveResult BackboneSocket::receive_datagrams(DatagramHandler 
     if (is_overloaded && now - arrival_time > max_overload_backlog_age) {
       train.for_each_datagram([&](ByteSpan /*datagram*/) { ++overload_drop_count_; });
       return;
+    }
+    if (train.local_address.size() > 0) {
+      record_local_address(train);
     }
     train.for_each_datagram(
         [&](ByteSpan datagram) { handle_datagram(datagram, arrival_time, now); });
@@ -66,7 +98,7 @@ BackboneSocket::ReceiveResult BackboneSocket::receive_datagrams(DatagramHandler 
 
 MutableByteSpan BackboneSocket::allocate_datagram(NodeId destination, size_t size) {
   if (const auto peer = peers_.find(destination); peer != peers_.end()) {
-    return socket_.allocate_datagram(peer->second, size);
+    return socket_.allocate_datagram(peer->second.address, size, peer->second.local_address);
   }
   discard_buffer_.resize(size);
   return discard_buffer_;

@@ -29,12 +29,12 @@ class BackboneSocket final : public DatagramSink {
     Duration backlog_age{};
   };
 
-  BackboneSocket(const SocketAddress& address, PeerAddresses peers)
-      : socket_(address), peers_(std::move(peers)) {
+  BackboneSocket(const SocketAddress& address, const PeerAddresses& peers) : socket_(address) {
+    set_peer_addresses(peers);
     socket_.disable_fragmentation();
   }
 
-  void set_peer_addresses(PeerAddresses peers) { peers_ = std::move(peers); }
+  void set_peer_addresses(const PeerAddresses& peers);
 
   /// Passes on the datagrams that arrived before this call. Leaves a short backlog unread if that
   /// takes longer than a few milliseconds, so that the caller can transmit in between.
@@ -46,8 +46,16 @@ class BackboneSocket final : public DatagramSink {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  struct Peer {
+    SocketAddress address;
+    /// Where the peer's datagrams arrive. A firewall or NAT passes replies only from that address.
+    SocketAddress local_address;
+  };
+
+  void record_local_address(const DatagramTrain& train);
+
   UdpSocket socket_;
-  PeerAddresses peers_;
+  absl::flat_hash_map<NodeId, Peer> peers_;
   /// Takes the datagrams for a node without an address.
   Bytes discard_buffer_;
   TimePoint last_call_time_ = TimePoint::min();

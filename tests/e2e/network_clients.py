@@ -1,6 +1,7 @@
 """Publishers and viewers for the tests in network namespaces."""
 
 import pathlib
+import subprocess
 import sys
 
 from media_tools import FFMPEG, build_decode_command, parse_checksums
@@ -27,8 +28,16 @@ def assert_flv_plays(host, stream=STREAM):
     assert len(parse_checksums(host.run_command(command, timeout=30))) == FRAME_COUNT
 
 
-def play_whep(host, address, frame_count=FRAME_COUNT):
-    """Return the SDP answer once `frame_count` frames have been decoded."""
+def play_whep(host, address):
+    """Return the SDP answer once `FRAME_COUNT` frames have been decoded."""
     client = pathlib.Path(__file__).with_name("whep_client.py")
     url = f"http://{address}:8080/live/{STREAM}/whep"
-    return host.run_command([sys.executable, client, url, str(frame_count)])
+    return host.run_command([sys.executable, client, url, str(FRAME_COUNT)])
+
+
+def watch_until_first_picture(host, binary, *options):
+    """Run `zephyr watch`, which must get its first picture without logging any error before."""
+    arguments = [binary, "watch", STREAM, "--duration-s=30", *options]
+    log = host.start_process(arguments, stderr=subprocess.PIPE, text=True).stderr
+    line = next(line for line in log if f"waiting for {STREAM}" not in line)
+    assert "first picture" in line, line

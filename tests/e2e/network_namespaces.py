@@ -42,6 +42,10 @@ class Host:
         """`name` is below /proc/sys/net, whose values belong to the namespace."""
         self.run_command(["tee", f"/proc/sys/{name}"], input=str(value))
 
+    def set_hosts_file(self, path, text):
+        path.write_text(text)
+        self.run_command(["mount", "--bind", path, "/etc/hosts"])
+
     def filter_packets(self, hook, *rules):
         """Add nftables `rules`, which see IP fragments before their reassembly."""
         chain = f"type filter hook {hook} priority -500; " + "; ".join(rules)
@@ -108,4 +112,27 @@ class Network:
         host.configure(
             f"route replace default via 10.0.{number}.1",
             f"route replace default via fd00:{number}::1",
+        )
+
+
+class RoutedPath:
+    """first -- link1 -- router -- link2 -- second"""
+
+    def __init__(self, network):
+        self.router = network.add_router()
+        self.first, self.second = self.hosts = [network.add_host(), network.add_host()]
+        for host in self.hosts:
+            network.connect_hosts(self.router, host)
+
+    def set_first_link_mtu(self, mtu):
+        """`first` then has a small interface, and `second` a small hop in mid-path."""
+        for host in (self.first, self.router):
+            host.configure(f"link set link1 mtu {mtu}")
+
+    def drop_icmp_and_fragments(self):
+        self.router.filter_packets(
+            "output", "icmp type destination-unreachable drop", "icmpv6 type packet-too-big drop"
+        )
+        self.router.filter_packets(
+            "prerouting", "ip frag-off & 0x3fff != 0 drop", "exthdr frag exists drop"
         )

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "protocols/flv_test_tags.h"
+#include "protocols/webrtc/h264_profile.h"
 #include "protocols/whep_client.h"
 
 namespace zephyr {
@@ -48,6 +49,63 @@ TEST(SdpTest, SelectsNonInterleavedH264AndRejectsOtherSections) {
                     HasSubstr("a=setup:passive"), HasSubstr(" 192.0.2.1 8080 typ host")));
   EXPECT_THAT(create_sdp_answer(parse_sdp_offer(text, PeerRole::viewer).value(), transport),
               AllOf(HasSubstr("a=sendonly"), Not(HasSubstr("rtx"))));
+}
+
+std::string answer_edited_offer(PeerRole role, const std::string& from, const std::string& to) {
+  return create_sdp_answer(
+      parse_sdp_offer(absl::StrReplaceAll(create_test_offer({}), {{from, to}}), role).value(), {});
+}
+
+TEST(SdpTest, AnswersEachFormOfExtmap) {
+  const std::string uri = " http://www.webrtc.org/experiments/rtp-hdrext/playout-delay";
+  for (const std::string anchor : {"a=mid:0", "a=setup"}) {
+    const auto create_answer = [&](const std::string& line) {
+      return answer_edited_offer(PeerRole::viewer, anchor, line + "\r\n" + anchor);
+    };
+    EXPECT_THAT(create_answer("a=extmap:6/recvonly" + uri), HasSubstr("a=extmap:6/sendonly" + uri));
+    for (const std::string& line : {"a=extmap:6/sendrecv" + uri, "a=extmap:6 " + uri + " ",
+                                    "a=extmap:6" + uri + " attribute"}) {
+      EXPECT_THAT(create_answer(line), HasSubstr("a=extmap:6" + uri + "\r\n"));
+    }
+    for (const std::string head :
+         {"a=extmap:6/sendonly", "a=extmap:6/inactive", "a=extmap:15", "a=extmap:"}) {
+      EXPECT_THAT(create_answer(head + uri), Not(HasSubstr("extmap")));
+    }
+  }
+}
+
+TEST(SdpTest, ReadsParameterListsAndDirections) {
+  EXPECT_THAT(answer_edited_offer(PeerRole::publisher, "SAVPF 102\r\n",
+                                  "SAVPF 102 103\r\na=rtpmap:103 rtx/90000\r\n"
+                                  "a=fmtp:103 rtx-time=3000; apt=102\r\n"),
+              HasSubstr("SAVPF 102 103\r\n"));
+  EXPECT_THAT(answer_edited_offer(PeerRole::viewer, "m=audio 9", "m=audio 0"),
+              HasSubstr("m=audio 0"));
+  EXPECT_THAT(answer_edited_offer(PeerRole::viewer, "m=audio 9 UDP/TLS/RTP/SAVPF 111",
+                                  "m=audio 0 UDP/TLS/RTP/SAVPF 111\r\na=bundle-only"),
+              HasSubstr("m=audio 9"));
+  EXPECT_FALSE(parse_sdp_offer(
+      absl::StrReplaceAll(create_test_offer({}), {{"a=setup", "a=sendonly\r\na=setup"}}),
+      PeerRole::viewer));
+}
+
+TEST(H264ProfileTest, SelectsStreamProfileOrNearestCapableOne) {
+  const auto select_profile = [](const std::vector<std::string>& offered,
+                                 const std::string& record) {
+    std::vector<RtpFormat> formats;
+    for (const std::string& profile : offered) {
+      formats.push_back(
+          {.parameters = "profile-level-id=" + profile + ";level-asymmetry-allowed=1"});
+    }
+    return select_h264_format(formats, parse_hex(record)).parameters.substr(17, 6);
+  };
+  const std::vector<std::string> all{"42001f", "42e01f", "4d001f", "f4001f", "64001f"};
+  EXPECT_EQ(select_profile(all, "01640028"), "640028");
+  EXPECT_EQ(select_profile(all, "014d401e"), "4d001e");
+  EXPECT_EQ(select_profile(all, "0142c00d"), "42e00d");
+  EXPECT_EQ(select_profile(all, ""), "64001f");
+  EXPECT_EQ(select_profile({"42001f", "4d001f", "f4001f"}, "0164003e"), "f40034");
+  EXPECT_EQ(select_profile({"42e01f", "640c1f"}, "0164001f"), "640c1f");
 }
 
 TEST(SdpTest, NamesWhatOfferLacks) {

@@ -18,6 +18,10 @@ class PlaybackChecker {
   [[nodiscard]] bool can_play(Track track) const;
   /// Returns why the stream's `track` cannot be played; empty if it can, or is absent or unknown.
   [[nodiscard]] std::string describe_problem(Track track) const;
+  /// The video's codec configuration record; empty if it is not known.
+  [[nodiscard]] ByteSpan get_video_record() const {
+    return configuration_ ? ByteSpan(configuration_->video_record) : ByteSpan();
+  }
 
  private:
   Epoch epoch_;

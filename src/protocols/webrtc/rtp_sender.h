@@ -21,6 +21,9 @@ class RtpSender final : public ViewerEncoder {
 
   RtpSender(const RtpFormats& formats, PacketSender send_packet);
 
+  /// Call it before the first frame.
+  void set_video_payload_type(uint8_t type) { get_track(Track::video).payload_type = type; }
+
   /// Sets the time of the following `write_frame` calls.
   void set_write_time(TimePoint now) { write_time_ = now; }
 

@@ -1,5 +1,6 @@
 #include "protocols/webrtc/sdp.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -21,6 +22,9 @@ constexpr std::string_view transport_sequence_uri =
 constexpr std::string_view playout_delay_uri =
     "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay";
 
+constexpr std::array<std::string_view, 4> directions{"sendrecv", "sendonly", "recvonly",
+                                                     "inactive"};
+
 using Words = std::vector<std::string>;
 
 /// The session level or one media section.
@@ -39,20 +43,64 @@ struct SdpBlock {
     return std::nullopt;
   }
 
-  /// Returns the lowest number N for which an attribute reads `NAME:N VALUE`.
-  [[nodiscard]] std::optional<uint8_t> find_number(std::string_view name, std::string_view value,
-                                                   int min_number, int max_number) const {
-    for (int number = min_number; number <= max_number; ++number) {
-      if (find_attribute(fmt::format("{}:{} {}", name, number, value)) == "") {
-        return number;
-      }
-    }
-    return std::nullopt;
+  /// Returns the direction attribute, such as `recvonly`.
+  [[nodiscard]] std::optional<std::string> find_direction() const {
+    const auto direction = std::ranges::find_first_of(attributes, directions);
+    return direction != attributes.end() ? std::optional(*direction) : std::nullopt;
   }
 };
 
+/// The direction of the media in the offer of `role`.
+std::string_view get_offer_direction(PeerRole role) {
+  return role == PeerRole::publisher ? "sendonly" : "recvonly";
+}
+
+std::string_view get_answer_direction(PeerRole role) {
+  return role == PeerRole::publisher ? "recvonly" : "sendonly";
+}
+
+bool permits_media(std::string_view direction, PeerRole role) {
+  return direction == "sendrecv" || direction == get_offer_direction(role);
+}
+
+/// Whether an `a=fmtp` value has `parameter`, which is `name=value`.
+bool has_parameter(const std::string& parameters, const std::string& parameter) {
+  const Words words = absl::StrSplit(absl::AsciiStrToLower(parameters), absl::ByAnyChar("; "));
+  return std::ranges::count(words, parameter) > 0;
+}
+
+struct HeaderExtension {
+  uint8_t id = 0;
+  bool has_direction = false;
+};
+
+/// Reads `extmap:ID[/DIRECTION] URI [ATTRIBUTES]` (RFC 8285). The id is 0 if `role` cannot use
+/// `uri`.
+HeaderExtension find_extension(const SdpBlock& session, const SdpBlock& section,
+                               std::string_view uri, PeerRole role) {
+  for (const SdpBlock* block : {&section, &session}) {
+    for (const std::string& attribute : block->attributes) {
+      const Words words = absl::StrSplit(attribute, ' ');
+      if (words.size() < 2 || words[1] != uri) {
+        continue;
+      }
+      const Words fields = absl::StrSplit(words[0], absl::ByAnyChar(":/"));
+      const std::string direction = fields.size() > 2 ? fields[2] : "sendrecv";
+      if (int id = 0; fields.size() >= 2 && fields[0] == "extmap" &&
+                      absl::SimpleAtoi(fields[1], &id) && id >= 1 && id <= max_extension_id &&
+                      permits_media(direction, role)) {
+        return {static_cast<uint8_t>(id), direction != "sendrecv"};
+      }
+    }
+  }
+  return {};
+}
+
 Result<std::vector<SdpBlock>> split_blocks(std::string_view text) {
-  const Words lines = absl::StrSplit(std::string(text), absl::ByAnyChar("\r\n"), absl::SkipEmpty());
+  Words lines = absl::StrSplit(std::string(text), absl::ByAnyChar("\r\n"), absl::SkipWhitespace());
+  for (std::string& line : lines) {
+    absl::RemoveExtraAsciiWhitespace(&line);
+  }
   if (lines.empty() || lines.front() != "v=0") {
     return make_error("the body is not an SDP offer: it must start with v=0");
   }
@@ -79,33 +127,48 @@ bool is_usable_payload_type(int type) {
   return (type >= 0 && type < 64) || (type > 95 && type <= max_payload_type);
 }
 
-std::optional<RtpFormat> select_format(const SdpBlock& section, Track track, PeerRole role) {
+/// The section's formats whose `a=rtpmap` value starts with `encoding`, in the offer's order.
+std::vector<RtpFormat> list_formats(const SdpBlock& section, std::string_view encoding) {
+  std::vector<RtpFormat> formats;
   const Words& line = section.media_line;
   for (const std::string& word :
        std::span(line).subspan(3).first(std::min<size_t>(line.size() - 3, max_payload_type + 1))) {
-    int type = 0;
-    if (!absl::SimpleAtoi(word, &type) || !is_usable_payload_type(type) ||
-        !section.find_attribute(fmt::format("rtpmap:{} {}", type,
-                                            track == Track::video ? "H264/90000" : "opus/48000"))) {
-      continue;
+    if (int type = 0; absl::SimpleAtoi(word, &type) && is_usable_payload_type(type) &&
+                      section.find_attribute(fmt::format("rtpmap:{} {}", type, encoding))) {
+      formats.push_back({static_cast<uint8_t>(type),
+                         section.find_attribute(fmt::format("fmtp:{} ", type)).value_or("")});
     }
-    RtpFormat format{static_cast<uint8_t>(type),
-                     section.find_attribute(fmt::format("fmtp:{} ", type)).value_or("")};
-    if (track == Track::video && !format.parameters.contains("packetization-mode=1")) {
-      continue;
-    }
-    if (role == PeerRole::publisher) {
-      format.retransmission_payload_type =
-          section.find_number("fmtp", fmt::format("apt={}", type), 0, max_payload_type);
-      format.transport_sequence_id =
-          section.find_number("extmap", transport_sequence_uri, 1, max_extension_id).value_or(0);
-    } else if (track == Track::video) {
-      format.playout_delay_id =
-          section.find_number("extmap", playout_delay_uri, 1, max_extension_id).value_or(0);
-    }
-    return format;
   }
-  return std::nullopt;
+  return formats;
+}
+
+std::vector<RtpFormat> list_usable_formats(const SdpBlock& session, const SdpBlock& section,
+                                           Track track, PeerRole role) {
+  std::vector<RtpFormat> formats =
+      list_formats(section, track == Track::video ? "H264/90000" : "opus/48000");
+  std::erase_if(formats, [&](const RtpFormat& format) {
+    return track == Track::video && !has_parameter(format.parameters, "packetization-mode=1");
+  });
+  if (role == PeerRole::publisher && !formats.empty()) {
+    formats.resize(1);
+    const std::string association = fmt::format("apt={}", formats[0].payload_type);
+    for (const RtpFormat& retransmission : list_formats(section, "rtx/")) {
+      if (has_parameter(retransmission.parameters, association)) {
+        formats[0].retransmission_payload_type = retransmission.payload_type;
+      }
+    }
+    const HeaderExtension extension =
+        find_extension(session, section, transport_sequence_uri, role);
+    formats[0].transport_sequence_id = extension.id;
+    formats[0].has_extension_direction = extension.has_direction;
+  } else if (track == Track::video) {
+    const HeaderExtension extension = find_extension(session, section, playout_delay_uri, role);
+    for (RtpFormat& format : formats) {
+      format.playout_delay_id = extension.id;
+      format.has_extension_direction = extension.has_direction;
+    }
+  }
+  return formats;
 }
 
 /// Parses `AB:CD:...`.
@@ -149,12 +212,15 @@ std::string format_media_attributes(Track track, const RtpFormat& format, PeerRo
   if (track == Track::video) {
     text += fmt::format("a=rtcp-fb:{0} nack\r\na=rtcp-fb:{0} nack pli\r\n", type);
   }
+  const std::string direction =
+      format.has_extension_direction ? fmt::format("/{}", get_answer_direction(role)) : "";
   if (format.transport_sequence_id != 0) {
-    text += fmt::format("a=rtcp-fb:{} transport-cc\r\na=extmap:{} {}\r\n", type,
-                        format.transport_sequence_id, transport_sequence_uri);
+    text += fmt::format("a=rtcp-fb:{} transport-cc\r\na=extmap:{}{} {}\r\n", type,
+                        format.transport_sequence_id, direction, transport_sequence_uri);
   }
   if (format.playout_delay_id != 0) {
-    text += fmt::format("a=extmap:{} {}\r\n", format.playout_delay_id, playout_delay_uri);
+    text +=
+        fmt::format("a=extmap:{}{} {}\r\n", format.playout_delay_id, direction, playout_delay_uri);
   }
   if (format.retransmission_payload_type) {
     text += fmt::format("a=rtpmap:{0} rtx/{1}\r\na=fmtp:{0} apt={2}\r\n",
@@ -200,14 +266,21 @@ Result<SdpOffer> parse_sdp_offer(std::string_view text, PeerRole role) {
         line[0], line[2] + " " + line[3], block.find_attribute("mid:").value_or(""));
     const Track track = line[0] == "video" ? Track::video : Track::audio;
     std::optional<RtpFormat>& format = offer.formats[std::to_underlying(track)];
-    if ((line[0] != "video" && line[0] != "audio") || format || block.find_attribute("inactive") ||
-        block.find_attribute(role == PeerRole::publisher ? "recvonly" : "sendonly")) {
+    const std::string direction =
+        block.find_direction().value_or(blocks->front().find_direction().value_or("sendrecv"));
+    const bool is_disabled = line[1] == "0" && !block.find_attribute("bundle-only");
+    if ((line[0] != "video" && line[0] != "audio") || format || is_disabled ||
+        !permits_media(direction, role)) {
       continue;
     }
-    format = select_format(block, track, role);
-    if (!format) {
+    std::vector<RtpFormat> formats = list_usable_formats(blocks->front(), block, track, role);
+    if (formats.empty()) {
       return make_error("the offer's {} section lacks {}; this server does not transcode", line[0],
                         track == Track::video ? "H.264 with packetization-mode=1" : "Opus");
+    }
+    format = formats.front();
+    if (track == Track::video) {
+      offer.video_formats = std::move(formats);
     }
     section.track = track;
     first_accepted = first_accepted != nullptr ? first_accepted : &block;

@@ -32,6 +32,8 @@ struct RtpFormat {
   uint8_t transport_sequence_id = 0;
   /// For a viewer's video only: the id of its playout delay extension or 0.
   uint8_t playout_delay_id = 0;
+  /// The offer limits that extension to the section's direction, so the answer must too.
+  bool has_extension_direction = false;
 };
 
 /// Indexed by `Track`; empty for a track that was not offered.
@@ -53,7 +55,10 @@ struct SdpOffer {
   /// The peer does not offer to start the DTLS handshake.
   bool is_dtls_passive = false;
   std::vector<Section> sections;
+  /// The first usable format of each track.
   RtpFormats formats;
+  /// All usable formats of the video section, which differ in their H.264 profile.
+  std::vector<RtpFormat> video_formats;
 };
 
 /// Accepts the first video section and the first audio section. Fails if one lacks its codec.

@@ -64,7 +64,7 @@ WebrtcSession* WebrtcEndpoint::find_session(WebrtcSessionId id) const {
   return entry == sessions_.end() ? nullptr : entry->second.get();
 }
 
-MutableByteSpan WebrtcEndpoint::allocate_datagram(const SocketAddress& destination, size_t size) {
+MutableByteSpan WebrtcEndpoint::allocate_datagram(const AddressPair& addresses, size_t size) {
   if (!std::exchange(is_flush_posted_, true)) {
     boost::asio::post(worker_.get_io_context(), [this] {
       is_flush_posted_ = false;
@@ -74,7 +74,7 @@ MutableByteSpan WebrtcEndpoint::allocate_datagram(const SocketAddress& destinati
     });
   }
   worker_.get_statistics().sent_bytes.add(static_cast<int64_t>(size));
-  return socket_.allocate_datagram(destination, size);
+  return socket_.allocate_datagram(addresses.remote, size, addresses.local);
 }
 
 }  // namespace zephyr

@@ -4,6 +4,7 @@
 #include "edge/worker.h"
 #include "protocols/webrtc/address_table.h"
 #include "protocols/webrtc/dtls_transport.h"
+#include "protocols/webrtc/ice_candidates.h"
 
 namespace zephyr {
 
@@ -11,14 +12,21 @@ class WebrtcSession;
 
 /// What the endpoints of all workers share.
 struct WebrtcContext {
+  IceCandidates candidates;
   DtlsContext dtls;
   AddressTable addresses;
-  std::vector<HostPort> candidates;
+};
+
+/// An ICE candidate pair. A peer accepts replies only from the address that it sent to.
+struct AddressPair {
+  SocketAddress remote;
+  /// See `DatagramTrain::local_address`.
+  SocketAddress local;
 };
 
 struct ReceivedDatagram {
   WebrtcSessionId session{};
-  SocketAddress source;
+  AddressPair addresses;
   TimePoint arrival_time;
   Bytes bytes;
 };
@@ -52,7 +60,7 @@ class WebrtcEndpoint {
   [[nodiscard]] WebrtcSession* find_session(WebrtcSessionId id) const;
 
   /// See `UdpSocket::allocate_datagram`. The datagrams of one event loop iteration leave together.
-  MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size);
+  MutableByteSpan allocate_datagram(const AddressPair& addresses, size_t size);
 
   [[nodiscard]] Worker& get_worker() const { return worker_; }
   [[nodiscard]] WebrtcContext& get_context() const { return context_; }

@@ -35,6 +35,8 @@ std::optional<HttpResponse> start_session(WebrtcEndpoint& endpoint, PeerRole rol
   }
   WebrtcRequest request{name, std::move(*offer),
                         fmt::format("/live/{}/{}", name.get_text(), get_protocol_name(role)),
+                        endpoint.get_context().candidates.select_candidates(
+                            std::string(http_request[boost::beast::http::field::host])),
                         create_http_responder(exchange)};
   if (role == PeerRole::viewer) {
     const Result<void> result = start_whep_session(endpoint, std::move(request));

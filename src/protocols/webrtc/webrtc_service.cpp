@@ -1,6 +1,5 @@
 #include "protocols/webrtc/webrtc_service.h"
 
-#include "protocols/webrtc/ice_candidates.h"
 #include "protocols/webrtc/stun.h"
 #include "protocols/webrtc/webrtc_routes.h"
 
@@ -44,10 +43,8 @@ class WebrtcService final : public EdgeService {
       : worker_(server.get_worker(server.get_worker_count() - 1)),
         socket_(bind_socket(config.address)),
         waiter_(worker_.get_io_context(), socket_.get_descriptor()),
+        context_{.candidates = {socket_.get_local_address(), config.public_addresses}},
         batches_(server.get_worker_count()) {
-    context_.candidates = config.public_addresses.empty()
-                              ? list_local_candidates(socket_.get_local_address())
-                              : config.public_addresses;
     for (size_t index = 0; index < server.get_worker_count(); ++index) {
       endpoints_.push_back(
           std::make_unique<WebrtcEndpoint>(server.get_worker(index), context_, socket_));
@@ -92,7 +89,7 @@ class WebrtcService final : public EdgeService {
   void receive_datagrams() {
     const auto route_train = [this](const DatagramTrain& train) {
       const TimePoint time = worker_.get_clock().convert_kernel_timestamp(train.kernel_timestamp);
-      train.for_each_datagram([&](ByteSpan bytes) { route_datagram(train.source, time, bytes); });
+      train.for_each_datagram([&](ByteSpan bytes) { route_datagram(train, time, bytes); });
     };
     for (int count = 0;
          count < max_receive_batches_per_wakeup && socket_.receive_trains(route_train) > 0;
@@ -107,12 +104,14 @@ class WebrtcService final : public EdgeService {
         static_cast<int64_t>(queue_drop_count_ + socket_.get_counters().receive_buffer_drops));
   }
 
-  void route_datagram(const SocketAddress& source, TimePoint arrival_time, ByteSpan bytes) {
+  void route_datagram(const DatagramTrain& train, TimePoint arrival_time, ByteSpan bytes) {
     const std::optional<BindingRequest> request = parse_binding_request(bytes);
-    const std::optional<WebrtcSessionId> id = request ? parse_session_id(request->local_username)
-                                                      : context_.addresses.find_session(source);
+    const std::optional<WebrtcSessionId> id = request
+                                                  ? parse_session_id(request->local_username)
+                                                  : context_.addresses.find_session(train.source);
     if (id && get_worker_index(*id) < batches_.size() && bytes.size() <= max_datagram_size) {
-      batches_[get_worker_index(*id)].push_back({*id, source, arrival_time, to_bytes(bytes)});
+      batches_[get_worker_index(*id)].push_back(
+          {*id, {train.source, train.local_address}, arrival_time, to_bytes(bytes)});
     } else {
       endpoints_.back()->get_statistics().invalid_datagrams.add();
     }

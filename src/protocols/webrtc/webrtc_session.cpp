@@ -44,7 +44,7 @@ void WebrtcSession::send_answer() {
   HttpResponse response = make_text_response(
       HttpStatus::created,
       create_sdp_answer(request_.offer, {format_session_id(id_), ice_password_,
-                                         context.dtls.get_fingerprint(), context.candidates}),
+                                         context.dtls.get_fingerprint(), request_.candidates}),
       "application/sdp");
   response.headers = {{"Location", request_.path + "/" + resource_name_},
                       {"Access-Control-Expose-Headers", "Location"}};
@@ -74,17 +74,18 @@ bool WebrtcSession::handle_binding_request(const ReceivedDatagram& datagram) {
   if (!request || !request->is_signed_with(ice_password_)) {
     return false;
   }
-  remember_address(datagram.source);
-  send_datagram(datagram.source, create_binding_response(*request, datagram.source, ice_password_));
+  remember_address(datagram.addresses.remote);
+  send_datagram(datagram.addresses,
+                create_binding_response(*request, datagram.addresses.remote, ice_password_));
   if (request->is_nomination || !dtls_) {
-    selected_address_ = datagram.source;
+    selected_pair_ = datagram.addresses;
   }
   if (is_connected()) {
     expiry_time_ = datagram.arrival_time + get_worker().get_config().unresponsive_peer_timeout;
   } else if (!dtls_) {
     dtls_.emplace(endpoint_.get_context().dtls, request_.offer.is_dtls_passive,
                   request_.offer.fingerprint,
-                  [this](ByteSpan bytes) { send_datagram(selected_address_, bytes); });
+                  [this](ByteSpan bytes) { send_datagram(selected_pair_, bytes); });
     handle_dtls({});
   }
   return true;
@@ -131,19 +132,19 @@ bool WebrtcSession::handle_srtp(ReceivedDatagram& datagram) {
 
 void WebrtcSession::send_rtp(const RtpHeader& header, const RtpPayload& payload) {
   const MutableByteSpan datagram = endpoint_.allocate_datagram(
-      selected_address_, header.get_size() + payload.get_size() + srtp_->get_rtp_tag_size());
+      selected_pair_, header.get_size() + payload.get_size() + srtp_->get_rtp_tag_size());
   write_rtp_packet(header, payload, datagram);
   srtp_->protect_rtp(datagram);
 }
 
 void WebrtcSession::send_rtcp(Bytes packet) {
   srtp_->protect_rtcp(packet);
-  send_datagram(selected_address_, packet);
+  send_datagram(selected_pair_, packet);
 }
 
-void WebrtcSession::send_datagram(const SocketAddress& destination, ByteSpan datagram) {
+void WebrtcSession::send_datagram(const AddressPair& addresses, ByteSpan datagram) {
   if (!datagram.empty()) {
-    std::ranges::copy(datagram, endpoint_.allocate_datagram(destination, datagram.size()).begin());
+    std::ranges::copy(datagram, endpoint_.allocate_datagram(addresses, datagram.size()).begin());
   }
 }
 

@@ -13,6 +13,8 @@ struct WebrtcRequest {
   SdpOffer offer;
   /// The URL path of the offer; that of the session is below it.
   std::string path;
+  /// The relay's, for the answer.
+  std::vector<HostPort> candidates;
   /// Completes the offer's HTTP request.
   HttpResponder respond;
 };
@@ -59,6 +61,10 @@ class WebrtcSession : public std::enable_shared_from_this<WebrtcSession> {
   [[nodiscard]] virtual std::string describe_media_problems() const { return {}; }
 
   void send_answer();
+  /// Replaces the offer's first video format in the answer.
+  void set_video_format(RtpFormat format) {
+    request_.offer.formats[std::to_underlying(Track::video)] = std::move(format);
+  }
   /// These require `is_connected`.
   void send_rtp(const RtpHeader& header, const RtpPayload& payload);
   void send_rtcp(Bytes packet);
@@ -75,7 +81,7 @@ class WebrtcSession : public std::enable_shared_from_this<WebrtcSession> {
   void remember_address(const SocketAddress& address);
   void handle_dtls(ByteSpan datagram);
   bool handle_srtp(ReceivedDatagram& datagram);
-  void send_datagram(const SocketAddress& destination, ByteSpan datagram);
+  void send_datagram(const AddressPair& addresses, ByteSpan datagram);
   void start_timer(Duration delay);
   void run_timer();
 
@@ -87,7 +93,7 @@ class WebrtcSession : public std::enable_shared_from_this<WebrtcSession> {
   boost::asio::steady_timer timer_;
 
   std::vector<SocketAddress> addresses_;
-  SocketAddress selected_address_;
+  AddressPair selected_pair_;
   /// Created at the first connectivity check.
   std::optional<DtlsTransport> dtls_;
   std::unique_ptr<SrtpSession> srtp_;

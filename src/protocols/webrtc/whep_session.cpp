@@ -1,5 +1,6 @@
 #include "protocols/webrtc/whep_session.h"
 
+#include "protocols/webrtc/h264_profile.h"
 #include "protocols/webrtc/rtp_sender.h"
 
 namespace zephyr {
@@ -93,9 +94,15 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
     const std::string problems = describe_problems(probe_);
     if (!problems.empty() && !(is_offered(Track::video) && probe_.can_play(Track::video))) {
       close_session(problems.substr(0, problems.size() - 1), HttpStatus::unprocessable_entity);
-    } else {
-      send_answer();
+      return;
     }
+    if (is_offered(Track::video)) {
+      RtpFormat format =
+          select_h264_format(get_request().offer.video_formats, probe_.get_video_record());
+      sender_.set_video_payload_type(format.payload_type);
+      set_video_format(std::move(format));
+    }
+    send_answer();
   }
 
   void release_stream() override {
