@@ -73,7 +73,12 @@ groups:
         expr: rate(zephyr_storage_dropped_segments_total[5m]) > 0
         labels: {severity: critical, promise: durability}
         annotations:
-          summary: "{{ $labels.instance }} dropped segments that it could not store in two regions."
+          summary: "{{ $labels.instance }} lost segments that no store accepted."
+      - alert: ZephyrRecordingFails
+        expr: zephyr_storage_unstored_segments > 0
+        labels: {severity: critical, promise: durability}
+        annotations:
+          summary: No store accepts the segments of {{ $labels.instance }}; free disk space.
       - alert: ZephyrSegmentsCorrupt
         expr: increase(zephyr_storage_corrupt_segments_total[1h]) > 0
         labels: {severity: warning, promise: durability}

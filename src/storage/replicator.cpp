@@ -39,6 +39,17 @@ void Replicator::replicate_segment(OutgoingSegment segment,
   advance_segment(pending, now);
 }
 
+void Replicator::abandon_pending_segments() {
+  while (!pending_.empty()) {
+    const PendingPtr pending = pending_.begin()->second;
+    finish_segment(*pending);
+    if (std::ranges::none_of(pending->copies, &Copy::is_synced)) {
+      ++lost_count_;
+      pending->callback(pending->segment.id.index, SegmentOutcome::lost);
+    }
+  }
+}
+
 void Replicator::write_overflow_segment(const OutgoingSegment& segment, OutcomeCallback callback,
                                         TimePoint now) {
   ++overflow_write_count_;

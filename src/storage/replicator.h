@@ -34,6 +34,9 @@ class Replicator {
   void replicate_segment(OutgoingSegment segment, std::shared_ptr<SessionPlacement> placement,
                          OutcomeCallback callback, TimePoint now);
 
+  /// Gives up the pending segments, and reports those without a synced copy as lost.
+  void abandon_pending_segments();
+
   [[nodiscard]] bool has_pending_segments() const {
     return !pending_.empty() || overflow_write_count_ != 0;
   }

@@ -135,6 +135,10 @@ bool Storage::has_pending_segments() const {
   return components_->recorder.has_pending_segments();
 }
 
+void Storage::abandon_pending_segments() {
+  components_->replicator.abandon_pending_segments();
+}
+
 void Storage::list_segments(const ListSegments& request, TimePoint now) {
   components_->replayer.list_segments(request, now);
 }

@@ -17,7 +17,7 @@ enum class SegmentOutcome : uint8_t {
   acknowledged,
   /// No store has accepted the segment. It stays in memory, and is tried again.
   store_failed,
-  /// Neither memory nor the local store had room for the segment.
+  /// No store has the segment, and the memory is full or the node stops.
   lost,
 };
 
@@ -74,6 +74,8 @@ class Storage {
 
   /// True while a complete segment is being encoded or copied, or waits in memory for a store.
   [[nodiscard]] bool has_pending_segments() const;
+  /// Call it before the node stops: reports the segments that no store has synced as lost.
+  void abandon_pending_segments();
 
   void list_segments(const ListSegments& request, TimePoint now);
   void fetch_segment(const FetchSegment& request, TimePoint now);

@@ -20,9 +20,19 @@ def source_file(tmp_path_factory):
     return encode_clip(path, "testsrc2", "160x90", duration_s=5)
 
 
+class SegmentEventReceiver(WebhookReceiver):
+    def __init__(self, secret_file):
+        super().__init__()
+        secret_file.write_text("0123456789abcdef" * 4)
+        self.settings = [f"webhook.url={self.url}", f"webhook.secret_file={secret_file}"]
+
+    def list_indexes(self, event_type):
+        return sorted(event["segment_index"] for event in self.list_events(event_type))
+
+
 @pytest.fixture
 def webhooks(tmp_path):
-    with WebhookReceiver(tmp_path) as receiver:
+    with SegmentEventReceiver(tmp_path / "webhook.key") as receiver:
         yield receiver
 
 
@@ -71,8 +81,8 @@ def test_replay_survives_permanent_loss_of_one_holder_after_another(
 
     def find_holder(region):
         candidates = (site for site in sites if site.startswith(region))
-        stored_counts = {s: read_metric(cluster, s, "storage_stored_segments") for s in candidates}
-        return next((s for s, count in stored_counts.items() if count == len(SEGMENT_INDEXES)), None)
+        counts = {s: read_metric(cluster, s, "storage_stored_segments") for s in candidates}
+        return next((site for site, count in counts.items() if count == len(SEGMENT_INDEXES)), None)
 
     for region in ("west", "east") * 3:
         wait_until(lambda: find_holder("east") and find_holder("west"), 60, "two live copies")
@@ -91,10 +101,10 @@ def test_segments_leave_memory_while_other_region_is_down(
     wait_until(lambda: read_metric(cluster, "east0", "storage_stored_segments") == 3)
     wait_until(lambda: read_metric(cluster, "east0", "storage_pending_bytes") == 0)
     assert list_single_region_indexes(cluster.get_node("east1")["admin_url"]) == SEGMENT_INDEXES
-    assert webhooks.list_segment_indexes("segment.acknowledged") == []
+    assert webhooks.list_indexes("segment.acknowledged") == []
 
     cluster.apply_fault(type="restart_site", site="west0", disk="kept")
-    wait_until(lambda: webhooks.list_segment_indexes("segment.acknowledged") == SEGMENT_INDEXES, 60)
+    wait_until(lambda: webhooks.list_indexes("segment.acknowledged") == SEGMENT_INDEXES, 60)
     cluster.apply_fault(type="kill_site", site="east0")
     assert decode_video(cluster.get_replay_url("east1", STREAM)) == decode_video(source_file)
 
@@ -102,7 +112,7 @@ def test_segments_leave_memory_while_other_region_is_down(
 def test_last_segment_of_broadcast_gets_its_webhook(start_mesh, source_file, webhooks, wait_until):
     cluster = start_mesh({"east": 1, "west": 1}, *webhooks.settings)
     publish_file(cluster.create_publish_url("east0", STREAM), source_file)
-    wait_until(lambda: webhooks.list_segment_indexes("segment.acknowledged") == SEGMENT_INDEXES)
+    wait_until(lambda: webhooks.list_indexes("segment.acknowledged") == SEGMENT_INDEXES)
 
 
 def test_retention_of_zero_keeps_segments(start_mesh, source_file, wait_until):
@@ -143,14 +153,14 @@ def test_lone_relay_records_without_acknowledging(
     token = relay.create_token(STREAM, "replay")
     replay_url = f"{relay.get_http_url()}/replay/{STREAM}/index.m3u8?token={token}"
     assert decode_video(replay_url) == decode_video(source_file)
-    assert webhooks.list_segment_indexes("segment.acknowledged") == []
+    assert webhooks.list_indexes("segment.acknowledged") == []
 
 
 def test_full_stores_show_in_webhooks_and_status(start_mesh, source_file, webhooks, wait_until):
     settings = [f"record.min_free_bytes={2**60}", *webhooks.settings]
     cluster = start_mesh({"east": 1, "west": 1}, *settings)
     publish_file(cluster.create_publish_url("east0", STREAM), source_file)
-    wait_until(lambda: webhooks.list_segment_indexes("segment.store_failed") == SEGMENT_INDEXES)
+    wait_until(lambda: webhooks.list_indexes("segment.store_failed") == SEGMENT_INDEXES)
     assert read_metric(cluster, "east0", "storage_unstored_segments") == 3
     command = [cluster.binary, "status", "--admin-url", cluster.get_node("east0")["admin_url"]]
     assert "RECORDING FAILS" in subprocess.check_output(command, text=True)

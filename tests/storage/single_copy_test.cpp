@@ -144,6 +144,14 @@ TEST_F(SingleCopyTest, ReportsSegmentsThatNoStoreAccepts) {
   EXPECT_FALSE(get_storage().has_pending_segments());
 }
 
+TEST_F(SingleCopyTest, ReportsUnstoredSegmentsAsLostWhenNodeStops) {
+  set_every_store_full(true);
+  upload_segments(2, 1s);
+  get_storage().abandon_pending_segments();
+  EXPECT_THAT(cluster.outcomes[SegmentOutcome::lost], ElementsAre(0, 1));
+  EXPECT_FALSE(get_storage().has_pending_segments());
+}
+
 TEST_F(SingleCopyTest, ReportsSegmentThatWritableStoresNeverSync) {
   for (size_t site = 0; site < cluster.get_site_count(); ++site) {
     cluster.get_node(site).is_disk_stalled = true;

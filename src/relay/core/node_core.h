@@ -78,6 +78,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
 
   /// See `Storage::has_pending_segments`.
   [[nodiscard]] bool has_pending_segments() const { return storage_.has_pending_segments(); }
+  /// See `Storage::abandon_pending_segments`.
+  void abandon_pending_segments() { storage_.abandon_pending_segments(); }
 
   /// The registrars have recovered and the node reaches a quorum.
   [[nodiscard]] bool is_healthy() const {

@@ -1,0 +1,55 @@
+# Replay after repaired losses, and segments with one copy
+
+## Problem
+
+A listing failed whenever two holders of one extent in different regions were silent. Holder sets
+only grow, so after two repaired losses a stream with two live copies answered 503 for good. A seeded
+test that fails one site at a time failed on all of 12 seeds, and showed that this was one of four
+causes:
+
+1. Replaced holders stay in the entry.
+2. Repair needed an index quorum, and two permanent losses end the quorum of a cell of three.
+3. An entry can have no data: its ingest node died between registering and writing. Nobody repairs it.
+4. An entry outlives its expired extent by 18 h. Nobody repairs that either.
+
+## Options
+
+Only the last was built; the others were rejected by counterexample.
+
+| Option | Why not |
+| --- | --- |
+| Fail only if an extent has no answering holder | An extent can have several pairs of stores, so a double fault would silently shorten a replay. Causes 3 and 4 remain. |
+| Repair retires the lost holder | A retired holder can return and get new segments, so retirement needs versions. Causes 3 and 4 have nobody to retire them. |
+| Ignore holders that have been absent for long | A restarted edge does not know for how long, and time does not prove that repair ran. |
+| Record every local segment in the index | An unacknowledged single copy on a dead node would hide the whole stream. |
+| **Record which segments were seen in two regions, and the expiry** | 16 bytes and a flag that merge by union; about four index writes for each extent instead of one. |
+
+A listing now fails only if such a segment is really missing. Holders report the segments 15 s after
+the last write. To cover that time, the ingest node reports the first durable segment of each pair:
+if both stores die, at least that one is missing. The acknowledgement does not wait for this, because
+that would add a round trip to the first segment of each broadcast.
+
+Without a quorum nothing proves a listing complete: the last two of nine sites look like the small
+side of a partition. History tells them apart, since the far side of a partition leaves the view at
+once. An edge that restarted has no history and trusts the stores, unless it has seen no other site.
+
+The test passes 400 seeds, on 4 to 20 sites, with up to 30 losses each.
+
+## One copy
+
+Segments waited in memory for a second region, and beyond 1 GiB new ones were dropped before their
+local write. Now the repairer adopts a segment once its local copy is synced, at one bit of memory.
+Reloading the segments in the replicator would have been a second copying mechanism, racing with
+repair. Inventories named only indexes, which would have acknowledged different bytes under one id,
+so they now carry checksums.
+
+1.33 GB in 100 segments, with the only other region down, one run each:
+
+| | Stored | Peak memory | Acknowledgement webhooks after the region returned |
+| --- | --- | --- | --- |
+| Before | 80 | 1,275 MB | 0, because the session had ended |
+| After | 100 | 127 MB | 100, after 11 s on a 1 Gbit/s link |
+
+When no store has room, a segment still waits in memory, because an operator may free space. The
+first loss would come 45 minutes later for one stream, so the webhook `segment.store_failed` is sent
+at once and `segment.lost` separately.
