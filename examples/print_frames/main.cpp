@@ -20,6 +20,10 @@ class FramePrinter final : public zephyr::ViewerListener {
     fmt::print("gap {} to {}\n", gap.first.value, gap.last.value);
   }
 
+  void handle_unknown_gap(const zephyr::UnknownGap& /*gap*/, zephyr::TimePoint /*now*/) override {
+    fmt::print("gap of unknown length\n");
+  }
+
   [[nodiscard]] bool accepts_decode_only_frames() const override { return true; }
 
   /// A player passes `frame` to its decoder and discards the picture.

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/frame.h"
 #include "base/stream_name.h"
+#include "base/watermark.h"
 
 /// The messages between a relay's edge workers, which serve clients, and its core. Both
 /// directions are first-in first-out for each worker.
@@ -118,6 +119,11 @@ struct GapReported {
   Gap gap;
 };
 
+/// Follows the last frame or gap before the watermark's end. Its state is not `sending`.
+struct WatermarkReached {
+  ReceivedWatermark received;
+};
+
 struct ReferenceFramesFetched {
   /// From the latest keyframe through the stream's last `FrameDelivered`.
   std::vector<FramePtr> frames;
@@ -195,8 +201,9 @@ struct ConnectivityChanged {
 };
 
 using CoreEvent =
-    std::variant<FrameDelivered, GapReported, ReferenceFramesFetched, StreamStateChanged,
-                 TicketIssued, ClaimAccepted, PublisherClosed, KeyframeRequested,
-                 SegmentAcknowledged, SegmentsListed, SegmentFetched, ConnectivityChanged>;
+    std::variant<FrameDelivered, GapReported, WatermarkReached, ReferenceFramesFetched,
+                 StreamStateChanged, TicketIssued, ClaimAccepted, PublisherClosed,
+                 KeyframeRequested, SegmentAcknowledged, SegmentsListed, SegmentFetched,
+                 ConnectivityChanged>;
 
 }  // namespace zephyr

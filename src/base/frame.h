@@ -69,7 +69,7 @@ enum class GapReason : uint8_t {
   failover,
 };
 
-/// Frames `first` to `last` inclusive that will not be delivered.
+/// Frames `first` to `last` inclusive, all of which were sent, will not be delivered.
 struct Gap {
   StreamId stream{};
   Epoch epoch;
@@ -77,6 +77,31 @@ struct Gap {
   FrameSequence last;
   GapReason reason = GapReason::expired;
 };
+
+/// An unknown number of frames of `epoch`, possibly none, will not be delivered: those before the
+/// viewer's first frame or `Gap`, or else those after its last one of `epoch`.
+struct UnknownGap {
+  StreamId stream{};
+  Epoch epoch;
+  GapReason reason = GapReason::expired;
+};
+
+/// Whether a viewer gets frames, and if not, why.
+enum class FlowState : uint8_t {
+  flowing,
+  /// The publisher is silent or absent, and no frame is missing.
+  idle,
+  /// For a whole deadline, neither a frame nor a proof of the publisher's silence has arrived. The
+  /// frames that prove to be lost follow as a `Gap` or an `UnknownGap`.
+  overdue,
+};
+
+constexpr std::string_view get_flow_state_name(FlowState state) {
+  if (state == FlowState::flowing) {
+    return "flowing";
+  }
+  return state == FlowState::idle ? "idle" : "overdue";
+}
 
 /// Ordered: records of one epoch merge by maximum.
 enum class StreamState : uint8_t { unknown, claimed, live, ended };

@@ -47,7 +47,7 @@ class WatchCommand final : private ViewerListener {
     if (frame_count_ == 0) {
       throw_error("received no frame of {}", options_.client.stream_name);
     }
-    spdlog::info("received {} frames; {} in gaps", frame_count_, gap_frame_count_);
+    spdlog::info("received {} frames; {}", frame_count_, describe_gaps());
   }
 
  private:
@@ -86,15 +86,36 @@ class WatchCommand final : private ViewerListener {
 
   void report_interval_statistics(TimePoint now) {
     const double interval_ms = to_milliseconds(now - std::exchange(report_time_, now));
-    spdlog::info("{}: {:.0f} kbit/s, at most {:.0f} ms since ingest; {} frames, {} in gaps",
-                 edge_address_, static_cast<double>(interval_bytes_) * 8 / interval_ms,
-                 to_milliseconds(interval_max_age_), frame_count_, gap_frame_count_);
+    spdlog::info("{}: {:.0f} kbit/s, at most {:.0f} ms since ingest; {} frames, {}", edge_address_,
+                 static_cast<double>(interval_bytes_) * 8 / interval_ms,
+                 to_milliseconds(interval_max_age_), frame_count_, describe_gaps());
     interval_bytes_ = 0;
     interval_max_age_ = {};
   }
 
   void handle_gap(const Gap& gap, TimePoint /*now*/) override {
     gap_frame_count_ += gap.last - gap.first + 1;
+  }
+
+  void handle_unknown_gap(const UnknownGap& /*gap*/, TimePoint /*now*/) override {
+    ++unknown_gap_count_;
+  }
+
+  [[nodiscard]] std::string describe_gaps() const {
+    const std::string known_frames = fmt::format("{} in gaps", gap_frame_count_);
+    return unknown_gap_count_ == 0
+               ? known_frames
+               : fmt::format("{}; gaps of unknown length: {}", known_frames, unknown_gap_count_);
+  }
+
+  void handle_flow_state(FlowState state, TimePoint now) override {
+    if (state == FlowState::overdue) {
+      overdue_time_ = now;
+      spdlog::warn("frames are overdue");
+    } else if (const auto start_time = std::exchange(overdue_time_, std::nullopt)) {
+      spdlog::info("the stream is {} after {:.0f} ms", get_flow_state_name(state),
+                   to_milliseconds(now - *start_time));
+    }
   }
 
   /// FLV players would present them; see journal/flv-decode-only-frames.md.
@@ -142,8 +163,10 @@ class WatchCommand final : private ViewerListener {
 
   TimePoint start_time_;
   TimePoint report_time_;
+  std::optional<TimePoint> overdue_time_;
   uint64_t frame_count_ = 0;
   uint64_t gap_frame_count_ = 0;
+  uint64_t unknown_gap_count_ = 0;
   uint64_t decode_only_frame_count_ = 0;
   uint64_t interval_bytes_ = 0;
   Duration interval_max_age_{};

@@ -13,7 +13,7 @@ void FrameSequencer::add_frame(const ReceivedFrame& received, GapReason skip_rea
                                TimePoint now) {
   const Frame& frame = received.frame;
   if (!position_) {
-    position_ = compute_start({frame.epoch, frame.sequence}, frame.ingest_time);
+    start_sequence({frame.epoch, frame.sequence}, frame.ingest_time, now);
   }
   if (!enter_epoch(frame.epoch) || frame.sequence < position_->sequence) {
     // The previous edge has reported this frame as lost, but the decoder needs it.
@@ -32,16 +32,24 @@ void FrameSequencer::add_frame(const ReceivedFrame& received, GapReason skip_rea
   if (frame.media.is_keyframe || frame.media.track == Track::video) {
     lacks_first_keyframe_ = false;
   }
+  flow_.record_delivery(frame.ingest_time, now);
   listener_.handle_frame(frame, is_decodable_, now);
 }
 
 void FrameSequencer::add_gap(const Epoch& epoch, FrameSequence first, FrameSequence last,
                              GapReason reason, TimePoint now) {
   if (!position_) {
-    position_ = compute_start({epoch, first}, now);
+    start_sequence({epoch, first}, now, now);
   }
   if (enter_epoch(epoch)) {
     report_gap_before(last + 1, reason, now);
+  }
+}
+
+void FrameSequencer::add_unknown_gap(const Epoch& epoch, GapReason reason, TimePoint now) {
+  const Position position = position_.value_or(Position{});
+  if (epoch >= position.epoch && std::exchange(unknown_gap_position_, position) != position) {
+    listener_.handle_unknown_gap({stream_, epoch, reason}, now);
   }
 }
 
@@ -72,12 +80,12 @@ bool FrameSequencer::would_skip_frames(const Frame& frame) const {
                           std::max(*position_, Position{frame.epoch, FrameSequence{}});
 }
 
-FrameSequencer::Position FrameSequencer::compute_start(Position first,
-                                                       TimePoint ingest_time) const {
-  if (is_subscription_late_ && ingest_time - first_subscribe_time_ > max_join_delay) {
-    first.sequence = compute_earliest_sequence(first.sequence, ingest_time - first_subscribe_time_);
+void FrameSequencer::start_sequence(const Position& first, TimePoint ingest_time, TimePoint now) {
+  if (is_subscription_late_ && ingest_time - first_subscribe_time_ > max_join_delay &&
+      first.sequence.value > 0) {
+    add_unknown_gap(first.epoch, GapReason::failover, now);
   }
-  return first;
+  position_ = first;
 }
 
 bool FrameSequencer::enter_epoch(const Epoch& epoch) {

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "client/viewer_listener.h"
+#include "client/flow_reporter.h"
 
 namespace zephyr {
 
@@ -25,8 +25,8 @@ class FrameSequencer {
     auto operator<=>(const Position&) const = default;
   };
 
-  FrameSequencer(StreamId stream, ViewerListener& listener)
-      : stream_(stream), listener_(listener) {}
+  FrameSequencer(StreamId stream, ViewerListener& listener, FlowReporter& flow)
+      : stream_(stream), listener_(listener), flow_(flow) {}
 
   /// Call it for each subscription at an edge.
   void record_subscription(TimePoint now);
@@ -34,6 +34,7 @@ class FrameSequencer {
   void add_frame(const ReceivedFrame& received, GapReason skip_reason, TimePoint now);
   void add_gap(const Epoch& epoch, FrameSequence first, FrameSequence last, GapReason reason,
                TimePoint now);
+  void add_unknown_gap(const Epoch& epoch, GapReason reason, TimePoint now);
   /// Ignored unless `needs_decode_only_frame(frame)`.
   void add_decode_only_frame(const Frame& frame, TimePoint now);
   /// Call it on leaving an edge, whose decode-only frames may be incomplete.
@@ -50,8 +51,8 @@ class FrameSequencer {
   [[nodiscard]] bool lacks_first_keyframe() const { return lacks_first_keyframe_; }
 
  private:
-  /// Where the sequence starts if `first` is the first position to arrive.
-  [[nodiscard]] Position compute_start(Position first, TimePoint ingest_time) const;
+  /// Starts at `first`, after an `UnknownGap` if the search for an edge has made the join late.
+  void start_sequence(const Position& first, TimePoint ingest_time, TimePoint now);
   /// Returns false for an older epoch; a newer one becomes the current one.
   bool enter_epoch(const Epoch& epoch);
   /// Reports the frames from the position up to, not including, `end`.
@@ -59,7 +60,10 @@ class FrameSequencer {
 
   StreamId stream_;
   ViewerListener& listener_;
+  FlowReporter& flow_;
   std::optional<Position> position_;
+  /// `position_` at the latest `UnknownGap`, which another edge may repeat.
+  std::optional<Position> unknown_gap_position_;
   /// The frame that the decode-only frames so far make decodable.
   std::optional<Position> decode_only_end_;
   TimePoint first_subscribe_time_ = never;

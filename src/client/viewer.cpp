@@ -16,6 +16,11 @@ constexpr Duration max_edge_join_duration = 600ms;
 /// No frame is awaited from an unavailable edge that has delivered none for this long.
 constexpr Duration max_draining_silence = 400ms;
 
+GapReason parse_gap_reason(uint32_t value) {
+  return value <= std::to_underlying(GapReason::failover) ? static_cast<GapReason>(value)
+                                                          : GapReason::expired;
+}
+
 }  // namespace
 
 /// The subscription at one edge.
@@ -76,10 +81,16 @@ Viewer::Viewer(Client& client, StreamName name, EdgeList edges, ViewerListener& 
       listener_(listener),
       config_(std::move(config)),
       selector_(client, std::move(edges), std::bind_front(&Viewer::subscribe_at_edge, this)),
-      sequencer_(name_.get_id(), listener),
+      flow_(client, listener),
+      sequencer_(name_.get_id(), listener, flow_),
       handover_timer_(client, std::bind_front(&Viewer::complete_handover, this)) {}
 
 Viewer::~Viewer() = default;
+
+void Viewer::start_watching(TimePoint now) {
+  flow_.record_start(now);
+  selector_.connect_best_edge(now);
+}
 
 void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
   source_ = std::make_unique<Source>(*this, address, now);
@@ -112,10 +123,14 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
   // During a handover, the draining edge may still deliver what the new edge lacks.
   if (message.has_gap() && (!draining_source_ || &source == draining_source_.get())) {
     const proto::native::GapReport& gap = message.gap();
-    const bool is_known_reason = gap.reason() <= std::to_underlying(GapReason::failover);
     sequencer_.add_gap(from_proto(gap.epoch()), {gap.first()}, {gap.last()},
-                       is_known_reason ? static_cast<GapReason>(gap.reason()) : GapReason::expired,
-                       now);
+                       parse_gap_reason(gap.reason()), now);
+  } else if (message.has_unknown_gap()) {
+    sequencer_.add_unknown_gap(from_proto(message.unknown_gap().epoch()),
+                               parse_gap_reason(message.unknown_gap().reason()), now);
+  } else if (message.has_flow_status() && &source == source_.get()) {
+    const bool is_idle = message.flow_status().state() == std::to_underlying(FlowState::idle);
+    flow_.record_edge_state(is_idle ? FlowState::idle : FlowState::overdue, now);
   } else if (message.has_stream_status()) {
     const proto::native::StreamStatus& status = message.stream_status();
     if (status.state() <= std::to_underlying(StreamState::ended)) {
@@ -128,6 +143,7 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
     complete_handover(now);
     source_.reset();
     selector_.cancel_retry();
+    flow_.stop_timer();
     listener_.handle_rejection({fmt::format("viewer of {} was rejected: {}", name_.get_text(),
                                             message.closed().detail())});
   } else if (message.has_closed()) {
@@ -138,6 +154,9 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
 
 void Viewer::handle_frame(Source& source, ReceivedFrame received, TimePoint now) {
   const bool is_first_frame = !std::exchange(source.last_frame_time, now);
+  if (&source == source_.get()) {
+    flow_.record_edge_frame();
+  }
   if (!draining_source_) {
     selector_.record_success();
     sequencer_.add_frame(received, is_first_frame ? GapReason::failover : GapReason::expired, now);
@@ -194,6 +213,7 @@ void Viewer::handle_source_failure(Source& source, const Error& error, TimePoint
   sequencer_.cancel_decode_only_frames();
   held_frames_.clear();
   handover_timer_.cancel_expiry();
+  flow_.record_edge_failure(now);
   listener_.handle_edge_error(error);
   selector_.connect_next_edge(now);
 }

@@ -29,7 +29,7 @@ class Viewer {
          ViewerConfig config = {});
   ~Viewer();
 
-  void start_watching(TimePoint now) { selector_.connect_best_edge(now); }
+  void start_watching(TimePoint now);
 
  private:
   struct Source;
@@ -53,6 +53,7 @@ class Viewer {
   /// Admits a later subscription after the token has expired.
   std::string grant_;
   EdgeSelector selector_;
+  FlowReporter flow_;
   FrameSequencer sequencer_;
   /// The newest subscription; null while waiting to retry.
   std::unique_ptr<Source> source_;

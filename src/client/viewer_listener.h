@@ -17,6 +17,13 @@ class ViewerListener {
   virtual void handle_frame(const Frame& frame, bool is_decodable, TimePoint now) = 0;
   virtual void handle_gap(const Gap& gap, TimePoint now) = 0;
 
+  /// Frames that have no known sequence numbers were lost: at a late join, or at the end of a
+  /// session whose ingest node has failed.
+  virtual void handle_unknown_gap(const UnknownGap& /*gap*/, TimePoint /*now*/) {}
+  /// The state has changed; it starts as `idle`. It is `overdue` from the deadline of the last
+  /// frame on, unless the publisher is known to be silent, and `flowing` before the next frame.
+  virtual void handle_flow_state(FlowState /*state*/, TimePoint /*now*/) {}
+
   /// Return true if `handle_decode_only_frame` feeds the decoder. The picture then does not wait
   /// for the next keyframe if a fault costs the viewer the first one of a new session.
   [[nodiscard]] virtual bool accepts_decode_only_frames() const { return false; }

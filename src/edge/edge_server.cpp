@@ -87,6 +87,14 @@ void EdgeServer::consume_commands(
   }
 }
 
+TimePoint EdgeServer::get_input_time() const {
+  TimePoint time = never;
+  for (const auto& worker : workers_) {
+    time = std::min(time, worker->input_time_.load(std::memory_order_acquire));
+  }
+  return time;
+}
+
 void EdgeServer::post_event(WorkerIndex worker, CoreEvent event) {
   buffered_events_[worker].push_back(std::move(event));
 }

@@ -65,6 +65,11 @@ class EdgeServer {
   void consume_commands(
       const std::function<void(WorkerIndex, std::span<EdgeCommand>)>& handle_commands);
 
+  /// A running worker keeps `get_input_time` within this of the present, also while it is idle.
+  static constexpr Duration max_input_delay = 100ms;
+  /// Every worker has read its sockets since this time, and has queued the resulting commands.
+  [[nodiscard]] TimePoint get_input_time() const;
+
   /// Buffers `event` until `flush_events`.
   void post_event(WorkerIndex worker, CoreEvent event);
   /// Hands the buffered events to the workers. Call once per event loop iteration.

@@ -26,6 +26,8 @@ constexpr Description summed_statistics[] = {
     {&S::published_frames, "edge_published_frames_total", "Frames read from publishers."},
     {&S::delivered_frames, "edge_delivered_frames_total", "Frames written to viewers."},
     {&S::gap_frames, "edge_gap_frames_total", "Frames reported to viewers as gaps."},
+    {&S::overdue_reports, "edge_overdue_reports_total",
+     "Times that a viewer was told that frames are overdue."},
     {&S::fast_start_misses, "edge_fast_start_misses_total",
      "Fast start requests for which the worker had no complete group of pictures."},
     {&S::congestion_events, "edge_congestion_events_total",

@@ -37,6 +37,7 @@ struct EdgeStatistics {
   Statistic published_frames;
   Statistic delivered_frames;
   Statistic gap_frames;
+  Statistic overdue_reports;
   Statistic fast_start_misses;
   Statistic congestion_events;
   Statistic refused_connections;

@@ -24,6 +24,9 @@ constexpr Duration fetch_command_interval = 100ms;
 /// A joining viewer needs this much of a keyframe's deadline to receive it and the burst after it.
 constexpr Duration join_margin = 25ms;
 
+/// Lets the deadlines of many streams share a wake-up, within the viewers' deadline.
+constexpr Duration timer_resolution = frame_deadline - relay_frame_deadline;
+
 constexpr size_t initial_entry_capacity = 8;
 /// A new entry usually evicts the oldest one, and reads the ingest time of the second.
 constexpr size_t examined_entry_count = 2;
@@ -49,11 +52,29 @@ void LiveStream::append_frame(FramePtr frame, TimePoint now) {
   }
   newest_position_ = {frame->epoch, frame->sequence};
   const TimePoint ingest_time = frame->ingest_time;
+  flow_.record_frame(*frame);
   append_entry(frame_builder_.build_frame(std::move(frame)), ingest_time, now);
+  update_flow(now);
 }
 
 void LiveStream::append_gap(const Gap& gap, TimePoint now) {
   append_entry(gap, now, now);
+}
+
+void LiveStream::set_watermark(const ReceivedWatermark& received, TimePoint now) {
+  flow_.record_watermark(received, now);
+  update_flow(now);
+}
+
+void LiveStream::update_flow(TimePoint now) {
+  if (flow_.update_state(now)) {
+    // The report is as urgent as a frame at its deadline, so its write is not coalesced.
+    wake_idle_subscriptions(now - relay_frame_deadline, now);
+  }
+  if (flow_.get_next_wakeup() < wakeup_) {
+    wakeup_ = flow_.get_next_wakeup();
+    table_.timers_.emplace(wakeup_, name_.get_id());
+  }
 }
 
 void LiveStream::prefetch_entries() const {
@@ -91,11 +112,9 @@ void LiveStream::set_state(const StreamStateChanged& state, TimePoint now) {
     ++state_version_;
   }
   state_ = state;
-  if (state.end_sequence.value > 0) {
-    closed_session_ = {{state.epoch, state.end_sequence - 1}, now + relay_frame_deadline};
-    table_.session_expiries_.emplace_back(closed_session_->expiry_time, name_.get_id());
-  }
+  flow_.record_stream_state(state, now);
   wake_idle_subscriptions(now, now);
+  update_flow(now);
 }
 
 void LiveStream::wake_idle_subscriptions(TimePoint ingest_time, TimePoint now) {
@@ -182,7 +201,11 @@ void LiveStream::set_group_of_pictures(std::span<const FramePtr> frames) {
   }
 }
 
-void LiveStream::add_viewer(bool is_resuming) {
+void LiveStream::add_viewer(bool is_resuming, TimePoint now) {
+  if (viewer_count_ == 0 && reported_viewer_count_ == 0) {
+    flow_.start_monitoring(now);
+    update_flow(now);
+  }
   has_resumed_viewer_ |= is_resuming;
   ++viewer_count_;
   get_statistics().viewers.add();
@@ -292,13 +315,19 @@ void StreamTable::report_changes() {
   requests_.clear();
 }
 
-void StreamTable::expire_closed_sessions(TimePoint now) {
-  for (; !session_expiries_.empty() && session_expiries_.front().first <= now;
-       session_expiries_.pop_front()) {
-    if (LiveStream* stream = find_stream(session_expiries_.front().second)) {
-      stream->wake_idle_subscriptions(now, now);
+void StreamTable::advance_time(TimePoint now) {
+  while (!timers_.empty() && timers_.top().first <= now) {
+    const auto [time, id] = timers_.top();
+    timers_.pop();
+    if (LiveStream* stream = find_stream(id); stream != nullptr && stream->wakeup_ == time) {
+      stream->wakeup_ = never;
+      stream->update_flow(now);
     }
   }
+}
+
+TimePoint StreamTable::get_next_wakeup() const {
+  return timers_.empty() ? never : get_next_multiple(timers_.top().first, timer_resolution);
 }
 
 void StreamTable::evict_expired_entries(TimePoint now) {

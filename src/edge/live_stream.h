@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <boost/circular_buffer.hpp>
-#include <deque>
 #include <functional>
 #include <memory>
+#include <queue>
 #include <variant>
 #include <vector>
 
@@ -23,13 +23,6 @@ class LiveStream {
  public:
   using Entry = std::variant<StreamFrame, Gap>;
 
-  /// A session that its ingest node has released.
-  struct ClosedSession {
-    FramePosition last_frame;
-    /// From this time on, all its frames are past their deadline.
-    TimePoint expiry_time;
-  };
-
   /// The oldest entry is evicted beyond this count, which viewers that still need it see as a gap.
   static constexpr size_t max_entry_count = 4096;
 
@@ -37,10 +30,11 @@ class LiveStream {
 
   void append_frame(FramePtr frame, TimePoint now);
   void append_gap(const Gap& gap, TimePoint now);
+  void set_watermark(const ReceivedWatermark& received, TimePoint now);
   void set_state(const StreamStateChanged& state, TimePoint now);
   void evict_expired_entries(TimePoint now);
 
-  void add_viewer(bool is_resuming);
+  void add_viewer(bool is_resuming, TimePoint now);
   void remove_viewer();
   /// Calls `subscription.schedule_write` at the next entry or state change.
   void add_idle_subscription(Subscription& subscription) { idle_.push_back(subscription); }
@@ -75,9 +69,7 @@ class LiveStream {
   [[nodiscard]] const StreamStateChanged& get_state() const { return state_; }
   /// Rises with each change of the epoch or the state; 0 before the first.
   [[nodiscard]] uint64_t get_state_version() const { return state_version_; }
-  [[nodiscard]] const std::optional<ClosedSession>& get_closed_session() const {
-    return closed_session_;
-  }
+  [[nodiscard]] const FlowMonitor& get_flow() const { return flow_; }
   [[nodiscard]] EdgeStatistics& get_statistics() const;
 
  private:
@@ -87,6 +79,8 @@ class LiveStream {
   void prefetch_oldest_frames() const;
   void append_entry(Entry entry, TimePoint ingest_time, TimePoint now);
   void evict_oldest_entry();
+  /// Updates `flow_`, wakes the viewers at a change, and schedules the next call.
+  void update_flow(TimePoint now);
   void wake_idle_subscriptions(TimePoint ingest_time, TimePoint now);
 
   StreamTable& table_;
@@ -106,8 +100,9 @@ class LiveStream {
 
   StreamStateChanged state_;
   uint64_t state_version_ = 0;
-  /// The newest one; it outlasts the next session's claim.
-  std::optional<ClosedSession> closed_session_;
+  FlowMonitor flow_;
+  /// The earliest entry for this stream in the table's timers.
+  TimePoint wakeup_ = never;
   std::optional<FramePosition> newest_position_;
   StreamFrameBuilder frame_builder_;
   /// Kept from the first fast start request on, or from a fetch until the next keyframe, so other
@@ -129,13 +124,16 @@ class StreamTable {
   /// Sends the changed viewer counts and the requests, and deletes the streams that have
   /// no viewer. Call once per event loop iteration.
   void report_changes();
-  /// Wakes the viewers that may still wait for the last frames of an expired session.
-  void expire_closed_sessions(TimePoint now);
+  /// Wakes the viewers of the streams whose deadlines have passed. Call it after passing in the
+  /// core's events.
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
   /// Frees the frames of streams that have stopped. Visits every stream, so call it rarely.
   void evict_expired_entries(TimePoint now);
 
  private:
   friend class LiveStream;
+  using Timer = std::pair<TimePoint, StreamId>;
 
   void mark_changed(LiveStream& stream);
   bool try_charge_recovery_request(double cost, TimePoint now);
@@ -145,8 +143,8 @@ class StreamTable {
   absl::flat_hash_map<StreamId, std::unique_ptr<LiveStream>> streams_;
   std::vector<LiveStream*> changed_streams_;
   std::vector<std::pair<StreamId, EdgeCommand>> requests_;
-  /// The `expiry_time` of each unexpired closed session, in rising order.
-  std::deque<std::pair<TimePoint, StreamId>> session_expiries_;
+  /// A frame does not move its stream's entry, which is renewed when it expires.
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   /// The budget of recovery requests is full again at this time.
   TimePoint recovery_budget_refill_time_ = TimePoint::min();
 };

@@ -20,7 +20,7 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
       join_time_(now),
       prefers_low_delay_(options.prefers_low_delay),
       accepts_decode_only_frames_(options.accepts_decode_only_frames) {
-  stream_.add_viewer(options.resume_after.has_value());
+  stream_.add_viewer(options.resume_after.has_value(), now);
   if (options.resume_after) {
     next_ = {options.resume_after->epoch, options.resume_after->sequence + 1};
     awaited_frame_ =
@@ -112,9 +112,8 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count, boo
       skip_gap(std::get<Gap>(entry), output, now);
     }
   }
-  if (const auto last = find_missing_last_frame();
-      last && cursor_ == end_index && now >= stream_.get_closed_session()->expiry_time) {
-    skip_expired(*last, false, output);
+  if (cursor_ == end_index) {
+    skip_missing_frames(output, now);
   }
   write_pending_gap(output);
   if (std::exchange(is_decoding_interrupted_, false)) {
@@ -123,13 +122,31 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count, boo
   if (cursor_ < end_index) {
     return false;
   }
-  // A viewer may leave at `ended`, so the state follows the last frame or its gap.
-  if (state_version_ != stream_.get_state_version() && !find_missing_last_frame()) {
-    state_version_ = stream_.get_state_version();
-    encoder_.write_stream_state(stream_.get_state().epoch, stream_.get_state().state, output);
-  }
+  write_states(output);
   stream_.add_idle_subscription(*this);
   return true;
+}
+
+void Subscription::write_states(OutputBatch& output) {
+  const FlowMonitor& flow = stream_.get_flow();
+  // A resumed viewer proves that the stream has had a session, of which this edge has not heard.
+  const FlowState flow_state = flow.get_state() == FlowState::idle && next_ && !flow.has_session()
+                                   ? FlowState::overdue
+                                   : flow.get_state();
+  if (flow_state != flow_state_ && flow_state != FlowState::flowing) {
+    flow_state_ = flow_state;
+    stream_.get_statistics().overdue_reports.add(flow_state == FlowState::overdue ? 1 : 0);
+    encoder_.write_flow_state(flow_state, output);
+  }
+  // A viewer may leave at `ended`, so the state follows the last frame or its gap.
+  if (state_version_ != stream_.get_state_version() && !awaits_closed_session()) {
+    state_version_ = stream_.get_state_version();
+    const StreamStateChanged& state = stream_.get_state();
+    if (state.state == StreamState::ended && next_ && next_->epoch <= state.epoch) {
+      finish_session(output);
+    }
+    encoder_.write_stream_state(state.epoch, state.state, output);
+  }
 }
 
 bool Subscription::write_decode_only_frames(OutputBatch& output, size_t max_byte_count) {
@@ -149,7 +166,7 @@ bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bo
                                TimePoint now) {
   const Frame& frame = *entry.frame;
   const FramePosition position{frame.epoch, frame.sequence};
-  detect_late_join(position, frame.ingest_time);
+  detect_late_join(position, frame.ingest_time, output);
   const bool is_expired = now - frame.ingest_time > relay_frame_deadline;
   if (!next_) {
     if (!(frame.media.is_keyframe || frame.media.is_audio_join_point) ||
@@ -182,6 +199,8 @@ bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bo
   }
   skip_reason_ = GapReason::expired;
   next_->sequence = frame.sequence + 1;
+  has_unknown_end_ = false;
+  flow_state_ = FlowState::flowing;
   encoder_.write_frame(entry, output);
   stream_.get_statistics().delivered_frames.add();
   return true;
@@ -202,7 +221,7 @@ bool Subscription::try_resume_track(const MediaFrame& frame) {
 void Subscription::skip_expired(const FramePosition& last, bool is_congested, OutputBatch& output) {
   if (!next_) {
     // The viewer's first frame was among the evicted ones, whose positions are no longer known.
-    next_ = {last.epoch, FrameSequence{}};
+    start_after_loss(last, is_congested ? GapReason::slow_viewer : GapReason::expired, output);
   }
   if (!try_enter_session(last, output)) {
     return;
@@ -219,13 +238,21 @@ bool Subscription::is_within_join(TimePoint ingest_time) const {
   return !next_ && ingest_time - join_time_ <= max_first_frame_delay;
 }
 
-void Subscription::detect_late_join(const FramePosition& position, TimePoint ingest_time) {
+void Subscription::detect_late_join(const FramePosition& position, TimePoint ingest_time,
+                                    OutputBatch& output) {
   if (next_ || std::exchange(has_stream_arrived_, true)) {
     return;
   }
   if (!is_within_join(ingest_time) && position.sequence.value > 0) {
-    next_ = {position.epoch,
-             compute_earliest_sequence(position.sequence, ingest_time - join_time_)};
+    start_after_loss(position, GapReason::expired, output);
+  }
+}
+
+void Subscription::start_after_loss(const FramePosition& position, GapReason reason,
+                                    OutputBatch& output) {
+  next_ = position;
+  if (position.sequence.value > 0) {
+    encoder_.write_unknown_gap({stream_.get_name().get_id(), position.epoch, reason}, output);
   }
 }
 
@@ -235,22 +262,52 @@ void Subscription::skip_gap(const Gap& gap, OutputBatch& output, TimePoint now) 
     is_decoding_interrupted_ = gap.reason == GapReason::expired;
     return;
   }
-  detect_late_join({gap.epoch, gap.first}, now);
+  // A gap may have begun long before the join, so only its last frame is known to concern the
+  // viewer.
+  detect_late_join({gap.epoch, gap.first.value > 0 ? gap.last : gap.first}, now, output);
   if (!next_) {
     next_ = {gap.epoch, gap.first};
   }
   if (try_enter_session({gap.epoch, gap.last}, output)) {
     skip_until(gap.first, skip_reason_, output);
     skip_until(gap.last + 1, gap.reason, output);
-    // The core's `failover` gap ends a session, and the next one starts with a keyframe.
     is_decoding_interrupted_ = gap.reason == GapReason::expired;
   }
 }
 
-std::optional<FramePosition> Subscription::find_missing_last_frame() const {
-  const auto& session = stream_.get_closed_session();
-  return session && next_ && *next_ <= session->last_frame ? std::optional(session->last_frame)
-                                                           : std::nullopt;
+void Subscription::skip_missing_frames(OutputBatch& output, TimePoint now) {
+  const auto skip_to = [&](const FramePosition& end) {
+    if (next_ && try_enter_session(end, output)) {
+      skip_until(end.sequence, skip_reason_, output);
+    }
+  };
+  const FlowMonitor& flow = stream_.get_flow();
+  if (const auto& session = flow.get_closed_session();
+      awaits_closed_session() && now >= session->expiry_time) {
+    skip_to(session->end);
+  }
+  if (const auto& silence = flow.get_silence()) {
+    detect_late_join(silence->end, silence->last_frame_time, output);
+    skip_to(silence->end);
+  }
+}
+
+bool Subscription::awaits_closed_session() const {
+  const auto& session = stream_.get_flow().get_closed_session();
+  return session && next_ && *next_ < session->end;
+}
+
+void Subscription::finish_session(OutputBatch& output) {
+  const auto& session = stream_.get_flow().get_closed_session();
+  const bool is_end_known = session && session->end.epoch == next_->epoch;
+  if (is_end_known) {
+    skip_until(session->end.sequence, skip_reason_, output);
+  }
+  write_pending_gap(output);
+  if (!is_end_known && !std::exchange(has_unknown_end_, true)) {
+    encoder_.write_unknown_gap({stream_.get_name().get_id(), next_->epoch, GapReason::failover},
+                               output);
+  }
 }
 
 bool Subscription::try_enter_session(const FramePosition& position, OutputBatch& output) {
@@ -258,10 +315,8 @@ bool Subscription::try_enter_session(const FramePosition& position, OutputBatch&
     return false;
   }
   if (position.epoch != next_->epoch) {
-    if (const auto last = find_missing_last_frame(); last && last->epoch == next_->epoch) {
-      skip_until(last->sequence + 1, skip_reason_, output);
-    }
-    write_pending_gap(output);
+    finish_session(output);
+    has_unknown_end_ = false;
     next_ = {position.epoch, FrameSequence{}};
     awaited_frame_ = AwaitedFrame::session_start;
   }

@@ -3,6 +3,7 @@
 #include <boost/intrusive/list.hpp>
 #include <optional>
 
+#include "edge/flow_monitor.h"
 #include "edge/output_batch.h"
 #include "edge/stream_frame.h"
 
@@ -22,15 +23,11 @@ class ViewerEncoder {
   /// Only if `SubscriptionOptions` asks for them. `frame` may be past its deadline.
   virtual void write_decode_only_frame(const StreamFrame& /*frame*/, OutputBatch& /*output*/) {}
   virtual void write_gap(const Gap& gap, OutputBatch& output) = 0;
+  virtual void write_unknown_gap(const UnknownGap& /*gap*/, OutputBatch& /*output*/) {}
+  /// `state` is `idle` or `overdue`, and holds until the next call or frame.
+  virtual void write_flow_state(FlowState /*state*/, OutputBatch& /*output*/) {}
   virtual void write_stream_state(const Epoch& /*epoch*/, StreamState /*state*/,
                                   OutputBatch& /*output*/) {}
-};
-
-struct FramePosition {
-  Epoch epoch;
-  FrameSequence sequence;
-
-  auto operator<=>(const FramePosition&) const = default;
 };
 
 struct SubscriptionOptions {
@@ -101,11 +98,18 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// True if the viewer has not started, and may start after a frame of `ingest_time` without a
   /// gap.
   [[nodiscard]] bool is_within_join(TimePoint ingest_time) const;
-  /// If `position` is the first to arrive and `ingest_time` makes the join late, sets `next_`.
-  void detect_late_join(const FramePosition& position, TimePoint ingest_time);
-  /// The last frame of the stream's closed session, if the viewer has started and has yet to get
-  /// that frame or its gap.
-  [[nodiscard]] std::optional<FramePosition> find_missing_last_frame() const;
+  /// If `position` is the first to arrive and `ingest_time` makes the join late, starts there.
+  void detect_late_join(const FramePosition& position, TimePoint ingest_time, OutputBatch& output);
+  /// Sets `next_`, and reports the earlier frames since the join, whose number is unknown.
+  void start_after_loss(const FramePosition& position, GapReason reason, OutputBatch& output);
+  /// After the last entry: skips the frames that the stream's `FlowMonitor` knows to be lost.
+  void skip_missing_frames(OutputBatch& output, TimePoint now);
+  /// True if the viewer has started, and lacks frames or gaps of the stream's closed session.
+  [[nodiscard]] bool awaits_closed_session() const;
+  /// Reports the rest of the viewer's session, as an `UnknownGap` if its end is unknown.
+  void finish_session(OutputBatch& output);
+  /// After the last entry: writes the changes of the flow state and the stream state.
+  void write_states(OutputBatch& output);
   /// Returns false if the viewer is already past `position`. Otherwise enters its session.
   bool try_enter_session(const FramePosition& position, OutputBatch& output);
   /// Marks the frames from `next_` up to `end`, exclusive, as lost.
@@ -128,6 +132,9 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// The reason for frames that are absent from the stream's entries or skipped to a keyframe.
   GapReason skip_reason_ = GapReason::expired;
   bool has_stream_arrived_ = false;
+  /// `finish_session` has reported an `UnknownGap`, and no frame has followed.
+  bool has_unknown_end_ = false;
+  FlowState flow_state_ = FlowState::flowing;
   AwaitedFrame awaited_frame_ = AwaitedFrame::keyframe;
   /// The current write has skipped frames, and no keyframe has followed them.
   bool is_decoding_interrupted_ = false;

@@ -126,6 +126,9 @@ void Worker::run_event_loop() {
     has_unread_input_ = handler_count == max_handlers_per_iteration;
     read_sockets();
     send_buffered_commands();
+    if (!is_core_backlogged()) {
+      input_time_.store(start_time, std::memory_order_release);
+    }
     process_events();
     flush_due_targets();
     send_buffered_commands();
@@ -170,9 +173,10 @@ void Worker::wait_for_work(TimePoint iteration_start) {
     return;
   }
   poller_.request_wakeup();
-  if (flush_time < flush_timer_time_) {
-    flush_timer_time_ = flush_time;
-    flush_timer_.expires_after(flush_time - now);
+  if (const TimePoint wakeup = std::min(flush_time, streams_.get_next_wakeup());
+      wakeup < flush_timer_time_) {
+    flush_timer_time_ = wakeup;
+    flush_timer_.expires_after(wakeup - now);
     flush_timer_.async_wait([this](boost::system::error_code error) {
       if (!error) {
         flush_timer_time_ = never;
@@ -206,6 +210,7 @@ void Worker::process_events() {
     }
   });
   event_batch_.clear();
+  streams_.advance_time(now);
 }
 
 void Worker::handle_event(CoreEvent& event, TimePoint now) {
@@ -218,6 +223,10 @@ void Worker::handle_event(CoreEvent& event, TimePoint now) {
         } else if constexpr (std::is_same_v<Event, GapReported>) {
           if (LiveStream* stream = streams_.find_stream(content.gap.stream)) {
             stream->append_gap(content.gap, now);
+          }
+        } else if constexpr (std::is_same_v<Event, WatermarkReached>) {
+          if (LiveStream* stream = streams_.find_stream(content.received.stream)) {
+            stream->set_watermark(content.received, now);
           }
         } else if constexpr (std::is_same_v<Event, ReferenceFramesFetched>) {
           if (LiveStream* stream = streams_.find_stream(content.frames.front()->stream)) {
@@ -400,7 +409,6 @@ void Worker::complete_request(RequestId request, CoreEvent& event) {
 void Worker::run_maintenance() {
   const TimePoint now = record_activity();
   sample_utilization(now);
-  streams_.expire_closed_sessions(now);
   if (now >= next_eviction_time_) {
     next_eviction_time_ = now + eviction_interval;
     streams_.evict_expired_entries(now);

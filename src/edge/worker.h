@@ -165,6 +165,8 @@ class Worker {
   OverloadDetector overload_detector_;
   /// Written by the core thread.
   std::atomic<bool> is_core_saturated_ = false;
+  /// Read by the core thread; see `EdgeServer::get_input_time`.
+  std::atomic<TimePoint> input_time_ = TimePoint::min();
   bool is_stopping_ = false;
 
   std::thread thread_;

@@ -71,8 +71,10 @@ class Backbone::Implementation final : public PacketHandler {
     egress.dispatch_events(prefetch_stream, [&](const MediaEvent& event) {
       if (const auto* const frame = std::get_if<FramePtr>(&event)) {
         listener_.handle_frame(*frame, now);
+      } else if (const auto* const gap = std::get_if<Gap>(&event)) {
+        listener_.handle_gap(*gap, now);
       } else {
-        listener_.handle_gap(std::get<Gap>(event), now);
+        listener_.handle_watermark(std::get<ReceivedWatermark>(event));
       }
     });
     peers.advance_time(forwarder, now);
@@ -162,6 +164,18 @@ void Backbone::set_core_load(uint8_t load_percent) {
 void Backbone::send_message(NodeId destination, Service service, Bytes payload,
                             const SendOptions& options, TimePoint now) {
   implementation_->transport.send_message(destination, service, std::move(payload), options, now);
+}
+
+void Backbone::start_sending(StreamId stream, const Epoch& epoch, TimePoint now) {
+  implementation_->ingest.start_sending(stream, epoch, now);
+}
+
+void Backbone::record_held_frame(StreamId stream, const Epoch& epoch) {
+  implementation_->ingest.record_held_frame(stream, epoch);
+}
+
+void Backbone::set_input_delayed(bool is_delayed) {
+  implementation_->ingest.set_input_delayed(is_delayed);
 }
 
 void Backbone::send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now) {

@@ -9,6 +9,7 @@
 #include "base/metrics.h"
 #include "base/network_view.h"
 #include "base/site_set.h"
+#include "base/watermark.h"
 #include "forwarding/backbone_config.h"
 #include "forwarding/session_end.h"
 #include "routing/router.h"
@@ -37,6 +38,8 @@ class BackboneListener {
   /// `(epoch, sequence)` order, and cover each sequence number of an epoch exactly once.
   virtual void handle_frame(const FramePtr& frame, TimePoint now) = 0;
   virtual void handle_gap(const Gap& gap, TimePoint now) = 0;
+  /// The session sends no frames, and each of its earlier frames or gaps has been handled.
+  virtual void handle_watermark(const ReceivedWatermark& received) = 0;
   /// A hint that a frame or gap of `stream` follows.
   virtual void prefetch_stream(StreamId /*stream*/) const {}
 
@@ -73,6 +76,14 @@ class Backbone final : public MessageSender {
 
   void send_message(NodeId destination, Service service, Bytes payload, const SendOptions& options,
                     TimePoint now) override;
+
+  /// At the ingest node: until `finish_sending`, the destinations get watermarks while the session
+  /// sends no frames. `send_frame` implies it.
+  void start_sending(StreamId stream, const Epoch& epoch, TimePoint now);
+  /// The session has ingested a frame that may not be sent yet, so it is not idle.
+  void record_held_frame(StreamId stream, const Epoch& epoch);
+  /// While `is_delayed`, any session may have frames that have not been passed in, so none is idle.
+  void set_input_delayed(bool is_delayed);
 
   /// At the ingest node: sends a frame to the stream's destinations and to this node's viewers.
   /// Expired frames and skipped sequence numbers become gaps. A frame of an older epoch, or one

@@ -17,8 +17,6 @@ constexpr FrameSequence session_start_end{8};
 constexpr Duration max_assumed_frame_interval = 200ms;
 /// Once a hole's first frame is this old, its last frames do not justify a longer stall.
 constexpr Duration max_hole_age = 700ms;
-/// A publisher does not send to a failed edge for longer than this.
-constexpr Duration max_lost_tail_duration = 20s;
 
 }  // namespace
 
@@ -26,7 +24,7 @@ FrameOrderer::FrameOrderer(StreamId stream, std::vector<MediaEvent>& output)
     : stream_(stream), output_(output) {}
 
 bool FrameOrderer::add_fragment(FrameFragment fragment, TimePoint ingest_time, TimePoint now) {
-  if (!admit_position(fragment.epoch, fragment.sequence, ingest_time, now)) {
+  if (!admit_position(fragment.epoch, fragment.sequence, now)) {
     return false;
   }
   SharedBytes content;
@@ -60,28 +58,32 @@ bool FrameOrderer::add_fragment(FrameFragment fragment, TimePoint ingest_time, T
 }
 
 void FrameOrderer::add_frame(FramePtr frame, TimePoint now) {
-  if (admit_position(frame->epoch, frame->sequence, frame->ingest_time, now)) {
+  if (admit_position(frame->epoch, frame->sequence, now)) {
     store_frame(std::move(frame), now);
   }
 }
 
-void FrameOrderer::add_gap_notice(const GapNotice& notice, TimePoint time, TimePoint now) {
-  const FrameSequence end = notice.first + notice.count;
-  if (!admit_position(notice.epoch, end, time, now)) {
+void FrameOrderer::add_watermark(const Watermark& watermark, TimePoint time, TimePoint now) {
+  if (!admit_position(watermark.epoch, watermark.end, now)) {
     return;
   }
-  if (notice.is_final) {
-    end_notice_ = EndNotice::definite;
-  } else if (notice.count == 0) {
-    end_notice_ = EndNotice::provisional;
-  }
-  if (end > *next_sequence_) {
-    const FrameSequence first = std::max(notice.first, *next_sequence_);
-    if (!slots_.try_emplace(first, Slot{time, end - first, notice.reason}).second) {
-      slots_.try_emplace(end, Slot{time, 0, notice.reason});
+  const ReceivedWatermark received{stream_, watermark, time};
+  if (watermark.end > *next_sequence_) {
+    const FrameSequence first = std::max(watermark.first_skipped, *next_sequence_);
+    const Slot skipped{received.get_last_frame_time(), watermark.end - first,
+                       watermark.skip_reason};
+    Slot& slot = slots_.try_emplace(first, skipped).first->second;
+    if (std::holds_alternative<GapReason>(slot.content)) {
+      slot.count = std::max(slot.count, skipped.count);
+    } else {
+      slots_.try_emplace(watermark.end, Slot{skipped.ingest_time, 0, watermark.skip_reason});
     }
-    advance_time(now);
   }
+  if (watermark.state != SessionState::sending &&
+      (!pending_watermark_ || pending_watermark_->time <= time)) {
+    pending_watermark_ = std::make_unique<ReceivedWatermark>(received);
+  }
+  advance_time(now);
 }
 
 void FrameOrderer::advance_time(TimePoint now) {
@@ -108,7 +110,7 @@ TimePoint FrameOrderer::compute_hole_expiry() const {
     return slot.ingest_time + max_hold_age;
   }
   const Duration interval =
-      std::min(frame_rate_.estimate_interval_before({sequence, slot.ingest_time}),
+      std::min(frame_interval_.estimate_interval_before({sequence, slot.ingest_time}),
                max_assumed_frame_interval);
   const auto missing_count =
       static_cast<int>(std::min<uint64_t>(sequence - *next_sequence_, max_slot_count));
@@ -153,38 +155,21 @@ TimePoint FrameOrderer::find_oldest_missing_time() const {
   return oldest;
 }
 
-bool FrameOrderer::admit_position(const Epoch& epoch, FrameSequence sequence, TimePoint ingest_time,
-                                  TimePoint now) {
+bool FrameOrderer::admit_position(const Epoch& epoch, FrameSequence sequence, TimePoint now) {
   if (!next_sequence_) {
     epoch_ = epoch;
     next_sequence_ = sequence < session_start_end ? FrameSequence{} : sequence;
   } else if (epoch > epoch_) {
-    finish_epoch(ingest_time, now);
+    emit_slots({std::numeric_limits<uint64_t>::max()}, now);
     epoch_ = epoch;
     next_sequence_ = reported_end_ = {};
     is_start_open_ = false;
-    end_notice_ = EndNotice::none;
-    frame_rate_ = {};
+    frame_interval_ = {};
+    pending_watermark_.reset();
   } else if (epoch == epoch_ && is_start_open_) {
     next_sequence_ = std::min(*next_sequence_, sequence);
   }
   return epoch == epoch_ && sequence >= *next_sequence_;
-}
-
-void FrameOrderer::finish_epoch(TimePoint ingest_time, TimePoint now) {
-  emit_slots({std::numeric_limits<uint64_t>::max()}, now);
-  const auto& newest = frame_rate_.get_newest_sample();
-  if (!newest || end_notice_ == EndNotice::definite ||
-      (end_notice_ == EndNotice::provisional &&
-       ingest_time - newest->ingest_time <= frame_deadline)) {
-    return;
-  }
-  // An unknown number of frames is still in flight, or was sent to a failed node.
-  const Duration silence = std::min(now - newest->ingest_time, max_lost_tail_duration);
-  const FrameSequence end = newest->sequence + 1 + silence / frame_rate_.estimate_interval();
-  if (end > *next_sequence_) {
-    emit_gap(end, GapReason::failover);
-  }
 }
 
 void FrameOrderer::store_frame(FramePtr frame, TimePoint now) {
@@ -212,7 +197,7 @@ void FrameOrderer::emit_slots(FrameSequence wait_from, TimePoint now) {
     const bool is_blocked = follows_hole || std::holds_alternative<FragmentBuffer>(slot.content);
     if (is_blocked && *next_sequence_ >= wait_from && slots_.size() <= max_slot_count &&
         now < get_next_wakeup()) {
-      return;
+      break;
     }
     if (follows_hole && is_start_open_) {
       next_sequence_ = sequence;  // The earlier frames may precede the join.
@@ -225,11 +210,30 @@ void FrameOrderer::emit_slots(FrameSequence wait_from, TimePoint now) {
       emit_gap(end, reason != nullptr ? *reason : GapReason::expired);
     }
   }
+  if (pending_watermark_) {
+    release_watermark(now);
+  }
+}
+
+void FrameOrderer::release_watermark(TimePoint now) {
+  const FrameSequence end = pending_watermark_->watermark.end;
+  if (*next_sequence_ < end) {
+    return;
+  }
+  // A node that has just joined may yet get the last frames, as the history of a new destination.
+  const bool awaits_history =
+      is_start_open_ && end.value > 0 &&
+      now <= pending_watermark_->get_last_frame_time() + relay_frame_deadline;
+  if (*next_sequence_ == end && !awaits_history) {
+    is_start_open_ = false;
+    output_.emplace_back(*pending_watermark_);
+  }
+  pending_watermark_.reset();
 }
 
 void FrameOrderer::emit_frame(FramePtr frame, TimePoint now) {
   const FrameSequence end = frame->sequence + 1;
-  frame_rate_.add_sample({frame->sequence, frame->ingest_time});
+  frame_interval_.add_sample({frame->sequence, frame->ingest_time});
   if (now > frame->ingest_time + relay_frame_deadline) {
     emit_gap(end, GapReason::expired);
     return;

@@ -7,12 +7,12 @@
 
 #include "base/frame.h"
 #include "forwarding/fragment_buffer.h"
-#include "forwarding/frame_rate_estimator.h"
+#include "forwarding/frame_interval_estimator.h"
 #include "wire/media_packet.h"
 
 namespace zephyr {
 
-using MediaEvent = std::variant<FramePtr, Gap>;
+using MediaEvent = std::variant<FramePtr, Gap, ReceivedWatermark>;
 
 struct FrameRange {
   FrameSequence first;
@@ -23,6 +23,7 @@ struct FrameRange {
 
 /// Reassembles one stream and emits its frames and gaps in `(epoch, sequence)` order, each
 /// sequence number once. A missing frame delays the later ones while it can still arrive.
+/// The watermark of a session that is not `sending` is emitted if it directly follows those.
 class FrameOrderer {
  public:
   /// A frame that waits for an earlier one is released by this age, which leaves the edge time to
@@ -37,8 +38,8 @@ class FrameOrderer {
   /// Returns false for a duplicate, or if the frame's position has already been emitted.
   bool add_fragment(FrameFragment fragment, TimePoint ingest_time, TimePoint now);
   void add_frame(FramePtr frame, TimePoint now);
-  /// `time` is no earlier than the ingest time of the frames before `notice.first`.
-  void add_gap_notice(const GapNotice& notice, TimePoint time, TimePoint now);
+  /// The ingest node issued `watermark` at `time`.
+  void add_watermark(const Watermark& watermark, TimePoint time, TimePoint now);
 
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
@@ -53,27 +54,15 @@ class FrameOrderer {
   [[nodiscard]] const Epoch& get_epoch() const { return epoch_; }
 
  private:
-  /// An incomplete frame, a complete frame or an announced gap.
+  /// An incomplete frame, a complete frame or the frames that a watermark skips.
   struct Slot {
     TimePoint ingest_time;
     uint64_t count = 1;
     std::variant<FragmentBuffer, FramePtr, GapReason> content;
   };
 
-  /// The notice that has named the end of the epoch.
-  enum class EndNotice : uint8_t {
-    none,
-    /// It named the last ingested frame, but the publisher may have sent more.
-    provisional,
-    /// The publisher closed the session.
-    definite,
-  };
-
   /// Moves to a newer epoch if necessary. Returns false if `sequence` can no longer be emitted.
-  bool admit_position(const Epoch& epoch, FrameSequence sequence, TimePoint ingest_time,
-                      TimePoint now);
-  /// Emits what remains of the epoch, whose successor has a packet of `ingest_time`.
-  void finish_epoch(TimePoint ingest_time, TimePoint now);
+  bool admit_position(const Epoch& epoch, FrameSequence sequence, TimePoint now);
   /// When the frames from `next_sequence_` to before the first slot become a gap.
   [[nodiscard]] TimePoint compute_hole_expiry() const;
   void store_frame(FramePtr frame, TimePoint now);
@@ -81,6 +70,8 @@ class FrameOrderer {
   void emit_slots(FrameSequence wait_from, TimePoint now);
   void emit_frame(FramePtr frame, TimePoint now);
   void emit_gap(FrameSequence end, GapReason reason);
+  /// Emits or discards `pending_watermark_` once no earlier frame is missing.
+  void release_watermark(TimePoint now);
 
   /// Calls `visitor(range, ingest_time)`, until it returns false, for what is missing from
   /// `reported_end_` on. A frame without any fragment has the ingest time of the next slot.
@@ -97,9 +88,9 @@ class FrameOrderer {
   bool is_start_open_ = true;
   /// Until the first keyframe, frames sent before the node joined look like missing ones.
   bool is_joining_ = true;
-  EndNotice end_notice_ = EndNotice::none;
-  FrameRateEstimator frame_rate_;
+  FrameIntervalEstimator frame_interval_;
   std::map<FrameSequence, Slot> slots_;
+  std::unique_ptr<ReceivedWatermark> pending_watermark_;
 };
 
 }  // namespace zephyr

@@ -24,8 +24,11 @@ constexpr Duration retransmission_margin = 30ms;
 constexpr int max_ranges_per_request = 2048;
 
 StreamId get_event_stream(const MediaEvent& event) {
-  const auto* const frame = std::get_if<FramePtr>(&event);
-  return frame != nullptr ? (*frame)->stream : std::get<Gap>(event).stream;
+  if (const auto* const frame = std::get_if<FramePtr>(&event)) {
+    return (*frame)->stream;
+  }
+  const auto* const gap = std::get_if<Gap>(&event);
+  return gap != nullptr ? gap->stream : std::get<ReceivedWatermark>(event).stream;
 }
 
 }  // namespace
@@ -119,7 +122,7 @@ void MediaEgress::process_packet(const Packet& packet, const Arrival& arrival, T
     ++unsubscribed_count_;
     return;
   }
-  // A notice takes its own path, and may come from the previous session's ingest node.
+  // A watermark takes its own path, and may come from the previous session's ingest node.
   if (packet.prefix.type == BodyType::frame_fragment) {
     const Duration age = now - (packet.deadline - relay_frame_deadline);
     stream->arrival_age =
@@ -154,9 +157,10 @@ void MediaEgress::handle_local_frame(const FramePtr& frame, TimePoint now) {
   }
 }
 
-void MediaEgress::handle_local_gap(StreamId stream, const GapNotice& notice, TimePoint now) {
+void MediaEgress::handle_local_watermark(StreamId stream, const Watermark& watermark,
+                                         TimePoint now) {
   if (Stream* const state = find_stream(stream); state != nullptr && state->orderer) {
-    state->orderer->add_gap_notice(notice, now, now);
+    state->orderer->add_watermark(watermark, now, now);
     schedule_wakeup(stream, *state);
   }
 }
@@ -174,7 +178,7 @@ void MediaEgress::dispatch_events(absl::FunctionRef<void(StreamId)> prefetch_str
     }
     if (const auto* const gap = std::get_if<Gap>(&event)) {
       gap_frame_count_ += gap->last - gap->first + 1;
-    } else {
+    } else if (std::holds_alternative<FramePtr>(event)) {
       ++delivered_frame_count_;
     }
     handle_event(event);
@@ -272,9 +276,9 @@ void MediaEgress::update_stream_state(StreamId id, Stream& stream) {
 void MediaEgress::order_packet(Stream& stream, const Packet& packet, const Arrival& arrival,
                                TimePoint now) {
   const TimePoint ingest_time = std::min(now, packet.deadline - relay_frame_deadline);
-  if (packet.prefix.type == BodyType::gap_notice) {
-    if (const std::optional<GapNotice> notice = parse_gap_notice(packet.body)) {
-      stream.orderer->add_gap_notice(*notice, ingest_time, now);
+  if (packet.prefix.type == BodyType::watermark) {
+    if (const std::optional<Watermark> watermark = parse_watermark(packet.body)) {
+      stream.orderer->add_watermark(*watermark, ingest_time, now);
     } else {
       ++malformed_count_;
     }

@@ -34,7 +34,7 @@ class MediaEgress {
 
   /// These take what is ingested at this node, without encoding it.
   void handle_local_frame(const FramePtr& frame, TimePoint now);
-  void handle_local_gap(StreamId stream, const GapNotice& notice, TimePoint now);
+  void handle_local_watermark(StreamId stream, const Watermark& watermark, TimePoint now);
 
   /// Calls `handle_event` with the pending events of the streams that have local viewers.
   /// `handle_event` may call any function other than this one. `prefetch_stream` first gets the

@@ -10,12 +10,18 @@ namespace {
 
 /// The oldest frame leaves a history of this length even if it has not expired.
 constexpr size_t max_history_frame_count = 256;
-/// A notice costs a saturated node as much as a small frame.
-constexpr Duration shed_notice_interval = 400ms;
-/// No later frame reveals a loss at the end of a stream. This long after its last frame, a notice
-/// states that every frame has expired. The repetitions outlast a stalled node on the path.
-constexpr Duration expiry_notice_interval = frame_deadline;
-constexpr int expiry_notice_count = 6;
+/// Between the watermarks of a silent session. Several fit into the deadline after which an edge
+/// takes the silence for a loss, so one of them may be lost.
+constexpr Duration idle_watermark_interval = 100ms;
+/// The first of them also waits for the last interval between frames, up to this total, so that a
+/// steady stream of over 4 frames per second needs none.
+constexpr Duration max_first_watermark_delay = 250ms;
+/// Between the watermarks of frames that are shed or too old. A watermark costs a saturated node as
+/// much as a small frame.
+constexpr Duration skip_watermark_interval = 400ms;
+/// The repetitions of a finished session's watermark outlast a stalled node on the path.
+constexpr Duration end_watermark_interval = 500ms;
+constexpr int end_watermark_count = 6;
 /// Lets the timers of many streams share a wake-up.
 constexpr Duration timer_resolution = 25ms;
 /// The burst that the source repair budget allows.
@@ -32,8 +38,21 @@ MediaIngest::MediaIngest(const ForwardingConfig& config, Router& router, PacketF
       local_node_(router.get_local_node()),
       repair_budget_bytes_(max_repair_budget_bytes) {}
 
+void MediaIngest::start_sending(StreamId stream, const Epoch& epoch, TimePoint now) {
+  open_session(stream, epoch, now);
+}
+
+void MediaIngest::record_held_frame(StreamId stream, const Epoch& epoch) {
+  if (const auto position = streams_.find(stream); position != streams_.end()) {
+    if (std::optional<Session>& session = position->second.session;
+        session && session->epoch == epoch) {
+      session->has_held_frame = true;
+    }
+  }
+}
+
 void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now) {
-  Stream& stream = open_session(frame->stream, frame->epoch);
+  Stream& stream = open_session(frame->stream, frame->epoch, now);
   Session& session = *stream.session;
   if (frame->epoch != session.epoch || frame->sequence < session.seen_end) {
     return;
@@ -41,16 +60,20 @@ void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, Time
   ++frame_count_;
   session.prefers_low_delay = prefers_low_delay;
   session.seen_end = frame->sequence + 1;
-  schedule_expiry_notices(stream, now);
+  session.has_held_frame = false;
+  const Duration input_interval = now - std::exchange(session.last_input_time, now);
   const TimePoint oldest_live_time = now - relay_frame_deadline;
-  if (frame->ingest_time <= oldest_live_time) {
+  const bool is_expired = frame->ingest_time <= oldest_live_time;
+  if (!is_expired && frame->sequence > session.sent_end) {
+    announce_progress(stream, frame->sequence, SessionState::sending, now);
+  }
+  session.last_ingest_time = std::min(frame->ingest_time, now);
+  if (is_expired) {
     ++expired_frame_count_;
     return;
   }
-  stream.next_notice_time = now + expiry_notice_interval;
-  if (frame->sequence > session.sent_end) {
-    announce_gap(stream, session.sent_end, frame->sequence, now);
-  }
+  schedule_watermark(
+      stream, now + std::min(input_interval + idle_watermark_interval, max_first_watermark_delay));
 
   const auto first_live = std::ranges::find_if(session.history, [&](const FramePtr& entry) {
     return entry->ingest_time > oldest_live_time;
@@ -65,8 +88,11 @@ void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, Time
   repair_budget_bytes_ = std::min(max_repair_budget_bytes,
                                   repair_budget_bytes_ + config_.source_repair_budget_ratio * size);
   router_.place_frame(stream.placement, stream.demand, size, now);
-  if (stream.placement.shed_destinations != session.shed_sites ||
-      now - session.shed_since >= shed_notice_interval) {
+  if (stream.placement.shed_destinations != session.shed_sites) {
+    announce_shed_frames(stream, now);
+    session.shed_sites = stream.placement.shed_destinations;
+    session.shed_first = session.sent_end;
+  } else if (now - session.shed_since >= skip_watermark_interval) {
     announce_shed_frames(stream, now);
   }
   shed_frame_count_ += session.shed_sites.empty() ? 0 : 1;
@@ -99,43 +125,65 @@ void MediaIngest::prefetch_ingest_streams(std::span<const StreamId> streams) con
 }
 
 void MediaIngest::finish_sending(StreamId stream, const SessionEnd& end, TimePoint now) {
-  if (end.end_sequence.value == 0) {
-    return;
-  }
-  Stream& state = open_session(stream, end.epoch);
+  Stream& state = open_session(stream, end.epoch, now);
   if (Session& session = *state.session; session.epoch == end.epoch) {
     session.seen_end = std::max(session.seen_end, end.end_sequence);
     session.last_destinations = state.demand.destinations;
-    session.is_final = end.is_final;
-    announce_gap(state, session.sent_end, session.seen_end, now);
-    schedule_expiry_notices(state, now);
+    session.end_state = end.is_final ? SessionState::closed : SessionState::interrupted;
+    session.remaining_watermark_count = end_watermark_count;
+    announce_progress(state, session.seen_end, session.end_state, now);
+    schedule_watermark(state, now + end_watermark_interval);
   }
 }
 
 void MediaIngest::advance_time(TimePoint now) {
   while (!timers_.empty() && timers_.top().first <= now) {
-    const StreamId id = timers_.top().second;
+    const auto [time, id] = timers_.top();
     timers_.pop();
-    Stream& stream = streams_.at(id);
-    if (stream.next_notice_time <= now) {
-      announce_gap(stream, {}, stream.session->seen_end, now);
-      stream.session->history.clear();
-      stream.next_notice_time = now + expiry_notice_interval;
-      --stream.remaining_notice_count;
+    const auto position = streams_.find(id);
+    if (position == streams_.end() || position->second.wakeup != time) {
+      continue;
     }
-    if (stream.remaining_notice_count > 0) {
-      timers_.emplace(stream.next_notice_time, id);
-    } else if (!stream.is_sending()) {
-      stream.session.reset();
-      if (stream.demand.destinations.empty()) {
-        streams_.erase(id);
-      }
+    Stream& stream = position->second;
+    stream.wakeup = never;
+    if (stream.watermark_time > now) {
+      schedule_watermark(stream, stream.watermark_time);
+      continue;
+    }
+    handle_watermark_timer(stream, now);
+    if (!stream.session && stream.demand.destinations.empty()) {
+      streams_.erase(position);
     }
   }
 }
 
+void MediaIngest::handle_watermark_timer(Stream& stream, TimePoint now) {
+  Session& session = *stream.session;
+  if (now - session.last_ingest_time > relay_frame_deadline) {
+    session.history.clear();
+  }
+  if (!stream.is_sending()) {
+    announce_progress(stream, session.seen_end, session.end_state, now);
+    if (--session.remaining_watermark_count > 0) {
+      schedule_watermark(stream, now + end_watermark_interval);
+    } else {
+      stream.session.reset();
+    }
+    return;
+  }
+  const bool is_silent = now - session.last_input_time >= idle_watermark_interval;
+  if (is_silent && !session.has_held_frame && !is_input_delayed_) {
+    announce_progress(stream, session.seen_end, SessionState::idle, now);
+  } else if (session.sent_end < session.seen_end) {
+    announce_progress(stream, session.seen_end, SessionState::sending, now);
+  }
+  // At common times, the watermarks of all silent streams share datagrams.
+  schedule_watermark(stream, is_silent ? get_next_multiple(now, idle_watermark_interval)
+                                       : now + skip_watermark_interval);
+}
+
 TimePoint MediaIngest::get_next_wakeup() const {
-  return timers_.empty() ? never : get_next_multiple(timers_.top().first, timer_resolution);
+  return timers_.empty() ? never : get_next_multiple(timers_.top().first - 1us, timer_resolution);
 }
 
 void MediaIngest::set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
@@ -148,7 +196,7 @@ void MediaIngest::set_destinations(StreamId stream, const SiteSet& sites, uint32
     streams_.erase(stream);
     return;
   }
-  if (!state.is_sending() || added_sites.empty()) {
+  if (!state.is_sending() || state.session->seen_end.value == 0 || added_sites.empty()) {
     return;
   }
   router_.place_frame(state.placement, state.demand, 0, now);
@@ -233,6 +281,8 @@ void MediaIngest::collect_metrics(MetricsSink& sink) const {
                    expired_frame_count_);
   sink.add_counter("ingest_shed_frames_total", "Frames withheld from a site because of overload.",
                    shed_frame_count_);
+  sink.add_counter("ingest_watermarks_total", "Watermarks sent to one or more sites.",
+                   watermark_count_);
   sink.add_counter("ingest_history_frames_total", "Recent frames sent to a new destination.",
                    history_frame_count_);
   sink.add_counter("ingest_repaired_frames_total", "Frames sent again on request.",
@@ -242,18 +292,20 @@ void MediaIngest::collect_metrics(MetricsSink& sink) const {
                    refused_repair_count_);
 }
 
-MediaIngest::Stream& MediaIngest::open_session(StreamId stream, const Epoch& epoch) {
+MediaIngest::Stream& MediaIngest::open_session(StreamId stream, const Epoch& epoch, TimePoint now) {
   Stream& state = find_or_add_stream(stream);
   if (!state.session || epoch > state.session->epoch) {
-    state.session = Session{.epoch = epoch};
+    state.session = Session{.epoch = epoch, .last_ingest_time = now, .last_input_time = now};
+    schedule_watermark(state, now + max_first_watermark_delay);
   }
   return state;
 }
 
-void MediaIngest::schedule_expiry_notices(Stream& stream, TimePoint now) {
-  if (std::exchange(stream.remaining_notice_count, expiry_notice_count) == 0) {
-    stream.next_notice_time = now + expiry_notice_interval;
-    timers_.emplace(stream.next_notice_time, stream.demand.stream);
+void MediaIngest::schedule_watermark(Stream& stream, TimePoint time) {
+  stream.watermark_time = time;
+  if (time < stream.wakeup) {
+    stream.wakeup = time;
+    timers_.emplace(time, stream.demand.stream);
   }
 }
 
@@ -282,40 +334,46 @@ void MediaIngest::send_frame_along(RouteSpan tree, const Session& session, const
   }
 }
 
-void MediaIngest::announce_gap(Stream& stream, FrameSequence first, FrameSequence end,
-                               TimePoint now) {
-  announce_shed_frames(stream, now);
+void MediaIngest::announce_progress(Stream& stream, FrameSequence end, SessionState state,
+                                    TimePoint now) {
   Session& session = *stream.session;
-  const GapNotice notice{session.epoch, first, end - first, GapReason::expired, session.is_final};
+  announce_shed_frames(stream, now);
+  const Watermark watermark{.epoch = session.epoch,
+                            .first_skipped = session.sent_end,
+                            .end = end,
+                            .state = state,
+                            .silence = now - session.last_ingest_time};
   session.sent_end = session.shed_first = end;
-  egress_.handle_local_gap(stream.demand.stream, notice, now);
-  send_gap_notice(stream.demand.stream,
-                  session.last_destinations.value_or(stream.demand.destinations), notice, now);
+  egress_.handle_local_watermark(stream.demand.stream, watermark, now);
+  send_watermark(stream.demand.stream,
+                 session.last_destinations.value_or(stream.demand.destinations), watermark, now);
 }
 
 void MediaIngest::announce_shed_frames(Stream& stream, TimePoint now) {
   Session& session = *stream.session;
-  if (session.sent_end > session.shed_first) {
-    send_gap_notice(stream.demand.stream, session.shed_sites,
-                    {session.epoch, session.shed_first, session.sent_end - session.shed_first,
-                     GapReason::overload},
-                    now);
-  }
-  session.shed_sites = stream.placement.shed_destinations;
-  session.shed_first = session.sent_end;
   session.shed_since = now;
+  if (session.sent_end > session.shed_first) {
+    send_watermark(stream.demand.stream, session.shed_sites,
+                   {.epoch = session.epoch,
+                    .first_skipped = session.shed_first,
+                    .end = session.sent_end,
+                    .skip_reason = GapReason::overload,
+                    .silence = now - session.last_ingest_time},
+                   now);
+  }
 }
 
-void MediaIngest::send_gap_notice(StreamId stream, const SiteSet& sites, const GapNotice& notice,
-                                  TimePoint now) {
+void MediaIngest::send_watermark(StreamId stream, const SiteSet& sites, const Watermark& watermark,
+                                 TimePoint now) {
   if (sites.empty()) {
     return;
   }
+  ++watermark_count_;
   const BodyPrefix prefix{
-      .type = BodyType::gap_notice, .source = local_node_, .flow_id = std::to_underlying(stream)};
-  // A notice must pass the overloaded links that media does not, so it is control traffic.
+      .type = BodyType::watermark, .source = local_node_, .flow_id = std::to_underlying(stream)};
+  // A watermark must pass the overloaded links that media does not, so it is control traffic.
   const Packet packet{TrafficClass::control, now + relay_frame_deadline, prefix,
-                      build_gap_notice_body(prefix, notice)};
+                      build_watermark_body(prefix, watermark)};
   const RouteSpan remote_tree = router_.find_detour(sites - SiteSet{local_node_.site}, {},
                                                     prefix.flow_id, relay_frame_deadline);
   RouteTree tree(remote_tree.begin(), remote_tree.end());

@@ -12,7 +12,7 @@
 
 namespace zephyr {
 
-/// The streams that enter the backbone at this node: their trees, recent frames and gap notices.
+/// The streams that enter the backbone at this node: their trees, recent frames and watermarks.
 /// `Backbone` documents the functions of the same names.
 class MediaIngest {
  public:
@@ -20,6 +20,9 @@ class MediaIngest {
   MediaIngest(const ForwardingConfig& config, Router& router, PacketForwarder& forwarder,
               MediaEgress& egress);
 
+  void start_sending(StreamId stream, const Epoch& epoch, TimePoint now);
+  void record_held_frame(StreamId stream, const Epoch& epoch);
+  void set_input_delayed(bool is_delayed) { is_input_delayed_ = is_delayed; }
   void send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now);
   void prefetch_ingest_streams(std::span<const StreamId> streams) const;
   void finish_sending(StreamId stream, const SessionEnd& end, TimePoint now);
@@ -32,7 +35,7 @@ class MediaIngest {
   /// Source repair: sends the requested frames again, as far as deadline and budget allow.
   void handle_repair_request(NodeId requester, ByteSpan payload, TimePoint now);
 
-  /// Sends the expiry notices of the sessions that have stopped sending frames.
+  /// Sends the watermarks of the sessions that send no frames.
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
@@ -44,10 +47,15 @@ class MediaIngest {
   struct Session {
     Epoch epoch;
     bool prefers_low_delay = false;
-    /// Each earlier frame has been sent or announced as a gap.
+    /// Each earlier frame has been sent, or skipped by a watermark.
     FrameSequence sent_end;
     /// After the last frame passed in, which may have been too old to send.
     FrameSequence seen_end;
+    /// When that frame was ingested and when it was passed in; at first, the session's start.
+    TimePoint last_ingest_time;
+    TimePoint last_input_time;
+    /// A later frame waits for the session's leases.
+    bool has_held_frame = false;
     /// Unexpired frames, oldest first.
     std::vector<FramePtr> history;
     /// These sites get no frames from `shed_first` on, and have not been told since `shed_since`.
@@ -56,7 +64,8 @@ class MediaIngest {
     TimePoint shed_since;
     /// Set by `finish_sending`, after which the directory withdraws the destinations.
     std::optional<SiteSet> last_destinations;
-    bool is_final = false;
+    SessionState end_state = SessionState::sending;
+    int remaining_watermark_count = 0;
   };
 
   struct Stream {
@@ -64,26 +73,28 @@ class MediaIngest {
 
     StreamDemand demand;
     Placement placement;
-    /// Empty before the first frame, and after the last expiry notice of a finished session.
+    /// Empty before the first session, and after the last watermark of a finished one.
     std::optional<Session> session;
-    /// Above 0 exactly while the stream has an entry in `timers_`.
-    int remaining_notice_count = 0;
-    TimePoint next_notice_time;
+    /// When a watermark is due, unless a frame is sent first.
+    TimePoint watermark_time = never;
+    /// The earliest entry for this stream in `timers_`.
+    TimePoint wakeup = never;
   };
   using Timer = std::pair<TimePoint, StreamId>;
 
   /// Starts a session unless the stream has one of `epoch` or a higher one.
-  Stream& open_session(StreamId stream, const Epoch& epoch);
+  Stream& open_session(StreamId stream, const Epoch& epoch, TimePoint now);
   Stream& find_or_add_stream(StreamId stream);
-  /// Restarts the count of expiry notices, without postponing a scheduled one.
-  void schedule_expiry_notices(Stream& stream, TimePoint now);
+  void schedule_watermark(Stream& stream, TimePoint time);
+  /// Sends the due watermark, and schedules the next one or releases the finished session.
+  void handle_watermark_timer(Stream& stream, TimePoint now);
   void send_frame_along(RouteSpan tree, const Session& session, const Frame& frame, TimePoint now);
-  /// Tells every destination that the frames from `first` to before `end` will not come.
-  void announce_gap(Stream& stream, FrameSequence first, FrameSequence end, TimePoint now);
-  /// Tells the shed sites of the frames that they have missed since the last notice.
+  /// Sends every destination a watermark that ends at `end` and skips the unsent frames.
+  void announce_progress(Stream& stream, FrameSequence end, SessionState state, TimePoint now);
+  /// Sends the shed sites a watermark that skips the frames from `shed_first` on.
   void announce_shed_frames(Stream& stream, TimePoint now);
-  void send_gap_notice(StreamId stream, const SiteSet& sites, const GapNotice& notice,
-                       TimePoint now);
+  void send_watermark(StreamId stream, const SiteSet& sites, const Watermark& watermark,
+                      TimePoint now);
   [[nodiscard]] bool can_arrive(const Frame& frame, SiteId site, Duration slack,
                                 TimePoint now) const;
 
@@ -95,10 +106,12 @@ class MediaIngest {
   absl::node_hash_map<StreamId, Stream> streams_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   double repair_budget_bytes_;
+  bool is_input_delayed_ = false;
 
   uint64_t frame_count_ = 0;
   uint64_t expired_frame_count_ = 0;
   uint64_t shed_frame_count_ = 0;
+  uint64_t watermark_count_ = 0;
   uint64_t history_frame_count_ = 0;
   uint64_t repaired_frame_count_ = 0;
   uint64_t refused_repair_count_ = 0;

@@ -33,6 +33,7 @@ void FlvViewerEncoder::write_frame(const StreamFrame& frame, OutputBatch& output
   if (!frame.configuration) {
     return;
   }
+  is_overdue_ = false;
   timestamp_ms_ = static_cast<uint32_t>(frame.continuous_decode_time / 1ms);
   if (frame.configuration != configuration_ || frame.frame->epoch != epoch_) {
     write_configuration(frame, output);
@@ -86,6 +87,25 @@ void FlvViewerEncoder::write_gap(const Gap& gap, OutputBatch& output) {
                                 {"last", static_cast<double>(gap.last.value)},
                                 {"reason", get_reason_name(gap.reason)}};
   write_tag(FlvTagType::script, timestamp_ms_, serialize_amf_values({"onGap", properties}), output);
+}
+
+void FlvViewerEncoder::write_unknown_gap(const UnknownGap& gap, OutputBatch& output) {
+  if (!configuration_) {
+    return;
+  }
+  const AmfObject properties = {{"generation", static_cast<double>(gap.epoch.generation)},
+                                {"attempt", static_cast<double>(gap.epoch.attempt)},
+                                {"reason", get_reason_name(gap.reason)}};
+  write_tag(FlvTagType::script, timestamp_ms_, serialize_amf_values({"onGap", properties}), output);
+}
+
+void FlvViewerEncoder::write_flow_state(FlowState state, OutputBatch& output) {
+  const bool was_overdue = std::exchange(is_overdue_, state == FlowState::overdue);
+  if (configuration_ && was_overdue != is_overdue_) {
+    const AmfObject properties = {{"state", std::string(get_flow_state_name(state))}};
+    write_tag(FlvTagType::script, timestamp_ms_, serialize_amf_values({"onFlowState", properties}),
+              output);
+  }
 }
 
 Bytes FlvViewerEncoder::serialize_media_header(const StreamFrame& frame) {

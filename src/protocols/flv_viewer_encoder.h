@@ -12,6 +12,9 @@ class FlvViewerEncoder : public ViewerEncoder {
  public:
   void write_frame(const StreamFrame& frame, OutputBatch& output) final;
   void write_gap(const Gap& gap, OutputBatch& output) final;
+  void write_unknown_gap(const UnknownGap& gap, OutputBatch& output) final;
+  /// Writes an `onFlowState` script tag for `overdue`, and for an `idle` that ends it.
+  void write_flow_state(FlowState state, OutputBatch& output) final;
 
  protected:
   /// Called once, before the first tag.
@@ -32,6 +35,7 @@ class FlvViewerEncoder : public ViewerEncoder {
   uint32_t timestamp_ms_ = 0;
   bool carries_video_ = false;
   bool carries_audio_ = false;
+  bool is_overdue_ = false;
 };
 
 }  // namespace zephyr

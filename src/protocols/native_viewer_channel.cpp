@@ -24,6 +24,19 @@ void NativeViewerChannel::write_gap(const Gap& gap, OutputBatch& output) {
   write_control(message, output);
 }
 
+void NativeViewerChannel::write_unknown_gap(const UnknownGap& gap, OutputBatch& output) {
+  EdgeMessage message;
+  to_proto(gap.epoch, message.mutable_unknown_gap()->mutable_epoch());
+  message.mutable_unknown_gap()->set_reason(std::to_underlying(gap.reason));
+  write_control(message, output);
+}
+
+void NativeViewerChannel::write_flow_state(FlowState state, OutputBatch& output) {
+  EdgeMessage message;
+  message.mutable_flow_status()->set_state(std::to_underlying(state));
+  write_control(message, output);
+}
+
 void NativeViewerChannel::write_stream_state(const Epoch& epoch, StreamState state,
                                              OutputBatch& output) {
   EdgeMessage message;

@@ -15,6 +15,8 @@ class NativeViewerChannel final : public ViewerEncoder {
   void write_frame(const StreamFrame& entry, OutputBatch& output) override;
   void write_decode_only_frame(const StreamFrame& entry, OutputBatch& output) override;
   void write_gap(const Gap& gap, OutputBatch& output) override;
+  void write_unknown_gap(const UnknownGap& gap, OutputBatch& output) override;
+  void write_flow_state(FlowState state, OutputBatch& output) override;
   void write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output) override;
 
   std::unique_ptr<Subscription> subscription;

@@ -89,6 +89,7 @@ void Relay::run_until_stopped() {
 
 void Relay::run_iteration() {
   tasks_.run_tasks(clock_);
+  const TimePoint input_time = edge_.get_input_time();
   edge_.consume_commands([this](WorkerIndex worker, std::span<EdgeCommand> commands) {
     core_.handle_commands(worker, commands, clock_.get_time());
   });
@@ -97,6 +98,7 @@ void Relay::run_iteration() {
   const auto [now, backlog_age] = socket_.receive_datagrams(
       [this](auto... arguments) { core_.handle_datagram(arguments...); }, clock_);
   core_.set_backlog_age(backlog_age);
+  core_.set_input_delayed(input_time < now - EdgeServer::max_input_delay);
   has_backlog_ = backlog_age > 0us;
   update_status(now);
   admin_api_.get_tracer().advance_time(now);

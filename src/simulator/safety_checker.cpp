@@ -14,6 +14,8 @@ SharedBytes SafetyChecker::create_payload(StreamId stream, const Epoch& epoch,
                   [state = sent_frames_.size()]() mutable { return state = mix_bits(state + 1); });
   sent_frames_.push_back({stream, epoch, sequence, time, epoch < accepted_epochs_[stream],
                           SharedBytes(std::move(payload))});
+  std::vector<Duration>& send_times = send_times_[{stream, epoch}];
+  send_times.resize(std::max<size_t>(send_times.size(), sequence.value + 1), time);
   return sent_frames_.back().payload;
 }
 
@@ -69,8 +71,45 @@ void SafetyChecker::check_frame(NodeId node, const Frame& frame, Duration time) 
   check_position(node, frame.stream, frame.epoch, frame.sequence, frame.sequence);
 }
 
+std::span<const Duration> SafetyChecker::check_sent_count(StreamId stream, const Epoch& epoch,
+                                                          FrameSequence end) const {
+  const auto session = send_times_.find({stream, epoch});
+  const auto times = session == send_times_.end() ? std::span<const Duration>() : session->second;
+  if (end.value > times.size()) {
+    throw_error("order: a report names frame {} of session {}, which sent only {} frames",
+                end.value - 1, format_epoch(epoch), times.size());
+  }
+  return times;
+}
+
 void SafetyChecker::check_gap(NodeId node, const Gap& gap) {
+  check_sent_count(gap.stream, gap.epoch, gap.last + 1);
   check_position(node, gap.stream, gap.epoch, gap.first, gap.last);
+}
+
+void SafetyChecker::check_watermark(NodeId node, const ReceivedWatermark& received,
+                                    Duration issue_time) const {
+  const Watermark& watermark = received.watermark;
+  const std::span<const Duration> send_times =
+      check_sent_count(received.stream, watermark.epoch, watermark.end);
+  if (const auto position = next_positions_.find({node, received.stream});
+      position != next_positions_.end()) {
+    const auto& [epoch, next] = position->second;
+    if (watermark.epoch < epoch ||
+        watermark.end != (watermark.epoch == epoch ? next : FrameSequence{})) {
+      throw_error("order: a watermark ends at frame {} of session {}; expected frame {} of {}",
+                  watermark.end.value, format_epoch(watermark.epoch), next.value,
+                  format_epoch(epoch));
+    }
+  }
+  // The edge's timer allows for the same error of the clock translation as for a frame.
+  if (checks_deadlines_ && watermark.state != SessionState::interrupted &&
+      watermark.end.value < send_times.size() &&
+      send_times[watermark.end.value] + frame_deadline < issue_time + relay_frame_deadline) {
+    throw_error("deadline: a watermark of {} s hides frame {} of session {}, sent at {} s",
+                to_seconds(issue_time), watermark.end.value, format_epoch(watermark.epoch),
+                to_seconds(send_times[watermark.end.value]));
+  }
 }
 
 void SafetyChecker::check_acknowledgement(const SegmentId& id, const SharedBytes& bytes,

@@ -28,7 +28,12 @@ class SafetyChecker {
   void reset_viewer(NodeId node, StreamId stream) { next_positions_.erase({node, stream}); }
   /// Frames and gaps must cover consecutive positions; a frame must be intact and on time.
   void check_frame(NodeId node, const Frame& frame, Duration time);
+  /// A gap names only frames that were sent.
   void check_gap(NodeId node, const Gap& gap);
+  /// A watermark follows the viewer's last position and names only frames that were sent. An idle
+  /// or closed one keeps the edge from reporting overdue frames, so it must omit none that was sent
+  /// by `issue_time`.
+  void check_watermark(NodeId node, const ReceivedWatermark& received, Duration issue_time) const;
 
   /// `bytes` is empty if the edge chose the segment's boundaries.
   void check_acknowledgement(const SegmentId& id, const SharedBytes& bytes, Duration time);
@@ -59,11 +64,16 @@ class SafetyChecker {
 
   /// Returns the frame that has `payload`, unless it is superseded or of another stream.
   [[nodiscard]] const SentFrame& check_payload(StreamId stream, const SharedBytes& payload) const;
+  /// Returns the send times of the session's frames, of which there must be `end` or more.
+  std::span<const Duration> check_sent_count(StreamId stream, const Epoch& epoch,
+                                             FrameSequence end) const;
   void check_position(NodeId node, StreamId stream, const Epoch& epoch, FrameSequence first,
                       FrameSequence last);
 
   bool checks_deadlines_ = true;
   std::vector<SentFrame> sent_frames_;
+  /// By sequence number.
+  std::map<std::pair<StreamId, Epoch>, std::vector<Duration>> send_times_;
   std::map<StreamId, Epoch> accepted_epochs_;
   std::map<std::pair<NodeId, StreamId>, std::pair<Epoch, FrameSequence>> next_positions_;
   std::map<SegmentId, Acknowledgement> acknowledgements_;

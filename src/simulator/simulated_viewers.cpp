@@ -60,6 +60,11 @@ void SimulatedViewers::handle_core_event(NodeId node, const CoreEvent& event) {
     if (viewers_.contains({node, reported->gap.stream})) {
       checker_.check_gap(node, reported->gap);
     }
+  } else if (const auto* reached = std::get_if<WatermarkReached>(&event)) {
+    if (viewers_.contains({node, reached->received.stream})) {
+      const Duration age = simulation_.get_node_time(node) - reached->received.time;
+      checker_.check_watermark(node, reached->received, simulation_.get_time() - age);
+    }
   } else if (const auto* listed = std::get_if<SegmentsListed>(&event)) {
     handle_listing(*listed);
   } else if (const auto* fetched = std::get_if<SegmentFetched>(&event)) {

@@ -10,9 +10,9 @@ namespace zephyr {
 namespace {
 
 /// The magic and the format version. The file ends with the SHA-256 digest of all that precedes it.
-constexpr std::string_view file_header = "zephyr-history 2\n";
-/// Version 1 has no arrival times in `NodeHomeLoad`.
-constexpr std::string_view version_1_header = "zephyr-history 1\n";
+constexpr std::string_view file_header = "zephyr-history 3\n";
+/// Version 2 differs only in that its viewer logs have no unknown gaps and no flow states.
+constexpr std::string_view version_2_header = "zephyr-history 2\n";
 
 // Each overload lists a type's fields once, for both `RecordWriter` and `RecordReader`.
 void visit_fields(auto& visit, NodeId& value) {
@@ -121,7 +121,7 @@ class RecordWriter {
 
 class RecordReader {
  public:
-  RecordReader(ByteSpan input, bool is_version_1) : reader_(input), is_version_1_(is_version_1) {}
+  explicit RecordReader(ByteSpan input) : reader_(input) {}
 
   void operator()(auto&... values) { (read_value(values), ...); }
   [[nodiscard]] bool is_complete() const {
@@ -158,16 +158,8 @@ class RecordReader {
       read_value(values[reader_.read_varint()]);
     }
   }
-  void read_value(NodeHomeLoad& value) {
-    if (is_version_1_) {
-      (*this)(value.site, value.stream, value.peak_count);
-    } else {
-      visit_fields(*this, value);
-    }
-  }
 
   ByteReader reader_;
-  bool is_version_1_;
 };
 
 template <typename T>
@@ -209,10 +201,9 @@ void write_run_record(const std::filesystem::path& path, RunRecord& record) {
 
 RunRecord read_run_record(const std::filesystem::path& path) {
   const std::string text = read_file(path);
-  const bool is_version_1 = text.starts_with(version_1_header);
-  if (!(is_version_1 || text.starts_with(file_header)) ||
+  if (!(text.starts_with(version_2_header) || text.starts_with(file_header)) ||
       text.size() < file_header.size() + sizeof(Digest)) {
-    throw_error("{} is not a history file of version 1 or 2; write one with `zephyr run --history`",
+    throw_error("{} is not a history file of version 2 or 3; write one with `zephyr run --history`",
                 path.string());
   }
   const ByteSpan content = to_byte_span(text).first(text.size() - sizeof(Digest));
@@ -220,7 +211,7 @@ RunRecord read_run_record(const std::filesystem::path& path) {
     throw_error("{} is truncated or corrupt: its checksum does not match", path.string());
   }
   RunRecord record;
-  RecordReader reader(content.subspan(file_header.size()), is_version_1);
+  RecordReader reader(content.subspan(file_header.size()));
   reader(record);
   if (!reader.is_complete()) {
     throw_error("{} is malformed", path.string());

@@ -12,6 +12,9 @@ inline constexpr Duration max_stall = 1s;
 inline constexpr Duration max_reconnect = 2s;
 /// Added to the keyframe interval, gives the time after which a new viewer expects frames.
 inline constexpr Duration join_allowance = 1s;
+/// From the send of a lost frame to its gap or the overdue state: the deadline, the 150 ms of a
+/// publisher's backlog that precede the ingest time, and 100 ms for timers and the last mile.
+inline constexpr Duration max_report_delay = frame_deadline + 250ms;
 
 struct AcceptedSession {
   const SessionHistory* history = nullptr;

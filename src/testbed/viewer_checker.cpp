@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "testbed/viewer_reports.h"
 #include "testbed/wait_checker.h"
 
 namespace zephyr {
@@ -17,6 +18,7 @@ struct FrameOutcome {
   GapReason gap_reason = GapReason::expired;
   /// Every frame from a keyframe up to this one, exclusive, arrived as a decode-only frame.
   bool follows_decode_only_frames = false;
+  /// Of the frame or its report.
   Duration receive_time{};
 };
 
@@ -58,10 +60,11 @@ class ViewerChecker {
                              stream_.group->keyframe_interval + join_allowance;
     expected_begin_ = arrivals_.latest_start;
     read_events();
+    const ViewerReports reports(stream_, events_);
 
     FrameCounts counts;
     for (size_t session = 0; session < outcomes_.size(); ++session) {
-      counts += count_frames(session, exceptions);
+      counts += count_frames(session, exceptions, reports);
     }
     check_waits(stream_, viewer, exceptions, arrivals_, findings_);
     return counts;
@@ -115,11 +118,13 @@ class ViewerChecker {
         edge_site = event.edge.site;
         continue;
       }
+      if (event.type == ViewerEvent::Type::flow_state ||
+          event.type == ViewerEvent::Type::unknown_gap) {
+        continue;
+      }
       const std::optional<size_t> session = stream_.find_session(event.epoch);
       if (event.type == ViewerEvent::Type::gap) {
-        if (session) {
-          mark_gap(event, outcomes_[*session]);
-        }
+        mark_gap(event, session ? outcomes_[*session] : std::span<FrameOutcome>());
       } else if (!session) {
         report_frame(Promise::single_publisher, event, "belongs to no accepted session");
       } else if (event.first.value >= outcomes_[*session].size()) {
@@ -148,12 +153,19 @@ class ViewerChecker {
     }
   }
 
-  static void mark_gap(const ViewerEvent& gap, std::vector<FrameOutcome>& outcomes) {
+  void mark_gap(const ViewerEvent& gap, std::span<FrameOutcome> outcomes) {
+    if (gap.last.value >= outcomes.size()) {
+      report_violation(
+          Promise::order, gap.time,
+          fmt::format("a gap names frames {} to {} of session {}, which sent only {} frames",
+                      gap.first.value, gap.last.value, format_epoch(gap.epoch), outcomes.size()));
+    }
     for (size_t index = gap.first.value; index <= gap.last.value && index < outcomes.size();
          ++index) {
       if (outcomes[index].status == FrameOutcome::Status::absent) {
         outcomes[index].status = FrameOutcome::Status::reported;
         outcomes[index].gap_reason = gap.gap_reason;
+        outcomes[index].receive_time = gap.time;
       }
     }
   }
@@ -214,7 +226,8 @@ class ViewerChecker {
   }
 
   /// Judges each frame of a session that the viewer expects, and fills the rest of `arrivals_`.
-  FrameCounts count_frames(size_t session_index, const ViewerExceptions& exceptions) {
+  FrameCounts count_frames(size_t session_index, const ViewerExceptions& exceptions,
+                           const ViewerReports& reports) {
     const AcceptedSession& session = stream_.accepted_sessions[session_index];
     const std::vector<SentFrame>& frames = session.history->frames;
     const std::vector<TimeRange> excused_ranges = exceptions.list_excused_send_times(session);
@@ -235,7 +248,18 @@ class ViewerChecker {
       }
       const bool is_due = send_time + frame_deadline <= viewer_->leave_time;
       const bool is_expected = is_due && send_time < excused_range->begin;
-      const FrameOutcome& outcome = outcomes_[session_index][sequence];
+      FrameOutcome& outcome = outcomes_[session_index][sequence];
+      if (outcome.status == FrameOutcome::Status::absent) {
+        apply_report(reports.find_covering_report(session_index, {sequence}), outcome);
+      }
+      // A fault excuses the loss of a frame, but not the lack of a report to a viewer that has
+      // started.
+      const bool needs_report =
+          is_expected || (!arrivals_.frames.empty() && arrivals_.frames.front().time <= send_time &&
+                          !exceptions.is_report_excused(session, send_time));
+      if (needs_report && is_unreported(outcome, send_time, is_expected, reports)) {
+        unreported_sequences.push_back(sequence);
+      }
       const bool is_on_time = outcome.status == FrameOutcome::Status::on_time;
       if (outcome.follows_decode_only_frames) {
         decoder.has_picture = true;
@@ -260,13 +284,30 @@ class ViewerChecker {
       findings_.frames_by_time[step] += frame_counts;
       if (outcome.status == FrameOutcome::Status::reported) {
         ++findings_.gap_frame_counts.at(std::to_underlying(outcome.gap_reason));
-      } else if (outcome.status == FrameOutcome::Status::absent &&
-                 send_time + viewer_drain_time <= viewer_->leave_time) {
-        unreported_sequences.push_back(sequence);
       }
     }
     report_unreported_frames(*session.history, unreported_sequences);
     return counts;
+  }
+
+  static void apply_report(const ViewerEvent* report, FrameOutcome& outcome) {
+    if (report != nullptr) {
+      outcome.status = FrameOutcome::Status::reported;
+      outcome.gap_reason = report->gap_reason;
+      outcome.receive_time = report->time;
+    }
+  }
+
+  /// True if a lost frame had neither a gap nor the overdue state by `max_report_delay`, or if it
+  /// `is_expected` and no report covers it in the end.
+  [[nodiscard]] bool is_unreported(const FrameOutcome& outcome, Duration send_time,
+                                   bool is_expected, const ViewerReports& reports) const {
+    const bool is_absent = outcome.status == FrameOutcome::Status::absent;
+    const Duration report_time = send_time + max_report_delay;
+    const bool is_report_late =
+        outcome.status == FrameOutcome::Status::reported && outcome.receive_time > report_time;
+    return (is_absent || is_report_late) && send_time + viewer_drain_time <= viewer_->leave_time &&
+           ((is_absent && is_expected) || !reports.was_overdue({send_time, report_time}));
   }
 
   /// Adds one violation for each run of consecutive `sequences`.
@@ -279,7 +320,7 @@ class ViewerChecker {
       }
       report_violation(
           Promise::deadline, session.frames[sequences[first]].get_send_time(),
-          fmt::format("frames {} to {} of session {} were neither delivered nor reported as a gap",
+          fmt::format("frames {} to {} of session {} were neither delivered nor reported in time",
                       sequences[first], sequences[last], format_epoch(session.epoch)));
     }
   }

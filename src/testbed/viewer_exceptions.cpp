@@ -83,6 +83,11 @@ std::vector<TimeRange> ViewerExceptions::list_excused_send_times(
   return ranges;
 }
 
+bool ViewerExceptions::is_report_excused(const AcceptedSession& session, Duration send_time) const {
+  return send_time >= session.successor_connect_time - frame_deadline ||
+         is_reading_paused(send_time) || is_reading_paused(send_time + frame_deadline);
+}
+
 WaitMeasurement ViewerExceptions::measure_wait(TimeRange wait) const {
   WaitMeasurement measurement;
   Duration covered_begin = wait.begin;

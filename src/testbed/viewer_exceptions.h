@@ -29,6 +29,10 @@ class ViewerExceptions {
   [[nodiscard]] std::vector<TimeRange> list_excused_send_times(
       const AcceptedSession& session) const;
 
+  /// The part of those of which the viewer need not even be told: the session was superseded, or
+  /// the viewer did not read.
+  [[nodiscard]] bool is_report_excused(const AcceptedSession& session, Duration send_time) const;
+
   [[nodiscard]] WaitMeasurement measure_wait(TimeRange wait) const;
 
   /// False if no wait can have `WaitMeasurement::has_edge_failure`.

@@ -9,7 +9,15 @@ namespace {
 // An entry starts with a varint. If its low bit is 0, the entry is an intact frame with the next
 // sequence number, and the other bits are the time since the previous entry. Otherwise the other
 // bits are one of these tags, and a signed time difference follows.
-enum Tag : uint8_t { tag_epoch, tag_frame, tag_gap, tag_edge, tag_decode_only_frame };
+enum Tag : uint8_t {
+  tag_epoch,
+  tag_frame,
+  tag_gap,
+  tag_edge,
+  tag_decode_only_frame,
+  tag_unknown_gap,
+  tag_flow_state
+};
 
 constexpr uint8_t intact_flag = 1;
 constexpr uint8_t ingest_time_flag = 2;
@@ -66,6 +74,17 @@ void ViewerLog::record_gap(const Gap& gap, Duration time) {
   writer.write_uint<1>(std::to_underlying(gap.reason));
 }
 
+void ViewerLog::record_unknown_gap(const UnknownGap& gap, Duration time) {
+  write_epoch_change(gap.epoch);
+  write_header(tag_unknown_gap, time);
+  ByteWriter(bytes_).write_uint<1>(std::to_underlying(gap.reason));
+}
+
+void ViewerLog::record_flow_state(FlowState state, Duration time) {
+  write_header(tag_flow_state, time);
+  ByteWriter(bytes_).write_uint<1>(std::to_underlying(state));
+}
+
 void ViewerLog::record_edge(NodeId edge, Duration time) {
   write_header(tag_edge, time);
   ByteWriter(bytes_).write_uint<2>(pack_node_id(edge));
@@ -107,6 +126,12 @@ void ViewerLog::decode_events(std::vector<ViewerEvent>& events) const {
       event.type = ViewerEvent::Type::decode_only_frame;
       event.first = event.last = {reader.read_varint()};
       event.is_intact = reader.read_uint<1>() == intact_flag;
+    } else if (tag == tag_unknown_gap) {
+      event.type = ViewerEvent::Type::unknown_gap;
+      event.gap_reason = static_cast<GapReason>(reader.read_uint<1>());
+    } else if (tag == tag_flow_state) {
+      event.type = ViewerEvent::Type::flow_state;
+      event.flow_state = static_cast<FlowState>(reader.read_uint<1>());
     } else if (tag == tag_edge) {
       event.type = ViewerEvent::Type::edge;
       event.edge = unpack_node_id(reader.read_uint<2>());

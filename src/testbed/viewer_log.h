@@ -9,7 +9,7 @@ namespace zephyr {
 
 /// One entry of a `ViewerLog`.
 struct ViewerEvent {
-  enum class Type : uint8_t { frame, gap, edge, decode_only_frame };
+  enum class Type : uint8_t { frame, gap, edge, decode_only_frame, unknown_gap, flow_state };
 
   Type type = Type::frame;
   Duration time{};
@@ -20,6 +20,7 @@ struct ViewerEvent {
   bool is_intact = true;
   std::optional<Duration> ingest_time;
   GapReason gap_reason = GapReason::expired;
+  FlowState flow_state = FlowState::flowing;
   NodeId edge;
 };
 
@@ -35,6 +36,8 @@ class ViewerLog {
   void record_decode_only_frame(const Epoch& epoch, FrameSequence sequence, Duration time,
                                 bool is_intact);
   void record_gap(const Gap& gap, Duration time);
+  void record_unknown_gap(const UnknownGap& gap, Duration time);
+  void record_flow_state(FlowState state, Duration time);
   /// The subscription was sent to `edge`: at the start, and after each failover.
   void record_edge(NodeId edge, Duration time);
 

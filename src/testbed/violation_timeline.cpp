@@ -95,6 +95,12 @@ void ViolationTimelines::add_viewer_events(const Clients& clients, const ViewerH
     } else if (event.type == ViewerEvent::Type::gap) {
       output.emplace(event.time, fmt::format("gap {} to {} of attempt {}", event.first.value,
                                              event.last.value, event.epoch.attempt));
+    } else if (event.type == ViewerEvent::Type::unknown_gap) {
+      output.emplace(event.time,
+                     fmt::format("gap of unknown length of attempt {}", event.epoch.attempt));
+    } else if (event.type == ViewerEvent::Type::flow_state) {
+      output.emplace(event.time,
+                     fmt::format("stream is {}", get_flow_state_name(event.flow_state)));
     } else if (event.time == time || !is_inner_frame(events, index)) {
       output.emplace(event.time, describe_frame(clients.sessions, event));
     }

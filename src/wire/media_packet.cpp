@@ -8,8 +8,8 @@ namespace {
 /// Holds the headers of a frame without a codec configuration.
 constexpr size_t typical_header_bytes = 96;
 
-/// Bounds a sequence number or a count, so that their sum cannot overflow.
-uint64_t read_frame_number(ByteReader& reader) {
+/// Bounds a sequence number, a count or a duration, so that a sum cannot overflow.
+uint64_t read_bounded_varint(ByteReader& reader) {
   const uint64_t value = reader.read_varint();
   if (value >> 62 != 0) {
     reader.invalidate();
@@ -34,17 +34,17 @@ BodyList build_frame_bodies(const BodyPrefix& prefix, const Frame& frame,
                                frame.media.payload.get_span(), max_fragment_bytes);
 }
 
-SharedBytes build_gap_notice_body(const BodyPrefix& prefix, const GapNotice& notice) {
+SharedBytes build_watermark_body(const BodyPrefix& prefix, const Watermark& watermark) {
   Bytes body;
   ByteWriter writer(body);
   write_body_prefix(writer, prefix);
-  write_epoch(writer, notice.epoch);
-  writer.write_varint(notice.first.value);
-  writer.write_varint(notice.count);
-  writer.write_uint<1>(std::to_underlying(notice.reason));
-  if (notice.is_final) {
-    writer.write_uint<1>(1);
-  }
+  write_epoch(writer, watermark.epoch);
+  writer.write_varint(watermark.first_skipped.value);
+  writer.write_varint(watermark.end - watermark.first_skipped);
+  writer.write_uint<1>(std::to_underlying(watermark.skip_reason));
+  writer.write_uint<1>(watermark.state == SessionState::closed ? 1 : 0);
+  writer.write_uint<1>(std::to_underlying(watermark.state));
+  writer.write_varint(watermark.silence.count());
   return SharedBytes(std::move(body));
 }
 
@@ -52,20 +52,30 @@ std::optional<FrameFragment> parse_frame_fragment(const SharedBytes& body) {
   ByteReader reader(body.get_span());
   read_body_prefix(reader);
   FrameFragment fragment{
-      read_epoch(reader), {read_frame_number(reader)}, read_fragment(reader, body)};
+      read_epoch(reader), {read_bounded_varint(reader)}, read_fragment(reader, body)};
   return reader.is_valid() ? std::optional(std::move(fragment)) : std::nullopt;
 }
 
-std::optional<GapNotice> parse_gap_notice(const SharedBytes& body) {
+std::optional<Watermark> parse_watermark(const SharedBytes& body) {
   ByteReader reader(body.get_span());
   read_body_prefix(reader);
-  const GapNotice notice{read_epoch(reader),
-                         {read_frame_number(reader)},
-                         read_frame_number(reader),
-                         static_cast<GapReason>(reader.read_uint<1>()),
-                         !reader.get_remaining().empty() && reader.read_uint<1>() != 0};
-  const bool is_valid = reader.is_valid() && notice.reason <= GapReason::overload;
-  return is_valid ? std::optional(notice) : std::nullopt;
+  Watermark watermark{read_epoch(reader), {read_bounded_varint(reader)}};
+  watermark.end = watermark.first_skipped + read_bounded_varint(reader);
+  watermark.skip_reason = static_cast<GapReason>(reader.read_uint<1>());
+  // The previous release reads and writes no field after the flag of a closed session. It sends an
+  // empty range only at a session's end.
+  if (!reader.get_remaining().empty() && reader.read_uint<1>() != 0) {
+    watermark.state = SessionState::closed;
+  } else if (watermark.end == watermark.first_skipped) {
+    watermark.state = SessionState::interrupted;
+  }
+  if (!reader.get_remaining().empty()) {
+    watermark.state = static_cast<SessionState>(reader.read_uint<1>());
+    watermark.silence = Duration(read_bounded_varint(reader));
+  }
+  const bool is_valid = reader.is_valid() && watermark.skip_reason <= GapReason::overload &&
+                        watermark.state <= SessionState::closed;
+  return is_valid ? std::optional(watermark) : std::nullopt;
 }
 
 }  // namespace zephyr

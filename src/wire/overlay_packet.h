@@ -41,7 +41,7 @@ void write_nodes_header(ByteWriter& writer, std::span<const NodeIndex> nodes);
 /// Invalidates `reader` for another version or a malformed header.
 OverlayHeader read_overlay_header(ByteReader& reader);
 
-enum class BodyType : uint8_t { frame_fragment, gap_notice, message_fragment };
+enum class BodyType : uint8_t { frame_fragment, watermark, message_fragment };
 
 /// The start of every body: all that a transit node reads of it.
 struct BodyPrefix {

@@ -6,6 +6,9 @@ from .check_timing import MAX_RECONNECT_S, is_flv_edge_failed
 from .history import History, Viewer, Violation, has_edge_failed, is_single_failure
 from .record import Event
 
+# A frame has the time of its arrival, and a gap that of its recording.
+MAX_RECORDING_DELAY_S = 0.1
+
 
 def check_broadcast_ends(history: History) -> Iterator[Violation]:
     """A frame was ingested if any viewer received it or a later one."""
@@ -22,6 +25,7 @@ def check_broadcast_ends(history: History) -> Iterator[Violation]:
             if (
                 missing_count > 0 and is_report_required(history, viewer, frame)
                 and not any(covers_last_frame(gap, frame, missing_count) for gap in gaps)
+                and not has_unknown_end(viewer, frame)
             ):
                 detail = f"{missing_count} frames after {frame}"
                 yield Violation("deadline", "unreported_last_frames", frame["time"], detail)
@@ -44,6 +48,17 @@ def covers_last_frame(gap: Event, frame: Event, missing_count: int) -> bool:
     """An FLV gap has no position."""
     return "epoch" not in frame or (
         gap["epoch"] == frame["epoch"] and gap["last"] >= frame["sequence"] + missing_count
+    )
+
+
+def has_unknown_end(viewer: Viewer, frame: Event) -> bool:
+    """Return whether a gap of unknown length comes between `frame` and the next frame."""
+    next_time = next(f["time"] for f in viewer.list_frames() if f["time"] >= frame["time"]
+                     and f["session"] != frame["session"])
+    return any(
+        frame["time"] <= gap["time"] <= next_time + MAX_RECORDING_DELAY_S
+        and gap.get("epoch") == frame.get("epoch")
+        for gap in viewer.unknown_gaps
     )
 
 

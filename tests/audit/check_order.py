@@ -16,6 +16,7 @@ def check_order(history: History) -> Iterator[Violation]:
         yield from check_keyframes(history, viewer)
         if viewer.protocol in NATIVE_VIEWER_PROTOCOLS:
             yield from check_sequence_numbers(viewer)
+            yield from check_gap_numbers(history, viewer)
         if viewer.protocol == "library":
             for event in viewer.disconnections:
                 yield Violation("stall", "library_viewer_exit", event["time"], str(event))
@@ -74,6 +75,14 @@ def check_keyframes(history: History, viewer: Viewer) -> Iterator[Violation]:
             yield Violation("order", "missing_keyframe", event["time"], str(event))
         if frame_type != FrameType.AUDIO:
             session_id, has_gap = event["session"], False
+
+
+def check_gap_numbers(history: History, viewer: Viewer) -> Iterator[Violation]:
+    """A gap names no frame that was not sent. Only a native publisher knows its frames' numbers."""
+    sessions = [session for session in history.accepted_sessions if session.protocol == "native"]
+    for gap in (event for event in viewer.events if event["kind"] == "gap"):
+        if any(s.epoch == gap["epoch"] and gap["last"] >= len(s.send_times) for s in sessions):
+            yield Violation("order", "unsent_frame_in_gap", gap["time"], str(gap))
 
 
 def check_sequence_numbers(viewer: Viewer) -> Iterator[Violation]:

@@ -60,7 +60,7 @@ def record_tag(
     stream: StreamContext, viewer_id: int, tag_type: int, timestamp_ms: int, body: bytes
 ) -> None:
     if tag_type == SCRIPT and b"onGap" in body:
-        stream.recorder.write_event("gap", viewer=viewer_id)
+        stream.recorder.write_event("gap" if b"first" in body else "unknown_gap", viewer=viewer_id)
     elif tag_type in (VIDEO, AUDIO) and body[1] == MEDIA_PACKET:
         frame_type, payload = FrameType.AUDIO, body[AUDIO_HEADER_BYTES:]
         if tag_type == VIDEO:

@@ -71,6 +71,9 @@ class Viewer:
     end_time: float = math.inf
     # The events viewer_connect, frame and gap, in order.
     events: list[Event] = field(default_factory=list)
+    # These name no position, so they are not in `events` and excuse no hole within a session.
+    unknown_gaps: list[Event] = field(default_factory=list)
+    flow_states: list[Event] = field(default_factory=list)
     connections: list[Event] = field(default_factory=list)
     disconnections: list[Event] = field(default_factory=list)
     # By the index in `events` of the event that follows them.
@@ -146,6 +149,10 @@ class History:
             self.viewers[event["viewer"]].end_time = time
         elif kind == "viewer_disconnect":
             self.viewers[event["viewer"]].disconnections.append(event)
+        elif kind == "unknown_gap":
+            self.viewers[event["viewer"]].unknown_gaps.append(event)
+        elif kind == "flow_state":
+            self.viewers[event["viewer"]].flow_states.append(event)
         elif kind == "decode_only_frame":
             viewer = self.viewers[event["viewer"]]
             viewer.decode_only_frames.setdefault(len(viewer.events), []).append(event)

@@ -55,6 +55,12 @@ class NativeViewer:
                 self.position = epoch, last
                 self.write_event("gap", epoch=epoch, first=first, last=last, reason=reason)
                 request_keyframe(connection)
+            elif delivery.control_type == native.UNKNOWN_GAP:
+                epoch = native.decode_epoch(delivery.message.get_message(1))
+                self.write_event("unknown_gap", epoch=epoch, reason=delivery.message.get_integer(2))
+            elif delivery.control_type == native.FLOW_STATUS:
+                state = native.FLOW_STATES[delivery.message.get_integer(1)]
+                self.write_event("flow_state", state=state)
 
     def record_frame(self, connection: native.NativeConnection, delivery: native.Delivery) -> None:
         reader = Reader(delivery.body)

@@ -149,6 +149,9 @@ VIOLATIONS: dict[str, list[Mutation]] = {
         replace_with_decode_only_frames,
         update_events({"viewer": NATIVE_VIEWER}, protocol="native_live_only"),
     ],
+    "order/unsent_frame_in_gap": [
+        update_events(select_frame(NATIVE_VIEWER, 199), kind="gap", first=199, last=200),
+    ],
     "deadline/unreported_gap": [remove_frame(FLV_VIEWER, 5)],
     "deadline/omitted_sequence": [remove_frame(NATIVE_VIEWER, 5)],
     "deadline/late_frame": [LATE_FRAME],
@@ -240,6 +243,15 @@ def test_last_frames_of_an_ended_broadcast_must_be_reported(viewer: int) -> None
     for last, is_violation in ((198, viewer == NATIVE_VIEWER), (199, False)):
         gap = insert_event("gap", 8.1, viewer=viewer, epoch=[1, 7, 0, 9], first=198, last=last)
         assert (rule in find_rules(*loss, end, gap)) == is_violation
+    epoch = {"epoch": [1, 7, 0, 9]} if viewer == NATIVE_VIEWER else {}
+    for time, is_violation in ((5, True), (8.1, False), (9, True)):
+        gap = insert_event("unknown_gap", time, viewer=viewer, **epoch)
+        assert (rule in find_rules(*loss, end, gap)) == is_violation
+
+
+def test_unknown_gap_excuses_no_hole_within_a_session() -> None:
+    gap = insert_event("unknown_gap", 0.32, viewer=NATIVE_VIEWER, epoch=[1, 7, 0, 9])
+    assert "deadline/omitted_sequence" in find_rules(remove_frame(NATIVE_VIEWER, 5), gap)
 
 
 def test_overlapping_faults_excuse_only_time() -> None:

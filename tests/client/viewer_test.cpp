@@ -52,6 +52,12 @@ class ViewerTest : public ScriptedEdgeTest, private ViewerListener {
     });
   }
 
+  void send_flow_state(const std::string& address, FlowState state) {
+    send_control(address, [&](auto& message) {
+      message.mutable_flow_status()->set_state(std::to_underlying(state));
+    });
+  }
+
   void start_handover() {
     start_viewer({"a", "b"});
     send_frame("a", {0, true});
@@ -70,6 +76,7 @@ class ViewerTest : public ScriptedEdgeTest, private ViewerListener {
   std::optional<Viewer> viewer;
   bool overrides_decode_only_acceptance = true;
   std::vector<std::string> events;
+  std::vector<FlowState> flow_states;
   Duration last_frame_age{};
 
  private:
@@ -82,6 +89,12 @@ class ViewerTest : public ScriptedEdgeTest, private ViewerListener {
   void handle_gap(const Gap& gap, TimePoint /*now*/) override {
     events.push_back(
         fmt::format("{}:{}-{}", gap.epoch.generation, gap.first.value, gap.last.value));
+  }
+  void handle_unknown_gap(const UnknownGap& gap, TimePoint /*now*/) override {
+    events.push_back(fmt::format("{}:unknown", gap.epoch.generation));
+  }
+  void handle_flow_state(FlowState state, TimePoint /*now*/) override {
+    flow_states.push_back(state);
   }
   [[nodiscard]] bool accepts_decode_only_frames() const override {
     return overrides_decode_only_acceptance || ViewerListener::accepts_decode_only_frames();
@@ -408,7 +421,54 @@ TEST_F(ViewerTest, ReportsFramesMissedInFailoverBeforeFirstFrame) {
   advance_time(2s);
   start_draining("a");
   send_frame("b", {60, true});
-  EXPECT_THAT(events, ElementsAre(testing::StartsWith("1:0-59"), "1:60"));
+  EXPECT_THAT(events, ElementsAre("1:unknown", "1:60"));
+}
+
+TEST_F(ViewerTest, ReportsOneUnknownGapOfTheCurrentSessionFromTwoEdges) {
+  const auto send_unknown_gap = [&](const std::string& address) {
+    send_control(address, [](auto& message) {
+      to_proto(Epoch{1}, message.mutable_unknown_gap()->mutable_epoch());
+    });
+  };
+  start_handover();
+  send_unknown_gap("a");
+  send_unknown_gap("b");
+  send_frame("a", {0, true, 2});
+  send_unknown_gap("b");
+  EXPECT_THAT(events, ElementsAre("1:0", "1:unknown", "2:0"));
+}
+
+TEST_F(ViewerTest, ReportsOverdueFramesWithoutItsEdge) {
+  start_viewer({"a"});
+  send_frame("a", {.is_keyframe = true, .age = 100ms});
+  edges["a"].is_paused = true;
+  advance_time(390ms);
+  EXPECT_THAT(flow_states, ElementsAre(FlowState::flowing));
+  advance_time(20ms);
+  EXPECT_THAT(flow_states, ElementsAre(FlowState::flowing, FlowState::overdue));
+}
+
+TEST_F(ViewerTest, StaysIdleUntilItsEdgeFails) {
+  start_viewer({"a", "b"});
+  send_frame("a", {0, true});
+  send_flow_state("a", FlowState::idle);
+  advance_time(5s);
+  EXPECT_THAT(std::exchange(flow_states, {}), ElementsAre(FlowState::flowing, FlowState::idle));
+  reset_connection("a");
+  advance_time(300ms);
+  send_flow_state("b", FlowState::idle);
+  EXPECT_THAT(flow_states, ElementsAre(FlowState::overdue, FlowState::idle));
+  EXPECT_THAT(events, ElementsAre("1:0"));
+}
+
+TEST_F(ViewerTest, LateFrameEndsTheIdleState) {
+  start_viewer({"a"});
+  send_frame("a", {0, true});
+  send_flow_state("a", FlowState::idle);
+  advance_time(5s);
+  send_frame("a", {.sequence = 1, .age = 1s});
+  advance_time(20ms);
+  EXPECT_EQ(flow_states.back(), FlowState::overdue);
 }
 
 }  // namespace

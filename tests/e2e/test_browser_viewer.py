@@ -59,6 +59,7 @@ import("/web/zephyr.js").then(({ Viewer }) => new Viewer({
   stream: "show",
   onFrame: ({ sequence }) => events.push(`frame ${sequence}`),
   onGap: ({ first, last }) => events.push(`gap ${first}-${last}`),
+  onUnknownGap: ({ reason }) => events.push(`unknown gap ${reason}`),
   onError: () => events.push("error"),
 }));
 """
@@ -148,7 +149,7 @@ def run_failover(browser, wait_ms, silent_count):
 def test_viewer_reports_frames_missed_before_its_first_edge_failed(start_relay, browser):
     browser.get(start_relay().get_http_url())
     events = run_failover(browser, wait_ms=2100, silent_count=0)
-    assert events == ["error", "gap 3000-4999", "frame 5000"]
+    assert events == ["error", "unknown gap failover", "frame 5000"]
 
 
 def test_viewer_passes_silent_edges_without_waiting_for_their_timeouts(start_relay, browser):

@@ -12,8 +12,8 @@ from scenario_tools import assert_promises_held, write_small_scenario
 
 STREAM = "europe.show"
 CLIP_DURATION_S = 6
-# After the end of a session, until its last gap notice has expired.
-GAP_NOTICE_DURATION_S = 3.5
+# After the end of a session, until its last watermark has expired.
+END_WATERMARK_DURATION_S = 3.5
 
 
 @pytest.fixture(scope="module")
@@ -83,7 +83,7 @@ def test_isolated_edge_reports_last_frames_as_gap(start_cluster, start_client, w
     wait_until(lambda: "kbit/s" in viewer.read_log(), description="two seconds arrive")
     cluster.apply_fault(type="partition", sides=sides)
     assert_exit_code(publisher, 0)
-    time.sleep(GAP_NOTICE_DURATION_S)
+    time.sleep(END_WATERMARK_DURATION_S)
     cluster.apply_fault(type="heal", sides=sides)
     assert_exit_code(viewer, 0)
     assert re.search(r"frames; [1-9]\d* in gaps", viewer.read_log())

@@ -85,6 +85,7 @@ class LoopbackCore {
   struct Stream {
     std::set<WorkerIndex> workers;
     Epoch epoch;
+    FrameSequence end;
     PublisherId publisher{};
     WorkerIndex publisher_worker = 0;
   };
@@ -108,7 +109,13 @@ class LoopbackCore {
       server_.post_event(stream.publisher_worker,
                          PublisherClosed{stream.publisher, CloseReason::superseded,
                                          "a newer session holds the stream"});
+      const Watermark watermark{stream.epoch, stream.end, stream.end, GapReason::expired,
+                                SessionState::closed};
+      for (const WorkerIndex subscriber : stream.workers) {
+        server_.post_event(subscriber, WatermarkReached{{command.name.get_id(), watermark}});
+      }
     }
+    stream.end = {};
     ++stream.epoch.generation;
     stream.publisher = command.publisher;
     stream.publisher_worker = worker;
@@ -118,7 +125,8 @@ class LoopbackCore {
 
   void handle_command(WorkerIndex /*worker*/, PublishFrame& command) {
     if (const auto iterator = publishers_.find(command.publisher); iterator != publishers_.end()) {
-      const Stream& stream = streams_[iterator->second];
+      Stream& stream = streams_[iterator->second];
+      stream.end = command.sequence + 1;
       const auto frame = std::make_shared<Frame>(Frame{
           iterator->second, stream.epoch, command.sequence, command.ingest_time, command.media});
       for (const WorkerIndex subscriber : stream.workers) {

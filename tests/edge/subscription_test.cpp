@@ -27,15 +27,15 @@ TEST(SubscriptionTest, ReportsFramesPublishedDuringLateJoin) {
   worker.advance_time(4s);
   worker.deliver_frame(1, 9000);
   worker.deliver_frame(1, 9001, keyframe);
-  EXPECT_THAT(viewer.events, ElementsAre("1:5000-9000 expired", "1:9001"));
+  EXPECT_THAT(viewer.events, ElementsAre("1:unknown expired", "1:9000-9000 expired", "1:9001"));
 }
 
-TEST(SubscriptionTest, ExtendsFirstGapOfLateJoin) {
+TEST(SubscriptionTest, CountsNoFramesFromBeforeLateJoin) {
   VirtualWorker worker;
   const RecordingViewer& viewer = worker.add_viewer();
   worker.advance_time(4s);
   worker.deliver_gap(1, 120, 121, GapReason::expired);
-  EXPECT_THAT(viewer.events, ElementsAre("1:0-121 expired"));
+  EXPECT_THAT(viewer.events, ElementsAre("1:unknown expired", "1:121-121 expired"));
 }
 
 TEST(SubscriptionTest, OmitsGapBeforeFirstFrameOfTimelyJoin) {
@@ -86,8 +86,8 @@ TEST(SubscriptionTest, RequestsNoKeyframeForLostEndOfPreviousSession) {
   worker.deliver_frame(1, 0, keyframe);
   worker.advance_time(1s);
   worker.commands.clear();
-  worker.deliver_gap(1, 1, 30, GapReason::failover);
-  EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:1-30 failover"));
+  worker.deliver_frame(2, 0, keyframe);
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:unknown failover", "2:0"));
   EXPECT_EQ(worker.count_keyframe_requests(), 0);
 }
 
@@ -155,10 +155,12 @@ TEST(SubscriptionTest, PrecedesNewSessionWithFetchedReferenceFrames) {
                    worker.make_frame(generation, 2)});
     worker.deliver_frame(generation, 3);
   }
-  EXPECT_THAT(viewer.events, ElementsAre("2:0-2 failover", "decode 0", "decode 2", "2:3",
-                                         "3:0-2 expired", "decode 0", "decode 2", "3:3"));
+  EXPECT_THAT(viewer.events,
+              ElementsAre("1:unknown failover", "2:0-2 failover", "decode 0", "decode 2", "2:3",
+                          "2:unknown failover", "3:0-2 expired", "decode 0", "decode 2", "3:3"));
   EXPECT_THAT(other_viewer.events,
-              ElementsAre("2:0-2 failover", "2:3-3 failover", "3:0-2 failover", "3:3-3 failover"));
+              ElementsAre("1:unknown failover", "2:0-2 failover", "2:3-3 failover",
+                          "2:unknown failover", "3:0-2 failover", "3:3-3 failover"));
 }
 
 TEST(SubscriptionTest, SendsReferenceFramesToResumedViewerOnlyIfItLacksFirstKeyframe) {
@@ -182,7 +184,8 @@ TEST(SubscriptionTest, SendsReferenceFramesUpToNewestVideoFrame) {
   worker.deliver_frame(2, 2);
   const RecordingViewer& viewer = worker.add_viewer(
       {.resume_after = FramePosition{{1}, {9}}, .accepts_decode_only_frames = true});
-  EXPECT_THAT(viewer.events, ElementsAre("2:0-1 failover", "decode 0", "decode 1", "2:2"));
+  EXPECT_THAT(viewer.events,
+              ElementsAre("1:unknown failover", "2:0-1 failover", "decode 0", "decode 1", "2:2"));
 }
 
 TEST(SubscriptionTest, ReleasesReferenceFramesAtNextKeyframe) {
@@ -294,7 +297,7 @@ TEST(SubscriptionTest, ReportsEvictedTailOfEndedStream) {
   viewer.is_blocked = true;
   worker.deliver_frame(1, 1);
   worker.deliver_frame(1, 2);
-  worker.deliver_state(1, StreamState::ended);
+  worker.deliver_state(1, StreamState::ended, 3);
   worker.advance_time(5s);
   worker.table.evict_expired_entries(worker.now);
   viewer.unblock(worker.now);
@@ -318,7 +321,7 @@ TEST(SubscriptionTest, ReportsMissingLastFramesOnlyToViewersThatHaveStarted) {
   worker.advance_time(10s);
   const RecordingViewer& new_viewer = worker.add_viewer();
   worker.deliver_state(1, StreamState::ended, 9);
-  worker.expire_closed_sessions();
+  worker.advance_time(frame_deadline);
   const RecordingViewer& resumed_viewer = worker.add_viewer({.resume_after = {{{1}, {5}}}});
   EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:1-8 expired", "ended"));
   EXPECT_THAT(new_viewer.events, ElementsAre("ended"));
@@ -343,7 +346,7 @@ TEST(SubscriptionTest, FollowsNewSessionFromItsKeyframeAndIgnoresOldOne) {
   worker.deliver_frame(2, 1, keyframe);
   worker.deliver_frame(1, 1, keyframe);
   worker.deliver_frame(2, 1, keyframe);
-  EXPECT_THAT(viewer.events, ElementsAre("1:0", "2:0-0 expired", "2:1"));
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:unknown failover", "2:0-0 expired", "2:1"));
 }
 
 TEST(SubscriptionTest, ResumesAudioOfNewSessionWhoseFirstKeyframeIsLost) {
@@ -357,8 +360,8 @@ TEST(SubscriptionTest, ResumesAudioOfNewSessionWhoseFirstKeyframeIsLost) {
   worker.deliver_frame(2, 4, {.track = Track::audio});
   worker.deliver_frame(2, 5, keyframe);
   worker.deliver_frame(2, 6);
-  EXPECT_THAT(viewer.events,
-              ElementsAre("1:0", "2:0-1 expired", "2:2", "2:3-3 expired", "2:4", "2:5", "2:6"));
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:unknown failover", "2:0-1 expired", "2:2",
+                                         "2:3-3 expired", "2:4", "2:5", "2:6"));
 }
 
 TEST(SubscriptionTest, RebasesBothTracksOfNewSessionByOneOffset) {
@@ -407,8 +410,11 @@ TEST(SubscriptionTest, CoversEverySequenceOnceUnderRandomLossAndCongestion) {
       }
     }
     viewer.unblock(worker.now);
-    std::vector<uint64_t> expected(sequence);
-    std::iota(expected.begin(), expected.end(), 0);
+    // The positions of frames that are evicted before the viewer's first write are unknown.
+    const uint64_t first =
+        viewer.events.front().starts_with("1:unknown") ? viewer.covered_sequences.at(0) : 0;
+    std::vector<uint64_t> expected(sequence - first);
+    std::iota(expected.begin(), expected.end(), first);
     RC_ASSERT(viewer.covered_sequences == expected);
   }));
 }

@@ -11,6 +11,8 @@ namespace zephyr {
 /// Records a frame as `GENERATION:SEQUENCE` and a gap as `GENERATION:FIRST-LAST REASON`.
 class RecordingViewer final : public WriteTarget, public ViewerEncoder {
  public:
+  static constexpr std::array reasons{"expired", "overload", "slow", "failover"};
+
   using WriteTarget::WriteTarget;
 
   void flush_output(TimePoint now) override {
@@ -40,12 +42,20 @@ class RecordingViewer final : public WriteTarget, public ViewerEncoder {
   }
 
   void write_gap(const Gap& gap, OutputBatch& /*output*/) override {
-    constexpr const char* reasons[] = {"expired", "overload", "slow", "failover"};
     events.push_back(fmt::format("{}:{}-{} {}", gap.epoch.generation, gap.first.value,
                                  gap.last.value, reasons[std::to_underlying(gap.reason)]));
     for (uint64_t sequence = gap.first.value; sequence <= gap.last.value; ++sequence) {
       covered_sequences.push_back(sequence);
     }
+  }
+
+  void write_unknown_gap(const UnknownGap& gap, OutputBatch& /*output*/) override {
+    events.push_back(fmt::format("{}:unknown {}", gap.epoch.generation,
+                                 reasons[std::to_underlying(gap.reason)]));
+  }
+
+  void write_flow_state(FlowState state, OutputBatch& /*output*/) override {
+    flow_states.push_back(state);
   }
 
   void write_stream_state(const Epoch& /*epoch*/, StreamState state,
@@ -57,6 +67,7 @@ class RecordingViewer final : public WriteTarget, public ViewerEncoder {
   bool is_congested = false;
   TimePoint flush_time;
   std::vector<std::string> events;
+  std::vector<FlowState> flow_states;
   std::vector<StreamFrame> frames;
   std::vector<uint64_t> covered_sequences;
   std::unique_ptr<Subscription> subscription;
@@ -97,16 +108,22 @@ struct VirtualWorker {
     advance_time({});
   }
 
-  void expire_closed_sessions() {
-    advance_time(relay_frame_deadline);
-    table.expire_closed_sessions(now);
+  void deliver_watermark(uint64_t generation, uint64_t end, SessionState state,
+                         Duration silence = {}) {
+    get_stream().set_watermark(
+        {name.get_id(), {{generation}, {end}, {end}, GapReason::expired, state, silence}, now},
+        now);
     advance_time({});
   }
 
   void advance_time(Duration duration) {
     const TimePoint end_time = now + duration;
-    while (scheduler.get_next_wakeup() <= end_time) {
-      now = std::max(now, scheduler.get_next_wakeup());
+    const auto get_next_wakeup = [&] {
+      return std::min(scheduler.get_next_wakeup(), table.get_next_wakeup());
+    };
+    while (get_next_wakeup() <= end_time) {
+      now = std::max(now, get_next_wakeup());
+      table.advance_time(now);
       scheduler.flush_next(now);
     }
     now = end_time;

@@ -40,7 +40,8 @@ class FrameOrdererTest : public ::testing::Test {
     return add_fragment(make_fragments(sequence, options).at(0));
   }
 
-  /// Returns the events since the last call, as `ATTEMPT:SEQUENCE` or `ATTEMPT:gap FIRST-LAST`.
+  /// Returns the events since the last call, as `ATTEMPT:SEQUENCE`, `ATTEMPT:gap FIRST-LAST` or
+  /// `ATTEMPT:watermark END`.
   std::vector<std::string> take_events() {
     std::vector<std::string> texts;
     for (const MediaEvent& event : std::exchange(events, {})) {
@@ -48,12 +49,20 @@ class FrameOrdererTest : public ::testing::Test {
         texts.push_back(fmt::format("{}:{} {}-{}", gap->epoch.attempt,
                                     gap->reason == GapReason::overload ? "overload" : "gap",
                                     gap->first.value, gap->last.value));
+      } else if (const auto* const received = std::get_if<ReceivedWatermark>(&event)) {
+        texts.push_back(fmt::format("{}:watermark {}", received->watermark.epoch.attempt,
+                                    received->watermark.end.value));
       } else {
         const Frame& frame = *std::get<FramePtr>(event);
         texts.push_back(fmt::format("{}:{}", frame.epoch.attempt, frame.sequence.value));
       }
     }
     return texts;
+  }
+
+  void add_idle_watermark(uint64_t end, Duration silence) {
+    orderer.add_watermark(
+        {first_epoch, {end}, {end}, GapReason::expired, SessionState::idle, silence}, now, now);
   }
 
   void start_at_keyframe() {
@@ -122,37 +131,48 @@ TEST_F(FrameOrdererTest, WaitsForTheFirstFrameAfterAPauseOfThePublisher) {
   EXPECT_EQ(orderer.get_next_wakeup(), now - 40ms + relay_frame_deadline);
 }
 
-TEST_F(FrameOrdererTest, EstimatesTheLostEndOfASessionWithoutAFinalNotice) {
+TEST_F(FrameOrdererTest, NamesNoFrameAfterTheLastKnownOneOfASession) {
   start_with_interval(40ms);
-  orderer.add_gap_notice({first_epoch, {11}, 0}, now, now);
-  add_frame_at(2s, 0, second_epoch);
-  EXPECT_THAT(take_events(), ElementsAre("0:gap 11-60", "1:0"));
-}
-
-TEST_F(FrameOrdererTest, ReportsNoGapAfterAClosedSession) {
-  start_with_interval(40ms);
-  orderer.add_gap_notice({.epoch = first_epoch, .first = {11}, .is_final = true}, now, now);
   add_frame_at(2s, 0, second_epoch);
   EXPECT_THAT(take_events(), ElementsAre("1:0"));
 }
 
-TEST_F(FrameOrdererTest, ReportsNoGapAtAPromptHandover) {
-  start_with_interval(40ms);
-  orderer.add_gap_notice({first_epoch, {11}, 0}, now, now);
-  add_frame_at(300ms, 0, second_epoch);
-  EXPECT_THAT(take_events(), ElementsAre("1:0"));
+TEST_F(FrameOrdererTest, EmitsAWatermarkOnlyDirectlyAfterItsLastFrame) {
+  start_at_keyframe();
+  add_idle_watermark(2, 90ms);
+  EXPECT_THAT(take_events(), IsEmpty());
+  add_frame(1);
+  add_idle_watermark(2, 90ms);
+  add_frame(2);
+  add_idle_watermark(2, 90ms);
+  EXPECT_THAT(take_events(), ElementsAre("0:1", "0:watermark 2", "0:watermark 2", "0:2"));
 }
 
-TEST_F(FrameOrdererTest, EstimatesTheLostEndIfTheNextSessionOvertakesTheEndNotice) {
-  start_with_interval(40ms);
-  add_frame_at(100ms, 0, second_epoch);
-  EXPECT_THAT(take_events(), ElementsAre("0:gap 11-12", "1:0"));
+TEST_F(FrameOrdererTest, WaitsForNoFrameThatHasExpiredByTheWatermarksSilence) {
+  start_at_keyframe();
+  add_idle_watermark(3, 1s);
+  EXPECT_THAT(take_events(), ElementsAre("0:gap 1-2", "0:watermark 3"));
 }
 
-TEST_F(FrameOrdererTest, KeepsANoticeThatStartsAtAnIncompleteFrame) {
+TEST_F(FrameOrdererTest, JoinStartsAtHistoryThatAWatermarkOvertakes) {
+  add_idle_watermark(21, 100ms);
+  add_frame(20, {.is_keyframe = true});
+  add_idle_watermark(21, 100ms);
+  EXPECT_THAT(take_events(), ElementsAre("0:20", "0:watermark 21"));
+}
+
+TEST_F(FrameOrdererTest, LaterWatermarkExtendsTheSkippedFrames) {
+  start_at_keyframe();
+  orderer.add_watermark({first_epoch, {2}, {4}, GapReason::overload}, now, now);
+  orderer.add_watermark({first_epoch, {2}, {9}, GapReason::overload}, now, now);
+  add_frame(1);
+  EXPECT_THAT(take_events(), ElementsAre("0:1", "0:overload 2-8"));
+}
+
+TEST_F(FrameOrdererTest, KeepsAWatermarkThatStartsAtAnIncompleteFrame) {
   start_at_keyframe();
   add_fragment(make_fragments(1, {.size_bytes = 500})[1]);
-  orderer.add_gap_notice({first_epoch, {0}, 4}, now, now);
+  orderer.add_watermark({first_epoch, {0}, {4}}, now, now);
   orderer.advance_time(now + frame_deadline);
   EXPECT_THAT(take_events(), ElementsAre("0:gap 1-1", "0:gap 2-3"));
 }
@@ -177,7 +197,7 @@ TEST_F(FrameOrdererTest, ReportsLateAndMalformedFramesAsGaps) {
 TEST_F(FrameOrdererTest, NewerEpochEndsTheOlderOneAndStartsAtZero) {
   start_at_keyframe();
   add_frame(2);
-  orderer.add_gap_notice({first_epoch, {3}, 0}, now, now);
+  orderer.add_watermark({first_epoch, {3}, {3}}, now, now);
   add_frame(1, {.epoch = second_epoch});
   EXPECT_THAT(take_events(), ElementsAre("0:gap 1-1", "0:2"));
   EXPECT_FALSE(add_frame(3));
@@ -215,18 +235,18 @@ TEST_F(FrameOrdererTest, OnlyTheFirstKeyframeSkipsMissingFrames) {
   EXPECT_THAT(take_events(), IsEmpty());
 }
 
-TEST_F(FrameOrdererTest, GapNoticeKeepsItsPositionAndDelaysNothing) {
+TEST_F(FrameOrdererTest, WatermarkKeepsItsPositionAndDelaysNothing) {
   start_at_keyframe();
-  orderer.add_gap_notice({first_epoch, {2}, 3, GapReason::overload}, now, now);
+  orderer.add_watermark({first_epoch, {2}, {5}, GapReason::overload}, now, now);
   add_frame(5);
   EXPECT_THAT(take_events(), IsEmpty());
   add_frame(1);
   EXPECT_THAT(take_events(), ElementsAre("0:1", "0:overload 2-4", "0:5"));
 }
 
-TEST_F(FrameOrdererTest, EmptyNoticeRevealsALossAtTheEnd) {
+TEST_F(FrameOrdererTest, WatermarkRevealsALossAtTheEnd) {
   start_at_keyframe();
-  orderer.add_gap_notice({first_epoch, {3}, 0}, now, now);
+  orderer.add_watermark({first_epoch, {3}, {3}}, now, now);
   orderer.advance_time(orderer.get_next_wakeup());
   EXPECT_THAT(take_events(), ElementsAre("0:gap 1-2"));
   EXPECT_EQ(orderer.get_next_wakeup(), never);
@@ -276,7 +296,8 @@ TEST(FrameOrdererPropertyTest, EmitsExactlyTheCompleteFramesUnderLossDuplication
       }
     };
     orderer.add_frame(make_test_frame(0, start, {.size_bytes = 0, .is_keyframe = true}), start);
-    orderer.add_gap_notice({first_epoch, {frame_count}, 0}, get_ingest_time(frame_count), start);
+    orderer.add_watermark({first_epoch, {frame_count}, {frame_count}}, get_ingest_time(frame_count),
+                          start);
     for (const auto& [time, fragment] : arrivals) {
       run_timers(time);
       orderer.add_fragment(fragment, get_ingest_time(fragment.sequence.value), time);

@@ -88,24 +88,33 @@ TEST(FragmentTest, RejectsAConflictingCount) {
   EXPECT_FALSE(buffer.is_complete());
 }
 
-TEST(MediaPacketTest, ParsesAFinalGapNotice) {
-  const GapNotice notice{.epoch = second_epoch, .first = {300}, .is_final = true};
-  EXPECT_EQ(parse_gap_notice(build_gap_notice_body({.type = BodyType::gap_notice}, notice)),
-            notice);
+SharedBytes encode_watermark(const Watermark& watermark) {
+  return build_watermark_body({.type = BodyType::watermark}, watermark);
 }
 
-TEST(MediaPacketTest, ParsesAGapNoticeButNoPrefixOfIt) {
-  const GapNotice notice{second_epoch, {300}, 7, GapReason::overload};
-  const SharedBytes body = build_gap_notice_body({.type = BodyType::gap_notice}, notice);
-  EXPECT_EQ(parse_gap_notice(body), notice);
-  for (size_t size = 0; size < body.size(); ++size) {
-    EXPECT_FALSE(parse_gap_notice(body.get_slice(0, size))) << size;
+TEST(MediaPacketTest, ParsesAWatermarkInEveryState) {
+  for (const SessionState state : {SessionState::sending, SessionState::idle,
+                                   SessionState::interrupted, SessionState::closed}) {
+    const Watermark watermark{second_epoch, {300}, {307}, GapReason::overload, state, 2s};
+    EXPECT_EQ(parse_watermark(encode_watermark(watermark)), watermark);
+  }
+}
+
+TEST(MediaPacketTest, ParsesThePreviousReleasesGapNoticesButNoPrefixOfThem) {
+  for (const auto& [watermark, omitted_byte_count] :
+       {std::pair{Watermark{second_epoch, {300}, {307}, GapReason::overload}, 3},
+        {{second_epoch, {300}, {300}, GapReason::expired, SessionState::interrupted}, 3},
+        {{second_epoch, {300}, {300}, GapReason::expired, SessionState::closed}, 2}}) {
+    const SharedBytes body = encode_watermark(watermark);
+    EXPECT_EQ(parse_watermark(body.get_slice(0, body.size() - omitted_byte_count)), watermark);
+    for (size_t size = 0; size < body.size() - 3; ++size) {
+      EXPECT_FALSE(parse_watermark(body.get_slice(0, size))) << size;
+    }
   }
 }
 
 TEST(MediaPacketTest, RejectsARangeThatOverflows) {
-  EXPECT_FALSE(parse_gap_notice(
-      build_gap_notice_body({.type = BodyType::gap_notice}, {first_epoch, {1}, UINT64_MAX})));
+  EXPECT_FALSE(parse_watermark(encode_watermark({first_epoch, {1}, {0}})));
 }
 
 TEST(FragmentBufferTest, ContentDoesNotKeepThePacketsMemoryAllocated) {

@@ -74,6 +74,10 @@ struct TestOverlay::Node final : DatagramSink, BackboneListener {
     record_range(gap.stream, gap.first, gap.last).gaps.push_back(gap);
   }
 
+  void handle_watermark(const ReceivedWatermark& received) override {
+    logs[received.stream].watermarks.push_back(received);
+  }
+
   void handle_network_change(TimePoint /*now*/) override {}
 
   StreamLog& record_range(StreamId stream, FrameSequence first, FrameSequence last) {

@@ -25,6 +25,7 @@ struct TestLink {
 struct StreamLog {
   std::vector<uint64_t> sequences;
   std::vector<Gap> gaps;
+  std::vector<ReceivedWatermark> watermarks;
   /// On the overlay's clock.
   Duration max_stall{};
   Duration max_ingest_time_error{};

@@ -5,7 +5,7 @@
 
 namespace zephyr {
 
-/// What channels carry: overlay headers, routes, fragments, frames, gaps and advertisements.
+/// What channels carry: overlay headers, routes, fragments, frames, watermarks and advertisements.
 void run_fuzz_input(ByteSpan input) {
   const SharedBytes body(to_bytes(input));
   ByteReader reader(input);
@@ -18,7 +18,7 @@ void run_fuzz_input(ByteSpan input) {
     require_property(read_route(encoded_reader) == header.route, "a route round-trips");
     prune_route(header.route, collect_destinations(header.route));
   }
-  parse_gap_notice(body);
+  parse_watermark(body);
   std::ignore = parse_media_frame(body);
   if (const auto message = parse_message<proto::link_state::Advertisement>(input)) {
     from_proto(*message);

@@ -49,6 +49,27 @@ TEST_F(SafetyCheckerTest, RejectsADuplicateAndAnUnreportedGap) {
   EXPECT_NO_THROW(make_delivery(send_frame(old_epoch, 7))());
 }
 
+TEST_F(SafetyCheckerTest, RejectsAGapThatNamesAnUnsentFrame) {
+  make_delivery(send_frame(old_epoch, 0))();
+  EXPECT_THAT([&] { checker_.check_gap(node, Gap(stream, old_epoch, {1}, {1})); },
+              violates_promise("order"));
+}
+
+TEST_F(SafetyCheckerTest, RejectsAWatermarkThatHidesOrInventsAFrame) {
+  const auto make_watermark = [&](uint64_t end) {
+    return [this, end] {
+      checker_.check_watermark(
+          node, {stream, {old_epoch, {end}, {end}, GapReason::expired, SessionState::idle}}, 1s);
+    };
+  };
+  make_delivery(send_frame(old_epoch, 0))();
+  EXPECT_NO_THROW(make_watermark(1)());
+  EXPECT_THAT(make_watermark(2), violates_promise("order"));
+  send_frame(old_epoch, 1);
+  EXPECT_THAT(make_watermark(1), violates_promise("deadline"));
+  EXPECT_THAT(make_watermark(2), violates_promise("order"));
+}
+
 TEST_F(SafetyCheckerTest, RejectsAlteredAndLateFrames) {
   Frame frame = send_frame(old_epoch, 0);
   EXPECT_THAT(make_delivery(frame, 501ms), violates_promise("deadline"));

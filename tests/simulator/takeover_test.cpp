@@ -82,6 +82,8 @@ class TakeoverTest : public testing::Test, public SimulationListener {
         first_session_gap_end_ = reported->gap.last + 1;
       }
       ++gap_count_;
+    } else if (const auto* reached = std::get_if<WatermarkReached>(&event)) {
+      watermark_count_ += reached->received.watermark.end.value > 0 ? 1 : 0;
     } else if (const auto* delivered = std::get_if<FrameDelivered>(&event)) {
       configuration_count_ += delivered->frame->media.configuration ? 1 : 0;
       if (delivered->frame->epoch.attempt == 1) {
@@ -97,6 +99,8 @@ class TakeoverTest : public testing::Test, public SimulationListener {
   MediaFrame media_{.payload = SharedBytes(Bytes(100))};
   size_t configuration_count_ = 0;
   size_t gap_count_ = 0;
+  /// Of sessions that have sent a frame.
+  size_t watermark_count_ = 0;
   FrameSequence first_session_gap_end_;
   std::map<NodeId, FrameSequence> end_sequences_;
   /// For each viewer, the first frame that it received of the second session.
@@ -160,21 +164,23 @@ TEST_F(TakeoverTest, RepeatsTheConfigurationOnlyOnTheFirstAudioFrames) {
   EXPECT_EQ(configuration_count_, 1 + 20);
 }
 
-TEST_F(TakeoverTest, ReportsTheFramesThatAStalledIngestNodeNeverSent) {
+TEST_F(TakeoverTest, NamesNoFrameThatAStalledIngestNodeNeverRead) {
   start_watched_sessions("sin", "fra");
   simulation_.pause_node(get_node("sin"), 5s);
   send_frames_for(1500ms);
-  const FrameSequence sent_end = sessions_[PublisherId{0}].next_sequence;
   start_sessions("bkk");
   send_frames_for(5s);
-  EXPECT_GE(first_session_gap_end_.value, sent_end.value);
-  EXPECT_LE(first_session_gap_end_.value, sent_end.value + frame_deadline / frame_interval);
+  EXPECT_FALSE(first_frames_.empty());
+  EXPECT_EQ(first_session_gap_end_.value, 0);
+  // Without one, the edge ends the session with an unknown gap.
+  EXPECT_EQ(watermark_count_, 0);
 }
 
 TEST_F(TakeoverTest, ReportsTheLastFramesOfASessionThatClosesWithoutLeases) {
   start_watched_sessions("sin", "sin");
   simulation_.set_node_isolated(get_node("sin"), true);
   send_frames_for(2s);
+  EXPECT_EQ(watermark_count_, 0) << "a session with held frames is not idle";
   simulation_.submit_command(get_node("sin"), ClosePublisher{PublisherId{0}});
   simulation_.run_for(3s);
   EXPECT_EQ(first_session_gap_end_.value, sessions_[PublisherId{0}].next_sequence.value);

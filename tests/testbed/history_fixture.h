@@ -78,6 +78,10 @@ class HistoryFixture : public testing::Test {
   /// Delivers the first session, apart from a reported gap from `begin` up to `end`.
   void deliver_frames_with_gap(uint64_t begin, uint64_t end) {
     deliver_frames(0, begin);
+    if (const Duration deadline = frame_interval * (begin - 1) + frame_deadline;
+        deadline < frame_interval * end + normal_latency) {
+      get_log().record_flow_state(FlowState::overdue, deadline);
+    }
     get_log().record_gap({.epoch = history.sessions[0].epoch, .first = {begin}, .last = {end - 1}},
                          frame_interval * end + normal_latency);
     deliver_frames(end);

@@ -102,15 +102,15 @@ TEST_F(ReportTest, HistoryFilePreservesReportAndDetectsTruncation) {
 }
 
 // The file is a run of scenarios/small.toml; the expected values are from that run's report.
-TEST(HistoryFileTest, ReadsVersion1) {
-  RunRecord record = read_run_record(ZEPHYR_SOURCE_DIR "/tests/testbed/data/version-1.history");
+TEST(HistoryFileTest, ReadsVersion2) {
+  RunRecord record = read_run_record(ZEPHYR_SOURCE_DIR "/tests/testbed/data/version-2.history");
   const Scenario scenario = parse_scenario(record.scenario_text, record.scenario_name);
   record.history.streams = Workload(scenario).list_streams();
   const Report report = create_report(scenario, record);
   EXPECT_EQ(report["on_time_ratio"], 1);
   EXPECT_EQ(report["segments"]["acknowledged"], 30);
-  EXPECT_EQ(report["home_directory_messages"], 7);
-  EXPECT_NEAR(report["relay_cpu_s"].get<double>(), 3.4, 0.05);
+  EXPECT_EQ(report["home_directory_messages"], 8);
+  EXPECT_NEAR(report["relay_cpu_s"].get<double>(), 3.16, 0.05);
 }
 
 }  // namespace

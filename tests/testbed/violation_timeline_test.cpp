@@ -17,8 +17,8 @@ TEST_F(ViolationTimelineTest, ListsConnectionsAndFramesAroundStall) {
               testing::ElementsAre(
                   "0.000 publisher connects to sin/0", "0.000 sin/0 accepts attempt 0",
                   "0.000 viewer subscribes at fra/0", "2.060 frame 49 of attempt 0, 100 ms old",
-                  "3.300 gap 50 to 79 of attempt 0", "3.300 frame 80 of attempt 0, 100 ms old",
-                  "11.000 viewer leaves"));
+                  "2.460 stream is overdue", "3.300 gap 50 to 79 of attempt 0",
+                  "3.300 frame 80 of attempt 0, 100 ms old", "11.000 viewer leaves"));
 }
 
 }  // namespace

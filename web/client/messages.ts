@@ -25,9 +25,15 @@ const CODECS = ["none", "opaque", "h264", "hevc", "av1", "aac", "opus", "mp3"] a
 const GAP_REASONS = ["expired", "overload", "slow_viewer", "failover"] as const;
 const STREAM_STATES = ["unknown", "claimed", "live", "ended"] as const;
 const CLOSE_REASON_REJECTED = 2n;
+const FLOW_STATE_IDLE = 1n;
 
 export type Codec = (typeof CODECS)[number];
 export type GapReason = (typeof GAP_REASONS)[number];
+/**
+ * `idle`: the publisher is silent or absent, and no frame is missing. `overdue`: for a whole
+ * deadline, neither a frame nor a proof of the publisher's silence has arrived.
+ */
+export type FlowState = "flowing" | "idle" | "overdue";
 export type StreamState = (typeof STREAM_STATES)[number];
 
 /** A publisher session. Epochs compare lexicographically, and the greater one is the newer. */
@@ -61,11 +67,17 @@ export interface Frame extends Position {
   payload: Uint8Array;
 }
 
-/** Frames `first` to `last` inclusive that will not be delivered. */
+/** Frames `first` to `last` inclusive, all of which were sent, will not be delivered. */
 export interface Gap {
   epoch: Epoch;
   first: number;
   last: number;
+  reason: GapReason;
+}
+
+/** An unknown number of frames of `epoch`, possibly none, will not be delivered. */
+export interface UnknownGap {
+  epoch: Epoch;
   reason: GapReason;
 }
 
@@ -85,6 +97,8 @@ export type EdgeMessage =
   | { type: "frame"; frame: Frame }
   | { type: "decode_only_frame"; frame: Frame }
   | { type: "gap"; gap: Gap }
+  | { type: "unknown_gap"; gap: UnknownGap }
+  | { type: "flow_state"; state: FlowState }
   | { type: "state"; state: StreamState }
   | { type: "pong"; clientTimeMs: number; edgeTimeMs: number }
   | { type: "edge_status"; isUnavailable: boolean }
@@ -182,13 +196,27 @@ function readFrame(reader: ByteReader): Frame {
   };
 }
 
+function decodeEpoch(epoch: ProtobufMessage): Epoch {
+  return [epoch.getInteger(1), epoch.getInteger(2), epoch.getInteger(3), epoch.getInteger(4)];
+}
+
+function decodeGapReason(value: bigint): GapReason {
+  return GAP_REASONS[Number(value)] ?? "expired";
+}
+
 function decodeGap(report: ProtobufMessage): Gap {
-  const epoch = report.getMessage(1);
   return {
-    epoch: [epoch.getInteger(1), epoch.getInteger(2), epoch.getInteger(3), epoch.getInteger(4)],
+    epoch: decodeEpoch(report.getMessage(1)),
     first: Number(report.getInteger(2)),
     last: Number(report.getInteger(3)),
-    reason: GAP_REASONS[Number(report.getInteger(4))] ?? "expired",
+    reason: decodeGapReason(report.getInteger(4)),
+  };
+}
+
+function decodeUnknownGap(report: ProtobufMessage): UnknownGap {
+  return {
+    epoch: decodeEpoch(report.getMessage(1)),
+    reason: decodeGapReason(report.getInteger(2)),
   };
 }
 
@@ -220,6 +248,14 @@ const CONTROL_DECODERS = new Map<number, (body: ProtobufMessage) => EdgeMessage>
     }),
   ],
   [15, (message) => ({ type: "play_grant", grant: message.getText(1) })],
+  [11, (report) => ({ type: "unknown_gap", gap: decodeUnknownGap(report) })],
+  [
+    12,
+    (status) => ({
+      type: "flow_state",
+      state: status.getInteger(1) === FLOW_STATE_IDLE ? "idle" : "overdue",
+    }),
+  ],
 ]);
 
 /** Parses one WebSocket message, or throws a `RangeError`. */

@@ -1,13 +1,16 @@
 import type { EdgeConnection } from "./edge_connection";
 import { EdgeConnector } from "./edge_connector";
+import { FlowReporter } from "./flow_reporter";
 import {
   type EdgeMessage,
   type Epoch,
+  type FlowState,
   type Frame,
   type Gap,
   type GapReason,
   type Position,
   type StreamState,
+  type UnknownGap,
   compareEpochs,
   encodeKeyframeRequest,
   encodeSubscribe,
@@ -16,10 +19,9 @@ import {
 /** A frame that is older on arrival becomes a gap. */
 export const FRAME_DEADLINE_MS = 500;
 const KEYFRAME_REQUEST_INTERVAL_MS = 500;
-/** The limits of a timely join, and the bound of a late join's gap; see src/base/late_join.h. */
+/** The limits of a timely join; see src/base/late_join.h. */
 const MAX_JOIN_DELAY_MS = 1000;
 const MAX_CONNECT_DELAY_MS = 200;
-const MIN_FRAME_INTERVAL_MS = 1;
 
 export interface ViewerOptions {
   /** HTTP URLs of edges, best first. The viewer learns further ones from /v1/edges. */
@@ -39,6 +41,17 @@ export interface ViewerOptions {
   /** Needs `onDecodeOnlyFrame`, and is the default with it. */
   usesFastStart?: boolean;
   onGap?: (gap: Gap) => void;
+  /**
+   * Frames that have no known sequence numbers were lost: at a late join, or at the end of a
+   * session whose ingest node has failed.
+   */
+  onUnknownGap?: (gap: UnknownGap) => void;
+  /**
+   * The state has changed; it starts as `idle`. It is `overdue` from the deadline of the last frame
+   * on, unless the publisher is known to be silent, and `flowing` before the next frame. Frames that
+   * prove to be lost follow in `onGap` or `onUnknownGap`.
+   */
+  onFlowState?: (state: FlowState) => void;
   onStreamState?: (state: StreamState) => void;
   /** The viewer has subscribed at `edgeUrl`. */
   onEdgeChange?: (edgeUrl: string) => void;
@@ -52,12 +65,15 @@ export interface ViewerOptions {
  */
 export class Viewer {
   private readonly connector: EdgeConnector;
+  private readonly flow: FlowReporter;
   private connection?: EdgeConnection;
   private readonly startTimeMs = performance.now();
   /** The current edge cannot know how long the viewer has waited. */
   private isSubscriptionLate = false;
   /** The first frame that is neither delivered nor in a gap. */
   private next?: Position;
+  /** No frame has followed the last unknown gap, which another edge may repeat. */
+  private isInUnknownGap = false;
   private isDecodable = false;
   /** No keyframe or video frame of the current session has been delivered. */
   private lacksFirstKeyframe = true;
@@ -68,6 +84,7 @@ export class Viewer {
   private nextKeyframeRequestTimeMs = 0;
 
   constructor(private readonly options: ViewerOptions) {
+    this.flow = new FlowReporter(this.startTimeMs + MAX_JOIN_DELAY_MS, options.onFlowState);
     this.connector = new EdgeConnector(options.edgeUrls, {
       handleOpen: (connection) => {
         this.subscribeAtEdge(connection);
@@ -77,6 +94,7 @@ export class Viewer {
       },
       handleError: (detail) => {
         this.hasFrameFromEdge = false;
+        this.flow.recordEdgeFailure();
         options.onError?.(detail, false);
       },
     });
@@ -85,6 +103,7 @@ export class Viewer {
   /** No callback follows. */
   close(): void {
     this.connector.closeConnections();
+    this.flow.stopTimer();
     this.connection = undefined;
   }
 
@@ -128,6 +147,10 @@ export class Viewer {
       const { epoch, first, last, reason } = message.gap;
       this.detectLateJoin({ epoch, sequence: first }, nowMs);
       this.reportGapBefore(this.enterEpoch(epoch, first), last + 1, reason);
+    } else if (message.type === "unknown_gap") {
+      this.reportUnknownGap(message.gap);
+    } else if (message.type === "flow_state") {
+      this.flow.recordEdgeState(message.state);
     } else if (message.type === "state") {
       this.options.onStreamState?.(message.state);
     } else if (message.type === "play_grant") {
@@ -140,6 +163,7 @@ export class Viewer {
 
   private handleFrame(connection: EdgeConnection, frame: Frame, nowMs: number): void {
     const ingestTimeMs = connection.clock.estimateLocalTime(frame.ingestTimeMs);
+    this.flow.recordEdgeFrame();
     this.detectLateJoin(frame, ingestTimeMs);
     const next = this.enterEpoch(frame.epoch, frame.sequence);
     if (!next || frame.sequence < next.sequence) {
@@ -153,21 +177,23 @@ export class Viewer {
     }
     next.sequence = frame.sequence + 1;
     frame.ingestTimeMs = ingestTimeMs;
+    this.isInUnknownGap = false;
     this.isDecodable ||= frame.isKeyframe || this.hasDecodeOnlyFrames;
     this.lacksFirstKeyframe &&= !frame.isKeyframe && frame.track === "audio";
     if (!this.isDecodable) {
       this.requestKeyframe();
     }
     if (this.connection) {
+      this.flow.recordDelivery(ingestTimeMs + FRAME_DEADLINE_MS);
+    }
+    // The callback of the flow state may have closed the viewer.
+    if (this.connection) {
       this.options.onFrame?.(frame, this.isDecodable);
     }
   }
 
   private handleDecodeOnlyFrame(connection: EdgeConnection, frame: Frame): void {
-    if (!this.next) {
-      this.detectLateJoin(frame, connection.clock.estimateLocalTime(frame.ingestTimeMs));
-      this.reportGapBefore(this.next, frame.sequence, "failover");
-    }
+    this.detectLateJoin(frame, connection.clock.estimateLocalTime(frame.ingestTimeMs));
     const next = this.enterEpoch(frame.epoch, frame.sequence);
     // A fast start continues the sequence. The frames after a lost keyframe are already in a gap.
     if (next && frame.sequence <= next.sequence && this.lacksFirstKeyframe && this.connection) {
@@ -177,12 +203,18 @@ export class Viewer {
     }
   }
 
-  /** Starts the sequence before `first` if the viewer has missed frames in its search for an edge. */
+  /** Reports the frames before `first` that the viewer has missed in its search for an edge. */
   private detectLateJoin(first: Position, ingestTimeMs: number): void {
-    const delayMs = ingestTimeMs - this.startTimeMs;
-    if (!this.next && this.isSubscriptionLate && delayMs > MAX_JOIN_DELAY_MS) {
-      const missedCount = Math.floor(delayMs / MIN_FRAME_INTERVAL_MS);
-      this.next = { epoch: first.epoch, sequence: Math.max(0, first.sequence - missedCount) };
+    const isLate = this.isSubscriptionLate && ingestTimeMs - this.startTimeMs > MAX_JOIN_DELAY_MS;
+    if (!this.next && isLate && first.sequence > 0) {
+      this.reportUnknownGap({ epoch: first.epoch, reason: "failover" });
+    }
+  }
+
+  private reportUnknownGap(gap: UnknownGap): void {
+    if (!this.isInUnknownGap && compareEpochs(gap.epoch, this.next?.epoch ?? gap.epoch) >= 0) {
+      this.isInUnknownGap = true;
+      this.options.onUnknownGap?.(gap);
     }
   }
 

@@ -17,6 +17,9 @@ export class WebSocketPanel extends StreamPanel {
   private isInGap = false;
   private gapCount = 0;
   private lostFrameCount = 0;
+  /** With either, `lostFrameCount` is only a lower bound. */
+  private hasUnknownGap = false;
+  private isOverdue = false;
   /** The stream's end can be announced before its last frames arrive. */
   private hasEnded = false;
 
@@ -46,7 +49,8 @@ export class WebSocketPanel extends StreamPanel {
     this.setDuration("arrival-delay", totals.arrivalDelayMs / totals.frameCount);
     this.setRates(totals.pictureCount, totals.byteCount, intervalMs);
     this.setStatistic("gaps", String(this.gapCount));
-    this.setStatistic("lost-frames", String(this.lostFrameCount));
+    const boundSuffix = this.hasUnknownGap || this.isOverdue ? "+" : "";
+    this.setStatistic("lost-frames", String(this.lostFrameCount) + boundSuffix);
     this.chart.drawChart(this.player?.playoutDelayMs ?? 0);
   }
 
@@ -68,10 +72,15 @@ export class WebSocketPanel extends StreamPanel {
         this.totals.displayDelayMs += performance.now() - ingestTimeMs;
       },
       onGap: ({ first, last }) => {
-        this.gapCount += this.isInGap ? 0 : 1;
-        this.isInGap = true;
         this.lostFrameCount += last - first + 1;
-        this.chart.addSample();
+        this.recordGap();
+      },
+      onUnknownGap: () => {
+        this.hasUnknownGap = true;
+        this.recordGap();
+      },
+      onFlowState: (state) => {
+        this.isOverdue = state === "overdue";
       },
       onStreamState: (state) => {
         this.hasEnded = state === "ended";
@@ -90,6 +99,12 @@ export class WebSocketPanel extends StreamPanel {
         setText(".warning", detail, this.root);
       },
     });
+  }
+
+  private recordGap(): void {
+    this.gapCount += this.isInGap ? 0 : 1;
+    this.isInGap = true;
+    this.chart.addSample();
   }
 
   private recordFrame(frame: Frame): void {

@@ -120,6 +120,7 @@ void NodeCore::hold_frame(PublishFrame&& frame) {
   if (entry != publishers_.end() && entry->second.epoch) {
     Publisher& publisher = entry->second;
     held_publishers_.insert(frame.publisher);
+    backbone_.record_held_frame(publisher.name.get_id(), *publisher.epoch);
     publisher.end_sequence = frame.sequence + 1;
     const size_t size = frame.media.payload.size();
     if (publisher.held_frames.size() < max_held_frame_count &&
@@ -220,6 +221,7 @@ void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoi
     publisher.timeline = TimelineNormalizer(max_native_forward_step);
   }
   accepted_publishers_[publisher.name.get_id()] = id;
+  backbone_.start_sending(publisher.name.get_id(), epoch, now);
   if (!publisher.options.accepts_keyframe_requests) {
     reference_frame_repair_.start_session(publisher.name.get_id(), now);
   }

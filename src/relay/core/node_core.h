@@ -61,6 +61,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
 
   /// See `Backbone::set_backlog_age`.
   void set_backlog_age(Duration age) { backbone_.set_backlog_age(age); }
+  /// See `Backbone::set_input_delayed`.
+  void set_input_delayed(bool is_delayed) { backbone_.set_input_delayed(is_delayed); }
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
@@ -142,6 +144,9 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void handle_message(NodeId source, Service service, ByteSpan payload, TimePoint now) override;
   void handle_frame(const FramePtr& frame, TimePoint now) override;
   void handle_gap(const Gap& gap, TimePoint now) override;
+  void handle_watermark(const ReceivedWatermark& received) override {
+    fan_out_.deliver_watermark(received);
+  }
   void prefetch_stream(StreamId stream) const override { fan_out_.prefetch_stream(stream); }
   void handle_network_change(TimePoint now) override;
 

@@ -75,6 +75,12 @@ void WorkerFanOut::deliver_gap(const Gap& gap) {
   }
 }
 
+void WorkerFanOut::deliver_watermark(const ReceivedWatermark& received) {
+  if (const auto position = streams_.find(received.stream); position != streams_.end()) {
+    post_to_workers(position->second, WatermarkReached{received});
+  }
+}
+
 void WorkerFanOut::deliver_reference_frames(std::vector<FramePtr> frames) {
   if (const auto position = streams_.find(frames.front()->stream); position != streams_.end()) {
     post_to_workers(position->second, ReferenceFramesFetched{std::move(frames)});

@@ -35,6 +35,7 @@ class WorkerFanOut {
   void prefetch_stream(StreamId stream) const;
   void deliver_frame(const FramePtr& frame, TimePoint now);
   void deliver_gap(const Gap& gap);
+  void deliver_watermark(const ReceivedWatermark& received);
   /// See `ReferenceFramesFetched`.
   void deliver_reference_frames(std::vector<FramePtr> frames);
   void deliver_state(const StreamStateChanged& state);

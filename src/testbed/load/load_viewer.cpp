@@ -84,6 +84,14 @@ void LoadViewer::handle_gap(const Gap& gap, TimePoint now) {
   thread_.get_counters().gap_frame_count += gap.last - gap.first + 1;
 }
 
+void LoadViewer::handle_unknown_gap(const UnknownGap& gap, TimePoint now) {
+  subscriptions_.back().log.record_unknown_gap(gap, context_.to_run_time(now));
+}
+
+void LoadViewer::handle_flow_state(FlowState state, TimePoint now) {
+  subscriptions_.back().log.record_flow_state(state, context_.to_run_time(now));
+}
+
 void LoadViewer::handle_edge_change(const std::string& address, TimePoint now) {
   subscriptions_.back().log.record_edge(context_.get_node(address), context_.to_run_time(now));
 }

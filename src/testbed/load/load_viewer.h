@@ -21,6 +21,8 @@ class LoadViewer final : public LoadClient, private ViewerListener {
   [[nodiscard]] bool accepts_decode_only_frames() const override { return true; }
   void handle_decode_only_frame(const Frame& frame, TimePoint now) override;
   void handle_gap(const Gap& gap, TimePoint now) override;
+  void handle_unknown_gap(const UnknownGap& gap, TimePoint now) override;
+  void handle_flow_state(FlowState state, TimePoint now) override;
   void handle_edge_change(const std::string& address, TimePoint now) override;
   void handle_edge_error(const Error& error) override;
   void handle_rejection(const Error& error) override;

@@ -7,8 +7,8 @@
 
 namespace zephyr {
 
-/// Estimates the times and the number of a session's missing frames from its recent frame rate.
-class FrameRateEstimator {
+/// Estimates the spacing of a session's missing frames, which bounds the wait for them.
+class FrameIntervalEstimator {
  public:
   struct Sample {
     FrameSequence sequence;
@@ -25,17 +25,11 @@ class FrameRateEstimator {
     newest_ = sample;
   }
 
-  [[nodiscard]] const std::optional<Sample>& get_newest_sample() const { return newest_; }
-
-  /// `min_interval` with fewer than two samples.
-  [[nodiscard]] Duration estimate_interval() const {
-    return newest_ ? compute_interval(window_start_, *newest_) : min_interval;
-  }
-
   /// A low estimate for the frames between the newest sample and `later`: a pause of the publisher
   /// does not raise it, and a higher frame rate lowers it.
   [[nodiscard]] Duration estimate_interval_before(const Sample& later) const {
-    return newest_ ? std::min(estimate_interval(), compute_interval(*newest_, later))
+    return newest_ ? std::min(compute_interval(window_start_, *newest_),
+                              compute_interval(*newest_, later))
                    : min_interval;
   }
 
