@@ -122,9 +122,7 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
   }
   // During a handover, the draining edge may still deliver what the new edge lacks.
   if (message.has_gap() && (!draining_source_ || &source == draining_source_.get())) {
-    const proto::native::GapReport& gap = message.gap();
-    sequencer_.add_gap(from_proto(gap.epoch()), {gap.first()}, {gap.last()},
-                       parse_gap_reason(gap.reason()), now);
+    handle_gap(message.gap(), now);
   } else if (message.has_unknown_gap()) {
     sequencer_.add_unknown_gap(from_proto(message.unknown_gap().epoch()),
                                parse_gap_reason(message.unknown_gap().reason()), now);
@@ -149,6 +147,18 @@ void Viewer::handle_control(Source& source, const proto::native::EdgeMessage& me
   } else if (message.has_closed()) {
     selector_.add_alternate_edge(message.closed().alternate_address());
     handle_source_failure(source, {message.closed().detail()}, now);
+  }
+}
+
+void Viewer::handle_gap(const proto::native::GapReport& gap, TimePoint now) {
+  const Epoch epoch = from_proto(gap.epoch());
+  const GapReason reason = parse_gap_reason(gap.reason());
+  // If the session continues after a gap that may be an estimate, its next frame reveals the loss.
+  if (!gap.is_exact() && reason == GapReason::failover && !sequencer_.lacks_first_keyframe() &&
+      sequencer_.get_position()->epoch == epoch) {
+    sequencer_.add_unknown_gap(epoch, reason, now);
+  } else {
+    sequencer_.add_gap(epoch, {gap.first()}, {gap.last()}, reason, now);
   }
 }
 

@@ -36,6 +36,7 @@ class Viewer {
 
   void subscribe_at_edge(const std::string& address, TimePoint now);
   void handle_control(Source& source, const proto::native::EdgeMessage& message, TimePoint now);
+  void handle_gap(const proto::native::GapReport& gap, TimePoint now);
   void handle_frame(Source& source, ReceivedFrame received, TimePoint now);
   void handle_decode_only_frame(const Source& source, const Frame& frame, TimePoint now);
   void handle_source_failure(Source& source, const Error& error, TimePoint now);

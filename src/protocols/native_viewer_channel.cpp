@@ -20,6 +20,7 @@ void NativeViewerChannel::write_gap(const Gap& gap, OutputBatch& output) {
   to_proto(gap.epoch, report.mutable_epoch());
   report.set_first(gap.first.value);
   report.set_last(gap.last.value);
+  report.set_is_exact(true);
   report.set_reason(std::to_underlying(gap.reason));
   write_control(message, output);
 }
