@@ -107,7 +107,54 @@ CellSpec read_cell(TomlTable& table, const Topology& topology) {
   return cell;
 }
 
+std::optional<SiteId> find_id_key(TomlTable& table) {
+  return table.find_integer("id", 0, max_site_count - 1).transform([](int64_t id) {
+    return static_cast<SiteId>(id);
+  });
+}
+
+/// Returns the id of each of the `[[sites]]` tables, in case it has no `id` key.
+std::vector<SiteId> assign_default_ids(std::vector<TomlTable>& tables, const SiteIds& known_ids) {
+  std::vector<std::optional<SiteId>> fixed_ids;
+  for (TomlTable& table : tables) {
+    std::optional<SiteId>& id = fixed_ids.emplace_back(find_id_key(table));
+    if (const auto known = known_ids.find(table.get_string("name")); known != known_ids.end()) {
+      if (id && *id != known->second) {
+        table.throw_key_error(
+            "id",
+            fmt::format(R"(is {}, but the deployment and its stored data know site "{}" by )"
+                        "another id; set id = {}",
+                        std::to_underlying(*id), known->first, std::to_underlying(known->second)));
+      }
+      id = known->second;
+    }
+  }
+  const auto is_taken = [&](size_t id) {
+    return !known_ids.empty() && std::ranges::count(fixed_ids, static_cast<SiteId>(id)) > 0;
+  };
+  std::vector<SiteId> ids;
+  for (size_t position = 0; position < tables.size(); ++position) {
+    if (!fixed_ids[position]) {
+      size_t id = is_taken(position) ? 0 : position;
+      while (id < max_site_count && is_taken(id)) {
+        ++id;
+      }
+      fixed_ids[position] = static_cast<SiteId>(id);
+    }
+    ids.push_back(*fixed_ids[position]);
+  }
+  return ids;
+}
+
 }  // namespace
+
+SiteIds collect_site_ids(const Topology& topology) {
+  SiteIds ids;
+  for (const SiteSpec& site : topology.sites) {
+    ids[site.name] = site.id;
+  }
+  return ids;
+}
 
 const SiteSpec& resolve_site_name(const TomlTable& table, std::string_view key,
                                   std::string_view name, const Topology& topology) {
@@ -120,13 +167,11 @@ const SiteSpec& resolve_site_name(const TomlTable& table, std::string_view key,
   return *site;
 }
 
-SiteSpec read_site_keys(TomlTable& table, const Topology& topology) {
+SiteSpec read_site_keys(TomlTable& table, const Topology& topology, SiteId default_id) {
   if (topology.sites.size() == max_site_count) {
     table.throw_key_error("name", fmt::format("exceeds the limit of {} sites", max_site_count));
   }
-  const int64_t id =
-      table.find_integer("id", 0, max_site_count - 1).value_or(std::ssize(topology.sites));
-  SiteSpec site{.id = static_cast<SiteId>(id),
+  SiteSpec site{.id = find_id_key(table).value_or(default_id),
                 .name = read_identifier(table, "name"),
                 .region = read_identifier(table, "region"),
                 .latitude = table.get_number("latitude", -90, 90),
@@ -135,7 +180,8 @@ SiteSpec read_site_keys(TomlTable& table, const Topology& topology) {
     table.throw_key_error("name", fmt::format(R"(repeats "{}")", site.name));
   }
   if (const SiteSpec* other = topology.find_site(site.id)) {
-    table.throw_key_error("id", fmt::format(R"(is {}, the id of site "{}")", id, other->name));
+    table.throw_key_error("id", fmt::format(R"(is {}, the id of site "{}")",
+                                            std::to_underlying(site.id), other->name));
   }
   warn_of_region_case(table, site.region, topology);
   return site;
@@ -156,14 +202,16 @@ LinkSpec read_link_keys(TomlTable& table, const Topology& topology) {
   return link;
 }
 
-Topology read_topology_file(const std::filesystem::path& path) {
+Topology read_topology_file(const std::filesystem::path& path, const SiteIds& known_ids) {
   const toml::table document = read_toml_file(path);
   TomlTable root(document);
   root.find_integer("format_version", format_version, format_version);
   Topology topology;
   std::set<std::string> backbone_addresses;
-  for (TomlTable& table : root.get_tables("sites")) {
-    SiteSpec site = read_site_keys(table, topology);
+  std::vector<TomlTable> site_tables = root.get_tables("sites");
+  const std::vector<SiteId> default_ids = assign_default_ids(site_tables, known_ids);
+  for (TomlTable& table : site_tables) {
+    SiteSpec site = read_site_keys(table, topology, default_ids[topology.sites.size()]);
     for (TomlTable& node_table : table.get_tables("nodes")) {
       site.nodes.push_back(read_node(node_table, backbone_addresses));
     }

@@ -38,7 +38,7 @@ void write_deployment(const InitOptions& options) {
   const bool has_secret = std::filesystem::exists(secret_file);
   ensure_secret_file(secret_file);
   print_outcome(secret_file, has_secret);
-  const Bytes token_key = derive_token_key(read_secret_file(secret_file));
+  const Bytes token_key = derive_token_key(read_cluster_secret_file(secret_file));
   write_new_file(options.directory / "token.key", fmt::format("{}\n", to_string_view(token_key)),
                  std::filesystem::perms{0600});
 

@@ -75,6 +75,10 @@ void print_status(const json& network) {
   for (const json& link : network.at("links")) {
     fmt::print("{}\n", format_link(link));
   }
+  const json address_errors = network.value("address_errors", json::object());
+  for (const auto& [node, error] : address_errors.items()) {
+    fmt::print("\nthe address of {} is unusable: {}\n", node, get_text(error));
+  }
 }
 
 void print_routes(const json& network) {

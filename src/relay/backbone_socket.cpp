@@ -1,7 +1,5 @@
 #include "relay/backbone_socket.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/address_scope.h"
 
 namespace zephyr {
@@ -18,24 +16,6 @@ constexpr Duration max_backlog_age = 350ms;
 constexpr Duration max_overload_backlog_age = 250ms;
 
 }  // namespace
-
-PeerAddresses resolve_peer_addresses(const Topology& topology, SiteId local_site) {
-  PeerAddresses peers;
-  for (const SiteSpec& site : topology.sites) {
-    if (site.id != local_site && topology.find_link(local_site, site.id) == nullptr) {
-      continue;
-    }
-    for (const NodeId node : site.list_nodes()) {
-      if (const auto address = SocketAddress::resolve(site.nodes[node.index].backbone_address)) {
-        peers.emplace(node, *address);
-      } else {
-        spdlog::error("{} is unreachable until the next reload: {}", topology.format_node(node),
-                      address.error().message);
-      }
-    }
-  }
-  return peers;
-}
 
 void BackboneSocket::set_peer_addresses(const PeerAddresses& peers) {
   absl::erase_if(peers_, [&](const auto& entry) {

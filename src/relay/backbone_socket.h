@@ -12,10 +12,6 @@ namespace zephyr {
 
 using PeerAddresses = absl::flat_hash_map<NodeId, SocketAddress>;
 
-/// Resolves the nodes of the local site and of its linked sites; blocks. A node whose name does not
-/// resolve is logged and left out, so that one missing host does not stop the others.
-PeerAddresses resolve_peer_addresses(const Topology& topology, SiteId local_site);
-
 /// The UDP socket between relays.
 class BackboneSocket final : public DatagramSink {
  public:

@@ -2,13 +2,17 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
 
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/signal_set.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <csignal>
 #include <thread>
 
 #include "base/descriptor_limit.h"
 #include "base/file_io.h"
+#include "base/site_id_file.h"
 #include "relay/admin/dashboard.h"
 #include "relay/config_reloader.h"
 #include "relay/relay.h"
@@ -16,37 +20,56 @@
 namespace zephyr {
 namespace {
 
-void handle_signals(boost::asio::signal_set& signals, Relay& relay, ConfigReloader& reloader) {
-  signals.async_wait([&](const boost::system::error_code& error, int signal) {
-    if (error) {
-      return;
-    }
-    if (signal == SIGHUP) {
-      reloader.reload_config();
-    } else {
-      relay.post_stop();
-    }
-    handle_signals(signals, relay, reloader);
-  });
+using boost::asio::posix::stream_descriptor;
+
+/// Blocks the signals in this thread and in later ones, and returns a descriptor that delivers
+/// them. A signal that arrives while a relay starts therefore waits until the relay can handle it.
+FileDescriptor open_signal_descriptor() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    sigaddset(&signals, signal);
+  }
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return FileDescriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
 }
 
-}  // namespace
+void handle_signals(stream_descriptor& signals, std::function<void(uint32_t)> handle_signal) {
+  signals.async_wait(
+      stream_descriptor::wait_read,
+      [&signals, handle_signal = std::move(handle_signal)](const boost::system::error_code& error) {
+        if (error) {
+          return;
+        }
+        for (signalfd_siginfo info{}; read(signals.native_handle(), &info, sizeof(info)) > 0;) {
+          handle_signal(info.ssi_signo);
+        }
+        handle_signals(signals, handle_signal);
+      });
+}
 
-void run_daemon(const RelayArguments& arguments) {
-  const std::optional<FileDescriptor> directory_lock = try_lock_directory(arguments.data_directory);
-  if (!directory_lock) {
-    throw_error("cannot lock data directory {}: another relay uses it",
-                arguments.data_directory.string());
-  }
-  raise_descriptor_limit();
+/// Returns site ids if the relay must start again with these.
+std::optional<SiteIds> run_relay(const RelayArguments& arguments,
+                                 const FileDescriptor& signal_descriptor) {
   const RelayConfig config = load_relay_config(arguments);
+  if (arguments.site_ids) {
+    write_site_id_file(arguments.data_directory, collect_site_ids(config.topology));
+  }
 
   // Signals and admin connections have their own thread, so that neither can block the core.
   boost::asio::io_context control_context;
-  boost::asio::signal_set signals(control_context, SIGINT, SIGTERM, SIGHUP);
+  stream_descriptor signals(control_context, dup(signal_descriptor.get_value()));
   Relay relay(config, arguments.data_directory);
   ConfigReloader reloader(arguments, config, relay, control_context);
-  handle_signals(signals, relay, reloader);
+  bool is_stop_requested = false;
+  handle_signals(signals, [&](uint32_t signal) {
+    if (signal == SIGHUP) {
+      reloader.reload_config();
+    } else {
+      is_stop_requested = true;
+      relay.post_stop();
+    }
+  });
   Dashboard dashboard(config.admin_fault_directory);
   const auto serve_admin_api = [&](const SocketAddress& address, bool uses_tls) {
     return start_admin_server(control_context, address, uses_tls, reloader.get_admin_credentials(),
@@ -62,7 +85,7 @@ void run_daemon(const RelayArguments& arguments) {
       config.admin_tls_address
           ? serve_admin_api(*config.admin_tls_address, /*uses_tls=*/true).get_port()
           : 0;
-  const std::jthread control_thread([&control_context] { control_context.run(); });
+  std::jthread control_thread([&control_context] { control_context.run(); });
   const absl::Cleanup control_stopper = [&control_context] { control_context.stop(); };
 
   const ClientListenerPorts& ports = relay.get_ports();
@@ -74,7 +97,28 @@ void run_daemon(const RelayArguments& arguments) {
       "relay {} listens on ports native {}, RTMP {}, HTTP {}, SRT {}, WebRTC {}; admin http://{}",
       config.topology.format_node(config.node), ports.native.plain, ports.rtmp.plain,
       ports.http.plain, ports.srt, ports.webrtc, admin_address.to_string());
-  relay.run_until_stopped();
+  const std::optional<SiteIds> site_ids = relay.run_until_stopped();
+  control_context.stop();
+  control_thread.join();
+  return is_stop_requested ? std::nullopt : site_ids;
+}
+
+}  // namespace
+
+void run_daemon(RelayArguments arguments) {
+  const std::optional<FileDescriptor> directory_lock = try_lock_directory(arguments.data_directory);
+  if (!directory_lock) {
+    throw_error("cannot lock data directory {}: another relay uses it",
+                arguments.data_directory.string());
+  }
+  raise_descriptor_limit();
+  const FileDescriptor signal_descriptor = open_signal_descriptor();
+  const int nice_value = getpriority(PRIO_PROCESS, 0);
+  while ((arguments.site_ids = run_relay(arguments, signal_descriptor))) {
+    spdlog::info("starting again with the site ids that the deployment uses");
+    // The next workers must not inherit the priority of the core thread.
+    setpriority(PRIO_PROCESS, 0, nice_value);
+  }
   spdlog::info("relay stopped");
 }
 

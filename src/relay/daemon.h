@@ -5,6 +5,6 @@
 namespace zephyr {
 
 /// Runs one relay in this process until SIGINT or SIGTERM. Throws if it cannot start.
-void run_daemon(const RelayArguments& arguments);
+void run_daemon(RelayArguments arguments);
 
 }  // namespace zephyr

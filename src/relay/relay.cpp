@@ -6,7 +6,9 @@
 #include <thread>
 
 #include "base/digest.h"
+#include "base/site_id_file.h"
 #include "base/thread_priority.h"
+#include "relay/backbone_address.h"
 
 namespace zephyr {
 namespace {
@@ -14,10 +16,6 @@ namespace {
 /// The core thread is busy while its iterations are fewer than this many batch intervals apart.
 constexpr int busy_interval_count = 2;
 constexpr Duration status_interval = 100ms;
-/// A draining node outlasts its last publisher by this time, which exceeds every lease.
-constexpr Duration publisher_handover_time = 1s;
-/// Within this time the linked sites stop sending streams to a draining node.
-constexpr Duration stream_handover_time = 500ms;
 /// Loads change without a new view version.
 constexpr Duration candidate_load_interval = 500ms;
 
@@ -28,8 +26,9 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       clock_(config_.clock),
       token_verifier_(config_.token_policy),
       edge_selection_(config_.node, *config_.topology.find_site(config_.node.site)),
-      socket_(config_.backbone_address,
-              resolve_peer_addresses(config_.topology, config_.node.site)),
+      peer_resolver_(config_.topology, config_.node, config_.backbone_address),
+      socket_(config_.backbone_address, peer_resolver_.get_addresses()),
+      site_id_exchange_(create_exchange_config(data_directory), config_.topology, socket_),
       metadata_(data_directory / "metadata", create_completion_poster()),
       segments_(open_segment_log(data_directory / "segments", config_.segment_log,
                                  create_completion_poster())),
@@ -38,7 +37,7 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       core_(config_.core, config_.topology,
             {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
             {socket_, *this, metadata_, *segments_}, clock_.get_time()),
-      admin_api_(core_, std::bind_front(&Relay::collect_metrics, this)),
+      admin_api_(core_, peer_resolver_, std::bind_front(&Relay::collect_metrics, this)),
       webhooks_(config_.webhook, config_.topology.format_node(config_.node), clock_),
       next_status_time_(clock_.get_time()) {}
 
@@ -72,19 +71,40 @@ EdgeConfig Relay::create_edge_config() {
   return edge;
 }
 
+SiteIdExchange::Config Relay::create_exchange_config(const std::filesystem::path& data_directory) {
+  const auto store_ids = [this, data_directory](const SiteIds& ids) {
+    // The core thread must not wait for a sync, except to keep two writes in order.
+    site_id_write_ = {};
+    site_id_write_ = std::async(std::launch::async, [data_directory, ids] {
+      try {
+        write_site_id_file(data_directory, ids);
+      } catch (const std::runtime_error& error) {
+        spdlog::error("the site ids are not stored: {}", error.what());
+      }
+    });
+  };
+  return {.local_node = config_.node,
+          .cluster_secret = config_.cluster_secret,
+          .nonce = generate_random_uint64(),
+          .is_confirmed = config_.has_known_site_ids,
+          .store_ids = store_ids,
+          .adopt_ids = [this](const SiteIds& ids) { adopted_site_ids_ = ids; }};
+}
+
 PostCompletion Relay::create_completion_poster() {
   return [this](CoreTaskQueue::Task task) { tasks_.post_task(std::move(task)); };
 }
 
-void Relay::run_until_stopped() {
+std::optional<SiteIds> Relay::run_until_stopped() {
   edge_.start_workers();
   // A delayed worker only writes larger batches; a delayed core thread is taken for failed.
   raise_thread_priority();
-  while (!is_stopped_) {
+  while (stop_sequence_.get_phase() != StopPhase::stopped && !adopted_site_ids_) {
     const TimePoint start_time = clock_.get_time();
     run_iteration();
     wait_for_work(start_time);
   }
+  return adopted_site_ids_;
 }
 
 void Relay::run_iteration() {
@@ -96,7 +116,7 @@ void Relay::run_iteration() {
   // Timeouts are judged at a time before the socket was drained. If the thread is descheduled in
   // between, datagrams that it has not read are then not mistaken for silence.
   const auto [now, backlog_age] = socket_.receive_datagrams(
-      [this](auto... arguments) { core_.handle_datagram(arguments...); }, clock_);
+      [this](auto... arguments) { handle_datagram(arguments...); }, clock_);
   core_.set_backlog_age(backlog_age);
   core_.set_input_delayed(input_time < now - EdgeServer::max_input_delay);
   has_backlog_ = backlog_age > 0us;
@@ -106,6 +126,14 @@ void Relay::run_iteration() {
   socket_.flush_datagrams();
   edge_.flush_events();
   update_edge_candidates(now);
+}
+
+void Relay::handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
+  if (SiteIdExchange::is_exchange_datagram(datagram)) [[unlikely]] {
+    site_id_exchange_.handle_datagram(datagram);
+  } else {
+    core_.handle_datagram(datagram, arrival_time, now);
+  }
 }
 
 void Relay::wait_for_work(TimePoint iteration_start) {
@@ -137,20 +165,32 @@ void Relay::update_status(TimePoint now) {
     return;
   }
   next_status_time_ = get_next_multiple(now, status_interval);
-  link_logger_.log_changes(core_.get_backbone().get_network_view(), now);
+  const NetworkView& view = core_.get_backbone().get_network_view();
+  link_logger_.log_changes(view, now);
+  if (peer_resolver_.update_addresses(view, now)) {
+    socket_.set_peer_addresses(peer_resolver_.get_addresses());
+  }
+  site_id_exchange_.poll_peers(core_.is_healthy());
   heap_reserve_.update_reserve(core_.get_backbone().get_router().get_max_link_load_bps());
-  const bool is_draining = drain_deadline_ != never;
+  const bool is_draining = stop_sequence_.get_phase() != StopPhase::running;
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
   edge_.set_core_saturated(core_.is_saturated());
   core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent);
   core_.set_core_load(static_cast<uint8_t>(batch_controller_.get_mean_utilization() * 100));
-  // Until a registrar has this edge's release or has outlived its lease, it does not vote for the
-  // successor, whose quorum may meanwhile depend on this node's registrar.
-  if (edge_.get_publisher_count() > 0) {
-    earliest_stop_time_ = now + publisher_handover_time;
+  advance_stop_sequence(now);
+}
+
+void Relay::advance_stop_sequence(TimePoint now) {
+  stop_sequence_.advance_time({.has_publishers = core_.has_publishers(),
+                               .has_viewers = edge_.get_viewer_count() > 0,
+                               .has_pending_segments = core_.has_pending_segments(),
+                               .has_pending_webhooks = webhooks_.has_pending_events()},
+                              now);
+  if (stop_sequence_.get_phase() == StopPhase::closing) {
+    core_.close_all_publishers(now);
+  } else if (stop_sequence_.get_phase() == StopPhase::reporting) {
+    core_.abandon_pending_segments();
   }
-  is_stopped_ |= is_draining && (now >= drain_deadline_ ||
-                                 (now >= earliest_stop_time_ && edge_.get_viewer_count() == 0));
 }
 
 void Relay::update_edge_candidates(TimePoint now) {
@@ -173,21 +213,21 @@ void Relay::post_admin_request(std::string path, AdminResponder respond) {
 
 void Relay::post_reload(RelayConfig config,
                         std::function<void(const Result<void>&)> report_result) {
-  PeerAddresses peers = resolve_peer_addresses(config.topology, config_.node.site);
-  tasks_.post_task([this, config = std::move(config), peers = std::move(peers),
-                    report_result = std::move(report_result)](TimePoint now) {
-    const Result<void> result = apply_config(config, now);
-    if (result) {
-      socket_.set_peer_addresses(peers);
-    }
-    report_result(result);
-  });
+  tasks_.post_task([this, config = std::move(config), report_result = std::move(report_result)](
+                       TimePoint now) { report_result(apply_config(config, now)); });
 }
 
 Result<void> Relay::apply_config(const RelayConfig& config, TimePoint now) {
+  if (Result<void> result =
+          check_live_node_addresses(core_.get_backbone().get_network_view(), config.topology);
+      !result) {
+    return result;
+  }
   if (Result<void> result = core_.set_topology(config.topology, now); !result) {
     return result;
   }
+  peer_resolver_.set_topology(config.topology);
+  site_id_exchange_.set_topology(config.topology);
   edge_selection_.set_local_site(*config.topology.find_site(config_.node.site));
   token_verifier_.set_policy(config.token_policy);
   if (config.edge.tls_context) {
@@ -200,14 +240,12 @@ Result<void> Relay::apply_config(const RelayConfig& config, TimePoint now) {
 
 void Relay::post_stop() {
   tasks_.post_task([this](TimePoint now) {
-    is_stopped_ = drain_deadline_ != never;
-    drain_deadline_ = now + drain_timeout_;
+    const NetworkView& view = core_.get_backbone().get_network_view();
+    stop_sequence_.request_stop(drain_timeout_, view.get_live_nodes(config_.node.site).size() > 1,
+                                now);
     next_status_time_ = now;
     edge_.start_drain();
     core_.start_drain();
-    if (core_.get_backbone().get_network_view().get_live_nodes(config_.node.site).size() > 1) {
-      earliest_stop_time_ = std::max(earliest_stop_time_, now + stream_handover_time);
-    }
   });
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "base/clock.h"
 #include "edge/edge_server.h"
 #include "relay/admin/admin_api.h"
@@ -9,7 +11,10 @@
 #include "relay/edge_selection.h"
 #include "relay/heap_reserve.h"
 #include "relay/link_logger.h"
+#include "relay/peer_resolver.h"
 #include "relay/relay_config.h"
+#include "relay/site_id_exchange.h"
+#include "relay/stop_sequence.h"
 #include "storage/lmdb_key_value_store.h"
 
 namespace zephyr {
@@ -22,13 +27,14 @@ class Relay final : CoreEventSink {
   Relay(RelayConfig config, const std::filesystem::path& data_directory);
   ~Relay() override;
 
-  void run_until_stopped();
+  /// Returns site ids if the relay has stopped because its deployment uses these instead.
+  std::optional<SiteIds> run_until_stopped();
 
   void post_admin_request(std::string path, AdminResponder respond);
   /// Applies the topology, the token policy, the certificate, the webhook and the drain timeout of
   /// `config`, or none of them, and then calls `report_result` on the core thread.
   void post_reload(RelayConfig config, std::function<void(const Result<void>&)> report_result);
-  /// The first call drains the clients and then stops; a second one stops at once.
+  /// See `StopSequence::request_stop`.
   void post_stop();
 
   [[nodiscard]] const ClientListenerPorts& get_ports() const { return ports_; }
@@ -36,11 +42,15 @@ class Relay final : CoreEventSink {
  private:
   Result<void> apply_config(const RelayConfig& config, TimePoint now);
   void run_iteration();
+  void handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now);
   void wait_for_work(TimePoint iteration_start);
   void update_status(TimePoint now);
+  void advance_stop_sequence(TimePoint now);
   void update_edge_candidates(TimePoint now);
   void collect_metrics(MetricsSink& sink) const;
   [[nodiscard]] EdgeConfig create_edge_config();
+  [[nodiscard]] SiteIdExchange::Config create_exchange_config(
+      const std::filesystem::path& data_directory);
   [[nodiscard]] PostCompletion create_completion_poster();
 
   void post_event(WorkerIndex worker, CoreEvent event) override;
@@ -54,7 +64,9 @@ class Relay final : CoreEventSink {
   CoreTaskQueue tasks_;
   TokenVerifier token_verifier_;
   EdgeSelection edge_selection_;
+  PeerResolver peer_resolver_;
   BackboneSocket socket_;
+  SiteIdExchange site_id_exchange_;
   LmdbKeyValueStore metadata_;
   std::unique_ptr<SegmentDisk> segments_;
   EdgeServer edge_;
@@ -65,13 +77,13 @@ class Relay final : CoreEventSink {
   LinkLogger link_logger_;
   HeapReserve heap_reserve_;
 
+  std::future<void> site_id_write_;
+  std::optional<SiteIds> adopted_site_ids_;
   TimePoint next_status_time_;
   TimePoint next_candidates_time_ = TimePoint::min();
   std::pair<uint64_t, bool> candidates_version_;
   Duration drain_timeout_ = config_.drain_timeout;
-  TimePoint drain_deadline_ = never;
-  TimePoint earliest_stop_time_ = TimePoint::min();
-  bool is_stopped_ = false;
+  StopSequence stop_sequence_;
   /// The last iteration left datagrams unread.
   bool has_backlog_ = false;
   TimePoint last_iteration_start_;

@@ -2,7 +2,8 @@
 
 #include "base/core_count.h"
 #include "base/secret_file.h"
-#include "base/topology_file.h"
+#include "base/site_id_file.h"
+#include "relay/backbone_address.h"
 
 namespace zephyr {
 namespace {
@@ -116,15 +117,22 @@ void read_webrtc(TomlTable table, ClientListenerConfig& listeners) {
   table.reject_unknown_keys();
 }
 
-void read_node(TomlTable table, const path& data_directory, RelayConfig& config) {
+void read_topology(const path& file, const RelayArguments& arguments, RelayConfig& config) {
+  const SiteIds known_ids =
+      arguments.site_ids ? *arguments.site_ids : read_site_id_file(arguments.data_directory);
+  config.topology = read_topology_file(file, known_ids);
+  config.has_known_site_ids = std::ranges::includes(known_ids, collect_site_ids(config.topology));
+}
+
+void read_node(TomlTable table, const RelayArguments& arguments, RelayConfig& config) {
   const std::optional<path> topology_file = find_path(table, "topology_file");
   const path secret_file =
-      find_path(table, "secret_file").value_or(data_directory / cluster_secret_file_name);
+      find_path(table, "secret_file").value_or(arguments.data_directory / cluster_secret_file_name);
   const bool has_name = table.find_string("name").has_value();
   read_seconds(table, "drain_timeout_s", config.drain_timeout);
   table.reject_unknown_keys();
   if (topology_file) {
-    config.topology = read_topology_file(*topology_file);
+    read_topology(*topology_file, arguments, config);
     const Result<NodeId> node = config.topology.parse_node(table.get_string("name"));
     if (!node) {
       table.throw_key_error("name", "is invalid: " + node.error().message);
@@ -136,7 +144,7 @@ void read_node(TomlTable table, const path& data_directory, RelayConfig& config)
     config.topology.sites = {{.name = "local", .region = "local", .nodes = {{"127.0.0.1:0"}}}};
     ensure_secret_file(secret_file);
   }
-  config.cluster_secret = read_secret_file(secret_file);
+  config.cluster_secret = read_cluster_secret_file(secret_file);
 }
 
 void read_auth(TomlTable table, RelayConfig& config) {
@@ -147,7 +155,8 @@ void read_auth(TomlTable table, RelayConfig& config) {
   assign_if_present(policy.audience, table.find_string("token_audience"));
   if (const auto files = table.find_strings("token_key_files")) {
     for (const std::string& file : *files) {
-      policy.keys.push_back(read_secret_file(resolve_path(table, "token_key_files", file)));
+      std::ranges::move(read_token_key_file(resolve_path(table, "token_key_files", file)),
+                        std::back_inserter(policy.keys));
     }
   } else {
     policy.keys = {derive_token_key(config.cluster_secret)};
@@ -189,13 +198,14 @@ std::optional<WebhookConfig> read_webhook(TomlTable table) {
 }
 
 void read_backbone(TomlTable table, RelayConfig& config) {
-  const SocketAddress own_address = get_value_or_throw(
-      SocketAddress::resolve(config.topology.find_node(config.node)->backbone_address));
-  const std::string host = own_address.is_loopback()              ? own_address.get_host()
-                           : own_address.get_family() == AF_INET6 ? "::"
-                                                                  : "0.0.0.0";
-  config.backbone_address =
-      read_listen_address(table, fmt::format("[{}]:{}", host, own_address.get_port()));
+  const std::optional<std::string> listen = table.find_string("listen");
+  const Result<SocketAddress> address = listen
+                                            ? resolve_backbone_address(*listen)
+                                            : select_backbone_address(config.topology, config.node);
+  if (!address) {
+    table.throw_key_error("listen", "is unusable: " + address.error().message);
+  }
+  config.backbone_address = *address;
   read_milliseconds(table, "batch_interval_ms", config.batch_interval);
   table.reject_unknown_keys();
 }
@@ -292,6 +302,12 @@ void reject_accidental_defaults(const RelayArguments& arguments, const RelayConf
   if (config.settings.contains("node.topology_file")) {
     return;
   }
+  if (const path file = arguments.data_directory / site_id_file_name; exists(file)) {
+    throw_error(
+        "node.topology_file is not set, but {} shows that this data directory belongs to a node of "
+        "a larger deployment; pass that node's configuration, or use another --data-dir",
+        file.string());
+  }
   if (!config.config_file && exists(arguments.data_directory / topology_file_name)) {
     throw_error("{} has a {} but no {}; pass this node's relay-SITE-INDEX.toml with --config",
                 arguments.data_directory.string(), topology_file_name, relay_config_file_name);
@@ -324,7 +340,7 @@ RelayConfig load_relay_config(const RelayArguments& arguments) {
   RelayConfig config;
   const toml::table document = read_document(arguments, config);
   TomlTable root(document);
-  read_node(root.get_table("node"), arguments.data_directory, config);
+  read_node(root.get_table("node"), arguments, config);
   read_auth(root.get_table("auth"), config);
   config.webhook = read_webhook(root.get_table("webhook"));
   read_backbone(root.get_table("backbone"), config);

@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "base/publish_token.h"
 #include "base/socket_address.h"
+#include "base/topology_file.h"
 #include "edge/edge_config.h"
 #include "protocols/client_listeners.h"
 #include "relay/admin/webhook_sender.h"
@@ -27,6 +28,8 @@ struct RelayArguments {
   std::filesystem::path data_directory = "zephyr-data";
   /// Each has the form `KEY=VALUE`.
   std::vector<std::string> overrides;
+  /// If set, the ids that the deployment uses, in place of those stored in `data_directory`.
+  std::optional<SiteIds> site_ids;
 };
 
 /// Everything that docs/configuration.md describes, validated, with the files it names read.
@@ -39,6 +42,8 @@ struct RelayConfig {
   Settings overridden_settings;
 
   Topology topology;
+  /// The id of every site was stored or given, not derived from the topology file.
+  bool has_known_site_ids = false;
   NodeId node;
   Bytes cluster_secret;
   TokenPolicy token_policy;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/site_id_file.h"
+
 namespace zephyr {
 namespace {
 
@@ -62,6 +64,8 @@ NodeDisk::NodeDisk(const fs::path& node_directory)
   fs::remove_all(snapshot_directory_);
   fs::remove_all(discarded_directory_);
   fs::create_directories(data_directory_);
+  // An earlier cluster in this directory may have had another scenario.
+  fs::remove(data_directory_ / site_id_file_name);
 }
 
 void NodeDisk::update_snapshots(TimePoint now) {

@@ -18,7 +18,8 @@ constexpr double default_duration_s = 60;
 void read_topology(TomlTable& root, Scenario& scenario) {
   Topology topology;
   for (TomlTable& table : root.get_tables("sites")) {
-    const SiteSpec site = read_site_keys(table, topology);
+    const SiteSpec site =
+        read_site_keys(table, topology, static_cast<SiteId>(topology.sites.size()));
     if (std::to_underlying(site.id) != topology.sites.size()) {
       table.throw_key_error("id", "must be the site's index in a scenario file; omit it");
     }

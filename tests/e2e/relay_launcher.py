@@ -1,5 +1,6 @@
 """Starts relays from configuration files, as an operator does."""
 
+import re
 import signal
 import subprocess
 
@@ -7,6 +8,15 @@ import pytest
 from deployments import Relay
 
 LISTENERS = ("native", "rtmp", "http", "srt", "webrtc", "admin")
+
+
+class LaunchedRelay(Relay):
+    def get_address(self, listener):
+        """A relay that starts again logs its ports again."""
+        return "127.0.0.1:" + re.findall(rf"{listener} (?:\S+:)?(\d+)", self.read_listen_line())[0]
+
+    def read_listen_line(self):
+        return [line for line in self.read_log().splitlines() if "listens on" in line][-1]
 
 
 class RelayLauncher:
@@ -29,7 +39,7 @@ class RelayLauncher:
                 + ["--set=edge.workers=1", *options],
                 stderr=log,
             )
-        relay = Relay(binary, process, directory)
+        relay = LaunchedRelay(binary, process, directory)
         self.wait_until(lambda: "listens on" in relay.read_log() or process.poll() is not None)
         return relay
 

@@ -29,12 +29,9 @@ def fetch_play_status(relay):
     return fetch_status(f"{relay.get_http_url()}/live/show.flv")
 
 
-def test_data_directory_supplies_the_configuration(
-    launcher, write_config, publish_stream, tmp_path
-):
+def test_data_directory_supplies_the_configuration(launcher, write_config, tmp_path):
     write_config(PRIVATE_PLAY)
     relay = launcher.launch_relay(tmp_path)
-    publish_stream(relay.create_publish_url("show"))
     assert fetch_play_status(relay) == 403
 
 

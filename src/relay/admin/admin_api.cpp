@@ -16,7 +16,13 @@ void AdminApi::handle_request(std::string_view path, const AdminResponder& respo
     collect_metrics_(sink);
     respond({200, sink.format_text(), "text/plain; version=0.0.4; charset=utf-8"});
   } else if (path == "/v1/network") {
-    respond(make_json_response(describe_network(core_)));
+    const Topology& topology = core_.get_backbone().get_network_view().get_topology();
+    json network = describe_network(core_);
+    json& errors = network["address_errors"] = json::object();
+    for (const auto& [node, error] : peer_resolver_.list_errors()) {
+      errors[topology.format_node(node)] = error;
+    }
+    respond(make_json_response(network));
   } else if (path == "/v1/stream-statistics") {
     respond(make_json_response(describe_stream_statistics(core_, now)));
   } else if (path.starts_with(streams_prefix)) {

@@ -5,6 +5,7 @@
 #include "relay/admin/admin_server.h"
 #include "relay/admin/stream_tracer.h"
 #include "relay/core/node_core.h"
+#include "relay/peer_resolver.h"
 
 namespace zephyr {
 
@@ -14,8 +15,12 @@ class AdminApi {
   /// The worker index under which this object sends commands to the core.
   static constexpr WorkerIndex worker_index = UINT16_MAX;
 
-  AdminApi(NodeCore& core, std::function<void(MetricsSink&)> collect_metrics)
-      : core_(core), tracer_(core), collect_metrics_(std::move(collect_metrics)) {}
+  AdminApi(NodeCore& core, const PeerResolver& peer_resolver,
+           std::function<void(MetricsSink&)> collect_metrics)
+      : core_(core),
+        peer_resolver_(peer_resolver),
+        tracer_(core),
+        collect_metrics_(std::move(collect_metrics)) {}
 
   void handle_request(std::string_view path, const AdminResponder& respond, TimePoint now);
   void handle_segments_listed(const SegmentsListed& event);
@@ -26,6 +31,7 @@ class AdminApi {
   void handle_stream_request(std::string_view path, const AdminResponder& respond, TimePoint now);
 
   NodeCore& core_;
+  const PeerResolver& peer_resolver_;
   StreamTracer tracer_;
   std::function<void(MetricsSink&)> collect_metrics_;
   absl::flat_hash_map<RequestId, AdminResponder> segment_requests_;

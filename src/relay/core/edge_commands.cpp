@@ -182,6 +182,20 @@ void NodeCore::execute_command(WorkerIndex /*worker*/, const ClosePublisher& com
   }
 }
 
+void NodeCore::close_all_publishers(TimePoint now) {
+  std::map<PublisherId, WorkerIndex> workers;
+  for (const auto& [id, publisher] : publishers_) {
+    if (!pending_closes_.contains(id)) {
+      workers.emplace(id, publisher.worker);
+    }
+  }
+  for (const auto& [id, worker] : workers) {
+    post_publisher_event(id, PublisherClosed{id, CloseReason::unavailable,
+                                             "this edge is stopping; connect to another edge"});
+    execute_command(worker, ClosePublisher{id}, now);
+  }
+}
+
 void NodeCore::complete_pending_closes(TimePoint now) {
   for (auto entry = pending_closes_.begin(); entry != pending_closes_.end();) {
     // Closing erases the entry.

@@ -74,6 +74,9 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void set_edge_status(bool is_accepting_clients, uint8_t load_percent);
   /// Hands the node's streams and transit to the other nodes of its site.
   void start_drain() { status_.is_draining = true; }
+  /// Tells each publisher to use another edge, and closes its session as a lost connection would.
+  void close_all_publishers(TimePoint now);
+  [[nodiscard]] bool has_publishers() const { return !publishers_.empty(); }
   void set_core_load(uint8_t load_percent) { backbone_.set_core_load(load_percent); }
   /// The core thread has no capacity for new clients.
   [[nodiscard]] bool is_saturated() const { return saturation_.is_saturated(); }

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/network_view.h"
+#include "edge/batch_queue.h"
+#include "relay/backbone_socket.h"
+
+namespace zephyr {
+
+/// Keeps the backbone address of each peer. A peer whose lookup failed, or that is not connected,
+/// is looked up again periodically, and then moves on to its host's next address. A failed lookup
+/// never removes an address. Call every function from the core thread.
+class PeerResolver {
+ public:
+  /// Blocks for the first lookups. `listen_address` is that of the backbone socket.
+  PeerResolver(const Topology& topology, NodeId local_node, const SocketAddress& listen_address);
+
+  void set_topology(const Topology& topology);
+  /// Starts and collects lookups without blocking. Returns true if `get_addresses` has changed.
+  bool update_addresses(const NetworkView& view, TimePoint now);
+
+  [[nodiscard]] PeerAddresses get_addresses() const;
+  /// Why the last lookup gave no address that this host can send to, by peer.
+  [[nodiscard]] std::map<NodeId, std::string> list_errors() const;
+
+ private:
+  struct Peer {
+    /// The topology's `backbone_address`.
+    std::string host_port;
+    std::optional<SocketAddress> address;
+    std::string error;
+    /// The topology was loaded after the last lookup.
+    bool is_stale = true;
+  };
+
+  struct Lookup {
+    NodeId node;
+    std::string host_port;
+    /// Those that this host can send to, unless `error` is set.
+    std::vector<SocketAddress> addresses;
+    std::string error;
+  };
+
+  /// Shared with a detached thread, because a stop must not wait for a silent name server.
+  struct LookupBatch {
+    BatchQueue<Lookup> results;
+    /// Used by the core thread only.
+    size_t pending_count = 0;
+  };
+
+  static void run_lookup(Lookup& lookup, const SocketAddress& listen_address);
+  void start_lookups(const NetworkView& view);
+  /// Returns true if the peer's address changed.
+  bool apply_lookup(const Lookup& lookup, const Topology& topology, bool is_connected);
+
+  NodeId local_node_;
+  SocketAddress listen_address_;
+  std::map<NodeId, Peer> peers_;
+  std::shared_ptr<LookupBatch> batch_;
+  TimePoint next_lookup_time_ = never;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,121 @@
+"""Sites and nodes leave and join a deployment whose topology file has no `id` keys."""
+
+import itertools
+import shutil
+import urllib.request
+
+import pytest
+from http_tools import count_durable_segments
+from media_tools import decode_video
+from site_deployment import SiteDeployment, find_free_backbone_address, format_topology
+
+pytest_plugins = ["relay_launcher"]
+
+STREAM = "europe.show"
+CELLS = "".join(
+    f'[[cells]]\nregion = "{region}"\nversion = 1\nmembers = ["sin/0", "fra/0", "lon/0"]\n'
+    for region in ("asia", "europe")
+)
+
+
+@pytest.fixture
+def deployment(launcher, tmp_path):
+    return SiteDeployment(launcher, tmp_path)
+
+
+@pytest.fixture
+def write_mesh(deployment):
+    """write_mesh("sin", ...) writes a topology that links all of these sites."""
+    regions = {"sin": "asia", "cgk": "asia", "fra": "europe", "lon": "europe", "mad": "europe"}
+    sites = {name: (region, [find_free_backbone_address()]) for name, region in regions.items()}
+
+    def write(*names):
+        links = itertools.combinations(names, 2)
+        deployment.write_topology(format_topology({n: sites[n] for n in names}, links) + CELLS)
+
+    return write
+
+
+def start_nodes(deployment, *names):
+    for name in names:
+        deployment.start_node(name, "auth.anonymous_replay=true")
+    deployment.wait_until_connected()
+
+
+def check_live_playback(relay):
+    with urllib.request.urlopen(f"{relay.get_http_url()}/live/{STREAM}.flv", timeout=30) as viewer:
+        assert len(viewer.read(5000)) == 5000
+
+
+def test_other_sites_keep_their_identity_when_sites_leave_and_join(
+    deployment, write_mesh, publish_stream, wait_until
+):
+    write_mesh("sin", "cgk", "fra", "lon")
+    start_nodes(deployment, "sin", "cgk", "fra", "lon")
+    relays = deployment.relays
+    deployment.stop_node("cgk")
+    deployment.wait_until_connected()
+    publisher = publish_stream(relays["fra"].create_publish_url(STREAM))
+    node = {"admin_url": relays["fra"].get_http_url("admin")}
+    wait_until(lambda: count_durable_segments(node, STREAM) >= 1)
+
+    write_mesh("sin", "fra", "lon")
+    assert all("configuration reloaded" in outcome for outcome in deployment.reload_nodes())
+    check_live_playback(relays["sin"])
+
+    deployment.stop_node("lon")
+    shutil.rmtree(deployment.get_data_directory("lon"))
+    start_nodes(deployment, "lon")
+    check_live_playback(relays["lon"])
+
+    write_mesh("sin", "fra", "lon", "mad")
+    running_relays = list(relays.values())
+    deployment.start_node("mad")
+    for relay in running_relays:
+        assert "configuration reloaded" in deployment.launcher.reload_relay(relay)
+    deployment.wait_until_connected()
+    check_live_playback(relays["mad"])
+
+    publisher.terminate()
+    segment_count = count_durable_segments(node, STREAM)
+    for name in list(relays):
+        deployment.stop_node(name)
+    start_nodes(deployment, "mad", "lon", "fra", "sin")
+    node = {"admin_url": relays["mad"].get_http_url("admin")}
+    wait_until(lambda: count_durable_segments(node, STREAM) >= segment_count > 0)
+    assert decode_video(f"{relays['mad'].get_http_url()}/replay/{STREAM}/index.m3u8")
+
+
+def test_node_of_a_deployment_does_not_start_alone_or_under_another_id(deployment, launcher):
+    sites = {name: ("asia", [find_free_backbone_address()]) for name in ("sin", "cgk")}
+    text = format_topology(sites, [sites])
+    deployment.write_topology(text)
+    for name in sites:
+        deployment.start_node(name)
+    deployment.wait_until_connected()
+    deployment.write_topology(text.replace('name = "cgk"', 'name = "cgk"\nid = 7'))
+    assert all("set id = 1" in outcome for outcome in deployment.reload_nodes())
+    deployment.stop_node("cgk")
+    assert "set id = 1" in deployment.start_node("cgk").read_log()
+    error = launcher.read_startup_error(deployment.get_data_directory("cgk"))
+    assert "node.topology_file is not set" in error
+
+
+def test_removal_of_a_node_does_not_renumber_a_running_one(deployment):
+    first, second, third = (find_free_backbone_address() for _ in range(3))
+    deployment.write_topology(format_topology({"sin": ("asia", [first, second, third])}, []))
+    for index in range(3):
+        deployment.start_node(f"sin/{index}")
+    deployment.wait_until_connected()
+    deployment.stop_node("sin/1")
+    deployment.write_topology(format_topology({"sin": ("asia", [first, third])}, []))
+    outcomes = deployment.reload_nodes()
+    assert all("reload refused" in outcome for outcome in outcomes)
+    assert "stop sin/2 before the reload, and start it again as sin/1" in outcomes[0]
+    deployment.wait_until_connected()
+
+    deployment.stop_node("sin/2")
+    deployment.wait_until_connected()
+    assert "configuration reloaded" in deployment.reload_nodes()[0]
+    deployment.start_node("sin/1")
+    deployment.wait_until_connected()
