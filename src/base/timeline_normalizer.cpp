@@ -27,6 +27,9 @@ void TimelineNormalizer::normalize_frame(MediaFrame& frame, TimePoint arrival_ti
   const Duration elapsed = std::max(arrival_time - *last_arrival_time_, Duration::zero());
   *last_arrival_time_ += elapsed;
   clock_time_ += elapsed;
+  if (elapsed > max_frame_interval) {
+    resumption_ = {*last_arrival_time_, newest_time_ + elapsed};
+  }
 
   std::optional<TrackState>& track = tracks_[std::to_underlying(frame.track)];
   const std::optional<TrackState>& other = tracks_[1 - std::to_underlying(frame.track)];
@@ -80,9 +83,13 @@ bool TimelineNormalizer::is_within_track_skew(Duration time) const {
 }
 
 Duration TimelineNormalizer::compute_new_offset(Duration input_time, Duration step) const {
+  Duration time = newest_time_ + std::max(step, min_frame_interval);
+  // In MPEG-TS, a restarted encoder's first packet completes the last frame before its silence.
+  if (resumption_ && *last_arrival_time_ - resumption_->first <= max_frame_interval) {
+    time = std::max(time, resumption_->second);
+  }
   // Whole milliseconds keep the intervals that FLV rounds.
-  return std::chrono::ceil<std::chrono::milliseconds>(
-      newest_time_ + std::max(step, min_frame_interval) - input_time);
+  return std::chrono::ceil<std::chrono::milliseconds>(time - input_time);
 }
 
 }  // namespace zephyr

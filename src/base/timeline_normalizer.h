@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "base/frame.h"
 
@@ -49,6 +50,8 @@ class TimelineNormalizer {
   Duration clock_time_{};
   /// How far the publisher has run ahead of real time, which shortens its pauses by as much.
   Duration lead_{};
+  /// When frames resumed after the last silence, and `newest_time_` plus that silence.
+  std::optional<std::pair<TimePoint, Duration>> resumption_;
 };
 
 }  // namespace zephyr

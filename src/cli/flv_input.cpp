@@ -75,6 +75,11 @@ void FlvInput::parse_tag() {
     frame = get_value_or_throw(demuxer_.parse_tag(
         tag.type == FlvTagType::video ? Track::video : Track::audio, tag.timestamp_ms,
         bytes.get_slice(flv_tag_header_size, tag.body.size())));
+  } else if (tag.type == FlvTagType::script) {
+    demuxer_.parse_script_tag(tag.body);
+  }
+  if (const std::optional<std::string> problem = demuxer_.take_codec_problem()) {
+    spdlog::warn("skipping a track of {}: {}", name_, *problem);
   }
   if (frame) {
     handle_frame_(std::move(frame));

@@ -18,10 +18,14 @@ class FlvOutput {
   void write_frame(const Frame& frame);
 
  private:
+  /// Adds a track that starts late to the header of a regular file; a pipe's cannot change.
+  void update_header();
+
   std::string name_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
   StreamFrameBuilder builder_;
   FlvFileEncoder encoder_;
+  FlvTracks header_tracks_;
 };
 
 }  // namespace zephyr

@@ -6,8 +6,9 @@ namespace zephyr {
 
 std::optional<SegmentPosition> SegmentBacklog::add_frame(const MediaFrame& frame,
                                                          bool cuts_at_keyframe) {
-  has_seen_keyframe_ = has_seen_keyframe_ || frame.is_keyframe;
-  if (!has_seen_keyframe_) {
+  has_started_ =
+      has_started_ || frame.is_keyframe || (frame.track == Track::audio && frame.configuration);
+  if (!has_started_) {
     return std::nullopt;
   }
   if (!open_.get_frames().empty()) {

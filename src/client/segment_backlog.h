@@ -29,8 +29,9 @@ class SegmentBacklog {
 
   explicit SegmentBacklog(SegmentBacklogConfig config) : config_(config) {}
 
-  /// Returns the frame's position; empty before the first keyframe. A first frame closes the
-  /// previous segment. `cuts_at_keyframe` waives `min_segment_duration`.
+  /// Returns the frame's position; empty before the first keyframe or audio frame with a
+  /// configuration. A first frame closes the previous segment. `cuts_at_keyframe` waives
+  /// `min_segment_duration`.
   std::optional<SegmentPosition> add_frame(const MediaFrame& frame, bool cuts_at_keyframe);
   void close_segment();
 
@@ -51,7 +52,7 @@ class SegmentBacklog {
   SegmentBacklogConfig config_;
   SegmentBuilder open_;
   uint32_t open_index_ = 0;
-  bool has_seen_keyframe_ = false;
+  bool has_started_ = false;
   std::map<uint32_t, Entry> closed_;
   size_t closed_bytes_ = 0;
 };

@@ -7,11 +7,8 @@ constexpr size_t size_field_size = 4;
 
 }  // namespace
 
-void FlvFileEncoder::write_start(bool has_video, bool has_audio, OutputBatch& output) {
-  Bytes header;
-  ByteWriter writer(header);
-  write_flv_file_header(writer, has_video, has_audio);
-  output.append_copy(header);
+void FlvFileEncoder::write_start(const Frame& /*first_frame*/, OutputBatch& output) {
+  output.append_copy(serialize_flv_file_header(get_tracks()));
 }
 
 void FlvFileEncoder::write_tag(FlvTagType type, uint32_t timestamp_ms, ByteSpan body,

@@ -6,8 +6,11 @@ namespace zephyr {
 
 /// Frames the tags as an FLV file, which is also the body of an HTTP-FLV response.
 class FlvFileEncoder : public FlvViewerEncoder {
- private:
-  void write_start(bool has_video, bool has_audio, OutputBatch& output) override;
+ public:
+  using FlvViewerEncoder::FlvViewerEncoder;
+
+ protected:
+  void write_start(const Frame& first_frame, OutputBatch& output) override;
   void write_tag(FlvTagType type, uint32_t timestamp_ms, ByteSpan body,
                  OutputBatch& output) override;
   void write_media_tag(const StreamFrame& frame, uint32_t timestamp_ms,

@@ -1,18 +1,12 @@
 #include "protocols/flv_tag.h"
 
 #include <algorithm>
+#include <array>
 #include <cassert>
+#include <cctype>
 
 namespace zephyr {
 namespace {
-
-constexpr uint32_t make_fourcc(std::string_view text) {
-  uint32_t value = 0;
-  for (const char character : text) {
-    value = value << 8 | static_cast<uint8_t>(character);
-  }
-  return value;
-}
 
 struct CodecDescription {
   Codec codec;
@@ -33,6 +27,7 @@ constexpr CodecDescription codec_descriptions[] = {
 
 /// Not standard, but encoders older than Enhanced RTMP send it.
 constexpr uint8_t legacy_hevc_id = 12;
+constexpr uint8_t max_legacy_id = 15;
 constexpr uint8_t enhanced_audio_format = 9;
 constexpr uint8_t enhanced_video_flag = 0x80;
 
@@ -77,12 +72,8 @@ Duration read_composition_offset(ByteReader& reader) {
 /// Each of these fills `header`, leaves `reader` at the payload and returns the packet type.
 uint8_t read_legacy_header(Track track, uint8_t first_byte, ByteReader& reader,
                            FlvMediaHeader& header) {
-  const uint8_t id = track == Track::video ? first_byte & 0xf : first_byte >> 4;
-  header.codec = track == Track::video && id == legacy_hevc_id
-                     ? Codec::hevc
-                     : find_codec(track, [id](const CodecDescription& description) {
-                         return id != 0 && description.legacy_id == id;
-                       });
+  header.codec_id = track == Track::video ? first_byte & 0xf : first_byte >> 4;
+  header.codec = find_flv_codec(track, *header.codec_id);
   if (header.codec == Codec::none || header.codec == Codec::mp3) {
     return coded_frames_packet;
   }
@@ -127,9 +118,10 @@ uint8_t read_enhanced_header(Track track, uint8_t first_byte, ByteReader& reader
   } else if (packet_type <= coded_frames_without_offset_packet) {
     fourcc = reader.read_uint<4>();
   }
-  header.codec = find_codec(track, [fourcc](const CodecDescription& description) {
-    return description.fourcc == fourcc;
-  });
+  if (fourcc > max_legacy_id) {
+    header.codec_id = fourcc;
+    header.codec = find_flv_codec(track, fourcc);
+  }
   if (packet_type == coded_frames_packet && has_composition_offset(header.codec)) {
     header.composition_offset = read_composition_offset(reader);
   }
@@ -140,7 +132,7 @@ uint8_t read_enhanced_header(Track track, uint8_t first_byte, ByteReader& reader
 
 }  // namespace
 
-Result<std::optional<FlvMediaPacket>> parse_flv_media(Track track, ByteSpan body) {
+std::optional<FlvMediaPacket> parse_flv_media(Track track, ByteSpan body) {
   if (body.empty()) {
     return std::nullopt;
   }
@@ -155,15 +147,41 @@ Result<std::optional<FlvMediaPacket>> parse_flv_media(Track track, ByteSpan body
                                                  : first_byte >> 4 == enhanced_audio_format;
   const uint8_t packet_type = is_enhanced ? read_enhanced_header(track, first_byte, reader, header)
                                           : read_legacy_header(track, first_byte, reader, header);
-  if (!reader.is_valid()) {
-    return make_error("the header of a {}-byte {} message is truncated", body.size(),
-                      get_track_name(track));
-  }
-  if (header.codec == Codec::none || packet_type > coded_frames_packet) {
+  if (!reader.is_valid() || !header.codec_id || packet_type > coded_frames_packet) {
     return std::nullopt;
   }
   header.is_configuration = packet_type == sequence_start_packet;
   return FlvMediaPacket{header, reader.get_remaining()};
+}
+
+Codec find_flv_codec(Track track, uint32_t codec_id) {
+  if (track == Track::video && codec_id == legacy_hevc_id) {
+    return Codec::hevc;
+  }
+  return find_codec(track, [codec_id](const CodecDescription& description) {
+    return codec_id != 0 && (description.legacy_id == codec_id || description.fourcc == codec_id);
+  });
+}
+
+std::string describe_flv_codec(Track track, uint32_t codec_id) {
+  using Names = std::array<std::string_view, max_legacy_id + 1>;
+  static constexpr Names video_names = {
+      "", "JPEG",  "H.263 (Sorenson Spark)", "Screen Video", "VP6", "VP6", "Screen Video 2",
+      "", "H.263", "MPEG-4 Part 2"};
+  static constexpr Names audio_names = {
+      "PCM",         "ADPCM",        "", "PCM", "Nellymoser", "Nellymoser", "Nellymoser",
+      "G.711 A-law", "G.711 mu-law", "", "",    "Speex",      "",           "",
+      "MP3 at 8 kHz"};
+  if (codec_id <= max_legacy_id) {
+    const std::string_view name = (track == Track::video ? video_names : audio_names)[codec_id];
+    return name.empty() ? fmt::format("FLV codec id {}", codec_id) : std::string(name);
+  }
+  std::string name;
+  for (int shift = 24; shift >= 0; shift -= 8) {
+    const auto character = static_cast<uint8_t>(codec_id >> shift);
+    name += std::isprint(character) != 0 ? static_cast<char>(character) : '?';
+  }
+  return name;
 }
 
 bool is_flv_codec(Track track, Codec codec) {
@@ -202,11 +220,15 @@ uint32_t get_flv_codec_id(Codec codec) {
   return description.legacy_id != 0 ? description.legacy_id : description.fourcc;
 }
 
-void write_flv_file_header(ByteWriter& writer, bool has_video, bool has_audio) {
+Bytes serialize_flv_file_header(FlvTracks tracks) {
+  Bytes header;
+  header.reserve(flv_file_header_size);
+  ByteWriter writer(header);
   writer.write_bytes(to_byte_span("FLV\x01"));
-  writer.write_uint<1>((has_audio ? 4 : 0) | (has_video ? 1 : 0));
+  writer.write_uint<1>((tracks.has_audio ? 4 : 0) | (tracks.has_video ? 1 : 0));
   writer.write_uint<4>(9);  // The size of this header.
   writer.write_uint<4>(0);  // The size of the preceding tag.
+  return header;
 }
 
 void write_flv_tag_header(ByteWriter& writer, FlvTagType type, uint32_t timestamp_ms,

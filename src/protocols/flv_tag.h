@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "base/byte_codec.h"
 #include "base/error.h"
@@ -22,6 +23,8 @@ struct FlvMediaHeader {
   bool is_configuration = false;
   bool is_keyframe = false;
   Duration composition_offset{};
+  /// When parsed: the legacy codec id or the FourCC. Empty if the tag has no packet of track 0.
+  std::optional<uint32_t> codec_id;
 };
 
 struct FlvMediaPacket {
@@ -29,9 +32,22 @@ struct FlvMediaPacket {
   ByteSpan payload;
 };
 
-/// Returns the packet of track 0. Returns nothing for other tracks, for unsupported codecs and for
-/// packet types other than frames and configuration records.
-Result<std::optional<FlvMediaPacket>> parse_flv_media(Track track, ByteSpan body);
+/// Returns the packet of track 0; its codec is `none` if unsupported. Returns nothing for a
+/// truncated header, other tracks, and packet types other than frames and configuration records.
+std::optional<FlvMediaPacket> parse_flv_media(Track track, ByteSpan body);
+
+/// `codec_id` is a legacy id or a FourCC. Returns `none` for an unsupported codec.
+Codec find_flv_codec(Track track, uint32_t codec_id);
+/// Names an unsupported codec for messages.
+std::string describe_flv_codec(Track track, uint32_t codec_id);
+
+constexpr uint32_t make_fourcc(std::string_view text) {
+  uint32_t value = 0;
+  for (const char character : text) {
+    value = value << 8 | static_cast<uint8_t>(character);
+  }
+  return value;
+}
 
 [[nodiscard]] bool is_flv_codec(Track track, Codec codec);
 
@@ -41,7 +57,17 @@ void write_flv_media_header(ByteWriter& writer, const FlvMediaHeader& header);
 /// The value of `videocodecid` or `audiocodecid` in `onMetaData`.
 uint32_t get_flv_codec_id(Codec codec);
 
-void write_flv_file_header(ByteWriter& writer, bool has_video, bool has_audio);
+struct FlvTracks {
+  bool has_video = false;
+  bool has_audio = false;
+
+  bool operator==(const FlvTracks&) const = default;
+  FlvTracks operator|(FlvTracks other) const {
+    return {has_video || other.has_video, has_audio || other.has_audio};
+  }
+};
+
+Bytes serialize_flv_file_header(FlvTracks tracks);
 void write_flv_tag_header(ByteWriter& writer, FlvTagType type, uint32_t timestamp_ms,
                           size_t body_size);
 

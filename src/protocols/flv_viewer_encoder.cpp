@@ -1,5 +1,6 @@
 #include "protocols/flv_viewer_encoder.h"
 
+#include "edge/connection.h"
 #include "protocols/amf0.h"
 
 namespace zephyr {
@@ -38,23 +39,23 @@ void FlvViewerEncoder::write_frame(const StreamFrame& frame, OutputBatch& output
   if (frame.configuration != configuration_ || frame.frame->epoch != epoch_) {
     write_configuration(frame, output);
   }
-  if (frame.frame->media.track == Track::video ? carries_video_ : carries_audio_) {
+  if (frame.frame->media.track == Track::video ? tracks_.has_video : tracks_.has_audio) {
     write_media_tag(frame, timestamp_ms_, output);
   }
 }
 
 void FlvViewerEncoder::write_configuration(const StreamFrame& frame, OutputBatch& output) {
   const CodecConfiguration& current = *frame.configuration;
-  carries_video_ = is_flv_codec(Track::video, current.video_codec);
-  carries_audio_ = is_flv_codec(Track::audio, current.audio_codec);
+  tracks_.has_video = is_flv_codec(Track::video, current.video_codec);
+  tracks_.has_audio = is_flv_codec(Track::audio, current.audio_codec);
   if (!configuration_) {
-    write_start(carries_video_, carries_audio_, output);
+    write_start(*frame.frame, output);
     AmfObject metadata;
-    if (carries_video_) {
+    if (tracks_.has_video) {
       metadata.push_back(
           {"videocodecid", static_cast<double>(get_flv_codec_id(current.video_codec))});
     }
-    if (carries_audio_) {
+    if (tracks_.has_audio) {
       metadata.push_back(
           {"audiocodecid", static_cast<double>(get_flv_codec_id(current.audio_codec))});
     }
@@ -64,14 +65,17 @@ void FlvViewerEncoder::write_configuration(const StreamFrame& frame, OutputBatch
   static const CodecConfiguration empty_configuration;
   const CodecConfiguration& previous =
       configuration_ && frame.frame->epoch == epoch_ ? *configuration_ : empty_configuration;
-  if (carries_video_ && current.video_record != previous.video_record) {
+  if (tracks_.has_video && current.video_record != previous.video_record) {
     write_tag(FlvTagType::video, timestamp_ms_,
               serialize_record(current.video_codec, current.video_record), output);
   }
-  if (carries_audio_ && current.audio_codec != Codec::mp3 && !current.audio_record.empty() &&
+  if (tracks_.has_audio && current.audio_codec != Codec::mp3 && !current.audio_record.empty() &&
       current.audio_record != previous.audio_record) {
     write_tag(FlvTagType::audio, timestamp_ms_,
               serialize_record(current.audio_codec, current.audio_record), output);
+  }
+  if (connection_ != nullptr && frame.frame->epoch > ended_epoch_) {
+    connection_->cancel_timer();
   }
   configuration_ = frame.configuration;
   epoch_ = frame.frame->epoch;
@@ -106,6 +110,22 @@ void FlvViewerEncoder::write_flow_state(FlowState state, OutputBatch& output) {
     write_tag(FlvTagType::script, timestamp_ms_, serialize_amf_values({"onFlowState", properties}),
               output);
   }
+}
+
+void FlvViewerEncoder::write_stream_state(const Epoch& epoch, StreamState state,
+                                          OutputBatch& output) {
+  // A viewer that arrives after one broadcast waits for the next.
+  if (!configuration_ || connection_ == nullptr || epoch < epoch_) {
+    return;
+  }
+  if (state != StreamState::ended) {
+    connection_->cancel_timer();
+    return;
+  }
+  ended_epoch_ = epoch;
+  write_tag(FlvTagType::script, timestamp_ms_,
+            serialize_amf_values({"onBroadcastEnd", AmfObject()}), output);
+  connection_->set_timer(republish_timeout);
 }
 
 Bytes FlvViewerEncoder::serialize_media_header(const StreamFrame& frame) {

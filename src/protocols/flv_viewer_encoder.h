@@ -5,20 +5,36 @@
 
 namespace zephyr {
 
+class Connection;
+
 /// Decides which tags an RTMP or HTTP-FLV viewer gets; subclasses frame them. Codec configuration
 /// precedes the first frame of each session and follows each change, and a gap is an `onGap`
-/// script tag. Frames of codecs that FLV cannot carry are omitted.
+/// script tag, and the end of a broadcast an `onBroadcastEnd` tag. Frames of codecs that FLV cannot
+/// carry are omitted.
 class FlvViewerEncoder : public ViewerEncoder {
  public:
+  /// How long a viewer's connection waits for a republish after a broadcast's end.
+  static constexpr Duration republish_timeout = 5s;
+
+  /// If `connection` is set, its timer expires after `republish_timeout`; its handler then closes
+  /// it.
+  explicit FlvViewerEncoder(Connection* connection = nullptr) : connection_(connection) {}
+
   void write_frame(const StreamFrame& frame, OutputBatch& output) final;
   void write_gap(const Gap& gap, OutputBatch& output) final;
   void write_unknown_gap(const UnknownGap& gap, OutputBatch& output) final;
   /// Writes an `onFlowState` script tag for `overdue`, and for an `idle` that ends it.
   void write_flow_state(FlowState state, OutputBatch& output) final;
+  void write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output) final;
+
+  /// The tracks of the latest configuration that FLV can carry.
+  [[nodiscard]] FlvTracks get_tracks() const { return tracks_; }
 
  protected:
-  /// Called once, before the first tag.
-  virtual void write_start(bool /*has_video*/, bool /*has_audio*/, OutputBatch& /*output*/) {}
+  [[nodiscard]] Connection& get_connection() const { return *connection_; }
+
+  /// Called once, before the tags of `first_frame`.
+  virtual void write_start(const Frame& /*first_frame*/, OutputBatch& /*output*/) {}
   virtual void write_tag(FlvTagType type, uint32_t timestamp_ms, ByteSpan body,
                          OutputBatch& output) = 0;
   /// Writes the tag whose body is `serialize_media_header(frame)` and the payload.
@@ -30,12 +46,15 @@ class FlvViewerEncoder : public ViewerEncoder {
  private:
   void write_configuration(const StreamFrame& frame, OutputBatch& output);
 
+  Connection* connection_;
   std::shared_ptr<const CodecConfiguration> configuration_;
   Epoch epoch_;
+  Epoch ended_epoch_;
   uint32_t timestamp_ms_ = 0;
   bool carries_video_ = false;
   bool carries_audio_ = false;
   bool is_overdue_ = false;
+  FlvTracks tracks_;
 };
 
 }  // namespace zephyr

@@ -3,8 +3,27 @@
 #include <utility>
 
 #include "protocols/parameter_sets.h"
+#include "protocols/recovery_point.h"
 
 namespace zephyr {
+
+void FrameBuilder::announce_track(Track track, Codec codec) {
+  if (Announcement& announcement = announcements_[std::to_underlying(track)];
+      announcement == Announcement::none) {
+    set_record(track, codec, {});
+    announcement = Announcement::pending;
+  }
+}
+
+void FrameBuilder::update_announcements(const MediaFrame& frame) {
+  announcements_[std::to_underlying(frame.track)] = Announcement::settled;
+  first_frame_time_ = first_frame_time_.value_or(frame.decode_time);
+  const Track other_track = frame.track == Track::video ? Track::audio : Track::video;
+  if (announcements_[std::to_underlying(other_track)] == Announcement::pending &&
+      std::chrono::abs(frame.decode_time - *first_frame_time_) >= track_start_timeout) {
+    set_record(other_track, Codec::none, {});
+  }
+}
 
 void FrameBuilder::interrupt_video() {
   if (std::exchange(has_video_started_, false)) {
@@ -15,12 +34,13 @@ void FrameBuilder::interrupt_video() {
 
 std::optional<BuiltFrame> FrameBuilder::build_frame(Codec codec, MediaFrame frame) {
   if (!(frame.track == Track::video ? prepare_video_frame(codec, frame)
-                                    : prepare_audio_frame(codec, frame))) {
+                                    : prepare_audio_frame(codec))) {
     if (frame.track == Track::video && was_video_interrupted_) {
       record_lost_frame();
     }
     return std::nullopt;
   }
+  update_announcements(frame);
   if (configuration_->video_codec == Codec::none &&
       (!audio_keyframe_time_ ||
        std::chrono::abs(frame.decode_time - *audio_keyframe_time_) >= audio_keyframe_interval)) {
@@ -33,32 +53,36 @@ std::optional<BuiltFrame> FrameBuilder::build_frame(Codec codec, MediaFrame fram
   return BuiltFrame{std::move(frame), std::exchange(lost_frame_count_, 0)};
 }
 
-bool FrameBuilder::prepare_video_frame(Codec codec, const MediaFrame& frame) {
+bool FrameBuilder::prepare_video_frame(Codec codec, MediaFrame& frame) {
+  const ByteSpan record =
+      codec == configuration_->video_codec ? ByteSpan(configuration_->video_record) : ByteSpan();
+  // An encoder with intra refresh or open groups of pictures may send only one IDR picture.
+  frame.is_keyframe =
+      frame.is_keyframe || has_recovery_point(codec, record, frame.payload.get_span());
   if (frame.is_keyframe) {
-    const ByteSpan record =
-        codec == configuration_->video_codec ? ByteSpan(configuration_->video_record) : ByteSpan();
     const auto updated_record = update_decoder_record(codec, record, frame.payload.get_span());
     if (updated_record && updated_record->size() <= max_record_bytes) {
       set_record(Track::video, codec, *updated_record);
     }
-    has_video_started_ = codec == configuration_->video_codec;
+    has_video_started_ =
+        codec == configuration_->video_codec && !configuration_->video_record.empty();
   }
   return has_video_started_ && codec == configuration_->video_codec;
 }
 
-bool FrameBuilder::prepare_audio_frame(Codec codec, const MediaFrame& frame) {
+bool FrameBuilder::prepare_audio_frame(Codec codec) {
   // Only AAC cannot be decoded without a record.
-  if (codec != configuration_->audio_codec && codec != Codec::aac) {
+  if (codec == Codec::aac) {
+    return codec == configuration_->audio_codec && !configuration_->audio_record.empty();
+  }
+  if (codec != configuration_->audio_codec) {
     set_record(Track::audio, codec, {});
   }
-  first_audio_time_ = first_audio_time_.value_or(frame.decode_time);
-  const bool waits_for_video =
-      is_video_expected_ && configuration_->video_codec == Codec::none &&
-      std::chrono::abs(frame.decode_time - *first_audio_time_) < video_start_timeout;
-  return codec == configuration_->audio_codec && !waits_for_video;
+  return true;
 }
 
 void FrameBuilder::set_record(Track track, Codec codec, ByteSpan record) {
+  announcements_[std::to_underlying(track)] = Announcement::settled;
   const bool is_video = track == Track::video;
   if (codec == (is_video ? configuration_->video_codec : configuration_->audio_codec) &&
       std::ranges::equal(record,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/frame.h"
@@ -18,16 +19,16 @@ class FrameBuilder {
  public:
   /// In a stream without video, an audio frame becomes a keyframe at this interval.
   static constexpr Duration audio_keyframe_interval = 500ms;
-  /// How much audio is skipped while announced video has not started.
-  static constexpr Duration video_start_timeout = 2s;
+  /// An announced track that has not started after this much of the other is withdrawn.
+  static constexpr Duration track_start_timeout = 5s;
   /// A configuration record travels with every keyframe, so it has its own limit.
   static constexpr size_t max_record_bytes = 64 << 10;
 
   void set_record(Track track, Codec codec, ByteSpan record);
 
-  /// Announces video whose parameter sets are in band, so that the stream does not start as one
-  /// without video.
-  void expect_video() { is_video_expected_ = true; }
+  /// Puts a track that the container declares into the configuration, with an empty record until
+  /// the real one arrives, so that viewers prepare for it. Only a track's first call has an effect.
+  void announce_track(Track track, Codec codec);
   /// Skips video until the next keyframe, after a loss. Once video has started, the loss and each
   /// skipped frame count as lost frames.
   void interrupt_video();
@@ -42,16 +43,20 @@ class FrameBuilder {
   std::optional<BuiltFrame> build_frame(Codec codec, MediaFrame frame);
 
  private:
-  bool prepare_video_frame(Codec codec, const MediaFrame& frame);
-  bool prepare_audio_frame(Codec codec, const MediaFrame& frame);
+  enum class Announcement : uint8_t { none, pending, settled };
+
+  bool prepare_video_frame(Codec codec, MediaFrame& frame);
+  bool prepare_audio_frame(Codec codec);
+  /// `frame` starts its own track's media, and may show that the other track never will.
+  void update_announcements(const MediaFrame& frame);
 
   std::shared_ptr<const CodecConfiguration> configuration_ = std::make_shared<CodecConfiguration>();
   bool is_configuration_changed_ = false;
-  bool is_video_expected_ = false;
+  std::array<Announcement, 2> announcements_{};
   bool has_video_started_ = false;
   bool was_video_interrupted_ = false;
   uint64_t lost_frame_count_ = 0;
-  std::optional<Duration> first_audio_time_;
+  std::optional<Duration> first_frame_time_;
   std::optional<Duration> audio_keyframe_time_;
 };
 

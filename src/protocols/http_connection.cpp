@@ -47,7 +47,7 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
   void handle_timer(TimePoint now) override {
     if (state_ == State::switched) {
       successor_->handle_timer(now);
-    } else if (state_ == State::reading) {
+    } else if (state_ == State::reading || state_ == State::streaming) {
       connection_.close_after_sending();
     } else if (state_ == State::responding) {
       send_response(make_text_response(HttpStatus::gateway_timeout, "the request timed out\n"));

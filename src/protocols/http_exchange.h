@@ -46,7 +46,8 @@ class HttpExchange {
   /// Sends a complete response, during the route's handler or later.
   virtual void send_response(const HttpResponse& response) = 0;
 
-  /// Sends a 200 header whose body is whatever the connection writes until it closes.
+  /// Sends a 200 header whose body is whatever the connection writes until it closes. An expiry
+  /// of a timer that the caller sets afterwards closes it.
   virtual void start_streaming(const std::string& content_type) = 0;
 
   /// Sends a 101 response, and passes the connection's later input and events to `handler`. The

@@ -52,6 +52,8 @@ class IngestSession final : private PublicationListener {
     publication_->close_publisher(ends_stream, lost_frame_count);
   }
 
+  [[nodiscard]] const StreamName& get_name() const { return publication_->get_name(); }
+
  private:
   struct PendingFrame {
     FrameSequence sequence;

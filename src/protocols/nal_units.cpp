@@ -3,8 +3,6 @@
 #include <cstring>
 #include <utility>
 
-#include "base/byte_codec.h"
-
 namespace zephyr {
 namespace {
 
@@ -30,15 +28,19 @@ uint8_t get_nal_unit_type(Codec codec, uint8_t first_byte) {
   return codec == Codec::hevc ? first_byte >> 1 & 0x3f : first_byte & 0x1f;
 }
 
+ByteSpan read_length_prefixed_unit(ByteReader& reader, size_t length_size) {
+  size_t size = 0;
+  for (const uint8_t byte : reader.read_bytes(length_size)) {
+    size = size << 8 | byte;
+  }
+  return reader.read_bytes(size);
+}
+
 std::vector<ByteSpan> split_length_prefixed_units(ByteSpan payload, size_t length_size) {
   std::vector<ByteSpan> units;
   ByteReader reader(payload);
   while (!reader.get_remaining().empty()) {
-    size_t size = 0;
-    for (const uint8_t byte : reader.read_bytes(length_size)) {
-      size = size << 8 | byte;
-    }
-    if (const ByteSpan unit = reader.read_bytes(size); !unit.empty()) {
+    if (const ByteSpan unit = read_length_prefixed_unit(reader, length_size); !unit.empty()) {
       units.push_back(unit);
     }
   }

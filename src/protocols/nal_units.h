@@ -2,12 +2,16 @@
 
 #include <vector>
 
+#include "base/byte_codec.h"
 #include "base/frame.h"
 
 /// The NAL units of H.264 and HEVC access units.
 namespace zephyr {
 
 uint8_t get_nal_unit_type(Codec codec, uint8_t first_byte);
+
+/// Reads one unit of a payload in the sample format. Returns no bytes if it is truncated.
+ByteSpan read_length_prefixed_unit(ByteReader& reader, size_t length_size);
 
 /// Splits a payload in the sample format. Omits empty units and a truncated last one.
 std::vector<ByteSpan> split_length_prefixed_units(ByteSpan payload, size_t length_size);

@@ -56,6 +56,10 @@ class RtmpConnection final : public ConnectionHandler {
   }
 
   void handle_timer(TimePoint now) override {
+    if (viewer_) {
+      viewer_->stop_playback();
+      return;
+    }
     if (ingest_) {
       ingest_->handle_ping_timeout();
     }
@@ -104,6 +108,7 @@ class RtmpConnection final : public ConnectionHandler {
     switch (message.header.type) {
       case RtmpMessageType::audio:
       case RtmpMessageType::video:
+      case RtmpMessageType::amf0_data:
         return handle_media(static_cast<FlvTagType>(message.header.type),
                             message.header.timestamp_ms, message.body);
       case RtmpMessageType::aggregate:
@@ -133,6 +138,9 @@ class RtmpConnection final : public ConnectionHandler {
   }
 
   Result<void> handle_media(FlvTagType type, uint32_t timestamp_ms, const SharedBytes& body) {
+    if (ingest_ && type == FlvTagType::script) {
+      demuxer_->parse_script_tag(body.get_span());
+    }
     if (!ingest_ || (type != FlvTagType::audio && type != FlvTagType::video)) {
       return {};
     }
@@ -145,11 +153,22 @@ class RtmpConnection final : public ConnectionHandler {
     if (!*frame) {
       worker_.get_statistics().skipped_messages.add(
           static_cast<int64_t>(demuxer_->take_skipped_count()));
+      report_codec_problem();
       return {};
     }
     const TimePoint ingest_time = ingest_times_.estimate_ingest_time(
         arrival_time_, (*frame)->decode_time, connection_.get_worker().get_time());
     return ingest_->publish_frame({std::move(**frame)}, ingest_time);
+  }
+
+  /// The other track continues, unless the client stops at the error, as ffmpeg does. It would not
+  /// show a warning.
+  void report_codec_problem() {
+    if (const std::optional<std::string> problem = demuxer_->take_codec_problem()) {
+      spdlog::warn("skipping a track of stream {}: {}", ingest_->get_name().get_text(), *problem);
+      connection_.send_bytes(serialize_rtmp_status(rtmp_media_stream_id, "error",
+                                                   "NetStream.Publish.UnsupportedCodec", *problem));
+    }
   }
 
   /// The tags' timestamps are relative to the first tag's, which the message's replaces.

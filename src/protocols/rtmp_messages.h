@@ -9,7 +9,12 @@ namespace zephyr {
 /// The id that `createStream` returns on every connection, so that viewers share chunk headers.
 inline constexpr uint32_t rtmp_media_stream_id = 1;
 
-enum class RtmpUserEvent : uint16_t { stream_begin = 0, ping_request = 6, ping_response = 7 };
+enum class RtmpUserEvent : uint16_t {
+  stream_begin = 0,
+  stream_end = 1,
+  ping_request = 6,
+  ping_response = 7
+};
 
 /// For the control messages whose body is one 32-bit value.
 Bytes serialize_rtmp_control(RtmpMessageType type, uint32_t value);

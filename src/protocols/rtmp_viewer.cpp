@@ -14,7 +14,7 @@ RtmpMessageHeader make_header(FlvTagType type, uint32_t timestamp_ms) {
 
 Result<std::unique_ptr<RtmpViewer>> RtmpViewer::start_playback(Connection& connection,
                                                                const StreamName& name) {
-  auto viewer = std::make_unique<RtmpViewer>();
+  auto viewer = std::make_unique<RtmpViewer>(&connection);
   auto subscription = connection.get_worker().open_subscription(connection, name, *viewer);
   if (!subscription) {
     return std::unexpected(subscription.error());
@@ -25,6 +25,14 @@ Result<std::unique_ptr<RtmpViewer>> RtmpViewer::start_playback(Connection& conne
   connection.send_bytes(serialize_rtmp_status(
       rtmp_media_stream_id, "status", "NetStream.Play.Start", "playing " + name.get_text()));
   return viewer;
+}
+
+void RtmpViewer::stop_playback() {
+  Connection& connection = get_connection();
+  connection.send_bytes(serialize_rtmp_user_event(RtmpUserEvent::stream_end, rtmp_media_stream_id));
+  connection.send_bytes(serialize_rtmp_status(rtmp_media_stream_id, "status", "NetStream.Play.Stop",
+                                              "the broadcast has ended"));
+  connection.close_after_sending();
 }
 
 void RtmpViewer::write_tag(FlvTagType type, uint32_t timestamp_ms, ByteSpan body,

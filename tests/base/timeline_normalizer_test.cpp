@@ -67,6 +67,13 @@ TEST_F(TimelineNormalizerTest, KeepsRealLengthOfEncoderRestart) {
   publish_range(0s, 2s, 7s);
 }
 
+TEST_F(TimelineNormalizerTest, KeepsRealLengthOfEncoderRestartThatReleasesOneOldFrame) {
+  publish_range(0s, 2s, 0s);
+  now_ += 5s + frame_interval;
+  EXPECT_EQ(publish_frame(Track::video, 2s), 2s);
+  publish_range(0s, 2s, 7s);
+}
+
 TEST_F(TimelineNormalizerTest, KeepsHoleOfFramesThatWereDroppedDuringUplinkStall) {
   publish_range(0s, 2s, 0s);
   now_ += 8s;

@@ -18,6 +18,7 @@ from media_tools import (
     encode_file,
     parse_checksums,
 )
+from paced_publishers import SRT_MESSAGE_BYTES, SrtPublisher
 
 STREAM = "europe.show"
 TIMESTAMP_WRAP_S = 2**33 / 90_000
@@ -109,7 +110,7 @@ def test_backlog_of_paused_edge_is_reported_as_gap(start_cluster, start_publishe
 def test_unrepaired_uplink_loss_is_reported_as_gap(
     start_relay, start_lossy_proxy, start_publisher, wait_until
 ):
-    relay = start_relay()
+    relay = start_relay("srt.latency_ms=120")
     # The round trip exceeds srt.latency_ms, so every retransmission is too late.
     port = start_lossy_proxy(relay.get_address("SRT"), delay_ms=100, loss_percent=2)
     start_publisher(f"srt://127.0.0.1:{port}", format_stream_id(relay.create_token(STREAM)))
@@ -123,11 +124,20 @@ def test_unrepaired_uplink_loss_is_reported_as_gap(
         wait_until(has_received_gap, description="the viewer receives onGap")
 
 
-def test_unterminated_last_pes_packet_is_reported_as_gap(start_cluster, start_publisher):
+def test_truncated_last_pes_packet_is_reported_as_gap(start_cluster, tmp_path):
+    # Each frame of noise spans dozens of SRT messages.
+    source = encode_file(
+        tmp_path / "source.ts",
+        f"-f lavfi -i color=s=160x90:r={FRAME_RATE},noise=alls=99:allf=t -t 3"
+        f" -c:v libx264 -preset ultrafast -qp 0 -g {FRAME_RATE}",
+    )
+    data = source.read_bytes()
     cluster = start_cluster("small")
     viewer = FlvViewer(cluster, "lon", STREAM)
     stream_id = format_stream_id(cluster.create_token(STREAM))
-    start_publisher(cluster.get_node("lon")["srt_url"], stream_id, "-t", "4")
+    address = cluster.get_node("lon")["srt_url"].removeprefix("srt://")
+    with SrtPublisher(address, stream_id) as publisher:
+        publisher.send_stream(data[: (len(data) // SRT_MESSAGE_BYTES - 2) * SRT_MESSAGE_BYTES], 3)
     viewer.read_video_frames(1)
     start_offset = len(viewer.data)
     while b"onGap" not in viewer.data[start_offset:]:

@@ -12,6 +12,7 @@ void run_fuzz_input(ByteSpan input) {
   }
   FlvDemuxer demuxer;
   for (const Bytes& chunk : split_into_chunks(input)) {
+    demuxer.parse_script_tag(chunk);
     ByteReader reader(chunk);
     const Track track = reader.read_uint<1>() % 2 == 0 ? Track::video : Track::audio;
     const auto timestamp_ms = static_cast<uint32_t>(reader.read_uint<4>());

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include "protocols/amf0.h"
 #include "protocols/flv_test_tags.h"
 #include "protocols/parameter_sets.h"
 
@@ -43,6 +44,42 @@ TEST_F(FlvDemuxerTest, AnnouncesAudioThatStartsLate) {
   EXPECT_EQ(parse_video(make_avc_tag(true))->configuration->audio_codec, Codec::none);
   parse_audio(aac_header_tag);
   EXPECT_EQ(parse_audio(aac_frame_tag)->configuration->audio_codec, Codec::aac);
+}
+
+TEST_F(FlvDemuxerTest, AnnouncesTrackOfMetadataUntilItsTimeout) {
+  const Bytes metadata = serialize_amf_values(
+      {"@setDataFrame", "onMetaData", AmfObject{{"videocodecid", 7.0}, {"audiocodecid", "mp4a"}}});
+  parse_video(avc_header_tag);
+  demuxer_.parse_script_tag(metadata);
+  EXPECT_EQ(*parse_video(make_avc_tag(true))->configuration,
+            (CodecConfiguration{Codec::h264, parse_hex(avc_record_hex), Codec::aac, {}}));
+  EXPECT_FALSE(parse_audio(aac_frame_tag));
+  EXPECT_EQ(parse_video(make_avc_tag(false), 5000)->configuration->audio_codec, Codec::none);
+  demuxer_.parse_script_tag(metadata);
+  EXPECT_EQ(parse_video(make_avc_tag(true), 6000)->configuration->audio_codec, Codec::none);
+}
+
+TEST_F(FlvDemuxerTest, MarksRecoveryPointAsKeyframe) {
+  parse_video(avc_header_tag);
+  // The first SEI message has an emulation prevention byte, and a 6 in its payload.
+  const std::string sei_prefix = "06 05 04 00000301 06";
+  EXPECT_TRUE(
+      parse_video(parse_hex("27 01 000000 0000000d" + sei_prefix + "06 02 09c4 80 00000001 41"))
+          ->is_keyframe);
+  EXPECT_FALSE(
+      parse_video(parse_hex("27 01 000000 00000009" + sei_prefix + "80 00000001 41"))->is_keyframe);
+}
+
+TEST_F(FlvDemuxerTest, NamesUnsupportedCodecOncePerTrack) {
+  parse_audio(parse_hex("95 01 6d703461 01 ab"));
+  parse_audio(parse_hex("af"));
+  EXPECT_EQ(demuxer_.take_codec_problem(), std::nullopt);
+  parse_video(parse_hex("91 76703039 ab"));
+  EXPECT_THAT(demuxer_.take_codec_problem().value(), testing::HasSubstr("video codec vp09"));
+  parse_video(parse_hex("91 76703039 ab"));
+  EXPECT_EQ(demuxer_.take_codec_problem(), std::nullopt);
+  parse_audio(parse_hex("b2 ab"));
+  EXPECT_THAT(demuxer_.take_codec_problem().value(), testing::HasSubstr("audio codec Speex"));
 }
 
 TEST_F(FlvDemuxerTest, MarksPeriodicKeyframesWithoutVideo) {
@@ -136,7 +173,7 @@ TEST(FlvTagTest, ParsesEnhancedPackets) {
   for (const Case& test_case : cases) {
     SCOPED_TRACE(test_case.body);
     const Bytes body = parse_hex(test_case.body);
-    const FlvMediaPacket packet = parse_flv_media(test_case.track, body).value().value();
+    const FlvMediaPacket packet = parse_flv_media(test_case.track, body).value();
     EXPECT_EQ(packet.header.codec, test_case.codec);
     EXPECT_EQ(packet.header.is_configuration, test_case.is_configuration);
     EXPECT_EQ(packet.header.composition_offset, test_case.composition_offset);

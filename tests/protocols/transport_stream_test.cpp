@@ -96,6 +96,31 @@ TEST(TransportStreamTest, CountsLostAndIncompleteFramesAfterTheLastReturnedOne) 
   EXPECT_EQ(demuxer.count_unpublished_frames(), 3);
 }
 
+TEST(TransportStreamTest, KeepsFramesAcrossEncoderRestartAtAnyContinuityCounter) {
+  for (size_t packet_count = 1; packet_count <= 32; ++packet_count) {
+    const Bytes stream = mux_video_frames(0, 0s, packet_count * 184);
+    TransportStreamDemuxer demuxer;
+    EXPECT_TRUE(demuxer.parse_data(stream)->empty());
+    Bytes restarted_stream = mux_video_frames(0, 1s, packet_count * 184);
+    for (size_t offset = 0; offset < restarted_stream.size(); offset += packet_size) {
+      // Clears the discontinuity indicator, which few encoders set.
+      if ((restarted_stream[offset + 3] & 0x20) != 0 && restarted_stream[offset + 4] > 0) {
+        restarted_stream[offset + 5] &= 0x7f;
+      }
+    }
+    const MediaFrame first = demuxer.parse_data(restarted_stream)->at(0).media;
+    EXPECT_EQ(demuxer.finish_stream(false)->at(0).media.payload, first.payload) << packet_count;
+  }
+}
+
+TEST(TransportStreamTest, DoesNotFinishTruncatedLastFrame) {
+  const Bytes stream = mux_video_frames(0, 0s, 20 * packet_size);
+  TransportStreamDemuxer demuxer;
+  EXPECT_TRUE(demuxer.parse_data(ByteSpan(stream).first(14 * packet_size))->empty());
+  EXPECT_TRUE(demuxer.finish_stream(false)->empty());
+  EXPECT_EQ(demuxer.count_unpublished_frames(), 1);
+}
+
 TEST(TransportStreamTest, CountsLossInStreamWithoutVideo) {
   const MediaFrame frame{.track = Track::audio,
                          .configuration = std::make_shared<CodecConfiguration>(CodecConfiguration{

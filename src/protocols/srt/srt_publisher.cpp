@@ -16,6 +16,12 @@ SRT_TRACEBSTATS get_socket_statistics(SRTSOCKET socket) {
   return statistics;
 }
 
+bool has_buffered_messages(SRTSOCKET socket) {
+  int32_t packet_count = 0;
+  int size = sizeof(packet_count);
+  return srt_getsockflag(socket, SRTO_RCVDATA, &packet_count, &size) == 0 && packet_count > 0;
+}
+
 }  // namespace
 
 SrtPublisher::SrtPublisher(Worker& worker, SRTSOCKET socket, std::function<void()> handle_close)
@@ -55,16 +61,17 @@ void SrtPublisher::confirm_start() {
 bool SrtPublisher::read_messages() {
   std::array<char, SRT_LIVE_MAX_PLSIZE> buffer;
   for (int count = 0; handle_close_ && count < max_messages_per_read; ++count) {
+    const TimePoint read_time = worker_.get_time();
     SRT_MSGCTRL control = srt_msgctrl_default;
     const int size = srt_recvmsg2(socket_, buffer.data(), buffer.size(), &control);
-    if (size == SRT_ERROR && srt_getlasterror(nullptr) == SRT_EASYNCRCV) {
+    // After a shutdown, libsrt reports a lost connection whenever no buffered message is due.
+    if (size == SRT_ERROR &&
+        (srt_getlasterror(nullptr) == SRT_EASYNCRCV || has_buffered_messages(socket_))) {
+      empty_read_time_ = read_time;
       return false;
     }
     if (size <= 0) {
-      // libsrt reports a shutdown and a timeout alike, but only a shutdown closely follows data.
-      const bool is_shutdown = worker_.get_time() - last_message_time_ < peer_idle_timeout / 2;
-      close_connection(is_shutdown ? "the publisher disconnected" : "the publisher timed out",
-                       is_shutdown);
+      handle_disconnection();
     } else if (const auto result = publish_message(
                    to_byte_span({buffer.data(), static_cast<size_t>(size)}), control);
                !result) {
@@ -75,22 +82,38 @@ bool SrtPublisher::read_messages() {
   return handle_close_ != nullptr;
 }
 
+void SrtPublisher::handle_disconnection() {
+  // libsrt reports a shutdown and a timeout alike, but only a shutdown closely follows data.
+  const bool is_shutdown = worker_.get_time() - last_message_time_ < peer_idle_timeout / 2;
+  const std::string_view reason =
+      is_shutdown ? "the publisher disconnected" : "the publisher timed out";
+  const Result<void> result =
+      publish_frames(demuxer_.finish_stream(is_shutdown && is_last_message_short_));
+  close_connection(result ? reason : std::string_view(result.error().message), is_shutdown);
+}
+
 Result<void> SrtPublisher::publish_message(ByteSpan message, const SRT_MSGCTRL& control) {
   // `srctime` is the scheduled delivery time, so a backlog from a pause of the relay keeps its age.
-  // It is 0 once the connection is broken; the previous message's time is then a lower bound.
+  // It is 0 once the connection is broken; the message then became due after the last empty read.
   if (control.srctime != 0) {
     const Duration age(std::max<int64_t>(srt_time_now() - control.srctime, 0));
     last_message_time_ = std::max(last_message_time_, worker_.get_time() - age);
+  } else {
+    last_message_time_ = std::max(last_message_time_, empty_read_time_);
   }
+  is_last_message_short_ = message.size() < SRT_LIVE_DEF_PLSIZE;
   if (control.pktseq != expected_sequence_.value_or(control.pktseq)) {
     demuxer_.handle_loss();
   }
   expected_sequence_ = control.pktseq == max_sequence_number ? 0 : control.pktseq + 1;
 
-  Result<std::vector<BuiltFrame>> frames = demuxer_.parse_data(message);
-  EdgeStatistics& statistics = worker_.get_statistics();
-  statistics.received_bytes.add(static_cast<int64_t>(message.size()));
-  statistics.skipped_messages.add(static_cast<int64_t>(demuxer_.take_skipped_count()));
+  worker_.get_statistics().received_bytes.add(static_cast<int64_t>(message.size()));
+  return publish_frames(demuxer_.parse_data(message));
+}
+
+Result<void> SrtPublisher::publish_frames(Result<std::vector<BuiltFrame>> frames) {
+  worker_.get_statistics().skipped_messages.add(
+      static_cast<int64_t>(demuxer_.take_skipped_count()));
   if (!frames) {
     return std::unexpected(frames.error());
   }

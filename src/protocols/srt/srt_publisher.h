@@ -30,6 +30,8 @@ class SrtPublisher {
 
  private:
   Result<void> publish_message(ByteSpan message, const SRT_MSGCTRL& control);
+  Result<void> publish_frames(Result<std::vector<BuiltFrame>> frames);
+  void handle_disconnection();
   void confirm_start();
   void close_connection(std::string_view reason, bool ends_stream = false);
 
@@ -41,6 +43,9 @@ class SrtPublisher {
   std::optional<int32_t> expected_sequence_;
   TimePoint last_message_time_;
   TimePoint last_frame_time_;
+  TimePoint empty_read_time_ = TimePoint::min();
+  /// A sender fills each message, except when it flushes its output.
+  bool is_last_message_short_ = false;
   std::string stream_name_;
 };
 

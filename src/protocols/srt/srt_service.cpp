@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 
 #include "base/file_descriptor.h"
 #include "base/udp_socket.h"
@@ -22,6 +23,7 @@ constexpr int listen_backlog = 128;
 constexpr size_t max_stream_id_bytes = 512;
 constexpr int64_t poll_timeout_ms = 200;
 constexpr Duration timeout_check_interval = 1s;
+constexpr Duration broken_socket_read_interval = 5ms;
 
 /// Initializes libsrt, which counts its users, and owns the listening socket and the poller.
 class SrtListener {
@@ -194,18 +196,27 @@ class SrtService final : public EdgeService {
   }
 
   void post_read(SRTSOCKET socket) {
-    post_task(socket, [this, socket](Worker& /*worker*/, PublisherTable& table) {
+    post_task(socket, [this, socket](Worker& worker, PublisherTable& table) {
       const auto iterator = table.find(socket);
       if (iterator == table.end()) {
         return;
       }
-      const int events = SRT_EPOLL_IN | SRT_EPOLL_ERR;
       if (iterator->second->read_messages()) {
         post_read(socket);
-      } else {
-        srt_epoll_add_usock(listener_.poller, socket, &events);
+      } else if (!try_subscribe_socket(socket)) {
+        const auto timer = std::make_shared<boost::asio::steady_timer>(worker.get_io_context(),
+                                                                       broken_socket_read_interval);
+        timer->async_wait([this, socket, timer](const auto& /*error*/) { post_read(socket); });
       }
     });
+  }
+
+  /// Fails for a broken socket, which raises no events although its buffer may hold messages.
+  [[nodiscard]] bool try_subscribe_socket(SRTSOCKET socket) const {
+    const int events = SRT_EPOLL_IN | SRT_EPOLL_ERR;
+    return srt_getsockstate(socket) == SRTS_CONNECTED &&
+           srt_epoll_add_usock(listener_.poller, socket, &events) == 0 &&
+           srt_getsockstate(socket) == SRTS_CONNECTED;
   }
 
   void post_removal(SRTSOCKET socket) {
@@ -218,7 +229,7 @@ class SrtService final : public EdgeService {
     for (size_t index = 0; index < publishers_.size(); ++index) {
       post_task(index, [](Worker& /*worker*/, PublisherTable& table) {
         for (const auto& [socket, publisher] : table) {
-          // A socket that broke while it was unsubscribed raises no event.
+          // After a pause of the relay, the messages that wait show that the publisher is alive.
           publisher->read_messages();
           publisher->check_media_timeout();
         }

@@ -3,6 +3,7 @@
 #include "protocols/nal_units.h"
 #include "protocols/opus_format.h"
 #include "protocols/srt/audio_units.h"
+#include "protocols/srt/program_map.h"
 
 namespace zephyr {
 namespace {
@@ -19,38 +20,20 @@ constexpr size_t max_pes_packet_bytes = max_frame_payload_bytes + 512;
 /// The longest unit that an ADTS header can declare.
 constexpr size_t max_audio_unit_bytes = 8 << 10;
 
-enum class StreamType : uint8_t { private_data = 0x06, aac = 0x0f, h264 = 0x1b, hevc = 0x24 };
+/// After this much audio without a video packet, the video is paused.
+constexpr Duration min_video_pause = 300ms;
 
-/// Returns the channel count of a mono or stereo Opus stream, and 0 for any other stream.
-uint8_t find_opus_channel_count(ByteSpan descriptors) {
-  constexpr uint8_t registration_tag = 0x05;
-  constexpr uint8_t extension_tag = 0x7f;
-  constexpr uint8_t opus_extension_tag = 0x80;
-  bool is_opus = false;
-  uint8_t channel_count = 0;
-  for (ByteReader reader(descriptors); !reader.get_remaining().empty();) {
-    const uint64_t tag = reader.read_uint<1>();
-    const ByteSpan body = reader.read_bytes(reader.read_uint<1>());
-    is_opus |= tag == registration_tag && to_string_view(body).starts_with("Opus");
-    if (tag == extension_tag && body.size() >= 2 && body[0] == opus_extension_tag) {
-      channel_count = body[1];
-    }
+/// Muxers pad the last transport packet of a PES packet. The format allows padding anywhere, so
+/// this shows the end only together with a pause or the end of the stream.
+bool has_stuffing(ByteSpan adaptation_field) {
+  constexpr uint8_t clock_reference_flag = 0x10;
+  constexpr size_t clock_reference_size = 6;
+  if (adaptation_field.empty() || adaptation_field[0] == 0) {
+    return true;
   }
-  return is_opus && channel_count <= 2 ? channel_count : 0;
-}
-
-Codec identify_codec(StreamType type, ByteSpan descriptors) {
-  switch (type) {
-    case StreamType::h264:
-      return Codec::h264;
-    case StreamType::hevc:
-      return Codec::hevc;
-    case StreamType::aac:
-      return Codec::aac;
-    case StreamType::private_data:
-      return find_opus_channel_count(descriptors) > 0 ? Codec::opus : Codec::none;
-  }
-  return Codec::none;
+  const bool has_clock_reference = (adaptation_field[0] & clock_reference_flag) != 0;
+  return adaptation_field.size() > 1 + (has_clock_reference ? clock_reference_size : 0) &&
+         adaptation_field.back() == 0xff;
 }
 
 /// Removes the prefix and the marker bits.
@@ -87,6 +70,19 @@ Result<std::vector<BuiltFrame>> TransportStreamDemuxer::parse_data(ByteSpan data
   return std::exchange(frames_, {});
 }
 
+Result<std::vector<BuiltFrame>> TransportStreamDemuxer::finish_stream(bool is_flushed) {
+  for (const Track track : {Track::video, Track::audio}) {
+    if (const ElementaryStream& stream = get_stream(track);
+        get_declared_pes_size(stream.packet) == 0 && partial_packet_.empty() &&
+        (is_flushed || stream.ends_with_stuffing)) {
+      if (const Result<void> result = complete_packet(track); !result) {
+        return std::unexpected(result.error());
+      }
+    }
+  }
+  return std::exchange(frames_, {});
+}
+
 void TransportStreamDemuxer::handle_loss() {
   partial_packet_.clear();
   discard_packet(Track::video);
@@ -117,66 +113,53 @@ Result<void> TransportStreamDemuxer::parse_packet(ByteSpan packet) {
     return {};
   }
   if (pid == association_table_pid || pid == map_pid_) {
-    append_section(pid == association_table_pid ? association_section_ : map_section_, is_start,
-                   payload);
-    return {};
+    return append_section(pid == association_table_pid ? association_section_ : map_section_,
+                          is_start, payload);
   }
   const Track track = pid == get_stream(Track::video).pid ? Track::video : Track::audio;
-  ElementaryStream& stream = get_stream(track);
-  if (pid != stream.pid) {
+  if (pid != get_stream(track).pid) {
     constexpr uint8_t pes_start_code[] = {0, 0, 1};
     skipped_count_ += is_start && payload.size() >= sizeof(pes_start_code) &&
                       std::ranges::equal(payload.first(sizeof(pes_start_code)), pes_start_code);
     return {};
   }
-  if (!check_continuity(track, header & 0xf, (flags & 0x80) != 0)) {
-    return {};
-  }
-  if (is_start) {
-    if (Result<void> result = complete_packet(track); !result) {
-      return result;
-    }
-    stream.is_random_access_point = (flags & 0x40) != 0;
-  } else if (stream.packet.empty()) {
-    return {};
-  }
-  ByteWriter(stream.packet).write_bytes(payload);
-  if (stream.packet.size() > max_pes_packet_bytes) {
-    return make_error("a frame exceeds the limit of {} bytes", max_frame_payload_bytes);
-  }
-  const size_t declared_size = get_declared_pes_size(stream.packet);
-  if (declared_size > 0 && stream.packet.size() >= declared_size) {
-    stream.packet.resize(declared_size);
-    return complete_packet(track);
-  }
-  return {};
+  return append_payload(track,
+                        {.payload = payload,
+                         .counter = static_cast<uint8_t>(header & 0xf),
+                         .is_start = is_start,
+                         .announces_discontinuity = (flags & 0x80) != 0,
+                         .is_random_access_point = (flags & 0x40) != 0,
+                         .has_stuffing = has_adaptation_field && has_stuffing(adaptation_field)});
 }
 
-void TransportStreamDemuxer::append_section(Bytes& section, bool is_start, ByteSpan payload) {
+Result<void> TransportStreamDemuxer::append_section(Bytes& section, bool is_start,
+                                                    ByteSpan payload) {
   if (is_start) {
     ByteReader pointer_reader(payload);
     pointer_reader.read_bytes(pointer_reader.read_uint<1>());
     payload = pointer_reader.get_remaining();
     section.clear();
   } else if (section.empty()) {
-    return;
+    return {};
   }
   ByteWriter(section).write_bytes(payload);
   ByteReader reader(section);
   const uint64_t table_id = reader.read_uint<1>();
   const ByteSpan body = reader.read_bytes(reader.read_uint<2>() & 0xfff);
   if (!reader.is_valid()) {
-    return;
+    return {};
   }
   ByteReader body_reader(body.first(body.size() - std::min(body.size(), section_checksum_size)));
   // The table id extension, the version and the section numbers.
   const bool is_current = (body_reader.read_uint<5>() >> 16 & 1) != 0;
+  Result<void> result;
   if (is_current && table_id == association_table_id) {
     parse_association_table(body_reader);
   } else if (is_current && table_id == program_map_table_id) {
-    parse_program_map(body_reader);
+    result = assign_tracks(body_reader);
   }
   section.clear();
+  return result;
 }
 
 void TransportStreamDemuxer::parse_association_table(ByteReader& reader) {
@@ -190,44 +173,67 @@ void TransportStreamDemuxer::parse_association_table(ByteReader& reader) {
   }
 }
 
-void TransportStreamDemuxer::parse_program_map(ByteReader& reader) {
-  // The clock reference's PID and the program's descriptors.
-  reader.read_bytes(reader.read_uint<4>() & 0xfff);
-  std::array<bool, 2> is_track_assigned{};
-  while (!reader.get_remaining().empty()) {
-    const auto type = static_cast<StreamType>(reader.read_uint<1>());
-    const uint16_t pid = reader.read_uint<2>() & 0x1fff;
-    const ByteSpan descriptors = reader.read_bytes(reader.read_uint<2>() & 0xfff);
-    const Codec codec = identify_codec(type, descriptors);
-    const Track track = codec == Codec::h264 || codec == Codec::hevc ? Track::video : Track::audio;
-    if (!reader.is_valid() || codec == Codec::none ||
-        std::exchange(is_track_assigned[std::to_underlying(track)], true)) {
+Result<void> TransportStreamDemuxer::assign_tracks(ByteReader& program_map) {
+  const Result<ProgramTracks> tracks = parse_program_map(program_map);
+  if (!tracks) {
+    return std::unexpected(tracks.error());
+  }
+  for (const Track track : {Track::video, Track::audio}) {
+    const std::optional<ProgramTrack>& entry = (*tracks)[std::to_underlying(track)];
+    if (!entry) {
       continue;
     }
-    if (ElementaryStream& stream = get_stream(track); stream.pid != pid || stream.codec != codec) {
+    if (ElementaryStream& stream = get_stream(track);
+        stream.pid != entry->pid || stream.codec != entry->codec) {
       discard_packet(track);
-      stream = {pid, codec};
+      stream = {entry->pid, entry->codec};
     }
-    if (track == Track::video) {
-      builder_.expect_video();
-    } else if (codec == Codec::opus) {
-      builder_.set_record(track, codec, create_opus_record(find_opus_channel_count(descriptors)));
+    builder_.announce_track(track, entry->codec);
+    if (entry->codec == Codec::opus) {
+      builder_.set_record(track, entry->codec, create_opus_record(entry->opus_channel_count));
     }
   }
+  return {};
 }
 
-bool TransportStreamDemuxer::check_continuity(Track track, uint8_t counter,
-                                              bool is_announced_discontinuity) {
-  const std::optional<uint8_t> previous =
-      std::exchange(get_stream(track).continuity_counter, counter);
-  if (!previous || is_announced_discontinuity || counter == (*previous + 1) % 16) {
-    return true;
+Result<void> TransportStreamDemuxer::append_payload(Track track, const TransportPacket& packet) {
+  ElementaryStream& stream = get_stream(track);
+  // A restarted encoder can repeat the counter too, so a duplicate must repeat the payload.
+  if (packet.counter == stream.continuity_counter &&
+      std::ranges::equal(packet.payload, stream.last_payload)) {
+    return {};
   }
-  if (counter == *previous) {
-    return false;
+  const bool is_continuous = !stream.continuity_counter || packet.announces_discontinuity ||
+                             packet.counter == (*stream.continuity_counter + 1) % 16;
+  if (packet.is_start && (is_continuous || stream.ends_with_stuffing)) {
+    if (Result<void> result = complete_packet(track); !result) {
+      return result;
+    }
   }
-  discard_packet(track);
-  return true;
+  if (!is_continuous) {
+    discard_packet(track);
+  }
+  stream.continuity_counter = packet.counter;
+  stream.last_payload.assign(packet.payload.begin(), packet.payload.end());
+  stream.ends_with_stuffing = packet.has_stuffing;
+  if (track == Track::video) {
+    audio_duration_since_video_ = {};
+  }
+  if (packet.is_start) {
+    stream.is_random_access_point = packet.is_random_access_point;
+  } else if (stream.packet.empty()) {
+    return {};
+  }
+  ByteWriter(stream.packet).write_bytes(packet.payload);
+  if (stream.packet.size() > max_pes_packet_bytes) {
+    return make_error("a frame exceeds the limit of {} bytes", max_frame_payload_bytes);
+  }
+  const size_t declared_size = get_declared_pes_size(stream.packet);
+  if (declared_size > 0 && stream.packet.size() >= declared_size) {
+    stream.packet.resize(declared_size);
+    return complete_packet(track);
+  }
+  return {};
 }
 
 void TransportStreamDemuxer::discard_packet(Track track) {
@@ -268,6 +274,10 @@ Result<void> TransportStreamDemuxer::complete_packet(Track track) {
     add_audio_frames(reader.get_remaining(), presentation_time);
   }
   packet.clear();
+  if (track == Track::audio && audio_duration_since_video_ >= min_video_pause &&
+      get_stream(Track::video).ends_with_stuffing) {
+    return complete_packet(Track::video);
+  }
   return result;
 }
 
@@ -310,6 +320,7 @@ void TransportStreamDemuxer::add_audio_frames(ByteSpan payload, Duration present
     add_frame(codec, {.track = Track::audio,
                       .decode_time = next_audio_time_,
                       .payload = SharedBytes(to_bytes(unit.payload))});
+    audio_duration_since_video_ += unit.duration;
     next_audio_time_ = std::exchange(carried_unit_count, 0) > 0 ? presentation_time
                                                                 : next_audio_time_ + unit.duration;
   }

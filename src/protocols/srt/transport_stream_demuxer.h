@@ -19,8 +19,13 @@ class TransportStreamDemuxer {
   static constexpr size_t packet_size = 188;
 
   /// Returns the frames that `data` completes; it may start and end within a packet. A video frame
-  /// whose PES packet declares no length is complete when the next one starts.
+  /// whose PES packet declares no length is complete when the next one starts, or when the video
+  /// pauses.
   Result<std::vector<BuiltFrame>> parse_data(ByteSpan data);
+
+  /// Returns the last frames whose PES packets declare no length, if they end with stuffing or
+  /// `is_flushed` says that the sender has sent all that it had.
+  Result<std::vector<BuiltFrame>> finish_stream(bool is_flushed);
 
   /// Discards incomplete frames, and video up to the next keyframe.
   void handle_loss();
@@ -39,17 +44,28 @@ class TransportStreamDemuxer {
     /// The PES packet in progress; empty until the start of the next one.
     Bytes packet;
     bool is_random_access_point = false;
+    /// These describe the last transport packet.
+    Bytes last_payload;
+    bool ends_with_stuffing = false;
+  };
+
+  struct TransportPacket {
+    ByteSpan payload;
+    uint8_t counter = 0;
+    bool is_start = false;
+    bool announces_discontinuity = false;
+    bool is_random_access_point = false;
+    bool has_stuffing = false;
   };
 
   static constexpr uint16_t null_pid = 0x1fff;
   static constexpr int64_t ticks_per_second = 90'000;
 
   Result<void> parse_packet(ByteSpan packet);
-  void append_section(Bytes& section, bool is_start, ByteSpan payload);
+  Result<void> append_section(Bytes& section, bool is_start, ByteSpan payload);
   void parse_association_table(ByteReader& reader);
-  void parse_program_map(ByteReader& reader);
-  /// Returns false for a duplicate.
-  bool check_continuity(Track track, uint8_t counter, bool is_announced_discontinuity);
+  Result<void> assign_tracks(ByteReader& program_map);
+  Result<void> append_payload(Track track, const TransportPacket& packet);
   void discard_packet(Track track);
   Result<void> complete_packet(Track track);
   Result<void> add_video_frame(ByteSpan payload, Duration decode_time, Duration presentation_time);
@@ -65,6 +81,7 @@ class TransportStreamDemuxer {
   /// The start of an audio unit that continues in the next PES packet, and its time.
   Bytes partial_audio_unit_;
   Duration next_audio_time_{};
+  Duration audio_duration_since_video_{};
   TimestampUnwrapper<33> timestamps_{ticks_per_second};
   FrameBuilder builder_;
   std::vector<BuiltFrame> frames_;

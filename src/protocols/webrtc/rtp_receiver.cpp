@@ -17,7 +17,7 @@ constexpr size_t original_sequence_size = 2;
 RtpReceiver::RtpReceiver(RtpFormats formats, Callbacks callbacks)
     : formats_(std::move(formats)), callbacks_(std::move(callbacks)) {
   if (formats_[std::to_underlying(Track::video)]) {
-    builder_.expect_video();
+    builder_.announce_track(Track::video, Codec::h264);
   }
   if (formats_[std::to_underlying(Track::audio)]) {
     builder_.set_record(Track::audio, Codec::opus, create_opus_record(opus_channel_count));

@@ -1,0 +1,277 @@
+"""Live playback of broadcasts that jump, reset, pause, start their tracks apart, or end."""
+
+import concurrent.futures
+import dataclasses
+import subprocess
+import time
+import urllib.request
+
+import pytest
+from media_tools import FFMPEG, FRAME_RATE, decode_track, encode_file
+from paced_publishers import (
+    AUDIO,
+    FLV_HEADER_BYTES,
+    SCRIPT,
+    VIDEO,
+    RtmpPublisher,
+    SrtPublisher,
+    Tag,
+    list_frame_times_ms,
+    load_tags,
+    read_tags,
+    save_tags,
+)
+from scenario_tools import SOURCE_DIRECTORY
+
+STREAM = "show"
+VIDEO_INPUT = f"-f lavfi -i testsrc2=size=160x90:rate={FRAME_RATE}"
+AUDIO_INPUT = "-f lavfi -i sine=sample_rate=48000"
+ENCODERS = f"-c:v libx264 -preset ultrafast -tune zerolatency -g {FRAME_RATE} -c:a aac"
+BOTH_TRACK_FLAGS = 5
+MPEGTS_SCRIPT = SOURCE_DIRECTORY / "web/node_modules/mpegts.js/dist/mpegts.js"
+START_MPEGTS_SCRIPT = """
+window.video = document.body.appendChild(document.createElement("video"));
+video.muted = true;
+window.errors = [];
+window.player = mpegts.createPlayer({ type: "flv", isLive: true, url: arguments[0] });
+player.on(mpegts.Events.ERROR, (...details) => errors.push(JSON.stringify(details)));
+player.attachMediaElement(video);
+player.load();
+void video.play();
+"""
+
+
+def encode_clip(path, duration_s, inputs=f"{VIDEO_INPUT} {AUDIO_INPUT}", options=""):
+    return encode_file(path, f"{inputs} -t {duration_s} {ENCODERS} {options}")
+
+
+def shift_tags(tags, offset_ms):
+    return [dataclasses.replace(tag, time_ms=tag.time_ms + offset_ms) for tag in tags]
+
+
+def build_srt_output(relay):
+    stream_id = f"live/{STREAM}?token={relay.create_token(STREAM)}"
+    return ["-f", "mpegts", "-srt_streamid", stream_id, f"srt://{relay.get_address('SRT')}"]
+
+
+def build_native_command(relay, command, *arguments):
+    return [relay.binary, command, "--edge", relay.get_address("native"), STREAM, *arguments]
+
+
+def get_flv_url(relay):
+    return f"{relay.get_http_url()}/live/{STREAM}.flv"
+
+
+def read_until_end(response):
+    """Return the header's track flags and the tags of an HTTP-FLV response that the edge ends."""
+    with response:
+        return response.read(FLV_HEADER_BYTES)[4], list(read_tags(response))
+
+
+def start_flv_viewer(relay):
+    return urllib.request.urlopen(get_flv_url(relay), timeout=20)
+
+
+def read_frames(response, kind, frame_count):
+    """Return the header's track flags, and the tags through `frame_count` frames of `kind`."""
+    flags, tags = response.read(FLV_HEADER_BYTES)[4], []
+    for tag in read_tags(response):
+        tags.append(tag)
+        if len(list_frame_times_ms(tags, kind)) == frame_count:
+            break
+    return flags, tags
+
+
+@pytest.fixture
+def executor():
+    with concurrent.futures.ThreadPoolExecutor() as instance:
+        yield instance
+
+
+@pytest.fixture
+def start_mpegts_player(browser, wait_until):
+    def start_player(relay):
+        browser.get(f"{relay.get_http_url()}/v1/edges")
+        browser.execute_script(MPEGTS_SCRIPT.read_text())
+        browser.execute_script(START_MPEGTS_SCRIPT, get_flv_url(relay))
+        wait_until(lambda: relay_has_viewer(relay), description="mpegts.js subscribes")
+
+    return start_player
+
+
+def relay_has_viewer(relay):
+    with urllib.request.urlopen(f"{relay.get_http_url('admin')}/metrics") as response:
+        return b"\nzephyr_edge_viewers 0" not in response.read()
+
+
+def publish_parts(relay, protocol, offsets_s, directory):
+    """Publish one 2 s clip for each timestamp offset on one connection. Return the frame counts."""
+    clip = encode_clip(directory / "clip.flv", 2)
+    parts = [shift_tags(load_tags(clip), 1000 * offset_s) for offset_s in offsets_s]
+    if protocol == "rtmp":
+        with RtmpPublisher(relay.create_publish_url(STREAM)) as publisher:
+            for part in parts:
+                publisher.send_tags(part)
+    elif protocol == "native":
+        path = save_tags(directory / "parts.flv", sum(parts, []))
+        command = build_native_command(relay, "publish", path, "--no-record")
+        subprocess.check_call(command + ["--token", relay.create_token(STREAM)], timeout=30)
+    else:
+        options = f"-i {clip} -c copy -pes_payload_size 0 -output_ts_offset"
+        paths = [encode_file(directory / f"{s}.ts", f"-y {options} {s}") for s in offsets_s]
+        with SrtPublisher(relay.get_address("SRT"), build_srt_output(relay)[3]) as publisher:
+            for path in paths:
+                publisher.send_stream(path.read_bytes(), 2)
+    return {kind: len(list_frame_times_ms(sum(parts, []), kind)) for kind in (VIDEO, AUDIO)}
+
+
+@pytest.mark.parametrize("protocol", ["rtmp", "srt", "native"])
+def test_jump_and_reset_leave_continuous_synchronized_timeline(
+    start_relay, executor, tmp_path, protocol
+):
+    relay = start_relay()
+    result = executor.submit(read_until_end, start_flv_viewer(relay))
+    frame_counts = publish_parts(relay, protocol, [0, 3600, 0], tmp_path)
+    _, tags = result.result()
+    source = load_tags(tmp_path / "clip.flv")
+    last_times_ms = {}
+    for kind, frame_count in frame_counts.items():
+        times_ms = list_frame_times_ms(tags, kind)
+        assert len(times_ms) >= frame_count * 0.8
+        assert times_ms == sorted(set(times_ms))
+        assert 4500 < times_ms[-1] - times_ms[0] < 9000
+        last_times_ms[kind] = times_ms[-1] - list_frame_times_ms(source, kind)[-1]
+    assert abs(last_times_ms[VIDEO] - last_times_ms[AUDIO]) <= 2
+
+
+def test_mpegts_js_plays_across_jump_and_reset_to_the_end(
+    start_relay, start_mpegts_player, browser, wait_until, tmp_path
+):
+    relay = start_relay()
+    start_mpegts_player(relay)
+    publish_parts(relay, "srt", [0, 3600, 0], tmp_path)
+    wait_until(lambda: browser.execute_script("return video.ended"), description="playback ends")
+    assert browser.execute_script("return errors") == []
+    assert 4.5 < browser.execute_script("return video.currentTime") < 9
+
+
+@pytest.mark.parametrize("protocol", ["rtmp", "srt"])
+def test_viewers_that_join_during_video_pause_get_audio_first(
+    start_relay, start_process, executor, wait_until, tmp_path, protocol
+):
+    # The video pauses from 1 s to 5.2 s, and resumes without a keyframe.
+    clip = encode_clip(
+        tmp_path / "clip.flv", 7, options=r"-vf select=not(between(t\,0.9\,5.2)) -fps_mode vfr"
+    )
+    relay = start_relay()
+    early_viewer = start_flv_viewer(relay)
+    output = ["-f", "flv", relay.create_publish_url(STREAM)]
+    start_process(
+        FFMPEG
+        + ["-re", "-i", clip, "-c", "copy", "-max_interleave_delta", "1"]
+        + (output if protocol == "rtmp" else build_srt_output(relay))
+    )
+    read_frames(early_viewer, AUDIO, 90)
+    result = executor.submit(read_until_end, start_flv_viewer(relay))
+    watcher = start_process(build_native_command(relay, "watch", "-o", tmp_path / "watched.flv"))
+    assert watcher.wait(timeout=30) == 0
+    for tags in (load_tags(tmp_path / "watched.flv"), result.result()[1]):
+        first_video_tag = next(tag for tag in tags if tag.kind == VIDEO and tag.is_frame())
+        assert first_video_tag.is_keyframe()
+        assert first_video_tag.time_ms - list_frame_times_ms(tags, AUDIO)[0] > 1000
+
+
+@pytest.mark.parametrize("late_track", ["audio", "video"])
+def test_srt_track_that_starts_late_is_declared_and_complete(
+    start_relay, start_process, start_mpegts_player, browser, executor, wait_until, tmp_path,
+    late_track,
+):  # fmt: skip
+    inputs = [VIDEO_INPUT, AUDIO_INPUT][:: 1 if late_track == "audio" else -1]
+    clip = encode_clip(tmp_path / "clip.mkv", 4, " -itsoffset 1.5 ".join(inputs), "-fps_mode vfr")
+    relay = start_relay()
+    start_mpegts_player(relay)
+    result = executor.submit(read_frames, start_flv_viewer(relay), VIDEO, FRAME_RATE)
+    command = [*FFMPEG, "-re", "-i", clip, "-c", "copy", "-max_interleave_delta", "1"]
+    start_process(command + build_srt_output(relay))
+    assert result.result()[0] == BOTH_TRACK_FLAGS
+    script = "return video.webkitAudioDecodedByteCount > 0 && video.webkitDecodedFrameCount > 10"
+    wait_until(lambda: browser.execute_script(script), description="both tracks decode")
+    assert browser.execute_script("return errors") == []
+
+
+@pytest.mark.parametrize("has_metadata, delay_ms", [(True, 1500), (False, 100)])
+def test_rtmp_audio_that_starts_late_is_declared(
+    start_relay, start_process, executor, tmp_path, has_metadata, delay_ms
+):
+    tags = load_tags(encode_clip(tmp_path / "clip.flv", 3))
+    audio_record = next(tag for tag in tags if tag.kind == AUDIO)
+    tags = [tag for tag in tags if tag.kind != AUDIO or tag.time_ms > delay_ms]
+    tags = [tag for tag in tags if tag.kind != SCRIPT or has_metadata]
+    tags = sorted(tags + shift_tags([audio_record], delay_ms), key=lambda tag: tag.time_ms)
+    relay = start_relay()
+    watcher = start_process(build_native_command(relay, "watch", "-o", tmp_path / "watched.flv"))
+    result = executor.submit(read_frames, start_flv_viewer(relay), AUDIO, 1)
+    with RtmpPublisher(relay.create_publish_url(STREAM)) as publisher:
+        publisher.send_tags(tags)
+    assert result.result()[0] == BOTH_TRACK_FLAGS
+    assert watcher.wait(timeout=30) == 0
+    assert (tmp_path / "watched.flv").read_bytes()[4] == BOTH_TRACK_FLAGS
+    assert len(decode_track(tmp_path / "watched.flv", "a")) > 50
+
+
+def test_flv_viewers_survive_republish_and_end_after_the_last_broadcast(
+    start_relay, start_process, executor, wait_until, tmp_path
+):
+    tags = load_tags(encode_clip(tmp_path / "clip.flv", 2))
+    relay = start_relay()
+    urls = [get_flv_url(relay), f"rtmp://{relay.get_address('RTMP')}/live/{STREAM}"]
+    players = [start_process(FFMPEG + ["-i", url, "-f", "null", "-"]) for url in urls]
+    result = executor.submit(read_until_end, start_flv_viewer(relay))
+    for _ in range(2):
+        time.sleep(1)
+        with RtmpPublisher(relay.create_publish_url(STREAM)) as publisher:
+            publisher.send_tags(tags)
+    _, received_tags = result.result()
+    assert len(list_frame_times_ms(received_tags, VIDEO)) > 3 * FRAME_RATE
+    assert sum(b"onBroadcastEnd" in tag.body for tag in received_tags) == 2
+    assert [player.wait(timeout=30) for player in players] == [0, 0]
+
+
+def test_truncated_messages_do_not_close_publisher(start_relay, executor, tmp_path):
+    tags = load_tags(encode_clip(tmp_path / "clip.flv", 2))
+    bodies = [(AUDIO, b"\xaf"), (AUDIO, b"\x91"), (AUDIO, b"\x72"), (VIDEO, b"\x27\x01")]
+    truncated_tags = [Tag(kind, 0, body) for kind, body in [*bodies, (SCRIPT, b"\x02")]]
+    relay = start_relay()
+    result = executor.submit(read_frames, start_flv_viewer(relay), VIDEO, FRAME_RATE)
+    with RtmpPublisher(relay.create_publish_url(STREAM)) as publisher:
+        publisher.send_tags(truncated_tags + tags)
+    assert b"error" not in publisher.received
+    assert len(list_frame_times_ms(result.result()[1], VIDEO)) == FRAME_RATE
+
+
+@pytest.mark.parametrize(
+    "protocol, encoders, codec_name",
+    [
+        ("rtmp", "", "H.263"),
+        ("rtmp", "-c:v libx264 -c:a adpcm_swf -ar 44100", "ADPCM"),
+        ("srt", "", "MPEG-2"),
+        ("srt", "-c:v libx264", "MP2"),
+    ],
+)
+def test_unsupported_codec_is_reported_to_publisher_and_log(
+    start_relay, protocol, encoders, codec_name
+):
+    relay = start_relay()
+    output = ["-f", "flv", relay.create_publish_url(STREAM)]
+    result = subprocess.run(
+        FFMPEG
+        + f"-re {VIDEO_INPUT} {AUDIO_INPUT} -t 8 {encoders}".split()
+        + (output if protocol == "rtmp" else build_srt_output(relay)),
+        capture_output=True,
+        text=True,
+        timeout=60,
+    )
+    assert codec_name in relay.read_log()
+    assert result.returncode != 0
+    # SRT has no message for a reason.
+    assert protocol == "srt" or codec_name in result.stderr

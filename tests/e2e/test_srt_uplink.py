@@ -1,0 +1,70 @@
+"""What an SRT publisher sends is watched and recorded whole: at a close, and on a phone's uplink."""
+
+import subprocess
+
+import pytest
+from media_tools import FFMPEG, FRAME_RATE, encode_file
+from paced_publishers import AUDIO, VIDEO, SrtPublisher, list_frame_times_ms, load_tags
+
+STREAM = "europe.show"
+
+
+def encode_clip(path, duration_s, options=""):
+    return encode_file(
+        path,
+        f"-f lavfi -i testsrc2=size=320x180:rate={FRAME_RATE} -f lavfi -i sine -t {duration_s}"
+        f" -c:v libx264 -preset ultrafast -g {2 * FRAME_RATE} -c:a aac {options}",
+    )
+
+
+def count_frames(path):
+    tags = load_tags(path)
+    return [len(list_frame_times_ms(tags, kind)) for kind in (VIDEO, AUDIO)]
+
+
+@pytest.mark.parametrize("latency_ms", [None, 1500])
+def test_close_loses_no_frame(start_cluster, start_process, wait_until, tmp_path, latency_ms):
+    clip = encode_clip(tmp_path / "clip.flv", 3)
+    stream = encode_file(tmp_path / "clip.ts", f"-i {clip} -c copy")
+    cluster = start_cluster("small", *["--set", f"srt.latency_ms={latency_ms}"] * bool(latency_ms))
+    node = cluster.get_node("lon")
+    arguments = ["--edge", node["native_address"], STREAM, "-o"]
+    watcher = start_process([cluster.binary, "watch", *arguments, tmp_path / "live.flv"])
+    stream_id = f"live/{STREAM}?token={cluster.create_token(STREAM)}"
+    with SrtPublisher(node["srt_url"].removeprefix("srt://"), stream_id) as publisher:
+        publisher.send_stream(stream.read_bytes(), 3)
+    assert watcher.wait(timeout=30) == 0
+    source_tags, live_tags = load_tags(clip), load_tags(tmp_path / "live.flv")
+    for kind in (VIDEO, AUDIO):
+        source, live = (
+            [tag.body for tag in tags if tag.kind == kind and tag.is_frame()][-20:]
+            for tags in (source_tags, live_tags)
+        )
+        assert live == source
+
+    def is_recorded_whole():
+        path = tmp_path / "replay.flv"
+        result = subprocess.run([cluster.binary, "replay", *arguments, path], timeout=30)
+        return result.returncode == 0 and count_frames(path) == count_frames(clip)
+
+    wait_until(is_recorded_whole, timeout_s=15, description="every frame is recorded")
+
+
+def test_default_latency_repairs_loss_on_phone_uplink(
+    start_relay, start_lossy_proxy, start_process, tmp_path
+):
+    clip = encode_clip(tmp_path / "clip.flv", 10, "-b:v 1M")
+    relay = start_relay()
+    port = start_lossy_proxy(relay.get_address("SRT"), delay_ms=50, loss_percent=2)
+    output = tmp_path / "live.flv"
+    start_process([relay.binary, "watch", "--edge", relay.get_address("native"), STREAM, "-o", output])
+    subprocess.check_call(
+        FFMPEG
+        + ["-re", "-i", clip, "-c", "copy", "-f", "mpegts", "-srt_streamid"]
+        + [f"live/{STREAM}?token={relay.create_token(STREAM)}", f"srt://127.0.0.1:{port}"],
+        timeout=60,
+    )
+    times_ms = list_frame_times_ms(load_tags(output), VIDEO)
+    missing_count = (times_ms[-1] - times_ms[0]) * FRAME_RATE // 1000 + 1 - len(times_ms)
+    # One unrepaired packet costs up to a group of pictures.
+    assert len(times_ms) >= 6 * FRAME_RATE and missing_count <= 2 * FRAME_RATE
