@@ -1,12 +1,13 @@
 """Recordings on real relays after sequences of site losses, in one region, and with full disks."""
 
+import contextlib
 import itertools
 import json
 import os
 import subprocess
 
 import pytest
-from http_tools import count_durable_segments, fetch_json, read_metrics
+from http_tools import count_durable_segments, fetch_json, fetch_status, read_metrics
 from media_tools import FFMPEG, decode_video, encode_clip
 from webhook_receiver import WebhookReceiver
 
@@ -40,7 +41,7 @@ def webhooks(tmp_path):
 def start_mesh(start_cluster, tmp_path):
     """start_mesh({region: site_count}, "KEY=VALUE", ...) links the sites east0, east1, ..."""
 
-    def start(site_counts, *settings):
+    def start(site_counts, *settings, up_arguments=()):
         sites = [(f"{r}{index}", r) for r, count in site_counts.items() for index in range(count)]
         tables = ['name = "mesh"\nseed = 1\nduration_s = 10']
         for longitude, (name, region) in enumerate(sites):
@@ -51,7 +52,7 @@ def start_mesh(start_cluster, tmp_path):
             tables.append("delay_ms = 2.0\ncapacity_mbps = 1000")
         path = tmp_path / "mesh.toml"
         path.write_text("\n".join(tables))
-        return start_cluster(path, *(f"--set={setting}" for setting in settings))
+        return start_cluster(path, *up_arguments, *(f"--set={setting}" for setting in settings))
 
     return start
 
@@ -70,6 +71,21 @@ def list_single_region_indexes(admin_url):
     return [segment["index"] for segment in listing["single_region_segments"]]
 
 
+def lose_holder(cluster, sites, region, wait_until):
+    """Wait for a copy in each region; kill the holder in `region`, and remove it from `sites`."""
+
+    def find_holder(prefix):
+        candidates = (site for site in sites if site.startswith(prefix))
+        counts = {s: read_metric(cluster, s, "storage_stored_segments") for s in candidates}
+        return next((site for site, count in counts.items() if count == len(SEGMENT_INDEXES)), None)
+
+    wait_until(lambda: find_holder("east") and find_holder("west"), 60, "two live copies")
+    holder = find_holder(region)
+    sites.remove(holder)
+    cluster.apply_fault(type="kill_site", site=holder)
+    return holder
+
+
 def test_replay_survives_permanent_loss_of_one_holder_after_another(
     start_mesh, source_file, wait_until
 ):
@@ -79,17 +95,33 @@ def test_replay_survives_permanent_loss_of_one_holder_after_another(
     sites = [node["site"] for node in cluster.list_nodes()]
     publish_file(cluster.create_publish_url("east0", STREAM), source_file)
 
-    def find_holder(region):
-        candidates = (site for site in sites if site.startswith(region))
-        counts = {s: read_metric(cluster, s, "storage_stored_segments") for s in candidates}
-        return next((site for site, count in counts.items() if count == len(SEGMENT_INDEXES)), None)
-
     for region in ("west", "east") * 3:
-        wait_until(lambda: find_holder("east") and find_holder("west"), 60, "two live copies")
-        holder = find_holder(region)
-        sites.remove(holder)
-        cluster.apply_fault(type="kill_site", site=holder)
+        holder = lose_holder(cluster, sites, region, wait_until)
         assert decode_video(cluster.get_replay_url(sites[-1], STREAM)) == expected_frames, holder
+
+
+def test_upgrade_reveals_recording_that_last_release_hides(
+    start_mesh, source_file, released_binary, wait_until
+):
+    cluster = start_mesh(
+        {"east": 3, "west": 3},
+        "record.replacement_delay_s=2",
+        up_arguments=["--upgrade-from", released_binary],
+    )
+    sites = [node["site"] for node in cluster.list_nodes()]
+    publish_file(cluster.create_publish_url("east0", STREAM), source_file)
+    for region in ("west", "east"):
+        lose_holder(cluster, sites, region, wait_until)
+    replay_url = cluster.get_replay_url(sites[-1], STREAM)
+    for site in reversed(sites):
+        cluster.apply_fault(type="restart_site", site=site)
+
+    def is_replay_served():
+        with contextlib.suppress(OSError):
+            return fetch_status(replay_url) == 200
+
+    wait_until(is_replay_served, 60)
+    assert decode_video(replay_url) == decode_video(source_file)
 
 
 def test_segments_leave_memory_while_other_region_is_down(
