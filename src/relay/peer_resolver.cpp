@@ -25,11 +25,12 @@ PeerResolver::PeerResolver(const Topology& topology, NodeId local_node,
     : local_node_(local_node), listen_address_(listen_address) {
   set_topology(topology);
   for (const auto& [node, peer] : peers_) {
-    Lookup lookup{node, peer.host_port};
-    run_lookup(lookup, listen_address_);
-    apply_lookup(lookup, topology, /*is_connected=*/false);
+    if (has_numeric_host(peer.host_port)) {
+      Lookup lookup{node, peer.host_port};
+      run_lookup(lookup, listen_address_);
+      apply_lookup(lookup, topology, /*is_connected=*/false);
+    }
   }
-  next_lookup_time_ = never;
 }
 
 void PeerResolver::set_topology(const Topology& topology) {
@@ -45,10 +46,9 @@ void PeerResolver::set_topology(const Topology& topology) {
 bool PeerResolver::update_addresses(const NetworkView& view, TimePoint now) {
   if (!batch_) {
     if (now >= next_lookup_time_) {
+      next_lookup_time_ = now + lookup_interval;
       start_lookups(view);
-      next_lookup_time_ = never;
     }
-    next_lookup_time_ = std::min(next_lookup_time_, now + lookup_interval);
     return false;
   }
   std::vector<Lookup> lookups;

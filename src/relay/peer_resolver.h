@@ -14,7 +14,8 @@ namespace zephyr {
 /// never removes an address. Call every function from the core thread.
 class PeerResolver {
  public:
-  /// Blocks for the first lookups. `listen_address` is that of the backbone socket.
+  /// Host names are resolved by `update_addresses`. `listen_address` is that of the backbone
+  /// socket.
   PeerResolver(const Topology& topology, NodeId local_node, const SocketAddress& listen_address);
 
   void set_topology(const Topology& topology);
@@ -59,7 +60,7 @@ class PeerResolver {
   SocketAddress listen_address_;
   std::map<NodeId, Peer> peers_;
   std::shared_ptr<LookupBatch> batch_;
-  TimePoint next_lookup_time_ = never;
+  TimePoint next_lookup_time_;
 };
 
 }  // namespace zephyr

@@ -308,9 +308,11 @@ void reject_accidental_defaults(const RelayArguments& arguments, const RelayConf
         "a larger deployment; pass that node's configuration, or use another --data-dir",
         file.string());
   }
-  if (!config.config_file && exists(arguments.data_directory / topology_file_name)) {
-    throw_error("{} has a {} but no {}; pass this node's relay-SITE-INDEX.toml with --config",
-                arguments.data_directory.string(), topology_file_name, relay_config_file_name);
+  if (!arguments.config_file && exists(arguments.data_directory / topology_file_name)) {
+    throw_error(
+        "node.topology_file is not set, but {} has a {}; pass this node's relay-SITE-INDEX.toml "
+        "with --config",
+        arguments.data_directory.string(), topology_file_name);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "base/topology_file.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
@@ -20,11 +21,11 @@ Topology create_topology() {
           .cells = {{"asia", 2, {{SiteId{0}, 1}, {SiteId{7}, 0}}}}};
 }
 
-Topology read_topology_text(const std::string& text) {
+Topology read_topology_text(const std::string& text, const SiteIds& known_ids = {}) {
   const std::string path = fmt::format("{}/{}-topology.toml", testing::TempDir(), getpid());
   write_file_atomically(path, text);
   const absl::Cleanup remover = [&] { std::filesystem::remove(path); };
-  return read_topology_file(path);
+  return read_topology_file(path, known_ids);
 }
 
 void expect_error(const std::string& text, const std::string& expected) {
@@ -42,6 +43,33 @@ nodes = [{backbone_address = "a:1"}]
 
 TEST(TopologyFileTest, RoundTrips) {
   EXPECT_EQ(read_topology_text(format_topology(create_topology())), create_topology());
+}
+
+/// Each character of `names` is a site without an `id` key.
+SiteIds assign_ids(std::string_view names, const SiteIds& known_ids) {
+  std::string text;
+  for (const char name : names) {
+    text += absl::StrReplaceAll(
+        one_site, {{"sin", std::string(1, name)}, {"a:1", fmt::format("{}:1", name)}});
+  }
+  return collect_site_ids(read_topology_text(text, known_ids));
+}
+
+TEST(TopologyFileTest, SitesKeepTheirIds) {
+  const auto create_ids = [](std::string_view names_by_id) {
+    SiteIds ids;
+    for (size_t id = 0; id < names_by_id.size(); ++id) {
+      ids[std::string(1, names_by_id[id])] = static_cast<SiteId>(id);
+    }
+    ids.erase("-");
+    return ids;
+  };
+  EXPECT_EQ(assign_ids("abcd", {}), create_ids("abcd"));
+  EXPECT_EQ(assign_ids("acd", create_ids("abcd")), create_ids("a-cd"));
+  EXPECT_EQ(assign_ids("dca", create_ids("a-cd")), create_ids("a-cd"));
+  EXPECT_EQ(assign_ids("acdef", create_ids("a-cd")), create_ids("aecdf"));
+  EXPECT_EQ(assign_ids("eab", create_ids("ab")), create_ids("abe"));
+  EXPECT_EQ(assign_ids("axc", create_ids("abc")), create_ids("axc"));
 }
 
 TEST(TopologyFileTest, AcceptsByteOrderMark) {

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import sys
 
 import pytest
 from network_namespaces import Network
@@ -20,6 +21,7 @@ class IsolatedDeployment(SiteDeployment):
         self.prefix = prefix
         (directory / "nsswitch.conf").write_text("hosts: files\n")
         (directory / "host.conf").write_text("multi on\n")
+        (directory / "resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:30 attempts:5")
 
     def write_hosts(self, site, text):
         (self.directory / f"{site}.hosts").write_text(text)
@@ -27,7 +29,7 @@ class IsolatedDeployment(SiteDeployment):
     def start_sites(self, sin_address, fra_address, **settings):
         sites = {"sin": ("asia", [sin_address]), "fra": ("asia", [fra_address])}
         self.write_topology(format_topology(sites, [sites]))
-        script = 'for name in nsswitch.conf host.conf; do mount --bind "$0/$name" /etc/$name; done'
+        script = 'for name in nsswitch host resolv; do mount -B "$0/$name.conf" /etc/$name.conf; done'
         script += '; mount --bind "$0/$1.hosts" /etc/hosts; shift; exec "$@"'
         for site in sites:
             (self.directory / f"{site}.hosts").touch()
@@ -87,8 +89,9 @@ def test_ipv4_and_ipv6_nodes_reach_each_other(deployment, sin_host, fra_host):
 
 
 def test_peer_is_reached_at_its_second_address(deployment):
-    deployment.write_hosts("sin", "fd00::2 fra.test\n10.0.0.2 fra.test\n")
-    deployment.write_hosts("fra", "fd00::1 sin.test\n10.0.0.1 sin.test\n")
+    hosts = "fd00::1 sin.test\n10.0.0.1 sin.test\nfd00::2 fra.test\n10.0.0.2 fra.test\n"
+    for site in ("sin", "fra"):
+        deployment.write_hosts(site, hosts)
     deployment.start_sites(
         "sin.test:7400",
         "fra.test:7410",
@@ -135,3 +138,19 @@ def test_name_that_resolves_after_the_start_needs_no_reload(deployment):
     deployment.start_sites("10.0.0.1:7400", "fra.test:7410")
     deployment.write_hosts("sin", "10.0.0.2 fra.test\n")
     deployment.check_playback()
+
+
+def test_silent_name_server_delays_neither_start_nor_stop(deployment, start_process):
+    script = "import socket, sys; s = socket.socket(type=socket.SOCK_DGRAM); s.bind(('', 53));"
+    script += " print(flush=True); s.recv(512); print(flush=True); sys.stdin.read()"
+    name_server = start_process(
+        [*deployment.prefix, sys.executable, "-c", script],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+    assert name_server.stdout.readline()
+    (deployment.directory / "nsswitch.conf").write_text("hosts: dns\n")
+    deployment.start_sites("10.0.0.1:7400", "fra.test:7410")
+    assert name_server.stdout.readline()
+    assert "sin/0" in deployment.read_status("sin")
+    deployment.stop_node("sin")

@@ -2,6 +2,7 @@
 
 import pytest
 from http_tools import fetch_status
+from network_namespaces import Network
 from webhook_receiver import WebhookReceiver
 
 pytest_plugins = ["relay_launcher"]
@@ -79,6 +80,19 @@ def test_reload_applies_the_admin_token(launcher, write_config, tmp_path):
     write_config("")
     launcher.reload_relay(relay)
     assert list_accepted_tokens() == tokens
+
+
+def test_reload_does_not_open_an_admin_api_beyond_loopback(launcher, start_process, tmp_path):
+    host = Network(start_process).root
+    launcher.initialize_directory(tmp_path)
+    path = tmp_path / "relay.toml"
+    initial_text = path.read_text()
+    path.write_text(initial_text + '[admin]\nlisten = "0.0.0.0:7402"\ntoken_file = "token.key"\n')
+    relay = host.start_relay(launcher.binary, tmp_path)
+    launcher.wait_until(lambda: "listens on" in relay.read_log())
+    path.write_text(initial_text)
+    assert "admin.token_file is required" in launcher.reload_relay(relay)
+    assert "expected the admin token" in host.run_command(["curl", "-s", "127.0.0.1:7402/metrics"])
 
 
 def test_reload_applies_the_webhook_settings(

@@ -162,6 +162,5 @@ def test_stop_of_every_site_keeps_the_open_segment(start_sites, start_publisher,
         deployment.start_node(site)
     deployment.wait_until_connected()
     node = {"admin_url": deployment.relays["lon"].get_http_url("admin")}
-    url = create_replay_url(deployment.relays["lon"])
     wait_until(lambda: count_durable_segments(node, STREAM))
-    assert count_video_frames(url) >= watched_count > 0
+    assert count_video_frames(create_replay_url(deployment.relays["lon"])) >= watched_count > 0

@@ -38,7 +38,7 @@ def write_mesh(deployment):
 
 def start_nodes(deployment, *names):
     for name in names:
-        deployment.start_node(name, "auth.anonymous_replay=true")
+        deployment.start_node(name)
     deployment.wait_until_connected()
 
 
@@ -83,7 +83,8 @@ def test_other_sites_keep_their_identity_when_sites_leave_and_join(
     start_nodes(deployment, "mad", "lon", "fra", "sin")
     node = {"admin_url": relays["mad"].get_http_url("admin")}
     wait_until(lambda: count_durable_segments(node, STREAM) >= segment_count > 0)
-    assert decode_video(f"{relays['mad'].get_http_url()}/replay/{STREAM}/index.m3u8")
+    token = relays["mad"].create_token(STREAM, "replay")
+    assert decode_video(f"{relays['mad'].get_http_url()}/replay/{STREAM}/index.m3u8?token={token}")
 
 
 def test_node_of_a_deployment_does_not_start_alone_or_under_another_id(deployment, launcher):
