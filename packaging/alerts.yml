@@ -79,6 +79,11 @@ groups:
         labels: {severity: critical, promise: durability}
         annotations:
           summary: No store accepts the segments of {{ $labels.instance }}; free disk space.
+      - alert: ZephyrFilesDamaged
+        expr: zephyr_storage_damaged_files > 0
+        labels: {severity: warning, promise: durability}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged data files; zephyr status lists them."
       - alert: ZephyrSegmentsCorrupt
         expr: increase(zephyr_storage_corrupt_segments_total[1h]) > 0
         labels: {severity: warning, promise: durability}

@@ -48,7 +48,9 @@ size_t append_directly(const std::filesystem::path& directory, ByteSpan content)
 /// Returns the number of segment bytes written.
 size_t append_to_log(const std::filesystem::path& directory, const SharedBytes& content) {
   std::counting_semaphore<> free_slots(concurrent_write_count);
-  const auto log = open_segment_log(directory, {}, [](const auto& completion) { completion({}); });
+  DamageReport damage_report;
+  const auto log = open_segment_log(directory, {}, damage_report,
+                                    [](const auto& completion) { completion({}); });
   log->scan_segments([](const SegmentRecord&, DiskLocation) {});
   const StreamName name = get_value_or_throw(StreamName::parse("benchmark"));
   for (uint32_t index = 0; index < segment_count; ++index) {

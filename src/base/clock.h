@@ -23,7 +23,7 @@ class Clock {
   /// Based on `CLOCK_BOOTTIME`, which advances during a suspend.
   [[nodiscard]] TimePoint get_time() const;
 
-  /// For token expiry only, never for deadlines or leases.
+  /// For token expiry and the generation floor, never for deadlines or leases.
   [[nodiscard]] WallTime get_wall_time() const;
 
   /// Converts an `SO_TIMESTAMPNS` receive timestamp. The result is never in the future.

@@ -54,7 +54,9 @@ FileDescriptor open_directory(const std::filesystem::path& path) {
 }
 
 std::optional<FileDescriptor> try_lock_directory(const std::filesystem::path& path) {
-  std::filesystem::create_directories(path);
+  if (std::filesystem::create_directories(path)) {
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all);
+  }
   FileDescriptor directory = open_directory(path);
   if (flock(directory.get_value(), LOCK_EX | LOCK_NB) == 0) {
     return directory;

@@ -18,8 +18,8 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
 
 FileDescriptor open_directory(const std::filesystem::path& path);
 
-/// Creates the directory and locks it for the lifetime of the result. Returns nothing if another
-/// process holds the lock.
+/// Creates a missing directory for its owner only, and locks it for the lifetime of the result.
+/// Returns nothing if another process holds the lock.
 std::optional<FileDescriptor> try_lock_directory(const std::filesystem::path& path);
 
 }  // namespace zephyr

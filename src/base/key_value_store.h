@@ -12,6 +12,10 @@
 
 namespace zephyr {
 
+/// Present after a store has lost its entries to damage, until `GenerationFloor` has made up for
+/// it.
+inline constexpr std::string_view metadata_loss_key = "metadata/2/loss";
+
 struct KeyValueWrite {
   std::string key;
   /// Empty erases the key.

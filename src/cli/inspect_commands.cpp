@@ -79,6 +79,10 @@ void print_status(const json& network) {
   for (const auto& [node, error] : address_errors.items()) {
     fmt::print("\nthe address of {} is unusable: {}\n", node, get_text(error));
   }
+  for (const json& file : network.value("damaged_files", json::array())) {
+    fmt::print("\n{} is damaged: {}\n", get_text(file.at("path")),
+               get_text(file.at("description")));
+  }
 }
 
 void print_routes(const json& network) {

@@ -29,15 +29,16 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       peer_resolver_(config_.topology, config_.node, config_.backbone_address),
       socket_(config_.backbone_address, peer_resolver_.get_addresses()),
       site_id_exchange_(create_exchange_config(data_directory), config_.topology, socket_),
-      metadata_(data_directory / "metadata", create_completion_poster()),
-      segments_(open_segment_log(data_directory / "segments", config_.segment_log,
+      metadata_(data_directory / "metadata", damage_report_, create_completion_poster()),
+      segments_(open_segment_log(data_directory / "segments", config_.segment_log, damage_report_,
                                  create_completion_poster())),
       edge_(create_edge_config(), clock_, [this] { tasks_.wake_core(); }),
       ports_(add_client_listeners(edge_, config_.listeners, edge_selection_.create_router(ports_))),
-      core_(config_.core, config_.topology,
+      core_(create_core_config(), config_.topology,
             {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
             {socket_, *this, metadata_, *segments_}, clock_.get_time()),
-      admin_api_(core_, peer_resolver_, std::bind_front(&Relay::collect_metrics, this)),
+      admin_api_(core_, peer_resolver_, damage_report_,
+                 std::bind_front(&Relay::collect_metrics, this)),
       webhooks_(config_.webhook, config_.topology.format_node(config_.node), clock_),
       next_status_time_(clock_.get_time()) {}
 
@@ -49,6 +50,7 @@ void Relay::collect_metrics(MetricsSink& sink) const {
   core_.collect_metrics(sink);
   edge_.collect_metrics(sink);
   socket_.collect_metrics(sink);
+  damage_report_.collect_metrics(sink);
   webhooks_.collect_metrics(sink);
   sink.add_gauge("core_heap_reserve_bytes", "Heap memory made resident for failovers.",
                  heap_reserve_.get_reserved_bytes());
@@ -56,6 +58,13 @@ void Relay::collect_metrics(MetricsSink& sink) const {
                    to_seconds(busy_time_));
   sink.add_gauge("core_batch_interval_seconds", "The current batch interval.",
                  to_seconds(batch_controller_.get_interval()));
+}
+
+NodeCoreConfig Relay::create_core_config() const {
+  NodeCoreConfig core = config_.core;
+  core.session.boot_wall_time_ms =
+      std::max<int64_t>(clock_.get_wall_time().time_since_epoch() / 1ms, 0);
+  return core;
 }
 
 EdgeConfig Relay::create_edge_config() {

@@ -48,6 +48,7 @@ class Relay final : CoreEventSink {
   void advance_stop_sequence(TimePoint now);
   void update_edge_candidates(TimePoint now);
   void collect_metrics(MetricsSink& sink) const;
+  [[nodiscard]] NodeCoreConfig create_core_config() const;
   [[nodiscard]] EdgeConfig create_edge_config();
   [[nodiscard]] SiteIdExchange::Config create_exchange_config(
       const std::filesystem::path& data_directory);
@@ -67,6 +68,7 @@ class Relay final : CoreEventSink {
   PeerResolver peer_resolver_;
   BackboneSocket socket_;
   SiteIdExchange site_id_exchange_;
+  DamageReport damage_report_;
   LmdbKeyValueStore metadata_;
   std::unique_ptr<SegmentDisk> segments_;
   EdgeServer edge_;

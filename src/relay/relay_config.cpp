@@ -1,5 +1,7 @@
 #include "relay/relay_config.h"
 
+#include <cmath>
+
 #include "base/core_count.h"
 #include "base/secret_file.h"
 #include "base/site_id_file.h"
@@ -272,10 +274,14 @@ void read_edge(TomlTable table, EdgeConfig& edge) {
   table.reject_unknown_keys();
 }
 
-void read_clock(TomlTable table, ClockConfig& clock) {
+void read_clock(TomlTable table, const SessionConfig& session, ClockConfig& clock) {
+  // The host's oscillator drifts too.
+  constexpr double oscillator_margin_ppm = 1000;
+  const double max_drift_ppm =
+      std::floor(session.get_max_clock_drift_ppm()) - oscillator_margin_ppm;
   assign_if_present(clock.offset,
                     table.find_number("offset_ms", -1e12, 1e12).transform(from_milliseconds));
-  assign_if_present(clock.drift_ppm, table.find_number("drift_ppm", -1e5, 1e5));
+  assign_if_present(clock.drift_ppm, table.find_number("drift_ppm", -max_drift_ppm, max_drift_ppm));
   assign_if_present(clock.wall_offset_file, find_path(table, "wall_offset_file"));
   table.reject_unknown_keys();
 }
@@ -361,7 +367,7 @@ RelayConfig load_relay_config(const RelayArguments& arguments) {
   read_session(root.get_table("session"), config.core.session);
   read_record(root.get_table("record"), config);
   read_edge(root.get_table("edge"), config.edge);
-  read_clock(root.get_table("clock"), config.clock);
+  read_clock(root.get_table("clock"), config.core.session, config.clock);
   root.reject_unknown_keys();
   return config;
 }

@@ -1,6 +1,5 @@
 #include "session/entry_table.h"
 
-#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 namespace zephyr {
@@ -9,6 +8,10 @@ namespace {
 constexpr Duration commit_retry_delay = 250ms;
 /// Bounds the time that the core thread spends serializing one commit.
 constexpr size_t max_commit_size = 8192;
+
+std::string format_entry_key(std::string_view prefix, StreamId stream) {
+  return fmt::format("{}{:016x}", prefix, std::to_underlying(stream));
+}
 
 }  // namespace
 
@@ -26,11 +29,27 @@ Result<RegistrarEntry> parse_entry(const session_proto::Entry& input) {
   return RegistrarEntry{std::move(*name), from_proto(input.record()), input.reserved_generation()};
 }
 
+std::string format_entry_key_prefix(std::string_view region) {
+  return fmt::format("{}{}/", entry_key_prefix, region);
+}
+
+std::optional<RegistrarEntry> parse_stored_entry(std::string_view key, ByteSpan value) {
+  const auto message = parse_message<session_proto::Entry>(value);
+  if (!message) {
+    return std::nullopt;
+  }
+  Result<RegistrarEntry> entry = parse_entry(*message);
+  if (!entry || !key.ends_with(format_entry_key("/", entry->name.get_id()))) {
+    return std::nullopt;
+  }
+  return std::move(*entry);
+}
+
 EntryTable::EntryTable(SessionContext& context, KeyValueStore& store, const std::string& region,
                        SyncCallback handle_sync)
     : context_(context),
       store_(store),
-      key_prefix_(fmt::format("session/1/{}/", region)),
+      key_prefix_(format_entry_key_prefix(region)),
       handle_sync_(std::move(handle_sync)) {
   store.scan_prefix(key_prefix_,
                     [this](std::string_view key, ByteSpan value) { load_entry(key, value); });
@@ -38,15 +57,19 @@ EntryTable::EntryTable(SessionContext& context, KeyValueStore& store, const std:
 
 // Skipping a damaged entry is safe: recovery treats every disk as possibly incomplete.
 void EntryTable::load_entry(std::string_view key, ByteSpan value) {
-  uint64_t id = 0;
-  const auto message = parse_message<session_proto::Entry>(value);
-  if (message && absl::SimpleHexAtoi(std::string(key.substr(key_prefix_.size())), &id)) {
-    if (Result<RegistrarEntry> entry = parse_entry(*message)) {
-      entries_.emplace_hint(entries_.end(), StreamId{id}, std::move(*entry));
-      return;
-    }
+  auto entry = parse_stored_entry(key, value);
+  if (!entry) {
+    ++context_.counters.invalid_entries;
+    return;
   }
-  ++context_.counters.invalid_entries;
+  context_.highest_generation = std::max(context_.highest_generation, entry->get_generation());
+  const StreamId stream = entry->name.get_id();
+  entries_.emplace_hint(entries_.end(), stream, std::move(*entry));
+}
+
+void EntryTable::mark_changed(const RegistrarEntry& entry) {
+  context_.highest_generation = std::max(context_.highest_generation, entry.get_generation());
+  changed_.insert(entry.name.get_id());
 }
 
 RegistrarEntry* EntryTable::find_entry(StreamId stream) {
@@ -75,8 +98,7 @@ void EntryTable::advance_time(TimePoint now) {
     const StreamId stream = changed_.extract(changed_.begin()).value();
     committing_.insert(stream);
     to_proto(entries_.at(stream), &message);
-    writes.push_back({fmt::format("{}{:016x}", key_prefix_, std::to_underlying(stream)),
-                      serialize_message(message)});
+    writes.push_back({format_entry_key(key_prefix_, stream), serialize_message(message)});
   }
   store_.commit_writes(std::move(writes), [this](const Result<void>& result, TimePoint end_time) {
     handle_commit(result, end_time);

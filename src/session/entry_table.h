@@ -18,10 +18,19 @@ struct RegistrarEntry {
   uint64_t reserved_generation = 0;
   /// The start nonce of the last ticket request; detects its retransmission. Not stored.
   uint64_t last_start_nonce = 0;
+
+  [[nodiscard]] uint64_t get_generation() const {
+    return std::max(reserved_generation, record.epoch.generation);
+  }
 };
 
 void to_proto(const RegistrarEntry& entry, session_proto::Entry* output);
 Result<RegistrarEntry> parse_entry(const session_proto::Entry& input);
+
+inline constexpr std::string_view entry_key_prefix = "session/1/";
+std::string format_entry_key_prefix(std::string_view region);
+/// Returns nothing unless `value` is an entry of the stream that `key` names.
+std::optional<RegistrarEntry> parse_stored_entry(std::string_view key, ByteSpan value);
 
 /// A registrar's entries and their group commit: one commit is in flight at a time, and the next
 /// one takes everything that changed meanwhile. Entries are never deleted.
@@ -41,7 +50,7 @@ class EntryTable {
       const StreamName& name);
 
   /// Schedules the entry for the next commit.
-  void mark_changed(StreamId stream) { changed_.insert(stream); }
+  void mark_changed(const RegistrarEntry& entry);
 
   [[nodiscard]] bool is_synced(StreamId stream) const {
     return !changed_.contains(stream) && !committing_.contains(stream);

@@ -34,6 +34,7 @@ bool Recovery::accept_reply(NodeId source, const session_proto::StateReply& repl
   peer->next_stream = reply.next_stream();
   if (reply.is_last_page()) {
     peer->next_stream = 0;
+    peer->is_surveying = reply.is_surveying();
     peer->has_sent_state = true;
     peer->has_sent_recovered_state = peer->is_recovered;
     peer->next_request = peer->is_recovered ? never : now + refetch_delay;
@@ -45,6 +46,13 @@ bool Recovery::is_complete() const {
   const auto recovered_count = std::ranges::count_if(peers_, &Peer::has_sent_recovered_state);
   return has_started_ && (std::cmp_greater_equal(recovered_count, get_quorum_size(cell_)) ||
                           std::ranges::all_of(peers_, &Peer::has_sent_state));
+}
+
+bool Recovery::has_inherited_floor() const {
+  const auto has_floor = [](const Peer& peer) {
+    return peer.has_sent_recovered_state && !peer.is_surveying;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(peers_, has_floor), get_quorum_size(cell_));
 }
 
 void Recovery::advance_time(TimePoint now) {

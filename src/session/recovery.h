@@ -17,6 +17,9 @@ class Recovery {
   /// from all other members.
   [[nodiscard]] bool is_complete() const;
 
+  /// A quorum of other members has kept the cell's entries and its generation floor.
+  [[nodiscard]] bool has_inherited_floor() const;
+
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
@@ -28,6 +31,7 @@ class Recovery {
     /// The peer's boot and state at the first page. A change restarts the transfer.
     uint64_t boot_id = 0;
     bool is_recovered = false;
+    bool is_surveying = false;
     bool has_sent_state = false;
     bool has_sent_recovered_state = false;
   };

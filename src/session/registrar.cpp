@@ -4,9 +4,10 @@
 
 namespace zephyr {
 
-Registrar::Registrar(SessionContext& context, KeyValueStore& store, const CellSpec& cell,
-                     TimePoint now)
+Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFloor& floor,
+                     const CellSpec& cell, TimePoint now)
     : context_(context),
+      floor_(floor),
       table_(context, store, cell.region, [this](StreamId stream) { answer_requests(stream); }),
       leases_(context,
               {.handle_unblocked_stream = [this](StreamId stream) { answer_requests(stream); },
@@ -93,13 +94,16 @@ void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& e
   }
   uint64_t generation = reservation.minimum_generation();
   if (generation == 0 && entry.last_start_nonce != reservation.start_nonce()) {
-    generation = std::max(entry.reserved_generation, entry.record.epoch.generation) + 1;
+    if (needs_survey()) {
+      floor_.apply_survey();
+    }
+    generation = std::max(entry.get_generation(), context_.generation_floor) + 1;
     entry.last_start_nonce = reservation.start_nonce();
   }
   const StreamId stream = entry.name.get_id();
   if (generation > entry.reserved_generation) {
     entry.reserved_generation = generation;
-    table_.mark_changed(stream);
+    table_.mark_changed(entry);
   }
   reservations_.emplace(stream, requester);
   answer_requests(stream);
@@ -180,7 +184,7 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
   entry.record = record;
   // The step from CLAIMED to LIVE is not stored: the holder repeats it after a reboot.
   if (is_new_epoch || record.state == StreamState::ended) {
-    table_.mark_changed(stream);
+    table_.mark_changed(entry);
     if (const auto holder = holders_.extract(stream)) {
       const auto& [edge, request_id] = holder.mapped().requester;
       const session_proto::RefusalReason reason =
@@ -210,7 +214,7 @@ RegistrarEntry* Registrar::merge_entry(const session_proto::Entry& input, TimePo
   }
   if (remote->reserved_generation > entry->reserved_generation) {
     entry->reserved_generation = remote->reserved_generation;
-    table_.mark_changed(entry->name.get_id());
+    table_.mark_changed(*entry);
   }
   merge_record(*entry, remote->record, now);
   return entry;
@@ -235,6 +239,7 @@ void Registrar::send_state(NodeId destination, const session_proto::StateRequest
   *reply.mutable_request() = request;
   reply.set_boot_id(std::to_underlying(context_.boot_id));
   reply.set_is_recovered(is_recovered());
+  reply.set_is_surveying(needs_survey());
   const auto& entries = table_.get_entries();
   auto entry = entries.lower_bound(StreamId{request.first_stream()});
   for (size_t size = 0; entry != entries.end() && size < context_.config.max_page_bytes; ++entry) {
@@ -250,6 +255,7 @@ void Registrar::send_state(NodeId destination, const session_proto::StateRequest
 }
 
 void Registrar::finish_recovery(TimePoint now) {
+  has_inherited_floor_ = recovery_ && recovery_->has_inherited_floor();
   recovery_.reset();
   for (const auto& [stream, entry] : table_.get_entries()) {
     const StreamState state = entry.record.state;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "session/entry_table.h"
+#include "session/generation_floor.h"
 #include "session/lease_table.h"
 #include "session/orphan_tracker.h"
 #include "session/recovery.h"
@@ -28,7 +29,8 @@ struct SessionHolder {
 /// node that is not a member, it only tells outdated senders the current membership.
 class Registrar {
  public:
-  Registrar(SessionContext& context, KeyValueStore& store, const CellSpec& cell, TimePoint now);
+  Registrar(SessionContext& context, KeyValueStore& store, GenerationFloor& floor,
+            const CellSpec& cell, TimePoint now);
   Registrar(const Registrar&) = delete;
   Registrar& operator=(const Registrar&) = delete;
 
@@ -41,6 +43,11 @@ class Registrar {
   [[nodiscard]] std::optional<StreamRecord> find_record(StreamId stream) const;
   [[nodiscard]] size_t get_entry_count() const { return table_.get_entries().size(); }
   [[nodiscard]] bool is_recovered() const { return !recovery_; }
+  [[nodiscard]] bool is_member() const { return is_member_; }
+  /// The registrar votes, but no quorum of other members has vouched for the generation floor.
+  [[nodiscard]] bool needs_survey() const {
+    return is_voting() && !has_inherited_floor_ && floor_.is_surveying();
+  }
   [[nodiscard]] bool is_ready() const { return !recovery_ && next_readiness_check_ == never; }
 
   void advance_time(TimePoint now);
@@ -71,6 +78,8 @@ class Registrar {
   void send_to_peers(session_proto::Message& message, TimePoint now);
 
   SessionContext& context_;
+  GenerationFloor& floor_;
+  bool has_inherited_floor_ = false;
   CellSpec cell_;
   bool is_member_ = false;
   /// Until this time, leases from an earlier boot or membership may still be valid.

@@ -43,6 +43,14 @@ struct SessionConfig {
   size_t max_page_bytes = size_t{128} << 10;
   /// Names per registrar; it refuses further names, because it never deletes an epoch.
   size_t max_stream_count = 20'000'000;
+
+  /// Unix time at this boot: the generation floor where no node knows the earlier generations.
+  uint64_t boot_wall_time_ms = 0;
+
+  /// The largest error of each clock's rate, in either direction, that leases tolerate.
+  [[nodiscard]] double get_max_clock_drift_ppm() const {
+    return (lease_wait_factor - 1) / (lease_wait_factor + 1) * 1e6;
+  }
 };
 
 }  // namespace zephyr

@@ -13,6 +13,7 @@ bool SessionContext::can_reach_quorum(const CellSpec& cell) const {
 void SessionContext::send_message(NodeId destination, const CellSpec& cell,
                                   session_proto::Message& message, TimePoint now) const {
   message.set_protocol_version(session_protocol_version);
+  message.set_generation_floor(generation_floor);
   session_proto::Cell& output = *message.mutable_cell();
   output.set_region(cell.region);
   output.set_version(cell.version);

@@ -49,11 +49,15 @@ struct SessionContext {
   /// Numbers the grants of this boot.
   uint64_t grant_count = 0;
   SessionCounters counters;
+  /// Every new generation exceeds it; see `GenerationFloor`.
+  uint64_t generation_floor = 0;
+  /// Of the local registrars' entries.
+  uint64_t highest_generation = 0;
 
   /// A majority of the members is in the network view; they may not be voting yet.
   [[nodiscard]] bool can_reach_quorum(const CellSpec& cell) const;
 
-  /// Adds the protocol version and the membership of `cell`.
+  /// Adds the protocol version, the generation floor and the membership of `cell`.
   void send_message(NodeId destination, const CellSpec& cell, session_proto::Message& message,
                     TimePoint now) const;
 };

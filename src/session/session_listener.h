@@ -18,6 +18,9 @@ class SessionListener {
   /// The sequence number after the last frame of a publisher whose claim is being released.
   [[nodiscard]] virtual FrameSequence get_end_sequence(PublisherId publisher) const = 0;
 
+  /// Of all streams that this node stores segments of; 0 for none.
+  [[nodiscard]] virtual uint64_t get_highest_recorded_generation() const = 0;
+
   /// The last event for the publisher. Never follows `Sessions::close_publisher`.
   virtual void handle_publisher_closed(PublisherClosed event, TimePoint now) = 0;
 

@@ -17,10 +17,11 @@ Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster
       context_(std::make_unique<SessionContext>(
           SessionContext{config, boot_id, view, sender, listener, cell_map_})),
       claimant_(std::make_unique<Claimant>(*context_, derive_key(cluster_secret, "ticket"))),
+      floor_(std::make_unique<GenerationFloor>(*context_, store)),
       last_advance_(now),
       first_isolation_check_(now + config.boot_silence) {
   for (const CellSpec& cell : cell_map_.get_cells()) {
-    registrars_.push_back(std::make_unique<Registrar>(*context_, store, cell, now));
+    registrars_.push_back(std::make_unique<Registrar>(*context_, store, *floor_, cell, now));
   }
 }
 
@@ -93,6 +94,11 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
                    cell ? "its topology has different registrar cells"
                         : "it is malformed or has another protocol version");
     }
+    return;
+  }
+  floor_->raise_floor(message->generation_floor());
+  if (message->has_survey_request() || message->has_survey_reply()) {
+    floor_->handle_message(source, registrar->get_cell(), *message, now);
   } else if (message->has_renewal()) {
     claimant_->handle_renewal(cell->region, source, message->renewal(), now);
   } else {
@@ -109,6 +115,7 @@ void Sessions::handle_network_change(TimePoint now) {
       assert(registrar != nullptr);
       adopt_membership(*registrar, cell, now);
     }
+    floor_->handle_topology_change();
   }
   if (first_isolation_check_ == never) {
     update_isolation(now);
@@ -138,10 +145,28 @@ void Sessions::advance_time(TimePoint now) {
   for (const auto& registrar : registrars_) {
     registrar->advance_time(now);
   }
+  if (floor_->is_surveying()) {
+    advance_survey(now);
+  }
+}
+
+// The requests start at the boot, so that the answers are there when the registrars have recovered.
+void Sessions::advance_survey(TimePoint now) {
+  const bool is_needed = std::ranges::any_of(registrars_, &Registrar::needs_survey);
+  if (is_needed && floor_->has_all_answers()) {
+    floor_->apply_survey();
+    floor_->finish_survey();
+  } else if (!is_needed && is_recovered()) {
+    floor_->finish_survey();
+  } else {
+    floor_->send_requests((*std::ranges::find_if(registrars_, &Registrar::is_member))->get_cell(),
+                          now);
+  }
 }
 
 TimePoint Sessions::get_next_wakeup() const {
-  TimePoint wakeup = std::min(first_isolation_check_, claimant_->get_next_wakeup());
+  TimePoint wakeup =
+      std::min({first_isolation_check_, claimant_->get_next_wakeup(), floor_->get_next_wakeup()});
   for (const auto& registrar : registrars_) {
     wakeup = std::min(wakeup, registrar->get_next_wakeup());
   }
@@ -181,6 +206,8 @@ void Sessions::collect_metrics(MetricsSink& sink) const {
               counters.invalid_messages);
   sink.add_gauge("session_requests", "Ticket requests, claims and releases of this edge.",
                  static_cast<double>(claimant_->get_request_count()));
+  sink.add_gauge("session_generation_floor", "Every new generation exceeds this value.",
+                 static_cast<double>(context_->generation_floor));
   sink.add_gauge("session_isolated", "1 while the node reaches a quorum of no cell.",
                  is_isolated_ ? 1 : 0);
   sink.add_gauge("registrar_recovered", "1 once every local registrar votes.",

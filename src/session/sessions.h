@@ -14,6 +14,7 @@
 namespace zephyr {
 
 class Claimant;
+class GenerationFloor;
 class Registrar;
 struct SessionContext;
 
@@ -68,11 +69,13 @@ class Sessions {
   /// Switches to `cell` if its version is higher. Returns false if it contradicts the current one.
   bool adopt_membership(Registrar& registrar, const CellSpec& cell, TimePoint now);
   void update_isolation(TimePoint now);
+  void advance_survey(TimePoint now);
 
   Topology topology_;
   CellMap cell_map_;
   std::unique_ptr<SessionContext> context_;
   std::unique_ptr<Claimant> claimant_;
+  std::unique_ptr<GenerationFloor> floor_;
   /// One per cell, whether or not this node is a member.
   std::vector<std::unique_ptr<Registrar>> registrars_;
   /// The time of the last `advance_time`; `get_next_wakeup` returns it when output is waiting.

@@ -65,11 +65,11 @@ void ExtentIndex::load_entries(TimePoint now) {
   context_.metadata.scan_prefix(holders_key_prefix_, [&](std::string_view key, ByteSpan value) {
     Entry& entry = entries_[parse_key(holders_key_prefix_, key)];
     ByteReader reader(value);
-    entry.registered_uptime = Duration(reader.read_signed_varint());
+    entry.registered_uptime =
+        std::min(Duration(reader.read_signed_varint()), context_.uptime.get_uptime(now));
     while (!reader.get_remaining().empty()) {
       entry.record.holders.insert(unpack_node_id(reader.read_uint<2>()));
     }
-    context_.uptime.raise_uptime(entry.registered_uptime, now);
   });
   context_.metadata.scan_prefix(contents_key_prefix_, [&](std::string_view key, ByteSpan value) {
     if (const auto contents = parse_message<pb::Extent>(value)) {
@@ -127,7 +127,9 @@ void ExtentIndex::handle_scan(const Caller& caller, const pb::ScanExtents& reque
   const SegmentId first = from_proto(request.first());
   pb::Response response;
   response.set_status(pb::STATUS_OK);
-  response.set_is_recovered(is_recovered_);
+  // A lookup that finds no complete quorum asks every store.
+  const bool is_complete = !request.is_single_stream() || !collector_ || collector_->is_complete();
+  response.set_is_recovered(is_recovered_ && is_complete);
   for (auto entry = entries_.lower_bound({first}); entry != entries_.end(); ++entry) {
     if (request.is_single_stream() && entry->first.first_segment.stream != first.stream) {
       break;
@@ -193,6 +195,10 @@ void ExtentIndex::run_recovery_round(TimePoint now) {
                     (is_round_over && std::ranges::count(*results, ScanResult::failed) == 0);
     if (is_round_over && !is_recovered_) {
       schedule_recovery(time + recovery_retry_interval);
+    } else if (is_recovered_ && recovered_count < get_quorum_size(cell_)) {
+      collector_ = std::make_shared<CatalogCollector>(
+          context_, cell_.region, std::bind_front(&ExtentIndex::merge_page, this));
+      collector_->start_collection(time);
     }
   };
   for (const NodeId member : cell_.members) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/storage_context.h"
+#include "storage/catalog_collector.h"
 
 namespace zephyr::storage {
 
@@ -63,6 +63,8 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   std::string contents_key_prefix_;
   absl::btree_map<ExtentId, Entry> entries_;
   bool is_recovered_ = false;
+  /// Set by a recovery without a quorum of recovered members.
+  std::shared_ptr<CatalogCollector> collector_;
   /// Rises with each scheduled recovery round; answers to earlier rounds are ignored.
   uint64_t recovery_round_ = 0;
   uint64_t overflow_count_ = 0;

@@ -4,6 +4,27 @@
 #include <unistd.h>
 
 namespace zephyr {
+namespace {
+
+void create_synced_directory(const std::filesystem::path& directory) {
+  if (std::filesystem::is_directory(directory)) {
+    return;
+  }
+  const std::filesystem::path parent = std::filesystem::absolute(directory).parent_path();
+  create_synced_directory(parent);
+  std::filesystem::create_directory(directory);
+  get_value_or_throw(sync_directory(parent));
+}
+
+/// Has no effect on a file of another owner.
+void restrict_to_owner(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  std::error_code error;
+  std::filesystem::permissions(path, perms::group_all | perms::others_all,
+                               std::filesystem::perm_options::remove, error);
+}
+
+}  // namespace
 
 std::unexpected<Error> make_file_error(std::string_view operation,
                                        const std::filesystem::path& path) {
@@ -19,14 +40,12 @@ Result<void> sync_directory(const std::filesystem::path& directory) {
   return {};
 }
 
-void create_synced_directory(const std::filesystem::path& directory) {
-  if (std::filesystem::is_directory(directory)) {
-    return;
+void create_private_directory(const std::filesystem::path& directory) {
+  create_synced_directory(directory);
+  restrict_to_owner(directory);
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    restrict_to_owner(entry.path());
   }
-  const std::filesystem::path parent = std::filesystem::absolute(directory).parent_path();
-  create_synced_directory(parent);
-  std::filesystem::create_directory(directory);
-  get_value_or_throw(sync_directory(parent));
 }
 
 }  // namespace zephyr

@@ -14,7 +14,8 @@ std::unexpected<Error> make_file_error(std::string_view operation,
 /// Makes the directory's entries durable.
 Result<void> sync_directory(const std::filesystem::path& directory);
 
-/// Creates `directory` and its missing parents durably. Throws on failure.
-void create_synced_directory(const std::filesystem::path& directory);
+/// Creates `directory` and its missing parents durably, and restricts `directory` and its files to
+/// their owner. Throws if it cannot be created.
+void create_private_directory(const std::filesystem::path& directory);
 
 }  // namespace zephyr

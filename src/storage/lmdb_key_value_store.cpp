@@ -1,108 +1,101 @@
 #include "storage/lmdb_key_value_store.h"
 
-#include <lmdb.h>
-
 #include "storage/file_system.h"
 
 namespace zephyr {
-namespace {
 
-/// Reserves address space only; the file grows with its contents.
-constexpr size_t max_database_bytes = size_t{32} << 30;
+using storage::DatabaseResult;
+using storage::LmdbProcess;
 
-using Transaction = std::unique_ptr<MDB_txn, decltype(&mdb_txn_abort)>;
-
-MDB_val to_lmdb_value(ByteSpan bytes) {
-  return {bytes.size(), const_cast<uint8_t*>(bytes.data())};
-}
-
-ByteSpan from_lmdb_value(const MDB_val& value) {
-  return {static_cast<const uint8_t*>(value.mv_data), value.mv_size};
-}
-
-void check_lmdb_code(int code, const std::filesystem::path& directory) {
-  if (code != MDB_SUCCESS) {
-    throw_error(
-        "cannot read the metadata database in {}: {}; if it is damaged, remove it, and the "
-        "node recovers from its peers",
-        directory.string(), mdb_strerror(code));
-  }
-}
-
-Transaction begin_read_transaction(MDB_env* environment, const std::filesystem::path& directory) {
-  MDB_txn* transaction = nullptr;
-  check_lmdb_code(mdb_txn_begin(environment, nullptr, MDB_RDONLY, &transaction), directory);
-  return {transaction, &mdb_txn_abort};
-}
-
-}  // namespace
-
-LmdbKeyValueStore::LmdbKeyValueStore(const std::filesystem::path& directory, PostCompletion post)
-    : directory_(directory),
+LmdbKeyValueStore::LmdbKeyValueStore(std::filesystem::path directory, DamageReport& damage_report,
+                                     PostCompletion post)
+    : directory_(std::move(directory)),
+      damage_report_(damage_report),
       post_(std::move(post)),
       thread_("metadata", [this](std::vector<Commit>& batch) { commit_batch(batch); }) {
-  create_synced_directory(directory);
-  MDB_env* environment = nullptr;
-  check_lmdb_code(mdb_env_create(&environment), directory);
-  environment_.reset(environment, &mdb_env_close);
-  check_lmdb_code(mdb_env_set_mapsize(environment, max_database_bytes), directory);
-  check_lmdb_code(mdb_env_open(environment, directory.c_str(), MDB_NOTLS, 0600), directory);
-  get_value_or_throw(sync_directory(directory));
-  // The handle of the unnamed database stays valid after its transaction.
-  const Transaction transaction = begin_read_transaction(environment, directory);
-  check_lmdb_code(mdb_dbi_open(transaction.get(), nullptr, 0, &database_), directory);
+  create_private_directory(directory_);
+  damage_report_.add_set_aside_files(directory_);
+  get_value_or_throw(run_operation([](LmdbProcess&) { return DatabaseResult<>(); }));
 }
 
 void LmdbKeyValueStore::scan_prefix(std::string_view prefix, const Visitor& visitor) const {
-  const Transaction transaction = begin_read_transaction(environment_.get(), directory_);
-  MDB_cursor* cursor = nullptr;
-  check_lmdb_code(mdb_cursor_open(transaction.get(), database_, &cursor), directory_);
-  const std::unique_ptr<MDB_cursor, decltype(&mdb_cursor_close)> owner(cursor, &mdb_cursor_close);
-  MDB_val key = to_lmdb_value(to_byte_span(prefix));
-  MDB_val value{};
-  int code = mdb_cursor_get(cursor, &key, &value, prefix.empty() ? MDB_FIRST : MDB_SET_RANGE);
-  for (; code == MDB_SUCCESS; code = mdb_cursor_get(cursor, &key, &value, MDB_NEXT)) {
-    const std::string_view key_text = to_string_view(from_lmdb_value(key));
-    if (!key_text.starts_with(prefix)) {
-      return;
+  std::string last_key;
+  const auto visit_once = [&](std::string_view key, ByteSpan value) {
+    if (key > last_key) {
+      last_key = key;
+      visitor(key, value);
     }
-    visitor(key_text, from_lmdb_value(value));
-  }
-  if (code != MDB_NOTFOUND) {
-    check_lmdb_code(code, directory_);
-  }
+  };
+  get_value_or_throw(
+      run_operation([&](LmdbProcess& process) { return process.scan_prefix(prefix, visit_once); }));
 }
 
 void LmdbKeyValueStore::commit_writes(std::vector<KeyValueWrite> writes, CommitCallback callback) {
   thread_.submit_operation({std::move(writes), std::move(callback)});
 }
 
-int LmdbKeyValueStore::write_transaction(const std::vector<Commit>& batch) {
-  MDB_txn* transaction = nullptr;
-  if (const int code = mdb_txn_begin(environment_.get(), nullptr, 0, &transaction); code != 0) {
-    return code;
+Result<void> LmdbKeyValueStore::run_operation(const Operation& operation) const {
+  const std::lock_guard lock(mutex_);
+  DatabaseResult<> result = try_operation(operation);
+  // The process may have ended for another reason; a new one verifies the file.
+  if (!result && result.error().is_damage) {
+    result = try_operation(operation);
   }
-  for (const Commit& commit : batch) {
-    for (const KeyValueWrite& write : commit.writes) {
-      MDB_val key = to_lmdb_value(to_byte_span(write.key));
-      MDB_val value = write.value ? to_lmdb_value(*write.value) : MDB_val{};
-      const int code = write.value ? mdb_put(transaction, database_, &key, &value, 0)
-                                   : mdb_del(transaction, database_, &key, nullptr);
-      if (code != MDB_SUCCESS && code != MDB_NOTFOUND) {
-        mdb_txn_abort(transaction);
-        return code;
-      }
+  if (!result && result.error().is_damage && !is_replacing_ &&
+      damage_report_.try_set_aside_file(directory_ / storage::lmdb_file_name,
+                                        result.error().message)) {
+    is_replacing_ = true;
+    result = try_operation(operation);
+  }
+  if (!result) {
+    return make_error("cannot use the metadata database in {}: {}", directory_.string(),
+                      result.error().message);
+  }
+  return {};
+}
+
+DatabaseResult<> LmdbKeyValueStore::try_operation(const Operation& operation) const {
+  DatabaseResult<> result = process_ ? DatabaseResult<>() : start_process();
+  if (result) {
+    result = operation(*process_);
+  }
+  if (!result && result.error().is_damage) {
+    process_.reset();
+  }
+  return result;
+}
+
+DatabaseResult<> LmdbKeyValueStore::start_process() const {
+  if (is_replacing_) {
+    // Left by an attempt that a full disk interrupted.
+    unlink((directory_ / storage::lmdb_file_name).c_str());
+  }
+  auto process = LmdbProcess::start_process(directory_, is_replacing_);
+  if (!process) {
+    return std::unexpected(process.error());
+  }
+  if (const auto synced = sync_directory(directory_); !synced) {
+    return std::unexpected(storage::DatabaseError{synced.error().message, false});
+  }
+  // After a crash before this commit, the old commit count marks the replacement as damaged.
+  if (is_replacing_) {
+    const std::vector<KeyValueWrite> writes{{std::string(metadata_loss_key), Bytes()}};
+    if (auto result = (*process)->commit_writes(writes); !result) {
+      return result;
     }
+    is_replacing_ = false;
   }
-  return mdb_txn_commit(transaction);
+  process_ = std::move(*process);
+  return {};
 }
 
 void LmdbKeyValueStore::commit_batch(std::vector<Commit>& batch) {
-  Result<void> result;
-  if (const int code = write_transaction(batch); code != MDB_SUCCESS) {
-    result = make_error("cannot write the metadata database in {}: {}", directory_.string(),
-                        mdb_strerror(code));
+  std::vector<KeyValueWrite> writes;
+  for (Commit& commit : batch) {
+    std::ranges::move(std::exchange(commit.writes, {}), std::back_inserter(writes));
   }
+  const Result<void> result =
+      run_operation([&](LmdbProcess& process) { return process.commit_writes(writes); });
   post_([result, commits = std::move(batch)](TimePoint now) {
     for (const Commit& commit : commits) {
       commit.callback(result, now);

@@ -5,16 +5,10 @@
 #include <unistd.h>
 
 #include "base/digest.h"
-#include "base/file_io.h"
-#include "wire/segment_format.h"
 
 namespace zephyr::storage {
 namespace {
 
-constexpr uint64_t log_magic = 0x5a4c4f47;  // "ZLOG"
-constexpr uint64_t log_version = 1;
-/// Magic, version and salt; their CRC32C follows.
-constexpr size_t file_header_bytes = 4 + 1 + 8;
 constexpr size_t buffer_bytes = size_t{4} << 20;
 constexpr size_t buffer_count = 4;
 
@@ -75,88 +69,16 @@ Result<LogFile> LogFile::create_file(const std::filesystem::path& path,
   if (!file) {
     return file;
   }
+  // A deleted log file of the same number may have left its summary.
+  unlink(get_summary_path(path).c_str());
   if (const auto synced = sync_directory(path.parent_path()); !synced) {
     return std::unexpected(synced.error());
   }
   file->salt_ = generate_random_uint64();
   file->buffers_ = std::move(buffers);
-  Bytes header;
-  ByteWriter writer(header);
-  writer.write_uint<4>(log_magic);
-  writer.write_uint<1>(log_version);
-  writer.write_uint<8>(file->salt_);
-  writer.write_uint<4>(compute_crc32c(header));
   // One block fits the empty buffer, so nothing is written and nothing can fail.
-  std::ignore = file->append_bytes(header, log_block_bytes);
+  std::ignore = file->append_bytes(encode_file_header(file->salt_), log_block_bytes);
   return file;
-}
-
-void LogFile::scan_records(bool verifies_segments, const Visitor& visitor) {
-  const SharedBytes file_header = get_value_or_throw(read_blocks(0, log_block_bytes));
-  ByteReader reader(file_header.get_span());
-  const uint64_t magic = reader.read_uint<4>();
-  const uint64_t version = reader.read_uint<1>();
-  salt_ = reader.read_uint<8>();
-  if (magic != log_magic ||
-      reader.read_uint<4>() != compute_crc32c(file_header.get_span().first(file_header_bytes))) {
-    return;
-  }
-  if (version != log_version) {
-    throw_error("{} has format version {}; this build reads version {}", path_.string(), version,
-                log_version);
-  }
-  if (try_scan_summary(visitor)) {
-    return;
-  }
-  off_t offset = log_block_bytes;
-  while ((offset = lseek(file_.get_value(), offset, SEEK_DATA)) >= 0) {
-    offset -= offset % log_block_bytes;
-    const SharedBytes block = get_value_or_throw(read_blocks(offset, log_block_bytes));
-    const auto record =
-        block.empty() ? std::nullopt : parse_log_header(block.get_span(), salt_ + offset);
-    if (!record) {
-      offset += log_block_bytes;
-      continue;
-    }
-    if (!verifies_segments ||
-        verify_segment(get_value_or_throw(read_segment(offset, record->size_bytes)).get_span())) {
-      summary_.add_entry(offset, block.get_span().first(log_header_bytes));
-      visitor(*record, offset);
-    } else {
-      get_value_or_throw(erase_record(offset, record->size_bytes));
-    }
-    offset += get_log_record_size(record->size_bytes);
-  }
-  if (errno != ENXIO) {
-    throw_error("{}", make_file_error("scan", path_).error().message);
-  }
-  if (verifies_segments) {
-    get_value_or_throw(sync_records());
-  }
-  finish_summary();
-}
-
-bool LogFile::try_scan_summary(const Visitor& visitor) const {
-  const std::optional<Bytes> entry_bytes = read_summary_entries(path_, salt_);
-  if (!entry_bytes) {
-    return false;
-  }
-  ByteReader entries(*entry_bytes);
-  // The summary never changes, so the holes tell which records have been erased.
-  off_t data_start = 0;
-  off_t data_end = 0;
-  while (entries.get_remaining().size() >= sizeof(uint64_t) + log_header_bytes) {
-    const auto offset = static_cast<off_t>(entries.read_uint<8>());
-    const auto record = parse_log_header(entries.read_bytes(log_header_bytes), salt_ + offset);
-    if (offset >= data_end) {
-      data_start = lseek(file_.get_value(), offset, SEEK_DATA);
-      data_end = lseek(file_.get_value(), data_start, SEEK_HOLE);
-    }
-    if (record && offset >= data_start && offset < data_end) {
-      visitor(*record, offset);
-    }
-  }
-  return true;
 }
 
 bool LogFile::remove_file(const std::filesystem::path& path) {
@@ -222,24 +144,38 @@ Result<void> LogFile::sync_records() {
   const auto result = finish_writes(0);
   // A lightly loaded log never touches the other buffers.
   buffer_index_ = 0;
-  if (result && fdatasync(file_.get_value()) != 0) {
-    return make_file_error("sync", path_);
-  }
-  return result;
+  return result ? sync_file() : result;
 }
 
-Result<SharedBytes> LogFile::read_blocks(uint64_t offset, size_t size) const {
-  const auto buffer = allocate_block_buffer(size);
-  const ssize_t count = pread(file_.get_value(), buffer.get(), size, offset);
+Result<void> LogFile::sync_file() {
+  if (fdatasync(file_.get_value()) != 0) {
+    return make_file_error("sync", path_);
+  }
+  return {};
+}
+
+Result<SharedBytes> LogFile::read_bytes(uint64_t offset, size_t size) const {
+  const size_t padded_size = divide_rounding_up(size, log_block_bytes) * log_block_bytes;
+  const auto buffer = allocate_block_buffer(padded_size);
+  const ssize_t count = pread(file_.get_value(), buffer.get(), padded_size, offset);
   if (count < 0 && errno != EIO) {
     return make_file_error("read", path_);
   }
-  return std::cmp_equal(count, size) ? SharedBytes(buffer, {buffer.get(), size}) : SharedBytes();
+  return std::cmp_less(count, size) ? SharedBytes() : SharedBytes(buffer, {buffer.get(), size});
 }
 
 Result<SharedBytes> LogFile::read_segment(uint64_t offset, size_t segment_bytes) const {
-  auto blocks = read_blocks(offset, get_log_record_size(segment_bytes));
-  return !blocks || blocks->empty() ? blocks : blocks->get_slice(log_header_bytes, segment_bytes);
+  auto bytes = read_bytes(offset, log_header_bytes + segment_bytes);
+  return !bytes || bytes->empty() ? bytes : bytes->get_slice(log_header_bytes, segment_bytes);
+}
+
+FileRange LogFile::find_data(uint64_t offset) const {
+  const off_t start = lseek(file_.get_value(), offset, SEEK_DATA);
+  if (start < 0) {
+    return {errno == ENXIO ? UINT64_MAX : offset, UINT64_MAX};
+  }
+  const off_t end = lseek(file_.get_value(), start, SEEK_HOLE);
+  return {start - start % log_block_bytes, end < 0 ? UINT64_MAX : static_cast<uint64_t>(end)};
 }
 
 Result<void> LogFile::erase_record(uint64_t offset, size_t segment_bytes) {

@@ -8,12 +8,15 @@
 
 namespace zephyr::storage {
 
+struct FileRange {
+  uint64_t start = 0;
+  uint64_t end = 0;
+};
+
 /// One file of the segment log: a header block with the version and a random salt, then records.
 /// A complete file also has a valid summary file. Every function blocks.
 class LogFile {
  public:
-  using Visitor = std::function<void(const SegmentRecord& record, uint64_t offset)>;
-
   /// A ring of buffers: one is filled while the others are written. Successive files share the
   /// memory, because faulting it in would take a large part of the time to write a file.
   static std::shared_ptr<uint8_t[]> allocate_buffers();
@@ -26,21 +29,23 @@ class LogFile {
   /// Removes the file and its summary. Returns false on failure.
   static bool remove_file(const std::filesystem::path& path);
 
-  /// Visits the records in order, skipping holes and damaged headers. With `verifies_segments` it
-  /// also erases the records whose segments are torn, and syncs the rest. Throws for another format
-  /// version.
-  void scan_records(bool verifies_segments, const Visitor& visitor);
-
   /// Buffers a record and returns its offset. After any error the caller abandons the file.
   Result<uint64_t> append_record(const SegmentRecord& record, ByteSpan segment);
   /// Writes the buffered records and syncs the file.
   Result<void> sync_records();
+  Result<void> sync_file();
 
   /// Call it after the last sync. A failure only costs time at the next start.
   void finish_summary() { summary_.finish_summary(salt_); }
 
   /// Follows `SegmentDisk::read_segment`.
   [[nodiscard]] Result<SharedBytes> read_segment(uint64_t offset, size_t segment_bytes) const;
+  /// Reads from a block boundary. Returns an empty range if the bytes are beyond the end or
+  /// unreadable.
+  [[nodiscard]] Result<SharedBytes> read_bytes(uint64_t offset, size_t size) const;
+  /// The first range of blocks at or after `offset` that is not a hole; without one, an empty range
+  /// at the maximum offset. After an error, everything counts as data.
+  [[nodiscard]] FileRange find_data(uint64_t offset) const;
   /// Turns a record into a hole.
   Result<void> erase_record(uint64_t offset, size_t segment_bytes);
   Result<void> truncate_file(uint64_t size_bytes);
@@ -60,10 +65,6 @@ class LogFile {
   void start_write(std::launch policy);
   /// Waits for the oldest writes until at most `max_pending_count` remain; after an error, for all.
   Result<void> finish_writes(size_t max_pending_count);
-  /// Returns false, without visiting any record, unless the summary is intact.
-  [[nodiscard]] bool try_scan_summary(const Visitor& visitor) const;
-  /// Returns an empty range if the blocks are beyond the end or unreadable.
-  [[nodiscard]] Result<SharedBytes> read_blocks(uint64_t offset, size_t size) const;
 
   std::filesystem::path path_;
   FileDescriptor file_;

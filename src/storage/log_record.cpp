@@ -8,6 +8,9 @@
 namespace zephyr::storage {
 namespace {
 
+constexpr uint64_t log_magic = 0x5a4c4f47;  // "ZLOG"
+/// Magic, version and salt; their CRC32C follows.
+constexpr size_t file_header_bytes = 4 + 1 + 8;
 constexpr size_t tag_bytes = 8;
 
 Bytes compute_tag(ByteSpan fields, uint64_t salt) {
@@ -16,7 +19,40 @@ Bytes compute_tag(ByteSpan fields, uint64_t salt) {
   return to_bytes(ByteSpan(compute_hmac_sha256(key, fields)).first(tag_bytes));
 }
 
+/// Leaves the name empty if it is invalid.
+SegmentRecord parse_fields(ByteSpan fields) {
+  ByteReader reader(fields);
+  SegmentRecord record{.id = read_segment_id(reader),
+                       .size_bytes = static_cast<uint32_t>(reader.read_uint<4>()),
+                       .checksum = static_cast<uint32_t>(reader.read_uint<4>()),
+                       .duration = Duration(reader.read_uint<8>()),
+                       .recorded_uptime = Duration(reader.read_uint<8>())};
+  record.name =
+      StreamName::parse(to_string_view(reader.read_length_prefixed())).value_or(StreamName());
+  return record;
+}
+
 }  // namespace
+
+Bytes encode_file_header(uint64_t salt) {
+  Bytes header;
+  ByteWriter writer(header);
+  writer.write_uint<4>(log_magic);
+  writer.write_uint<1>(log_version);
+  writer.write_uint<8>(salt);
+  writer.write_uint<4>(compute_crc32c(header));
+  return header;
+}
+
+LogFileHeader parse_file_header(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  const uint64_t magic = reader.read_uint<4>();
+  LogFileHeader header{.version = reader.read_uint<1>(), .salt = reader.read_uint<8>()};
+  const uint64_t crc = reader.read_uint<4>();
+  header.is_intact = reader.is_valid() && magic == log_magic &&
+                     crc == compute_crc32c(bytes.first(file_header_bytes));
+  return header;
+}
 
 Bytes encode_log_header(const SegmentRecord& record, uint64_t salt) {
   Bytes header;
@@ -38,18 +74,12 @@ std::optional<SegmentRecord> parse_log_header(ByteSpan header, uint64_t salt) {
   if (!std::ranges::equal(compute_tag(fields, salt), header.subspan(fields.size(), tag_bytes))) {
     return std::nullopt;
   }
-  ByteReader reader(fields);
-  SegmentRecord record{.id = read_segment_id(reader),
-                       .size_bytes = static_cast<uint32_t>(reader.read_uint<4>()),
-                       .checksum = static_cast<uint32_t>(reader.read_uint<4>()),
-                       .duration = Duration(reader.read_uint<8>()),
-                       .recorded_uptime = Duration(reader.read_uint<8>())};
-  auto name = StreamName::parse(to_string_view(reader.read_length_prefixed()));
-  if (!name) {
-    return std::nullopt;
-  }
-  record.name = std::move(*name);
-  return record;
+  return parse_fields(fields);
+}
+
+StreamName salvage_stream_name(ByteSpan header, StreamId stream) {
+  const StreamName name = parse_fields(header).name;
+  return name.get_id() == stream ? name : StreamName();
 }
 
 }  // namespace zephyr::storage

@@ -6,13 +6,25 @@
 #include "base/arithmetic.h"
 #include "storage/segment_disk.h"
 
-/// The layout of a record in the segment log: a fixed-size header, the segment, and zero padding up
-/// to a block boundary.
+/// The layout of a log file: a header block, then records. A record is a fixed-size header, the
+/// segment, and zero padding up to a block boundary.
 namespace zephyr::storage {
 
 /// The alignment that `O_DIRECT` needs; also the unit in which erased records are freed.
 inline constexpr size_t log_block_bytes = 4096;
 inline constexpr size_t log_header_bytes = 256;
+
+inline constexpr uint64_t log_version = 1;
+
+struct LogFileHeader {
+  uint64_t version = 0;
+  uint64_t salt = 0;
+  /// If false, the other fields may be wrong.
+  bool is_intact = false;
+};
+
+Bytes encode_file_header(uint64_t salt);
+LogFileHeader parse_file_header(ByteSpan bytes);
 
 /// The size of the record of a segment of `segment_bytes`.
 constexpr size_t get_log_record_size(size_t segment_bytes) {
@@ -23,5 +35,8 @@ constexpr size_t get_log_record_size(size_t segment_bytes) {
 /// publisher cannot craft a payload that a scan after a torn write takes for a record.
 Bytes encode_log_header(const SegmentRecord& record, uint64_t salt);
 std::optional<SegmentRecord> parse_log_header(ByteSpan header, uint64_t salt);
+
+/// Returns the name in a damaged record `header` if it is that of `stream`, or else an empty name.
+StreamName salvage_stream_name(ByteSpan header, StreamId stream);
 
 }  // namespace zephyr::storage

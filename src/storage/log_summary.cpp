@@ -1,9 +1,13 @@
 #include "storage/log_summary.h"
 
+#include <fcntl.h>
+
+#include <array>
 #include <fstream>
+#include <sstream>
 
 #include "base/byte_codec.h"
-#include "base/file_io.h"
+#include "base/file_descriptor.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -32,9 +36,19 @@ std::filesystem::path get_summary_path(std::filesystem::path log_path) {
   return log_path.replace_extension(".summary");
 }
 
+std::optional<uint64_t> read_summary_salt(const std::filesystem::path& log_path) {
+  std::ifstream file(get_summary_path(log_path), std::ios::binary);
+  std::array<char, sizeof(uint64_t)> bytes{};
+  file.read(bytes.data(), bytes.size());
+  const uint64_t salt = ByteReader(to_byte_span({bytes.data(), bytes.size()})).read_uint<8>();
+  return file.is_open() && salt != UINT64_MAX ? std::optional(salt) : std::nullopt;
+}
+
 std::optional<Bytes> read_summary_entries(const std::filesystem::path& log_path, uint64_t salt) {
-  const std::filesystem::path path = get_summary_path(log_path);
-  const std::string content = std::filesystem::exists(path) ? read_file(path) : "";
+  // A read error gives a short content, which is invalid.
+  std::ostringstream stream;
+  stream << std::ifstream(get_summary_path(log_path), std::ios::binary).rdbuf();
+  const std::string content = std::move(stream).str();
   ByteReader reader(to_byte_span(content));
   const uint64_t stored_salt = reader.read_uint<8>();
   const uint64_t stored_crc = reader.read_uint<4>();
@@ -56,16 +70,20 @@ void LogSummaryWriter::add_entry(uint64_t offset, ByteSpan header) {
 
 void LogSummaryWriter::finish_summary(uint64_t salt) {
   flush_entries();
-  std::fstream(path_, std::ios::binary | std::ios::in | std::ios::out)
-      << to_string_view(encode_summary_header(salt, flushed_crc_, flushed_bytes_));
+  write_bytes(0, encode_summary_header(salt, flushed_crc_, flushed_bytes_));
+}
+
+void LogSummaryWriter::write_bytes(int open_flags, ByteSpan bytes) const {
+  const FileDescriptor file(open(path_.c_str(), open_flags | O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  std::ignore = write(file.get_value(), bytes.data(), bytes.size());
 }
 
 void LogSummaryWriter::flush_entries() {
   if (flushed_bytes_ == 0) {
     // The size in this placeholder header exceeds the file, so readers reject it.
-    std::ofstream(path_, std::ios::binary) << std::string(summary_header_bytes, '\xff');
+    write_bytes(O_TRUNC, Bytes(summary_header_bytes, 0xff));
   }
-  std::ofstream(path_, std::ios::binary | std::ios::app) << to_string_view(buffered_entries_);
+  write_bytes(O_APPEND, buffered_entries_);
   flushed_crc_ = compute_crc32c(buffered_entries_, flushed_crc_);
   flushed_bytes_ += buffered_entries_.size();
   buffered_entries_.clear();

@@ -12,6 +12,9 @@ namespace zephyr::storage {
 
 std::filesystem::path get_summary_path(std::filesystem::path log_path);
 
+/// Returns the unverified salt, unless the summary is missing or unfinished.
+std::optional<uint64_t> read_summary_salt(const std::filesystem::path& log_path);
+
 /// Returns the entries, unless the summary is missing, unfinished, damaged or for another `salt`.
 std::optional<Bytes> read_summary_entries(const std::filesystem::path& log_path, uint64_t salt);
 
@@ -29,6 +32,7 @@ class LogSummaryWriter {
 
  private:
   void flush_entries();
+  void write_bytes(int open_flags, ByteSpan bytes) const;
 
   std::filesystem::path path_;
   Bytes buffered_entries_;

@@ -18,6 +18,7 @@ class MemorySegmentDisk final : public SegmentDisk {
   void scan_segments(const Visitor& visitor) override;
   void write_segment(SegmentRecord record, SharedBytes bytes, WriteCallback callback) override;
   void read_segment(DiskRange range, ReadCallback callback) override;
+  void report_corruption(DiskRange /*range*/) override {}
   void erase_segments(std::vector<DiskRange> ranges) override;
   [[nodiscard]] bool is_writable() const override { return !is_full_; }
 

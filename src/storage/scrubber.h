@@ -4,7 +4,7 @@
 
 namespace zephyr::storage {
 
-/// Rereads every local segment periodically, which makes the store drop the corrupt ones.
+/// Rereads every local segment periodically, so that the store finds the corrupt ones.
 class Scrubber {
  public:
   Scrubber(StorageContext& context, SegmentStore& store, TimePoint now);

@@ -12,6 +12,9 @@ namespace zephyr {
 /// Where a disk keeps a segment; only that disk interprets the value. Later writes get higher ones.
 enum class DiskLocation : uint64_t {};
 
+/// The `recorded_uptime` of a segment that was salvaged without its record header.
+inline constexpr Duration unknown_uptime = Duration::max();
+
 /// What a disk stores beside a segment's bytes.
 struct SegmentRecord {
   StreamName name;
@@ -21,6 +24,8 @@ struct SegmentRecord {
   Duration duration{};
   /// When the segment was recorded, on the node's `UptimeClock`; negative for an older repair copy.
   Duration recorded_uptime{};
+  /// Not stored: a scan found the segment's bytes torn, corrupt or unreadable.
+  bool is_suspect = false;
 };
 
 struct DiskRange {
@@ -37,16 +42,18 @@ class SegmentDisk {
 
   virtual ~SegmentDisk() = default;
 
-  /// Visits the synced segments in write order; torn writes are left out. Call it once, at
-  /// start-up.
+  /// Visits the synced segments in write order. Call it once, at start-up.
   virtual void scan_segments(const Visitor& visitor) = 0;
 
   /// Succeeds after the bytes have been synced.
   virtual void write_segment(SegmentRecord record, SharedBytes bytes, WriteCallback callback) = 0;
 
-  /// The caller verifies the bytes; permanently unreadable ones are returned as an empty range.
-  /// An error is transient.
+  /// The caller verifies the bytes; those that the medium fails to deliver are returned as an
+  /// empty range. An error says nothing about the segment.
   virtual void read_segment(DiskRange range, ReadCallback callback) = 0;
+
+  /// Tells the operator where a read gave wrong bytes.
+  virtual void report_corruption(DiskRange range) = 0;
 
   /// Frees the space. A crash may undo it.
   virtual void erase_segments(std::vector<DiskRange> ranges) = 0;

@@ -9,11 +9,13 @@
 
 #include "base/batch_thread.h"
 #include "storage/log_file.h"
+#include "storage/log_scanner.h"
 
 namespace zephyr {
 namespace {
 
 using storage::LogFile;
+using storage::LogRemainder;
 
 /// A `DiskLocation` is a file number above this many bits of block index.
 constexpr int block_index_bits = 28;
@@ -36,13 +38,16 @@ uint64_t get_file_offset(DiskLocation location) {
 
 class SegmentLog final : public SegmentDisk {
  public:
-  SegmentLog(std::filesystem::path directory, const SegmentLogConfig& config, PostCompletion post)
+  SegmentLog(std::filesystem::path directory, const SegmentLogConfig& config,
+             DamageReport& damage_report, PostCompletion post)
       : directory_(std::move(directory)),
         config_(config),
+        damage_report_(damage_report),
         post_(std::move(post)),
         writer_("segment-write", [this](std::vector<Change>& batch) { apply_changes(batch); }),
         reader_("segment-read", [this](std::vector<Read>& batch) { apply_reads(batch); }) {
-    create_synced_directory(directory_);
+    create_private_directory(directory_);
+    damage_report_.add_set_aside_files(directory_);
   }
 
   void scan_segments(const Visitor& visitor) override {
@@ -50,20 +55,19 @@ class SegmentLog final : public SegmentDisk {
       if (uint64_t number = 0; entry.path().extension() == ".log" &&
                                absl::SimpleAtoi(entry.path().stem().string(), &number) &&
                                entry.path() == get_path(number)) {
-        record_counts_[number] = 0;
+        files_[number] = {};
         file_number_ = std::max(file_number_, number);
       }
     }
-    std::vector<std::pair<SegmentRecord, DiskLocation>> records;
-    for (auto& [number, record_count] : record_counts_) {
-      // A file is synced before its successor exists, so only the newest can be torn or unsynced.
-      const bool is_newest = number == file_number_;
-      LogFile file = get_value_or_throw(LogFile::open_file(get_path(number)));
-      file.scan_records(is_newest, [&](const SegmentRecord& record, uint64_t offset) {
-        records.emplace_back(record, pack_location(number, offset));
-        ++record_count;
-      });
+    Records records;
+    for (auto& [number, state] : files_) {
+      storage::LogScan scan = storage::scan_log_file(get_path(number), damage_report_);
+      state = {scan.records.size(), scan.remainder};
+      for (auto& [record, offset] : scan.records) {
+        records.emplace_back(std::move(record), pack_location(number, offset));
+      }
     }
+    restore_stream_names(records);
     remove_empty_files();
     update_writability(check_free_space(0));
     writer_.enable_idle_batches();
@@ -81,6 +85,12 @@ class SegmentLog final : public SegmentDisk {
     reader_.submit_operation({range, std::move(callback)});
   }
 
+  void report_corruption(DiskRange range) override {
+    damage_report_.add_file(get_path(get_file_number(range.location)),
+                            fmt::format("the record at offset {} is corrupt or unreadable",
+                                        get_file_offset(range.location)));
+  }
+
   void erase_segments(std::vector<DiskRange> ranges) override {
     writer_.submit_operation(std::move(ranges));
   }
@@ -88,6 +98,13 @@ class SegmentLog final : public SegmentDisk {
   [[nodiscard]] bool is_writable() const override { return is_writable_; }
 
  private:
+  using Records = std::vector<std::pair<SegmentRecord, DiskLocation>>;
+
+  struct FileState {
+    uint64_t record_count = 0;
+    LogRemainder remainder = LogRemainder::none;
+  };
+
   struct Write {
     SegmentRecord record;
     SharedBytes bytes;
@@ -102,6 +119,25 @@ class SegmentLog final : public SegmentDisk {
 
   [[nodiscard]] std::filesystem::path get_path(uint64_t file_number) const {
     return directory_ / fmt::format("{:010}.log", file_number);
+  }
+
+  /// Names each salvaged record after another record of its stream, or leaves it to be set aside.
+  void restore_stream_names(Records& records) {
+    std::map<StreamId, StreamName> names;
+    for (const auto& [record, location] : records) {
+      if (!record.name.get_text().empty()) {
+        names.try_emplace(record.id.stream, record.name);
+      }
+    }
+    for (auto& [record, location] : records) {
+      if (const auto name = names.find(record.id.stream); name != names.end()) {
+        record.name = name->second;
+      } else {
+        FileState& state = files_.at(get_file_number(location));
+        state = {state.record_count - 1, std::max(state.remainder, LogRemainder::damaged)};
+      }
+    }
+    std::erase_if(records, [](const auto& entry) { return entry.first.name.get_text().empty(); });
   }
 
   void apply_changes(std::vector<Change>& batch) {
@@ -164,7 +200,7 @@ class SegmentLog final : public SegmentDisk {
       file_.reset();
       return std::unexpected(result.error());
     }
-    record_counts_[file_number_] += group.size();
+    files_[file_number_].record_count += group.size();
     return locations;
   }
 
@@ -174,7 +210,7 @@ class SegmentLog final : public SegmentDisk {
     }
     file_.reset();
     remove_empty_files();
-    record_counts_[++file_number_] = 0;
+    files_[++file_number_] = {};
     auto file = LogFile::create_file(get_path(file_number_), write_buffers_);
     if (!file) {
       return std::unexpected(file.error());
@@ -215,7 +251,7 @@ class SegmentLog final : public SegmentDisk {
   void erase_ranges(const std::vector<DiskRange>& ranges) {
     for (const DiskRange& range : ranges) {
       const uint64_t number = get_file_number(range.location);
-      --record_counts_.at(number);
+      --files_.at(number).record_count;
       auto file = LogFile::open_file(get_path(number));
       const auto result =
           file ? file->erase_record(get_file_offset(range.location), range.size_bytes)
@@ -228,10 +264,17 @@ class SegmentLog final : public SegmentDisk {
   }
 
   void remove_empty_files() {
-    std::erase_if(record_counts_, [this](const auto& entry) {
-      const auto [number, record_count] = entry;
-      return record_count == 0 && !(file_ && number == file_number_) &&
-             LogFile::remove_file(get_path(number));
+    std::erase_if(files_, [this](const auto& entry) {
+      const auto [number, state] = entry;
+      if (state.record_count != 0 || (file_ && number == file_number_) ||
+          state.remainder == LogRemainder::unreadable) {
+        return false;
+      }
+      if (state.remainder == LogRemainder::damaged &&
+          !damage_report_.try_set_aside_file(get_path(number), "no usable record remains")) {
+        return false;
+      }
+      return LogFile::remove_file(get_path(number));
     });
   }
 
@@ -256,11 +299,12 @@ class SegmentLog final : public SegmentDisk {
 
   const std::filesystem::path directory_;
   const SegmentLogConfig config_;
+  DamageReport& damage_report_;
   const PostCompletion post_;
   std::atomic<bool> is_writable_ = true;
 
   // Owned by the writer thread once `scan_segments` has read the directory.
-  std::map<uint64_t, uint64_t> record_counts_;
+  std::map<uint64_t, FileState> files_;
   uint64_t file_number_ = 0;
   std::shared_ptr<uint8_t[]> write_buffers_ = LogFile::allocate_buffers();
   /// Each boot appends to a new file.
@@ -273,8 +317,9 @@ class SegmentLog final : public SegmentDisk {
 }  // namespace
 
 std::unique_ptr<SegmentDisk> open_segment_log(const std::filesystem::path& directory,
-                                              const SegmentLogConfig& config, PostCompletion post) {
-  return std::make_unique<SegmentLog>(directory, config, std::move(post));
+                                              const SegmentLogConfig& config,
+                                              DamageReport& damage_report, PostCompletion post) {
+  return std::make_unique<SegmentLog>(directory, config, damage_report, std::move(post));
 }
 
 }  // namespace zephyr

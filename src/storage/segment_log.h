@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "storage/damage_report.h"
 #include "storage/post_completion.h"
 #include "storage/segment_disk.h"
 
@@ -17,8 +18,9 @@ struct SegmentLogConfig {
 
 /// Opens the `SegmentDisk` of a real node: append-only files in `directory`, written with
 /// `O_DIRECT` by one thread and read by another. Creates `directory` if needed, and throws if it is
-/// unusable. `post` must stay callable until the disk is destroyed.
+/// unusable. `damage_report` and `post` must stay usable until the disk is destroyed.
 std::unique_ptr<SegmentDisk> open_segment_log(const std::filesystem::path& directory,
-                                              const SegmentLogConfig& config, PostCompletion post);
+                                              const SegmentLogConfig& config,
+                                              DamageReport& damage_report, PostCompletion post);
 
 }  // namespace zephyr

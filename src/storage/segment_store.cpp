@@ -15,6 +15,13 @@ constexpr Duration retention_interval = 1s;
 constexpr int max_erased_extents_per_step = 256;
 /// The two copies of a segment are written at slightly different times.
 constexpr Duration age_tolerance = 1s;
+/// After a failed read of a suspect copy, which can occupy a failing disk for seconds.
+constexpr Duration suspect_review_delay = 5s;
+
+bool is_intact_copy(const SharedBytes& bytes, const SegmentId& id, uint32_t checksum) {
+  const auto header = verify_segment(bytes.get_span());
+  return header && header->id == id && header->checksum == checksum;
+}
 
 }  // namespace
 
@@ -25,17 +32,73 @@ SegmentStore::SegmentStore(StorageContext& context, SegmentDisk& disk, ChangeCal
       report_change_(std::move(report_change)),
       eviction_horizon_(
           load_duration(context.metadata, eviction_horizon_key).value_or(Duration::min())) {
-  context_.uptime.raise_uptime(std::max<Duration>(eviction_horizon_, 0s), now);
-  disk_.scan_segments([&](const SegmentRecord& record, DiskLocation location) {
-    // A crash undid the erasure of the earlier, corrupt copy.
-    if (find_segment(record.id) != nullptr) {
-      remove_segment(record.id);
-    }
-    insert_segment(record, location);
-    context_.uptime.raise_uptime(record.recorded_uptime, now);
-  });
+  scan_disk(now);
+  eviction_horizon_ = std::min(eviction_horizon_, context_.uptime.get_uptime(now));
   context_.timers.schedule_timer(now + retention_interval,
                                  [this](TimePoint time) { apply_retention(time); });
+  review_suspect({}, now);
+}
+
+void SegmentStore::scan_disk(TimePoint now) {
+  std::vector<std::pair<SegmentRecord, DiskLocation>> undated_records;
+  const auto add_record = [&](const SegmentRecord& record, DiskLocation location) {
+    highest_generation_ = std::max(highest_generation_, record.id.generation);
+    if (record.is_suspect) {
+      ++corrupt_segment_count_;
+      suspects_.emplace(location, record);
+      return;
+    }
+    // Repair has replaced the earlier, corrupt copy.
+    if (find_segment(record.id) != nullptr) {
+      disk_.erase_segments({remove_segment(record.id)});
+    }
+    insert_segment(record, location);
+  };
+  disk_.scan_segments([&](const SegmentRecord& record, DiskLocation location) {
+    if (record.recorded_uptime == unknown_uptime) {
+      undated_records.emplace_back(record, location);
+    } else {
+      context_.uptime.raise_uptime(record.recorded_uptime, now);
+      add_record(record, location);
+    }
+  });
+  for (auto& [record, location] : undated_records) {
+    record.recorded_uptime = context_.uptime.get_uptime(now);
+    add_record(record, location);
+  }
+}
+
+void SegmentStore::review_suspect(DiskLocation first, TimePoint now) {
+  const auto schedule_review = [this](DiskLocation next, TimePoint review_time) {
+    context_.timers.schedule_timer(review_time,
+                                   [this, next](TimePoint time) { review_suspect(next, time); });
+  };
+  const auto suspect = suspects_.lower_bound(first);
+  if (suspect == suspects_.end()) {
+    schedule_review({}, now + suspect_review_delay);
+    return;
+  }
+  const SegmentRecord record = suspect->second;
+  const DiskRange range{suspect->first, record.size_bytes};
+  const auto next = static_cast<DiskLocation>(std::to_underlying(range.location) + 1);
+  if (find_segment(record.id) != nullptr ||
+      is_expired(context_.uptime.get_uptime(now) - record.recorded_uptime, now)) {
+    disk_.erase_segments({range});
+    suspects_.erase(suspect);
+    schedule_review(next, now + 1ms);
+    return;
+  }
+  disk_.read_segment(range, [=, this](const Result<SharedBytes>& bytes, TimePoint time) {
+    const bool is_restored = bytes && is_intact_copy(*bytes, record.id, record.checksum) &&
+                             find_segment(record.id) == nullptr &&
+                             !pending_writes_.contains(record.id);
+    if (is_restored) {
+      suspects_.erase(range.location);
+      insert_segment(record, range.location);
+      report_change_(get_extent_id(record.id), ExtentChange::segment_written, time);
+    }
+    schedule_review(next, is_restored ? time : time + suspect_review_delay);
+  });
 }
 
 pb::Status SegmentStore::check_segment(const SegmentId& id, uint32_t size_bytes,
@@ -109,18 +172,24 @@ void SegmentStore::load_segment(const SegmentId& id, LoadCallback callback, Time
           callback(pb::STATUS_UNAVAILABLE, {}, time);
           return;
         }
-        const auto header = verify_segment(bytes->get_span());
-        if (header && header->id == id && header->checksum == expected.checksum) {
+        if (is_intact_copy(*bytes, id, expected.checksum)) {
           callback(pb::STATUS_OK, *bytes, time);
           return;
         }
         // Retention or another read may have removed this copy in the meantime.
         if (const StoredSegment* current = find_segment(id);
             current != nullptr && current->range.location == expected.range.location) {
-          spdlog::warn("dropping the corrupt copy of segment {} of stream {}",
-                       format_segment_id(id), find_extent(get_extent_id(id))->name.get_text());
+          const StreamName& name = find_extent(get_extent_id(id))->name;
+          spdlog::warn("the copy of segment {} of stream {} is corrupt or unreadable",
+                       format_segment_id(id), name.get_text());
           ++corrupt_segment_count_;
-          remove_segment(id);
+          suspects_[expected.range.location] = {name,
+                                                id,
+                                                expected.range.size_bytes,
+                                                expected.checksum,
+                                                expected.duration,
+                                                expected.recorded_uptime};
+          disk_.report_corruption(remove_segment(id));
           report_change_(get_extent_id(id), ExtentChange::segment_lost, time);
         }
         callback(pb::STATUS_NOT_FOUND, {}, time);
@@ -147,6 +216,8 @@ void SegmentStore::collect_metrics(MetricsSink& sink) const {
                    refused_write_count_);
   sink.add_counter("storage_corrupt_segments_total", "Stored copies that failed their checksum.",
                    corrupt_segment_count_);
+  sink.add_gauge("storage_suspect_segments", "Corrupt or unreadable copies not yet replaced.",
+                 suspects_.size());
   sink.add_counter("storage_expired_extents_total", "Extents that retention deleted.",
                    expired_extent_count_);
 }
@@ -169,15 +240,16 @@ void SegmentStore::insert_segment(const SegmentRecord& record, DiskLocation loca
   extents_by_age_.erase({extent.newest_uptime, id});
   extent.newest_uptime = std::max(extent.newest_uptime, record.recorded_uptime);
   extents_by_age_.emplace(extent.newest_uptime, id);
+  highest_generation_ = std::max(highest_generation_, record.id.generation);
   stored_bytes_ += record.size_bytes;
   ++stored_segment_count_;
 }
 
-void SegmentStore::remove_segment(const SegmentId& id) {
+DiskRange SegmentStore::remove_segment(const SegmentId& id) {
   const DiskRange range = extents_.at(get_extent_id(id)).segments.extract(id.index).mapped().range;
   stored_bytes_ -= range.size_bytes;
   --stored_segment_count_;
-  disk_.erase_segments({range});
+  return range;
 }
 
 void SegmentStore::apply_retention(TimePoint now) {

@@ -43,7 +43,8 @@ class SegmentStore {
   void write_segment(const SegmentRecord& record, SharedBytes bytes, StatusCallback callback,
                      TimePoint now);
 
-  /// Reads and verifies a segment. A corrupt copy is dropped and reported as `STATUS_NOT_FOUND`.
+  /// Reads and verifies a segment. A corrupt or unreadable copy becomes suspect, and is reported as
+  /// `STATUS_NOT_FOUND`.
   void load_segment(const SegmentId& id, LoadCallback callback, TimePoint now);
 
   /// Makes a later `write_segment` of the same bytes unnecessary: reports the result of the write
@@ -58,6 +59,8 @@ class SegmentStore {
     return extents_;
   }
   [[nodiscard]] const StoredExtent* find_extent(const ExtentId& id) const;
+  /// Of all segments that this boot has seen.
+  [[nodiscard]] uint64_t get_highest_generation() const { return highest_generation_; }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -68,7 +71,11 @@ class SegmentStore {
 
   [[nodiscard]] const StoredSegment* find_segment(const SegmentId& id) const;
   void insert_segment(const SegmentRecord& record, DiskLocation location);
-  void remove_segment(const SegmentId& id);
+  /// Removes the segment from the catalog, not from the disk.
+  DiskRange remove_segment(const SegmentId& id);
+  void scan_disk(TimePoint now);
+  /// Rereads or erases the first suspect copy at or after `first`, then continues with the next.
+  void review_suspect(DiskLocation first, TimePoint now);
   void finish_write(const SegmentRecord& record, const Result<DiskLocation>& location,
                     TimePoint now);
   void apply_retention(TimePoint now);
@@ -80,6 +87,10 @@ class SegmentStore {
   absl::btree_set<std::pair<Duration, ExtentId>> extents_by_age_;
   /// The newest uptime of the last extent that the size limit deleted.
   Duration eviction_horizon_;
+  /// Copies that failed a read. Each may be the only one and the failure may be transient, so its
+  /// bytes stay on the disk until repair has replaced it or retention has ended.
+  absl::btree_map<DiskLocation, SegmentRecord> suspects_;
+  uint64_t highest_generation_ = 0;
   absl::btree_map<SegmentId, PendingWrite> pending_writes_;
   uint64_t pending_write_bytes_ = 0;
   uint64_t stored_bytes_ = 0;

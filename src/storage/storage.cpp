@@ -74,6 +74,9 @@ struct Storage::Components {
           return index->handle_scan(caller, request.scan_extents(), now);
         }
         break;
+      case pb::Request::kScanCatalog:
+        return context.rpc.send_response(
+            caller, read_catalog_page(context, store, request.scan_catalog()), {}, now);
       case pb::Request::kWriteChunk:
         return service.handle_write(caller, request.write_chunk(), attachment, now);
       case pb::Request::kReadChunk:
@@ -171,6 +174,10 @@ TimePoint Storage::get_next_wakeup() const {
 
 bool Storage::is_store_writable() const {
   return components_->store.is_writable();
+}
+
+uint64_t Storage::get_highest_generation() const {
+  return components_->store.get_highest_generation();
 }
 
 bool Storage::is_recovered() const {

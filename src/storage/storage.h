@@ -88,6 +88,8 @@ class Storage {
 
   /// For `NodeStatus::is_store_writable`; cheap.
   [[nodiscard]] bool is_store_writable() const;
+  /// Of the local segments; 0 for none.
+  [[nodiscard]] uint64_t get_highest_generation() const;
 
   /// For the health check: a rolling restart keeps the index quorums if it waits for this.
   [[nodiscard]] bool is_recovered() const;

@@ -5,7 +5,9 @@
 namespace zephyr::storage {
 namespace {
 
-constexpr std::string_view uptime_key = "storage/1/uptime";
+/// Version 1 had no checksum, and a value that is too high would expire every recording. Without a
+/// checkpoint, the clock resumes at the newest stored segment.
+constexpr std::string_view uptime_key = "storage/2/uptime";
 constexpr Duration checkpoint_interval = 60s;
 
 }  // namespace

@@ -50,6 +50,11 @@ fs::path copy_live_directory(const fs::path& source, const fs::path& copy,
   return copy;
 }
 
+void create_data_directory(const fs::path& directory) {
+  fs::create_directories(directory);
+  fs::permissions(directory, fs::perms::owner_all);
+}
+
 template <typename T>
 bool is_ready(const std::future<T>& future) {
   return future.valid() && future.wait_for(0s) == std::future_status::ready;
@@ -63,7 +68,7 @@ NodeDisk::NodeDisk(const fs::path& node_directory)
       discarded_directory_(node_directory / "discarded") {
   fs::remove_all(snapshot_directory_);
   fs::remove_all(discarded_directory_);
-  fs::create_directories(data_directory_);
+  create_data_directory(data_directory_);
   // An earlier cluster in this directory may have had another scenario.
   fs::remove(data_directory_ / site_id_file_name);
 }
@@ -108,7 +113,7 @@ std::string NodeDisk::replace_data(DiskState disk, TimePoint death_time) {
   for (const Snapshot& snapshot : std::exchange(snapshots_, {})) {
     discard_directory(snapshot.directory);
   }
-  fs::create_directories(data_directory_);
+  create_data_directory(data_directory_);
   return description;
 }
 

@@ -71,15 +71,12 @@ TEST_F(ClaimTest, RejectsAnAlteredOrForeignTicket) {
 }
 
 TEST_F(ClaimTest, RejectsANameWhoseIdCollides) {
-  session_proto::Entry entry;
-  entry.set_stream_name("home.earlier");
-  const std::string key = fmt::format("session/1/home/{:016x}",
-                                      std::to_underlying(StreamName::parse("late")->get_id()));
+  // The SHA-256 digests of both names start with c8815fff1f45e92e.
+  cluster_.obtain_ticket(first_edge, "e2cd405791ee6d82");
   for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
-    cluster_.get_disk(registrar).restore_snapshot({{key, serialize_message(entry)}});
     cluster_.restart_node(registrar);
   }
-  const PublisherId publisher = cluster_.request_ticket(first_edge, "late");
+  const PublisherId publisher = cluster_.request_ticket(first_edge, "ffd3356230bef6c1");
   cluster_.run_for(3s);
   EXPECT_EQ(find_close_reason(publisher), CloseReason::rejected);
 }

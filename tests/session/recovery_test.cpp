@@ -78,7 +78,9 @@ TEST_F(RecoveryTest, TransfersManyPagesDespiteLossAndADamagedEntry) {
     cluster_.obtain_ticket(first_edge, fmt::format("stream{}", index));
   }
   const auto complete_disk = cluster_.get_disk(registrar_a).get_snapshot();
-  cluster_.get_disk(registrar_a).restore_snapshot({{complete_disk.begin()->first, {0xff}}});
+  // The last key holds the generation floor.
+  cluster_.get_disk(registrar_a)
+      .restore_snapshot({{complete_disk.begin()->first, {0xff}}, *complete_disk.rbegin()});
   cluster_.set_delay_function([count = 0](size_t, size_t, const auto&) mutable {
     return ++count % 7 == 0 ? std::nullopt : std::optional<Duration>(10ms);
   });

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/digest.h"
+#include "storage/damage_report.h"
 #include "storage/post_completion.h"
 
 namespace zephyr {
@@ -28,6 +29,7 @@ class DiskFixture : public testing::Test {
 
   const std::filesystem::path directory =
       testing::TempDir() + "zephyr-disk-" + std::to_string(generate_random_uint64());
+  DamageReport damage_report;
   const PostCompletion post = [this](std::function<void(TimePoint)> completion) {
     const std::lock_guard lock(mutex_);
     completions_.push_back(std::move(completion));

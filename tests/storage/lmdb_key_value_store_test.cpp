@@ -2,17 +2,74 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+#include <random>
+
 #include "base/file_io.h"
 #include "storage/disk_fixture.h"
 
 namespace zephyr {
 namespace {
 
-using LmdbKeyValueStoreTest = DiskFixture;
+using Entries = std::map<std::string, Bytes>;
+
+class LmdbKeyValueStoreTest : public DiskFixture {
+ protected:
+  void reopen_store() {
+    open_store.reset();
+    open_store.emplace(directory, damage_report, post);
+  }
+
+  /// Changes random keys, here and in `expected_entries`.
+  void commit_random_writes(size_t write_count) {
+    std::vector<KeyValueWrite> writes;
+    for (size_t index = 0; index < write_count; ++index) {
+      const std::string key = fmt::format("key/{}", random() % 1000);
+      const Bytes value(1 + random() % 100, static_cast<uint8_t>(random()));
+      writes.push_back({key, value});
+      expected_entries[key] = value;
+    }
+    std::optional<Result<void>> result;
+    open_store->commit_writes(writes,
+                              [&](const Result<void>& value, TimePoint) { result = value; });
+    wait_until([&] { return result.has_value(); });
+    EXPECT_TRUE(result->has_value()) << result->error().message;
+  }
+
+  Entries read_entries(std::string_view prefix) {
+    Entries entries;
+    open_store->scan_prefix(prefix, [&](std::string_view key, ByteSpan value) {
+      entries.emplace(key, to_bytes(value));
+    });
+    return entries;
+  }
+
+  void damage_file(int kind) {
+    const size_t size = std::filesystem::file_size(file);
+    std::fstream stream(file, std::ios::in | std::ios::out);
+    if (kind == 0) {
+      std::filesystem::resize_file(file, random() % size);
+      return;
+    }
+    // A range, scattered bytes, or a field of one of the two meta pages.
+    stream.seekp(kind == 3 ? random() % 2 * 4096 + 16 + random() % 136 : random() % size);
+    for (int count = kind == 3 ? 1 : 100; count > 0; --count) {
+      if (kind == 2) {
+        stream.seekp(random() % size);
+      }
+      stream.put(static_cast<char>(random()));
+    }
+  }
+
+  const std::filesystem::path file = directory / "data.mdb";
+  std::mt19937 random{1};
+  Entries expected_entries;
+  std::optional<LmdbKeyValueStore> open_store;
+};
 
 TEST_F(LmdbKeyValueStoreTest, AppliesCommitsInOrderAndKeepsThemAcrossReopening) {
   {
-    LmdbKeyValueStore store(directory / "nested", post);
+    LmdbKeyValueStore store(directory / "nested", damage_report, post);
     std::vector<int> completion_order;
     const auto record_completion = [&](int number) {
       return [&, number](const Result<void>& result, TimePoint) {
@@ -28,18 +85,52 @@ TEST_F(LmdbKeyValueStoreTest, AppliesCommitsInOrderAndKeepsThemAcrossReopening) 
     EXPECT_THAT(completion_order, testing::ElementsAre(1, 2));
   }
   std::vector<std::pair<std::string, Bytes>> entries;
-  LmdbKeyValueStore(directory / "nested", post)
+  LmdbKeyValueStore(directory / "nested", damage_report, post)
       .scan_prefix("a/", [&](std::string_view key, ByteSpan value) {
         entries.emplace_back(key, to_bytes(value));
       });
   EXPECT_EQ(entries, (decltype(entries){{"a/1", {2}}, {"a/2", {4}}}));
 }
 
-TEST_F(LmdbKeyValueStoreTest, NamesDirectoryOfDamagedDatabase) {
+TEST_F(LmdbKeyValueStoreTest, SetsADamagedDatabaseAsideAndReportsIt) {
   std::filesystem::create_directories(directory);
-  write_file_atomically(directory / "data.mdb", std::string(16384, 'x'));
-  EXPECT_THAT([&] { LmdbKeyValueStore(directory, post); },
-              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(directory.string())));
+  const std::string content(16384, 'x');
+  write_file_atomically(file, content);
+  reopen_store();
+  EXPECT_EQ(read_entries(metadata_loss_key).size(), 1);
+  const std::filesystem::path kept_file = directory / "data.mdb.1.damaged";
+  EXPECT_EQ(read_file(kept_file), content);
+  EXPECT_THAT(damage_report.get_descriptions(), testing::ElementsAre(testing::Key(kept_file)));
+}
+
+TEST_F(LmdbKeyValueStoreTest, GivesExactEntriesOrDeclaresTheLossAfterRandomDamage) {
+  constexpr int trial_count = 120;
+  int loss_count = 0;
+  for (int trial = 0; trial < trial_count; ++trial) {
+    SCOPED_TRACE(trial);
+    open_store.reset();
+    std::filesystem::remove_all(directory);
+    expected_entries.clear();
+    reopen_store();
+    for (const size_t write_count : {300, 10, 1}) {
+      commit_random_writes(write_count);
+    }
+    damage_file(trial % 4);
+    if (const bool keeps_running = trial % 8 < 4; !keeps_running) {
+      reopen_store();
+    }
+    commit_random_writes(20);
+    commit_random_writes(20);
+    reopen_store();
+    if (read_entries(metadata_loss_key).empty()) {
+      EXPECT_TRUE(read_entries("key/") == expected_entries);
+    } else {
+      ++loss_count;
+      EXPECT_TRUE(std::ranges::includes(expected_entries, read_entries("key/")));
+    }
+  }
+  EXPECT_GT(loss_count, 0);
+  EXPECT_LT(loss_count, trial_count);
 }
 
 }  // namespace

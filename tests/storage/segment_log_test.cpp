@@ -6,7 +6,9 @@
 #include <csignal>
 #include <fstream>
 #include <map>
+#include <random>
 
+#include "base/file_io.h"
 #include "storage/disk_fixture.h"
 #include "storage/log_record.h"
 #include "storage/test_segments.h"
@@ -25,11 +27,13 @@ class SegmentLogTest : public DiskFixture {
   void reopen_log(const SegmentLogConfig& config = {.min_free_bytes = 0}) {
     log.reset();
     ranges.clear();
-    log = open_segment_log(directory, config, post);
+    suspect_ranges.clear();
+    log = open_segment_log(directory, config, damage_report, post);
     log->scan_segments([&](const SegmentRecord& record, DiskLocation location) {
       EXPECT_EQ(record.name, name);
-      EXPECT_EQ(record.recorded_uptime, -5s);
-      ranges[record.id.index] = {location, record.size_bytes};
+      EXPECT_THAT(record.recorded_uptime, testing::AnyOf(-5s, unknown_uptime));
+      (record.is_suspect ? suspect_ranges : ranges)[record.id.index] = {location,
+                                                                        record.size_bytes};
     });
   }
 
@@ -65,8 +69,10 @@ class SegmentLogTest : public DiskFixture {
     return result->value();
   }
 
-  void overwrite_bytes(size_t offset) {
-    std::fstream(first_file, std::ios::in | std::ios::out).seekp(offset).write("damage", 6);
+  void overwrite_bytes(size_t offset, std::string_view bytes = "damage",
+                       const std::filesystem::path& file = {}) {
+    std::fstream(file.empty() ? first_file : file, std::ios::in | std::ios::out).seekp(offset)
+        << bytes;
   }
 
   const StreamName name = make_stream_name(std::string(StreamName::max_length, 'n'));
@@ -74,6 +80,7 @@ class SegmentLogTest : public DiskFixture {
   const std::filesystem::path summary_file = directory / "0000000001.summary";
   std::unique_ptr<SegmentDisk> log;
   std::map<uint32_t, DiskRange> ranges;
+  std::map<uint32_t, DiskRange> suspect_ranges;
 };
 
 TEST_F(SegmentLogTest, WritesASegmentLargerThanBothWriteBuffers) {
@@ -115,11 +122,71 @@ TEST_F(SegmentLogTest, TornRecordStaysDroppedOnceItsFileIsNotTheNewest) {
   EXPECT_THAT(ranges, ElementsAre(Key(0), Key(2), Key(3)));
 }
 
-TEST_F(SegmentLogTest, FindsRecordsAfterDamagedHeader) {
+TEST_F(SegmentLogTest, SalvagesTheSegmentBehindADamagedRecordHeader) {
   write_three_segments();
-  overwrite_bytes(storage::log_block_bytes + 3);
+  overwrite_bytes(storage::log_block_bytes, std::string(storage::log_header_bytes, 'x'));
   reopen_log();
-  EXPECT_THAT(ranges, ElementsAre(Key(1), Key(2)));
+  ASSERT_THAT(ranges, ElementsAre(Key(0), Key(1), Key(2)));
+  EXPECT_EQ(read_segment(0), make_bytes(0));
+  EXPECT_THAT(damage_report.get_descriptions(), ElementsAre(Key(first_file)));
+}
+
+TEST_F(SegmentLogTest, SalvagesSegmentsOfEveryAlignmentWithoutTheSalt) {
+  constexpr uint32_t segment_count = 40;
+  const size_t first_size = 3 * storage::log_block_bytes - storage::log_header_bytes - 20 -
+                            (make_bytes(0).size() - payload_bytes);
+  reopen_log();
+  for (uint32_t index = 0; index < segment_count; ++index) {
+    ASSERT_TRUE(write_segment(index, first_size + index));
+  }
+  overwrite_bytes(0, std::string(storage::log_block_bytes, '\0'));
+  reopen_log();
+  ASSERT_EQ(ranges.size(), segment_count);
+  for (uint32_t index = 0; index < segment_count; ++index) {
+    EXPECT_EQ(read_segment(index), make_bytes(index, first_size + index));
+  }
+}
+
+TEST_F(SegmentLogTest, SetsAFileWithUnassignedBytesAsideInsteadOfRemovingIt) {
+  write_three_segments();
+  overwrite_bytes(storage::log_block_bytes, std::string(1000, 'x'));
+  reopen_log();
+  ASSERT_THAT(ranges, ElementsAre(Key(1), Key(2)));
+  log->erase_segments({ranges.at(1), ranges.at(2)});
+  log.reset();
+  const std::filesystem::path kept_file = first_file.string() + ".1.damaged";
+  EXPECT_THAT(read_file(kept_file), testing::HasSubstr(std::string(1000, 'x')));
+  EXPECT_THAT(damage_report.get_descriptions(), ElementsAre(Key(kept_file)));
+}
+
+TEST_F(SegmentLogTest, RandomDamageLosesOnlyTheSegmentsThatItTouches) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 60; ++trial) {
+    SCOPED_TRACE(trial);
+    log.reset();
+    std::filesystem::remove_all(directory);
+    write_three_segments();
+    if (trial % 2 == 0) {
+      reopen_log();
+      overwrite_bytes(random() % 1000, "damage", summary_file);
+    }
+    // Mostly in the headers, which are a small part of the file.
+    const size_t record_start = storage::log_block_bytes + random() % 3 * record_bytes;
+    const std::array starts{random() % 17, record_start + random() % 300,
+                            record_start + random() % 9000};
+    const size_t start = starts.at(trial % starts.size());
+    overwrite_bytes(start);
+    const std::string content = read_file(first_file);
+    reopen_log();
+    for (uint32_t index = 0; index < 3; ++index) {
+      const SharedBytes expected = make_bytes(index);
+      if (content.contains(to_string_view(expected.get_span()))) {
+        ASSERT_TRUE(ranges.contains(index));
+        EXPECT_EQ(read_segment(index), expected);
+      }
+    }
+    EXPECT_TRUE(read_file(first_file) == content);
+  }
 }
 
 TEST_F(SegmentLogTest, ErasesRecordsAndRemovesEmptyFiles) {

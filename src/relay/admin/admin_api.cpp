@@ -22,6 +22,10 @@ void AdminApi::handle_request(std::string_view path, const AdminResponder& respo
     for (const auto& [node, error] : peer_resolver_.list_errors()) {
       errors[topology.format_node(node)] = error;
     }
+    json& files = network["damaged_files"] = json::array();
+    for (const auto& [file, description] : damage_report_.get_descriptions()) {
+      files.push_back({{"path", file.string()}, {"description", description}});
+    }
     respond(make_json_response(network));
   } else if (path == "/v1/stream-statistics") {
     respond(make_json_response(describe_stream_statistics(core_, now)));

@@ -6,6 +6,7 @@
 #include "relay/admin/stream_tracer.h"
 #include "relay/core/node_core.h"
 #include "relay/peer_resolver.h"
+#include "storage/damage_report.h"
 
 namespace zephyr {
 
@@ -15,10 +16,11 @@ class AdminApi {
   /// The worker index under which this object sends commands to the core.
   static constexpr WorkerIndex worker_index = UINT16_MAX;
 
-  AdminApi(NodeCore& core, const PeerResolver& peer_resolver,
+  AdminApi(NodeCore& core, const PeerResolver& peer_resolver, const DamageReport& damage_report,
            std::function<void(MetricsSink&)> collect_metrics)
       : core_(core),
         peer_resolver_(peer_resolver),
+        damage_report_(damage_report),
         tracer_(core),
         collect_metrics_(std::move(collect_metrics)) {}
 
@@ -32,6 +34,7 @@ class AdminApi {
 
   NodeCore& core_;
   const PeerResolver& peer_resolver_;
+  const DamageReport& damage_report_;
   StreamTracer tracer_;
   std::function<void(MetricsSink&)> collect_metrics_;
   absl::flat_hash_map<RequestId, AdminResponder> segment_requests_;

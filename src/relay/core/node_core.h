@@ -170,6 +170,9 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   [[nodiscard]] FrameSequence get_end_sequence(PublisherId publisher) const override {
     return publishers_.at(publisher).end_sequence;
   }
+  [[nodiscard]] uint64_t get_highest_recorded_generation() const override {
+    return storage_.get_highest_generation();
+  }
   void handle_publisher_closed(PublisherClosed event, TimePoint now) override;
   void handle_record_change(const StreamName& name, const StreamRecord& record,
                             TimePoint now) override;

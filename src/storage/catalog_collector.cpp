@@ -1,0 +1,92 @@
+#include "storage/catalog_collector.h"
+
+namespace zephyr::storage {
+namespace {
+
+constexpr size_t max_active_scans = 16;
+/// The extents that a store examines for one page.
+constexpr size_t page_extent_count = 2048;
+constexpr Duration retry_interval = 1s;
+
+}  // namespace
+
+CatalogCollector::CatalogCollector(StorageContext& context, std::string region,
+                                   PageHandler handle_page)
+    : context_(context), region_(std::move(region)), handle_page_(std::move(handle_page)) {
+  const std::vector<NodeId> nodes = context.view.get_topology().list_nodes();
+  unread_nodes_.insert(nodes.begin(), nodes.end());
+}
+
+void CatalogCollector::start_collection(TimePoint now) {
+  if (unread_nodes_.empty()) {
+    return;
+  }
+  start_scans(now);
+  context_.timers.schedule_timer(now + retry_interval, [weak = weak_from_this()](TimePoint time) {
+    if (const auto self = weak.lock()) {
+      self->start_collection(time);
+    }
+  });
+}
+
+bool CatalogCollector::is_complete() const {
+  return std::ranges::none_of(unread_nodes_, [this](NodeId node) { return is_reachable(node); });
+}
+
+bool CatalogCollector::is_reachable(NodeId node) const {
+  return context_.view.find_node_status(node).has_value();
+}
+
+void CatalogCollector::start_scans(TimePoint now) {
+  for (const NodeId node : unread_nodes_) {
+    if (active_nodes_.size() == max_active_scans) {
+      return;
+    }
+    if (is_reachable(node) && active_nodes_.insert(node).second) {
+      request_page(node, {}, now);
+    }
+  }
+}
+
+void CatalogCollector::request_page(NodeId node, const pb::SegmentId& first, TimePoint now) {
+  const auto handle_reply = [this, weak = weak_from_this(), node](const Reply& reply,
+                                                                  TimePoint time) {
+    if (weak.expired()) {
+      return;
+    }
+    handle_page_(reply.response, time);
+    if (reply.response.has_next()) {
+      request_page(node, reply.response.next(), time);
+      return;
+    }
+    active_nodes_.erase(node);
+    // A relay that does not know this request refuses it, which is final; a timeout is not.
+    if (reply.boot_id != BootId{} || reply.is_ok()) {
+      unread_nodes_.erase(node);
+      start_scans(time);
+    }
+  };
+  pb::Request request;
+  request.mutable_scan_catalog()->set_region(region_);
+  *request.mutable_scan_catalog()->mutable_first() = first;
+  context_.rpc.start_call(node, std::move(request), {}, {}, handle_reply, now);
+}
+
+pb::Response read_catalog_page(const StorageContext& context, const SegmentStore& store,
+                               const pb::ScanCatalog& request) {
+  pb::Response response;
+  response.set_status(pb::STATUS_OK);
+  const auto& extents = store.get_extents();
+  auto extent = extents.lower_bound({from_proto(request.first())});
+  for (size_t count = 0; count < page_extent_count && extent != extents.end(); ++count, ++extent) {
+    if (context.cells.get_home_cell(extent->second.name).region == request.region()) {
+      to_proto(extent->first, {.holders = {context.view.get_local_node()}}, response.add_extents());
+    }
+  }
+  if (extent != extents.end()) {
+    to_proto(extent->first.first_segment, response.mutable_next());
+  }
+  return response;
+}
+
+}  // namespace zephyr::storage

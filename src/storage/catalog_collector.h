@@ -1,0 +1,41 @@
+#pragma once
+
+#include <set>
+
+#include "storage/segment_store.h"
+
+namespace zephyr::storage {
+
+/// Reads from every store the extents that belong in one cell's index. A cell that restarts as a
+/// whole needs them: it may own other names or have other members than before, or damaged disks.
+/// Callbacks hold weak references, so the owner may drop the collector at any time.
+class CatalogCollector : public std::enable_shared_from_this<CatalogCollector> {
+ public:
+  using PageHandler = std::function<void(const pb::Response& page, TimePoint now)>;
+
+  CatalogCollector(StorageContext& context, std::string region, PageHandler handle_page);
+
+  /// Continues until every store has answered, including those that are unreachable now.
+  void start_collection(TimePoint now);
+
+  /// Every reachable store has answered.
+  [[nodiscard]] bool is_complete() const;
+
+ private:
+  [[nodiscard]] bool is_reachable(NodeId node) const;
+  void start_scans(TimePoint now);
+  void request_page(NodeId node, const pb::SegmentId& first, TimePoint now);
+
+  StorageContext& context_;
+  std::string region_;
+  PageHandler handle_page_;
+  std::set<NodeId> unread_nodes_;
+  /// A subset of `unread_nodes_`.
+  std::set<NodeId> active_nodes_;
+};
+
+/// The store's answer to a collector.
+pb::Response read_catalog_page(const StorageContext& context, const SegmentStore& store,
+                               const pb::ScanCatalog& request);
+
+}  // namespace zephyr::storage

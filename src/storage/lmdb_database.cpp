@@ -1,0 +1,226 @@
+#include "storage/lmdb_database.h"
+
+#include <fcntl.h>
+#include <lmdb.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/byte_codec.h"
+#include "base/ids.h"
+#include "wire/segment_format.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// Reserves address space only; the file grows with its contents.
+constexpr size_t max_database_bytes = size_t{32} << 30;
+constexpr std::string_view integrity_key = "metadata/2/integrity";
+constexpr std::string_view commit_count_file_name = "commit-count";
+/// The errors that no content of the file can cause.
+constexpr std::array environment_errors{ENOSPC, EDQUOT, EROFS, EACCES, EPERM, EMFILE, ENFILE};
+
+class DatabaseException : public std::runtime_error {
+ public:
+  explicit DatabaseException(const std::string& message, bool is_file_damaged = true)
+      : std::runtime_error(message), is_damage(is_file_damaged) {}
+
+  bool is_damage;
+};
+
+template <typename Function>
+DatabaseResult<> catch_errors(Function function) {
+  try {
+    function();
+    return {};
+  } catch (const DatabaseException& error) {
+    return std::unexpected(DatabaseError{error.what(), error.is_damage});
+  }
+}
+
+bool is_caused_by_damage(int code) {
+  if (rlimit limit{}; code == EFBIG && getrlimit(RLIMIT_FSIZE, &limit) == 0) {
+    // Without a limit, only a damaged page number reaches the file system's largest offset.
+    return limit.rlim_cur == RLIM_INFINITY;
+  }
+  return std::ranges::count(environment_errors, code) == 0;
+}
+
+void check_lmdb_code(int code) {
+  if (code != MDB_SUCCESS) {
+    throw DatabaseException(mdb_strerror(code), is_caused_by_damage(code));
+  }
+}
+
+MDB_val to_lmdb_value(ByteSpan bytes) {
+  return {bytes.size(), const_cast<uint8_t*>(bytes.data())};
+}
+
+ByteSpan from_lmdb_value(const MDB_val& value) {
+  return {static_cast<const uint8_t*>(value.mv_data), value.mv_size};
+}
+
+uint64_t hash_entry(std::string_view key, ByteSpan value) {
+  return mix_bits(uint64_t{compute_crc32c(to_byte_span(key))} << 32 | compute_crc32c(value));
+}
+
+Bytes encode_pair(uint64_t first, uint64_t second) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_uint<8>(first);
+  writer.write_uint<8>(second);
+  return bytes;
+}
+
+}  // namespace
+
+DatabaseResult<> LmdbDatabase::open_database(const std::filesystem::path& directory) {
+  return catch_errors([&] {
+    commit_count_file_ = FileDescriptor(
+        open((directory / commit_count_file_name).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+    // This lock replaces LMDB's lock file, which could be damaged too.
+    if (!commit_count_file_.is_open() || flock(commit_count_file_.get_value(), LOCK_EX) != 0) {
+      throw DatabaseException(mdb_strerror(errno), false);
+    }
+    // LMDB would take it for a new database.
+    if (std::error_code error; std::filesystem::file_size(directory / lmdb_file_name, error) == 0) {
+      throw DatabaseException("the file is empty");
+    }
+    MDB_env* environment = nullptr;
+    check_lmdb_code(mdb_env_create(&environment));
+    environment_.reset(environment, &mdb_env_close);
+    check_lmdb_code(mdb_env_set_mapsize(environment, max_database_bytes));
+    check_lmdb_code(mdb_env_open(environment, directory.c_str(), MDB_NOLOCK, 0600));
+    // The handle of the unnamed database stays valid after its transaction.
+    check_lmdb_code(mdb_dbi_open(begin_transaction(MDB_RDONLY).get(), nullptr, 0, &database_));
+  });
+}
+
+DatabaseResult<> LmdbDatabase::verify_database() {
+  return catch_errors([&] {
+    const Transaction transaction = begin_transaction(MDB_RDONLY);
+    unsigned int flags = 0;
+    check_lmdb_code(mdb_dbi_flags(transaction.get(), database_, &flags));
+    if (flags != 0) {
+      throw DatabaseException(fmt::format("the database has the flags {:#x}", flags));
+    }
+    std::optional<Integrity> stored;
+    uint64_t entry_count = 0;
+    visit_entries(transaction.get(), "", [&](std::string_view key, ByteSpan value) {
+      // A walk over the leaves does not read the keys of the branch pages; a search does.
+      if (find_value(transaction.get(), key).value_or(ByteSpan()).data() != value.data()) {
+        throw DatabaseException("a search does not find an entry");
+      }
+      ++entry_count;
+      if (key == integrity_key) {
+        ByteReader reader(value);
+        stored = Integrity{reader.read_uint<8>(), reader.read_uint<8>()};
+      } else {
+        integrity_.checksum += hash_entry(key, value);
+      }
+    });
+    MDB_stat statistics{};
+    check_lmdb_code(mdb_stat(transaction.get(), database_, &statistics));
+    if (statistics.ms_entries != entry_count) {
+      throw DatabaseException(
+          fmt::format("it has {} entries and declares {}", entry_count, statistics.ms_entries));
+    }
+    if (stored && stored->checksum != integrity_.checksum) {
+      throw DatabaseException("the entries do not match their checksum");
+    }
+    integrity_.commit_count = stored.value_or(Integrity{}).commit_count;
+    if (const uint64_t expected = read_commit_count(); integrity_.commit_count < expected) {
+      throw DatabaseException(
+          fmt::format("it has {} of at least {} commits", integrity_.commit_count, expected));
+    }
+  });
+}
+
+DatabaseResult<> LmdbDatabase::scan_prefix(std::string_view prefix,
+                                           const KeyValueStore::Visitor& visitor) {
+  return catch_errors([&] { visit_entries(begin_transaction(MDB_RDONLY).get(), prefix, visitor); });
+}
+
+DatabaseResult<> LmdbDatabase::commit_writes(std::span<const KeyValueWrite> writes) {
+  return catch_errors([&] {
+    Transaction transaction = begin_transaction(0);
+    Integrity next{integrity_.commit_count + 1, integrity_.checksum};
+    for (const KeyValueWrite& write : writes) {
+      if (const auto previous = find_value(transaction.get(), write.key)) {
+        next.checksum -= hash_entry(write.key, *previous);
+      }
+      next.checksum += write.value ? hash_entry(write.key, *write.value) : 0;
+      apply_write(transaction.get(), write);
+    }
+    apply_write(transaction.get(),
+                {std::string(integrity_key), encode_pair(next.commit_count, next.checksum)});
+    check_lmdb_code(mdb_txn_commit(transaction.release()));
+    integrity_ = next;
+    write_commit_count();
+  });
+}
+
+LmdbDatabase::Transaction LmdbDatabase::begin_transaction(unsigned int flags) const {
+  MDB_txn* transaction = nullptr;
+  check_lmdb_code(mdb_txn_begin(environment_.get(), nullptr, flags, &transaction));
+  return {transaction, &mdb_txn_abort};
+}
+
+std::optional<ByteSpan> LmdbDatabase::find_value(MDB_txn* transaction, std::string_view key) const {
+  MDB_val lmdb_key = to_lmdb_value(to_byte_span(key));
+  MDB_val value{};
+  const int code = mdb_get(transaction, database_, &lmdb_key, &value);
+  if (code == MDB_NOTFOUND) {
+    return std::nullopt;
+  }
+  check_lmdb_code(code);
+  return from_lmdb_value(value);
+}
+
+void LmdbDatabase::visit_entries(MDB_txn* transaction, std::string_view prefix,
+                                 const KeyValueStore::Visitor& visitor) const {
+  MDB_cursor* cursor = nullptr;
+  check_lmdb_code(mdb_cursor_open(transaction, database_, &cursor));
+  const std::unique_ptr<MDB_cursor, decltype(&mdb_cursor_close)> owner(cursor, &mdb_cursor_close);
+  MDB_val key = to_lmdb_value(to_byte_span(prefix));
+  MDB_val value{};
+  std::string_view previous_key;
+  int code = mdb_cursor_get(cursor, &key, &value, prefix.empty() ? MDB_FIRST : MDB_SET_RANGE);
+  for (; code == MDB_SUCCESS; code = mdb_cursor_get(cursor, &key, &value, MDB_NEXT)) {
+    const std::string_view key_text = to_string_view(from_lmdb_value(key));
+    if (key_text <= std::exchange(previous_key, key_text)) {
+      throw DatabaseException("the keys are out of order");
+    }
+    if (!key_text.starts_with(prefix)) {
+      return;
+    }
+    visitor(key_text, from_lmdb_value(value));
+  }
+  check_lmdb_code(code == MDB_NOTFOUND ? MDB_SUCCESS : code);
+}
+
+void LmdbDatabase::apply_write(MDB_txn* transaction, const KeyValueWrite& write) const {
+  MDB_val key = to_lmdb_value(to_byte_span(write.key));
+  MDB_val value = write.value ? to_lmdb_value(*write.value) : MDB_val{};
+  const int code = write.value ? mdb_put(transaction, database_, &key, &value, 0)
+                               : mdb_del(transaction, database_, &key, nullptr);
+  check_lmdb_code(code == MDB_NOTFOUND && !write.value ? MDB_SUCCESS : code);
+}
+
+uint64_t LmdbDatabase::read_commit_count() const {
+  std::array<uint8_t, 2 * sizeof(uint64_t)> bytes{};
+  std::ignore = pread(commit_count_file_.get_value(), bytes.data(), bytes.size(), 0);
+  ByteReader reader(bytes);
+  const uint64_t count = reader.read_uint<8>();
+  return reader.read_uint<8>() == mix_bits(count) ? count : 0;
+}
+
+// The count is a lower bound, so it needs neither a sync nor a successful write.
+void LmdbDatabase::write_commit_count() const {
+  const Bytes bytes = encode_pair(integrity_.commit_count, mix_bits(integrity_.commit_count));
+  std::ignore = pwrite(commit_count_file_.get_value(), bytes.data(), bytes.size(), 0);
+}
+
+}  // namespace zephyr::storage

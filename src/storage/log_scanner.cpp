@@ -1,0 +1,223 @@
+#include "storage/log_scanner.h"
+
+#include <fmt/ranges.h>
+
+#include "storage/log_file.h"
+#include "wire/segment_format.h"
+
+namespace zephyr::storage {
+namespace {
+
+constexpr size_t crc_bytes = 4;
+
+class LogScanner {
+ public:
+  LogScanner(std::filesystem::path path, LogFile file, uint64_t file_bytes, DamageReport& report)
+      : path_(std::move(path)), file_(std::move(file)), file_bytes_(file_bytes), report_(report) {}
+
+  LogScan scan_file() && {
+    const std::optional<uint64_t> summary_salt = read_summary_salt(path_);
+    // A crash can leave a new file before its first write.
+    if (file_bytes_ == 0 && !summary_salt) {
+      return {};
+    }
+    header_ = parse_file_header(read_bytes(0, log_header_bytes).get_span());
+    if (header_.is_intact && header_.version != log_version) {
+      throw_error("{} has format version {}; this build reads version {}", path_.string(),
+                  header_.version, log_version);
+    }
+    if (!summary_salt || !try_scan_summary(header_.is_intact ? header_.salt : *summary_salt)) {
+      if (summary_salt) {
+        report_.add_file(get_summary_path(path_), "its log file is read in full instead");
+      }
+      scan_blocks();
+    }
+    if (file_bytes_ < log_block_bytes) {
+      scan_.remainder = std::max(scan_.remainder, LogRemainder::damaged);
+    }
+    report_damage();
+    return std::move(scan_);
+  }
+
+ private:
+  /// Returns an empty range for bytes that are unreadable or beyond the end.
+  SharedBytes read_bytes(uint64_t offset, size_t size) {
+    SharedBytes bytes = file_.read_bytes(offset, size).value_or(SharedBytes());
+    if (bytes.empty() && offset + size <= file_bytes_) {
+      scan_.remainder = LogRemainder::unreadable;
+    }
+    return bytes;
+  }
+
+  bool try_scan_summary(uint64_t salt) {
+    const std::optional<Bytes> entry_bytes = read_summary_entries(path_, salt);
+    if (!entry_bytes) {
+      return false;
+    }
+    decltype(scan_.records) records;
+    ByteReader entries(*entry_bytes);
+    FileRange data;
+    while (entries.get_remaining().size() >= sizeof(uint64_t) + log_header_bytes) {
+      const uint64_t offset = entries.read_uint<8>();
+      auto record = parse_log_header(entries.read_bytes(log_header_bytes), salt + offset);
+      if (!record) {
+        return false;
+      }
+      record->is_suspect = offset + log_header_bytes + record->size_bytes > file_bytes_;
+      data = offset < data.end ? data : file_.find_data(offset);
+      // The summary never changes, so the holes tell which records have been erased.
+      if (offset >= data.start || offset >= file_bytes_) {
+        records.emplace_back(std::move(*record), offset);
+      }
+    }
+    scan_.records = std::move(records);
+    return true;
+  }
+
+  void scan_blocks() {
+    uint64_t offset = log_block_bytes;
+    uint64_t last_record_end = offset;
+    while ((offset = file_.find_data(offset).start) < file_bytes_) {
+      // A payload can imitate a record, so bytes without a valid tag count only where a record
+      // must start, unless the salt that the tags need may be lost.
+      auto record = read_record(offset, offset == last_record_end || !header_.is_intact);
+      if (record) {
+        last_record_end = offset + get_log_record_size(record->size_bytes);
+        scan_.records.emplace_back(std::move(*record), std::exchange(offset, last_record_end));
+      } else {
+        scan_.remainder = std::max(scan_.remainder, LogRemainder::damaged);
+        ++unassigned_block_count_;
+        offset += log_block_bytes;
+      }
+    }
+    if (const auto synced = file_.sync_file(); !synced) {
+      report_.add_file(path_, synced.error().message);
+    } else if (scan_.remainder == LogRemainder::none && salvaged_count_ + count_suspects() == 0) {
+      write_summary();
+    }
+  }
+
+  std::optional<SegmentRecord> read_record(uint64_t offset, bool may_salvage) {
+    const SharedBytes header = read_bytes(offset, log_header_bytes);
+    if (header.empty()) {
+      return std::nullopt;
+    }
+    auto record = parse_log_header(header.get_span(), header_.salt + offset);
+    if (!record) {
+      return may_salvage ? salvage_record(offset, header.get_span()) : std::nullopt;
+    }
+    const SharedBytes bytes = read_bytes(offset, log_header_bytes + record->size_bytes);
+    record->is_suspect =
+        bytes.empty() || !verify_segment(bytes.get_span().subspan(log_header_bytes));
+    return record;
+  }
+
+  /// Rebuilds a damaged `header` from its segment, which has an id and a checksum of its own.
+  std::optional<SegmentRecord> salvage_record(uint64_t offset, ByteSpan header) {
+    const Bytes segment = read_segment_of_unknown_size(offset);
+    const auto verified = verify_segment(segment);
+    if (!verified) {
+      return std::nullopt;
+    }
+    ++salvaged_count_;
+    return SegmentRecord{.name = salvage_stream_name(header, verified->id.stream),
+                         .id = verified->id,
+                         .size_bytes = static_cast<uint32_t>(segment.size()),
+                         .checksum = verified->checksum,
+                         .duration = verified->duration,
+                         .recorded_uptime = unknown_uptime};
+  }
+
+  /// A segment ends with its CRC, which only zero padding follows in the record's last block.
+  Bytes read_segment_of_unknown_size(uint64_t offset) {
+    Bytes segment;
+    uint32_t crc = 0;
+    size_t crc_input_bytes = 0;
+    for (; offset < file_bytes_ && segment.size() < max_segment_bytes; offset += log_block_bytes) {
+      const SharedBytes block = read_bytes(offset, std::min(log_block_bytes, file_bytes_ - offset));
+      const size_t skipped_bytes = segment.empty() ? log_header_bytes : 0;
+      if (block.size() <= skipped_bytes) {
+        break;
+      }
+      ByteWriter(segment).write_bytes(block.get_span().subspan(skipped_bytes));
+      if (!to_string_view(segment).starts_with("ZSEG")) {
+        break;
+      }
+      const size_t nonzero_end = to_string_view(segment).find_last_not_of('\0') + 1;
+      // The CRC itself may end with zeros.
+      for (size_t end = std::max(nonzero_end, crc_input_bytes + crc_bytes);
+           end <= std::min(nonzero_end + crc_bytes, segment.size()); ++end) {
+        const ByteSpan candidate = ByteSpan(segment).first(end);
+        crc = compute_crc32c(candidate.first(end - crc_bytes).subspan(crc_input_bytes), crc);
+        crc_input_bytes = end - crc_bytes;
+        if (crc == read_segment_checksum(candidate)) {
+          segment.resize(end);
+          return segment;
+        }
+      }
+    }
+    return {};
+  }
+
+  void write_summary() const {
+    LogSummaryWriter summary(path_);
+    for (const auto& [record, offset] : scan_.records) {
+      summary.add_entry(offset, encode_log_header(record, header_.salt + offset));
+    }
+    summary.finish_summary(header_.salt);
+  }
+
+  [[nodiscard]] size_t count_suspects() const {
+    return std::ranges::count_if(scan_.records,
+                                 [](const auto& entry) { return entry.first.is_suspect; });
+  }
+
+  void report_damage() const {
+    std::vector<std::string> findings;
+    if (scan_.remainder == LogRemainder::unreadable) {
+      findings.emplace_back("reads failed");
+    }
+    if (!header_.is_intact) {
+      findings.emplace_back("the file header is invalid");
+    }
+    if (file_bytes_ % log_block_bytes != 0) {
+      findings.emplace_back("the file is truncated");
+    }
+    const size_t suspect_count = count_suspects();
+    for (const auto& [label, count] : {std::pair{"salvaged records", salvaged_count_},
+                                       {"torn or corrupt records", suspect_count},
+                                       {"blocks outside any record", unassigned_block_count_}}) {
+      if (count != 0) {
+        findings.push_back(fmt::format("{}: {}", label, count));
+      }
+    }
+    if (!findings.empty()) {
+      report_.add_file(path_, fmt::format("{}; usable records: {}", fmt::join(findings, "; "),
+                                          scan_.records.size() - suspect_count));
+    }
+  }
+
+  const std::filesystem::path path_;
+  LogFile file_;
+  const uint64_t file_bytes_;
+  DamageReport& report_;
+  LogFileHeader header_;
+  LogScan scan_;
+  size_t salvaged_count_ = 0;
+  size_t unassigned_block_count_ = 0;
+};
+
+}  // namespace
+
+LogScan scan_log_file(const std::filesystem::path& path, DamageReport& damage_report) {
+  auto file = LogFile::open_file(path);
+  std::error_code error;
+  const uint64_t file_bytes = std::filesystem::file_size(path, error);
+  if (!file || error) {
+    damage_report.add_file(path, file ? error.message() : file.error().message);
+    return {.remainder = LogRemainder::unreadable};
+  }
+  return LogScanner(path, std::move(*file), file_bytes, damage_report).scan_file();
+}
+
+}  // namespace zephyr::storage

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+
+#include "storage/damage_report.h"
+#include "storage/segment_disk.h"
+
+namespace zephyr::storage {
+
+/// Whether a log file holds anything besides its records.
+enum class LogRemainder : uint8_t {
+  none,
+  /// Damaged bytes that belong to no known record.
+  damaged,
+  /// Blocks that a later boot may be able to read.
+  unreadable,
+};
+
+struct LogScan {
+  /// With their offsets, ascending. A record whose header is damaged may have an empty name.
+  std::vector<std::pair<SegmentRecord, uint64_t>> records;
+  LogRemainder remainder = LogRemainder::none;
+};
+
+/// Lists a log file's records from its summary. Without a valid summary it verifies and syncs the
+/// whole file, salvages the intact segments behind damaged headers, and writes the summary of an
+/// undamaged file. Never modifies the log file. Throws only for another format version.
+LogScan scan_log_file(const std::filesystem::path& path, DamageReport& damage_report);
+
+}  // namespace zephyr::storage

@@ -1,0 +1,64 @@
+"""Data directories of the last release, their permissions, and the limit of clock drift."""
+
+import subprocess
+
+from restartable_deployment import deployment, encode_short_clip  # noqa: F401
+
+STREAMS = ["north.show", "west.show", "unprefixed"]
+REGIONS = {"north": ["n1", "n2"], "west": ["w1", "w2"]}
+
+
+def list_shared_paths(paths):
+    return [path for path in paths if path.stat().st_mode & 0o077]
+
+
+def test_directories_of_the_last_release_replay_whole(
+    deployment, released_binary, tmp_path  # noqa: F811
+):
+    clip = encode_short_clip(tmp_path / "clip.flv", 4)
+    deployment.write_topology(REGIONS)
+    # Two boots leave log files with and without summaries.
+    for site in ("n1", "w2"):
+        deployment.kill_relays()
+        deployment.start_relays(binary=released_binary)
+        generations = deployment.publish_clip(site, STREAMS, clip, binary=released_binary)
+    recordings = {stream: deployment.replay_segments("n2", stream) for stream in STREAMS}
+    assert [len(segments) for segments in recordings.values()] == [4, 4, 4]
+
+    # The second boot reads what the first has migrated.
+    for _ in range(2):
+        deployment.kill_relays()
+        deployment.start_relays()
+        for site in deployment.sites:
+            for stream, expected in recordings.items():
+                assert list(deployment.replay_segments(site, stream).items()) == [*expected.items()]
+            assert "damaged" not in deployment.read_log(site)
+        assert {stream: deployment.find_generation(stream) for stream in STREAMS} == generations
+    later = deployment.publish_clip("n2", STREAMS, clip)
+    assert all(later[stream] > generations[stream] for stream in STREAMS)
+    assert list_shared_paths(deployment.get_data_directory("n1").rglob("*")) == []
+
+
+def test_only_the_owner_can_read_a_data_directory(deployment, tmp_path):  # noqa: F811
+    deployment.write_topology({"north": ["n1"], "west": ["w1"]})
+    deployment.start_relays(umask=0)
+    deployment.publish_clip("n1", ["show"], encode_short_clip(tmp_path / "clip.flv", 1))
+    deployment.kill_relays()
+    deployment.start_relays(umask=0)
+    directory = deployment.get_data_directory("n1")
+    assert (directory / "segments/0000000001.summary").exists()
+    assert list_shared_paths([directory, *directory.rglob("*")]) == []
+
+
+def test_clock_drift_beyond_the_lease_tolerance_is_refused(zephyr_binary, tmp_path):
+    listeners = [f"--set={name}.listen=127.0.0.1:0" for name in ("native", "rtmp", "http", "admin")]
+    for drift_ppm in (25_000, -25_000):
+        result = subprocess.run(
+            [zephyr_binary, "relay", "--data-dir", tmp_path, *listeners]
+            + [f"--set=clock.drift_ppm={drift_ppm}"],
+            capture_output=True,
+            text=True,
+            timeout=20,
+        )
+        assert result.returncode != 0
+        assert "clock.drift_ppm" in result.stderr and "23390" in result.stderr
