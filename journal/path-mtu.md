@@ -58,3 +58,8 @@ An SRT caller chooses its packet size: 1,360 bytes of IP by default. Its kernel 
 A listener can negotiate a smaller MSS, but ffmpeg keeps its messages of 1,316 bytes, so libsrt sends each as two packets,
 on every path. The listener's MSS therefore stays at 1,500, and a caller behind a black hole must send smaller packets.
 A caller that set `mss=1280` itself published nothing, because the relay took the second packet's sequence number for a loss.
+
+## TCP
+
+A TCP viewer behind a black hole stalls too. `TCP_MAXSEG` would shrink the segments of every connection, so the package sets
+`net.ipv4.tcp_mtu_probing = 1`, which acts only after retransmission timeouts, and only on what the relay sends.

@@ -16,6 +16,8 @@ struct ClientConfig {
   Duration failure_hold_down = 3s;
   /// After a failed connection, other edges are probed if the next one is silent for this long.
   Duration probe_delay = 80ms;
+  /// Other edges are probed too if a handshake takes this long. The first edge to reply is used.
+  Duration handshake_probe_delay = 400ms;
   /// The wait before another attempt when every edge has failed.
   Duration retry_delay = 200ms;
 };

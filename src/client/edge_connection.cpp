@@ -7,11 +7,11 @@ namespace {
 
 /// A list of about 500,000 segments.
 constexpr size_t max_control_bytes = size_t{16} << 20;
-constexpr Duration unused_connection_timeout = 2s;
+/// Exceeds `connect_timeout`, so that an abandoned attempt still marks its edge as failed.
+constexpr Duration unused_connection_timeout = 3s;
 /// The first samples are taken quickly, since the very first one queues behind the join.
 constexpr uint32_t initial_sample_count = 4;
 constexpr Duration initial_ping_interval = 50ms;
-constexpr uint32_t max_timeout_doublings = 4;
 
 }  // namespace
 
@@ -25,7 +25,6 @@ EdgeConnection::EdgeConnection(Transport& transport, const std::string& address,
       open_time_(now),
       last_use_time_(now),
       last_receive_time_(now) {
-  config_.connect_timeout *= 1 << std::min(health.consecutive_failure_count, max_timeout_doublings);
   proto::native::ClientMessage message;
   message.mutable_hello()->set_version(native_protocol_version);
   append_control_message(stream_->prepare_output(), connection_channel, message);
@@ -107,7 +106,7 @@ bool EdgeConnection::is_expired(TimePoint now) const {
 
 void EdgeConnection::handle_connect(TimePoint now) {
   handshake_duration_ = now - open_time_;
-  last_receive_time_ = now;
+  health_.last_connect_time = last_receive_time_ = now;
   send_ping(now);
 }
 

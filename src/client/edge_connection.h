@@ -19,8 +19,8 @@ struct ConnectionConfig {
   /// The period of clock samples, in which each bound relaxes by 2 ms. The pings also tell the edge
   /// that the client exists.
   Duration clock_ping_interval = 4s;
-  /// For the transport's handshake. `Client` doubles it while an edge keeps failing.
-  Duration connect_timeout = 400ms;
+  /// For the TCP and TLS handshakes together. `EdgeSelector` tries other edges much earlier.
+  Duration connect_timeout = 2500ms;
 };
 
 /// Receives the events of one channel. A callback may destroy its own channel.
@@ -48,6 +48,8 @@ class EdgeConnection final : private ByteStreamListener {
     std::optional<TimePoint> failure_time;
     uint32_t consecutive_failure_count = 0;
     TimePoint last_receive_time = TimePoint::min();
+    /// When a connection last completed its handshake.
+    TimePoint last_connect_time = TimePoint::min();
   };
 
   EdgeConnection(Transport& transport, const std::string& address, const ConnectionConfig& config,

@@ -28,10 +28,9 @@ void EdgeSelector::connect_next_edge(TimePoint now) {
   }
   index_ = healthy.value_or((index_ + 1) % edges_->size());
   if (++failure_count_ < edges_->size() && healthy) {
+    requires_reply_ = has_connection_failed;
     if (has_connection_failed) {
       client_.probe_edge((*edges_)[index_], now);
-      probe_time_ = now;
-      probe_timer_.set_expiry(now + client_.get_config().probe_delay);
     }
     start_attempt(now);
   } else {
@@ -43,9 +42,14 @@ void EdgeSelector::cancel_retry() {
   retry_timer_.cancel_expiry();
   probe_timer_.cancel_expiry();
   probed_indexes_.clear();
+  requires_reply_ = false;
 }
 
 void EdgeSelector::start_attempt(TimePoint now) {
+  const ClientConfig& config = client_.get_config();
+  probe_time_ = now;
+  probe_timer_.set_expiry(now +
+                          (requires_reply_ ? config.probe_delay : config.handshake_probe_delay));
   connect_((*edges_)[index_], now);
 }
 
@@ -53,7 +57,10 @@ void EdgeSelector::check_replies(TimePoint now) {
   const auto has_replied = [&](const std::string& address) {
     return client_.get_edge_health(address).last_receive_time >= probe_time_;
   };
-  if (has_replied((*edges_)[index_])) {
+  const EdgeConnection::Health health = client_.get_edge_health((*edges_)[index_]);
+  if ((requires_reply_
+           ? health.last_receive_time
+           : std::max(health.last_receive_time, health.last_connect_time)) >= probe_time_) {
     return;
   }
   const auto replacement = std::ranges::find_if(probed_indexes_, [&](size_t index) {
@@ -61,7 +68,7 @@ void EdgeSelector::check_replies(TimePoint now) {
   });
   if (replacement != probed_indexes_.end()) {
     index_ = *replacement;
-    start_attempt(now);
+    connect_((*edges_)[index_], now);
     return;
   }
   if (probed_indexes_.empty()) {
@@ -72,8 +79,10 @@ void EdgeSelector::check_replies(TimePoint now) {
 
 void EdgeSelector::start_probes(TimePoint now) {
   std::vector<size_t> candidates;
+  const bool skips_failed_edges = has_healthy_alternative(now);
   for (size_t index = 0; index < edges_->size(); ++index) {
-    if (index != index_ && client_.is_edge_healthy((*edges_)[index], now)) {
+    if (index != index_ &&
+        (!skips_failed_edges || client_.is_edge_healthy((*edges_)[index], now))) {
       candidates.push_back(index);
     }
   }

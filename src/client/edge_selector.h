@@ -8,7 +8,8 @@ namespace zephyr {
 /// healthy one at once or, when none is left, the next one in turn after `retry_delay`.
 ///
 /// The next edges of the list may have failed together with the current one, as the nodes of a site
-/// do. If the next edge is silent, the selector probes others and moves to the first that replies.
+/// do. If the next edge is silent, or any edge's handshake is slow, the selector probes others and
+/// moves to the first that replies.
 class EdgeSelector {
  public:
   static constexpr size_t max_edge_count = 32;
@@ -50,6 +51,8 @@ class EdgeSelector {
   ClientTimer probe_timer_;
   /// When the attempt started, and later when its probes did.
   TimePoint probe_time_;
+  /// The attempt follows a failed connection, so a completed handshake does not end the probing.
+  bool requires_reply_ = false;
   /// Into `edges_`, ascending.
   std::vector<size_t> probed_indexes_;
   size_t index_ = 0;

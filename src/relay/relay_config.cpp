@@ -237,7 +237,7 @@ void read_forwarding(TomlTable table, ForwardingConfig& settings) {
   assign_if_present(settings.enable_second_path, table.find_bool("second_path"));
   assign_if_present(settings.enable_source_repair, table.find_bool("source_repair"));
   assign_if_present(settings.max_fragment_bytes,
-                    table.find_integer("max_fragment_bytes", 500, 15'000));
+                    table.find_integer("max_fragment_bytes", 500, 10'000));
   table.reject_unknown_keys();
 }
 

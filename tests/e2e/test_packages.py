@@ -44,3 +44,11 @@ def test_example_built_on_the_package_watches_the_packaged_relay(
 def test_service_runs_unprivileged(installed_prefix):
     unit = (installed_prefix / "lib/systemd/system/zephyr.service").read_text().splitlines()
     assert {"User=zephyr", "NoNewPrivileges=yes"} <= set(unit)
+
+
+def test_package_provides_bbr_without_changing_the_default(installed_prefix):
+    modules = (installed_prefix / "lib/modules-load.d/zephyr.conf").read_text().splitlines()
+    settings = (installed_prefix / "lib/sysctl.d/60-zephyr.conf").read_text()
+    assert "tcp_bbr" in modules
+    assert re.search(r"^net.ipv4.tcp_allowed_congestion_control = .*\bbbr$", settings, re.MULTILINE)
+    assert "net.ipv4.tcp_congestion_control" not in settings

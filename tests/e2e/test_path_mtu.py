@@ -2,11 +2,12 @@
 
 import ctypes
 import os
+import re
 import socket
-import subprocess
 
 import pytest
 from network_clients import ADMIN_URL, STREAM, assert_flv_plays, play_whep, publish_clip
+from scenario_tools import SOURCE_DIRECTORY
 
 pytest_plugins = ["network_fixtures"]
 
@@ -16,64 +17,6 @@ FULL_DATAGRAM_BYTES = 1400
 BASE_DATAGRAM_BYTES = 1232
 SYS_PIDFD_GETFD = 438
 SO_NO_CHECK = 11
-
-
-class RoutedPath:
-    """first -- link1 -- router -- link2 -- second"""
-
-    def __init__(self, network):
-        self.router = network.add_router()
-        self.first, self.second = self.hosts = [network.add_host(), network.add_host()]
-        for host in self.hosts:
-            network.connect_hosts(self.router, host)
-
-    def set_first_link_mtu(self, mtu):
-        """`first` then has a small interface, and `second` a small hop in mid-path."""
-        for host in (self.first, self.router):
-            host.configure(f"link set link1 mtu {mtu}")
-
-    def drop_icmp_and_fragments(self):
-        self.router.filter_packets(
-            "output", "icmp type destination-unreachable drop", "icmpv6 type packet-too-big drop"
-        )
-        self.router.filter_packets(
-            "prerouting", "ip frag-off & 0x3fff != 0 drop", "exthdr frag exists drop"
-        )
-
-
-@pytest.fixture
-def path(network):
-    return RoutedPath(network)
-
-
-@pytest.fixture
-def start_sites(zephyr_binary, path, wait_until, noise_clip, tmp_path):
-    """start_sites(addresses) starts a site on each host, and publishes at `second`."""
-
-    def start(addresses, binaries=(zephyr_binary, zephyr_binary)):
-        topology = tmp_path / "topology.toml"
-        topology.write_text(
-            "".join(
-                f'[[sites]]\nid = {index}\nname = "site{index}"\nregion = "region"\nlatitude = 0\n'
-                f'longitude = 0\n[[sites.nodes]]\nbackbone_address = "{address}:7400"\n'
-                for index, address in enumerate(addresses)
-            )
-            + '[[links]]\nsites = ["site0", "site1"]\ncapacity_mbps = 100\n'
-        )
-        directory = tmp_path / "deployment"
-        subprocess.check_call([binaries[0], "init", directory, "--topology", topology])
-        relays = [
-            host.start_relay(
-                binary, directory, "auth.anonymous_publish=true", config=f"relay-site{index}-0.toml"
-            )
-            for index, (host, binary) in enumerate(zip(path.hosts, binaries))
-        ]
-        health_command = ["sh", "-c", f"curl --silent --fail {ADMIN_URL}/healthz || true"]
-        wait_until(lambda: all(host.run_command(health_command) for host in path.hosts))
-        publish_clip(path.second, noise_clip)
-        return relays
-
-    return start
 
 
 @pytest.mark.parametrize(
@@ -139,12 +82,29 @@ def test_whep_plays_through_black_hole(path, start_lone_relay, noise_clip, addre
     play_whep(path.first, address)
 
 
-@pytest.mark.parametrize("option, is_filtered", [("", False), ("&pkt_size=1128", True)])
-def test_srt_publishes_at_small_mtu(path, start_lone_relay, noise_clip, option, is_filtered):
+@pytest.mark.parametrize(
+    "address, option",
+    [(IPV4_HOSTS[0], ""), (IPV4_HOSTS[0], "&mss=1260"), (IPV6_HOSTS[0], "&mss=1260")],
+)
+def test_srt_publishes_at_small_mtu(path, start_lone_relay, noise_clip, address, option):
     path.set_first_link_mtu(1280)
-    if is_filtered:
+    if option:
         path.drop_icmp_and_fragments()
-    start_lone_relay(path.first)
-    url = f"srt://{IPV4_HOSTS[0]}:1935?streamid=live/{STREAM}{option}"
+    start_lone_relay(path.first, f"srt.listen={address}:1935")
+    url = f"srt://{address}:1935?streamid=live/{STREAM}{option}"
     publish_clip(path.second, noise_clip, "-f", "mpegts", url)
     assert_flv_plays(path.first)
+
+
+def test_packaged_setting_gets_tcp_through_black_hole(path, start_lone_relay, noise_clip):
+    """Only the router knows the small MTU, so the viewer announces a large segment size."""
+    settings = (SOURCE_DIRECTORY / "packaging/60-zephyr.conf").read_text()
+    value = re.search(r"^net.ipv4.tcp_mtu_probing = (.*)$", settings, re.MULTILINE)[1]
+    path.second.write_sysctl("net/ipv4/tcp_mtu_probing", value)
+    path.router.configure(f"route add {IPV4_HOSTS[0]} dev link1 mtu lock 1280")
+    path.drop_icmp_and_fragments()
+    start_lone_relay(path.second)
+    publish_clip(path.second, noise_clip)
+    url = f"http://{IPV4_HOSTS[1]}:8080/live/{STREAM}.flv"
+    command = f"curl --silent --max-time 30 {url} | head --bytes 200000 | wc --bytes"
+    assert int(path.first.run_command(["sh", "-c", command])) == 200_000

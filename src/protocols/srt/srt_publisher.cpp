@@ -9,6 +9,8 @@ namespace {
 
 constexpr int max_messages_per_read = 256;
 constexpr int32_t max_sequence_number = 0x7fffffff;
+/// Message numbers have 26 bits, and restart at 1.
+constexpr int32_t max_message_number = 0x3ffffff;
 
 SRT_TRACEBSTATS get_socket_statistics(SRTSOCKET socket) {
   SRT_TRACEBSTATS statistics{};
@@ -102,10 +104,14 @@ Result<void> SrtPublisher::publish_message(ByteSpan message, const SRT_MSGCTRL& 
     last_message_time_ = std::max(last_message_time_, empty_read_time_);
   }
   is_last_message_short_ = message.size() < SRT_LIVE_DEF_PLSIZE;
-  if (control.pktseq != expected_sequence_.value_or(control.pktseq)) {
+  // Packet numbers skip if a small MSS splits messages, and a packet that libsrt's FEC filter has
+  // rebuilt lacks its message number. Only a loss interrupts both.
+  if (control.pktseq != expected_sequence_.value_or(control.pktseq) &&
+      control.msgno != expected_message_number_) {
     demuxer_.handle_loss();
   }
   expected_sequence_ = control.pktseq == max_sequence_number ? 0 : control.pktseq + 1;
+  expected_message_number_ = control.msgno % max_message_number + 1;
 
   worker_.get_statistics().received_bytes.add(static_cast<int64_t>(message.size()));
   return publish_frames(demuxer_.parse_data(message));

@@ -41,6 +41,7 @@ class SrtPublisher {
   std::unique_ptr<IngestSession> ingest_;
   TransportStreamDemuxer demuxer_;
   std::optional<int32_t> expected_sequence_;
+  int32_t expected_message_number_ = 0;
   TimePoint last_message_time_;
   TimePoint last_frame_time_;
   TimePoint empty_read_time_ = TimePoint::min();

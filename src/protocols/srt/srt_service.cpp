@@ -10,7 +10,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "base/file_descriptor.h"
-#include "base/udp_socket.h"
+#include "base/udp_address_acceptor.h"
 #include "protocols/srt/srt_publisher.h"
 #include "protocols/srt/srt_stream_id.h"
 
@@ -25,14 +25,13 @@ constexpr int64_t poll_timeout_ms = 200;
 constexpr Duration timeout_check_interval = 1s;
 constexpr Duration broken_socket_read_interval = 5ms;
 
-/// Initializes libsrt, which counts its users, and owns the listening socket and the poller.
+/// Initializes libsrt, which counts its users, and owns the listening sockets and the poller.
 class SrtListener {
  public:
   SrtListener() {
     // Its messages about refused handshakes would let any client fill the log.
     srt_setloglevel(LOG_CRIT);
     srt_startup();
-    socket = srt_create_socket();
     poller = srt_epoll_create();
   }
   SrtListener(const SrtListener&) = delete;
@@ -40,59 +39,42 @@ class SrtListener {
 
   ~SrtListener() {
     srt_epoll_release(poller);
-    srt_close(socket);
+    std::ranges::for_each(sockets, srt_close);
     srt_cleanup();
   }
 
   /// Accepted sockets inherit the options.
   template <typename Value>
   void set_option(SRT_SOCKOPT option, const Value& value) const {
-    srt_setsockflag(socket, option, &value, sizeof(value));
+    srt_setsockflag(sockets.back(), option, &value, sizeof(value));
   }
 
-  SRTSOCKET socket;
+  /// One for each local address, since libsrt replies from the address that its socket is bound to.
+  /// The last one awaits the next address.
+  std::vector<SRTSOCKET> sockets;
   int poller;
 };
+
+UdpAddressAcceptor bind_port(const std::string& address) try {
+  return UdpAddressAcceptor(get_value_or_throw(SocketAddress::resolve(address)));
+} catch (const std::runtime_error& error) {
+  throw_error("{}; set srt.listen to another address", error.what());
+}
 
 /// libsrt's sockets are not descriptors, so one thread polls them and notifies the workers, which
 /// read. A socket's id selects its worker.
 class SrtService final : public EdgeService {
  public:
   SrtService(EdgeServer& server, const SrtConfig& config)
-      : server_(server), publishers_(server.get_worker_count()) {
-    const SocketAddress address = get_value_or_throw(SocketAddress::resolve(config.address));
-    listener_.set_option(SRTO_RCVSYN, false);
-    listener_.set_option(SRTO_REUSEADDR, false);
-    listener_.set_option(SRTO_RCVLATENCY, static_cast<int32_t>(config.latency / 1ms));
-    listener_.set_option(SRTO_PEERIDLETIMEO,
-                         static_cast<int32_t>(SrtPublisher::peer_idle_timeout / 1ms));
-    if (srt_setsockflag(listener_.socket, SRTO_PASSPHRASE, config.passphrase.data(),
-                        static_cast<int>(config.passphrase.size())) == SRT_ERROR) {
-      throw_error("srt.passphrase_file holds {} characters; the limit is 79",
-                  config.passphrase.size());
-    }
-    srt_listen_callback(
-        listener_.socket,
-        [](void* service, SRTSOCKET socket, int, const sockaddr*, const char* stream_id) {
-          return static_cast<SrtService*>(service)->admit_handshake(socket, stream_id) ? 0 : -1;
-        },
-        this);
-    try {
-      udp_socket_ = bind_udp_socket(address);
-    } catch (const std::exception& error) {
-      throw_error("{}; set srt.listen to another address", error.what());
-    }
-    thread_ = std::jthread([this](const std::stop_token& stop) {
-      if (wait_for_datagram(stop)) {
-        start_listening();
-        poll_sockets(stop);
-      }
-    });
+      : server_(server),
+        config_(config),
+        acceptor_(bind_port(config.address)),
+        publishers_(server.get_worker_count()) {
+    create_listening_socket();
+    address_thread_ = std::jthread(std::bind_front(&SrtService::accept_addresses, this));
   }
 
-  [[nodiscard]] uint16_t get_port() const {
-    return SocketAddress::from_socket(udp_socket_.get_value()).get_port();
-  }
+  [[nodiscard]] uint16_t get_port() const { return acceptor_.get_port(); }
 
   void collect_metrics(MetricsSink& sink) const override {
     sink.add_gauge("srt_connections", "Open SRT connections.",
@@ -127,25 +109,47 @@ class SrtService final : public EdgeService {
     return true;
   }
 
-  /// libsrt polls a bound socket 100 times a second, which would be a third of an idle relay's CPU
-  /// time, so it gets the socket only when the first caller arrives.
-  [[nodiscard]] bool wait_for_datagram(const std::stop_token& stop) const {
-    pollfd descriptor{udp_socket_.get_value(), POLLIN, 0};
-    while (!stop.stop_requested()) {
-      if (poll(&descriptor, 1, poll_timeout_ms) > 0) {
-        return true;
-      }
+  void create_listening_socket() {
+    listener_.sockets.push_back(srt_create_socket());
+    listener_.set_option(SRTO_RCVSYN, false);
+    listener_.set_option(SRTO_REUSEADDR, false);
+    listener_.set_option(SRTO_RCVLATENCY, static_cast<int32_t>(config_.latency / 1ms));
+    listener_.set_option(SRTO_PEERIDLETIMEO,
+                         static_cast<int32_t>(SrtPublisher::peer_idle_timeout / 1ms));
+    if (srt_setsockflag(listener_.sockets.back(), SRTO_PASSPHRASE, config_.passphrase.data(),
+                        static_cast<int>(config_.passphrase.size())) == SRT_ERROR) {
+      throw_error("srt.passphrase_file holds {} characters; the limit is 79",
+                  config_.passphrase.size());
     }
-    return false;
+    srt_listen_callback(
+        listener_.sockets.back(),
+        [](void* service, SRTSOCKET socket, int, const sockaddr*, const char* stream_id) {
+          return static_cast<SrtService*>(service)->admit_handshake(socket, stream_id) ? 0 : -1;
+        },
+        this);
   }
 
-  void start_listening() const {
+  /// libsrt polls a bound socket 100 times a second, which would be a third of an idle relay's CPU
+  /// time, so it gets a socket only when the first caller of that address arrives.
+  void accept_addresses(const std::stop_token& stop) {
+    std::jthread poll_thread;
+    while (!stop.stop_requested()) {
+      for (const FileDescriptor& udp_socket : acceptor_.accept_addresses(poll_timeout_ms * 1ms)) {
+        start_listening(listener_.sockets.back(), udp_socket);
+        create_listening_socket();
+        if (!poll_thread.joinable()) {
+          poll_thread = std::jthread([this, stop] { poll_sockets(stop); });
+        }
+      }
+    }
+  }
+
+  void start_listening(SRTSOCKET socket, const FileDescriptor& udp_socket) const {
     const int events = SRT_EPOLL_IN;
     // libsrt closes the descriptor that it acquires.
-    if (srt_bind_acquire(listener_.socket, fcntl(udp_socket_.get_value(), F_DUPFD_CLOEXEC, 0)) ==
-            SRT_ERROR ||
-        srt_listen(listener_.socket, listen_backlog) == SRT_ERROR ||
-        srt_epoll_add_usock(listener_.poller, listener_.socket, &events) == SRT_ERROR) {
+    if (srt_bind_acquire(socket, fcntl(udp_socket.get_value(), F_DUPFD_CLOEXEC, 0)) == SRT_ERROR ||
+        srt_listen(socket, listen_backlog) == SRT_ERROR ||
+        srt_epoll_add_usock(listener_.poller, socket, &events) == SRT_ERROR) {
       spdlog::error("cannot accept SRT callers: {}", srt_getlasterror_str());
     }
   }
@@ -158,8 +162,8 @@ class SrtService final : public EdgeService {
       const int count =
           srt_epoll_uwait(listener_.poller, events.data(), events.size(), poll_timeout_ms);
       for (const auto& event : std::span(events).first(std::clamp<int>(count, 0, events.size()))) {
-        if (event.fd == listener_.socket) {
-          accept_connection();
+        if (srt_getsockstate(event.fd) == SRTS_LISTENING) {
+          accept_connection(event.fd);
         } else {
           // The worker subscribes again after it has read, so each socket has one pending task.
           srt_epoll_remove_usock(listener_.poller, event.fd);
@@ -173,8 +177,8 @@ class SrtService final : public EdgeService {
     }
   }
 
-  void accept_connection() {
-    const SRTSOCKET socket = srt_accept(listener_.socket, nullptr, nullptr);
+  void accept_connection(SRTSOCKET listening_socket) {
+    const SRTSOCKET socket = srt_accept(listening_socket, nullptr, nullptr);
     if (socket == SRT_INVALID_SOCK) {
       return;
     }
@@ -247,13 +251,14 @@ class SrtService final : public EdgeService {
   }
 
   EdgeServer& server_;
+  SrtConfig config_;
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<uint64_t> refused_handshake_count_ = 0;
-  FileDescriptor udp_socket_;
+  UdpAddressAcceptor acceptor_;
   SrtListener listener_;
   /// By worker index; each table belongs to its worker's thread.
   std::vector<PublisherTable> publishers_;
-  std::jthread thread_;
+  std::jthread address_thread_;
 };
 
 }  // namespace
