@@ -57,7 +57,8 @@ class Direction:
         transmission_s = 8 * len(packet) / (conditions.rate_mbps * 1e6)
         self.queue_end_s = max(self.queue_end_s, now_s) + transmission_s
         if self.generator.uniform(0, 100) >= conditions.loss_percent:
-            delay_ms = conditions.round_trip_ms / 2 + self.generator.uniform(0, conditions.jitter_ms)
+            jitter_ms = self.generator.uniform(0, conditions.jitter_ms)
+            delay_ms = conditions.round_trip_ms / 2 + jitter_ms
             self.packets.append((self.queue_end_s + delay_ms / 1000, packet))
 
     def deliver_packets(self, now_s: float) -> float:

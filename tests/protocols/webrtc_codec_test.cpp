@@ -60,7 +60,7 @@ TEST(SdpTest, AnswersEachFormOfExtmap) {
   const std::string uri = " http://www.webrtc.org/experiments/rtp-hdrext/playout-delay";
   for (const std::string anchor : {"a=mid:0", "a=setup"}) {
     const auto create_answer = [&](const std::string& line) {
-      return answer_edited_offer(PeerRole::viewer, anchor, line + "\r\n" + anchor);
+      return answer_edited_offer(PeerRole::viewer, anchor, fmt::format("{}\r\n{}", line, anchor));
     };
     EXPECT_THAT(create_answer("a=extmap:6/recvonly" + uri), HasSubstr("a=extmap:6/sendonly" + uri));
     for (const std::string& line : {"a=extmap:6/sendrecv" + uri, "a=extmap:6 " + uri + " ",
@@ -93,6 +93,7 @@ TEST(H264ProfileTest, SelectsStreamProfileOrNearestCapableOne) {
   const auto select_profile = [](const std::vector<std::string>& offered,
                                  const std::string& record) {
     std::vector<RtpFormat> formats;
+    formats.reserve(offered.size());
     for (const std::string& profile : offered) {
       formats.push_back(
           {.parameters = "profile-level-id=" + profile + ";level-asymmetry-allowed=1"});
