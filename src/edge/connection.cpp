@@ -21,6 +21,8 @@ constexpr size_t max_congested_batch_bytes = 32 << 10;
 
 /// Enough for a frame of the maximum size.
 constexpr int max_coalesced_read_count = max_frame_payload_bytes / ConnectionBuffers::read_bytes;
+/// With this many replies behind a full socket, the client's requests are not read.
+constexpr size_t max_unread_reply_count = 256;
 /// How long a closing connection waits for the peer's end of stream after its own.
 constexpr Duration linger_timeout = 3s;
 
@@ -53,7 +55,17 @@ void Connection::start_reading(const HandlerFactory& create_handler) {
   }
 }
 
+void Connection::allow_media_input() {
+  accepts_media_ = true;
+  RequestReader::unlink();
+  if (std::exchange(is_throttled_, false) || has_unread_replies_) {
+    has_unread_replies_ = false;
+    select_events();
+  }
+}
+
 void Connection::allow_read_coalescing() {
+  allow_media_input();
   // Posted, because the coalescer may be the handler's caller.
   boost::asio::post(worker_.io_context_, [self = shared_from_this()] {
     if (!self->CoalescedReader::is_linked()) {
@@ -66,8 +78,13 @@ void Connection::set_coalesced(bool is_coalesced) {
   // Empties the socket under the rule for arrival times that applied while it filled.
   read_coalesced_input();
   is_read_coalesced_ = is_coalesced;
+  select_events();
+}
+
+void Connection::select_events() {
   if (state_ != State::closed) {
-    worker_.poller_.select_events(socket_.get_value(), *this, !is_coalesced,
+    worker_.poller_.select_events(socket_.get_value(), *this,
+                                  !is_read_coalesced_ && !is_throttled_ && !has_unread_replies_,
                                   is_waiting_for_writability_);
   }
 }
@@ -78,17 +95,32 @@ void Connection::read_coalesced_input() {
 }
 
 void Connection::handle_readable() {
-  if (read_input()) {
+  if (accepts_media_ ? read_input() : !worker_.request_scheduler_.try_read_requests(*this)) {
     worker_.has_unread_input_ = true;
   }
 }
 
-bool Connection::read_input() {
+bool Connection::read_requests() {
+  const bool has_more_input = read_input(RequestReader::max_read_bytes);
+  if (is_waiting_for_writability_ && messages_.size() >= max_unread_reply_count) {
+    has_unread_replies_ = true;
+    select_events();
+  }
+  return has_more_input && !has_unread_replies_ && !accepts_media_;
+}
+
+void Connection::set_throttled(bool is_throttled) {
+  worker_.statistics_.throttled_connections.add(is_throttled ? 1 : 0);
+  is_throttled_ = is_throttled;
+  select_events();
+}
+
+bool Connection::read_input(size_t max_byte_count) {
   if (state_ == State::closed) {
     return false;
   }
   Bytes& buffer = worker_.buffers_.input;
-  iovec vector{buffer.data(), buffer.size()};
+  iovec vector{buffer.data(), max_byte_count};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
   msghdr message{.msg_iov = &vector,
                  .msg_iovlen = 1,
@@ -108,7 +140,7 @@ bool Connection::read_input() {
       handler_->handle_data(ByteSpan(buffer).first(size), arrival_time);
     }
   }
-  const bool is_buffer_full = std::cmp_equal(size, buffer.size());
+  const bool is_buffer_full = std::cmp_equal(size, max_byte_count);
   if (!is_buffer_full) {
     drained_time_ = now;
   }
@@ -229,6 +261,10 @@ bool Connection::write_messages() {
     }
     messages_ = {std::make_move_iterator(message), std::make_move_iterator(messages_.end())};
   }
+  if (has_unread_replies_ && messages_.empty()) {
+    has_unread_replies_ = false;
+    select_events();
+  }
   return has_written_everything();
 }
 
@@ -300,7 +336,7 @@ void Connection::set_waiting_for_writability(bool is_waiting) {
   // The kernel signals writability below half of this limit; 0 restores its default.
   const int limit = is_waiting ? 2 * SocketWriter::congested_unsent_bytes : 0;
   setsockopt(socket_.get_value(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limit, sizeof(limit));
-  worker_.poller_.select_events(socket_.get_value(), *this, !is_read_coalesced_, is_waiting);
+  select_events();
 }
 
 void Connection::set_timer(Duration delay) {
@@ -364,14 +400,25 @@ void Connection::notify_status_change(const EdgeStatus& status) {
   }
 }
 
-std::string Connection::get_peer_address() {
+std::optional<SocketAddress> Connection::find_peer_address() const {
   sockaddr_in6 storage{};
   socklen_t size = sizeof(storage);
   auto* address = reinterpret_cast<sockaddr*>(&storage);
   if (getpeername(socket_.get_value(), address, &size) != 0) {
-    return "a disconnected peer";
+    return std::nullopt;
   }
-  return SocketAddress(address, size).to_string();
+  return SocketAddress(address, size);
+}
+
+std::string Connection::get_peer_address() {
+  return find_peer_address().transform(&SocketAddress::to_string).value_or("a disconnected peer");
+}
+
+ClientKey Connection::get_client_key() {
+  if (!client_key_) {
+    client_key_ = find_peer_address().transform(compute_client_key).value_or(ClientKey{});
+  }
+  return *client_key_;
 }
 
 }  // namespace zephyr

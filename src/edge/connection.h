@@ -10,6 +10,7 @@
 
 #include "base/tls_session.h"
 #include "edge/read_coalescer.h"
+#include "edge/request_scheduler.h"
 #include "edge/socket_poller.h"
 #include "edge/socket_writer.h"
 #include "edge/write_scheduler.h"
@@ -42,6 +43,7 @@ using HandlerFactory = std::function<std::unique_ptr<ConnectionHandler>(Connecti
 class Connection final : public WriteTarget,
                          private SocketListener,
                          private CoalescedReader,
+                         private RequestReader,
                          public std::enable_shared_from_this<Connection> {
  public:
   /// A connection with more unwritten bytes or messages from `send_bytes` is closed.
@@ -65,14 +67,19 @@ class Connection final : public WriteTarget,
   void set_timer(Duration delay);
   void cancel_timer();
 
+  void allow_media_input() override;
   /// Lets a busy worker read this connection less often, and so several frames at a time. The
   /// arrival time is then that of the previous read. For publishers that need no prompt replies.
+  /// Implies `allow_media_input`.
   void allow_read_coalescing();
 
   /// Stops all calls to the handler and discards unwritten bytes.
   void close_socket();
   /// Stops all calls to the handler, and closes once the peer has the bytes from `send_bytes`.
   void close_after_sending();
+
+  void close_target(const std::string& /*reason*/) override { close_socket(); }
+  [[nodiscard]] ClientKey get_client_key() override;
 
   void notify_status_change(const EdgeStatus& status);
   void flush_output(TimePoint now) override;
@@ -96,8 +103,12 @@ class Connection final : public WriteTarget,
   void handle_writable() override;
   void set_coalesced(bool is_coalesced) override;
   void read_coalesced_input() override;
-  /// Returns true if the read filled the buffer.
-  bool read_input();
+  bool read_requests() override;
+  void set_throttled(bool is_throttled) override;
+  /// Returns true if the read took `max_byte_count`.
+  bool read_input(size_t max_byte_count = ConnectionBuffers::read_bytes);
+  void select_events();
+  [[nodiscard]] std::optional<SocketAddress> find_peer_address() const;
   void handle_ciphertext(ByteSpan ciphertext, TimePoint arrival_time);
   TimePoint compute_arrival_time(const msghdr& message, TimePoint now);
   void start_timer(Duration delay, bool closes_connection);
@@ -116,6 +127,8 @@ class Connection final : public WriteTarget,
   FileDescriptor socket_;
   State state_ = State::open;
   bool is_waiting_for_writability_ = false;
+  /// No request is read until the client has read the replies to earlier ones.
+  bool has_unread_replies_ = false;
   std::unique_ptr<TlsSession> tls_;
   size_t message_bytes_ = 0;
   SocketWriter writer_;
@@ -128,6 +141,9 @@ class Connection final : public WriteTarget,
   /// When a read last emptied the socket.
   TimePoint drained_time_ = TimePoint::min();
   TimePoint last_arrival_time_ = TimePoint::min();
+  std::optional<ClientKey> client_key_;
+  bool accepts_media_ = false;
+  bool is_throttled_ = false;
   bool is_read_coalesced_ = false;
   bool is_message_flush_pending_ = false;
 };

@@ -29,6 +29,9 @@ struct EdgeConfig {
   size_t max_connection_count = 100'000;
   size_t max_viewer_count = 200'000;
   size_t max_publisher_count = 100'000;
+  /// Streams without a publisher that viewers wait for; see `ViewerQuota`. Each takes about 5 KiB,
+  /// and this many take 7% of the core thread.
+  size_t max_waiting_stream_count = 30'000;
 
   /// For a client to complete its protocol's handshake and send its first request.
   Duration handshake_timeout = 10s;

@@ -26,8 +26,8 @@ EdgeServer::EdgeServer(EdgeConfig config, const Clock& clock,
     : config_(std::move(config)), buffered_events_(config_.worker_count) {
   assert(config_.worker_count > 0);
   for (size_t index = 0; index < config_.worker_count; ++index) {
-    workers_.push_back(
-        std::make_unique<Worker>(static_cast<WorkerIndex>(index), config_, clock, notify_core));
+    workers_.push_back(std::make_unique<Worker>(static_cast<WorkerIndex>(index), config_,
+                                                shared_state_, clock, notify_core));
   }
 }
 

@@ -11,6 +11,7 @@
 #include "base/metrics.h"
 #include "edge/connection.h"
 #include "edge/edge_config.h"
+#include "edge/shared_edge_state.h"
 
 namespace zephyr {
 
@@ -90,6 +91,7 @@ class EdgeServer {
   void dispatch_connection(bool uses_tls, int descriptor, const HandlerFactory& create_handler);
 
   EdgeConfig config_;
+  SharedEdgeState shared_state_;
   std::atomic<TlsContext> tls_context_{config_.tls_context};
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<std::unique_ptr<Listener>> listeners_;

@@ -25,6 +25,7 @@ struct EdgeStatistics {
   Statistic viewers;
   Statistic publishers;
   Statistic streams;
+  Statistic waiting_streams;
   Statistic utilization_permille;
   Statistic write_delay_us;
   Statistic read_interval_us;
@@ -42,11 +43,13 @@ struct EdgeStatistics {
   Statistic congestion_events;
   Statistic refused_connections;
   Statistic refused_viewers;
+  Statistic evicted_viewers;
   Statistic refused_publishers;
   Statistic protocol_errors;
   Statistic skipped_messages;
   Statistic backlog_overflows;
   Statistic paused_reads;
+  Statistic throttled_connections;
   Statistic refused_keyframe_requests;
   /// Written by the core thread.
   Statistic dropped_events;

@@ -56,7 +56,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// Adapters call `Worker::open_subscription`. `target` and `encoder` outlive the subscription.
   Subscription(LiveStream& stream, WriteTarget& target, ViewerEncoder& encoder,
                const SubscriptionOptions& options, TimePoint now);
-  ~Subscription();
+  virtual ~Subscription();
   Subscription(const Subscription&) = delete;
   Subscription& operator=(const Subscription&) = delete;
 

@@ -13,9 +13,12 @@
 namespace zephyr {
 namespace {
 
-/// The event loop alternates between at most this many I/O handlers and this long of writing.
-constexpr int max_handlers_per_iteration = 256;
+/// The event loop alternates between this long of I/O handlers, and this long of writing.
+constexpr Duration max_handler_time_per_iteration = 1ms;
 constexpr Duration max_write_time_per_iteration = 1ms;
+
+/// While the `WatchPacer` holds commands, the worker runs at least this often.
+constexpr Duration watch_poll_interval = 2ms;
 
 /// The worker stops reading its sockets while this many commands wait for the core.
 constexpr size_t max_queued_command_count = 100'000;
@@ -39,14 +42,19 @@ Duration get_thread_cpu_time() {
 
 }  // namespace
 
-Worker::Worker(WorkerIndex index, const EdgeConfig& config, const Clock& clock,
-               std::function<void()> notify_core)
+Worker::Worker(WorkerIndex index, const EdgeConfig& config, SharedEdgeState& shared_state,
+               const Clock& clock, std::function<void()> notify_core)
     : index_(index),
       config_(config),
       clock_(clock),
       notify_core_(std::move(notify_core)),
       scheduler_(config),
-      streams_(statistics_, [this](EdgeCommand command) { send_command(std::move(command)); }) {}
+      request_scheduler_(clock),
+      viewer_quota_(config, statistics_, shared_state.waiting_stream_count),
+      watch_pacer_(shared_state.watch_refill_time,
+                   std::bind_front(&ViewerQuota::has_waiting_player, &viewer_quota_),
+                   std::bind_front(&Worker::send_command, this)),
+      streams_(statistics_, std::bind_front(&WatchPacer::submit_command, &watch_pacer_)) {}
 
 Worker::~Worker() {
   stop_thread();
@@ -119,11 +127,7 @@ void Worker::run_event_loop() {
   run_maintenance();
   while (!io_context_.stopped()) {
     const TimePoint start_time = record_activity();
-    int handler_count = 0;
-    while (handler_count < max_handlers_per_iteration && io_context_.poll_one() > 0) {
-      ++handler_count;
-    }
-    has_unread_input_ = handler_count == max_handlers_per_iteration;
+    run_handlers(start_time + max_handler_time_per_iteration);
     read_sockets();
     send_buffered_commands();
     if (!is_core_backlogged()) {
@@ -137,6 +141,13 @@ void Worker::run_event_loop() {
   }
 }
 
+void Worker::run_handlers(TimePoint end_time) {
+  has_unread_input_ = false;
+  while (!has_unread_input_ && io_context_.poll_one() > 0) {
+    has_unread_input_ = get_time() >= end_time;
+  }
+}
+
 void Worker::read_sockets() {
   if (is_core_backlogged()) {
     statistics_.paused_reads.add();
@@ -146,12 +157,14 @@ void Worker::read_sockets() {
   if (poller_.dispatch_events()) {
     has_unread_input_ = true;
   }
+  request_scheduler_.serve_backlogs();
   read_coalescer_.advance_time(get_time(), scheduler_.get_delay());
   scheduler_.set_read_interval(read_coalescer_.get_interval());
 }
 
 void Worker::send_buffered_commands() {
   streams_.report_changes();
+  watch_pacer_.send_due_commands(get_time());
   exchanged_message_count_ += buffered_commands_.size();
   if (!buffered_commands_.empty() && commands_.push_all(buffered_commands_)) {
     notify_core_();
@@ -173,10 +186,12 @@ void Worker::wait_for_work(TimePoint iteration_start) {
     return;
   }
   poller_.request_wakeup();
-  if (const TimePoint wakeup = std::min(flush_time, streams_.get_next_wakeup());
-      wakeup < flush_timer_time_) {
-    flush_timer_time_ = wakeup;
-    flush_timer_.expires_after(wakeup - now);
+  const TimePoint wakeup_time =
+      std::min({flush_time, streams_.get_next_wakeup(), request_scheduler_.get_next_wakeup(),
+                watch_pacer_.has_queued_commands() ? now + watch_poll_interval : never});
+  if (wakeup_time < flush_timer_time_) {
+    flush_timer_time_ = wakeup_time;
+    flush_timer_.expires_after(std::max(wakeup_time, now) - now);
     flush_timer_.async_wait([this](boost::system::error_code error) {
       if (!error) {
         flush_timer_time_ = never;
@@ -234,7 +249,7 @@ void Worker::handle_event(CoreEvent& event, TimePoint now) {
           }
         } else if constexpr (std::is_same_v<Event, StreamStateChanged>) {
           if (LiveStream* stream = streams_.find_stream(content.stream)) {
-            stream->set_state(content, now);
+            handle_stream_state(*stream, content, now);
           }
         } else if constexpr (std::is_same_v<Event, ConnectivityChanged>) {
           status_.is_isolated = content.is_isolated;
@@ -249,6 +264,15 @@ void Worker::handle_event(CoreEvent& event, TimePoint now) {
       event);
 }
 
+void Worker::handle_stream_state(LiveStream& stream, const StreamStateChanged& state,
+                                 TimePoint now) {
+  stream.set_state(state, now);
+  watch_pacer_.handle_stream_state(state.stream, state.state);
+  if (has_publisher(state.state)) {
+    viewer_quota_.handle_stream_start(state.stream);
+  }
+}
+
 void Worker::notify_status_change() {
   for (const auto& [key, connection] : connections_) {
     connection->notify_status_change(status_);
@@ -259,13 +283,17 @@ size_t Worker::count_viewer_connections() const {
   return std::min(statistics_.viewers.get(), statistics_.connections.get());
 }
 
-Result<void> Worker::check_admission(const Statistic& count, size_t edge_limit) const {
+Result<void> Worker::check_availability() const {
   if (status_.is_draining) {
     return make_error("this edge is draining; connect to another edge");
   }
   if (is_core_saturated_ || overload_detector_.is_overloaded(count_viewer_connections())) {
     return make_error("this edge is at its CPU limit; connect to another edge");
   }
+  return {};
+}
+
+Result<void> Worker::check_limit(const Statistic& count, size_t edge_limit) const {
   if (static_cast<size_t>(count.get()) >= get_share(edge_limit)) {
     return make_error("this edge is at its limit of {}; connect to another edge", edge_limit);
   }
@@ -333,10 +361,25 @@ std::string Worker::create_replay_grant(const StreamName& name, std::string_view
       credential, name, {TokenScope::replay, expiry, segments.back().id.generation});
 }
 
-Result<std::unique_ptr<Subscription>> Worker::open_subscription(
-    WriteTarget& target, const StreamName& name, ViewerEncoder& encoder,
-    const SubscriptionOptions& options) {
-  if (auto admission = check_admission(statistics_.viewers, config_.max_viewer_count); !admission) {
+Result<void> Worker::admit_viewer(WriteTarget& target, const StreamName& name) {
+  if (Result<void> availability = check_availability(); !availability) {
+    return availability;
+  }
+  if (Result<void> limit = check_limit(statistics_.viewers, config_.max_viewer_count);
+      !limit && !viewer_quota_.try_reserve_viewer(target)) {
+    return limit;
+  }
+  return streams_.find_stream(name.get_id()) == nullptr
+             ? viewer_quota_.reserve_waiting_stream(target)
+             : Result<void>();
+}
+
+Result<std::unique_ptr<Subscription>> Worker::open_subscription(WriteTarget& target,
+                                                                const StreamName& name,
+                                                                ViewerEncoder& encoder,
+                                                                const SubscriptionOptions& options,
+                                                                EvictionHandler evict) {
+  if (const Result<void> admission = admit_viewer(target, name); !admission) {
     statistics_.refused_viewers.add();
     return std::unexpected(admission.error());
   }
@@ -344,7 +387,14 @@ Result<std::unique_ptr<Subscription>> Worker::open_subscription(
   if (!stream) {
     return std::unexpected(stream.error());
   }
-  return std::make_unique<Subscription>(**stream, target, encoder, options, get_time());
+  return viewer_quota_.create_subscription(**stream, target, encoder, options, std::move(evict),
+                                           get_time());
+}
+
+void Worker::restart_subscription(std::unique_ptr<Subscription>& subscription, WriteTarget& target,
+                                  ViewerEncoder& encoder) {
+  subscription = viewer_quota_.create_subscription(subscription->get_stream(), target, encoder, {},
+                                                   nullptr, get_time());
 }
 
 std::expected<std::unique_ptr<Publication>, PublisherClosed> Worker::open_publication(
@@ -364,9 +414,11 @@ std::expected<std::unique_ptr<Publication>, PublisherClosed> Worker::open_public
   if (!authorization && !is_resume_only) {
     return refuse(CloseReason::rejected, authorization.error().message);
   }
-  if (const auto admission = check_admission(statistics_.publishers, config_.max_publisher_count);
-      !admission) {
-    return refuse(CloseReason::unavailable, admission.error().message);
+  for (const Result<void>& admission :
+       {check_availability(), check_limit(statistics_.publishers, config_.max_publisher_count)}) {
+    if (!admission) {
+      return refuse(CloseReason::unavailable, admission.error().message);
+    }
   }
   return std::make_unique<Publication>(*this, PublisherId{allocate_id()}, name, listener,
                                        is_resume_only);
@@ -441,7 +493,9 @@ void Worker::sample_utilization(TimePoint now) {
   statistics_.utilization_permille.set(static_cast<int64_t>(utilization_ * 1000));
   statistics_.write_delay_us.set(scheduler_.get_delay().count());
   statistics_.read_interval_us.set(read_coalescer_.get_interval().count());
-  statistics_.is_full.set(check_admission(statistics_.viewers, config_.max_viewer_count) ? 0 : 1);
+  const bool has_room = check_limit(statistics_.viewers, config_.max_viewer_count) ||
+                        viewer_quota_.has_evictable_viewer();
+  statistics_.is_full.set(check_availability() && has_room ? 0 : 1);
 }
 
 TimePoint Worker::record_activity() {

@@ -15,6 +15,9 @@
 #include "edge/overload_detector.h"
 #include "edge/pause_detector.h"
 #include "edge/publication.h"
+#include "edge/shared_edge_state.h"
+#include "edge/viewer_quota.h"
+#include "edge/watch_pacer.h"
 
 namespace zephyr {
 
@@ -26,8 +29,8 @@ class Worker {
  public:
   static constexpr Duration play_grant_lifetime = 3min;
 
-  Worker(WorkerIndex index, const EdgeConfig& config, const Clock& clock,
-         std::function<void()> notify_core);
+  Worker(WorkerIndex index, const EdgeConfig& config, SharedEdgeState& shared_state,
+         const Clock& clock, std::function<void()> notify_core);
   ~Worker();
 
   /// Adapters call this before `open_subscription`.
@@ -51,11 +54,16 @@ class Worker {
                                                 std::span<const SegmentInfo> segments) const;
 
   /// Adds a viewer to `target`, usually a `Connection`. The stream need not be live yet. Fails if
-  /// the edge is full or draining. `encoder` outlives the subscription.
+  /// the edge is full or draining. `encoder` outlives the subscription. If the viewer is
+  /// evicted, `evict` is called, or without it `WriteTarget::close_target`.
   Result<std::unique_ptr<Subscription>> open_subscription(WriteTarget& target,
                                                           const StreamName& name,
                                                           ViewerEncoder& encoder,
-                                                          const SubscriptionOptions& options = {});
+                                                          const SubscriptionOptions& options = {},
+                                                          EvictionHandler evict = nullptr);
+  /// Replaces `subscription` by one that starts anew. The viewer stays admitted.
+  void restart_subscription(std::unique_ptr<Subscription>& subscription, WriteTarget& target,
+                            ViewerEncoder& encoder);
 
   /// Verifies `token`. The error's reason is `rejected` for an invalid token, and `unavailable`
   /// if the edge is full or draining. `listener` outlives the publication.
@@ -98,6 +106,7 @@ class Worker {
   void post_drain();
 
   void run_event_loop();
+  void run_handlers(TimePoint end_time);
   void read_sockets();
   void flush_due_targets();
   void wait_for_work(TimePoint iteration_start);
@@ -110,8 +119,11 @@ class Worker {
   void sample_utilization(TimePoint now);
   /// An upper bound.
   [[nodiscard]] size_t count_viewer_connections() const;
-  /// Explains why a client is refused, if it is.
-  [[nodiscard]] Result<void> check_admission(const Statistic& count, size_t edge_limit) const;
+  /// These explain why a client is refused, if it is.
+  [[nodiscard]] Result<void> check_availability() const;
+  [[nodiscard]] Result<void> check_limit(const Statistic& count, size_t edge_limit) const;
+  Result<void> admit_viewer(WriteTarget& target, const StreamName& name);
+  void handle_stream_state(LiveStream& stream, const StreamStateChanged& state, TimePoint now);
   Result<void> count_viewer_refusal(Result<void> authorization);
   void notify_status_change();
   void send_command(EdgeCommand command) { buffered_commands_.push_back(std::move(command)); }
@@ -142,6 +154,9 @@ class Worker {
 
   WriteScheduler scheduler_;
   ReadCoalescer read_coalescer_;
+  RequestScheduler request_scheduler_;
+  ViewerQuota viewer_quota_;
+  WatchPacer watch_pacer_;
   StreamTable streams_;
   absl::flat_hash_map<PublisherId, Publication*> publications_;
   absl::flat_hash_map<RequestId, std::function<void(CoreEvent&)>> requests_;

@@ -3,6 +3,7 @@
 #include <boost/intrusive/list.hpp>
 #include <map>
 
+#include "edge/client_key.h"
 #include "edge/edge_config.h"
 #include "edge/subscription.h"
 
@@ -20,10 +21,20 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   /// Called by the scheduler. Implementations call `collect_output`.
   virtual void flush_output(TimePoint now) = 0;
 
+  /// Ends the transport and its subscriptions, from a later event loop iteration.
+  virtual void close_target(const std::string& /*reason*/) {}
+  /// Exempts the transport of an authorized publisher from the limits of the `RequestScheduler`.
+  virtual void allow_media_input() {}
+  /// Never changes.
+  [[nodiscard]] virtual ClientKey get_client_key() { return {}; }
+
   /// Queues `subscription` for the next flush, which occurs no later than `time`.
   void add_ready_subscription(Subscription& subscription, TimePoint time);
 
   [[nodiscard]] const WriteScheduler& get_scheduler() const { return scheduler_; }
+
+  /// Maintained by `ViewerQuota`.
+  size_t subscription_count = 0;
 
  protected:
   /// Encodes the ready subscriptions' frames, round-robin, until `output` holds `max_byte_count`.

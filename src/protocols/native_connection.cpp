@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "edge/client_log.h"
 #include "protocols/native_session.h"
 
 namespace zephyr {
@@ -31,8 +32,9 @@ class NativeHandler final : public ConnectionHandler {
     has_received_data_ = true;
     const bool had_handshake = session_.has_completed_handshake();
     if (const Result<void> result = session_.handle_bytes(data, arrival_time); !result) {
-      spdlog::info("closing native client {}: {}", connection_.get_peer_address(),
-                   result.error().message);
+      connection_.get_worker().get_statistics().protocol_errors.add();
+      spdlog::log(select_client_log_level(session_.has_published()), "closing native client {}: {}",
+                  connection_.get_peer_address(), result.error().message);
       connection_.close_after_sending();
     } else if (!had_handshake && session_.has_completed_handshake()) {
       connection_.set_timer(client_silence_period);

@@ -13,8 +13,9 @@ constexpr size_t max_control_bytes = size_t{16} << 10;
 constexpr size_t max_channel_count = 4096;
 constexpr size_t max_request_count = 64;
 /// While a client is sending, it hears from the edge this often: its pings may be queued behind a
-/// large frame.
+/// large frame or a burst of requests.
 constexpr Duration heartbeat_interval = 50ms;
+constexpr size_t min_request_burst_bytes = RequestReader::max_read_bytes / 2;
 constexpr Duration play_grant_renewal_interval = Worker::play_grant_lifetime / 3;
 /// At one ping in 4 s, this visits `max_channel_count` channels in about one renewal interval.
 constexpr size_t max_renewals_per_ping = 256;
@@ -63,6 +64,8 @@ class NativeSession::PublisherChannel final : public PublicationListener {
   }
 
   void handle_claim_accepted(const ClaimAccepted& event) override {
+    session_.has_published_ = true;
+    session_.target_.allow_media_input();
     EdgeMessage message;
     to_proto(event.epoch, message.mutable_accepted()->mutable_epoch());
     message.mutable_accepted()->set_is_recording(event.is_recording);
@@ -105,20 +108,28 @@ NativeSession::NativeSession(Worker& worker, WriteTarget& target, NativeCarrier&
 NativeSession::~NativeSession() = default;
 
 Result<void> NativeSession::handle_bytes(ByteSpan bytes, TimePoint arrival_time) {
+  const bool is_sending = !publishers_.empty() || bytes.size() >= min_request_burst_bytes;
   while (!bytes.empty()) {
+    const size_t input_size = bytes.size();
     const Result<std::optional<NativeMessage>> message = reader_.read_message(bytes);
     Result<void> result;
     if (!message) {
       result = std::unexpected(message.error());
     } else if (message->has_value()) {
+      partial_message_bytes_ = 0;
       result = handle_message(**message, arrival_time);
+    } else if (partial_message_bytes_ += input_size;
+               partial_message_bytes_ > max_control_bytes + sizeof(NativeHeader) &&
+               !has_published_) {
+      result = make_error("a message exceeds {} bytes before any publisher's acceptance",
+                          max_control_bytes);
     }
     if (!result) {
       send_closed(connection_channel, CloseReason::rejected, result.error().message);
       return result;
     }
   }
-  if (!publishers_.empty() && worker_.get_time() - last_status_time_ >= heartbeat_interval) {
+  if (is_sending && worker_.get_time() - last_status_time_ >= heartbeat_interval) {
     send_status();
   }
   return {};
@@ -264,7 +275,10 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
     options.lacks_first_keyframe = request.lacks_first_keyframe();
   }
   auto viewer = std::make_unique<NativeViewerChannel>(carrier_, channel);
-  auto subscription = worker_.open_subscription(target_, *name, *viewer, options);
+  auto subscription = worker_.open_subscription(
+      target_, *name, *viewer, options, [this, channel](const std::string& reason) {
+        send_closed(channel, CloseReason::unavailable, reason);
+      });
   if (!subscription) {
     return make_refusal(CloseReason::unavailable, subscription.error().message);
   }

@@ -20,6 +20,8 @@ class NativeSession {
   void handle_status_change() { send_status(); }
 
   [[nodiscard]] bool has_completed_handshake() const { return has_completed_handshake_; }
+  /// A publisher has been accepted on this connection, so media may arrive.
+  [[nodiscard]] bool has_published() const { return has_published_; }
 
  private:
   class PublisherChannel;
@@ -61,7 +63,9 @@ class NativeSession {
   NativeCarrier& carrier_;
   bool is_tls_;
   NativeMessageReader reader_;
+  size_t partial_message_bytes_ = 0;
   bool has_completed_handshake_ = false;
+  bool has_published_ = false;
   TimePoint last_status_time_;
   ChannelId last_opened_channel_ = connection_channel;
 

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "edge/client_log.h"
 #include "protocols/flv_demuxer.h"
 #include "protocols/ingest_session.h"
 #include "protocols/ingest_time_estimator.h"
@@ -329,8 +330,7 @@ class RtmpConnection final : public ConnectionHandler {
     if (!connection_.is_open()) {
       return;
     }
-    // Only authorized publishers reach the default log level, so other clients cannot flood it.
-    spdlog::log(ingest_ ? spdlog::level::info : spdlog::level::debug,
+    spdlog::log(select_client_log_level(ingest_ != nullptr),
                 "closing the RTMP connection of {}: {}: {}", connection_.get_peer_address(), code,
                 description);
     connection_.send_bytes(serialize_rtmp_status(rtmp_media_stream_id, "error", code, description));

@@ -270,6 +270,8 @@ void read_edge(TomlTable table, EdgeConfig& edge) {
   edge.write_delay = table.find_number("write_delay_ms", 0, 400).transform(from_milliseconds);
   assign_if_present(edge.max_connection_count, table.find_integer("max_connections", 1, max_count));
   assign_if_present(edge.max_viewer_count, table.find_integer("max_viewers", 1, max_count));
+  assign_if_present(edge.max_waiting_stream_count,
+                    table.find_integer("max_waiting_streams", 1, max_count));
   assign_if_present(edge.max_publisher_count, table.find_integer("max_publishers", 1, max_count));
   table.reject_unknown_keys();
 }

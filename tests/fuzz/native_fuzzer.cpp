@@ -27,7 +27,8 @@ void run_fuzz_input(ByteSpan input) {
   const EdgeConfig config{
       .authorize_publisher = [](const StreamName&, std::string_view) { return Result<void>(); }};
   const Clock clock;
-  Worker worker(0, config, clock, [] {});
+  SharedEdgeState shared_state;
+  Worker worker(0, config, shared_state, clock, [] {});
   DiscardingCarrier carrier(worker.get_write_scheduler());
   NativeSession session(worker, carrier, carrier);
   std::vector<Bytes> reads = split_into_chunks(input);

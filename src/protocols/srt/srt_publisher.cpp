@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "edge/client_log.h"
+
 namespace zephyr {
 namespace {
 
@@ -146,7 +148,8 @@ void SrtPublisher::close_connection(std::string_view reason, bool ends_stream) {
   }
   if (handle_close_) {
     // SRT's shutdown message has no field for a reason.
-    spdlog::info("closing the SRT connection of stream {}: {}", stream_name_, reason);
+    spdlog::log(select_client_log_level(/*is_authorized_publisher=*/true),
+                "closing the SRT connection of stream {}: {}", stream_name_, reason);
     std::exchange(handle_close_, nullptr)();
   }
 }

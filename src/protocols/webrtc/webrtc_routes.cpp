@@ -33,11 +33,13 @@ std::optional<HttpResponse> start_session(WebrtcEndpoint& endpoint, PeerRole rol
   if (endpoint.is_full()) {
     return make_unavailable_response(exchange, "this edge is at its limit of WebRTC sessions");
   }
-  WebrtcRequest request{name, std::move(*offer),
+  WebrtcRequest request{name,
+                        std::move(*offer),
                         fmt::format("/live/{}/{}", name.get_text(), get_protocol_name(role)),
                         endpoint.get_context().candidates.select_candidates(
                             std::string(http_request[boost::beast::http::field::host])),
-                        create_http_responder(exchange)};
+                        create_http_responder(exchange),
+                        exchange.get_connection().get_client_key()};
   if (role == PeerRole::viewer) {
     const Result<void> result = start_whep_session(endpoint, std::move(request));
     return result ? std::nullopt

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "edge/client_log.h"
 #include "protocols/webrtc/stun.h"
 
 namespace zephyr {
@@ -152,11 +153,9 @@ void WebrtcSession::close_session(std::string reason, HttpStatus status) {
   if (is_closed()) {
     return;
   }
-  // Only authorized publishers reach the default log level, so other clients cannot flood it.
   const bool is_publisher = request_.offer.role == PeerRole::publisher;
-  spdlog::log(is_publisher ? spdlog::level::info : spdlog::level::debug,
-              "closing a {} session of stream {}: {}", is_publisher ? "WHIP" : "WHEP",
-              request_.name.get_text(), reason);
+  spdlog::log(select_client_log_level(is_publisher), "closing a {} session of stream {}: {}",
+              is_publisher ? "WHIP" : "WHEP", request_.name.get_text(), reason);
   expiry_time_ = get_worker().get_time() + (is_answered() ? linger_time : Duration::zero());
   if (!is_answered()) {
     endpoint_.get_statistics().refused_offers.add();

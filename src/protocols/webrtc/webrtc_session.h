@@ -17,6 +17,7 @@ struct WebrtcRequest {
   std::vector<HostPort> candidates;
   /// Completes the offer's HTTP request.
   HttpResponder respond;
+  ClientKey client_key{};
 };
 
 /// The ICE-lite, DTLS and SRTP state of one WHIP or WHEP peer, on its worker's thread.

@@ -36,11 +36,11 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
 
  private:
   void handle_connected() override {
-    // The viewer was admitted with its offer, so this bypasses the worker's admission check.
-    subscription_ = std::make_unique<Subscription>(subscription_->get_stream(),
-                                                   static_cast<WriteTarget&>(*this), sender_,
-                                                   SubscriptionOptions{}, get_worker().get_time());
+    get_worker().restart_subscription(subscription_, *this, sender_);
   }
+
+  void close_target(const std::string& reason) override { close_session(reason); }
+  [[nodiscard]] ClientKey get_client_key() override { return get_request().client_key; }
 
   void flush_output(TimePoint now) override {
     if (is_connected() && !is_closed()) {

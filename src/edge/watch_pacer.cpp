@@ -1,0 +1,105 @@
+#include "edge/watch_pacer.h"
+
+namespace zephyr {
+
+WatchPacer::WatchPacer(std::atomic<TimePoint>& edge_refill_time,
+                       std::function<bool(StreamId)> has_player,
+                       std::function<void(EdgeCommand)> send_command)
+    : edge_refill_time_(edge_refill_time),
+      has_player_(std::move(has_player)),
+      send_command_(std::move(send_command)) {}
+
+void WatchPacer::submit_command(EdgeCommand command) {
+  if (auto* count = std::get_if<SetViewerCount>(&command)) {
+    submit_viewer_count(std::move(*count));
+    return;
+  }
+  const auto* request = std::get_if<RequestKeyframe>(&command);
+  const auto entry = request != nullptr ? watches_.find(request->stream) : watches_.end();
+  if (entry == watches_.end()) {
+    send_command_(std::move(command));
+    return;
+  }
+  entry->second.has_queued_keyframe_request = true;
+  enqueue_watch(entry->second);
+}
+
+void WatchPacer::submit_viewer_count(SetViewerCount command) {
+  const StreamId stream = command.name.get_id();
+  Watch& watch = watches_[stream];
+  if (command.viewer_count == 0) {
+    if (watch.is_started) {
+      send_command_(std::move(command));
+    }
+    watches_.erase(stream);
+    return;
+  }
+  command.has_resumed_viewer |= watch.queued_count && watch.queued_count->has_resumed_viewer;
+  watch.stream = stream;
+  watch.queued_count = std::move(command);
+  enqueue_watch(watch);
+}
+
+void WatchPacer::enqueue_watch(Watch& watch) {
+  if (watch.has_publisher) {
+    send_queued_commands(watch);
+  } else if (!watch.is_started && !watch.is_in_player_queue && has_player_(watch.stream)) {
+    watch.unlink();
+    watch.is_in_player_queue = true;
+    player_queue_.push_back(watch);
+  } else if (!watch.is_linked()) {
+    bulk_queue_.push_back(watch);
+  }
+}
+
+void WatchPacer::handle_stream_state(StreamId stream, StreamState state) {
+  const auto entry = watches_.find(stream);
+  if (entry == watches_.end()) {
+    return;
+  }
+  Watch& watch = entry->second;
+  watch.has_publisher = has_publisher(state);
+  if (watch.has_publisher) {
+    refund_count_ += std::exchange(watch.is_refundable, false) ? 1 : 0;
+    send_queued_commands(watch);
+  }
+}
+
+void WatchPacer::send_queued_commands(Watch& watch) {
+  watch.unlink();
+  watch.is_started = true;
+  if (watch.queued_count) {
+    send_command_(*std::exchange(watch.queued_count, std::nullopt));
+  }
+  if (std::exchange(watch.has_queued_keyframe_request, false)) {
+    send_command_(RequestKeyframe{watch.stream});
+  }
+}
+
+void WatchPacer::send_due_commands(TimePoint now) {
+  if (refund_count_ > 0) {
+    try_charge_budget(-std::exchange(refund_count_, 0), Duration::max(), now);
+  }
+  drain_queue(player_queue_, player_burst_count, now);
+  drain_queue(bulk_queue_, bulk_burst_count, now);
+}
+
+void WatchPacer::drain_queue(WatchQueue& queue, int burst_count, TimePoint now) {
+  while (!queue.empty() && try_charge_budget(1, burst_count * watch_interval, now)) {
+    queue.front().is_refundable = true;
+    send_queued_commands(queue.front());
+  }
+}
+
+bool WatchPacer::try_charge_budget(int count, Duration max_debt, TimePoint now) {
+  TimePoint refill_time = edge_refill_time_.load();
+  while (std::max(refill_time, now) - now < max_debt) {
+    if (edge_refill_time_.compare_exchange_weak(
+            refill_time, std::max(refill_time, now) + count * watch_interval)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,120 @@
+"""One client's requests cost a bounded share of an edge, and never lock out other viewers."""
+
+import contextlib
+import socket
+import urllib.request
+
+import pytest
+from http_tools import read_metrics
+from native_client import NativeClient, encode_control, native
+
+CHANNEL_LIMIT = 4096
+WAITING_STREAM_LIMIT = 30_000
+
+
+def read_metric(relay, name):
+    return read_metrics(relay.get_http_url("admin"))[name]
+
+
+def open_flv_request(relay, name, source_host="127.0.0.1"):
+    """Return the response's status and its socket."""
+    host, port = relay.get_address("HTTP").split(":")
+    connection = socket.create_connection((host, int(port)), 30, (source_host, 0))
+    connection.sendall(f"GET /live/{name}.flv HTTP/1.1\r\n\r\n".encode())
+    return int(connection.recv(4096).split()[1]), connection
+
+
+def assert_plays(relay, name):
+    with urllib.request.urlopen(f"{relay.get_http_url()}/live/{name}.flv", timeout=30) as response:
+        assert len(response.read(2000)) == 2000
+
+
+def test_nonexistent_names_are_bounded_and_spare_viewers(start_relay, publish_stream):
+    """Every client has the same address, as behind a carrier's NAT."""
+    relay = start_relay()
+    early_viewer = NativeClient(relay.get_address("native"))
+    early_viewer.subscribe_to_streams(["later"])
+    clients = [NativeClient(relay.get_address("native")) for _ in range(50)]
+    for client_index, client in enumerate(clients):
+        client.subscribe_to_streams(f"x{client_index}-{index}" for index in range(CHANNEL_LIMIT))
+        client.count_closed_channels()
+        for other in (early_viewer, *clients[:client_index]):
+            other.socket.sendall(encode_control(0, native.PING))
+    publish_stream(relay.create_publish_url("show"))
+    assert_plays(relay, "show")
+    assert read_metric(relay, "edge_streams") <= 1.5 * WAITING_STREAM_LIMIT
+    assert early_viewer.count_closed_channels() == 0
+    publish_stream(relay.create_publish_url("later"))
+    early_viewer.receive_reply(None)
+
+
+@pytest.mark.parametrize("name", ["show", "nonexistent"])
+def test_repeated_subscriptions_give_way_at_viewer_limit(start_relay, publish_stream, name):
+    relay = start_relay("edge.workers=1", "edge.max_viewers=100")
+    publish_stream(relay.create_publish_url("show"))
+    client = NativeClient(relay.get_address("native"))
+    client.subscribe_to_streams([name] * 150)
+    assert client.count_closed_channels() >= 50
+    assert_plays(relay, "show")
+    assert b"holds the most" in client.receive_reply(native.CLOSED).get_bytes(2)
+
+
+def test_http_flood_gives_way_but_waiting_audience_stays(start_relay, publish_stream):
+    relay = start_relay("edge.workers=1", "edge.max_viewers=100")
+    audience = [open_flv_request(relay, "celebrity") for _ in range(60)]
+    audience.append(open_flv_request(relay, "friend", source_host="127.0.0.2"))
+    flood = [open_flv_request(relay, f"x{index}") for index in range(100)]
+    publish_stream(relay.create_publish_url("show"))
+    assert_plays(relay, "show")
+    assert flood[0][1].recv(1) == b""
+    for name in ("celebrity", "friend"):
+        publish_stream(relay.create_publish_url(name))
+    for status, connection in audience:
+        assert (status, connection.recv(3)) == (200, b"FLV")
+
+
+def test_unread_replies_stop_the_reading_of_requests(start_relay):
+    relay = start_relay()
+    client = NativeClient(relay.get_address("native"))
+    ping = encode_control(0, native.PING)
+    client.socket.settimeout(2)
+    sent_size = 0
+    with pytest.raises(TimeoutError):
+        while sent_size < 100 << 20:
+            sent_size += client.socket.send((ping * 10_000)[sent_size % len(ping):])
+    client.socket.settimeout(30)
+    # The client is not closed, and gets every reply once it reads.
+    for _ in range(sent_size // len(ping)):
+        client.receive_reply(native.PONG)
+
+
+def test_media_without_a_publisher_is_not_buffered(start_relay):
+    client = NativeClient(start_relay().get_address("native"))
+    client.socket.sendall(native.HEADER.pack(native.SEGMENT, 1, 30 << 20) + bytes(20_000))
+    assert b"before any publisher" in client.receive_reply(native.CLOSED).get_bytes(2)
+
+
+def test_bad_requests_do_not_fill_the_log(start_relay):
+    relay = start_relay()
+    line_count = relay.read_log().count("\n")
+    for listener in ("native", "RTMP", "HTTP"):
+        host, port = relay.get_address(listener).split(":")
+        for _ in range(100):
+            with socket.create_connection((host, int(port)), 30) as connection:
+                connection.sendall(b"\xff" * 20 + b"\r\n\r\n")
+                with contextlib.suppress(ConnectionResetError):
+                    connection.makefile("rb").read()
+    assert relay.read_log().count("\n") - line_count < 10
+
+    token = relay.create_token("show").encode()
+    for _ in range(200):
+        client = NativeClient(relay.get_address("native"))
+        client.open_channel(native.REQUEST_TICKET, b"show", token)
+        ticket = client.receive_reply(native.TICKET).get_bytes(1)
+        client.send_control(native.CLAIM, b"show", token, ticket, 1)
+        client.receive_reply(native.ACCEPTED)
+        client.socket.sendall(b"\xff" * 20)
+        client.receive_reply(native.CLOSED)
+        client.close()
+    assert 50 <= relay.read_log().count("closing native client") < 200
+    assert "the rest of them are omitted" in relay.read_log()

@@ -1,0 +1,145 @@
+#include "edge/viewer_quota.h"
+
+#include <random>
+
+#include "edge/virtual_worker.h"
+
+namespace zephyr {
+namespace {
+
+class Client final : public WriteTarget, public ViewerEncoder {
+ public:
+  Client(WriteScheduler& scheduler, uint64_t address) : WriteTarget(scheduler), key_{address} {}
+
+  void flush_output(TimePoint /*now*/) override {}
+  void write_frame(const StreamFrame& /*frame*/, OutputBatch& /*output*/) override {}
+  void write_gap(const Gap& /*gap*/, OutputBatch& /*output*/) override {}
+  ClientKey get_client_key() override { return key_; }
+
+  std::map<int, std::unique_ptr<Subscription>> subscriptions;
+
+ private:
+  ClientKey key_;
+};
+
+class ViewerQuotaTest : public testing::Test {
+ protected:
+  Client& add_client(uint64_t address) { return clients_.emplace_back(worker_.scheduler, address); }
+
+  /// Admits as `Worker::open_subscription` does below the limit of viewers.
+  bool try_subscribe(Client& client, const std::string& text) {
+    const StreamName name = *StreamName::parse(text);
+    if (worker_.table.find_stream(name.get_id()) == nullptr &&
+        !quota_.reserve_waiting_stream(client)) {
+      return false;
+    }
+    const int id = ++last_id_;
+    client.subscriptions[id] = quota_.create_subscription(
+        **worker_.table.open_stream(name), client, client, {},
+        [&client, id](const std::string& /*reason*/) { client.subscriptions.erase(id); },
+        worker_.now);
+    worker_.table.report_changes();
+    return true;
+  }
+
+  void subscribe_to_new_names(Client& client, int count) {
+    for (int index = 0; index < count; ++index) {
+      try_subscribe(client, fmt::format("name-{}", ++last_id_));
+    }
+  }
+
+  VirtualWorker worker_;
+  EdgeConfig config_{.max_waiting_stream_count = 100};
+  std::atomic<size_t> waiting_count_ = 0;
+  ViewerQuota quota_{config_, worker_.statistics, waiting_count_};
+  std::deque<Client> clients_;
+  int last_id_ = 0;
+};
+
+TEST_F(ViewerQuotaTest, SharesWaitingStreamsAmongAddressesAndThenConnections) {
+  Client& first = add_client(1);
+  Client& second = add_client(1);
+  Client& other_address = add_client(2);
+  for (Client* client : {&first, &second, &other_address}) {
+    subscribe_to_new_names(*client, 500);
+  }
+  EXPECT_NEAR(first.subscriptions.size(), 25, 1);
+  EXPECT_NEAR(second.subscriptions.size(), 25, 1);
+  EXPECT_NEAR(other_address.subscriptions.size(), 50, 1);
+  EXPECT_EQ(waiting_count_, 100);
+}
+
+TEST_F(ViewerQuotaTest, KeepsAudienceAndOtherAddressesDuringFloodOfConnections) {
+  for (int index = 0; index < 1000; ++index) {
+    ASSERT_TRUE(try_subscribe(add_client(1), "celebrity"));
+  }
+  subscribe_to_new_names(add_client(2), 1);
+  for (int index = 0; index < 1000; ++index) {
+    subscribe_to_new_names(add_client(1), 1);
+  }
+  for (size_t index = 0; index <= 1000; ++index) {
+    EXPECT_EQ(clients_[index].subscriptions.size(), 1) << index;
+  }
+  EXPECT_EQ(clients_.back().subscriptions.size(), 1);
+  EXPECT_EQ(waiting_count_, 100);
+}
+
+TEST_F(ViewerQuotaTest, FullEdgeEvictsBulkSubscriptionsButNoAudience) {
+  for (int index = 0; index < 50; ++index) {
+    try_subscribe(add_client(1), "celebrity");
+  }
+  Client& bulk = add_client(1);
+  for (int index = 0; index < 6; ++index) {
+    try_subscribe(bulk, "celebrity");
+  }
+  EXPECT_FALSE(quota_.try_reserve_viewer(bulk));
+  EXPECT_TRUE(quota_.try_reserve_viewer(add_client(1)));
+  EXPECT_TRUE(quota_.try_reserve_viewer(add_client(2)));
+  EXPECT_FALSE(quota_.try_reserve_viewer(add_client(3)));
+  EXPECT_EQ(bulk.subscriptions.size(), ViewerQuota::max_player_subscription_count);
+}
+
+TEST_F(ViewerQuotaTest, StartedStreamIsNoLongerCharged) {
+  try_subscribe(add_client(1), "show");
+  EXPECT_EQ(waiting_count_, 1);
+  quota_.handle_stream_start(StreamName::parse("show")->get_id());
+  EXPECT_EQ(waiting_count_, 0);
+}
+
+TEST_F(ViewerQuotaTest, RandomOperationsLeaveNoState) {
+  std::mt19937 random(1);
+  for (uint64_t index = 0; index < 40; ++index) {
+    add_client(index % 3);
+  }
+  for (int step = 0; step < 20'000; ++step) {
+    Client& client = clients_[random() % (1 + random() % clients_.size())];
+    const std::string name = fmt::format("name-{}", random() % (1 + random() % 400));
+    if (const uint32_t choice = random() % 20; choice < 15) {
+      try_subscribe(client, name);
+    } else if (choice < 17 && !client.subscriptions.empty()) {
+      client.subscriptions.erase(client.subscriptions.begin());
+    } else if (choice < 19) {
+      quota_.try_reserve_viewer(client);
+    } else {
+      quota_.handle_stream_start(StreamName::parse(name)->get_id());
+    }
+  }
+  EXPECT_GT(worker_.statistics.evicted_viewers.get(), 1000);
+  clients_.clear();
+  EXPECT_EQ(waiting_count_, 0);
+  EXPECT_EQ(worker_.statistics.waiting_streams.get(), 0);
+  EXPECT_FALSE(quota_.has_evictable_viewer());
+}
+
+TEST(ClientKeyTest, GroupsIpv6PrefixAndMappedIpv4) {
+  const auto compute_key = [](std::string_view text) {
+    return compute_client_key(*SocketAddress::resolve(text));
+  };
+  EXPECT_EQ(compute_key("[2001:db8::1]:1"), compute_key("[2001:db8::2:2]:2"));
+  EXPECT_NE(compute_key("[2001:db8::1]:1"), compute_key("[2001:db8:0:1::1]:1"));
+  EXPECT_EQ(compute_key("[::ffff:192.0.2.1]:1"), compute_key("192.0.2.1:2"));
+  EXPECT_NE(compute_key("[::ffff:192.0.2.1]:1"), compute_key("[::ffff:192.0.2.2]:1"));
+}
+
+}  // namespace
+}  // namespace zephyr
