@@ -17,6 +17,9 @@ namespace zephyr {
 
 enum class TokenScope : uint8_t { publish, play, replay };
 
+/// The name under which `zephyr init` writes the signing key.
+inline constexpr std::string_view token_key_file_name = "token.key";
+
 /// The default signing key. It does not reveal the cluster secret.
 Bytes derive_token_key(ByteSpan cluster_secret);
 

@@ -2,6 +2,7 @@
 #include "base/publish_token.h"
 #include "base/secret_file.h"
 #include "cli/command_registry.h"
+#include "relay/token_key_source.h"
 
 namespace zephyr {
 namespace {
@@ -18,7 +19,7 @@ void define_token_command(CLI::App& command) {
   const auto options = std::make_shared<TokenOptions>();
   CLI::Option_group& keys = *command.add_option_group("Key");
   keys.add_option("--state-dir", options->state_directory,
-                  "Directory with cluster.secret: of `zephyr up`, or a relay's data directory");
+                  "Directory of `zephyr init` or `zephyr up`, or a relay's data directory");
   keys.add_option("--key-file", options->key_file, "One of the relay's auth.token_key_files");
   keys.require_option(1);
   CLI::Option_group& scopes = *command.add_option_group("Scope");
@@ -36,7 +37,7 @@ void define_token_command(CLI::App& command) {
                              : !replay_option->empty() ? TokenScope::replay
                                                        : TokenScope::publish;
     const StreamName name = get_value_or_throw(StreamName::parse(options->stream_name));
-    const Bytes key = options->key_file.empty() ? read_token_key(options->state_directory)
+    const Bytes key = options->key_file.empty() ? find_token_key(options->state_directory)
                                                 : read_secret_file(options->key_file);
     const WallTime expiry = Clock().get_wall_time() + std::chrono::seconds(options->lifetime_s);
     fmt::print("{}\n", create_token(key, scope, name, expiry));

@@ -52,6 +52,7 @@ void handle_signals(stream_descriptor& signals, std::function<void(uint32_t)> ha
 std::optional<SiteIds> run_relay(const RelayArguments& arguments,
                                  const FileDescriptor& signal_descriptor) {
   const RelayConfig config = load_relay_config(arguments);
+  record_token_key_source(arguments.data_directory, config.token_key_source);
   if (arguments.site_ids) {
     write_site_id_file(arguments.data_directory, collect_site_ids(config.topology));
   }

@@ -146,7 +146,12 @@ void read_node(TomlTable table, const RelayArguments& arguments, RelayConfig& co
     config.topology.sites = {{.name = "local", .region = "local", .nodes = {{"127.0.0.1:0"}}}};
     ensure_secret_file(secret_file);
   }
+<<<<<<< HEAD
   config.cluster_secret = read_cluster_secret_file(secret_file);
+=======
+  config.cluster_secret = read_secret_file(secret_file);
+  config.token_key_source = {secret_file, /*is_cluster_secret=*/true};
+>>>>>>> 93307df (Let zephyr token find the key of any data directory)
 }
 
 void read_auth(TomlTable table, RelayConfig& config) {
@@ -159,6 +164,9 @@ void read_auth(TomlTable table, RelayConfig& config) {
     for (const std::string& file : *files) {
       std::ranges::move(read_token_key_file(resolve_path(table, "token_key_files", file)),
                         std::back_inserter(policy.keys));
+    }
+    if (!files->empty()) {
+      config.token_key_source = {resolve_path(table, "token_key_files", files->front())};
     }
   } else {
     policy.keys = {derive_token_key(config.cluster_secret)};

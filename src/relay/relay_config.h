@@ -13,6 +13,7 @@
 #include "relay/admin/webhook_sender.h"
 #include "relay/core/node_core.h"
 #include "relay/relay_settings.h"
+#include "relay/token_key_source.h"
 #include "storage/segment_log.h"
 
 namespace zephyr {
@@ -47,6 +48,7 @@ struct RelayConfig {
   NodeId node;
   Bytes cluster_secret;
   TokenPolicy token_policy;
+  TokenKeySource token_key_source;
 
   SocketAddress backbone_address;
   ClientListenerConfig listeners;

@@ -3,6 +3,7 @@
 import base64
 import hmac
 import json
+import signal
 import subprocess
 import time
 
@@ -38,6 +39,26 @@ def test_claims_are_enforced_with_their_cause(start_relay, tmp_path):
         token = sign_token(key, {"sub": STREAM, "scope": "play"} | claims)
         status, body = fetch_url(f"{relay.get_http_url()}/live/{STREAM}/whep?token={token}", "POST")
         assert (status, cause in body.decode()) == (expected_status, True), claims
+
+
+def test_token_command_finds_the_key_of_a_data_directory(
+    zephyr_binary, start_cluster, start_relay, wait_until, tmp_path
+):
+    def is_token_valid(data_directory, http_url):
+        command = [zephyr_binary, "token", "--state-dir", data_directory, "--play", STREAM]
+        token = subprocess.check_output(command, text=True).strip()
+        return fetch_url(f"{http_url}/live/{STREAM}.flv?token={token}", "HEAD")[0] == 200
+
+    cluster = start_cluster("small", "--set", "auth.anonymous_play=false")
+    assert is_token_valid(cluster.state_directory / "sin-0/data", cluster.get_node("fra")["http_url"])
+
+    relay = start_relay("auth.anonymous_play=false")
+    (tmp_path / "next.key").write_text("n" * 32)
+    config = tmp_path / "relay.toml"
+    config.write_text(config.read_text().replace("token.key", "next.key"))
+    relay.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "reloaded" in relay.read_log())
+    assert is_token_valid(tmp_path / "data", relay.get_http_url())
 
 
 def test_expired_token_resumes_only_a_running_broadcast(start_relay, wait_until, tmp_path):
