@@ -1,7 +1,7 @@
 # Bundles the TypeScript sources and embeds the result, with the static files, in a library.
 find_program(ESBUILD esbuild REQUIRED)
-file(GLOB script_sources CONFIGURE_DEPENDS zephyr.ts client/*.ts player/*.ts pages/*.ts
-     dashboard/*.ts)
+file(GLOB script_sources CONFIGURE_DEPENDS zephyr.ts client/*.ts player/*.ts player/h264/*.ts
+     pages/*.ts dashboard/*.ts)
 file(GLOB static_assets CONFIGURE_DEPENDS pages/*.html pages/*.css pages/*.svg dashboard/*.html
      dashboard/*.css dashboard/*.svg)
 

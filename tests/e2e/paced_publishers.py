@@ -4,6 +4,7 @@ import ctypes
 import dataclasses
 import socket
 import struct
+import threading
 import time
 import urllib.parse
 
@@ -98,11 +99,13 @@ class RtmpPublisher:
         body = encode_amf_string(name) + struct.pack(">Bd", 0, 0) + arguments
         self.send_tag(Tag(COMMAND, 0, body))
 
-    def send_tags(self, tags):
-        """Send each tag at its timestamp, counted from that of the first."""
+    def send_tags(self, tags, stop_event=None):
+        """Send each tag at its timestamp, counted from that of the first, until `stop_event`."""
+        stop_event = stop_event or threading.Event()
         origin_time = time.monotonic() - tags[0].time_ms / 1000
         for tag in tags:
-            time.sleep(max(0, origin_time + tag.time_ms / 1000 - time.monotonic()))
+            if stop_event.wait(origin_time + tag.time_ms / 1000 - time.monotonic()):
+                return
             self.send_tag(tag)
 
 

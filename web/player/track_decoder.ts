@@ -19,13 +19,18 @@ export class TrackDecoder<Decoder extends VideoDecoder | AudioDecoder> {
 
   constructor(private readonly options: TrackDecoderOptions<Decoder>) {}
 
-  /** Returns the decoder for the next frame, or nothing if that must wait for a keyframe. */
-  acquireDecoder(track: TrackConfiguration, isKeyframe: boolean): Decoder | undefined {
-    if (
+  /** True if `acquireDecoder` would return the current decoder. */
+  canContinue(track: TrackConfiguration, isKeyframe: boolean): boolean {
+    return (
       this.decoder?.state === "configured" &&
       this.decoder.decodeQueueSize < (isKeyframe ? MAX_QUEUE_SIZE_AT_KEYFRAME : MAX_QUEUE_SIZE) &&
       isSameConfiguration(track, this.track)
-    ) {
+    );
+  }
+
+  /** Returns the decoder for the next frame, or nothing if that must wait for a keyframe. */
+  acquireDecoder(track: TrackConfiguration, isKeyframe: boolean): Decoder | undefined {
+    if (this.canContinue(track, isKeyframe)) {
       return this.decoder;
     }
     this.close();

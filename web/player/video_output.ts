@@ -1,6 +1,8 @@
 import type { Frame, TrackConfiguration } from "../client/messages";
 import { FRAME_DEADLINE_MS } from "../client/viewer";
 import { createVideoDecoderConfig } from "./decoder_config";
+import { isIdrPicture } from "./h264/headers";
+import { H264Recovery, type VideoChunk } from "./h264/recovery";
 import { TrackDecoder } from "./track_decoder";
 
 /** Frames wait encoded until this long before they are due: hardware decoders have few buffers. */
@@ -24,6 +26,7 @@ interface QueuedFrame {
   frame: Frame;
   track: TrackConfiguration;
   dueTimeMs: number;
+  followsGap: boolean;
 }
 
 /** Decodes video frames and draws each at its due time. */
@@ -34,6 +37,9 @@ export class VideoOutput {
   /** By timestamp. A picture without an entry is not drawn. */
   private readonly ingestTimesMs = new Map<number, number>();
   private readonly decoder: TrackDecoder<VideoDecoder>;
+  /** Set from a start at a recovery point until the next IDR picture. */
+  private recovery?: H264Recovery;
+  private hasGap = false;
 
   constructor(
     private readonly canvas: HTMLCanvasElement,
@@ -52,8 +58,14 @@ export class VideoOutput {
 
   /** `dueTimeMs` corresponds to the frame's decode time. */
   queueFrame(frame: Frame, track: TrackConfiguration, dueTimeMs: number): void {
-    this.frames.push({ frame, track, dueTimeMs });
+    this.frames.push({ frame, track, dueTimeMs, followsGap: this.hasGap });
+    this.hasGap = false;
     this.decodeDueFrames(performance.now());
+  }
+
+  /** Frames are missing before the next one. */
+  recordGap(): void {
+    this.hasGap = true;
   }
 
   /** Draws the newest picture that is due, and discards the earlier ones. */
@@ -87,18 +99,36 @@ export class VideoOutput {
     const dueCount =
       this.frames.findLastIndex(({ dueTimeMs }) => dueTimeMs - DECODE_LEAD_MS <= nowMs) + 1;
     const count = Math.max(dueCount, this.frames.length - MAX_QUEUED_FRAME_COUNT);
-    for (const { frame, track, dueTimeMs } of this.frames.splice(0, count)) {
+    for (const queuedFrame of this.frames.splice(0, count)) {
+      const { frame, track, dueTimeMs } = queuedFrame;
       const timestamp = Math.round((dueTimeMs + frame.compositionOffsetMs) * 1000);
       this.rememberIngestTime(timestamp, frame.ingestTimeMs);
-      const type = frame.isKeyframe ? "key" : "delta";
       try {
-        this.decoder
-          .acquireDecoder(track, frame.isKeyframe)
-          ?.decode(new EncodedVideoChunk({ type, timestamp, data: frame.payload }));
+        for (const { isKeyframe, ...chunk } of this.listChunks(queuedFrame, timestamp)) {
+          this.decoder
+            .acquireDecoder(track, isKeyframe)
+            ?.decode(new EncodedVideoChunk({ ...chunk, type: isKeyframe ? "key" : "delta" }));
+        }
       } catch (error) {
+        this.recovery = undefined;
         this.decoder.handleError(error as Error);
       }
     }
+  }
+
+  /** Returns what the decoder gets for a frame: its own chunk, except during a recovery. */
+  private listChunks({ frame, track, followsGap }: QueuedFrame, timestamp: number): VideoChunk[] {
+    const chunk = { isKeyframe: frame.isKeyframe, timestamp, data: frame.payload };
+    if (frame.isKeyframe) {
+      const canContinue = this.recovery?.isHolding() || this.decoder.canContinue(track, true);
+      if (track.codec !== "h264" || isIdrPicture(frame.payload, track.record)) {
+        this.recovery = undefined;
+      } else if (followsGap || !canContinue) {
+        this.decoder.close();
+        this.recovery = new H264Recovery(track.record, chunk, NEVER_PRESENTED * 1000);
+      }
+    }
+    return this.recovery?.addChunk(chunk) ?? [chunk];
   }
 
   private rememberIngestTime(timestamp: number, ingestTimeMs: number): void {

@@ -44,6 +44,14 @@ export class WebSocketPlayer {
       ...options,
       usesFastStart: options.usesFastStart ?? false,
       onDecodeOnlyFrame: this.queueDecodeOnlyFrame.bind(this),
+      onGap: (gap) => {
+        this.video.recordGap();
+        options.onGap?.(gap);
+      },
+      onUnknownGap: (gap) => {
+        this.video.recordGap();
+        options.onUnknownGap?.(gap);
+      },
       onFrame: (frame, isDecodable) => {
         this.queueFrame(frame, isDecodable);
         options.onFrame?.(frame, isDecodable);
