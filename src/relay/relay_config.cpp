@@ -146,12 +146,8 @@ void read_node(TomlTable table, const RelayArguments& arguments, RelayConfig& co
     config.topology.sites = {{.name = "local", .region = "local", .nodes = {{"127.0.0.1:0"}}}};
     ensure_secret_file(secret_file);
   }
-<<<<<<< HEAD
   config.cluster_secret = read_cluster_secret_file(secret_file);
-=======
-  config.cluster_secret = read_secret_file(secret_file);
   config.token_key_source = {secret_file, /*is_cluster_secret=*/true};
->>>>>>> 93307df (Let zephyr token find the key of any data directory)
 }
 
 void read_auth(TomlTable table, RelayConfig& config) {
