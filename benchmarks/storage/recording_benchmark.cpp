@@ -69,7 +69,7 @@ size_t append_to_log(const std::filesystem::path& directory, const SharedBytes& 
 
 double measure_megabytes_per_second(const std::filesystem::path& directory,
                                     const std::function<size_t()>& write_bytes) {
-  create_synced_directory(directory);
+  create_private_directory(directory);
   const auto start_time = std::chrono::steady_clock::now();
   const size_t byte_count = write_bytes();
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;

@@ -39,7 +39,8 @@ void write_site_id_file(const std::filesystem::path& data_directory, const SiteI
   }
   std::ostringstream text;
   text << toml::table{{"format_version", format_version}, {"sites", std::move(sites)}} << '\n';
-  write_file_atomically(data_directory / site_id_file_name, text.str());
+  write_file_atomically(data_directory / site_id_file_name, text.str(),
+                        std::filesystem::perms{0600});
 }
 
 }  // namespace zephyr
