@@ -49,6 +49,8 @@ Simulated link without an alternate path, packets of 6,250 bytes, MTU falling to
 
 No packet missed its deadline at 2 and 40 ms, and none arrived twice. At 1,232 bytes, IP bytes are 1.062 times the
 packets' bytes. At MTU 1,500 the cost is one probe per session, and up to six after an outage or two consecutive losses.
+Transit on loopback (`compare_transit.py`, 200 streams, four alternating runs on a busy machine) gave 2.90 Gbit/s per core
+(2.69-4.25) for the release and 3.05 (2.69-3.95) afterwards: no difference within that noise.
 
 ## WHEP and SRT
 
