@@ -30,6 +30,8 @@ constexpr size_t max_queued_event_count = 500'000;
 constexpr Duration maintenance_interval = OverloadDetector::sample_interval;
 static_assert(maintenance_interval < PauseDetector::min_pause_duration);
 constexpr Duration eviction_interval = 5s;
+/// The core reads `input_time_` in each iteration, and each change costs it a cache miss.
+constexpr Duration input_time_resolution = 10ms;
 
 /// A replay grant lasts for the duration of the listed segments plus this.
 constexpr Duration max_replay_pause = 24h;
@@ -130,7 +132,8 @@ void Worker::run_event_loop() {
     run_handlers(start_time + max_handler_time_per_iteration);
     read_sockets();
     send_buffered_commands();
-    if (!is_core_backlogged()) {
+    if (!is_core_backlogged() &&
+        input_time_.load(std::memory_order_relaxed) < start_time - input_time_resolution) {
       input_time_.store(start_time, std::memory_order_release);
     }
     process_events();

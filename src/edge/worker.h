@@ -180,10 +180,10 @@ class Worker {
   OverloadDetector overload_detector_;
   /// Written by the core thread.
   std::atomic<bool> is_core_saturated_ = false;
-  /// Read by the core thread; see `EdgeServer::get_input_time`.
-  std::atomic<TimePoint> input_time_ = TimePoint::min();
   bool is_stopping_ = false;
 
+  /// Read by the core thread; see `EdgeServer::get_input_time`.
+  alignas(64) std::atomic<TimePoint> input_time_ = TimePoint::min();
   std::thread thread_;
 };
 

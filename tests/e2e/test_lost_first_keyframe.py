@@ -3,6 +3,7 @@
 import contextlib
 import re
 import signal
+import time
 
 import pytest
 from display_probe import DisplayProbe, encode_marked_clip, publish_clip
@@ -11,6 +12,8 @@ from media_tools import FlvViewer
 STREAM = "southeast-asia.host"
 # These frames span more than the deadline.
 MISSED_FRAME_COUNT = 24
+# A delayed ffmpeg sends them in a burst, so the keyframe's age needs its own bound.
+MIN_KEYFRAME_AGE_S = 0.7
 # The frames of lower index have expired when the viewer reconnects.
 MIN_LIVE_FRAME_INDEX = 5
 
@@ -45,7 +48,9 @@ def kill_edge_and_take_over(cluster, clip):
     cluster.apply_fault(type="kill_site", site="lon")
     with publish_clip(clip, cluster.create_publish_url("sin", STREAM)):
         ingest_viewer.read_until_second_configuration()
+        end_time = time.monotonic() + MIN_KEYFRAME_AGE_S
         ingest_viewer.read_video_frames(MISSED_FRAME_COUNT)
+        time.sleep(max(0, end_time - time.monotonic()))
         yield
 
 

@@ -4,11 +4,14 @@ import contextlib
 import os
 import re
 import signal
+import time
 
 import pytest
 from background_viewer import BackgroundViewer
 
 STREAM = "europe.show"
+PUBLISHER_FRAME_RATE = 15
+OUTAGE_S = 3
 # Records the events of a viewer.
 START_VIEWER_SCRIPT = """
 const [stream, done] = arguments;
@@ -100,3 +103,20 @@ def test_browser_tells_silent_publisher_from_paused_relay(cluster, publisher, br
         wait_until(lambda: get_last_event() == "idle", 10, "the idle state")
         assert set(browser.execute_script("return events")) == {"overdue", "idle"}
     wait_until(lambda: get_last_event() == "flowing", 10, "the flowing state")
+
+
+@pytest.mark.usefixtures("publisher")
+def test_player_counts_no_frames_that_were_never_sent(cluster, publish_stream, browser, wait_until):
+    def read_statistic(name):
+        return "".join(browser.read_texts(f"[data-statistic={name}]"))
+
+    browser.get(f"{cluster.get_node('lon')['http_url']}/live/{STREAM}")
+    wait_until(lambda: read_statistic("arrival-delay")[:1].isdigit(), 30, "frames arrive")
+    cluster.apply_fault(type="kill_site", site="cgk")
+    time.sleep(OUTAGE_S)
+    gap_count = int(read_statistic("gaps"))
+    publish_stream(cluster.create_publish_url("fra", STREAM))
+    wait_until(lambda: int(read_statistic("gaps")) > gap_count, description="the session ends")
+    lost_frames = read_statistic("lost-frames")
+    assert int(lost_frames.rstrip("+")) < OUTAGE_S * PUBLISHER_FRAME_RATE
+    assert lost_frames.endswith("+")
