@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/frame.h"
+#include "base/media_info.h"
 #include "base/stream_name.h"
 #include "base/watermark.h"
 
@@ -182,6 +183,10 @@ struct SegmentInfo {
   uint32_t size_bytes = 0;
   /// Stores in two regions reported a copy.
   bool is_durable = false;
+  /// A holder is recording this generation or a later one, so more segments will follow.
+  bool is_stream_recording = false;
+  /// Empty if no holder has reported it.
+  std::optional<MediaInfo> media_info;
 };
 
 struct SegmentsListed {

@@ -206,6 +206,17 @@ std::string TokenVerifier::create_grant(std::string_view credential, const Strea
   return sign_claims(*key, claims);
 }
 
+std::optional<uint64_t> TokenVerifier::find_grant_generation(std::string_view credential,
+                                                             TokenScope scope) const {
+  const auto policy = get_policy();
+  Result<json> claims = read_signed_claims(credential, scope, {}, *policy);
+  if (policy->allows_anonymous(scope) || !claims ||
+      (*claims)["scope"] != get_grant_scope_name(scope) || !(*claims)["gen"].is_number_unsigned()) {
+    return std::nullopt;
+  }
+  return (*claims)["gen"].get<uint64_t>();
+}
+
 Result<void> TokenVerifier::verify_token_or_grant(std::string_view credential, TokenScope scope,
                                                   const StreamName& name, WallTime now,
                                                   uint64_t generation) const {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -73,6 +74,10 @@ class TokenVerifier {
   [[nodiscard]] Result<void> verify_token_or_grant(std::string_view credential, TokenScope scope,
                                                    const StreamName& name, WallTime now,
                                                    uint64_t generation = 0) const;
+
+  /// Returns `Grant::max_generation` if `credential`, which the caller has verified, is a grant.
+  [[nodiscard]] std::optional<uint64_t> find_grant_generation(std::string_view credential,
+                                                              TokenScope scope) const;
 
  private:
   [[nodiscard]] std::shared_ptr<const TokenPolicy> get_policy() const;

@@ -1,10 +1,12 @@
 #include <spdlog/spdlog.h>
 
+#include "base/timeline_normalizer.h"
 #include "cli/client_options.h"
 #include "cli/command_registry.h"
 #include "cli/flv_output.h"
 #include "client/replay_reader.h"
 #include "client/tcp_client.h"
+#include "wire/segment_timeline.h"
 
 namespace zephyr {
 namespace {
@@ -55,8 +57,13 @@ class ReplayCommand final : private ReplayListener {
       output_.emplace(options_.output_path);
     }
     const SegmentId& id = segment.header.id;
-    for (const MediaFrame& media : segment.frames) {
-      output_->write_frame({.epoch = {id.generation, id.start_nonce}, .media = media});
+    const Epoch epoch{id.generation, id.start_nonce};
+    if (std::exchange(epoch_, epoch) != epoch) {
+      timeline_ = TimelineNormalizer(max_recorded_pause);
+    }
+    for (MediaFrame media : segment.frames) {
+      timeline_.normalize_frame(media, TimePoint());
+      output_->write_frame({.epoch = epoch, .media = std::move(media)});
     }
   }
 
@@ -70,6 +77,9 @@ class ReplayCommand final : private ReplayListener {
   TcpClient tcp_client_;
   ReplayReader reader_;
   std::optional<FlvOutput> output_;
+  /// Of the last written segment.
+  std::optional<Epoch> epoch_;
+  TimelineNormalizer timeline_;
   uint64_t segment_count_ = 0;
   uint64_t failed_segment_count_ = 0;
 };

@@ -48,6 +48,8 @@ constexpr Description summed_statistics[] = {
      "Media messages with an unsupported codec, packet type or track."},
     {&S::backlog_overflows, "edge_backlog_overflows_total",
      "Connections closed because they did not read their replies."},
+    {&S::stalled_replays, "edge_stalled_replays_total",
+     "Connections closed because they did not read a replay while others waited for memory."},
     {&S::paused_reads, "edge_paused_reads_total",
      "Socket reads postponed because the queue to the core was full."},
     {&S::throttled_connections, "edge_throttled_connections_total",

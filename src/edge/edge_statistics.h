@@ -48,6 +48,7 @@ struct EdgeStatistics {
   Statistic protocol_errors;
   Statistic skipped_messages;
   Statistic backlog_overflows;
+  Statistic stalled_replays;
   Statistic paused_reads;
   Statistic throttled_connections;
   Statistic refused_keyframe_requests;

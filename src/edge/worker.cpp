@@ -52,6 +52,7 @@ Worker::Worker(WorkerIndex index, const EdgeConfig& config, SharedEdgeState& sha
       notify_core_(std::move(notify_core)),
       scheduler_(config),
       request_scheduler_(clock),
+      replay_queue_(io_context_, clock, shared_state.replay_memory, statistics_),
       viewer_quota_(config, statistics_, shared_state.waiting_stream_count),
       watch_pacer_(shared_state.watch_refill_time,
                    std::bind_front(&ViewerQuota::has_waiting_player, &viewer_quota_),
@@ -364,6 +365,12 @@ std::string Worker::create_replay_grant(const StreamName& name, std::string_view
       credential, name, {TokenScope::replay, expiry, segments.back().id.generation});
 }
 
+std::optional<uint64_t> Worker::find_replay_grant_generation(std::string_view credential) const {
+  return config_.token_verifier == nullptr
+             ? std::nullopt
+             : config_.token_verifier->find_grant_generation(credential, TokenScope::replay);
+}
+
 Result<void> Worker::admit_viewer(WriteTarget& target, const StreamName& name) {
   if (Result<void> availability = check_availability(); !availability) {
     return availability;
@@ -436,18 +443,28 @@ RequestHandle Worker::list_segments(
     const StreamName& name, std::function<void(Result<std::vector<SegmentInfo>>)> callback) {
   const RequestId request{allocate_id()};
   send_command(ListSegments{request, name});
-  return add_request(request, [callback = std::move(callback)](CoreEvent& event) {
-    callback(std::move(std::get<SegmentsListed>(event).segments));
-  });
+  return add_request(
+      request, [this, stream = name.get_id(), callback = std::move(callback)](CoreEvent& event) {
+        auto& segments = std::get<SegmentsListed>(event).segments;
+        if (segments) {
+          replay_queue_.record_listing(stream, *segments);
+        }
+        callback(std::move(segments));
+      });
 }
 
 RequestHandle Worker::fetch_segment(const StreamName& name, const SegmentId& id,
                                     std::function<void(Result<SharedBytes>)> callback) {
   const RequestId request{allocate_id()};
   send_command(FetchSegment{request, name, id});
-  return add_request(request, [callback = std::move(callback)](CoreEvent& event) {
-    callback(std::move(std::get<SegmentFetched>(event).bytes));
-  });
+  return add_request(
+      request, [this, stream = name.get_id(), callback = std::move(callback)](CoreEvent& event) {
+        auto& bytes = std::get<SegmentFetched>(event).bytes;
+        if (bytes) {
+          replay_queue_.record_segment_size(stream, bytes->size());
+        }
+        callback(std::move(bytes));
+      });
 }
 
 RequestHandle Worker::add_request(RequestId request, std::function<void(CoreEvent&)> callback) {

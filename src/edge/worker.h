@@ -15,6 +15,7 @@
 #include "edge/overload_detector.h"
 #include "edge/pause_detector.h"
 #include "edge/publication.h"
+#include "edge/replay_queue.h"
 #include "edge/shared_edge_state.h"
 #include "edge/viewer_quota.h"
 #include "edge/watch_pacer.h"
@@ -52,6 +53,9 @@ class Worker {
   /// and the rest of their last broadcast, after `credential` expires. Empty if none is needed.
   [[nodiscard]] std::string create_replay_grant(const StreamName& name, std::string_view credential,
                                                 std::span<const SegmentInfo> segments) const;
+  /// Returns the newest generation that an authorized `credential` covers, if it is a grant.
+  [[nodiscard]] std::optional<uint64_t> find_replay_grant_generation(
+      std::string_view credential) const;
 
   /// Adds a viewer to `target`, usually a `Connection`. The stream need not be live yet. Fails if
   /// the edge is full or draining. `encoder` outlives the subscription. If the viewer is
@@ -73,6 +77,7 @@ class Worker {
       const StreamName& name, std::string_view token, PublicationListener& listener,
       bool has_ticket = false);
 
+  /// Adapters call these from a request that `get_replay_queue` has started.
   /// `callback` runs once, in a later event loop iteration, and may destroy the handle.
   [[nodiscard]] RequestHandle list_segments(
       const StreamName& name, std::function<void(Result<std::vector<SegmentInfo>>)> callback);
@@ -90,6 +95,7 @@ class Worker {
   [[nodiscard]] const EdgeStatus& get_status() const { return status_; }
   [[nodiscard]] EdgeStatistics& get_statistics() { return statistics_; }
   [[nodiscard]] WriteScheduler& get_write_scheduler() { return scheduler_; }
+  [[nodiscard]] ReplayQueue& get_replay_queue() { return replay_queue_; }
   [[nodiscard]] boost::asio::io_context& get_io_context() { return io_context_; }
 
  private:
@@ -155,6 +161,7 @@ class Worker {
   WriteScheduler scheduler_;
   ReadCoalescer read_coalescer_;
   RequestScheduler request_scheduler_;
+  ReplayQueue replay_queue_;
   ViewerQuota viewer_quota_;
   WatchPacer watch_pacer_;
   StreamTable streams_;

@@ -7,9 +7,11 @@
 
 namespace zephyr {
 
-/// Returns a complete media playlist (RFC 8216) of `segments`, which are in id order. A new
-/// publisher start or a missing index is marked as a discontinuity. A non-empty viewer `token` is
-/// added to each URL, since players do not repeat the query of the playlist.
-std::string format_hls_playlist(std::span<const SegmentInfo> segments, std::string_view token);
+/// Returns the media playlist (RFC 8216) of `segments`, which are in id order and not empty. While
+/// the broadcast runs, the playlist has no end and omits the last HLS segment, which can still
+/// grow; the result is empty if that leaves none. A non-empty `grant` is added to each URL, since
+/// players do not repeat the query of the playlist. Fails if HLS carries none of the codecs.
+Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, bool is_running,
+                                        std::string_view grant);
 
 }  // namespace zephyr

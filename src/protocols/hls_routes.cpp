@@ -1,100 +1,284 @@
 #include "protocols/hls_routes.h"
 
+#include <absl/strings/numbers.h>
+
 #include "edge/worker.h"
+#include "protocols/hls_mp4.h"
 #include "protocols/hls_playlist.h"
 #include "protocols/hls_transport_stream.h"
 #include "protocols/http_admission.h"
+#include "protocols/url_query.h"
 #include "wire/segment_format.h"
+#include "wire/segment_timeline.h"
 
 namespace zephyr {
 namespace {
 
 using SegmentList = Result<std::vector<SegmentInfo>>;
 
-void respond_with_error(HttpExchange& exchange, HttpStatus status, const Error& error) {
-  exchange.send_response(make_text_response(status, error.message + "\n"));
+/// The joined segments, and a source for each track.
+constexpr size_t max_fetched_bytes = 3 * max_segment_bytes;
+
+HttpResponse make_error_response(HttpStatus status, const Error& error) {
+  return make_text_response(status, error.message + "\n");
+}
+
+/// The query comes first: its grant outlasts a token that a player sends with every request.
+std::string get_credential(const HttpRequest& request) {
+  return find_query_parameter(request.target(), "token").value_or(get_request_token(request));
+}
+
+/// One HTTP request for a part of a recording. The exchange owns it.
+class ReplayRequest {
+ public:
+  ReplayRequest(HttpExchange& exchange, StreamName name)
+      : exchange_(exchange),
+        worker_(exchange.get_connection().get_worker()),
+        name_(std::move(name)),
+        credential_(get_credential(exchange.get_request())) {}
+
+ protected:
+  /// Runs `start` once the edge has memory for the response; see `ReplayQueue::add_request`.
+  void enqueue_request(uint64_t generation, size_t segment_count, std::function<void()> start) {
+    if (check_http_authorization(exchange_,
+                                 worker_.authorize_replay(name_, credential_, generation))) {
+      queue_entry_ = worker_.get_replay_queue().add_request(
+          &exchange_.get_connection(), name_.get_id(), segment_count, std::move(start));
+    }
+  }
+
+  void send_response(const HttpResponse& response) {
+    exchange_.send_response(response);
+    queue_entry_.reset();
+  }
+
+  HttpExchange& exchange_;
+  Worker& worker_;
+  StreamName name_;
+  std::string credential_;
+  RequestHandle storage_request_;
+
+ private:
+  RequestHandle queue_entry_;
+};
+
+class PlaylistRequest final : public ReplayRequest {
+ public:
+  using ReplayRequest::ReplayRequest;
+
+  void start_request() {
+    if (const auto text = find_query_parameter(exchange_.get_request().target(), "generation");
+        text && !absl::SimpleAtoi(*text, &generation_.emplace())) {
+      send_response(make_error_response(HttpStatus::bad_request,
+                                        {"the query parameter \"generation\" must be an integer"}));
+      return;
+    }
+    enqueue_request(0, 0, [this] {
+      storage_request_ = worker_.list_segments(name_, [this](SegmentList segments) {
+        HttpResponse response =
+            segments ? create_response(std::move(*segments))
+                     : make_error_response(HttpStatus::service_unavailable, segments.error());
+        response.headers.emplace_back("Cache-Control", "no-cache");
+        send_response(response);
+      });
+    });
+  }
+
+ private:
+  [[nodiscard]] HttpResponse create_response(std::vector<SegmentInfo> segments) const {
+    const std::optional<uint64_t> grant_generation =
+        worker_.find_replay_grant_generation(credential_);
+    const uint64_t newest_generation = segments.empty() ? 0 : segments.back().id.generation;
+    std::erase_if(segments, [&](const SegmentInfo& segment) {
+      return segment.id.generation > grant_generation.value_or(UINT64_MAX) ||
+             segment.id.generation != generation_.value_or(segment.id.generation);
+    });
+    if (segments.empty()) {
+      return make_error_response(HttpStatus::not_found,
+                                 {fmt::format("stream {} has no recording", name_.get_text())});
+    }
+    const bool is_running =
+        segments.back().is_stream_recording && segments.back().id.generation == newest_generation;
+    // A grant is never renewed, or its holder could keep access for ever.
+    const std::string grant =
+        grant_generation ? credential_ : worker_.create_replay_grant(name_, credential_, segments);
+    const Result<std::string> playlist = format_hls_playlist(segments, is_running, grant);
+    if (!playlist) {
+      return make_error_response(HttpStatus::unprocessable_entity, playlist.error());
+    }
+    if (playlist->empty()) {
+      return make_error_response(
+          HttpStatus::not_found,
+          {fmt::format("stream {} has no complete segment yet; retry later", name_.get_text())});
+    }
+    if (is_running && !grant_generation && !grant.empty()) {
+      // Players reload the URL that they were redirected to, after the token has expired.
+      return {
+          .status = HttpStatus::found,
+          .headers = {{"Location",
+                       fmt::format("index.m3u8?{}token={}",
+                                   generation_ ? fmt::format("generation={}&", *generation_) : "",
+                                   encode_url_component(grant))}}};
+    }
+    return make_text_response(HttpStatus::ok, *playlist, "application/vnd.apple.mpegurl");
+  }
+
+  std::optional<uint64_t> generation_;
+};
+
+/// Fetches stored segments one after another, and responds with what `mux` makes of them.
+class MediaRequest final : public ReplayRequest {
+ public:
+  using Muxer = std::function<Result<Bytes>(const StoredFrames&)>;
+
+  using ReplayRequest::ReplayRequest;
+
+  void start_request(std::vector<SegmentId> ids, std::string content_type, Muxer mux) {
+    ids_ = std::move(ids);
+    content_type_ = std::move(content_type);
+    mux_ = std::move(mux);
+    enqueue_request(std::ranges::max(ids_).generation, ids_.size(), [this] { fetch_segment(); });
+  }
+
+ private:
+  void fetch_segment() {
+    storage_request_ = worker_.fetch_segment(
+        name_, ids_.back(), [this](const Result<SharedBytes>& bytes) { handle_segment(bytes); });
+  }
+
+  void handle_segment(const Result<SharedBytes>& bytes) {
+    if (!bytes) {
+      handle_failed_fetch(bytes.error());
+      return;
+    }
+    fetched_bytes_ += bytes->size();
+    Result<Segment> segment =
+        fetched_bytes_ <= max_fetched_bytes
+            ? parse_segment(*bytes)
+            : make_error("the requested segments exceed {} bytes", max_fetched_bytes);
+    if (!segment) {
+      send_media(std::unexpected(segment.error()));
+      return;
+    }
+    segments_[ids_.back()] = normalize_segment_frames(std::move(segment->frames));
+    std::erase_if(ids_, [this](const SegmentId& id) { return segments_.contains(id); });
+    if (ids_.empty()) {
+      send_media(mux_(segments_));
+    } else {
+      fetch_segment();
+    }
+  }
+
+  /// Only a complete listing can tell a segment that does not exist from one that is unreachable.
+  void handle_failed_fetch(const Error& error) {
+    segments_.clear();
+    storage_request_ = worker_.list_segments(name_, [this, error](const SegmentList& segments) {
+      const bool is_absent =
+          segments && !std::ranges::binary_search(*segments, ids_.back(), {}, &SegmentInfo::id);
+      send_response(make_error_response(
+          is_absent ? HttpStatus::not_found : HttpStatus::service_unavailable, error));
+    });
+  }
+
+  void send_media(Result<Bytes> body) {
+    segments_.clear();
+    send_response(
+        body ? HttpResponse{.content_type = content_type_,
+                            .body = SharedBytes(std::move(*body)),
+                            .headers = {{"Cache-Control", "private, max-age=3600, immutable"}}}
+             : make_error_response(HttpStatus::unprocessable_entity, body.error()));
+  }
+
+  /// Those that remain to be fetched.
+  std::vector<SegmentId> ids_;
+  std::string content_type_;
+  Muxer mux_;
+  StoredFrames segments_;
+  size_t fetched_bytes_ = 0;
+};
+
+template <typename Request>
+Request& create_request(HttpExchange& exchange, const StreamName& name) {
+  const auto request = std::make_shared<Request>(exchange, name);
+  exchange.retain_state(request);
+  return *request;
 }
 
 void serve_playlist(HttpExchange& exchange, const std::vector<std::string>& captures) {
-  const auto name = parse_http_stream_name(exchange, captures[0]);
-  Worker& worker = exchange.get_connection().get_worker();
-  const std::string token = get_request_token(exchange.get_request());
-  if (!name || !check_http_authorization(exchange, worker.authorize_replay(*name, token))) {
-    return;
+  if (const auto name = parse_http_stream_name(exchange, captures[0])) {
+    create_request<PlaylistRequest>(exchange, *name).start_request();
   }
-  const auto respond = [&exchange, &worker, token, name = *name](const SegmentList& segments) {
-    if (!segments) {
-      respond_with_error(exchange, HttpStatus::service_unavailable, segments.error());
-    } else if (segments->empty()) {
-      respond_with_error(exchange, HttpStatus::not_found,
-                         {fmt::format("stream {} has no recording", name.get_text())});
-    } else {
-      HttpResponse response = make_text_response(
-          HttpStatus::ok,
-          format_hls_playlist(*segments, worker.create_replay_grant(name, token, *segments)),
-          "application/vnd.apple.mpegurl");
-      response.headers.emplace_back("Cache-Control", "no-cache");
-      exchange.send_response(response);
-    }
-  };
-  exchange.retain_state(exchange.get_connection().get_worker().list_segments(*name, respond));
 }
 
-/// Only a complete listing can tell a segment that does not exist from one that is unreachable.
-void respond_to_failed_fetch(HttpExchange& exchange, const StreamName& name, const SegmentId& id,
-                             const Error& error) {
-  const auto respond = [&exchange, id, error](const SegmentList& segments) {
-    const bool is_absent =
-        segments && !std::ranges::binary_search(*segments, id, {}, &SegmentInfo::id);
-    respond_with_error(exchange,
-                       is_absent ? HttpStatus::not_found : HttpStatus::service_unavailable, error);
-  };
-  exchange.retain_state(exchange.get_connection().get_worker().list_segments(name, respond));
-}
-
-void respond_with_segment(HttpExchange& exchange, const SharedBytes& bytes) {
-  const auto segment = parse_segment(bytes);
-  Result<Bytes> body =
-      segment ? mux_transport_stream(segment->frames) : std::unexpected(segment.error());
-  if (!body) {
-    respond_with_error(exchange, HttpStatus::unprocessable_entity, body.error());
-    return;
-  }
-  exchange.send_response({.content_type = "video/mp2t",
-                          .body = SharedBytes(std::move(*body)),
-                          .headers = {{"Cache-Control", "private, max-age=3600, immutable"}}});
-}
-
-void serve_segment(HttpExchange& exchange, const std::vector<std::string>& captures) {
+void serve_initialization(HttpExchange& exchange, const std::vector<std::string>& captures) {
   const auto name = parse_http_stream_name(exchange, captures[0]);
   if (!name) {
     return;
   }
-  const auto id = parse_segment_id(name->get_id(), captures[1]);
-  if (!id) {
-    respond_with_error(exchange, HttpStatus::bad_request, id.error());
-    return;
-  }
-  if (!check_http_authorization(
-          exchange, exchange.get_connection().get_worker().authorize_replay(
-                        *name, get_request_token(exchange.get_request()), id->generation))) {
-    return;
-  }
-  const auto respond = [&exchange, name = *name, id = *id](const Result<SharedBytes>& bytes) {
-    if (bytes) {
-      respond_with_segment(exchange, *bytes);
-    } else {
-      respond_to_failed_fetch(exchange, name, id, bytes.error());
+  std::vector<Track> tracks;
+  std::vector<SegmentId> ids;
+  for (const Track track : all_tracks) {
+    if (const auto text =
+            find_query_parameter(exchange.get_request().target(), get_track_name(track))) {
+      const Result<SegmentId> id = parse_segment_id(name->get_id(), *text);
+      if (!id) {
+        exchange.send_response(make_error_response(HttpStatus::bad_request, id.error()));
+        return;
+      }
+      tracks.push_back(track);
+      ids.push_back(*id);
     }
+  }
+  if (ids.empty()) {
+    exchange.send_response(make_error_response(
+        HttpStatus::bad_request, {"the query names no track; use the URL from the playlist"}));
+    return;
+  }
+  const auto mux = [tracks, ids](const StoredFrames& segments) -> Result<Bytes> {
+    std::vector<MediaFrame> frames;
+    for (size_t index = 0; index < ids.size(); ++index) {
+      Result<MediaFrame> frame = find_source_frame(segments.at(ids[index]), tracks[index]);
+      if (!frame) {
+        return std::unexpected(frame.error());
+      }
+      frames.push_back(std::move(*frame));
+    }
+    return mux_mp4_initialization(frames);
   };
-  exchange.retain_state(exchange.get_connection().get_worker().fetch_segment(*name, *id, respond));
+  create_request<MediaRequest>(exchange, *name).start_request(ids, "video/mp4", mux);
+}
+
+void serve_segment(bool is_mp4, HttpExchange& exchange, const std::vector<std::string>& captures) {
+  const auto name = parse_http_stream_name(exchange, captures[0]);
+  if (!name) {
+    return;
+  }
+  const Result<SegmentId> id = parse_segment_id(name->get_id(), captures[1]);
+  const Result<HlsSegmentPlan> plan =
+      id ? parse_segment_plan(*id, exchange.get_request().target()) : std::unexpected(id.error());
+  if (!plan) {
+    exchange.send_response(make_error_response(HttpStatus::bad_request, plan.error()));
+    return;
+  }
+  const auto mux = [is_mp4, plan = *plan](const StoredFrames& segments) -> Result<Bytes> {
+    const auto tracks = build_hls_tracks(plan, segments, /*has_fixed_audio_configuration=*/is_mp4);
+    if (!tracks) {
+      return std::unexpected(tracks.error());
+    }
+    return is_mp4 ? mux_mp4_fragments(*tracks)
+                  : mux_transport_stream(interleave_for_transport_stream(*tracks));
+  };
+  create_request<MediaRequest>(exchange, *name)
+      .start_request(plan->list_segment_ids(), is_mp4 ? "video/mp4" : "video/mp2t", mux);
 }
 
 }  // namespace
 
 void add_hls_routes(HttpRouter& router) {
   router.add_route(HttpMethod::get, "/replay/*/index.m3u8", serve_playlist);
-  router.add_route(HttpMethod::get, "/replay/*/*.ts", serve_segment);
+  router.add_route(HttpMethod::get, "/replay/*/init.mp4", serve_initialization);
+  router.add_route(HttpMethod::get, "/replay/*/*.m4s", std::bind_front(serve_segment, true));
+  router.add_route(HttpMethod::get, "/replay/*/*.ts", std::bind_front(serve_segment, false));
 }
 
 }  // namespace zephyr

@@ -4,7 +4,7 @@
 
 namespace zephyr {
 
-/// Serves recordings as `/replay/STREAM/index.m3u8` and `/replay/STREAM/SEGMENT.ts`.
+/// Serves recordings as `/replay/STREAM/index.m3u8` and the URLs that it lists.
 void add_hls_routes(HttpRouter& router);
 
 }  // namespace zephyr

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "protocols/libav_codec.h"
 #include "protocols/opus_format.h"
 
 extern "C" {
@@ -20,31 +21,6 @@ constexpr int nominal_channel_count = 2;
 constexpr int nominal_samples_per_frame = 1024;
 /// Fixed, so that a track keeps its packet identifier when another one appears.
 constexpr int first_packet_identifier = 0x100;
-
-AVCodecID to_libav_codec(Codec codec) {
-  switch (codec) {
-    case Codec::h264:
-      return AV_CODEC_ID_H264;
-    case Codec::hevc:
-      return AV_CODEC_ID_HEVC;
-    case Codec::aac:
-      return AV_CODEC_ID_AAC;
-    case Codec::opus:
-      return AV_CODEC_ID_OPUS;
-    case Codec::mp3:
-      return AV_CODEC_ID_MP3;
-    default:
-      return AV_CODEC_ID_NONE;
-  }
-}
-
-template <typename Pointer>
-Pointer* check_allocation(Pointer* pointer) {
-  if (pointer == nullptr) {
-    throw std::bad_alloc();
-  }
-  return pointer;
-}
 
 Result<void> check_libav_code(int code) {
   if (code >= 0) {
@@ -65,7 +41,7 @@ class TransportStreamMuxer {
     context_->avoid_negative_ts = AVFMT_AVOID_NEG_TS_DISABLED;
     const auto append_output = [](void* opaque, uint8_t* data, int size) {
       auto& bytes = *static_cast<Bytes*>(opaque);
-      if (bytes.size() > max_transport_stream_bytes) {
+      if (bytes.size() > max_hls_segment_bytes) {
         return AVERROR(EFBIG);
       }
       bytes.insert(bytes.end(), data, data + size);
@@ -113,7 +89,7 @@ class TransportStreamMuxer {
   void add_track(Track track, Codec codec, const Bytes& record) {
     const AVCodecID codec_id = to_libav_codec(codec);
     const AVMediaType type = track == Track::video ? AVMEDIA_TYPE_VIDEO : AVMEDIA_TYPE_AUDIO;
-    if (avcodec_get_type(codec_id) != type) {
+    if (avcodec_get_type(codec_id) != type || codec == Codec::av1) {
       return;
     }
     AVStream* stream = check_allocation(avformat_new_stream(context_, nullptr));
@@ -121,10 +97,8 @@ class TransportStreamMuxer {
     AVCodecParameters& parameters = *stream->codecpar;
     parameters.codec_type = type;
     parameters.codec_id = codec_id;
-    parameters.extradata = static_cast<uint8_t*>(
-        check_allocation(av_mallocz(record.size() + AV_INPUT_BUFFER_PADDING_SIZE)));
+    parameters.extradata = copy_to_libav_buffer(record);
     parameters.extradata_size = static_cast<int>(record.size());
-    std::ranges::copy(record, parameters.extradata);
     if (track == Track::audio) {
       parameters.sample_rate = nominal_sample_rate;
       parameters.frame_size = nominal_samples_per_frame;
@@ -163,7 +137,52 @@ class TransportStreamMuxer {
   std::array<TrackState, 2> tracks_;
 };
 
+/// MPEG-TS has no negative composition offset, so such frames and those before them are decoded
+/// earlier. Presentation times do not change.
+void remove_negative_offsets(std::vector<MediaFrame>& frames) {
+  Duration bound = Duration::max();
+  for (auto frame = frames.rbegin(); frame != frames.rend(); ++frame) {
+    const Duration presentation_time = frame->decode_time + frame->composition_offset;
+    frame->decode_time = std::min({frame->decode_time, presentation_time, bound});
+    frame->composition_offset = presentation_time - frame->decode_time;
+    bound = frame->decode_time - 1ms;
+  }
+}
+
+/// Copies the configuration of the track of `frame`. Returns false if that changes nothing.
+bool merge_configuration(const MediaFrame& frame, CodecConfiguration& merged) {
+  const auto select_track = [&](auto& configuration) {
+    return frame.track == Track::video
+               ? std::tie(configuration.video_codec, configuration.video_record)
+               : std::tie(configuration.audio_codec, configuration.audio_record);
+  };
+  if (select_track(merged) == select_track(*frame.configuration)) {
+    return false;
+  }
+  select_track(merged) = select_track(*frame.configuration);
+  return true;
+}
+
 }  // namespace
+
+std::vector<MediaFrame> interleave_for_transport_stream(TrackMap<HlsTrack> tracks) {
+  remove_negative_offsets(tracks.video.frames);
+  std::vector<MediaFrame> frames;
+  std::ranges::merge(tracks.video.frames, tracks.audio.frames, std::back_inserter(frames), {},
+                     &MediaFrame::decode_time, &MediaFrame::decode_time);
+  CodecConfiguration configuration;
+  for (const Track track : all_tracks) {
+    if (!tracks[track].frames.empty()) {
+      merge_configuration(tracks[track].frames.front(), configuration);
+    }
+  }
+  for (MediaFrame& frame : frames) {
+    frame.configuration = merge_configuration(frame, configuration) || &frame == frames.data()
+                              ? std::make_shared<const CodecConfiguration>(configuration)
+                              : nullptr;
+  }
+  return frames;
+}
 
 Result<Bytes> mux_transport_stream(std::span<const MediaFrame> frames) {
   Bytes output;
@@ -177,9 +196,9 @@ Result<Bytes> mux_transport_stream(std::span<const MediaFrame> frames) {
     });
     if (auto result = TransportStreamMuxer(configuration, output).write_frames({first, last});
         !result) {
-      return output.size() > max_transport_stream_bytes
+      return output.size() > max_hls_segment_bytes
                  ? make_error("the segment exceeds {} bytes as MPEG-TS; use `zephyr replay`",
-                              max_transport_stream_bytes)
+                              max_hls_segment_bytes)
                  : std::unexpected(result.error());
     }
     first = last;

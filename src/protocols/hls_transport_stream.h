@@ -1,19 +1,14 @@
 #pragma once
 
-#include <span>
-
-#include "base/error.h"
-#include "base/frame.h"
+#include "protocols/hls_segment_builder.h"
 
 namespace zephyr {
 
-/// Twice the largest segment. The muxer repeats the parameter sets at every keyframe and pads every
-/// frame, so a segment of tiny frames would otherwise grow a thousandfold.
-inline constexpr size_t max_transport_stream_bytes = size_t{64} << 20;
+/// Returns the frames of both tracks for `mux_transport_stream`, in order of decode time.
+std::vector<MediaFrame> interleave_for_transport_stream(TrackMap<HlsTrack> tracks);
 
-/// Remuxes one segment's frames as a self-contained MPEG transport stream, keeping their
-/// timestamps. Carries H.264, HEVC, AAC, MP3 and Opus; another track is left out, and it is an
-/// error if that leaves none.
+/// Returns a self-contained MPEG transport stream. Carries H.264, HEVC, AAC, MP3 and Opus; another
+/// track is left out, and it is an error if that leaves none. Fails above `max_hls_segment_bytes`.
 Result<Bytes> mux_transport_stream(std::span<const MediaFrame> frames);
 
 }  // namespace zephyr

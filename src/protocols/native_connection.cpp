@@ -26,7 +26,7 @@ class NativeHandler final : public ConnectionHandler {
   NativeHandler(Connection& connection, std::unique_ptr<NativeCarrier> carrier)
       : connection_(connection),
         carrier_(std::move(carrier)),
-        session_(connection.get_worker(), connection, *carrier_, connection.is_tls()) {}
+        session_(connection.get_worker(), connection, *carrier_, &connection) {}
 
   void handle_data(ByteSpan data, TimePoint arrival_time) override {
     has_received_data_ = true;

@@ -98,11 +98,12 @@ class NativeSession::PublisherChannel final : public PublicationListener {
 };
 
 NativeSession::NativeSession(Worker& worker, WriteTarget& target, NativeCarrier& carrier,
-                             bool is_tls)
+                             Connection* connection)
     : worker_(worker),
       target_(target),
       carrier_(carrier),
-      is_tls_(is_tls),
+      connection_(connection),
+      is_tls_(connection != nullptr && connection->is_tls()),
       reader_(max_control_bytes) {}
 
 NativeSession::~NativeSession() = default;
@@ -363,30 +364,39 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
       }
     };
   };
+  const auto enqueue_request = [&](size_t segment_count, auto start) {
+    RequestHandle entry = worker_.get_replay_queue().add_request(
+        connection_, name->get_id(), segment_count,
+        [this, channel, start] { requests_[channel].storage_request = start(); });
+    requests_[channel].queue_entry = std::move(entry);
+  };
   if (is_fetch) {
     const SegmentId id = from_proto(name->get_id(), fetch.key());
-    requests_[channel] = worker_.fetch_segment(
-        *name, id, make_callback([this, channel, id](const SharedBytes& segment) {
-          Bytes reply;
-          append_segment_chunk(reply, channel, {id.index, true, segment.get_span()});
-          carrier_.send_message(std::move(reply));
-        }));
+    enqueue_request(1,
+                    std::bind_front(&Worker::fetch_segment, &worker_, *name, id,
+                                    make_callback([this, channel, id](const SharedBytes& segment) {
+                                      Bytes reply;
+                                      append_segment_chunk(reply, channel,
+                                                           {id.index, true, segment.get_span()});
+                                      carrier_.send_message(std::move(reply));
+                                    })));
     return {};
   }
-  requests_[channel] = worker_.list_segments(
-      *name, make_callback([this, channel, name = *name,
-                            token = listing.token()](const std::vector<SegmentInfo>& segments) {
-        EdgeMessage reply;
-        proto::native::SegmentList& list = *reply.mutable_segment_list();
-        list.set_grant(worker_.create_replay_grant(name, token, segments));
-        for (const SegmentInfo& info : segments) {
-          proto::native::SegmentList::Entry& entry = *list.add_entries();
-          to_proto(info.id, entry.mutable_key());
-          entry.set_duration_us(info.duration.count());
-          entry.set_size_bytes(info.size_bytes);
-        }
-        send_control(channel, reply);
-      }));
+  enqueue_request(
+      0, std::bind_front(&Worker::list_segments, &worker_, *name,
+                         make_callback([this, channel, name = *name, token = listing.token()](
+                                           const std::vector<SegmentInfo>& segments) {
+                           EdgeMessage reply;
+                           proto::native::SegmentList& list = *reply.mutable_segment_list();
+                           list.set_grant(worker_.create_replay_grant(name, token, segments));
+                           for (const SegmentInfo& info : segments) {
+                             proto::native::SegmentList::Entry& entry = *list.add_entries();
+                             to_proto(info.id, entry.mutable_key());
+                             entry.set_duration_us(info.duration.count());
+                             entry.set_size_bytes(info.size_bytes);
+                           }
+                           send_control(channel, reply);
+                         })));
   return {};
 }
 

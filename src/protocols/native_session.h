@@ -11,8 +11,9 @@ namespace zephyr {
 /// The edge's side of the native protocol for one connection; see docs/native-protocol.md.
 class NativeSession {
  public:
-  /// `target` and `carrier` outlive the session.
-  NativeSession(Worker& worker, WriteTarget& target, NativeCarrier& carrier, bool is_tls = false);
+  /// `target`, `carrier` and `connection`, which buffers what `carrier` sends, outlive the session.
+  NativeSession(Worker& worker, WriteTarget& target, NativeCarrier& carrier,
+                Connection* connection = nullptr);
   ~NativeSession();
 
   /// After an error, which has been sent to the client, the caller closes the connection.
@@ -29,6 +30,11 @@ class NativeSession {
   struct PlayGrant {
     std::string grant;
     TimePoint renewal_time;
+  };
+
+  struct ReplayRequest {
+    RequestHandle queue_entry;
+    RequestHandle storage_request;
   };
 
   Result<void> handle_message(const NativeMessage& message, TimePoint arrival_time);
@@ -61,6 +67,7 @@ class NativeSession {
   Worker& worker_;
   WriteTarget& target_;
   NativeCarrier& carrier_;
+  Connection* connection_;
   bool is_tls_;
   NativeMessageReader reader_;
   size_t partial_message_bytes_ = 0;
@@ -74,7 +81,7 @@ class NativeSession {
   absl::btree_map<ChannelId, PlayGrant> play_grants_;
   ChannelId last_checked_grant_ = connection_channel;
   absl::flat_hash_map<ChannelId, std::unique_ptr<PublisherChannel>> publishers_;
-  absl::flat_hash_map<ChannelId, RequestHandle> requests_;
+  absl::flat_hash_map<ChannelId, ReplayRequest> requests_;
 };
 
 }  // namespace zephyr

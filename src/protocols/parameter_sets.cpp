@@ -91,6 +91,36 @@ bool contains_all(const std::vector<ByteSpan>& known, const std::vector<ByteSpan
 
 }  // namespace
 
+Bytes encode_missing_parameter_sets(const MediaFrame& frame) {
+  const Codec codec = frame.configuration ? frame.configuration->video_codec : Codec::none;
+  if (frame.track != Track::video || !frame.is_keyframe ||
+      (codec != Codec::h264 && codec != Codec::hevc)) {
+    return {};
+  }
+  ByteReader reader(frame.configuration->video_record);
+  const ByteSpan header =
+      reader.read_bytes(codec == Codec::hevc ? hevc_header_size : avc_header_size);
+  const ParameterSets sets = read_parameter_sets(codec, reader);
+  if (!reader.is_valid()) {
+    return {};
+  }
+  const size_t length_size = (header.back() & 3) + 1;
+  if (find_parameter_sets(codec, length_size, frame.payload.get_span())
+          .contains(codec == Codec::hevc ? hevc_sps : h264_sps)) {
+    return {};
+  }
+  Bytes output;
+  for (const auto& [type, units] : sets) {
+    for (const ByteSpan unit : units) {
+      for (size_t index = length_size; index-- > 0;) {
+        output.push_back(static_cast<uint8_t>(unit.size() >> (8 * index)));
+      }
+      ByteWriter(output).write_bytes(unit);
+    }
+  }
+  return output;
+}
+
 std::vector<ByteSpan> list_h264_units(ByteSpan record, const MediaFrame& frame) {
   ByteReader reader(record);
   const ByteSpan header = reader.read_bytes(avc_header_size);

@@ -12,6 +12,10 @@ namespace zephyr {
 /// decodes it although the encoder sent the parameter sets only once. An empty record is created.
 std::optional<Bytes> update_decoder_record(Codec codec, ByteSpan record, ByteSpan keyframe);
 
+/// If `frame` is an H.264 or HEVC keyframe without parameter sets, returns those of its
+/// configuration in the sample format. Otherwise returns no bytes.
+Bytes encode_missing_parameter_sets(const MediaFrame& frame);
+
 /// Returns the NAL units of an H.264 `frame`, none of them empty. A keyframe without parameter sets
 /// gets those of `record` (avcC) first.
 std::vector<ByteSpan> list_h264_units(ByteSpan record, const MediaFrame& frame);

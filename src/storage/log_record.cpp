@@ -4,6 +4,7 @@
 
 #include "base/digest.h"
 #include "wire/segment_format.h"
+#include "wire/segment_timeline.h"
 
 namespace zephyr::storage {
 namespace {
@@ -29,6 +30,7 @@ SegmentRecord parse_fields(ByteSpan fields) {
                        .recorded_uptime = Duration(reader.read_uint<8>())};
   record.name =
       StreamName::parse(to_string_view(reader.read_length_prefixed())).value_or(StreamName());
+  record.media_info = parse_media_info(reader.get_remaining());
   return record;
 }
 
@@ -63,6 +65,9 @@ Bytes encode_log_header(const SegmentRecord& record, uint64_t salt) {
   writer.write_uint<8>(record.duration.count());
   writer.write_uint<8>(record.recorded_uptime.count());
   writer.write_length_prefixed(to_byte_span(record.name.get_text()));
+  if (record.media_info) {
+    write_media_info(writer, *record.media_info);
+  }
   assert(header.size() <= log_header_bytes - tag_bytes);
   header.resize(log_header_bytes - tag_bytes);
   writer.write_bytes(compute_tag(header, salt));

@@ -34,7 +34,9 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
     segmenter = std::make_unique<KeyframeSegmenter>(
         context_.config, epoch.attempt * indexes_per_attempt, std::move(sink));
   }
-  recordings_.try_emplace(publisher, Recording{session, std::move(segmenter)});
+  if (recordings_.try_emplace(publisher, Recording{session, std::move(segmenter)}).second) {
+    open_sessions_.insert(session.get_segment_id(0));
+  }
   return is_acknowledging;
 }
 
@@ -67,8 +69,17 @@ Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now
 void Recorder::stop_recording(PublisherId publisher, TimePoint now) {
   if (const auto recording = recordings_.find(publisher); recording != recordings_.end()) {
     recording->second.segmenter->finish_session(now);
+    open_sessions_.erase(open_sessions_.find(recording->second.session.get_segment_id(0)));
     recordings_.erase(recording);
   }
+}
+
+std::optional<uint64_t> Recorder::find_recording_generation(StreamId stream) const {
+  auto session = open_sessions_.lower_bound({stream, UINT64_MAX});
+  if (session == open_sessions_.begin() || (--session)->stream != stream) {
+    return std::nullopt;
+  }
+  return session->generation;
 }
 
 void Recorder::schedule_encoding(const Session& session, uint32_t index,
@@ -77,10 +88,12 @@ void Recorder::schedule_encoding(const Session& session, uint32_t index,
   next_encoding_time_ = start_time + from_seconds(static_cast<double>(segment.get_size_bound()) /
                                                   encoding_bytes_per_second);
   ++scheduled_encoding_count_;
+  open_sessions_.insert(session.get_segment_id(0));
   context_.timers.schedule_timer(start_time, [this, session, index, segment](TimePoint time) {
     --scheduled_encoding_count_;
     const SegmentId id = session.get_segment_id(index);
     submit_segment(session, id, segment.encode_segment(id), time);
+    open_sessions_.erase(open_sessions_.find(session.get_segment_id(0)));
   });
 }
 

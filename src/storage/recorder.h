@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "storage/replicator.h"
@@ -23,6 +24,8 @@ class Recorder {
   [[nodiscard]] bool has_pending_segments() const {
     return scheduled_encoding_count_ != 0 || replicator_.has_pending_segments();
   }
+  /// The newest generation of `stream` for which this node will still submit a segment.
+  [[nodiscard]] std::optional<uint64_t> find_recording_generation(StreamId stream) const;
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -51,6 +54,8 @@ class Recorder {
   Replicator& replicator_;
   StorageListener& listener_;
   absl::flat_hash_map<PublisherId, Recording> recordings_;
+  /// The first id of the session of each recording, and of each segment that waits for encoding.
+  absl::btree_multiset<SegmentId> open_sessions_;
   TimePoint next_encoding_time_ = TimePoint::min();
   size_t scheduled_encoding_count_ = 0;
   uint64_t discarded_count_ = 0;

@@ -4,6 +4,7 @@
 
 #include "storage/segment_transfer.h"
 #include "wire/segment_format.h"
+#include "wire/segment_timeline.h"
 
 namespace zephyr::storage {
 namespace {
@@ -85,6 +86,14 @@ void Replayer::request_page(const std::shared_ptr<Listing>& listing, NodeId hold
       listed.info.is_durable |= context_.are_in_different_regions(holder, listed.first_holder);
       listing->answers.listed_segments[get_extent_id(info.id)].set(
           get_segment_offset(info.id.index));
+      if (const auto media_info = parse_media_info(to_byte_span(segment.media_info()))) {
+        listed.info.media_info = media_info;
+        listed.info.duration = correct_segment_duration(info.duration, *media_info);
+      }
+    }
+    if (reply.response.has_recording_generation()) {
+      listing->recording_generation = std::max(
+          listing->recording_generation, std::optional(reply.response.recording_generation()));
     }
     if (reply.response.has_next()) {
       request_page(listing, holder, from_proto(reply.response.next()), time);
@@ -122,6 +131,7 @@ void Replayer::finish_listing(const Listing& listing, TimePoint now) {
   segments.reserve(listing.segments.size());
   for (const auto& [id, listed] : listing.segments) {
     segments.push_back(listed.info);
+    segments.back().is_stream_recording = listing.recording_generation >= id.generation;
   }
   listener_.handle_segments_listed({listing.request.request, std::move(segments)});
 }

@@ -30,6 +30,7 @@ class Replayer {
     absl::btree_map<SegmentId, ListedSegment> segments;
     StoreAnswers answers;
     size_t pending_count = 0;
+    std::optional<uint64_t> recording_generation;
   };
 
   struct Fetch {

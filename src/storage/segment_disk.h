@@ -1,9 +1,11 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/media_info.h"
 #include "base/stream_name.h"
 #include "base/time.h"
 
@@ -24,6 +26,8 @@ struct SegmentRecord {
   Duration duration{};
   /// When the segment was recorded, on the node's `UptimeClock`; negative for an older repair copy.
   Duration recorded_uptime{};
+  /// Optional in a record header, where it takes the place of padding.
+  std::optional<MediaInfo> media_info;
   /// Not stored: a scan found the segment's bytes torn, corrupt or unreadable.
   bool is_suspect = false;
 };

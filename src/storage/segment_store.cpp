@@ -188,12 +188,27 @@ void SegmentStore::load_segment(const SegmentId& id, LoadCallback callback, Time
                                                 expected.range.size_bytes,
                                                 expected.checksum,
                                                 expected.duration,
-                                                expected.recorded_uptime};
+                                                expected.recorded_uptime,
+                                                expected.media_info};
           disk_.report_corruption(remove_segment(id));
           report_change_(get_extent_id(id), ExtentChange::segment_lost, time);
         }
         callback(pb::STATUS_NOT_FOUND, {}, time);
       });
+}
+
+void SegmentStore::set_media_info(const SegmentId& id, const MediaInfo& info) {
+  if (find_segment(id) != nullptr) {
+    extents_.at(get_extent_id(id)).segments.at(id.index).media_info = info;
+  }
+}
+
+std::optional<uint64_t> SegmentStore::find_pending_generation(StreamId stream) const {
+  auto write = pending_writes_.lower_bound({stream, UINT64_MAX});
+  if (write == pending_writes_.begin() || (--write)->first.stream != stream) {
+    return std::nullopt;
+  }
+  return write->first.generation;
 }
 
 bool SegmentStore::is_expired(Duration age, TimePoint now) const {
@@ -235,8 +250,11 @@ void SegmentStore::insert_segment(const SegmentRecord& record, DiskLocation loca
   const ExtentId id = get_extent_id(record.id);
   StoredExtent& extent = extents_[id];
   extent.name = record.name;
-  extent.segments[record.id.index] = {
-      {location, record.size_bytes}, record.checksum, record.duration, record.recorded_uptime};
+  extent.segments[record.id.index] = {{location, record.size_bytes},
+                                      record.checksum,
+                                      record.duration,
+                                      record.recorded_uptime,
+                                      record.media_info};
   extents_by_age_.erase({extent.newest_uptime, id});
   extent.newest_uptime = std::max(extent.newest_uptime, record.recorded_uptime);
   extents_by_age_.emplace(extent.newest_uptime, id);

@@ -12,6 +12,7 @@ struct StoredSegment {
   uint32_t checksum = 0;
   Duration duration{};
   Duration recorded_uptime{};
+  std::optional<MediaInfo> media_info;
 };
 
 struct StoredExtent {
@@ -50,6 +51,11 @@ class SegmentStore {
   /// Makes a later `write_segment` of the same bytes unnecessary: reports the result of the write
   /// in progress. Returns false if there is none for these bytes.
   bool try_join_write(const SegmentId& id, uint32_t checksum, StatusCallback callback);
+
+  /// Completes the catalog entry of `id`, if there is one. The record header does not change.
+  void set_media_info(const SegmentId& id, const MediaInfo& info);
+  /// The newest generation of `stream` with a write in progress.
+  [[nodiscard]] std::optional<uint64_t> find_pending_generation(StreamId stream) const;
 
   /// True if retention deletes an extent whose newest segment has this age.
   [[nodiscard]] bool is_expired(Duration age, TimePoint now) const;

@@ -71,9 +71,12 @@ bool KeyframeSegmenter::is_boundary(const MediaFrame& frame) const {
   const Duration elapsed = frame.decode_time - builder_.get_frames().front().decode_time;
   const bool has_new_configuration =
       frame.configuration && (!configuration_ || *frame.configuration != *configuration_);
+  // A segment that starts inside a group of pictures ends with it, so that a replay can start at
+  // the next one.
   return std::chrono::abs(elapsed) >= config_.max_segment_duration ||
-         (frame.is_keyframe && (elapsed >= config_.target_segment_duration - boundary_tolerance ||
-                                has_new_configuration));
+         (frame.is_keyframe &&
+          (elapsed >= config_.target_segment_duration - boundary_tolerance ||
+           has_new_configuration || !builder_.get_frames().front().is_keyframe));
 }
 
 }  // namespace zephyr::storage

@@ -1,6 +1,7 @@
 #include "storage/storage.h"
 
 #include "storage/extent_index.h"
+#include "storage/media_info_loader.h"
 #include "storage/recorder.h"
 #include "storage/repairer.h"
 #include "storage/replayer.h"
@@ -22,6 +23,7 @@ struct Storage::Components {
         store(context, disk, std::bind_front(&Repairer::handle_extent_change, &repairer), now),
         scrubber(context, store, now),
         service(context, store),
+        media_info_loader(context, store),
         repairer(context, store, selector, now),
         replicator(context, selector, repairer),
         recorder(context, replicator, listener),
@@ -61,6 +63,19 @@ struct Storage::Components {
     return is_match ? index->second.get() : nullptr;
   }
 
+  void handle_list(const Caller& caller, const pb::ListSegments& request, TimePoint now) {
+    const SegmentId first = from_proto(request.first());
+    const auto respond = [this, caller, request, stream = first.stream](TimePoint time) {
+      service.handle_list(caller, request, recorder.find_recording_generation(stream), time);
+    };
+    // Only the first page waits, so that the wait does not grow with the recording.
+    if (first == SegmentId{first.stream}) {
+      media_info_loader.load_stream(first.stream, respond, now);
+    } else {
+      respond(now);
+    }
+  }
+
   void handle_request(const Caller& caller, const pb::Request& request,
                       const SharedBytes& attachment, TimePoint now) {
     switch (request.kind_case()) {
@@ -82,7 +97,7 @@ struct Storage::Components {
       case pb::Request::kReadChunk:
         return service.handle_read(caller, request.read_chunk(), now);
       case pb::Request::kListSegments:
-        return service.handle_list(caller, request.list_segments(), now);
+        return handle_list(caller, request.list_segments(), now);
       case pb::Request::kGetInventory:
         repairer.handle_inventory_request(
             get_extent_id(from_proto(request.get_inventory().extent())), caller.node,
@@ -101,6 +116,7 @@ struct Storage::Components {
   SegmentStore store;
   Scrubber scrubber;
   StoreService service;
+  MediaInfoLoader media_info_loader;
   Repairer repairer;
   Replicator replicator;
   Recorder recorder;

@@ -1,6 +1,7 @@
 #include "storage/store_service.h"
 
 #include "wire/segment_format.h"
+#include "wire/segment_timeline.h"
 
 namespace zephyr::storage {
 namespace {
@@ -45,15 +46,16 @@ void StoreService::handle_write(const Caller& caller, const pb::WriteChunk& requ
     respond(bytes.error(), now);
     return;
   }
-  const auto header = verify_segment(bytes->get_span());
+  auto segment = parse_segment(*bytes);
   const auto name = StreamName::parse(request.stream_name());
-  if (!header || header->id != id || !name || name->get_id() != id.stream || age < 0s) {
+  if (!segment || segment->header.id != id || !name || name->get_id() != id.stream || age < 0s) {
     respond(pb::STATUS_INVALID, now);
     return;
   }
-  store_.write_segment({*name, id, request.size_bytes(), header->checksum, header->duration,
-                        context_.uptime.get_uptime(now) - age},
-                       *bytes, respond, now);
+  store_.write_segment(
+      {*name, id, request.size_bytes(), segment->header.checksum, segment->header.duration,
+       context_.uptime.get_uptime(now) - age, compute_media_info(std::move(segment->frames))},
+      *bytes, respond, now);
 }
 
 std::expected<SharedBytes, pb::Status> StoreService::assemble_segment(const UploadKey& key,
@@ -157,11 +159,15 @@ void StoreService::send_chunk(const Reader& reader, const SharedBytes& bytes, Ti
 }
 
 void StoreService::handle_list(const Caller& caller, const pb::ListSegments& request,
-                               TimePoint now) const {
+                               std::optional<uint64_t> recording_generation, TimePoint now) const {
   const SegmentId first = from_proto(request.first());
   const auto& extents = store_.get_extents();
   pb::Response response;
   response.set_status(pb::STATUS_OK);
+  if (const auto generation =
+          std::max(recording_generation, store_.find_pending_generation(first.stream))) {
+    response.set_recording_generation(*generation);
+  }
   for (auto extent = extents.lower_bound(get_extent_id(first));
        extent != extents.end() && extent->first.first_segment.stream == first.stream; ++extent) {
     if (response.segments_size() >= page_segment_count) {
@@ -173,6 +179,12 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
       to_proto(extent->first.get_segment_id(index), listed.mutable_id());
       listed.set_duration_us(segment.duration.count());
       listed.set_size_bytes(segment.range.size_bytes);
+      if (segment.media_info) {
+        Bytes encoded;
+        ByteWriter writer(encoded);
+        write_media_info(writer, *segment.media_info);
+        listed.set_media_info(encoded.data(), encoded.size());
+      }
     }
   }
   context_.rpc.send_response(caller, std::move(response), {}, now);

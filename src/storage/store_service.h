@@ -13,7 +13,8 @@ class StoreService {
   void handle_write(const Caller& caller, const pb::WriteChunk& request, const SharedBytes& chunk,
                     TimePoint now);
   void handle_read(const Caller& caller, const pb::ReadChunk& request, TimePoint now);
-  void handle_list(const Caller& caller, const pb::ListSegments& request, TimePoint now) const;
+  void handle_list(const Caller& caller, const pb::ListSegments& request,
+                   std::optional<uint64_t> recording_generation, TimePoint now) const;
   void handle_inventory(const Caller& caller, const pb::GetInventory& request, TimePoint now) const;
   void collect_metrics(MetricsSink& sink) const;
 

@@ -1,9 +1,31 @@
 #include "fuzz_input.h"
+#include "protocols/hls_mp4.h"
+#include "protocols/hls_timeline.h"
 #include "protocols/hls_transport_stream.h"
 #include "storage/log_record.h"
 #include "wire/segment_format.h"
+#include "wire/segment_timeline.h"
 
 namespace zephyr {
+namespace {
+
+void convert_for_hls(const std::vector<MediaFrame>& frames) {
+  const std::vector segments = {SegmentInfo{.media_info = compute_media_info(frames)}};
+  const StoredFrames stored = {{{}, normalize_segment_frames(frames)}};
+  for (const HlsPlaylistEntry& entry : plan_hls_segments(segments)) {
+    if (const auto tracks = build_hls_tracks(entry.plan, stored, false)) {
+      std::ignore = mux_transport_stream(interleave_for_transport_stream(*tracks));
+      std::ignore = mux_mp4_fragments(*tracks);
+    }
+  }
+  for (const Track track : all_tracks) {
+    if (const auto frame = find_source_frame(stored.at({}), track)) {
+      mux_mp4_initialization({&*frame, 1});
+    }
+  }
+}
+
+}  // namespace
 
 /// Segments, which publishers upload as backfill, their conversion for HLS, and log headers.
 void run_fuzz_input(ByteSpan input) {
@@ -25,7 +47,7 @@ void run_fuzz_input(ByteSpan input) {
   if (!builder.get_frames().empty()) {
     const Result<Segment> segment = parse_segment(builder.encode_segment({}));
     require_property(segment.has_value(), "a built segment parses");
-    std::ignore = mux_transport_stream(segment->frames);
+    convert_for_hls(segment->frames);
   }
 }
 

@@ -1,12 +1,22 @@
+#include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
 
+#include <random>
+
+#include "protocols/audio_format.h"
+#include "protocols/hls_mp4.h"
 #include "protocols/hls_playlist.h"
+#include "protocols/hls_timeline.h"
 #include "protocols/hls_transport_stream.h"
+#include "wire/segment_timeline.h"
 
 namespace zephyr {
 namespace {
 
 using testing::HasSubstr;
+using testing::Not;
+
+constexpr Duration frame_interval = 40ms;
 
 MediaFrame make_audio_frame(Codec codec, Bytes record) {
   return {.track = Track::audio,
@@ -16,36 +26,198 @@ MediaFrame make_audio_frame(Codec codec, Bytes record) {
           .payload = SharedBytes(Bytes(100, 1))};
 }
 
+Result<Bytes> mux_audio(std::vector<MediaFrame> frames) {
+  return mux_transport_stream(interleave_for_transport_stream({.audio = {std::move(frames)}}));
+}
+
+/// Cuts frames of H.264 and AAC into stored segments, at keyframes and after 6 s.
+class Recording {
+ public:
+  void add_frames(Duration duration, bool has_video, bool has_audio, int keyframe_interval = 50) {
+    for (const Duration end_time = time + duration; time < end_time; time += frame_interval) {
+      const bool is_keyframe = has_video && video_frame_count % keyframe_interval == 0;
+      if (is_keyframe || (!open_frames_.empty() &&
+                          std::chrono::abs(time - open_frames_.front().decode_time) >= 6s)) {
+        close_segment();
+      }
+      if (has_video) {
+        add_frame({.is_keyframe = is_keyframe}, {0, 0, 0, 1, 0x65}, video_frame_count++);
+      }
+      if (has_audio) {
+        add_frame({.track = Track::audio}, {1}, audio_frame_count++);
+      }
+    }
+  }
+
+  void start_session() {
+    close_segment();
+    next_id_ = {.generation = next_id_.generation + 1};
+    time = 0s;
+  }
+
+  void close_segment() {
+    if (!open_frames_.empty()) {
+      segments.push_back({.id = next_id_, .media_info = compute_media_info(open_frames_)});
+      frames[next_id_] = normalize_segment_frames(std::exchange(open_frames_, {}));
+      ++next_id_.index;
+    }
+  }
+
+  Duration time{};
+  int video_frame_count = 0;
+  int audio_frame_count = 0;
+  std::vector<SegmentInfo> segments;
+  StoredFrames frames;
+
+ private:
+  void add_frame(MediaFrame frame, Bytes payload, int number) {
+    static const auto configuration = std::make_shared<const CodecConfiguration>(
+        CodecConfiguration{Codec::h264, {}, Codec::aac, {0x11, 0x90}});
+    ByteWriter(payload).write_uint<4>(number);
+    frame.decode_time = time;
+    frame.configuration = configuration;
+    frame.payload = SharedBytes(std::move(payload));
+    open_frames_.push_back(std::move(frame));
+  }
+
+  SegmentId next_id_;
+  std::vector<MediaFrame> open_frames_;
+};
+
+/// Pauses of either track or both, jumps, resets and new sessions, with a keyframe every 2 or 10 s.
+Recording create_random_recording(uint32_t seed) {
+  std::mt19937 random(seed);
+  Recording recording;
+  const int keyframe_interval = random() % 2 == 0 ? 50 : 250;
+  for (int step = 0; step < 6; ++step) {
+    recording.add_frames(frame_interval * keyframe_interval, true, true, keyframe_interval);
+    const Duration pause = frame_interval * static_cast<int>(1 + random() % 2000);
+    switch (random() % 6) {
+      case 0:
+        recording.add_frames(pause, false, true);
+        break;
+      case 1:
+        recording.add_frames(3 * frame_interval * keyframe_interval, true, false,
+                             keyframe_interval);
+        break;
+      case 2:
+        recording.time += pause;
+        break;
+      case 3:
+        recording.time += 1h;
+        break;
+      case 4:
+        recording.time = 0s;
+        break;
+      default:
+        recording.start_session();
+    }
+  }
+  recording.close_segment();
+  return recording;
+}
+
+TEST(HlsTimelineTest, EveryFramePlaysOnContinuousTracks) {
+  for (uint32_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    const Recording recording = create_random_recording(seed);
+    TrackMap<std::set<Bytes>> payloads;
+    TrackMap<std::optional<Duration>> last_times;
+    for (const HlsPlaylistEntry& entry : plan_hls_segments(recording.segments)) {
+      const auto tracks = build_hls_tracks(entry.plan, recording.frames, true).value();
+      ASSERT_TRUE(tracks.video.frames.at(0).is_keyframe);
+      for (const Track track : all_tracks) {
+        for (const MediaFrame& frame : tracks[track].frames) {
+          const Duration interval = frame.decode_time - last_times[track].value_or(-1ms);
+          ASSERT_GT(interval, 0s);
+          ASSERT_LE(interval, track == Track::video ? 9500ms : 150ms);
+          last_times[track] = frame.decode_time;
+          payloads[track].insert(to_bytes(frame.payload.get_span()));
+        }
+      }
+    }
+    payloads.audio.erase(
+        parse_audio_format(make_audio_frame(Codec::aac, {0x11, 0x90})).silent_frame);
+    EXPECT_EQ(payloads.video.size(), recording.video_frame_count);
+    EXPECT_EQ(payloads.audio.size(), recording.audio_frame_count);
+  }
+}
+
+TEST(HlsTimelineTest, UrlCarriesPlan) {
+  for (const HlsPlaylistEntry& entry : plan_hls_segments(create_random_recording(1).segments)) {
+    const std::string target = "?" + absl::StrJoin(format_plan_parameters(entry.plan), "&");
+    EXPECT_EQ(parse_segment_plan(entry.plan.first_id, target).value(), entry.plan);
+  }
+  for (const char* target : {"?start=-1", "?start=0&video=2,1", "?audio=0,1",
+                             "?start=0&audio=0,1,x", "?start=99999999999999999"}) {
+    EXPECT_THAT(parse_segment_plan({}, target).error().message, HasSubstr("is invalid")) << target;
+  }
+}
+
+TEST(HlsTimelineTest, VideoWithoutSecondKeyframeContinuesInBoundedSegments) {
+  Recording recording;
+  recording.add_frames(150s, true, true, INT32_MAX);
+  recording.close_segment();
+  const std::vector<HlsPlaylistEntry> entries = plan_hls_segments(recording.segments);
+  ASSERT_EQ(entries.size(), 2);
+  size_t frame_count = 0;
+  for (const HlsPlaylistEntry& entry : entries) {
+    frame_count += build_hls_tracks(entry.plan, recording.frames, true)->video.frames.size();
+  }
+  EXPECT_EQ(frame_count, recording.video_frame_count);
+}
+
+TEST(HlsPlaylistTest, RunningPlaylistIsPrefixOfLaterOnes) {
+  const auto format_entries = [](std::span<const SegmentInfo> segments) {
+    const std::string playlist = format_hls_playlist(segments, true, "").value();
+    EXPECT_THAT(playlist, Not(HasSubstr("ENDLIST")));
+    return playlist.substr(std::min(playlist.find("#EXT-X-MEDIA-SEQUENCE"), playlist.size()));
+  };
+  for (uint32_t seed = 0; seed < 10; ++seed) {
+    const std::vector<SegmentInfo> segments = create_random_recording(seed).segments;
+    const std::string entries = format_entries(segments);
+    for (size_t count = 1; count < segments.size(); ++count) {
+      ASSERT_THAT(entries, testing::StartsWith(format_entries(std::span(segments).first(count))));
+    }
+  }
+}
+
 TEST(HlsPlaylistTest, MarksMissingIndexesAndNewStartsAsDiscontinuities) {
   const std::vector<SegmentInfo> segments = {{{{}, 1, 10, 0}, 2s},
                                              {{{}, 1, 10, 1}, 2040ms},
                                              {{{}, 1, 10, 3}, 2s},
                                              {{{}, 2, 10, 4}, 500ms}};
-  EXPECT_EQ(format_hls_playlist(segments, ""),
-            "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:3\n#EXT-X-PLAYLIST-TYPE:VOD\n"
-            "#EXTINF:2.000,\n1-000000000000000a-0.ts\n"
-            "#EXTINF:2.040,\n1-000000000000000a-1.ts\n"
-            "#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\n1-000000000000000a-3.ts\n"
-            "#EXT-X-DISCONTINUITY\n#EXTINF:0.500,\n2-000000000000000a-4.ts\n"
-            "#EXT-X-ENDLIST\n");
+  EXPECT_THAT(format_hls_playlist(segments, false, "").value(),
+              testing::EndsWith("#EXTINF:2.000,\n1-000000000000000a-0.ts\n"
+                                "#EXTINF:2.040,\n1-000000000000000a-1.ts\n"
+                                "#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\n1-000000000000000a-3.ts\n"
+                                "#EXT-X-DISCONTINUITY\n#EXTINF:0.500,\n2-000000000000000a-4.ts\n"
+                                "#EXT-X-ENDLIST\n"));
 }
 
 TEST(HlsPlaylistTest, PercentEncodesToken) {
   const std::vector<SegmentInfo> segments(1);
-  EXPECT_THAT(format_hls_playlist(segments, "a.b\n#c"), HasSubstr(".ts?token=a.b%0A%23c\n"));
+  EXPECT_THAT(format_hls_playlist(segments, false, "a.b\n#c").value(),
+              HasSubstr(".ts?token=a.b%0A%23c\n"));
+}
+
+TEST(HlsPlaylistTest, NamesSupportedCodecs) {
+  const std::vector segments = {
+      SegmentInfo{.media_info = compute_media_info({make_audio_frame(Codec::opaque, {})})}};
+  EXPECT_THAT(format_hls_playlist(segments, false, "").error().message, HasSubstr("HEVC, AV1"));
 }
 
 TEST(HlsTransportStreamTest, AcceptsRepeatedTimestampsAndConfigurationChanges) {
   const MediaFrame first = make_audio_frame(Codec::aac, {0x11, 0x90});
-  const std::vector frames = {first, first, make_audio_frame(Codec::aac, {0x12, 0x10})};
-  const Bytes output = mux_transport_stream(frames).value();
+  const Bytes output =
+      mux_audio({first, first, make_audio_frame(Codec::aac, {0x12, 0x10})}).value();
   ASSERT_EQ(output.size() % 188, 0);
   // Each frame gets an ADTS header with its own configuration's sampling frequency index.
   EXPECT_THAT(std::string(to_string_view(output)),
               testing::AllOf(HasSubstr("\xff\xf1\x4c"), HasSubstr("\xff\xf1\x50")));
 }
 
-TEST(HlsTransportStreamTest, RefusesSegmentThatGrowsBeyondLimit) {
+TEST(HlsSegmentTest, RefusesSegmentThatGrowsBeyondLimit) {
   const Bytes record = {1, 0x42, 0xe0, 0x1f, 0xff, 0xe1, 0xff, 0x00, 0x67};
   CodecConfiguration configuration{Codec::h264, record};
   // The rest of a 65,280-byte sequence parameter set, and no picture parameter set.
@@ -55,19 +227,21 @@ TEST(HlsTransportStreamTest, RefusesSegmentThatGrowsBeyondLimit) {
       2000, MediaFrame{.is_keyframe = true,
                        .configuration = std::make_shared<CodecConfiguration>(configuration),
                        .payload = SharedBytes(Bytes{0, 0, 0, 2, 0x65, 0x88})});
-  const Result<Bytes> result = mux_transport_stream(frames);
-  ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, HasSubstr("exceeds 67108864 bytes"));
+  for (const Result<Bytes>& result :
+       {mux_transport_stream(frames), mux_mp4_fragments({.video = {frames}})}) {
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message, HasSubstr("exceeds 67108864 bytes"));
+  }
 }
 
 TEST(HlsTransportStreamTest, NamesSupportedCodecs) {
-  const std::vector frames = {make_audio_frame(Codec::opaque, {})};
-  EXPECT_THAT(mux_transport_stream(frames).error().message, HasSubstr("H.264, HEVC"));
+  EXPECT_THAT(mux_audio({make_audio_frame(Codec::opaque, {})}).error().message,
+              HasSubstr("H.264, HEVC"));
 }
 
 TEST(HlsTransportStreamTest, ReportsInvalidConfigurationRecord) {
-  const std::vector frames = {make_audio_frame(Codec::aac, {0xff})};
-  EXPECT_THAT(mux_transport_stream(frames).error().message, HasSubstr("MPEG-TS"));
+  EXPECT_THAT(mux_audio({make_audio_frame(Codec::aac, {0xff})}).error().message,
+              HasSubstr("MPEG-TS"));
 }
 
 }  // namespace

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "base/clock.h"
+#include "base/edge_messages.h"
+#include "edge/edge_statistics.h"
+#include "edge/replay_memory.h"
+
+namespace zephyr {
+
+class Connection;
+
+/// Starts one worker's replay requests while the edge has memory for their responses. Connections
+/// take turns, and no rule depends on a client's address. A response counts until the kernel has
+/// accepted it; when requests wait for memory, connections that do not read are closed.
+class ReplayQueue {
+ public:
+  ReplayQueue(boost::asio::io_context& io_context, const Clock& clock, ReplayMemory& memory,
+              EdgeStatistics& statistics)
+      : clock_(clock), memory_(memory), statistics_(statistics), timer_(io_context) {}
+
+  /// Queues a request for `segment_count` segments of `stream`; 0 stands for a listing. `start` may
+  /// run during this call. The caller destroys the result once it has sent the response, or to
+  /// cancel the request. `connection` is null for a transport that buffers nothing.
+  [[nodiscard]] std::shared_ptr<void> add_request(Connection* connection, StreamId stream,
+                                                  size_t segment_count,
+                                                  std::function<void()> start);
+
+  /// These improve the size estimates of later requests.
+  void record_segment_size(StreamId stream, size_t size_bytes);
+  void record_listing(StreamId stream, std::span<const SegmentInfo> segments);
+
+ private:
+  struct Request;
+
+  struct Client {
+    const Connection* key = nullptr;
+    std::weak_ptr<Connection> connection;
+    std::list<Request*> waiting_requests;
+    /// The estimates of the started requests.
+    size_t reserved_bytes = 0;
+    /// The largest backlog since it was last empty: a partly written buffer is not freed.
+    size_t output_bytes = 0;
+    /// The backlog when the client last made progress, and the time.
+    size_t checkpoint_backlog_bytes = 0;
+    TimePoint checkpoint_time;
+  };
+  using ClientList = std::list<Client>;
+
+  struct Request {
+    ClientList::iterator client;
+    StreamId stream{};
+    size_t segment_count = 0;
+    std::function<void()> start;
+    size_t reserved_bytes = 0;
+  };
+
+  /// The largest seen; 0 if unknown.
+  struct StreamSizes {
+    size_t segment_bytes = 0;
+    size_t listing_bytes = 0;
+  };
+
+  StreamSizes& get_sizes(StreamId stream);
+  [[nodiscard]] size_t estimate_size(const Request& request) const;
+  /// Returns true if any request started.
+  bool start_requests(Client& client, TimePoint now);
+  void remove_request(Request& request);
+  void measure_output(Client& client, TimePoint now);
+  void poll_clients();
+  void schedule_poll();
+
+  const Clock& clock_;
+  ReplayMemory& memory_;
+  EdgeStatistics& statistics_;
+  boost::asio::steady_timer timer_;
+  bool is_poll_scheduled_ = false;
+  /// In the order of their turns.
+  ClientList clients_;
+  absl::flat_hash_map<const Connection*, ClientList::iterator> clients_by_connection_;
+  absl::flat_hash_map<StreamId, StreamSizes> sizes_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "base/frame.h"
+
+namespace zephyr {
+
+/// What a container needs to know of an audio track.
+struct AudioFormat {
+  uint32_t sample_rate = 48000;
+  uint8_t channel_count = 2;
+  /// A frame that decodes to silence; empty for an unusual configuration.
+  Bytes silent_frame;
+  /// Of `silent_frame`.
+  uint32_t frame_sample_count = 1024;
+
+  [[nodiscard]] Duration compute_duration(int64_t frame_count) const {
+    return Duration(frame_count * frame_sample_count * Duration::period::den / sample_rate);
+  }
+};
+
+/// `frame` is an AAC, MP3 or Opus frame with its configuration.
+AudioFormat parse_audio_format(const MediaFrame& frame);
+
+}  // namespace zephyr

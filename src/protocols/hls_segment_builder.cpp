@@ -1,0 +1,240 @@
+#include "protocols/hls_segment_builder.h"
+
+#include "protocols/audio_format.h"
+#include "protocols/opus_format.h"
+#include "wire/segment_timeline.h"
+
+namespace zephyr {
+namespace {
+
+/// Players bridge a shorter gap.
+constexpr Duration min_filled_gap = 100ms;
+/// Bounds the work that a URL can cause. No ordinary segment is this long.
+constexpr Duration max_filled_duration = 10min;
+/// Decoders need several frames before they output one, so a keyframe is repeated this often, but
+/// less often where that exceeds `max_filler_bytes_per_second`.
+constexpr Duration min_filler_interval = 200ms;
+constexpr double max_filler_bytes_per_second = 256 << 10;
+/// A longer pause before a keyframe is filled.
+constexpr Duration max_held_duration = 2 * max_video_frame_interval;
+/// Frames that are further apart than this are not alike enough to stand in for each other.
+constexpr Duration max_moved_span = 1s;
+constexpr Duration min_frame_interval = 1ms;
+
+Codec get_codec(const MediaFrame& frame) {
+  if (!frame.configuration) {
+    return Codec::none;
+  }
+  return frame.track == Track::video ? frame.configuration->video_codec
+                                     : frame.configuration->audio_codec;
+}
+
+/// Returns the frames of `track` on the playlist's timeline.
+std::vector<MediaFrame> collect_frames(const HlsSegmentPlan& plan, const StoredFrames& segments,
+                                       const MediaFrame& source) {
+  std::vector<MediaFrame> frames;
+  SegmentId id = plan.first_id;
+  for (const Duration start_time : plan.start_times) {
+    const std::vector<MediaFrame>& stored = segments.at(id);
+    ++id.index;
+    const Duration offset =
+        start_time - std::ranges::min_element(stored, {}, &MediaFrame::decode_time)->decode_time;
+    for (const MediaFrame& frame : stored) {
+      if (frame.track == source.track && !frame.payload.empty()) {
+        auto configuration = frame.configuration ? frame.configuration
+                             : frames.empty()    ? source.configuration
+                                                 : frames.back().configuration;
+        frames.push_back(frame);
+        frames.back().decode_time += offset;
+        frames.back().configuration = std::move(configuration);
+      }
+    }
+  }
+  return frames;
+}
+
+/// Makes the decode times rise within the interval of `plan`.
+void clamp_decode_times(std::vector<MediaFrame>& frames, const TrackPlan& plan) {
+  Duration bound = plan.start_time;
+  for (MediaFrame& frame : frames) {
+    frame.decode_time = std::max(frame.decode_time, bound);
+    bound = frame.decode_time + min_frame_interval;
+  }
+  bound = plan.end_time;
+  for (auto frame = frames.rbegin(); frame != frames.rend(); ++frame) {
+    bound = frame->decode_time = std::min(frame->decode_time, bound - min_frame_interval);
+  }
+}
+
+/// Appends silence in the format of `model` for the interval from `start_time` to `end_time`.
+void append_silence(std::vector<MediaFrame>& output, MediaFrame model, Duration start_time,
+                    Duration end_time) {
+  const AudioFormat format = parse_audio_format(model);
+  model.payload = SharedBytes(format.silent_frame);
+  model.composition_offset = 0s;
+  const Duration last_time = end_time - format.compute_duration(1) / 2;
+  for (int64_t index = 0; !model.payload.empty(); ++index) {
+    model.decode_time = start_time + format.compute_duration(index);
+    if (model.decode_time > last_time) {
+      break;
+    }
+    output.push_back(model);
+  }
+}
+
+std::vector<MediaFrame> fill_audio_pauses(const std::vector<MediaFrame>& frames,
+                                          const MediaFrame& source, const TrackPlan& plan) {
+  std::vector<MediaFrame> output;
+  const auto fill_until = [&](Duration time) {
+    if (output.empty()) {
+      append_silence(output, source, plan.start_time, time);
+    } else if (const MediaFrame& last = output.back(); time - last.decode_time > min_filled_gap) {
+      const Duration duration = get_codec(last) == Codec::opus
+                                    ? get_opus_packet_duration(last.payload.get_span())
+                                    : parse_audio_format(last).compute_duration(1);
+      append_silence(output, last, last.decode_time + std::max(duration, min_frame_interval), time);
+    }
+  };
+  for (const MediaFrame& frame : frames) {
+    fill_until(frame.decode_time);
+    output.push_back(frame);
+  }
+  fill_until(plan.end_time);
+  return output;
+}
+
+/// A repeated keyframe resets the decoder, so it can only precede another keyframe.
+std::vector<MediaFrame> fill_video_pauses(const std::vector<MediaFrame>& frames,
+                                          MediaFrame keyframe, const TrackPlan& plan) {
+  std::vector<MediaFrame> output;
+  Duration last_presentation_time = plan.start_time;
+  const auto fill_until = [&](Duration time) {
+    const Duration interval = std::clamp(
+        from_seconds(static_cast<double>(keyframe.payload.size()) / max_filler_bytes_per_second),
+        min_filler_interval, max_video_frame_interval);
+    if (!output.empty() && time - last_presentation_time <= max_held_duration) {
+      return;
+    }
+    keyframe.composition_offset = 0s;
+    keyframe.decode_time =
+        output.empty() ? plan.start_time : last_presentation_time + max_video_frame_interval / 2;
+    for (; keyframe.decode_time + min_filled_gap < time; keyframe.decode_time += interval) {
+      output.push_back(keyframe);
+    }
+  };
+  for (const MediaFrame& frame : frames) {
+    if (frame.is_keyframe) {
+      fill_until(frame.decode_time);
+      keyframe = frame;
+    }
+    output.push_back(frame);
+    last_presentation_time =
+        std::max(last_presentation_time,
+                 frame.decode_time + std::max<Duration>(frame.composition_offset, 0s));
+  }
+  fill_until(plan.end_time);
+  return output;
+}
+
+/// Divides each pause that exceeds `max_video_frame_interval` among the last frames before it, so
+/// the picture freezes a frame earlier and advances once in each part. Later frames keep their
+/// times.
+void divide_video_pauses(std::vector<MediaFrame>& frames, Duration end_time) {
+  for (size_t next = 1; next <= frames.size(); ++next) {
+    const Duration resume_time = next < frames.size() ? frames[next].decode_time : end_time;
+    const Duration pause = resume_time - frames[next - 1].decode_time;
+    const auto step_count = static_cast<size_t>((pause - 1us) / max_video_frame_interval);
+    if (step_count == 0 || step_count >= next ||
+        frames[next - 1].decode_time - frames[next - 1 - step_count].decode_time > max_moved_span) {
+      continue;
+    }
+    std::vector<Duration> step_times;
+    for (size_t index = next - step_count; index < next; ++index) {
+      step_times.push_back(frames[index].decode_time);
+    }
+    // One rising function moves both timestamps, which keeps the order of reordered frames.
+    const auto move_time = [&](Duration time) {
+      const auto count = std::ranges::upper_bound(step_times, time) - step_times.begin();
+      return time - step_times.back() < pause / std::ssize(step_times) / 2
+                 ? time + pause * count / (std::ssize(step_times) + 1)
+                 : time;
+    };
+    for (MediaFrame& frame : std::span(frames).first(next)) {
+      const Duration presentation_time = move_time(frame.decode_time + frame.composition_offset);
+      frame.decode_time = move_time(frame.decode_time);
+      frame.composition_offset = presentation_time - frame.decode_time;
+    }
+  }
+}
+
+HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
+                     const StoredFrames& segments, const MediaFrame& source,
+                     bool has_fixed_audio_configuration) {
+  const bool is_video = source.track == Track::video;
+  std::vector<MediaFrame> frames = collect_frames(plan, segments, source);
+  std::erase_if(frames, [&](const MediaFrame& frame) {
+    if (!is_video && !has_fixed_audio_configuration) {
+      return !is_hls_codec(Track::audio, get_codec(frame));
+    }
+    return get_codec(frame) != get_codec(source) ||
+           (!is_video && frame.configuration->audio_record != source.configuration->audio_record);
+  });
+  if (is_video && !plan.continues_video) {
+    frames.erase(frames.begin(), std::ranges::find(frames, true, &MediaFrame::is_keyframe));
+  }
+  clamp_decode_times(frames, track_plan);
+  if (track_plan.end_time - track_plan.start_time > max_filled_duration) {
+    return {std::move(frames), track_plan.end_time};
+  }
+  if (is_video) {
+    frames = fill_video_pauses(frames, source, track_plan);
+    divide_video_pauses(frames, track_plan.end_time);
+  } else {
+    frames = fill_audio_pauses(frames, source, track_plan);
+  }
+  return {std::move(frames), track_plan.end_time};
+}
+
+}  // namespace
+
+Result<MediaFrame> find_source_frame(std::span<const MediaFrame> frames, Track track) {
+  const MediaFrame* source = find_middle_frame(frames, track);
+  if (source != nullptr && track == Track::video) {
+    const auto keyframe = std::ranges::find_if(frames, [&](const MediaFrame& frame) {
+      return frame.track == track && frame.is_keyframe && get_codec(frame) == get_codec(*source);
+    });
+    source = keyframe == frames.end() ? nullptr : &*keyframe;
+  }
+  if (source == nullptr || !is_hls_codec(track, get_codec(*source))) {
+    return make_error("the segment has no {} that HLS can carry; use `zephyr replay`",
+                      get_track_name(track));
+  }
+  return *source;
+}
+
+Result<TrackMap<HlsTrack>> build_hls_tracks(const HlsSegmentPlan& plan,
+                                            const StoredFrames& segments,
+                                            bool has_fixed_audio_configuration) {
+  TrackMap<HlsTrack> tracks;
+  if (plan.start_times.empty()) {
+    for (const MediaFrame& frame : segments.at(plan.first_id)) {
+      if (is_hls_codec(frame.track, get_codec(frame))) {
+        tracks[frame.track].frames.push_back(frame);
+        tracks[frame.track].end_time = frame.decode_time + min_frame_interval;
+      }
+    }
+  }
+  for (const Track track : all_tracks) {
+    if (const auto& track_plan = plan.tracks[track]) {
+      const Result<MediaFrame> source = find_source_frame(segments.at(track_plan->source), track);
+      if (!source) {
+        return std::unexpected(source.error());
+      }
+      tracks[track] =
+          build_track(plan, *track_plan, segments, *source, has_fixed_audio_configuration);
+    }
+  }
+  return tracks;
+}
+
+}  // namespace zephyr

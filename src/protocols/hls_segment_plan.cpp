@@ -1,0 +1,108 @@
+#include "protocols/hls_segment_plan.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "protocols/url_query.h"
+#include "wire/segment_format.h"
+
+namespace zephyr {
+namespace {
+
+/// 35 years; keeps conversions to a 90 kHz clock from overflowing.
+constexpr int64_t max_time_us = int64_t{1} << 50;
+
+std::vector<std::string> split_parameter(std::string_view target, std::string_view name) {
+  return absl::StrSplit(find_query_parameter(target, name).value_or(""), ',', absl::SkipEmpty());
+}
+
+std::optional<Duration> parse_time(const std::string& text) {
+  int64_t time_us = 0;
+  if (!absl::SimpleAtoi(text, &time_us) || time_us < 0 || time_us > max_time_us) {
+    return std::nullopt;
+  }
+  return Duration(time_us);
+}
+
+std::optional<TrackPlan> parse_track_plan(const SegmentId& first_id,
+                                          const std::vector<std::string>& fields) {
+  if (fields.size() != 2 && fields.size() != 3) {
+    return std::nullopt;
+  }
+  const auto start_time = parse_time(fields[0]);
+  const auto end_time = parse_time(fields[1]);
+  const auto source = fields.size() == 3 ? parse_segment_id(first_id.stream, fields[2]) : first_id;
+  if (!start_time || !end_time || *end_time < *start_time || !source) {
+    return std::nullopt;
+  }
+  return TrackPlan{*start_time, *end_time, *source};
+}
+
+std::unexpected<Error> make_parameter_error(std::string_view name) {
+  return make_error("the query parameter \"{}\" is invalid; use the URL from the playlist", name);
+}
+
+}  // namespace
+
+bool is_hls_codec(Track track, Codec codec) {
+  return track == Track::video ? codec == Codec::h264 || codec == Codec::hevc || codec == Codec::av1
+                               : codec == Codec::aac || codec == Codec::opus || codec == Codec::mp3;
+}
+
+std::vector<SegmentId> HlsSegmentPlan::list_segment_ids() const {
+  std::vector<SegmentId> ids = {first_id};
+  while (ids.size() < start_times.size()) {
+    ++ids.emplace_back(ids.back()).index;
+  }
+  for (const Track track : all_tracks) {
+    if (const auto& plan = tracks[track]; plan && std::ranges::count(ids, plan->source) == 0) {
+      ids.push_back(plan->source);
+    }
+  }
+  return ids;
+}
+
+std::vector<std::string> format_plan_parameters(const HlsSegmentPlan& plan) {
+  std::vector<std::string> parameters;
+  for (const Duration time : plan.start_times) {
+    if (parameters.empty()) {
+      parameters.push_back(fmt::format("start={}", time.count()));
+    } else {
+      parameters.back() += fmt::format(",{}", time.count());
+    }
+  }
+  for (const Track track : all_tracks) {
+    if (const auto& window = plan.tracks[track]) {
+      parameters.push_back(fmt::format(
+          "{}={},{}{}", get_track_name(track), window->start_time.count(), window->end_time.count(),
+          window->source == plan.first_id ? "" : "," + format_segment_id(window->source)));
+    }
+  }
+  if (plan.continues_video) {
+    parameters.emplace_back("continues=1");
+  }
+  return parameters;
+}
+
+Result<HlsSegmentPlan> parse_segment_plan(const SegmentId& first_id, std::string_view target) {
+  HlsSegmentPlan plan{.first_id = first_id,
+                      .continues_video = find_query_parameter(target, "continues") == "1"};
+  for (const std::string& text : split_parameter(target, "start")) {
+    const auto time = parse_time(text);
+    if (!time || plan.start_times.size() == max_joined_segment_count) {
+      return make_parameter_error("start");
+    }
+    plan.start_times.push_back(*time);
+  }
+  for (const Track track : all_tracks) {
+    if (const auto fields = split_parameter(target, get_track_name(track)); !fields.empty()) {
+      plan.tracks[track] = parse_track_plan(first_id, fields);
+      if (!plan.tracks[track] || plan.start_times.empty()) {
+        return make_parameter_error(get_track_name(track));
+      }
+    }
+  }
+  return plan;
+}
+
+}  // namespace zephyr

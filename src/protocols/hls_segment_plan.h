@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/media_info.h"
+
+namespace zephyr {
+
+/// An HLS segment joins at most this many stored segments.
+inline constexpr size_t max_joined_segment_count = 32;
+/// ffmpeg takes a decode time step of 10 s for a discontinuity, and shifts the track.
+inline constexpr Duration max_video_frame_interval = 9s;
+
+/// True if HLS carries `codec` as `track`.
+bool is_hls_codec(Track track, Codec codec);
+
+/// The interval of the playlist's timeline that one track of an HLS segment must cover.
+struct TrackPlan {
+  Duration start_time{};
+  Duration end_time{};
+  /// The stored segment that supplies the track's configuration, and the frame that fills a pause.
+  SegmentId source;
+
+  bool operator==(const TrackPlan&) const = default;
+};
+
+/// How to build one HLS segment from consecutive stored segments. The segment's URL carries it, so
+/// any edge can serve the segment without a listing.
+struct HlsSegmentPlan {
+  SegmentId first_id;
+  /// The timeline position of each stored segment. If empty, the one segment `first_id` keeps its
+  /// timestamps and tracks.
+  std::vector<Duration> start_times;
+  TrackMap<std::optional<TrackPlan>> tracks;
+  /// The video starts inside a group of pictures of the previous HLS segment.
+  bool continues_video = false;
+
+  /// Returns the joined segments in order, then any other source.
+  [[nodiscard]] std::vector<SegmentId> list_segment_ids() const;
+
+  bool operator==(const HlsSegmentPlan&) const = default;
+};
+
+/// Returns the URL query parameters of `plan`, except for its `first_id`.
+std::vector<std::string> format_plan_parameters(const HlsSegmentPlan& plan);
+
+/// Reads the output of `format_plan_parameters` from the query of `target`.
+Result<HlsSegmentPlan> parse_segment_plan(const SegmentId& first_id, std::string_view target);
+
+}  // namespace zephyr

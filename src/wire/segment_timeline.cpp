@@ -1,0 +1,142 @@
+#include "wire/segment_timeline.h"
+
+#include "base/timeline_normalizer.h"
+#include "wire/segment_format.h"
+
+namespace zephyr {
+namespace {
+
+constexpr uint64_t media_info_version = 1;
+/// The duration of a frame where no neighbor tells it.
+constexpr Duration default_frame_duration = 20ms;
+/// Below `max_decode_time_regression`, so that an overestimated end is not taken for a reset.
+constexpr Duration max_frame_duration = 400ms;
+/// Keeps sums of timestamps from overflowing.
+constexpr Duration max_start_time{int64_t{1} << 52};
+
+/// An encoder that reorders frames gives the first ones after a pause decode times from before it.
+/// This moves them to the end of the pause, so that the frame that lasts is the one on the screen.
+void delay_early_decode_times(std::vector<MediaFrame>& frames) {
+  constexpr Duration max_reordering_delay = 1s;
+  Duration next_presentation_time = Duration::max();
+  Duration next_decode_time = Duration::max();
+  for (auto frame = frames.rbegin(); frame != frames.rend(); ++frame) {
+    if (frame->track != Track::video) {
+      continue;
+    }
+    const Duration presentation_time = frame->decode_time + frame->composition_offset;
+    next_presentation_time = std::min(next_presentation_time, presentation_time);
+    if (const Duration delay = next_presentation_time - frame->decode_time;
+        delay > max_reordering_delay && delay <= max_recorded_pause) {
+      frame->decode_time = std::min(next_presentation_time - 100ms, next_decode_time - 1ms);
+      frame->composition_offset = presentation_time - frame->decode_time;
+    }
+    next_decode_time = frame->decode_time;
+  }
+}
+
+TrackInfo compute_track_info(std::span<const MediaFrame> frames, Track track) {
+  TrackInfo info;
+  std::optional<Duration> last_time;
+  std::vector<Duration> intervals;
+  for (const MediaFrame& frame : frames) {
+    if (frame.track != track) {
+      continue;
+    }
+    if (frame.is_keyframe && frame.configuration &&
+        info.keyframe_position == KeyframePosition::none) {
+      info.keyframe_position = last_time ? KeyframePosition::later : KeyframePosition::first;
+    }
+    if (last_time) {
+      intervals.push_back(frame.decode_time - *last_time);
+    } else {
+      info.start_time = frame.decode_time;
+    }
+    last_time = frame.decode_time;
+  }
+  if (!last_time) {
+    return info;
+  }
+  Duration frame_duration = default_frame_duration;
+  if (!intervals.empty()) {
+    const auto median = intervals.begin() + (std::ssize(intervals) - 1) / 2;
+    std::ranges::nth_element(intervals, median);
+    frame_duration = std::clamp<Duration>(*median, 1ms, max_frame_duration);
+  }
+  info.duration_us = static_cast<uint32_t>(
+      std::min<int64_t>((*last_time - info.start_time + frame_duration).count(), UINT32_MAX));
+  if (const MediaFrame* middle = find_middle_frame(frames, track)) {
+    const CodecConfiguration& configuration = *middle->configuration;
+    const bool is_video = track == Track::video;
+    info.codec = is_video ? configuration.video_codec : configuration.audio_codec;
+    info.record_checksum = static_cast<uint16_t>(
+        compute_crc32c(is_video ? configuration.video_record : configuration.audio_record));
+  }
+  return info;
+}
+
+}  // namespace
+
+std::vector<MediaFrame> normalize_segment_frames(std::vector<MediaFrame> frames) {
+  TimelineNormalizer timeline(max_recorded_pause);
+  std::shared_ptr<const CodecConfiguration> configuration;
+  for (MediaFrame& frame : frames) {
+    timeline.normalize_frame(frame, TimePoint());
+    if (frame.configuration) {
+      configuration = frame.configuration;
+    } else {
+      frame.configuration = configuration;
+    }
+  }
+  delay_early_decode_times(frames);
+  return frames;
+}
+
+const MediaFrame* find_middle_frame(std::span<const MediaFrame> frames, Track track) {
+  std::vector<const MediaFrame*> candidates;
+  for (const MediaFrame& frame : frames) {
+    if (frame.track == track && frame.configuration) {
+      candidates.push_back(&frame);
+    }
+  }
+  return candidates.empty() ? nullptr : candidates[candidates.size() / 2];
+}
+
+MediaInfo compute_media_info(std::vector<MediaFrame> frames) {
+  frames = normalize_segment_frames(std::move(frames));
+  return {{compute_track_info(frames, Track::video), compute_track_info(frames, Track::audio)}};
+}
+
+Duration correct_segment_duration(Duration header_duration, const MediaInfo& info) {
+  constexpr Duration tolerance = 500ms;
+  return std::chrono::abs(info.get_duration() - header_duration) > tolerance ? info.get_duration()
+                                                                             : header_duration;
+}
+
+void write_media_info(ByteWriter& writer, const MediaInfo& info) {
+  writer.write_uint<1>(media_info_version);
+  for (const Track track : all_tracks) {
+    writer.write_uint<8>(info[track].start_time.count());
+    writer.write_uint<4>(info[track].duration_us);
+    writer.write_uint<2>(info[track].record_checksum);
+    writer.write_uint<1>(std::to_underlying(info[track].codec));
+    writer.write_uint<1>(std::to_underlying(info[track].keyframe_position));
+  }
+}
+
+std::optional<MediaInfo> parse_media_info(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  bool is_valid = reader.read_uint<1>() == media_info_version;
+  MediaInfo info;
+  for (const Track track : all_tracks) {
+    info[track] = {Duration(reader.read_uint<8>()), static_cast<uint32_t>(reader.read_uint<4>()),
+                   static_cast<uint16_t>(reader.read_uint<2>()),
+                   static_cast<Codec>(reader.read_uint<1>()),
+                   static_cast<KeyframePosition>(reader.read_uint<1>())};
+    is_valid &= info[track].start_time > -max_start_time && info[track].start_time < max_start_time;
+  }
+  is_valid &= reader.is_valid() && info.get_duration() > 0s;
+  return is_valid ? std::optional(info) : std::nullopt;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,271 @@
+"""Replays of broadcasts that pause, jump, start their tracks apart or change their codecs."""
+
+import dataclasses
+import subprocess
+
+import pytest
+from http_tools import count_durable_segments, fetch_status, fetch_url
+from media_tools import decode_track, decode_video
+from replay_tools import (
+    TOLERANCE_S,
+    copy_to_mp4,
+    fetch_playlist,
+    list_segment_urls,
+    play_with_hls_js,
+    sum_durations,
+    wait_for_end,
+)
+from scripted_broadcast import (
+    ScriptedPublisher,
+    encode_packets,
+    probe_media,
+    remove_packets,
+    shift_packets,
+)
+
+STREAM = "europe.show"
+HEVC = "libx265 -preset ultrafast -x265-params log-level=none:open-gop=0:pools=1"
+AV1 = "libaom-av1 -cpu-used 8 -usage realtime -threads 1"
+
+
+@dataclasses.dataclass
+class Case:
+    """create_sessions(encode) returns the packets of each session."""
+
+    duration_s: float
+    create_sessions: object
+    # The picture of a keyframe stands in for missing video.
+    repeats_keyframe: bool = False
+    # Whether ffmpeg can read the whole playlist: it cannot change codecs within an input.
+    suits_ffmpeg: bool = True
+    suits_chromium: bool = True
+
+
+def use_negative_offsets(packets):
+    delay_s = next(p.presentation_time_s - p.decode_time_s for p in packets if p.track == "video")
+    assert delay_s > 0
+    delayed = [
+        dataclasses.replace(p, decode_time_s=p.decode_time_s + delay_s * (p.track == "video"))
+        for p in packets
+    ]
+    return sorted(delayed, key=lambda packet: packet.decode_time_s)
+
+
+def pause_encoder(start_s, end_s):
+    """Return options with which the video resumes inside its group of pictures."""
+    return f"-vf select=not(between(t\\,{start_s}\\,{end_s}))"
+
+
+CASES = {
+    "video_pause": Case(20, lambda encode: [remove_packets(encode(20), "video", 3, 16)]),
+    "encoder_pause": Case(20, lambda encode: [encode(20, options=pause_encoder(3, 15))]),
+    "encoder_pause_before_keyframe": Case(
+        20, lambda encode: [encode(20, options=pause_encoder(3.99, 15.99))]
+    ),
+    "long_encoder_pause": Case(45, lambda encode: [encode(45, options=pause_encoder(3, 40))]),
+    "long_video_pause": Case(
+        80, lambda encode: [remove_packets(encode(80), "video", 3, 76)], repeats_keyframe=True
+    ),
+    "video_ends_early": Case(
+        24, lambda encode: [remove_packets(encode(24), "video", 3, 25)], repeats_keyframe=True
+    ),
+    "muted_audio": Case(12, lambda encode: [remove_packets(encode(12), "audio", 3, 8)]),
+    "long_muted_audio": Case(
+        20, lambda encode: [remove_packets(encode(20, options="-ac 2"), "audio", 3, 16)]
+    ),
+    "late_audio": Case(12, lambda encode: [remove_packets(encode(12), "audio", 0, 7)]),
+    "late_video": Case(
+        8, lambda encode: [remove_packets(encode(8), "video", 0, 2)], repeats_keyframe=True
+    ),
+    "jump": Case(12, lambda encode: [shift_packets(encode(12), 3600, start_s=5)]),
+    "reset": Case(12, lambda encode: [encode(7) + encode(5)]),
+    "reset_within_segment": Case(11, lambda encode: [encode(3) + encode(8)]),
+    "long_gop": Case(25, lambda encode: [encode(25, options="-g 250")]),
+    "negative_offsets": Case(6, lambda encode: [use_negative_offsets(encode(6))]),
+    "new_size": Case(8, lambda encode: [encode(4) + shift_packets(encode(4, size="320x180"), 4.1)]),
+    "new_audio_format": Case(
+        8, lambda encode: [encode(4), encode(4, size="320x180", options="-ar 22050 -ac 2")]
+    ),
+    "sessions_with_one_track": Case(
+        12,
+        lambda encode: [encode(4, options="-an"), encode(4, options="-vn"), encode(4)],
+        repeats_keyframe=True,
+    ),
+    "new_codecs": Case(
+        8, lambda encode: [encode(4), encode(4, AV1, "libopus")], suits_ffmpeg=False
+    ),
+    "av1_opus": Case(8, lambda encode: [remove_packets(encode(8, AV1, "libopus"), "audio", 2, 5)]),
+    # Chromium decodes HEVC only in hardware.
+    "hevc": Case(6, lambda encode: [encode(6, HEVC)], suits_chromium=False),
+    "mp3": Case(
+        8,
+        lambda encode: [
+            remove_packets(use_negative_offsets(encode(8, audio="libmp3lame")), "audio", 0, 3)
+        ],
+    ),
+}
+
+
+def publish_case(cluster, stream, case, directory):
+    """Return the packets of all sessions, and the checksums of their decoded video frames."""
+    checksums = {}
+
+    def encode(*arguments, **options):
+        path = directory / "source.mp4"
+        packets = encode_packets(path, *arguments, **options)
+        video = sorted((p for p in packets if p.track == "video"), key=get_presentation_time)
+        if video:
+            checksums.update(zip((p.payload for p in video), decode_video(path), strict=True))
+        return packets
+
+    sessions = case.create_sessions(encode)
+    for packets in sessions:
+        with ScriptedPublisher(cluster, "sin", stream) as publisher:
+            publisher.send_packets(packets)
+    packets = sum(sessions, [])
+    return packets, [checksums[p.payload] for p in packets if p.track == "video"]
+
+
+def get_presentation_time(packet):
+    return packet.presentation_time_s
+
+
+def check_with_ffmpeg(source, case, packets, checksums, directory, is_padded=True):
+    copy = directory / "copy.mp4"
+    times = copy_to_mp4(source, copy)
+    if is_padded:
+        assert times["audio"][-1] == pytest.approx(case.duration_s, abs=TOLERANCE_S)
+        video_tolerance_s = 1.2 if case.repeats_keyframe else TOLERANCE_S
+        assert times["video"][-1] == pytest.approx(case.duration_s, abs=video_tolerance_s)
+    else:
+        end_time_s = max(values[-1] for values in times.values())
+        assert end_time_s == pytest.approx(case.duration_s, abs=TOLERANCE_S)
+    decoded_checksums = decode_video(source)
+    if case.repeats_keyframe:
+        assert set(decoded_checksums) == set(checksums)
+    else:
+        assert sorted(decoded_checksums) == sorted(checksums)
+    assert len(decode_track(source, "a")) >= sum(p.track == "audio" for p in packets) - 1
+    return times
+
+
+def check_with_hls_js(browser, url, case, seek_time_s=None):
+    report = play_with_hls_js(browser, url, seek_time_s)
+    assert report["errors"] == [], fetch_playlist(url)
+    assert report["end_time_s"] == pytest.approx(case.duration_s, abs=TOLERANCE_S)
+    assert report["has_audio"] and report["has_video"]
+    assert seek_time_s or report["range_count"] == 1
+
+
+def check_replay(cluster, browser, stream, case, published, directory, wait_until):
+    url = cluster.get_replay_url("fra", stream)
+    wait_for_end(wait_until, url, case.duration_s)
+    if case.suits_ffmpeg:
+        check_with_ffmpeg(url, case, *published, directory)
+    if case.suits_chromium:
+        check_with_hls_js(browser, url, case)
+        check_with_hls_js(browser, url, case, seek_time_s=0.7 * case.duration_s)
+
+
+def replay_to_flv(cluster, stream, path):
+    edge = cluster.get_node("fra")["native_address"]
+    subprocess.run([cluster.binary, "replay", stream, "--edge", edge, "-o", path], check=True)
+    return path
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_broadcast_replays_whole(start_cluster, browser, wait_until, tmp_path, name):
+    cluster = start_cluster("small")
+    published = publish_case(cluster, STREAM, CASES[name], tmp_path)
+    check_replay(cluster, browser, STREAM, CASES[name], published, tmp_path, wait_until)
+
+
+@pytest.mark.parametrize("name", ["video_pause", "encoder_pause", "negative_offsets"])
+def test_mp4_copy_keeps_presentation_times(start_cluster, wait_until, tmp_path, name):
+    cluster = start_cluster("small")
+    packets, _ = publish_case(cluster, STREAM, CASES[name], tmp_path)
+    url = cluster.get_replay_url("fra", STREAM)
+    wait_for_end(wait_until, url, CASES[name].duration_s)
+    times = copy_to_mp4(url, tmp_path / "copy.mp4")
+    source_times = sorted(p.presentation_time_s for p in packets if p.track == "video")
+    offset_s = times["video"][0] - source_times[0]
+    audio_end_s = max(p.presentation_time_s for p in packets if p.track == "audio")
+    # ffmpeg delays video by its most negative composition offset, which is one frame.
+    assert times["audio"][-1] - audio_end_s == pytest.approx(offset_s, abs=0.045)
+    pairs = zip(source_times, times["video"], strict=True)
+    moved_times = [source for source, copy in pairs if abs(source + offset_s - copy) > 0.005]
+    # Only the last frames before a pause may be shown during it.
+    assert [time for time in moved_times if "pause" not in name or not 2.8 < time < 3.2] == []
+
+
+def test_every_segment_of_long_groups_of_pictures_starts_with_keyframe(
+    start_cluster, wait_until, tmp_path
+):
+    cluster = start_cluster("small")
+    publish_case(cluster, STREAM, CASES["long_gop"], tmp_path)
+    url = cluster.get_replay_url("fra", STREAM)
+    playlist = wait_for_end(wait_until, url, 25)
+    segment_urls = list_segment_urls(url, playlist)
+    assert len(segment_urls) == 3
+    map_url = url.replace("index.m3u8", playlist.split('#EXT-X-MAP:URI="')[1].split('"')[0])
+    for segment_url in segment_urls:
+        path = tmp_path / "segment.mp4"
+        path.write_bytes(fetch_url(map_url)[1] + fetch_url(segment_url)[1])
+        assert probe_media(path, "-select_streams", "v", "-show_frames")["frames"][0]["key_frame"]
+        assert len(decode_video(path)) >= 125
+
+
+def test_recordings_of_last_release_replay_whole(
+    start_cluster, browser, released_binary, wait_until, tmp_path
+):
+    names = ["jump", "reset", "reset_within_segment", "long_gop", "encoder_pause", "late_audio"]
+    cluster = start_cluster("small", "--upgrade-from", released_binary)
+    published = {name: publish_case(cluster, name, CASES[name], tmp_path) for name in names}
+    wait_until(lambda: count_durable_segments(cluster.get_node("fra"), names[-1]) == 6)
+
+    def upgrade_site(site):
+        def is_healthy():
+            try:
+                return fetch_status(cluster.get_node(site)["admin_url"] + "/healthz") == 200
+            except OSError:
+                return False
+
+        cluster.apply_fault(type="restart_site", site=site)
+        wait_until(is_healthy, description=f"{site} is healthy")
+
+    # This edge holds no copy, so the stores that answer it are still the release.
+    upgrade_site("cgk")
+    url = cluster.get_replay_url("cgk", "long_gop")
+    wait_for_end(wait_until, url, 25)
+    assert sorted(decode_video(url)) == sorted(published["long_gop"][1])
+    for site in ("sin", "fra", "lon"):
+        upgrade_site(site)
+    for name in names:
+        check_replay(cluster, browser, name, CASES[name], published[name], tmp_path, wait_until)
+        path = replay_to_flv(cluster, name, tmp_path / "replay.flv")
+        check_with_ffmpeg(path, CASES[name], *published[name], tmp_path, is_padded=False)
+
+
+def test_generation_parameter_selects_one_broadcast(start_cluster, wait_until, tmp_path):
+    cluster = start_cluster("small")
+    _, checksums = publish_case(cluster, STREAM, CASES["new_codecs"], tmp_path)
+    url = cluster.get_replay_url("fra", STREAM)
+    last_url = list_segment_urls(url, wait_for_end(wait_until, url, 8))[-1]
+    generation = last_url.rpartition("/")[2].partition("-")[0]
+    assert sorted(decode_video(f"{url}?generation={generation}")) == sorted(checksums[100:])
+    assert fetch_status(f"{url}?generation=last") == 400
+    assert fetch_status(last_url.replace("start=", "start=-")) == 400
+
+
+def test_playlist_of_running_broadcast_only_grows(start_cluster, wait_until, tmp_path):
+    cluster = start_cluster("small")
+    packets = encode_packets(tmp_path / "source.mp4", 14)
+    url = cluster.get_replay_url("cgk", STREAM)
+    with ScriptedPublisher(cluster, "sin", STREAM) as publisher:
+        publisher.send_packets([p for p in packets if p.decode_time_s < 7])
+        wait_until(lambda: sum_durations(fetch_playlist(url)) > 3)
+        running_playlist = fetch_playlist(url)
+        assert "ENDLIST" not in running_playlist and "PLAYLIST-TYPE:EVENT" in running_playlist
+        publisher.send_packets([p for p in packets if p.decode_time_s >= 7])
+    playlist = wait_for_end(wait_until, url, 14)
+    assert running_playlist.partition("#EXT-X-MAP")[2] in playlist
