@@ -21,7 +21,9 @@ class IsolatedDeployment(SiteDeployment):
         self.prefix = prefix
         (directory / "nsswitch.conf").write_text("hosts: files\n")
         (directory / "host.conf").write_text("multi on\n")
-        (directory / "resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:30 attempts:5")
+        (directory / "resolv.conf").write_text(
+            "nameserver 127.0.0.1\noptions timeout:30 attempts:5\n"
+        )
 
     def write_hosts(self, site, text):
         (self.directory / f"{site}.hosts").write_text(text)
@@ -29,8 +31,8 @@ class IsolatedDeployment(SiteDeployment):
     def start_sites(self, sin_address, fra_address, **settings):
         sites = {"sin": ("asia", [sin_address]), "fra": ("asia", [fra_address])}
         self.write_topology(format_topology(sites, [sites]))
-        script = 'for name in nsswitch host resolv; do mount -B "$0/$name.conf" /etc/$name.conf; done'
-        script += '; mount --bind "$0/$1.hosts" /etc/hosts; shift; exec "$@"'
+        script = 'for name in nsswitch host resolv; do mount -B "$0/$name.conf" /etc/$name.conf;'
+        script += ' done; mount -B "$0/$1.hosts" /etc/hosts; shift; exec "$@"'
         for site in sites:
             (self.directory / f"{site}.hosts").touch()
             prefix = [*self.prefix, "unshare", "--mount", "sh", "-ec", script, self.directory, site]
@@ -105,7 +107,7 @@ def test_peer_is_reached_at_its_second_address(deployment):
     "fra_host, settings, reason",
     [
         ("[fd00:1::2]", [], "this host has no IPv6 route"),
-        ("[fd00::2]", ["backbone.listen=0.0.0.0:7400"], "is an IPv6 address, which backbone.listen"),
+        ("[fd00::2]", ["backbone.listen=0.0.0.0:7400"], "IPv6 address, which backbone.listen"),
     ],
 )
 def test_log_and_status_explain_an_unreachable_family(deployment, fra_host, settings, reason):

@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+import tomllib
 import urllib.request
 
 import pytest
@@ -85,6 +86,25 @@ def test_other_sites_keep_their_identity_when_sites_leave_and_join(
     wait_until(lambda: count_durable_segments(node, STREAM) >= segment_count > 0)
     token = relays["mad"].create_token(STREAM, "replay")
     assert decode_video(f"{relays['mad'].get_http_url()}/replay/{STREAM}/index.m3u8?token={token}")
+
+
+def test_site_is_removed_after_an_upgrade(deployment, write_mesh, released_binary):
+    names = ("sin", "cgk", "fra", "lon")
+    write_mesh(*names)
+    for name in names:
+        deployment.start_node(name, binary=released_binary)
+    deployment.wait_until_connected()
+    for name in reversed(names):
+        deployment.stop_node(name)
+        start_nodes(deployment, name)
+    for name in names:
+        deployment.stop_node(name)
+    write_mesh("sin", "fra", "lon")
+    start_nodes(deployment, "sin", "fra", "lon")
+    for name in ("sin", "fra", "lon"):
+        path = deployment.get_data_directory(name) / "site-ids.toml"
+        ids = {site["name"]: site["id"] for site in tomllib.loads(path.read_text())["sites"]}
+        assert (ids["sin"], ids["fra"], ids["lon"]) == (0, 2, 3)
 
 
 def test_node_of_a_deployment_does_not_start_alone_or_under_another_id(deployment, launcher):
