@@ -8,7 +8,7 @@
 namespace zephyr {
 namespace {
 
-/// A whole table is listed only if its reader returns one value, which a reload replaces whole.
+/// A whole table is listed only if a reload applies everything that its reader returns.
 constexpr std::array<std::string_view, 3> reloadable_tables{"auth.", "tls.", "webhook."};
 constexpr std::array<std::string_view, 4> reloadable_keys{
     "admin.token_file", "node.drain_timeout_s", "node.secret_file", "node.topology_file"};

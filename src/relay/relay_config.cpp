@@ -150,8 +150,8 @@ void read_node(TomlTable table, const RelayArguments& arguments, RelayConfig& co
   config.token_key_source = {secret_file, /*is_cluster_secret=*/true};
 }
 
-void read_auth(TomlTable table, RelayConfig& config) {
-  TokenPolicy& policy = config.token_policy;
+TokenPolicy read_auth(TomlTable table, ByteSpan cluster_secret, TokenKeySource& key_source) {
+  TokenPolicy policy;
   assign_if_present(policy.allows_anonymous_publish, table.find_bool("anonymous_publish"));
   assign_if_present(policy.allows_anonymous_play, table.find_bool("anonymous_play"));
   assign_if_present(policy.allows_anonymous_replay, table.find_bool("anonymous_replay"));
@@ -162,12 +162,13 @@ void read_auth(TomlTable table, RelayConfig& config) {
                         std::back_inserter(policy.keys));
     }
     if (!files->empty()) {
-      config.token_key_source = {resolve_path(table, "token_key_files", files->front())};
+      key_source = {resolve_path(table, "token_key_files", files->front())};
     }
   } else {
-    policy.keys = {derive_token_key(config.cluster_secret)};
+    policy.keys = {derive_token_key(cluster_secret)};
   }
   table.reject_unknown_keys();
+  return policy;
 }
 
 void read_admin(TomlTable table, RelayConfig& config) {
@@ -355,7 +356,8 @@ RelayConfig load_relay_config(const RelayArguments& arguments) {
   const toml::table document = read_document(arguments, config);
   TomlTable root(document);
   read_node(root.get_table("node"), arguments, config);
-  read_auth(root.get_table("auth"), config);
+  config.token_policy =
+      read_auth(root.get_table("auth"), config.cluster_secret, config.token_key_source);
   config.webhook = read_webhook(root.get_table("webhook"));
   read_backbone(root.get_table("backbone"), config);
   read_link(root.get_table("link"), config.core.backbone.channel);

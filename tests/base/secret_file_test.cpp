@@ -77,11 +77,21 @@ TEST_F(SecretFileTest, HexadecimalFormKeepsEveryDecoratedKey) {
 }
 
 TEST_F(SecretFileTest, RefusesAmbiguousContentWithoutQuotingIt) {
-  for (const std::string& content :
-       {std::string(), "#" + key, key + "\n" + key, key + key + "\n" + key + key, "Key\n" + key,
-        "TOKEN_KEY=" + key, "secret = \"" + key + "\"", '"' + key, '"' + key + "\",",
-        key + " (old)", key + "# key", "hex:" + key + key + "x",
-        std::string("# a comment that is longer than the minimum size\nshort")}) {
+  const std::vector<std::string> contents{
+      "",
+      "#" + key,
+      key + "\n" + key,
+      key + key + "\n" + key + key,
+      "Key\n" + key,
+      "TOKEN_KEY=" + key,
+      "secret = \"" + key + "\"",
+      '"' + key,
+      '"' + key + "\",",
+      key + " (old)",
+      key + "# key",
+      "hex:" + key + key + "x",
+      "# a comment that is longer than the minimum size\nshort"};
+  for (const std::string& content : contents) {
     EXPECT_THAT([&] { read_secret(content); },
                 testing::ThrowsMessage<std::runtime_error>(
                     testing::AllOf(HasSubstr(path.string()), Not(HasSubstr(key)))))
@@ -91,9 +101,10 @@ TEST_F(SecretFileTest, RefusesAmbiguousContentWithoutQuotingIt) {
 
 TEST_F(SecretFileTest, KeepsUndecoratedText) {
   const std::string base64_line = "//" + std::string(62, 'Z');
-  for (const std::string& content : std::vector<std::string>{
-           "a passphrase of several short wörds, kept as it is", "a#b\"c;d=e:" + key, base64_line,
-           base64_line + "\n" + base64_line + "\nZZ==", std::string(1, '\0') + key}) {
+  const std::vector<std::string> contents{
+      "a passphrase of several short wörds, kept as it is", "a#b\"c;d=e:" + key, base64_line,
+      base64_line + "\n" + base64_line + "\nZZ==", std::string(1, '\0') + key};
+  for (const std::string& content : contents) {
     EXPECT_EQ(read_secret(content + "\n", read_cluster_secret_file), content);
   }
 }
