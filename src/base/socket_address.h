@@ -42,6 +42,11 @@ class SocketAddress {
   [[nodiscard]] socklen_t size() const { return size_; }
   [[nodiscard]] int get_family() const { return storage_.sin6_family; }
   [[nodiscard]] uint16_t get_port() const { return ntohs(storage_.sin6_port); }
+  [[nodiscard]] SocketAddress with_port(uint16_t port) const {
+    SocketAddress address = *this;
+    address.storage_.sin6_port = htons(port);
+    return address;
+  }
   /// The numeric host, without brackets.
   [[nodiscard]] std::string get_host() const;
   /// The 4 or 16 bytes of the host, in network order.

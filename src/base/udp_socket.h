@@ -14,7 +14,10 @@
 namespace zephyr {
 
 /// Throws if `address` cannot be bound.
-FileDescriptor bind_udp_socket(const SocketAddress& address);
+FileDescriptor bind_udp_socket(const SocketAddress& address, bool shares_port = false);
+
+/// Lets further sockets of this user bind the port of `descriptor` with `shares_port`.
+void allow_port_sharing(int descriptor);
 
 /// Consecutive datagrams from one source that the kernel delivered together (GRO).
 struct DatagramTrain {

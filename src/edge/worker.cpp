@@ -8,6 +8,7 @@
 
 #include "base/arithmetic.h"
 #include "base/prefetch.h"
+#include "base/thread_cpu_time.h"
 #include "edge/tls_addresses.h"
 
 namespace zephyr {
@@ -35,12 +36,6 @@ constexpr Duration input_time_resolution = 10ms;
 
 /// A replay grant lasts for the duration of the listed segments plus this.
 constexpr Duration max_replay_pause = 24h;
-
-Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
-}
 
 }  // namespace
 
@@ -494,7 +489,7 @@ void Worker::run_maintenance() {
 }
 
 void Worker::sample_utilization(TimePoint now) {
-  const Duration cpu_time = get_thread_cpu_time();
+  const Duration cpu_time = read_thread_cpu_time(pthread_self());
   const double elapsed_s = to_seconds(std::max(now - sample_time_, maintenance_interval));
   // A worker that competes for its core is at its limit with less CPU time. The CPU time also
   // covers the handler that ends a wait.

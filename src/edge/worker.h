@@ -8,8 +8,8 @@
 #include <memory>
 #include <thread>
 
+#include "base/batch_queue.h"
 #include "base/clock.h"
-#include "edge/batch_queue.h"
 #include "edge/connection.h"
 #include "edge/live_stream.h"
 #include "edge/overload_detector.h"

@@ -1,103 +1,137 @@
 #include "forwarding/backbone.h"
 
-#include "forwarding/media_egress.h"
+#include "base/prefetch.h"
+#include "forwarding/lane_coordinator.h"
 #include "forwarding/media_ingest.h"
 #include "forwarding/message_transport.h"
-#include "forwarding/packet_forwarder.h"
-#include "forwarding/peer_table.h"
-#include "site/lag_monitor.h"
 
 namespace zephyr {
 
 /// Connects the components and defers every call to the listener until `advance_time`.
-class Backbone::Implementation final : public PacketHandler {
+class Backbone::Implementation {
  public:
-  Implementation(const BackboneConfig& config, Topology topology, const BackboneIdentity& identity,
-                 DatagramSink& sink, MessageSender& sender, BackboneListener& listener,
-                 TimePoint now)
-      : router(config.router, std::move(topology), identity.local_node, identity.boot_id,
+  Implementation(const BackboneConfig& backbone_config, Topology topology,
+                 const BackboneIdentity& identity, ShardHost& host, MessageSender& sender,
+                 BackboneListener& listener, TimePoint now)
+      : config(backbone_config),
+        router(config.router, std::move(topology), identity.local_node, identity.boot_id,
                identity.seed, sender, now),
-        peers(config,
-              {.local_node = identity.local_node,
-               .local_boot_id = identity.boot_id,
-               .link_secret = identity.link_secret},
-              router, sink, now),
-        forwarder(config.forwarding, router, peers, *this),
+        exchange(config.shards.shard_count, host, router.get_routes()),
+        coordinator(router, context, now),
         transport(config.forwarding, identity.boot_id, router, forwarder),
-        egress(config.forwarding, router, forwarder, sender),
-        ingest(config.forwarding, router, forwarder, egress),
         lag_monitor(now),
-        listener_(listener) {}
-
-  void handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
-    const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
-    if (header && peers.is_late_report(*header, now)) {
-      return;
-    }
-    Channel* const channel = header ? peers.find_or_open_channel(header->sender, now) : nullptr;
-    if (channel == nullptr) {
-      ++foreign_datagram_count;
-      return;
-    }
-    lag_monitor.record_datagram(arrival_time, now);
-    channel->receive_datagram(datagram, arrival_time, now, received_packets_);
-    for (const ReceivedPacket& packet : received_packets_) {
-      forwarder.handle_packet(header->sender, packet, now);
-    }
-    received_packets_.clear();
-  }
-
-  void handle_local_packet(const Packet& packet, const Arrival& arrival, TimePoint now) override {
-    if (packet.prefix.type == BodyType::message_fragment) {
-      transport.handle_packet(packet, now);
-    } else {
-      egress.handle_packet(packet, arrival, now);
+        listener_(listener) {
+    const ChannelIdentity channel_identity{.local_node = identity.local_node,
+                                           .local_boot_id = identity.boot_id,
+                                           .link_secret = identity.link_secret};
+    for (size_t index = 0; index < config.shards.shard_count; ++index) {
+      shards.push_back(std::make_unique<Shard>(index, config, channel_identity, exchange, now));
     }
   }
 
   void advance_time(TimePoint now) {
+    handle_shard_messages(now);
     for (const ReceivedMessage& message : transport.take_messages()) {
       dispatch_message(message, now);
     }
     if (router.get_next_wakeup() <= now) {
-      lag_monitor.record_site_round_trip(peers.compute_site_round_trip(now), now);
+      lag_monitor.record_site_round_trip(coordinator.compute_site_round_trip(now), now);
       router.set_local_health(lag_monitor.get_health(now));
       router.advance_time(now);
     }
     notify_network_change(now);
+    publish_routes();
+    coordinator.advance_time(now);
     ingest.advance_time(now);
-    egress.advance_time(now);
-    const auto prefetch_stream = [&](StreamId stream) { listener_.prefetch_stream(stream); };
-    egress.dispatch_events(prefetch_stream, [&](const MediaEvent& event) {
-      if (const auto* const frame = std::get_if<FramePtr>(&event)) {
-        listener_.handle_frame(*frame, now);
-      } else if (const auto* const gap = std::get_if<Gap>(&event)) {
-        listener_.handle_gap(*gap, now);
-      } else {
-        listener_.handle_watermark(std::get<ReceivedWatermark>(event));
-      }
-    });
-    peers.advance_time(forwarder, now);
+    forwarder.flush_packets(now);
   }
 
   [[nodiscard]] TimePoint get_next_wakeup() const {
-    if (transport.has_messages() || router.get_version() != notified_version_) {
+    if (exchange.control_mailbox.is_urgent() || !context.outbox.is_empty() ||
+        transport.has_messages() || router.get_version() != notified_version_) {
       return TimePoint::min();
     }
-    return std::min({router.get_next_wakeup(), ingest.get_next_wakeup(), egress.get_next_wakeup(),
-                     peers.get_next_wakeup()});
+    return std::min(router.get_next_wakeup(), ingest.get_next_wakeup());
   }
 
+  void publish_routes() {
+    const RouteSnapshot& routes = router.get_routes();
+    const bool is_structural = routes.get_version() != context.routes->get_version() ||
+                               routes.find_advertiser() != context.routes->find_advertiser();
+    if (is_structural ||
+        routes.get_graph().get_version() != context.routes->get_graph().get_version()) {
+      exchange.routes.publish_routes(routes);
+      context.routes.update_snapshot();
+    }
+    if (is_structural) {
+      context.outbox.post_to_all_shards(RoutesChanged{});
+    }
+  }
+
+  const BackboneConfig config;
   Router router;
-  PeerTable peers;
-  PacketForwarder forwarder;
+  ShardExchange exchange;
+  ForwardingContext context{config, exchange};
+  PacketForwarder forwarder{context};
+  LaneCoordinator coordinator;
   MessageTransport transport;
-  MediaEgress egress;
-  MediaIngest ingest;
+  EgressClient egress{context};
+  MediaIngest ingest{config.forwarding, router, forwarder, egress};
   LagMonitor lag_monitor;
-  uint64_t foreign_datagram_count = 0;
+  std::vector<std::unique_ptr<Shard>> shards;
 
  private:
+  void handle_shard_messages(TimePoint now) {
+    exchange.control_mailbox.pop_all(messages_);
+    visit_prefetch_groups(std::span(messages_), [&](std::span<ControlMessage> messages) {
+      for (const ControlMessage& message : messages) {
+        if (const auto* const event = std::get_if<MediaEvent>(&message)) {
+          listener_.prefetch_stream(get_event_stream(*event));
+        }
+      }
+      for (ControlMessage& message : messages) {
+        std::visit([&](auto& content) { handle_message(content, now); }, message);
+      }
+    });
+    messages_.clear();
+  }
+
+  void handle_message(const MediaEvent& event, TimePoint now) {
+    if (!egress.accepts_event(get_event_stream(event))) {
+      return;
+    }
+    if (const auto* const frame = std::get_if<FramePtr>(&event)) {
+      if (now > (*frame)->ingest_time + relay_frame_deadline) {
+        listener_.handle_gap(make_frame_gap(**frame, GapReason::expired), now);
+      } else {
+        listener_.handle_frame(*frame, now);
+      }
+    } else if (const auto* const gap = std::get_if<Gap>(&event)) {
+      listener_.handle_gap(*gap, now);
+    } else {
+      listener_.handle_watermark(std::get<ReceivedWatermark>(event));
+    }
+  }
+  void handle_message(const Packet& packet, TimePoint now) { transport.handle_packet(packet, now); }
+  void handle_message(const LaneStatusChange& change, TimePoint now) {
+    coordinator.handle_status_change(change, now);
+  }
+  void handle_message(const LaneReport& report, TimePoint now) {
+    coordinator.handle_report(report, now);
+  }
+  void handle_message(const DatagramWaits& waits, TimePoint /*now*/) {
+    lag_monitor.record_waits(waits);
+  }
+  void handle_message(TrafficNotice /*notice*/, TimePoint now) { coordinator.record_traffic(now); }
+  void handle_message(const StreamSourceChange& change, TimePoint /*now*/) {
+    egress.handle_source_change(change);
+  }
+  void handle_message(ReceivingStop stop, TimePoint /*now*/) { egress.confirm_stop(stop.stream); }
+  void handle_message(OutgoingMessage& message, TimePoint now) {
+    transport.send_message(message.destination, message.service, std::move(message.payload),
+                           message.options, now);
+  }
+
   void dispatch_message(const ReceivedMessage& message, TimePoint now) {
     const ByteSpan payload = message.payload.get_span();
     if (message.service == Service::link_state || message.service == Service::site) {
@@ -114,30 +148,35 @@ class Backbone::Implementation final : public PacketHandler {
   void notify_network_change(TimePoint now) {
     if (const uint64_t version = router.get_version(); version != notified_version_) {
       notified_version_ = version;
+      publish_routes();
       listener_.handle_network_change(now);
     }
   }
 
   BackboneListener& listener_;
   std::optional<uint64_t> notified_version_;
-  /// Reused for each datagram.
-  std::vector<ReceivedPacket> received_packets_;
+  /// Reused for each batch.
+  std::vector<ControlMessage> messages_;
 };
 
 Backbone::Backbone(const BackboneConfig& config, Topology topology,
-                   const BackboneIdentity& identity, DatagramSink& sink, BackboneListener& listener,
+                   const BackboneIdentity& identity, ShardHost& host, BackboneListener& listener,
                    TimePoint now)
-    : implementation_(std::make_unique<Implementation>(config, std::move(topology), identity, sink,
+    : implementation_(std::make_unique<Implementation>(config, std::move(topology), identity, host,
                                                        *this, listener, now)) {}
 
 Backbone::~Backbone() = default;
 
-void Backbone::handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
-  implementation_->handle_datagram(datagram, arrival_time, now);
+Shard& Backbone::get_shard(ShardIndex index) const {
+  return *implementation_->shards[index];
 }
 
-void Backbone::set_backlog_age(Duration age) {
-  implementation_->peers.set_backlog_age(age);
+size_t Backbone::get_shard_count() const {
+  return implementation_->shards.size();
+}
+
+void Backbone::flush_packets(TimePoint now) {
+  implementation_->forwarder.flush_packets(now);
 }
 
 void Backbone::advance_time(TimePoint now) {
@@ -150,7 +189,7 @@ TimePoint Backbone::get_next_wakeup() const {
 
 void Backbone::set_topology(Topology topology, TimePoint now) {
   implementation_->router.set_topology(std::move(topology), now);
-  implementation_->peers.apply_topology(implementation_->forwarder, now);
+  implementation_->publish_routes();
 }
 
 void Backbone::set_local_status(const NodeStatus& status, TimePoint now) {
@@ -245,19 +284,12 @@ const CoreUsage& Backbone::get_core_usage() const {
   return implementation_->lag_monitor.get_usage();
 }
 
-uint64_t Backbone::get_small_flush_count() const {
-  return implementation_->peers.get_small_flush_count();
-}
-
 void Backbone::collect_metrics(MetricsSink& sink) const {
-  sink.add_counter("foreign_datagrams_total",
-                   "Datagrams of another version, or from a node that is no neighbor.",
-                   implementation_->foreign_datagram_count);
   implementation_->router.collect_metrics(sink);
-  implementation_->peers.collect_metrics(sink);
+  implementation_->coordinator.collect_metrics(sink);
+  implementation_->context.outbox.collect_metrics(sink);
   implementation_->forwarder.collect_metrics(sink);
   implementation_->transport.collect_metrics(sink);
-  implementation_->egress.collect_metrics(sink);
   implementation_->ingest.collect_metrics(sink);
 }
 

@@ -12,6 +12,8 @@
 #include "base/watermark.h"
 #include "forwarding/backbone_config.h"
 #include "forwarding/session_end.h"
+#include "forwarding/shard.h"
+#include "forwarding/shard_host.h"
 #include "routing/router.h"
 #include "wire/datagram.h"
 
@@ -26,7 +28,7 @@ struct BackboneIdentity {
 };
 
 /// Called only from `Backbone::advance_time`. An implementation may call any function of the
-/// backbone other than `advance_time` and `handle_datagram`.
+/// backbone other than `advance_time`.
 class BackboneListener {
  public:
   virtual ~BackboneListener() = default;
@@ -50,22 +52,24 @@ class BackboneListener {
 /// One node's part of the overlay: its channels, its router, and the media and message paths over
 /// them. Sans-I/O; docs/forwarding.md describes the protocol.
 ///
-/// In each loop iteration the owner passes in every pending datagram or calls `set_backlog_age`, so
-/// that a node that was descheduled does not suspect its neighbors, then its own frames and
-/// messages, and then calls `advance_time`, which alone emits datagrams and calls the listener.
+/// The channels, transit and egress belong to the shards, which any thread may run. The functions
+/// of this class are the control part, and belong to one thread. In each iteration that passes in
+/// its frames and messages, and then calls `advance_time`, which alone calls the listener.
 class Backbone final : public MessageSender {
  public:
-  /// `sink` and `listener` must outlive the backbone.
+  /// `host` and `listener` must outlive the backbone.
   Backbone(const BackboneConfig& config, Topology topology, const BackboneIdentity& identity,
-           DatagramSink& sink, BackboneListener& listener, TimePoint now);
+           ShardHost& host, BackboneListener& listener, TimePoint now);
   ~Backbone() override;
 
-  /// `arrival_time` is the kernel's receive timestamp. Invalid datagrams are counted and ignored.
-  void handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now);
-  /// The datagrams of the last `age` may be unread at the next `advance_time`.
-  void set_backlog_age(Duration age);
+  /// `index` is below `config.shards.shard_count`.
+  [[nodiscard]] Shard& get_shard(ShardIndex index) const;
+  [[nodiscard]] size_t get_shard_count() const;
+
+  /// Passes the packets and commands of the calls so far to the shards, as `advance_time` does.
+  void flush_packets(TimePoint now);
   void advance_time(TimePoint now);
-  /// In the past while there are datagrams to emit or listener calls to make.
+  /// In the past while there are packets to pass on or listener calls to make.
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
   /// `topology` must contain the local node.
@@ -129,9 +133,8 @@ class Backbone final : public MessageSender {
   [[nodiscard]] size_t get_stream_state_count() const;
 
   [[nodiscard]] const CoreUsage& get_core_usage() const;
-  /// See `PeerTable::get_small_flush_count`.
-  [[nodiscard]] uint64_t get_small_flush_count() const;
 
+  /// Without the metrics of the shards.
   void collect_metrics(MetricsSink& sink) const;
 
  private:

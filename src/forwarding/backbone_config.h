@@ -37,7 +37,17 @@ struct ForwardingConfig {
   double source_repair_budget_ratio = 0.05;
 };
 
+struct ShardConfig {
+  /// 1 to `max_shard_count`. Each shard can run on a thread of its own.
+  size_t shard_count = 1;
+  /// A neighbor gets twice as many lanes when its traffic exceeds this for each.
+  double max_lane_bps = 1e9;
+  /// See `ShardOutbox`.
+  size_t max_mailbox_size = 65'536;
+};
+
 struct BackboneConfig {
+  ShardConfig shards;
   ForwardingConfig forwarding;
   ChannelConfig channel;
   RouterConfig router;

@@ -1,14 +1,14 @@
 #pragma once
 
 #include "link/channel.h"
-#include "routing/router.h"
+#include "routing/route_snapshot.h"
 
 namespace zephyr {
 
 /// Ends a capacity limit of one channel that its link's advertisement does not confirm.
 class CapacityLimitTimer {
  public:
-  void expire_unconfirmed_limit(Channel& channel, const Router& router, TimePoint now);
+  void expire_unconfirmed_limit(Channel& channel, const RouteSnapshot& routes, TimePoint now);
 
  private:
   /// Since when the channel has had such a limit.

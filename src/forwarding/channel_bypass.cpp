@@ -11,26 +11,25 @@ constexpr Duration short_queue_delay = 30ms;
 
 }  // namespace
 
-void ChannelBypass::update_loss(const ChannelMeasurements& measurements,
-                                const ForwardingConfig& config, TimePoint now) {
-  if (loss_bypass_end_ && now >= *loss_bypass_end_) {
-    loss_bypass_end_.reset();
+void LossBypass::update_loss(double loss_ratio, const ForwardingConfig& config, TimePoint now) {
+  if (end_time_ && now >= *end_time_) {
+    end_time_.reset();
   }
   // The loss must halve before it can start another bypass: a link that routing keeps using in
   // spite of its loss is the best one that there is.
-  const bool is_lossy = measurements.loss_ratio > config.loss_bypass_ratio / (is_lossy_ ? 2 : 1);
+  const bool is_lossy = loss_ratio > config.loss_bypass_ratio / (is_lossy_ ? 2 : 1);
   if (is_lossy && !is_lossy_) {
-    loss_bypass_end_ = now + config.loss_bypass_duration;
+    end_time_ = now + config.loss_bypass_duration;
   }
   is_lossy_ = is_lossy;
 }
 
-bool ChannelBypass::needs_sibling_samples(const QueueSample& sample) const {
-  return has_neighbor_queue_ || sample.delay > long_queue_delay;
+bool QueueBypass::is_long_queue(const QueueSample& sample) {
+  return sample.delay > long_queue_delay;
 }
 
-void ChannelBypass::update_queue(const QueueSample& sample,
-                                 std::span<const QueueSample> sibling_samples) {
+void QueueBypass::update_queue(const QueueSample& sample,
+                               std::span<const QueueSample> sibling_samples) {
   // A sibling's earlier sample may precede a delay step of the whole link.
   const auto has_short_queue = [&](const QueueSample& sibling) {
     return sibling.delay <= short_queue_delay &&

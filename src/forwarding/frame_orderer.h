@@ -14,6 +14,18 @@ namespace zephyr {
 
 using MediaEvent = std::variant<FramePtr, Gap, ReceivedWatermark>;
 
+inline StreamId get_event_stream(const MediaEvent& event) {
+  if (const auto* const frame = std::get_if<FramePtr>(&event)) {
+    return (*frame)->stream;
+  }
+  const auto* const gap = std::get_if<Gap>(&event);
+  return gap != nullptr ? gap->stream : std::get<ReceivedWatermark>(event).stream;
+}
+
+inline Gap make_frame_gap(const Frame& frame, GapReason reason) {
+  return {frame.stream, frame.epoch, frame.sequence, frame.sequence, reason};
+}
+
 struct FrameRange {
   FrameSequence first;
   uint64_t count = 0;

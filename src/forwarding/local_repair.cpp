@@ -26,20 +26,21 @@ std::pair<OverlayHeader, Packet> parse_pending_packet(const OutgoingPacket& pend
 
 }  // namespace
 
-void PacketForwarder::replay_pending_packets(Channel& channel, TimePoint now) {
+void PacketForwarder::replay_pending_packets(const Hop& failed_hop, Channel& channel,
+                                             TimePoint now) {
   if (!config_.enable_local_repair) {
     return;
   }
   ++local_repair_count_;
   for (const OutgoingPacket& pending : channel.copy_pending_packets(now)) {
-    replay_packet(channel, pending, now);
+    replay_packet(failed_hop, pending, now);
   }
 }
 
 void PacketForwarder::replay_retained_packets(Channel& channel, TimePoint now) {
   const SiteId failed_site = channel.get_neighbor().site;
   // In a mass reroute these copies would take processor time from packets that are surely lost.
-  if (failed_site != local_node_.site && !router_.has_detour_capacity(failed_site)) {
+  if (failed_site != local_node_.site && !routes_.get_planner().has_detour_capacity(failed_site)) {
     return;
   }
   // Newest first: parity or a retransmission has most likely repaired a loss of the older ones.
@@ -66,8 +67,9 @@ void PacketForwarder::replay_retained_packets(Channel& channel, TimePoint now) {
       forward_route(header.route, header.excluded_links, packet, local_node_, now);
       continue;
     }
-    Channel* const sibling = peers_.select_working_channel(failed_site, packet.prefix.flow_id);
-    if (!try_detour(header.route, header.excluded_links, packet, now, true) && sibling != nullptr) {
+    const std::optional<Hop> sibling =
+        neighbors_.select_working_hop(failed_site, packet.prefix.flow_id);
+    if (!try_detour(header.route, header.excluded_links, packet, now, true) && sibling) {
       send_subtree(*sibling, header.route, header.excluded_links, packet, now);
     }
   }
@@ -81,23 +83,22 @@ void PacketForwarder::send_on_second_path(const OutgoingPacket& pending, TimePoi
   }
 }
 
-bool PacketForwarder::try_working_channels(const Channel* preferred_channel, RouteSpan subtree,
-                                           const ExcludedLinks& excluded_links,
+bool PacketForwarder::try_working_channels(const std::optional<Hop>& preferred_hop,
+                                           RouteSpan subtree, const ExcludedLinks& excluded_links,
                                            const Packet& packet, TimePoint now) {
   // Any node of the next site can forward the packet, and hand it to the right node there.
-  Channel* const sibling =
-      peers_.select_working_channel(subtree.front().site, packet.prefix.flow_id);
+  const std::optional<Hop> sibling =
+      neighbors_.select_working_hop(subtree.front().site, packet.prefix.flow_id);
   // A sibling that is idle notices a failure of the whole link one round trip later.
-  const bool has_failed = preferred_channel != nullptr &&
-                          preferred_channel->find_neighbor_boot_id().has_value() &&
-                          (preferred_channel->get_state() != ChannelState::up ||
-                           !peers_.has_neighbor_queue(preferred_channel->get_neighbor()));
+  const LaneStatus status = preferred_hop ? preferred_hop->status : LaneStatus{};
+  const bool has_failed =
+      status.had_session && (status.state != ChannelState::up || !status.has_neighbor_queue);
   // A channel that is up has failed by its loss, which its siblings share.
-  const bool is_lossy = has_failed && preferred_channel->get_state() == ChannelState::up;
+  const bool is_lossy = has_failed && status.state == ChannelState::up;
   const bool is_detoured =
-      (sibling == nullptr || is_lossy || (has_failed && try_charge_replay(packet, now))) &&
+      (!sibling || is_lossy || (has_failed && try_charge_replay(packet, now))) &&
       try_detour(subtree, excluded_links, packet, now);
-  if (sibling == nullptr || (is_detoured && is_lossy)) {
+  if (!sibling || (is_detoured && is_lossy)) {
     return is_detoured;
   }
   Packet copy = packet;
@@ -121,8 +122,8 @@ bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& exclude
     // The router takes a site at the end of two excluded links for failed.
     search_exclusions.push_back(search_exclusions.back());
   }
-  const RouteSpan cached_detour =
-      router_.find_detour(destinations, search_exclusions, packet.prefix.flow_id, time_left);
+  const RouteSpan cached_detour = routes_.get_planner().find_detour(
+      destinations, search_exclusions, packet.prefix.flow_id, time_left);
   if (cached_detour.empty()) {
     return false;
   }
@@ -134,50 +135,50 @@ bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& exclude
          !compute_route_delays(detour, time_left).has_late_destination;
 }
 
-void PacketForwarder::replay_packet(const Channel& channel, const OutgoingPacket& pending,
+void PacketForwarder::replay_packet(const Hop& failed_hop, const OutgoingPacket& pending,
                                     TimePoint now) {
   const auto [header, packet] = parse_pending_packet(pending);
-  if (!try_charge_replay(packet, now)) {
+  if (!config_.enable_local_repair || pending.is_duplicate || !try_charge_replay(packet, now)) {
     return;
   }
   if (header.mode == ForwardingMode::nodes) {
-    send_to_site_nodes(header.nodes, packet, now);
+    send_to_site_nodes(header.nodes, packet);
   } else if (header.mode == ForwardingMode::site_owner) {
-    broadcast_in_site(packet, now);
-  } else if (channel.get_neighbor().site == local_node_.site) {
+    broadcast_in_site(packet);
+  } else if (failed_hop.lane.neighbor.site == local_node_.site) {
     forward_route(header.route, header.excluded_links, packet, local_node_, now);
   } else {
-    try_working_channels(&channel, header.route, header.excluded_links, packet, now);
+    try_working_channels(failed_hop, header.route, header.excluded_links, packet, now);
   }
 }
 
 bool PacketForwarder::try_charge_replay(const Packet& packet, TimePoint now) {
-  replay_budget_.advance_time(now);
-  const double max_ratio = packet.traffic_class == TrafficClass::media ? max_media_replay_ratio
-                                                                       : max_storage_replay_ratio;
-  if (packet.traffic_class != TrafficClass::control &&
-      replay_budget_.get_available_bytes(max_ratio) < packet.body.size()) {
+  std::optional<double> max_ratio;
+  if (packet.traffic_class != TrafficClass::control) {
+    max_ratio = packet.traffic_class == TrafficClass::media ? max_media_replay_ratio
+                                                            : max_storage_replay_ratio;
+  }
+  if (!context_.exchange.replay_budget.try_charge_copy(packet.body.size(), max_ratio, now)) {
     ++refused_replay_count_;
     return false;
   }
   ++replayed_count_;
-  replay_budget_.record_repair(packet.body.size());
   return true;
 }
 
-void PacketForwarder::broadcast_in_site(const Packet& packet, TimePoint now) {
+void PacketForwarder::broadcast_in_site(const Packet& packet) {
   NodeList nodes;
-  for (const NodeIndex index : router_.get_live_nodes(local_node_.site)) {
-    if (peers_.find_working_channel({local_node_.site, index}) != nullptr) {
+  for (const NodeIndex index : routes_->get_live_nodes(local_node_.site)) {
+    if (neighbors_.is_working({local_node_.site, index})) {
       nodes.push_back(index);
     }
   }
-  send_to_site_nodes(nodes, packet, now);
+  send_to_site_nodes(nodes, packet);
 }
 
 Duration PacketForwarder::compute_retention(SiteId next_site, SiteId later_site) const {
-  return 2 * (router_.find_link_delay(local_node_.site, next_site).value_or(0ms) +
-              router_.find_link_delay(next_site, later_site).value_or(0ms)) +
+  return 2 * (routes_->find_link_delay(local_node_.site, next_site).value_or(0ms) +
+              routes_->find_link_delay(next_site, later_site).value_or(0ms)) +
          retention_margin;
 }
 

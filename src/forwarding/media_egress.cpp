@@ -6,15 +6,10 @@
 namespace zephyr {
 namespace {
 
-/// A graft needs a packet this recent as evidence that the stream arrives.
-constexpr Duration max_graft_silence = 500ms;
 /// The deadlines of one frame's packets differ by the changes of the clock offsets on their path.
 constexpr Duration deadline_tolerance = 1ms;
 /// This long after a change of the view, a new receiver may be one that a previous owner served.
 constexpr Duration owner_handover_time = 1s;
-
-/// Time that a grafted path must leave for hop-by-hop repair.
-constexpr Duration min_graft_slack = 50ms;
 
 /// Local repair and link queues have delivered what they can by this age.
 constexpr Duration min_repair_age = 200ms;
@@ -23,27 +18,11 @@ constexpr Duration retransmission_margin = 30ms;
 /// Keeps a request below `max_message_bytes`.
 constexpr int max_ranges_per_request = 2048;
 
-StreamId get_event_stream(const MediaEvent& event) {
-  if (const auto* const frame = std::get_if<FramePtr>(&event)) {
-    return (*frame)->stream;
-  }
-  const auto* const gap = std::get_if<Gap>(&event);
-  return gap != nullptr ? gap->stream : std::get<ReceivedWatermark>(event).stream;
-}
-
 }  // namespace
 
 bool MediaEgress::JoinFilter::accepts_packet(const Packet& packet) const {
   return packet.deadline + deadline_tolerance >= first_deadline;
 }
-
-MediaEgress::MediaEgress(const ForwardingConfig& config, Router& router, PacketForwarder& forwarder,
-                         MessageSender& sender)
-    : config_(config),
-      router_(router),
-      forwarder_(forwarder),
-      sender_(sender),
-      local_node_(router.get_local_node()) {}
 
 void MediaEgress::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) {
   Stream& state = streams_[stream];
@@ -59,11 +38,10 @@ void MediaEgress::set_site_receivers(StreamId stream, std::span<const NodeIndex>
   update_stream_state(stream, state);
 }
 
-bool MediaEgress::start_receiving(StreamId stream) {
+void MediaEgress::start_receiving(StreamId stream) {
   Stream& state = streams_[stream];
-  const bool was_receiving = std::exchange(state.has_local_viewers, true);
+  state.has_local_viewers = true;
   update_stream_state(stream, state);
-  return !was_receiving;
 }
 
 void MediaEgress::stop_receiving(StreamId stream) {
@@ -73,18 +51,10 @@ void MediaEgress::stop_receiving(StreamId stream) {
   }
 }
 
-bool MediaEgress::try_add_graft(StreamId stream, SiteId child, TimePoint now) {
-  Stream* const state = find_stream(stream);
-  const std::optional<Duration> delay = router_.find_path_delay(child);
-  if (state == nullptr || !state->last_arrival || !delay || child == local_node_.site ||
-      state->ingest_node.site == local_node_.site ||
-      now - *state->last_arrival > max_graft_silence ||
-      state->arrival_age + *delay + min_graft_slack > relay_frame_deadline) {
-    return false;
-  }
-  state->graft_children.try_emplace(child, JoinFilter{state->newest_deadline});
-  update_stream_state(stream, *state);
-  return true;
+void MediaEgress::add_graft(StreamId stream, SiteId child) {
+  Stream& state = streams_[stream];
+  state.graft_children.try_emplace(child, JoinFilter{state.newest_deadline});
+  update_stream_state(stream, state);
 }
 
 void MediaEgress::remove_graft(StreamId stream, SiteId child) {
@@ -94,29 +64,14 @@ void MediaEgress::remove_graft(StreamId stream, SiteId child) {
   }
 }
 
+void MediaEgress::prefetch_stream(StreamId stream) const {
+  if (const auto position = streams_.find(stream); position != streams_.end()) {
+    prefetch_object(position->second);
+    prefetch_bytes(position->second.orderer.get(), sizeof(FrameOrderer));
+  }
+}
+
 void MediaEgress::handle_packet(const Packet& packet, const Arrival& arrival, TimePoint now) {
-  queued_packets_.emplace_back(packet, arrival,
-                               RouteTree(arrival.route.begin(), arrival.route.end()));
-  if (queued_packets_.size() == prefetch_group_size) {
-    process_queued_packets(now);
-  }
-}
-
-void MediaEgress::process_queued_packets(TimePoint now) {
-  for (const QueuedPacket& queued : queued_packets_) {
-    if (const Stream* const stream = find_stream(queued.packet.get_stream())) {
-      prefetch_object(*stream);
-      prefetch_bytes(stream->orderer.get(), sizeof(FrameOrderer));
-    }
-  }
-  for (QueuedPacket& queued : queued_packets_) {
-    queued.arrival.route = queued.route;
-    process_packet(queued.packet, queued.arrival, now);
-  }
-  queued_packets_.clear();
-}
-
-void MediaEgress::process_packet(const Packet& packet, const Arrival& arrival, TimePoint now) {
   Stream* const stream = find_stream(packet.get_stream());
   if (stream == nullptr) {
     ++unsubscribed_count_;
@@ -125,12 +80,11 @@ void MediaEgress::process_packet(const Packet& packet, const Arrival& arrival, T
   // A watermark takes its own path, and may come from the previous session's ingest node.
   if (packet.prefix.type == BodyType::frame_fragment) {
     const Duration age = now - (packet.deadline - relay_frame_deadline);
-    stream->arrival_age =
-        stream->last_arrival ? std::min(age, stream->arrival_age + (age - stream->arrival_age) / 16)
-                             : age;
-    stream->last_arrival = now;
+    const Duration previous_age = stream->source ? stream->source->arrival_age : age;
+    record_source(
+        packet.get_stream(), *stream,
+        {packet.prefix.source, now, std::min(age, previous_age + (age - previous_age) / 16)});
     stream->newest_deadline = std::max(stream->newest_deadline, packet.deadline);
-    stream->ingest_node = packet.prefix.source;
   }
 
   if (arrival.is_for_site && !stream->site_receivers.empty()) {
@@ -142,7 +96,7 @@ void MediaEgress::process_packet(const Packet& packet, const Arrival& arrival, T
         receivers.push_back(index);
       }
     }
-    forwarder_.send_to_site_nodes(receivers, packet, now);
+    forwarder_.send_to_site_nodes(receivers, packet);
   }
   if (stream->orderer && stream->orderer_filter.accepts_packet(packet)) {
     order_packet(*stream, packet, arrival, now);
@@ -151,7 +105,9 @@ void MediaEgress::process_packet(const Packet& packet, const Arrival& arrival, T
 
 void MediaEgress::handle_local_frame(const FramePtr& frame, TimePoint now) {
   if (Stream* const stream = find_stream(frame->stream); stream != nullptr && stream->orderer) {
-    stream->ingest_node = local_node_;
+    if (stream->source) {
+      record_source(frame->stream, *stream, {local_node_, now});
+    }
     stream->orderer->add_frame(frame, now);
     schedule_wakeup(frame->stream, *stream);
   }
@@ -165,13 +121,17 @@ void MediaEgress::handle_local_watermark(StreamId stream, const Watermark& water
   }
 }
 
-void MediaEgress::dispatch_events(absl::FunctionRef<void(StreamId)> prefetch_stream,
-                                  absl::FunctionRef<void(const MediaEvent&)> handle_event) {
-  dispatched_events_.swap(events_);
-  for (const MediaEvent& event : dispatched_events_) {
-    prefetch_stream(get_event_stream(event));
+void MediaEgress::record_source(StreamId id, Stream& stream, const StreamSource& source) {
+  if (source.arrival_time >= stream.next_source_report_time ||
+      source.ingest_node != stream.source->ingest_node) {
+    stream.next_source_report_time = source.arrival_time + source_report_interval;
+    context_.outbox.post_to_control(StreamSourceChange{id, source}, Urgency::deferred);
   }
-  for (const MediaEvent& event : dispatched_events_) {
+  stream.source = source;
+}
+
+void MediaEgress::post_events() {
+  for (MediaEvent& event : events_) {
     const Stream* const stream = find_stream(get_event_stream(event));
     if (stream == nullptr || !stream->has_local_viewers) {
       continue;
@@ -181,18 +141,21 @@ void MediaEgress::dispatch_events(absl::FunctionRef<void(StreamId)> prefetch_str
     } else if (std::holds_alternative<FramePtr>(event)) {
       ++delivered_frame_count_;
     }
-    handle_event(event);
+    context_.outbox.post_to_control(std::move(event));
   }
-  dispatched_events_.clear();
+  events_.clear();
 }
 
-void MediaEgress::advance_time(TimePoint now) {
-  if (std::exchange(view_version_, router_.get_version()) != router_.get_version()) {
+void MediaEgress::update_view(TimePoint now) {
+  if (std::exchange(view_version_, context_.routes->get_version()) !=
+      context_.routes->get_version()) {
     view_change_time_ = now;
   } else if (view_change_time_ < now - owner_handover_time) {
     view_change_time_.reset();
   }
-  process_queued_packets(now);
+}
+
+void MediaEgress::advance_time(TimePoint now) {
   while (!timers_.empty() && timers_.top().first <= now) {
     const auto [time, id] = timers_.top();
     timers_.pop();
@@ -210,23 +173,17 @@ void MediaEgress::advance_time(TimePoint now) {
     }
   }
   for (const auto& [ingest_node, request] : std::exchange(repair_requests_, {})) {
-    sender_.send_message(ingest_node, Service::media_repair, serialize_message(request),
-                         {.lifetime = relay_frame_deadline / 2, .use_two_paths = true}, now);
+    context_.outbox.post_to_control(
+        OutgoingMessage{ingest_node,
+                        Service::media_repair,
+                        serialize_message(request),
+                        {.lifetime = relay_frame_deadline / 2, .use_two_paths = true}});
   }
+  post_events();
 }
 
 TimePoint MediaEgress::get_next_wakeup() const {
-  if (!queued_packets_.empty() || !events_.empty() || !repair_requests_.empty()) {
-    return TimePoint::min();
-  }
   return timers_.empty() ? never : timers_.top().first;
-}
-
-std::optional<NodeId> MediaEgress::find_ingest_node(StreamId stream) const {
-  const auto position = streams_.find(stream);
-  return position != streams_.end() && position->second.last_arrival
-             ? std::optional(position->second.ingest_node)
-             : std::nullopt;
 }
 
 void MediaEgress::collect_metrics(MetricsSink& sink) const {
@@ -251,8 +208,7 @@ MediaEgress::Stream* MediaEgress::find_stream(StreamId stream) {
 }
 
 MediaEgress::JoinFilter MediaEgress::create_join_filter(const Stream& stream) const {
-  const bool is_view_stable = !view_change_time_ && view_version_ == router_.get_version();
-  return is_view_stable ? JoinFilter{stream.newest_deadline} : JoinFilter{};
+  return view_change_time_ ? JoinFilter{} : JoinFilter{stream.newest_deadline};
 }
 
 void MediaEgress::update_stream_state(StreamId id, Stream& stream) {
@@ -269,6 +225,9 @@ void MediaEgress::update_stream_state(StreamId id, Stream& stream) {
     stream.orderer.reset();
   }
   if (stream.site_receivers.empty()) {
+    if (stream.source) {
+      context_.outbox.post_to_control(StreamSourceChange{id}, Urgency::deferred);
+    }
     streams_.erase(id);
   }
 }
@@ -292,7 +251,7 @@ void MediaEgress::order_packet(Stream& stream, const Packet& packet, const Arriv
     ++malformed_count_;
   }
   // Replay is oldest first, so what is missing before a detoured packet died in the failed site.
-  if (arrival.is_detoured && config_.enable_source_repair) {
+  if (arrival.is_detoured && context_.config.forwarding.enable_source_repair && stream.source) {
     request_repair(packet.get_stream(), stream, ingest_time - 1ms);
   }
   schedule_wakeup(packet.get_stream(), stream);
@@ -310,8 +269,8 @@ void MediaEgress::forward_to_grafts(const Stream& stream, const Packet& packet, 
   if (children.empty()) {
     return;
   }
-  const RouteSpan tree =
-      router_.find_detour(children, {}, packet.prefix.flow_id, packet.deadline - now);
+  const RouteSpan tree = context_.routes.get_planner().find_detour(
+      children, {}, packet.prefix.flow_id, packet.deadline - now);
   forwarder_.send_along_route(RouteTree(tree.begin(), tree.end()), packet, now);
 }
 
@@ -332,8 +291,13 @@ void MediaEgress::schedule_wakeup(StreamId id, Stream& stream) {
 }
 
 std::optional<Duration> MediaEgress::find_repair_age(const Stream& stream) const {
-  const std::optional<Duration> delay = router_.find_path_delay(stream.ingest_node.site);
-  if (!config_.enable_source_repair || !delay || stream.ingest_node == local_node_) {
+  if (!context_.config.forwarding.enable_source_repair || !stream.source ||
+      stream.source->ingest_node == local_node_) {
+    return std::nullopt;
+  }
+  const std::optional<Duration> delay =
+      context_.routes->find_path_delay(stream.source->ingest_node.site);
+  if (!delay) {
     return std::nullopt;
   }
   // Waits until a hop-by-hop retransmission on any link of the path would have arrived.
@@ -343,7 +307,7 @@ std::optional<Duration> MediaEgress::find_repair_age(const Stream& stream) const
 
 void MediaEgress::request_repair(StreamId id, Stream& stream, TimePoint ingest_limit) {
   for (const FrameRange& range : stream.orderer->take_missing_ranges(ingest_limit)) {
-    proto::media_repair::RepairRequest& request = repair_requests_[stream.ingest_node];
+    proto::media_repair::RepairRequest& request = repair_requests_[stream.source->ingest_node];
     if (request.ranges_size() == max_ranges_per_request) {
       return;
     }

@@ -14,39 +14,38 @@
 
 namespace zephyr {
 
-/// The streams that end at this node or site: in-site fan-out, grafts, ordering for local viewers,
-/// and requests for source repair. `Backbone` documents the functions of the same names.
+/// The streams of one shard that end at this node or site: in-site fan-out, grafts, ordering for
+/// local viewers, and requests for source repair. `Backbone` documents the functions of the same
+/// names.
 class MediaEgress {
  public:
+  /// The control part hears of a stream's source at most this often, unless that changes.
+  static constexpr Duration source_report_interval = 200ms;
+
   /// The references must outlive the object.
-  MediaEgress(const ForwardingConfig& config, Router& router, PacketForwarder& forwarder,
-              MessageSender& sender);
+  MediaEgress(ForwardingContext& context, PacketForwarder& forwarder)
+      : context_(context), forwarder_(forwarder) {}
+
+  /// Call it after `RouteView::update_snapshot`, before the other functions.
+  void update_view(TimePoint now);
 
   void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes);
-  /// Returns false if the node was already receiving the stream.
-  bool start_receiving(StreamId stream);
+  void start_receiving(StreamId stream);
   void stop_receiving(StreamId stream);
-  bool try_add_graft(StreamId stream, SiteId child, TimePoint now);
+  void add_graft(StreamId stream, SiteId child);
   void remove_graft(StreamId stream, SiteId child);
 
-  /// Queues the packet until `advance_time`, or until a prefetch group is full.
+  void prefetch_stream(StreamId stream) const;
   void handle_packet(const Packet& packet, const Arrival& arrival, TimePoint now);
 
   /// These take what is ingested at this node, without encoding it.
   void handle_local_frame(const FramePtr& frame, TimePoint now);
   void handle_local_watermark(StreamId stream, const Watermark& watermark, TimePoint now);
 
-  /// Calls `handle_event` with the pending events of the streams that have local viewers.
-  /// `handle_event` may call any function other than this one. `prefetch_stream` first gets the
-  /// stream of each event.
-  void dispatch_events(absl::FunctionRef<void(StreamId)> prefetch_stream,
-                       absl::FunctionRef<void(const MediaEvent&)> handle_event);
-
+  /// Runs the timers, and posts the events of the streams with local viewers to the control part.
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
-  [[nodiscard]] std::optional<NodeId> find_ingest_node(StreamId stream) const;
-  [[nodiscard]] size_t get_stream_count() const { return streams_.size(); }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -67,25 +66,16 @@ class MediaEgress {
     boost::container::small_flat_map<NodeIndex, JoinFilter, 2> site_receivers;
     boost::container::flat_map<SiteId, JoinFilter> graft_children;
     TimePoint newest_deadline = TimePoint::min();
-    /// Of the latest fragment; `last_arrival` is empty before the first.
-    NodeId ingest_node;
-    std::optional<TimePoint> last_arrival;
-    /// A low estimate of the age at which packets arrive, which repaired packets hardly raise.
-    Duration arrival_age{};
+    /// Of the latest fragment; empty before the first.
+    std::optional<StreamSource> source;
+    TimePoint next_source_report_time = TimePoint::min();
     /// The earliest entry for this stream in `timers_`.
     TimePoint wakeup = never;
   };
   using Timer = std::pair<TimePoint, StreamId>;
 
-  struct QueuedPacket {
-    Packet packet;
-    /// `arrival.route` is no longer valid; `route` is its copy.
-    Arrival arrival;
-    RouteTree route;
-  };
-
-  void process_queued_packets(TimePoint now);
-  void process_packet(const Packet& packet, const Arrival& arrival, TimePoint now);
+  void record_source(StreamId id, Stream& stream, const StreamSource& source);
+  void post_events();
   Stream* find_stream(StreamId stream);
   /// For a node that joins the stream now.
   [[nodiscard]] JoinFilter create_join_filter(const Stream& stream) const;
@@ -100,15 +90,10 @@ class MediaEgress {
   [[nodiscard]] std::optional<Duration> find_repair_age(const Stream& stream) const;
   void request_repair(StreamId id, Stream& stream, TimePoint ingest_limit);
 
-  ForwardingConfig config_;
-  Router& router_;
+  ForwardingContext& context_;
   PacketForwarder& forwarder_;
-  MessageSender& sender_;
-  NodeId local_node_;
-  std::vector<QueuedPacket> queued_packets_;
+  NodeId local_node_ = context_.local_node;
   std::vector<MediaEvent> events_;
-  /// The events that `dispatch_events` is working through.
-  std::vector<MediaEvent> dispatched_events_;
   absl::flat_hash_map<StreamId, Stream> streams_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   /// Batched by ingest node until the next `advance_time`.

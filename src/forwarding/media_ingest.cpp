@@ -4,6 +4,7 @@
 
 #include "base/prefetch.h"
 #include "wire/common_codec.h"
+#include "wire/media_repair.pb.h"
 
 namespace zephyr {
 namespace {
@@ -30,7 +31,7 @@ constexpr double max_repair_budget_bytes = 4 << 20;
 }  // namespace
 
 MediaIngest::MediaIngest(const ForwardingConfig& config, Router& router, PacketForwarder& forwarder,
-                         MediaEgress& egress)
+                         EgressClient& egress)
     : config_(config),
       router_(router),
       forwarder_(forwarder),
@@ -98,7 +99,7 @@ void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, Time
   shed_frame_count_ += session.shed_sites.empty() ? 0 : 1;
   session.sent_end = session.seen_end;
 
-  egress_.handle_local_frame(frame, now);
+  egress_.handle_local_frame(frame);
   send_frame_along(stream.placement.tree, session, *frame, now);
 }
 
@@ -222,7 +223,7 @@ void MediaIngest::send_history_locally(StreamId stream, TimePoint now) {
   }
   for (const FramePtr& frame : position->second.session->history) {
     if (can_arrive(*frame, local_node_.site, config_.history_slack, now)) {
-      egress_.handle_local_frame(frame, now);
+      egress_.handle_local_frame(frame);
     }
   }
 }
@@ -233,7 +234,7 @@ void MediaIngest::handle_repair_request(NodeId requester, ByteSpan payload, Time
     ++refused_repair_count_;
     return;
   }
-  const RouteSpan cached_path = router_.find_path(requester.site, 0);
+  const RouteSpan cached_path = router_.get_planner().find_path(requester.site, 0);
   const RouteTree path = requester.site == local_node_.site
                              ? RouteTree{{.site = local_node_.site, .is_destination = true}}
                              : RouteTree(cached_path.begin(), cached_path.end());
@@ -344,7 +345,7 @@ void MediaIngest::announce_progress(Stream& stream, FrameSequence end, SessionSt
                             .state = state,
                             .silence = now - session.last_ingest_time};
   session.sent_end = session.shed_first = end;
-  egress_.handle_local_watermark(stream.demand.stream, watermark, now);
+  egress_.handle_local_watermark(stream.demand.stream, watermark);
   send_watermark(stream.demand.stream,
                  session.last_destinations.value_or(stream.demand.destinations), watermark, now);
 }
@@ -374,8 +375,8 @@ void MediaIngest::send_watermark(StreamId stream, const SiteSet& sites, const Wa
   // A watermark must pass the overloaded links that media does not, so it is control traffic.
   const Packet packet{TrafficClass::control, now + relay_frame_deadline, prefix,
                       build_watermark_body(prefix, watermark)};
-  const RouteSpan remote_tree = router_.find_detour(sites - SiteSet{local_node_.site}, {},
-                                                    prefix.flow_id, relay_frame_deadline);
+  const RouteSpan remote_tree = router_.get_planner().find_detour(
+      sites - SiteSet{local_node_.site}, {}, prefix.flow_id, relay_frame_deadline);
   RouteTree tree(remote_tree.begin(), remote_tree.end());
   if (tree.empty()) {
     tree.push_back({.site = local_node_.site});

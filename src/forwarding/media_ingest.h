@@ -6,9 +6,10 @@
 #include <queue>
 #include <vector>
 
-#include "forwarding/media_egress.h"
+#include "forwarding/egress_client.h"
 #include "forwarding/packet_forwarder.h"
 #include "forwarding/session_end.h"
+#include "routing/router.h"
 
 namespace zephyr {
 
@@ -18,7 +19,7 @@ class MediaIngest {
  public:
   /// The references must outlive the object. `egress` serves the viewers of this node.
   MediaIngest(const ForwardingConfig& config, Router& router, PacketForwarder& forwarder,
-              MediaEgress& egress);
+              EgressClient& egress);
 
   void start_sending(StreamId stream, const Epoch& epoch, TimePoint now);
   void record_held_frame(StreamId stream, const Epoch& epoch);
@@ -101,7 +102,7 @@ class MediaIngest {
   ForwardingConfig config_;
   Router& router_;
   PacketForwarder& forwarder_;
-  MediaEgress& egress_;
+  EgressClient& egress_;
   NodeId local_node_;
   absl::node_hash_map<StreamId, Stream> streams_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;

@@ -48,12 +48,12 @@ void MessageTransport::send_message(NodeId destination, Service service, Bytes p
       service == Service::site) {
     for (const SharedBytes& body : bodies) {
       packet.body = body;
-      forwarder_.send_to_neighbor(destination, packet, now);
+      forwarder_.send_to_neighbor(destination, packet);
     }
     return;
   }
   for (size_t path_index = 0; path_index < (options.use_two_paths ? 2 : 1); ++path_index) {
-    const RouteSpan cached_path = router_.find_path(destination.site, path_index);
+    const RouteSpan cached_path = router_.get_planner().find_path(destination.site, path_index);
     if (cached_path.empty() && path_index > 0) {
       break;
     }

@@ -8,6 +8,7 @@
 
 #include "forwarding/fragment_buffer.h"
 #include "forwarding/packet_forwarder.h"
+#include "routing/router.h"
 
 namespace zephyr {
 

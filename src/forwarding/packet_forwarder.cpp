@@ -5,12 +5,8 @@
 namespace zephyr {
 namespace {
 
-/// A node that carries little traffic can still replay this much.
-constexpr double free_replay_bytes = 1 << 20;
-
-bool is_message(const Packet& packet) {
-  return packet.prefix.type == BodyType::message_fragment;
-}
+/// Well below the time after which a node without traffic is dormant.
+constexpr Duration traffic_notice_interval = 500ms;
 
 /// Empties `header` and returns a writer for it.
 ByteWriter start_header(Bytes& header) {
@@ -20,24 +16,12 @@ ByteWriter start_header(Bytes& header) {
 
 }  // namespace
 
-std::optional<Packet> Packet::parse(TrafficClass traffic_class, TimePoint deadline,
-                                    SharedBytes body) {
-  ByteReader reader(body.get_span());
-  const BodyPrefix prefix = read_body_prefix(reader);
-  if (!reader.is_valid()) {
-    return std::nullopt;
-  }
-  return Packet{traffic_class, deadline, prefix, std::move(body)};
-}
-
-PacketForwarder::PacketForwarder(const ForwardingConfig& config, Router& router, PeerTable& peers,
-                                 PacketHandler& handler)
-    : config_(config),
-      router_(router),
-      peers_(peers),
-      handler_(handler),
-      local_node_(router.get_local_node()),
-      replay_budget_(free_replay_bytes) {}
+PacketForwarder::PacketForwarder(ForwardingContext& context)
+    : context_(context),
+      config_(context.config.forwarding),
+      routes_(context.routes),
+      neighbors_(context.neighbors),
+      local_node_(context.local_node) {}
 
 void PacketForwarder::handle_packet(NodeId previous_hop, const ReceivedPacket& received,
                                     TimePoint now) {
@@ -57,11 +41,9 @@ void PacketForwarder::handle_packet(NodeId previous_hop, const ReceivedPacket& r
     forward_route(header.route, header.excluded_links, *packet, previous_hop, now);
     return;
   }
-  send_to_site_nodes(header.nodes, *packet, now);
-  handler_.handle_local_packet(
-      *packet,
-      {.is_for_site = header.mode == ForwardingMode::site_owner, .previous_hop = previous_hop},
-      now);
+  send_to_site_nodes(header.nodes, *packet);
+  deliver_locally(*packet, {.is_for_site = header.mode == ForwardingMode::site_owner,
+                            .previous_hop = previous_hop});
 }
 
 void PacketForwarder::send_along_route(RouteSpan route, const Packet& packet, TimePoint now) {
@@ -69,37 +51,42 @@ void PacketForwarder::send_along_route(RouteSpan route, const Packet& packet, Ti
     ++unroutable_count_;
     return;
   }
-  if (!is_message(packet) &&
-      router_.get_live_nodes(local_node_.site).size() > config_.max_direct_ingest_site_size) {
+  if (!packet.is_message() &&
+      routes_->get_live_nodes(local_node_.site).size() > config_.max_direct_ingest_site_size) {
     const NodeId owner = find_preferred_node(local_node_.site, packet).value_or(local_node_);
-    if (Channel* const channel = peers_.find_working_channel(owner)) {
-      send_subtree(*channel, route, {}, packet, now);
+    if (neighbors_.is_working(owner)) {
+      send_subtree(*select_hop(owner, packet), route, {}, packet, now);
       return;
     }
   }
   forward_route(route, {}, packet, local_node_, now);
 }
 
-void PacketForwarder::send_to_site_nodes(std::span<const NodeIndex> nodes, const Packet& packet,
-                                         TimePoint now) {
+void PacketForwarder::send_to_site_nodes(std::span<const NodeIndex> nodes, const Packet& packet) {
   const size_t group_size = (nodes.size() + config_.site_fan_out - 1) / config_.site_fan_out;
   while (!nodes.empty()) {
     // The head of each group forwards to the rest of it, unless it is bypassed or does not respond.
     const NodeId head{local_node_.site, nodes.front()};
-    const bool can_forward =
-        peers_.find_working_channel(head) != nullptr && !router_.is_node_bypassed(head);
+    const bool can_forward = neighbors_.is_working(head) && !routes_->is_node_bypassed(head);
     const size_t count = can_forward ? std::min(group_size, nodes.size()) : 1;
     ByteWriter writer = start_header(header_);
     write_nodes_header(writer, nodes.subspan(1, count - 1));
-    send_with_header(peers_.find_or_open_channel(head, now), packet, {}, now);
+    send_with_header(select_hop(head, packet), packet, {});
     nodes = nodes.subspan(count);
   }
 }
 
-void PacketForwarder::send_to_neighbor(NodeId neighbor, const Packet& packet, TimePoint now) {
+void PacketForwarder::send_to_neighbor(NodeId neighbor, const Packet& packet) {
   ByteWriter writer = start_header(header_);
   write_nodes_header(writer, {});
-  send_with_header(peers_.find_or_open_channel(neighbor, now), packet, {}, now);
+  send_with_header(select_hop(neighbor, packet), packet, {});
+}
+
+void PacketForwarder::flush_packets(TimePoint now) {
+  if (original_bytes_ > 0) {
+    context_.exchange.replay_budget.record_originals(std::exchange(original_bytes_, 0), now);
+  }
+  context_.outbox.flush_messages();
 }
 
 void PacketForwarder::collect_metrics(MetricsSink& sink) const {
@@ -123,59 +110,74 @@ void PacketForwarder::collect_metrics(MetricsSink& sink) const {
 
 void PacketForwarder::forward_route(RouteSpan route, const ExcludedLinks& excluded_links,
                                     const Packet& packet, NodeId previous_hop, TimePoint now) {
-  peers_.record_traffic(now);
+  if (now >= next_traffic_notice_time_) {
+    next_traffic_notice_time_ = now + traffic_notice_interval;
+    context_.outbox.post_to_control(TrafficNotice{});
+  }
   visit_children(route,
                  [&](RouteSpan subtree) { forward_subtree(subtree, excluded_links, packet, now); });
   if (route.front().is_destination) {
-    deliver_to_site(packet, {true, !excluded_links.empty(), previous_hop, route}, now);
+    deliver_to_site(
+        packet, {true, !excluded_links.empty(), previous_hop, {route.begin(), route.end()}}, now);
   }
 }
 
 void PacketForwarder::forward_subtree(RouteSpan subtree, const ExcludedLinks& excluded_links,
                                       const Packet& packet, TimePoint now) {
   const std::optional<NodeId> node = select_next_node(subtree.front().site, packet);
-  Channel* const channel = node ? peers_.find_or_open_channel(*node, now) : nullptr;
-  const bool is_working = channel != nullptr && peers_.find_working_channel(*node) != nullptr;
-  if (!is_working && try_working_channels(channel, subtree, excluded_links, packet, now)) {
+  const std::optional<Hop> hop = node ? select_hop(*node, packet) : std::nullopt;
+  if (hop && !hop->status.is_open) {
+    context_.outbox.post_to_lane(hop->lane, LaneOpening{hop->lane});
+  }
+  const bool is_working = hop && hop->status.is_working();
+  if (!is_working && try_working_channels(hop, subtree, excluded_links, packet, now)) {
     return;
   }
   // If no alternative serves every destination, the suspicion may still prove false.
-  if (channel != nullptr) {
-    send_subtree(*channel, subtree, excluded_links, packet, now);
+  if (hop) {
+    send_subtree(*hop, subtree, excluded_links, packet, now);
   } else {
     ++unroutable_count_;
   }
 }
 
-void PacketForwarder::deliver_to_site(const Packet& packet, const Arrival& arrival, TimePoint now) {
-  const NodeId node = is_message(packet)
+void PacketForwarder::deliver_to_site(const Packet& packet, Arrival arrival, TimePoint now) {
+  const NodeId node = packet.is_message()
                           ? packet.prefix.destination
                           : find_preferred_node(local_node_.site, packet).value_or(local_node_);
   if (node != local_node_) {
-    if (is_message(packet)) {
-      send_to_neighbor(node, packet, now);
+    if (packet.is_message()) {
+      send_to_neighbor(node, packet);
       return;
     }
     ByteWriter writer = start_header(header_);
     write_site_owner_header(writer);
-    send_with_header(peers_.find_or_open_channel(node, now), packet, {}, now);
+    send_with_header(select_hop(node, packet), packet, {});
   }
-  if (config_.enable_local_repair && !is_message(packet) &&
-      ((node != local_node_ && peers_.find_working_channel(node) == nullptr) ||
-       router_.is_owner_failing_over(packet.get_stream(), now))) {
-    broadcast_in_site(packet, now);
+  if (config_.enable_local_repair && !packet.is_message() &&
+      ((node != local_node_ && !neighbors_.is_working(node)) ||
+       routes_->is_owner_failing_over(packet.get_stream(), now))) {
+    broadcast_in_site(packet);
   }
   // A former owner keeps serving its receivers until they have moved to the new one.
-  handler_.handle_local_packet(packet, arrival, now);
+  deliver_locally(packet, std::move(arrival));
 }
 
-void PacketForwarder::send_subtree(Channel& channel, RouteSpan subtree,
+void PacketForwarder::deliver_locally(const Packet& packet, Arrival arrival) {
+  if (packet.is_message()) {
+    context_.outbox.post_to_control(packet);
+  } else {
+    context_.outbox.post_to_stream(packet.get_stream(), EgressPacket{packet, std::move(arrival)});
+  }
+}
+
+void PacketForwarder::send_subtree(const Hop& hop, RouteSpan subtree,
                                    const ExcludedLinks& excluded_links, const Packet& packet,
                                    TimePoint now) {
   HopOptions options{.is_replay = !excluded_links.empty()};
   if (subtree.size() > 1) {
     const Duration link_delay =
-        router_.find_link_delay(local_node_.site, subtree.front().site).value_or(0ms);
+        routes_->find_link_delay(local_node_.site, subtree.front().site).value_or(0ms);
     options.downstream_delay =
         compute_route_delays(subtree, packet.deadline - now - link_delay).farthest;
   }
@@ -189,42 +191,43 @@ void PacketForwarder::send_subtree(Channel& channel, RouteSpan subtree,
   }
   ByteWriter writer = start_header(header_);
   write_route_header(writer, subtree, excluded_links);
-  send_with_header(&channel, packet, options, now);
+  send_with_header(hop, packet, options);
 }
 
-void PacketForwarder::send_with_header(Channel* channel, const Packet& packet,
-                                       const HopOptions& options, TimePoint now) {
-  if (channel == nullptr) {
+void PacketForwarder::send_with_header(const std::optional<Hop>& hop, const Packet& packet,
+                                       const HopOptions& options) {
+  if (!hop) {
     ++unroutable_count_;
     return;
   }
   ++sent_count_;
   if (!options.is_replay && !packet.is_duplicate) {
-    replay_budget_.advance_time(now);
-    replay_budget_.record_original(packet.body.size());
+    original_bytes_ += packet.body.size();
   }
-  channel->send_packet({.traffic_class = packet.traffic_class,
-                        .deadline = packet.deadline,
-                        .downstream_delay = options.downstream_delay,
-                        .retention = options.retention,
-                        .prefers_parity = packet.prefix.prefers_parity,
-                        .is_transit = packet.prefix.source.site != local_node_.site,
-                        .is_replay = options.is_replay || packet.is_duplicate,
-                        .is_duplicate = packet.is_duplicate,
-                        .header = {header_.begin(), header_.end()},
-                        .payload = packet.body},
-                       now);
+  context_.outbox.post_to_lane(
+      hop->lane, LanePacket{hop->lane,
+                            hop->status.is_working(),
+                            {.traffic_class = packet.traffic_class,
+                             .deadline = packet.deadline,
+                             .downstream_delay = options.downstream_delay,
+                             .retention = options.retention,
+                             .prefers_parity = packet.prefix.prefers_parity,
+                             .is_transit = packet.prefix.source.site != local_node_.site,
+                             .is_replay = options.is_replay || packet.is_duplicate,
+                             .is_duplicate = packet.is_duplicate,
+                             .header = {header_.begin(), header_.end()},
+                             .payload = packet.body}});
 }
 
 std::optional<NodeId> PacketForwarder::select_next_node(SiteId site, const Packet& packet) const {
   const std::optional<NodeId> node = find_preferred_node(site, packet);
   // In a large site only a stream's owner opens a channel for it. Otherwise repairs, which take
   // packets to other nodes, would connect every node to every node of each linked site.
-  if (node && !is_message(packet) && !peers_.has_channel(*node) &&
-      router_.get_live_nodes(local_node_.site).size() > config_.max_direct_ingest_site_size &&
+  if (node && !packet.is_message() && !neighbors_.has_channel(*node) &&
+      routes_->get_live_nodes(local_node_.site).size() > config_.max_direct_ingest_site_size &&
       find_preferred_node(local_node_.site, packet) != local_node_) {
-    if (const Channel* const channel = peers_.select_working_channel(site, packet.prefix.flow_id)) {
-      return channel->get_neighbor();
+    if (const std::optional<Hop> hop = neighbors_.select_working_hop(site, packet.prefix.flow_id)) {
+      return hop->lane.neighbor;
     }
   }
   return node;
@@ -232,22 +235,22 @@ std::optional<NodeId> PacketForwarder::select_next_node(SiteId site, const Packe
 
 std::optional<NodeId> PacketForwarder::find_preferred_node(SiteId site,
                                                            const Packet& packet) const {
-  if (!is_message(packet)) {
-    return router_.find_stream_owner(site, packet.get_stream());
+  if (!packet.is_message()) {
+    return routes_->find_stream_owner(site, packet.get_stream());
   }
   // Messages neither open a channel nor keep one open where a monitored one leads to the site.
   const NodeId destination = packet.prefix.destination;
-  const std::span<const NodeId> monitored = router_.get_monitored_peers();
+  const std::span<const NodeId> monitored = routes_->get_monitored_peers();
   if (destination.site == site && std::ranges::binary_search(monitored, destination) &&
-      peers_.find_working_channel(destination) != nullptr) {
+      neighbors_.is_working(destination)) {
     return destination;
   }
   // Control messages are small: on one channel they share datagrams.
   const uint64_t flow_hash = packet.traffic_class == TrafficClass::control
                                  ? mix_bits(pack_node_id(local_node_))
                                  : packet.prefix.flow_id;
-  if (const Channel* const channel = peers_.select_working_channel(site, flow_hash)) {
-    return channel->get_neighbor();
+  if (const std::optional<Hop> hop = neighbors_.select_working_hop(site, flow_hash)) {
+    return hop->lane.neighbor;
   }
   const auto peer = std::ranges::find(monitored, site, &NodeId::site);
   return peer == monitored.end() ? std::nullopt : std::optional(*peer);
@@ -266,7 +269,7 @@ PacketForwarder::RouteDelays PacketForwarder::compute_route_delays(RouteSpan rou
   for (const RouteEntry& entry : route.subspan(1)) {
     const Ancestor& parent = ancestors[entry.depth - 1];
     const Duration delay =
-        parent.delay + router_.find_link_delay(parent.site, entry.site).value_or(0ms);
+        parent.delay + routes_->find_link_delay(parent.site, entry.site).value_or(0ms);
     ancestors[entry.depth] = {entry.site, delay};
     if (entry.is_destination && delay > time_left) {
       delays.has_late_destination = true;

@@ -20,6 +20,7 @@ struct ChannelIdentity {
   NodeId neighbor;
   /// The same on every node: `derive_key(cluster_secret, "link")`.
   Digest link_secret{};
+  LaneIndex lane = 0;
 };
 
 /// What the owner needs of a channel besides its packets.
@@ -39,8 +40,8 @@ struct ChannelUsage {
 /// node restarts and the path MTU does not fall.
 ///
 /// In each loop iteration the owner passes in every pending datagram, selecting the channel by
-/// `parse_datagram_header(datagram)->sender`, queues packets, and then calls `advance_time` on the
-/// channels whose `get_next_wakeup` is due. Only `advance_time` emits datagrams.
+/// the sender and lane of `parse_datagram_header`, queues packets, and then calls `advance_time` on
+/// the channels whose `get_next_wakeup` is due. Only `advance_time` emits datagrams.
 class Channel {
  public:
   /// `sink` must outlive the channel.

@@ -63,6 +63,10 @@ struct ChannelConfig {
   /// The clock offset changes no faster than two oscillators drift apart.
   double max_clock_drift_ppm = 400;
 
+  /// The binary logarithm of the datagrams that one key seals, the same at both ends. Full ones
+  /// make 2^32.5 AES blocks, a quarter of the limit that TLS 1.3 sets for AES-GCM.
+  int key_lifetime_bits = 26;
+
   /// Limit of the bytes waiting for their first transmission, per traffic class.
   size_t max_queue_bytes = size_t{64} << 20;
 };

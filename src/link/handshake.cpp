@@ -34,6 +34,11 @@ std::optional<Duration> select_base_delay(std::optional<Duration> local_delay, B
 
 Handshake::Handshake(const ChannelIdentity& identity, DatagramSink& sink, TimePoint now)
     : identity_(identity), sink_(sink), next_hello_time_(now) {
+  // Nonces, tags and keys derive from the secret, so no two lanes share any of them.
+  if (identity.lane > 0) {
+    identity_.link_secret =
+        derive_key(identity.link_secret, "lane " + std::to_string(identity.lane));
+  }
   renew_nonce(now);
 }
 
@@ -44,7 +49,8 @@ void Handshake::renew_nonce(TimePoint now) {
   writer.write_uint<8>(std::to_underlying(identity_.local_boot_id));
   writer.write_uint<8>(unused_nonce_);
   write_time(writer, now);
-  unused_nonce_ = ByteReader(compute_tag(input, identity_.neighbor)).read_uint<8>() | 1;
+  // Even, which announces key rotation, and never 0.
+  unused_nonce_ = ByteReader(compute_tag(input, identity_.neighbor)).read_uint<8>() << 2 | 2;
 }
 
 Digest Handshake::compute_tag(ByteSpan content, NodeId destination) const {
@@ -102,6 +108,7 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
         .neighbor_boot_id = hello.boot_id,
         .send_key = derive_session_key(identity_.local_node, reply, hello),
         .receive_key = derive_session_key(identity_.neighbor, hello, reply),
+        .rotates_keys = hello.nonce % 2 == 0,
         .first_sample = {.outgoing = hello.echoed_arrival_time - hello.echoed_send_time,
                          .incoming = arrival_time - hello.send_time},
         .known_base_delay = select_base_delay(known_base_delay_, datagram)};
@@ -119,8 +126,9 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
 
 void Handshake::send_hello(Hello hello, TimePoint now) {
   Bytes content(datagram_header_bytes);
-  write_datagram_header(
-      {DatagramType::hello, identity_.local_node, encode_base_delay(known_base_delay_)}, content);
+  write_datagram_header({DatagramType::hello, identity_.local_node,
+                         encode_base_delay(known_base_delay_), identity_.lane},
+                        content);
   ByteWriter writer(content);
   writer.write_uint<1>(hello.requests_reply ? 1 : 0);
   writer.write_uint<8>(std::to_underlying(identity_.local_boot_id));

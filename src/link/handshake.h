@@ -12,6 +12,8 @@ struct SessionParameters {
   BootId neighbor_boot_id{};
   Digest send_key{};
   Digest receive_key{};
+  /// The neighbor follows a `KeySchedule`; version 0.2 keeps its first keys.
+  bool rotates_keys = false;
   DelaySample first_sample;
   /// The lower one of the two ends' values; see `ClockOffsetEstimator`.
   std::optional<Duration> known_base_delay;

@@ -37,6 +37,11 @@ constexpr double thin_channel_bps = 6e6;
 constexpr Duration urgent_slack = 100ms;
 constexpr Duration urgency_duration = 1s;
 
+std::optional<int> find_key_lifetime_bits(const ChannelConfig& config,
+                                          const SessionParameters& parameters) {
+  return parameters.rotates_keys ? std::optional(config.key_lifetime_bits) : std::nullopt;
+}
+
 Duration get_report_interval(const ChannelConfig& config, ProbeMode mode) {
   if (mode == ProbeMode::standby) {
     return config.standby_report_interval;
@@ -51,12 +56,13 @@ LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& ide
                          const SessionParameters& parameters, TimePoint now)
     : config_(config),
       counters_(counters),
-      receive_aead_(parameters.receive_key),
+      receive_keys_(parameters.receive_key, find_key_lifetime_bits(config, parameters)),
       delay_(config.max_clock_drift_ppm, parameters.first_sample, parameters.known_base_delay, now),
       queue_sample_{.delay = delay_.get_queue_delay(parameters.first_sample),
                     .send_time = now - delay_.get_round_trip_time(),
                     .delayed_send_time = now - delay_.get_round_trip_time()},
-      sender_({config, identity, sink, queue, counters, delay_}, parameters.send_key, now),
+      sender_({config, identity, sink, queue, counters, delay_},
+              {parameters.send_key, find_key_lifetime_bits(config, parameters)}, now),
       failure_detector_(config, now),
       report_writer_(config),
       decoder_(counters),
@@ -77,7 +83,8 @@ bool LinkSession::receive_datagram(const DatagramHeader& header, ByteSpan datagr
   alignas(64) std::array<uint8_t, max_plaintext_bytes> buffer;
   const MutableByteSpan plaintext(buffer.data(),
                                   datagram.size() - datagram_header_bytes - aead_tag_bytes);
-  if (!receive_aead_.open_datagram(sequence, datagram, datagram_header_bytes, plaintext)) {
+  if (!receive_keys_.get_cipher(sequence).open_datagram(sequence, datagram, datagram_header_bytes,
+                                                        plaintext)) {
     return false;
   }
   has_incoming_loss_ |= sequence > report_writer_.get_end_sequence();

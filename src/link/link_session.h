@@ -71,7 +71,7 @@ class LinkSession {
 
   const ChannelConfig& config_;
   ChannelCounters& counters_;
-  Aead receive_aead_;
+  KeySchedule receive_keys_;
   DelayEstimator delay_;
   QueueSample queue_sample_;
   CapacityEstimator capacity_;

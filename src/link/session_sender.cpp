@@ -21,8 +21,11 @@ void write_block_header(const BlockHeader& header, uint8_t* output) {
 
 }  // namespace
 
-SessionSender::SessionSender(const Dependencies& dependencies, const Digest& key, TimePoint now)
-    : dependencies_(dependencies), aead_(key), pacer_(now), policy_(dependencies.config) {}
+SessionSender::SessionSender(const Dependencies& dependencies, KeySchedule keys, TimePoint now)
+    : dependencies_(dependencies),
+      keys_(std::move(keys)),
+      pacer_(now),
+      policy_(dependencies.config) {}
 
 template <typename Function>
 void SessionSender::send_datagram(DatagramType type, size_t plaintext_size, TimePoint now,
@@ -31,10 +34,11 @@ void SessionSender::send_datagram(DatagramType type, size_t plaintext_size, Time
   const size_t wire_size = get_wire_size(plaintext_size);
   const MutableByteSpan datagram = dependencies_.sink.allocate_datagram(
       dependencies_.identity.neighbor, wire_size - ip_udp_header_bytes);
-  write_datagram_header({type, dependencies_.identity.local_node, static_cast<uint32_t>(sequence)},
+  write_datagram_header({type, dependencies_.identity.local_node, static_cast<uint32_t>(sequence),
+                         dependencies_.identity.lane},
                         datagram);
   write_plaintext(&datagram[datagram_header_bytes], history_.add_datagram(wire_size, now));
-  aead_.seal_datagram(sequence, datagram, datagram_header_bytes);
+  keys_.get_cipher(sequence).seal_datagram(sequence, datagram, datagram_header_bytes);
   pacer_.consume_tokens(wire_size);
   dependencies_.counters.sent_bytes += wire_size;
 }

@@ -2,6 +2,7 @@
 
 #include "link/channel.h"
 #include "link/delay_estimator.h"
+#include "link/key_schedule.h"
 #include "link/pacer.h"
 #include "link/packet_queue.h"
 #include "link/parity_encoder.h"
@@ -21,7 +22,7 @@ class SessionSender {
     const DelayEstimator& delay;
   };
 
-  SessionSender(const Dependencies& dependencies, const Digest& key, TimePoint now);
+  SessionSender(const Dependencies& dependencies, KeySchedule keys, TimePoint now);
 
   /// Sends retransmissions, parity and new symbols as pacing allows. `is_stressed` reduces parity.
   void send_symbols(const ChannelMeasurements& measurements, bool is_stressed, TimePoint now);
@@ -55,7 +56,7 @@ class SessionSender {
                      Function write_plaintext);
 
   Dependencies dependencies_;
-  Aead aead_;
+  KeySchedule keys_;
   Pacer pacer_;
   ParityPolicy policy_;
   ParityEncoder encoder_{policy_};

@@ -5,9 +5,6 @@
 namespace zephyr {
 namespace {
 
-/// A pacer releases at most 10 ms of a link's capacity at once, so longer iterations of the core
-/// thread lower the send rate; see journal/herd-control.md.
-constexpr Duration max_receive_time = 3ms;
 /// An older backlog follows a pause. It is read first, because the timeouts of leases and of the
 /// directory make no allowance for unread messages.
 constexpr Duration max_backlog_age = 350ms;
@@ -16,6 +13,14 @@ constexpr Duration max_backlog_age = 350ms;
 constexpr Duration max_overload_backlog_age = 250ms;
 
 }  // namespace
+
+BackboneSocket::BackboneSocket(FileDescriptor descriptor) : socket_(std::move(descriptor)) {
+  socket_.disable_fragmentation();
+  lane_socket_.disable_fragmentation();
+  // The kernel raises this to its minimum.
+  const int buffer_bytes = 0;
+  setsockopt(lane_socket_.get_descriptor(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof(int));
+}
 
 void BackboneSocket::set_peer_addresses(const PeerAddresses& peers) {
   absl::erase_if(peers_, [&](const auto& entry) {
@@ -45,6 +50,7 @@ void BackboneSocket::record_local_address(const DatagramTrain& train) {
 }
 
 BackboneSocket::ReceiveResult BackboneSocket::receive_datagrams(DatagramHandler handle_datagram,
+                                                                Duration max_duration,
                                                                 const Clock& clock) {
   const TimePoint start_time = clock.get_time();
   TimePoint now = start_time;
@@ -67,7 +73,7 @@ BackboneSocket::ReceiveResult BackboneSocket::receive_datagrams(DatagramHandler 
   };
   while (socket_.receive_trains(handle_train) > 0 && arrival_time < start_time) {
     if (now - arrival_time <= (is_overloaded ? max_overload_backlog_age : max_backlog_age) &&
-        clock.get_time() - start_time >= max_receive_time) {
+        clock.get_time() - start_time >= max_duration) {
       backlog_start_time_ = std::min(backlog_start_time_, start_time);
       return {now, now - arrival_time};
     }
@@ -76,9 +82,14 @@ BackboneSocket::ReceiveResult BackboneSocket::receive_datagrams(DatagramHandler 
   return {now};
 }
 
-MutableByteSpan BackboneSocket::allocate_datagram(NodeId destination, size_t size) {
+void BackboneSocket::flush_datagrams() {
+  socket_.flush_datagrams();
+  lane_socket_.flush_datagrams();
+}
+
+MutableByteSpan BackboneSocket::allocate_on(UdpSocket& socket, NodeId destination, size_t size) {
   if (const auto peer = peers_.find(destination); peer != peers_.end()) {
-    return socket_.allocate_datagram(peer->second.address, size, peer->second.local_address);
+    return socket.allocate_datagram(peer->second.address, size, peer->second.local_address);
   }
   discard_buffer_.resize(size);
   return discard_buffer_;
@@ -86,10 +97,11 @@ MutableByteSpan BackboneSocket::allocate_datagram(NodeId destination, size_t siz
 
 void BackboneSocket::collect_metrics(MetricsSink& sink) const {
   const UdpSocketCounters& counters = socket_.get_counters();
-  sink.add_counter("udp_sent_datagrams_total", "Datagrams sent.", counters.sent_datagrams);
+  sink.add_counter("udp_sent_datagrams_total", "Datagrams sent.",
+                   counters.sent_datagrams + lane_socket_.get_counters().sent_datagrams);
   sink.add_counter("udp_unsent_datagrams_total", "Datagrams that the kernel refused.",
-                   counters.unsent_datagrams);
-  sink.add_counter("udp_overload_drops_total", "Datagrams discarded by an overloaded core thread.",
+                   counters.unsent_datagrams + lane_socket_.get_counters().unsent_datagrams);
+  sink.add_counter("udp_overload_drops_total", "Datagrams discarded by an overloaded thread.",
                    overload_drop_count_);
   sink.add_counter("udp_receive_buffer_drops_total", "Drops at the full receive buffer.",
                    counters.receive_buffer_drops);

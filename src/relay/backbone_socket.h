@@ -25,18 +25,22 @@ class BackboneSocket final : public DatagramSink {
     Duration backlog_age{};
   };
 
-  BackboneSocket(const SocketAddress& address, const PeerAddresses& peers) : socket_(address) {
-    set_peer_addresses(peers);
-    socket_.disable_fragmentation();
-  }
+  /// `descriptor` is a bound UDP socket.
+  explicit BackboneSocket(FileDescriptor descriptor);
 
   void set_peer_addresses(const PeerAddresses& peers);
 
   /// Passes on the datagrams that arrived before this call. Leaves a short backlog unread if that
-  /// takes longer than a few milliseconds, so that the caller can transmit in between.
-  ReceiveResult receive_datagrams(DatagramHandler handle_datagram, const Clock& clock);
-  MutableByteSpan allocate_datagram(NodeId destination, size_t size) override;
-  void flush_datagrams() { socket_.flush_datagrams(); }
+  /// takes longer than `max_duration`, so that the caller can transmit in between.
+  ReceiveResult receive_datagrams(DatagramHandler handle_datagram, Duration max_duration,
+                                  const Clock& clock);
+  MutableByteSpan allocate_datagram(NodeId destination, size_t size) override {
+    return allocate_on(socket_, destination, size);
+  }
+  /// Further lanes leave from another port, by which the network and the neighbor's kernel tell
+  /// them from a neighbor's other lanes.
+  DatagramSink& get_lane_sink() { return lane_sink_; }
+  void flush_datagrams();
 
   [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
   void collect_metrics(MetricsSink& sink) const;
@@ -50,7 +54,22 @@ class BackboneSocket final : public DatagramSink {
 
   void record_local_address(const DatagramTrain& train);
 
+  struct LaneSink final : DatagramSink {
+    explicit LaneSink(BackboneSocket& backbone_socket) : owner(backbone_socket) {}
+
+    MutableByteSpan allocate_datagram(NodeId destination, size_t size) override {
+      return owner.allocate_on(owner.lane_socket_, destination, size);
+    }
+
+    BackboneSocket& owner;
+  };
+
+  MutableByteSpan allocate_on(UdpSocket& socket, NodeId destination, size_t size);
+
   UdpSocket socket_;
+  /// Only sends.
+  UdpSocket lane_socket_{socket_.get_local_address().with_port(0)};
+  LaneSink lane_sink_{*this};
   absl::flat_hash_map<NodeId, Peer> peers_;
   /// Takes the datagrams for a node without an address.
   Bytes discard_buffer_;

@@ -1,34 +1,27 @@
 #pragma once
 
-#include <sys/eventfd.h>
-
 #include <functional>
 #include <vector>
 
+#include "base/batch_queue.h"
 #include "base/clock.h"
-#include "base/file_descriptor.h"
-#include "edge/batch_queue.h"
+#include "relay/loop_waker.h"
 
 namespace zephyr {
 
-/// Carries tasks and wake-ups from any thread to the core thread, which polls the descriptor.
+/// Carries tasks from any thread to the control thread.
 class CoreTaskQueue {
  public:
   using Task = std::function<void(TimePoint now)>;
 
+  /// `waker` must outlive the queue.
+  explicit CoreTaskQueue(LoopWaker& waker) : waker_(waker) {}
+
   void post_task(Task task) {
     std::vector<Task> tasks{std::move(task)};
     if (queue_.push_all(tasks)) {
-      wake_core();
+      waker_.wake_loop();
     }
-  }
-
-  void wake_core() const { eventfd_write(get_descriptor(), 1); }
-
-  /// Call it when the descriptor is readable, before looking for work.
-  void clear_wakeups() const {
-    eventfd_t count = 0;
-    eventfd_read(get_descriptor(), &count);
   }
 
   void run_tasks(const Clock& clock) {
@@ -39,10 +32,8 @@ class CoreTaskQueue {
     }
   }
 
-  [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
-
  private:
-  FileDescriptor descriptor_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+  LoopWaker& waker_;
   BatchQueue<Task> queue_;
 };
 

@@ -3,8 +3,8 @@
 #include <map>
 #include <memory>
 
+#include "base/batch_queue.h"
 #include "base/network_view.h"
-#include "edge/batch_queue.h"
 #include "relay/backbone_socket.h"
 
 namespace zephyr {

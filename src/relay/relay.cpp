@@ -1,9 +1,6 @@
 #include "relay/relay.h"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
-
-#include <thread>
 
 #include "base/digest.h"
 #include "base/site_id_file.h"
@@ -13,8 +10,6 @@
 namespace zephyr {
 namespace {
 
-/// The core thread is busy while its iterations are fewer than this many batch intervals apart.
-constexpr int busy_interval_count = 2;
 constexpr Duration status_interval = 100ms;
 /// Loads change without a new view version.
 constexpr Duration candidate_load_interval = 500ms;
@@ -24,40 +19,44 @@ constexpr Duration candidate_load_interval = 500ms;
 Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
     : config_(std::move(config)),
       clock_(config_.clock),
+      shards_({config_.backbone_address, config_.core.backbone.shards.shard_count,
+               config_.batch_interval, config_.has_dedicated_threads},
+              clock_),
       token_verifier_(config_.token_policy),
       edge_selection_(config_.node, *config_.topology.find_site(config_.node.site)),
       peer_resolver_(config_.topology, config_.node, config_.backbone_address),
-      socket_(config_.backbone_address, peer_resolver_.get_addresses()),
-      site_id_exchange_(create_exchange_config(data_directory), config_.topology, socket_),
+      site_id_exchange_(create_exchange_config(data_directory), config_.topology,
+                        shards_.get_control_socket()),
       metadata_(data_directory / "metadata", damage_report_, create_completion_poster()),
       segments_(open_segment_log(data_directory / "segments", config_.segment_log, damage_report_,
                                  create_completion_poster())),
-      edge_(create_edge_config(), clock_, [this] { tasks_.wake_core(); }),
+      edge_(create_edge_config(), clock_, [this] { shards_.wake_control(); }),
       ports_(add_client_listeners(edge_, config_.listeners, edge_selection_.create_router(ports_))),
       core_(create_core_config(), config_.topology,
             {config_.node, BootId{generate_random_uint64()}, config_.cluster_secret},
-            {socket_, *this, metadata_, *segments_}, clock_.get_time()),
+            {shards_, *this, metadata_, *segments_}, clock_.get_time()),
       admin_api_(core_, peer_resolver_, damage_report_,
                  std::bind_front(&Relay::collect_metrics, this)),
       webhooks_(config_.webhook, config_.topology.format_node(config_.node), clock_),
-      next_status_time_(clock_.get_time()) {}
+      next_status_time_(clock_.get_time()) {
+  shards_.set_peer_addresses(peer_resolver_.get_addresses());
+  shards_.attach_backbone(core_.get_backbone());
+}
 
 Relay::~Relay() {
+  shards_.stop_threads();
   edge_.stop_workers();
 }
 
 void Relay::collect_metrics(MetricsSink& sink) const {
-  core_.collect_metrics(sink);
+  MetricsBuffer core_metrics = shard_metrics_;
+  core_.collect_metrics(core_metrics);
+  core_metrics.collect_metrics(sink);
   edge_.collect_metrics(sink);
-  socket_.collect_metrics(sink);
   damage_report_.collect_metrics(sink);
   webhooks_.collect_metrics(sink);
   sink.add_gauge("core_heap_reserve_bytes", "Heap memory made resident for failovers.",
                  heap_reserve_.get_reserved_bytes());
-  sink.add_counter("core_busy_seconds_total", "Time the core thread worked.",
-                   to_seconds(busy_time_));
-  sink.add_gauge("core_batch_interval_seconds", "The current batch interval.",
-                 to_seconds(batch_controller_.get_interval()));
 }
 
 NodeCoreConfig Relay::create_core_config() const {
@@ -109,64 +108,38 @@ std::optional<SiteIds> Relay::run_until_stopped() {
   // A delayed worker only writes larger batches; a delayed core thread is taken for failed.
   raise_thread_priority();
   while (stop_sequence_.get_phase() != StopPhase::stopped && !adopted_site_ids_) {
-    const TimePoint start_time = clock_.get_time();
     run_iteration();
-    wait_for_work(start_time);
   }
   return adopted_site_ids_;
 }
 
 void Relay::run_iteration() {
+  ShardLoop& loop = shards_.get_control_loop();
+  loop.start_iteration();
   tasks_.run_tasks(clock_);
   const TimePoint input_time = edge_.get_input_time();
   edge_.consume_commands([this](WorkerIndex worker, std::span<EdgeCommand> commands) {
     core_.handle_commands(worker, commands, clock_.get_time());
   });
-  // Timeouts are judged at a time before the socket was drained. If the thread is descheduled in
-  // between, datagrams that it has not read are then not mistaken for silence.
-  const auto [now, backlog_age] = socket_.receive_datagrams(
-      [this](auto... arguments) { handle_datagram(arguments...); }, clock_);
-  core_.set_backlog_age(backlog_age);
-  core_.set_input_delayed(input_time < now - EdgeServer::max_input_delay);
-  has_backlog_ = backlog_age > 0us;
+  core_.flush_packets(clock_.get_time());
+  loop.run_shards([&](TimePoint now) {
+    core_.set_input_delayed(input_time < now - EdgeServer::max_input_delay);
+    advance_control(now);
+  });
+  shards_.supervise_threads(clock_.get_time());
+  loop.wait_for_work(std::min(core_.get_next_wakeup(), next_status_time_));
+}
+
+void Relay::advance_control(TimePoint now) {
+  for (const Bytes& datagram : shards_.take_control_datagrams()) {
+    site_id_exchange_.handle_datagram(datagram);
+  }
   update_status(now);
+  shards_.get_control_socket().flush_datagrams();
   admin_api_.get_tracer().advance_time(now);
   core_.advance_time(now);
-  socket_.flush_datagrams();
   edge_.flush_events();
   update_edge_candidates(now);
-}
-
-void Relay::handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
-  if (SiteIdExchange::is_exchange_datagram(datagram)) [[unlikely]] {
-    site_id_exchange_.handle_datagram(datagram);
-  } else {
-    core_.handle_datagram(datagram, arrival_time, now);
-  }
-}
-
-void Relay::wait_for_work(TimePoint iteration_start) {
-  TimePoint now = clock_.get_time();
-  busy_time_ += now - iteration_start;
-  batch_controller_.record_totals({busy_time_, core_.get_backbone().get_small_flush_count()}, now);
-  const Duration batch_interval = batch_controller_.get_interval();
-  // Work that arrives rarely fills no batch, and the pause would cost it a second context switch.
-  const bool is_busy = iteration_start - std::exchange(last_iteration_start_, iteration_start) <
-                       busy_interval_count * batch_interval;
-  if (const Duration pause = iteration_start + batch_interval - now;
-      is_busy && !has_backlog_ && pause > 0us) {
-    std::this_thread::sleep_for(pause);
-    now = clock_.get_time();
-  }
-  const TimePoint wakeup =
-      std::clamp(core_.get_next_wakeup(), now, std::max(now, next_status_time_));
-  const timespec timeout{.tv_nsec = std::chrono::nanoseconds(wakeup - now).count()};
-  std::array descriptors{pollfd{tasks_.get_descriptor(), POLLIN, 0},
-                         pollfd{socket_.get_descriptor(), POLLIN, 0}};
-  ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
-  if (descriptors[0].revents != 0) {
-    tasks_.clear_wakeups();
-  }
 }
 
 void Relay::update_status(TimePoint now) {
@@ -177,15 +150,16 @@ void Relay::update_status(TimePoint now) {
   const NetworkView& view = core_.get_backbone().get_network_view();
   link_logger_.log_changes(view, now);
   if (peer_resolver_.update_addresses(view, now)) {
-    socket_.set_peer_addresses(peer_resolver_.get_addresses());
+    shards_.set_peer_addresses(peer_resolver_.get_addresses());
   }
   site_id_exchange_.poll_peers(core_.is_healthy());
-  heap_reserve_.update_reserve(core_.get_backbone().get_router().get_max_link_load_bps());
+  heap_reserve_.update_reserve(
+      core_.get_backbone().get_router().get_routes().get_max_link_load_bps());
   const bool is_draining = stop_sequence_.get_phase() != StopPhase::running;
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
   edge_.set_core_saturated(core_.is_saturated());
   core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent);
-  core_.set_core_load(static_cast<uint8_t>(batch_controller_.get_mean_utilization() * 100));
+  core_.set_core_load(static_cast<uint8_t>(shards_.get_max_utilization() * 100));
   advance_stop_sequence(now);
 }
 
@@ -215,7 +189,13 @@ void Relay::update_edge_candidates(TimePoint now) {
 }
 
 void Relay::post_admin_request(std::string path, AdminResponder respond) {
-  tasks_.post_task([this, path = std::move(path), respond = std::move(respond)](TimePoint now) {
+  MetricsBuffer shard_metrics;
+  if (path == "/metrics") {
+    shards_.collect_metrics(shard_metrics);
+  }
+  tasks_.post_task([this, path = std::move(path), respond = std::move(respond),
+                    shard_metrics = std::move(shard_metrics)](TimePoint now) {
+    shard_metrics_ = shard_metrics;
     admin_api_.handle_request(path, respond, now);
   });
 }

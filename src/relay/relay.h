@@ -3,16 +3,16 @@
 #include <future>
 
 #include "base/clock.h"
+#include "base/metrics_buffer.h"
 #include "edge/edge_server.h"
 #include "relay/admin/admin_api.h"
-#include "relay/backbone_socket.h"
-#include "relay/batch_controller.h"
 #include "relay/core_task_queue.h"
 #include "relay/edge_selection.h"
 #include "relay/heap_reserve.h"
 #include "relay/link_logger.h"
 #include "relay/peer_resolver.h"
 #include "relay/relay_config.h"
+#include "relay/shard_pool.h"
 #include "relay/site_id_exchange.h"
 #include "relay/stop_sequence.h"
 #include "storage/lmdb_key_value_store.h"
@@ -42,8 +42,7 @@ class Relay final : CoreEventSink {
  private:
   Result<void> apply_config(const RelayConfig& config, TimePoint now);
   void run_iteration();
-  void handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now);
-  void wait_for_work(TimePoint iteration_start);
+  void advance_control(TimePoint now);
   void update_status(TimePoint now);
   void advance_stop_sequence(TimePoint now);
   void update_edge_candidates(TimePoint now);
@@ -62,11 +61,11 @@ class Relay final : CoreEventSink {
   /// As at the start; a reload does not change it.
   const RelayConfig config_;
   Clock clock_;
-  CoreTaskQueue tasks_;
+  ShardPool shards_;
+  CoreTaskQueue tasks_{shards_.get_control_loop().get_waker()};
   TokenVerifier token_verifier_;
   EdgeSelection edge_selection_;
   PeerResolver peer_resolver_;
-  BackboneSocket socket_;
   SiteIdExchange site_id_exchange_;
   DamageReport damage_report_;
   LmdbKeyValueStore metadata_;
@@ -86,11 +85,8 @@ class Relay final : CoreEventSink {
   std::pair<uint64_t, bool> candidates_version_;
   Duration drain_timeout_ = config_.drain_timeout;
   StopSequence stop_sequence_;
-  /// The last iteration left datagrams unread.
-  bool has_backlog_ = false;
-  TimePoint last_iteration_start_;
-  Duration busy_time_{};
-  BatchController batch_controller_{config_.batch_interval, clock_.get_time()};
+  /// What the admin thread has collected from the shards for the current scrape.
+  MetricsBuffer shard_metrics_;
 };
 
 }  // namespace zephyr

@@ -1,5 +1,6 @@
 #include "relay/relay_config.h"
 
+#include <bit>
 #include <cmath>
 
 #include "base/core_count.h"
@@ -213,6 +214,15 @@ void read_backbone(TomlTable table, RelayConfig& config) {
     table.throw_key_error("listen", "is unusable: " + address.error().message);
   }
   config.backbone_address = *address;
+  ShardConfig& shards = config.core.backbone.shards;
+  // The other cores are for the edge workers. A power of two divides a neighbor's lanes evenly.
+  shards.shard_count =
+      std::bit_floor(std::clamp<size_t>(count_usable_cores() / 2, 1, max_lane_count));
+  assign_if_present(shards.shard_count, table.find_integer("threads", 1, max_shard_count));
+  assign_if_present(config.has_dedicated_threads, table.find_bool("dedicated_threads"));
+  if (const auto lane_mbps = table.find_number("lane_mbps", 0.001, 1e6)) {
+    shards.max_lane_bps = *lane_mbps * 1e6;
+  }
   read_milliseconds(table, "batch_interval_ms", config.batch_interval);
   table.reject_unknown_keys();
 }

@@ -63,6 +63,10 @@ struct RelayConfig {
 
   /// The core thread starts an iteration at most this often, which fills its batches under load.
   Duration batch_interval = 500us;
+  /// Gives every shard a thread whatever the load, which saves a sudden load the 40 ms until it
+  /// gets threads. Off, because idle threads cost wake-ups and latency; turn it on for a relay that
+  /// has its cores to itself and stands by for a busy one. See journal/sharding.md.
+  bool has_dedicated_threads = false;
   Duration drain_timeout = 3s;
 
   ClockConfig clock;

@@ -14,10 +14,20 @@ class DetourPlanner {
  public:
   explicit DetourPlanner(const NetworkGraph& graph) : graph_(graph) {}
 
-  /// See the functions of `Router`.
+  /// Returns a tree from the local site to those of `destinations` that are reachable without
+  /// `excluded_links` (in either direction); it is empty if there is none. Paths that fit
+  /// `time_left` are split by spare capacity according to `flow_hash`, such as a stream id. Sites
+  /// beyond the far end of an excluded link are reached around that whole site where capacity
+  /// allows. Valid until the next call on the planner.
   RouteSpan find_detour(const SiteSet& destinations, std::span<const DirectedLink> excluded_links,
                         uint64_t flow_hash, Duration time_left);
+
+  /// False if the best path around the link to `neighbor` cannot take twice that link's load.
   bool has_detour_capacity(SiteId neighbor);
+
+  /// Returns the path for a message from the local site to `destination`: the best one for
+  /// `path_index` 0, and for 1 the best one with another first hop. Empty if there is none.
+  /// Valid until the next call on the planner.
   RouteSpan find_path(SiteId destination, size_t path_index);
 
  private:

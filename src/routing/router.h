@@ -9,7 +9,9 @@
 #include "base/metrics.h"
 #include "base/network_view.h"
 #include "routing/channel_report.h"
+#include "routing/detour_planner.h"
 #include "routing/placement.h"
+#include "routing/route_snapshot.h"
 #include "routing/router_config.h"
 #include "site/node_health.h"
 
@@ -58,17 +60,8 @@ class Router final : public NetworkView {
   void set_local_status(const NodeStatus& status, TimePoint now);
   void set_local_health(NodeHealth health);
 
-  /// The node that monitors and advertises the local site; empty until this node has joined it.
-  [[nodiscard]] std::optional<NodeIndex> find_advertiser() const;
-  /// The stream's owner in the local site has just failed or been bypassed, so its successor may
-  /// not yet know the receivers.
-  [[nodiscard]] bool is_owner_failing_over(StreamId stream, TimePoint now) const;
-  /// `NodeStatus::is_bypassed`, in constant time.
-  [[nodiscard]] bool is_node_bypassed(NodeId node) const;
-
-  /// The nodes to which the caller keeps probed channels, ascending: the rest of the site and a few
-  /// nodes of each linked site. The relation is symmetric and changes only in `set_topology`.
-  [[nodiscard]] std::span<const NodeId> get_monitored_peers() const;
+  /// Changes in place; copy it for another thread.
+  [[nodiscard]] const RouteSnapshot& get_routes() const;
 
   /// Call it for every open channel, monitored or not: at once when `is_up` changes, and otherwise
   /// every 20 to 100 ms. The load of a channel without reports for 1 s counts as 0.
@@ -88,35 +81,12 @@ class Router final : public NetworkView {
   /// Whether the links of `placement` can carry a requested keyframe now; see `KeyframePacer`.
   bool try_admit_keyframe(const Placement& placement, TimePoint now);
 
-  /// Returns a tree from the local site to those of `destinations` that are reachable without
-  /// `excluded_links` (in either direction); it is empty if there is none. Paths that fit
-  /// `time_left` are split by spare capacity according to `flow_hash`, such as a stream id. Sites
-  /// beyond the far end of an excluded link are reached around that whole site where capacity
-  /// allows. Cached; valid until the next non-const call.
-  RouteSpan find_detour(const SiteSet& destinations, std::span<const DirectedLink> excluded_links,
-                        uint64_t flow_hash, Duration time_left);
-
-  /// False if the best path around the link to `neighbor` cannot take twice that link's load.
-  bool has_detour_capacity(SiteId neighbor);
-
-  /// Returns the path for a message from the local site to `destination`: the best one for
-  /// `path_index` 0, and for 1 the best one with another first hop. Empty if there is none.
-  /// Cached; valid until the next non-const call.
-  RouteSpan find_path(SiteId destination, size_t path_index);
-
-  /// The current one-way delay of a link, or the last known one while it is down. Constant time.
-  [[nodiscard]] std::optional<Duration> find_link_delay(SiteId from, SiteId to) const;
+  /// Plans with the current link state.
+  [[nodiscard]] DetourPlanner& get_planner();
 
   /// The pacing limit of the channel to `peer` in a linked site: the link's configured capacity,
   /// divided by demand among the site's nodes and then among this node's channels.
   [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
-  /// The capacity that the local site advertises for its link to `neighbor`; 0 without a link.
-  [[nodiscard]] double get_advertised_capacity_bps(SiteId neighbor) const;
-  /// The advertised load of the network's busiest link.
-  [[nodiscard]] double get_max_link_load_bps() const;
-
-  /// Rises when an advertisement changes; a cache of routes or link delays is valid until then.
-  [[nodiscard]] uint64_t get_graph_version() const;
 
   [[nodiscard]] RoutingSnapshot take_snapshot() const;
   void collect_metrics(MetricsSink& sink) const;

@@ -24,6 +24,12 @@ SimulationConfig make_simulation_config(const NodeCoreConfig& node_config, Rando
                           .snapshot_interval = 3s};
   config.node.storage.scrub_pause = 5s;
   config.node.storage.replacement_delay = random.draw_chance(50) ? 3s : 30s;
+  // The few small streams of a campaign fill these lanes, and a pause fills these mailboxes.
+  config.node.backbone.shards = {
+      .shard_count = 1 + random.draw_index(4),
+      .max_lane_bps = random.draw_chance(50) ? 20e3 : ShardConfig().max_lane_bps,
+      .max_mailbox_size = random.draw_chance(50) ? 64 : ShardConfig().max_mailbox_size};
+  config.node.backbone.channel.key_lifetime_bits = 8;
   return config;
 }
 

@@ -35,7 +35,8 @@ void FaultInjector::inject_fault() {
       &FaultInjector::corrupt_segments,     &FaultInjector::fill_disk,
       &FaultInjector::pause_nodes,          &FaultInjector::partition_sites,
       &FaultInjector::isolate_node,         &FaultInjector::degrade_link,
-      &FaultInjector::queue_node_datagrams, &FaultInjector::skew_clock_rate};
+      &FaultInjector::queue_node_datagrams, &FaultInjector::skew_clock_rate,
+      &FaultInjector::pause_thread};
   (this->*random_.draw_element(faults))();
 }
 
@@ -132,6 +133,21 @@ void FaultInjector::pause_nodes() {
     simulation_.pause_node(node, duration);
   }
   register_fault(fmt::format("pause for {} s", to_seconds(duration)), nodes, [] {});
+}
+
+void FaultInjector::pause_thread() {
+  const NodeId node = random_.draw_element(nodes_);
+  const Duration duration = random_.draw_duration(min_fault_duration, max_fault_duration);
+  const size_t shard = random_.draw_index(simulation_.get_shard_count() + 1);
+  const bool is_control = shard == simulation_.get_shard_count();
+  if (is_control) {
+    simulation_.pause_control(node, duration);
+  } else {
+    simulation_.pause_shard(node, shard, duration);
+  }
+  register_fault(fmt::format("pause for {} s {} of", to_seconds(duration),
+                             is_control ? "the control part" : fmt::format("shard {}", shard)),
+                 {node}, [] {});
 }
 
 void FaultInjector::partition_sites() {

@@ -26,6 +26,7 @@ class FaultInjector {
   void corrupt_segments();
   void fill_disk();
   void pause_nodes();
+  void pause_thread();
   void partition_sites();
   void isolate_node();
   void degrade_link();

@@ -17,6 +17,9 @@ Scenario generate_random_scenario(RandomSource& random) {
                               .longitude = 30.0 * region + random.draw_real(-10, 10),
                               .node_count = random.draw_chance(20) ? 2U : 1U});
   }
+  if (random.draw_chance(25)) {
+    scenario.sites[random.draw_index(site_count)].node_count = 5 + random.draw_index(8);
+  }
   for (size_t first = 0; first < site_count; ++first) {
     for (size_t second = first + 1; second < site_count; ++second) {
       const bool is_on_ring = second == first + 1 || second - first == site_count - 1;

@@ -15,6 +15,11 @@ namespace {
 /// Like a socket's receive buffer, this bounds what a paused node finds when it resumes.
 constexpr size_t max_paused_inbox_size = 20000;
 
+/// With several shards, each misses this share of its node's steps, and this share of the datagrams
+/// arrives at any shard's socket.
+constexpr double late_shard_ratio = 0.25;
+constexpr double misdirected_ratio = 0.02;
+
 constexpr Duration max_clock_offset = 1000h;
 
 /// The simulation that runs on this thread, for the abort handler.
@@ -41,6 +46,12 @@ struct InFlightDatagram {
   }
 };
 
+struct SimulatedShard {
+  Duration resume_time{};
+  /// The datagrams that have arrived at its socket, oldest first.
+  std::vector<InFlightDatagram> socket;
+};
+
 struct DiskSnapshot {
   MemoryKeyValueStore::Entries metadata;
   MemorySegmentDisk::Entries segments;
@@ -49,7 +60,7 @@ struct DiskSnapshot {
 }  // namespace
 
 /// A machine: its disks and address outlive the process, which is `core`.
-class Simulation::Node final : public DatagramSink, public CoreEventSink {
+class Simulation::Node final : public DatagramSink, public ShardHost, public CoreEventSink {
  public:
   Node(Simulation& simulation, NodeId node_id, Topology initial_topology)
       : id(node_id), topology(std::move(initial_topology)), simulation_(simulation) {}
@@ -57,6 +68,7 @@ class Simulation::Node final : public DatagramSink, public CoreEventSink {
   MutableByteSpan allocate_datagram(NodeId destination, size_t size) override {
     return simulation_.transmit_datagram(*this, destination, size);
   }
+  DatagramSink& get_sink(ShardIndex /*shard*/, LaneIndex /*lane*/) override { return *this; }
   void post_event(WorkerIndex /*worker*/, CoreEvent event) override {
     events.push_back(std::move(event));
   }
@@ -82,6 +94,8 @@ class Simulation::Node final : public DatagramSink, public CoreEventSink {
   double loss_ratio = 0;
   /// A min-heap by arrival.
   std::vector<InFlightDatagram> inbox;
+  std::vector<SimulatedShard> shards;
+  Duration control_resume_time{};
   std::vector<EdgeCommand> commands;
   std::vector<CoreEvent> events;
   Duration boot_time{};
@@ -203,6 +217,17 @@ void Simulation::pause_node(NodeId node_id, Duration duration) {
   request_step(node, node.resume_time);
 }
 
+void Simulation::pause_shard(NodeId node_id, ShardIndex shard, Duration duration) {
+  if (Node& node = get_node(node_id); node.core) {
+    node.shards[shard].resume_time = std::max(node.shards[shard].resume_time, time_ + duration);
+  }
+}
+
+void Simulation::pause_control(NodeId node_id, Duration duration) {
+  Node& node = get_node(node_id);
+  node.control_resume_time = std::max(node.control_resume_time, time_ + duration);
+}
+
 void Simulation::set_node_isolated(NodeId node, bool is_isolated) {
   get_node(node).is_isolated = is_isolated;
 }
@@ -259,8 +284,20 @@ const NodeCore* Simulation::find_core(NodeId node) const {
   return get_node(node).core.get();
 }
 
-bool Simulation::is_paused(NodeId node) const {
-  return time_ < get_node(node).resume_time;
+void Simulation::collect_metrics(NodeId node, MetricsSink& sink) const {
+  if (const NodeCore* const core = find_core(node)) {
+    core->collect_metrics(sink);
+    for (size_t shard = 0; shard < core->get_backbone().get_shard_count(); ++shard) {
+      core->get_backbone().get_shard(shard).collect_metrics(sink);
+    }
+  }
+}
+
+bool Simulation::is_paused(NodeId node_id) const {
+  const Node& node = get_node(node_id);
+  return time_ < std::max(node.resume_time, node.control_resume_time) ||
+         std::ranges::any_of(
+             node.shards, [&](const SimulatedShard& shard) { return time_ < shard.resume_time; });
 }
 
 Simulation::Node& Simulation::get_node(NodeId node) const {
@@ -272,6 +309,8 @@ void Simulation::boot_node(Node& node) {
   const double drift_ppm = config_.max_clock_drift_ppm * (2 * to_unit_interval(random_()) - 1);
   node.clock = {reading, drift_ppm, time_};
   node.boot_time = time_;
+  node.shards.assign(config_.node.backbone.shards.shard_count, {});
+  node.control_resume_time = {};
   node.core =
       std::make_unique<NodeCore>(config_.node, node.topology,
                                  NodeIdentity{node.id, BootId{random_()},
@@ -284,17 +323,88 @@ void Simulation::step_node(Node& node) {
   node.next_step.reset();
   node.earliest_step = time_ + config_.step_interval;
   const TimePoint now = node.clock.get_reading(time_);
+  const Backbone& backbone = node.core->get_backbone();
+  const std::vector<ShardIndex> running_shards = draw_running_shards(node);
+  deliver_datagrams(node, running_shards, now);
+  for (const ShardIndex shard : running_shards) {
+    backbone.get_shard(shard).exchange_messages(now);
+  }
+  if (time_ >= node.control_resume_time) {
+    step_control(node, now);
+  }
+  for (const ShardIndex shard : running_shards) {
+    backbone.get_shard(shard).advance_time(now);
+  }
+
+  const auto convert_wakeup = [&](TimePoint wakeup) {
+    return node.clock.to_simulation_time(std::clamp(wakeup, now, now + 1h));
+  };
+  Duration next_time = std::max(node.control_resume_time,
+                                std::min({node.commands.empty() ? Duration::max() : time_,
+                                          convert_wakeup(node.core->get_next_wakeup()),
+                                          node.disk_completion_time.value_or(Duration::max())}));
+  for (size_t index = 0; index < node.shards.size(); ++index) {
+    const SimulatedShard& shard = node.shards[index];
+    const TimePoint wakeup =
+        shard.socket.empty() ? backbone.get_shard(index).get_next_wakeup() : now;
+    next_time = std::min(next_time, std::max(shard.resume_time, convert_wakeup(wakeup)));
+  }
+  request_step(
+      node, node.inbox.empty() ? next_time : std::min(next_time, node.inbox.front().arrival_time));
+  // A listener that kills the node empties the list.
+  for (size_t index = 0; index < node.events.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    const CoreEvent event = std::move(node.events[index]);
+    listener_.handle_core_event(node.id, event);
+  }
+  node.events.clear();
+}
+
+std::vector<ShardIndex> Simulation::draw_running_shards(const Node& node) {
+  if (node.shards.size() == 1) {
+    return time_ >= node.shards[0].resume_time ? std::vector<ShardIndex>{0}
+                                               : std::vector<ShardIndex>{};
+  }
+  std::vector<ShardIndex> shards;
+  for (size_t index = 0; index < node.shards.size(); ++index) {
+    if (time_ >= node.shards[index].resume_time &&
+        to_unit_interval(random_()) >= late_shard_ratio) {
+      shards.push_back(index);
+      std::swap(shards.back(), shards[random_() % shards.size()]);
+    }
+  }
+  return shards;
+}
+
+void Simulation::deliver_datagrams(Node& node, std::span<const ShardIndex> running_shards,
+                                   TimePoint now) {
+  const size_t shard_count = node.shards.size();
   while (!node.inbox.empty() && node.inbox.front().arrival_time <= time_) {
-    const InFlightDatagram datagram = node.pop_datagram();
-    if (datagram.arrival_time >= node.boot_time && !node.is_isolated) {
+    InFlightDatagram datagram = node.pop_datagram();
+    const bool is_misdirected = shard_count > 1 && to_unit_interval(random_()) < misdirected_ratio;
+    std::vector<InFlightDatagram>& socket =
+        node.shards[is_misdirected ? random_() % shard_count
+                                   : select_datagram_shard(datagram.bytes, shard_count)]
+            .socket;
+    if (datagram.arrival_time >= node.boot_time && !node.is_isolated &&
+        socket.size() < max_paused_inbox_size) {
+      socket.push_back(std::move(datagram));
+    }
+  }
+  for (const ShardIndex index : running_shards) {
+    Shard& shard = node.core->get_backbone().get_shard(index);
+    for (const InFlightDatagram& datagram : node.shards[index].socket) {
       // The authentication tag at the end stands for all of the bytes.
       ByteReader tag(ByteSpan(datagram.bytes).last(sizeof(uint64_t)));
       trace_hash_ = mix_bits(trace_hash_ + tag.read_uint<8>() + pack_node_id(node.id)) ^
                     datagram.arrival_time.count();
-      node.core->handle_datagram(datagram.bytes,
-                                 std::min(node.clock.get_reading(datagram.arrival_time), now), now);
+      shard.handle_datagram(datagram.bytes,
+                            std::min(node.clock.get_reading(datagram.arrival_time), now), now);
     }
+    node.shards[index].socket.clear();
   }
+}
+
+void Simulation::step_control(Node& node, TimePoint now) {
   if (node.disk_completion_time && *node.disk_completion_time <= time_) {
     node.disk_completion_time.reset();
     node.metadata.complete_operations(now);
@@ -312,17 +422,6 @@ void Simulation::step_node(Node& node) {
     node.disk_completion_time =
         time_ + config_.min_disk_latency + Duration{random_() % (range.count() + 1)};
   }
-  const TimePoint wakeup = std::clamp(node.core->get_next_wakeup(), now, now + 1h);
-  request_step(node,
-               std::min({node.clock.to_simulation_time(wakeup),
-                         node.disk_completion_time.value_or(Duration::max()),
-                         node.inbox.empty() ? Duration::max() : node.inbox.front().arrival_time}));
-  // A listener that kills the node empties the list.
-  for (size_t index = 0; index < node.events.size(); ++index) {  // NOLINT(modernize-loop-convert)
-    const CoreEvent event = std::move(node.events[index]);
-    listener_.handle_core_event(node.id, event);
-  }
-  node.events.clear();
 }
 
 void Simulation::request_step(Node& node, Duration time) {
@@ -356,7 +455,8 @@ MutableByteSpan Simulation::transmit_datagram(const Node& source, NodeId destina
       loss_ratio > 0 && to_unit_interval(random_()) < loss_ratio) {
     arrival_time.reset();
   }
-  if (!arrival_time || (is_paused(destination) && target.inbox.size() >= max_paused_inbox_size)) {
+  if (!arrival_time ||
+      (time_ < target.resume_time && target.inbox.size() >= max_paused_inbox_size)) {
     discard_buffer_.resize(size);
     return discard_buffer_;
   }

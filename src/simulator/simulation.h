@@ -53,6 +53,7 @@ class Simulation {
   /// Simulation time, which no node can read.
   [[nodiscard]] Duration get_time() const { return time_; }
   [[nodiscard]] uint64_t get_seed() const { return seed_; }
+  [[nodiscard]] size_t get_shard_count() const { return config_.node.backbone.shards.shard_count; }
   void run_until(Duration time);
   void run_for(Duration duration) { run_until(time_ + duration); }
 
@@ -72,6 +73,10 @@ class Simulation {
   void restart_node(NodeId node, DiskState disk = DiskState::kept);
   /// Freezes the node; its clock runs and its datagrams queue. No effect on a dead node.
   void pause_node(NodeId node, Duration duration);
+  /// Freezes one of the node's shards, as if its thread got no CPU.
+  void pause_shard(NodeId node, ShardIndex shard, Duration duration);
+  /// The same for the control part, while the shards run.
+  void pause_control(NodeId node, Duration duration);
   /// While set, every datagram from and to the node is lost, also within its site.
   void set_node_isolated(NodeId node, bool is_isolated);
   /// Delays every later datagram from and to the node, like a queue in its host's network.
@@ -94,6 +99,9 @@ class Simulation {
 
   /// Null while the node is dead.
   [[nodiscard]] const NodeCore* find_core(NodeId node) const;
+  /// Of the core and its shards; none while the node is dead.
+  void collect_metrics(NodeId node, MetricsSink& sink) const;
+  /// The node, or any part of it.
   [[nodiscard]] bool is_paused(NodeId node) const;
 
   /// A hash of the time, the endpoints and the bytes of every datagram delivered so far.
@@ -105,6 +113,10 @@ class Simulation {
   [[nodiscard]] Node& get_node(NodeId node) const;
   void boot_node(Node& node);
   void step_node(Node& node);
+  /// Returns the shards that run in this step, in a random order.
+  std::vector<ShardIndex> draw_running_shards(const Node& node);
+  void deliver_datagrams(Node& node, std::span<const ShardIndex> running_shards, TimePoint now);
+  void step_control(Node& node, TimePoint now);
   void request_step(Node& node, Duration time);
   MutableByteSpan transmit_datagram(const Node& source, NodeId destination, size_t size);
   void take_disk_snapshots();

@@ -13,7 +13,7 @@ constexpr Duration max_sample = 300ms;
 }  // namespace
 
 void LagMonitor::record_site_round_trip(Duration round_trip_time, TimePoint now) {
-  if (round_trip_time > 2 * max_normal_wait && now > update_time_) {
+  if (round_trip_time > 2 * DatagramWaits::max_normal_wait && now > update_time_) {
     record_lag(now - round_trip_time, now);
   }
 }

@@ -39,8 +39,12 @@ Aead::Aead(const Digest& key) : key_(std::make_unique<ExpandedKey>()) {
   IMB_AES128_GCM_PRE(get_manager(), key.data(), &key_->data);
 }
 
+Aead::Aead(Aead&&) noexcept = default;
+
 Aead::~Aead() {
-  imb_clear_mem(&key_->data, sizeof(key_->data));
+  if (key_) {
+    imb_clear_mem(&key_->data, sizeof(key_->data));
+  }
 }
 
 void Aead::seal_datagram(uint64_t sequence, MutableByteSpan datagram, size_t header_size) const {

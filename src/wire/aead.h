@@ -16,6 +16,7 @@ class Aead {
 
   /// Uses the first 16 bytes of `key`.
   explicit Aead(const Digest& key);
+  Aead(Aead&&) noexcept;
   ~Aead();
 
   /// `datagram` is a clear header of `header_size` bytes, the plaintext, and room for the tag.

@@ -67,9 +67,9 @@ TEST(MessageTest, IgnoresDatagramsFromNoNeighbor) {
   Backbone& backbone = overlay.get_backbone(make_node(0));
   const TimePoint now = overlay.get_node_time(make_node(0));
   Bytes datagram(64);
-  backbone.handle_datagram(datagram, now, now);
+  backbone.get_shard(0).handle_datagram(datagram, now, now);
   write_datagram_header({.sender = make_node(2)}, datagram);
-  backbone.handle_datagram(datagram, now, now);
+  backbone.get_shard(0).handle_datagram(datagram, now, now);
   EXPECT_EQ(overlay.read_metric(make_node(0), "foreign_datagrams_total"), 2);
   EXPECT_EQ(overlay.read_metric(make_node(0), "channels"), 1);
 }

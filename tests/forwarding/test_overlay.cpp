@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 namespace zephyr {
 namespace {
 
@@ -35,7 +37,7 @@ struct MetricSum final : MetricsSink {
 
 }  // namespace
 
-struct TestOverlay::Node final : DatagramSink, BackboneListener {
+struct TestOverlay::Node final : DatagramSink, ShardHost, BackboneListener {
   Node(TestOverlay& overlay, NodeId id, const BackboneConfig& config, const Topology& topology)
       : overlay(overlay),
         id(id),
@@ -47,6 +49,31 @@ struct TestOverlay::Node final : DatagramSink, BackboneListener {
 
   MutableByteSpan allocate_datagram(NodeId destination, size_t size) override {
     return outgoing.emplace_back(Datagram{destination, Bytes(size)}).bytes;
+  }
+
+  DatagramSink& get_sink(ShardIndex /*shard*/, LaneIndex /*lane*/) override { return *this; }
+
+  [[nodiscard]] auto list_shards() const {
+    return std::views::iota(0UZ, backbone.get_shard_count()) |
+           std::views::transform([this](size_t index) { return &backbone.get_shard(index); });
+  }
+
+  [[nodiscard]] TimePoint get_next_wakeup() const {
+    TimePoint wakeup = backbone.get_next_wakeup();
+    for (const Shard* const shard : list_shards()) {
+      wakeup = std::min(wakeup, shard->get_next_wakeup());
+    }
+    return wakeup;
+  }
+
+  void advance_time(TimePoint now) {
+    for (Shard* const shard : list_shards()) {
+      shard->exchange_messages(now);
+    }
+    backbone.advance_time(now);
+    for (Shard* const shard : list_shards()) {
+      shard->advance_time(now);
+    }
   }
 
   void handle_message(NodeId source, Service service, ByteSpan payload,
@@ -169,9 +196,10 @@ void TestOverlay::run_for(Duration duration) {
       const Datagram& datagram = entry.mapped();
       Node& node = *nodes_.at(datagram.destination);
       if (node.resume_time <= now_) {
-        node.backbone.handle_datagram(datagram.bytes,
-                                      datagram.arrival_time + get_clock_offset(node.id),
-                                      get_node_time(node.id));
+        node.backbone
+            .get_shard(select_datagram_shard(datagram.bytes, node.backbone.get_shard_count()))
+            .handle_datagram(datagram.bytes, datagram.arrival_time + get_clock_offset(node.id),
+                             get_node_time(node.id));
       } else if (node.resume_time != never) {
         entry.key() = node.resume_time;
         in_flight_.insert(std::move(entry));
@@ -185,12 +213,11 @@ void TestOverlay::run_for(Duration duration) {
         continue;
       }
       const TimePoint node_time = get_node_time(id);
-      if (node->backbone.get_next_wakeup() <= node_time) {
-        node->backbone.advance_time(node_time);
+      if (node->get_next_wakeup() <= node_time) {
+        node->advance_time(node_time);
         transmit_datagrams(*node);
       }
-      next = std::min(next,
-                      std::max(node->backbone.get_next_wakeup(), node_time) - get_clock_offset(id));
+      next = std::min(next, std::max(node->get_next_wakeup(), node_time) - get_clock_offset(id));
     }
     for (const auto& [stream, publisher] : publishers_) {
       next = std::min(next, publisher.next_frame_time);
@@ -240,6 +267,9 @@ uint64_t TestOverlay::get_sent_frame_count(StreamId stream) const {
 double TestOverlay::read_metric(NodeId node, std::string_view name) {
   MetricSum sink(name);
   get_backbone(node).collect_metrics(sink);
+  for (const Shard* const shard : nodes_.at(node)->list_shards()) {
+    shard->collect_metrics(sink);
+  }
   return sink.sum.value();
 }
 
@@ -268,7 +298,7 @@ void TestOverlay::transmit_datagrams(Node& node) {
             ? now_ + in_site_delay
             : links_.at({node.id.site, datagram.destination.site})
                   .transmit_packet(datagram.bytes.size(), now_);
-    if (arrival_time) {
+    if (arrival_time && parse_datagram_header(datagram.bytes).value().lane != failed_lane_) {
       datagram.arrival_time = *arrival_time;
       in_flight_.emplace(*arrival_time, std::move(datagram));
     }

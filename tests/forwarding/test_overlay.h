@@ -65,6 +65,8 @@ class TestOverlay {
   void kill_node(NodeId node);
   /// The node does not run for `duration`, and then reads the datagrams that have arrived.
   void pause_node(NodeId node, Duration duration);
+  /// Drops the datagrams of `lane` on every link, as a failed member of a link bundle would.
+  void fail_lane(LaneIndex lane) { failed_lane_ = lane; }
   void set_link_failed(int first, int second, bool is_failed);
 
   LinkModel& get_link(int from, int to);
@@ -96,6 +98,7 @@ class TestOverlay {
   void transmit_datagrams(Node& node);
 
   TimePoint now_{1000s};
+  std::optional<LaneIndex> failed_lane_;
   std::map<NodeId, std::unique_ptr<Node>> nodes_;
   std::map<DirectedLink, LinkModel> links_;
   std::multimap<TimePoint, Datagram> in_flight_;

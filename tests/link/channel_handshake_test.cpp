@@ -3,6 +3,7 @@
 #include <random>
 
 #include "link/channel_fixture.h"
+#include "link/key_schedule.h"
 
 namespace zephyr {
 namespace {
@@ -30,6 +31,46 @@ TEST_F(ChannelTest, ConvergesAfterOverlappingRestarts) {
     send_packet(100, TrafficClass::control, 5s);
     expect_exactly_once_delivery();
   }
+}
+
+TEST_F(ChannelTest, DeliversAcrossKeyChangesDespiteReordering) {
+  start_link({.delay_ms = 20, .jitter_ms = 5, .reorder_percent = 30, .loss_percent = 5},
+             {.key_lifetime_bits = 4});
+  run_traffic(10, 1s);
+  expect_exactly_once_delivery();
+  EXPECT_EQ(get_receiver().get_counters().rejected_datagrams, 0);
+}
+
+TEST(KeyScheduleTest, ChangesTheKeyAfterItsLifetimeUnlessTheNeighborCannot) {
+  const auto seal_zeros = [](std::optional<int> lifetime_bits, uint64_t sequence) {
+    Bytes datagram(16 + aead_tag_bytes);
+    KeySchedule(Digest{}, lifetime_bits).get_cipher(sequence).seal_datagram(0, datagram, 0);
+    return datagram;
+  };
+  EXPECT_EQ(seal_zeros(4, 15), seal_zeros(std::nullopt, 1000));
+  EXPECT_NE(seal_zeros(4, 16), seal_zeros(4, 15));
+  EXPECT_NE(seal_zeros(4, 48), seal_zeros(4, 16));
+}
+
+TEST_F(ChannelTest, LanesThatOpenAtOnceShareNoNonce) {
+  start_link({.delay_ms = 10});
+  SimulatedLink::End& end = link->ends[0];
+  std::set<Bytes> nonces;
+  for (end.identity.lane = 0; end.identity.lane < max_lane_count; ++end.identity.lane) {
+    link->recreate_channel(0);
+    end.channel->advance_time(end.to_local_time(link->get_time()));
+    constexpr size_t nonce_offset = datagram_header_bytes + 9;
+    nonces.insert(to_bytes(ByteSpan(end.emitted.back()).subspan(nonce_offset, 8)));
+  }
+  EXPECT_EQ(nonces.size(), max_lane_count);
+}
+
+TEST_F(ChannelTest, StartsNoSessionWithAnotherLane) {
+  start_link({.delay_ms = 10});
+  link->ends[0].identity.lane = 1;
+  link->restart_end(0);
+  link->run_for(1s);
+  EXPECT_EQ(get_sender().get_counters().sessions, 0);
 }
 
 TEST_F(ChannelTest, IgnoresReplayedReflectedAndCorruptedDatagrams) {

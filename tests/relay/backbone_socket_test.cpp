@@ -29,11 +29,11 @@ class BackboneSocketTest : public testing::Test {
           last_age = now - arrival_time;
           std::this_thread::sleep_for(4ms);
         },
-        clock);
+        3ms, clock);
   }
 
   Clock clock;
-  BackboneSocket socket{*SocketAddress::resolve("127.0.0.1:0"), {}};
+  BackboneSocket socket{bind_udp_socket(*SocketAddress::resolve("127.0.0.1:0"))};
   size_t received_count = 0;
   Duration last_age{};
 };

@@ -279,9 +279,7 @@ uint32_t SimulatedWorkload::get_home_directory_message_count() const {
 
 double SimulatedWorkload::get_metric(NodeId node, std::string_view name) const {
   MetricAccumulator accumulator(name);
-  if (const NodeCore* core = simulation_.find_core(node)) {
-    core->collect_metrics(accumulator);
-  }
+  simulation_.collect_metrics(node, accumulator);
   return accumulator.sum;
 }
 

@@ -148,7 +148,8 @@ TEST_F(CongestionTest, DelayChangesOfFewLinksAreNotDelayed) {
       network.get_direction(site, (site + 1) % site_count).delay = delay;
     }
     network.run_for(150ms);
-    ASSERT_EQ(network.get_router(to_node(0)).find_link_delay(to_site(0), to_site(1)), delay);
+    ASSERT_EQ(network.get_router(to_node(0)).get_routes().find_link_delay(to_site(0), to_site(1)),
+              delay);
   }
 }
 

@@ -21,35 +21,42 @@ constexpr std::array first_link{DirectedLink{to_site(0), to_site(1)}};
 TEST(DetourTest, ReachesSitesBeyondTheNeighborAroundIt) {
   RouterNetwork network = make_network();
   Router& router = network.get_router(to_node(0));
-  EXPECT_EQ(format_tree(router.find_detour({to_site(2)}, first_link, 1, 400ms)), "0(4(2*))");
-  EXPECT_EQ(format_tree(router.find_detour({to_site(1), to_site(2)}, first_link, 1, 400ms)),
-            "0(3(1*) 4(2*))");
-  EXPECT_EQ(format_tree(router.find_detour({to_site(2)}, {}, 1, 400ms)), "0(1(2*))");
+  EXPECT_EQ(format_tree(router.get_planner().find_detour({to_site(2)}, first_link, 1, 400ms)),
+            "0(4(2*))");
+  EXPECT_EQ(
+      format_tree(router.get_planner().find_detour({to_site(1), to_site(2)}, first_link, 1, 400ms)),
+      "0(3(1*) 4(2*))");
+  EXPECT_EQ(format_tree(router.get_planner().find_detour({to_site(2)}, {}, 1, 400ms)), "0(1(2*))");
 }
 
 TEST(DetourTest, PassesThroughTheNeighborIfOnlyThatFitsTheTimeLeft) {
   RouterNetwork network = make_network();
-  EXPECT_EQ(
-      format_tree(network.get_router(to_node(0)).find_detour({to_site(2)}, first_link, 1, 80ms)),
-      "0(3(1(2*)))");
+  EXPECT_EQ(format_tree(network.get_router(to_node(0))
+                            .get_planner()
+                            .find_detour({to_site(2)}, first_link, 1, 80ms)),
+            "0(3(1(2*)))");
 }
 
 TEST(DetourTest, IsEmptyWithoutAnAlternate) {
   RouterNetwork network({1, 1}, {{0, 1}});
-  EXPECT_TRUE(network.get_router(to_node(0)).find_detour({to_site(1)}, first_link, 1, 1s).empty());
-  EXPECT_TRUE(network.get_router(to_node(0)).find_path(to_site(1), 1).empty());
+  EXPECT_TRUE(network.get_router(to_node(0))
+                  .get_planner()
+                  .find_detour({to_site(1)}, first_link, 1, 1s)
+                  .empty());
+  EXPECT_TRUE(network.get_router(to_node(0)).get_planner().find_path(to_site(1), 1).empty());
 }
 
 TEST(DetourTest, SplitsHeavyTrafficBySpareCapacity) {
   RouterNetwork network = make_network();
-  EXPECT_TRUE(network.get_router(to_node(0)).has_detour_capacity(to_site(1)));
+  EXPECT_TRUE(network.get_router(to_node(0)).get_planner().has_detour_capacity(to_site(1)));
   network.add_streams(600, to_node(0), {to_site(1)}, 1e6);
   network.run_for(2s);
-  EXPECT_FALSE(network.get_router(to_node(0)).has_detour_capacity(to_site(1)));
+  EXPECT_FALSE(network.get_router(to_node(0)).get_planner().has_detour_capacity(to_site(1)));
   int count_through_site_3 = 0;
   for (uint64_t flow = 0; flow < 4000; ++flow) {
-    const RouteSpan tree =
-        network.get_router(to_node(0)).find_detour({to_site(1)}, first_link, flow, 400ms);
+    const RouteSpan tree = network.get_router(to_node(0))
+                               .get_planner()
+                               .find_detour({to_site(1)}, first_link, flow, 400ms);
     count_through_site_3 += tree[1].site == to_site(3) ? 1 : 0;
   }
   EXPECT_NEAR(count_through_site_3, 1000, 100);
@@ -57,8 +64,10 @@ TEST(DetourTest, SplitsHeavyTrafficBySpareCapacity) {
 
 TEST(DetourTest, SecondMessagePathAvoidsTheFirstHopSite) {
   RouterNetwork network = make_network();
-  EXPECT_EQ(format_tree(network.get_router(to_node(0)).find_path(to_site(2), 0)), "0(1(2*))");
-  EXPECT_EQ(format_tree(network.get_router(to_node(0)).find_path(to_site(2), 1)), "0(4(2*))");
+  EXPECT_EQ(format_tree(network.get_router(to_node(0)).get_planner().find_path(to_site(2), 0)),
+            "0(1(2*))");
+  EXPECT_EQ(format_tree(network.get_router(to_node(0)).get_planner().find_path(to_site(2), 1)),
+            "0(4(2*))");
 }
 
 }  // namespace

@@ -35,7 +35,8 @@ TEST(LinkStateTest, EveryNodeLearnsNodesAndDelays) {
 TEST(LinkStateTest, OneSiteDeploymentOwnsEveryStream) {
   RouterNetwork network({1}, {});
   EXPECT_EQ(network.get_router(to_node(0)).find_stream_owner(to_site(0), StreamId{7}), to_node(0));
-  EXPECT_EQ(format_tree(network.get_router(to_node(0)).find_path(to_site(0), 0)), "0*");
+  EXPECT_EQ(format_tree(network.get_router(to_node(0)).get_planner().find_path(to_site(0), 0)),
+            "0*");
 }
 
 TEST(LinkStateTest, FailureMakesSitesUnreachableUntilRestored) {
@@ -141,7 +142,7 @@ TEST(LinkStateTest, TopologyReloadMovesStreamsOffARemovedLink) {
 TEST(LinkStateTest, IgnoresMalformedMessages) {
   RouterNetwork network = make_chain();
   Router& router = network.get_router(to_node(0));
-  const uint64_t graph_version = router.get_graph_version();
+  const uint64_t graph_version = router.get_routes().get_graph().get_version();
   proto::link_state::Update update;
   update.set_version(1);
   const Advertisement advertisement{.site = to_site(1),
@@ -155,7 +156,7 @@ TEST(LinkStateTest, IgnoresMalformedMessages) {
   router.handle_message(to_node(1), Service::link_state, serialize_message(update), network.now);
   router.handle_message(to_node(1), Service::link_state, Bytes(9, 0xff), network.now);
   router.handle_message(to_node(0, 1), Service::site, Bytes(9, 0xff), network.now);
-  EXPECT_EQ(router.get_graph_version(), graph_version);
+  EXPECT_EQ(router.get_routes().get_graph().get_version(), graph_version);
 }
 
 }  // namespace

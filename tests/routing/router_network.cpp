@@ -171,7 +171,7 @@ void RouterNetwork::place_frames() {
 }
 
 void RouterNetwork::report_channels(Node& node) {
-  const std::span<const NodeId> peers = node.router->get_monitored_peers();
+  const std::span<const NodeId> peers = node.router->get_routes().get_monitored_peers();
   for (const NodeId peer : peers) {
     if (is_connected(node.id, peer) && is_connected(peer, node.id) &&
         now >= nodes_.at(peer)->resume_time) {

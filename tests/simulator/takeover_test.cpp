@@ -148,7 +148,7 @@ TEST_F(TakeoverTest, SendsHeldFramesWithoutWaitingForTheNextFrame) {
   send_frames_for(600ms);
   const auto count_missing_frames = [&] {
     return sessions_[PublisherId{0}].next_sequence.value -
-           sum_metric(*simulation_.find_core(edge), "egress_frames_total");
+           sum_metric(simulation_, "egress_frames_total", edge);
   };
   EXPECT_GT(count_missing_frames(), 0);
   simulation_.run_for(1s);

@@ -7,9 +7,11 @@ namespace {
 
 /// Reads a datagram that arrived in each millisecond of the pause.
 void record_pause(LagMonitor& monitor, TimePoint start, Duration duration) {
+  DatagramWaits waits;
   for (Duration offset{}; offset < duration; offset += 1ms) {
-    monitor.record_datagram(start + offset, start + duration);
+    waits.record_datagram(start + offset, start + duration);
   }
+  monitor.record_waits(waits);
 }
 
 TEST(LagMonitorTest, MeasuresTheShareOfLongWaitsAndForgetsIt) {

@@ -22,6 +22,20 @@ TEST(DatagramTest, ParsesItsHeaderAndRejectsOtherVersions) {
   EXPECT_FALSE(parse_datagram_header(datagram));
 }
 
+TEST(DatagramTest, GivesOnlyTheFirstLaneTheVersionThatEveryNodeReads) {
+  Bytes datagram(datagram_header_bytes);
+  for (LaneIndex lane = 0; lane < max_lane_count; ++lane) {
+    write_datagram_header({.type = DatagramType::data, .lane = lane}, datagram);
+    EXPECT_EQ(parse_datagram_header(datagram).value().lane, lane);
+    EXPECT_EQ(parse_datagram_header(datagram).value().type, DatagramType::data);
+    EXPECT_EQ(datagram[0] >> 4 == datagram_version, lane == 0);
+  }
+  for (const uint8_t first_byte : {0x14, 0x80, 0xc4, 0xf0}) {
+    datagram[0] = first_byte;
+    EXPECT_FALSE(parse_datagram_header(datagram));
+  }
+}
+
 TEST(DatagramTest, ExpandsTruncatedValuesAcrossWraparound) {
   EXPECT_EQ(expand_truncated_value(0x02, 8, 0x1fe), 0x202);
   EXPECT_EQ(expand_truncated_value(0xfe, 8, 0x202), 0x1fe);

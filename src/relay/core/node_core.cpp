@@ -12,7 +12,7 @@ NodeCore::NodeCore(const NodeCoreConfig& config, Topology topology, const NodeId
                  .boot_id = identity.boot_id,
                  .link_secret = derive_key(identity.cluster_secret, "link"),
                  .seed = mix_bits(std::to_underlying(identity.boot_id))},
-                devices.datagrams, *this, now),
+                devices.shards, *this, now),
       directory_(identity.boot_id, backbone_.get_network_view(), backbone_, *this,
                  config.logs_home_arrivals),
       sessions_(config.session, identity.boot_id, identity.cluster_secret,

@@ -36,33 +36,29 @@ struct NodeIdentity {
 
 /// A node's outputs. They outlive the core, and no store runs a callback after its destruction.
 struct NodeDevices {
-  DatagramSink& datagrams;
+  ShardHost& shards;
   CoreEventSink& events;
   KeyValueStore& metadata;
   SegmentDisk& segments;
 };
 
 /// All of one node's protocol logic: backbone, directory, sessions and storage. Sans-I/O; the
-/// daemon and the simulator drive it. In each iteration the driver passes in every pending
-/// datagram, disk completion and command, and then calls `advance_time`.
+/// daemon and the simulator drive it, and the shards of its backbone. In each iteration the driver
+/// passes in every pending disk completion and command, and then calls `advance_time`.
 class NodeCore final : BackboneListener, DirectoryHost, SessionListener, StorageListener {
  public:
   NodeCore(const NodeCoreConfig& config, Topology topology, const NodeIdentity& identity,
            const NodeDevices& devices, TimePoint now);
-
-  void handle_datagram(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
-    backbone_.handle_datagram(datagram, arrival_time, now);
-  }
 
   /// `now` must have been read after the worker produced `command`.
   void handle_command(WorkerIndex worker, EdgeCommand&& command, TimePoint now);
   /// The same for each of `commands`, with fewer cache misses.
   void handle_commands(WorkerIndex worker, std::span<EdgeCommand> commands, TimePoint now);
 
-  /// See `Backbone::set_backlog_age`.
-  void set_backlog_age(Duration age) { backbone_.set_backlog_age(age); }
   /// See `Backbone::set_input_delayed`.
   void set_input_delayed(bool is_delayed) { backbone_.set_input_delayed(is_delayed); }
+  /// See `Backbone::flush_packets`.
+  void flush_packets(TimePoint now) { backbone_.flush_packets(now); }
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 

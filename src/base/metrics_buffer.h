@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/metrics.h"
+
+namespace zephyr {
+
+/// Holds metrics for a later scrape, and adds up those of the same name and labels.
+class MetricsBuffer final : public MetricsSink {
+ public:
+  void add_counter(std::string_view name, std::string_view help, double value,
+                   const MetricLabels& labels) override {
+    add_value(name, {std::string(help), true}, value, labels);
+  }
+
+  void add_gauge(std::string_view name, std::string_view help, double value,
+                 const MetricLabels& labels) override {
+    add_value(name, {std::string(help), false}, value, labels);
+  }
+
+  void collect_metrics(MetricsSink& sink) const {
+    for (const auto& [name, family] : families_) {
+      for (const auto& [labels, value] : family.values) {
+        const auto add_metric =
+            family.is_counter ? &MetricsSink::add_counter : &MetricsSink::add_gauge;
+        (sink.*add_metric)(name, family.help, value, {labels.begin(), labels.end()});
+      }
+    }
+  }
+
+ private:
+  using Labels = std::vector<std::pair<std::string, std::string>>;
+
+  struct Family {
+    std::string help;
+    bool is_counter = false;
+    std::map<Labels, double> values;
+  };
+
+  void add_value(std::string_view name, Family family, double value, const MetricLabels& labels) {
+    families_.try_emplace(std::string(name), std::move(family))
+        .first->second.values[Labels(labels.begin(), labels.end())] += value;
+  }
+
+  std::map<std::string, Family> families_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "forwarding/forwarding_context.h"
+
+namespace zephyr {
+
+/// The control part's access to the `MediaEgress` of each stream's shard. `Backbone` documents the
+/// functions of the same names.
+class EgressClient {
+ public:
+  /// `context` must outlive the client.
+  explicit EgressClient(ForwardingContext& context) : context_(context) {}
+
+  void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes);
+  /// Returns false if the node was already receiving the stream.
+  bool start_receiving(StreamId stream);
+  void stop_receiving(StreamId stream);
+  bool try_add_graft(StreamId stream, SiteId child, TimePoint now);
+  void remove_graft(StreamId stream, SiteId child);
+  [[nodiscard]] std::optional<NodeId> find_ingest_node(StreamId stream) const;
+
+  /// These take what is ingested at this node, without encoding it.
+  void handle_local_frame(const FramePtr& frame);
+  void handle_local_watermark(StreamId stream, const Watermark& watermark);
+
+  void handle_source_change(const StreamSourceChange& change);
+  void confirm_stop(StreamId stream);
+  /// False for an event that the shard had emitted before it learned of `stop_receiving`.
+  [[nodiscard]] bool accepts_event(StreamId stream) const {
+    return pending_stop_counts_.empty() || !pending_stop_counts_.contains(stream);
+  }
+
+  [[nodiscard]] size_t get_stream_count() const { return streams_.size(); }
+
+ private:
+  struct Stream {
+    bool is_receiving = false;
+    std::optional<StreamSource> source;
+  };
+  using StreamMap = absl::flat_hash_map<StreamId, Stream>;
+
+  void post_command(StreamId stream, decltype(EgressCommand::execute) execute) {
+    context_.outbox.post_to_stream(stream, EgressCommand{std::move(execute)});
+  }
+  [[nodiscard]] bool is_receiving(StreamId stream) const;
+  [[nodiscard]] const StreamSource* find_source(StreamId stream) const;
+  void erase_if_unused(StreamMap::iterator entry);
+
+  ForwardingContext& context_;
+  StreamMap streams_;
+  absl::flat_hash_map<StreamId, int> pending_stop_counts_;
+};
+
+}  // namespace zephyr

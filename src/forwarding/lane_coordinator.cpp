@@ -1,0 +1,248 @@
+#include "forwarding/lane_coordinator.h"
+
+#include <bit>
+#include <cmath>
+
+#include "routing/capacity_share.h"
+
+namespace zephyr {
+namespace {
+
+/// A channel asks for the pacing rate that sends its backlog in this time.
+constexpr Duration backlog_drain_time = 100ms;
+
+/// Overdue acknowledgements from several sites at once point to an overloaded host or network, to
+/// which probes at the full rate would add.
+constexpr int max_probe_backoff = 6;
+
+constexpr Duration max_round_trip_age = 200ms;
+constexpr Duration dormancy_delay = 3s;
+
+/// The lanes to a neighbor are halved when the remaining ones would be filled to this share.
+constexpr double lane_release_ratio = 0.7;
+
+double get_demand_bps(const ChannelMeasurements& measurements) {
+  return measurements.sent_bps + measurements.capacity_bps * to_seconds(measurements.queue_delay) /
+                                     to_seconds(backlog_drain_time);
+}
+
+double get_load_bps(const ChannelMeasurements& measurements) {
+  return measurements.offered_bps + measurements.repair_bps + measurements.report_bps;
+}
+
+/// A power of two, so that a change moves no more streams than necessary.
+uint8_t count_lanes(double load_bps, const ShardConfig& config) {
+  const double count = std::min<double>(load_bps / config.max_lane_bps,
+                                        std::min(config.shard_count, max_lane_count));
+  return std::bit_ceil(static_cast<uint8_t>(std::ceil(count)));
+}
+
+}  // namespace
+
+const LaneReport* LaneCoordinator::Neighbor::find_first_report() const {
+  return lanes.empty() ? nullptr : &lanes.begin()->second.report;
+}
+
+void LaneCoordinator::handle_status_change(const LaneStatusChange& change, TimePoint now) {
+  context_.neighbors.apply_change(change);
+  Neighbor& neighbor = neighbors_[change.lane.neighbor];
+  neighbor.has_new_status = true;
+  if (!change.status.is_open) {
+    neighbor.lanes.erase(change.lane.index);
+    has_new_conditions_ = true;
+    review_neighbor(change.lane.neighbor, neighbor, now);
+    if (neighbor.lanes.empty()) {
+      neighbors_.erase(change.lane.neighbor);
+    }
+  }
+}
+
+void LaneCoordinator::handle_report(const LaneReport& report, TimePoint now) {
+  Neighbor& neighbor = neighbors_[report.lane.neighbor];
+  LaneReport& stored = neighbor.lanes[report.lane.index].report;
+  has_new_conditions_ |=
+      report.is_probing != stored.is_probing || report.known_base_delay != stored.known_base_delay;
+  stored = report;
+  if (neighbor.has_new_status || &stored == neighbor.find_first_report()) {
+    review_neighbor(report.lane.neighbor, neighbor, now);
+  }
+}
+
+void LaneCoordinator::review_neighbor(NodeId node, Neighbor& neighbor, TimePoint now) {
+  const ChannelReport report = combine_reports(node, neighbor);
+  // Of an in-site channel the router needs only the state.
+  if (std::exchange(neighbor.has_new_status, false) || node.site != context_.local_node.site) {
+    router_.handle_channel_report(node, report, now);
+  }
+  update_queue_bypass(node, neighbor);
+  neighbor.settings.neighbor = node;
+  NeighborSettings settings = neighbor.settings;
+  settings.has_queue = neighbor.queue_bypass.is_active();
+  update_lane_counts(settings, report);
+  if (std::exchange(neighbor.settings, settings) != settings) {
+    context_.neighbors.apply_settings(settings);
+    context_.outbox.post_to_all_shards(settings);
+  }
+  divide_capacity(node, neighbor);
+}
+
+ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neighbor) const {
+  ChannelReport report;
+  ChannelState best_state = ChannelState::down;
+  double lost_bps = 0;
+  double delivered_bps = 0;
+  bool has_bottleneck = false;
+  for (const auto& [index, lane] : neighbor.lanes) {
+    const ChannelMeasurements& measurements = lane.report.measurements;
+    // An idle lane notices a failure late.
+    const ChannelState state = index < neighbor.settings.active_lane_count
+                                   ? context_.neighbors.get_status({node, index}).state
+                                   : ChannelState::down;
+    if (index == 0 || state > best_state) {
+      best_state = state;
+      report.delay = measurements.delay;
+      report.min_round_trip = 2 * measurements.base_delay;
+      report.jitter = measurements.jitter;
+      report.loss_ratio = measurements.loss_ratio;
+    }
+    const double load_bps = get_load_bps(measurements);
+    report.load_bps += load_bps;
+    report.demand_bps += get_demand_bps(measurements);
+    lost_bps += load_bps * measurements.loss_ratio;
+    has_bottleneck |= measurements.is_capacity_degraded;
+    delivered_bps += measurements.is_capacity_degraded ? measurements.capacity_bps
+                                                       : load_bps * (1 - measurements.loss_ratio);
+  }
+  report.is_up = best_state != ChannelState::down;
+  report.is_suspect = best_state == ChannelState::suspect;
+  if (report.load_bps > 0) {
+    report.loss_ratio = lost_bps / report.load_bps;
+  }
+  if (has_bottleneck) {
+    report.bottleneck_bps = delivered_bps;
+  }
+  return report;
+}
+
+void LaneCoordinator::update_queue_bypass(NodeId node, Neighbor& neighbor) {
+  const LaneReport* const report = neighbor.find_first_report();
+  const bool was_active = neighbor.queue_bypass.is_active();
+  if (report == nullptr || !context_.config.forwarding.enable_local_repair) {
+    neighbor.queue_bypass = {};
+    return;
+  }
+  if (!was_active && !QueueBypass::is_long_queue(report->queue_sample)) {
+    return;
+  }
+  absl::InlinedVector<QueueSample, 16> sibling_samples;
+  for (const auto& [sibling_node, sibling] : list_neighbors(node.site)) {
+    const LaneReport* const sibling_report = sibling.find_first_report();
+    if (sibling_node != node && sibling_report != nullptr &&
+        context_.neighbors.get_status(sibling_report->lane).state == ChannelState::up) {
+      sibling_samples.push_back(sibling_report->queue_sample);
+    }
+  }
+  neighbor.queue_bypass.update_queue(report->queue_sample, sibling_samples);
+  queue_bypass_count_ += neighbor.queue_bypass.is_active() && !was_active ? 1 : 0;
+}
+
+void LaneCoordinator::update_lane_counts(NeighborSettings& settings,
+                                         const ChannelReport& report) const {
+  const ShardConfig& config = context_.config.shards;
+  if (!report.is_up || config.shard_count == 1) {
+    settings.active_lane_count = settings.open_lane_count = 1;
+    return;
+  }
+  const double load_bps = std::max(report.load_bps, report.demand_bps);
+  settings.active_lane_count = std::clamp(settings.active_lane_count, count_lanes(load_bps, config),
+                                          count_lanes(load_bps / lane_release_ratio, config));
+  settings.open_lane_count = settings.active_lane_count;
+  // A failure can move the load of the busiest link here in less time than a handshake takes.
+  const RouteSnapshot& routes = router_.get_routes();
+  const SiteId site = settings.neighbor.site;
+  const SiteId local_site = context_.local_node.site;
+  if (site != local_site && routes.get_max_link_load_bps() > config.max_lane_bps &&
+      routes.is_monitored(settings.neighbor)) {
+    const size_t pair_count =
+        std::max(routes.get_live_nodes(site).size(), routes.get_live_nodes(local_site).size());
+    const double link_bps =
+        std::min(routes.get_max_link_load_bps(), get_path_capacity_bps(routes, site));
+    settings.open_lane_count =
+        std::max(settings.open_lane_count,
+                 count_lanes(link_bps / static_cast<double>(std::max(pair_count, 1UZ)), config));
+  }
+}
+
+void LaneCoordinator::divide_capacity(NodeId node, Neighbor& neighbor) {
+  const double capacity_bps = node.site == context_.local_node.site
+                                  ? in_site_capacity_bps
+                                  : router_.get_channel_capacity_bps(node);
+  for (auto& [own_index, own_lane] : neighbor.lanes) {
+    CapacityShare share;
+    for (const auto& [index, lane] : neighbor.lanes) {
+      if (index < neighbor.settings.active_lane_count || index == own_index) {
+        share.add_demand(get_demand_bps(lane.report.measurements), index == own_index);
+      }
+    }
+    const double lane_bps =
+        neighbor.lanes.size() == 1 ? capacity_bps : share.compute_share_bps(capacity_bps);
+    if (std::exchange(own_lane.capacity_bps, lane_bps) != lane_bps) {
+      const LaneId id{node, own_index};
+      context_.outbox.post_to_lane(id, LaneCapacity{id, lane_bps}, Urgency::deferred);
+    }
+  }
+}
+
+void LaneCoordinator::advance_time(TimePoint now) {
+  const bool is_dormant = now - last_traffic_time_ > dormancy_delay;
+  if (!std::exchange(has_new_conditions_, false) && is_dormant == conditions_.is_dormant) {
+    return;
+  }
+  NodeConditions conditions{.is_dormant = is_dormant};
+  SiteSet probed_sites;
+  for (const auto& [node, neighbor] : neighbors_) {
+    for (const auto& [index, lane] : neighbor.lanes) {
+      if (lane.report.is_probing) {
+        probed_sites.insert(node.site);
+      }
+      // Channels that open on demand would pass an outdated value on to each other indefinitely.
+      if (const std::optional<Duration> delay = lane.report.known_base_delay;
+          delay && index == 0 && node.site != context_.local_node.site &&
+          router_.get_routes().is_monitored(node)) {
+        Duration& lowest_delay =
+            conditions.base_delays.try_emplace(node.site, *delay).first->second;
+        lowest_delay = std::min(lowest_delay, *delay);
+      }
+    }
+  }
+  conditions.probe_backoff =
+      std::clamp(2 * static_cast<int>(probed_sites.size()) - 1, 1, max_probe_backoff);
+  if (conditions != conditions_) {
+    conditions_ = std::move(conditions);
+    context_.outbox.post_to_all_shards(conditions_);
+  }
+}
+
+Duration LaneCoordinator::compute_site_round_trip(TimePoint now) const {
+  absl::InlinedVector<Duration, max_nodes_per_site> round_trips;
+  for (const auto& [node, neighbor] : list_neighbors(context_.local_node.site)) {
+    const LaneReport* const report = neighbor.find_first_report();
+    if (report != nullptr && now - report->time < max_round_trip_age &&
+        context_.neighbors.get_status(report->lane).state != ChannelState::down) {
+      round_trips.push_back(report->measurements.round_trip_time);
+    }
+  }
+  if (round_trips.size() < 2) {
+    return {};
+  }
+  std::ranges::sort(round_trips);
+  return round_trips[(round_trips.size() - 1) / 2];
+}
+
+void LaneCoordinator::collect_metrics(MetricsSink& sink) const {
+  sink.add_counter("forwarding_queue_bypasses_total",
+                   "Times that a channel was bypassed because only it had a long queue.",
+                   queue_bypass_count_);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+
+#include "forwarding/channel_bypass.h"
+#include "forwarding/forwarding_context.h"
+#include "routing/router.h"
+
+namespace zephyr {
+
+/// Makes the decisions that need the reports of several lanes: what the router hears of each
+/// neighbor, how many lanes a neighbor has and how fast each may send, which neighbors are
+/// bypassed, and the `NodeConditions`. It belongs to the control part.
+class LaneCoordinator {
+ public:
+  /// The references must outlive the coordinator.
+  LaneCoordinator(Router& router, ForwardingContext& context, TimePoint now)
+      : router_(router), context_(context), last_traffic_time_(now) {}
+
+  /// A `LaneReport` follows unless the lane has closed.
+  void handle_status_change(const LaneStatusChange& change, TimePoint now);
+  void handle_report(const LaneReport& report, TimePoint now);
+  /// Without a call for a while, the node is dormant.
+  void record_traffic(TimePoint now) { last_traffic_time_ = now; }
+
+  /// Publishes the `NodeConditions` if they have changed. It needs no wake-up of its own.
+  void advance_time(TimePoint now);
+
+  /// The lower median over the recently active in-site channels. It is 0 with fewer than two,
+  /// since one channel does not tell which end is slow.
+  [[nodiscard]] Duration compute_site_round_trip(TimePoint now) const;
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  struct Lane {
+    LaneReport report;
+    /// As last published; 0 before that.
+    double capacity_bps = 0;
+  };
+
+  struct Neighbor {
+    /// The open lanes that have reported.
+    std::map<LaneIndex, Lane> lanes;
+    NeighborSettings settings;
+    QueueBypass queue_bypass;
+    bool has_new_status = false;
+
+    [[nodiscard]] const LaneReport* find_first_report() const;
+  };
+
+  [[nodiscard]] auto list_neighbors(SiteId site) const {
+    return std::ranges::subrange(neighbors_.lower_bound({site, 0}),
+                                 neighbors_.lower_bound({site, max_nodes_per_site}));
+  }
+  [[nodiscard]] ChannelReport combine_reports(NodeId node, const Neighbor& neighbor) const;
+  void review_neighbor(NodeId node, Neighbor& neighbor, TimePoint now);
+  void update_queue_bypass(NodeId node, Neighbor& neighbor);
+  void update_lane_counts(NeighborSettings& settings, const ChannelReport& report) const;
+  void divide_capacity(NodeId node, Neighbor& neighbor);
+
+  Router& router_;
+  ForwardingContext& context_;
+  std::map<NodeId, Neighbor> neighbors_;
+  NodeConditions conditions_;
+  /// A report has changed an input of `conditions_`.
+  bool has_new_conditions_ = false;
+  TimePoint last_traffic_time_;
+  uint64_t queue_bypass_count_ = 0;
+};
+
+}  // namespace zephyr

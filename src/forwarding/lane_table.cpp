@@ -1,0 +1,311 @@
+#include "forwarding/lane_table.h"
+
+#include <absl/container/inlined_vector.h>
+
+namespace zephyr {
+namespace {
+
+/// Reports follow a channel's own wake-ups, so they need no timer.
+constexpr Duration min_report_interval = 20ms;
+/// A round trip that has risen by this much is reported sooner.
+constexpr Duration max_unreported_rise = 5ms;
+
+/// A channel that was opened on demand closes when neither end has sent data for this time.
+constexpr Duration idle_channel_timeout = 10s;
+/// Within this time the neighbor has closed its end too, at the latest because that is down.
+constexpr Duration close_linger = 2s;
+
+constexpr size_t small_flush_bytes = 2 * max_datagram_bytes;
+
+/// Repeated suspicions are mostly false, as on an overloaded host.
+constexpr Duration min_retained_replay_interval = 5s;
+/// A suspicion was not false if the channel then stayed down for this time.
+constexpr Duration real_failure_duration = 500ms;
+
+/// A longer one-way delay between two nodes of one site may be a queue in either direction.
+constexpr Duration in_site_base_delay = 1ms;
+
+}  // namespace
+
+LaneTable::LaneTable(ShardIndex shard, const ChannelIdentity& identity, ForwardingContext& context,
+                     PacketForwarder& forwarder, TimePoint now)
+    : shard_(shard),
+      identity_(identity),
+      context_(context),
+      forwarder_(forwarder),
+      probe_modes_(context.routes) {
+  apply_topology(now);
+}
+
+Channel* LaneTable::find_receiving_channel(const DatagramHeader& header, TimePoint now) {
+  const LaneId id{header.sender, header.lane};
+  const Lane* lane = find_lane(id);
+  if (lane == nullptr) {
+    const auto close_time = close_times_.find(id);
+    const bool is_late_report = header.type == DatagramType::report &&
+                                close_time != close_times_.end() &&
+                                now < close_time->second + close_linger;
+    lane = is_late_report ? nullptr : find_or_open_lane(id, now);
+  }
+  return lane != nullptr ? lane->channel.get() : nullptr;
+}
+
+void LaneTable::send_packet(LanePacket&& outgoing, TimePoint now) {
+  Lane* const lane = find_or_open_lane(outgoing.lane, now);
+  if (outgoing.expects_working_lane && (lane == nullptr || !lane->status.is_working())) {
+    forwarder_.replay_packet({outgoing.lane, context_.neighbors.get_status(outgoing.lane)},
+                             outgoing.packet, now);
+  }
+  if (lane != nullptr) {
+    lane->channel->send_packet(std::move(outgoing.packet), now);
+    update_wakeup(*lane->channel);
+  }
+}
+
+void LaneTable::set_capacity(const LaneCapacity& capacity) {
+  if (Lane* const lane = find_lane(capacity.lane)) {
+    lane->channel->set_capacity(capacity.capacity_bps);
+  }
+}
+
+void LaneTable::set_conditions(NodeConditions conditions) {
+  if (conditions.is_dormant != conditions_.is_dormant) {
+    request_review();
+  }
+  conditions_ = std::move(conditions);
+}
+
+void LaneTable::apply_settings(const NeighborSettings& settings, TimePoint now) {
+  for (LaneId id{settings.neighbor, 1}; id.index < settings.open_lane_count; ++id.index) {
+    if (is_own(id)) {
+      find_or_open_lane(id, now);
+    }
+  }
+  request_review();
+}
+
+void LaneTable::advance_time(TimePoint now, Duration backlog_age) {
+  if (routes_version_ != context_.routes->get_version()) {
+    apply_topology(now);
+  }
+  const bool has_new_modes = probe_modes_.update_modes(conditions_.is_dormant);
+  const auto can_close = [now](const Lane& lane) {
+    return lane.usage.is_unused && now - lane.last_use_time > idle_channel_timeout &&
+           lane.channel->can_close();
+  };
+  bool has_closable_lane = false;
+  absl::InlinedVector<Lane*, 4> failed_lanes;
+  std::vector<OutgoingPacket> second_path_packets;
+  next_wakeup_ = never;
+  for (const auto& entry : lanes_) {
+    Lane& lane = *entry;
+    if (has_new_modes || lane.channel->get_next_wakeup() <= now) {
+      update_usage(lane, now);
+    }
+    const bool is_due = lane.channel->get_next_wakeup() <= now;
+    if (is_due) {
+      advance_channel(lane, now, backlog_age);
+    }
+    const bool was_working = lane.status.is_working();
+    const bool has_new_status = update_status(lane, now);
+    if (was_working && !lane.status.is_working()) {
+      failed_lanes.push_back(&lane);
+    }
+    if (is_due || has_new_status) {
+      report_measurements(lane, has_new_status, now);
+      std::vector<OutgoingPacket> packets = lane.channel->take_second_path_packets();
+      // The packets of a lane that does not work are replayed anyway.
+      if (lane.status.is_working()) {
+        std::ranges::move(packets, std::back_inserter(second_path_packets));
+      }
+    }
+    has_closable_lane |= can_close(lane);
+    update_wakeup(*lane.channel);
+  }
+  // Repair selects other lanes, so it follows the update of every status.
+  for (Lane* const lane : failed_lanes) {
+    repair_lane(*lane, now);
+  }
+  for (const OutgoingPacket& packet : second_path_packets) {
+    forwarder_.send_on_second_path(packet, now);
+  }
+  if (has_closable_lane) {
+    close_lanes(can_close, now);
+  }
+}
+
+void LaneTable::collect_metrics(MetricsSink& sink) const {
+  sink.add_gauge("channels", "Open channels to neighbor nodes.", lanes_.size());
+  sink.add_counter("small_flushes_total", "Transmissions of less than two full datagrams of data.",
+                   small_flush_count_);
+  for (const auto& lane : lanes_) {
+    const std::string neighbor = context_.routes->get_topology().format_node(lane->id.neighbor);
+    const std::string index = std::to_string(lane->id.index);
+    MetricLabels labels{{"neighbor", neighbor}};
+    if (lane->id.index > 0) {
+      labels.emplace_back("lane", index);
+    }
+    lane->channel->collect_metrics(sink, labels);
+  }
+}
+
+bool LaneTable::is_own(LaneId lane) const {
+  return select_lane_shard(lane, context_.outbox.get_shard_count()) == shard_;
+}
+
+bool LaneTable::is_required(LaneId lane) const {
+  return lane.index == 0
+             ? context_.routes->is_monitored(lane.neighbor)
+             : lane.index < context_.neighbors.get_settings(lane.neighbor).open_lane_count;
+}
+
+LaneTable::Lane* LaneTable::find_lane(LaneId id) const {
+  const auto entry = lane_index_.find(pack_lane_id(id));
+  return entry != lane_index_.end() ? entry->second : nullptr;
+}
+
+LaneTable::Lane* LaneTable::find_or_open_lane(LaneId id, TimePoint now) {
+  if (Lane* const lane = find_lane(id)) {
+    return lane;
+  }
+  if (!context_.routes->is_neighbor(id.neighbor)) {
+    return nullptr;
+  }
+  ChannelIdentity identity = identity_;
+  identity.neighbor = id.neighbor;
+  identity.lane = id.index;
+  // A reopened channel restarts its sequence numbers, so it must not derive the same keys.
+  identity.local_boot_id =
+      static_cast<BootId>(std::to_underlying(identity_.local_boot_id) ^ mix_bits(generation_));
+  Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>());
+  lane.id = id;
+  lane.channel = std::make_unique<Channel>(
+      context_.config.channel, identity, get_path_capacity_bps(*context_.routes, id.neighbor.site),
+      context_.exchange.host.get_sink(shard_, id.index), now);
+  if (id.neighbor.site == context_.local_node.site) {
+    lane.channel->set_known_base_delay(in_site_base_delay);
+  } else if (const auto delay = conditions_.base_delays.find(id.neighbor.site);
+             delay != conditions_.base_delays.end()) {
+    lane.channel->set_known_base_delay(delay->second);
+  }
+  lane.last_use_time = now;
+  lane_index_[pack_lane_id(id)] = &lane;
+  request_review();
+  return &lane;
+}
+
+void LaneTable::apply_topology(TimePoint now) {
+  routes_version_ = context_.routes->get_version();
+  const auto closed_lanes = close_lanes(
+      [&](const Lane& lane) { return !context_.routes->is_neighbor(lane.id.neighbor); }, now);
+  for (const NodeId node : context_.routes->get_monitored_peers()) {
+    if (is_own({node})) {
+      find_or_open_lane({node}, now);
+    }
+  }
+  for (const auto& lane : closed_lanes) {
+    forwarder_.replay_pending_packets({lane->id, lane->status}, *lane->channel, now);
+  }
+}
+
+void LaneTable::update_usage(Lane& lane, TimePoint now) const {
+  const ChannelUsage usage{
+      .probe_mode = probe_modes_.get_mode(lane.id.neighbor),
+      .aligns_reports = probe_modes_.should_align_reports(lane.id.neighbor),
+      .is_unused = now - lane.last_use_time > idle_channel_timeout && !is_required(lane.id)};
+  if (std::exchange(lane.usage, usage) != usage) {
+    lane.channel->set_usage(usage);
+  }
+}
+
+void LaneTable::advance_channel(Lane& lane, TimePoint now, Duration backlog_age) {
+  const ChannelCounters& counters = lane.channel->get_counters();
+  const uint64_t previous_bytes = counters.sent_bytes - counters.report_bytes;
+  lane.channel->set_probe_backoff(conditions_.probe_backoff);
+  lane.channel->advance_time(now, backlog_age);
+  if (const uint64_t data_bytes = counters.sent_bytes - counters.report_bytes - previous_bytes;
+      data_bytes > 0) {
+    lane.last_use_time = now;
+    small_flush_count_ += data_bytes < small_flush_bytes ? 1 : 0;
+  }
+  const ForwardingConfig& config = context_.config.forwarding;
+  if (config.enable_local_repair && lane.id.neighbor.site != context_.local_node.site) {
+    lane.loss_bypass.update_loss(lane.channel->get_measurements().loss_ratio, config, now);
+  }
+  lane.limit_timer.expire_unconfirmed_limit(*lane.channel, *context_.routes, now);
+}
+
+bool LaneTable::update_status(Lane& lane, TimePoint now) {
+  const LaneStatus status{
+      .is_open = true,
+      .state = lane.channel->get_state(),
+      .had_session = lane.channel->find_neighbor_boot_id().has_value(),
+      .is_lossy = lane.loss_bypass.is_active(),
+      .has_neighbor_queue = context_.neighbors.get_settings(lane.id.neighbor).has_queue};
+  const LaneStatus previous = std::exchange(lane.status, status);
+  if (status.state == ChannelState::down && previous.state != ChannelState::down) {
+    lane.failure_time = now;
+  } else if (status.state == ChannelState::down &&
+             now - lane.failure_time > real_failure_duration) {
+    lane.next_retained_replay = now;
+  }
+  if (status != previous) {
+    publish_status(lane.id, status);
+  }
+  return status != previous;
+}
+
+void LaneTable::publish_status(LaneId lane, const LaneStatus& status) {
+  const LaneStatusChange change{lane, status};
+  context_.neighbors.apply_change(change);
+  for (size_t shard = 0; shard < context_.outbox.get_shard_count(); ++shard) {
+    if (shard != shard_) {
+      context_.outbox.post_to_shard(shard, change);
+    }
+  }
+  context_.outbox.post_to_control(change);
+}
+
+void LaneTable::report_measurements(Lane& lane, bool is_forced, TimePoint now) {
+  const Channel& channel = *lane.channel;
+  const bool is_probing = channel.is_probing();
+  const bool has_new_probing = std::exchange(lane.was_probing, is_probing) != is_probing;
+  const ChannelMeasurements measurements = channel.get_measurements();
+  if (!is_forced && !has_new_probing && now < lane.next_report &&
+      measurements.round_trip_time < lane.reported_round_trip + max_unreported_rise) {
+    return;
+  }
+  lane.reported_round_trip = measurements.round_trip_time;
+  lane.next_report = now + min_report_interval;
+  const QueueSample queue_sample = channel.get_queue_sample();
+  context_.outbox.post_to_control(LaneReport{lane.id, now, is_probing, measurements, queue_sample,
+                                             channel.find_known_base_delay()},
+                                  has_new_probing || QueueBypass::is_long_queue(queue_sample)
+                                      ? Urgency::prompt
+                                      : Urgency::deferred);
+}
+
+void LaneTable::repair_lane(Lane& lane, TimePoint now) {
+  forwarder_.replay_pending_packets({lane.id, lane.status}, *lane.channel, now);
+  if (lane.status.state != ChannelState::up && now >= lane.next_retained_replay) {
+    lane.next_retained_replay = now + min_retained_replay_interval;
+    forwarder_.replay_retained_packets(*lane.channel, now);
+  }
+}
+
+std::vector<std::unique_ptr<LaneTable::Lane>> LaneTable::close_lanes(
+    absl::FunctionRef<bool(const Lane&)> should_close, TimePoint now) {
+  std::vector<std::unique_ptr<Lane>> closed_lanes;
+  for (auto& lane : lanes_) {
+    if (should_close(*lane)) {
+      lane_index_.erase(pack_lane_id(lane->id));
+      close_times_[lane->id] = now;
+      publish_status(lane->id, {});
+      closed_lanes.push_back(std::move(lane));
+    }
+  }
+  generation_ += std::erase(lanes_, nullptr);
+  return closed_lanes;
+}
+
+}  // namespace zephyr

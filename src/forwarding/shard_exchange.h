@@ -1,0 +1,111 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+
+#include "base/batch_queue.h"
+#include "forwarding/shard_host.h"
+#include "forwarding/shard_messages.h"
+#include "link/repair_budget.h"
+#include "routing/route_snapshot.h"
+
+namespace zephyr {
+
+/// The queue of one receiver, for any number of senders. It keeps each sender's order.
+template <typename Message>
+class Mailbox {
+ public:
+  /// Moves `messages` in. Those that are not urgent wait until the receiver runs for another
+  /// reason. Returns true if the receiver needs a notification.
+  bool push_all(std::vector<Message>& messages, bool is_urgent) {
+    queue_.push_all(messages);
+    return is_urgent && !is_urgent_.exchange(true);
+  }
+
+  /// `output` is empty.
+  void pop_all(std::vector<Message>& output) {
+    if (is_urgent()) {
+      is_urgent_ = false;
+    }
+    queue_.pop_all(output);
+  }
+
+  [[nodiscard]] bool is_urgent() const { return is_urgent_; }
+  [[nodiscard]] size_t get_size() const { return queue_.get_size(); }
+
+ private:
+  BatchQueue<Message> queue_;
+  std::atomic<bool> is_urgent_ = false;
+};
+
+/// Bounds the second copies of local repair by the traffic of the whole node. Thread-safe.
+class ReplayBudget {
+ public:
+  void record_originals(size_t bytes, TimePoint now) {
+    const std::lock_guard lock(mutex_);
+    budget_.advance_time(now);
+    budget_.record_original(bytes);
+  }
+
+  /// Returns false if `bytes` would raise the copies above `max_ratio` times the originals.
+  bool try_charge_copy(size_t bytes, std::optional<double> max_ratio, TimePoint now) {
+    const std::lock_guard lock(mutex_);
+    budget_.advance_time(now);
+    if (max_ratio && budget_.get_available_bytes(*max_ratio) < bytes) {
+      return false;
+    }
+    budget_.record_repair(bytes);
+    return true;
+  }
+
+ private:
+  /// A node that carries little traffic can still replay this much.
+  static constexpr double free_bytes = 1 << 20;
+
+  std::mutex mutex_;
+  RepairBudget budget_{free_bytes};
+};
+
+/// The latest routes, from the control part to the shards. Thread-safe.
+class RoutePublisher {
+ public:
+  using Snapshot = std::shared_ptr<const RouteSnapshot>;
+
+  void publish_routes(const RouteSnapshot& routes) {
+    Snapshot snapshot = std::make_shared<const RouteSnapshot>(routes);
+    const std::lock_guard lock(mutex_);
+    snapshot_.swap(snapshot);
+    address_ = snapshot_.get();
+  }
+
+  [[nodiscard]] bool is_latest(const Snapshot& snapshot) const {
+    return snapshot.get() == address_;
+  }
+
+  [[nodiscard]] Snapshot get_latest() const {
+    const std::lock_guard lock(mutex_);
+    return snapshot_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  Snapshot snapshot_;
+  std::atomic<const RouteSnapshot*> address_ = nullptr;
+};
+
+/// All the state that the threads of a backbone share.
+struct ShardExchange {
+  ShardExchange(size_t shard_count, ShardHost& shard_host, const RouteSnapshot& first_routes)
+      : host(shard_host), shard_mailboxes(shard_count) {
+    routes.publish_routes(first_routes);
+  }
+
+  ShardHost& host;
+  std::deque<Mailbox<ShardMessage>> shard_mailboxes;
+  Mailbox<ControlMessage> control_mailbox;
+  RoutePublisher routes;
+  ReplayBudget replay_budget;
+};
+
+}  // namespace zephyr

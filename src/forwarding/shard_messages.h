@@ -1,0 +1,125 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <variant>
+
+#include "forwarding/frame_orderer.h"
+#include "forwarding/lane.h"
+#include "forwarding/packet.h"
+#include "link/packet.h"
+#include "site/lag_monitor.h"
+
+// What the shards of a node and its control part send to each other.
+namespace zephyr {
+
+class MediaEgress;
+
+struct LanePacket {
+  LaneId lane;
+  /// If the lane has failed since the sender selected it, local repair takes the packet too.
+  bool expects_working_lane = false;
+  OutgoingPacket packet;
+};
+
+/// Opens a lane whose packets take other lanes until it is up.
+struct LaneOpening {
+  LaneId lane;
+};
+
+/// Arrived at another shard's socket, because the kernel merged it with datagrams of that shard.
+struct MisdirectedDatagram {
+  SharedBytes bytes;
+  TimePoint arrival_time;
+};
+
+/// From the lane's shard to every shard and to the control part.
+struct LaneStatusChange {
+  LaneId lane;
+  LaneStatus status;
+};
+
+struct NeighborSettings {
+  NodeId neighbor;
+  /// Packets take the lanes below this index; a power of two.
+  uint8_t active_lane_count = 1;
+  /// The lanes from 1 to below this index stay open without traffic.
+  uint8_t open_lane_count = 1;
+  /// See `QueueBypass`.
+  bool has_queue = false;
+
+  bool operator==(const NeighborSettings&) const = default;
+};
+
+struct LaneCapacity {
+  LaneId lane;
+  double capacity_bps = 0;
+};
+
+/// What every lane needs to know of the node's other lanes.
+struct NodeConditions {
+  /// The node has forwarded no packet for a while.
+  bool is_dormant = false;
+  /// See `Channel::set_probe_backoff` and `Channel::set_known_base_delay`.
+  int probe_backoff = 1;
+  std::map<SiteId, Duration> base_delays;
+
+  bool operator==(const NodeConditions&) const = default;
+};
+
+/// Makes an idle shard read the new routes.
+struct RoutesChanged {};
+
+struct EgressCommand {
+  std::function<void(MediaEgress& egress, TimePoint now)> execute;
+};
+
+/// The shard returns it after the stream's last event.
+struct ReceivingStop {
+  StreamId stream{};
+};
+
+using ShardMessage = std::variant<LanePacket, LaneOpening, EgressPacket, MisdirectedDatagram,
+                                  LaneStatusChange, NeighborSettings, LaneCapacity, NodeConditions,
+                                  RoutesChanged, EgressCommand, ReceivingStop>;
+
+struct LaneReport {
+  LaneId lane;
+  TimePoint time;
+  bool is_probing = false;
+  ChannelMeasurements measurements;
+  QueueSample queue_sample;
+  std::optional<Duration> known_base_delay;
+};
+
+/// A shard has forwarded a packet along a route.
+struct TrafficNotice {};
+
+/// How a stream's packets reach this node.
+struct StreamSource {
+  NodeId ingest_node;
+  TimePoint arrival_time;
+  /// A low estimate of the age at which packets arrive, which repaired packets hardly raise.
+  Duration arrival_age{};
+};
+
+struct StreamSourceChange {
+  StreamId stream{};
+  /// Empty once the shard has released the stream.
+  std::optional<StreamSource> source;
+};
+
+/// The arguments of `MessageSender::send_message`.
+struct OutgoingMessage {
+  NodeId destination;
+  Service service{};
+  Bytes payload;
+  SendOptions options;
+};
+
+/// A `Packet` is a fragment of a message for this node.
+using ControlMessage =
+    std::variant<MediaEvent, Packet, LaneStatusChange, LaneReport, DatagramWaits, TrafficNotice,
+                 StreamSourceChange, ReceivingStop, OutgoingMessage>;
+
+}  // namespace zephyr

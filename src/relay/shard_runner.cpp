@@ -1,0 +1,59 @@
+#include "relay/shard_runner.h"
+
+#include "relay/site_id_exchange.h"
+
+namespace zephyr {
+
+void ShardRunner::post_peer_addresses(const PeerAddresses& peers) {
+  std::vector<PeerAddresses> batch{peers};
+  new_peers_.push_all(batch);
+}
+
+void ShardRunner::apply_peer_addresses() {
+  std::vector<PeerAddresses> batch;
+  new_peers_.pop_all(batch);
+  if (!batch.empty()) {
+    socket_.set_peer_addresses(batch.back());
+  }
+}
+
+bool ShardRunner::receive_datagrams(Duration max_duration) {
+  const auto handle_datagram = [this](ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
+    if (SiteIdExchange::is_exchange_datagram(datagram)) [[unlikely]] {
+      divert_datagram_(datagram);
+    } else {
+      shard_->handle_datagram(datagram, arrival_time, now);
+    }
+  };
+  const auto [now, backlog_age] = socket_.receive_datagrams(handle_datagram, max_duration, clock_);
+  read_time_ = now - backlog_age;
+  shard_->exchange_messages(now);
+  return backlog_age == 0us;
+}
+
+void ShardRunner::exchange_messages() {
+  if (shard_->has_messages()) {
+    shard_->exchange_messages(clock_.get_time());
+  }
+}
+
+void ShardRunner::advance_time(TimePoint poll_time, TimePoint now) {
+  if (!read_time_ && shard_->get_next_wakeup() > now) {
+    return;
+  }
+  now = clock_.get_time();
+  shard_->advance_time(now, now - std::exchange(read_time_, std::nullopt).value_or(poll_time));
+  socket_.flush_datagrams();
+}
+
+uint64_t ShardRunner::take_small_flush_count() {
+  const uint64_t count = shard_->get_small_flush_count();
+  return count - std::exchange(taken_flush_count_, count);
+}
+
+void ShardRunner::collect_metrics(MetricsSink& sink) const {
+  shard_->collect_metrics(sink);
+  socket_.collect_metrics(sink);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "base/topology.h"
+#include "routing/network_graph.h"
+#include "site/site_membership.h"
+
+namespace zephyr {
+
+/// What forwarding needs to know of the overlay. The router updates its own instance, and shards
+/// read immutable copies, which share the parts that change rarely.
+class RouteSnapshot {
+ public:
+  RouteSnapshot(const RouterConfig& config, NodeId local_node);
+
+  /// Follow it with a structural `apply_advertisements`.
+  void set_topology(Topology topology);
+  /// `is_structural` says that the change is one that raises `NetworkView::get_version`.
+  void apply_advertisements(const AdvertisementMap& advertisements, bool is_structural,
+                            TimePoint now);
+  void set_advertiser(std::optional<NodeIndex> advertiser) { advertiser_ = advertiser; }
+
+  /// See the functions of `NetworkView`.
+  [[nodiscard]] NodeId get_local_node() const { return local_node_; }
+  [[nodiscard]] const Topology& get_topology() const { return configuration_->topology; }
+  [[nodiscard]] uint64_t get_version() const { return version_; }
+  [[nodiscard]] std::span<const NodeIndex> get_live_nodes(SiteId site) const {
+    return get_site(site).live_nodes;
+  }
+  [[nodiscard]] std::optional<NodeId> find_stream_owner(SiteId site, StreamId stream) const;
+  [[nodiscard]] std::optional<Duration> find_path_delay(SiteId site) const;
+
+  [[nodiscard]] const NetworkGraph& get_graph() const { return graph_; }
+  /// The current one-way delay of a link, or the last known one while it is down. Constant time.
+  [[nodiscard]] std::optional<Duration> find_link_delay(SiteId from, SiteId to) const;
+  /// The advertised load of the network's busiest link.
+  [[nodiscard]] double get_max_link_load_bps() const { return max_link_load_bps_; }
+
+  /// The nodes to which this one keeps probed channels, ascending: the rest of the site and a few
+  /// nodes of each linked site. The relation is symmetric and changes only with the topology.
+  [[nodiscard]] std::span<const NodeId> get_monitored_peers() const {
+    return configuration_->monitored_peers;
+  }
+  [[nodiscard]] bool is_monitored(NodeId node) const;
+  /// The topology allows a channel to `node`.
+  [[nodiscard]] bool is_neighbor(NodeId node) const;
+
+  /// The node that monitors and advertises the local site; empty until this node has joined it.
+  [[nodiscard]] std::optional<NodeIndex> find_advertiser() const { return advertiser_; }
+  /// The stream's owner in the local site has just failed or been bypassed, so its successor may
+  /// not yet know the receivers.
+  [[nodiscard]] bool is_owner_failing_over(StreamId stream, TimePoint now) const;
+  /// `NodeStatus::is_bypassed`, in constant time.
+  [[nodiscard]] bool is_node_bypassed(NodeId node) const {
+    return node.index < max_nodes_per_site && get_site(node.site).bypassed_nodes[node.index];
+  }
+
+ private:
+  struct Configuration {
+    Topology topology;
+    std::vector<NodeId> monitored_peers;
+  };
+
+  struct SiteNodes {
+    /// Before the local site has an advertisement, it holds the local node alone.
+    std::vector<NodeIndex> live_nodes;
+    /// The live nodes that are not bypassed, and those that are.
+    std::vector<NodeIndex> owner_nodes;
+    NodeSet bypassed_nodes;
+    uint32_t configured_node_count = 0;
+  };
+  /// By site id.
+  using SiteTable = std::array<SiteNodes, max_site_count + 1>;
+
+  [[nodiscard]] const SiteNodes& get_site(SiteId site) const {
+    return (*sites_)[std::to_underlying(site)];
+  }
+  [[nodiscard]] SiteNodes collect_site_nodes(const SiteSpec& site,
+                                             const AdvertisementMap& advertisements) const;
+
+  NodeId local_node_;
+  uint64_t version_ = 0;
+  std::shared_ptr<const Configuration> configuration_ = std::make_shared<Configuration>();
+  std::shared_ptr<const SiteTable> sites_ = std::make_shared<SiteTable>();
+  NetworkGraph graph_;
+  double max_link_load_bps_ = 0;
+  std::optional<NodeIndex> advertiser_;
+  /// Of the local site.
+  std::vector<NodeIndex> owners_before_failure_;
+  TimePoint owner_failover_end_ = TimePoint::min();
+};
+
+}  // namespace zephyr
