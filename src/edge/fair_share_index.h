@@ -16,7 +16,7 @@ struct ShareOwner {
 
 /// Counts the items that each client address and each of its connections holds, and finds the
 /// largest holder in logarithmic time. An item is linked through its base class `Hook`, and is
-/// removed before its destruction.
+/// removed before its destruction, unless the index is destroyed first.
 template <typename Item, typename Hook>
 class FairShareIndex {
  public:

@@ -1,15 +1,18 @@
 """One client's requests cost a bounded share of an edge, and never lock out other viewers."""
 
 import contextlib
+import http.client
 import socket
 import urllib.request
 
 import pytest
 from http_tools import read_metrics
 from native_client import NativeClient, encode_control, native
+from scenario_tools import SOURCE_DIRECTORY
 
 CHANNEL_LIMIT = 4096
 WAITING_STREAM_LIMIT = 30_000
+PENDING_WHEP_LIMIT = 4096
 
 
 def read_metric(relay, name):
@@ -71,6 +74,23 @@ def test_http_flood_gives_way_but_waiting_audience_stays(start_relay, publish_st
         publish_stream(relay.create_publish_url(name))
     for status, connection in audience:
         assert (status, connection.recv(3)) == (200, b"FLV")
+
+
+def test_whep_offers_that_never_connect_give_way(start_relay, publish_stream):
+    relay = start_relay("edge.workers=1", "edge.max_connections=4200")
+    publish_stream(relay.create_publish_url("show"))
+    assert_plays(relay, "show")
+    offer = (SOURCE_DIRECTORY / "tests/fuzz/seeds/sdp/offer.sdp").read_bytes()
+    connections = [http.client.HTTPConnection(relay.get_address("HTTP")) for _ in range(550)]
+    headers = {"Content-Type": "application/sdp"}
+    for _ in range(8):
+        for connection in connections:
+            connection.request("POST", "/live/show/whep", offer, headers)
+        for connection in connections:
+            response = connection.getresponse()
+            assert response.status == 201, response.read()
+            response.read()
+    assert read_metric(relay, "webrtc_sessions") <= PENDING_WHEP_LIMIT
 
 
 def test_unread_replies_stop_the_reading_of_requests(start_relay):

@@ -14,6 +14,21 @@ from native_client import NativeClient, native
 
 STREAM = "europe.show"
 TWO_DAYS_MS = 2 * 86_400_000
+# Collects the viewer's WebSockets, and marks those that deliver a frame.
+WATCH_SCRIPT = """
+const [stream, token] = arguments;
+window.sockets = [];
+window.WebSocket = class extends WebSocket {
+  constructor(url) {
+    super(url);
+    sockets.push(this);
+  }
+};
+const onFrame = () => (sockets.at(-1).hasFrame = true);
+import("/web/zephyr.js").then(
+  ({ Viewer }) => new Viewer({ edgeUrls: [location.origin], stream, token, onFrame }),
+);
+"""
 
 
 def sign_token(key, claims):
@@ -50,7 +65,8 @@ def test_token_command_finds_the_key_of_a_data_directory(
         return fetch_url(f"{http_url}/live/{STREAM}.flv?token={token}", "HEAD")[0] == 200
 
     cluster = start_cluster("small", "--set", "auth.anonymous_play=false")
-    assert is_token_valid(cluster.state_directory / "sin-0/data", cluster.get_node("fra")["http_url"])
+    data_directory = cluster.state_directory / "sin-0/data"
+    assert is_token_valid(data_directory, cluster.get_node("fra")["http_url"])
 
     relay = start_relay("auth.anonymous_play=false")
     (tmp_path / "next.key").write_text("n" * 32)
@@ -80,7 +96,7 @@ def test_expired_token_resumes_only_a_running_broadcast(start_relay, wait_until,
 
     old_ticket, new_ticket = request_ticket("superseded"), request_ticket("superseded")
     ticket, unused_ticket = request_ticket("first"), request_ticket("first")
-    sessions = [claim_stream("superseded", old_ticket, 1), claim_stream("superseded", new_ticket, 1)]
+    sessions = [claim_stream("superseded", each, 1) for each in (old_ticket, new_ticket)]
     sessions.append(claim_stream("first", ticket, 1))
     offset_path.write_text(str(TWO_DAYS_MS))
 
@@ -134,3 +150,20 @@ def test_publisher_and_viewer_fail_over_with_expired_tokens(
     wait_until(has_failed_over)
     result = subprocess.run(watch + edges[1:], capture_output=True, text=True, timeout=30)
     assert "the token expired" in result.stderr
+
+
+def test_browser_viewer_reconnects_with_expired_token(
+    start_relay, publish_stream, wait_until, browser, tmp_path
+):
+    (offset_path := tmp_path / "offset").write_text("0")
+    relay = start_relay("auth.anonymous_play=false", f"clock.wall_offset_file={offset_path}")
+    publish_stream(relay.create_publish_url(STREAM))
+    claims = {"sub": STREAM, "scope": "play", "exp": time.time() + 60}
+    token = sign_token((tmp_path / "token.key").read_bytes().strip(), claims)
+    browser.get(relay.get_http_url())
+    browser.execute_script(WATCH_SCRIPT, STREAM, token)
+    wait_until(lambda: browser.execute_script("return window.sockets?.at(-1)?.hasFrame"))
+    offset_path.write_text("90000")
+    socket_count = browser.execute_script("sockets.at(-1).close(); return sockets.length")
+    script = f"return sockets.length > {socket_count} && sockets.at(-1).hasFrame"
+    wait_until(lambda: browser.execute_script(script))

@@ -54,7 +54,29 @@ void WebrtcEndpoint::add_session(std::shared_ptr<WebrtcSession> session) {
   statistics_.sessions.set(std::ssize(sessions_));
 }
 
+void WebrtcEndpoint::add_pending_viewer(WebrtcSessionId id, ClientKey client) {
+  if (pending_viewers_.size() >= max_pending_viewer_count) {
+    const WebrtcSessionId victim = pending_viewer_index_.find_largest_holder_item()->id;
+    worker_.get_statistics().evicted_viewers.add();
+    find_session(victim)->close_session(
+        "this address holds the most sessions that have not connected");
+    remove_session(victim);
+  }
+  PendingViewer& viewer = pending_viewers_[id];
+  viewer.id = id;
+  viewer.owner = {client, &viewer};
+  pending_viewer_index_.add_item(viewer, viewer.owner);
+}
+
+void WebrtcEndpoint::remove_pending_viewer(WebrtcSessionId id) {
+  if (const auto entry = pending_viewers_.find(id); entry != pending_viewers_.end()) {
+    pending_viewer_index_.remove_item(entry->second, entry->second.owner);
+    pending_viewers_.erase(entry);
+  }
+}
+
 void WebrtcEndpoint::remove_session(WebrtcSessionId id) {
+  remove_pending_viewer(id);
   sessions_.erase(id);
   statistics_.sessions.set(std::ssize(sessions_));
 }

@@ -45,6 +45,9 @@ struct WebrtcStatistics {
 class WebrtcEndpoint {
  public:
   static constexpr size_t max_queued_datagram_count = 16'384;
+  /// Viewers that have not completed DTLS. An offer costs its client nothing, so a further one
+  /// evicts the oldest of the address that holds the most.
+  static constexpr size_t max_pending_viewer_count = 4096;
 
   WebrtcEndpoint(Worker& worker, WebrtcContext& context, const UdpSocket& shared_socket);
   ~WebrtcEndpoint();
@@ -56,6 +59,9 @@ class WebrtcEndpoint {
   /// Sessions count against the worker's share of the connection limit.
   [[nodiscard]] bool is_full() const;
   void add_session(std::shared_ptr<WebrtcSession> session);
+  /// May remove another session.
+  void add_pending_viewer(WebrtcSessionId id, ClientKey client);
+  void remove_pending_viewer(WebrtcSessionId id);
   void remove_session(WebrtcSessionId id);
   [[nodiscard]] WebrtcSession* find_session(WebrtcSessionId id) const;
 
@@ -67,6 +73,11 @@ class WebrtcEndpoint {
   [[nodiscard]] WebrtcStatistics& get_statistics() { return statistics_; }
 
  private:
+  struct PendingViewer : boost::intrusive::list_base_hook<> {
+    WebrtcSessionId id{};
+    ShareOwner owner;
+  };
+
   void process_datagrams();
 
   Worker& worker_;
@@ -76,6 +87,8 @@ class WebrtcEndpoint {
   bool is_flush_posted_ = false;
   BatchQueue<ReceivedDatagram> queue_;
   absl::flat_hash_map<WebrtcSessionId, std::shared_ptr<WebrtcSession>> sessions_;
+  absl::node_hash_map<WebrtcSessionId, PendingViewer> pending_viewers_;
+  FairShareIndex<PendingViewer, boost::intrusive::list_base_hook<>> pending_viewer_index_;
 };
 
 }  // namespace zephyr

@@ -34,6 +34,9 @@ WebrtcSession::~WebrtcSession() {
 
 void WebrtcSession::start_session() {
   endpoint_.add_session(shared_from_this());
+  if (request_.offer.role == PeerRole::viewer) {
+    endpoint_.add_pending_viewer(id_, request_.client_key);
+  }
   start_timer(Duration::zero());
 }
 
@@ -112,6 +115,7 @@ void WebrtcSession::handle_dtls(ByteSpan datagram) {
   } else if (dtls_->is_connected() && !srtp_) {
     srtp_ = create_srtp_session(dtls_->export_keys());
     expiry_time_ = get_worker().get_time() + get_worker().get_config().unresponsive_peer_timeout;
+    endpoint_.remove_pending_viewer(id_);
     handle_connected();
   }
 }
