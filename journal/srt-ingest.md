@@ -38,3 +38,36 @@ build. Two builds in one process export the same symbols, so we link the GnuTLS 
 
 **Idle cost.** libsrt's receive thread polls: 0.35% of a core on an idle relay (one 10 s sample of
 `/proc/PID/task/*/schedstat`), beside 0.66% for the core thread. `srt.listen = ""` removes it.
+
+## The default latency
+
+At 120 ms, a phone's uplink (100 ms round trip, 2% loss) lost a third of its video: one retransmission barely fits, and
+each unrepaired packet costs the rest of a group of pictures. Video frames of 1,500 that `zephyr watch` received, from ffmpeg
+at 2 Mbit/s with a 2 s keyframe interval through `zephyr emulate`; three seeds, on a busy machine:
+
+| Round trip, loss, jitter | 120 ms | 250 ms | 350 ms | 400 ms | 500 ms |
+| --- | --- | --- | --- | --- | --- |
+| 50 ms, 1%, 5 ms | 1481 1500 1412 | 1500 1500 1500 | 1500 1500 1500 | 1500 1500 1500 | 1500 1500 1500 |
+| 100 ms, 2%, 0 | 1322 1076 1339 | 1500 1444 1500 | 1499 1500 1482 | 1500 1500 1500 | 1500 1500 1500 |
+| 100 ms, 2% in bursts of 3, 10 ms | 1209 995 1149 | 1416 1407 1417 | 1500 1448 1499 | 1458 1500 1500 | 1500 1467 1500 |
+| 100 ms, 5%, 10 ms | 365 149 131 | 1206 1006 1161 | 1470 1494 1401 | 1435 1483 1499 | 1500 1498 1499 |
+| 150 ms, 2%, 10 ms | 147 130 155 | 1381 1404 1237 | 1447 1364 1394 | 1482 1472 1416 | 1500 1500 1498 |
+| 200 ms, 2%, 10 ms | 165 161 144 | 1310 1311 1233 | 1292 1397 1336 | 1299 1464 1413 | 1432 1498 1409 |
+
+500 ms is better on the worst uplinks. We chose 400 ms: the deadline starts at the release, so no value makes frames expire,
+but 400 ms is the largest at which the buffer, a 50 ms path and the PES packet's frame interval still add up to less than
+500 ms at the ingest site. A caller can raise the latency and cannot lower it. The cost is 280 ms more delay on clean uplinks.
+
+A first series showed 1,450 almost everywhere. Its publisher started 0.5 s after the relay booted, and the viewer missed the first
+group of pictures; with 4 s it did not.
+
+## The last frames
+
+We had written that libsrt discards its buffer at a shutdown. It does not: `receiveMessage` on a broken socket returns each
+message once it is due, and a lost connection until then. We took that error for the end. The worker now polls a broken socket every 5 ms
+while `SRTO_RCVDATA` is positive. The last video PES packet has no length; it is complete if its last transport packet is
+stuffed, or the last message is shorter than the others. Stuffing also completes a frame after 300 ms of audio without video. Otherwise
+the last frame before a 12 s pause would arrive 12 s late.
+
+A restarted encoder repeats the continuity counter once in 16 restarts, and we dropped the start of its keyframe as a duplicate.
+A duplicate must now repeat the payload.

@@ -26,7 +26,8 @@ void FlvFileEncoder::write_media_tag(const StreamFrame& frame, uint32_t timestam
   const MediaFrame& media = frame.frame->media;
   // The shared header ends with the size field, which follows the payload.
   const ByteSpan framing = frame.get_header(WireFormat::flv, [&](Bytes& header) {
-    const Bytes media_header = serialize_media_header(frame);
+    Bytes media_header = serialize_media_header(frame);
+    ByteWriter(media_header).write_bytes(create_payload_prefix(frame));
     const size_t body_size = media_header.size() + media.payload.size();
     ByteWriter writer(header);
     write_flv_tag_header(writer, to_flv_tag_type(media.track), timestamp_ms, body_size);

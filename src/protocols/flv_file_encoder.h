@@ -15,6 +15,11 @@ class FlvFileEncoder : public FlvViewerEncoder {
                  OutputBatch& output) override;
   void write_media_tag(const StreamFrame& frame, uint32_t timestamp_ms,
                        OutputBatch& output) override;
+
+  /// Returns bytes to insert before a frame's payload. Called once for all viewers of the frame.
+  [[nodiscard]] virtual Bytes create_payload_prefix(const StreamFrame& /*frame*/) const {
+    return {};
+  }
 };
 
 }  // namespace zephyr

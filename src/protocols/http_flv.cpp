@@ -5,6 +5,7 @@
 #include "edge/worker.h"
 #include "protocols/flv_file_encoder.h"
 #include "protocols/http_admission.h"
+#include "protocols/recovery_point.h"
 
 namespace zephyr {
 namespace {
@@ -66,6 +67,17 @@ class HttpFlvViewer final : public FlvFileEncoder,
     write_or_hold(output, [&](OutputBatch& batch) {
       FlvFileEncoder::write_media_tag(frame, timestamp_ms, batch);
     });
+  }
+
+  /// Lets mpegts.js start in video with intra refresh. With B-frames, its decoder would then fail.
+  [[nodiscard]] Bytes create_payload_prefix(const StreamFrame& frame) const override {
+    const MediaFrame& media = frame.frame->media;
+    const Bytes& record = frame.configuration->video_record;
+    const bool is_marked = media.is_keyframe && media.track == Track::video &&
+                           frame.configuration->video_codec == Codec::h264 &&
+                           media.composition_offset == Duration::zero() &&
+                           has_recovery_point(Codec::h264, record, media.payload.get_span());
+    return is_marked ? encode_immediate_recovery_point(record) : Bytes();
   }
 
   void write_or_hold(OutputBatch& output, const auto& write_bytes) {

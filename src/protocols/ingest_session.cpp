@@ -1,10 +1,12 @@
 #include "protocols/ingest_session.h"
 
+#include <spdlog/spdlog.h>
+
 namespace zephyr {
 
-std::expected<std::unique_ptr<IngestSession>, PublisherClosed> IngestSession::start_session(
+std::expected<std::shared_ptr<IngestSession>, PublisherClosed> IngestSession::start_session(
     Worker& worker, const StreamName& name, std::string_view token, Callbacks callbacks) {
-  auto session = std::make_unique<IngestSession>(worker, std::move(callbacks));
+  auto session = std::make_shared<IngestSession>(worker, std::move(callbacks));
   auto publication = worker.open_publication(name, token, *session);
   if (!publication) {
     return std::unexpected(publication.error());
@@ -45,6 +47,7 @@ void IngestSession::start_before_claim() {
 
 void IngestSession::claim_stream() {
   confirmation_time_ = never;
+  is_claiming_ = true;
   publication_->claim_stream(std::move(ticket_), 0,
                              {.accepts_keyframe_requests = callbacks_.request_keyframe != nullptr});
 }
@@ -74,17 +77,38 @@ Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_tim
   return {};
 }
 
+void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count) {
+  if (std::exchange(is_claiming_, false) && ends_stream && !pending_frames_.empty()) {
+    pending_end_ = {shared_from_this(), lost_frame_count};
+  } else if (!pending_end_) {
+    publication_->close_publisher(ends_stream, lost_frame_count);
+  }
+}
+
+void IngestSession::handle_closed(const PublisherClosed& event) {
+  is_claiming_ = false;
+  if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
+    spdlog::warn("discarding the {} frames of a broadcast of stream {} whose claim failed: {}",
+                 pending_frames_.size(), get_name().get_text(), event.detail);
+  } else {
+    callbacks_.close(event);
+  }
+}
+
 void IngestSession::handle_claim_accepted(const ClaimAccepted& /*event*/) {
+  is_claiming_ = false;
   for (PendingFrame& frame : std::exchange(pending_frames_, {})) {
     publication_->publish_frame(frame.sequence, frame.ingest_time, std::move(frame.media));
   }
-  if (ping_state_ == PingState::answered) {
+  if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
+    publication_->close_publisher(/*ends_stream=*/true, end->lost_frame_count);
+  } else if (ping_state_ == PingState::answered) {
     callbacks_.confirm_start();
   }
 }
 
 void IngestSession::handle_keyframe_request(const KeyframeRequested& /*event*/) {
-  if (callbacks_.request_keyframe) {
+  if (callbacks_.request_keyframe && !pending_end_) {
     callbacks_.request_keyframe();
   }
 }

@@ -15,7 +15,8 @@ namespace zephyr {
 /// abandoned connection. The round trip is a ping where the protocol has one: the client is then
 /// told to start only once the claim is accepted, and its first keyframe cannot expire during the
 /// claim. Otherwise it is the first frame that arrives after the client was told to start.
-class IngestSession final : private PublicationListener {
+class IngestSession final : private PublicationListener,
+                            public std::enable_shared_from_this<IngestSession> {
  public:
   /// The limit on frames that wait for the claim; a publisher that exceeds it is closed.
   static constexpr size_t max_pending_bytes = size_t{64} << 20;
@@ -31,7 +32,7 @@ class IngestSession final : private PublicationListener {
     std::function<void()> send_ping;
   };
 
-  static std::expected<std::unique_ptr<IngestSession>, PublisherClosed> start_session(
+  static std::expected<std::shared_ptr<IngestSession>, PublisherClosed> start_session(
       Worker& worker, const StreamName& name, std::string_view token, Callbacks callbacks);
 
   IngestSession(Worker& worker, Callbacks callbacks)
@@ -47,10 +48,9 @@ class IngestSession final : private PublicationListener {
 
   /// Viewers get `frame.lost_frame_count` frames as a gap before it.
   Result<void> publish_frame(BuiltFrame frame, TimePoint ingest_time);
-  /// See `ClosePublisher`. Only the first call has an effect.
-  void close_session(bool ends_stream, uint64_t lost_frame_count = 0) {
-    publication_->close_publisher(ends_stream, lost_frame_count);
-  }
+  /// See `ClosePublisher`. Only the first call has an effect, and no callback follows. If a
+  /// broadcast ends during its claim, the session outlives its owner to publish the waiting frames.
+  void close_session(bool ends_stream, uint64_t lost_frame_count = 0);
 
   [[nodiscard]] const StreamName& get_name() const { return publication_->get_name(); }
 
@@ -61,6 +61,11 @@ class IngestSession final : private PublicationListener {
     TimePoint ingest_time;
   };
 
+  struct PendingEnd {
+    std::shared_ptr<IngestSession> self;
+    uint64_t lost_frame_count = 0;
+  };
+
   enum class PingState : uint8_t { unused, outstanding, answered };
 
   void start_before_claim();
@@ -68,7 +73,7 @@ class IngestSession final : private PublicationListener {
 
   void handle_ticket(const TicketIssued& event) override;
   void handle_claim_accepted(const ClaimAccepted& event) override;
-  void handle_closed(const PublisherClosed& event) override { callbacks_.close(event); }
+  void handle_closed(const PublisherClosed& event) override;
   void handle_keyframe_request(const KeyframeRequested& event) override;
 
   Worker& worker_;
@@ -81,6 +86,9 @@ class IngestSession final : private PublicationListener {
   std::vector<PendingFrame> pending_frames_;
   size_t pending_bytes_ = 0;
   FrameSequence next_sequence_;
+  /// From the claim until its answer or `close_session`.
+  bool is_claiming_ = false;
+  std::optional<PendingEnd> pending_end_;
 };
 
 }  // namespace zephyr

@@ -15,6 +15,11 @@ constexpr uint64_t recovery_point_message = 6;
 constexpr size_t avc_length_size_offset = 4;
 constexpr size_t hevc_length_size_offset = 21;
 
+size_t read_length_size(Codec codec, ByteSpan record) {
+  const size_t offset = codec == Codec::hevc ? hevc_length_size_offset : avc_length_size_offset;
+  return record.size() > offset ? (record[offset] & 3) + 1 : 4;
+}
+
 Bytes remove_emulation_prevention(ByteSpan bytes) {
   Bytes output;
   output.reserve(bytes.size());
@@ -56,8 +61,7 @@ bool has_recovery_point(Codec codec, ByteSpan record, ByteSpan payload) {
     return false;
   }
   const bool is_hevc = codec == Codec::hevc;
-  const size_t offset = is_hevc ? hevc_length_size_offset : avc_length_size_offset;
-  const size_t length_size = record.size() > offset ? (record[offset] & 3) + 1 : 4;
+  const size_t length_size = read_length_size(codec, record);
   const size_t header_size = is_hevc ? 2 : 1;
   for (ByteReader reader(payload); !reader.get_remaining().empty();) {
     const ByteSpan unit = read_length_prefixed_unit(reader, length_size);
@@ -75,6 +79,17 @@ bool has_recovery_point(Codec codec, ByteSpan record, ByteSpan payload) {
     }
   }
   return false;
+}
+
+Bytes encode_immediate_recovery_point(ByteSpan record) {
+  // One byte: a `recovery_frame_cnt` of 0 and an exact match. The trailing bits follow.
+  constexpr uint8_t unit[] = {h264_sei, recovery_point_message, 1, 0xc4, 0x80};
+  constexpr size_t max_length_size = 4;
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_uint<max_length_size>(sizeof(unit));
+  writer.write_bytes(unit);
+  return to_bytes(ByteSpan(bytes).last(read_length_size(Codec::h264, record) + sizeof(unit)));
 }
 
 }  // namespace zephyr

@@ -348,7 +348,7 @@ class RtmpConnection final : public ConnectionHandler {
   bool supports_reconnect_ = false;
 
   std::unique_ptr<RtmpViewer> viewer_;
-  std::unique_ptr<IngestSession> ingest_;
+  std::shared_ptr<IngestSession> ingest_;
   std::unique_ptr<FlvDemuxer> demuxer_;
   TimePoint last_media_time_;
   /// Also the value of the latest ping.

@@ -21,7 +21,7 @@ from .schedule import Fault
 
 DEADLINE_S = 0.5
 # An SRT frame is ingested `srt.latency_ms` after its arrival (docs/srt.md).
-INGEST_DELAYS_S = {"srt": 0.12}
+INGEST_DELAYS_S = {"srt": 0.4}
 MIN_ON_TIME_RATIO = 0.99
 MAX_STALL_S = 1.0
 MAX_OTHER_NODE_STALL_S = 0.4

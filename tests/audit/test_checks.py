@@ -345,7 +345,7 @@ def test_segment_that_the_admin_api_calls_durable_must_be_replayed() -> None:
 
 def test_srt_deadline_starts_after_the_receive_buffer() -> None:
     srt_sessions = update_events({"kind": "session_start"}, protocol="srt")
-    for time, is_violation in ((16.59, False), (16.61, True)):
+    for time, is_violation in ((16.87, False), (16.89, True)):
         rules = find_rules(srt_sessions, update_events(LAST_FRAME, time=time))
         assert ("deadline/late_frame" in rules) == is_violation
 

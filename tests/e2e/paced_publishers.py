@@ -64,7 +64,7 @@ def encode_amf_string(text):
 class RtmpPublisher:
     """Ends its broadcast when its context ends. `received` holds what the edge has sent."""
 
-    def __init__(self, url):
+    def __init__(self, url, answers_ping=True):
         address = urllib.parse.urlsplit(url)
         self.socket = socket.create_connection((address.hostname, address.port), timeout=30)
         self.received = b""
@@ -72,8 +72,9 @@ class RtmpPublisher:
         self.send_tag(Tag(SET_CHUNK_SIZE, 0, (1 << 23).to_bytes(4, "big")))
         self.send_command("connect", b"\x03\0\x03app" + encode_amf_string("live") + b"\0\0\x09")
         self.send_command("publish", b"\x05" + encode_amf_string(url.rpartition("/")[2]))
-        self.receive_until(PING_REQUEST)
-        self.send_tag(Tag(USER_CONTROL, 0, PING_RESPONSE + (1).to_bytes(4, "big")))
+        if answers_ping:
+            self.receive_until(PING_REQUEST)
+            self.send_tag(Tag(USER_CONTROL, 0, PING_RESPONSE + (1).to_bytes(4, "big")))
         self.receive_until(b"NetStream.Publish.Start")
 
     def __enter__(self):

@@ -7,7 +7,9 @@ import time
 import urllib.request
 
 import pytest
+from http_tools import count_durable_segments, read_metrics
 from media_tools import FFMPEG, FRAME_RATE, decode_track, encode_file
+from mpegts_player import open_mpegts_player
 from paced_publishers import (
     AUDIO,
     FLV_HEADER_BYTES,
@@ -21,24 +23,12 @@ from paced_publishers import (
     read_tags,
     save_tags,
 )
-from scenario_tools import SOURCE_DIRECTORY
 
 STREAM = "show"
 VIDEO_INPUT = f"-f lavfi -i testsrc2=size=160x90:rate={FRAME_RATE}"
 AUDIO_INPUT = "-f lavfi -i sine=sample_rate=48000"
 ENCODERS = f"-c:v libx264 -preset ultrafast -tune zerolatency -g {FRAME_RATE} -c:a aac"
 BOTH_TRACK_FLAGS = 5
-MPEGTS_SCRIPT = SOURCE_DIRECTORY / "web/node_modules/mpegts.js/dist/mpegts.js"
-START_MPEGTS_SCRIPT = """
-window.video = document.body.appendChild(document.createElement("video"));
-video.muted = true;
-window.errors = [];
-window.player = mpegts.createPlayer({ type: "flv", isLive: true, url: arguments[0] });
-player.on(mpegts.Events.ERROR, (...details) => errors.push(JSON.stringify(details)));
-player.attachMediaElement(video);
-player.load();
-void video.play();
-"""
 
 
 def encode_clip(path, duration_s, inputs=f"{VIDEO_INPUT} {AUDIO_INPUT}", options=""):
@@ -91,17 +81,14 @@ def executor():
 @pytest.fixture
 def start_mpegts_player(browser, wait_until):
     def start_player(relay):
-        browser.get(f"{relay.get_http_url()}/v1/edges")
-        browser.execute_script(MPEGTS_SCRIPT.read_text())
-        browser.execute_script(START_MPEGTS_SCRIPT, get_flv_url(relay))
-        wait_until(lambda: relay_has_viewer(relay), description="mpegts.js subscribes")
+        open_mpegts_player(browser, get_flv_url(relay))
+        wait_until(lambda: count_viewers(relay) == 1)
 
     return start_player
 
 
-def relay_has_viewer(relay):
-    with urllib.request.urlopen(f"{relay.get_http_url('admin')}/metrics") as response:
-        return b"\nzephyr_edge_viewers 0" not in response.read()
+def count_viewers(relay):
+    return read_metrics(relay.get_http_url("admin"))["edge_viewers"]
 
 
 def publish_parts(relay, protocol, offsets_s, directory):
@@ -157,7 +144,7 @@ def test_mpegts_js_plays_across_jump_and_reset_to_the_end(
 
 @pytest.mark.parametrize("protocol", ["rtmp", "srt"])
 def test_viewers_that_join_during_video_pause_get_audio_first(
-    start_relay, start_process, executor, wait_until, tmp_path, protocol
+    start_relay, start_process, executor, tmp_path, protocol
 ):
     # The video pauses from 1 s to 5.2 s, and resumes without a keyframe.
     clip = encode_clip(
@@ -182,18 +169,17 @@ def test_viewers_that_join_during_video_pause_get_audio_first(
 
 
 @pytest.mark.parametrize("late_track", ["audio", "video"])
-def test_srt_track_that_starts_late_is_declared_and_complete(
-    start_relay, start_process, start_mpegts_player, browser, executor, wait_until, tmp_path,
-    late_track,
-):  # fmt: skip
+def test_srt_track_that_starts_late_plays_in_mpegts_js(
+    start_relay, start_process, start_mpegts_player, browser, wait_until, tmp_path, late_track
+):
     inputs = [VIDEO_INPUT, AUDIO_INPUT][:: 1 if late_track == "audio" else -1]
     clip = encode_clip(tmp_path / "clip.mkv", 4, " -itsoffset 1.5 ".join(inputs), "-fps_mode vfr")
     relay = start_relay()
     start_mpegts_player(relay)
-    result = executor.submit(read_frames, start_flv_viewer(relay), VIDEO, FRAME_RATE)
+    viewer = start_flv_viewer(relay)
     command = [*FFMPEG, "-re", "-i", clip, "-c", "copy", "-max_interleave_delta", "1"]
     start_process(command + build_srt_output(relay))
-    assert result.result()[0] == BOTH_TRACK_FLAGS
+    assert read_frames(viewer, VIDEO, 1)[0] == BOTH_TRACK_FLAGS
     script = "return video.webkitAudioDecodedByteCount > 0 && video.webkitDecodedFrameCount > 10"
     wait_until(lambda: browser.execute_script(script), description="both tracks decode")
     assert browser.execute_script("return errors") == []
@@ -201,7 +187,7 @@ def test_srt_track_that_starts_late_is_declared_and_complete(
 
 @pytest.mark.parametrize("has_metadata, delay_ms", [(True, 1500), (False, 100)])
 def test_rtmp_audio_that_starts_late_is_declared(
-    start_relay, start_process, executor, tmp_path, has_metadata, delay_ms
+    start_relay, start_process, executor, wait_until, tmp_path, has_metadata, delay_ms
 ):
     tags = load_tags(encode_clip(tmp_path / "clip.flv", 3))
     audio_record = next(tag for tag in tags if tag.kind == AUDIO)
@@ -211,6 +197,7 @@ def test_rtmp_audio_that_starts_late_is_declared(
     relay = start_relay()
     watcher = start_process(build_native_command(relay, "watch", "-o", tmp_path / "watched.flv"))
     result = executor.submit(read_frames, start_flv_viewer(relay), AUDIO, 1)
+    wait_until(lambda: count_viewers(relay) == 2)
     with RtmpPublisher(relay.create_publish_url(STREAM)) as publisher:
         publisher.send_tags(tags)
     assert result.result()[0] == BOTH_TRACK_FLAGS
@@ -227,14 +214,25 @@ def test_flv_viewers_survive_republish_and_end_after_the_last_broadcast(
     urls = [get_flv_url(relay), f"rtmp://{relay.get_address('RTMP')}/live/{STREAM}"]
     players = [start_process(FFMPEG + ["-i", url, "-f", "null", "-"]) for url in urls]
     result = executor.submit(read_until_end, start_flv_viewer(relay))
+    wait_until(lambda: count_viewers(relay) == 3)
+    publish_url = relay.create_publish_url(STREAM)
     for _ in range(2):
-        time.sleep(1)
-        with RtmpPublisher(relay.create_publish_url(STREAM)) as publisher:
+        with RtmpPublisher(publish_url) as publisher:
             publisher.send_tags(tags)
+        time.sleep(1)
     _, received_tags = result.result()
     assert len(list_frame_times_ms(received_tags, VIDEO)) > 3 * FRAME_RATE
     assert sum(b"onBroadcastEnd" in tag.body for tag in received_tags) == 2
     assert [player.wait(timeout=30) for player in players] == [0, 0]
+
+
+def test_broadcast_that_ends_during_its_claim_is_recorded(start_cluster, wait_until, tmp_path):
+    stream, tags = "europe.show", load_tags(encode_clip(tmp_path / "clip.flv", 1))
+    cluster = start_cluster("small")
+    with RtmpPublisher(cluster.create_publish_url("cgk", stream), answers_ping=False) as publisher:
+        for tag in tags:
+            publisher.send_tag(tag)
+    wait_until(lambda: count_durable_segments(cluster.get_node("cgk"), stream) == 1, timeout_s=15)
 
 
 def test_truncated_messages_do_not_close_publisher(start_relay, executor, tmp_path):

@@ -6,7 +6,8 @@ import threading
 
 import pytest
 from display_probe import FRAME_RATE, DisplayProbe, encode_marked_clip
-from media_tools import decode_video
+from media_tools import build_decode_command, decode_video, parse_checksums
+from mpegts_player import open_mpegts_player
 from paced_publishers import VIDEO, RtmpPublisher, load_tags
 
 STREAM = "show"
@@ -77,6 +78,18 @@ def test_browser_player_starts_at_recovery_point(
     indexes = [index for index, _ in probe.list_pictures()]
     assert indexes == sorted(indexes) and FRAME_RATE < indexes[0] and indexes[-1] < 30 * FRAME_RATE
     assert browser.execute_script("return decodeErrors") == []
+
+
+def test_mpegts_js_and_ffmpeg_start_at_recovery_point(start_broadcast, browser, wait_until):
+    relay, clip = start_broadcast(INTRA_REFRESH)
+    url = f"{relay.get_http_url()}/live/{STREAM}.flv"
+    open_mpegts_player(browser, url)
+    script = "return video.webkitDecodedFrameCount"
+    wait_until(lambda: browser.execute_script(script) >= FRAME_RATE, 15, "mpegts.js decodes")
+    assert browser.execute_script("return errors") == []
+    output = subprocess.check_output(build_decode_command(url, "-an", "-frames:v", "30"), text=True)
+    checksums = parse_checksums(output)
+    assert len(checksums) == 30 and set(checksums) <= set(decode_video(clip))
 
 
 def test_viewer_joins_at_recovery_point_that_the_publisher_does_not_mark(start_broadcast, tmp_path):

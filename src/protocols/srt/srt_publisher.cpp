@@ -105,7 +105,8 @@ Result<void> SrtPublisher::publish_message(ByteSpan message, const SRT_MSGCTRL& 
   } else {
     last_message_time_ = std::max(last_message_time_, empty_read_time_);
   }
-  is_last_message_short_ = message.size() < SRT_LIVE_DEF_PLSIZE;
+  max_message_size_ = std::max(max_message_size_, message.size());
+  is_last_message_short_ = message.size() < max_message_size_;
   // Packet numbers skip if a small MSS splits messages, and a packet that libsrt's FEC filter has
   // rebuilt lacks its message number. Only a loss interrupts both.
   if (control.pktseq != expected_sequence_.value_or(control.pktseq) &&

@@ -38,13 +38,14 @@ class SrtPublisher {
   Worker& worker_;
   SRTSOCKET socket_;
   std::function<void()> handle_close_;
-  std::unique_ptr<IngestSession> ingest_;
+  std::shared_ptr<IngestSession> ingest_;
   TransportStreamDemuxer demuxer_;
   std::optional<int32_t> expected_sequence_;
   int32_t expected_message_number_ = 0;
   TimePoint last_message_time_;
   TimePoint last_frame_time_;
   TimePoint empty_read_time_ = TimePoint::min();
+  size_t max_message_size_ = 0;
   /// A sender fills each message, except when it flushes its output.
   bool is_last_message_short_ = false;
   std::string stream_name_;

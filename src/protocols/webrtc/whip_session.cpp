@@ -85,7 +85,7 @@ class WhipSession final : public WebrtcSession {
     }
   }
 
-  std::unique_ptr<IngestSession> ingest_;
+  std::shared_ptr<IngestSession> ingest_;
   std::unique_ptr<RtpReceiver> receiver_;
 };
 
