@@ -124,5 +124,5 @@ def test_clients_that_do_not_read_hold_bounded_memory(
         command = [cluster.binary, "replay", STREAM, "--edge", node["native_address"]]
         assert b" frames " in subprocess.check_output(command, timeout=60)
         growth_bytes = read_peak_memory_bytes(node) - initial_bytes
-    assert growth_bytes < MAX_GROWTH_BYTES
+    assert growth_bytes < MAX_GROWTH_BYTES, f"the peak memory grew by {growth_bytes >> 20} MiB"
     assert read_metrics(node["admin_url"])["edge_stalled_replays_total"] > 0

@@ -1,11 +1,12 @@
 """Replays of broadcasts that pause, jump, start their tracks apart or change their codecs."""
 
+import concurrent.futures
 import dataclasses
 import subprocess
 
 import pytest
-from http_tools import count_durable_segments, fetch_status, fetch_url
-from media_tools import decode_track, decode_video
+from http_tools import count_durable_segments, fetch_status, fetch_url, read_metrics
+from media_tools import FFMPEG, decode_track, decode_video
 from replay_tools import (
     TOLERANCE_S,
     copy_to_mp4,
@@ -85,6 +86,12 @@ CASES = {
     "new_size": Case(8, lambda encode: [encode(4) + shift_packets(encode(4, size="320x180"), 4.1)]),
     "new_audio_format": Case(
         8, lambda encode: [encode(4), encode(4, size="320x180", options="-ar 22050 -ac 2")]
+    ),
+    "new_sample_rate": Case(
+        9, lambda encode: [encode(5) + shift_packets(encode(4, options="-ar 44100 -ac 2"), 5.1)]
+    ),
+    "muted_surround": Case(
+        6, lambda encode: [remove_packets(encode(6, options="-ac 6"), "audio", 1, 4)]
     ),
     "sessions_with_one_track": Case(
         12,
@@ -255,6 +262,37 @@ def test_generation_parameter_selects_one_broadcast(start_cluster, wait_until, t
     assert sorted(decode_video(f"{url}?generation={generation}")) == sorted(checksums[100:])
     assert fetch_status(f"{url}?generation=last") == 400
     assert fetch_status(last_url.replace("start=", "start=-")) == 400
+
+
+def test_native_publisher_replays_whole(start_cluster, browser, wait_until, tmp_path):
+    """Its own segments are stored, and those that start without a keyframe have no record."""
+    cluster = start_cluster("small")
+    source = tmp_path / "source.mp4"
+    packets = encode_packets(source, 30, options=f"-g 250 {pause_encoder(13, 25)}")
+    flv = subprocess.check_output(FFMPEG + ["-i", source, "-c", "copy", "-f", "flv", "-"])
+    command = [cluster.binary, "publish", STREAM, "--token", cluster.create_token(STREAM), "-"]
+    command += ["--edge", cluster.get_node("sin")["native_address"]]
+    subprocess.run(command, input=flv, check=True, timeout=60)
+    published = packets, decode_video(source)
+    check_replay(cluster, browser, STREAM, Case(30, None), published, tmp_path, wait_until)
+
+
+def test_hls_js_follows_running_broadcast_from_its_start(
+    start_cluster, browser, wait_until, tmp_path
+):
+    cluster = start_cluster("small", "--set", "auth.anonymous_replay=false")
+    packets = encode_packets(tmp_path / "source.mp4", 20)
+    token = cluster.run_command("token", "--replay", STREAM).strip()
+    url = f"{cluster.get_replay_url('cgk', STREAM)}?token={token}"
+    admin_url = cluster.get_node("cgk")["admin_url"]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        with ScriptedPublisher(cluster, "sin", STREAM) as publisher:
+            publisher.send_packets([p for p in packets if p.decode_time_s < 15])
+            wait_until(lambda: sum_durations(fetch_playlist(url)) > 11)
+            playback = executor.submit(check_with_hls_js, browser, url, Case(20, None))
+            wait_until(lambda: read_metrics(admin_url)["storage_replayed_segments_total"] >= 6)
+            publisher.send_packets([p for p in packets if p.decode_time_s >= 15])
+        playback.result()
 
 
 def test_playlist_of_running_broadcast_only_grows(start_cluster, wait_until, tmp_path):
