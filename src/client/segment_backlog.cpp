@@ -15,7 +15,8 @@ std::optional<SegmentPosition> SegmentBacklog::add_frame(const MediaFrame& frame
     const Duration elapsed =
         std::chrono::abs(frame.decode_time - open_.get_frames().front().decode_time);
     if (elapsed >= config_.max_segment_duration ||
-        (frame.is_keyframe && (cuts_at_keyframe || elapsed >= config_.min_segment_duration))) {
+        (frame.is_keyframe && (cuts_at_keyframe || !open_.get_frames().front().is_keyframe ||
+                               elapsed >= config_.min_segment_duration))) {
       close_segment();
     }
   }

@@ -1,6 +1,6 @@
 #include "protocols/hls_playlist.h"
 
-#include <absl/strings/str_join.h>
+#include <absl/strings/str_cat.h>
 
 #include "protocols/hls_timeline.h"
 #include "protocols/url_query.h"
@@ -40,29 +40,32 @@ bool needs_transport_stream(std::span<const HlsPlaylistEntry> entries) {
   return is_needed;
 }
 
-std::string format_url(std::string_view path, std::vector<std::string> parameters,
-                       const std::string& encoded_grant) {
+void append_grant(bool has_query, const std::string& encoded_grant, std::string& text) {
   if (!encoded_grant.empty()) {
-    parameters.push_back("token=" + encoded_grant);
+    text.append(has_query ? "&token=" : "?token=").append(encoded_grant);
   }
-  return fmt::format("{}{}{}", path, parameters.empty() ? "" : "?", absl::StrJoin(parameters, "&"));
 }
 
-std::string format_map_tag(const HlsSegmentPlan& plan, const std::string& encoded_grant) {
-  std::vector<std::string> parameters;
+void append_map_tag(const HlsSegmentPlan& plan, const std::string& encoded_grant,
+                    std::string& text) {
+  text += "#EXT-X-MAP:URI=\"init.mp4";
+  char separator = '?';
   for (const Track track : all_tracks) {
     if (const auto& track_plan = plan.tracks[track]) {
-      parameters.push_back(
-          fmt::format("{}={}", get_track_name(track), format_segment_id(track_plan->source)));
+      text += fmt::format("{}{}={}", std::exchange(separator, '&'), get_track_name(track),
+                          format_segment_id(track_plan->source));
     }
   }
-  return fmt::format("#EXT-X-MAP:URI=\"{}\"\n",
-                     format_url("init.mp4", std::move(parameters), encoded_grant));
+  append_grant(true, encoded_grant, text);
+  text += "\"\n";
 }
 
-std::string format_entries(std::span<const HlsPlaylistEntry> entries, bool is_transport_stream,
-                           const std::string& encoded_grant) {
-  std::string text;
+/// Three days make 130,000 entries, and the worker's live viewers wait meanwhile, so this appends
+/// to one buffer.
+void append_entries(std::span<const HlsPlaylistEntry> entries, bool is_transport_stream,
+                    const std::string& encoded_grant, std::string& text) {
+  constexpr size_t typical_entry_bytes = 160;
+  text.reserve(text.size() + entries.size() * (typical_entry_bytes + encoded_grant.size()));
   const HlsPlaylistEntry* previous = nullptr;
   for (const HlsPlaylistEntry& entry : entries) {
     const bool has_new_configuration =
@@ -73,15 +76,16 @@ std::string format_entries(std::span<const HlsPlaylistEntry> entries, bool is_tr
       text += "#EXT-X-DISCONTINUITY\n";
     }
     if (has_new_configuration && !is_transport_stream) {
-      text += format_map_tag(entry.plan, encoded_grant);
+      append_map_tag(entry.plan, encoded_grant, text);
     }
-    const std::string path =
-        format_segment_id(entry.plan.first_id) + (is_transport_stream ? ".ts" : ".m4s");
-    text += fmt::format("#EXTINF:{:.3f},\n{}\n", to_seconds(entry.duration),
-                        format_url(path, format_plan_parameters(entry.plan), encoded_grant));
+    absl::StrAppend(&text, "#EXTINF:", entry.duration / 1s, ".",
+                    absl::Dec(entry.duration % 1s / 1ms, absl::kZeroPad3), ",\n",
+                    format_segment_id(entry.plan.first_id), is_transport_stream ? ".ts" : ".m4s");
+    append_plan_query(entry.plan, text);
+    append_grant(!entry.plan.start_times.empty(), encoded_grant, text);
+    text += '\n';
     previous = &entry;
   }
-  return text;
 }
 
 }  // namespace
@@ -108,12 +112,13 @@ Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, b
       1s,
       std::chrono::floor<std::chrono::seconds>(
           std::ranges::max_element(entries, {}, &HlsPlaylistEntry::duration)->duration + 500ms));
-  return fmt::format(
+  std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n"
-      "#EXT-X-PLAYLIST-TYPE:{}\n#EXT-X-START:TIME-OFFSET=0\n{}{}",
-      target_duration.count(), entries.front().plan.first_id.index, is_running ? "EVENT" : "VOD",
-      format_entries(entries, is_transport_stream, encode_url_component(grant)),
-      is_running ? "" : "#EXT-X-ENDLIST\n");
+      "#EXT-X-PLAYLIST-TYPE:{}\n#EXT-X-START:TIME-OFFSET=0\n",
+      target_duration.count(), entries.front().plan.first_id.index, is_running ? "EVENT" : "VOD");
+  append_entries(entries, is_transport_stream, encode_url_component(grant), text);
+  text += is_running ? "" : "#EXT-X-ENDLIST\n";
+  return text;
 }
 
 }  // namespace zephyr

@@ -102,7 +102,7 @@ class PlaylistRequest final : public ReplayRequest {
     // A grant is never renewed, or its holder could keep access for ever.
     const std::string grant =
         grant_generation ? credential_ : worker_.create_replay_grant(name_, credential_, segments);
-    const Result<std::string> playlist = format_hls_playlist(segments, is_running, grant);
+    Result<std::string> playlist = format_hls_playlist(segments, is_running, grant);
     if (!playlist) {
       return make_error_response(HttpStatus::unprocessable_entity, playlist.error());
     }
@@ -120,7 +120,8 @@ class PlaylistRequest final : public ReplayRequest {
                                    generation_ ? fmt::format("generation={}&", *generation_) : "",
                                    encode_url_component(grant))}}};
     }
-    return make_text_response(HttpStatus::ok, *playlist, "application/vnd.apple.mpegurl");
+    const auto text = std::make_shared<const std::string>(std::move(*playlist));
+    return {.content_type = "application/vnd.apple.mpegurl", .body = {text, to_byte_span(*text)}};
   }
 
   std::optional<uint64_t> generation_;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include "protocols/url_query.h"
 #include "wire/segment_format.h"
@@ -38,6 +39,11 @@ std::optional<TrackPlan> parse_track_plan(const SegmentId& first_id,
   return TrackPlan{*start_time, *end_time, *source};
 }
 
+void append_text(std::string& output, std::string_view prefix, int64_t number) {
+  const fmt::format_int digits(number);
+  output.append(prefix).append(digits.data(), digits.size());
+}
+
 std::unexpected<Error> make_parameter_error(std::string_view name) {
   return make_error("the query parameter \"{}\" is invalid; use the URL from the playlist", name);
 }
@@ -62,26 +68,23 @@ std::vector<SegmentId> HlsSegmentPlan::list_segment_ids() const {
   return ids;
 }
 
-std::vector<std::string> format_plan_parameters(const HlsSegmentPlan& plan) {
-  std::vector<std::string> parameters;
+void append_plan_query(const HlsSegmentPlan& plan, std::string& url) {
+  std::string_view separator = "?start=";
   for (const Duration time : plan.start_times) {
-    if (parameters.empty()) {
-      parameters.push_back(fmt::format("start={}", time.count()));
-    } else {
-      parameters.back() += fmt::format(",{}", time.count());
-    }
+    append_text(url, std::exchange(separator, ","), time.count());
   }
   for (const Track track : all_tracks) {
     if (const auto& window = plan.tracks[track]) {
-      parameters.push_back(fmt::format(
-          "{}={},{}{}", get_track_name(track), window->start_time.count(), window->end_time.count(),
-          window->source == plan.first_id ? "" : "," + format_segment_id(window->source)));
+      append_text(url, track == Track::video ? "&video=" : "&audio=", window->start_time.count());
+      append_text(url, ",", window->end_time.count());
+      if (window->source != plan.first_id) {
+        url += "," + format_segment_id(window->source);
+      }
     }
   }
   if (plan.continues_video) {
-    parameters.emplace_back("continues=1");
+    url += "&continues=1";
   }
-  return parameters;
 }
 
 Result<HlsSegmentPlan> parse_segment_plan(const SegmentId& first_id, std::string_view target) {

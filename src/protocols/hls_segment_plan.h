@@ -44,10 +44,10 @@ struct HlsSegmentPlan {
   bool operator==(const HlsSegmentPlan&) const = default;
 };
 
-/// Returns the URL query parameters of `plan`, except for its `first_id`.
-std::vector<std::string> format_plan_parameters(const HlsSegmentPlan& plan);
+/// Appends the URL query of `plan`, from its `?`, to `url`. Appends nothing without `start_times`.
+void append_plan_query(const HlsSegmentPlan& plan, std::string& url);
 
-/// Reads the output of `format_plan_parameters` from the query of `target`.
+/// Reads the output of `append_plan_query` from the query of `target`.
 Result<HlsSegmentPlan> parse_segment_plan(const SegmentId& first_id, std::string_view target);
 
 }  // namespace zephyr

@@ -116,6 +116,7 @@ std::vector<PlacedSegment> place_segments(std::span<const SegmentInfo> segments)
 
 std::vector<SegmentGroup> group_segments(std::span<const PlacedSegment> segments) {
   std::vector<SegmentGroup> groups;
+  groups.reserve(segments.size());
   for (const PlacedSegment& segment : segments) {
     if (groups.empty() || groups.back().ends_before(segment)) {
       groups.emplace_back(segment);

@@ -67,6 +67,7 @@ void Replayer::query_holders(const std::shared_ptr<Listing>& listing, TimePoint 
     holders.insert_all(context_.view.get_topology().list_nodes());
   }
   listing->pending_count = holders.size();
+  listing->asked_nodes = holders;
   for (const NodeId holder : holders) {
     request_page(listing, holder, {.stream = listing->request.name.get_id()}, now);
   }
@@ -94,6 +95,12 @@ void Replayer::request_page(const std::shared_ptr<Listing>& listing, NodeId hold
     if (reply.response.has_recording_generation()) {
       listing->recording_generation = std::max(
           listing->recording_generation, std::optional(reply.response.recording_generation()));
+    }
+    if (const NodeId node = unpack_node_id(reply.response.ingest_node());
+        reply.response.has_ingest_node() && !listing->asked_nodes.contains(node)) {
+      listing->asked_nodes.insert(node);
+      ++listing->pending_count;
+      request_page(listing, node, {.stream = listing->request.name.get_id()}, time);
     }
     if (reply.response.has_next()) {
       request_page(listing, holder, from_proto(reply.response.next()), time);

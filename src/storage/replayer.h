@@ -31,6 +31,8 @@ class Replayer {
     StoreAnswers answers;
     size_t pending_count = 0;
     std::optional<uint64_t> recording_generation;
+    /// The holders, and any ingest node that they named.
+    HolderSet asked_nodes;
   };
 
   struct Fetch {

@@ -14,6 +14,8 @@ constexpr Duration upload_timeout = 10s;
 /// The oldest cached segment is evicted beyond this size.
 constexpr uint64_t max_cache_bytes = uint64_t{128} << 20;
 constexpr Duration cache_lifetime = 3s;
+/// An ingest node is forgotten after this long without a new segment.
+constexpr Duration ingest_node_lifetime = 2min;
 constexpr int page_segment_count = 2048;
 
 }  // namespace
@@ -52,6 +54,9 @@ void StoreService::handle_write(const Caller& caller, const pb::WriteChunk& requ
     respond(pb::STATUS_INVALID, now);
     return;
   }
+  if (age == 0s && caller.node != context_.view.get_local_node()) {
+    record_ingest_node(id.stream, caller.node, now);
+  }
   store_.write_segment(
       {*name, id, request.size_bytes(), segment->header.checksum, segment->header.duration,
        context_.uptime.get_uptime(now) - age, compute_media_info(std::move(segment->frames))},
@@ -88,6 +93,15 @@ std::expected<SharedBytes, pb::Status> StoreService::assemble_segment(const Uplo
   SharedBytes bytes = assembly.get_bytes();
   erase_upload(key);
   return bytes;
+}
+
+void StoreService::record_ingest_node(StreamId stream, NodeId node, TimePoint now) {
+  IngestNode& entry = ingest_nodes_[stream];
+  context_.timers.cancel_timer(entry.expiry_timer);
+  entry = {node,
+           context_.timers.schedule_timer(now + ingest_node_lifetime, [this, stream](TimePoint) {
+             ingest_nodes_.erase(stream);
+           })};
 }
 
 void StoreService::erase_upload(const UploadKey& key) {
@@ -167,6 +181,9 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
   if (const auto generation =
           std::max(recording_generation, store_.find_pending_generation(first.stream))) {
     response.set_recording_generation(*generation);
+  }
+  if (const auto ingest = ingest_nodes_.find(first.stream); ingest != ingest_nodes_.end()) {
+    response.set_ingest_node(pack_node_id(ingest->second.node));
   }
   for (auto extent = extents.lower_bound(get_extent_id(first));
        extent != extents.end() && extent->first.first_segment.stream == first.stream; ++extent) {

@@ -33,11 +33,17 @@ class StoreService {
     TimerQueue::TimerId expiry_timer;
   };
 
+  struct IngestNode {
+    NodeId node;
+    TimerQueue::TimerId expiry_timer;
+  };
+
   using Reader = std::pair<Caller, pb::ReadChunk>;
 
   /// Returns the segment if `chunk` completes it, and otherwise the status to respond with.
   std::expected<SharedBytes, pb::Status> assemble_segment(const UploadKey& key, size_t offset,
                                                           ByteSpan chunk, TimePoint now);
+  void record_ingest_node(StreamId stream, NodeId node, TimePoint now);
   void erase_upload(const UploadKey& key);
   void finish_load(const SegmentId& id, pb::Status status, const SharedBytes& bytes, TimePoint now);
   void evict_segment(const SegmentId& id);
@@ -50,6 +56,8 @@ class StoreService {
   std::map<SegmentId, std::vector<Reader>> loads_;
   std::map<SegmentId, CachedSegment> cache_;
   std::map<TimerQueue::TimerId, SegmentId> cache_by_expiry_;
+  /// It may hold no copy, so a listing would not otherwise ask whether it is still recording.
+  absl::btree_map<StreamId, IngestNode> ingest_nodes_;
   uint64_t cache_bytes_ = 0;
   uint64_t overflow_count_ = 0;
 };

@@ -1,4 +1,3 @@
-#include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
 
 #include <random>
@@ -145,7 +144,8 @@ TEST(HlsTimelineTest, EveryFramePlaysOnContinuousTracks) {
 
 TEST(HlsTimelineTest, UrlCarriesPlan) {
   for (const HlsPlaylistEntry& entry : plan_hls_segments(create_random_recording(1).segments)) {
-    const std::string target = "?" + absl::StrJoin(format_plan_parameters(entry.plan), "&");
+    std::string target;
+    append_plan_query(entry.plan, target);
     EXPECT_EQ(parse_segment_plan(entry.plan.first_id, target).value(), entry.plan);
   }
   for (const char* target : {"?start=-1", "?start=0&video=2,1", "?audio=0,1",

@@ -41,11 +41,22 @@ TEST_F(MediaInfoTest, ListingReadsSegmentsWhoseRecordsLackIt) {
   }
 }
 
+TEST_F(MediaInfoTest, ListingTellsWhetherIngestNodeWithoutCopyStillRecords) {
+  cluster.set_full(0, true);
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  ASSERT_EQ(std::ranges::count(cluster.find_holders(id), 0), 0);
+  EXPECT_TRUE(cluster.list_segments(8, name).value().at(0).is_stream_recording);
+  cluster.kill_node(0);
+  EXPECT_FALSE(cluster.list_segments(8, name).value().at(0).is_stream_recording);
+}
+
 TEST(LogHeaderTest, HoldsMediaInfoBesideLongestName) {
   SegmentRecord record{.name = make_stream_name(std::string(StreamName::max_length, 'a'))};
   for (const auto& info : {std::optional(compute_media_info({make_keyframe(-1s, 10, 0)})), {}}) {
     record.media_info = info;
-    EXPECT_EQ(storage::parse_log_header(storage::encode_log_header(record, 1), 1)->media_info, info);
+    EXPECT_EQ(storage::parse_log_header(storage::encode_log_header(record, 1), 1)->media_info,
+              info);
   }
 }
 

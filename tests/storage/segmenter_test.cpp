@@ -76,6 +76,13 @@ TEST_F(SegmenterTest, CutsWithoutKeyframeAndRepeatsConfiguration) {
   EXPECT_NE(first_frames[1].configuration, nullptr);
 }
 
+TEST_F(SegmenterTest, CutsAtFirstKeyframeOfSegmentThatStartedWithoutOne) {
+  for (int index = 0; index < 9; ++index) {
+    add_edge_frame(1s * index, index % 7 == 0);
+  }
+  EXPECT_THAT(segments, ElementsAre(Pair(10, 6), Pair(11, 1)));
+}
+
 TEST_F(SegmenterTest, CutsAtConfigurationChangeAndBackwardTimestampJump) {
   add_edge_frame(100s, true);
   MediaFrame frame = make_keyframe(100s + 30ms, 10, 0);
