@@ -12,13 +12,10 @@ import dataclasses
 import functools
 import itertools
 import json
-import os
 import pathlib
 import secrets
 import shutil
 import statistics
-import subprocess
-import sys
 import tempfile
 import time
 import urllib.request
@@ -33,23 +30,12 @@ from benchmark_tools import (
     read_cpu_seconds,
     start_process,
 )
+from transit_network import Network, create_veth_network, enter_private_network, format_topology
 
 SITES = ["ingest", "transit", "egress"]
 BACKBONE_PORT, RTMP_PORT, HTTP_PORT, ADMIN_PORT, SRT_PORT = 7400, 7410, 7420, 7430, 7440
 SRT_LATENCY_MS = 120
 CLUSTER_SECRET = secrets.token_hex()
-
-
-@dataclasses.dataclass
-class Network:
-    endpoint_host: str = "127.0.0.1"
-    transit_host: str = "127.0.0.1"
-    transit_prefix: list[str] = dataclasses.field(default_factory=list)
-
-    def get_addresses(self) -> dict[str, str]:
-        """Return the backbone address of each site."""
-        hosts = [self.endpoint_host, self.transit_host, self.endpoint_host]
-        return {site: f"{hosts[index]}:{BACKBONE_PORT + index}" for index, site in enumerate(SITES)}
 
 
 @dataclasses.dataclass
@@ -60,42 +46,10 @@ class Measurement:
     lost_ratio: float
 
 
-def run_commands(prefix: list[str], *commands: str) -> None:
-    for command in commands:
-        subprocess.run(prefix + command.split(), check=True, stdout=subprocess.DEVNULL)
-
-
-def create_veth_network(stack: contextlib.ExitStack) -> Network:
-    holder = start_process(stack, ["unshare", "--net", "sh", "-c", "echo; exec sleep infinity"])
-    assert holder.stdout
-    holder.stdout.readline()
-    network = Network("10.0.0.1", "10.0.0.2", ["nsenter", "--net", "--target", str(holder.pid)])
-    run_commands([], f"ip link add name veth0 type veth peer name veth0 netns {holder.pid}")
-    stack.callback(run_commands, [], "ip link delete veth0")
-    ends: list[tuple[list[str], str]] = [
-        ([], network.endpoint_host),
-        (network.transit_prefix, network.transit_host),
-    ]
-    for prefix, host in ends:
-        run_commands(
-            prefix,
-            "ethtool --features veth0 tso off tx-udp-segmentation off gro on",
-            f"ip address add {host}/24 dev veth0",
-            "ip link set veth0 up",
-            "ip link set lo up",
-        )
-    return network
-
-
-def format_topology(addresses: dict[str, str]) -> str:
-    """Return a chain of the sites in `addresses`, which holds their backbone addresses."""
-    text = ""
-    for site, address in addresses.items():
-        text += f'[[sites]]\nname = "{site}"\nregion = "benchmark"\nlatitude = 0\nlongitude = 0\n'
-        text += f'[[sites.nodes]]\nbackbone_address = "{address}"\n'
-    for link in itertools.pairwise(addresses):
-        text += f"[[links]]\nsites = {json.dumps(link)}\ncapacity_mbps = 25000\n"
-    return text
+def get_addresses(network: Network) -> dict[str, str]:
+    """Return the backbone address of each site."""
+    hosts = [network.endpoint_host, network.transit_host, network.endpoint_host]
+    return {site: f"{hosts[index]}:{BACKBONE_PORT + index}" for index, site in enumerate(SITES)}
 
 
 def wait_until_healthy(admin_port: int) -> None:
@@ -113,7 +67,8 @@ def build_relay_command(
 ) -> list[object]:
     """Write the files of the relay of `site` to `directory` and return its command."""
     binary, variant_settings = parse_variant(variant)
-    (directory / f"{site}.toml").write_text(format_topology(addresses))
+    topology = format_topology(addresses, itertools.pairwise(addresses))
+    (directory / f"{site}.toml").write_text(topology)
     (directory / f"{site}.secret").write_text(CLUSTER_SECRET)
     index = SITES.index(site)
     settings = [
@@ -140,7 +95,7 @@ def measure_zephyr(
         relays = {}
         for site in SITES:
             prefix = network.transit_prefix if site == "transit" else []
-            command = build_relay_command(directory, site, network.get_addresses(), variant)
+            command = build_relay_command(directory, site, get_addresses(network), variant)
             relays[site] = start_process(stack, [*prefix, *command])
         measurement = measure_process(relays["transit"].pid, arguments)
     return measurement
@@ -149,7 +104,7 @@ def measure_zephyr(
 def measure_forwarder(
     options: list[str], arguments: argparse.Namespace, network: Network
 ) -> Measurement:
-    ingest, transit, egress = network.get_addresses().values()
+    ingest, transit, egress = get_addresses(network).values()
     with contextlib.ExitStack() as stack:
         directory = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory()))
         command = [BUILD_DIRECTORY / "bin/minimal_forwarder", transit, ingest, egress, *options]
@@ -242,17 +197,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--forwarder", action="append", metavar="'LABEL [OPTION]...'", help="of minimal_forwarder"
     )
-    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
-    return parser.parse_args()
+    return enter_private_network(parser)
 
 
 def main() -> None:
     arguments = parse_arguments()
-    if not arguments.isolated:
-        # A private network namespace has every port free and leaves the host's interfaces alone.
-        options = ["--net"] if os.geteuid() == 0 else ["--net", "--map-root-user"]
-        os.execvp("unshare", ["unshare", *options, sys.executable, *sys.argv, "--isolated"])
-    run_commands([], "ip link set lo up")
     candidates: dict[str, Callable[[argparse.Namespace, Network], Measurement]] = {
         label: functools.partial(measure_zephyr, words)
         for label, *words in map(str.split, arguments.zephyr or ["zephyr"])
