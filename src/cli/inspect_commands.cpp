@@ -26,19 +26,26 @@ std::string get_text(const json& value) {
 }
 
 std::string describe_link_state(const json& link) {
+  if (!link.at("up")) {
+    return link.value("known", true) ? "down" : "unknown";
+  }
   for (const char* flag : {"withheld", "shedding", "lossy"}) {
-    if (link.at("up") && link.at(flag)) {
+    if (link.at(flag)) {
       return flag;
     }
   }
-  return link.at("up") ? "up" : "down";
+  return "up";
 }
 
 constexpr auto link_header = "link            state     delay ms  loss %   load/capacity Mbit/s";
 
 std::string format_link(const json& link) {
-  return fmt::format("{:<15} {:<9} {:>8.1f} {:>7.2f} {:>11.1f}/{:<10.0f}",
-                     get_text(link.at("from")) + " > " + get_text(link.at("to")),
+  const std::string name = get_text(link.at("from")) + " > " + get_text(link.at("to"));
+  if (!link.at("up")) {
+    return fmt::format("{:<15} {:<9} {:>8} {:>7} {:>11}/{:<10}", name, describe_link_state(link),
+                       "-", "-", "-", "-");
+  }
+  return fmt::format("{:<15} {:<9} {:>8.1f} {:>7.2f} {:>11.1f}/{:<10.0f}", name,
                      describe_link_state(link), link.value("delay_ms", 0.0),
                      link.value("loss_percent", 0.0), link.value("load_mbps", 0.0),
                      link.value("capacity_mbps", 0.0));
@@ -106,7 +113,7 @@ void print_trace(const json& trace) {
   }
   fmt::print("{} is {} at {}, generation {} (root {})\n\n{}  choice\n",
              get_text(trace.at("stream")), get_text(record.at("state")),
-             get_text(record.at("ingest_node")), record.at("epoch").value("generation", 0),
+             get_text(record.at("ingest_node")), record.at("epoch").at("generation").dump(),
              get_text(trace.at("root")), link_header);
   for (const json& hop : trace.at("hops")) {
     const double cost_ms = hop.at("path_cost_ms");

@@ -142,10 +142,16 @@ RoutingSnapshot Router::take_snapshot() const {
   RoutingSnapshot snapshot{.stream_count_by_path_changes =
                                components_->placer.get_path_change_histogram()};
   for (const GraphEdge& edge : graph.get_edges()) {
+    const bool is_target_reachable = graph.get_reachable_sites().contains(edge.to);
+    if (!graph.get_reachable_sites().contains(edge.from)) {
+      snapshot.links.push_back({.from = edge.from, .to = edge.to, .is_known = is_target_reachable});
+      continue;
+    }
     snapshot.links.push_back({.from = edge.from,
                               .to = edge.to,
+                              .is_known = true,
                               .is_up = edge.is_usable,
-                              .is_withheld = edge.state.is_withheld,
+                              .is_withheld = edge.state.is_withheld && is_target_reachable,
                               .is_lossy = edge.state.is_lossy,
                               .is_shedding = edge.state.shed_level > 0,
                               .delay = edge.state.delay,
@@ -174,10 +180,12 @@ void Router::collect_metrics(MetricsSink& sink) const {
       continue;
     }
     const MetricLabels labels{{"neighbor", get_topology().find_site(edge.to)->name}};
+    const bool is_withheld =
+        edge.state.is_withheld && self.graph.get_reachable_sites().contains(edge.to);
     sink.add_gauge("routing_link_up", "1 if both ends advertise the link as up.",
                    edge.is_usable ? 1 : 0, labels);
     sink.add_gauge("routing_link_withheld", "1 while flap damping withholds the link.",
-                   edge.state.is_withheld ? 1 : 0, labels);
+                   is_withheld ? 1 : 0, labels);
     sink.add_gauge("routing_link_utilization_ratio", "The site's advertised load over capacity.",
                    edge.get_utilization(), labels);
     sink.add_gauge("routing_link_shed_level", "Binary logarithm of the audience that is shed.",

@@ -21,7 +21,10 @@ namespace zephyr {
 struct LinkSnapshot {
   SiteId from{};
   SiteId to{};
-  /// Both ends advertise the link as up.
+  /// An end is reachable. The advertisement of an unreachable site is outdated, so a direction
+  /// that starts at such a site has no state or measurements.
+  bool is_known = false;
+  /// Both ends are reachable and advertise the link as up.
   bool is_up = false;
   /// Flap damping keeps traffic off the link unless it is the only path.
   bool is_withheld = false;

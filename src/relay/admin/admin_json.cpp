@@ -59,6 +59,7 @@ json describe_storage(const StorageStatus& status) {
 json describe_link(const Topology& topology, const LinkSnapshot& link) {
   return {{"from", describe_site(topology, link.from)},
           {"to", describe_site(topology, link.to)},
+          {"known", link.is_known},
           {"up", link.is_up},
           {"withheld", link.is_withheld},
           {"lossy", link.is_lossy},
