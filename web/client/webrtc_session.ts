@@ -1,5 +1,7 @@
 /** WHIP (RFC 9725) and WHEP signaling. Edges are ICE-lite, so no candidates are trickled. */
 
+const NOTICE_TIMEOUT_MS = 3000;
+
 export interface WebRtcOptions {
   edgeUrl: string;
   stream: string;
@@ -45,7 +47,7 @@ async function negotiateSession(
       peerConnection.close();
     };
     const fetchNotice = () =>
-      fetch(resourceUrl, { headers: authorization })
+      fetch(resourceUrl, { headers: authorization, signal: AbortSignal.timeout(NOTICE_TIMEOUT_MS) })
         .then((reply) => (reply.ok ? reply.text() : ""))
         .catch(() => "");
     return { peerConnection, fetchNotice, close };

@@ -12,6 +12,8 @@ export interface Site {
 export interface DirectedLink {
   from: string;
   to: string;
+  /** False if the node reaches neither end. */
+  known: boolean;
   up: boolean;
   withheld: boolean;
   lossy: boolean;

@@ -1,4 +1,5 @@
 /** The page at a node's admin URL. Its query parameters are listed in docs/dashboard.md. */
+import { ActivityTimer } from "../pages/activity_timer";
 import {
   describeError,
   getElement,
@@ -17,9 +18,14 @@ import {
 import { KeyedChildren } from "./keyed_children";
 import { LinkTable } from "./link_table";
 import { type LinkSummary, summarizeLinks } from "./link_summary";
+import { describeTree, removeBrokenBranches } from "./stream_tree";
 import { WorldMap } from "./world_map";
 
 const POLL_INTERVAL_MS = 500;
+/** Without a newer reply, the page stops showing the last one after this time. */
+const NETWORK_LIFETIME_MS = 2000;
+/** A trace waits 2 s for a node that does not answer. */
+const TRACE_LIFETIME_MS = 3500;
 
 const streamInput = getElement("#stream", HTMLInputElement);
 const siteSelect = getElement("#site", HTMLSelectElement);
@@ -32,15 +38,19 @@ const siteOptions = new KeyedChildren(
 );
 const worldMap = new WorldMap(toggleLink);
 const linkTable = new LinkTable(toggleLink);
+const networkReplies = new ActivityTimer(NETWORK_LIFETIME_MS, drawPage);
+const traceReplies = new ActivityTimer(TRACE_LIFETIME_MS, drawPage);
 
-let sites: Site[] = [];
+let network: Network | undefined;
+let networkReplyTime = new Date();
 let links: LinkSummary[] = [];
-let trace: Trace | undefined;
+/** The last trace, or the error that replaces it. */
+let traceReply: Trace | string = "";
 let canApplyFaults: boolean | undefined;
 
 function toggleLink(key: string): void {
   const link = links.find((candidate) => candidate.key === key);
-  if (link && canApplyFaults) {
+  if (link && link.state !== "unknown" && canApplyFaults) {
     const type = link.isUsable ? "fail_link" : "restore_link";
     requestJson(`/v1/faults/${type}/${key}`, "POST").catch((error: unknown) => {
       alert(describeError(error));
@@ -48,14 +58,46 @@ function toggleLink(key: string): void {
   }
 }
 
+function describeNetwork({ node, healthy, sites }: Network): string {
+  if (!networkReplies.isActive) {
+    return `No data from node ${node} since ${networkReplyTime.toLocaleString()}`;
+  }
+  const reachableCount = sites.filter(({ nodes }) => nodes.some(({ alive }) => alive)).length;
+  const unknownCount = links.filter((link) => link.state === "unknown").length;
+  return [
+    `Node ${node} is ${healthy ? "healthy" : "unhealthy"}`,
+    `${reachableCount} of ${sites.length} sites reachable`,
+    `${links.filter((link) => link.isUsable).length} of ${links.length} links up`,
+    ...(unknownCount > 0 ? [`${unknownCount} unknown`] : []),
+  ].join(" · ");
+}
+
+/** Returns the current trace, or the text that explains its absence. */
+function getCurrentTrace(): Trace | string {
+  if (!getQueryParameter("stream")) {
+    return "Enter a stream name to see its tree.";
+  }
+  return networkReplies.isActive && traceReplies.isActive ? traceReply : "The tree is unknown.";
+}
+
 function drawPage(): void {
-  worldMap.drawNetwork(sites, links, trace);
-  linkTable.drawLinks(links, trace?.hops ?? [], canApplyFaults === true);
+  if (!network) {
+    return;
+  }
+  const isStale = !networkReplies.isActive;
+  links = summarizeLinks(network.links.map((link) => ({ ...link, known: link.known && !isStale })));
+  const trace = getCurrentTrace();
+  const tree = typeof trace === "string" ? undefined : removeBrokenBranches(trace);
+  document.body.classList.toggle("stale", isStale);
+  setText("#summary", describeNetwork(network));
+  setText("#tree", typeof trace === "string" ? trace : describeTree(trace));
+  worldMap.drawNetwork(network.sites, links, isStale, tree);
+  linkTable.drawLinks(links, tree?.hops ?? [], canApplyFaults === true);
 }
 
 /** The player is a viewer like any other, so it adds its site to the stream's tree. */
 function updatePlayer(): void {
-  const nodes = sites.find((site) => site.name === siteSelect.value)?.nodes ?? [];
+  const nodes = network?.sites.find((site) => site.name === siteSelect.value)?.nodes ?? [];
   const edgeUrl = nodes.find((node) => node.alive && node.http_url.startsWith("http"))?.http_url;
   const stream = getQueryParameter("stream");
   const url = stream && edgeUrl ? `${edgeUrl}/live/${encodeURIComponent(stream)}?embed` : "";
@@ -66,53 +108,37 @@ function updatePlayer(): void {
 async function refreshNetwork(): Promise<void> {
   try {
     canApplyFaults ??= (await requestJson<{ enabled: boolean }>("/v1/faults")).enabled;
-    const network = await requestJson<Network>("/v1/network");
-    const isFirstReply = sites.length === 0;
-    sites = network.sites;
-    links = summarizeLinks(network.links);
-    siteOptions.updateChildren(sites, () => undefined);
+    const isFirstReply = !network;
+    network = await requestJson<Network>("/v1/network");
+    networkReplyTime = new Date();
+    networkReplies.recordActivity();
+    siteOptions.updateChildren(network.sites, () => undefined);
     if (isFirstReply) {
       updatePlayer();
     }
-    const usableCount = links.filter((link) => link.isUsable).length;
-    const health = network.healthy ? "healthy" : "unhealthy";
-    const summary = `${sites.length} sites · ${usableCount} of ${links.length} links up`;
-    setText("#summary", `Node ${network.node} is ${health} · ${summary}`);
     setText("#error", "");
     document.body.classList.toggle("has-faults", canApplyFaults);
     tokenInput.hidden = true;
     drawPage();
   } catch (error) {
+    networkReplies.expireActivity();
     setText("#error", `The map is not updating: ${describeError(error)}`);
     tokenInput.hidden = !(error instanceof UnauthorizedError);
   }
 }
 
-/** Returns the path from the ingest site to each destination, one per line. */
-function describeTree({ record, hops }: Trace): string {
-  if (!record || record.state === "ended") {
-    return "The stream is not live.";
-  }
-  const paths = new Map<string, string>();
-  const lines = hops.flatMap(({ from, to, destination, path_delay_ms: delayMs }) => {
-    const path = `${paths.get(from) ?? from} → ${to}`;
-    paths.set(to, path);
-    return destination ? [`${path} (${delayMs.toFixed(0)} ms)`] : [];
-  });
-  return lines.join("\n") || `Published at ${record.ingest_node}; no other site watches it.`;
-}
-
 async function refreshTrace(): Promise<void> {
   const stream = getQueryParameter("stream");
-  try {
-    const path = `/v1/streams/${encodeURIComponent(stream ?? "")}/trace`;
-    trace = stream ? await requestJson<Trace>(path) : undefined;
-    setText("#tree", trace ? describeTree(trace) : "Enter a stream name to see its tree.");
-  } catch (error) {
-    trace = undefined;
-    setText("#tree", describeError(error));
+  if (!stream) {
+    return;
   }
-  drawPage();
+  const path = `/v1/streams/${encodeURIComponent(stream)}/trace`;
+  const reply = await requestJson<Trace>(path).catch(describeError);
+  if (stream === getQueryParameter("stream")) {
+    traceReply = reply;
+    traceReplies.recordActivity();
+    drawPage();
+  }
 }
 
 async function pollForever(refreshData: () => Promise<void>): Promise<never> {
@@ -129,6 +155,9 @@ for (const control of [streamInput, siteSelect]) {
     updatePlayer();
   });
 }
+streamInput.addEventListener("change", () => {
+  traceReplies.expireActivity();
+});
 tokenInput.addEventListener("change", () => {
   storeAdminToken(tokenInput.value.trim());
 });

@@ -7,7 +7,7 @@ const HIGH_UTILIZATION = 0.9;
 export interface LinkSummary {
   key: string;
   sites: [string, string];
-  state: "up" | "lossy" | "busy" | "withheld" | "down";
+  state: "up" | "lossy" | "busy" | "withheld" | "down" | "unknown";
   isUsable: boolean;
   delayMs: number;
   lossPercent: number;
@@ -20,16 +20,23 @@ export function getLinkKey({ from, to }: DirectedLink): string {
 }
 
 function getLinkState(directions: DirectedLink[], utilization: number): LinkSummary["state"] {
-  if (directions.some((link) => link.withheld)) {
-    return "withheld";
+  if (directions.some((link) => !link.known)) {
+    return "unknown";
   }
   if (directions.length < 2 || directions.some((link) => !link.up)) {
     return "down";
+  }
+  if (directions.some((link) => link.withheld)) {
+    return "withheld";
   }
   if (utilization > HIGH_UTILIZATION || directions.some((link) => link.shedding)) {
     return "busy";
   }
   return directions.some((link) => link.lossy) ? "lossy" : "up";
+}
+
+export function hasMeasurements(state: LinkSummary["state"]): boolean {
+  return state !== "down" && state !== "unknown";
 }
 
 export function summarizeLinks(links: DirectedLink[]): LinkSummary[] {
@@ -44,15 +51,18 @@ export function summarizeLinks(links: DirectedLink[]): LinkSummary[] {
       key,
       sites: key.split("/") as [string, string],
       state,
-      isUsable: state !== "down" && state !== "withheld",
+      isUsable: hasMeasurements(state) && state !== "withheld",
       delayMs: getMaximum((link) => link.delay_ms),
       lossPercent: getMaximum((link) => link.loss_percent),
-      utilization,
+      utilization: hasMeasurements(state) ? utilization : 0,
     };
   });
 }
 
 export function formatMeasurements(link: LinkSummary): [string, string, string] {
+  if (!hasMeasurements(link.state)) {
+    return ["–", "–", "–"];
+  }
   return [
     `${link.delayMs.toFixed(0)} ms`,
     `${link.lossPercent.toFixed(1)}%`,

@@ -31,7 +31,7 @@ export class LinkTable {
         setText(`td:nth-child(${index + 1})`, text, row);
       });
       const button = getElement("button", HTMLButtonElement, row);
-      button.hidden = !canApplyFaults;
+      button.hidden = !canApplyFaults || link.state === "unknown";
       button.textContent = link.isUsable ? "Cut" : "Restore";
     });
   }

@@ -1,7 +1,7 @@
 import { getElement, setText } from "../pages/dom";
 import type { Hop, Site, Trace } from "./admin_client";
 import { KeyedChildren } from "./keyed_children";
-import { type LinkSummary, formatMeasurements, getLinkKey } from "./link_summary";
+import { type LinkSummary, formatMeasurements, getLinkKey, hasMeasurements } from "./link_summary";
 import { enablePanAndZoom } from "./map_viewport";
 
 /** Above this count the links' labels would overlap, and appear on hover only. */
@@ -43,6 +43,13 @@ function cloneShape(selector: string): SVGGElement {
   return getElement(`#map defs ${selector}`, SVGGElement).cloneNode(true) as SVGGElement;
 }
 
+function describeNodes({ nodes }: Site): string {
+  const loadsPercent = nodes.filter((node) => node.alive).map((node) => node.edge_load_percent);
+  return loadsPercent.length === 0
+    ? "unreachable"
+    : `${loadsPercent.length} of ${nodes.length} nodes alive, edge load ${Math.max(...loadsPercent)}%`;
+}
+
 function moveMarker(shape: SVGGElement, { x, y }: Point): void {
   getElement(".position", SVGGElement, shape).setAttribute("transform", `translate(${x} ${y})`);
 }
@@ -78,7 +85,8 @@ export class WorldMap {
     );
   }
 
-  drawNetwork(sites: Site[], links: LinkSummary[], trace?: Trace): void {
+  /** With `isStale`, the state of the nodes in `sites` is not shown. */
+  drawNetwork(sites: Site[], links: LinkSummary[], isStale: boolean, trace?: Trace): void {
     this.sitesByName = new Map(sites.map((site) => [site.name, site]));
     const hops = trace?.hops ?? [];
     this.links.updateChildren(links, (shape, link) => {
@@ -90,9 +98,9 @@ export class WorldMap {
     });
     this.sites.updateChildren(sites, (shape, site) => {
       const aliveCount = site.nodes.filter((node) => node.alive).length;
-      const loadPercent = Math.max(...site.nodes.map((node) => node.edge_load_percent));
-      shape.classList.toggle("dead", aliveCount === 0);
-      shape.classList.toggle("degraded", aliveCount < site.nodes.length);
+      shape.classList.toggle("unknown", isStale);
+      shape.classList.toggle("dead", !isStale && aliveCount === 0);
+      shape.classList.toggle("degraded", !isStale && aliveCount < site.nodes.length);
       shape.classList.toggle("ingest", trace?.record?.ingest_node.split("/")[0] === site.name);
       shape.classList.toggle(
         "destination",
@@ -100,8 +108,8 @@ export class WorldMap {
       );
       moveMarker(shape, projectSite(site));
       setText("text", site.name, shape);
-      const nodes = `${aliveCount} of ${site.nodes.length} nodes alive`;
-      setText("title", `${site.name} (${site.region}): ${nodes}, edge load ${loadPercent}%`, shape);
+      const state = isStale ? "unknown" : describeNodes(site);
+      setText("title", `${site.name} (${site.region}): ${state}`, shape);
     });
   }
 
@@ -112,12 +120,10 @@ export class WorldMap {
     shape.style.setProperty("--utilization", String(Math.min(link.utilization, 1)));
     shape.classList.toggle("labeled", hasLabel && length >= MIN_LABELED_LENGTH_DEGREES);
     moveMarker(shape, label);
-    setText("text", link.state === "down" ? "down" : `${delay} · ${loss}`, shape);
-    setText(
-      "title",
-      `${link.sites.join(" – ")}: ${link.state}, ${delay}, loss ${loss}, load ${load}`,
-      shape,
-    );
+    const isMeasured = hasMeasurements(link.state);
+    const figures = isMeasured ? `, ${delay}, loss ${loss}, load ${load}` : "";
+    setText("text", isMeasured ? `${delay} · ${loss}` : link.state, shape);
+    setText("title", `${link.sites.join(" – ")}: ${link.state}${figures}`, shape);
   }
 
   private drawCurve(shape: SVGGElement, from: string, to: string) {

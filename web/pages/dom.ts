@@ -11,8 +11,12 @@ export function getElement<Type extends Element>(
   return element;
 }
 
+/** Skips an unchanged `text`: screen readers announce every write to a status or an alert. */
 export function setText(selector: string, text: string, root: ParentNode = document): void {
-  getElement(selector, Element, root).textContent = text;
+  const element = getElement(selector, Element, root);
+  if (element.textContent !== text) {
+    element.textContent = text;
+  }
 }
 
 /** Returns a copy of the first element of the template `selector`. */

@@ -1,5 +1,6 @@
 /** The page at /live/STREAM/publish: goes live from the camera over WHIP. */
 import { type WebRtcSession, publishWhip, watchForFailure } from "../client/webrtc_session";
+import { BroadcastMonitor } from "./broadcast_monitor";
 import { describeError, getElement, getPageStream, getQueryParameter, setText } from "./dom";
 
 const stream = getPageStream();
@@ -8,6 +9,7 @@ const tokenInput = getElement("#token", HTMLInputElement);
 const button = getElement("#toggle", HTMLButtonElement);
 let media: MediaStream | undefined;
 let session: WebRtcSession | undefined;
+let monitor: BroadcastMonitor | undefined;
 
 /** An empty `text` means that the broadcast is live. */
 function setStatus(text: string): void {
@@ -17,6 +19,7 @@ function setStatus(text: string): void {
 }
 
 function stopBroadcast(status: string): void {
+  monitor?.close();
   session?.close();
   session = undefined;
   for (const track of media?.getTracks() ?? []) {
@@ -39,12 +42,14 @@ async function startBroadcast(): Promise<void> {
   session = await publishWhip(media, { edgeUrl: location.origin, stream, token });
   setStatus("Connecting");
   const { peerConnection, fetchNotice } = session;
-  peerConnection.addEventListener("connectionstatechange", () => {
-    setStatus(peerConnection.connectionState === "connected" ? "" : peerConnection.connectionState);
-  });
+  monitor = new BroadcastMonitor(peerConnection, setStatus);
   watchForFailure(session, () => {
+    monitor?.close();
+    setStatus("The connection to the edge has ended");
     void fetchNotice().then((notice) => {
-      stopBroadcast(notice || "The connection to the edge failed");
+      if (session?.peerConnection === peerConnection) {
+        stopBroadcast(notice || "The connection to the edge failed");
+      }
     });
   });
 }

@@ -1,3 +1,4 @@
+import { ActivityTimer, MEDIA_TIMEOUT_MS } from "./activity_timer";
 import { cloneTemplate, getElement, setText } from "./dom";
 
 export interface PanelOptions {
@@ -6,15 +7,21 @@ export interface PanelOptions {
   playoutDelayMs: number;
 }
 
-/** One stream on the watch page: its picture, status and statistics. */
+export const AUDIO_ONLY_STATUS = "Audio only: no video is arriving";
+
+/** One stream on the watch page. It is marked as live only while new pictures are presented. */
 export abstract class StreamPanel {
   protected readonly root: HTMLElement;
+  /** Each presented picture is an activity. */
+  protected readonly presentation = new ActivityTimer(MEDIA_TIMEOUT_MS, () => {
+    this.updateStatus();
+  });
 
   constructor(templateSelector: string, stream: string) {
     this.root = cloneTemplate(templateSelector);
     setText(".stream-name", stream, this.root);
     getElement("#panels", HTMLElement).append(this.root);
-    this.setStatus("Connecting");
+    setText(".status", "Connecting", this.root);
   }
 
   abstract setMuted(isMuted: boolean): void;
@@ -26,11 +33,13 @@ export abstract class StreamPanel {
     this.root.remove();
   }
 
-  /** An empty `text` means that the stream is playing. */
-  protected setStatus(text: string): void {
-    setText(".status", text, this.root);
-    this.root.classList.toggle("playing", text === "");
+  updateStatus(): void {
+    setText(".status", this.presentation.isActive ? "" : this.describeInterruption(), this.root);
+    this.root.classList.toggle("playing", this.presentation.isActive);
   }
+
+  /** Returns the reason why no picture is presented. */
+  protected abstract describeInterruption(): string;
 
   protected setStatistic(name: string, text: string): void {
     setText(`[data-statistic="${name}"]`, text, this.root);

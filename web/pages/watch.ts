@@ -16,7 +16,7 @@ const soundInput = getElement("#sound", HTMLInputElement);
 let panels: StreamPanel[] = [];
 
 function applyControls(): void {
-  setText("#delay-text", `${delayInput.value} ms`);
+  setText("#delay-text", delayInput.disabled ? "automatic" : `${delayInput.value} ms`);
   for (const panel of panels) {
     panel.setMuted(!soundInput.checked);
     panel.setPlayoutDelay(delayInput.valueAsNumber);
@@ -68,6 +68,7 @@ setInterval(() => {
   const nowMs = performance.now();
   for (const panel of panels) {
     panel.updateStatistics(nowMs - lastUpdateTimeMs);
+    panel.updateStatus();
   }
   lastUpdateTimeMs = nowMs;
 }, STATISTICS_INTERVAL_MS);

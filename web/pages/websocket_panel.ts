@@ -1,8 +1,9 @@
-import type { Frame } from "../client/messages";
+import type { FlowState, Frame } from "../client/messages";
 import { WebSocketPlayer } from "../player/websocket_player";
+import { ActivityTimer, MEDIA_TIMEOUT_MS } from "./activity_timer";
 import { DelayChart } from "./delay_chart";
 import { describeError, getElement, getQueryParameter, setText } from "./dom";
-import { type PanelOptions, StreamPanel } from "./stream_panel";
+import { AUDIO_ONLY_STATUS, type PanelOptions, StreamPanel } from "./stream_panel";
 
 function createTotals() {
   return { frameCount: 0, byteCount: 0, arrivalDelayMs: 0, pictureCount: 0, displayDelayMs: 0 };
@@ -17,18 +18,24 @@ export class WebSocketPanel extends StreamPanel {
   private isInGap = false;
   private gapCount = 0;
   private lostFrameCount = 0;
-  /** With either, `lostFrameCount` is only a lower bound. */
+  /** With an unknown gap or overdue frames, `lostFrameCount` is only a lower bound. */
   private hasUnknownGap = false;
-  private isOverdue = false;
+  private flowState: FlowState = "idle";
+  private readonly videoArrival = new ActivityTimer(MEDIA_TIMEOUT_MS);
+  private isDecodable = false;
+  private hasReceivedFrame = false;
   /** The stream's end can be announced before its last frames arrive. */
   private hasEnded = false;
+  /** Empty while the player is subscribed at an edge. */
+  private connectionStatus = "Connecting";
+  private decodeErrors = { video: "", audio: "" };
 
   constructor(options: PanelOptions) {
     super("#websocket-panel", options.stream);
     try {
       this.player = this.createPlayer(options);
     } catch (error) {
-      this.setStatus(`${describeError(error)}. Choose WebRTC instead.`);
+      this.connectionStatus = `${describeError(error)}. Choose WebRTC instead.`;
     }
   }
 
@@ -49,8 +56,9 @@ export class WebSocketPanel extends StreamPanel {
     this.setDuration("arrival-delay", totals.arrivalDelayMs / totals.frameCount);
     this.setRates(totals.pictureCount, totals.byteCount, intervalMs);
     this.setStatistic("gaps", String(this.gapCount));
-    const boundSuffix = this.hasUnknownGap || this.isOverdue ? "+" : "";
+    const boundSuffix = this.hasUnknownGap || this.flowState === "overdue" ? "+" : "";
     this.setStatistic("lost-frames", String(this.lostFrameCount) + boundSuffix);
+    setText(".warning", this.decodeErrors.video || this.decodeErrors.audio, this.root);
     this.chart.drawChart(this.player?.playoutDelayMs ?? 0);
   }
 
@@ -59,17 +67,43 @@ export class WebSocketPanel extends StreamPanel {
     super.close();
   }
 
+  protected describeInterruption(): string {
+    if (this.connectionStatus) {
+      return this.connectionStatus;
+    }
+    if (this.hasEnded) {
+      return "The broadcast has ended";
+    }
+    if (this.flowState === "overdue") {
+      return "Frames are overdue";
+    }
+    if (this.videoArrival.isActive) {
+      return this.isDecodable ? "Waiting for the video decoder" : "Waiting for a keyframe";
+    }
+    if (this.flowState === "flowing") {
+      return AUDIO_ONLY_STATUS;
+    }
+    return this.hasReceivedFrame
+      ? "The publisher is silent or disconnected"
+      : "Waiting for the stream";
+  }
+
   private createPlayer(options: PanelOptions): WebSocketPlayer {
     return new WebSocketPlayer(getElement(".picture", HTMLCanvasElement, this.root), {
       ...options,
       usesFastStart: getQueryParameter("fast_start") !== "0",
       edgeUrls: [location.origin],
-      onFrame: (frame) => {
+      onFrame: (frame, isDecodable) => {
+        this.isDecodable = isDecodable;
         this.recordFrame(frame);
       },
       onPicture: (ingestTimeMs) => {
         this.totals.pictureCount += 1;
         this.totals.displayDelayMs += performance.now() - ingestTimeMs;
+        this.decodeErrors.video = "";
+        if (!this.hasEnded) {
+          this.presentation.recordActivity();
+        }
       },
       onGap: ({ first, last }) => {
         this.lostFrameCount += last - first + 1;
@@ -80,25 +114,38 @@ export class WebSocketPanel extends StreamPanel {
         this.recordGap();
       },
       onFlowState: (state) => {
-        this.isOverdue = state === "overdue";
+        this.flowState = state;
       },
       onStreamState: (state) => {
         this.hasEnded = state === "ended";
         if (this.hasEnded) {
-          this.setStatus("The broadcast has ended");
+          this.hasReceivedFrame = false;
+          this.decodeErrors = { video: "", audio: "" };
+          this.presentation.expireActivity();
         }
       },
       onEdgeChange: (edgeUrl) => {
-        this.setStatistic("edge", new URL(edgeUrl).host);
-        this.setStatus("Waiting for the stream");
+        this.connectionStatus = "";
+        this.hasEnded = false;
+        this.showEdge(new URL(edgeUrl).host);
       },
       onError: (detail, isFinal) => {
-        this.setStatus(isFinal ? detail : `Reconnecting: ${detail}`);
+        this.connectionStatus = isFinal ? detail : `Reconnecting: ${detail}`;
+        this.showEdge(undefined);
       },
-      onDecodeError: (detail) => {
-        setText(".warning", detail, this.root);
+      onDecodeError: (detail, track) => {
+        this.decodeErrors[track] = detail;
       },
     });
+  }
+
+  private showEdge(host: string | undefined): void {
+    this.setStatistic("edge", host ?? "–");
+    setText(
+      ".other-edge",
+      host && host !== location.host ? `Moved to edge ${host}` : "",
+      this.root,
+    );
   }
 
   private recordGap(): void {
@@ -114,8 +161,9 @@ export class WebSocketPanel extends StreamPanel {
     this.totals.byteCount += frame.payload.length;
     this.totals.arrivalDelayMs += delayMs;
     this.chart.addSample(delayMs);
-    if (!this.hasEnded) {
-      this.setStatus("");
+    this.hasReceivedFrame = true;
+    if (frame.track === "video") {
+      this.videoArrival.recordActivity();
     }
   }
 }

@@ -1,6 +1,7 @@
 import { type WebRtcSession, playWhep, watchForFailure } from "../client/webrtc_session";
+import { ActivityTimer, MEDIA_TIMEOUT_MS } from "./activity_timer";
 import { describeError, getElement, setText } from "./dom";
-import { type PanelOptions, StreamPanel } from "./stream_panel";
+import { AUDIO_ONLY_STATUS, type PanelOptions, StreamPanel } from "./stream_panel";
 
 const RETRY_DELAY_MS = 2000;
 
@@ -8,11 +9,17 @@ export class WhepPanel extends StreamPanel {
   private readonly video = getElement(".picture", HTMLVideoElement, this.root);
   private session?: WebRtcSession;
   private previousReport: Partial<RTCInboundRtpStreamStats> = {};
+  private audioByteCount = 0;
+  private readonly videoArrival = new ActivityTimer(MEDIA_TIMEOUT_MS);
+  private readonly audioArrival = new ActivityTimer(MEDIA_TIMEOUT_MS);
   private isDecoding = false;
+  /** Shown while there is no `session`. */
+  private connectionStatus = "Connecting";
   private retryTimer?: number;
 
   constructor(private readonly options: PanelOptions) {
     super("#whep-panel", options.stream);
+    this.observePictures();
     void this.openSession();
   }
 
@@ -30,6 +37,11 @@ export class WhepPanel extends StreamPanel {
       reports.forEach((report: RTCInboundRtpStreamStats) => {
         if (report.type === "inbound-rtp" && report.kind === "video") {
           this.showReport(report, intervalMs);
+        } else if (report.type === "inbound-rtp" && report.bytesReceived) {
+          if (report.bytesReceived > this.audioByteCount) {
+            this.audioArrival.recordActivity();
+          }
+          this.audioByteCount = report.bytesReceived;
         }
       });
     });
@@ -39,6 +51,29 @@ export class WhepPanel extends StreamPanel {
     clearTimeout(this.retryTimer);
     this.session?.close();
     super.close();
+  }
+
+  protected describeInterruption(): string {
+    if (!this.session) {
+      return this.connectionStatus;
+    }
+    if (this.session.peerConnection.connectionState === "disconnected") {
+      return "The edge does not answer";
+    }
+    if (this.videoArrival.isActive && this.previousReport.framesDecoded && this.video.paused) {
+      return "Playback is paused";
+    }
+    if (this.audioArrival.isActive && !this.videoArrival.isActive) {
+      return AUDIO_ONLY_STATUS;
+    }
+    return this.previousReport.bytesReceived ? "Waiting for video" : "Waiting for the stream";
+  }
+
+  private observePictures(): void {
+    this.video.requestVideoFrameCallback(() => {
+      this.presentation.recordActivity();
+      this.observePictures();
+    });
   }
 
   private async openSession(): Promise<void> {
@@ -51,7 +86,7 @@ export class WhepPanel extends StreamPanel {
       this.session = session;
       this.previousReport = {};
       this.isDecoding = false;
-      this.setStatus("Waiting for the stream");
+      this.audioByteCount = 0;
       watchForFailure(session, () => {
         void session.fetchNotice().then((notice) => {
           this.retrySession(notice || "Reconnecting: the connection to the edge failed");
@@ -64,7 +99,10 @@ export class WhepPanel extends StreamPanel {
 
   private retrySession(status: string): void {
     clearTimeout(this.retryTimer);
-    this.setStatus(status);
+    this.connectionStatus = status;
+    this.setRates(0, 0, 1);
+    this.setDuration("jitter-buffer", NaN);
+    setText(".warning", "", this.root);
     this.session?.close();
     this.session = undefined;
     if (this.root.isConnected) {
@@ -85,10 +123,12 @@ export class WhepPanel extends StreamPanel {
     );
     this.setStatistic("freezes", String(report.freezeCount ?? 0));
     this.setStatistic("lost-packets", String(report.packetsLost ?? 0));
+    if (getIncrease("bytesReceived") > 0) {
+      this.videoArrival.recordActivity();
+    }
     const isDecoding = getIncrease("framesDecoded") > 0;
     if (this.session && isDecoding !== this.isDecoding) {
       this.isDecoding = isDecoding;
-      this.setStatus(isDecoding ? "" : "Waiting for video");
       void this.session.fetchNotice().then((notice) => {
         setText(".warning", notice, this.root);
       });

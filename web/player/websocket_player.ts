@@ -16,7 +16,7 @@ export interface PlayerOptions extends Omit<ViewerOptions, "onDecodeOnlyFrame"> 
   /** The canvas shows the frame that reached the ingest edge at `ingestTimeMs`. */
   onPicture?: (ingestTimeMs: number) => void;
   /** The other track continues, and this one is tried again at its next keyframe. */
-  onDecodeError?: (detail: string) => void;
+  onDecodeError?: (detail: string, track: Frame["track"]) => void;
 }
 
 /** Plays a stream in a canvas with WebCodecs, at a steady delay after ingest. Starts muted. */
@@ -37,9 +37,9 @@ export class WebSocketPlayer {
     this.playoutDelayMs = options.playoutDelayMs ?? DEFAULT_PLAYOUT_DELAY_MS;
     this.video = new VideoOutput(canvas, {
       onPicture: (ingestTimeMs) => options.onPicture?.(ingestTimeMs),
-      onError: (detail) => options.onDecodeError?.(detail),
+      onError: (detail) => options.onDecodeError?.(detail, "video"),
     });
-    this.audio = new AudioOutput((detail) => options.onDecodeError?.(detail));
+    this.audio = new AudioOutput((detail) => options.onDecodeError?.(detail, "audio"));
     this.viewer = new Viewer({
       ...options,
       usesFastStart: options.usesFastStart ?? false,
