@@ -10,7 +10,7 @@ import time
 import urllib.request
 
 import pytest
-from http_tools import count_durable_segments, read_metrics
+from http_tools import read_metrics
 from media_tools import FFMPEG, FRAME_RATE, decode_track, encode_file
 from mpegts_player import open_mpegts_player
 from paced_publishers import (
@@ -246,7 +246,15 @@ def test_broadcast_that_ends_during_its_claim_is_recorded(start_cluster, wait_un
     with RtmpPublisher(cluster.create_publish_url("cgk", stream), answers_ping=False) as publisher:
         for tag in tags:
             publisher.send_tag(tag)
-    wait_until(lambda: count_durable_segments(cluster.get_node("cgk"), stream) == 1, timeout_s=15)
+    path = tmp_path / "replay.flv"
+    command = [cluster.binary, "replay", "--edge", cluster.get_node("cgk")["native_address"], stream]
+
+    def is_recorded_whole():
+        result = subprocess.run([*command, "-o", path], timeout=30)
+        return result.returncode == 0 and decode_track(path, "v") == expected_checksums
+
+    expected_checksums = decode_track(tmp_path / "clip.flv", "v")
+    wait_until(is_recorded_whole, timeout_s=15, description="every frame is recorded")
 
 
 def test_truncated_messages_do_not_close_publisher(relay, executor, tmp_path):
