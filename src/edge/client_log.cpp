@@ -6,7 +6,8 @@
 
 namespace zephyr {
 
-spdlog::level::level_enum select_client_log_level(bool is_authorized_publisher) {
+spdlog::level::level_enum select_client_log_level(bool is_authorized_publisher,
+                                                  spdlog::level::level_enum level) {
   constexpr std::chrono::seconds window_duration{10};
   constexpr size_t max_message_count = 50;
   // The log is process-wide, so its budget is too.
@@ -26,7 +27,7 @@ spdlog::level::level_enum select_client_log_level(bool is_authorized_publisher) 
     spdlog::warn("publishers caused {} log messages within {} s; the rest of them are omitted",
                  max_message_count, window_duration.count());
   }
-  return message_count <= max_message_count ? spdlog::level::info : spdlog::level::debug;
+  return message_count <= max_message_count ? level : spdlog::level::debug;
 }
 
 }  // namespace zephyr

@@ -34,9 +34,6 @@ constexpr Duration eviction_interval = 5s;
 /// The core reads `input_time_` in each iteration, and each change costs it a cache miss.
 constexpr Duration input_time_resolution = 10ms;
 
-/// A replay grant lasts for the duration of the listed segments plus this.
-constexpr Duration max_replay_pause = 24h;
-
 }  // namespace
 
 Worker::Worker(WorkerIndex index, const EdgeConfig& config, SharedEdgeState& shared_state,
@@ -297,73 +294,6 @@ Result<void> Worker::check_limit(const Statistic& count, size_t edge_limit) cons
     return make_error("this edge is at its limit of {}; connect to another edge", edge_limit);
   }
   return {};
-}
-
-Result<void> Worker::count_viewer_refusal(Result<void> authorization) {
-  if (!authorization) {
-    statistics_.refused_viewers.add();
-  }
-  return authorization;
-}
-
-Result<void> Worker::authorize_viewer(const StreamName& name, std::string_view token) {
-  return config_.authorize_viewer ? count_viewer_refusal(config_.authorize_viewer(name, token))
-                                  : Result<void>();
-}
-
-Result<std::string_view> Worker::authorize_viewer(const StreamName& name, std::string_view token,
-                                                  std::string_view grant) {
-  if (!grant.empty() && config_.token_verifier != nullptr &&
-      config_.token_verifier->verify_token_or_grant(grant, TokenScope::play, name,
-                                                    clock_.get_wall_time())) {
-    return grant;
-  }
-  const Result<void> result = authorize_viewer(name, token);
-  return result ? Result<std::string_view>(token) : std::unexpected(result.error());
-}
-
-std::string Worker::create_play_grant(const StreamName& name, std::string_view credential) const {
-  if (config_.token_verifier == nullptr || credential.empty()) {
-    return "";
-  }
-  return config_.token_verifier->create_grant(
-      credential, name, {TokenScope::play, clock_.get_wall_time() + play_grant_lifetime});
-}
-
-Result<void> Worker::authorize_replay(const StreamName& name, std::string_view token) {
-  if (config_.token_verifier == nullptr) {
-    return {};
-  }
-  return count_viewer_refusal(config_.token_verifier->verify_token(token, TokenScope::replay, name,
-                                                                   clock_.get_wall_time()));
-}
-
-Result<void> Worker::authorize_replay(const StreamName& name, std::string_view credential,
-                                      uint64_t generation) {
-  if (config_.token_verifier == nullptr) {
-    return {};
-  }
-  return count_viewer_refusal(config_.token_verifier->verify_token_or_grant(
-      credential, TokenScope::replay, name, clock_.get_wall_time(), generation));
-}
-
-std::string Worker::create_replay_grant(const StreamName& name, std::string_view credential,
-                                        std::span<const SegmentInfo> segments) const {
-  if (config_.token_verifier == nullptr || segments.empty()) {
-    return "";
-  }
-  WallTime expiry = clock_.get_wall_time() + max_replay_pause;
-  for (const SegmentInfo& segment : segments) {
-    expiry += segment.duration;
-  }
-  return config_.token_verifier->create_grant(
-      credential, name, {TokenScope::replay, expiry, segments.back().id.generation});
-}
-
-std::optional<uint64_t> Worker::find_replay_grant_generation(std::string_view credential) const {
-  return config_.token_verifier == nullptr
-             ? std::nullopt
-             : config_.token_verifier->find_grant_generation(credential, TokenScope::replay);
 }
 
 Result<void> Worker::admit_viewer(WriteTarget& target, const StreamName& name) {

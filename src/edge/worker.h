@@ -17,6 +17,7 @@
 #include "edge/publication.h"
 #include "edge/replay_queue.h"
 #include "edge/shared_edge_state.h"
+#include "edge/viewer_authorizer.h"
 #include "edge/viewer_quota.h"
 #include "edge/watch_pacer.h"
 
@@ -28,34 +29,9 @@ using RequestHandle = std::shared_ptr<void>;
 /// One thread that serves clients, and the services that protocol adapters use on that thread.
 class Worker {
  public:
-  static constexpr Duration play_grant_lifetime = 3min;
-
   Worker(WorkerIndex index, const EdgeConfig& config, SharedEdgeState& shared_state,
          const Clock& clock, std::function<void()> notify_core);
   ~Worker();
-
-  /// Adapters call this before `open_subscription`.
-  Result<void> authorize_viewer(const StreamName& name, std::string_view token);
-  /// The same for a viewer that may have a `grant` from an earlier connection. Returns the
-  /// credential that is valid.
-  Result<std::string_view> authorize_viewer(const StreamName& name, std::string_view token,
-                                            std::string_view grant);
-  /// Returns a grant with which a viewer that was authorized by `credential` can fail over within
-  /// `play_grant_lifetime`. Empty if none is needed.
-  [[nodiscard]] std::string create_play_grant(const StreamName& name,
-                                              std::string_view credential) const;
-  /// Adapters call this before they answer with the result of `list_segments`.
-  Result<void> authorize_replay(const StreamName& name, std::string_view token);
-  /// Adapters call this before `fetch_segment`. `credential` is a replay token or a replay grant.
-  Result<void> authorize_replay(const StreamName& name, std::string_view credential,
-                                uint64_t generation);
-  /// Returns a grant with which a client that was authorized by `credential` can fetch `segments`,
-  /// and the rest of their last broadcast, after `credential` expires. Empty if none is needed.
-  [[nodiscard]] std::string create_replay_grant(const StreamName& name, std::string_view credential,
-                                                std::span<const SegmentInfo> segments) const;
-  /// Returns the newest generation that an authorized `credential` covers, if it is a grant.
-  [[nodiscard]] std::optional<uint64_t> find_replay_grant_generation(
-      std::string_view credential) const;
 
   /// Adds a viewer to `target`, usually a `Connection`. The stream need not be live yet. Fails if
   /// the edge is full or draining. `encoder` outlives the subscription. If the viewer is
@@ -93,6 +69,7 @@ class Worker {
   [[nodiscard]] const Clock& get_clock() const { return clock_; }
   [[nodiscard]] const EdgeConfig& get_config() const { return config_; }
   [[nodiscard]] const EdgeStatus& get_status() const { return status_; }
+  [[nodiscard]] ViewerAuthorizer& get_authorizer() { return authorizer_; }
   [[nodiscard]] EdgeStatistics& get_statistics() { return statistics_; }
   [[nodiscard]] WriteScheduler& get_write_scheduler() { return scheduler_; }
   [[nodiscard]] ReplayQueue& get_replay_queue() { return replay_queue_; }
@@ -130,7 +107,6 @@ class Worker {
   [[nodiscard]] Result<void> check_limit(const Statistic& count, size_t edge_limit) const;
   Result<void> admit_viewer(WriteTarget& target, const StreamName& name);
   void handle_stream_state(LiveStream& stream, const StreamStateChanged& state, TimePoint now);
-  Result<void> count_viewer_refusal(Result<void> authorization);
   void notify_status_change();
   void send_command(EdgeCommand command) { buffered_commands_.push_back(std::move(command)); }
   /// Records that the thread is running, to detect pauses. Returns the time.
@@ -146,6 +122,7 @@ class Worker {
   std::function<void()> notify_core_;
   EdgeStatus status_;
   EdgeStatistics statistics_;
+  ViewerAuthorizer authorizer_{config_, clock_, statistics_};
 
   boost::asio::io_context io_context_{1};
   boost::asio::steady_timer maintenance_timer_{io_context_};

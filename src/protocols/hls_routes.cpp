@@ -40,8 +40,8 @@ class ReplayRequest {
  protected:
   /// Runs `start` once the edge has memory for the response; see `ReplayQueue::add_request`.
   void enqueue_request(uint64_t generation, size_t segment_count, std::function<void()> start) {
-    if (check_http_authorization(exchange_,
-                                 worker_.authorize_replay(name_, credential_, generation))) {
+    if (check_http_authorization(
+            exchange_, worker_.get_authorizer().authorize_replay(name_, credential_, generation))) {
       queue_entry_ = worker_.get_replay_queue().add_request(
           &exchange_.get_connection(), name_.get_id(), segment_count, std::move(start));
     }
@@ -87,7 +87,7 @@ class PlaylistRequest final : public ReplayRequest {
  private:
   [[nodiscard]] HttpResponse create_response(std::vector<SegmentInfo> segments) const {
     const std::optional<uint64_t> grant_generation =
-        worker_.find_replay_grant_generation(credential_);
+        worker_.get_authorizer().find_replay_grant_generation(credential_);
     const uint64_t newest_generation = segments.empty() ? 0 : segments.back().id.generation;
     std::erase_if(segments, [&](const SegmentInfo& segment) {
       return segment.id.generation > grant_generation.value_or(UINT64_MAX) ||
@@ -100,8 +100,9 @@ class PlaylistRequest final : public ReplayRequest {
     const bool is_running =
         segments.back().is_stream_recording && segments.back().id.generation == newest_generation;
     // A grant is never renewed, or its holder could keep access for ever.
-    const std::string grant =
-        grant_generation ? credential_ : worker_.create_replay_grant(name_, credential_, segments);
+    const std::string grant = grant_generation ? credential_
+                                               : worker_.get_authorizer().create_replay_grant(
+                                                     name_, credential_, segments);
     Result<std::string> playlist = format_hls_playlist(segments, is_running, grant);
     if (!playlist) {
       return make_error_response(HttpStatus::unprocessable_entity, playlist.error());

@@ -59,8 +59,8 @@ std::optional<StreamName> authorize_http_viewer(HttpExchange& exchange, std::str
   const std::optional<StreamName> parsed_name = parse_http_stream_name(exchange, name);
   Worker& worker = exchange.get_connection().get_worker();
   const std::string token = get_request_token(exchange.get_request());
-  return parsed_name &&
-                 check_http_authorization(exchange, worker.authorize_viewer(*parsed_name, token))
+  return parsed_name && check_http_authorization(
+                            exchange, worker.get_authorizer().authorize_viewer(*parsed_name, token))
              ? parsed_name
              : std::nullopt;
 }

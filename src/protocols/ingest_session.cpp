@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "edge/client_log.h"
+
 namespace zephyr {
 
 std::expected<std::shared_ptr<IngestSession>, PublisherClosed> IngestSession::start_session(
@@ -88,8 +90,9 @@ void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count) {
 void IngestSession::handle_closed(const PublisherClosed& event) {
   is_claiming_ = false;
   if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
-    spdlog::warn("discarding the {} frames of a broadcast of stream {} whose claim failed: {}",
-                 pending_frames_.size(), get_name().get_text(), event.detail);
+    spdlog::log(select_client_log_level(/*is_authorized_publisher=*/true, spdlog::level::warn),
+                "discarding the {} frames of a broadcast of stream {} whose claim failed: {}",
+                pending_frames_.size(), get_name().get_text(), event.detail);
   } else {
     callbacks_.close(event);
   }

@@ -16,7 +16,7 @@ constexpr size_t max_request_count = 64;
 /// large frame or a burst of requests.
 constexpr Duration heartbeat_interval = 50ms;
 constexpr size_t min_request_burst_bytes = RequestReader::max_read_bytes / 2;
-constexpr Duration play_grant_renewal_interval = Worker::play_grant_lifetime / 3;
+constexpr Duration play_grant_renewal_interval = ViewerAuthorizer::play_grant_lifetime / 3;
 /// At one ping in 4 s, this visits `max_channel_count` channels in about one renewal interval.
 constexpr size_t max_renewals_per_ping = 256;
 /// Keeps an arbitrary time from a client from overflowing later arithmetic.
@@ -264,7 +264,8 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
   if (!name) {
     return std::unexpected(name.error());
   }
-  const auto credential = worker_.authorize_viewer(*name, request.token(), request.grant());
+  const auto credential =
+      worker_.get_authorizer().authorize_viewer(*name, request.token(), request.grant());
   if (!credential) {
     return make_refusal(CloseReason::rejected, credential.error().message);
   }
@@ -291,7 +292,7 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
 
 void NativeSession::send_play_grant(ChannelId channel, const StreamName& name,
                                     std::string_view credential) {
-  std::string grant = worker_.create_play_grant(name, credential);
+  std::string grant = worker_.get_authorizer().create_play_grant(name, credential);
   if (grant.empty()) {
     return;
   }
@@ -343,8 +344,9 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
     return std::unexpected(name.error());
   }
   const Result<void> authorization =
-      is_fetch ? worker_.authorize_replay(*name, fetch.token(), fetch.key().generation())
-               : worker_.authorize_replay(*name, listing.token());
+      is_fetch ? worker_.get_authorizer().authorize_replay(*name, fetch.token(),
+                                                           fetch.key().generation())
+               : worker_.get_authorizer().authorize_replay(*name, listing.token());
   if (!authorization) {
     return make_refusal(CloseReason::rejected, authorization.error().message);
   }
@@ -354,7 +356,7 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
         fmt::format("the connection has its limit of {} replay requests", max_request_count));
   }
   // Wraps `send_reply` with the handling that both requests share.
-  const auto make_callback = [&](auto send_reply) {
+  const auto make_callback = [&](const auto& send_reply) {
     return [this, channel, send_reply](const auto& result) {
       if (result) {
         send_reply(*result);
@@ -364,7 +366,7 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
       }
     };
   };
-  const auto enqueue_request = [&](size_t segment_count, auto start) {
+  const auto enqueue_request = [&](size_t segment_count, const auto& start) {
     RequestHandle entry = worker_.get_replay_queue().add_request(
         connection_, name->get_id(), segment_count,
         [this, channel, start] { requests_[channel].storage_request = start(); });
@@ -383,20 +385,21 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
     return {};
   }
   enqueue_request(
-      0, std::bind_front(&Worker::list_segments, &worker_, *name,
-                         make_callback([this, channel, name = *name, token = listing.token()](
-                                           const std::vector<SegmentInfo>& segments) {
-                           EdgeMessage reply;
-                           proto::native::SegmentList& list = *reply.mutable_segment_list();
-                           list.set_grant(worker_.create_replay_grant(name, token, segments));
-                           for (const SegmentInfo& info : segments) {
-                             proto::native::SegmentList::Entry& entry = *list.add_entries();
-                             to_proto(info.id, entry.mutable_key());
-                             entry.set_duration_us(info.duration.count());
-                             entry.set_size_bytes(info.size_bytes);
-                           }
-                           send_control(channel, reply);
-                         })));
+      0, std::bind_front(
+             &Worker::list_segments, &worker_, *name,
+             make_callback([this, channel, name = *name,
+                            token = listing.token()](const std::vector<SegmentInfo>& segments) {
+               EdgeMessage reply;
+               proto::native::SegmentList& list = *reply.mutable_segment_list();
+               list.set_grant(worker_.get_authorizer().create_replay_grant(name, token, segments));
+               for (const SegmentInfo& info : segments) {
+                 proto::native::SegmentList::Entry& entry = *list.add_entries();
+                 to_proto(info.id, entry.mutable_key());
+                 entry.set_duration_us(info.duration.count());
+                 entry.set_size_bytes(info.size_bytes);
+               }
+               send_control(channel, reply);
+             })));
   return {};
 }
 

@@ -45,7 +45,7 @@ class NativeSession {
 
   std::expected<void, PublisherClosed> open_viewer(ChannelId channel,
                                                    const proto::native::Subscribe& request);
-  /// Does nothing if `credential` yields no grant; see `Worker::create_play_grant`.
+  /// Does nothing if `credential` yields no grant; see `ViewerAuthorizer::create_play_grant`.
   void send_play_grant(ChannelId channel, const StreamName& name, std::string_view credential);
   void renew_play_grants();
   /// Returns the channel's publisher, opening it if `channel` is new.

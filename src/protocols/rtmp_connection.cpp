@@ -166,7 +166,8 @@ class RtmpConnection final : public ConnectionHandler {
   /// show a warning.
   void report_codec_problem() {
     if (const std::optional<std::string> problem = demuxer_->take_codec_problem()) {
-      spdlog::warn("skipping a track of stream {}: {}", ingest_->get_name().get_text(), *problem);
+      spdlog::log(select_client_log_level(/*is_authorized_publisher=*/true, spdlog::level::warn),
+                  "skipping a track of stream {}: {}", ingest_->get_name().get_text(), *problem);
       connection_.send_bytes(serialize_rtmp_status(rtmp_media_stream_id, "error",
                                                    "NetStream.Publish.UnsupportedCodec", *problem));
     }
@@ -259,7 +260,8 @@ class RtmpConnection final : public ConnectionHandler {
   }
 
   void start_playing(const StreamAddress& address) {
-    if (const auto result = worker_.authorize_viewer(address.name, address.token); !result) {
+    if (const auto result = worker_.get_authorizer().authorize_viewer(address.name, address.token);
+        !result) {
       close_with_error("NetStream.Play.Failed", result.error().message);
       return;
     }

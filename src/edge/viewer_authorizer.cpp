@@ -1,0 +1,82 @@
+#include "edge/viewer_authorizer.h"
+
+namespace zephyr {
+namespace {
+
+/// A replay grant lasts for the duration of the listed segments plus this.
+constexpr Duration max_replay_pause = 24h;
+
+}  // namespace
+
+Result<void> ViewerAuthorizer::count_viewer_refusal(Result<void> authorization) {
+  if (!authorization) {
+    statistics_.refused_viewers.add();
+  }
+  return authorization;
+}
+
+Result<void> ViewerAuthorizer::authorize_viewer(const StreamName& name, std::string_view token) {
+  return config_.authorize_viewer ? count_viewer_refusal(config_.authorize_viewer(name, token))
+                                  : Result<void>();
+}
+
+Result<std::string_view> ViewerAuthorizer::authorize_viewer(const StreamName& name,
+                                                            std::string_view token,
+                                                            std::string_view grant) {
+  if (!grant.empty() && config_.token_verifier != nullptr &&
+      config_.token_verifier->verify_token_or_grant(grant, TokenScope::play, name,
+                                                    clock_.get_wall_time())) {
+    return grant;
+  }
+  const Result<void> result = authorize_viewer(name, token);
+  return result ? Result<std::string_view>(token) : std::unexpected(result.error());
+}
+
+std::string ViewerAuthorizer::create_play_grant(const StreamName& name,
+                                                std::string_view credential) const {
+  if (config_.token_verifier == nullptr || credential.empty()) {
+    return "";
+  }
+  return config_.token_verifier->create_grant(
+      credential, name, {TokenScope::play, clock_.get_wall_time() + play_grant_lifetime});
+}
+
+Result<void> ViewerAuthorizer::authorize_replay(const StreamName& name, std::string_view token) {
+  if (config_.token_verifier == nullptr) {
+    return {};
+  }
+  return count_viewer_refusal(config_.token_verifier->verify_token(token, TokenScope::replay, name,
+                                                                   clock_.get_wall_time()));
+}
+
+Result<void> ViewerAuthorizer::authorize_replay(const StreamName& name, std::string_view credential,
+                                                uint64_t generation) {
+  if (config_.token_verifier == nullptr) {
+    return {};
+  }
+  return count_viewer_refusal(config_.token_verifier->verify_token_or_grant(
+      credential, TokenScope::replay, name, clock_.get_wall_time(), generation));
+}
+
+std::string ViewerAuthorizer::create_replay_grant(const StreamName& name,
+                                                  std::string_view credential,
+                                                  std::span<const SegmentInfo> segments) const {
+  if (config_.token_verifier == nullptr || segments.empty()) {
+    return "";
+  }
+  WallTime expiry = clock_.get_wall_time() + max_replay_pause;
+  for (const SegmentInfo& segment : segments) {
+    expiry += segment.duration;
+  }
+  return config_.token_verifier->create_grant(
+      credential, name, {TokenScope::replay, expiry, segments.back().id.generation});
+}
+
+std::optional<uint64_t> ViewerAuthorizer::find_replay_grant_generation(
+    std::string_view credential) const {
+  return config_.token_verifier == nullptr
+             ? std::nullopt
+             : config_.token_verifier->find_grant_generation(credential, TokenScope::replay);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "base/clock.h"
+#include "base/edge_messages.h"
+#include "edge/edge_config.h"
+#include "edge/edge_statistics.h"
+
+namespace zephyr {
+
+/// Verifies the tokens and grants of one worker's live viewers and replays, and issues grants.
+class ViewerAuthorizer {
+ public:
+  static constexpr Duration play_grant_lifetime = 3min;
+
+  /// The references outlive this object.
+  ViewerAuthorizer(const EdgeConfig& config, const Clock& clock, EdgeStatistics& statistics)
+      : config_(config), clock_(clock), statistics_(statistics) {}
+
+  /// Adapters call this before `Worker::open_subscription`.
+  Result<void> authorize_viewer(const StreamName& name, std::string_view token);
+  /// The same for a viewer that may have a `grant` from an earlier connection. Returns the
+  /// credential that is valid.
+  Result<std::string_view> authorize_viewer(const StreamName& name, std::string_view token,
+                                            std::string_view grant);
+  /// Returns a grant with which a viewer that was authorized by `credential` can fail over within
+  /// `play_grant_lifetime`. Empty if none is needed.
+  [[nodiscard]] std::string create_play_grant(const StreamName& name,
+                                              std::string_view credential) const;
+  /// Adapters call this before they answer with the result of `list_segments`.
+  Result<void> authorize_replay(const StreamName& name, std::string_view token);
+  /// Adapters call this before `fetch_segment`. `credential` is a replay token or a replay grant.
+  Result<void> authorize_replay(const StreamName& name, std::string_view credential,
+                                uint64_t generation);
+  /// Returns a grant with which a client that was authorized by `credential` can fetch `segments`,
+  /// and the rest of their last broadcast, after `credential` expires. Empty if none is needed.
+  [[nodiscard]] std::string create_replay_grant(const StreamName& name, std::string_view credential,
+                                                std::span<const SegmentInfo> segments) const;
+  /// Returns the newest generation that an authorized `credential` covers, if it is a grant.
+  [[nodiscard]] std::optional<uint64_t> find_replay_grant_generation(
+      std::string_view credential) const;
+
+ private:
+  Result<void> count_viewer_refusal(Result<void> authorization);
+
+  const EdgeConfig& config_;
+  const Clock& clock_;
+  EdgeStatistics& statistics_;
+};
+
+}  // namespace zephyr
