@@ -185,6 +185,8 @@ std::vector<MediaFrame> interleave_for_transport_stream(TrackMap<HlsTrack> track
 }
 
 Result<Bytes> mux_transport_stream(std::span<const MediaFrame> frames) {
+  // libav would write to the standard error at every request; failures reach the client instead.
+  [[maybe_unused]] static const bool is_log_disabled = (av_log_set_level(AV_LOG_QUIET), true);
   Bytes output;
   // Transport streams concatenate, so each run of frames with one configuration gets its own muxer.
   auto first = std::ranges::find_if(
