@@ -30,4 +30,6 @@ The index does the equivalent: it reads the stores' catalogs, and lookups ask ev
 - If no reachable node knows the earlier generation *and* the wall clock is behind it, the generation can be lower.
 - A ticket from before the change is still accepted. If its publisher slept through a later broadcast that has since ended, it resumes with its old
   epoch. Refusing such tickets would end the broadcast of every native publisher whose name has moved.
-- A rebuilt index lacks an extent while all of its holders have been down since the restart.
+- A rebuilt index lacks an extent while all of its holders have been down since the restart. It first answered "no recording" when a
+  new region started before the old ones, so a stream without entries now has no quorum until the unread stores are in one region. A stream with other
+  extents on reachable stores is still listed without that extent: failing it would also fail a new deployment whose sites start over days.

@@ -31,7 +31,9 @@ that would add a round trip to the first segment of each broadcast.
 
 Without a quorum nothing proves a listing complete: the last two of nine sites look like the small
 side of a partition. History tells them apart, since the far side of a partition leaves the view at
-once. An edge that restarted has no history and trusts the stores, unless it has seen no other site.
+once. An edge that restarted has no history, and at first trusted the stores, which shortened replays on the
+small side. It now takes their word on who left together. Storing the history was rejected: a node that was down during
+two repaired losses would answer 503 for good. If every node has restarted, the listing is served, unless the edge has seen no other site.
 
 The test passes 400 seeds, on 4 to 20 sites, with up to 30 losses each.
 

@@ -33,6 +33,16 @@ bool CatalogCollector::is_complete() const {
   return std::ranges::none_of(unread_nodes_, [this](NodeId node) { return is_reachable(node); });
 }
 
+bool CatalogCollector::has_unread_store_pair() const {
+  std::set<std::string_view> regions;
+  for (const NodeId node : unread_nodes_) {
+    if (const auto region = context_.find_region(node)) {
+      regions.insert(*region);
+    }
+  }
+  return regions.size() > 1;
+}
+
 bool CatalogCollector::is_reachable(NodeId node) const {
   return context_.view.find_node_status(node).has_value();
 }

@@ -20,6 +20,8 @@ class CatalogCollector : public std::enable_shared_from_this<CatalogCollector> {
 
   /// Every reachable store has answered.
   [[nodiscard]] bool is_complete() const;
+  /// Stores in two regions have not answered, and could hold both copies of a durable segment.
+  [[nodiscard]] bool has_unread_store_pair() const;
 
  private:
   [[nodiscard]] bool is_reachable(NodeId node) const;

@@ -127,9 +127,6 @@ void ExtentIndex::handle_scan(const Caller& caller, const pb::ScanExtents& reque
   const SegmentId first = from_proto(request.first());
   pb::Response response;
   response.set_status(pb::STATUS_OK);
-  // A lookup that finds no complete quorum asks every store.
-  const bool is_complete = !request.is_single_stream() || !collector_ || collector_->is_complete();
-  response.set_is_recovered(is_recovered_ && is_complete);
   for (auto entry = entries_.lower_bound({first}); entry != entries_.end(); ++entry) {
     if (request.is_single_stream() && entry->first.first_segment.stream != first.stream) {
       break;
@@ -142,6 +139,11 @@ void ExtentIndex::handle_scan(const Caller& caller, const pb::ScanExtents& reque
     to_proto(entry->first, entry->second.record, extent);
     extent->set_age_us((context_.uptime.get_uptime(now) - entry->second.registered_uptime).count());
   }
+  // A lookup that finds no complete quorum asks every store.
+  const bool is_complete = !request.is_single_stream() || !collector_ ||
+                           (collector_->is_complete() &&
+                            (response.extents_size() > 0 || !collector_->has_unread_store_pair()));
+  response.set_is_recovered(is_recovered_ && is_complete);
   context_.rpc.send_response(caller, std::move(response), {}, now);
 }
 

@@ -40,7 +40,25 @@ HolderSet find_hiding_holders(const StorageContext& context, const ExtentId& id,
   return find_store_pair(context, silent_holders, [](NodeId, NodeId) { return true; });
 }
 
+bool have_departed_together(const StorageContext& context, NodeId first, NodeId second,
+                            TimePoint now) {
+  const Duration interval = std::min(max_partition_spread, context.config.replacement_delay / 2);
+  return context.peers.have_departed_together(first, second, interval, now);
+}
+
 }  // namespace
+
+HolderSet find_departed_pair(const StorageContext& context, TimePoint now) {
+  HolderSet absent_stores;
+  for (const NodeId node : context.view.get_topology().list_nodes()) {
+    if (context.peers.has_seen_node(node) && context.peers.find_absence(node, now)) {
+      absent_stores.insert(node);
+    }
+  }
+  return find_store_pair(context, absent_stores, [&](NodeId first, NodeId second) {
+    return have_departed_together(context, first, second, now);
+  });
+}
 
 HolderSet find_hiding_stores(const StorageContext& context, const ExtentLookup& lookup,
                              const StoreAnswers& answers, TimePoint now) {
@@ -60,10 +78,12 @@ HolderSet find_hiding_stores(const StorageContext& context, const ExtentLookup& 
   }
   // Any two stores may share an extent that `lookup` lacks. If they failed one after the other,
   // repair has copied it; if they left together, they may even be recording beyond a partition.
-  const Duration interval = std::min(max_partition_spread, context.config.replacement_delay / 2);
+  const auto is_reported = [&](NodeId node) {
+    return answers.departed_stores.contains(node) && !context.peers.has_seen_node(node);
+  };
   return find_store_pair(context, answers.silent_stores, [&](NodeId first, NodeId second) {
-    return answers.listed_segments.empty() ||
-           context.peers.have_departed_together(first, second, interval, now);
+    return answers.listed_segments.empty() || (is_reported(first) && is_reported(second)) ||
+           have_departed_together(context, first, second, now);
   });
 }
 

@@ -92,6 +92,9 @@ void Replayer::request_page(const std::shared_ptr<Listing>& listing, NodeId hold
         listed.info.duration = correct_segment_duration(info.duration, *media_info);
       }
     }
+    for (const uint32_t node : reply.response.departed_pair()) {
+      listing->answers.departed_stores.insert(unpack_node_id(node));
+    }
     if (reply.response.has_recording_generation()) {
       listing->recording_generation = std::max(
           listing->recording_generation, std::optional(reply.response.recording_generation()));
@@ -115,6 +118,7 @@ void Replayer::request_page(const std::shared_ptr<Listing>& listing, NodeId hold
   };
   pb::Request request;
   to_proto(first, request.mutable_list_segments()->mutable_first());
+  request.mutable_list_segments()->set_requests_departed_pair(!listing->locations->has_quorum);
   context_.rpc.start_call(holder, std::move(request), {}, {}, handle_reply, now);
 }
 

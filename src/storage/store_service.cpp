@@ -1,5 +1,6 @@
 #include "storage/store_service.h"
 
+#include "storage/listing_check.h"
 #include "wire/segment_format.h"
 #include "wire/segment_timeline.h"
 
@@ -184,6 +185,11 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
   }
   if (const auto ingest = ingest_nodes_.find(first.stream); ingest != ingest_nodes_.end()) {
     response.set_ingest_node(pack_node_id(ingest->second.node));
+  }
+  if (request.requests_departed_pair()) {
+    for (const NodeId node : find_departed_pair(context_, now)) {
+      response.add_departed_pair(pack_node_id(node));
+    }
   }
   for (auto extent = extents.lower_bound(get_extent_id(first));
        extent != extents.end() && extent->first.first_segment.stream == first.stream; ++extent) {

@@ -158,6 +158,37 @@ TEST_F(LossSequenceTest, FailsListingAtIsolatedHolder) {
   expect_incomplete_listing(0);
 }
 
+TEST_F(LossSequenceTest, FailsListingAtEdgeThatRestartsOnSmallSideOfPartition) {
+  record_segments(1);
+  const SegmentId id = cluster.upload_segment(8, name, 128, 100);
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.acknowledged_ids.contains(id));
+  for (size_t site = 3; site < cluster.get_site_count(); ++site) {
+    cluster.set_isolated(site, true);
+  }
+  cluster.run_for(repair_duration);
+  expect_incomplete_listing(1);
+  cluster.kill_node(1);
+  cluster.start_node(1);
+  expect_incomplete_listing(1);
+}
+
+TEST_F(LossSequenceTest, FailsListingWhileRebuiltIndexHasNotReadEitherHolder) {
+  const std::vector<size_t> holders = cluster.find_holders(record_segments(1));
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.kill_node(site);
+  }
+  for (const size_t site : {6, 7, 8}) {
+    cluster.get_node(site).metadata.restore_snapshot({});
+    cluster.start_node(site);
+  }
+  cluster.run_for(10s);
+  expect_incomplete_listing(8);
+  cluster.start_node(holders.front());
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.check_replay(8, name));
+}
+
 TEST_F(LossSequenceTest, MakesNoExtraCopyWhileQuorumIsMissing) {
   const SegmentId id = record_segments(1);
   cluster.run_for(repair_duration);
