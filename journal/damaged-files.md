@@ -37,6 +37,9 @@ Two findings of the seeded tests:
   name forever as an id collision. An entry must now match its key. The collision test had relied on such an entry,
   and now uses two names whose ids do collide; a rho search found them in 10 core-minutes.
 
+Under `ulimit -v 16000000` the 32 GiB map failed with `ENOMEM`, and a healthy database was set aside. A damaged page count gives the same error, so no
+list of error codes can tell them apart. A file is now set aside only if a new database opens beside it.
+
 An old database cannot be verified, so its uptime is ignored once, and stored ages no longer raise the clock.
 
 ## The segment log

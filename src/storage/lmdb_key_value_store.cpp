@@ -7,6 +7,22 @@ namespace zephyr {
 using storage::DatabaseResult;
 using storage::LmdbProcess;
 
+namespace {
+
+/// A failure that also occurs with a new database, such as a limit on the address space or a file
+/// system without `mmap`, is no damage.
+bool can_open_new_database(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::remove_all(directory, error);
+  std::filesystem::create_directory(directory, error);
+  const bool has_opened =
+      LmdbProcess::start_process(directory, /*is_replacement=*/false).has_value();
+  std::filesystem::remove_all(directory, error);
+  return has_opened;
+}
+
+}  // namespace
+
 LmdbKeyValueStore::LmdbKeyValueStore(std::filesystem::path directory, DamageReport& damage_report,
                                      PostCompletion post)
     : directory_(std::move(directory)),
@@ -42,6 +58,7 @@ Result<void> LmdbKeyValueStore::run_operation(const Operation& operation) const 
     result = try_operation(operation);
   }
   if (!result && result.error().is_damage && !is_replacing_ &&
+      can_open_new_database(directory_ / "probe") &&
       damage_report_.try_set_aside_file(directory_ / storage::lmdb_file_name,
                                         result.error().message)) {
     is_replacing_ = true;

@@ -4,6 +4,8 @@ import subprocess
 
 from restartable_deployment import deployment, encode_short_clip  # noqa: F401
 
+pytest_plugins = ["relay_launcher"]
+
 STREAMS = ["north.show", "west.show", "unprefixed"]
 REGIONS = {"north": ["n1", "n2"], "west": ["w1", "w2"]}
 
@@ -62,3 +64,15 @@ def test_clock_drift_beyond_the_lease_tolerance_is_refused(zephyr_binary, tmp_pa
         )
         assert result.returncode != 0
         assert "clock.drift_ppm" in result.stderr and "23390" in result.stderr
+
+
+def test_address_space_limit_sets_no_healthy_database_aside(launcher, wait_until, tmp_path):
+    relay = launcher.launch_relay(tmp_path)
+    wait_until(lambda: "has recovered" in relay.read_log())
+    relay.process.terminate()
+    relay.process.wait(timeout=60)
+    database = (tmp_path / "metadata/data.mdb").read_bytes()
+    relay = launcher.launch_relay(tmp_path, prefix=["prlimit", f"--as={16 << 30}"])
+    assert "cannot use the metadata database" in relay.read_log()
+    assert sorted(path.name for path in tmp_path.glob("metadata/*")) == ["commit-count", "data.mdb"]
+    assert (tmp_path / "metadata/data.mdb").read_bytes() == database
