@@ -1,13 +1,24 @@
 #include "base/site_id_file.h"
 
+#include <spdlog/spdlog.h>
+
 #include <sstream>
 
+#include "base/digest.h"
 #include "base/file_io.h"
 
 namespace zephyr {
 namespace {
 
 constexpr int64_t format_version = 1;
+
+std::string compute_checksum(const SiteIds& ids) {
+  std::string text;
+  for (const auto& [name, id] : ids) {
+    text += fmt::format("{}={}\n", name, std::to_underlying(id));
+  }
+  return format_hex_bytes(compute_sha256(to_byte_span(text)));
+}
 
 }  // namespace
 
@@ -25,9 +36,13 @@ SiteIds read_site_id_file(const std::filesystem::path& data_directory) {
       ids[site.get_string("name")] =
           static_cast<SiteId>(site.get_integer("id", 0, max_site_count - 1));
     }
+    if (root.get_string("checksum") != compute_checksum(ids)) {
+      throw_error("the site ids do not match their checksum");
+    }
   } catch (const std::runtime_error& error) {
-    throw_error("{}; delete {}, and the node asks its peers for the site ids", error.what(),
-                file.string());
+    spdlog::error("{} is damaged, so the node asks its peers for the site ids: {}", file.string(),
+                  error.what());
+    return {};
   }
   return ids;
 }
@@ -38,7 +53,10 @@ void write_site_id_file(const std::filesystem::path& data_directory, const SiteI
     sites.push_back(toml::table{{"name", name}, {"id", int64_t{std::to_underlying(id)}}});
   }
   std::ostringstream text;
-  text << toml::table{{"format_version", format_version}, {"sites", std::move(sites)}} << '\n';
+  text << toml::table{{"format_version", format_version},
+                      {"checksum", compute_checksum(ids)},
+                      {"sites", std::move(sites)}}
+       << '\n';
   write_file_atomically(data_directory / site_id_file_name, text.str(),
                         std::filesystem::perms{0600});
 }

@@ -9,8 +9,9 @@ namespace zephyr {
 
 inline constexpr std::string_view site_id_file_name = "site-ids.toml";
 
-/// Returns no ids if the directory has no such file. These throw an error that names the file.
+/// Returns no ids if the file is missing or damaged, and logs the latter.
 SiteIds read_site_id_file(const std::filesystem::path& data_directory);
+/// Throws an error that names the file.
 void write_site_id_file(const std::filesystem::path& data_directory, const SiteIds& ids);
 
 }  // namespace zephyr

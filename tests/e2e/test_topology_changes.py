@@ -107,6 +107,24 @@ def test_site_is_removed_after_an_upgrade(deployment, write_mesh, released_binar
         assert (ids["sin"], ids["fra"], ids["lon"]) == (0, 2, 3)
 
 
+def test_damaged_site_ids_are_replaced_by_those_of_the_peers(deployment, write_mesh, wait_until):
+    names = ("sin", "cgk", "fra", "lon")
+    write_mesh(*names)
+    start_nodes(deployment, *names)
+    deployment.stop_node("cgk")
+    write_mesh("sin", "fra", "lon")
+    deployment.reload_nodes()
+    path = deployment.get_data_directory("lon") / "site-ids.toml"
+    wait_until(lambda: b"cgk" not in path.read_bytes())
+    content = path.read_bytes()
+    for damaged_content in (content.replace(b"id = 3", b"id = 7"), bytes(len(content))):
+        deployment.stop_node("lon")
+        path.write_bytes(damaged_content)
+        start_nodes(deployment, "lon")
+        assert f"{path} is damaged" in deployment.relays["lon"].read_log()
+        wait_until(lambda: path.read_bytes() == content)
+
+
 def test_node_of_a_deployment_does_not_start_alone_or_under_another_id(deployment, launcher):
     sites = {name: ("asia", [find_free_backbone_address()]) for name in ("sin", "cgk")}
     text = format_topology(sites, [sites])
