@@ -34,6 +34,16 @@ double read_run_queue_wait_s(pid_t pid) {
   return total_ns / 1e9;
 }
 
+/// The relay's metadata database runs in a child of its main thread.
+double read_children_cpu_s(pid_t pid) {
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", pid));
+  double cpu_s = 0;
+  for (pid_t child = 0; children >> child;) {
+    cpu_s += read_process_cpu_s(child).value_or(0);
+  }
+  return cpu_s;
+}
+
 }  // namespace
 
 std::optional<double> read_process_cpu_s(pid_t pid) {
@@ -47,7 +57,7 @@ std::optional<double> read_process_cpu_s(pid_t pid) {
 
 void update_process_usage(ProcessUsage& usage, pid_t pid) {
   if (const std::optional<double> cpu_s = read_process_cpu_s(pid)) {
-    usage.cpu_s = *cpu_s;
+    usage.cpu_s = std::max(usage.cpu_s, *cpu_s + read_children_cpu_s(pid));
     usage.run_queue_wait_s = std::max(usage.run_queue_wait_s, read_run_queue_wait_s(pid));
     usage.max_rss_mb = std::max(usage.max_rss_mb, read_peak_rss_mb(pid));
   }

@@ -8,6 +8,7 @@
 namespace zephyr {
 
 struct ProcessUsage {
+  /// Includes its running children.
   double cpu_s = 0;
   /// How long its threads were runnable without a processor.
   double run_queue_wait_s = 0;
