@@ -147,7 +147,7 @@ struct TicketIssued {
 struct ClaimAccepted {
   PublisherId publisher{};
   Epoch epoch;
-  /// False if the deployment or the options disable recording: no acknowledgement will come.
+  /// False if no acknowledgement will come: recording is disabled, or there is only one region.
   bool is_recording = false;
 };
 

@@ -123,8 +123,10 @@ void FlvViewerEncoder::write_stream_state(const Epoch& epoch, StreamState state,
     return;
   }
   ended_epoch_ = epoch;
-  write_tag(FlvTagType::script, timestamp_ms_,
-            serialize_amf_values({"onBroadcastEnd", AmfObject()}), output);
+  // ffmpeg opens a further stream for a script tag with another name or a later timestamp, and
+  // ffprobe 5.1 crashes on a stream that opens after the start.
+  const AmfObject cue_point = {{"name", std::string("onBroadcastEnd")}};
+  write_tag(FlvTagType::script, 0, serialize_amf_values({"onCuePoint", cue_point}), output);
   connection_->set_timer(republish_timeout);
 }
 

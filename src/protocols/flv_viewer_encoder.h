@@ -9,7 +9,7 @@ class Connection;
 
 /// Decides which tags an RTMP or HTTP-FLV viewer gets; subclasses frame them. Codec configuration
 /// precedes the first frame of each session and follows each change, and a gap is an `onGap`
-/// script tag, and the end of a broadcast an `onBroadcastEnd` tag. Frames of codecs that FLV cannot
+/// script tag, and the end of a broadcast an `onCuePoint` tag. Frames of codecs that FLV cannot
 /// carry are omitted.
 class FlvViewerEncoder : public ViewerEncoder {
  public:

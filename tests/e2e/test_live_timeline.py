@@ -237,6 +237,9 @@ def test_flv_viewers_survive_republish_and_end_after_the_last_broadcast(
     received_tags = list(read_tags(io.BytesIO(result.result()[FLV_HEADER_BYTES:])))
     assert len(list_frame_times_ms(received_tags, VIDEO)) > 3 * FRAME_RATE
     assert sum(map(is_end_tag, received_tags)) == 2
+    probe = ["ffprobe", "-v", "error", "-count_frames", "-show_entries", "stream=codec_type"]
+    probe += ["-of", "csv=p=0", save_tags(tmp_path / "received.flv", received_tags)]
+    assert sorted(subprocess.check_output(probe, text=True).split()) == ["audio", "video"]
     assert [player.wait(timeout=30) for player in players] == [0, 0]
 
 
