@@ -32,6 +32,8 @@ struct EdgeConfig {
   /// Streams without a publisher that viewers wait for; see `ViewerQuota`. Each takes about 5 KiB,
   /// and this many take 7% of the core thread.
   size_t max_waiting_stream_count = 30'000;
+  /// Replay responses that the kernel has not accepted yet; see `ReplayQueue`.
+  size_t max_replay_bytes = size_t{256} << 20;
 
   /// For a client to complete its protocol's handshake and send its first request.
   Duration handshake_timeout = 10s;

@@ -10,10 +10,8 @@ namespace zephyr {
 /// The memory that the replay responses of one edge use. Its workers share it.
 class ReplayMemory {
  public:
-  static constexpr size_t limit_bytes = size_t{256} << 20;
-
   /// Grants at most half of the free memory, so that large requests cannot block small ones.
-  bool try_reserve(size_t size_bytes, TimePoint now) {
+  bool try_reserve(size_t size_bytes, size_t limit_bytes, TimePoint now) {
     size_t used_bytes = used_bytes_;
     while (used_bytes == 0 || used_bytes + 2 * size_bytes <= limit_bytes) {
       if (used_bytes_.compare_exchange_weak(used_bytes, used_bytes + size_bytes)) {

@@ -92,7 +92,7 @@ bool ReplayQueue::start_requests(Client& client, TimePoint now) {
     Request& request = *client.waiting_requests.front();
     const size_t size = estimate_size(request);
     if ((client.reserved_bytes > 0 && client.reserved_bytes + size > max_client_reserved_bytes) ||
-        !memory_.try_reserve(size, now)) {
+        !memory_.try_reserve(size, limit_bytes_, now)) {
       break;
     }
     client.waiting_requests.pop_front();

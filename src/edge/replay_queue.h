@@ -23,8 +23,12 @@ class Connection;
 class ReplayQueue {
  public:
   ReplayQueue(boost::asio::io_context& io_context, const Clock& clock, ReplayMemory& memory,
-              EdgeStatistics& statistics)
-      : clock_(clock), memory_(memory), statistics_(statistics), timer_(io_context) {}
+              size_t limit_bytes, EdgeStatistics& statistics)
+      : clock_(clock),
+        memory_(memory),
+        limit_bytes_(limit_bytes),
+        statistics_(statistics),
+        timer_(io_context) {}
 
   /// Queues a request for `segment_count` segments of `stream`; 0 stands for a listing. `start` may
   /// run during this call. The caller destroys the result once it has sent the response, or to
@@ -79,6 +83,7 @@ class ReplayQueue {
 
   const Clock& clock_;
   ReplayMemory& memory_;
+  size_t limit_bytes_;
   EdgeStatistics& statistics_;
   boost::asio::steady_timer timer_;
   bool is_poll_scheduled_ = false;

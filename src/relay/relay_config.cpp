@@ -287,6 +287,8 @@ void read_edge(TomlTable table, EdgeConfig& edge) {
   assign_if_present(edge.max_viewer_count, table.find_integer("max_viewers", 1, max_count));
   assign_if_present(edge.max_waiting_stream_count,
                     table.find_integer("max_waiting_streams", 1, max_count));
+  assign_if_present(edge.max_replay_bytes,
+                    table.find_integer("max_replay_bytes", 1 << 20, INT64_MAX));
   assign_if_present(edge.max_publisher_count, table.find_integer("max_publishers", 1, max_count));
   table.reject_unknown_keys();
 }

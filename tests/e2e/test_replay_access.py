@@ -1,5 +1,6 @@
 """Replays that outlast their token, and clients that request replays without reading them."""
 
+import concurrent.futures
 import contextlib
 import dataclasses
 import pathlib
@@ -28,7 +29,8 @@ def test_started_replay_outlasts_token_but_not_its_broadcast(
     base_url = cluster.get_replay_url("cgk", STREAM)
 
     def create_token(lifetime_s):
-        return cluster.run_command("token", "--replay", STREAM, f"--lifetime-s={lifetime_s}").strip()
+        arguments = ["--replay", STREAM, f"--lifetime-s={lifetime_s}"]
+        return cluster.run_command("token", *arguments).strip()
 
     full_url = f"{base_url}?token={create_token(600)}"
     with ScriptedPublisher(cluster, "sin", STREAM) as publisher:
@@ -126,3 +128,15 @@ def test_clients_that_do_not_read_hold_bounded_memory(
         growth_bytes = read_peak_memory_bytes(node) - initial_bytes
     assert growth_bytes < MAX_GROWTH_BYTES, f"the peak memory grew by {growth_bytes >> 20} MiB"
     assert read_metrics(node["admin_url"])["edge_stalled_replays_total"] > 0
+
+
+def test_readers_at_one_address_take_turns_beyond_memory_limit(start_cluster, wait_until, tmp_path):
+    cluster = start_cluster("small", "--set", f"edge.max_replay_bytes={1 << 20}")
+    with ScriptedPublisher(cluster, "sin", STREAM) as publisher:
+        publisher.send_packets(encode_packets(tmp_path / "source.mp4", 4))
+    url = cluster.get_replay_url("cgk", STREAM)
+    segment_urls = list_segment_urls(url, wait_for_end(wait_until, url, 4))
+    expected_responses = [fetch_url(segment_url) for segment_url in segment_urls]
+    with concurrent.futures.ThreadPoolExecutor(100) as executor:
+        assert list(executor.map(fetch_url, 100 * segment_urls)) == 100 * expected_responses
+    assert read_metrics(cluster.get_node("cgk")["admin_url"])["edge_stalled_replays_total"] == 0

@@ -23,6 +23,7 @@ from scripted_broadcast import (
     remove_packets,
     shift_packets,
 )
+from test_webrtc import OUTBOUND_VIDEO, PeerPage
 
 STREAM = "europe.show"
 HEVC = "libx265 -preset ultrafast -x265-params log-level=none:open-gop=0:pools=1"
@@ -275,6 +276,18 @@ def test_native_publisher_replays_whole(start_cluster, browser, wait_until, tmp_
     subprocess.run(command, input=flv, check=True, timeout=60)
     published = packets, decode_video(source)
     check_replay(cluster, browser, STREAM, Case(30, None), published, tmp_path, wait_until)
+
+
+def test_whip_broadcast_has_sound_in_hls_js(start_cluster, browser, wait_until):
+    cluster = start_cluster("small")
+    node = cluster.get_node("sin")
+    page = PeerPage(browser, node["http_url"] + "/v1/edges", wait_until)
+    session = page.publish_stream("publisher", node["http_url"], cluster.create_token(STREAM))
+    page.wait_for_increase("publisher", OUTBOUND_VIDEO, "framesSent", 60)
+    assert fetch_status(session["location"], "DELETE") == 200
+    url = cluster.get_replay_url("fra", STREAM)
+    wait_until(lambda: "#EXT-X-ENDLIST" in fetch_playlist(url))
+    check_with_hls_js(browser, url, Case(sum_durations(fetch_playlist(url)), None))
 
 
 def test_hls_js_follows_running_broadcast_from_its_start(
