@@ -1,5 +1,7 @@
 #include "protocols/hls_segment_builder.h"
 
+#include <ranges>
+
 #include "protocols/audio_format.h"
 #include "protocols/opus_format.h"
 #include "wire/segment_timeline.h"
@@ -61,8 +63,8 @@ void clamp_decode_times(std::vector<MediaFrame>& frames, const TrackPlan& plan) 
     bound = frame.decode_time + min_frame_interval;
   }
   bound = plan.end_time;
-  for (auto frame = frames.rbegin(); frame != frames.rend(); ++frame) {
-    bound = frame->decode_time = std::min(frame->decode_time, bound - min_frame_interval);
+  for (MediaFrame& frame : std::views::reverse(frames)) {
+    bound = frame.decode_time = std::min(frame.decode_time, bound - min_frame_interval);
   }
 }
 

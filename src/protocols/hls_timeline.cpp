@@ -1,5 +1,7 @@
 #include "protocols/hls_timeline.h"
 
+#include <ranges>
+
 #include "wire/segment_format.h"
 #include "wire/segment_timeline.h"
 
@@ -200,14 +202,14 @@ void assign_durations(std::span<HlsPlaylistEntry> entries) {
       end_time = std::max(end_time, round_time(plan->end_time));
     }
   }
-  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
+  for (HlsPlaylistEntry& entry : std::views::reverse(entries)) {
     Duration start_time = end_time;
     for (const Track track : all_tracks) {
-      if (const auto& plan = entry->plan.tracks[track]) {
+      if (const auto& plan = entry.plan.tracks[track]) {
         start_time = std::min(start_time, round_time(plan->start_time));
       }
     }
-    entry->duration = std::exchange(end_time, start_time) - start_time;
+    entry.duration = std::exchange(end_time, start_time) - start_time;
   }
 }
 

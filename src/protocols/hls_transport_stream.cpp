@@ -1,6 +1,7 @@
 #include "protocols/hls_transport_stream.h"
 
 #include <array>
+#include <ranges>
 
 #include "protocols/libav_codec.h"
 #include "protocols/opus_format.h"
@@ -141,11 +142,11 @@ class TransportStreamMuxer {
 /// earlier. Presentation times do not change.
 void remove_negative_offsets(std::vector<MediaFrame>& frames) {
   Duration bound = Duration::max();
-  for (auto frame = frames.rbegin(); frame != frames.rend(); ++frame) {
-    const Duration presentation_time = frame->decode_time + frame->composition_offset;
-    frame->decode_time = std::min({frame->decode_time, presentation_time, bound});
-    frame->composition_offset = presentation_time - frame->decode_time;
-    bound = frame->decode_time - 1ms;
+  for (MediaFrame& frame : std::views::reverse(frames)) {
+    const Duration presentation_time = frame.decode_time + frame.composition_offset;
+    frame.decode_time = std::min({frame.decode_time, presentation_time, bound});
+    frame.composition_offset = presentation_time - frame.decode_time;
+    bound = frame.decode_time - 1ms;
   }
 }
 

@@ -75,11 +75,11 @@ void Recorder::stop_recording(PublisherId publisher, TimePoint now) {
 }
 
 std::optional<uint64_t> Recorder::find_recording_generation(StreamId stream) const {
-  auto session = open_sessions_.lower_bound({stream, UINT64_MAX});
-  if (session == open_sessions_.begin() || (--session)->stream != stream) {
+  const auto next = open_sessions_.lower_bound({stream, UINT64_MAX});
+  if (next == open_sessions_.begin() || std::prev(next)->stream != stream) {
     return std::nullopt;
   }
-  return session->generation;
+  return std::prev(next)->generation;
 }
 
 void Recorder::schedule_encoding(const Session& session, uint32_t index,

@@ -204,11 +204,11 @@ void SegmentStore::set_media_info(const SegmentId& id, const MediaInfo& info) {
 }
 
 std::optional<uint64_t> SegmentStore::find_pending_generation(StreamId stream) const {
-  auto write = pending_writes_.lower_bound({stream, UINT64_MAX});
-  if (write == pending_writes_.begin() || (--write)->first.stream != stream) {
+  const auto next = pending_writes_.lower_bound({stream, UINT64_MAX});
+  if (next == pending_writes_.begin() || std::prev(next)->first.stream != stream) {
     return std::nullopt;
   }
-  return write->first.generation;
+  return std::prev(next)->first.generation;
 }
 
 bool SegmentStore::is_expired(Duration age, TimePoint now) const {

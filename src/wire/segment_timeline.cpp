@@ -1,5 +1,7 @@
 #include "wire/segment_timeline.h"
 
+#include <ranges>
+
 #include "base/timeline_normalizer.h"
 #include "wire/segment_format.h"
 
@@ -20,18 +22,18 @@ void delay_early_decode_times(std::vector<MediaFrame>& frames) {
   constexpr Duration max_reordering_delay = 1s;
   Duration next_presentation_time = Duration::max();
   Duration next_decode_time = Duration::max();
-  for (auto frame = frames.rbegin(); frame != frames.rend(); ++frame) {
-    if (frame->track != Track::video) {
+  for (MediaFrame& frame : std::views::reverse(frames)) {
+    if (frame.track != Track::video) {
       continue;
     }
-    const Duration presentation_time = frame->decode_time + frame->composition_offset;
+    const Duration presentation_time = frame.decode_time + frame.composition_offset;
     next_presentation_time = std::min(next_presentation_time, presentation_time);
-    if (const Duration delay = next_presentation_time - frame->decode_time;
+    if (const Duration delay = next_presentation_time - frame.decode_time;
         delay > max_reordering_delay && delay <= max_recorded_pause) {
-      frame->decode_time = std::min(next_presentation_time - 100ms, next_decode_time - 1ms);
-      frame->composition_offset = presentation_time - frame->decode_time;
+      frame.decode_time = std::min(next_presentation_time - 100ms, next_decode_time - 1ms);
+      frame.composition_offset = presentation_time - frame.decode_time;
     }
-    next_decode_time = frame->decode_time;
+    next_decode_time = frame.decode_time;
   }
 }
 

@@ -26,6 +26,11 @@ def list_segment_urls(url, playlist):
     return [urllib.parse.urljoin(url, line) for line in lines]
 
 
+def count_stored_segments(playlist):
+    """A segment's URL has a start time for each stored segment that it joins."""
+    return sum(len(times.split(",")) for times in re.findall(r"\?start=([\d,]+)", playlist))
+
+
 def sum_durations(playlist):
     return sum(map(float, re.findall(r"#EXTINF:([\d.]+)", playlist)))
 

@@ -9,6 +9,7 @@ import urllib.request
 import pytest
 from http_tools import count_durable_segments, fetch_url
 from media_tools import FFMPEG, encode_file
+from replay_tools import count_stored_segments
 from site_deployment import SiteDeployment, find_free_backbone_address, format_topology
 from test_webrtc import STREAM, PeerPage
 from webhook_receiver import WebhookReceiver
@@ -142,7 +143,7 @@ def test_stop_records_and_reports_the_open_segment(
     acknowledged_count = len(receiver.list_events("segment.acknowledged"))
     url = create_replay_url(deployment.relays["lon"])
     playlist = wait_until(lambda: (reply := fetch_url(url))[0] == 200 and reply[1])
-    assert playlist.count(b"#EXTINF") == acknowledged_count
+    assert count_stored_segments(playlist.decode()) == acknowledged_count
     assert count_video_frames(url) >= watched_count > 0
 
 
