@@ -43,14 +43,14 @@ class Carrier:
         self, edge: Node, method: str, path: str, sdp: str = "", port_offset: int = HTTP_PORT,
         token: str = "",
     ) -> AsyncIterator[tuple[str, asyncio.StreamReader]]:
-        """Yield the HTTP header and the body. Raise ConnectionError unless the status is 2xx."""
+        """Yield the HTTP header and the body. Raise ConnectionError unless 2xx or 302."""
         fields = f"Content-Type: application/sdp\r\nContent-Length: {len(sdp)}\r\n" if sdp else ""
         fields += f"Authorization: Bearer {token}\r\n" if token else ""
         async with self.open_connection(edge, port_offset) as (reader, writer):
             # An HTTP/1.0 response has no chunked coding.
             writer.write(f"{method} {path} HTTP/1.0\r\n{fields}\r\n{sdp}".encode())
             header = (await reader.readuntil(b"\r\n\r\n")).decode()
-            if not header.split()[1].startswith("2"):
+            if not header.split()[1].startswith(("2", "302")):
                 raise ConnectionError(header.splitlines()[0])
             yield header, reader
 

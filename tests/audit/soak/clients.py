@@ -67,7 +67,10 @@ async def replay_hls(stream: StreamContext) -> None:
     edge, carrier = EdgeSelector(stream).choose_edge(), stream.choose_carrier("http")
     token = stream.deployment.create_token(stream.name, "replay").decode()
     path = f"/replay/{stream.name}/index.m3u8?token={token}"
-    _, playlist = await carrier.send_request(edge, "GET", path)
+    header, playlist = await carrier.send_request(edge, "GET", path)
+    # The playlist of a running broadcast redirects to a URL with a grant.
+    if location := header.partition("\r\nLocation: ")[2].partition("\r\n")[0]:
+        _, playlist = await carrier.send_request(edge, "GET", f"/replay/{stream.name}/{location}")
     for line in playlist.decode().split():
         if not line.startswith("#"):
             await carrier.send_request(edge, "GET", f"/replay/{stream.name}/{line}")
