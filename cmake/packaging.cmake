@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME relay)
-install(TARGETS zephyr)
+install(TARGETS zephyr zephyr-testbed)
 install(FILES packaging/zephyr.service DESTINATION lib/systemd/system)
 install(FILES packaging/60-zephyr.conf DESTINATION lib/sysctl.d)
 install(FILES packaging/modules.conf DESTINATION lib/modules-load.d RENAME zephyr.conf)

@@ -1,12 +1,23 @@
 find_package(CLI11 REQUIRED)
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(zephyr ${sources})
-target_compile_definitions(zephyr PRIVATE ZEPHYR_VERSION="${PROJECT_VERSION}")
-target_link_libraries(zephyr PRIVATE zephyr_relay zephyr_testbed zephyr_simulator zephyr_client
-                                     CLI11::CLI11)
+add_library(zephyr_command_line OBJECT allocator.cpp command_line.cpp)
+target_compile_definitions(zephyr_command_line PRIVATE ZEPHYR_VERSION="${PROJECT_VERSION}")
+target_link_libraries(zephyr_command_line PUBLIC zephyr_base CLI11::CLI11)
 # Sanitizers bring their own allocator. journal/transit-cost.md has the gain over glibc's.
 if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
   find_package(mimalloc REQUIRED)
-  target_link_libraries(zephyr PRIVATE mimalloc)
+  target_link_libraries(zephyr_command_line PUBLIC mimalloc)
 endif()
-set_target_properties(zephyr PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "/(allocator|command_line)\\.cpp$")
+add_executable(zephyr ${sources})
+target_link_libraries(zephyr PRIVATE zephyr_command_line zephyr_relay zephyr_client)
+
+# `zephyr` executes this program for the commands in testbed_commands/.
+file(GLOB testbed_sources CONFIGURE_DEPENDS testbed_commands/*.cpp)
+add_executable(zephyr-testbed ${testbed_sources})
+target_link_libraries(zephyr-testbed PRIVATE zephyr_command_line zephyr_testbed zephyr_simulator)
+add_dependencies(zephyr zephyr-testbed)
+
+set_target_properties(zephyr zephyr-testbed PROPERTIES RUNTIME_OUTPUT_DIRECTORY
+                                                       ${PROJECT_BINARY_DIR})

@@ -1,34 +1,35 @@
-#include <fmt/core.h>
-#include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
-#include <spdlog/spdlog.h>
+#include <unistd.h>
 
-#include <csignal>
+#include <cstring>
 
+#include "base/error.h"
+#include "base/executable_paths.h"
 #include "cli/command_registry.h"
+#include "cli/testbed_commands/descriptions.h"
+
+namespace zephyr {
+namespace {
+
+/// Replaces the program of this process, which keeps its id, descriptors and `arguments`.
+void execute_testbed(char** arguments) {
+  const std::string path = get_testbed_executable();
+  execv(path.c_str(), arguments);
+  throw_error("cannot execute {}, which contains this command: {}", path, std::strerror(errno));
+}
+
+void register_testbed_commands(char** arguments) {
+  for (const auto& [name, description] : testbed_command_descriptions) {
+    get_command_registry().emplace(name, [=](CLI::App& command) {
+      command.description(description);
+      command.preparse_callback([=](size_t /*argument_count*/) { execute_testbed(arguments); });
+    });
+  }
+}
+
+}  // namespace
+}  // namespace zephyr
 
 int main(int argc, char** argv) {
-  std::signal(SIGPIPE, SIG_IGN);
-  spdlog::set_default_logger(spdlog::stderr_color_mt("zephyr"));
-  spdlog::cfg::load_env_levels();
-
-  CLI::App app{"Zephyr: a live-video backbone", "zephyr"};
-  app.set_version_flag("--version", ZEPHYR_VERSION);
-  app.require_subcommand(0, 1);
-  for (const auto& [name, define_command] : zephyr::get_command_registry()) {
-    define_command(*app.add_subcommand(name));
-  }
-  try {
-    app.parse(argc, argv);
-    if (app.get_subcommands().empty()) {
-      fmt::print(stderr, "{}", app.help());
-      return 1;
-    }
-  } catch (const CLI::Error& error) {
-    return app.exit(error);
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "zephyr: {}\n", error.what());
-    return 1;
-  }
-  return 0;
+  zephyr::register_testbed_commands(argv);
+  return zephyr::run_command_line(argc, argv);
 }

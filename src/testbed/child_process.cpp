@@ -116,9 +116,4 @@ std::string ChildProcess::describe_exit() const {
   return text;
 }
 
-std::string get_own_executable() {
-  static const std::string path = std::filesystem::read_symlink("/proc/self/exe");
-  return path;
-}
-
 }  // namespace zephyr

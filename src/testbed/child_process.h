@@ -46,7 +46,4 @@ class ChildProcess {
   ProcessUsage usage_;
 };
 
-/// The path of the running `zephyr` binary.
-std::string get_own_executable();
-
 }  // namespace zephyr

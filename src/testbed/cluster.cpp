@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "base/core_count.h"
+#include "base/executable_paths.h"
 #include "base/file_io.h"
 #include "base/http/http_request.h"
 #include "base/secret_file.h"
@@ -28,8 +29,9 @@ Cluster::Cluster(const Scenario& scenario, ClusterOptions options)
     : scenario_(scenario),
       layout_(options.hosts.entries.empty() ? ports_.reserve_layout(scenario)
                                             : make_multi_host_layout(scenario, options.hosts)),
-      options_(std::move(options)),
-      topology_(layout_.make_topology(scenario)) {
+      options_(std::move(options)) {
+  layout_.uses_tls = !options_.certificate_file.empty();
+  topology_ = layout_.make_topology(scenario);
   std::filesystem::create_directories(options_.state_directory);
   std::filesystem::remove(options_.state_directory / description_file_name);
   const std::filesystem::path secret_path = options_.state_directory / cluster_secret_file_name;
@@ -45,7 +47,7 @@ Cluster::Cluster(const Scenario& scenario, ClusterOptions options)
   }
   for (auto& [id, node] : nodes_) {
     write_node_config(id, node);
-    start_node(node, options_.initial_executable.empty() ? get_own_executable()
+    start_node(node, options_.initial_executable.empty() ? get_relay_executable()
                                                          : options_.initial_executable.string());
   }
 }
@@ -106,8 +108,7 @@ void Cluster::write_node_config(NodeId id, const Node& node) const {
       static_cast<int64_t>(mix_bits(random) % (2 * max_clock_drift_ppm + 1)) - max_clock_drift_ppm;
   const auto worker_count = static_cast<int64_t>(std::clamp<size_t>(
       (count_usable_cores() + nodes_.size() / 2) / nodes_.size(), 1, max_default_edge_workers));
-  std::ostringstream text;
-  text << toml::table{
+  toml::table config{
       {"node",
        toml::table{{"name", topology_.format_node(id)},
                    {"topology_file", "../" + get_topology_file_name(scenario_.get_site(id.site))},
@@ -123,6 +124,15 @@ void Cluster::write_node_config(NodeId id, const Node& node) const {
       {"clock", toml::table{{"offset_ms", offset_ms},
                             {"drift_ppm", drift_ppm},
                             {"wall_offset_file", wall_offset_file_name}}}};
+  if (layout_.uses_tls) {
+    config.insert_or_assign(
+        "native",
+        toml::table{{"listen", ""}, {"tls_listen", address.get_listen_address(PortRole::native)}});
+    config.insert("tls",
+                  toml::table{{"certificate_file", absolute(options_.certificate_file).string()}});
+  }
+  std::ostringstream text;
+  text << config;
   write_file_atomically(node.directory / config_file_name, text.str() + "\n");
   write_file_atomically(node.directory / wall_offset_file_name, "0\n");
 }
@@ -132,7 +142,7 @@ void Cluster::start_node(Node& node, const std::string& executable) {
                                      "--config",   node.directory / config_file_name,
                                      "--data-dir", node.disk.get_data_directory()};
   // Not in the configuration file, which an earlier version must be able to read.
-  if (executable == get_own_executable()) {
+  if (executable == get_relay_executable()) {
     arguments.insert(arguments.end(), {"--set", "auth.anonymous_replay=true"});
   }
   for (const std::string& setting : options_.relay_settings) {

@@ -19,6 +19,8 @@ struct ClusterOptions {
   HostOptions hosts;
   /// If set, the cluster secret is copied from it; otherwise a missing one is generated.
   std::filesystem::path secret_file;
+  /// If set, the native ports accept only TLS, with the PEM certificate and key in this file.
+  std::filesystem::path certificate_file;
   /// `KEY=VALUE`, passed to every relay.
   std::vector<std::string> relay_settings;
   /// If set, each node runs this executable until its first restart.

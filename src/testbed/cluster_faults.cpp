@@ -2,10 +2,12 @@
 
 #include <csignal>
 
+#include "base/executable_paths.h"
 #include "base/file_io.h"
 #include "testbed/cluster.h"
 
 // This file kills, pauses and restarts a cluster's nodes; cluster.cpp configures and starts them.
+
 namespace zephyr {
 
 void Cluster::apply_event(const ScenarioEvent& event) {
@@ -53,7 +55,7 @@ void Cluster::apply_node_event(const ScenarioEvent& event, NodeId id, Node& node
 void Cluster::restart_node(NodeId id, Node& node, DiskState disk) {
   spdlog::info("restarting {} with {}", topology_.format_node(id),
                node.disk.replace_data(disk, node.death_time));
-  start_node(node, get_own_executable());
+  start_node(node, get_relay_executable());
 }
 
 void Cluster::update_nodes() {

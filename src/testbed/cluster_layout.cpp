@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include "client/transport.h"
+
 namespace zephyr {
 namespace {
 
@@ -91,6 +93,11 @@ std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
   return hosts;
 }
 
+std::string ClusterLayout::get_native_address(NodeId node) const {
+  return std::string(uses_tls ? tls_address_prefix : "") +
+         nodes.at(node).get_address(PortRole::native);
+}
+
 SiteSet ClusterLayout::get_local_sites() const {
   SiteSet sites;
   for (const NodeId node : local_nodes) {
@@ -103,7 +110,7 @@ Topology ClusterLayout::make_topology(const Scenario& scenario) const {
   Topology topology = scenario.make_topology();
   for (const auto& [node, address] : nodes) {
     topology.sites[std::to_underlying(node.site)].nodes[node.index] = {
-        address.get_address(PortRole::backbone), address.get_address(PortRole::native),
+        address.get_address(PortRole::backbone), get_native_address(node),
         "rtmp://" + address.get_address(PortRole::rtmp),
         "http://" + address.get_address(PortRole::http)};
   }

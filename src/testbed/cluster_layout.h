@@ -55,6 +55,11 @@ struct HostOptions {
 struct ClusterLayout {
   std::map<NodeId, NodeAddress> nodes;
   std::set<NodeId> local_nodes;
+  /// Whether the native ports accept TLS instead of plain TCP.
+  bool uses_tls = false;
+
+  /// `[tls://]host:port`.
+  [[nodiscard]] std::string get_native_address(NodeId node) const;
 
   /// The sites with a node in `local_nodes`.
   [[nodiscard]] SiteSet get_local_sites() const;

@@ -9,6 +9,7 @@
 #include <ostream>
 
 #include "base/core_count.h"
+#include "base/executable_paths.h"
 
 namespace zephyr {
 
@@ -21,7 +22,7 @@ EmulatorProcess::EmulatorProcess(const Scenario& scenario, const std::vector<Emu
   boost::asio::local::stream_protocol::socket child_socket(context_);
   boost::asio::local::connect_pair(socket_, child_socket);
   process_ = std::make_unique<ChildProcess>(
-      std::vector<std::string>{get_own_executable(), "emulate", "--piped"}, log_path,
+      std::vector<std::string>{get_testbed_executable(), "emulate", "--piped"}, log_path,
       child_socket.native_handle());
   child_socket.close();
 

@@ -166,11 +166,15 @@ RunRecord run_workload(const Scenario& scenario, Cluster& cluster, const RunOpti
   cluster.write_description();
   fmt::print(stderr, "running {} s of workload on {} local relays\n", to_seconds(scenario.duration),
              cluster.get_layout().local_nodes.size());
-  RunRecord record = ScenarioRunner(scenario, cluster,
-                                    {.token_key = read_token_key(options.cluster.state_directory),
-                                     .start_time = start_time,
-                                     .thread_count = options.load_thread_count})
-                         .run_to_completion();
+  LoadOptions load_options{.token_key = read_token_key(options.cluster.state_directory),
+                           .start_time = start_time,
+                           .thread_count = options.load_thread_count,
+                           .uses_connection_per_client = options.uses_connection_per_client};
+  if (cluster.get_layout().uses_tls) {
+    load_options.tls_context =
+        get_value_or_throw(load_tls_client_context(options.cluster.certificate_file));
+  }
+  RunRecord record = ScenarioRunner(scenario, cluster, std::move(load_options)).run_to_completion();
   record.measurements.relay_settings = options.cluster.relay_settings;
   return record;
 }

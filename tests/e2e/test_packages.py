@@ -41,6 +41,11 @@ def test_example_built_on_the_package_watches_the_packaged_relay(
     assert re.match(r"frame \d+: [1-9]\d* bytes", viewer.stdout.readline())
 
 
+def test_packaged_program_runs_testbed_commands(installed_prefix):
+    output = subprocess.check_output([installed_prefix / "bin/zephyr", "simulate"], text=True)
+    assert output.startswith("1 of 1 seeds passed")
+
+
 def test_service_runs_unprivileged(installed_prefix):
     unit = (installed_prefix / "lib/systemd/system/zephyr.service").read_text().splitlines()
     assert {"User=zephyr", "NoNewPrivileges=yes"} <= set(unit)

@@ -12,10 +12,10 @@ LoadContext::LoadContext(const Scenario& run_scenario, const ClusterLayout& layo
                          LoadOptions load_options)
     : scenario(run_scenario), options(std::move(load_options)), workload(run_scenario) {
   for (const auto& [node, address] : layout.nodes) {
-    nodes_.emplace(address.get_address(PortRole::native), node);
+    nodes_.emplace(layout.get_native_address(node), node);
     std::vector<std::string> addresses;
     for (const NodeId edge : workload.rank_edges(node)) {
-      addresses.push_back(layout.nodes.at(edge).get_address(PortRole::native));
+      addresses.push_back(layout.get_native_address(edge));
     }
     edge_lists_.emplace(node, make_edge_list(std::move(addresses)));
   }

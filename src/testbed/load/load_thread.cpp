@@ -11,8 +11,11 @@ constexpr Duration task_interval = 2ms;
 }  // namespace
 
 Client& LoadThread::add_connection_pool(size_t max_channels_per_connection) {
-  const ClientConfig config{.max_channels_per_connection = max_channels_per_connection};
-  return connection_pools_.emplace_back(std::make_unique<TcpClient>(io_context_, config))
+  const ClientConfig config{
+      .max_channels_per_connection =
+          context_.options.uses_connection_per_client ? 1 : max_channels_per_connection};
+  return connection_pools_
+      .emplace_back(std::make_unique<TcpClient>(io_context_, config, context_.options.tls_context))
       ->get_client();
 }
 

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cli/command_registry.h"
+#include "cli/testbed_commands/descriptions.h"
 #include "testbed/emulator_process.h"
 #include "testbed/scenario_keys.h"
 #include "testbed/shutdown_signal.h"
@@ -36,7 +37,7 @@ void emulate_flow(const EmulateOptions& options) {
 }
 
 void define_emulate_command(CLI::App& command) {
-  command.description("Pass one UDP flow through an emulated link; print its counters at exit");
+  command.description(testbed_command_descriptions.at("emulate"));
   const auto options = std::make_shared<EmulateOptions>();
   command.add_option("--listen", options->listen_address, "HOST:PORT that the client sends to")
       ->capture_default_str();

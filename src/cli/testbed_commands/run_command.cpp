@@ -2,8 +2,9 @@
 
 #include "base/descriptor_limit.h"
 #include "base/digest.h"
-#include "cli/cluster_options.h"
 #include "cli/command_registry.h"
+#include "cli/testbed_commands/cluster_options.h"
+#include "cli/testbed_commands/descriptions.h"
 #include "testbed/report.h"
 #include "testbed/scenario_runner.h"
 #include "testbed/shutdown_signal.h"
@@ -64,7 +65,7 @@ void execute_run_command(const RunCommandOptions& options) {
 }
 
 void define_run_command(CLI::App& command) {
-  command.description("Run a scenario's workload and events, and check every promise");
+  command.description(testbed_command_descriptions.at("run"));
   const auto options = std::make_shared<RunCommandOptions>();
   command.add_option("scenario", options->scenario_path, "Scenario file")->required();
   CLI::Option* report =
@@ -77,6 +78,12 @@ void define_run_command(CLI::App& command) {
       "Keep the relays' logs, metrics and data here; default: a temporary directory");
   command.add_option("--load-threads", options->run.load_thread_count,
                      "Threads of the load generator; default: derived from the workload");
+  command.add_flag("--connection-per-client", options->run.uses_connection_per_client,
+                   "Give each viewer and publisher its own connection; default: 64 share one");
+  command
+      .add_option("--tls-certificate", options->run.cluster.certificate_file,
+                  "Connect the clients over TLS, with this self-signed PEM certificate and key")
+      ->check(CLI::ExistingFile);
   CLI::Option* hosts = add_cluster_options(command, options->run.cluster);
   CLI::Option* start_time = command.add_option("--start-time", options->run.start_time_s,
                                                "Unix time at which the workload starts");

@@ -6,6 +6,7 @@
 
 #include "base/core_count.h"
 #include "cli/command_registry.h"
+#include "cli/testbed_commands/descriptions.h"
 #include "simulator/fault_campaign.h"
 
 namespace zephyr {
@@ -56,7 +57,7 @@ void run_seeds(const SimulateOptions& options) {
 }
 
 void define_simulate_command(CLI::App& command) {
-  command.description("Check the promises under random faults in the deterministic simulator");
+  command.description(testbed_command_descriptions.at("simulate"));
   const auto options = std::make_shared<SimulateOptions>();
   command.add_option("--seed", options->first_seed, "First seed")->capture_default_str();
   command

@@ -2,8 +2,9 @@
 
 #include "base/descriptor_limit.h"
 #include "base/fault_socket.h"
-#include "cli/cluster_options.h"
 #include "cli/command_registry.h"
+#include "cli/testbed_commands/cluster_options.h"
+#include "cli/testbed_commands/descriptions.h"
 #include "testbed/cluster.h"
 #include "testbed/demo_streams.h"
 #include "testbed/shutdown_signal.h"
@@ -80,7 +81,7 @@ void run_cluster(UpOptions options) {
 }
 
 void define_up_command(CLI::App& command) {
-  command.description("Start a scenario's relays and link emulator on this machine");
+  command.description(testbed_command_descriptions.at("up"));
   const auto options = std::make_shared<UpOptions>();
   command.add_option("scenario", options->scenario_path, "Scenario file")->required();
   command

@@ -1,4 +1,5 @@
 #include "cli/command_registry.h"
+#include "cli/testbed_commands/descriptions.h"
 #include "testbed/load/workload.h"
 #include "testbed/report.h"
 
@@ -35,7 +36,7 @@ void check_histories(const CheckOptions& options) {
 }
 
 void define_check_command(CLI::App& command) {
-  command.description("Merge the history files of one run and check every promise");
+  command.description(testbed_command_descriptions.at("check"));
   const auto options = std::make_shared<CheckOptions>();
   command.add_option("histories", options->history_paths, "One file for each machine")->required();
   command.add_option("--report", options->report_path, "JSON report to write");
