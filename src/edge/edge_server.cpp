@@ -5,10 +5,14 @@
 
 #include "base/prefetch.h"
 #include "edge/listener.h"
+#include "edge/pipe_signal.h"
 #include "edge/worker.h"
 
 namespace zephyr {
 namespace {
+
+/// After this time in one pass over the inline workers, the core thread returns to the backbone.
+constexpr Duration max_inline_pass_time = 2ms;
 
 size_t sum_statistic(const std::vector<std::unique_ptr<Worker>>& workers,
                      Statistic EdgeStatistics::* member) {
@@ -23,7 +27,7 @@ size_t sum_statistic(const std::vector<std::unique_ptr<Worker>>& workers,
 
 EdgeServer::EdgeServer(EdgeConfig config, const Clock& clock,
                        const std::function<void()>& notify_core)
-    : config_(std::move(config)), buffered_events_(config_.worker_count) {
+    : config_(std::move(config)), clock_(clock), buffered_events_(config_.worker_count) {
   assert(config_.worker_count > 0);
   for (size_t index = 0; index < config_.worker_count; ++index) {
     workers_.push_back(std::make_unique<Worker>(static_cast<WorkerIndex>(index), config_,
@@ -70,6 +74,48 @@ void EdgeServer::start_drain() {
   }
 }
 
+void EdgeServer::set_inline(bool is_inline) {
+  if (std::exchange(is_inline_, is_inline) == is_inline) {
+    return;
+  }
+  block_pipe_signal();
+  for (const auto& worker : workers_) {
+    worker->set_inline(is_inline);
+  }
+}
+
+void EdgeServer::read_inline_input() {
+  if (!is_inline_) {
+    return;
+  }
+  ++inline_iteration_count_;
+  const TimePoint end_time = clock_.get_time() + max_inline_pass_time;
+  for (size_t count = 0; count < workers_.size() && clock_.get_time() < end_time; ++count) {
+    if (Worker& worker = *workers_[next_reader_++ % workers_.size()];
+        worker.handover_.is_suspended()) {
+      worker.read_input();
+    }
+  }
+}
+
+bool EdgeServer::write_inline_output() {
+  if (!is_inline_) {
+    return true;
+  }
+  const TimePoint end_time = clock_.get_time() + max_inline_pass_time;
+  bool is_complete = true;
+  for (size_t count = 0; count < workers_.size(); ++count) {
+    if (clock_.get_time() >= end_time) {
+      return false;
+    }
+    if (Worker& worker = *workers_[next_writer_++ % workers_.size()];
+        worker.handover_.is_suspended()) {
+      is_complete &= worker.write_output();
+    }
+  }
+  return is_complete;
+}
+
 void EdgeServer::set_core_saturated(bool is_saturated) {
   for (const auto& worker : workers_) {
     worker->is_core_saturated_ = is_saturated;
@@ -80,6 +126,7 @@ void EdgeServer::consume_commands(
     const std::function<void(WorkerIndex, std::span<EdgeCommand>)>& handle_commands) {
   for (const auto& worker : workers_) {
     worker->commands_.pop_all(command_batch_);
+    message_count_ += command_batch_.size();
     visit_prefetch_groups(std::span(command_batch_), [&](std::span<EdgeCommand> commands) {
       handle_commands(worker->index_, commands);
     });
@@ -96,6 +143,7 @@ TimePoint EdgeServer::get_input_time() const {
 }
 
 void EdgeServer::post_event(WorkerIndex worker, CoreEvent event) {
+  ++message_count_;
   buffered_events_[worker].push_back(std::move(event));
 }
 
@@ -135,6 +183,9 @@ void EdgeServer::collect_metrics(MetricsSink& sink) const {
     statistics.push_back(&worker->get_statistics());
   }
   collect_edge_metrics(statistics, sink);
+  sink.add_counter("edge_inline_iterations_total",
+                   "Iterations in which the control thread ran the workers.",
+                   inline_iteration_count_);
   for (const auto& service : services_) {
     service->collect_metrics(sink);
   }

@@ -61,6 +61,15 @@ class EdgeServer {
   /// While set, new viewers and publishers are refused.
   void set_core_saturated(bool is_saturated);
 
+  /// While `is_inline` is set, each worker suspends its thread after its current iteration, and the
+  /// core thread runs it by calling the next two functions in every iteration.
+  void set_inline(bool is_inline);
+  /// Call it before `consume_commands`.
+  void read_inline_input();
+  /// Call it after `flush_events`. Returns false if work is left, for which the caller must not
+  /// wait.
+  bool write_inline_output();
+
   /// Passes every queued command to `handle_commands`, in order for each worker, in groups of at
   /// most `prefetch_group_size`.
   void consume_commands(
@@ -77,6 +86,8 @@ class EdgeServer {
   void flush_events();
 
   [[nodiscard]] size_t get_worker_count() const { return workers_.size(); }
+  /// The commands and events since the start, nearly all of them frames.
+  [[nodiscard]] uint64_t get_message_count() const { return message_count_; }
   [[nodiscard]] size_t get_connection_count() const;
   [[nodiscard]] size_t get_viewer_count() const;
   [[nodiscard]] size_t get_publisher_count() const;
@@ -91,6 +102,7 @@ class EdgeServer {
   void dispatch_connection(bool uses_tls, int descriptor, const HandlerFactory& create_handler);
 
   EdgeConfig config_;
+  const Clock& clock_;
   SharedEdgeState shared_state_;
   std::atomic<TlsContext> tls_context_{config_.tls_context};
   std::vector<std::unique_ptr<Worker>> workers_;
@@ -98,6 +110,12 @@ class EdgeServer {
   std::vector<std::unique_ptr<EdgeService>> services_;
   std::vector<std::vector<CoreEvent>> buffered_events_;
   std::vector<EdgeCommand> command_batch_;
+  uint64_t message_count_ = 0;
+  bool is_inline_ = false;
+  uint64_t inline_iteration_count_ = 0;
+  /// A pass over the inline workers starts where the previous one ended.
+  size_t next_reader_ = 0;
+  size_t next_writer_ = 0;
   /// Used by the first worker's thread only, which runs the listeners.
   size_t next_worker_ = 0;
 };

@@ -4,11 +4,11 @@
 #include <unistd.h>
 
 #include <boost/asio/post.hpp>
-#include <csignal>
 
 #include "base/arithmetic.h"
 #include "base/prefetch.h"
 #include "base/thread_cpu_time.h"
+#include "edge/pipe_signal.h"
 #include "edge/tls_addresses.h"
 
 namespace zephyr {
@@ -66,6 +66,7 @@ void Worker::stop_thread() {
     return;
   }
   io_context_.stop();
+  handover_.resume_thread();
   thread_.join();
   // Pending handlers own the connections, which must be destroyed before this object's members.
   io_context_.restart();
@@ -100,7 +101,7 @@ void Worker::post_events(std::vector<CoreEvent>& events) {
     statistics_.dropped_events.add(static_cast<int64_t>(std::erase_if(
         events, [](const CoreEvent& event) { return holds_alternative<FrameDelivered>(event); })));
   }
-  if (events_.push_all(events)) {
+  if (events_.push_all(events) && !handover_.is_suspended()) {
     boost::asio::post(io_context_, [] {});
   }
 }
@@ -112,30 +113,50 @@ void Worker::post_drain() {
   });
 }
 
-void Worker::run_event_loop() {
-  // `splice` has no flag that suppresses this signal.
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGPIPE);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+void Worker::set_inline(bool is_inline) {
+  if (is_inline) {
+    handover_.request_suspension();
+    boost::asio::post(io_context_, [] {});
+  } else {
+    handover_.resume_thread();
+  }
+}
 
+void Worker::run_event_loop() {
+  block_pipe_signal();
+  thread_handle_ = pthread_self();
   sample_time_ = next_eviction_time_ = get_time();
   run_maintenance();
   while (!io_context_.stopped()) {
-    const TimePoint start_time = record_activity();
-    run_handlers(start_time + max_handler_time_per_iteration);
-    read_sockets();
-    send_buffered_commands();
-    if (!is_core_backlogged() &&
-        input_time_.load(std::memory_order_relaxed) < start_time - input_time_resolution) {
-      input_time_.store(start_time, std::memory_order_release);
+    const TimePoint start_time = read_input();
+    write_output();
+    if (!handover_.suspend_if_requested()) {
+      wait_for_work(start_time);
     }
-    process_events();
-    flush_due_targets();
-    send_buffered_commands();
-    busy_time_ += get_time() - start_time;
-    wait_for_work(start_time);
   }
+}
+
+TimePoint Worker::read_input() {
+  const TimePoint start_time = record_activity();
+  run_handlers(start_time + max_handler_time_per_iteration);
+  read_sockets();
+  send_buffered_commands();
+  if (!is_core_backlogged() &&
+      input_time_.load(std::memory_order_relaxed) < start_time - input_time_resolution) {
+    input_time_.store(start_time, std::memory_order_release);
+  }
+  busy_time_ += get_time() - start_time;
+  return start_time;
+}
+
+bool Worker::write_output() {
+  const TimePoint start_time = get_time();
+  process_events();
+  flush_due_targets();
+  send_buffered_commands();
+  const TimePoint now = get_time();
+  busy_time_ += now - start_time;
+  return !has_unread_input_ && scheduler_.get_next_wakeup() > now;
 }
 
 void Worker::run_handlers(TimePoint end_time) {
@@ -420,7 +441,7 @@ void Worker::run_maintenance() {
 }
 
 void Worker::sample_utilization(TimePoint now) {
-  const Duration cpu_time = read_thread_cpu_time(pthread_self());
+  const Duration cpu_time = read_thread_cpu_time(thread_handle_);
   const double elapsed_s = to_seconds(std::max(now - sample_time_, maintenance_interval));
   // A worker that competes for its core is at its limit with less CPU time. The CPU time also
   // covers the handler that ends a wait.

@@ -17,6 +17,7 @@
 #include "edge/publication.h"
 #include "edge/replay_queue.h"
 #include "edge/shared_edge_state.h"
+#include "edge/thread_handover.h"
 #include "edge/viewer_authorizer.h"
 #include "edge/viewer_quota.h"
 #include "edge/watch_pacer.h"
@@ -87,6 +88,14 @@ class Worker {
                        TlsContext tls_context);
   void post_events(std::vector<CoreEvent>& events);
   void post_drain();
+  /// See `EdgeServer::set_inline`.
+  void set_inline(bool is_inline);
+
+  // The two halves of an iteration. The core thread calls them while `handover_` is suspended.
+  /// Returns its start time.
+  TimePoint read_input();
+  /// Returns false if either half has left work undone.
+  bool write_output();
 
   void run_event_loop();
   void run_handlers(TimePoint end_time);
@@ -168,6 +177,8 @@ class Worker {
 
   /// Read by the core thread; see `EdgeServer::get_input_time`.
   alignas(64) std::atomic<TimePoint> input_time_ = TimePoint::min();
+  ThreadHandover handover_;
+  pthread_t thread_handle_{};
   std::thread thread_;
 };
 

@@ -117,6 +117,8 @@ void Relay::run_iteration() {
   ShardLoop& loop = shards_.get_control_loop();
   loop.start_iteration();
   tasks_.run_tasks(clock_);
+  select_worker_threads();
+  edge_.read_inline_input();
   const TimePoint input_time = edge_.get_input_time();
   edge_.consume_commands([this](WorkerIndex worker, std::span<EdgeCommand> commands) {
     core_.handle_commands(worker, commands, clock_.get_time());
@@ -126,8 +128,26 @@ void Relay::run_iteration() {
     core_.set_input_delayed(input_time < now - EdgeServer::max_input_delay);
     advance_control(now);
   });
+  const bool is_edge_done = edge_.write_inline_output();
   shards_.supervise_threads(clock_.get_time());
-  loop.wait_for_work(std::min(core_.get_next_wakeup(), next_status_time_));
+  if (inline_controller_.is_inline()) {
+    loop.wait_for_tick(is_edge_done ? config_.inline_interval : Duration::zero());
+  } else {
+    loop.wait_for_work(std::min(core_.get_next_wakeup(), next_status_time_));
+  }
+}
+
+void Relay::select_worker_threads() {
+  // A fixed write delay is the operator's choice of latency.
+  if (config_.inline_interval == 0us || config_.edge.write_delay) {
+    return;
+  }
+  inline_controller_.record_usage({.control_busy_time = shards_.get_control_loop().get_busy_time(),
+                                   .message_count = edge_.get_message_count(),
+                                   .worker_utilization = worker_utilization_,
+                                   .has_shard_threads = shards_.has_shard_threads()},
+                                  clock_.get_time());
+  edge_.set_inline(inline_controller_.is_inline());
 }
 
 void Relay::advance_control(TimePoint now) {
@@ -156,6 +176,7 @@ void Relay::update_status(TimePoint now) {
   heap_reserve_.update_reserve(
       core_.get_backbone().get_router().get_routes().get_max_link_load_bps());
   const bool is_draining = stop_sequence_.get_phase() != StopPhase::running;
+  worker_utilization_ = edge_.get_utilization() * static_cast<double>(edge_.get_worker_count());
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
   edge_.set_core_saturated(core_.is_saturated());
   core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent);

@@ -9,6 +9,7 @@
 #include "relay/core_task_queue.h"
 #include "relay/edge_selection.h"
 #include "relay/heap_reserve.h"
+#include "relay/inline_controller.h"
 #include "relay/link_logger.h"
 #include "relay/peer_resolver.h"
 #include "relay/relay_config.h"
@@ -42,6 +43,7 @@ class Relay final : CoreEventSink {
  private:
   Result<void> apply_config(const RelayConfig& config, TimePoint now);
   void run_iteration();
+  void select_worker_threads();
   void advance_control(TimePoint now);
   void update_status(TimePoint now);
   void advance_stop_sequence(TimePoint now);
@@ -80,6 +82,9 @@ class Relay final : CoreEventSink {
 
   std::future<void> site_id_write_;
   std::optional<SiteIds> adopted_site_ids_;
+  InlineController inline_controller_;
+  /// See `InlineController::Usage`; renewed with the status.
+  double worker_utilization_ = 0;
   TimePoint next_status_time_;
   TimePoint next_candidates_time_ = TimePoint::min();
   std::pair<uint64_t, bool> candidates_version_;

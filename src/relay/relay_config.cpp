@@ -277,12 +277,16 @@ void read_record(TomlTable table, RelayConfig& config) {
   table.reject_unknown_keys();
 }
 
-void read_edge(TomlTable table, EdgeConfig& edge) {
+void read_edge(TomlTable table, RelayConfig& config) {
+  EdgeConfig& edge = config.edge;
   constexpr int64_t max_count = 100'000'000;
   // One core is left to the core thread.
   edge.worker_count = std::max(count_usable_cores(), 2U) - 1;
   assign_if_present(edge.worker_count, table.find_integer("workers", 1, 1024));
   edge.write_delay = table.find_number("write_delay_ms", 0, 400).transform(from_milliseconds);
+  // A link's pacer releases at most 10 ms of its capacity in one iteration.
+  assign_if_present(config.inline_interval,
+                    table.find_number("inline_interval_ms", 0, 8).transform(from_milliseconds));
   assign_if_present(edge.max_connection_count, table.find_integer("max_connections", 1, max_count));
   assign_if_present(edge.max_viewer_count, table.find_integer("max_viewers", 1, max_count));
   assign_if_present(edge.max_waiting_stream_count,
@@ -386,7 +390,7 @@ RelayConfig load_relay_config(const RelayArguments& arguments) {
   read_webrtc(root.get_table("webrtc"), config.listeners);
   read_session(root.get_table("session"), config.core.session);
   read_record(root.get_table("record"), config);
-  read_edge(root.get_table("edge"), config.edge);
+  read_edge(root.get_table("edge"), config);
   read_clock(root.get_table("clock"), config.core.session, config.clock);
   root.reject_unknown_keys();
   return config;

@@ -83,8 +83,8 @@ void ShardLoop::run_shards(ControlStep run_control) {
   }
 }
 
-void ShardLoop::wait_for_work(TimePoint deadline) {
-  TimePoint now = clock_.get_time();
+TimePoint ShardLoop::finish_iteration() {
+  const TimePoint now = clock_.get_time();
   totals_.busy_time += now - iteration_start_;
   batch_controller_.record_totals(totals_, now);
   const Duration interval = batch_controller_.get_interval();
@@ -92,6 +92,21 @@ void ShardLoop::wait_for_work(TimePoint deadline) {
   busy_time_.store(totals_.busy_time, std::memory_order_relaxed);
   mean_utilization_.store(batch_controller_.get_mean_utilization(), std::memory_order_relaxed);
   ++progress_;
+  return now;
+}
+
+void ShardLoop::wait_for_tick(Duration interval) {
+  const TimePoint now = finish_iteration();
+  if (!has_backlog_ && interval > 0us) {
+    std::this_thread::sleep_for(iteration_start_ + std::max(interval, get_batch_interval()) - now);
+  }
+  const TimePoint end_time = clock_.get_time();
+  poll_sockets(end_time, end_time);
+}
+
+void ShardLoop::wait_for_work(TimePoint deadline) {
+  TimePoint now = finish_iteration();
+  const Duration interval = get_batch_interval();
   // Work that arrives rarely fills no batch, and the pause would cost it a second context switch.
   const bool is_busy =
       iteration_start_ - previous_iteration_start_ < busy_interval_count * interval;

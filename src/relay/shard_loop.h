@@ -32,6 +32,9 @@ class ShardLoop {
   /// Returns by `deadline`, or when a shard has work, or after `wake_loop`; on a busy loop no
   /// earlier than one batch interval after the start of the iteration.
   void wait_for_work(TimePoint deadline);
+  /// In place of `wait_for_work`: returns `interval` after the start of the iteration whatever
+  /// arrives, or at once if datagrams are unread.
+  void wait_for_tick(Duration interval);
 
   /// From any thread.
   [[nodiscard]] LoopWaker& get_waker() { return waker_; }
@@ -43,6 +46,8 @@ class ShardLoop {
   [[nodiscard]] Duration get_busy_time() const { return busy_time_; }
 
  private:
+  /// Returns the time.
+  TimePoint finish_iteration();
   void poll_sockets(TimePoint now, TimePoint deadline);
 
   const Clock& clock_;

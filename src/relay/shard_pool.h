@@ -52,6 +52,8 @@ class ShardPool final : public ShardHost {
   void wake_shard(ShardIndex shard) override;
   void wake_control() override { wake_thread(0); }
 
+  [[nodiscard]] bool has_shard_threads() const { return thread_count_ > 0; }
+
  private:
   struct Thread {
     Thread(Duration batch_interval, const Clock& clock) : loop(batch_interval, clock) {}

@@ -89,6 +89,37 @@ TEST_F(ConnectionTest, DeliversBacklogInOrderBeforeClosing) {
   EXPECT_TRUE(read_until_closed(client) == expected);
 }
 
+TEST_F(ConnectionTest, KeepsOrderWhileWorkersChangeThreads) {
+  std::atomic<bool> ran_on_worker_thread = true;
+  start_server({.worker_count = 2}, [&](Connection& connection, ByteSpan data, TimePoint) {
+    std::array<char, 16> name{};
+    pthread_getname_np(pthread_self(), name.data(), name.size());
+    ran_on_worker_thread = std::string_view(name.data()).starts_with("edge-");
+    connection.send_bytes(SharedBytes(to_bytes(data)));
+  });
+  for (size_t round = 0; round < 20; ++round) {
+    const bool is_inline = round % 2 == 0;
+    const Bytes expected = generate_bytes(1000 + round);
+    tcp::socket client = connect_client();
+    boost::asio::write(client, boost::asio::buffer(expected));
+    // A cancelled request must leave the worker running.
+    core_->set_inline(is_inline);
+    core_->set_inline(!is_inline);
+    core_->set_inline(is_inline);
+    ASSERT_TRUE(wait_until([&] {
+      Bytes echo(expected.size());
+      boost::asio::read(client, boost::asio::buffer(echo));
+      EXPECT_TRUE(echo == expected);
+      const bool has_changed_thread = ran_on_worker_thread != is_inline;
+      boost::asio::write(client, boost::asio::buffer(expected));
+      return has_changed_thread;
+    }));
+  }
+  // The server must also stop while its threads are suspended.
+  core_->set_inline(true);
+  core_.reset();
+}
+
 TEST_F(ConnectionTest, DeliversBacklogOverTlsBeforeClosureAlert) {
   const TestCertificate certificate;
   const Bytes expected = generate_bytes(16 << 20);

@@ -41,6 +41,7 @@ class LoopbackCore {
         std::this_thread::sleep_for(500us);
         const std::lock_guard lock(mutex_);
         if (!is_paused_) {
+          server_.read_inline_input();
           server_.consume_commands([this](WorkerIndex worker, std::span<EdgeCommand> commands) {
             for (EdgeCommand& command : commands) {
               std::visit([&](auto& content) { handle_command(worker, content); }, command);
@@ -50,9 +51,15 @@ class LoopbackCore {
             }
           });
           server_.flush_events();
+          server_.write_inline_output();
         }
       }
     });
+  }
+
+  void set_inline(bool is_inline) {
+    const std::lock_guard lock(mutex_);
+    server_.set_inline(is_inline);
   }
 
   void set_paused(bool is_paused) {

@@ -1,0 +1,45 @@
+#include "relay/inline_controller.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace zephyr {
+namespace {
+
+constexpr Duration sample_interval = 100ms;
+/// Inline operation starts above the first rate and ends below the second. With fewer messages an
+/// iteration has too little to batch to justify its delay.
+constexpr double high_messages_per_second = 1500;
+constexpr double low_messages_per_second = 750;
+/// Of all threads together. The same work takes less time inline, which provides the hysteresis.
+constexpr double max_utilization = 0.7;
+/// Does not apply to an excess of `max_utilization`.
+constexpr Duration switch_delay = 500ms;
+
+}  // namespace
+
+void InlineController::record_usage(const Usage& usage, TimePoint now) {
+  is_inline_ &= !usage.has_shard_threads;
+  if (now - sample_time_ < sample_interval) {
+    return;
+  }
+  const double elapsed_s = to_seconds(now - std::exchange(sample_time_, now));
+  const Usage previous = std::exchange(sample_usage_, usage);
+  const double utilization =
+      to_seconds(usage.control_busy_time - previous.control_busy_time) / elapsed_s +
+      (is_inline_ ? 0 : usage.worker_utilization);
+  const double messages_per_second =
+      static_cast<double>(usage.message_count - previous.message_count) / elapsed_s;
+
+  const bool needs_threads = usage.has_shard_threads || utilization > max_utilization;
+  const bool should_inline =
+      !needs_threads &&
+      messages_per_second > (is_inline_ ? low_messages_per_second : high_messages_per_second);
+  switch_request_time_ = should_inline == is_inline_ ? never : std::min(switch_request_time_, now);
+  if (needs_threads || switch_request_time_ <= now - switch_delay) {
+    is_inline_ = should_inline;
+    switch_request_time_ = never;
+  }
+}
+
+}  // namespace zephyr

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace zephyr {
+
+/// Decides when the control thread runs the edge workers itself, at a fixed interval. Under a
+/// moderate load, separate threads spend most of their time on waking up for single frames; see
+/// journal/inline-workers.md.
+class InlineController {
+ public:
+  struct Usage {
+    /// Since the start of the process. It includes the time of inline workers.
+    Duration control_busy_time{};
+    /// See `EdgeServer::get_message_count`.
+    uint64_t message_count = 0;
+    /// The sum of the workers' recent utilizations, in cores.
+    double worker_utilization = 0;
+    /// The backbone alone needs more than the control thread.
+    bool has_shard_threads = false;
+  };
+
+  /// Call it in each iteration.
+  void record_usage(const Usage& usage, TimePoint now);
+
+  [[nodiscard]] bool is_inline() const { return is_inline_; }
+
+ private:
+  bool is_inline_ = false;
+  TimePoint sample_time_;
+  Usage sample_usage_;
+  /// Since when every sample has called for the other mode.
+  TimePoint switch_request_time_ = never;
+};
+
+}  // namespace zephyr

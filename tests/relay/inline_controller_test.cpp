@@ -1,0 +1,61 @@
+#include "relay/inline_controller.h"
+
+#include <gtest/gtest.h>
+
+namespace zephyr {
+namespace {
+
+class InlineControllerTest : public testing::Test {
+ protected:
+  struct Load {
+    uint64_t messages_per_second = 5000;
+    double control_utilization = 0.2;
+    double worker_utilization = 0.2;
+    bool has_shard_threads = false;
+  };
+
+  /// Returns whether the workers are inline afterwards.
+  bool apply_load(const Load& load, Duration duration) {
+    constexpr Duration step = 10ms;
+    usage_.worker_utilization = load.worker_utilization;
+    usage_.has_shard_threads = load.has_shard_threads;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      now_ += step;
+      usage_.control_busy_time += from_seconds(to_seconds(step) * load.control_utilization);
+      usage_.message_count += load.messages_per_second / (1s / step);
+      controller_.record_usage(usage_, now_);
+    }
+    return controller_.is_inline();
+  }
+
+  InlineController controller_;
+  InlineController::Usage usage_;
+  TimePoint now_;
+};
+
+TEST_F(InlineControllerTest, FollowsMessageRateWithHysteresis) {
+  EXPECT_FALSE(apply_load({.messages_per_second = 1000}, 2s));
+  EXPECT_FALSE(apply_load({}, 300ms));
+  EXPECT_TRUE(apply_load({}, 400ms));
+  EXPECT_TRUE(apply_load({.messages_per_second = 1000}, 2s));
+  EXPECT_FALSE(apply_load({.messages_per_second = 500}, 1s));
+}
+
+TEST_F(InlineControllerTest, KeepsThreadsThatWouldNotFitOneCore) {
+  EXPECT_FALSE(apply_load({.control_utilization = 0.3, .worker_utilization = 0.5}, 2s));
+}
+
+TEST_F(InlineControllerTest, CountsInlineWorkersOnceAndResumesThreadsAfterOneBusySample) {
+  ASSERT_TRUE(apply_load({}, 1s));
+  EXPECT_TRUE(apply_load({.control_utilization = 0.6, .worker_utilization = 0.4}, 2s));
+  EXPECT_FALSE(apply_load({.control_utilization = 0.8}, 100ms));
+}
+
+TEST_F(InlineControllerTest, ResumesThreadsWithShardThreads) {
+  ASSERT_TRUE(apply_load({}, 1s));
+  EXPECT_FALSE(apply_load({.has_shard_threads = true}, 10ms));
+  EXPECT_FALSE(apply_load({.has_shard_threads = true}, 2s));
+}
+
+}  // namespace
+}  // namespace zephyr
