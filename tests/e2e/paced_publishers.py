@@ -1,4 +1,4 @@
-"""Publishes FLV tags over RTMP and MPEG-TS over SRT in real time, with their timestamps unchanged."""
+"""Publishes FLV tags over RTMP and MPEG-TS over SRT in real time, with unchanged timestamps."""
 
 import ctypes
 import dataclasses

@@ -250,7 +250,8 @@ def test_broadcast_that_ends_during_its_claim_is_recorded(start_cluster, wait_un
         for tag in tags:
             publisher.send_tag(tag)
     path = tmp_path / "replay.flv"
-    command = [cluster.binary, "replay", "--edge", cluster.get_node("cgk")["native_address"], stream]
+    edge = cluster.get_node("cgk")["native_address"]
+    command = [cluster.binary, "replay", "--edge", edge, stream]
 
     def is_recorded_whole():
         result = subprocess.run([*command, "-o", path], timeout=30)

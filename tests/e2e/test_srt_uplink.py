@@ -1,4 +1,4 @@
-"""What an SRT publisher sends is watched and recorded whole: at a close, and on a phone's uplink."""
+"""An SRT publisher loses no frames at a close, and few on a phone's uplink."""
 
 import subprocess
 
@@ -57,7 +57,8 @@ def test_default_latency_repairs_loss_on_phone_uplink(
     relay = start_relay()
     port = start_lossy_proxy(relay.get_address("SRT"), delay_ms=50, loss_percent=2)
     output = tmp_path / "live.flv"
-    start_process([relay.binary, "watch", "--edge", relay.get_address("native"), STREAM, "-o", output])
+    edge = relay.get_address("native")
+    start_process([relay.binary, "watch", "--edge", edge, STREAM, "-o", output])
     subprocess.check_call(
         FFMPEG
         + ["-re", "-i", clip, "-c", "copy", "-f", "mpegts", "-srt_streamid"]
