@@ -71,3 +71,6 @@ the last frame before a 12 s pause would arrive 12 s late.
 
 A restarted encoder repeats the continuity counter once in 16 restarts, and we dropped the start of its keyframe as a duplicate.
 A duplicate must now repeat the payload.
+
+ffmpeg still lost its last 15 audio frames. A proxy showed that in two of three runs its last 376 bytes never left the sender, which closes without
+lingering; the relay read every byte that did. The cut PES packet held 15 frames, so we now keep the complete ones.

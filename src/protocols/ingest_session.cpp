@@ -83,16 +83,24 @@ void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count) {
   if (std::exchange(is_claiming_, false) && ends_stream && !pending_frames_.empty()) {
     pending_end_ = {shared_from_this(), lost_frame_count};
   } else if (!pending_end_) {
+    // Without the round trip, a claim could take the stream from a newer publisher.
+    discard_pending_frames("the publisher left before its claim was accepted");
     publication_->close_publisher(ends_stream, lost_frame_count);
+  }
+}
+
+void IngestSession::discard_pending_frames(std::string_view reason) {
+  if (const size_t frame_count = std::exchange(pending_frames_, {}).size(); frame_count > 0) {
+    spdlog::log(select_client_log_level(/*is_authorized_publisher=*/true, spdlog::level::warn),
+                "discarding {} frames of stream {}: {}", frame_count, get_name().get_text(),
+                reason);
   }
 }
 
 void IngestSession::handle_closed(const PublisherClosed& event) {
   is_claiming_ = false;
   if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
-    spdlog::log(select_client_log_level(/*is_authorized_publisher=*/true, spdlog::level::warn),
-                "discarding the {} frames of a broadcast of stream {} whose claim failed: {}",
-                pending_frames_.size(), get_name().get_text(), event.detail);
+    discard_pending_frames(event.detail);
   } else {
     callbacks_.close(event);
   }

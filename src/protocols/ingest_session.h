@@ -70,6 +70,7 @@ class IngestSession final : private PublicationListener,
 
   void start_before_claim();
   void claim_stream();
+  void discard_pending_frames(std::string_view reason);
 
   void handle_ticket(const TicketIssued& event) override;
   void handle_claim_accepted(const ClaimAccepted& event) override;

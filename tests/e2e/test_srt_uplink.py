@@ -50,6 +50,25 @@ def test_close_loses_no_frame(start_cluster, start_process, wait_until, tmp_path
     wait_until(is_recorded_whole, timeout_s=15, description="every frame is recorded")
 
 
+def test_cut_audio_packet_keeps_its_complete_frames(start_relay, wait_until, tmp_path):
+    # The muxer packs several frames into each PES packet; the last transport packet is not sent.
+    clip = encode_file(tmp_path / "clip.flv", "-f lavfi -i sine -t 2 -c:a aac")
+    stream = encode_file(tmp_path / "clip.ts", f"-i {clip} -c copy")
+    relay = start_relay("auth.anonymous_replay=true")
+    wait_until(lambda: "has recovered" in relay.read_log(), description="the relay accepts claims")
+    stream_id = f"live/{STREAM}?token={relay.create_token(STREAM)}"
+    with SrtPublisher(relay.get_address("SRT"), stream_id) as publisher:
+        publisher.send_stream(stream.read_bytes()[:-188], 2)
+    path = tmp_path / "replay.flv"
+    command = [relay.binary, "replay", "--edge", relay.get_address("native"), STREAM, "-o", path]
+
+    def is_recorded_to_the_cut():
+        result = subprocess.run(command, timeout=30)
+        return result.returncode == 0 and count_frames(path)[1] >= count_frames(clip)[1] - 2
+
+    wait_until(is_recorded_to_the_cut, timeout_s=15, description="the complete frames are recorded")
+
+
 def test_default_latency_repairs_loss_on_phone_uplink(
     start_relay, start_lossy_proxy, start_process, tmp_path
 ):

@@ -71,14 +71,23 @@ Result<std::vector<BuiltFrame>> TransportStreamDemuxer::parse_data(ByteSpan data
 }
 
 Result<std::vector<BuiltFrame>> TransportStreamDemuxer::finish_stream(bool is_flushed) {
-  for (const Track track : {Track::video, Track::audio}) {
-    if (const ElementaryStream& stream = get_stream(track);
-        get_declared_pes_size(stream.packet) == 0 && partial_packet_.empty() &&
-        (is_flushed || stream.ends_with_stuffing)) {
-      if (const Result<void> result = complete_packet(track); !result) {
-        return std::unexpected(result.error());
-      }
+  Result<void> result;
+  if (const ElementaryStream& video = get_stream(Track::video);
+      get_declared_pes_size(video.packet) == 0 &&
+      ((is_flushed && partial_packet_.empty()) || video.ends_with_stuffing)) {
+    result = complete_packet(Track::video);
+  }
+  // Each audio unit has its own length, so those before the cut of a PES packet are intact.
+  if (Bytes& audio = get_stream(Track::audio).packet; result && audio.size() > pes_prefix_size) {
+    const bool is_cut = get_declared_pes_size(audio) > 0;
+    audio[pes_prefix_size - 2] = audio[pes_prefix_size - 1] = 0;
+    result = complete_packet(Track::audio);
+    if (is_cut) {
+      builder_.record_lost_frame();
     }
+  }
+  if (!result) {
+    return std::unexpected(result.error());
   }
   return std::exchange(frames_, {});
 }

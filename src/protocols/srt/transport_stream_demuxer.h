@@ -23,8 +23,8 @@ class TransportStreamDemuxer {
   /// pauses.
   Result<std::vector<BuiltFrame>> parse_data(ByteSpan data);
 
-  /// Returns the last frames whose PES packets declare no length, if they end with stuffing or
-  /// `is_flushed` says that the sender has sent all that it had.
+  /// Returns the intact frames of the last PES packets. Video without a declared length is intact
+  /// if it ends with stuffing, or if `is_flushed` says that the sender has sent all that it had.
   Result<std::vector<BuiltFrame>> finish_stream(bool is_flushed);
 
   /// Discards incomplete frames, and video up to the next keyframe.
