@@ -6,20 +6,20 @@
 namespace zephyr {
 namespace {
 
-constexpr Duration sample_interval = 100ms;
+/// Bounds the backlog that a sudden load builds before the workers have their threads again.
+constexpr Duration sample_interval = 50ms;
 /// Inline operation starts above the first rate and ends below the second. With fewer messages an
 /// iteration has too little to batch to justify its delay.
 constexpr double high_messages_per_second = 1500;
 constexpr double low_messages_per_second = 750;
 /// Of all threads together. The same work takes less time inline, which provides the hysteresis.
-constexpr double max_utilization = 0.7;
+constexpr double max_utilization = 0.85;
 /// Does not apply to an excess of `max_utilization`.
 constexpr Duration switch_delay = 500ms;
 
 }  // namespace
 
 void InlineController::record_usage(const Usage& usage, TimePoint now) {
-  is_inline_ &= !usage.has_shard_threads;
   if (now - sample_time_ < sample_interval) {
     return;
   }

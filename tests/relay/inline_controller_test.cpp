@@ -42,18 +42,16 @@ TEST_F(InlineControllerTest, FollowsMessageRateWithHysteresis) {
 }
 
 TEST_F(InlineControllerTest, KeepsThreadsThatWouldNotFitOneCore) {
-  EXPECT_FALSE(apply_load({.control_utilization = 0.3, .worker_utilization = 0.5}, 2s));
+  EXPECT_FALSE(apply_load({.control_utilization = 0.4, .worker_utilization = 0.5}, 2s));
 }
 
 TEST_F(InlineControllerTest, CountsInlineWorkersOnceAndResumesThreadsAfterOneBusySample) {
   ASSERT_TRUE(apply_load({}, 1s));
   EXPECT_TRUE(apply_load({.control_utilization = 0.6, .worker_utilization = 0.4}, 2s));
-  EXPECT_FALSE(apply_load({.control_utilization = 0.8}, 100ms));
+  EXPECT_FALSE(apply_load({.control_utilization = 0.9}, 50ms));
 }
 
-TEST_F(InlineControllerTest, ResumesThreadsWithShardThreads) {
-  ASSERT_TRUE(apply_load({}, 1s));
-  EXPECT_FALSE(apply_load({.has_shard_threads = true}, 10ms));
+TEST_F(InlineControllerTest, KeepsThreadsWhileShardsHaveThreads) {
   EXPECT_FALSE(apply_load({.has_shard_threads = true}, 2s));
 }
 
