@@ -93,14 +93,17 @@ void allow_port_sharing(int descriptor) {
   set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
 }
 
-FileDescriptor bind_udp_socket(const SocketAddress& address, bool shares_port) {
+FileDescriptor bind_udp_socket(const SocketAddress& address, PortBinding binding) {
   FileDescriptor descriptor(socket(address.get_family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
   // An IPv6 wildcard receives IPv4 too, whatever net.ipv6.bindv6only says.
   if (descriptor.is_open() && address.get_family() == AF_INET6) {
     set_option(descriptor.get_value(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
   }
-  if (descriptor.is_open() && shares_port) {
+  if (descriptor.is_open() && binding == PortBinding::shared) {
     allow_port_sharing(descriptor.get_value());
+  }
+  if (descriptor.is_open() && binding == PortBinding::deferred) {
+    set_option(descriptor.get_value(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
   }
   if (!descriptor.is_open() || bind(descriptor.get_value(), address.data(), address.size()) != 0) {
     const int error = errno;

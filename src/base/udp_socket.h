@@ -13,10 +13,18 @@
 
 namespace zephyr {
 
-/// Throws if `address` cannot be bound.
-FileDescriptor bind_udp_socket(const SocketAddress& address, bool shares_port = false);
+enum class PortBinding : uint8_t {
+  exclusive,
+  shared,
+  /// The port of the address is 0, and the kernel assigns one with the first datagram sent.
+  deferred,
+};
 
-/// Lets further sockets of this user bind the port of `descriptor` with `shares_port`.
+/// Throws if `address` cannot be bound.
+FileDescriptor bind_udp_socket(const SocketAddress& address,
+                               PortBinding binding = PortBinding::exclusive);
+
+/// Lets further sockets of this user bind the port of `descriptor` as `PortBinding::shared`.
 void allow_port_sharing(int descriptor);
 
 /// Consecutive datagrams from one source that the kernel delivered together (GRO).

@@ -67,8 +67,9 @@ class BackboneSocket final : public DatagramSink {
   MutableByteSpan allocate_on(UdpSocket& socket, NodeId destination, size_t size);
 
   UdpSocket socket_;
-  /// Only sends.
-  UdpSocket lane_socket_{socket_.get_local_address().with_port(0)};
+  /// Only sends. Until then it takes no port, which a process that starts later may need.
+  UdpSocket lane_socket_{
+      bind_udp_socket(socket_.get_local_address().with_port(0), PortBinding::deferred)};
   LaneSink lane_sink_{*this};
   absl::flat_hash_map<NodeId, Peer> peers_;
   /// Takes the datagrams for a node without an address.

@@ -47,7 +47,8 @@ std::vector<FileDescriptor> bind_shard_sockets(const SocketAddress& address, siz
   if (shard_count > 1) {
     allow_port_sharing(first_socket);
     while (sockets.size() < shard_count) {
-      sockets.push_back(bind_udp_socket(SocketAddress::from_socket(first_socket), true));
+      sockets.push_back(
+          bind_udp_socket(SocketAddress::from_socket(first_socket), PortBinding::shared));
     }
     attach_shard_filter(first_socket, shard_count);
   }

@@ -38,6 +38,18 @@ TEST(UdpSocketTest, PreservesBoundariesAndDestinationsAcrossTrains) {
   EXPECT_EQ(receive_datagrams(receivers[1], expected[1].size()), expected[1]);
 }
 
+TEST(UdpSocketTest, DeferredBindingTakesPortWithFirstDatagram) {
+  const SocketAddress address = get_value_or_throw(SocketAddress::resolve("127.0.0.2:0"));
+  UdpSocket sender(bind_udp_socket(address, PortBinding::deferred));
+  UdpSocket receiver(get_loopback_address());
+  EXPECT_EQ(sender.get_local_address(), address);
+  sender.queue_datagram(receiver.get_local_address(), Bytes(10, 1));
+  sender.flush_datagrams();
+  EXPECT_THAT(receive_datagrams(receiver, 1), testing::SizeIs(1));
+  EXPECT_NE(sender.get_local_address(), address);
+  EXPECT_EQ(sender.get_local_address().with_port(0), address);
+}
+
 TEST(UdpSocketTest, ReceivesShortTrainsAfterLongOnes) {
   UdpSocket sender(get_loopback_address());
   UdpSocket receiver(get_loopback_address());
