@@ -39,7 +39,8 @@ void record_token_key_source(const path& data_directory, const TokenKeySource& s
     write_file_atomically(
         data_directory / source_file_name,
         fmt::format("{}{}\n", source.is_cluster_secret ? secret_prefix : key_prefix,
-                    (is_inside ? file.filename() : file).string()));
+                    (is_inside ? file.filename() : file).string()),
+        std::filesystem::perms{0600});
   } catch (const std::exception& error) {
     spdlog::warn("`zephyr token --state-dir` may not find the token key: {}", error.what());
   }
