@@ -21,7 +21,12 @@ constexpr Duration max_start_time{int64_t{1} << 52};
 void delay_early_decode_times(std::vector<MediaFrame>& frames) {
   constexpr Duration max_reordering_delay = 1s;
   Duration next_presentation_time = Duration::max();
-  Duration next_decode_time = Duration::max();
+  // A frame of the next segment can be shown before the last ones of this, and has a later decode
+  // time than all of `frames`.
+  Duration next_decode_time = Duration::min();
+  for (const MediaFrame& frame : frames) {
+    next_decode_time = std::max(next_decode_time, frame.decode_time + 1ms);
+  }
   for (MediaFrame& frame : std::views::reverse(frames)) {
     if (frame.track != Track::video) {
       continue;
