@@ -4,6 +4,7 @@
 
 #include "protocols/audio_format.h"
 #include "protocols/opus_format.h"
+#include "protocols/recovery_point.h"
 #include "wire/segment_timeline.h"
 
 namespace zephyr {
@@ -169,6 +170,16 @@ void divide_video_pauses(std::vector<MediaFrame>& frames, Duration end_time) {
   }
 }
 
+/// Lets a browser seek in video with intra refresh.
+void mark_recovery_points(std::vector<MediaFrame>& frames) {
+  for (MediaFrame& frame : frames) {
+    if (Bytes payload = encode_recovery_prefix(frame, *frame.configuration); !payload.empty()) {
+      ByteWriter(payload).write_bytes(frame.payload.get_span());
+      frame.payload = SharedBytes(std::move(payload));
+    }
+  }
+}
+
 HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
                      const StoredFrames& segments, const MediaFrame& source,
                      bool has_fixed_audio_configuration) {
@@ -184,6 +195,7 @@ HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
   if (is_video && !plan.continues_video) {
     frames.erase(frames.begin(), std::ranges::find(frames, true, &MediaFrame::is_keyframe));
   }
+  mark_recovery_points(frames);
   clamp_decode_times(frames, track_plan);
   if (track_plan.end_time - track_plan.start_time > max_filled_duration) {
     return {std::move(frames), track_plan.end_time};

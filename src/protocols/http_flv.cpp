@@ -69,15 +69,9 @@ class HttpFlvViewer final : public FlvFileEncoder,
     });
   }
 
-  /// Lets mpegts.js start in video with intra refresh. With B-frames, its decoder would then fail.
+  /// Lets mpegts.js start in video with intra refresh.
   [[nodiscard]] Bytes create_payload_prefix(const StreamFrame& frame) const override {
-    const MediaFrame& media = frame.frame->media;
-    const Bytes& record = frame.configuration->video_record;
-    const bool is_marked = media.is_keyframe && media.track == Track::video &&
-                           frame.configuration->video_codec == Codec::h264 &&
-                           media.composition_offset == Duration::zero() &&
-                           has_recovery_point(Codec::h264, record, media.payload.get_span());
-    return is_marked ? encode_immediate_recovery_point(record) : Bytes();
+    return encode_recovery_prefix(frame.frame->media, *frame.configuration);
   }
 
   void write_or_hold(OutputBatch& output, const auto& write_bytes) {

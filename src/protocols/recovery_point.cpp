@@ -81,7 +81,13 @@ bool has_recovery_point(Codec codec, ByteSpan record, ByteSpan payload) {
   return false;
 }
 
-Bytes encode_immediate_recovery_point(ByteSpan record) {
+Bytes encode_recovery_prefix(const MediaFrame& frame, const CodecConfiguration& configuration) {
+  const Bytes& record = configuration.video_record;
+  if (!frame.is_keyframe || frame.track != Track::video ||
+      configuration.video_codec != Codec::h264 || frame.composition_offset != Duration::zero() ||
+      !has_recovery_point(Codec::h264, record, frame.payload.get_span())) {
+    return {};
+  }
   // One byte: a `recovery_frame_cnt` of 0 and an exact match. The trailing bits follow.
   constexpr uint8_t unit[] = {h264_sei, recovery_point_message, 1, 0xc4, 0x80};
   constexpr size_t max_length_size = 4;

@@ -8,9 +8,9 @@ namespace zephyr {
 /// can start there although it is no IDR picture. `record` is its avcC or hvcC, or empty.
 bool has_recovery_point(Codec codec, ByteSpan record, ByteSpan payload);
 
-/// Returns an H.264 SEI unit, in the sample format of `record`, that declares an immediate
-/// recovery. Chromium's media source starts at no other recovery point. Decoders follow a picture's
-/// last one.
-Bytes encode_immediate_recovery_point(ByteSpan record);
+/// If `frame` is an H.264 recovery point, returns an SEI unit for the start of its payload that
+/// declares an immediate recovery: Chromium's media source starts at no other recovery point, and
+/// decoders follow a picture's last one. Empty with B-frames, where Chromium's decoder would fail.
+Bytes encode_recovery_prefix(const MediaFrame& frame, const CodecConfiguration& configuration);
 
 }  // namespace zephyr

@@ -83,6 +83,7 @@ CASES = {
     "reset": Case(12, lambda encode: [encode(7) + encode(5)]),
     "reset_within_segment": Case(11, lambda encode: [encode(3) + encode(8)]),
     "long_gop": Case(25, lambda encode: [encode(25, options="-g 250")]),
+    "intra_refresh": Case(12, lambda encode: [encode(12, options="-bf 0 -intra-refresh 1")]),
     "negative_offsets": Case(6, lambda encode: [use_negative_offsets(encode(6))]),
     "new_size": Case(8, lambda encode: [encode(4) + shift_packets(encode(4, size="320x180"), 4.1)]),
     "new_audio_format": Case(
@@ -204,6 +205,17 @@ def test_mp4_copy_keeps_presentation_times(start_cluster, wait_until, tmp_path, 
     moved_times = [source for source, copy in pairs if abs(source + offset_s - copy) > 0.005]
     # Only the last frames before a pause may be shown during it.
     assert [time for time in moved_times if "pause" not in name or not 2.8 < time < 3.2] == []
+
+
+def test_segment_boundary_between_reordered_frames_adds_no_time(start_cluster, wait_until, tmp_path):
+    cluster = start_cluster("small")
+    case = Case(20, lambda encode: [encode(20, options="-vf fps=1 -bf 7 -g 250")])
+    packets, _ = publish_case(cluster, STREAM, case, tmp_path)
+    url = cluster.get_replay_url("fra", STREAM)
+    wait_until(lambda: "#EXT-X-ENDLIST" in fetch_playlist(url))
+    audio_times = copy_to_mp4(url, tmp_path / "copy.mp4")["audio"]
+    duration_s = packets[-1].decode_time_s - packets[0].decode_time_s
+    assert audio_times[-1] - audio_times[0] <= duration_s + TOLERANCE_S
 
 
 def test_every_segment_of_long_groups_of_pictures_starts_with_keyframe(
