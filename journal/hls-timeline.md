@@ -62,6 +62,12 @@ the pause.
 - ffmpeg delays video by its most negative composition offset, one frame here. The offsets are written
   unchanged anyway, as CMAF does.
 
+An independent check found two more faults. At 1 fps with B-frames, a stored segment's last frame has a composition offset of
+seconds and was taken for the end of a pause, so the next segment looked like a reset and 14 s replayed as 18.4 s. Bounding every move by the
+segment's end broke real pauses, and leaving the frame in place made hls.js report appends without progress. The bound now applies
+unless the offset exceeds 18 frame intervals. With intra refresh, a seek stalled for good until the segments got the SEI message of
+[HTTP-FLV](recovery-points.md). A seek in open groups of pictures still fails in Chromium, which would need the gray reference pictures.
+
 ## The end of a playlist
 
 The registrars know whether a stream is live, but they say "ended" before its last segment is stored.

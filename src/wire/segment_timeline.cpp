@@ -16,17 +16,47 @@ constexpr Duration max_frame_duration = 400ms;
 /// Keeps sums of timestamps from overflowing.
 constexpr Duration max_start_time{int64_t{1} << 52};
 
+/// Empty unless `track` has two frames.
+std::optional<Duration> find_median_interval(std::span<const MediaFrame> frames, Track track) {
+  std::optional<Duration> last_time;
+  std::vector<Duration> intervals;
+  for (const MediaFrame& frame : frames) {
+    if (frame.track == track) {
+      if (last_time) {
+        intervals.push_back(frame.decode_time - *last_time);
+      }
+      last_time = frame.decode_time;
+    }
+  }
+  if (intervals.empty()) {
+    return std::nullopt;
+  }
+  const auto median = intervals.begin() + (std::ssize(intervals) - 1) / 2;
+  std::ranges::nth_element(intervals, median);
+  return *median;
+}
+
+/// Of the video frame that follows `frames`; `Duration::max()` if a pause precedes it. At a low
+/// frame rate, B-frames alone give the last frame a composition offset of seconds.
+Duration estimate_next_decode_time(std::span<const MediaFrame> frames) {
+  // A pyramid of 16 B-frames.
+  constexpr int max_reordered_frame_count = 18;
+  Duration last_offset{};
+  Duration end_time = Duration::min();
+  for (const MediaFrame& frame : frames) {
+    last_offset = frame.track == Track::video ? frame.composition_offset : last_offset;
+    end_time = std::max(end_time, frame.decode_time + 1ms);
+  }
+  const Duration interval = find_median_interval(frames, Track::video).value_or(0s);
+  return last_offset > max_reordered_frame_count * interval ? Duration::max() : end_time;
+}
+
 /// An encoder that reorders frames gives the first ones after a pause decode times from before it.
 /// This moves them to the end of the pause, so that the frame that lasts is the one on the screen.
 void delay_early_decode_times(std::vector<MediaFrame>& frames) {
   constexpr Duration max_reordering_delay = 1s;
   Duration next_presentation_time = Duration::max();
-  // A frame of the next segment can be shown before the last ones of this, and has a later decode
-  // time than all of `frames`.
-  Duration next_decode_time = Duration::min();
-  for (const MediaFrame& frame : frames) {
-    next_decode_time = std::max(next_decode_time, frame.decode_time + 1ms);
-  }
+  Duration next_decode_time = estimate_next_decode_time(frames);
   for (MediaFrame& frame : std::views::reverse(frames)) {
     if (frame.track != Track::video) {
       continue;
@@ -45,7 +75,6 @@ void delay_early_decode_times(std::vector<MediaFrame>& frames) {
 TrackInfo compute_track_info(std::span<const MediaFrame> frames, Track track) {
   TrackInfo info;
   std::optional<Duration> last_time;
-  std::vector<Duration> intervals;
   for (const MediaFrame& frame : frames) {
     if (frame.track != track) {
       continue;
@@ -54,9 +83,7 @@ TrackInfo compute_track_info(std::span<const MediaFrame> frames, Track track) {
         info.keyframe_position == KeyframePosition::none) {
       info.keyframe_position = last_time ? KeyframePosition::later : KeyframePosition::first;
     }
-    if (last_time) {
-      intervals.push_back(frame.decode_time - *last_time);
-    } else {
+    if (!last_time) {
       info.start_time = frame.decode_time;
     }
     last_time = frame.decode_time;
@@ -64,12 +91,9 @@ TrackInfo compute_track_info(std::span<const MediaFrame> frames, Track track) {
   if (!last_time) {
     return info;
   }
-  Duration frame_duration = default_frame_duration;
-  if (!intervals.empty()) {
-    const auto median = intervals.begin() + (std::ssize(intervals) - 1) / 2;
-    std::ranges::nth_element(intervals, median);
-    frame_duration = std::clamp<Duration>(*median, 1ms, max_frame_duration);
-  }
+  const Duration frame_duration =
+      std::clamp<Duration>(find_median_interval(frames, track).value_or(default_frame_duration),
+                           1ms, max_frame_duration);
   info.duration_us = static_cast<uint32_t>(
       std::min<int64_t>((*last_time - info.start_time + frame_duration).count(), UINT32_MAX));
   if (const MediaFrame* middle = find_middle_frame(frames, track)) {
