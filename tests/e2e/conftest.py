@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import pathlib
+import shutil
 import subprocess
 import time
 
@@ -154,6 +155,9 @@ def run_scenario(zephyr_binary, tmp_path):
     def run_once(scenario, *arguments):
         report_path = tmp_path / "report.json"
         report_path.unlink(missing_ok=True)
+        if "--state-dir" in arguments:
+            # A repeated run must not find the recordings of the previous one.
+            shutil.rmtree(arguments[arguments.index("--state-dir") + 1], ignore_errors=True)
         result = subprocess.run(
             [zephyr_binary, "run", resolve_scenario(scenario), "--report", report_path, *arguments],
             env=os.environ | {"TMPDIR": str(tmp_path)},
