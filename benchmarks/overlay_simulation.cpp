@@ -127,6 +127,7 @@ void print_summary(const SimulatedWorkload& workload) {
       joins[joins.size() / 2] / 1ms, joins[joins.size() * 95 / 100] / 1ms, joins.back() / 1ms,
       workload.get_home_directory_message_count(),
       workload.sum_metric("routing_path_changes_total"));
+  fmt::print("{}\n", workload.describe_cost_and_latency().dump());
 }
 
 }  // namespace

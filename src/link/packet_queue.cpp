@@ -124,6 +124,7 @@ std::optional<Symbol> PacketQueue::pop_symbol(TimePoint arrival_time) {
     }
     const size_t slice_size = symbol->append_slice(current_, current_offset_);
     queued_bytes_[std::to_underlying(packet.traffic_class)] -= slice_size;
+    counters_.media_bytes += packet.traffic_class == TrafficClass::media ? slice_size : 0;
     counters_.storage_bytes += packet.traffic_class == TrafficClass::storage ? slice_size : 0;
     current_offset_ += slice_size;
     if (current_offset_ == packet.get_size()) {

@@ -80,6 +80,20 @@ void check_replays_ran(const Scenario& scenario, const History& history,
   }
 }
 
+void count_recording_bytes(const Scenario& scenario, const FaultTimeline& timeline,
+                           const History& history, Findings& findings) {
+  for (const SessionHistory& session : history.sessions) {
+    if (session.is_recording) {
+      uint64_t byte_count = 0;
+      for (const SentFrame& frame : session.frames) {
+        byte_count += frame.payload_bytes;
+      }
+      findings.required_bytes.add_recording(scenario, timeline.get_phases().front(),
+                                            session.edge.site, byte_count);
+    }
+  }
+}
+
 /// Compares the errors of a battle viewer's ingest time estimates: each frame's with that of the
 /// latest frame of its other stream.
 void measure_battle_skew(const std::vector<const ViewerHistory*>& subscriptions,
@@ -158,6 +172,7 @@ Findings check_history(const Scenario& scenario, const History& history,
     findings.merge_findings(task.get());
   }
 
+  count_recording_bytes(scenario, timeline, history, findings);
   check_replays_ran(scenario, history, missing_sites, findings);
   check_on_time_ratio(findings.frames, "overall", {scenario.duration}, findings);
   for (const auto& [site, frames] : findings.frames_by_site) {

@@ -7,14 +7,14 @@
 
 namespace zephyr {
 
-void DurationHistogram::add_sample(Duration value) {
+void DurationHistogram::add_sample(Duration value, uint64_t count) {
   const size_t index =
-      std::clamp<int64_t>((value + bucket_width - 1us) / bucket_width, 0, max_bucket_count - 1);
+      std::clamp<int64_t>((value + bucket_width_ - 1us) / bucket_width_, 0, max_bucket_count - 1);
   if (index >= buckets_.size()) {
     buckets_.resize(index + 1);
   }
-  ++buckets_[index];
-  ++count_;
+  buckets_[index] += count;
+  count_ += count;
   maximum_ = std::max(maximum_, value);
 }
 
@@ -30,7 +30,7 @@ Duration DurationHistogram::get_quantile(double quantile) const {
   for (int64_t index = 0; index + 1 < std::ssize(buckets_); ++index) {
     cumulative_count += buckets_[index];
     if (cumulative_count >= rank) {
-      return index * bucket_width;
+      return index * bucket_width_;
     }
   }
   return maximum_;

@@ -7,11 +7,15 @@
 
 namespace zephyr {
 
-/// Durations in buckets of 100 us, with an exact maximum.
+/// Durations in buckets of equal width, with an exact maximum.
 class DurationHistogram {
  public:
-  /// A negative value counts as 0.
-  void add_sample(Duration value);
+  DurationHistogram() = default;
+  explicit DurationHistogram(Duration bucket_width) : bucket_width_(bucket_width) {}
+
+  /// Adds `value` `count` times. A negative value counts as 0.
+  void add_sample(Duration value, uint64_t count = 1);
+  /// `other` must have the same bucket width.
   void merge_histogram(const DurationHistogram& other);
 
   [[nodiscard]] uint64_t get_count() const { return count_; }
@@ -20,10 +24,10 @@ class DurationHistogram {
   [[nodiscard]] Duration get_maximum() const { return maximum_; }
 
  private:
-  static constexpr Duration bucket_width = 100us;
   /// The last bucket also holds every larger value.
   static constexpr size_t max_bucket_count = 1'000'000;
 
+  Duration bucket_width_ = 100us;
   std::vector<uint64_t> buckets_;
   uint64_t count_ = 0;
   Duration maximum_{};

@@ -59,7 +59,8 @@ void Findings::merge_findings(const Findings& other) {
   frames += other.frames;
   add_elements(frames_by_site, other.frames_by_site);
   add_elements(frames_by_time, other.frames_by_time);
-  add_elements(media_bytes_by_link, other.media_bytes_by_link);
+  add_elements(latency_by_pair, other.latency_by_pair);
+  required_bytes += other.required_bytes;
   for (size_t index = 0; index < gap_frame_counts.size(); ++index) {
     gap_frame_counts[index] += other.gap_frame_counts[index];
   }

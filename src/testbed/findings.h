@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "testbed/duration_histogram.h"
+#include "testbed/link_cost.h"
+#include "testbed/pair_latency.h"
 #include "testbed/scenario.h"
 
 namespace zephyr {
@@ -81,9 +83,9 @@ struct Findings {
   /// Expected frames that a gap report covers, indexed by `GapReason`.
   std::array<uint64_t, 4> gap_frame_counts{};
   uint64_t delivered_bytes = 0;
-  /// By link: delivered payload, once per frame, if it follows the initial minimum-delay trees.
-  std::map<size_t, uint64_t> media_bytes_by_link;
+  RequiredBytes required_bytes;
 
+  PairLatencies latency_by_pair;
   DurationHistogram latency;
   DurationHistogram join;
   DurationHistogram early_join;

@@ -22,11 +22,14 @@ void RelayStatisticsCollector::request_statistics(const Cluster& cluster, NodeId
                             reply.error().message);
         }
         const TimePoint receive_time = clock.get_time();
-        if (const Result<std::string> metrics =
-                send_http_request(url + "/metrics", {.timeout = timeout})) {
+        const Result<std::string> metrics =
+            send_http_request(url + "/metrics", {.timeout = timeout});
+        LinkTraffic traffic;
+        if (metrics) {
           write_file_atomically(metrics_path, *metrics);
+          LinkTrafficSink(label.substr(0, label.rfind('/')), traffic).add_prometheus_text(*metrics);
         }
-        return Reply{std::move(*reply), request_time, receive_time};
+        return Reply{std::move(*reply), request_time, receive_time, traffic};
       });
 }
 
@@ -38,6 +41,7 @@ void RelayStatisticsCollector::add_to_measurements(RunMeasurements& measurements
       measurements.warnings.push_back(reply.error().message);
       continue;
     }
+    measurements.link_traffic += reply->link_traffic;
     const auto statistics = nlohmann::json::parse(reply->body);
     for (const auto& [changes, count] : statistics.at("stream_count_by_path_changes").items()) {
       measurements.stream_count_by_path_changes[std::stoul(changes)] += count.get<uint64_t>();

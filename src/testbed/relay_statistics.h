@@ -22,6 +22,7 @@ class RelayStatisticsCollector {
     std::string body;
     TimePoint request_time;
     TimePoint receive_time;
+    LinkTraffic link_traffic;
   };
 
   /// By node and process id.

@@ -132,8 +132,13 @@ LinkCounters sum_directions(const EmulatorStatistics& emulator) {
 }
 
 void add_link_figures(const Scenario& scenario, const Findings& findings,
-                      const EmulatorStatistics& emulator, Report& report) {
+                      const RunMeasurements& measurements, Report& report) {
+  const EmulatorStatistics& emulator = measurements.emulator;
+  const std::map<size_t, uint64_t>& media_bytes_by_link =
+      findings.required_bytes.media_bytes_by_link;
   const LinkCounters total = sum_directions(emulator);
+  report.update(
+      describe_link_cost(total.ip_bytes, findings.required_bytes, measurements.link_traffic));
   report["queue_drop_ratio"] = divide_counts(total.queue_drop_count, total.packet_count);
   report["overhead_ratio"] = nullptr;
   uint64_t max_ip_bytes = 0;
@@ -142,9 +147,9 @@ void add_link_figures(const Scenario& scenario, const Findings& findings,
         emulator.directions[direction].ip_bytes + emulator.directions[direction + 1].ip_bytes;
     if (ip_bytes > max_ip_bytes) {
       max_ip_bytes = ip_bytes;
-      const auto media_bytes = findings.media_bytes_by_link.find(direction / 2);
+      const auto media_bytes = media_bytes_by_link.find(direction / 2);
       report["overhead_ratio"] =
-          media_bytes == findings.media_bytes_by_link.end()
+          media_bytes == media_bytes_by_link.end()
               ? Report()
               : Report(static_cast<double>(ip_bytes) / static_cast<double>(media_bytes->second) -
                        1);
@@ -276,11 +281,12 @@ Report create_report(const Scenario& scenario, const RunRecord& record) {
                            });
   report["is_vacuous"] = has_viewers && findings.frames.expected == 0;
   add_client_figures(findings, record.history, report);
-  add_link_figures(scenario, findings, record.measurements.emulator, report);
+  add_link_figures(scenario, findings, record.measurements, report);
   report["egress_gbps"] =
       static_cast<double>(findings.delivered_bytes) * 8 / 1e9 / to_seconds(scenario.duration);
   add_relay_figures(record.measurements, report);
   add_frame_breakdowns(scenario, findings, report);
+  report["latency_by_pair"] = describe_pair_latencies(scenario, findings.latency_by_pair);
   report["links"] = describe_links(scenario, record.measurements);
   return report;
 }

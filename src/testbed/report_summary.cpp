@@ -102,6 +102,13 @@ class SummaryWriter {
       write_row("overhead", "{:.4f} on {}", get_number("/overhead_ratio"),
                 report_["busiest_link"].get<std::string>());
     }
+    if (!report_["link_cost_ratio"].is_null()) {
+      std::string parts;
+      for (const auto& [name, part] : report_["link_cost_parts"].items()) {
+        parts += fmt::format("{} {} {:.3f}", parts.empty() ? ":" : ",", name, part.get<double>());
+      }
+      write_row("link cost", "{:.3f}{}", get_number("/link_cost_ratio"), parts);
+    }
     if (!report_["queue_drop_ratio"].is_null()) {
       write_row("queue drops", "{:.6f}", get_number("/queue_drop_ratio"));
     }

@@ -10,8 +10,10 @@ namespace zephyr {
 namespace {
 
 /// The magic and the format version. The file ends with the SHA-256 digest of all that precedes it.
-constexpr std::string_view file_header = "zephyr-history 3\n";
-/// Version 2 differs only in that its viewer logs have no unknown gaps and no flow states.
+constexpr std::string_view file_header = "zephyr-history 4\n";
+/// Version 3 lacks the `LinkTraffic` that follows the record. The viewer logs of version 2 also
+/// have no unknown gaps and no flow states.
+constexpr std::string_view version_3_header = "zephyr-history 3\n";
 constexpr std::string_view version_2_header = "zephyr-history 2\n";
 
 // Each overload lists a type's fields once, for both `RecordWriter` and `RecordReader`.
@@ -57,6 +59,10 @@ void visit_fields(auto& visit, EmulatorStatistics& value) {
 }
 void visit_fields(auto& visit, NodeHomeLoad& value) {
   visit(value.site, value.stream, value.peak_count, value.arrival_times, value.time_error);
+}
+void visit_fields(auto& visit, LinkTraffic& value) {
+  visit(value.sent_bytes, value.media_bytes, value.storage_bytes, value.report_bytes,
+        value.retransmitted_bytes, value.parity_bytes);
 }
 void visit_fields(auto& visit, RunMeasurements& value) {
   visit(value.emulator, value.link_bytes_by_second, value.stream_count_by_path_changes,
@@ -180,6 +186,7 @@ void merge_measurements(RunMeasurements& merged, RunMeasurements& other) {
   for (const auto& [change_count, stream_count] : other.stream_count_by_path_changes) {
     merged.stream_count_by_path_changes[change_count] += stream_count;
   }
+  merged.link_traffic += other.link_traffic;
   append_elements(merged.home_loads, other.home_loads);
   add_elements(merged.relay_cpu_s_by_second, other.relay_cpu_s_by_second);
   add_elements(merged.relay_wait_s_by_second, other.relay_wait_s_by_second);
@@ -194,16 +201,17 @@ void merge_measurements(RunMeasurements& merged, RunMeasurements& other) {
 void write_run_record(const std::filesystem::path& path, RunRecord& record) {
   Bytes bytes = to_bytes(to_byte_span(file_header));
   RecordWriter writer(bytes);
-  writer(record);
+  writer(record, record.measurements.link_traffic);
   ByteWriter(bytes).write_bytes(compute_sha256(bytes));
   write_file_atomically(path, to_string_view(bytes));
 }
 
 RunRecord read_run_record(const std::filesystem::path& path) {
   const std::string text = read_file(path);
-  if (!(text.starts_with(version_2_header) || text.starts_with(file_header)) ||
+  if (!(text.starts_with(version_2_header) || text.starts_with(version_3_header) ||
+        text.starts_with(file_header)) ||
       text.size() < file_header.size() + sizeof(Digest)) {
-    throw_error("{} is not a history file of version 2 or 3; write one with `zephyr run --history`",
+    throw_error("{} is not a history file of version 2 to 4; write one with `zephyr run --history`",
                 path.string());
   }
   const ByteSpan content = to_byte_span(text).first(text.size() - sizeof(Digest));
@@ -213,6 +221,9 @@ RunRecord read_run_record(const std::filesystem::path& path) {
   RunRecord record;
   RecordReader reader(content.subspan(file_header.size()));
   reader(record);
+  if (text.starts_with(file_header)) {
+    reader(record.measurements.link_traffic);
+  }
   if (!reader.is_complete()) {
     throw_error("{} is malformed", path.string());
   }

@@ -4,6 +4,7 @@
 
 #include "testbed/history.h"
 #include "testbed/home_load.h"
+#include "testbed/link_cost.h"
 #include "testbed/link_emulator.h"
 
 namespace zephyr {
@@ -17,6 +18,7 @@ struct RunMeasurements {
   /// From the relays: how many streams had each number of path changes.
   std::map<uint32_t, uint64_t> stream_count_by_path_changes;
   std::vector<NodeHomeLoad> home_loads;
+  LinkTraffic link_traffic;
   /// By second of the run, summed over the relays; see `ProcessUsage`.
   std::vector<double> relay_cpu_s_by_second;
   std::vector<double> relay_wait_s_by_second;

@@ -81,14 +81,9 @@ class ViewerChecker {
       }
       const PathTree& tree = timeline_.get_phases().front().get_paths(history.edge.site);
       for (const auto& [sites, bytes] : bytes_by_sites) {
-        SiteSet visited_sites;
-        for (SiteId site : sites) {
-          while (!visited_sites.contains(site) && tree.last_hop[std::to_underlying(site)]) {
-            visited_sites.insert(site);
-            const DirectionIndex hop = *tree.last_hop[std::to_underlying(site)];
-            findings_.media_bytes_by_link[hop / 2] += bytes;
-            site = scenario_.get_source_site(hop);
-          }
+        SiteSet reached_sites;
+        for (const SiteId site : sites) {
+          findings_.required_bytes.add_delivery(scenario_, tree, site, bytes, reached_sites);
         }
       }
     }
@@ -234,6 +229,12 @@ class ViewerChecker {
     auto excused_range = excused_ranges.begin();
     FrameCounts counts;
     DecoderState decoder;
+    PairLatency& pair_latency =
+        findings_.latency_by_pair[{session.history->edge.site, viewer_->site}];
+    // Frames that were sent before the first one arrived come from caches, and belong to the join.
+    const Duration join_end =
+        std::min(arrivals_.latest_start,
+                 arrivals_.frames.empty() ? Duration::max() : arrivals_.frames.front().time);
     std::vector<size_t> unreported_sequences;
     for (size_t sequence =
              std::ranges::lower_bound(frames, expected_begin_, {}, &SentFrame::get_send_time) -
@@ -279,6 +280,11 @@ class ViewerChecker {
       }
       const FrameCounts frame_counts{1, is_on_time, decoder.is_decodable};
       counts += frame_counts;
+      if (send_time >= join_end) {
+        pair_latency.add_frames(
+            is_on_time ? outcome.receive_time - send_time : PairLatency::missed_latency,
+            frames[sequence].kind != FrameKind::delta);
+      }
       const size_t step = send_time / Findings::timeline_step;
       findings_.frames_by_time.resize(std::max(findings_.frames_by_time.size(), step + 1));
       findings_.frames_by_time[step] += frame_counts;

@@ -151,6 +151,7 @@ void SimulatedWorkload::publish_frame(StreamIndex index) {
                                 .media = {.is_keyframe = is_keyframe,
                                           .decode_time = now,
                                           .payload = payload_.get_slice(payload_.size() - size)}});
+  stream.published_bytes += size;
   stream.sequence = stream.sequence + 1;
   simulation_.schedule_action(now + from_seconds(1 / stream.group->fps),
                               [this, index] { publish_frame(index); });
@@ -168,7 +169,7 @@ void SimulatedWorkload::handle_core_event(NodeId node, const CoreEvent& event) {
       Subscription& subscription = entry->second;
       const uint64_t count =
           (gap.last + 1 - *subscription.next_sequence) * subscription.viewer_count;
-      counts_.missed_count += count;
+      record_missed_frames(node, entry->first.second, subscription, gap.last + 1);
       counts_.shed_count += gap.reason == GapReason::overload ? count : 0;
       subscription.next_sequence = gap.last + 1;
       if (gap.reason == GapReason::expired &&
@@ -200,7 +201,11 @@ void SimulatedWorkload::handle_core_event(NodeId node, const CoreEvent& event) {
 void SimulatedWorkload::handle_frame(NodeId node, const Frame& frame) {
   const StreamIndex stream = stream_indexes_.at(frame.stream);
   const auto entry = subscriptions_.find({node, stream});
-  if (entry == subscriptions_.end() || !is_measured(node, stream)) {
+  if (entry == subscriptions_.end()) {
+    return;
+  }
+  record_required_bytes(node, streams_[stream], frame);
+  if (!is_measured(node, stream)) {
     return;
   }
   Subscription& subscription = entry->second;
@@ -218,7 +223,12 @@ void SimulatedWorkload::handle_frame(NodeId node, const Frame& frame) {
     // A node replays its recent frames when its viewer count rises from 0.
     return;
   }
-  counts_.missed_count += (frame.sequence - expected_sequence) * subscription.viewer_count;
+  record_missed_frames(node, stream, subscription, frame.sequence);
+  subscription.first_frame_time = std::min(subscription.first_frame_time, now);
+  if (frame.media.decode_time >= subscription.first_frame_time) {
+    latency_by_pair_[{streams_[stream].node.site, node.site}].add_frames(
+        now - frame.media.decode_time, frame.media.is_keyframe, subscription.viewer_count);
+  }
   const bool is_on_time = now - frame.media.decode_time <= viewer_deadline;
   (is_on_time ? counts_.on_time_count : counts_.missed_count) += subscription.viewer_count;
   const bool is_scheduled_keyframe =
@@ -231,6 +241,49 @@ void SimulatedWorkload::handle_frame(NodeId node, const Frame& frame) {
   subscription.next_sequence = frame.sequence + 1;
   max_stall_ = std::max(max_stall_, now - subscription.last_frame_time.value_or(now));
   subscription.last_frame_time = now;
+}
+
+void SimulatedWorkload::record_missed_frames(NodeId node, StreamIndex stream,
+                                             const Subscription& subscription, FrameSequence end) {
+  for (FrameSequence sequence = subscription.next_sequence.value_or(end); sequence < end;
+       sequence = sequence + 1) {
+    counts_.missed_count += subscription.viewer_count;
+    latency_by_pair_[{streams_[stream].node.site, node.site}].add_frames(
+        PairLatency::missed_latency,
+        sequence.value % get_frames_per_keyframe(*streams_[stream].group) == 0,
+        subscription.viewer_count);
+  }
+}
+
+void SimulatedWorkload::record_required_bytes(NodeId node, Stream& stream, const Frame& frame) {
+  stream.reached_sites.erase(
+      stream.reached_sites.begin(),
+      stream.reached_sites.lower_bound(simulation_.get_time() - viewer_deadline));
+  required_bytes_.add_delivery(
+      scenario_, timeline_.get_phases().front().get_paths(stream.node.site), node.site,
+      frame.media.payload.size(), stream.reached_sites[frame.media.decode_time]);
+}
+
+nlohmann::ordered_json SimulatedWorkload::describe_cost_and_latency() const {
+  RequiredBytes required = required_bytes_;
+  for (const Stream& stream : streams_) {
+    if (stream.group->record) {
+      required.add_recording(scenario_, timeline_.get_phases().front(), stream.node.site,
+                             stream.published_bytes);
+    }
+  }
+  LinkTraffic traffic;
+  for (const NodeId node : scenario_.list_nodes()) {
+    LinkTrafficSink sink(scenario_.get_site(node.site).name, traffic);
+    simulation_.collect_metrics(node, sink);
+  }
+  uint64_t ip_bytes = 0;
+  for (const LinkModel& link : simulation_.get_links()) {
+    ip_bytes += link.get_counters().ip_bytes;
+  }
+  nlohmann::ordered_json figures = describe_link_cost(ip_bytes, required, traffic);
+  figures["latency_by_pair"] = describe_pair_latencies(scenario_, latency_by_pair_);
+  return figures;
 }
 
 std::vector<Duration> SimulatedWorkload::list_join_times() const {

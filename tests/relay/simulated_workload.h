@@ -6,6 +6,8 @@
 #include <set>
 
 #include "simulator/simulation.h"
+#include "testbed/link_cost.h"
+#include "testbed/pair_latency.h"
 
 namespace zephyr {
 
@@ -58,6 +60,8 @@ class SimulatedWorkload final : SimulationListener {
   [[nodiscard]] Duration get_max_stall() const;
   /// The most directory entries for one stream that one site received in 2 s as its home.
   [[nodiscard]] uint32_t get_home_directory_message_count() const;
+  /// `link_cost_ratio`, `link_cost_parts` and `latency_by_pair`, as in the report of a real run.
+  [[nodiscard]] nlohmann::ordered_json describe_cost_and_latency() const;
   /// Sums a metric over its labels; 0 for a dead node.
   [[nodiscard]] double get_metric(NodeId node, std::string_view name) const;
   [[nodiscard]] double sum_metric(std::string_view name) const;
@@ -72,6 +76,9 @@ class SimulatedWorkload final : SimulationListener {
     std::optional<Duration> start_time;
     Duration last_request_time = -1s;
     bool needs_keyframe = false;
+    uint64_t published_bytes = 0;
+    /// By the send time of a recent frame: the sites that `required_bytes_` has charged for it.
+    std::map<Duration, SiteSet> reached_sites;
   };
 
   /// The viewers of one stream at one node.
@@ -80,6 +87,8 @@ class SimulatedWorkload final : SimulationListener {
     /// The subscription times of the viewers that wait for a keyframe.
     std::vector<Duration> join_times;
     std::optional<FrameSequence> next_sequence;
+    /// Frames that were sent earlier belong to the join.
+    Duration first_frame_time = Duration::max();
     std::optional<Duration> last_frame_time;
     Duration last_keyframe_send_time = -1s;
     Duration last_request_time = -1s;
@@ -89,6 +98,10 @@ class SimulatedWorkload final : SimulationListener {
 
   void handle_core_event(NodeId node, const CoreEvent& event) override;
   void handle_frame(NodeId node, const Frame& frame);
+  /// Counts the frames of `subscription` from `next_sequence` up to `end` as missed.
+  void record_missed_frames(NodeId node, StreamIndex stream, const Subscription& subscription,
+                            FrameSequence end);
+  void record_required_bytes(NodeId node, Stream& stream, const Frame& frame);
   void add_publishers(const PublisherGroup& group);
   void add_viewers(const ViewerGroup& group);
   void publish_frame(StreamIndex index);
@@ -100,6 +113,7 @@ class SimulatedWorkload final : SimulationListener {
   Duration draw_time(Duration start, Duration ramp);
 
   Scenario scenario_;
+  FaultTimeline timeline_{scenario_};
   Simulation simulation_;
   std::mt19937_64 random_;
   SharedBytes payload_{Bytes(max_frame_payload_bytes)};
@@ -108,6 +122,8 @@ class SimulatedWorkload final : SimulationListener {
   absl::flat_hash_map<std::pair<NodeId, StreamIndex>, Subscription> subscriptions_;
   std::set<NodeId> failed_nodes_;
   DeliveryCounts counts_;
+  RequiredBytes required_bytes_;
+  PairLatencies latency_by_pair_;
   std::vector<Duration> join_times_;
   Duration max_stall_{};
 };

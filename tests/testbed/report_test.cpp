@@ -61,6 +61,52 @@ TEST_F(ReportTest, ComputesOverheadFromBothDirectionsOfBusiestLink) {
   EXPECT_EQ(report["overhead_ratio"], 0.25);
 }
 
+TEST_F(ReportTest, ComputesLinkCostFromDeliveriesAndRecordings) {
+  deliver_frames(0);
+  history.viewers.push_back(history.viewers.front());
+  history.sessions[0].is_recording = true;
+  RunRecord record = make_record();
+  EXPECT_EQ(make_report(record)["link_cost_ratio"], nullptr);
+
+  // Each frame needs sin-fra once for both viewers, and sin-dxb for its recording.
+  record.measurements.emulator.directions = {{.ip_bytes = frame_count * frame_bytes * 4}};
+  EXPECT_EQ(make_report(record)["link_cost_ratio"], 2);
+  EXPECT_EQ(make_report(record)["link_cost_parts"], nullptr);
+  EXPECT_THAT(format_summary(make_report(record)), HasSubstr("link cost         2.000\n"));
+
+  LinkTrafficSink("sin", record.measurements.link_traffic).add_prometheus_text(R"(
+# TYPE zephyr_channel_sent_bytes_total counter
+zephyr_channel_sent_bytes_total{neighbor="fra/0"} 1e+03
+zephyr_channel_sent_bytes_total{neighbor="sin-east/0",lane="1"} 1000
+zephyr_channel_sent_bytes_total{neighbor="sin/1"} 5000
+zephyr_channel_media_bytes_total{neighbor="fra/0"} 700
+zephyr_channel_storage_bytes_total{neighbor="fra/0"} 550
+zephyr_channel_report_bytes_total{neighbor="fra/0"} 50
+zephyr_channel_retransmitted_bytes_total{neighbor="fra/0"} 150
+zephyr_channel_parity_bytes_total{neighbor="fra/0"} 300
+)");
+  EXPECT_THAT(format_summary(make_report(record)),
+              HasSubstr("2.000: media 0.500, recording 0.550, detours 0.200, headers 0.250, "
+                        "feedback 0.050, retransmission 0.150, parity 0.300"));
+}
+
+TEST_F(ReportTest, OmitsJoinFromPairLatency) {
+  deliver_frame(0, 120ms);
+  deliver_frames(1, 249);
+  deliver_frame(249, 300ms);
+  EXPECT_EQ(make_report(make_record())["latency_by_pair"], Report::parse(R"([
+      {"from": "sin", "to": "fra", "frames": 247, "p50_ms": 100, "p99_ms": 100, "p999_ms": 300,
+       "keyframes": 9, "keyframe_p99_ms": 100}])"));
+}
+
+TEST_F(ReportTest, CountsLostFramesInPairLatency) {
+  deliver_frames_with_gap(100, 101);
+  const Report row = make_report(make_record())["latency_by_pair"].at(0);
+  EXPECT_EQ(row["p99_ms"], 100);
+  EXPECT_EQ(row["p999_ms"], nullptr);
+  EXPECT_EQ(row["keyframe_p99_ms"], nullptr);
+}
+
 TEST_F(ReportTest, MergesMachinesOfOneRunOnly) {
   deliver_frames(0);
   RunRecord first = make_record();
@@ -91,6 +137,8 @@ TEST_F(ReportTest, HistoryFilePreservesReportAndDetectsTruncation) {
   deliver_frames_with_gap(100, 125);
   history.sessions[0].segments.push_back({{}, 7, 2s, 2300ms});
   RunRecord record = make_record();
+  record.measurements.emulator.directions = {{.ip_bytes = 1'000'000}};
+  record.measurements.link_traffic = {100, 50, 20, 10, 5, 2};
   write_run_record(path, record);
   RunRecord copy = read_run_record(path);
   copy.history.streams = history.streams;
@@ -111,6 +159,16 @@ TEST(HistoryFileTest, ReadsVersion2) {
   EXPECT_EQ(report["segments"]["acknowledged"], 30);
   EXPECT_EQ(report["home_directory_messages"], 8);
   EXPECT_NEAR(report["relay_cpu_s"].get<double>(), 3.16, 0.05);
+}
+
+TEST(HistoryFileTest, ReadsVersion3) {
+  RunRecord record = read_run_record(ZEPHYR_SOURCE_DIR "/tests/testbed/data/version-3.history");
+  const Scenario scenario = parse_scenario(record.scenario_text, record.scenario_name);
+  record.history.streams = Workload(scenario).list_streams();
+  const Report report = create_report(scenario, record);
+  EXPECT_EQ(report["on_time_ratio"], 1);
+  EXPECT_GT(report["link_cost_ratio"], 1);
+  EXPECT_EQ(report["link_cost_parts"], nullptr);
 }
 
 }  // namespace
