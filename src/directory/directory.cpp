@@ -222,7 +222,7 @@ void Directory::send_record(const WatchEntry& entry, Watcher& watcher, const Str
 void Directory::handle_network_change() {
   parent_selector_.handle_network_change();
   unchecked_entries_.clear();
-  for (const auto& [wakeup, key] : schedule_) {
+  for (const auto& [wakeup, key] : schedule_.get_timers()) {
     unchecked_entries_.push_back(key);
   }
 }
@@ -235,10 +235,8 @@ void Directory::advance_time(TimePoint now) {
       update_parent(*entry, now);
     }
   }
-  for (int count = 0;
-       count < max_updates_per_call && !schedule_.empty() && schedule_.begin()->first <= now;
-       ++count) {
-    update_entry(entries_.at(schedule_.begin()->second), now);
+  for (int count = 0; count < max_updates_per_call && schedule_.get_next_wakeup() <= now; ++count) {
+    update_entry(entries_.at(schedule_.get_timers().begin()->key), now);
   }
   for (; !delayed_unwatches_.empty() && delayed_unwatches_.front().due_time <= now;
        delayed_unwatches_.pop_front()) {
@@ -254,7 +252,7 @@ TimePoint Directory::get_next_wakeup() const {
   if (!unchecked_entries_.empty()) {
     return TimePoint::min();
   }
-  return std::min({outbox_.get_next_wakeup(), schedule_.empty() ? never : schedule_.begin()->first,
+  return std::min({outbox_.get_next_wakeup(), schedule_.get_next_wakeup(),
                    delayed_unwatches_.empty() ? never : delayed_unwatches_.front().due_time});
 }
 
@@ -295,10 +293,7 @@ WatchEntry* Directory::ensure_entry(const StreamName& name, WatchLevel level, Ti
 
 void Directory::schedule_entry(WatchEntry& entry, TimePoint wakeup) {
   if (wakeup < entry.wakeup) {
-    const EntryKey key{entry.name.get_id(), entry.level};
-    schedule_.erase({entry.wakeup, key});
-    schedule_.emplace(wakeup, key);
-    entry.wakeup = wakeup;
+    schedule_.move_timer(entry.wakeup, wakeup, {entry.name.get_id(), entry.level});
   }
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
 
+#include "base/timer_queue.h"
 #include "directory/directory_host.h"
 #include "directory/home_load_meter.h"
 #include "directory/outbox.h"
@@ -101,7 +101,7 @@ class Directory {
 
   absl::node_hash_map<EntryKey, WatchEntry> entries_;
   /// Holds every entry once.
-  absl::btree_set<std::pair<TimePoint, EntryKey>> schedule_;
+  TimerQueue<EntryKey> schedule_;
   /// Entries whose parent has not been checked since the last network change, last one first.
   std::vector<EntryKey> unchecked_entries_;
   std::deque<DelayedUnwatch> delayed_unwatches_;

@@ -59,7 +59,7 @@ void Directory::update_entry(WatchEntry& entry, TimePoint now) {
   } else if (entry.level == WatchLevel::ingest) {
     wakeup = std::min(wakeup, update_ingest(entry, interest, now));
   }
-  schedule_.erase({entry.wakeup, key});
+  schedule_.cancel_timer(entry.wakeup, key);
 
   if (interest.sites.empty() && entry.departed_sites.empty()) {
     if (entry.parent) {
@@ -72,7 +72,7 @@ void Directory::update_entry(WatchEntry& entry, TimePoint now) {
     return;
   }
   entry.wakeup = entry.parent ? std::min(wakeup, report_interest(entry, interest, now)) : wakeup;
-  schedule_.emplace(entry.wakeup, key);
+  schedule_.add_timer(entry.wakeup, key);
 }
 
 TimePoint Directory::update_site_media(WatchEntry& entry, const Interest& interest, TimePoint now) {
@@ -122,13 +122,13 @@ TimePoint Directory::update_ingest(WatchEntry& entry, const Interest& interest, 
     host_.set_destinations(entry.name.get_id(), destinations, interest.audience, now);
   }
 
-  if (entry.needs_keyframe && now >= entry.report_budget_time) {
+  if (entry.needs_keyframe && entry.report_budget.get_debt(now) == 0us) {
     entry.needs_keyframe = !host_.try_request_publisher_keyframe(entry.name.get_id(), now);
-    entry.report_budget_time =
-        now + (entry.needs_keyframe ? keyframe_admission_interval : publisher_keyframe_interval);
+    entry.report_budget.consume_tokens(
+        entry.needs_keyframe ? keyframe_admission_interval : publisher_keyframe_interval, now);
   }
   return std::min(find_earliest_expiry(entry.departed_sites),
-                  entry.needs_keyframe ? entry.report_budget_time : never);
+                  entry.needs_keyframe ? entry.report_budget.get_ready_time(0us) : never);
 }
 
 void Directory::hand_over_interest(const WatchEntry& standby, NodeId ingest_node,
@@ -192,7 +192,7 @@ void Directory::update_parent(WatchEntry& entry, TimePoint now) {
   entry.is_root_site = parent && parent->level == WatchLevel::root;
   entry.reported = {};
   entry.needs_keyframe |= now < entry.keyframe_retry_end;
-  entry.report_budget_time = TimePoint::min();
+  entry.report_budget = {};
   schedule_entry(entry, now);
 }
 
@@ -214,9 +214,9 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
                                 ? entry.report_interval
                                 : std::min(entry.report_interval, max_transit_report_interval);
   // A burst of two reports passes at once; later ones are `interval` apart, which may have fallen.
-  const TimePoint budget_time =
-      std::max(std::min(entry.report_budget_time, entry.report_time + 2 * interval), now);
-  due_time = std::max(due_time, budget_time - interval);
+  TokenBucket budget = entry.report_budget;
+  budget.limit_debt(2 * interval, entry.report_time);
+  due_time = std::max(due_time, budget.get_ready_time(interval));
   if (due_time > now) {
     return due_time;
   }
@@ -240,7 +240,8 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
   }
   entry.reported = interest;
   entry.report_time = now;
-  entry.report_budget_time = budget_time + interval;
+  budget.consume_tokens(interval, now);
+  entry.report_budget = budget;
   return get_next_multiple(now + refresh_delay, lazy_report_granularity);
 }
 

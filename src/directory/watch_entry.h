@@ -8,6 +8,7 @@
 #include "base/frame.h"
 #include "base/site_set.h"
 #include "base/stream_name.h"
+#include "base/token_bucket.h"
 
 namespace zephyr {
 
@@ -80,9 +81,9 @@ struct WatchEntry {
   /// What the parent was last told, or at the ingest level the media plane.
   Interest reported;
   TimePoint report_time;
-  /// The rate limit's interval, and its theoretical arrival time (GCRA).
+  /// The cost of one report in `report_budget`.
   Duration report_interval{};
-  TimePoint report_budget_time = TimePoint::min();
+  TokenBucket report_budget;
 
   /// Node level: the local viewers, and how long the watch outlives the last one.
   uint32_t viewer_count = 0;

@@ -73,7 +73,7 @@ void LiveStream::update_flow(TimePoint now) {
   }
   if (flow_.get_next_wakeup() < wakeup_) {
     wakeup_ = flow_.get_next_wakeup();
-    table_.timers_.emplace(wakeup_, name_.get_id());
+    table_.timers_.add_timer(wakeup_, name_.get_id());
   }
 }
 
@@ -283,13 +283,13 @@ void StreamTable::mark_changed(LiveStream& stream) {
 }
 
 bool StreamTable::try_charge_recovery_request(double cost, TimePoint now) {
-  const TimePoint refill_time = std::max(recovery_budget_refill_time_, now) +
-                                std::chrono::ceil<Duration>(cost * recovery_request_interval);
-  if (refill_time - now > recovery_request_burst_count * recovery_request_interval) {
+  const Duration refill_duration = std::chrono::ceil<Duration>(cost * recovery_request_interval);
+  if (recovery_request_budget_.get_debt(now) + refill_duration >
+      recovery_request_burst_count * recovery_request_interval) {
     statistics_.refused_keyframe_requests.add();
     return false;
   }
-  recovery_budget_refill_time_ = refill_time;
+  recovery_request_budget_.consume_tokens(refill_duration, now);
   return true;
 }
 
@@ -316,9 +316,8 @@ void StreamTable::report_changes() {
 }
 
 void StreamTable::advance_time(TimePoint now) {
-  while (!timers_.empty() && timers_.top().first <= now) {
-    const auto [time, id] = timers_.top();
-    timers_.pop();
+  while (const auto timer = timers_.pop_due_timer(now)) {
+    const auto [time, id] = *timer;
     if (LiveStream* stream = find_stream(id); stream != nullptr && stream->wakeup_ == time) {
       stream->wakeup_ = never;
       stream->update_flow(now);
@@ -327,7 +326,7 @@ void StreamTable::advance_time(TimePoint now) {
 }
 
 TimePoint StreamTable::get_next_wakeup() const {
-  return timers_.empty() ? never : get_next_multiple(timers_.top().first, timer_resolution);
+  return timers_.get_next_wakeup(timer_resolution);
 }
 
 void StreamTable::evict_expired_entries(TimePoint now) {

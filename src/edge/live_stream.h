@@ -5,12 +5,13 @@
 #include <boost/circular_buffer.hpp>
 #include <functional>
 #include <memory>
-#include <queue>
 #include <variant>
 #include <vector>
 
 #include "base/edge_messages.h"
 #include "base/group_of_pictures.h"
+#include "base/timer_queue.h"
+#include "base/token_bucket.h"
 #include "edge/edge_statistics.h"
 #include "edge/subscription.h"
 
@@ -133,7 +134,6 @@ class StreamTable {
 
  private:
   friend class LiveStream;
-  using Timer = std::pair<TimePoint, StreamId>;
 
   void mark_changed(LiveStream& stream);
   bool try_charge_recovery_request(double cost, TimePoint now);
@@ -144,9 +144,8 @@ class StreamTable {
   std::vector<LiveStream*> changed_streams_;
   std::vector<std::pair<StreamId, EdgeCommand>> requests_;
   /// A frame does not move its stream's entry, which is renewed when it expires.
-  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
-  /// The budget of recovery requests is full again at this time.
-  TimePoint recovery_budget_refill_time_ = TimePoint::min();
+  TimerQueue<StreamId> timers_;
+  TokenBucket recovery_request_budget_;
 };
 
 }  // namespace zephyr

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/time.h"
+#include "base/token_bucket.h"
 #include "edge/replay_memory.h"
 
 namespace zephyr {
@@ -12,7 +13,7 @@ struct SharedEdgeState {
   /// See `ViewerQuota`.
   std::atomic<size_t> waiting_stream_count = 0;
   /// See `WatchPacer`.
-  std::atomic<TimePoint> watch_refill_time = TimePoint::min();
+  std::atomic<TokenBucket> watch_budget;
   /// See `ReplayQueue`.
   ReplayMemory replay_memory;
 };

@@ -2,10 +2,10 @@
 
 namespace zephyr {
 
-WatchPacer::WatchPacer(std::atomic<TimePoint>& edge_refill_time,
+WatchPacer::WatchPacer(std::atomic<TokenBucket>& edge_budget,
                        std::function<bool(StreamId)> has_player,
                        std::function<void(EdgeCommand)> send_command)
-    : edge_refill_time_(edge_refill_time),
+    : edge_budget_(edge_budget),
       has_player_(std::move(has_player)),
       send_command_(std::move(send_command)) {}
 
@@ -92,10 +92,11 @@ void WatchPacer::drain_queue(WatchQueue& queue, int burst_count, TimePoint now) 
 }
 
 bool WatchPacer::try_charge_budget(int count, Duration max_debt, TimePoint now) {
-  TimePoint refill_time = edge_refill_time_.load();
-  while (std::max(refill_time, now) - now < max_debt) {
-    if (edge_refill_time_.compare_exchange_weak(
-            refill_time, std::max(refill_time, now) + count * watch_interval)) {
+  TokenBucket budget = edge_budget_.load();
+  while (budget.get_debt(now) < max_debt) {
+    TokenBucket charged_budget = budget;
+    charged_budget.consume_tokens(count * watch_interval, now);
+    if (edge_budget_.compare_exchange_weak(budget, charged_budget)) {
       return true;
     }
   }

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "base/edge_messages.h"
+#include "base/token_bucket.h"
 
 namespace zephyr {
 
@@ -26,9 +27,9 @@ class WatchPacer {
   static constexpr int bulk_burst_count = 1024;
   static constexpr int player_burst_count = 4096;
 
-  /// `edge_refill_time` is shared by the workers: the time at which the budget is full again.
+  /// `edge_budget` is shared by the workers.
   /// `has_player` says whether a player, as opposed to a bulk subscription, waits for a stream.
-  WatchPacer(std::atomic<TimePoint>& edge_refill_time, std::function<bool(StreamId)> has_player,
+  WatchPacer(std::atomic<TokenBucket>& edge_budget, std::function<bool(StreamId)> has_player,
              std::function<void(EdgeCommand)> send_command);
 
   /// Sends a command of the `StreamTable`, now or from `send_due_commands`.
@@ -63,7 +64,7 @@ class WatchPacer {
   /// Negative `count` refunds. Fails if the budget is more than `max_debt` from being full.
   bool try_charge_budget(int count, Duration max_debt, TimePoint now);
 
-  std::atomic<TimePoint>& edge_refill_time_;
+  std::atomic<TokenBucket>& edge_budget_;
   std::function<bool(StreamId)> has_player_;
   std::function<void(EdgeCommand)> send_command_;
   WatchQueue player_queue_;

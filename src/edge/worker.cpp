@@ -47,7 +47,7 @@ Worker::Worker(WorkerIndex index, const EdgeConfig& config, SharedEdgeState& sha
       replay_queue_(io_context_, clock, shared_state.replay_memory, config.max_replay_bytes,
                     statistics_),
       viewer_quota_(config, statistics_, shared_state.waiting_stream_count),
-      watch_pacer_(shared_state.watch_refill_time,
+      watch_pacer_(shared_state.watch_budget,
                    std::bind_front(&ViewerQuota::has_waiting_player, &viewer_quota_),
                    std::bind_front(&Worker::send_command, this)),
       streams_(statistics_, std::bind_front(&WatchPacer::submit_command, &watch_pacer_)) {}

@@ -156,9 +156,8 @@ void MediaEgress::update_view(TimePoint now) {
 }
 
 void MediaEgress::advance_time(TimePoint now) {
-  while (!timers_.empty() && timers_.top().first <= now) {
-    const auto [time, id] = timers_.top();
-    timers_.pop();
+  while (const auto timer = timers_.pop_due_timer(now)) {
+    const auto [time, id] = *timer;
     Stream* const stream = find_stream(id);
     if (stream == nullptr || stream->wakeup != time) {
       continue;
@@ -183,7 +182,7 @@ void MediaEgress::advance_time(TimePoint now) {
 }
 
 TimePoint MediaEgress::get_next_wakeup() const {
-  return timers_.empty() ? never : timers_.top().first;
+  return timers_.get_next_wakeup();
 }
 
 void MediaEgress::collect_metrics(MetricsSink& sink) const {
@@ -286,7 +285,7 @@ void MediaEgress::schedule_wakeup(StreamId id, Stream& stream) {
   }
   if (wakeup < stream.wakeup) {
     stream.wakeup = wakeup;
-    timers_.emplace(wakeup, id);
+    timers_.add_timer(wakeup, id);
   }
 }
 

@@ -5,9 +5,9 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 #include <map>
-#include <queue>
 #include <vector>
 
+#include "base/timer_queue.h"
 #include "forwarding/frame_orderer.h"
 #include "forwarding/packet_forwarder.h"
 #include "wire/media_repair.pb.h"
@@ -72,7 +72,6 @@ class MediaEgress {
     /// The earliest entry for this stream in `timers_`.
     TimePoint wakeup = never;
   };
-  using Timer = std::pair<TimePoint, StreamId>;
 
   void record_source(StreamId id, Stream& stream, const StreamSource& source);
   void post_events();
@@ -95,7 +94,7 @@ class MediaEgress {
   NodeId local_node_ = context_.local_node;
   std::vector<MediaEvent> events_;
   absl::flat_hash_map<StreamId, Stream> streams_;
-  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  TimerQueue<StreamId> timers_;
   /// Batched by ingest node until the next `advance_time`.
   std::map<NodeId, proto::media_repair::RepairRequest> repair_requests_;
   uint64_t view_version_ = 0;

@@ -138,9 +138,8 @@ void MediaIngest::finish_sending(StreamId stream, const SessionEnd& end, TimePoi
 }
 
 void MediaIngest::advance_time(TimePoint now) {
-  while (!timers_.empty() && timers_.top().first <= now) {
-    const auto [time, id] = timers_.top();
-    timers_.pop();
+  while (const auto timer = timers_.pop_due_timer(now)) {
+    const auto [time, id] = *timer;
     const auto position = streams_.find(id);
     if (position == streams_.end() || position->second.wakeup != time) {
       continue;
@@ -184,7 +183,7 @@ void MediaIngest::handle_watermark_timer(Stream& stream, TimePoint now) {
 }
 
 TimePoint MediaIngest::get_next_wakeup() const {
-  return timers_.empty() ? never : get_next_multiple(timers_.top().first - 1us, timer_resolution);
+  return timers_.get_next_wakeup(timer_resolution);
 }
 
 void MediaIngest::set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,
@@ -306,7 +305,7 @@ void MediaIngest::schedule_watermark(Stream& stream, TimePoint time) {
   stream.watermark_time = time;
   if (time < stream.wakeup) {
     stream.wakeup = time;
-    timers_.emplace(time, stream.demand.stream);
+    timers_.add_timer(time, stream.demand.stream);
   }
 }
 

@@ -3,9 +3,9 @@
 #include <absl/container/node_hash_map.h>
 
 #include <optional>
-#include <queue>
 #include <vector>
 
+#include "base/timer_queue.h"
 #include "forwarding/egress_client.h"
 #include "forwarding/packet_forwarder.h"
 #include "forwarding/session_end.h"
@@ -81,7 +81,6 @@ class MediaIngest {
     /// The earliest entry for this stream in `timers_`.
     TimePoint wakeup = never;
   };
-  using Timer = std::pair<TimePoint, StreamId>;
 
   /// Starts a session unless the stream has one of `epoch` or a higher one.
   Stream& open_session(StreamId stream, const Epoch& epoch, TimePoint now);
@@ -105,7 +104,7 @@ class MediaIngest {
   EgressClient& egress_;
   NodeId local_node_;
   absl::node_hash_map<StreamId, Stream> streams_;
-  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  TimerQueue<StreamId> timers_;
   double repair_budget_bytes_;
   bool is_input_delayed_ = false;
 

@@ -120,13 +120,13 @@ void ReferenceFrameRepair::handle_request(NodeId requester, Message& message, Ti
   if (frames.size() < 2) {
     return;
   }
-  if (budget_refill_time_ > now + budget_burst_duration) {
+  if (reply_budget_.get_debt(now) > budget_burst_duration) {
     ++refused_request_count_;
     return;
   }
   const Bytes content = serialize_frames(frames.first(frames.size() - 1), *frames.back());
-  budget_refill_time_ = std::max(budget_refill_time_, now) +
-                        Duration(1s) * std::ssize(content) / int64_t{reply_bytes_per_second};
+  reply_budget_.consume_tokens(Duration(1s) * std::ssize(content) / int64_t{reply_bytes_per_second},
+                               now);
   proto::reference_frames::Fragment& fragment = *message.mutable_fragment();
   fragment.set_count(divide_rounding_up(content.size(), max_fragment_bytes));
   for (size_t offset = 0; offset < content.size(); offset += max_fragment_bytes) {

@@ -5,6 +5,7 @@
 #include "base/group_of_pictures.h"
 #include "base/message_sender.h"
 #include "base/metrics.h"
+#include "base/token_bucket.h"
 #include "forwarding/fragment_buffer.h"
 #include "wire/reference_frames.pb.h"
 
@@ -66,8 +67,7 @@ class ReferenceFrameRepair {
   absl::flat_hash_map<StreamId, Session> sessions_;
   absl::flat_hash_map<StreamId, Fetch> fetches_;
   TimePoint next_eviction_time_ = TimePoint::min();
-  /// The budget of replies is full again at this time.
-  TimePoint budget_refill_time_ = TimePoint::min();
+  TokenBucket reply_budget_;
 
   uint64_t request_count_ = 0;
   uint64_t completed_fetch_count_ = 0;

@@ -60,13 +60,13 @@ bool CapacityEstimator::evaluate_interval(const DeliverySample& end, Duration sc
   const Duration queue_delay = interval_min_delay_ - base_delay_->get_minimum() - scheduling_margin;
   const bool has_queue = queue_delay > standing_queue_delay;
   if (!has_queue) {
-    base_delivery_ratio_ +=
-        (std::clamp(interval.delivery_ratio, 0.5, 1.0) - base_delivery_ratio_) / 16;
+    base_delivery_ratio_.add_sample(std::clamp(interval.delivery_ratio, 0.5, 1.0), 1.0 / 16);
     if (delivered_bps > disproof_factor * limit_bps_ / drain_factor) {
       limit_bps_ = std::numeric_limits<double>::infinity();
     }
   }
-  if (!has_queue || interval.delivery_ratio > congested_delivery_ratio * base_delivery_ratio_) {
+  if (!has_queue ||
+      interval.delivery_ratio > congested_delivery_ratio * base_delivery_ratio_.get_mean()) {
     congested_interval_.reset();
     unverified_reduction_.reset();
     return false;
@@ -76,7 +76,7 @@ bool CapacityEstimator::evaluate_interval(const DeliverySample& end, Duration sc
     return false;
   }
   if (queue_delay < deep_queue_delay &&
-      base_delivery_ratio_ * sent_bytes - delivered_bytes < min_dropped_bytes) {
+      base_delivery_ratio_.get_mean() * sent_bytes - delivered_bytes < min_dropped_bytes) {
     return false;
   }
   const Interval mean{(interval.delivered_bps + congested_interval_->delivered_bps) / 2,
@@ -88,15 +88,15 @@ bool CapacityEstimator::evaluate_interval(const DeliverySample& end, Duration sc
 bool CapacityEstimator::reduce_limit(const Interval& interval, TimePoint now) {
   if (unverified_reduction_ &&
       std::abs(interval.delivery_ratio - unverified_reduction_->delivery_ratio) <
-          (base_delivery_ratio_ - unverified_reduction_->delivery_ratio) / 2) {
+          (base_delivery_ratio_.get_mean() - unverified_reduction_->delivery_ratio) / 2) {
     // Sending less did not lower the loss: the cause is random loss together with a delay step.
     discard_limit();
     base_delay_.emplace(base_delay_period, interval_min_delay_, now);
-    base_delivery_ratio_ = interval.delivery_ratio;
+    base_delivery_ratio_ = Ewma(interval.delivery_ratio);
     return false;
   }
-  limit_bps_ =
-      std::max(drain_factor * interval.delivered_bps / base_delivery_ratio_, min_limit_bps);
+  limit_bps_ = std::max(drain_factor * interval.delivered_bps / base_delivery_ratio_.get_mean(),
+                        min_limit_bps);
   reduction_time_ = now;
   unverified_reduction_ = interval;
   return true;

@@ -3,6 +3,7 @@
 #include <limits>
 #include <optional>
 
+#include "base/ewma.h"
 #include "link/windowed_minimum.h"
 
 namespace zephyr {
@@ -44,7 +45,7 @@ class CapacityEstimator {
   Duration interval_min_delay_ = Duration::max();
   std::optional<WindowedMinimum> base_delay_;
   /// The delivery ratio while there is no queue, which random loss determines.
-  double base_delivery_ratio_ = 1;
+  Ewma base_delivery_ratio_{1};
   std::optional<Interval> congested_interval_;
 
   double limit_bps_ = std::numeric_limits<double>::infinity();

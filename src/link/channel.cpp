@@ -3,6 +3,7 @@
 #include <cassert>
 #include <cmath>
 
+#include "base/ewma.h"
 #include "link/channel_metrics.h"
 #include "link/link_session.h"
 
@@ -62,17 +63,17 @@ class Channel::Implementation {
 
   void update_rates(TimePoint now) {
     const double elapsed_seconds = to_seconds(now - rate_update_time_);
-    const double weight = 1 - std::exp(-elapsed_seconds / to_seconds(rate_time_constant));
-    const auto update_rate = [&](double& rate_bps, uint64_t bytes) {
-      rate_bps += weight * (8 * static_cast<double>(bytes) / elapsed_seconds - rate_bps);
+    const double weight = Ewma::compute_weight(now - rate_update_time_, rate_time_constant);
+    const auto update_rate = [&](Ewma& rate_bps, uint64_t bytes) {
+      rate_bps.add_sample(8 * static_cast<double>(bytes) / elapsed_seconds, weight);
     };
     const ChannelCounters& previous = counters_at_rate_update_;
-    update_rate(rates_.sent_bps, counters_.sent_bytes - previous.sent_bytes);
-    update_rate(rates_.offered_bps, counters_.offered_bytes - previous.offered_bytes);
-    update_rate(rates_.report_bps, counters_.report_bytes - previous.report_bytes);
-    update_rate(rates_.storage_bps, counters_.storage_bytes - previous.storage_bytes);
-    update_rate(rates_.repair_bps, counters_.retransmitted_bytes - previous.retransmitted_bytes +
-                                       counters_.parity_bytes - previous.parity_bytes);
+    update_rate(sent_bps_, counters_.sent_bytes - previous.sent_bytes);
+    update_rate(offered_bps_, counters_.offered_bytes - previous.offered_bytes);
+    update_rate(report_bps_, counters_.report_bytes - previous.report_bytes);
+    update_rate(storage_bps_, counters_.storage_bytes - previous.storage_bytes);
+    update_rate(repair_bps_, counters_.retransmitted_bytes - previous.retransmitted_bytes +
+                                 counters_.parity_bytes - previous.parity_bytes);
     counters_at_rate_update_ = counters_;
     rate_update_time_ = now;
     capacity_limit_bps_ = session_ ? session_->get_capacity_limit_bps(now) : HUGE_VAL;
@@ -89,8 +90,11 @@ class Channel::Implementation {
   ChannelUsage usage_;
   double configured_capacity_bps_ = 0;
   double capacity_limit_bps_ = HUGE_VAL;
-  /// Only its smoothed rates are set.
-  ChannelMeasurements rates_;
+  Ewma sent_bps_;
+  Ewma offered_bps_;
+  Ewma repair_bps_;
+  Ewma report_bps_;
+  Ewma storage_bps_;
   ChannelCounters counters_at_rate_update_;
   TimePoint rate_update_time_;
   TimePoint next_wakeup_;
@@ -218,7 +222,11 @@ ChannelState Channel::get_state() const {
 
 ChannelMeasurements Channel::get_measurements() const {
   const Implementation& self = *implementation_;
-  ChannelMeasurements measurements = self.rates_;
+  ChannelMeasurements measurements{.sent_bps = self.sent_bps_.get_mean(),
+                                   .offered_bps = self.offered_bps_.get_mean(),
+                                   .repair_bps = self.repair_bps_.get_mean(),
+                                   .report_bps = self.report_bps_.get_mean(),
+                                   .storage_bps = self.storage_bps_.get_mean()};
   if (self.session_) {
     const DelayEstimator& delay = self.session_->get_delay_estimator();
     measurements.round_trip_time = delay.get_round_trip_time();

@@ -15,9 +15,9 @@ constexpr double sample_weight = 1.0 / 8;
 }  // namespace
 
 void DelayEstimator::MovingAverage::add_sample(Duration sample, double weight) {
-  const double error_us = static_cast<double>(std::max(sample, Duration::zero()).count()) - mean_us;
-  mean_us += weight * error_us;
-  deviation_us += weight == 1 ? 0 : weight * (std::abs(error_us) - deviation_us);
+  const auto sample_us = static_cast<double>(std::max(sample, Duration::zero()).count());
+  deviation_us.add_sample(std::abs(sample_us - value_us.get_mean()), weight == 1 ? 0 : weight);
+  value_us.add_sample(sample_us, weight);
 }
 
 DelayEstimator::DelayEstimator(double max_drift_ppm, const DelaySample& first_sample,

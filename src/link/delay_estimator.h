@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/ewma.h"
 #include "link/clock_offset_estimator.h"
 
 namespace zephyr {
@@ -15,11 +16,11 @@ class DelayEstimator {
   void add_sample(const DelaySample& sample, TimePoint now);
 
   [[nodiscard]] const ClockOffsetEstimator& get_clock_offset() const { return clock_offset_; }
-  [[nodiscard]] Duration get_round_trip_time() const { return to_duration(round_trip_.mean_us); }
+  [[nodiscard]] Duration get_round_trip_time() const { return to_duration(round_trip_.value_us); }
   [[nodiscard]] Duration get_round_trip_deviation() const {
     return to_duration(round_trip_.deviation_us);
   }
-  [[nodiscard]] Duration get_delay() const { return to_duration(delay_.mean_us); }
+  [[nodiscard]] Duration get_delay() const { return to_duration(delay_.value_us); }
   [[nodiscard]] Duration get_jitter() const { return to_duration(delay_.deviation_us); }
   [[nodiscard]] Duration get_minimum_delay() const {
     return std::max(recent_delays_.get_minimum(), Duration::zero());
@@ -38,14 +39,14 @@ class DelayEstimator {
 
  private:
   struct MovingAverage {
-    double mean_us = 0;
-    double deviation_us = 0;
+    Ewma value_us;
+    Ewma deviation_us;
 
     void add_sample(Duration sample, double weight);
   };
 
-  static Duration to_duration(double microseconds) {
-    return Duration(static_cast<int64_t>(microseconds));
+  static Duration to_duration(const Ewma& microseconds) {
+    return Duration(static_cast<int64_t>(microseconds.get_mean()));
   }
 
   ClockOffsetEstimator clock_offset_;

@@ -19,7 +19,7 @@ constexpr Duration max_burst_duration = 100ms;
 }  // namespace
 
 bool KeyframePacer::try_admit_keyframe(RouteSpan tree, double rate_bps, TimePoint now) {
-  drain_times_.resize(graph_.get_edges().size(), now);
+  budgets_.resize(graph_.get_edges().size());
   absl::InlinedVector<const GraphEdge*, 4> edges;
   visit_tree_edges(tree, [&](SiteId parent, size_t index) {
     const GraphEdge* edge = graph_.find_edge(parent, tree[index].site);
@@ -29,16 +29,15 @@ bool KeyframePacer::try_admit_keyframe(RouteSpan tree, double rate_bps, TimePoin
     return true;
   });
   if (std::ranges::any_of(edges, [&](const GraphEdge* edge) {
-        return drain_times_[edge->index] > now + max_burst_duration;
+        return budgets_[edge->index].get_debt(now) > max_burst_duration;
       })) {
     return false;
   }
   for (const GraphEdge* edge : edges) {
     const double spare_bps =
         std::max({edge->spare_bps, min_capacity_share * edge->state.capacity_bps, rate_bps, 1.0});
-    TimePoint& drain_time = drain_times_[edge->index];
-    drain_time = std::max(drain_time, now) +
-                 from_seconds(to_seconds(keyframe_media_duration) * rate_bps / spare_bps);
+    budgets_[edge->index].consume_tokens(
+        from_seconds(to_seconds(keyframe_media_duration) * rate_bps / spare_bps), now);
   }
   return true;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/token_bucket.h"
 #include "routing/network_graph.h"
 #include "wire/route.h"
 
@@ -18,8 +19,8 @@ class KeyframePacer {
 
  private:
   const NetworkGraph& graph_;
-  /// By edge index: when the spare capacity will have carried the admitted keyframes.
-  std::vector<TimePoint> drain_times_;
+  /// By edge index: the time that the spare capacity needs for the admitted keyframes.
+  std::vector<TokenBucket> budgets_;
 };
 
 }  // namespace zephyr

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/ewma.h"
 #include "routing/advertisement.h"
 #include "routing/flap_damper.h"
 #include "routing/shed_controller.h"
@@ -27,7 +28,7 @@ class LinkMonitor {
   ShedController shed_controller_;
   std::optional<TimePoint> last_update_;
   TimePoint last_high_loss_;
-  double load_bps_ = 0;
+  Ewma load_bps_;
   /// Empty while the link is believed to have its configured capacity.
   std::optional<double> degraded_capacity_bps_;
   /// How long the link has delivered more than that.

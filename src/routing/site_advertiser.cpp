@@ -40,6 +40,12 @@ LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
       .is_bottlenecked = report.bottleneck_bps.has_value()};
 }
 
+/// An origination that exceeds `budget` postpones the next one by `interval` at most.
+void charge_origination(TokenBucket& budget, int burst_count, Duration interval, TimePoint now) {
+  budget.limit_debt(burst_count * interval, now);
+  budget.consume_tokens(interval, now);
+}
+
 template <typename Predicate>
 NodeSet collect_nodes(const Advertisement* advertisement, Predicate is_member) {
   NodeSet nodes;
@@ -62,9 +68,7 @@ SiteAdvertiser::SiteAdvertiser(const RouterConfig& config, NodeId local_node, Bo
       local_status_{.boot_id = boot_id},
       update_time_(now),
       last_update_(now),
-      grace_end_(now + grace_period),
-      significant_budget_(significant_burst_count),
-      congested_budget_(congested_burst_count) {}
+      grace_end_(now + grace_period) {}
 
 void SiteAdvertiser::set_topology(const Topology& topology, TimePoint now) {
   site_node_count_ = topology.find_site(local_node_.site)->nodes.size();
@@ -193,7 +197,10 @@ TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
   if (!is_network_congested_) {
     return urgent_time;
   }
-  return std::max(urgent_time, std::min(measurement_time, congested_budget_.get_due_time()));
+  return std::max(
+      urgent_time,
+      std::min(measurement_time,
+               congested_budget_.get_ready_time(congested_burst_count * get_congested_interval())));
 }
 
 TimePoint SiteAdvertiser::get_measurement_due_time(const Advertisement& previous,
@@ -202,7 +209,8 @@ TimePoint SiteAdvertiser::get_measurement_due_time(const Advertisement& previous
   const bool is_cost_changed = is_significant_cost_change(previous, next);
   if (is_significant_load_change(previous, next) || (is_cost_changed && !is_network_congested_)) {
     return std::max(previous_time + config_.advertisement_interval,
-                    significant_budget_.get_due_time());
+                    significant_budget_.get_ready_time(significant_burst_count * site_count_ *
+                                                       config_.significant_interval_per_site));
   }
   if (is_cost_changed) {
     return previous_time + get_congested_interval();
@@ -215,9 +223,10 @@ TimePoint SiteAdvertiser::get_measurement_due_time(const Advertisement& previous
 void SiteAdvertiser::record_origination(const Advertisement* previous, const Advertisement& next,
                                         TimePoint now) {
   last_origination_ = now;
-  significant_budget_.record_origination(site_count_ * config_.significant_interval_per_site, now);
+  charge_origination(significant_budget_, significant_burst_count,
+                     site_count_ * config_.significant_interval_per_site, now);
   if (is_network_congested_ && previous != nullptr && has_link_state_difference(*previous, next)) {
-    congested_budget_.record_origination(get_congested_interval(), now);
+    charge_origination(congested_budget_, congested_burst_count, get_congested_interval(), now);
   }
 }
 

@@ -3,10 +3,10 @@
 #include <map>
 #include <ranges>
 
+#include "base/token_bucket.h"
 #include "routing/channel_report.h"
 #include "routing/link_monitor.h"
 #include "routing/link_state_database.h"
-#include "routing/origination_budget.h"
 #include "routing/slow_node_selector.h"
 #include "site/site_membership.h"
 
@@ -92,9 +92,9 @@ class SiteAdvertiser {
   std::optional<TimePoint> last_origination_;
   /// Congestion changes the costs and states of links, and flooding those changes adds to it.
   bool is_network_congested_ = false;
-  OriginationBudget significant_budget_;
+  TokenBucket significant_budget_;
   /// For changes of link states while the network is congested.
-  OriginationBudget congested_budget_;
+  TokenBucket congested_budget_;
 };
 
 }  // namespace zephyr

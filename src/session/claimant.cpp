@@ -117,7 +117,7 @@ void Claimant::erase_request(Request& request) {
   }
   request.cell->request_ids.erase(id);
   request.cell->undecided_request_ids.erase(id);
-  deadlines_.erase({request.deadline, id});
+  deadlines_.cancel_timer(request.deadline, id);
   requests_.erase(id);
 }
 
@@ -132,9 +132,7 @@ void Claimant::set_target_level(Request& request, uint64_t level) {
 }
 
 void Claimant::set_deadline(Request& request, TimePoint deadline) {
-  deadlines_.erase({request.deadline, request.id});
-  request.deadline = deadline;
-  deadlines_.emplace(deadline, request.id);
+  deadlines_.move_timer(request.deadline, deadline, request.id);
 }
 
 void Claimant::write_request(uint64_t request_id, session_proto::Request& output) {
@@ -344,8 +342,8 @@ void Claimant::report_closure(PublisherClosed event, TimePoint now) {
 }
 
 void Claimant::advance_time(TimePoint now) {
-  while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
-    handle_deadline(requests_.at(deadlines_.begin()->second), now);
+  while (deadlines_.get_next_wakeup() <= now) {
+    handle_deadline(requests_.at(deadlines_.get_timers().begin()->key), now);
   }
   for (auto& [region, cell] : cells_) {
     if (cell.request_ids.empty()) {
@@ -367,7 +365,7 @@ void Claimant::advance_time(TimePoint now) {
 }
 
 TimePoint Claimant::get_next_wakeup() const {
-  TimePoint wakeup = deadlines_.empty() ? never : deadlines_.begin()->first;
+  TimePoint wakeup = deadlines_.get_next_wakeup();
   for (const auto& [region, cell] : cells_) {
     wakeup = std::min(wakeup, cell.needs_flush ? immediately : cell.next_heartbeat);
   }

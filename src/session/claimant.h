@@ -6,6 +6,7 @@
 #include <array>
 #include <map>
 
+#include "base/timer_queue.h"
 #include "session/registrar_channel.h"
 #include "session/ticket.h"
 
@@ -96,7 +97,7 @@ class Claimant {
   std::map<uint64_t, Request> requests_;
   /// The requests that are not releasing.
   absl::flat_hash_map<PublisherId, Request*> publishers_;
-  absl::btree_set<std::pair<TimePoint, uint64_t>> deadlines_;
+  TimerQueue<uint64_t> deadlines_;
   uint64_t next_request_id_ = 1;
 };
 

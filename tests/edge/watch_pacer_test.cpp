@@ -27,9 +27,9 @@ class WatchPacerTest : public testing::Test {
 
   TimePoint now_{1000s};
   StreamName player_name_ = *StreamName::parse("player");
-  std::atomic<TimePoint> refill_time_ = TimePoint::min();
+  std::atomic<TokenBucket> budget_;
   std::vector<EdgeCommand> commands_;
-  WatchPacer pacer_{refill_time_, [this](StreamId id) { return id == player_name_.get_id(); },
+  WatchPacer pacer_{budget_, [this](StreamId id) { return id == player_name_.get_id(); },
                     [this](EdgeCommand command) { commands_.push_back(std::move(command)); }};
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/ewma.h"
 #include "base/time.h"
 
 namespace zephyr {
@@ -21,11 +22,12 @@ class PlayoutDelayEstimator {
   /// `age` runs from a frame's ingest to its transmission.
   void add_frame_age(Duration age) {
     sample_count_ = std::min(sample_count_ + 1, max_sample_count);
-    mean_age_ += (age - mean_age_) / sample_count_;
+    age_s_.add_sample(to_seconds(age), 1.0 / sample_count_);
   }
 
   [[nodiscard]] PlayoutDelay get_delay(uint8_t extension_id) const {
-    const Duration min_delay = std::max(presentation_delay - mean_age_, min_buffer_delay);
+    const Duration min_delay =
+        std::max(presentation_delay - from_seconds(age_s_.get_mean()), min_buffer_delay);
     return {extension_id, min_delay, min_delay + adaptation_range};
   }
 
@@ -38,7 +40,7 @@ class PlayoutDelayEstimator {
   /// The mean covers about 8 s of video: a receiver's estimate of arrival times is as slow.
   static constexpr int max_sample_count = 256;
 
-  Duration mean_age_{};
+  Ewma age_s_;
   int sample_count_ = 0;
 };
 

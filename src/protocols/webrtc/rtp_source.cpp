@@ -28,7 +28,7 @@ void RtpSource::record_packet(const RtpHeader& header, TimePoint arrival_time) {
   const int64_t change =
       unwrap_counter<32>(transit_ticks - transit_ticks_.value_or(transit_ticks), 0);
   transit_ticks_ = transit_ticks;
-  jitter_ticks_ += (static_cast<double>(std::abs(change)) - jitter_ticks_) / 16;
+  jitter_ticks_.add_sample(static_cast<double>(std::abs(change)), 1.0 / 16);
 }
 
 void RtpSource::record_sender_report(const SenderReport& report, TimePoint arrival_time) {
@@ -49,7 +49,7 @@ ReceptionReport RtpSource::create_report(TimePoint now) {
           256 * recent_lost_count / std::max<int64_t>(recent_expected_count, 1), 0, UINT8_MAX)),
       .lost_count = static_cast<uint32_t>(std::max<int64_t>(expected_count - received_count_, 0)),
       .highest_sequence = static_cast<uint32_t>(highest_sequence_),
-      .jitter_ticks = static_cast<uint32_t>(jitter_ticks_),
+      .jitter_ticks = static_cast<uint32_t>(jitter_ticks_.get_mean()),
       .sender_report_time = sender_report_ ? sender_report_->ntp_time : 0,
       .sender_report_age = sender_report_ ? now - sender_report_arrival_time_ : 0us};
 }

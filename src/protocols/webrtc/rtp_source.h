@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/ewma.h"
 #include "protocols/counter_unwrapping.h"
 #include "protocols/webrtc/rtcp_packet.h"
 #include "protocols/webrtc/rtp_packet.h"
@@ -43,7 +44,7 @@ class RtpSource {
   int64_t reported_expected_count_ = 0;
   int64_t reported_received_count_ = 0;
   std::optional<uint32_t> transit_ticks_;
-  double jitter_ticks_ = 0;
+  Ewma jitter_ticks_;
 };
 
 }  // namespace zephyr
