@@ -102,6 +102,7 @@ WORKLOADS = {
     "overload": Workload(1, 15000, None, ramp_s=2),
     "joins": Workload(1, 1, None, measures_joins=True),
     "joins-flv": Workload(1, 1, None, protocol="flv", measures_joins=True),
+    "joins-4-workers": Workload(1, 1, None, worker_count=4, measures_joins=True),
 }
 DEFAULT_WORKLOADS = ["long-tail-110ms", "hot-40ms", "hot-110ms"]
 

@@ -42,16 +42,32 @@ EdgeServer::~EdgeServer() {
 uint16_t EdgeServer::add_listener(const std::string& key, const std::string& address,
                                   HandlerFactory create_handler, bool uses_tls) {
   assert(!uses_tls || config_.tls_context);
-  listeners_.push_back(std::make_unique<Listener>(
-      workers_.front()->get_io_context(), key, address, config_, std::move(create_handler),
-      std::bind_front(&EdgeServer::dispatch_connection, this, uses_tls)));
-  return listeners_.back()->get_port();
+  const auto make_dispatcher = [&](Worker& worker) {
+    return std::bind_front(&EdgeServer::dispatch_connection, this, std::ref(worker), uses_tls);
+  };
+  const Listener& first_listener = *listeners_.emplace_back(
+      std::make_unique<Listener>(workers_.front()->get_io_context(), key, address, config_,
+                                 std::move(create_handler), make_dispatcher(*workers_.front())));
+  for (const auto& worker : std::span(workers_).subspan(1)) {
+    listeners_.push_back(std::make_unique<Listener>(worker->get_io_context(), first_listener,
+                                                    config_, make_dispatcher(*worker)));
+  }
+  return first_listener.get_port();
 }
 
-void EdgeServer::dispatch_connection(bool uses_tls, int descriptor,
+void EdgeServer::dispatch_connection(Worker& accepting_worker, bool uses_tls, int descriptor,
                                      const HandlerFactory& create_handler) {
-  workers_[next_worker_++ % workers_.size()]->post_connection(
-      descriptor, create_handler, uses_tls ? tls_context_.load() : nullptr);
+  select_worker(accepting_worker)
+      .post_connection(descriptor, create_handler, uses_tls ? tls_context_.get_value() : nullptr);
+}
+
+Worker& EdgeServer::select_worker(Worker& accepting_worker) {
+  // Each worker has an equal share of every limit, and the kernel's hash is uneven.
+  Worker& next_worker = *workers_[next_worker_index_++ % workers_.size()];
+  const bool is_stalled = next_worker.input_time_.load(std::memory_order_relaxed) <
+                          accepting_worker.get_time() - max_input_delay;
+  return is_stalled && accepting_worker.get_statistics().is_full.get() == 0 ? accepting_worker
+                                                                            : next_worker;
 }
 
 void EdgeServer::start_workers() {

@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/edge_messages.h"
 #include "base/metrics.h"
+#include "base/synchronized_value.h"
 #include "edge/connection.h"
 #include "edge/edge_config.h"
 #include "edge/shared_edge_state.h"
@@ -37,13 +38,13 @@ class EdgeServer {
   /// Calls `stop_workers`.
   ~EdgeServer();
 
-  /// Binds `address` (`host:port`, with `SO_REUSEADDR`) and returns the bound port, or throws.
+  /// Gives each worker a listener on `address` (`host:port`) and returns the port, or throws.
   /// Valid before `start_workers`. `key` names the listener in errors. TLS needs
   /// `config.tls_context`.
   uint16_t add_listener(const std::string& key, const std::string& address,
                         HandlerFactory create_handler, bool uses_tls = false);
   /// Applies to later connections. `context` is not null.
-  void set_tls_context(TlsContext context) { tls_context_ = std::move(context); }
+  void set_tls_context(TlsContext context) { tls_context_.set_value(std::move(context)); }
 
   /// Valid before `start_workers`.
   void add_service(std::unique_ptr<EdgeService> service) {
@@ -99,12 +100,16 @@ class EdgeServer {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  void dispatch_connection(bool uses_tls, int descriptor, const HandlerFactory& create_handler);
+  void dispatch_connection(Worker& accepting_worker, bool uses_tls, int descriptor,
+                           const HandlerFactory& create_handler);
+  /// Returns the workers in turn. `accepting_worker`, unless it is full, replaces one that has not
+  /// read its sockets for `max_input_delay`.
+  Worker& select_worker(Worker& accepting_worker);
 
   EdgeConfig config_;
   const Clock& clock_;
   SharedEdgeState shared_state_;
-  std::atomic<TlsContext> tls_context_{config_.tls_context};
+  SynchronizedValue<TlsContext> tls_context_{config_.tls_context};
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::vector<std::unique_ptr<EdgeService>> services_;
@@ -116,8 +121,7 @@ class EdgeServer {
   /// A pass over the inline workers starts where the previous one ended.
   size_t next_reader_ = 0;
   size_t next_writer_ = 0;
-  /// Used by the first worker's thread only, which runs the listeners.
-  size_t next_worker_ = 0;
+  std::atomic<size_t> next_worker_index_ = 0;
 };
 
 }  // namespace zephyr

@@ -11,6 +11,8 @@ namespace {
 
 using boost::asio::ip::tcp;
 
+using PortSharing = boost::asio::detail::socket_option::boolean<SOL_SOCKET, SO_REUSEPORT>;
+
 constexpr int max_accepts_per_wakeup = 64;
 /// After a failure such as the descriptor limit, which would otherwise repeat in a busy loop.
 constexpr Duration accept_retry_delay = 500ms;
@@ -43,7 +45,9 @@ Listener::Listener(boost::asio::io_context& io_context, std::string key, const s
     throw_error("{}: {}", key_, resolved.error().message);
   }
   try {
+    // The socket is exclusive until it listens, so a second relay on the port fails.
     acceptor_ = tcp::acceptor(io_context, resolved->to_endpoint<tcp::endpoint>());
+    acceptor_.set_option(PortSharing(true));
     acceptor_.non_blocking(true);
   } catch (const boost::system::system_error& error) {
     throw_error("cannot listen on {}: {}; set {} to another address", address,
@@ -54,6 +58,25 @@ Listener::Listener(boost::asio::io_context& io_context, std::string key, const s
       !result) {
     spdlog::warn("{}: {}", key_, result.error().message);
   }
+  wait_for_connections();
+}
+
+Listener::Listener(boost::asio::io_context& io_context, const Listener& first_listener,
+                   const EdgeConfig& config, Dispatcher dispatch)
+    : acceptor_(io_context, first_listener.acceptor_.local_endpoint().protocol()),
+      retry_timer_(io_context),
+      key_(first_listener.key_),
+      create_handler_(first_listener.create_handler_),
+      dispatch_(std::move(dispatch)) {
+  // `SO_REUSEADDR` ignores the connections that an earlier process left in TIME_WAIT.
+  acceptor_.set_option(tcp::acceptor::reuse_address(true));
+  acceptor_.set_option(PortSharing(true));
+  acceptor_.non_blocking(true);
+  set_connection_options(acceptor_.native_handle(), config);
+  // The first listener has reported a failure.
+  std::ignore = select_media_congestion_control(acceptor_.native_handle());
+  acceptor_.bind(first_listener.acceptor_.local_endpoint());
+  acceptor_.listen();
   wait_for_connections();
 }
 

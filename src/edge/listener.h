@@ -9,7 +9,8 @@
 
 namespace zephyr {
 
-/// Accepts the TCP connections of one protocol.
+/// Accepts the TCP connections of one protocol on one worker. The kernel distributes connections
+/// among the listeners of a port.
 class Listener {
  public:
   /// Takes ownership of a non-blocking socket. The factory lives as long as the listener.
@@ -18,6 +19,9 @@ class Listener {
   /// Throws if `address` cannot be bound. `key` names the listener's configuration key in errors.
   Listener(boost::asio::io_context& io_context, std::string key, const std::string& address,
            const EdgeConfig& config, HandlerFactory create_handler, Dispatcher dispatch);
+  /// Shares the port, the key and the factory of `first_listener`.
+  Listener(boost::asio::io_context& io_context, const Listener& first_listener,
+           const EdgeConfig& config, Dispatcher dispatch);
 
   [[nodiscard]] uint16_t get_port() const { return acceptor_.local_endpoint().port(); }
 

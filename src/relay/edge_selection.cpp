@@ -59,11 +59,11 @@ bool has_client_address(const NodeSpec& node) {
 }  // namespace
 
 void EdgeSelection::set_candidates(std::vector<EdgeCandidate> candidates) {
-  candidates_ = std::make_shared<const std::vector<EdgeCandidate>>(std::move(candidates));
+  candidates_.set_value(std::make_shared<const std::vector<EdgeCandidate>>(std::move(candidates)));
 }
 
 std::optional<NodeSpec> EdgeSelection::find_alternate_edge() const {
-  const Candidates candidates = candidates_.load();
+  const Candidates candidates = candidates_.get_value();
   for (const EdgeCandidate* edge :
        rank_edges(*candidates, latitude_, longitude_, 2, get_thread_random())) {
     if (edge->node != local_node_) {
@@ -93,7 +93,7 @@ HttpResponse EdgeSelection::list_edges(const HttpExchange& exchange,
       return make_text_response(HttpStatus::bad_request, parameter->error().message);
     }
   }
-  const Candidates candidates = candidates_.load();
+  const Candidates candidates = candidates_.get_value();
   if (candidates->empty()) {
     return make_text_response(HttpStatus::service_unavailable,
                               "this node reaches no edge that accepts clients");

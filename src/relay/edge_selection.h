@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 
+#include "base/synchronized_value.h"
 #include "protocols/client_listeners.h"
 #include "protocols/http_router.h"
 #include "relay/edge_ranking.h"
@@ -37,7 +38,7 @@ class EdgeSelection {
   NodeId local_node_;
   std::atomic<double> latitude_;
   std::atomic<double> longitude_;
-  std::atomic<Candidates> candidates_{std::make_shared<const std::vector<EdgeCandidate>>()};
+  SynchronizedValue<Candidates> candidates_{std::make_shared<const std::vector<EdgeCandidate>>()};
 };
 
 }  // namespace zephyr

@@ -7,6 +7,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
+#include <future>
 
 #include "base/test_certificate.h"
 #include "edge/loopback_core.h"
@@ -257,9 +258,48 @@ TEST_F(ConnectionTest, NeverDatesCoalescedInputLaterThanItArrived) {
   core_.reset();
 }
 
+TEST_F(ConnectionTest, GivesConnectionsToTheWorkersInTurn) {
+  constexpr size_t worker_count = 4;
+  start_server({.worker_count = worker_count}, [](Connection& connection, ByteSpan, TimePoint) {
+    connection.send_bytes(Bytes{static_cast<uint8_t>(connection.get_worker().get_index())});
+  });
+  size_t in_turn_count = 0;
+  uint8_t worker_index = 0;
+  for (int index = 0; index < 200; ++index) {
+    const size_t expected_index = (worker_index + 1) % worker_count;
+    tcp::socket socket = connect_client();
+    boost::asio::write(socket, boost::asio::buffer("x", 1));
+    boost::asio::read(socket, boost::asio::buffer(&worker_index, 1));
+    in_turn_count += worker_index == expected_index ? 1 : 0;
+  }
+  // The kernel's hash would give 50. A worker that waits for a processor loses its turn.
+  EXPECT_GT(in_turn_count, 150);
+}
+
+TEST_F(ConnectionTest, BlockedWorkerDelaysOnlyItsShareOfConnections) {
+  start_server({.worker_count = 4}, {});
+  ASSERT_TRUE(wait_until([&] { return core_->get_server().get_input_time() > TimePoint::min(); }));
+  std::promise<void> release;
+  boost::asio::post(core_->get_server().get_worker(0).get_io_context(),
+                    [future = release.get_future()] { future.wait(); });
+  EXPECT_TRUE(wait_until([&] {
+    return core_->get_server().get_input_time() <
+           core_->get_clock().get_time() - 2 * EdgeServer::max_input_delay;
+  }));
+  std::vector<tcp::socket> sockets;
+  while (sockets.size() < 400) {
+    sockets.push_back(connect_client());
+  }
+  // The mean is 300 with a standard deviation of 9. It would be 225 if the blocked worker kept its
+  // turn.
+  EXPECT_TRUE(wait_until([&] { return core_->get_server().get_connection_count() > 255; }));
+  release.set_value();
+  EXPECT_TRUE(wait_until([&] { return core_->get_server().get_connection_count() == 400; }));
+}
+
 TEST_F(ConnectionTest, NamesListenerWhoseAddressIsInUse) {
-  start_server({}, {});
-  LoopbackCore other_core({});
+  start_server({.worker_count = 3}, {});
+  LoopbackCore other_core({.worker_count = 3});
   EXPECT_THAT(
       [&] {
         other_core.get_server().add_listener("rtmp.listen", fmt::format("127.0.0.1:{}", port_), {});

@@ -39,11 +39,11 @@ WebhookSender::WebhookSender(const std::optional<WebhookConfig>& config, std::st
 }
 
 void WebhookSender::set_config(const std::optional<WebhookConfig>& config) {
-  config_ = config ? std::make_shared<const WebhookConfig>(*config) : nullptr;
+  config_.set_value(config ? std::make_shared<const WebhookConfig>(*config) : nullptr);
 }
 
 void WebhookSender::send_event(const PublicationEvent& event) {
-  if (!config_.load()) {
+  if (!config_.get_value()) {
     return;
   }
   if (pending_count_ >= max_pending_count) {
@@ -63,7 +63,7 @@ void WebhookSender::send_event(const PublicationEvent& event) {
 void WebhookSender::post_events(std::span<const json> events) {
   const std::string body = json{{"node", node_name_}, {"events", events}}.dump();
   for (int attempt = 0;; ++attempt) {
-    const std::shared_ptr<const WebhookConfig> config = config_;
+    const std::shared_ptr<const WebhookConfig> config = config_.get_value();
     if (!config || is_stopping_) {
       spdlog::warn("dropped {} webhook events: {}", events.size(),
                    config ? "the relay stops" : "webhook.url was removed");

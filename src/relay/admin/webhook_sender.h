@@ -7,6 +7,7 @@
 #include "base/batch_thread.h"
 #include "base/clock.h"
 #include "base/metrics.h"
+#include "base/synchronized_value.h"
 #include "relay/core/core_event_sink.h"
 
 namespace zephyr {
@@ -37,7 +38,7 @@ class WebhookSender {
  private:
   void post_events(std::span<const nlohmann::json> events);
 
-  std::atomic<std::shared_ptr<const WebhookConfig>> config_;
+  SynchronizedValue<std::shared_ptr<const WebhookConfig>> config_;
   std::string node_name_;
   const Clock& clock_;
   std::atomic<bool> is_stopping_ = false;
