@@ -1,4 +1,4 @@
-.PHONY: all demo package test test-sanitize fuzz soak bench lint clean
+.PHONY: all demo package test test-sanitize test-thread fuzz soak bench lint clean
 
 all:
 	scripts/install-packages.sh build
@@ -40,6 +40,12 @@ test-sanitize:
 	cmake --preset sanitize
 	cmake --build --preset sanitize
 	ctest --preset sanitize --parallel $$(nproc)
+
+test-thread:
+	scripts/install-packages.sh build test thread
+	cmake --preset thread
+	cmake --build --preset thread
+	scripts/test-thread.sh
 
 FUZZ_SECONDS = 600
 fuzz:

@@ -22,6 +22,7 @@ function(zephyr_add_module name)
     set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                                                    ${PROJECT_BINARY_DIR}/bin)
     gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                         PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1" TIMEOUT 900)
+                         PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1" TIMEOUT 900
+                                    LABELS ${name})
   endif()
 endfunction()

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: scripts/install-packages.sh GROUP...
 # Installs the missing Debian 12 packages of each GROUP:
-# build, demo, test, bench, fuzz, soak, package or lint.
+# build, demo, test, bench, thread, fuzz, soak, package or lint.
 set -euo pipefail
 
 declare -A groups=(
@@ -15,6 +15,7 @@ declare -A groups=(
   [test]="ffmpeg git openssl python3-pytest python3-pytest-xdist python3-selenium chromium
     curl iproute2 nftables python3-aiortc
     chromium-driver npm"
+  [thread]="clang-19 libclang-rt-19-dev llvm-19"
   [fuzz]="clang-19 libclang-rt-19-dev ffmpeg"
   [soak]="ffmpeg openssl python3-aiortc"
   [package]="dpkg-dev file"
