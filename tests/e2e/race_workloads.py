@@ -14,6 +14,7 @@ import pathlib
 import signal
 import subprocess
 import threading
+import time
 
 import pytest
 from http_tools import count_durable_segments, fetch_url, read_metrics
@@ -124,6 +125,32 @@ def test_threads_and_lanes_under_faults(
     assert "configuration reloaded" in (state_directory / "sin-0/relay.log").read_text()
 
 
+class LoopedStreams:
+    """Streams that repeat `clip` at sin, each with a viewer at every site."""
+
+    def __init__(self, cluster, start_process, clip):
+        self.cluster = cluster
+        self.start_process = start_process
+        self.clip = clip
+        self.processes = []
+
+    def add_stream(self, max_stream_count):
+        nodes = self.cluster.list_nodes()
+        if sum(p.poll() is None for p in self.processes) >= max_stream_count * (len(nodes) + 1):
+            return
+        stream = f"load-{len(self.processes)}"
+        command = FFMPEG + ["-v", "quiet", "-re", "-stream_loop", "-1", "-i", self.clip]
+        command += ["-c", "copy", "-f", "flv", self.cluster.create_publish_url("sin", stream)]
+        self.processes.append(self.start_process(command))
+        for node in nodes:
+            command = ["curl", "--silent", f"{node['http_url']}/live/{stream}.flv"]
+            self.processes.append(self.start_process(command, stdout=subprocess.DEVNULL))
+
+    def stop_streams(self):
+        for process in self.processes:
+            process.kill()
+
+
 def test_thread_count_rises_and_falls(
     start_cluster, start_process, repeat_in_background, wait_until, tmp_path
 ):
@@ -134,32 +161,50 @@ def test_thread_count_rises_and_falls(
     )
     cluster = start_cluster("small", *SHARD_SETTINGS, "--set=backbone.lane_mbps=10")
     repeat_in_background(lambda: scrape_and_reload_nodes(cluster.state_directory))
-    clients = []
+    streams = LoopedStreams(cluster, start_process, clip)
 
     def get_thread_count():
         return read_metrics(cluster.get_node("sin")["admin_url"])["backbone_threads"]
 
-    def add_stream():
-        stream = f"load-{len(clients)}"
-        command = FFMPEG + ["-v", "quiet", "-re", "-stream_loop", "-1", "-i", clip, "-c", "copy"]
-        url = cluster.create_publish_url("sin", stream)
-        clients.append(start_process(command + ["-f", "flv", url]))
-        for site in ("cgk", "fra", "lon"):
-            url = f"{cluster.get_node(site)['http_url']}/live/{stream}.flv"
-            clients.append(start_process(["curl", "--silent", url], stdout=subprocess.DEVNULL))
-
     def raise_thread_count():
-        if sum(client.poll() is None for client in clients) < 64:
-            add_stream()
+        streams.add_stream(max_stream_count=16)
         return get_thread_count() > 0
 
     for _ in range(3):
         wait_until(raise_thread_count, description="the shards get threads")
         cluster.apply_fault(type="pause_site", site="fra", duration_s=1)
-        for client in clients:
-            client.kill()
-        wait_until(lambda: get_thread_count() == 0, description="the control thread runs all")
+        streams.stop_streams()
+        wait_until(lambda: get_thread_count() == 0, description="the shards have no threads")
     wait_until(raise_thread_count, description="the shards get threads")
+    stop_nodes(cluster, wait_until)
+
+
+def test_workers_move_to_the_control_thread_and_back(
+    start_cluster, start_process, repeat_in_background, wait_until, tmp_path
+):
+    clip = encode_file(
+        tmp_path / "clip.flv",
+        "-f lavfi -i testsrc2=size=32x32:rate=250 -t 2 -c:v libx264 -preset ultrafast -g 250",
+    )
+    cluster = start_cluster("small", "--set=backbone.threads=1", "--set=edge.workers=3")
+    repeat_in_background(lambda: scrape_and_reload_nodes(cluster.state_directory))
+    streams = LoopedStreams(cluster, start_process, clip)
+
+    def is_inline():
+        admin_url = cluster.get_node("sin")["admin_url"]
+        initial_count = read_metrics(admin_url)["edge_inline_iterations_total"]
+        time.sleep(0.3)
+        return read_metrics(admin_url)["edge_inline_iterations_total"] > initial_count
+
+    def raise_message_rate():
+        streams.add_stream(max_stream_count=5)
+        return is_inline()
+
+    for _ in range(3):
+        wait_until(raise_message_rate, description="the workers run inline")
+        streams.stop_streams()
+        wait_until(lambda: not is_inline(), description="the workers have their threads")
+    wait_until(raise_message_rate, description="the workers run inline")
     stop_nodes(cluster, wait_until)
 
 
