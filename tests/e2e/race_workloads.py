@@ -126,23 +126,24 @@ def test_threads_and_lanes_under_faults(
 
 
 class LoopedStreams:
-    """Streams that repeat `clip` at sin, each with a viewer at every site."""
+    """Streams that repeat `clip` at sin, each with a viewer at every entry of `viewer_sites`."""
 
-    def __init__(self, cluster, start_process, clip):
+    def __init__(self, cluster, start_process, clip, viewer_sites):
         self.cluster = cluster
         self.start_process = start_process
         self.clip = clip
+        self.viewer_nodes = [cluster.get_node(site) for site in viewer_sites]
         self.processes = []
 
     def add_stream(self, max_stream_count):
-        nodes = self.cluster.list_nodes()
-        if sum(p.poll() is None for p in self.processes) >= max_stream_count * (len(nodes) + 1):
+        process_count = sum(process.poll() is None for process in self.processes)
+        if process_count >= max_stream_count * (len(self.viewer_nodes) + 1):
             return
         stream = f"load-{len(self.processes)}"
         command = FFMPEG + ["-v", "quiet", "-re", "-stream_loop", "-1", "-i", self.clip]
         command += ["-c", "copy", "-f", "flv", self.cluster.create_publish_url("sin", stream)]
         self.processes.append(self.start_process(command))
-        for node in nodes:
+        for node in self.viewer_nodes:
             command = ["curl", "--silent", f"{node['http_url']}/live/{stream}.flv"]
             self.processes.append(self.start_process(command, stdout=subprocess.DEVNULL))
 
@@ -161,7 +162,7 @@ def test_thread_count_rises_and_falls(
     )
     cluster = start_cluster("small", *SHARD_SETTINGS, "--set=backbone.lane_mbps=10")
     repeat_in_background(lambda: scrape_and_reload_nodes(cluster.state_directory))
-    streams = LoopedStreams(cluster, start_process, clip)
+    streams = LoopedStreams(cluster, start_process, clip, ["sin", "cgk", "fra", "lon"])
 
     def get_thread_count():
         return read_metrics(cluster.get_node("sin")["admin_url"])["backbone_threads"]
@@ -179,32 +180,35 @@ def test_thread_count_rises_and_falls(
     stop_nodes(cluster, wait_until)
 
 
-def test_workers_move_to_the_control_thread_and_back(
+def test_message_rate_rises_and_falls(
     start_cluster, start_process, repeat_in_background, wait_until, tmp_path
 ):
+    """Moves the workers to the control thread and back, if the relay stays under 70% of a core.
+
+    That depends on the machine. `ConnectionTest` makes the same transitions on any.
+    """
     clip = encode_file(
         tmp_path / "clip.flv",
-        "-f lavfi -i testsrc2=size=32x32:rate=250 -t 2 -c:v libx264 -preset ultrafast -g 250",
+        "-f lavfi -i testsrc2=size=32x32:rate=500 -t 2 -c:v libx264 -preset ultrafast -g 500",
     )
     cluster = start_cluster("small", "--set=backbone.threads=1", "--set=edge.workers=3")
     repeat_in_background(lambda: scrape_and_reload_nodes(cluster.state_directory))
-    streams = LoopedStreams(cluster, start_process, clip)
+    streams = LoopedStreams(cluster, start_process, clip, ["sin"] * 6)
 
-    def is_inline():
-        admin_url = cluster.get_node("sin")["admin_url"]
-        initial_count = read_metrics(admin_url)["edge_inline_iterations_total"]
-        time.sleep(0.3)
-        return read_metrics(admin_url)["edge_inline_iterations_total"] > initial_count
+    def read_metric(name):
+        return read_metrics(cluster.get_node("sin")["admin_url"])[name]
 
-    def raise_message_rate():
-        streams.add_stream(max_stream_count=5)
-        return is_inline()
+    def deliver_frames():
+        streams.add_stream(max_stream_count=1)
+        return read_metric("edge_delivered_frames_total")
 
-    for _ in range(3):
-        wait_until(raise_message_rate, description="the workers run inline")
+    for _ in range(4):
         streams.stop_streams()
-        wait_until(lambda: not is_inline(), description="the workers have their threads")
-    wait_until(raise_message_rate, description="the workers run inline")
+        wait_until(lambda: read_metric("edge_viewers") == 0)
+        time.sleep(1)  # The mode changes after 0.5 s.
+        expected_count = read_metric("edge_delivered_frames_total") + 10_000
+        wait_until(lambda: deliver_frames() > expected_count)
+    print("inline iterations:", read_metric("edge_inline_iterations_total"))
     stop_nodes(cluster, wait_until)
 
 
