@@ -24,10 +24,6 @@ thread, so no test could see a missing lock.
 
 It reported nothing in the shards, the mailboxes or the inline workers.
 
-## A planted race
-
-PLANTED
-
 ## What failed
 
 The first two workloads for inline workers waited for that mode. On a busy machine the instrumented relay used over
