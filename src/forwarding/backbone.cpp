@@ -4,6 +4,7 @@
 #include "forwarding/lane_coordinator.h"
 #include "forwarding/media_ingest.h"
 #include "forwarding/message_transport.h"
+#include "forwarding/storage_port.h"
 
 namespace zephyr {
 
@@ -18,7 +19,8 @@ class Backbone::Implementation {
                identity.seed, sender, now),
         exchange(config.shards.shard_count, host, router.get_routes()),
         coordinator(router, context, now),
-        transport(config.forwarding, identity.boot_id, router, forwarder),
+        transport(context, identity.boot_id, router.get_planner(), forwarder),
+        storage_port(config, identity.boot_id, exchange),
         lag_monitor(now),
         listener_(listener) {
     const ChannelIdentity channel_identity{.local_node = identity.local_node,
@@ -75,6 +77,7 @@ class Backbone::Implementation {
   PacketForwarder forwarder{context};
   LaneCoordinator coordinator;
   MessageTransport transport;
+  StoragePort storage_port;
   EgressClient egress{context};
   MediaIngest ingest{config.forwarding, router, forwarder, egress};
   LagMonitor lag_monitor;
@@ -131,6 +134,9 @@ class Backbone::Implementation {
     transport.send_message(message.destination, message.service, std::move(message.payload),
                            message.options, now);
   }
+  void handle_message(const ReceivedMessage& message, TimePoint now) {
+    dispatch_message(message, now);
+  }
 
   void dispatch_message(const ReceivedMessage& message, TimePoint now) {
     const ByteSpan payload = message.payload.get_span();
@@ -173,6 +179,10 @@ Shard& Backbone::get_shard(ShardIndex index) const {
 
 size_t Backbone::get_shard_count() const {
   return implementation_->shards.size();
+}
+
+StoragePort& Backbone::get_storage_port() const {
+  return implementation_->storage_port;
 }
 
 void Backbone::flush_packets(TimePoint now) {

@@ -19,6 +19,8 @@
 
 namespace zephyr {
 
+class StoragePort;
+
 struct BackboneIdentity {
   NodeId local_node;
   BootId boot_id{};
@@ -65,6 +67,7 @@ class Backbone final : public MessageSender {
   /// `index` is below `config.shards.shard_count`.
   [[nodiscard]] Shard& get_shard(ShardIndex index) const;
   [[nodiscard]] size_t get_shard_count() const;
+  [[nodiscard]] StoragePort& get_storage_port() const;
 
   /// Passes the packets and commands of the calls so far to the shards, as `advance_time` does.
   void flush_packets(TimePoint now);
@@ -134,7 +137,7 @@ class Backbone final : public MessageSender {
 
   [[nodiscard]] const CoreUsage& get_core_usage() const;
 
-  /// Without the metrics of the shards.
+  /// Without the metrics of the shards and the storage port.
   void collect_metrics(MetricsSink& sink) const;
 
  private:

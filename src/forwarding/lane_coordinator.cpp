@@ -82,6 +82,7 @@ void LaneCoordinator::review_neighbor(NodeId node, Neighbor& neighbor, TimePoint
   if (std::exchange(neighbor.settings, settings) != settings) {
     context_.neighbors.apply_settings(settings);
     context_.outbox.post_to_all_shards(settings);
+    context_.outbox.post_to_storage(settings, Urgency::deferred);
   }
   divide_capacity(node, neighbor);
 }

@@ -264,6 +264,7 @@ void LaneTable::publish_status(LaneId lane, const LaneStatus& status) {
     }
   }
   context_.outbox.post_to_control(change);
+  context_.outbox.post_to_storage(change, Urgency::deferred);
 }
 
 void LaneTable::report_measurements(Lane& lane, bool is_forced, TimePoint now) {

@@ -12,30 +12,33 @@ constexpr size_t max_recent_id_count = 8192;
 
 }  // namespace
 
-MessageTransport::MessageTransport(const ForwardingConfig& config, BootId boot_id, Router& router,
-                                   PacketForwarder& forwarder)
-    : config_(config),
-      router_(router),
+MessageTransport::MessageTransport(const ForwardingContext& context, BootId boot_id,
+                                   DetourPlanner& planner, PacketForwarder& forwarder,
+                                   uint64_t id_flag)
+    : config_(context.config.forwarding),
+      local_node_(context.local_node),
+      planner_(planner),
       forwarder_(forwarder),
-      next_message_number_(mix_bits(mix_bits(std::to_underlying(boot_id)) +
-                                    pack_node_id(router.get_local_node()))) {}
+      id_flag_(id_flag),
+      next_message_number_(
+          mix_bits(mix_bits(std::to_underlying(boot_id)) + pack_node_id(local_node_))) {}
 
 void MessageTransport::send_message(NodeId destination, Service service, Bytes payload,
                                     const SendOptions& options, TimePoint now) {
   assert(payload.size() <= max_message_bytes);
   ++sent_count_;
-  const NodeId local_node = router_.get_local_node();
-  if (destination == local_node) {
-    messages_.push_back({local_node, service, SharedBytes(std::move(payload))});
+  if (destination == local_node_) {
+    messages_.push_back({local_node_, service, SharedBytes(std::move(payload))});
     return;
   }
 
-  Packet packet{.traffic_class = options.traffic_class,
-                .deadline = now + options.lifetime,
-                .prefix = {.type = BodyType::message_fragment,
-                           .source = local_node,
-                           .flow_id = mix_bits(next_message_number_++),
-                           .destination = destination}};
+  Packet packet{
+      .traffic_class = options.traffic_class,
+      .deadline = now + options.lifetime,
+      .prefix = {.type = BodyType::message_fragment,
+                 .source = local_node_,
+                 .flow_id = (mix_bits(next_message_number_++) & ~storage_port_id_flag) | id_flag_,
+                 .destination = destination}};
   Bytes body_head;
   ByteWriter writer(body_head);
   write_body_prefix(writer, packet.prefix);
@@ -44,7 +47,7 @@ void MessageTransport::send_message(NodeId destination, Service service, Bytes p
       build_fragment_bodies(body_head, service_byte, payload, config_.max_fragment_bytes);
 
   // The router's own messages must not depend on routes.
-  if (destination.site == local_node.site || service == Service::link_state ||
+  if (destination.site == local_node_.site || service == Service::link_state ||
       service == Service::site) {
     for (const SharedBytes& body : bodies) {
       packet.body = body;
@@ -53,7 +56,7 @@ void MessageTransport::send_message(NodeId destination, Service service, Bytes p
     return;
   }
   for (size_t path_index = 0; path_index < (options.use_two_paths ? 2 : 1); ++path_index) {
-    const RouteSpan cached_path = router_.get_planner().find_path(destination.site, path_index);
+    const RouteSpan cached_path = planner_.find_path(destination.site, path_index);
     if (cached_path.empty() && path_index > 0) {
       break;
     }
@@ -70,7 +73,7 @@ void MessageTransport::handle_packet(const Packet& packet, TimePoint now) {
   ByteReader reader(packet.body.get_span());
   read_body_prefix(reader);
   Fragment fragment = read_fragment(reader, packet.body);
-  if (!reader.is_valid() || packet.prefix.destination != router_.get_local_node()) {
+  if (!reader.is_valid() || packet.prefix.destination != local_node_) {
     ++malformed_count_;
     return;
   }

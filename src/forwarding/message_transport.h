@@ -8,22 +8,15 @@
 
 #include "forwarding/fragment_buffer.h"
 #include "forwarding/packet_forwarder.h"
-#include "routing/router.h"
 
 namespace zephyr {
-
-struct ReceivedMessage {
-  NodeId source;
-  Service service = Service::link_state;
-  SharedBytes payload;
-};
 
 /// Fragments, routes, reassembles and de-duplicates node-to-node messages.
 class MessageTransport {
  public:
-  /// The references must outlive the transport.
-  MessageTransport(const ForwardingConfig& config, BootId boot_id, Router& router,
-                   PacketForwarder& forwarder);
+  /// The references must outlive the transport. `id_flag` is 0 or `storage_port_id_flag`.
+  MessageTransport(const ForwardingContext& context, BootId boot_id, DetourPlanner& planner,
+                   PacketForwarder& forwarder, uint64_t id_flag = 0);
 
   /// See `MessageSender::send_message`.
   void send_message(NodeId destination, Service service, Bytes payload, const SendOptions& options,
@@ -47,8 +40,10 @@ class MessageTransport {
   void complete_message(const BodyPrefix& prefix, const SharedBytes& content);
 
   ForwardingConfig config_;
-  Router& router_;
+  NodeId local_node_;
+  DetourPlanner& planner_;
   PacketForwarder& forwarder_;
+  uint64_t id_flag_;
   /// Message ids are this counter, hashed; it starts at a value derived from the node and its boot.
   uint64_t next_message_number_;
   std::vector<ReceivedMessage> messages_;

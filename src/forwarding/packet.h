@@ -7,6 +7,10 @@
 
 namespace zephyr {
 
+/// Set in the ids of the messages that a `StoragePort` sends, and in no others. Older relays choose
+/// this bit at random, so it selects the receiving thread but not the service.
+inline constexpr uint64_t storage_port_id_flag = uint64_t{1} << 63;
+
 /// An overlay packet without its per-hop header.
 struct Packet {
   TrafficClass traffic_class = TrafficClass::media;
@@ -29,6 +33,10 @@ struct Packet {
   }
 
   [[nodiscard]] bool is_message() const { return prefix.type == BodyType::message_fragment; }
+  /// For a message: the `StoragePort` reassembles it, and not the control part.
+  [[nodiscard]] bool is_for_storage_port() const {
+    return traffic_class == TrafficClass::storage && (prefix.flow_id & storage_port_id_flag) != 0;
+  }
   [[nodiscard]] StreamId get_stream() const { return static_cast<StreamId>(prefix.flow_id); }
 };
 

@@ -164,7 +164,9 @@ void PacketForwarder::deliver_to_site(const Packet& packet, Arrival arrival, Tim
 }
 
 void PacketForwarder::deliver_locally(const Packet& packet, Arrival arrival) {
-  if (packet.is_message()) {
+  if (packet.is_message() && packet.is_for_storage_port()) {
+    context_.outbox.post_to_storage(packet);
+  } else if (packet.is_message()) {
     context_.outbox.post_to_control(packet);
   } else {
     context_.outbox.post_to_stream(packet.get_stream(), EgressPacket{packet, std::move(arrival)});

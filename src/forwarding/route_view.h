@@ -23,6 +23,7 @@ class RouteView {
 
   const RouteSnapshot* operator->() const { return snapshot_.get(); }
   const RouteSnapshot& operator*() const { return *snapshot_; }
+  /// The planner itself keeps its address across snapshots.
   [[nodiscard]] DetourPlanner& get_planner() { return *planner_; }
 
  private:

@@ -104,6 +104,7 @@ struct ShardExchange {
   ShardHost& host;
   std::deque<Mailbox<ShardMessage>> shard_mailboxes;
   Mailbox<ControlMessage> control_mailbox;
+  Mailbox<StoragePortMessage> storage_mailbox;
   RoutePublisher routes;
   ReplayBudget replay_budget;
 };

@@ -15,6 +15,7 @@ class ShardHost {
   /// Called from any thread when a message has made `get_next_wakeup` due.
   virtual void wake_shard(ShardIndex /*shard*/) {}
   virtual void wake_control() {}
+  virtual void wake_storage() {}
 };
 
 }  // namespace zephyr

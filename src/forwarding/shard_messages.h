@@ -117,9 +117,17 @@ struct OutgoingMessage {
   SendOptions options;
 };
 
+struct ReceivedMessage {
+  NodeId source;
+  Service service = Service::link_state;
+  SharedBytes payload;
+};
+
 /// A `Packet` is a fragment of a message for this node.
 using ControlMessage =
     std::variant<MediaEvent, Packet, LaneStatusChange, LaneReport, DatagramWaits, TrafficNotice,
-                 StreamSourceChange, ReceivingStop, OutgoingMessage>;
+                 StreamSourceChange, ReceivingStop, OutgoingMessage, ReceivedMessage>;
+
+using StoragePortMessage = std::variant<Packet, LaneStatusChange, NeighborSettings>;
 
 }  // namespace zephyr

@@ -18,7 +18,9 @@ TrafficClass get_traffic_class(const ShardMessage& message) {
                                                               : TrafficClass::control;
 }
 
-TrafficClass get_traffic_class(const ControlMessage& message) {
+/// For `ControlMessage` and `StoragePortMessage`.
+template <typename Message>
+TrafficClass get_traffic_class(const Message& message) {
   const auto* const packet = std::get_if<Packet>(&message);
   return packet != nullptr ? packet->traffic_class : TrafficClass::control;
 }
@@ -44,6 +46,10 @@ void ShardOutbox::flush_messages() {
     if (deliver_batch(shard_batches_[shard], exchange_.shard_mailboxes[shard])) {
       exchange_.host.wake_shard(shard);
     }
+  }
+  if (!storage_batch_.messages.empty() &&
+      deliver_batch(storage_batch_, exchange_.storage_mailbox)) {
+    exchange_.host.wake_storage();
   }
   if (control_batch_.messages.empty()) {
     return;

@@ -45,6 +45,11 @@ class ShardOutbox {
   }
 
   template <typename Message>
+  void post_to_storage(Message&& message, Urgency urgency = Urgency::prompt) {
+    storage_batch_.add_message(std::forward<Message>(message), urgency);
+  }
+
+  template <typename Message>
   void post_to_all_shards(const Message& message) {
     for (size_t shard = 0; shard < get_shard_count(); ++shard) {
       post_to_shard(shard, message);
@@ -54,7 +59,8 @@ class ShardOutbox {
   void flush_messages();
 
   [[nodiscard]] bool is_empty() const {
-    return pending_shards_ == 0 && control_batch_.messages.empty();
+    return pending_shards_ == 0 && control_batch_.messages.empty() &&
+           storage_batch_.messages.empty();
   }
   [[nodiscard]] size_t get_shard_count() const { return shard_batches_.size(); }
   void collect_metrics(MetricsSink& sink) const;
@@ -82,6 +88,7 @@ class ShardOutbox {
   /// A bit for each of `shard_batches_` that has messages.
   uint32_t pending_shards_ = 0;
   Batch<ControlMessage> control_batch_;
+  Batch<StoragePortMessage> storage_batch_;
   uint64_t dropped_count_ = 0;
 };
 

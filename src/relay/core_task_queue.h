@@ -9,7 +9,7 @@
 
 namespace zephyr {
 
-/// Carries tasks from any thread to the control thread.
+/// Carries tasks from any thread to the thread of one event loop.
 class CoreTaskQueue {
  public:
   using Task = std::function<void(TimePoint now)>;

@@ -27,9 +27,9 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       peer_resolver_(config_.topology, config_.node, config_.backbone_address),
       site_id_exchange_(create_exchange_config(data_directory), config_.topology,
                         shards_.get_control_socket()),
-      metadata_(data_directory / "metadata", damage_report_, create_completion_poster()),
+      metadata_(data_directory / "metadata", damage_report_, create_completion_poster(tasks_)),
       segments_(open_segment_log(data_directory / "segments", config_.segment_log, damage_report_,
-                                 create_completion_poster())),
+                                 create_completion_poster(storage_thread_.get_tasks()))),
       edge_(create_edge_config(), clock_, [this] { shards_.wake_control(); }),
       ports_(add_client_listeners(edge_, config_.listeners, edge_selection_.create_router(ports_))),
       core_(create_core_config(), config_.topology,
@@ -41,9 +41,11 @@ Relay::Relay(RelayConfig config, const std::filesystem::path& data_directory)
       next_status_time_(clock_.get_time()) {
   shards_.set_peer_addresses(peer_resolver_.get_addresses());
   shards_.attach_backbone(core_.get_backbone());
+  shards_.set_storage_waker(storage_thread_.get_waker());
 }
 
 Relay::~Relay() {
+  storage_thread_.stop_thread();
   shards_.stop_threads();
   edge_.stop_workers();
 }
@@ -99,12 +101,13 @@ SiteIdExchange::Config Relay::create_exchange_config(const std::filesystem::path
           .adopt_ids = [this](const SiteIds& ids) { adopted_site_ids_ = ids; }};
 }
 
-PostCompletion Relay::create_completion_poster() {
-  return [this](CoreTaskQueue::Task task) { tasks_.post_task(std::move(task)); };
+PostCompletion Relay::create_completion_poster(CoreTaskQueue& tasks) {
+  return [&tasks](CoreTaskQueue::Task task) { tasks.post_task(std::move(task)); };
 }
 
 std::optional<SiteIds> Relay::run_until_stopped() {
   edge_.start_workers();
+  storage_thread_.start_thread(core_.get_storage().get_actor());
   // A delayed worker only writes larger batches; a delayed core thread is taken for failed.
   raise_thread_priority();
   while (stop_sequence_.get_phase() != StopPhase::stopped && !adopted_site_ids_) {
@@ -182,15 +185,17 @@ void Relay::update_status(TimePoint now) {
   edge_.set_core_saturated(core_.is_saturated());
   core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent);
   core_.set_core_load(static_cast<uint8_t>(shards_.get_max_utilization() * 100));
+  storage_thread_.check_thread(status_interval);
   advance_stop_sequence(now);
 }
 
 void Relay::advance_stop_sequence(TimePoint now) {
-  stop_sequence_.advance_time({.has_publishers = core_.has_publishers(),
-                               .has_viewers = edge_.get_viewer_count() > 0,
-                               .has_pending_segments = core_.has_pending_segments(),
-                               .has_pending_webhooks = webhooks_.has_pending_events()},
-                              now);
+  stop_sequence_.advance_time(
+      {.has_publishers = core_.has_publishers(),
+       .has_viewers = edge_.get_viewer_count() > 0,
+       .has_pending_segments = core_.has_pending_segments(),
+       .has_pending_webhooks = webhooks_.has_pending_events() || core_.has_queued_recordings()},
+      now);
   if (stop_sequence_.get_phase() == StopPhase::closing) {
     core_.close_all_publishers(now);
   } else if (stop_sequence_.get_phase() == StopPhase::reporting) {
@@ -211,15 +216,19 @@ void Relay::update_edge_candidates(TimePoint now) {
 }
 
 void Relay::post_admin_request(std::string path, AdminResponder respond) {
-  MetricsBuffer shard_metrics;
-  if (path == "/metrics") {
-    shards_.collect_metrics(shard_metrics);
+  const auto post_request = [this, path, respond = std::move(respond)](MetricsBuffer metrics) {
+    tasks_.post_task([this, path, respond, metrics = std::move(metrics)](TimePoint now) {
+      shard_metrics_ = metrics;
+      admin_api_.handle_request(path, respond, now);
+    });
+  };
+  if (path != "/metrics") {
+    post_request({});
+    return;
   }
-  tasks_.post_task([this, path = std::move(path), respond = std::move(respond),
-                    shard_metrics = std::move(shard_metrics)](TimePoint now) {
-    shard_metrics_ = shard_metrics;
-    admin_api_.handle_request(path, respond, now);
-  });
+  MetricsBuffer metrics;
+  shards_.collect_metrics(metrics);
+  storage_thread_.collect_metrics(std::move(metrics), post_request);
 }
 
 void Relay::post_reload(RelayConfig config,

@@ -16,6 +16,7 @@
 #include "relay/shard_pool.h"
 #include "relay/site_id_exchange.h"
 #include "relay/stop_sequence.h"
+#include "relay/storage_thread.h"
 #include "storage/lmdb_key_value_store.h"
 
 namespace zephyr {
@@ -53,7 +54,7 @@ class Relay final : CoreEventSink {
   [[nodiscard]] EdgeConfig create_edge_config();
   [[nodiscard]] SiteIdExchange::Config create_exchange_config(
       const std::filesystem::path& data_directory);
-  [[nodiscard]] PostCompletion create_completion_poster();
+  [[nodiscard]] static PostCompletion create_completion_poster(CoreTaskQueue& tasks);
 
   void post_event(WorkerIndex worker, CoreEvent event) override;
   void broadcast_event(const CoreEvent& event) override;
@@ -65,6 +66,7 @@ class Relay final : CoreEventSink {
   Clock clock_;
   ShardPool shards_;
   CoreTaskQueue tasks_{shards_.get_control_loop().get_waker()};
+  StorageThread storage_thread_{clock_};
   TokenVerifier token_verifier_;
   EdgeSelection edge_selection_;
   PeerResolver peer_resolver_;
@@ -90,7 +92,7 @@ class Relay final : CoreEventSink {
   std::pair<uint64_t, bool> candidates_version_;
   Duration drain_timeout_ = config_.drain_timeout;
   StopSequence stop_sequence_;
-  /// What the admin thread has collected from the shards for the current scrape.
+  /// What has been collected from the shards and the storage actor for the current scrape.
   MetricsBuffer shard_metrics_;
 };
 

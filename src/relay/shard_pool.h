@@ -51,6 +51,9 @@ class ShardPool final : public ShardHost {
   }
   void wake_shard(ShardIndex shard) override;
   void wake_control() override { wake_thread(0); }
+  void wake_storage() override { storage_waker_->wake_loop(); }
+  /// Call it before the first iteration. `waker` must outlive `stop_threads`.
+  void set_storage_waker(LoopWaker& waker) { storage_waker_ = &waker; }
 
   [[nodiscard]] bool has_shard_threads() const { return thread_count_ > 0; }
 
@@ -77,6 +80,7 @@ class ShardPool final : public ShardHost {
 
   const Clock& clock_;
   bool has_dedicated_threads_;
+  LoopWaker* storage_waker_ = nullptr;
   const pthread_t control_thread_ = pthread_self();
   std::deque<ShardRunner> runners_;
   /// Only sends.

@@ -81,6 +81,14 @@ std::optional<Duration> RouteSnapshot::find_path_delay(SiteId site) const {
              : std::nullopt;
 }
 
+std::optional<Duration> RouteSnapshot::find_base_link_delay(SiteId first, SiteId second) const {
+  const GraphEdge* edge = graph_.find_edge(first, second);
+  if (edge == nullptr || !edge->is_usable) {
+    return std::nullopt;
+  }
+  return (edge->state.base_delay + graph_.find_edge(second, first)->state.base_delay) / 2;
+}
+
 std::optional<Duration> RouteSnapshot::find_link_delay(SiteId from, SiteId to) const {
   const GraphEdge* edge = graph_.find_edge(from, to);
   return edge != nullptr && edge->state.delay > Duration{} ? std::optional(edge->state.delay)

@@ -32,6 +32,7 @@ class RouteSnapshot {
   }
   [[nodiscard]] std::optional<NodeId> find_stream_owner(SiteId site, StreamId stream) const;
   [[nodiscard]] std::optional<Duration> find_path_delay(SiteId site) const;
+  [[nodiscard]] std::optional<Duration> find_base_link_delay(SiteId first, SiteId second) const;
 
   [[nodiscard]] const NetworkGraph& get_graph() const { return graph_; }
   /// The current one-way delay of a link, or the last known one while it is down. Constant time.

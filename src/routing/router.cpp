@@ -227,12 +227,7 @@ std::optional<Duration> Router::find_path_delay(SiteId site) const {
 }
 
 std::optional<Duration> Router::find_base_link_delay(SiteId first, SiteId second) const {
-  const NetworkGraph& graph = components_->graph;
-  const GraphEdge* edge = graph.find_edge(first, second);
-  if (edge == nullptr || !edge->is_usable) {
-    return std::nullopt;
-  }
-  return (edge->state.base_delay + graph.find_edge(second, first)->state.base_delay) / 2;
+  return get_routes().find_base_link_delay(first, second);
 }
 
 }  // namespace zephyr

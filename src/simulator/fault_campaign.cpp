@@ -24,6 +24,8 @@ SimulationConfig make_simulation_config(const NodeCoreConfig& node_config, Rando
                           .snapshot_interval = 3s};
   config.node.storage.scrub_pause = 5s;
   config.node.storage.replacement_delay = random.draw_chance(50) ? 3s : 30s;
+  config.node.storage.max_queued_bytes =
+      random.draw_chance(50) ? 50'000 : StorageConfig().max_queued_bytes;
   // The few small streams of a campaign fill these lanes, and a pause fills these mailboxes.
   config.node.backbone.shards = {
       .shard_count = 1 + random.draw_index(4),

@@ -138,6 +138,12 @@ void FaultInjector::pause_nodes() {
 void FaultInjector::pause_thread() {
   const NodeId node = random_.draw_element(nodes_);
   const Duration duration = random_.draw_duration(min_fault_duration, max_fault_duration);
+  if (random_.draw_chance(30)) {
+    simulation_.pause_storage(node, duration);
+    register_fault(fmt::format("pause for {} s the storage actor of", to_seconds(duration)), {node},
+                   [] {});
+    return;
+  }
   const size_t shard = random_.draw_index(simulation_.get_shard_count() + 1);
   const bool is_control = shard == simulation_.get_shard_count();
   if (is_control) {

@@ -15,8 +15,8 @@ namespace {
 /// Like a socket's receive buffer, this bounds what a paused node finds when it resumes.
 constexpr size_t max_paused_inbox_size = 20000;
 
-/// With several shards, each misses this share of its node's steps, and this share of the datagrams
-/// arrives at any shard's socket.
+/// With several shards, each of them and the storage actor miss this share of their node's steps,
+/// and this share of the datagrams arrives at any shard's socket.
 constexpr double late_shard_ratio = 0.25;
 constexpr double misdirected_ratio = 0.02;
 
@@ -96,13 +96,15 @@ class Simulation::Node final : public DatagramSink, public ShardHost, public Cor
   std::vector<InFlightDatagram> inbox;
   std::vector<SimulatedShard> shards;
   Duration control_resume_time{};
+  Duration storage_resume_time{};
   std::vector<EdgeCommand> commands;
   std::vector<CoreEvent> events;
   Duration boot_time{};
   Duration resume_time{};
   Duration earliest_step{};
   std::optional<Duration> next_step;
-  std::optional<Duration> disk_completion_time;
+  std::optional<Duration> metadata_completion_time;
+  std::optional<Duration> segment_completion_time;
   std::unique_ptr<NodeCore> core;
 
  private:
@@ -186,7 +188,8 @@ void Simulation::kill_node(NodeId node_id) {
   node.core.reset();
   node.commands.clear();
   node.events.clear();
-  node.disk_completion_time.reset();
+  node.metadata_completion_time.reset();
+  node.segment_completion_time.reset();
   node.resume_time = time_;
   listener_.handle_node_exit(node_id);
 }
@@ -226,6 +229,11 @@ void Simulation::pause_shard(NodeId node_id, ShardIndex shard, Duration duration
 void Simulation::pause_control(NodeId node_id, Duration duration) {
   Node& node = get_node(node_id);
   node.control_resume_time = std::max(node.control_resume_time, time_ + duration);
+}
+
+void Simulation::pause_storage(NodeId node_id, Duration duration) {
+  Node& node = get_node(node_id);
+  node.storage_resume_time = std::max(node.storage_resume_time, time_ + duration);
 }
 
 void Simulation::set_node_isolated(NodeId node, bool is_isolated) {
@@ -287,6 +295,7 @@ const NodeCore* Simulation::find_core(NodeId node) const {
 void Simulation::collect_metrics(NodeId node, MetricsSink& sink) const {
   if (const NodeCore* const core = find_core(node)) {
     core->collect_metrics(sink);
+    core->get_storage().get_actor().collect_metrics(sink);
     for (size_t shard = 0; shard < core->get_backbone().get_shard_count(); ++shard) {
       core->get_backbone().get_shard(shard).collect_metrics(sink);
     }
@@ -295,7 +304,7 @@ void Simulation::collect_metrics(NodeId node, MetricsSink& sink) const {
 
 bool Simulation::is_paused(NodeId node_id) const {
   const Node& node = get_node(node_id);
-  return time_ < std::max(node.resume_time, node.control_resume_time) ||
+  return time_ < std::max({node.resume_time, node.control_resume_time, node.storage_resume_time}) ||
          std::ranges::any_of(
              node.shards, [&](const SimulatedShard& shard) { return time_ < shard.resume_time; });
 }
@@ -311,6 +320,7 @@ void Simulation::boot_node(Node& node) {
   node.boot_time = time_;
   node.shards.assign(config_.node.backbone.shards.shard_count, {});
   node.control_resume_time = {};
+  node.storage_resume_time = {};
   node.core =
       std::make_unique<NodeCore>(config_.node, node.topology,
                                  NodeIdentity{node.id, BootId{random_()},
@@ -329,9 +339,17 @@ void Simulation::step_node(Node& node) {
   for (const ShardIndex shard : running_shards) {
     backbone.get_shard(shard).exchange_messages(now);
   }
+  const bool is_storage_first = node.shards.size() > 1 && random_() % 2 == 0;
+  if (is_storage_first) {
+    step_storage(node, now);
+  }
   if (time_ >= node.control_resume_time) {
     step_control(node, now);
   }
+  if (!is_storage_first) {
+    step_storage(node, now);
+  }
+  schedule_disk_completions(node);
   for (const ShardIndex shard : running_shards) {
     backbone.get_shard(shard).advance_time(now);
   }
@@ -339,10 +357,15 @@ void Simulation::step_node(Node& node) {
   const auto convert_wakeup = [&](TimePoint wakeup) {
     return node.clock.to_simulation_time(std::clamp(wakeup, now, now + 1h));
   };
-  Duration next_time = std::max(node.control_resume_time,
-                                std::min({node.commands.empty() ? Duration::max() : time_,
-                                          convert_wakeup(node.core->get_next_wakeup()),
-                                          node.disk_completion_time.value_or(Duration::max())}));
+  Duration next_time =
+      std::max(node.control_resume_time,
+               std::min({node.commands.empty() ? Duration::max() : time_,
+                         convert_wakeup(node.core->get_next_wakeup()),
+                         node.metadata_completion_time.value_or(Duration::max())}));
+  const Duration storage_time =
+      std::min(convert_wakeup(node.core->get_storage().get_actor().get_next_wakeup()),
+               node.segment_completion_time.value_or(Duration::max()));
+  next_time = std::min(next_time, std::max(node.storage_resume_time, storage_time));
   for (size_t index = 0; index < node.shards.size(); ++index) {
     const SimulatedShard& shard = node.shards[index];
     const TimePoint wakeup =
@@ -405,22 +428,43 @@ void Simulation::deliver_datagrams(Node& node, std::span<const ShardIndex> runni
 }
 
 void Simulation::step_control(Node& node, TimePoint now) {
-  if (node.disk_completion_time && *node.disk_completion_time <= time_) {
-    node.disk_completion_time.reset();
+  if (node.metadata_completion_time && *node.metadata_completion_time <= time_) {
+    node.metadata_completion_time.reset();
     node.metadata.complete_operations(now);
-    node.segments.complete_operations(now);
   }
   for (EdgeCommand& command : node.commands) {
     node.core->handle_command(0, std::move(command), now);
   }
   node.commands.clear();
   node.core->advance_time(now);
+}
 
-  if (!node.disk_completion_time &&
-      (node.metadata.has_pending_operations() || node.segments.has_pending_operations())) {
+void Simulation::step_storage(Node& node, TimePoint now) {
+  StorageActor& actor = node.core->get_storage().get_actor();
+  const bool has_completions =
+      node.segment_completion_time && *node.segment_completion_time <= time_;
+  // Like its thread, the actor runs only when it has been woken.
+  if (time_ < node.storage_resume_time || (!has_completions && actor.get_next_wakeup() > now) ||
+      (node.shards.size() > 1 && to_unit_interval(random_()) < late_shard_ratio)) {
+    return;
+  }
+  if (has_completions) {
+    node.segment_completion_time.reset();
+    node.segments.complete_operations(now);
+  }
+  actor.run_iteration([now] { return now; });
+}
+
+void Simulation::schedule_disk_completions(Node& node) {
+  const auto draw_time = [this] {
     const Duration range = config_.max_disk_latency - config_.min_disk_latency;
-    node.disk_completion_time =
-        time_ + config_.min_disk_latency + Duration{random_() % (range.count() + 1)};
+    return time_ + config_.min_disk_latency + Duration{random_() % (range.count() + 1)};
+  };
+  if (!node.metadata_completion_time && node.metadata.has_pending_operations()) {
+    node.metadata_completion_time = draw_time();
+  }
+  if (!node.segment_completion_time && node.segments.has_pending_operations()) {
+    node.segment_completion_time = draw_time();
   }
 }
 

@@ -19,7 +19,7 @@ struct SimulationConfig {
   /// Each boot draws a clock offset, and a drift within this bound.
   double max_clock_drift_ppm = 100;
   Duration in_site_delay = 100us;
-  /// Pending disk operations complete together, after a time drawn from this range.
+  /// The pending operations of each disk complete together, after a time drawn from this range.
   Duration min_disk_latency = 500us;
   Duration max_disk_latency = 5ms;
   /// The shortest time between two event loop iterations of a node. Longer ones simulate faster.
@@ -77,6 +77,8 @@ class Simulation {
   void pause_shard(NodeId node, ShardIndex shard, Duration duration);
   /// The same for the control part, while the shards run.
   void pause_control(NodeId node, Duration duration);
+  /// The same for the storage actor.
+  void pause_storage(NodeId node, Duration duration);
   /// While set, every datagram from and to the node is lost, also within its site.
   void set_node_isolated(NodeId node, bool is_isolated);
   /// Delays every later datagram from and to the node, like a queue in its host's network.
@@ -99,7 +101,7 @@ class Simulation {
 
   /// Null while the node is dead.
   [[nodiscard]] const NodeCore* find_core(NodeId node) const;
-  /// Of the core and its shards; none while the node is dead.
+  /// Of the core, its shards and its storage actor; none while the node is dead.
   void collect_metrics(NodeId node, MetricsSink& sink) const;
   /// The node, or any part of it.
   [[nodiscard]] bool is_paused(NodeId node) const;
@@ -117,6 +119,9 @@ class Simulation {
   std::vector<ShardIndex> draw_running_shards(const Node& node);
   void deliver_datagrams(Node& node, std::span<const ShardIndex> running_shards, TimePoint now);
   void step_control(Node& node, TimePoint now);
+  void step_storage(Node& node, TimePoint now);
+  /// Draws the completion times of the disk operations that the step has started.
+  void schedule_disk_completions(Node& node);
   void request_step(Node& node, Duration time);
   MutableByteSpan transmit_datagram(const Node& source, NodeId destination, size_t size);
   void take_disk_snapshots();

@@ -1,34 +1,18 @@
 #include "storage/recorder.h"
 
 namespace zephyr::storage {
-namespace {
-
-/// Where the edge chooses the indexes, each attempt of a start gets a range of this size (48 days
-/// of segments), because a new edge does not know how far the previous one got.
-constexpr uint32_t indexes_per_attempt = uint32_t{1} << 21;
-constexpr uint32_t max_attempt = UINT32_MAX / indexes_per_attempt;
-
-/// Segments that end together are encoded at this rate, about a tenth of that of a memory copy, so
-/// that live frames pass between them.
-constexpr double encoding_bytes_per_second = 400e6;
-/// Bounds the backlog. It is below the time that a draining node outlasts its last publisher.
-constexpr Duration max_encoding_delay = 400ms;
-
-}  // namespace
 
 bool Recorder::start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                                const PublishOptions& options) {
-  // A client keeps the segments that it chooses until they are acknowledged.
-  const bool is_acknowledging = context_.has_two_regions();
-  const bool has_client_segments = options.has_client_segments && is_acknowledging;
-  if (!options.record || !context_.config.is_recording_enabled ||
-      (!has_client_segments && epoch.attempt > max_attempt)) {
+  const RecordingMode mode =
+      select_recording_mode(context_.config, context_.view.get_topology(), epoch, options);
+  if (!mode.is_recorded) {
     return false;
   }
   const Session session{publisher, name, epoch, std::make_shared<SessionPlacement>()};
   Segmenter::Sink sink = std::bind_front(&Recorder::schedule_encoding, this, session);
   std::unique_ptr<Segmenter> segmenter;
-  if (has_client_segments) {
+  if (mode.has_client_segments) {
     segmenter = std::make_unique<ClientSegmenter>(std::move(sink), discarded_count_);
   } else {
     segmenter = std::make_unique<KeyframeSegmenter>(
@@ -37,7 +21,7 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
   if (recordings_.try_emplace(publisher, Recording{session, std::move(segmenter)}).second) {
     open_sessions_.insert(session.get_segment_id(0));
   }
-  return is_acknowledging;
+  return mode.is_acknowledged;
 }
 
 void Recorder::record_frame(const PublishFrame& frame, TimePoint now) {
@@ -84,12 +68,10 @@ std::optional<uint64_t> Recorder::find_recording_generation(StreamId stream) con
 
 void Recorder::schedule_encoding(const Session& session, uint32_t index,
                                  const SegmentBuilder& segment, TimePoint now) {
-  const TimePoint start_time = std::clamp(next_encoding_time_, now, now + max_encoding_delay);
-  next_encoding_time_ = start_time + from_seconds(static_cast<double>(segment.get_size_bound()) /
-                                                  encoding_bytes_per_second);
   ++scheduled_encoding_count_;
   open_sessions_.insert(session.get_segment_id(0));
-  context_.timers.schedule_timer(start_time, [this, session, index, segment](TimePoint time) {
+  // Runs in the same `advance_time` as the local write, so no listing falls between the two.
+  context_.timers.schedule_timer(now, [this, session, index, segment](TimePoint time) {
     --scheduled_encoding_count_;
     const SegmentId id = session.get_segment_id(index);
     submit_segment(session, id, segment.encode_segment(id), time);

@@ -56,7 +56,6 @@ class Recorder {
   absl::flat_hash_map<PublisherId, Recording> recordings_;
   /// The first id of the session of each recording, and of each segment that waits for encoding.
   absl::btree_multiset<SegmentId> open_sessions_;
-  TimePoint next_encoding_time_ = TimePoint::min();
   size_t scheduled_encoding_count_ = 0;
   uint64_t discarded_count_ = 0;
 };

@@ -15,7 +15,7 @@ constexpr size_t max_window_bytes = size_t{64} << 20;
 constexpr size_t background_window_bytes = size_t{4} << 20;
 
 /// A window's unfinished bytes are spread over this time. A segment sent at once would delay live
-/// packets in each link's buffer and on each core thread of its path.
+/// packets in each link's buffer and in each shard of its path.
 constexpr Duration pacing_duration = 40ms;
 /// The lowest rate, as bytes per `pacing_duration`.
 constexpr size_t min_paced_bytes = size_t{1} << 20;

@@ -29,6 +29,8 @@ struct StorageStatus {
   uint64_t lost_segment_count = 0;
   /// Local segments whose last verification found no copy in another region.
   uint64_t single_region_segment_count = 0;
+
+  bool operator==(const StorageStatus&) const = default;
 };
 
 class StorageListener {

@@ -19,6 +19,8 @@ struct StorageConfig {
   /// Segments that an ingest node holds in memory while it copies them. Beyond this, new ones go to
   /// the local disk only, and repair makes their second copies.
   uint64_t max_pending_bytes = uint64_t{1} << 30;
+  /// Frames, uploads and requests that wait for the storage thread; see `StorageClient`.
+  uint64_t max_queued_bytes = uint64_t{1} << 30;
 
   /// An extent is deleted when the node has run for this long since the extent's last segment.
   /// 0 sets no limit.

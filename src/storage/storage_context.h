@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/cell_map.h"
+#include "storage/recording_mode.h"
 #include "storage/rpc_endpoint.h"
 #include "storage/storage_config.h"
 #include "storage/uptime_clock.h"
@@ -46,9 +47,7 @@ struct StorageContext {
 
   /// If false, each segment has one copy and none is acknowledged.
   [[nodiscard]] bool has_two_regions() const {
-    const std::vector<SiteSpec>& sites = view.get_topology().sites;
-    return std::ranges::any_of(
-        sites, [&](const SiteSpec& site) { return site.region != sites.front().region; });
+    return storage::has_two_regions(view.get_topology());
   }
 
   const StorageConfig config;

@@ -157,13 +157,16 @@ void NodeCore::admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint 
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, const UploadSegment& command,
                                TimePoint now) {
-  if (!sessions_.find_leased_epoch(command.publisher, now)) {
-    return;
+  if (sessions_.find_leased_epoch(command.publisher, now) &&
+      publishers_.at(command.publisher).options.record) {
+    storage_.upload_segment(command);
   }
-  if (Result<void> result = storage_.upload_segment(command, now); !result) {
-    sessions_.close_publisher({command.publisher}, now);
-    handle_publisher_closed(
-        {command.publisher, CloseReason::rejected, std::move(result.error().message)}, now);
+}
+
+void NodeCore::handle_recording_failure(PublisherClosed event, TimePoint now) {
+  if (publishers_.contains(event.publisher) && !pending_closes_.contains(event.publisher)) {
+    sessions_.close_publisher({event.publisher}, now);
+    handle_publisher_closed(std::move(event), now);
   }
 }
 
@@ -213,14 +216,14 @@ void NodeCore::close_publisher(const ClosePublisher& command, TimePoint now) {
       command.ends_stream ? PublicationEventType::ended : PublicationEventType::disconnected, now);
 }
 
-void NodeCore::execute_command(WorkerIndex worker, const ListSegments& command, TimePoint now) {
+void NodeCore::execute_command(WorkerIndex worker, const ListSegments& command, TimePoint /*now*/) {
   request_workers_[command.request] = worker;
-  storage_.list_segments(command, now);
+  storage_.list_segments(command);
 }
 
-void NodeCore::execute_command(WorkerIndex worker, const FetchSegment& command, TimePoint now) {
+void NodeCore::execute_command(WorkerIndex worker, const FetchSegment& command, TimePoint /*now*/) {
   request_workers_[command.request] = worker;
-  storage_.fetch_segment(command, now);
+  storage_.fetch_segment(command);
 }
 
 void NodeCore::handle_ticket_issued(TicketIssued event, TimePoint /*now*/) {
@@ -239,10 +242,11 @@ void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoi
   if (!publisher.options.accepts_keyframe_requests) {
     reference_frame_repair_.start_session(publisher.name.get_id(), now);
   }
-  const bool is_recording = storage_.start_recording(id, publisher.name, epoch, publisher.options);
+  const RecordingMode mode = storage_.start_recording(id, publisher.name, epoch, publisher.options);
+  publisher.options.record = mode.is_recorded;
   // A client that gets no acknowledgements marks no segments.
-  publisher.options.has_client_segments &= is_recording;
-  events_.post_event(publisher.worker, ClaimAccepted{id, epoch, is_recording});
+  publisher.options.has_client_segments = mode.has_client_segments;
+  events_.post_event(publisher.worker, ClaimAccepted{id, epoch, mode.is_acknowledged});
   events_.handle_publication_event({PublicationEventType::started, publisher.name, epoch});
 }
 
@@ -265,7 +269,9 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
   unleased_frame_count_ += entry.mapped().held_frames.size();
   const StreamId stream = entry.mapped().name.get_id();
   events_.handle_publication_event({cause, entry.mapped().name, *entry.mapped().epoch});
-  storage_.stop_recording(id, now);
+  if (entry.mapped().options.record) {
+    storage_.stop_recording(id);
+  }
   const bool is_final =
       cause == PublicationEventType::ended || cause == PublicationEventType::disconnected;
   backbone_.finish_sending(stream, {*entry.mapped().epoch, entry.mapped().end_sequence, is_final},
@@ -293,7 +299,7 @@ void NodeCore::handle_isolation_change(bool is_isolated, TimePoint /*now*/) {
 }
 
 void NodeCore::handle_segment_acknowledged(const SegmentAcknowledged& event) {
-  events_.post_event(publishers_.at(event.publisher).worker, event);
+  post_publisher_event(event.publisher, event);
 }
 
 void NodeCore::handle_segment_outcome(const StreamName& name, const Epoch& epoch,

@@ -17,8 +17,8 @@ NodeCore::NodeCore(const NodeCoreConfig& config, Topology topology, const NodeId
                  config.logs_home_arrivals),
       sessions_(config.session, identity.boot_id, identity.cluster_secret,
                 backbone_.get_network_view(), backbone_, devices.metadata, *this, now),
-      storage_(config.storage, identity.boot_id, backbone_.get_network_view(), backbone_,
-               devices.metadata, devices.segments, *this, now) {}
+      storage_(config.storage, identity.boot_id, backbone_, devices.shards, devices.metadata,
+               devices.segments, *this, now) {}
 
 void NodeCore::advance_time(TimePoint now) {
   // The backbone goes first: it delivers the messages that the other modules' timeouts wait for.
@@ -33,7 +33,7 @@ void NodeCore::advance_time(TimePoint now) {
   saturation_.advance_time(backbone_.get_core_usage(), now);
   status_.shed_level = saturation_.get_shed_level();
   status_.is_registrar_recovered = sessions_.is_recovered();
-  status_.is_store_writable = storage_.is_store_writable();
+  status_.is_store_writable = storage_.get_status().is_store_writable;
   if (status_ != advertised_status_) {
     advertised_status_ = status_;
     backbone_.set_local_status(status_, now);
@@ -84,7 +84,7 @@ void NodeCore::handle_message(NodeId source, Service service, ByteSpan payload, 
   } else if (service == Service::session) {
     sessions_.handle_message(source, payload, now);
   } else if (service == Service::storage) {
-    storage_.handle_message(source, payload, now);
+    storage_.handle_message(source, payload);
   } else if (service == Service::reference_frames) {
     if (auto frames = reference_frame_repair_.handle_message(source, payload, now);
         !frames.empty()) {
@@ -110,7 +110,7 @@ void NodeCore::handle_gap(const Gap& gap, TimePoint /*now*/) {
 void NodeCore::handle_network_change(TimePoint now) {
   sessions_.handle_network_change(now);
   directory_.handle_network_change();
-  storage_.handle_network_change(now);
+  storage_.handle_network_change();
 }
 
 std::optional<StreamRecord> NodeCore::find_registrar_record(StreamId stream) const {

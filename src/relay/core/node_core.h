@@ -11,10 +11,10 @@
 #include "forwarding/reference_frame_repair.h"
 #include "relay/core/configuration_repeater.h"
 #include "relay/core/core_event_sink.h"
+#include "relay/core/storage_client.h"
 #include "relay/core/worker_fan_out.h"
 #include "routing/saturation_controller.h"
 #include "session/sessions.h"
-#include "storage/storage.h"
 
 namespace zephyr {
 
@@ -43,9 +43,10 @@ struct NodeDevices {
 };
 
 /// All of one node's protocol logic: backbone, directory, sessions and storage. Sans-I/O; the
-/// daemon and the simulator drive it, and the shards of its backbone. In each iteration the driver
-/// passes in every pending disk completion and command, and then calls `advance_time`.
-class NodeCore final : BackboneListener, DirectoryHost, SessionListener, StorageListener {
+/// daemon and the simulator drive it, the shards of its backbone and its storage actor. In each
+/// iteration the driver passes in every pending metadata completion and command, and then calls
+/// `advance_time`.
+class NodeCore final : BackboneListener, DirectoryHost, SessionListener, StorageClient::Listener {
  public:
   NodeCore(const NodeCoreConfig& config, Topology topology, const NodeIdentity& identity,
            const NodeDevices& devices, TimePoint now);
@@ -77,9 +78,9 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   /// The core thread has no capacity for new clients.
   [[nodiscard]] bool is_saturated() const { return saturation_.is_saturated(); }
 
-  /// See `Storage::has_pending_segments`.
+  /// See the functions of `StorageClient`.
   [[nodiscard]] bool has_pending_segments() const { return storage_.has_pending_segments(); }
-  /// See `Storage::abandon_pending_segments`.
+  [[nodiscard]] bool has_queued_recordings() const { return storage_.has_queued_recordings(); }
   void abandon_pending_segments() { storage_.abandon_pending_segments(); }
 
   /// The registrars have recovered and the node reaches a quorum.
@@ -90,8 +91,9 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   [[nodiscard]] const Backbone& get_backbone() const { return backbone_; }
   [[nodiscard]] const Directory& get_directory() const { return directory_; }
   [[nodiscard]] const Sessions& get_sessions() const { return sessions_; }
-  [[nodiscard]] const Storage& get_storage() const { return storage_; }
+  [[nodiscard]] const StorageClient& get_storage() const { return storage_; }
   [[nodiscard]] const WorkerFanOut& get_fan_out() const { return fan_out_; }
+  /// Without the metrics of the shards and the storage actor.
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -174,7 +176,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
                             TimePoint now) override;
   void handle_isolation_change(bool is_isolated, TimePoint now) override;
 
-  // StorageListener
+  // StorageClient::Listener
+  void handle_recording_failure(PublisherClosed event, TimePoint now) override;
   void handle_segment_acknowledged(const SegmentAcknowledged& event) override;
   void handle_segment_outcome(const StreamName& name, const Epoch& epoch, uint32_t segment_index,
                               SegmentOutcome outcome) override;
@@ -199,7 +202,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   ReferenceFrameRepair reference_frame_repair_{backbone_};
   Directory directory_;
   Sessions sessions_;
-  Storage storage_;
+  StorageClient storage_;
 };
 
 }  // namespace zephyr

@@ -1,0 +1,146 @@
+#include "relay/core/storage_actor.h"
+
+#include "forwarding/storage_port.h"
+
+namespace zephyr {
+
+StorageActor::StorageActor(const StorageConfig& config, BootId boot_id, NetworkSnapshot view,
+                           StorageExchange& exchange, StoragePort& port, KeyValueStore& metadata,
+                           SegmentDisk& disk, TimePoint now)
+    : exchange_(exchange),
+      port_(port),
+      metadata_(metadata),
+      view_(std::move(view)),
+      storage_(config, boot_id, view_, port, *this, disk, *this, now),
+      state_(read_state()) {
+  exchange_.highest_generation = storage_.get_highest_generation();
+}
+
+void StorageActor::run_iteration(ReadClock read_clock) {
+  exchange_.commands.pop_all(commands_);
+  // After the commands, so that the routes are no older than any view among them.
+  port_.poll_mailbox();
+  view_.update_path_delays(port_.get_routes());
+  for (StorageCommand& command : commands_) {
+    std::visit([&](auto& content) { execute_command(content, read_clock()); }, command);
+  }
+  commands_.clear();
+  for (const ReceivedMessage& message : port_.reassemble_messages(read_clock())) {
+    execute_command(message, read_clock());
+  }
+  storage_.advance_time(read_clock());
+  exchange_.highest_generation = storage_.get_highest_generation();
+  flush_events();
+  port_.flush_packets(read_clock());
+}
+
+TimePoint StorageActor::get_next_wakeup() const {
+  return exchange_.commands.is_urgent() || port_.has_packets() ? TimePoint::min()
+                                                               : storage_.get_next_wakeup();
+}
+
+void StorageActor::collect_metrics(MetricsSink& sink) const {
+  storage_.collect_metrics(sink);
+  port_.collect_metrics(sink);
+}
+
+void StorageActor::execute_command(const StartRecording& command, TimePoint /*now*/) {
+  storage_.start_recording(command.publisher, command.name, command.epoch, command.options);
+}
+
+void StorageActor::execute_command(const PublishFrame& command, TimePoint now) {
+  storage_.record_frame(command, now);
+}
+
+void StorageActor::execute_command(const UploadSegment& command, TimePoint now) {
+  if (Result<void> result = storage_.upload_segment(command, now); !result) {
+    events_.emplace_back(PublisherClosed{command.publisher, CloseReason::rejected,
+                                         std::move(result.error().message)});
+  }
+}
+
+void StorageActor::execute_command(const StopRecording& command, TimePoint now) {
+  storage_.stop_recording(command.publisher, now);
+}
+
+void StorageActor::execute_command(const AbandonSegments& /*command*/, TimePoint now) {
+  // Encodes the segments that the same batch has completed, so that they are reported too.
+  storage_.advance_time(now);
+  storage_.abandon_pending_segments();
+}
+
+void StorageActor::execute_command(const ListSegments& command, TimePoint now) {
+  storage_.list_segments(command, now);
+}
+
+void StorageActor::execute_command(const FetchSegment& command, TimePoint now) {
+  storage_.fetch_segment(command, now);
+}
+
+void StorageActor::execute_command(const ReceivedMessage& command, TimePoint now) {
+  storage_.handle_message(command.source, command.payload.get_span(), now);
+}
+
+void StorageActor::execute_command(NetworkSnapshot& command, TimePoint now) {
+  view_ = std::move(command);
+  storage_.handle_network_change(now);
+}
+
+void StorageActor::execute_command(const MetadataCompletion& command, TimePoint now) {
+  command.callback(command.result, now);
+}
+
+void StorageActor::execute_command(const QueuePosition& command, TimePoint /*now*/) {
+  queue_position_ = command.position;
+}
+
+StorageState StorageActor::read_state() const {
+  return {storage_.get_status(), storage_.is_recovered(), storage_.has_pending_segments(),
+          queue_position_};
+}
+
+void StorageActor::flush_events() {
+  const StorageState previous = std::exchange(state_, read_state());
+  // The other fields are only polled.
+  const bool is_urgent =
+      !events_.empty() || state_.status.is_store_writable != previous.status.is_store_writable;
+  if (state_ != previous) {
+    events_.emplace_back(state_);
+  }
+  if (!events_.empty() && exchange_.events.push_all(events_, is_urgent)) {
+    exchange_.host.wake_control();
+  }
+}
+
+void StorageActor::handle_segment_acknowledged(const SegmentAcknowledged& event) {
+  events_.emplace_back(event);
+}
+
+void StorageActor::handle_segment_outcome(const StreamName& name, const Epoch& epoch,
+                                          uint32_t segment_index, SegmentOutcome outcome) {
+  events_.emplace_back(SegmentOutcomeReported{name, epoch, segment_index, outcome});
+}
+
+void StorageActor::handle_segments_listed(SegmentsListed event) {
+  events_.emplace_back(std::move(event));
+}
+
+void StorageActor::handle_segment_fetched(SegmentFetched event) {
+  events_.emplace_back(std::move(event));
+}
+
+void StorageActor::scan_prefix(std::string_view prefix, const Visitor& visitor) const {
+  metadata_.scan_prefix(prefix, visitor);
+}
+
+void StorageActor::commit_writes(std::vector<KeyValueWrite> writes, CommitCallback callback) {
+  metadata_.commit_writes(std::move(writes),
+                          [&exchange = exchange_, callback = std::move(callback)](
+                              const Result<void>& result, TimePoint /*now*/) {
+                            std::vector<StorageCommand> batch;
+                            batch.emplace_back(MetadataCompletion{callback, result});
+                            exchange.post_commands(batch);
+                          });
+}
+
+}  // namespace zephyr

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "relay/core/storage_exchange.h"
+
+namespace zephyr {
+
+class StoragePort;
+
+/// Runs a node's `Storage` on commands from the control part and on packets from the shards.
+/// Sans-I/O. After its construction it belongs to one thread, which also runs the callbacks of
+/// `disk`; those of `metadata` run on the control thread.
+class StorageActor final : StorageListener, KeyValueStore {
+ public:
+  using ReadClock = absl::FunctionRef<TimePoint()>;
+
+  /// Scans `metadata` and `disk`. The references must outlive the actor.
+  StorageActor(const StorageConfig& config, BootId boot_id, NetworkSnapshot view,
+               StorageExchange& exchange, StoragePort& port, KeyValueStore& metadata,
+               SegmentDisk& disk, TimePoint now);
+
+  /// Handles every queued input and due timer, and passes the outputs on. Call it after disk
+  /// callbacks too. Each input gets a time that was read after its arrival.
+  void run_iteration(ReadClock read_clock);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+
+  /// As last sent to the control part.
+  [[nodiscard]] const StorageState& get_state() const { return state_; }
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  void execute_command(const StartRecording& command, TimePoint now);
+  void execute_command(const PublishFrame& command, TimePoint now);
+  void execute_command(const UploadSegment& command, TimePoint now);
+  void execute_command(const StopRecording& command, TimePoint now);
+  void execute_command(const AbandonSegments& command, TimePoint now);
+  void execute_command(const ListSegments& command, TimePoint now);
+  void execute_command(const FetchSegment& command, TimePoint now);
+  void execute_command(const ReceivedMessage& command, TimePoint now);
+  void execute_command(NetworkSnapshot& command, TimePoint now);
+  void execute_command(const MetadataCompletion& command, TimePoint now);
+  void execute_command(const QueuePosition& command, TimePoint now);
+
+  [[nodiscard]] StorageState read_state() const;
+  void flush_events();
+
+  // StorageListener
+  void handle_segment_acknowledged(const SegmentAcknowledged& event) override;
+  void handle_segment_outcome(const StreamName& name, const Epoch& epoch, uint32_t segment_index,
+                              SegmentOutcome outcome) override;
+  void handle_segments_listed(SegmentsListed event) override;
+  void handle_segment_fetched(SegmentFetched event) override;
+
+  // KeyValueStore: `metadata_`, with the callbacks on the actor's thread.
+  void scan_prefix(std::string_view prefix, const Visitor& visitor) const override;
+  void commit_writes(std::vector<KeyValueWrite> writes, CommitCallback callback) override;
+
+  StorageExchange& exchange_;
+  StoragePort& port_;
+  KeyValueStore& metadata_;
+  NetworkSnapshot view_;
+  /// Reused for each batch.
+  std::vector<StorageCommand> commands_;
+  std::vector<StorageEvent> events_;
+  uint64_t queue_position_ = 0;
+  Storage storage_;
+  StorageState state_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,162 @@
+#include "relay/core/storage_client.h"
+
+namespace zephyr {
+namespace {
+
+/// The longest wait of a frame that is unlikely to end a segment.
+constexpr Duration max_frame_delay = 250ms;
+
+constexpr std::string_view overflow_detail =
+    "the storage queue of this edge is full; use another edge";
+
+bool is_likely_boundary(const PublishFrame& frame) {
+  return frame.segment ? frame.segment->is_first_frame || frame.segment->is_last_frame
+                       : frame.media.is_keyframe;
+}
+
+}  // namespace
+
+StorageClient::StorageClient(const StorageConfig& config, BootId boot_id, const Backbone& backbone,
+                             ShardHost& host, KeyValueStore& metadata, SegmentDisk& disk,
+                             Listener& listener, TimePoint now)
+    : config_(config),
+      router_(backbone.get_router()),
+      listener_(listener),
+      exchange_(host),
+      actor_(std::make_unique<StorageActor>(config, boot_id, NetworkSnapshot(router_), exchange_,
+                                            backbone.get_storage_port(), metadata, disk, now)),
+      state_(actor_->get_state()),
+      view_version_(router_.get_version()) {}
+
+RecordingMode StorageClient::start_recording(PublisherId publisher, const StreamName& name,
+                                             const Epoch& epoch, const PublishOptions& options) {
+  const RecordingMode mode =
+      storage::select_recording_mode(config_, router_.get_topology(), epoch, options);
+  if (mode.is_recorded) {
+    // The actor must select the mode from the same topology.
+    handle_network_change();
+    close_publisher_on_overflow(publisher);
+    queue_command(StartRecording{publisher, name, epoch, options});
+    recording_position_ = queue_position_;
+  }
+  return mode;
+}
+
+void StorageClient::record_frame(const PublishFrame& frame, TimePoint now) {
+  close_publisher_on_overflow(frame.publisher);
+  queue_command(frame, frame.media.payload.size(),
+                is_likely_boundary(frame) ? now : now + max_frame_delay);
+  recording_position_ = queue_position_;
+}
+
+void StorageClient::upload_segment(const UploadSegment& upload) {
+  if (check_overflow(config_.max_queued_bytes / 2)) {
+    return;
+  }
+  queue_command(upload, upload.bytes.size());
+  recording_position_ = queue_position_;
+}
+
+void StorageClient::stop_recording(PublisherId publisher) {
+  queue_command(StopRecording{publisher});
+  recording_position_ = queue_position_;
+}
+
+void StorageClient::abandon_pending_segments() {
+  queue_command(AbandonSegments{});
+  recording_position_ = queue_position_;
+}
+
+void StorageClient::list_segments(const ListSegments& request) {
+  if (check_overflow(config_.max_queued_bytes)) {
+    listener_.handle_segments_listed({request.request, make_error("{}", overflow_detail)});
+  } else {
+    queue_command(request);
+  }
+}
+
+void StorageClient::fetch_segment(const FetchSegment& request) {
+  if (check_overflow(config_.max_queued_bytes)) {
+    listener_.handle_segment_fetched({request.request, make_error("{}", overflow_detail)});
+  } else {
+    queue_command(request);
+  }
+}
+
+void StorageClient::handle_message(NodeId source, ByteSpan payload) {
+  if (!check_overflow(config_.max_queued_bytes / 2)) {
+    queue_command(ReceivedMessage{source, Service::storage, SharedBytes(to_bytes(payload))},
+                  payload.size());
+  }
+}
+
+void StorageClient::handle_network_change() {
+  if (std::exchange(view_version_, router_.get_version()) != router_.get_version()) {
+    NetworkSnapshot view(router_);
+    const size_t size_bytes = view.get_size_bytes();
+    queue_command(std::move(view), size_bytes);
+  }
+}
+
+void StorageClient::advance_time(TimePoint now) {
+  exchange_.events.pop_all(events_);
+  for (StorageEvent& event : events_) {
+    deliver_event(event, now);
+  }
+  events_.clear();
+  for (const PublisherId publisher : std::exchange(overflowed_publishers_, {})) {
+    listener_.handle_recording_failure(
+        {publisher, CloseReason::unavailable, std::string(overflow_detail)}, now);
+  }
+  if (flush_time_ <= now) {
+    flush_time_ = never;
+    commands_.emplace_back(QueuePosition{queue_position_});
+    exchange_.post_commands(commands_);
+  }
+}
+
+void StorageClient::collect_metrics(MetricsSink& sink) const {
+  sink.add_gauge("storage_queued_bytes", "Frames and requests that wait for the storage thread.",
+                 queue_position_ - state_.queue_position);
+  sink.add_counter("storage_queue_overflows_total",
+                   "Frames, requests and messages that met a full storage queue.", overflow_count_);
+}
+
+void StorageClient::queue_command(StorageCommand&& command, size_t payload_bytes,
+                                  TimePoint flush_time) {
+  commands_.push_back(std::move(command));
+  queue_position_ += sizeof(StorageCommand) + payload_bytes;
+  flush_time_ = std::min(flush_time_, flush_time);
+}
+
+bool StorageClient::check_overflow(uint64_t limit_bytes) {
+  const bool is_full = queue_position_ - state_.queue_position >= limit_bytes;
+  overflow_count_ += is_full ? 1 : 0;
+  return is_full;
+}
+
+void StorageClient::close_publisher_on_overflow(PublisherId publisher) {
+  if (check_overflow(config_.max_queued_bytes)) {
+    overflowed_publishers_.push_back(publisher);
+    flush_time_ = TimePoint::min();
+  }
+}
+
+void StorageClient::deliver_event(StorageEvent& event, TimePoint now) {
+  if (const auto* const state = std::get_if<StorageState>(&event)) {
+    state_ = *state;
+  } else if (const auto* const acknowledged = std::get_if<SegmentAcknowledged>(&event)) {
+    listener_.handle_segment_acknowledged(*acknowledged);
+  } else if (const auto* const report = std::get_if<SegmentOutcomeReported>(&event)) {
+    listener_.handle_segment_outcome(report->name, report->epoch, report->segment_index,
+                                     report->outcome);
+  } else if (auto* const listed = std::get_if<SegmentsListed>(&event)) {
+    listener_.handle_segments_listed(std::move(*listed));
+  } else if (auto* const fetched = std::get_if<SegmentFetched>(&event)) {
+    listener_.handle_segment_fetched(std::move(*fetched));
+  } else {
+    listener_.handle_recording_failure(std::get<PublisherClosed>(std::move(event)), now);
+  }
+}
+
+}  // namespace zephyr

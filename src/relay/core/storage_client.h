@@ -1,0 +1,94 @@
+#pragma once
+
+#include "forwarding/backbone.h"
+#include "relay/core/storage_actor.h"
+#include "storage/recording_mode.h"
+
+namespace zephyr {
+
+/// The control part's interface to the storage actor. It queues the calls of `Storage` in order,
+/// and answers queries from the actor's latest state.
+///
+/// From half of `StorageConfig::max_queued_bytes`, uploads and messages, which their senders
+/// repeat, are dropped. At the full size, replay requests fail, and each publisher that adds to the
+/// queue is closed, so that it continues at another edge. No admitted frame is dropped.
+class StorageClient {
+ public:
+  /// An event can name a publisher after `stop_recording`.
+  class Listener : public StorageListener {
+   public:
+    /// The publisher must be closed, if it still exists.
+    virtual void handle_recording_failure(PublisherClosed event, TimePoint now) = 0;
+  };
+
+  /// Constructs the actor. The references must outlive the client.
+  StorageClient(const StorageConfig& config, BootId boot_id, const Backbone& backbone,
+                ShardHost& host, KeyValueStore& metadata, SegmentDisk& disk, Listener& listener,
+                TimePoint now);
+
+  /// For the driver, which runs it on any one thread.
+  [[nodiscard]] StorageActor& get_actor() const { return *actor_; }
+
+  /// Call the three functions below only for a publisher that is recorded.
+  RecordingMode start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
+                                const PublishOptions& options);
+  void record_frame(const PublishFrame& frame, TimePoint now);
+  void upload_segment(const UploadSegment& upload);
+  void stop_recording(PublisherId publisher);
+  void abandon_pending_segments();
+
+  /// The listener lacks the immediate events of a call of the five functions above.
+  [[nodiscard]] bool has_queued_recordings() const {
+    return state_.queue_position < recording_position_;
+  }
+  [[nodiscard]] bool has_pending_segments() const {
+    return has_queued_recordings() || state_.has_pending_segments;
+  }
+
+  void list_segments(const ListSegments& request);
+  void fetch_segment(const FetchSegment& request);
+  void handle_message(NodeId source, ByteSpan payload);
+  void handle_network_change();
+
+  /// Delivers the actor's events, and passes on the commands that are due.
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const {
+    return exchange_.events.is_urgent() ? TimePoint::min() : flush_time_;
+  }
+
+  [[nodiscard]] uint64_t get_highest_generation() const { return exchange_.highest_generation; }
+  [[nodiscard]] bool is_recovered() const { return state_.is_recovered; }
+  [[nodiscard]] const StorageStatus& get_status() const { return state_.status; }
+  /// Without the metrics of the actor.
+  void collect_metrics(MetricsSink& sink) const;
+
+ private:
+  /// `flush_time` is the latest time at which the actor is woken for `command`.
+  void queue_command(StorageCommand&& command, size_t payload_bytes = 0,
+                     TimePoint flush_time = TimePoint::min());
+  /// Returns true, and counts an overflow, if the queue holds `limit_bytes`.
+  bool check_overflow(uint64_t limit_bytes);
+  /// The listener is called by the next `advance_time`.
+  void close_publisher_on_overflow(PublisherId publisher);
+  void deliver_event(StorageEvent& event, TimePoint now);
+
+  const StorageConfig config_;
+  const Router& router_;
+  Listener& listener_;
+  StorageExchange exchange_;
+  std::unique_ptr<StorageActor> actor_;
+  StorageState state_;
+  /// Of the last view that was queued.
+  uint64_t view_version_;
+  std::vector<StorageCommand> commands_;
+  TimePoint flush_time_ = never;
+  /// The `QueuePosition` after the last command, and after the last one of a recording.
+  uint64_t queue_position_ = 0;
+  uint64_t recording_position_ = 0;
+  std::vector<PublisherId> overflowed_publishers_;
+  /// Reused for each batch.
+  std::vector<StorageEvent> events_;
+  uint64_t overflow_count_ = 0;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "forwarding/shard_exchange.h"
+#include "relay/core/network_snapshot.h"
+#include "storage/storage.h"
+
+// What the control part and the storage actor send to each other.
+namespace zephyr {
+
+struct StartRecording {
+  PublisherId publisher{};
+  StreamName name;
+  Epoch epoch;
+  PublishOptions options;
+};
+
+struct StopRecording {
+  PublisherId publisher{};
+};
+
+struct AbandonSegments {};
+
+/// The result of a commit that the actor has made to the shared metadata store.
+struct MetadataCompletion {
+  KeyValueStore::CommitCallback callback;
+  Result<void> result;
+};
+
+/// Follows the other commands of a batch. The actor returns `position` in its `StorageState`.
+struct QueuePosition {
+  /// The bytes of all commands since the boot.
+  uint64_t position = 0;
+};
+
+using StorageCommand = std::variant<StartRecording, PublishFrame, UploadSegment, StopRecording,
+                                    AbandonSegments, ListSegments, FetchSegment, ReceivedMessage,
+                                    NetworkSnapshot, MetadataCompletion, QueuePosition>;
+
+struct SegmentOutcomeReported {
+  StreamName name;
+  Epoch epoch;
+  uint32_t segment_index = 0;
+  SegmentOutcome outcome{};
+};
+
+/// Follows the events of the commands up to `queue_position`.
+struct StorageState {
+  StorageStatus status;
+  bool is_recovered = false;
+  bool has_pending_segments = false;
+  uint64_t queue_position = 0;
+
+  bool operator==(const StorageState&) const = default;
+};
+
+/// A `PublisherClosed` rejects an upload.
+using StorageEvent = std::variant<SegmentAcknowledged, SegmentOutcomeReported, SegmentsListed,
+                                  SegmentFetched, PublisherClosed, StorageState>;
+
+/// All the state that the control part and the storage actor share.
+struct StorageExchange {
+  explicit StorageExchange(ShardHost& shard_host) : host(shard_host) {}
+
+  /// Moves `batch` in, and wakes the actor.
+  void post_commands(std::vector<StorageCommand>& batch) {
+    if (commands.push_all(batch, /*is_urgent=*/true)) {
+      host.wake_storage();
+    }
+  }
+
+  ShardHost& host;
+  Mailbox<StorageCommand> commands;
+  /// Bounded by the commands, each of which causes a few events at most.
+  Mailbox<StorageEvent> events;
+  /// Stored before any message or event confirms a segment, so no survey misses a confirmed one.
+  std::atomic<uint64_t> highest_generation = 0;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "base/edge_messages.h"
+#include "base/topology.h"
+#include "storage/storage_config.h"
+
+namespace zephyr {
+
+/// How a publisher's session is recorded. It depends on no state of the storage.
+struct RecordingMode {
+  bool is_recorded = false;
+  /// Segments will be acknowledged, which needs two regions.
+  bool is_acknowledged = false;
+  bool has_client_segments = false;
+};
+
+namespace storage {
+
+/// Where the edge chooses the indexes, each attempt of a start gets a range of this size (48 days
+/// of segments), because a new edge does not know how far the previous one got.
+inline constexpr uint32_t indexes_per_attempt = uint32_t{1} << 21;
+
+inline bool has_two_regions(const Topology& topology) {
+  return std::ranges::any_of(topology.sites, [&](const SiteSpec& site) {
+    return site.region != topology.sites.front().region;
+  });
+}
+
+inline RecordingMode select_recording_mode(const StorageConfig& config, const Topology& topology,
+                                           const Epoch& epoch, const PublishOptions& options) {
+  if (!options.record || !config.is_recording_enabled) {
+    return {};
+  }
+  // A client keeps the segments that it chooses until they are acknowledged.
+  const bool is_acknowledged = has_two_regions(topology);
+  const bool has_client_segments = options.has_client_segments && is_acknowledged;
+  if (!has_client_segments && epoch.attempt > UINT32_MAX / indexes_per_attempt) {
+    return {};
+  }
+  return {true, is_acknowledged, has_client_segments};
+}
+
+}  // namespace storage
+}  // namespace zephyr

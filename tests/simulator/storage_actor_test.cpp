@@ -1,0 +1,174 @@
+// The control part beside a storage actor that lags.
+
+#include <gmock/gmock.h>
+
+#include "metric_sum.h"
+#include "simulator/simulation.h"
+#include "wire/segment_format.h"
+
+namespace zephyr {
+namespace {
+
+using testing::HasSubstr;
+using testing::SizeIs;
+
+constexpr NodeId ingest_node{SiteId{0}, 0};
+constexpr NodeId viewer_node{SiteId{1}, 0};
+constexpr PublisherId publisher{1};
+constexpr Duration frame_interval = 100ms;
+constexpr size_t frame_bytes = 20'000;
+constexpr uint64_t max_queued_bytes = 100 * frame_bytes;
+
+class StorageActorTest : public testing::Test, public SimulationListener {
+ protected:
+  void start_session(const PublishOptions& options = {}) {
+    simulation.run_until(4s);
+    simulation.submit_command(viewer_node, SetViewerCount{name, 1});
+    simulation.submit_command(ingest_node, RequestTicket{publisher, name});
+    simulation.run_for(1s);
+    simulation.submit_command(
+        ingest_node,
+        ClaimStream{publisher, name, get_events<TicketIssued>().at(0).ticket, 0, options});
+    simulation.run_for(1s);
+    ASSERT_THAT(get_events<ClaimAccepted>(), SizeIs(1));
+  }
+
+  /// Sends up to `count` frames, and stops when the edge has closed the publisher.
+  void send_frames(size_t count, bool has_segments = false) {
+    for (; count > 0 && get_events<PublisherClosed>().empty(); --count, ++frame_count) {
+      const bool is_first = frame_count % 20 == 0;
+      PublishFrame frame{.publisher = publisher,
+                         .sequence = {frame_count},
+                         .ingest_time = simulation.get_node_time(ingest_node),
+                         .media = {.is_keyframe = is_first,
+                                   .decode_time = frame_interval * frame_count,
+                                   .configuration = is_first ? configuration : nullptr,
+                                   .payload = SharedBytes(Bytes(frame_bytes))}};
+      if (has_segments) {
+        frame.segment = {static_cast<uint32_t>(frame_count / 20), is_first, frame_count % 20 == 19};
+      }
+      simulation.submit_command(ingest_node, std::move(frame));
+      simulation.run_for(frame_interval);
+    }
+  }
+
+  /// Returns the number of frames in the recording, all of whose segments must be durable.
+  size_t count_replayed_frames() {
+    simulation.submit_command(viewer_node, ListSegments{RequestId{0}, name});
+    simulation.run_for(2s);
+    const auto segments = get_events<SegmentsListed>().back().segments.value();
+    uint64_t request = 0;
+    for (const SegmentInfo& segment : segments) {
+      EXPECT_TRUE(segment.is_durable);
+      simulation.submit_command(viewer_node, FetchSegment{RequestId{++request}, name, segment.id});
+    }
+    simulation.run_for(5s);
+    size_t count = 0;
+    for (const SegmentFetched& fetched : get_events<SegmentFetched>()) {
+      count += parse_segment(fetched.bytes.value()).value().frames.size();
+    }
+    return count;
+  }
+
+  template <typename Event>
+  [[nodiscard]] std::vector<Event> get_events() const {
+    std::vector<Event> matches;
+    for (const CoreEvent& event : events) {
+      if (const auto* const match = std::get_if<Event>(&event)) {
+        matches.push_back(*match);
+      }
+    }
+    return matches;
+  }
+
+  [[nodiscard]] const NodeCore& get_core() const { return *simulation.find_core(ingest_node); }
+  void handle_core_event(NodeId /*node*/, const CoreEvent& event) override {
+    events.push_back(event);
+  }
+
+  const StreamName name = *StreamName::parse("show");
+  const std::shared_ptr<const CodecConfiguration> configuration =
+      std::make_shared<CodecConfiguration>(Codec::opaque);
+  std::vector<CoreEvent> events;
+  uint64_t frame_count = 0;
+  const Scenario scenario = load_scenario(ZEPHYR_SOURCE_DIR "/scenarios/small.toml");
+  Simulation simulation{
+      {.node = {.storage = {.max_queued_bytes = max_queued_bytes}}}, scenario, 1, *this};
+};
+
+TEST_F(StorageActorTest, PausedActorsDelayNoFrameAndLoseNone) {
+  start_session();
+  for (const NodeId node : scenario.list_nodes()) {
+    simulation.pause_storage(node, 6s);
+  }
+  send_frames(50);
+  simulation.submit_command(ingest_node, ClosePublisher{publisher, true});
+  simulation.run_for(500ms);
+  EXPECT_THAT(get_events<FrameDelivered>(), SizeIs(50));
+  EXPECT_TRUE(get_core().has_pending_segments());
+  simulation.run_for(3s);
+  EXPECT_FALSE(get_core().has_pending_segments());
+  EXPECT_EQ(count_replayed_frames(), 50);
+}
+
+TEST_F(StorageActorTest, FullQueueClosesPublisherAndKeepsItsAdmittedFrames) {
+  start_session();
+  simulation.pause_storage(ingest_node, 20s);
+  send_frames(150);
+  ASSERT_THAT(get_events<PublisherClosed>(), SizeIs(1));
+  EXPECT_EQ(get_events<PublisherClosed>()[0].reason, CloseReason::unavailable);
+  EXPECT_LT(sum_metric(get_core(), "storage_queued_bytes"), max_queued_bytes + 3 * frame_bytes);
+
+  simulation.submit_command(ingest_node, ListSegments{RequestId{0}, name});
+  simulation.run_for(10ms);
+  EXPECT_THAT(get_events<SegmentsListed>().at(0).segments.error().message, HasSubstr("is full"));
+  simulation.run_for(15s);
+  EXPECT_EQ(count_replayed_frames(), frame_count);
+}
+
+TEST_F(StorageActorTest, SendsNoEventAfterPublisherHasClosed) {
+  start_session({.has_client_segments = true});
+  send_frames(20, true);
+  simulation.submit_command(ingest_node, UploadSegment{publisher, 7, SharedBytes(Bytes(99))});
+  // The actor then produces the rejection before it reads the close.
+  simulation.pause_storage(ingest_node, 1s);
+  simulation.submit_command(ingest_node, ClosePublisher{publisher, true});
+  const size_t acknowledged_count = get_events<SegmentAcknowledged>().size();
+  simulation.run_for(4s);
+  EXPECT_THAT(get_events<PublisherClosed>(), SizeIs(0));
+  EXPECT_THAT(get_events<SegmentAcknowledged>(), SizeIs(acknowledged_count));
+  EXPECT_EQ(count_replayed_frames(), 20);
+}
+
+TEST_F(StorageActorTest, InvalidUploadClosesPublisher) {
+  start_session({.has_client_segments = true});
+  simulation.submit_command(ingest_node, UploadSegment{publisher, 7, SharedBytes(Bytes(99))});
+  simulation.run_for(10ms);
+  ASSERT_THAT(get_events<PublisherClosed>(), SizeIs(1));
+  EXPECT_EQ(get_events<PublisherClosed>()[0].reason, CloseReason::rejected);
+  EXPECT_FALSE(get_core().has_publishers());
+}
+
+TEST_F(StorageActorTest, UnrecordedPublisherQueuesNothing) {
+  start_session({.record = false});
+  simulation.pause_storage(ingest_node, 20s);
+  send_frames(150);
+  EXPECT_EQ(frame_count, 150);
+  EXPECT_FALSE(get_core().has_pending_segments());
+}
+
+TEST_F(StorageActorTest, BulkPacketsBypassTheControlPart) {
+  start_session();
+  send_frames(61);
+  simulation.run_for(1s);
+  double message_count = 0;
+  for (const NodeId node : scenario.list_nodes()) {
+    message_count += sum_metric(simulation.find_core(node)->get_storage().get_actor(),
+                                "messages_received_total");
+  }
+  EXPECT_GE(message_count, 60 * frame_bytes / (64 << 10));
+  EXPECT_GT(get_core().get_storage().get_highest_generation(), 0);
+}
+
+}  // namespace
+}  // namespace zephyr
