@@ -72,8 +72,10 @@ unless the offset exceeds 18 frame intervals. With intra refresh, a seek stalled
 
 The registrars know whether a stream is live, but they say "ended" before its last segment is stored.
 The ingest node knows both, and is nearly always a holder, so each listing response says which
-generation its node still records or writes. Between two attempts of a publisher that fails over, no
-node records, and a playlist fetched then has an end.
+generation its node still records or writes. After a failover, the new ingest node is no holder until it
+has stored a segment, and players that reloaded in those seconds got an end. So the index members also report the session that their
+registrars know. They do so only while its edge is reachable, or the newest segment of an RTMP broadcast whose edge died would be
+withheld for 10 s. A playlist fetched between an edge's death and the next claim therefore still has an end.
 
 ## Memory
 

@@ -83,12 +83,13 @@ bool is_same_session(const SegmentId& first, const SegmentId& second) {
   return first.generation == second.generation && first.start_nonce == second.start_nonce;
 }
 
-/// Segments keep their distance, except after a new session, a jump or a reset.
+/// Segments keep their distance, except after a new session, a jump, a reset or an encoder restart.
 std::vector<PlacedSegment> place_segments(std::span<const SegmentInfo> segments) {
   std::vector<PlacedSegment> placed;
   placed.reserve(segments.size());
   TrackMap<Duration> end_times;
   Duration offset{};
+  TrackInfo last_video;
   for (const SegmentInfo& segment : segments) {
     MediaInfo info = segment.media_info.value();
     const Duration start_time = info.get_start_time();
@@ -97,12 +98,17 @@ std::vector<PlacedSegment> place_segments(std::span<const SegmentInfo> segments)
       return info[track].has_frames() &&
              info[track].start_time + offset < end_times[track] - max_decode_time_regression;
     };
+    // At a new video configuration, Chromium leaves a hole where the last picture should stay.
+    const bool has_new_video = info.video.has_frames() && last_video.has_frames() &&
+                               info.video.record_checksum != last_video.record_checksum;
+    const Duration max_pause = has_new_video ? session_spacing : max_recorded_pause;
+    last_video = info.video.has_frames() ? info.video : last_video;
     if (placed.empty()) {
       offset = std::clamp(start_time, min_origin, max_origin) - start_time;
     } else if (!is_same_session(placed.back().id, segment.id)) {
       offset = end_time + session_spacing - start_time;
-    } else if (start_time + offset > end_time + max_recorded_pause ||
-               start_time + offset < min_origin || std::ranges::any_of(all_tracks, is_reset)) {
+    } else if (start_time + offset > end_time + max_pause || start_time + offset < min_origin ||
+               std::ranges::any_of(all_tracks, is_reset)) {
       offset = end_time - start_time;
     }
     for (const Track track : all_tracks) {

@@ -123,10 +123,11 @@ void ExtentIndex::handle_register(const Caller& caller, const pb::RegisterExtent
 }
 
 void ExtentIndex::handle_scan(const Caller& caller, const pb::ScanExtents& request,
-                              TimePoint now) const {
+                              std::optional<uint64_t> live_generation, TimePoint now) const {
   const SegmentId first = from_proto(request.first());
   pb::Response response;
   response.set_status(pb::STATUS_OK);
+  response.set_live_generation(live_generation.value_or(0));
   for (auto entry = entries_.lower_bound({first}); entry != entries_.end(); ++entry) {
     if (request.is_single_stream() && entry->first.first_segment.stream != first.stream) {
       break;

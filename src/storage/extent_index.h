@@ -20,7 +20,8 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   void change_cell(CellSpec cell, TimePoint now);
 
   void handle_register(const Caller& caller, const pb::RegisterExtent& request, TimePoint now);
-  void handle_scan(const Caller& caller, const pb::ScanExtents& request, TimePoint now) const;
+  void handle_scan(const Caller& caller, const pb::ScanExtents& request,
+                   std::optional<uint64_t> live_generation, TimePoint now) const;
 
   [[nodiscard]] const CellSpec& get_cell() const { return cell_; }
   [[nodiscard]] bool is_recovered() const { return is_recovered_; }

@@ -23,6 +23,9 @@ class QuorumRound {
         callback_(std::move(callback)) {}
 
   Value& get_value() { return answer_.value; }
+  void raise_live_generation(uint64_t generation) {
+    answer_.live_generation = std::max(answer_.live_generation, generation);
+  }
 
   void record_answer(bool is_vote, TimePoint now) {
     answer_.has_quorum = is_vote && --missing_vote_count_ == 0;
@@ -102,6 +105,7 @@ void look_up_extents(StorageContext& context, const StreamName& name,
   const auto round = std::make_shared<QuorumRound<decltype(ExtentLookup::value)>>(
       cell, quorum_size, std::move(callback));
   const auto merge_page = [round](const pb::Response& page, TimePoint) {
+    round->raise_live_generation(page.live_generation());
     for (const pb::Extent& extent : page.extents()) {
       round->get_value()[get_extent_id(from_proto(extent.id()))].merge_record(from_proto(extent));
     }

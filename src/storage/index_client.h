@@ -14,6 +14,9 @@ struct IndexAnswer {
   Value value;
   /// If false, `value` may lack anything that was registered.
   bool has_quorum = false;
+  /// Of a lookup: the generation of the stream's running session, or 0. After a failover, no holder
+  /// knows of that session until it has stored a segment.
+  uint64_t live_generation = 0;
 };
 
 using Registration = IndexAnswer<ExtentRecord>;

@@ -142,7 +142,8 @@ void Replayer::finish_listing(const Listing& listing, TimePoint now) {
   segments.reserve(listing.segments.size());
   for (const auto& [id, listed] : listing.segments) {
     segments.push_back(listed.info);
-    segments.back().is_stream_recording = listing.recording_generation >= id.generation;
+    segments.back().is_stream_recording = listing.recording_generation >= id.generation ||
+                                          listing.locations->live_generation == id.generation;
   }
   listener_.handle_segments_listed({listing.request.request, std::move(segments)});
 }

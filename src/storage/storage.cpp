@@ -15,8 +15,9 @@ using namespace storage;
 struct Storage::Components {
   Components(const StorageConfig& config, BootId boot_id, const NetworkView& view,
              MessageSender& sender, KeyValueStore& metadata, SegmentDisk& disk,
-             StorageListener& listener, TimePoint now)
-      : topology(view.get_topology()),
+             StorageListener& storage_listener, TimePoint now)
+      : listener(storage_listener),
+        topology(view.get_topology()),
         context(config, boot_id, view, sender, metadata,
                 std::bind_front(&Components::handle_request, this), now),
         selector(context),
@@ -86,7 +87,10 @@ struct Storage::Components {
         break;
       case pb::Request::kScanExtents:
         if (const ExtentIndex* index = find_index(request.scan_extents().cell())) {
-          return index->handle_scan(caller, request.scan_extents(), now);
+          return index->handle_scan(
+              caller, request.scan_extents(),
+              listener.find_live_generation(from_proto(request.scan_extents().first()).stream),
+              now);
         }
         break;
       case pb::Request::kScanCatalog:
@@ -109,6 +113,7 @@ struct Storage::Components {
     context.rpc.send_status(caller, pb::STATUS_UNAVAILABLE, now);
   }
 
+  StorageListener& listener;
   /// The topology that `context.cells` was built from.
   Topology topology;
   StorageContext context;

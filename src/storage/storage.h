@@ -45,6 +45,10 @@ class StorageListener {
   /// Each request gets exactly one of these.
   virtual void handle_segments_listed(SegmentsListed event) = 0;
   virtual void handle_segment_fetched(SegmentFetched event) = 0;
+  /// The generation of the session that a local registrar knows to be running.
+  [[nodiscard]] virtual std::optional<uint64_t> find_live_generation(StreamId /*stream*/) const {
+    return std::nullopt;
+  }
 };
 
 /// The sans-I/O recording subsystem of one node: recorder, store, extent index, repair and replay.

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from http_tools import count_durable_segments, fetch_status, fetch_url, read_metrics
-from media_tools import FFMPEG, decode_track, decode_video
+from media_tools import FFMPEG, decode_track, decode_video, encode_clip
 from replay_tools import (
     TOLERANCE_S,
     copy_to_mp4,
@@ -86,6 +86,9 @@ CASES = {
     "intra_refresh": Case(12, lambda encode: [encode(12, options="-bf 0 -intra-refresh 1")]),
     "negative_offsets": Case(6, lambda encode: [use_negative_offsets(encode(6))]),
     "new_size": Case(8, lambda encode: [encode(4) + shift_packets(encode(4, size="320x180"), 4.1)]),
+    "new_size_after_pause": Case(
+        8, lambda encode: [encode(4) + shift_packets(encode(4, size="320x180"), 4.8)]
+    ),
     "new_audio_format": Case(
         8, lambda encode: [encode(4), encode(4, size="320x180", options="-ar 22050 -ac 2")]
     ),
@@ -318,6 +321,33 @@ def test_hls_js_follows_running_broadcast_from_its_start(
             wait_until(lambda: read_metrics(admin_url)["storage_replayed_segments_total"] >= 6)
             publisher.send_packets([p for p in packets if p.decode_time_s >= 15])
         playback.result()
+
+
+def test_playlist_has_no_end_after_publisher_moves_to_edge_without_copy(
+    start_cluster, start_process, wait_until, tmp_path
+):
+    cluster = start_cluster("small")
+    token = cluster.create_token(STREAM)
+    url = cluster.get_replay_url("fra", STREAM)
+    nodes = [cluster.get_node(site) for site in ("sin", "cgk")]
+    clip = encode_clip(tmp_path / "clip.flv", "testsrc2", "160x90", 8).read_bytes()
+    command = [cluster.binary, "publish", STREAM, "-", "--token", token]
+    publisher = start_process(
+        command + [f"--edge={node['native_address']}" for node in nodes], stdin=subprocess.PIPE
+    )
+    publisher.stdin.write(clip)
+    publisher.stdin.flush()
+    wait_until(lambda: sum_durations(fetch_playlist(url)) > 3)
+
+    def count_claims(node):
+        return read_metrics(node["admin_url"])["session_accepted_claims_total"]
+
+    next_node, ingest_node = sorted(nodes, key=count_claims)
+    cluster.apply_fault(type="kill_site", site=ingest_node["site"])
+    wait_until(lambda: count_claims(next_node) > 0)
+    assert "ENDLIST" not in wait_until(lambda: fetch_playlist(url))
+    publisher.stdin.close()
+    wait_for_end(wait_until, url, 8)
 
 
 def test_playlist_of_running_broadcast_only_grows(start_cluster, wait_until, tmp_path):
