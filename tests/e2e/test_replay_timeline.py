@@ -210,7 +210,7 @@ def test_mp4_copy_keeps_presentation_times(start_cluster, wait_until, tmp_path, 
     assert [time for time in moved_times if "pause" not in name or not 2.8 < time < 3.2] == []
 
 
-def test_segment_boundary_between_reordered_frames_adds_no_time(start_cluster, wait_until, tmp_path):
+def test_boundary_between_reordered_frames_adds_no_time(start_cluster, wait_until, tmp_path):
     cluster = start_cluster("small")
     case = Case(20, lambda encode: [encode(20, options="-vf fps=1 -bf 7 -g 250")])
     packets, _ = publish_case(cluster, STREAM, case, tmp_path)
