@@ -130,6 +130,7 @@ def build_zephyr_command(variant: list[str], workload: Workload, instance: Insta
         "srt.listen": "127.0.0.1:0",
         "webrtc.listen": "127.0.0.1:0",
         "auth.anonymous_publish": "true",
+        "record.enabled": "false",  # The peers do not record either.
         "edge.workers": workload.worker_count,
     }
     if workload.protocol == "flv-tls":

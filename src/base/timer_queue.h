@@ -1,9 +1,11 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <optional>
 
+#include "base/prefetch.h"
 #include "base/time.h"
 
 namespace zephyr {
@@ -33,12 +35,27 @@ class TimerQueue {
 
   /// Removes and returns the earliest timer if its time is at most `now`.
   std::optional<Timer> pop_due_timer(TimePoint now) {
-    if (timers_.empty() || timers_.begin()->time > now) {
+    if (!has_due_timer(now)) {
       return std::nullopt;
     }
     const Timer timer = *timers_.begin();
     timers_.erase(timers_.begin());
     return timer;
+  }
+
+  /// Removes the timers that are due at `now` in groups, and calls `prefetch_state` with each key
+  /// of a group before `handle_timer` with each of its timers. The latter cannot cancel those.
+  void handle_due_timers(TimePoint now, const auto& prefetch_state, const auto& handle_timer) {
+    while (has_due_timer(now)) {
+      absl::InlinedVector<Timer, prefetch_group_size> group;
+      while (group.size() < prefetch_group_size && has_due_timer(now)) {
+        group.push_back(*pop_due_timer(now));
+      }
+      for (const Timer& timer : group) {
+        prefetch_state(timer.key);
+      }
+      std::ranges::for_each(group, handle_timer);
+    }
   }
 
   /// `never` without a timer.
@@ -54,6 +71,10 @@ class TimerQueue {
   [[nodiscard]] const absl::btree_set<Timer>& get_timers() const { return timers_; }
 
  private:
+  [[nodiscard]] bool has_due_timer(TimePoint now) const {
+    return !timers_.empty() && timers_.begin()->time <= now;
+  }
+
   absl::btree_set<Timer> timers_;
 };
 

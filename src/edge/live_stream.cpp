@@ -78,6 +78,7 @@ void LiveStream::update_flow(TimePoint now) {
 }
 
 void LiveStream::prefetch_entries() const {
+  frame_builder_.prefetch_configuration();
   if (!entries_.empty()) {
     prefetch_bytes(&entries_.front(), examined_entry_count * sizeof(Entry));
     prefetch_bytes(&entries_.back() + 1, sizeof(Entry));
@@ -316,13 +317,20 @@ void StreamTable::report_changes() {
 }
 
 void StreamTable::advance_time(TimePoint now) {
-  while (const auto timer = timers_.pop_due_timer(now)) {
-    const auto [time, id] = *timer;
-    if (LiveStream* stream = find_stream(id); stream != nullptr && stream->wakeup_ == time) {
+  const auto prefetch_flow = [this](StreamId id) {
+    if (const LiveStream* stream = find_stream(id)) {
+      prefetch_object(stream->flow_);
+      prefetch_object(stream->wakeup_);
+      prefetch_object(stream->name_);
+    }
+  };
+  timers_.handle_due_timers(now, prefetch_flow, [&](const auto& timer) {
+    if (LiveStream* stream = find_stream(timer.key);
+        stream != nullptr && stream->wakeup_ == timer.time) {
       stream->wakeup_ = never;
       stream->update_flow(now);
     }
-  }
+  });
 }
 
 TimePoint StreamTable::get_next_wakeup() const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace zephyr {
 namespace {
 
@@ -19,6 +21,12 @@ StreamFrame StreamFrameBuilder::build_frame(FramePtr frame) {
     configuration_ = configuration;
   }
   return {std::move(frame), decode_time, configuration_};
+}
+
+void StreamFrameBuilder::prefetch_configuration() const {
+  if (configuration_) {
+    prefetch_shared_object(*configuration_);
+  }
 }
 
 Duration StreamFrameBuilder::rebase_decode_time(const Frame& frame) {

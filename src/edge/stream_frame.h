@@ -38,6 +38,8 @@ class StreamFrameBuilder {
  public:
   /// Takes the stream's frames in delivery order.
   StreamFrame build_frame(FramePtr frame);
+  /// Starts loading the reference counts that `build_frame` changes.
+  void prefetch_configuration() const;
 
  private:
   Duration rebase_decode_time(const Frame& frame);

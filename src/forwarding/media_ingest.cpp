@@ -138,23 +138,28 @@ void MediaIngest::finish_sending(StreamId stream, const SessionEnd& end, TimePoi
 }
 
 void MediaIngest::advance_time(TimePoint now) {
-  while (const auto timer = timers_.pop_due_timer(now)) {
-    const auto [time, id] = *timer;
-    const auto position = streams_.find(id);
-    if (position == streams_.end() || position->second.wakeup != time) {
-      continue;
+  const auto prefetch_times = [this](StreamId id) {
+    if (const auto position = streams_.find(id); position != streams_.end()) {
+      prefetch_object(position->second.watermark_time);
+      prefetch_object(position->second.wakeup);
+    }
+  };
+  timers_.handle_due_timers(now, prefetch_times, [&](const auto& timer) {
+    const auto position = streams_.find(timer.key);
+    if (position == streams_.end() || position->second.wakeup != timer.time) {
+      return;
     }
     Stream& stream = position->second;
     stream.wakeup = never;
     if (stream.watermark_time > now) {
       schedule_watermark(stream, stream.watermark_time);
-      continue;
+      return;
     }
     handle_watermark_timer(stream, now);
     if (!stream.session && stream.demand.destinations.empty()) {
       streams_.erase(position);
     }
-  }
+  });
 }
 
 void MediaIngest::handle_watermark_timer(Stream& stream, TimePoint now) {

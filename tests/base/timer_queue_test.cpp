@@ -27,6 +27,24 @@ TEST(TimerQueueTest, PopsDueTimersByTimeAndThenByKey) {
   EXPECT_EQ(timers.get_next_wakeup(), never);
 }
 
+TEST(TimerQueueTest, HandlesDueTimersInOrderAfterPrefetchingThem) {
+  TimerQueue<int> timers;
+  for (int key = 0; key < 100; ++key) {
+    timers.add_timer(TimePoint(key * 1ms), key);
+  }
+  int prefetched_count = 0;
+  int handled_count = 0;
+  const auto prefetch_state = [&](int key) { EXPECT_EQ(key, prefetched_count++); };
+  const auto handle_timer = [&](const TimerQueue<int>::Timer& timer) {
+    EXPECT_EQ(timer.key, handled_count++);
+    EXPECT_LT(timer.key, prefetched_count);
+  };
+  timers.handle_due_timers(TimePoint(69ms), prefetch_state, handle_timer);
+  EXPECT_EQ(handled_count, 70);
+  timers.handle_due_timers(never, prefetch_state, handle_timer);
+  EXPECT_EQ(handled_count, 100);
+}
+
 TEST(TimerQueueTest, MovesAndCancelsTimers) {
   TimerQueue<char> timers;
   TimePoint time = never;
