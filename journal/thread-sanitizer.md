@@ -24,6 +24,11 @@ thread, so no test could see a missing lock.
 
 It reported nothing in the shards, the mailboxes or the inline workers.
 
+## A planted race
+
+Without the lock in `ShardPool::collect_metrics`, the unit tests pass and `make test-thread` fails: one scenario
+gives 919 reports in six relay processes, each with that function in a stack.
+
 ## What failed
 
 The first two workloads for inline workers waited for that mode. On a busy machine the instrumented relay used over
