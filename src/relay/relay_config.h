@@ -64,7 +64,7 @@ struct RelayConfig {
   /// The core thread starts an iteration at most this often, which fills its batches under load.
   Duration batch_interval = 500us;
   /// The time between iterations while the workers are inline, or 0; see `InlineController`.
-  Duration inline_interval = 3ms;
+  Duration inline_interval = 2500us;
   /// Gives every shard a thread whatever the load, which saves a sudden load the 40 ms until it
   /// gets threads. Off, because idle threads cost wake-ups and latency; turn it on for a relay that
   /// has its cores to itself and stands by for a busy one. See journal/sharding.md.
