@@ -110,9 +110,8 @@ ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neig
     report.load_bps += load_bps;
     report.demand_bps += get_demand_bps(measurements);
     lost_bps += load_bps * measurements.loss_ratio;
-    has_bottleneck |= measurements.is_capacity_degraded;
-    delivered_bps += measurements.is_capacity_degraded ? measurements.capacity_bps
-                                                       : load_bps * (1 - measurements.loss_ratio);
+    has_bottleneck |= measurements.bottleneck_bps.has_value();
+    delivered_bps += measurements.bottleneck_bps.value_or(load_bps * (1 - measurements.loss_ratio));
   }
   report.is_up = best_state != ChannelState::down;
   report.is_suspect = best_state == ChannelState::suspect;
@@ -178,6 +177,7 @@ void LaneCoordinator::divide_capacity(NodeId node, Neighbor& neighbor) {
   const double capacity_bps = node.site == context_.local_node.site
                                   ? in_site_capacity_bps
                                   : router_.get_channel_capacity_bps(node);
+  const bool is_link_degraded = router_.is_link_degraded(node.site);
   for (auto& [own_index, own_lane] : neighbor.lanes) {
     CapacityShare share;
     for (const auto& [index, lane] : neighbor.lanes) {
@@ -187,9 +187,9 @@ void LaneCoordinator::divide_capacity(NodeId node, Neighbor& neighbor) {
     }
     const double lane_bps =
         neighbor.lanes.size() == 1 ? capacity_bps : share.compute_share_bps(capacity_bps);
-    if (std::exchange(own_lane.capacity_bps, lane_bps) != lane_bps) {
-      const LaneId id{node, own_index};
-      context_.outbox.post_to_lane(id, LaneCapacity{id, lane_bps}, Urgency::deferred);
+    const LaneCapacity capacity{{node, own_index}, lane_bps, is_link_degraded};
+    if (std::exchange(own_lane.capacity, capacity) != capacity) {
+      context_.outbox.post_to_lane(capacity.lane, capacity, Urgency::deferred);
     }
   }
 }

@@ -35,7 +35,7 @@ class LaneCoordinator {
   struct Lane {
     LaneReport report;
     /// As last published; 0 before that.
-    double capacity_bps = 0;
+    LaneCapacity capacity;
   };
 
   struct Neighbor {

@@ -64,7 +64,7 @@ void LaneTable::send_packet(LanePacket&& outgoing, TimePoint now) {
 
 void LaneTable::set_capacity(const LaneCapacity& capacity) {
   if (Lane* const lane = find_lane(capacity.lane)) {
-    lane->channel->set_capacity(capacity.capacity_bps);
+    lane->channel->set_capacity(capacity.capacity_bps, capacity.is_link_degraded);
   }
 }
 
@@ -232,7 +232,6 @@ void LaneTable::advance_channel(Lane& lane, TimePoint now, Duration backlog_age)
   if (config.enable_local_repair && lane.id.neighbor.site != context_.local_node.site) {
     lane.loss_bypass.update_loss(lane.channel->get_measurements().loss_ratio, config, now);
   }
-  lane.limit_timer.expire_unconfirmed_limit(*lane.channel, *context_.routes, now);
 }
 
 bool LaneTable::update_status(Lane& lane, TimePoint now) {

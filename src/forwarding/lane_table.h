@@ -7,7 +7,6 @@
 #include <memory>
 #include <vector>
 
-#include "forwarding/capacity_limit_timer.h"
 #include "forwarding/channel_bypass.h"
 #include "forwarding/packet_forwarder.h"
 #include "forwarding/probe_mode_selector.h"
@@ -63,7 +62,6 @@ class LaneTable {
     ChannelUsage usage;
     /// When the channel was opened or last transmitted data.
     TimePoint last_use_time;
-    CapacityLimitTimer limit_timer;
     LossBypass loss_bypass;
   };
 

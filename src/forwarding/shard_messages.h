@@ -54,6 +54,10 @@ struct NeighborSettings {
 struct LaneCapacity {
   LaneId lane;
   double capacity_bps = 0;
+  /// See `Channel::set_capacity`.
+  bool is_link_degraded = false;
+
+  bool operator==(const LaneCapacity&) const = default;
 };
 
 /// What every lane needs to know of the node's other lanes.

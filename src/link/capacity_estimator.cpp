@@ -33,6 +33,10 @@ bool CapacityEstimator::add_sample(const DeliverySample& sample, Duration schedu
     base_delay_.emplace(base_delay_period, delay, now);
   }
   base_delay_->add_sample(delay, now);
+  if (!is_confirmed_ && sample.send_time >= reduction_time_ &&
+      delay - base_delay_->get_minimum() - scheduling_margin <= standing_queue_delay) {
+    discard_limit();
+  }
   interval_min_delay_ = std::min(interval_min_delay_, delay);
   if (sample.send_time - interval_start_->send_time < min_interval ||
       sample.arrival_time <= interval_start_->arrival_time ||

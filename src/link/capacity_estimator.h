@@ -27,7 +27,10 @@ class CapacityEstimator {
 
   /// Infinite while no reduction is remembered.
   [[nodiscard]] double get_limit_bps(TimePoint now) const;
-  void discard_limit();
+
+  /// A stall of one host looks like a bottleneck too, so a limit outlasts the queue only while the
+  /// site confirms it from the measurements of all its channels.
+  void set_confirmed(bool is_confirmed) { is_confirmed_ = is_confirmed; }
 
  private:
   /// The outcome of about 100 ms of transmission.
@@ -39,6 +42,7 @@ class CapacityEstimator {
 
   bool evaluate_interval(const DeliverySample& end, Duration scheduling_margin, TimePoint now);
   bool reduce_limit(const Interval& interval, TimePoint now);
+  void discard_limit();
 
   std::optional<DeliverySample> interval_start_;
   /// One-way delays here include the clock offset, which cancels in their difference.
@@ -49,6 +53,7 @@ class CapacityEstimator {
   std::optional<Interval> congested_interval_;
 
   double limit_bps_ = std::numeric_limits<double>::infinity();
+  bool is_confirmed_ = false;
   TimePoint reduction_time_ = TimePoint::min();
   /// The cause of the last reduction, while no uncongested interval has confirmed its effect.
   std::optional<Interval> unverified_reduction_;

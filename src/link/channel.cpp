@@ -76,7 +76,12 @@ class Channel::Implementation {
                                  counters_.parity_bytes - previous.parity_bytes);
     counters_at_rate_update_ = counters_;
     rate_update_time_ = now;
-    capacity_limit_bps_ = session_ ? session_->get_capacity_limit_bps(now) : HUGE_VAL;
+    capacity_limit_bps_ = HUGE_VAL;
+    if (session_) {
+      CapacityEstimator& estimator = session_->get_capacity_estimator();
+      estimator.set_confirmed(is_link_degraded_);
+      capacity_limit_bps_ = estimator.get_limit_bps(now);
+    }
   }
 
   ChannelConfig config_;
@@ -89,6 +94,7 @@ class Channel::Implementation {
   std::optional<BootId> neighbor_boot_id_;
   ChannelUsage usage_;
   double configured_capacity_bps_ = 0;
+  bool is_link_degraded_ = false;
   double capacity_limit_bps_ = HUGE_VAL;
   Ewma sent_bps_;
   Ewma offered_bps_;
@@ -177,7 +183,8 @@ std::vector<OutgoingPacket> Channel::take_second_path_packets() {
   return implementation_->queue_.take_second_path_packets();
 }
 
-void Channel::set_capacity(double capacity_bps) {
+void Channel::set_capacity(double capacity_bps, bool is_link_degraded) {
+  implementation_->is_link_degraded_ = is_link_degraded;
   implementation_->configured_capacity_bps_ = std::max(capacity_bps, min_capacity_bps);
 }
 
@@ -193,12 +200,6 @@ std::optional<Duration> Channel::find_known_base_delay() const {
 void Channel::set_usage(ChannelUsage usage) {
   implementation_->usage_ = usage;
   implementation_->next_wakeup_ = TimePoint::min();
-}
-
-void Channel::discard_capacity_limit() {
-  if (implementation_->session_) {
-    implementation_->session_->discard_capacity_limit();
-  }
 }
 
 void Channel::set_probe_backoff(int factor) {
@@ -238,8 +239,14 @@ ChannelMeasurements Channel::get_measurements() const {
     measurements.loss_ratio = loss.loss_ratio;
     measurements.burst_length = loss.burst_length;
   }
-  measurements.is_capacity_degraded = self.capacity_limit_bps_ < self.configured_capacity_bps_;
-  measurements.capacity_bps = std::min(self.capacity_limit_bps_, self.configured_capacity_bps_);
+  measurements.capacity_bps = self.configured_capacity_bps_;
+  if (!self.is_link_degraded_) {
+    measurements.capacity_bps = std::min(measurements.capacity_bps, self.capacity_limit_bps_);
+  }
+  if (self.capacity_limit_bps_ <
+      (self.is_link_degraded_ ? HUGE_VAL : self.configured_capacity_bps_)) {
+    measurements.bottleneck_bps = self.capacity_limit_bps_;
+  }
   measurements.spare_capacity_bps =
       std::max(measurements.capacity_bps - measurements.offered_bps - measurements.repair_bps, 0.0);
   const size_t queued_bytes = self.queue_.get_queued_bytes(TrafficClass::control) +

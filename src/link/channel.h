@@ -78,10 +78,9 @@ class Channel {
   /// packet is returned once.
   std::vector<OutgoingPacket> take_second_path_packets();
 
-  /// Sets the configured pacing rate: this channel's share of the link.
-  void set_capacity(double capacity_bps);
-  /// Paces at the configured capacity again, until a new bottleneck is measured.
-  void discard_capacity_limit();
+  /// Sets the pacing rate: this channel's share of the link. `is_link_degraded` says that the site
+  /// has confirmed a bottleneck, and has divided the measured capacity and not the configured one.
+  void set_capacity(double capacity_bps, bool is_link_degraded = false);
 
   /// Gives a new channel the link's one-way delay without queues, so that it does not take a queue
   /// for a clock offset. Too low a value makes packets look older for up to 10 minutes.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 
@@ -48,10 +49,11 @@ struct ChannelMeasurements {
   double report_bps = 0;
   /// Storage packets, a part of `sent_bps`. They yield to media.
   double storage_bps = 0;
-  /// The pacing rate: the configured capacity or, if `is_capacity_degraded`, the lower measured
-  /// one, which rises by 5% per second.
+  /// The pacing rate: the channel's share of the link, or a lower `bottleneck_bps` that the site
+  /// has not confirmed.
   double capacity_bps = 0;
-  bool is_capacity_degraded = false;
+  /// What this channel got through a bottleneck; see `CapacityEstimator`.
+  std::optional<double> bottleneck_bps;
   /// `capacity_bps - offered_bps - repair_bps`, at least 0.
   double spare_capacity_bps = 0;
   /// Time to transmit the queued control and media packets at `capacity_bps`.

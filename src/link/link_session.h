@@ -48,10 +48,7 @@ class LinkSession {
   [[nodiscard]] LossModel get_routing_loss() const {
     return sender_.get_history().get_loss_estimator().get_routing_estimate();
   }
-  [[nodiscard]] double get_capacity_limit_bps(TimePoint now) const {
-    return capacity_.get_limit_bps(now);
-  }
-  void discard_capacity_limit() { capacity_.discard_limit(); }
+  [[nodiscard]] CapacityEstimator& get_capacity_estimator() { return capacity_; }
   [[nodiscard]] bool is_unused_at_both_ends() const {
     return sent_flags_.is_unused && received_flags_.is_unused;
   }

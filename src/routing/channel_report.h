@@ -24,7 +24,7 @@ struct ChannelReport {
   double load_bps = 0;
   /// The pacing rate that the channel needs: all that it sends, plus its backlog.
   double demand_bps = 0;
-  /// Set only while the channel detects a bottleneck below its pacing limit: the delivery rate.
+  /// Set only while the channel has measured a bottleneck: the rate that it got through.
   std::optional<double> bottleneck_bps;
 };
 

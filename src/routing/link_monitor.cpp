@@ -1,7 +1,6 @@
 #include "routing/link_monitor.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace zephyr {
 namespace {
@@ -11,13 +10,6 @@ constexpr Duration load_time_constant = 100ms;
 
 /// A lossy link recovers after this long below the exit ratio; an idle link has few samples.
 constexpr Duration lossy_exit_delay = 1s;
-
-/// A channel detects a bottleneck within this time, so a load that exceeds the estimate for longer
-/// disproves it.
-constexpr Duration bottleneck_detection_time = 700ms;
-
-/// Keeps a degraded capacity estimate high enough to grow back in minutes.
-constexpr double min_capacity_fraction = 0.01;
 
 template <typename T>
 void update_beyond_threshold(T& advertised, T measured, T threshold) {
@@ -36,7 +28,7 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
   const Duration elapsed = now - last_update_.value_or(now);
   last_update_ = now;
   load_bps_.add_sample(sample.load_bps, Ewma::compute_weight(elapsed, load_time_constant));
-  update_capacity(sample, configured_capacity_bps, elapsed);
+  update_capacity(sample, configured_capacity_bps);
   link_.is_up = sample.is_up;
   if (sample.is_up) {
     update_lossy_state(sample.loss_ratio, now);
@@ -62,24 +54,13 @@ void LinkMonitor::update_lossy_state(double loss_ratio, TimePoint now) {
   }
 }
 
-void LinkMonitor::update_capacity(const LinkSample& sample, double configured_capacity_bps,
-                                  Duration elapsed) {
-  if (sample.is_bottlenecked) {
-    degraded_capacity_bps_ =
-        std::max(sample.delivered_bps, min_capacity_fraction * configured_capacity_bps);
-  } else if (degraded_capacity_bps_) {
-    *degraded_capacity_bps_ *= 1 + config_.capacity_growth_per_second * to_seconds(elapsed);
+void LinkMonitor::update_capacity(const LinkSample& sample, double configured_capacity_bps) {
+  if (sample.is_bottlenecked && sample.delivered_bps < configured_capacity_bps) {
+    update_beyond_threshold<float>(link_.capacity_bps, sample.delivered_bps,
+                                   0.02 * link_.capacity_bps);
+  } else {
+    link_.capacity_bps = static_cast<float>(configured_capacity_bps);
   }
-  const bool exceeds_estimate =
-      !sample.is_bottlenecked && sample.delivered_bps > degraded_capacity_bps_.value_or(HUGE_VAL);
-  excess_duration_ = exceeds_estimate ? excess_duration_ + elapsed : Duration{};
-  if (degraded_capacity_bps_ >= configured_capacity_bps ||
-      excess_duration_ > bottleneck_detection_time) {
-    degraded_capacity_bps_.reset();
-  }
-  update_beyond_threshold<float>(link_.capacity_bps,
-                                 degraded_capacity_bps_.value_or(configured_capacity_bps),
-                                 degraded_capacity_bps_ ? 0.02 * link_.capacity_bps : 0);
 }
 
 void LinkMonitor::update_measurements(const LinkSample& sample) {

@@ -19,7 +19,7 @@ class LinkMonitor {
 
  private:
   void update_lossy_state(double loss_ratio, TimePoint now);
-  void update_capacity(const LinkSample& sample, double configured_capacity_bps, Duration elapsed);
+  void update_capacity(const LinkSample& sample, double configured_capacity_bps);
   void update_measurements(const LinkSample& sample);
 
   const RouterConfig& config_;
@@ -29,10 +29,6 @@ class LinkMonitor {
   std::optional<TimePoint> last_update_;
   TimePoint last_high_loss_;
   Ewma load_bps_;
-  /// Empty while the link is believed to have its configured capacity.
-  std::optional<double> degraded_capacity_bps_;
-  /// How long the link has delivered more than that.
-  Duration excess_duration_{};
 };
 
 }  // namespace zephyr

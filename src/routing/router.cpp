@@ -133,6 +133,10 @@ DetourPlanner& Router::get_planner() {
   return components_->detours;
 }
 
+bool Router::is_link_degraded(SiteId neighbor) const {
+  return components_->advertiser.find_degraded_capacity_bps(neighbor).has_value();
+}
+
 double Router::get_channel_capacity_bps(NodeId peer) const {
   return components_->advertiser.get_channel_capacity_bps(peer);
 }

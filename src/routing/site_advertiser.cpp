@@ -154,7 +154,7 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
       std::move(report),
       membership_.select_advertiser(incumbent_, bypassed_nodes).value_or(local_node_.index), now);
   advertiser_ = membership_.select_advertiser(incumbent_, bypassed_nodes);
-  // Every node runs the monitors, so that a successor inherits their damping and capacity state.
+  // Every node runs the monitors, so that a successor inherits their damping state.
   Advertisement next{.site = local_node_.site,
                      .stamp{.boot_id = local_status_.boot_id},
                      .links = update_links(now),
@@ -230,16 +230,31 @@ void SiteAdvertiser::record_origination(const Advertisement* previous, const Adv
   }
 }
 
+std::optional<double> SiteAdvertiser::find_degraded_capacity_bps(SiteId neighbor) const {
+  const Advertisement* const advertisement = database_.find_advertisement(local_node_.site);
+  const auto link = links_.find(neighbor);
+  if (advertisement == nullptr || link == links_.end() ||
+      !advertisement->links.contains(neighbor)) {
+    return std::nullopt;
+  }
+  const float capacity_bps = advertisement->links.at(neighbor).capacity_bps;
+  return capacity_bps > 0 && capacity_bps < static_cast<float>(link->second.configured_capacity_bps)
+             ? std::optional<double>(capacity_bps)
+             : std::nullopt;
+}
+
 double SiteAdvertiser::get_channel_capacity_bps(NodeId peer) const {
   const auto link = links_.find(peer.site);
   if (link == links_.end()) {
     return 0;
   }
-  const double capacity_bps = link->second.configured_capacity_bps;
+  const double configured_bps = link->second.configured_capacity_bps;
+  const double capacity_bps = find_degraded_capacity_bps(peer.site).value_or(configured_bps);
   CapacityShare node_share;
   for (const auto& [node, report] : membership_.get_reports()) {
     if (const auto sample = report.links.find(peer.site); sample != report.links.end()) {
-      node_share.add_demand(sample->second.demand_ratio * capacity_bps, node == local_node_.index);
+      node_share.add_demand(sample->second.demand_ratio * configured_bps,
+                            node == local_node_.index);
     }
   }
   CapacityShare channel_share;

@@ -36,6 +36,8 @@ class SiteAdvertiser {
   [[nodiscard]] std::optional<NodeIndex> find_advertiser() const { return advertiser_; }
   /// See `Router::get_channel_capacity_bps`.
   [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
+  /// The advertised capacity towards `neighbor`, if it is below the configured one.
+  [[nodiscard]] std::optional<double> find_degraded_capacity_bps(SiteId neighbor) const;
   void collect_metrics(MetricsSink& sink) const;
 
  private:

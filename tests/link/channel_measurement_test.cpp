@@ -17,7 +17,7 @@ TEST_F(ChannelTest, MeasuresLossAndBurstLengthPerDirection) {
   EXPECT_NEAR(measurements.burst_length, 4, 1);
   EXPECT_NEAR(measurements.offered_bps, 210e6, 5e6);
   EXPECT_NEAR(to_milliseconds(measurements.round_trip_time), 60, 2);
-  EXPECT_FALSE(measurements.is_capacity_degraded);
+  EXPECT_FALSE(measurements.bottleneck_bps);
   EXPECT_EQ(get_receiver().get_measurements().loss_ratio, 0);
 }
 
@@ -48,29 +48,62 @@ TEST_F(ChannelTest, NoticesSuddenLossWithinOneRoundTripAndFewBursts) {
   EXPECT_GT(get_sender().get_measurements().loss_ratio, 0.1);
 }
 
-TEST_F(ChannelTest, DetectsSilentCapacityDropAndRaisesTheEstimateAgain) {
+/// The sender is the only channel of its link, so its site confirms each bottleneck.
+class SoleChannelTest : public ChannelTest {
+ protected:
+  void run_confirmed_traffic(double rate_mbps, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 50ms) {
+      rate_mbps > 0 ? run_traffic(rate_mbps, 50ms) : link->run_for(50ms);
+      const double estimate_bps = get_sender().get_measurements().bottleneck_bps.value_or(200e6);
+      get_sender().set_capacity(std::min(estimate_bps, 200e6), estimate_bps < 200e6);
+    }
+  }
+};
+
+TEST_F(SoleChannelTest, DetectsSilentCapacityDropAndRaisesTheEstimateAgain) {
   start_link({.delay_ms = 40, .jitter_ms = 2, .loss_percent = 0.3, .capacity_mbps = 200});
   run_traffic(100, 1s);
   change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 60; });
-  run_traffic(100, 600ms);
-  EXPECT_TRUE(get_sender().get_measurements().is_capacity_degraded);
+  run_confirmed_traffic(100, 600ms);
+  EXPECT_TRUE(get_sender().get_measurements().bottleneck_bps);
   for (int second = 0; second < 10; ++second) {
     EXPECT_NEAR(get_sender().get_measurements().capacity_bps, 60e6, 8e6);
-    run_traffic(100, 1s);
+    run_confirmed_traffic(100, 1s);
   }
-  link->run_for(30s);
-  EXPECT_FALSE(get_sender().get_measurements().is_capacity_degraded);
+  run_confirmed_traffic(0, 30s);
+  EXPECT_FALSE(get_sender().get_measurements().bottleneck_bps);
 }
 
-TEST_F(ChannelTest, LiftsTheCapacityLimitOnceTheLinkDeliversMore) {
+TEST_F(SoleChannelTest, LiftsTheCapacityLimitOnceTheLinkDeliversMore) {
   start_link({.delay_ms = 40, .capacity_mbps = 200});
   run_traffic(40, 1s);
   change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 20; });
-  run_traffic(40, 600ms);
-  EXPECT_TRUE(get_sender().get_measurements().is_capacity_degraded);
+  run_confirmed_traffic(40, 600ms);
+  EXPECT_TRUE(get_sender().get_measurements().bottleneck_bps);
   change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 200; });
-  run_traffic(40, 10s);
-  EXPECT_FALSE(get_sender().get_measurements().is_capacity_degraded);
+  run_confirmed_traffic(40, 10s);
+  EXPECT_FALSE(get_sender().get_measurements().bottleneck_bps);
+}
+
+TEST_F(ChannelTest, EndsAnUnconfirmedCapacityLimitWithItsQueue) {
+  start_link({.delay_ms = 40, .capacity_mbps = 200});
+  run_traffic(40, 1s);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 20; });
+  run_traffic(40, 500ms);
+  EXPECT_LT(get_sender().get_measurements().capacity_bps, 20e6);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 200; });
+  run_traffic(40, 200ms);
+  EXPECT_EQ(get_sender().get_measurements().capacity_bps, 200e6);
+}
+
+TEST_F(ChannelTest, PacesAtItsShareOfAConfirmedBottleneck) {
+  start_link({.delay_ms = 40, .capacity_mbps = 200});
+  run_traffic(40, 1s);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 20; });
+  run_traffic(40, 500ms);
+  get_sender().set_capacity(25e6, true);
+  EXPECT_THAT(get_sender().get_measurements().bottleneck_bps, testing::Optional(testing::Lt(20e6)));
+  EXPECT_EQ(get_sender().get_measurements().capacity_bps, 25e6);
 }
 
 TEST_F(ChannelTest, DoesNotMistakeADelayRampForCapacityDrop) {
@@ -81,18 +114,18 @@ TEST_F(ChannelTest, DoesNotMistakeADelayRampForCapacityDrop) {
     run_traffic(20, 10ms);
   }
   run_traffic(20, 500ms);
-  EXPECT_FALSE(get_sender().get_measurements().is_capacity_degraded);
+  EXPECT_FALSE(get_sender().get_measurements().bottleneck_bps);
 }
 
-TEST_F(ChannelTest, DoesNotMistakeLossWithDelayStepForCapacityDrop) {
+TEST_F(SoleChannelTest, DoesNotMistakeLossWithDelayStepForCapacityDrop) {
   start_link({.delay_ms = 20, .capacity_mbps = 200});
   run_traffic(50, 1s);
   change_conditions([](LinkConditions& conditions) {
     conditions.delay_ms = 60;
     conditions.loss_percent = 20;
   });
-  run_traffic(50, 2s);
-  EXPECT_FALSE(get_sender().get_measurements().is_capacity_degraded);
+  run_confirmed_traffic(50, 2s);
+  EXPECT_FALSE(get_sender().get_measurements().bottleneck_bps);
 }
 
 }  // namespace
