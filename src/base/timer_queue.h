@@ -63,8 +63,10 @@ class TimerQueue {
     return timers_.empty() ? never : timers_.begin()->time;
   }
 
-  /// The same, rounded up to a multiple of `resolution`, so that many timers share a wake-up.
-  [[nodiscard]] TimePoint get_next_wakeup(Duration resolution) const {
+  /// The same, rounded up so that many timers share a wake-up. A timer at a frame's relay deadline
+  /// still expires within the viewers' deadline.
+  [[nodiscard]] TimePoint get_coalesced_wakeup() const {
+    const Duration resolution = frame_deadline - relay_frame_deadline;
     return timers_.empty() ? never : get_next_multiple(timers_.begin()->time - 1us, resolution);
   }
 

@@ -24,9 +24,6 @@ constexpr Duration fetch_command_interval = 100ms;
 /// A joining viewer needs this much of a keyframe's deadline to receive it and the burst after it.
 constexpr Duration join_margin = 25ms;
 
-/// Lets the deadlines of many streams share a wake-up, within the viewers' deadline.
-constexpr Duration timer_resolution = frame_deadline - relay_frame_deadline;
-
 constexpr size_t initial_entry_capacity = 8;
 /// A new entry usually evicts the oldest one, and reads the ingest time of the second.
 constexpr size_t examined_entry_count = 2;
@@ -334,7 +331,7 @@ void StreamTable::advance_time(TimePoint now) {
 }
 
 TimePoint StreamTable::get_next_wakeup() const {
-  return timers_.get_next_wakeup(timer_resolution);
+  return timers_.get_coalesced_wakeup();
 }
 
 void StreamTable::evict_expired_entries(TimePoint now) {

@@ -30,18 +30,17 @@ class FrameIntervalEstimator {
   [[nodiscard]] Duration estimate_interval_before(const Sample& later) const {
     return newest_ ? std::min(compute_interval(window_start_, *newest_),
                               compute_interval(*newest_, later))
-                   : min_interval;
+                   : Duration{};
   }
 
  private:
-  static constexpr Duration min_interval = 1ms;
   /// The mean covers one to two windows.
   static constexpr uint64_t window_frame_count = 128;
 
   static Duration compute_interval(const Sample& first, const Sample& last) {
     const auto frame_count =
         std::max<int64_t>(static_cast<int64_t>(last.sequence - first.sequence), 1);
-    return std::max(min_interval, (last.ingest_time - first.ingest_time) / frame_count);
+    return std::max(Duration{}, (last.ingest_time - first.ingest_time) / frame_count);
   }
 
   Sample window_start_;

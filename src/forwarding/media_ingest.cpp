@@ -17,14 +17,11 @@ constexpr Duration idle_watermark_interval = 100ms;
 /// The first of them also waits for the last interval between frames, up to this total, so that a
 /// steady stream of over 4 frames per second needs none.
 constexpr Duration max_first_watermark_delay = 250ms;
-/// Between the watermarks of frames that are shed or too old. A watermark costs a saturated node as
-/// much as a small frame.
-constexpr Duration skip_watermark_interval = 400ms;
+/// Between the watermarks of frames that are shed or too old, and of a finished session. A
+/// watermark costs a saturated node as much as a small frame.
+constexpr Duration watermark_interval = 400ms;
 /// The repetitions of a finished session's watermark outlast a stalled node on the path.
-constexpr Duration end_watermark_interval = 500ms;
-constexpr int end_watermark_count = 6;
-/// Lets the timers of many streams share a wake-up.
-constexpr Duration timer_resolution = 25ms;
+constexpr int end_watermark_count = 8;
 /// The burst that the source repair budget allows.
 constexpr double max_repair_budget_bytes = 4 << 20;
 
@@ -93,7 +90,7 @@ void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, Time
     announce_shed_frames(stream, now);
     session.shed_sites = stream.placement.shed_destinations;
     session.shed_first = session.sent_end;
-  } else if (now - session.shed_since >= skip_watermark_interval) {
+  } else if (now - session.shed_since >= watermark_interval) {
     announce_shed_frames(stream, now);
   }
   shed_frame_count_ += session.shed_sites.empty() ? 0 : 1;
@@ -133,7 +130,7 @@ void MediaIngest::finish_sending(StreamId stream, const SessionEnd& end, TimePoi
     session.end_state = end.is_final ? SessionState::closed : SessionState::interrupted;
     session.remaining_watermark_count = end_watermark_count;
     announce_progress(state, session.seen_end, session.end_state, now);
-    schedule_watermark(state, now + end_watermark_interval);
+    schedule_watermark(state, now + watermark_interval);
   }
 }
 
@@ -170,7 +167,7 @@ void MediaIngest::handle_watermark_timer(Stream& stream, TimePoint now) {
   if (!stream.is_sending()) {
     announce_progress(stream, session.seen_end, session.end_state, now);
     if (--session.remaining_watermark_count > 0) {
-      schedule_watermark(stream, now + end_watermark_interval);
+      schedule_watermark(stream, now + watermark_interval);
     } else {
       stream.session.reset();
     }
@@ -184,11 +181,11 @@ void MediaIngest::handle_watermark_timer(Stream& stream, TimePoint now) {
   }
   // At common times, the watermarks of all silent streams share datagrams.
   schedule_watermark(stream, is_silent ? get_next_multiple(now, idle_watermark_interval)
-                                       : now + skip_watermark_interval);
+                                       : now + watermark_interval);
 }
 
 TimePoint MediaIngest::get_next_wakeup() const {
-  return timers_.get_next_wakeup(timer_resolution);
+  return timers_.get_coalesced_wakeup();
 }
 
 void MediaIngest::set_destinations(StreamId stream, const SiteSet& sites, uint32_t audience,

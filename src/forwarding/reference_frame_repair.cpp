@@ -9,7 +9,6 @@
 namespace zephyr {
 namespace {
 
-constexpr Duration eviction_interval = 250ms;
 constexpr Duration budget_burst_duration = 2s;
 constexpr size_t max_fragment_bytes = max_message_bytes / 2;
 
@@ -54,6 +53,7 @@ void ReferenceFrameRepair::start_session(StreamId stream, TimePoint now) {
   sessions_.erase(stream);
   if (sessions_.size() < max_session_count) {
     sessions_[stream].expiry_time = now + lifetime;
+    expiry_timers_.add_timer(now + lifetime, stream);
   } else {
     ++refused_session_count_;
   }
@@ -68,6 +68,7 @@ void ReferenceFrameRepair::handle_ingested_frame(const FramePtr& frame) {
 void ReferenceFrameRepair::start_fetch(StreamId stream, NodeId ingest_node, TimePoint now) {
   Fetch& fetch = fetches_.try_emplace(stream, Fetch{.expiry_time = now + lifetime}).first->second;
   fetch.ingest_node = ingest_node;
+  expiry_timers_.add_timer(fetch.expiry_time, stream);
 }
 
 void ReferenceFrameRepair::handle_delivered_frame(const FramePtr& frame, TimePoint now) {
@@ -166,11 +167,15 @@ std::vector<FramePtr> ReferenceFrameRepair::handle_reply(const Message& message)
 }
 
 void ReferenceFrameRepair::advance_time(TimePoint now) {
-  if (now >= next_eviction_time_) {
-    next_eviction_time_ = now + eviction_interval;
-    const auto is_expired = [&](const auto& entry) { return entry.second.expiry_time <= now; };
-    absl::erase_if(sessions_, is_expired);
-    absl::erase_if(fetches_, is_expired);
+  const auto erase_expired_entry = [now](auto& entries, StreamId stream) {
+    if (const auto entry = entries.find(stream);
+        entry != entries.end() && entry->second.expiry_time <= now) {
+      entries.erase(entry);
+    }
+  };
+  while (const auto timer = expiry_timers_.pop_due_timer(now)) {
+    erase_expired_entry(sessions_, timer->key);
+    erase_expired_entry(fetches_, timer->key);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "base/group_of_pictures.h"
 #include "base/message_sender.h"
 #include "base/metrics.h"
+#include "base/timer_queue.h"
 #include "base/token_bucket.h"
 #include "forwarding/fragment_buffer.h"
 #include "wire/reference_frames.pb.h"
@@ -66,7 +67,7 @@ class ReferenceFrameRepair {
   MessageSender& sender_;
   absl::flat_hash_map<StreamId, Session> sessions_;
   absl::flat_hash_map<StreamId, Fetch> fetches_;
-  TimePoint next_eviction_time_ = TimePoint::min();
+  TimerQueue<StreamId> expiry_timers_;
   TokenBucket reply_budget_;
 
   uint64_t request_count_ = 0;

@@ -8,9 +8,6 @@ namespace {
 /// Smooths keyframe bursts out of the load.
 constexpr Duration load_time_constant = 100ms;
 
-/// A lossy link recovers after this long below the exit ratio; an idle link has few samples.
-constexpr Duration lossy_exit_delay = 1s;
-
 template <typename T>
 void update_beyond_threshold(T& advertised, T measured, T threshold) {
   if (measured > advertised + threshold || measured < advertised - threshold) {
@@ -31,7 +28,8 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
   update_capacity(sample, configured_capacity_bps);
   link_.is_up = sample.is_up;
   if (sample.is_up) {
-    update_lossy_state(sample.loss_ratio, now);
+    link_.is_lossy =
+        sample.loss_ratio > (link_.is_lossy ? config_.lossy_exit_ratio : config_.lossy_enter_ratio);
     update_measurements(sample);
   } else {
     link_.load_bps = 0;
@@ -43,15 +41,6 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
     link_.shed_level = static_cast<float>(shed_controller_.get_level());
   }
   return link_;
-}
-
-void LinkMonitor::update_lossy_state(double loss_ratio, TimePoint now) {
-  if (loss_ratio > (link_.is_lossy ? config_.lossy_exit_ratio : config_.lossy_enter_ratio)) {
-    link_.is_lossy = true;
-    last_high_loss_ = now;
-  } else if (link_.is_lossy && now - last_high_loss_ >= lossy_exit_delay) {
-    link_.is_lossy = false;
-  }
 }
 
 void LinkMonitor::update_capacity(const LinkSample& sample, double configured_capacity_bps) {

@@ -18,7 +18,6 @@ class LinkMonitor {
                                     TimePoint now);
 
  private:
-  void update_lossy_state(double loss_ratio, TimePoint now);
   void update_capacity(const LinkSample& sample, double configured_capacity_bps);
   void update_measurements(const LinkSample& sample);
 
@@ -27,7 +26,6 @@ class LinkMonitor {
   FlapDamper damper_;
   ShedController shed_controller_;
   std::optional<TimePoint> last_update_;
-  TimePoint last_high_loss_;
   Ewma load_bps_;
 };
 

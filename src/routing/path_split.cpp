@@ -8,9 +8,6 @@ namespace {
 
 constexpr size_t max_path_count = 8;
 
-/// Less spare capacity than this share of a link is within the error of its advertised load.
-constexpr double min_spare_fraction = 0.01;
-
 }  // namespace
 
 std::vector<WeightedPath> split_spare_capacity(
@@ -24,8 +21,7 @@ std::vector<WeightedPath> split_spare_capacity(
   bool allows_withheld = false;
   while (split.size() < max_path_count) {
     const ShortestPaths paths = graph.compute_shortest_paths([&](const GraphEdge& edge) {
-      const bool has_spare =
-          residual_bps[edge.index] > min_spare_fraction * edge.state.capacity_bps;
+      const bool has_spare = residual_bps[edge.index] > 0;
       const bool is_healthy = !edge.is_avoided() && (allows_withheld || !edge.state.is_withheld);
       return has_spare && is_healthy && is_allowed(edge) ? std::optional(edge.cost) : std::nullopt;
     });

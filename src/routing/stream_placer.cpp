@@ -17,10 +17,6 @@ constexpr Duration rate_window = 2s;
 constexpr Duration min_return_gain = 4ms;
 constexpr double min_return_gain_ratio = 0.03;
 
-/// A stream on its best path leaves an overloaded link with this fraction of the probability of a
-/// displaced stream, so that displaced streams leave first.
-constexpr double resident_move_factor = 0.25;
-
 /// The shed traffic is unknown, so a shed stream takes new spare capacity with a probability that
 /// is safe while that traffic is below four times the link's capacity.
 constexpr double shed_move_ratio = 0.25;
@@ -203,9 +199,6 @@ bool StreamPlacer::must_leave_link(const Review& review, SiteId parent, size_t i
     probability = excess_bps / load_bps *
                   std::min(1.0, alternates.total_spare_bps /
                                     std::max({graph_.get_excess_load_bps(), excess_bps, 1.0}));
-    if (current_path == get_best_path(target) && edge->get_utilization() <= 1) {
-      probability *= resident_move_factor;
-    }
     if (compute_shed_priority(review.stream, review.audience) < edge->state.shed_level) {
       probability = shed_move_ratio * alternates.total_spare_bps / edge->state.capacity_bps;
     }

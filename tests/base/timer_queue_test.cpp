@@ -57,13 +57,13 @@ TEST(TimerQueueTest, MovesAndCancelsTimers) {
   EXPECT_EQ(pop_due_keys(timers, never), "ca");
 }
 
-TEST(TimerQueueTest, RoundsTheWakeupUpToTheResolution) {
+TEST(TimerQueueTest, RoundsACoalescedWakeupUp) {
   TimerQueue<char> timers;
-  EXPECT_EQ(timers.get_next_wakeup(25ms), never);
+  EXPECT_EQ(timers.get_coalesced_wakeup(), never);
   timers.add_timer(TimePoint(51ms), 'a');
-  EXPECT_EQ(timers.get_next_wakeup(25ms), TimePoint(75ms));
+  EXPECT_EQ(timers.get_coalesced_wakeup(), TimePoint(75ms));
   timers.add_timer(TimePoint(50ms), 'b');
-  EXPECT_EQ(timers.get_next_wakeup(25ms), TimePoint(50ms));
+  EXPECT_EQ(timers.get_coalesced_wakeup(), TimePoint(50ms));
 }
 
 }  // namespace
