@@ -47,3 +47,16 @@ Two sites of two nodes, 200 streams, Zipf viewers, 20 s; 32 AMD EPYC cores at a 
 The second run was flagged as saturated by one task delay of 135 ms, although its 16 threads were
 half idle on average; the machine was oversubscribed. Per frame the generator costs about 2.6 µs, so
 it was not optimized further.
+
+## A connection for each client
+
+`--connection-per-client` and `--tls-certificate` are options, so that any scenario file runs unchanged. One run
+each of `steady` with a fifth of its clients, for 16 s, on a machine with a load average of 50 to 90:
+
+| Connections | Count | Relay CPU | Each load thread |
+| --- | --- | --- | --- |
+| Shared | 41 | 32.8 s | 0.18 cores |
+| One per client | 800 | 34.8 s | 0.27 cores |
+| One per client, TLS | 800 | 37.6 s | 0.46 cores |
+
+The last two runs were inconclusive, with a load thread 108 and 165 ms late.
