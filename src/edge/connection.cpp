@@ -182,9 +182,12 @@ TimePoint Connection::compute_arrival_time(const msghdr& message, TimePoint now)
     std::memcpy(&timestamp, CMSG_DATA(header), sizeof(timestamp));
     time = worker_.clock_.convert_kernel_timestamp(timestamp);
   }
+  if (!is_throttled_) {
+    worker_.monitor_.record_input(time, now);
+  }
   // TCP merges queued segments and keeps only the newest timestamp, so the age of data that
   // accumulated during a pause is unknown. The start of the pause is its upper bound.
-  time = std::min(time, worker_.pause_detector_.find_pause_start(drained_time_, now));
+  time = std::min(time, worker_.monitor_.find_pause_start(drained_time_, now));
   if (is_read_coalesced_) {
     time = std::min(time, drained_time_);
   }

@@ -188,6 +188,22 @@ double EdgeServer::get_utilization() const {
   return std::min(static_cast<double>(sum) / 1000 / static_cast<double>(workers_.size()), 1.0);
 }
 
+double EdgeServer::sum_cpu_wait_ratios() const {
+  double sum = 0;
+  for (const auto& worker : workers_) {
+    sum += worker->monitor_.get_load().cpu_wait_ratio;
+  }
+  return sum;
+}
+
+LoopLoad EdgeServer::get_worst_load() const {
+  LoopLoad load;
+  for (const auto& worker : workers_) {
+    load.merge_worst(worker->monitor_.get_load());
+  }
+  return load;
+}
+
 bool EdgeServer::is_full() const {
   return sum_statistic(workers_, &EdgeStatistics::is_full) > 0;
 }

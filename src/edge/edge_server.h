@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/edge_messages.h"
+#include "base/loop_load.h"
 #include "base/metrics.h"
 #include "base/synchronized_value.h"
 #include "edge/connection.h"
@@ -96,6 +97,8 @@ class EdgeServer {
   [[nodiscard]] double get_utilization() const;
   /// True while new viewers are refused because of load or limits.
   [[nodiscard]] bool is_full() const;
+  [[nodiscard]] LoopLoad get_worst_load() const;
+  [[nodiscard]] double sum_cpu_wait_ratios() const;
 
   void collect_metrics(MetricsSink& sink) const;
 

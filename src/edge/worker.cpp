@@ -7,7 +7,6 @@
 
 #include "base/arithmetic.h"
 #include "base/prefetch.h"
-#include "base/thread_cpu_time.h"
 #include "edge/pipe_signal.h"
 #include "edge/tls_addresses.h"
 
@@ -28,8 +27,7 @@ constexpr Duration read_pause = 2ms;
 constexpr size_t max_queued_event_count = 500'000;
 
 /// The maintenance timer keeps an idle worker active, so a longer inactivity is a pause.
-constexpr Duration maintenance_interval = OverloadDetector::sample_interval;
-static_assert(maintenance_interval < PauseDetector::min_pause_duration);
+constexpr Duration maintenance_interval = LoopMonitor::sample_interval;
 constexpr Duration eviction_interval = 5s;
 /// The core reads `input_time_` in each iteration, and each change costs it a cache miss.
 constexpr Duration input_time_resolution = 10ms;
@@ -124,8 +122,7 @@ void Worker::set_inline(bool is_inline) {
 
 void Worker::run_event_loop() {
   block_pipe_signal();
-  thread_handle_ = pthread_self();
-  sample_time_ = next_eviction_time_ = get_time();
+  next_eviction_time_ = get_time();
   run_maintenance();
   while (!io_context_.stopped()) {
     const TimePoint start_time = read_input();
@@ -145,17 +142,18 @@ TimePoint Worker::read_input() {
       input_time_.load(std::memory_order_relaxed) < start_time - input_time_resolution) {
     input_time_.store(start_time, std::memory_order_release);
   }
-  busy_time_ += get_time() - start_time;
+  input_duration_ += get_time() - start_time;
   return start_time;
 }
 
 bool Worker::write_output() {
-  const TimePoint start_time = get_time();
+  // An inline worker's iteration omits the control thread's work between its two halves.
+  const TimePoint start_time = get_time() - std::exchange(input_duration_, {});
   process_events();
   flush_due_targets();
   send_buffered_commands();
   const TimePoint now = get_time();
-  busy_time_ += now - start_time;
+  monitor_.record_iteration(start_time, now);
   return !has_unread_input_ && scheduler_.get_next_wakeup() > now;
 }
 
@@ -229,6 +227,11 @@ void Worker::flush_due_targets() {
   const Duration lookahead = scheduler_.get_batch_interval();
   while (now < end_time && scheduler_.flush_next(now, lookahead)) {
     now = get_time();
+  }
+  // A target that is due at once has a time in the distant past.
+  if (const TimePoint due_time = scheduler_.get_next_wakeup();
+      due_time < now && due_time > now - 1h) {
+    monitor_.record_backlog(now - due_time);
   }
 }
 
@@ -305,7 +308,7 @@ Result<void> Worker::check_availability() const {
   if (status_.is_draining) {
     return make_error("this edge is draining; connect to another edge");
   }
-  if (is_core_saturated_ || overload_detector_.is_overloaded(count_viewer_connections())) {
+  if (is_core_saturated_ || is_saturated_ || viewer_limit_.is_reached(count_viewer_connections())) {
     return make_error("this edge is at its CPU limit; connect to another edge");
   }
   return {};
@@ -441,23 +444,17 @@ void Worker::run_maintenance() {
 }
 
 void Worker::sample_utilization(TimePoint now) {
-  const Duration cpu_time = read_thread_cpu_time(thread_handle_);
-  const double elapsed_s = to_seconds(std::max(now - sample_time_, maintenance_interval));
-  // A worker that competes for its core is at its limit with less CPU time. The CPU time also
-  // covers the handler that ends a wait.
-  const Duration used_time =
-      std::max(cpu_time - std::exchange(sample_cpu_time_, cpu_time), std::exchange(busy_time_, {}));
-  const double utilization = std::min(to_seconds(used_time) / elapsed_s, 1.0);
-  sample_time_ = now;
-  // Keyframes make single samples noisy.
-  utilization_ += (utilization - utilization_) / 4;
+  const double elapsed_s =
+      to_seconds(std::max(now - monitor_.get_sample_time(), maintenance_interval));
+  monitor_.take_sample(scheduler_clock_.read_times(), now);
+  const LoopLoad load = monitor_.get_load();
   scheduler_.record_utilization(
-      utilization_, static_cast<double>(std::exchange(exchanged_message_count_, 0)) / elapsed_s,
+      load.utilization, static_cast<double>(std::exchange(exchanged_message_count_, 0)) / elapsed_s,
       statistics_.streams.get() + statistics_.publishers.get());
 
-  overload_detector_.record_sample(utilization_, scheduler_.can_raise_delay(),
-                                   count_viewer_connections());
-  statistics_.utilization_permille.set(static_cast<int64_t>(utilization_ * 1000));
+  is_saturated_ = load.is_saturated;
+  viewer_limit_.record_sample(load.utilization, count_viewer_connections());
+  statistics_.utilization_permille.set(static_cast<int64_t>(load.utilization * 1000));
   statistics_.write_delay_us.set(scheduler_.get_delay().count());
   statistics_.read_interval_us.set(read_coalescer_.get_interval().count());
   const bool has_room = check_limit(statistics_.viewers, config_.max_viewer_count) ||
@@ -467,7 +464,7 @@ void Worker::sample_utilization(TimePoint now) {
 
 TimePoint Worker::record_activity() {
   const TimePoint now = get_time();
-  pause_detector_.record_activity(now);
+  monitor_.record_activity(now);
   return now;
 }
 

@@ -10,15 +10,15 @@
 
 #include "base/batch_queue.h"
 #include "base/clock.h"
+#include "base/loop_monitor.h"
 #include "edge/connection.h"
 #include "edge/live_stream.h"
-#include "edge/overload_detector.h"
-#include "edge/pause_detector.h"
 #include "edge/publication.h"
 #include "edge/replay_queue.h"
 #include "edge/shared_edge_state.h"
 #include "edge/thread_handover.h"
 #include "edge/viewer_authorizer.h"
+#include "edge/viewer_limit.h"
 #include "edge/viewer_quota.h"
 #include "edge/watch_pacer.h"
 
@@ -161,16 +161,15 @@ class Worker {
   /// A read filled the buffer, or not every ready socket was read.
   bool has_unread_input_ = false;
 
-  PauseDetector pause_detector_;
-  TimePoint sample_time_;
-  Duration sample_cpu_time_{};
-  /// The time outside `wait_for_work` since the last sample.
-  Duration busy_time_{};
+  LoopMonitor monitor_{clock_.get_time()};
+  SchedulerClock scheduler_clock_;
+  /// Of the current iteration.
+  Duration input_duration_{};
   /// Commands and events since the last sample, nearly all of them frames.
   size_t exchanged_message_count_ = 0;
-  double utilization_ = 0;
   TimePoint next_eviction_time_;
-  OverloadDetector overload_detector_;
+  ViewerLimit viewer_limit_;
+  bool is_saturated_ = false;
   /// Written by the core thread.
   std::atomic<bool> is_core_saturated_ = false;
   bool is_stopping_ = false;
@@ -178,7 +177,6 @@ class Worker {
   /// Read by the core thread; see `EdgeServer::get_input_time`.
   alignas(64) std::atomic<TimePoint> input_time_ = TimePoint::min();
   ThreadHandover handover_;
-  pthread_t thread_handle_{};
   std::thread thread_;
 };
 

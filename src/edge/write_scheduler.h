@@ -75,7 +75,6 @@ class WriteScheduler {
   /// The time between two iterations of the event loop; 0 if it runs at every event.
   [[nodiscard]] Duration get_batch_interval() const;
   /// False if the delay is fixed or at its maximum.
-  [[nodiscard]] bool can_raise_delay() const { return is_adaptive_ && delay_ < max_delay_; }
 
  private:
   friend class WriteTarget;

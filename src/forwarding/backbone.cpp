@@ -21,7 +21,6 @@ class Backbone::Implementation {
         coordinator(router, context, now),
         transport(context, identity.boot_id, router.get_planner(), forwarder),
         storage_port(config, identity.boot_id, exchange),
-        lag_monitor(now),
         listener_(listener) {
     const ChannelIdentity channel_identity{.local_node = identity.local_node,
                                            .local_boot_id = identity.boot_id,
@@ -37,8 +36,6 @@ class Backbone::Implementation {
       dispatch_message(message, now);
     }
     if (router.get_next_wakeup() <= now) {
-      lag_monitor.record_site_round_trip(coordinator.compute_site_round_trip(now), now);
-      router.set_local_health(lag_monitor.get_health(now));
       router.advance_time(now);
     }
     notify_network_change(now);
@@ -80,7 +77,7 @@ class Backbone::Implementation {
   StoragePort storage_port;
   EgressClient egress{context};
   MediaIngest ingest{config.forwarding, router, forwarder, egress};
-  LagMonitor lag_monitor;
+  OverloadController overload;
   std::vector<std::unique_ptr<Shard>> shards;
 
  private:
@@ -121,9 +118,6 @@ class Backbone::Implementation {
   }
   void handle_message(const LaneReport& report, TimePoint now) {
     coordinator.handle_report(report, now);
-  }
-  void handle_message(const DatagramWaits& waits, TimePoint /*now*/) {
-    lag_monitor.record_waits(waits);
   }
   void handle_message(TrafficNotice /*notice*/, TimePoint now) { coordinator.record_traffic(now); }
   void handle_message(const StreamSourceChange& change, TimePoint /*now*/) {
@@ -206,8 +200,10 @@ void Backbone::set_local_status(const NodeStatus& status, TimePoint now) {
   implementation_->router.set_local_status(status, now);
 }
 
-void Backbone::set_core_load(uint8_t load_percent) {
-  implementation_->lag_monitor.set_core_load(load_percent);
+void Backbone::record_load(const NodeLoad& load, TimePoint now) {
+  Implementation& self = *implementation_;
+  self.overload.record_load(load, self.coordinator.compute_site_round_trip(now), now);
+  self.router.set_local_health(self.overload.get_health());
 }
 
 void Backbone::send_message(NodeId destination, Service service, Bytes payload,
@@ -290,8 +286,8 @@ size_t Backbone::get_stream_state_count() const {
   return implementation_->ingest.get_stream_count() + implementation_->egress.get_stream_count();
 }
 
-const CoreUsage& Backbone::get_core_usage() const {
-  return implementation_->lag_monitor.get_usage();
+const OverloadController& Backbone::get_overload() const {
+  return implementation_->overload;
 }
 
 void Backbone::collect_metrics(MetricsSink& sink) const {

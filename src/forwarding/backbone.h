@@ -14,6 +14,7 @@
 #include "forwarding/session_end.h"
 #include "forwarding/shard.h"
 #include "forwarding/shard_host.h"
+#include "routing/overload_controller.h"
 #include "routing/router.h"
 #include "wire/datagram.h"
 
@@ -78,8 +79,8 @@ class Backbone final : public MessageSender {
   /// `topology` must contain the local node.
   void set_topology(Topology topology, TimePoint now);
   void set_local_status(const NodeStatus& status, TimePoint now);
-  /// See `NodeHealth::core_load_percent`.
-  void set_core_load(uint8_t load_percent);
+  /// See `OverloadController::record_load`.
+  void record_load(const NodeLoad& load, TimePoint now);
 
   void send_message(NodeId destination, Service service, Bytes payload, const SendOptions& options,
                     TimePoint now) override;
@@ -135,7 +136,7 @@ class Backbone final : public MessageSender {
   /// Per-stream entries of the ingest and egress tables; 0 at a node that only forwards.
   [[nodiscard]] size_t get_stream_state_count() const;
 
-  [[nodiscard]] const CoreUsage& get_core_usage() const;
+  [[nodiscard]] const OverloadController& get_overload() const;
 
   /// Without the metrics of the shards and the storage port.
   void collect_metrics(MetricsSink& sink) const;

@@ -84,7 +84,7 @@ void LaneTable::apply_settings(const NeighborSettings& settings, TimePoint now) 
   request_review();
 }
 
-void LaneTable::advance_time(TimePoint now, Duration backlog_age) {
+void LaneTable::advance_time(TimePoint now, LocalDelay local_delay) {
   if (routes_version_ != context_.routes->get_version()) {
     apply_topology(now);
   }
@@ -104,7 +104,7 @@ void LaneTable::advance_time(TimePoint now, Duration backlog_age) {
     }
     const bool is_due = lane.channel->get_next_wakeup() <= now;
     if (is_due) {
-      advance_channel(lane, now, backlog_age);
+      advance_channel(lane, now, local_delay);
     }
     const bool was_working = lane.status.is_working();
     const bool has_new_status = update_status(lane, now);
@@ -218,11 +218,11 @@ void LaneTable::update_usage(Lane& lane, TimePoint now) const {
   }
 }
 
-void LaneTable::advance_channel(Lane& lane, TimePoint now, Duration backlog_age) {
+void LaneTable::advance_channel(Lane& lane, TimePoint now, LocalDelay local_delay) {
   const ChannelCounters& counters = lane.channel->get_counters();
   const uint64_t previous_bytes = counters.sent_bytes - counters.report_bytes;
   lane.channel->set_probe_backoff(conditions_.probe_backoff);
-  lane.channel->advance_time(now, backlog_age);
+  lane.channel->advance_time(now, local_delay);
   if (const uint64_t data_bytes = counters.sent_bytes - counters.report_bytes - previous_bytes;
       data_bytes > 0) {
     lane.last_use_time = now;

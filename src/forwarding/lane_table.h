@@ -35,7 +35,7 @@ class LaneTable {
 
   /// Follows the current routes, and advances the channels that are due; see
   /// `Channel::advance_time`.
-  void advance_time(TimePoint now, Duration backlog_age);
+  void advance_time(TimePoint now, LocalDelay local_delay);
   [[nodiscard]] TimePoint get_next_wakeup() const { return next_wakeup_; }
   /// Call it after passing a datagram to `channel`.
   void update_wakeup(const Channel& channel) {
@@ -75,7 +75,7 @@ class LaneTable {
   Lane* find_or_open_lane(LaneId id, TimePoint now);
   void apply_topology(TimePoint now);
   void update_usage(Lane& lane, TimePoint now) const;
-  void advance_channel(Lane& lane, TimePoint now, Duration backlog_age);
+  void advance_channel(Lane& lane, TimePoint now, LocalDelay local_delay);
   /// Returns true if the status has changed.
   bool update_status(Lane& lane, TimePoint now);
   void publish_status(LaneId lane, const LaneStatus& status);

@@ -20,6 +20,9 @@ constexpr Duration max_first_watermark_delay = 250ms;
 /// Between the watermarks of frames that are shed or too old, and of a finished session. A
 /// watermark costs a saturated node as much as a small frame.
 constexpr Duration watermark_interval = 400ms;
+/// A stream that an overloaded node admits again resumes at a keyframe, since earlier frames would
+/// cost as much and be undecodable. Some publishers send one only when a viewer requests it.
+constexpr Duration max_keyframe_wait = 2s;
 /// The repetitions of a finished session's watermark outlast a stalled node on the path.
 constexpr int end_watermark_count = 8;
 /// The burst that the source repair budget allows.
@@ -86,9 +89,10 @@ void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, Time
   repair_budget_bytes_ = std::min(max_repair_budget_bytes,
                                   repair_budget_bytes_ + config_.source_repair_budget_ratio * size);
   router_.place_frame(stream.placement, stream.demand, size, now);
-  if (stream.placement.shed_destinations != session.shed_sites) {
+  const SiteSet shed_sites = select_shed_sites(stream, frame->media, now);
+  if (shed_sites != session.shed_sites) {
     announce_shed_frames(stream, now);
-    session.shed_sites = stream.placement.shed_destinations;
+    session.shed_sites = shed_sites;
     session.shed_first = session.sent_end;
   } else if (now - session.shed_since >= watermark_interval) {
     announce_shed_frames(stream, now);
@@ -97,7 +101,25 @@ void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, Time
   session.sent_end = session.seen_end;
 
   egress_.handle_local_frame(frame);
-  send_frame_along(stream.placement.tree, session, *frame, now);
+  if (shed_sites == stream.placement.shed_destinations) {
+    send_frame_along(stream.placement.tree, session, *frame, now);
+  } else {
+    send_frame_along(prune_route(stream.placement.tree, stream.demand.destinations - shed_sites),
+                     session, *frame, now);
+  }
+}
+
+SiteSet MediaIngest::select_shed_sites(Stream& stream, const MediaFrame& frame, TimePoint now) {
+  Session& session = *stream.session;
+  const SiteSet& node_shed_sites = stream.placement.node_shed_destinations;
+  session.keyframe_wait_sites |= node_shed_sites;
+  if (session.keyframe_wait_sites == node_shed_sites || frame.is_keyframe ||
+      frame.is_audio_join_point || now - session.keyframe_wait_start >= max_keyframe_wait) {
+    session.keyframe_wait_sites = node_shed_sites;
+    session.keyframe_wait_start = now;
+  }
+  return stream.placement.shed_destinations |
+         (session.keyframe_wait_sites & stream.demand.destinations);
 }
 
 void MediaIngest::prefetch_ingest_streams(std::span<const StreamId> streams) const {

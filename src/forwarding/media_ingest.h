@@ -63,6 +63,10 @@ class MediaIngest {
     SiteSet shed_sites;
     FrameSequence shed_first;
     TimePoint shed_since;
+    /// The sites that an overloaded node has shed since the last keyframe, and the last time at
+    /// which it shed all of them.
+    SiteSet keyframe_wait_sites;
+    TimePoint keyframe_wait_start;
     /// Set by `finish_sending`, after which the directory withdraws the destinations.
     std::optional<SiteSet> last_destinations;
     SessionState end_state = SessionState::sending;
@@ -91,6 +95,8 @@ class MediaIngest {
   void send_frame_along(RouteSpan tree, const Session& session, const Frame& frame, TimePoint now);
   /// Sends every destination a watermark that ends at `end` and skips the unsent frames.
   void announce_progress(Stream& stream, FrameSequence end, SessionState state, TimePoint now);
+  /// Returns the destinations that must not get `frame`.
+  static SiteSet select_shed_sites(Stream& stream, const MediaFrame& frame, TimePoint now);
   /// Sends the shed sites a watermark that skips the frames from `shed_first` on.
   void announce_shed_frames(Stream& stream, TimePoint now);
   void send_watermark(StreamId stream, const SiteSet& sites, const Watermark& watermark,

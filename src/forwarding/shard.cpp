@@ -3,15 +3,8 @@
 #include "base/prefetch.h"
 #include "forwarding/lane_table.h"
 #include "forwarding/media_egress.h"
-#include "site/lag_monitor.h"
 
 namespace zephyr {
-namespace {
-
-/// A long wait is reported at once.
-constexpr Duration wait_report_interval = 50ms;
-
-}  // namespace
 
 class Shard::Implementation {
  public:
@@ -44,7 +37,6 @@ class Shard::Implementation {
       foreign_datagram_count_ += context_.routes->is_neighbor(header->sender) ? 0 : 1;
       return;
     }
-    waits_.record_datagram(arrival_time, now);
     channel->receive_datagram(datagram, arrival_time, now, received_packets_);
     lanes_.update_wakeup(*channel);
     for (const ReceivedPacket& packet : received_packets_) {
@@ -105,13 +97,6 @@ class Shard::Implementation {
     context_.outbox.post_to_control(stop, Urgency::deferred);
   }
 
-  void report_waits(TimePoint now) {
-    if (waits_.has_lag() || (waits_.datagram_count > 0 && now >= next_wait_report_time_)) {
-      next_wait_report_time_ = now + wait_report_interval;
-      context_.outbox.post_to_control(std::exchange(waits_, {}), Urgency::deferred);
-    }
-  }
-
   ShardIndex index_;
   ForwardingContext context_;
   Mailbox<ShardMessage>& mailbox_;
@@ -121,8 +106,6 @@ class Shard::Implementation {
   /// Reused for each datagram, and for each batch of messages.
   std::vector<ReceivedPacket> received_packets_;
   std::vector<ShardMessage> messages_;
-  DatagramWaits waits_;
-  TimePoint next_wait_report_time_ = TimePoint::min();
   uint64_t foreign_datagram_count_ = 0;
   uint64_t misdirected_datagram_count_ = 0;
 };
@@ -146,13 +129,12 @@ bool Shard::has_messages() const {
   return implementation_->mailbox_.is_urgent() || !implementation_->context_.outbox.is_empty();
 }
 
-void Shard::advance_time(TimePoint now, Duration backlog_age) {
+void Shard::advance_time(TimePoint now, LocalDelay local_delay) {
   Implementation& self = *implementation_;
   self.handle_messages(now);
   if (self.lanes_.get_next_wakeup() <= now) {
-    self.lanes_.advance_time(now, backlog_age);
+    self.lanes_.advance_time(now, local_delay);
   }
-  self.report_waits(now);
   self.forwarder_.flush_packets(now);
 }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/loop_load.h"
 #include "base/metrics.h"
 #include "forwarding/backbone_config.h"
 #include "forwarding/lane.h"
@@ -33,9 +34,9 @@ class Shard {
   /// `exchange_messages` has work.
   [[nodiscard]] bool has_messages() const;
 
-  /// The same, and it alone emits datagrams. The datagrams of the last `backlog_age` may be unread,
-  /// so that a shard that was descheduled does not suspect its neighbors.
-  void advance_time(TimePoint now, Duration backlog_age = {});
+  /// The same, and it alone emits datagrams. The datagrams of the last `local_delay.backlog_age`
+  /// may be unread, so that a shard that was descheduled does not suspect its neighbors.
+  void advance_time(TimePoint now, LocalDelay local_delay = {});
   /// In the past while there are messages to handle or datagrams to emit.
   [[nodiscard]] TimePoint get_next_wakeup() const;
 

@@ -8,7 +8,6 @@
 #include "forwarding/lane.h"
 #include "forwarding/packet.h"
 #include "link/packet.h"
-#include "site/lag_monitor.h"
 
 // What the shards of a node and its control part send to each other.
 namespace zephyr {
@@ -129,7 +128,7 @@ struct ReceivedMessage {
 
 /// A `Packet` is a fragment of a message for this node.
 using ControlMessage =
-    std::variant<MediaEvent, Packet, LaneStatusChange, LaneReport, DatagramWaits, TrafficNotice,
+    std::variant<MediaEvent, Packet, LaneStatusChange, LaneReport, TrafficNotice,
                  StreamSourceChange, ReceivingStop, OutgoingMessage, ReceivedMessage>;
 
 using StoragePortMessage = std::variant<Packet, LaneStatusChange, NeighborSettings>;

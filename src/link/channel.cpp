@@ -149,7 +149,7 @@ void Channel::receive_datagram(ByteSpan datagram, TimePoint arrival_time, TimePo
   }
 }
 
-void Channel::advance_time(TimePoint now, Duration backlog_age) {
+void Channel::advance_time(TimePoint now, LocalDelay local_delay) {
   Implementation& self = *implementation_;
   self.handshake_.advance_time(now);
   if (self.session_ && !self.handshake_.has_session()) {
@@ -161,7 +161,7 @@ void Channel::advance_time(TimePoint now, Duration backlog_age) {
   }
   self.next_wakeup_ = self.handshake_.get_next_wakeup();
   if (self.session_) {
-    self.session_->set_backlog_age(backlog_age);
+    self.session_->set_local_delay(local_delay);
     self.session_->advance_time(get_measurements(), self.usage_, now);
     self.next_wakeup_ = std::min(self.next_wakeup_, self.session_->get_next_wakeup());
   }

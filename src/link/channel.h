@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/digest.h"
+#include "base/loop_load.h"
 #include "base/metrics.h"
 #include "link/channel_config.h"
 #include "link/channel_counters.h"
@@ -59,9 +60,9 @@ class Channel {
                         std::vector<ReceivedPacket>& packets);
 
   /// Runs timers and transmits as much as pacing allows.
-  /// The owner may not have read the datagrams of the last `backlog_age`, so timeouts are that much
-  /// longer.
-  void advance_time(TimePoint now, Duration backlog_age = {});
+  /// The owner may not have read the datagrams of the last `local_delay.backlog_age`, so timeouts
+  /// are that much longer.
+  void advance_time(TimePoint now, LocalDelay local_delay = {});
 
   /// In the past if there is something to transmit.
   [[nodiscard]] TimePoint get_next_wakeup() const;

@@ -2,6 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "base/overload_thresholds.h"
+
 namespace zephyr {
 namespace {
 
@@ -19,12 +21,8 @@ constexpr Duration timeout_margin = 4ms;
 constexpr Duration burst_margin = 70ms;
 /// A timer that fires later than this means that the process was not running.
 constexpr Duration local_pause_threshold = 10ms;
-/// One long pause raises the local lag by 5 ms at most.
-constexpr Duration max_lag_sample = 40ms;
-constexpr Duration lag_time_constant = 300ms;
-/// Overload is likely, and generous parity would add to it, with more local lag or path queueing
-/// than these. The lower queue applies after a recent suspicion.
-constexpr Duration stressed_lag = 8ms;
+/// Overload is likely, and generous parity would add to it, with more path queueing than these. The
+/// lower queue applies after a recent suspicion.
 constexpr Duration stressed_queue = 50ms;
 constexpr Duration suspect_stressed_queue = 20ms;
 constexpr Duration recent_suspicion_duration = 1s;
@@ -67,7 +65,6 @@ LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& ide
       report_writer_(config),
       decoder_(counters),
       assembler_(counters),
-      last_lag_time_(now),
       last_report_time_(now - config.idle_report_interval),
       timer_time_(now) {}
 
@@ -109,9 +106,6 @@ bool LinkSession::receive_datagram(const DatagramHeader& header, ByteSpan datagr
 void LinkSession::handle_report(const Report& report, TimePoint arrival_time, TimePoint now) {
   timer_time_ = std::min(timer_time_, now);
   received_flags_ = report.flags;
-  const Duration lag = std::min(now - arrival_time, max_lag_sample);
-  const Duration elapsed = std::min(now - std::exchange(last_lag_time_, now), max_lag_sample);
-  local_lag_ += (lag - local_lag_) * elapsed.count() / lag_time_constant.count();
   const HistoryUpdate update = sender_.get_history().handle_report(report);
   if (update.is_progress) {
     const uint64_t first_sequence = std::exchange(acknowledged_end_, report.end_sequence);
@@ -119,6 +113,7 @@ void LinkSession::handle_report(const Report& report, TimePoint arrival_time, Ti
                               first_sequence < report.get_first_sequence() ||
                               !report.is_received(first_sequence);
     failure_detector_.record_progress(arrival_time, follows_loss, now);
+    update_neighbor_backlog(report, arrival_time);
   }
   if (const auto& sample = update.sample) {
     const DelaySample delays{sample->arrival_time - sample->send_time,
@@ -130,6 +125,18 @@ void LinkSession::handle_report(const Report& report, TimePoint arrival_time, Ti
     counters_.capacity_reductions +=
         capacity_.add_sample(*sample, get_scheduling_margin(), now) ? 1 : 0;
   }
+}
+
+void LinkSession::update_neighbor_backlog(const Report& report, TimePoint arrival_time) {
+  // Datagrams sent before this time had arrived when the report left.
+  const TimePoint reported_time = arrival_time - delay_.get_round_trip_time();
+  const TimePoint unread_time =
+      std::min(sender_.get_history().get_oldest_unanswered_time(), reported_time);
+  const Duration sample = std::clamp(report.feedback_delay, 0us,
+                                     std::min(reported_time - unread_time, relay_frame_deadline));
+  // A loss or a pause affects one sample.
+  const Duration backlog = std::min(sample, std::exchange(last_backlog_sample_, sample));
+  neighbor_backlog_ = backlog > overload::lag_delay ? backlog : 0us;
 }
 
 bool LinkSession::handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint arrival_time,
@@ -174,7 +181,7 @@ TimePoint LinkSession::update_state(TimePoint now) {
 
 Duration LinkSession::get_scheduling_margin() const {
   // An iteration takes about twice the mean lag, and those of a congested host vary as much again.
-  return 4 * local_lag_ + backlog_age_;
+  return 4 * local_delay_.smoothed_delay + local_delay_.backlog_age + 2 * neighbor_backlog_;
 }
 
 Duration LinkSession::get_extra_feedback_delay(TimePoint now) const {
@@ -261,7 +268,8 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   }
   const bool has_queue = delay_.get_excess_delay() >
                          (now < recent_suspicion_end_ ? suspect_stressed_queue : stressed_queue);
-  if (local_lag_ > stressed_lag || has_queue) {
+  if (local_delay_.smoothed_delay > overload::parity_delay || neighbor_backlog_ > 0us ||
+      has_queue) {
     stress_end_ = now + stress_duration;
   }
   const bool allows_delayed_feedback = now >= urgency_end_ &&

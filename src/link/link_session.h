@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/loop_load.h"
 #include "link/failure_detector.h"
 #include "link/handshake.h"
 #include "link/packet_assembler.h"
@@ -24,7 +25,7 @@ class LinkSession {
   /// Call it for each queued packet.
   void record_packet(const OutgoingPacket& packet, TimePoint now);
 
-  void set_backlog_age(Duration age) { backlog_age_ = age; }
+  void set_local_delay(LocalDelay delay) { local_delay_ = delay; }
   void advance_time(const ChannelMeasurements& measurements, ChannelUsage usage, TimePoint now);
 
   void set_probe_backoff(int factor) { probe_backoff_ = factor; }
@@ -55,6 +56,7 @@ class LinkSession {
 
  private:
   void handle_report(const Report& report, TimePoint arrival_time, TimePoint now);
+  void update_neighbor_backlog(const Report& report, TimePoint arrival_time);
   bool handle_symbol(DatagramType type, ByteSpan plaintext, TimePoint arrival_time,
                      std::vector<ReceivedPacket>& packets);
   TimePoint update_state(TimePoint now);
@@ -77,11 +79,12 @@ class LinkSession {
   ReportWriter report_writer_;
   ParityDecoder decoder_;
   PacketAssembler assembler_;
-  /// How long reports wait for this process, averaged over time: high while it is short of CPU.
-  Duration local_lag_{};
-  TimePoint last_lag_time_;
   /// See `Channel::advance_time`.
-  Duration backlog_age_{};
+  LocalDelay local_delay_;
+  /// How long datagrams wait unread at the neighbor, which the round trip excludes; 0 up to
+  /// `overload::lag_delay`.
+  Duration neighbor_backlog_{};
+  Duration last_backlog_sample_{};
   TimePoint recent_suspicion_end_ = TimePoint::min();
   TimePoint stress_end_ = TimePoint::min();
   TimePoint last_report_time_;

@@ -1,16 +1,17 @@
 #include "relay/backbone_socket.h"
 
 #include "base/address_scope.h"
+#include "base/overload_thresholds.h"
 
 namespace zephyr {
 namespace {
 
-/// An older backlog follows a pause. It is read first, because the timeouts of leases and of the
-/// directory make no allowance for unread messages.
+/// Without a standing queue, an older backlog follows a pause. It is read first, because the
+/// timeouts of leases and of the directory make no allowance for unread messages.
 constexpr Duration max_backlog_age = 350ms;
-/// A thread that runs but cannot keep up discards older datagrams undecrypted. Its iterations then
-/// stay short, so it stays live until shedding has lowered its load.
-constexpr Duration max_overload_backlog_age = 250ms;
+/// An overloaded thread keeps smaller datagrams. They cost little, and hold the reports and lease
+/// heartbeats without which its neighbors would take it for failed.
+constexpr size_t max_undiscarded_bytes = 600;
 
 }  // namespace
 
@@ -51,35 +52,48 @@ void BackboneSocket::record_local_address(const DatagramTrain& train) {
 
 BackboneSocket::ReceiveResult BackboneSocket::receive_datagrams(DatagramHandler handle_datagram,
                                                                 Duration max_duration,
+                                                                LoopMonitor& monitor,
                                                                 const Clock& clock) {
   const TimePoint start_time = clock.get_time();
   TimePoint now = start_time;
   TimePoint arrival_time = TimePoint::min();
-  const bool is_overloaded = backlog_start_time_ <= start_time - max_overload_backlog_age &&
-                             last_call_time_ > start_time - max_overload_backlog_age;
-  last_call_time_ = start_time;
+  // Discarding postpones it, or the thread would do nothing else.
+  TimePoint end_time = start_time + max_duration;
+  const bool is_overloaded = monitor.has_standing_queue();
+  const uint64_t previous_drop_count = socket_.get_counters().receive_buffer_drops;
   const auto handle_train = [&](const DatagramTrain& train) {
     arrival_time = clock.convert_kernel_timestamp(train.kernel_timestamp);
     now = std::max(now, arrival_time);
-    if (is_overloaded && now - arrival_time > max_overload_backlog_age) {
-      train.for_each_datagram([&](ByteSpan /*datagram*/) { ++overload_drop_count_; });
-      return;
-    }
     if (train.local_address.size() > 0) {
       record_local_address(train);
     }
-    train.for_each_datagram(
-        [&](ByteSpan datagram) { handle_datagram(datagram, arrival_time, now); });
+    const bool is_too_old = is_overloaded && now - arrival_time > overload::discard_delay;
+    if (is_too_old) {
+      monitor.record_drops(1);
+      end_time = clock.get_time() + max_duration;
+    } else {
+      monitor.record_input(arrival_time, now);
+    }
+    train.for_each_datagram([&](ByteSpan datagram) {
+      if (is_too_old && datagram.size() > max_undiscarded_bytes) {
+        ++overload_drop_count_;
+      } else {
+        handle_datagram(datagram, arrival_time, now);
+      }
+    });
   };
+  Duration backlog_age{};
   while (socket_.receive_trains(handle_train) > 0 && arrival_time < start_time) {
-    if (now - arrival_time <= (is_overloaded ? max_overload_backlog_age : max_backlog_age) &&
-        clock.get_time() - start_time >= max_duration) {
-      backlog_start_time_ = std::min(backlog_start_time_, start_time);
-      return {now, now - arrival_time};
+    if (now - arrival_time <= (is_overloaded ? overload::discard_delay : max_backlog_age) &&
+        clock.get_time() >= end_time) {
+      backlog_age = now - arrival_time;
+      break;
     }
   }
-  backlog_start_time_ = never;
-  return {now};
+  // The kernel's counter has 32 bits.
+  monitor.record_drops(
+      static_cast<uint32_t>(socket_.get_counters().receive_buffer_drops - previous_drop_count));
+  return {now, backlog_age};
 }
 
 void BackboneSocket::flush_datagrams() {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/clock.h"
+#include "base/loop_monitor.h"
 #include "base/metrics.h"
 #include "base/topology.h"
 #include "base/udp_socket.h"
@@ -31,9 +32,10 @@ class BackboneSocket final : public DatagramSink {
   void set_peer_addresses(const PeerAddresses& peers);
 
   /// Passes on the datagrams that arrived before this call. Leaves a short backlog unread if that
-  /// takes longer than `max_duration`, so that the caller can transmit in between.
+  /// takes longer than `max_duration`, so that the caller can transmit in between. `monitor` is the
+  /// calling thread's.
   ReceiveResult receive_datagrams(DatagramHandler handle_datagram, Duration max_duration,
-                                  const Clock& clock);
+                                  LoopMonitor& monitor, const Clock& clock);
   MutableByteSpan allocate_datagram(NodeId destination, size_t size) override {
     return allocate_on(socket_, destination, size);
   }
@@ -74,9 +76,6 @@ class BackboneSocket final : public DatagramSink {
   absl::flat_hash_map<NodeId, Peer> peers_;
   /// Takes the datagrams for a node without an address.
   Bytes discard_buffer_;
-  TimePoint last_call_time_ = TimePoint::min();
-  /// Every call of `receive_datagrams` since this time has left a backlog.
-  TimePoint backlog_start_time_ = never;
   uint64_t overload_drop_count_ = 0;
 };
 

@@ -27,7 +27,7 @@ void InlineController::record_usage(const Usage& usage, TimePoint now) {
   const Usage previous = std::exchange(sample_usage_, usage);
   const double utilization =
       to_seconds(usage.control_busy_time - previous.control_busy_time) / elapsed_s +
-      (is_inline_ ? 0 : usage.worker_utilization);
+      (is_inline_ ? 0 : usage.worker_utilization) - usage.cpu_wait_ratio;
   const double messages_per_second =
       static_cast<double>(usage.message_count - previous.message_count) / elapsed_s;
 

@@ -149,6 +149,7 @@ void Relay::select_worker_threads() {
   inline_controller_.record_usage({.control_busy_time = shards_.get_control_loop().get_busy_time(),
                                    .message_count = edge_.get_message_count(),
                                    .worker_utilization = worker_utilization_,
+                                   .cpu_wait_ratio = cpu_wait_ratio_,
                                    .has_shard_threads = shards_.has_shard_threads()},
                                   clock_.get_time());
   edge_.set_inline(inline_controller_.is_inline());
@@ -157,6 +158,10 @@ void Relay::select_worker_threads() {
 void Relay::advance_control(TimePoint now) {
   for (const Bytes& datagram : shards_.take_control_datagrams()) {
     site_id_exchange_.handle_datagram(datagram);
+  }
+  if (const TimePoint sample_time = shards_.get_control_loop().get_monitor().get_sample_time();
+      std::exchange(load_sample_time_, sample_time) != sample_time) {
+    core_.record_load({shards_.get_worst_load(), edge_.get_worst_load()}, sample_time);
   }
   update_status(now);
   shards_.get_control_socket().flush_datagrams();
@@ -181,10 +186,11 @@ void Relay::update_status(TimePoint now) {
       core_.get_backbone().get_router().get_routes().get_max_link_load_bps());
   const bool is_draining = stop_sequence_.get_phase() != StopPhase::running;
   worker_utilization_ = edge_.get_utilization() * static_cast<double>(edge_.get_worker_count());
+  cpu_wait_ratio_ = shards_.get_control_loop().get_monitor().get_load().cpu_wait_ratio +
+                    (inline_controller_.is_inline() ? 0 : edge_.sum_cpu_wait_ratios());
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
   edge_.set_core_saturated(core_.is_saturated());
   core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent);
-  core_.set_core_load(static_cast<uint8_t>(shards_.get_max_utilization() * 100));
   storage_thread_.check_thread(status_interval);
   advance_stop_sequence(now);
 }

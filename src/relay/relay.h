@@ -87,7 +87,10 @@ class Relay final : CoreEventSink {
   InlineController inline_controller_;
   /// See `InlineController::Usage`; renewed with the status.
   double worker_utilization_ = 0;
+  double cpu_wait_ratio_ = 0;
   TimePoint next_status_time_;
+  /// Of the control thread's last sample that the core has.
+  TimePoint load_sample_time_;
   TimePoint next_candidates_time_ = TimePoint::min();
   std::pair<uint64_t, bool> candidates_version_;
   Duration drain_timeout_ = config_.drain_timeout;

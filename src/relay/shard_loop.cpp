@@ -30,7 +30,8 @@ void control_epoll(const FileDescriptor& epoll, int operation, int descriptor, e
 ShardLoop::ShardLoop(Duration batch_interval, const Clock& clock)
     : clock_(clock),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      batch_controller_(batch_interval, clock.get_time()),
+      monitor_(clock.get_time()),
+      batching_(batch_interval),
       batch_interval_(batch_interval) {
   control_epoll(epoll_, EPOLL_CTL_ADD, waker_.get_descriptor(), {.events = EPOLLIN | EPOLLET});
 }
@@ -65,7 +66,8 @@ void ShardLoop::run_shards(ControlStep run_control) {
   }
   has_backlog_ = false;
   for (ShardRunner* const runner : ready_runners_) {
-    has_backlog_ |= !runner->receive_datagrams(max_receive_time / std::ssize(ready_runners_));
+    has_backlog_ |=
+        !runner->receive_datagrams(max_receive_time / std::ssize(ready_runners_), monitor_);
   }
   for (ShardRunner* const runner : runners_) {
     runner->exchange_messages();
@@ -73,24 +75,23 @@ void ShardLoop::run_shards(ControlStep run_control) {
   run_control(start_time);
   const TimePoint now = clock_.get_time();
   for (ShardRunner* const runner : runners_) {
-    runner->advance_time(poll_time_, now);
+    runner->advance_time(poll_time_, monitor_.get_smoothed_delay(), now);
   }
   next_shard_wakeup_ = never;
   for (ShardRunner* const runner : runners_) {
     next_shard_wakeup_ = std::min(next_shard_wakeup_, runner->get_next_wakeup());
-    totals_.small_flush_count += runner->take_small_flush_count();
+    small_flush_count_ += runner->take_small_flush_count();
     runner->unlock();
   }
 }
 
 TimePoint ShardLoop::finish_iteration() {
   const TimePoint now = clock_.get_time();
-  totals_.busy_time += now - iteration_start_;
-  batch_controller_.record_totals(totals_, now);
-  const Duration interval = batch_controller_.get_interval();
-  batch_interval_.store(interval, std::memory_order_relaxed);
-  busy_time_.store(totals_.busy_time, std::memory_order_relaxed);
-  mean_utilization_.store(batch_controller_.get_mean_utilization(), std::memory_order_relaxed);
+  monitor_.record_iteration(iteration_start_, now);
+  busy_time_.store(get_busy_time() + (now - iteration_start_), std::memory_order_relaxed);
+  if (monitor_.is_sample_due(now)) {
+    sample_load(now);
+  }
   ++progress_;
   return now;
 }
@@ -117,6 +118,13 @@ void ShardLoop::wait_for_work(TimePoint deadline) {
   }
   deadline = std::min(deadline, next_shard_wakeup_);
   poll_sockets(now, deadline > now && waker_.try_start_wait() ? deadline : now);
+}
+
+void ShardLoop::sample_load(TimePoint now) {
+  const double flushes_per_second = static_cast<double>(std::exchange(small_flush_count_, 0)) /
+                                    to_seconds(now - monitor_.get_sample_time());
+  monitor_.take_sample(scheduler_clock_.read_times(), now);
+  batch_interval_ = batching_.update_interval(monitor_.get_load().utilization, flushes_per_second);
 }
 
 void ShardLoop::poll_sockets(TimePoint now, TimePoint deadline) {

@@ -5,7 +5,8 @@
 #include <atomic>
 #include <span>
 
-#include "relay/batch_controller.h"
+#include "base/loop_monitor.h"
+#include "relay/batch_interval.h"
 #include "relay/loop_waker.h"
 #include "relay/shard_runner.h"
 
@@ -40,14 +41,15 @@ class ShardLoop {
   [[nodiscard]] LoopWaker& get_waker() { return waker_; }
   /// The same. It changes at the start and the end of each iteration, and is odd in between.
   [[nodiscard]] uint64_t get_progress() const { return progress_; }
-  /// The same; see `BatchController`.
-  [[nodiscard]] double get_mean_utilization() const { return mean_utilization_; }
+  /// The same.
+  [[nodiscard]] const LoopMonitor& get_monitor() const { return monitor_; }
   [[nodiscard]] Duration get_batch_interval() const { return batch_interval_; }
   [[nodiscard]] Duration get_busy_time() const { return busy_time_; }
 
  private:
   /// Returns the time.
   TimePoint finish_iteration();
+  void sample_load(TimePoint now);
   void poll_sockets(TimePoint now, TimePoint deadline);
 
   const Clock& clock_;
@@ -62,11 +64,13 @@ class ShardLoop {
   bool has_backlog_ = false;
   TimePoint iteration_start_;
   TimePoint previous_iteration_start_;
-  BatchController::Totals totals_;
-  BatchController batch_controller_;
+  /// Since the last sample.
+  uint64_t small_flush_count_ = 0;
+  LoopMonitor monitor_;
+  SchedulerClock scheduler_clock_;
+  BatchInterval batching_;
 
   std::atomic<uint64_t> progress_ = 0;
-  std::atomic<double> mean_utilization_ = 0;
   std::atomic<Duration> batch_interval_;
   std::atomic<Duration> busy_time_{};
 };

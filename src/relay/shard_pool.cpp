@@ -162,7 +162,9 @@ void ShardPool::run_thread(size_t index) {
       const Duration cpu_time = read_thread_cpu_time(control_thread_);
       check_thread(0, control_watchdog, cpu_time - std::exchange(control_cpu_time, cpu_time));
     }
-    loop.wait_for_work(watches_control ? next_check_time : now + max_wait_time);
+    // The sample of a thread that is in use must not become stale.
+    const Duration wait_time = index <= thread_count ? LoopMonitor::sample_interval : max_wait_time;
+    loop.wait_for_work(watches_control ? next_check_time : now + wait_time);
   }
 }
 
@@ -187,12 +189,12 @@ std::vector<ShardRunner*> ShardPool::list_runners(size_t index, size_t thread_co
   return runners;
 }
 
-double ShardPool::get_max_utilization() const {
-  double utilization = 0;
+LoopLoad ShardPool::get_worst_load() const {
+  LoopLoad load;
   for (size_t index = 0; index <= thread_count_; ++index) {
-    utilization = std::max(utilization, threads_[index].loop.get_mean_utilization());
+    load.merge_worst(threads_[index].loop.get_monitor().get_load());
   }
-  return utilization;
+  return load;
 }
 
 void ShardPool::collect_metrics(MetricsSink& sink) {

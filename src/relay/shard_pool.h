@@ -41,8 +41,7 @@ class ShardPool final : public ShardHost {
   /// iteration, outside `ShardLoop::run_shards`.
   void supervise_threads(TimePoint now);
 
-  /// The highest `ShardLoop::get_mean_utilization`.
-  [[nodiscard]] double get_max_utilization() const;
+  [[nodiscard]] LoopLoad get_worst_load() const;
   /// From any thread but the control thread, since it waits for each shard's iteration.
   void collect_metrics(MetricsSink& sink);
 

@@ -17,7 +17,7 @@ void ShardRunner::apply_peer_addresses() {
   }
 }
 
-bool ShardRunner::receive_datagrams(Duration max_duration) {
+bool ShardRunner::receive_datagrams(Duration max_duration, LoopMonitor& monitor) {
   const auto handle_datagram = [this](ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
     if (SiteIdExchange::is_exchange_datagram(datagram)) [[unlikely]] {
       divert_datagram_(datagram);
@@ -25,7 +25,8 @@ bool ShardRunner::receive_datagrams(Duration max_duration) {
       shard_->handle_datagram(datagram, arrival_time, now);
     }
   };
-  const auto [now, backlog_age] = socket_.receive_datagrams(handle_datagram, max_duration, clock_);
+  const auto [now, backlog_age] =
+      socket_.receive_datagrams(handle_datagram, max_duration, monitor, clock_);
   read_time_ = now - backlog_age;
   shard_->exchange_messages(now);
   return backlog_age == 0us;
@@ -37,12 +38,13 @@ void ShardRunner::exchange_messages() {
   }
 }
 
-void ShardRunner::advance_time(TimePoint poll_time, TimePoint now) {
+void ShardRunner::advance_time(TimePoint poll_time, Duration smoothed_delay, TimePoint now) {
   if (!read_time_ && shard_->get_next_wakeup() > now) {
     return;
   }
   now = clock_.get_time();
-  shard_->advance_time(now, now - std::exchange(read_time_, std::nullopt).value_or(poll_time));
+  shard_->advance_time(
+      now, {now - std::exchange(read_time_, std::nullopt).value_or(poll_time), smoothed_delay});
   socket_.flush_datagrams();
 }
 

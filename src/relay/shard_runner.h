@@ -33,11 +33,11 @@ class ShardRunner {
   DatagramSink& get_sink(LaneIndex lane) { return lane == 0 ? socket_ : socket_.get_lane_sink(); }
 
   /// Returns false if datagrams are left unread after `max_duration`.
-  bool receive_datagrams(Duration max_duration);
+  bool receive_datagrams(Duration max_duration, LoopMonitor& monitor);
   void exchange_messages();
   /// Does nothing unless the shard has work. The socket was empty at `poll_time`, unless
   /// `receive_datagrams` has been called since the last call.
-  void advance_time(TimePoint poll_time, TimePoint now);
+  void advance_time(TimePoint poll_time, Duration smoothed_delay, TimePoint now);
 
   [[nodiscard]] TimePoint get_next_wakeup() const { return shard_->get_next_wakeup(); }
   /// Since the previous call.

@@ -9,14 +9,8 @@
 namespace zephyr {
 namespace {
 
-/// The width of the priority interval of one audience size.
-constexpr double priority_spread = 0.5;
-
 /// The utilization is a mean over about this time, and says nothing about earlier times.
 constexpr Duration max_sample_duration = 100ms;
-
-/// Above the priority of any 32-bit audience.
-constexpr double max_level = 33;
 
 /// A step that changes the utilization by less than this has crossed no stream's priority.
 constexpr double min_step_response = 0.02;
@@ -75,7 +69,7 @@ void ShedController::record_utilization(double utilization, const RouterConfig& 
     const double secant_step = secant_damping * last_step_ * excess / response;
     step = std::max(step, std::min({secant_step, 2 * last_step_, priority_spread}));
   }
-  level_ = std::clamp(level_ + (must_shed ? 1 : restore_damping) * step, 0.0, max_level);
+  level_ = std::clamp(level_ + (must_shed ? 1 : restore_damping) * step, 0.0, max_shed_level);
   last_step_ = step;
   last_utilization_ = utilization;
   next_step_time_ = now + config.rebalance_interval;

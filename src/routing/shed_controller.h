@@ -8,6 +8,11 @@
 
 namespace zephyr {
 
+/// The width of the priority interval of one audience size.
+inline constexpr double priority_spread = 0.5;
+/// Above the priority of any 32-bit audience.
+inline constexpr double max_shed_level = 33;
+
 /// Ranks a stream for shedding: the binary logarithm of its audience, plus a fixed fraction that
 /// spreads streams of equal audience over an interval so that some of them can be shed.
 double compute_shed_priority(StreamId stream, uint32_t audience);

@@ -311,7 +311,10 @@ void StreamPlacer::commit_tree(const Review& review, RouteTree tree) {
 
 bool StreamPlacer::apply_shedding(Placement& placement, const StreamDemand& demand) {
   const RouteTree& full_tree = placement.state.full_tree;
-  const SiteSet shed_destinations = find_shed_destinations(graph_, view_, full_tree, demand);
+  const auto [behind_links, behind_nodes] =
+      find_shed_destinations(graph_, view_, full_tree, demand);
+  const SiteSet shed_destinations = behind_links | behind_nodes;
+  placement.node_shed_destinations = behind_nodes;
   if (shed_destinations.empty() && placement.shed_destinations.empty() &&
       placement.tree == full_tree) {
     return false;

@@ -21,21 +21,25 @@ float get_node_shed_level(const NetworkGraph& graph, const NetworkView& view, Si
 
 }  // namespace
 
-SiteSet find_shed_destinations(const NetworkGraph& graph, const NetworkView& view, RouteSpan tree,
-                               const StreamDemand& demand) {
-  SiteSet shed_destinations;
+ShedDestinations find_shed_destinations(const NetworkGraph& graph, const NetworkView& view,
+                                        RouteSpan tree, const StreamDemand& demand) {
+  const auto is_shed = [&](double level) {
+    return level > 0 && compute_shed_priority(demand.stream, demand.audience) < level;
+  };
+  ShedDestinations destinations;
   visit_tree_edges(tree, [&](SiteId parent, size_t index) {
     const SiteId site = tree[index].site;
-    const double level = std::max({graph.find_edge(parent, site)->state.shed_level,
-                                   get_node_shed_level(graph, view, parent, demand.stream),
-                                   get_node_shed_level(graph, view, site, demand.stream)});
-    const bool is_shed = level > 0 && compute_shed_priority(demand.stream, demand.audience) < level;
-    if (is_shed) {
-      shed_destinations |= collect_destinations(get_subtree(tree, index));
+    const bool is_shed_by_node =
+        is_shed(std::max(get_node_shed_level(graph, view, parent, demand.stream),
+                         get_node_shed_level(graph, view, site, demand.stream)));
+    if (!is_shed_by_node && !is_shed(graph.find_edge(parent, site)->state.shed_level)) {
+      return true;
     }
-    return !is_shed;
+    (is_shed_by_node ? destinations.behind_nodes : destinations.behind_links) |=
+        collect_destinations(get_subtree(tree, index));
+    return false;
   });
-  return shed_destinations;
+  return destinations;
 }
 
 }  // namespace zephyr

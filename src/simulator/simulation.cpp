@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/byte_codec.h"
+#include "base/loop_monitor.h"
 #include "routing/path_split.h"
 
 namespace zephyr {
@@ -106,6 +107,8 @@ class Simulation::Node final : public DatagramSink, public ShardHost, public Cor
   std::optional<Duration> metadata_completion_time;
   std::optional<Duration> segment_completion_time;
   std::unique_ptr<NodeCore> core;
+  /// One for all simulated threads, which use no CPU time.
+  std::optional<LoopMonitor> monitor;
 
  private:
   Simulation& simulation_;
@@ -321,6 +324,7 @@ void Simulation::boot_node(Node& node) {
   node.shards.assign(config_.node.backbone.shards.shard_count, {});
   node.control_resume_time = {};
   node.storage_resume_time = {};
+  node.monitor.emplace(node.clock.get_reading(time_));
   node.core =
       std::make_unique<NodeCore>(config_.node, node.topology,
                                  NodeIdentity{node.id, BootId{random_()},
@@ -351,7 +355,8 @@ void Simulation::step_node(Node& node) {
   }
   schedule_disk_completions(node);
   for (const ShardIndex shard : running_shards) {
-    backbone.get_shard(shard).advance_time(now);
+    backbone.get_shard(shard).advance_time(now,
+                                           {.smoothed_delay = node.monitor->get_smoothed_delay()});
   }
 
   const auto convert_wakeup = [&](TimePoint wakeup) {
@@ -420,8 +425,9 @@ void Simulation::deliver_datagrams(Node& node, std::span<const ShardIndex> runni
       ByteReader tag(ByteSpan(datagram.bytes).last(sizeof(uint64_t)));
       trace_hash_ = mix_bits(trace_hash_ + tag.read_uint<8>() + pack_node_id(node.id)) ^
                     datagram.arrival_time.count();
-      shard.handle_datagram(datagram.bytes,
-                            std::min(node.clock.get_reading(datagram.arrival_time), now), now);
+      const TimePoint arrival_time = std::min(node.clock.get_reading(datagram.arrival_time), now);
+      node.monitor->record_input(arrival_time, now);
+      shard.handle_datagram(datagram.bytes, arrival_time, now);
     }
     node.shards[index].socket.clear();
   }
@@ -436,6 +442,10 @@ void Simulation::step_control(Node& node, TimePoint now) {
     node.core->handle_command(0, std::move(command), now);
   }
   node.commands.clear();
+  if (node.monitor->is_sample_due(now)) {
+    node.monitor->take_sample({}, now);
+    node.core->record_load({.core = node.monitor->get_load()}, now);
+  }
   node.core->advance_time(now);
 }
 

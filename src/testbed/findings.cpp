@@ -41,6 +41,7 @@ FrameCounts& FrameCounts::operator+=(const FrameCounts& other) {
   expected += other.expected;
   on_time += other.on_time;
   decodable += other.decodable;
+  shed += other.shed;
   return *this;
 }
 

@@ -48,6 +48,8 @@ struct FrameCounts {
   uint64_t expected = 0;
   uint64_t on_time = 0;
   uint64_t decodable = 0;
+  /// Reported as an `overload` gap.
+  uint64_t shed = 0;
 
   FrameCounts& operator+=(const FrameCounts& other);
   /// Both are 1 if no frame is expected.

@@ -34,8 +34,10 @@ Report describe_distribution(const DurationHistogram& histogram) {
 }
 
 Report describe_counts(const FrameCounts& counts) {
-  return {
-      {"expected", counts.expected}, {"on_time", counts.on_time}, {"decodable", counts.decodable}};
+  return {{"expected", counts.expected},
+          {"on_time", counts.on_time},
+          {"decodable", counts.decodable},
+          {"shed", counts.shed}};
 }
 
 void add_promises(const Scenario& scenario, const Findings& findings, const History& history,

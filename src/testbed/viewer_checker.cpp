@@ -278,7 +278,9 @@ class ViewerChecker {
         findings_.excused_frame_count += is_due ? 1 : 0;
         continue;
       }
-      const FrameCounts frame_counts{1, is_on_time, decoder.is_decodable};
+      const bool is_shed = outcome.status == FrameOutcome::Status::reported &&
+                           outcome.gap_reason == GapReason::overload;
+      const FrameCounts frame_counts{1, is_on_time, decoder.is_decodable, is_shed};
       counts += frame_counts;
       if (send_time >= join_end) {
         pair_latency.add_frames(

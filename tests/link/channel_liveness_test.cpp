@@ -90,6 +90,21 @@ TEST_F(ChannelTest, DoesNotSuspectNeighborOnHostThatIsShortOfCpu) {
   EXPECT_EQ(get_sender().get_counters().retransmitted_bytes, before.retransmitted_bytes);
 }
 
+TEST_F(ChannelTest, DoesNotRetransmitToNeighborWithGrowingBacklog) {
+  start_link({.delay_ms = 20});
+  link->run_for(1s, [&] { send_packet(1000); });
+  const ChannelCounters before = get_sender().get_counters();
+  // The neighbor reads half of what arrives.
+  link->run_for(800ms, [&] {
+    send_packet(1000);
+    link->ends[1].backlog_age += SimulatedLink::step_interval / 2;
+  });
+  const ChannelCounters after = get_sender().get_counters();
+  EXPECT_EQ(after.suspicions, before.suspicions);
+  EXPECT_LT(after.retransmitted_bytes - before.retransmitted_bytes,
+            (after.offered_bytes - before.offered_bytes) / 20);
+}
+
 TEST_F(ChannelTest, TimeoutsFollowTheJitterOfTheNeighbor) {
   start_link({.delay_ms = 5});
   const auto run_with_neighbor_pauses = [&] {

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "base/loop_monitor.h"
 #include "link/channel.h"
 #include "testbed/link_model.h"
 
@@ -39,6 +40,7 @@ class SimulatedLink {
     TimePoint resume_time;
     /// The end reads each datagram this long after its arrival.
     Duration backlog_age{};
+    std::unique_ptr<LoopMonitor> monitor = std::make_unique<LoopMonitor>(TimePoint{});
     /// Larger outgoing datagrams are dropped.
     size_t path_datagram_bytes = max_datagram_bytes;
     /// The datagram that follows such a one in the same step is dropped too, as in a GSO batch.
@@ -114,6 +116,7 @@ class SimulatedLink {
     std::vector<ReceivedPacket> packets;
     while (!end.incoming.empty() && end.incoming.begin()->first + end.backlog_age <= now_) {
       const auto entry = end.incoming.extract(end.incoming.begin());
+      end.monitor->record_input(entry.key(), now_);
       end.channel->receive_datagram(entry.mapped(), end.to_local_time(entry.key()),
                                     end.to_local_time(now_), packets);
     }
@@ -124,8 +127,12 @@ class SimulatedLink {
   }
 
   void send_datagrams(End& end, End& neighbor) {
+    if (end.monitor->is_sample_due(now_)) {
+      end.monitor->take_sample({}, now_);
+    }
     if (end.channel->get_next_wakeup() <= end.to_local_time(now_)) {
-      end.channel->advance_time(end.to_local_time(now_), end.backlog_age);
+      end.channel->advance_time(end.to_local_time(now_),
+                                {end.backlog_age, end.monitor->get_smoothed_delay()});
     }
     bool is_oversized = false;
     for (Bytes& datagram : end.emitted) {

@@ -10,6 +10,8 @@ namespace {
 class BackboneSocketTest : public testing::Test {
  protected:
   static constexpr size_t datagram_count = 100;
+  /// Half of the datagrams are small.
+  static constexpr size_t size_step = 12;
 
   /// The socket sends to itself. Rising sizes keep the datagrams from forming a train.
   BackboneSocketTest() {
@@ -17,7 +19,7 @@ class BackboneSocketTest : public testing::Test {
     // The kernel enables receive timestamps asynchronously.
     std::this_thread::sleep_for(200ms);
     for (size_t size = 1; size <= datagram_count; ++size) {
-      std::ranges::fill(socket.allocate_datagram({}, size), 0);
+      std::ranges::fill(socket.allocate_datagram({}, size * size_step), 0);
     }
     socket.flush_datagrams();
   }
@@ -29,10 +31,11 @@ class BackboneSocketTest : public testing::Test {
           last_age = now - arrival_time;
           std::this_thread::sleep_for(4ms);
         },
-        3ms, clock);
+        3ms, monitor, clock);
   }
 
   Clock clock;
+  LoopMonitor monitor{clock.get_time()};
   BackboneSocket socket{bind_udp_socket(*SocketAddress::resolve("127.0.0.1:0"))};
   size_t received_count = 0;
   Duration last_age{};
@@ -54,15 +57,16 @@ TEST_F(BackboneSocketTest, ReadsWholeBacklogOfPause) {
   EXPECT_EQ(received_count, datagram_count);
 }
 
-TEST_F(BackboneSocketTest, DiscardsOldDatagramsUnderSustainedOverload) {
-  for (Duration backlog_age = 1ms; backlog_age > 0ms;) {
-    const Duration previous_age = last_age;
-    backlog_age = receive_slowly().backlog_age;
-    if (last_age - previous_age > 100ms) {
-      GTEST_SKIP() << "the test was descheduled, so the backlog counts as that of a pause";
-    }
+TEST_F(BackboneSocketTest, DiscardsOldLargeDatagramsUnderSustainedOverload) {
+  while (!monitor.has_standing_queue()) {
+    monitor.record_backlog(100ms);
+    monitor.take_sample({}, clock.get_time());
   }
-  EXPECT_LT(received_count, datagram_count);
+  std::this_thread::sleep_for(600ms);
+  receive_slowly();
+  EXPECT_EQ(received_count, datagram_count / 2);
+  monitor.take_sample({}, clock.get_time());
+  EXPECT_EQ(monitor.get_load().drop_ratio, 1);
 }
 
 }  // namespace

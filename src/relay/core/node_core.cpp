@@ -30,8 +30,7 @@ void NodeCore::advance_time(TimePoint now) {
   storage_.advance_time(now);
   reference_frame_repair_.advance_time(now);
 
-  saturation_.advance_time(backbone_.get_core_usage(), now);
-  status_.shed_level = saturation_.get_shed_level();
+  status_.shed_level = backbone_.get_overload().get_shed_level();
   status_.is_registrar_recovered = sessions_.is_recovered();
   status_.is_store_writable = storage_.get_status().is_store_writable;
   if (status_ != advertised_status_) {

@@ -13,7 +13,6 @@
 #include "relay/core/core_event_sink.h"
 #include "relay/core/storage_client.h"
 #include "relay/core/worker_fan_out.h"
-#include "routing/saturation_controller.h"
 #include "session/sessions.h"
 
 namespace zephyr {
@@ -74,9 +73,12 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   /// Tells each publisher to use another edge, and closes its session as a lost connection would.
   void close_all_publishers(TimePoint now);
   [[nodiscard]] bool has_publishers() const { return !publishers_.empty(); }
-  void set_core_load(uint8_t load_percent) { backbone_.set_core_load(load_percent); }
+  /// See `OverloadController::record_load`.
+  void record_load(const NodeLoad& load, TimePoint now) { backbone_.record_load(load, now); }
   /// The core thread has no capacity for new clients.
-  [[nodiscard]] bool is_saturated() const { return saturation_.is_saturated(); }
+  [[nodiscard]] bool is_saturated() const {
+    return backbone_.get_overload().should_refuse_clients();
+  }
 
   /// See the functions of `StorageClient`.
   [[nodiscard]] bool has_pending_segments() const { return storage_.has_pending_segments(); }
@@ -196,7 +198,6 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   std::map<PublisherId, PendingClose> pending_closes_;
   TimePoint next_lease_check_time_ = TimePoint::min();
   absl::flat_hash_map<RequestId, WorkerIndex> request_workers_;
-  SaturationController saturation_;
   NodeStatus status_{.is_accepting_clients = true};
   std::optional<NodeStatus> advertised_status_;
   uint64_t unleased_frame_count_ = 0;

@@ -175,7 +175,8 @@ std::vector<NodeId> Workload::rank_edges(NodeId first_edge) const {
         compute_distance_km(origin.latitude, origin.longitude, site.latitude, site.longitude), id);
   }
   std::ranges::sort(distances_km);
-  distances_km.resize(std::min(distances_km.size(), ranked_other_site_count));
+  distances_km.resize(
+      scenario_.has_site_failover ? std::min(distances_km.size(), ranked_other_site_count) : 0);
   for (const auto& [distance_km, site] : distances_km) {
     add_edge(site, first_edge.index);
   }

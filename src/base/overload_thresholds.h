@@ -1,0 +1,46 @@
+#pragma once
+
+#include "base/time.h"
+
+/// What a relay does as its threads fall behind, from the mildest action to the most severe. Each
+/// threshold applies to a measurement of `LoopMonitor`; see docs/overload.md.
+namespace zephyr::overload {
+
+/// Batch: the interval between two iterations grows by its configured value with each step of the
+/// utilization. That saves 9 to 20% of a busy thread's time; see journal/herd-control.md.
+inline constexpr double batch_utilization_step = 0.12;
+inline constexpr int max_batch_factor = 4;
+
+/// Reduce parity: above this smoothed queueing delay, or while a neighbor has `lag_delay`.
+inline constexpr Duration parity_delay = 8ms;
+
+/// Leave ownership: a longer queueing delay counts as lag, by which a site finds its slow nodes.
+/// Half the default suspect timeout, and several batch intervals.
+inline constexpr Duration lag_delay = 30ms;
+
+/// Refuse clients: above the first utilization, with a standing queue or after
+/// `saturation_duration`, until it is below the second; and while shedding.
+inline constexpr double saturated_utilization = 0.9;
+inline constexpr double recovered_utilization = 0.8;
+inline constexpr Duration saturation_duration = 1s;
+
+/// Shed: once the integral of the queueing delay above `max_target_delay` exceeds
+/// `max_delay_integral_s2`, which tolerates a pause and the burst of a failover; or once the delay
+/// exceeds `shed_delay` and grows by `shed_growth` seconds per second. The shed level then holds
+/// the delay between the two targets.
+inline constexpr double max_delay_integral_s2 = 0.15;
+inline constexpr Duration shed_delay = 200ms;
+inline constexpr double shed_growth = 0.4;
+inline constexpr Duration max_target_delay = 40ms;
+inline constexpr Duration min_target_delay = 20ms;
+/// The delay of an edge worker counts only if it waits this much for a CPU, which shedding frees.
+/// Otherwise its own clients are the cause, and the node's other streams should not suffer for
+/// them.
+inline constexpr double min_worker_cpu_wait_ratio = 0.2;
+
+/// Discard: a thread with a standing queue drops older large datagrams undecrypted, so that its
+/// iterations stay short and it stays live until shedding takes effect. Younger ones would be sent
+/// again, with parity.
+inline constexpr Duration discard_delay = relay_frame_deadline;
+
+}  // namespace zephyr::overload

@@ -1,0 +1,176 @@
+#include "routing/overload_controller.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <deque>
+
+#include "base/loop_monitor.h"
+#include "base/overload_thresholds.h"
+#include "routing/shed_controller.h"
+
+namespace zephyr {
+namespace {
+
+constexpr Duration step = LoopMonitor::sample_interval;
+
+/// A fluid model of a thread that carries equal streams with a keyframe every 2 s. A shed level
+/// takes effect after 150 ms.
+class OverloadControllerTest : public testing::Test {
+ protected:
+  static constexpr int stream_count = 1000;
+  static constexpr int keyframe_step_count = 2s / step;
+
+  struct Batch {
+    TimePoint arrival_time;
+    double work_s = 0;
+  };
+
+  /// `demand` is the share of the thread that all streams together need.
+  void run_for(Duration duration, double demand) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += step) {
+      queue.push_back({now, demand * update_served_ratio() * to_seconds(step)});
+      double spare_s = to_seconds(step);
+      while (!queue.empty() && spare_s > 0) {
+        const double work_s = std::min(spare_s, queue.front().work_s);
+        spare_s -= work_s;
+        delay = now - queue.front().arrival_time;
+        if ((queue.front().work_s -= work_s) <= 0 || delay > overload::discard_delay) {
+          queue.pop_front();
+        }
+      }
+      const double busy_ratio = 1 - spare_s / to_seconds(step);
+      load.utilization += (busy_ratio - load.utilization) / 4;
+      load.queue_delay = load.max_queue_delay = delay;
+      load.drop_ratio = delay > overload::discard_delay ? 1 - 1 / (demand * served_ratio) : 0;
+      controller.record_load({.core = load}, {}, now);
+      levels.push_back(controller.get_shed_level());
+      levels.pop_front();
+    }
+  }
+
+  double update_served_ratio() {
+    served_ratio = 0;
+    for (int index = 0; index < stream_count; ++index) {
+      const bool has_keyframe = (now.time_since_epoch() / step + index) % keyframe_step_count == 0;
+      const StreamId stream{static_cast<uint64_t>(index)};
+      is_served[index] = compute_shed_priority(stream, get_audience(index)) >= levels.front() &&
+                         (is_served[index] || has_keyframe);
+      served_ratio += is_served[index] ? 1.0 / stream_count : 0;
+    }
+    return served_ratio;
+  }
+
+  /// Returns the mean share of the thread's capacity that the served streams use.
+  double run_overload(double demand, Duration search_duration = 8s) {
+    run_for(5s, 0.6);
+    run_for(search_duration, demand);
+    double total_load = 0;
+    constexpr int step_count = 30s / step;
+    for (int index = 0; index < step_count; ++index) {
+      run_for(step, demand);
+      EXPECT_LE(delay, 250ms);
+      EXPECT_TRUE(controller.should_refuse_clients());
+      total_load += demand * served_ratio;
+    }
+    return total_load / step_count;
+  }
+
+  std::function<uint32_t(int)> get_audience = [](int /*index*/) { return 1; };
+  OverloadController controller;
+  LoopLoad load;
+  TimePoint now{1h};
+  std::deque<Batch> queue;
+  std::deque<float> levels = std::deque<float>(3);
+  std::vector<bool> is_served = std::vector<bool>(stream_count, true);
+  double served_ratio = 1;
+  Duration delay{};
+};
+
+class OverloadDemandTest : public OverloadControllerTest,
+                           public testing::WithParamInterface<double> {};
+
+TEST_P(OverloadDemandTest, FillsThreadWithStreamsOfOneViewer) {
+  EXPECT_GT(run_overload(GetParam()), 0.9);
+}
+
+TEST_P(OverloadDemandTest, FillsThreadWithZipfAudiences) {
+  get_audience = [](int index) { return stream_count / (index + 1); };
+  EXPECT_GT(run_overload(GetParam()), 0.9);
+}
+
+TEST_P(OverloadDemandTest, FindsLevelOfEqualLargeAudiences) {
+  get_audience = [](int /*index*/) { return 16; };
+  EXPECT_GT(run_overload(GetParam(), 20s), 0.85);
+}
+
+TEST_P(OverloadDemandTest, RestoresEveryStreamWithinThreeSeconds) {
+  get_audience = [](int index) { return stream_count / (index + 1); };
+  run_overload(GetParam());
+  run_for(3s, 0.3);
+  EXPECT_FALSE(controller.should_refuse_clients());
+  EXPECT_GT(served_ratio, 0.99);
+}
+
+INSTANTIATE_TEST_SUITE_P(Demands, OverloadDemandTest, testing::Values(1.4, 2.0, 3.0));
+
+TEST_F(OverloadControllerTest, ShedsEnoughForTwiceItsCapacityWithinThreeSeconds) {
+  run_for(5s, 0.6);
+  run_for(3s, 2);
+  EXPECT_LT(delay, 100ms);
+}
+
+TEST_F(OverloadControllerTest, BusyThreadWithoutBacklogOnlyRefusesClients) {
+  load.is_saturated = true;
+  run_for(10s, 0.99);
+  EXPECT_TRUE(controller.should_refuse_clients());
+  EXPECT_EQ(controller.get_shed_level(), 0);
+}
+
+TEST_F(OverloadControllerTest, IgnoresBurstOfOneFailover) {
+  run_for(10s, 0.6);
+  run_for(600ms, 1.5);
+  for (Duration time{}; time < 3s; time += step) {
+    run_for(step, 0.6);
+    ASSERT_FALSE(controller.should_refuse_clients());
+  }
+}
+
+TEST_F(OverloadControllerTest, SeparateBurstsOnBusyThreadShedNothing) {
+  for (int burst = 0; burst < 5; ++burst) {
+    run_for(200ms, 2);
+    for (Duration time{}; time < 5s; time += step) {
+      run_for(step, 0.85);
+      ASSERT_EQ(controller.get_shed_level(), 0);
+    }
+  }
+}
+
+TEST_F(OverloadControllerTest, ShedsForWorkerOnlyIfItCompetesForCpu) {
+  for (const double cpu_wait_ratio : {0.0, 0.5}) {
+    const LoopLoad worker{.utilization = 1, .cpu_wait_ratio = cpu_wait_ratio, .queue_delay = 200ms};
+    for (const TimePoint end_time = now + 2s; now < end_time; now += step) {
+      controller.record_load({.workers = worker}, {}, now);
+    }
+    EXPECT_EQ(controller.get_shed_level() > 0, cpu_wait_ratio > 0);
+  }
+}
+
+TEST_F(OverloadControllerTest, MeasuresTheShareOfLongWaitsAndForgetsIt) {
+  for (const TimePoint end_time = now + 20s; now < end_time; now += 400ms) {
+    controller.record_load({.core{.max_queue_delay = 25ms}}, {}, now + 200ms);
+    controller.record_load({.core{.max_queue_delay = 100ms}}, {}, now + 400ms);
+  }
+  EXPECT_NEAR(controller.get_health().lag_percent, 25, 2);
+  controller.record_load({}, {}, now + 20s);
+  EXPECT_EQ(controller.get_health().lag_percent, 0);
+}
+
+TEST_F(OverloadControllerTest, LimitsTheLagOfOnePause) {
+  controller.record_load({}, {}, now);
+  controller.record_load({.core{.max_queue_delay = 10s}}, {}, now + 10s);
+  EXPECT_EQ(controller.get_health().lag_percent, 7);
+}
+
+}  // namespace
+}  // namespace zephyr
