@@ -36,7 +36,7 @@ inline constexpr Duration min_target_delay = 20ms;
 /// The delay of an edge worker counts only if it waits this much for a CPU, which shedding frees.
 /// Otherwise its own clients are the cause, and the node's other streams should not suffer for
 /// them.
-inline constexpr double min_worker_cpu_wait_ratio = 0.2;
+inline constexpr double competition_cpu_wait_ratio = 0.2;
 
 /// Discard: a thread with a standing queue drops older large datagrams undecrypted, so that its
 /// iterations stay short and it stays live until shedding takes effect. Younger ones would be sent

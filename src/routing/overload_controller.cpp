@@ -27,6 +27,10 @@ constexpr double min_gain = 0.05;
 constexpr double gain_growth = 1.05;
 /// Below this a thread is not overloaded, whatever its delay.
 constexpr double low_utilization = 0.5;
+/// Of each step down, in `usual_utilization_`.
+constexpr double usual_rise_weight = 0.2;
+constexpr double usual_fall_weight = 0.05;
+constexpr double negligible_cpu_wait_ratio = 0.03;
 /// Even a thread that is always busy may have spare capacity, since larger batches are cheaper.
 constexpr double min_headroom = 0.04;
 
@@ -49,7 +53,7 @@ void OverloadController::record_load(const NodeLoad& load, Duration site_round_t
   samples_.push_back({now, load.core});
   // Inline workers wait as part of the control thread.
   if (std::max(load.core.cpu_wait_ratio, load.workers.cpu_wait_ratio) >=
-      overload::min_worker_cpu_wait_ratio) {
+      overload::competition_cpu_wait_ratio) {
     samples_.back().load.merge_worst(load.workers);
   }
   if (samples_.full()) {
@@ -114,7 +118,6 @@ void OverloadController::update_shed_level(Duration elapsed, TimePoint now) {
                      0.0);
   const double restored_ratio = std::min(to_seconds(elapsed) / to_seconds(response_time), 1.0);
   effective_position_ -= (effective_position_ - position_) * restored_ratio;
-  usual_utilization_ += (load.utilization - usual_utilization_) * restored_ratio / 4;
   const bool is_active = position_ > 0 || now < step_time_ + 2 * response_time;
   if (!is_active) {
     effective_position_ = 0;
@@ -130,7 +133,7 @@ void OverloadController::update_shed_level(Duration elapsed, TimePoint now) {
       raise_level(excess, now);
     }
   } else if (position_ > 0 && now >= step_time_ + feedback_delay) {
-    lower_level(load.utilization, now);
+    lower_level(load, now);
   }
 }
 
@@ -146,19 +149,27 @@ void OverloadController::raise_level(double excess, TimePoint now) {
   const double step = std::min(std::max(estimate, min_step), max_step);
   position_ = effective_position_ = std::min(effective_position_ + step, max_shed_level);
   last_raise_ = step;
+  had_cpu_competition_ =
+      samples_.back().load.cpu_wait_ratio >= overload::competition_cpu_wait_ratio;
   restore_step_ = 0;
   step_time_ = now;
   // The step may have shed all streams of one audience.
   usual_utilization_ *= std::max(1 - 2 * step / priority_spread, 0.0);
 }
 
-void OverloadController::lower_level(double utilization, TimePoint now) {
+void OverloadController::lower_level(const LoopLoad& load, TimePoint now) {
+  const double utilization = load.utilization;
   if (utilization < low_utilization) {
     gain_ = std::min(gain_growth * gain_, 1.0);
   }
   const double step = gain_ * get_step_scale(position_) * std::max(1 - utilization, min_headroom) *
                       to_seconds(feedback_delay) / to_seconds(response_time);
-  const bool has_overload_ended = utilization < usual_utilization_ / 2;
+  const bool has_overload_ended =
+      utilization < usual_utilization_ / 2 ||
+      (had_cpu_competition_ && load.cpu_wait_ratio < negligible_cpu_wait_ratio &&
+       utilization < low_utilization);
+  usual_utilization_ += (utilization - usual_utilization_) *
+                        (utilization > usual_utilization_ ? usual_rise_weight : usual_fall_weight);
   restore_step_ =
       has_overload_ended || restore_step_ > 0 ? std::max(2 * restore_step_, max_step) : 0;
   position_ = std::max(position_ - std::max(step, restore_step_), 0.0);

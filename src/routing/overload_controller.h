@@ -43,7 +43,7 @@ class OverloadController {
   void update_lag(Duration delay, Duration elapsed);
   void update_shed_level(Duration elapsed, TimePoint now);
   void raise_level(double excess, TimePoint now);
-  void lower_level(double utilization, TimePoint now);
+  void lower_level(const LoopLoad& load, TimePoint now);
 
   static constexpr size_t window_sample_count = 7;
 
@@ -65,8 +65,10 @@ class OverloadController {
   double last_raise_ = 0;
   /// The next step of a fast restoration.
   double restore_step_ = 0;
-  /// A slow mean, from which the utilization falls when the overload ends.
+  /// A mean, from which the utilization falls when the overload ends.
   double usual_utilization_ = 0;
+  /// At the last step up.
+  bool had_cpu_competition_ = false;
   /// See `overload::max_delay_integral_s2`.
   double delay_integral_s2_ = 0;
   TimePoint step_time_ = TimePoint::min();

@@ -247,6 +247,24 @@ TEST(MediaPathTest, ReportsShedStreamsAsOverloadGaps) {
   EXPECT_LT(shed_count, stream_count);
 }
 
+TEST(MediaPathTest, StreamThatANodeHasShedReturnsAtAKeyframe) {
+  TestOverlay overlay({1, 1, 1, 1}, star_links);
+  overlay.start_stream(test_stream, make_node(0), {make_node(2)});
+  for (const float shed_level : {0.0F, 10.0F, 0.0F}) {
+    overlay.get_backbone(make_node(1))
+        .set_local_status({.shed_level = shed_level}, overlay.get_node_time(make_node(1)));
+    overlay.run_for(1300ms);
+  }
+  overlay.run_for(1s);
+
+  const StreamLog& log = overlay.get_log(make_node(2));
+  ASSERT_FALSE(log.gaps.empty());
+  EXPECT_EQ(log.gaps.back().reason, GapReason::overload);
+  // The second keyframe after the first.
+  EXPECT_EQ(log.gaps.back().last.value + 1, 120);
+  EXPECT_GT(log.sequences.back(), 120);
+}
+
 TEST(MediaPathTest, KeepsIngestTimeOnChannelThatOpensDuringOneWayQueue) {
   TestOverlay overlay({4, 4}, {{0, 1, {.delay_ms = 20}}});
   const double channel_count = overlay.read_metric(make_node(0), "channels");

@@ -146,6 +146,16 @@ TEST_F(OverloadControllerTest, SeparateBurstsOnBusyThreadShedNothing) {
   }
 }
 
+TEST_F(OverloadControllerTest, RestoresAtOnceWhenCompetitionForCpuEnds) {
+  get_audience = [](int index) { return stream_count / (index + 1); };
+  load.cpu_wait_ratio = 0.8;
+  run_for(3s, 3);
+  ASSERT_GT(controller.get_shed_level(), 1);
+  load.cpu_wait_ratio = 0;
+  run_for(1500ms, 0.3);
+  EXPECT_EQ(controller.get_shed_level(), 0);
+}
+
 TEST_F(OverloadControllerTest, ShedsForWorkerOnlyIfItCompetesForCpu) {
   for (const double cpu_wait_ratio : {0.0, 0.5}) {
     const LoopLoad worker{.utilization = 1, .cpu_wait_ratio = cpu_wait_ratio, .queue_delay = 200ms};
