@@ -45,8 +45,8 @@ def format_toml(value: Any) -> str:
 
 
 class TestbedRun:
-    """`zephyr run` on `cores`, with `relay_binary` for the relays if given. `start_time` is run time
-    0 on the monotonic clock."""
+    """`zephyr run` on `cores`, with `relay_binary` for the relays if given. `start_time` is
+    run time 0 on the monotonic clock."""
 
     def __init__(
         self,
