@@ -18,6 +18,7 @@ int main(int argument_count, char** arguments) {
   double duration_s = 20;
   PathWorkload workload;
   double partial_margin_ms = to_milliseconds(workload.config.partial_parity_margin);
+  double target_lead_ms = to_milliseconds(workload.config.target_lead);
   const std::map<std::string, RecoveryMode> modes{{"arq", RecoveryMode::arq},
                                                   {"duplicates", RecoveryMode::duplicates},
                                                   {"fec", RecoveryMode::fec},
@@ -35,6 +36,8 @@ int main(int argument_count, char** arguments) {
                          "Mean of each node's random pauses, about one per second");
   application.add_option("--duration-s", duration_s)->check(CLI::Range(3, 3600));
   application.add_option("--partial-parity-margin-ms", partial_margin_ms);
+  application.add_option("--target-lead-ms", target_lead_ms);
+  application.add_option("--target-residual-loss", workload.config.target_residual_loss);
   application.add_option("--loss-safety-factor", workload.config.loss_safety_factor);
   application.add_flag("--prefer-parity", workload.prefers_parity);
   application.add_option("--streams", workload.stream_count)->check(CLI::PositiveNumber);
@@ -45,6 +48,7 @@ int main(int argument_count, char** arguments) {
   workload.mean_scheduling_delay = from_milliseconds(scheduling_delay_ms);
   workload.pause_duration = from_milliseconds(pause_ms);
   workload.config.partial_parity_margin = from_milliseconds(partial_margin_ms);
+  workload.config.target_lead = from_milliseconds(target_lead_ms);
   for (const double delay_ms : delays_ms) {
     LinkConditions& hop = workload.hops.emplace_back(lossy);
     hop.delay_ms = delay_ms;
@@ -53,14 +57,14 @@ int main(int argument_count, char** arguments) {
       hop.loss_percent = 0;
     }
   }
-  fmt::print("| Mode | On time % | Decodable % | Overhead % | p50 ms | p99 ms |\n");
-  fmt::print("| --- | --- | --- | --- | --- | --- |\n");
+  fmt::print("| Mode | On time % | Decodable % | Overhead % | p50 ms | p99 ms | p99.9 ms |\n");
+  fmt::print("| --- | --- | --- | --- | --- | --- | --- |\n");
   for (const std::string& name : mode_names) {
     workload.config.recovery_mode = modes.at(name);
     const PathResult result = SimulatedPath(workload).run_workload();
-    fmt::print("| {} | {:.3f} | {:.3f} | {:.1f} | {:.0f} | {:.0f} |\n", name,
+    fmt::print("| {} | {:.3f} | {:.3f} | {:.1f} | {:.0f} | {:.0f} | {:.0f} |\n", name,
                100 * result.on_time_ratio, 100 * result.decodable_ratio,
                100 * result.overhead_ratio, to_milliseconds(result.median_latency),
-               to_milliseconds(result.p99_latency));
+               to_milliseconds(result.p99_latency), to_milliseconds(result.p999_latency));
   }
 }

@@ -34,7 +34,12 @@ enum class ProbeMode : uint8_t {
 struct ChannelConfig {
   RecoveryMode recovery_mode = RecoveryMode::hybrid;
   /// The probability of missing the deadline on this hop that parity is sized for, per datagram.
-  double target_residual_loss = 1e-6;
+  double deadline_residual_loss = 1e-6;
+  /// The target time of media precedes its deadline by this much, which leaves time for a viewer's
+  /// last mile. 0 saves the parity that meets it; see journal/target-time.md.
+  Duration target_lead = 200ms;
+  /// The probability of missing the target time on this hop that parity is sized for, per datagram.
+  double target_residual_loss = 1e-5;
   /// Parity is sized for the measured loss times this factor.
   double loss_safety_factor = 1.5;
   /// A parity block that serves to lower latency closes after this time at the latest.

@@ -257,10 +257,10 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
                            config_.feedback_interval + get_extra_feedback_delay(now) +
                            timeout_margin + get_scheduling_margin();
   // Local repair has taken over the urgent packets of a channel that is not up.
-  const TimePoint urgent_target_time = get_state() == ChannelState::up
-                                           ? now + delay_.get_delay() + config_.suspect_timeout
-                                           : TimePoint::min();
-  history.detect_timeouts(timeout, urgent_target_time, now);
+  const TimePoint urgent_due_time = get_state() == ChannelState::up
+                                        ? now + delay_.get_delay() + config_.suspect_timeout
+                                        : TimePoint::min();
+  history.detect_timeouts(timeout, urgent_due_time, now);
   update_state(now);
   if (get_state() != ChannelState::up) {
     recent_suspicion_end_ = now + recent_suspicion_duration;
@@ -293,7 +293,7 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   }
   const TimePoint state_time = update_state(now);
   timer_time_ = std::min(
-      {history.detect_timeouts(timeout, urgent_target_time, now), state_time, get_report_time()});
+      {history.detect_timeouts(timeout, urgent_due_time, now), state_time, get_report_time()});
 }
 
 TimePoint LinkSession::get_next_wakeup() const {

@@ -71,7 +71,7 @@ PendingPacketPtr PacketQueue::pop_media_heap() {
 // A packet that is late for its farthest destination can still serve nearer ones, but must not
 // delay packets that can serve all of theirs.
 void PacketQueue::demote_late_media(TimePoint arrival_time) {
-  while (!media_heap_.empty() && media_heap_.front().target_time < arrival_time) {
+  while (!media_heap_.empty() && media_heap_.front().due_time < arrival_time) {
     late_media_.push_back(pop_media_heap());
   }
 }

@@ -10,7 +10,7 @@
 namespace zephyr {
 
 /// Holds packets until their first transmission, and cuts them into symbols in priority order:
-/// control, media by earliest target time, media that has missed its target time, storage.
+/// control, media by earliest due time, media that has missed its due time, storage.
 class PacketQueue {
  public:
   PacketQueue(size_t max_bytes_per_class, ChannelCounters& counters)
@@ -59,14 +59,13 @@ class PacketQueue {
 
  private:
   struct MediaEntry {
-    TimePoint target_time;
+    TimePoint due_time;
     uint64_t arrival_index = 0;
     PendingPacketPtr pending;
 
     /// Orders a max-heap by urgency.
     bool operator<(const MediaEntry& other) const {
-      return std::tie(target_time, arrival_index) >
-             std::tie(other.target_time, other.arrival_index);
+      return std::tie(due_time, arrival_index) > std::tie(other.due_time, other.arrival_index);
     }
   };
 

@@ -23,7 +23,7 @@ constexpr Duration min_parity_round_trip = 5ms;
 constexpr Duration min_transit_parity_round_trip = 100ms;
 /// A sparse channel needs far less parity per source in blocks of up to this duration.
 constexpr Duration max_long_block_duration = 80ms;
-/// A symbol that is about to miss its target time still gets a block of this slack.
+/// A symbol that is about to miss its due time still gets a block of this slack.
 constexpr Duration min_block_slack = 2ms;
 
 /// An interleaved block has this many sources, which divide their slack with one parity symbol.
@@ -36,9 +36,19 @@ constexpr double max_interleaved_load_ratio = 0.72;
 /// The parity of consecutive sources covers bursts with a mean of this share of the block.
 constexpr double max_covered_burst_share = 0.125;
 
-/// Partial protection leaves this share of the losses to retransmission.
-constexpr double partial_residual_share = 0.002;
-/// Per source, it may cost this many parity symbols, plus `max_partial_cost` per expected loss.
+/// Parity for the target time may also leave this share of the losses to retransmission, since each
+/// further parity symbol repairs less on a link with more loss.
+constexpr double target_residual_share = 0.001;
+/// A symbol that is late for its target time, or whose path is too long for it, still gets a block
+/// of this duration. Shorter blocks would raise the parity of every symbol in them.
+constexpr Duration min_target_slack = 40ms;
+/// Parity for the target time is at most this multiple of the channel's media, and fills the link
+/// up to this load.
+constexpr double max_target_parity_ratio = 1;
+constexpr double max_target_load_ratio = 0.7;
+
+/// Without capacity for the target time, partial protection may cost this many parity symbols per
+/// source, plus `max_partial_cost` per expected loss.
 constexpr double base_partial_ratio = 0.03;
 constexpr double max_partial_cost = 8;
 /// It is omitted unless the affordable parity of a block covers this many mean bursts.
@@ -75,8 +85,17 @@ size_t compute_affordable_parity_count(const LossModel& loss, double source_coun
                              source_count);
 }
 
-double compute_target_loss(const ChannelConfig& config, size_t source_count) {
-  return config.target_residual_loss *
+size_t compute_max_parity_count(size_t source_count) {
+  return std::min(std::max(max_parity_per_source * source_count, max_small_block_parity),
+                  max_block_symbols - source_count);
+}
+
+double compute_target_loss(const ChannelConfig& config, const LossModel& loss) {
+  return std::max(config.target_residual_loss, target_residual_share * loss.loss_ratio);
+}
+
+double compute_deadline_loss(const ChannelConfig& config, size_t source_count) {
+  return config.deadline_residual_loss *
          std::max(min_sizing_source_count / static_cast<double>(source_count), 1.0);
 }
 
@@ -110,6 +129,19 @@ void ParityPolicy::update_conditions(const ChannelMeasurements& measurements,
   is_congested_ =
       measurements.queue_delay >
       (is_nearly_full_ && !uses_interleaving_ ? congested_queue_delay : standing_queue_delay);
+  target_parity_ratio_ = compute_target_parity_ratio(measurements);
+}
+
+double ParityPolicy::compute_target_parity_ratio(const ChannelMeasurements& measurements) const {
+  const bool can_cover_bursts =
+      min_partial_burst_count * measured_loss_.burst_length <= max_small_block_parity;
+  if (is_stressed_ || is_congested_ || !can_cover_bursts ||
+      measured_loss_.loss_ratio < min_partial_loss_ratio) {
+    return 0;
+  }
+  const double offered_bps = std::max(measurements.offered_bps, 1.0);
+  return std::clamp(max_target_load_ratio * measurements.capacity_bps / offered_bps - 1, 0.0,
+                    max_target_parity_ratio);
 }
 
 std::optional<ProtectionRequest> ParityPolicy::choose_protection(const Symbol& symbol,
@@ -149,8 +181,14 @@ std::optional<ProtectionRequest> ParityPolicy::choose_protection(const Symbol& s
   }
   const bool needs_transit_parity = symbol.is_transit && !is_stressed_ && !is_nearly_full_ &&
                                     min_round_trip_time_ > min_transit_parity_round_trip;
-  const Duration duration = is_urgent ? long_duration : short_duration;
-  if (is_hybrid && (is_urgent || needs_transit_parity) && can_afford_partial_parity(duration)) {
+  const Duration target_slack = std::max(slack - config_.target_lead, min_target_slack);
+  const bool needs_target_parity =
+      target_parity_ratio_ > 0 && target_slack < round_trip_time_ + config_.retransmission_margin;
+  const Duration duration = needs_target_parity ? std::min(long_duration, target_slack)
+                            : is_urgent         ? long_duration
+                                                : short_duration;
+  if (is_hybrid && (needs_target_parity ||
+                    ((is_urgent || needs_transit_parity) && can_afford_partial_parity(duration)))) {
     return ProtectionRequest{Protection::partial, duration, slack,
                              spare_time - config_.retransmission_margin};
   }
@@ -168,17 +206,33 @@ size_t ParityPolicy::get_max_source_count(Protection protection) const {
   const double source_share = protection == Protection::partial
                                   ? 0.92 - 1.4 * measured_loss_.loss_ratio
                                   : 0.8 - 1.2 * get_design_loss().loss_ratio;
-  return static_cast<size_t>(std::max(source_share, 0.2) * max_block_symbols);
+  const auto count = static_cast<size_t>(std::max(source_share, 0.2) * max_block_symbols);
+  return protection == Protection::partial && target_parity_ratio_ > 0
+             ? std::min(count, max_block_symbols - full_block_parity_count_)
+             : count;
 }
 
 ParityPlan ParityPolicy::allocate_parity(const BlockSummary& block, TimePoint now) {
   ParityPlan plan = plan_parity(block, now);
-  if (config_.recovery_mode != RecoveryMode::duplicates) {
-    plan.count = std::min(plan.count, get_available_parity_count(block.symbol_size));
-    const size_t byte_count = plan.count * get_wire_size(block_header_bytes + block.symbol_size);
-    budget_.record_repair(byte_count);
-    stress_budget_.record_repair(byte_count);
+  if (config_.recovery_mode == RecoveryMode::duplicates) {
+    return plan;
   }
+  const size_t wire_size = get_wire_size(block_header_bytes + block.symbol_size);
+  size_t charged_count = std::min(plan.count, get_available_parity_count(block.symbol_size));
+  if (block.protection == Protection::partial) {
+    // The budgets for the deadline pay no more than they would without a target time.
+    charged_count = std::min(
+        charged_count,
+        compute_affordable_parity_count(measured_loss_, static_cast<double>(block.source_count)));
+    target_budget_.record_repair(plan.count * wire_size);
+    full_block_parity_count_ =
+        compute_parity_count(measured_loss_, max_block_symbols - full_block_parity_count_,
+                             compute_target_loss(config_, measured_loss_), max_block_symbols / 2);
+  } else {
+    plan.count = charged_count;
+  }
+  budget_.record_repair(charged_count * wire_size);
+  stress_budget_.record_repair(charged_count * wire_size);
   return plan;
 }
 
@@ -229,11 +283,15 @@ ParityPlan ParityPolicy::plan_parity(const BlockSummary& block, TimePoint now) c
 size_t ParityPolicy::choose_partial_parity_count(const BlockSummary& block, TimePoint now) const {
   const size_t source_count = block.source_count;
   const LossModel& loss = measured_loss_;
+  const size_t deadline_count =
+      std::min(compute_affordable_parity_count(loss, static_cast<double>(source_count)),
+               get_available_parity_count(block.symbol_size));
+  const size_t target_count = target_budget_.get_available_bytes(target_parity_ratio_) /
+                              get_wire_size(block_header_bytes + block.symbol_size);
   const size_t max_count =
-      std::min({compute_affordable_parity_count(loss, static_cast<double>(source_count)),
-                max_block_symbols - source_count, get_available_parity_count(block.symbol_size)});
-  const size_t light_count = compute_parity_count(
-      loss, source_count, loss.loss_ratio * partial_residual_share, max_count + 1);
+      std::min(std::max(deadline_count, target_count), compute_max_parity_count(source_count));
+  const size_t light_count =
+      compute_parity_count(loss, source_count, compute_target_loss(config_, loss), max_count + 1);
   if (now <= block.retransmission_deadline) {
     return std::min(light_count, max_count);
   }
@@ -241,15 +299,13 @@ size_t ParityPolicy::choose_partial_parity_count(const BlockSummary& block, Time
   return light_count > max_count
              ? 0
              : compute_parity_count(upper_loss_, source_count,
-                                    compute_target_loss(config_, source_count), max_count);
+                                    compute_deadline_loss(config_, source_count), max_count);
 }
 
 size_t ParityPolicy::choose_full_parity_count(const BlockSummary& block, Duration spread) const {
   const size_t source_count = block.source_count;
   const LossModel loss = get_design_loss();
-  size_t max_count =
-      std::min(std::max(max_parity_per_source * source_count, max_small_block_parity),
-               max_block_symbols - source_count);
+  size_t max_count = compute_max_parity_count(source_count);
   if (is_congested_ || is_stressed_) {
     // Twice the expected losses, and two standard deviations for the sake of small blocks.
     // Queued symbols have little slack and form tiny blocks, so rounding up would double the load.
@@ -258,8 +314,9 @@ size_t ParityPolicy::choose_full_parity_count(const BlockSummary& block, Duratio
                          static_cast<size_t>(2 * (expected_losses + std::sqrt(expected_losses))) +
                              (is_congested_ ? 0 : 1));
   }
-  const double target_loss = compute_target_loss(config_, source_count);
-  const size_t contiguous_count = compute_parity_count(loss, source_count, target_loss, max_count);
+  const double residual_loss = compute_deadline_loss(config_, source_count);
+  const size_t contiguous_count =
+      compute_parity_count(loss, source_count, residual_loss, max_count);
 
   // Other datagrams between the block's symbols shorten the bursts that the block experiences.
   double spacing = datagrams_per_second_ * to_seconds(spread) /
@@ -273,7 +330,7 @@ size_t ParityPolicy::choose_full_parity_count(const BlockSummary& block, Duratio
     // No affordable parity covers such bursts; it would only delay the retransmissions.
     return std::min(max_count, static_cast<size_t>(measured_loss_.loss_ratio * source_count) + 1);
   }
-  return spacing > 1 ? compute_parity_count(block_loss, source_count, target_loss, max_count)
+  return spacing > 1 ? compute_parity_count(block_loss, source_count, residual_loss, max_count)
                      : contiguous_count;
 }
 

@@ -11,9 +11,10 @@
 namespace zephyr {
 
 enum class Protection : uint8_t {
-  /// Light parity where it is cheap, for symbols that have time for a retransmission.
+  /// Parity sized for `ChannelConfig::target_residual_loss`, for symbols that have time for a
+  /// retransmission before their deadline.
   partial,
-  /// Parity sized for `ChannelConfig::target_residual_loss`.
+  /// Parity sized for `ChannelConfig::deadline_residual_loss`.
   full,
   /// One parity symbol for a few sources that are far apart in time, so that a long burst rarely
   /// takes two of a block. Retransmissions do not wait for it.
@@ -66,7 +67,7 @@ class ParityPolicy {
 
   /// Call it for each first transmission of media, protected or not: it funds parity.
   void record_media(size_t bytes, TimePoint now) {
-    for (RepairBudget* const budget : {&budget_, &stress_budget_}) {
+    for (RepairBudget* const budget : {&budget_, &stress_budget_, &target_budget_}) {
       budget->advance_time(now);
       budget->record_original(bytes);
     }
@@ -84,6 +85,7 @@ class ParityPolicy {
  private:
   [[nodiscard]] LossModel get_design_loss() const;
   [[nodiscard]] double estimate_source_count(Duration block_duration) const;
+  [[nodiscard]] double compute_target_parity_ratio(const ChannelMeasurements& measurements) const;
   [[nodiscard]] bool can_afford_partial_parity(Duration block_duration) const;
   [[nodiscard]] size_t get_available_parity_count(size_t symbol_size) const;
   [[nodiscard]] ParityPlan plan_parity(const BlockSummary& block, TimePoint now) const;
@@ -97,6 +99,10 @@ class ParityPolicy {
   Duration min_round_trip_time_{};
   double datagrams_per_second_ = 0;
   double unstressed_loss_ratio_ = 0;
+  /// The parity per byte of media that the link has room for to meet the target time.
+  double target_parity_ratio_ = 0;
+  /// What a partial block of `max_block_symbols` needs for the target time, as of the last block.
+  size_t full_block_parity_count_ = 0;
   bool is_stressed_ = false;
   bool is_nearly_full_ = false;
   /// Media waits for the link, so parity delays it.
@@ -109,6 +115,8 @@ class ParityPolicy {
   /// Applies under stress or congestion. With its short time constant, a quiet period earns no
   /// credit.
   RepairBudget stress_budget_;
+  /// Separate, so that the target time never takes parity from the deadline.
+  RepairBudget target_budget_{0};
 };
 
 }  // namespace zephyr

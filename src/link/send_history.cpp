@@ -150,8 +150,7 @@ void SendHistory::update_block(BlockOutcome& block) {
   }
 }
 
-TimePoint SendHistory::detect_timeouts(Duration timeout, TimePoint urgent_target_time,
-                                       TimePoint now) {
+TimePoint SendHistory::detect_timeouts(Duration timeout, TimePoint urgent_due_time, TimePoint now) {
   while (!datagrams_.empty() && now - datagrams_.front().send_time > max_history_age &&
          (datagrams_.front().requests_report || datagrams_.size() > max_old_report_count)) {
     retire_oldest_datagram(false);
@@ -163,7 +162,7 @@ TimePoint SendHistory::detect_timeouts(Duration timeout, TimePoint urgent_target
       return datagram.send_time + timeout;
     }
     if (timeout_cursor_ < acknowledged_end_ + max_tail_timeout_count ||
-        (datagram.symbol && datagram.symbol->target_time < urgent_target_time)) {
+        (datagram.symbol && datagram.symbol->due_time < urgent_due_time)) {
       if (datagram.symbol) {
         datagram.symbol->is_burst_loss = true;
       }

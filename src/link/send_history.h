@@ -51,9 +51,9 @@ class SendHistory {
   HistoryUpdate handle_report(const Report& report);
 
   /// Declares the datagrams lost that have been unacknowledged for `timeout`. A symbol with an
-  /// earlier target time than `urgent_target_time` cannot wait for the end of a long silence.
+  /// earlier due time than `urgent_due_time` cannot wait for the end of a long silence.
   /// Returns when to call again.
-  TimePoint detect_timeouts(Duration timeout, TimePoint urgent_target_time, TimePoint now);
+  TimePoint detect_timeouts(Duration timeout, TimePoint urgent_due_time, TimePoint now);
 
   /// Accounts for a parity symbol of `block` that is not transmitted.
   void record_unsent_parity(BlockOutcome& block);

@@ -88,7 +88,7 @@ bool SessionSender::send_next_symbol(TimePoint now) {
     return false;
   }
   if (auto symbol = queue.pop_symbol(now + dependencies_.delay.get_minimum_delay())) {
-    policy_.record_media(symbol->target_time == never ? 0 : get_wire_size(symbol->size), now);
+    policy_.record_media(symbol->due_time == never ? 0 : get_wire_size(symbol->size), now);
     send_data(std::move(*symbol), now);
   }
   return true;
@@ -147,20 +147,19 @@ bool SessionSender::needs_second_path(const Symbol& symbol, TimePoint now) const
   const LossModel loss = history_.get_loss_estimator().get_estimate();
   const bool is_loss_rare = loss.loss_ratio < max_second_path_burst_ratio * loss.burst_length;
   const Duration round_trip_time = dependencies_.delay.get_round_trip_time();
-  if (symbol.target_time == never || (!symbol.is_burst_loss && !is_loss_rare)) {
+  if (symbol.due_time == never || (!symbol.is_burst_loss && !is_loss_rare)) {
     return false;
   }
-  return get_slack(symbol.target_time, now) < round_trip_time + second_path_margin ||
+  return get_slack(symbol.due_time, now) < round_trip_time + second_path_margin ||
          (is_loss_rare && round_trip_time > long_round_trip_time);
 }
 
 std::optional<ProtectionRequest> SessionSender::choose_protection(const Symbol& symbol,
                                                                   TimePoint now) const {
-  if (symbol.target_time == never ||
-      symbol.target_time < now + dependencies_.delay.get_minimum_delay()) {
+  if (symbol.due_time == never || symbol.due_time < now + dependencies_.delay.get_minimum_delay()) {
     return std::nullopt;
   }
-  return policy_.choose_protection(symbol, get_slack(symbol.target_time, now));
+  return policy_.choose_protection(symbol, get_slack(symbol.due_time, now));
 }
 
 void SessionSender::send_data(Symbol symbol, TimePoint now) {

@@ -56,7 +56,7 @@ struct Symbol {
   /// The latest deadline among the packets.
   TimePoint deadline = TimePoint::min();
   /// When the most urgent media packet should reach the neighbor; `never` without media.
-  TimePoint target_time = never;
+  TimePoint due_time = never;
   absl::InlinedVector<Slice, 3> slices;
 
   /// Appends as much of `pending`, from `offset`, as fits, and returns that number of bytes.

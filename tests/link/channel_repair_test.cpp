@@ -94,7 +94,7 @@ TEST_F(ChannelTest, RepairsOnlyTransitPacketsByParityWhileRetransmissionsHaveTim
     start_link({.delay_ms = 80, .loss_percent = 0.3});
     link->ends[1].handle_packet = [](const ReceivedPacket&) {};
     link->run_for(4s, [&] {
-      link->send_packet(0, {.deadline = link->get_time() + 750ms,
+      link->send_packet(0, {.deadline = link->get_time() + 750ms + ChannelConfig().target_lead,
                             .is_transit = is_transit,
                             .payload = SharedBytes(Bytes(3000))});
     });

@@ -67,6 +67,18 @@ TEST(LossRecoveryTest, RepairsMostLongBurstsThatAlsoTakeTheRetransmission) {
   EXPECT_LT(measure_late_ratio(RecoveryMode::hybrid), measure_late_ratio(RecoveryMode::arq) / 3);
 }
 
+TEST(LossRecoveryTest, MeetsTargetTimeWhereRetransmissionMeetsOnlyDeadline) {
+  const auto run_with_lead = [](Duration target_lead) {
+    return run_path({20, 90, 30}, {.loss_percent = 1.5, .loss_burst_packets = 3},
+                    {.config = {.target_lead = target_lead}, .stream_count = 20}, 12s);
+  };
+  EXPECT_GT(run_with_lead(0ms).p99_latency, 320ms);
+  const PathResult result = run_with_lead(ChannelConfig().target_lead);
+  EXPECT_LT(result.p99_latency, 230ms);
+  EXPECT_LT(result.overhead_ratio, 0.25);
+  EXPECT_EQ(result.decodable_ratio, 1);
+}
+
 TEST(LossRecoveryTest, PreferringParityAvoidsTheRetransmissionDelay) {
   const auto measure_p99 = [](bool prefers_parity) {
     return run_path({10, 60}, {.loss_percent = 2},

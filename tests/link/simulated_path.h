@@ -31,6 +31,7 @@ struct PathResult {
   double overhead_ratio = 0;
   Duration median_latency{};
   Duration p99_latency{};
+  Duration p999_latency{};
 };
 
 /// Carries video streams of 2 to 4 Mbit/s over a chain of channels, in virtual time.
@@ -165,9 +166,12 @@ class SimulatedPath {
     std::ranges::sort(latencies);
     const uint64_t ip_bytes = longest_link.ends[0].outgoing_model.get_counters().ip_bytes +
                               longest_link.ends[1].outgoing_model.get_counters().ip_bytes;
-    return {static_cast<double>(latencies.size()) / frame_count, decodable_count / frame_count,
+    return {static_cast<double>(latencies.size()) / frame_count,
+            decodable_count / frame_count,
             static_cast<double>(ip_bytes) / static_cast<double>(media_bytes_) - 1,
-            latencies.at(latencies.size() / 2), latencies.at(latencies.size() * 99 / 100)};
+            latencies.at(latencies.size() / 2),
+            latencies.at(latencies.size() * 99 / 100),
+            latencies.at(latencies.size() * 999 / 1000)};
   }
 
   PathWorkload workload_;
