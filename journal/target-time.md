@@ -67,6 +67,8 @@ Every frame of these was decodable, before and after. The 322 ms are the slowest
 at a cost of 1.178 / 1.187. `bursts` gets no parity for the target, and varies much between runs; decodable % of seeds 1 to 7:
 98.2, 99.4, 99.3, 99.0, 99.5, 97.9, 98.5 before, and 99.7, 99.4, 98.0, 99.4, 99.2, 99.6, 99.6 after.
 
+`steady` with seed 4 for 30 s, first run after the design was fixed: cost 1.244, 2 pairs over 350 ms, at worst 367, keyframes 258 ms.
+
 Real relays, both versions at the same time on a machine with a load of 40 to 100 on 24 cores, before / after:
 
 | Run | Cost | Pairs over 350 ms | Worst pair, ms | Keyframes, ms | `relay_cpu_s` |
