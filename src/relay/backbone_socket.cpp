@@ -16,7 +16,7 @@ constexpr size_t max_undiscarded_bytes = 600;
 }  // namespace
 
 BackboneSocket::BackboneSocket(FileDescriptor descriptor) : socket_(std::move(descriptor)) {
-  socket_.disable_fragmentation();
+  send_socket_.disable_fragmentation();
   lane_socket_.disable_fragmentation();
   // The kernel raises this to its minimum.
   const int buffer_bytes = 0;
@@ -97,7 +97,7 @@ BackboneSocket::ReceiveResult BackboneSocket::receive_datagrams(DatagramHandler 
 }
 
 void BackboneSocket::flush_datagrams() {
-  socket_.flush_datagrams();
+  send_socket_.flush_datagrams();
   lane_socket_.flush_datagrams();
 }
 
@@ -110,7 +110,7 @@ MutableByteSpan BackboneSocket::allocate_on(UdpSocket& socket, NodeId destinatio
 }
 
 void BackboneSocket::collect_metrics(MetricsSink& sink) const {
-  const UdpSocketCounters& counters = socket_.get_counters();
+  const UdpSocketCounters& counters = send_socket_.get_counters();
   sink.add_counter("udp_sent_datagrams_total", "Datagrams sent.",
                    counters.sent_datagrams + lane_socket_.get_counters().sent_datagrams);
   sink.add_counter("udp_unsent_datagrams_total", "Datagrams that the kernel refused.",
@@ -118,7 +118,7 @@ void BackboneSocket::collect_metrics(MetricsSink& sink) const {
   sink.add_counter("udp_overload_drops_total", "Datagrams discarded by an overloaded thread.",
                    overload_drop_count_);
   sink.add_counter("udp_receive_buffer_drops_total", "Drops at the full receive buffer.",
-                   counters.receive_buffer_drops);
+                   socket_.get_counters().receive_buffer_drops);
 }
 
 }  // namespace zephyr

@@ -26,7 +26,7 @@ class BackboneSocket final : public DatagramSink {
     Duration backlog_age{};
   };
 
-  /// `descriptor` is a bound UDP socket.
+  /// `descriptor` is one of the sockets of `bind_shard_sockets`.
   explicit BackboneSocket(FileDescriptor descriptor);
 
   void set_peer_addresses(const PeerAddresses& peers);
@@ -37,7 +37,7 @@ class BackboneSocket final : public DatagramSink {
   ReceiveResult receive_datagrams(DatagramHandler handle_datagram, Duration max_duration,
                                   LoopMonitor& monitor, const Clock& clock);
   MutableByteSpan allocate_datagram(NodeId destination, size_t size) override {
-    return allocate_on(socket_, destination, size);
+    return allocate_on(send_socket_, destination, size);
   }
   /// Further lanes leave from another port, by which the network and the neighbor's kernel tell
   /// them from a neighbor's other lanes.
@@ -68,7 +68,11 @@ class BackboneSocket final : public DatagramSink {
 
   MutableByteSpan allocate_on(UdpSocket& socket, NodeId destination, size_t size);
 
+  /// Only receives. For each datagram that a socket in an epoll set has sent, the kernel locks its
+  /// wait queue and calls epoll; see journal/sharding.md.
   UdpSocket socket_;
+  /// Has the same address, but the filter steers no datagram to it.
+  UdpSocket send_socket_{bind_udp_socket(socket_.get_local_address(), PortBinding::shared)};
   /// Only sends. Until then it takes no port, which a process that starts later may need.
   UdpSocket lane_socket_{
       bind_udp_socket(socket_.get_local_address().with_port(0), PortBinding::deferred)};

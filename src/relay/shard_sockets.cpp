@@ -33,8 +33,7 @@ void attach_shard_filter(int descriptor, uint32_t shard_count) {
   });
   const sock_fprog filter{program.size(), program.data()};
   if (setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &filter, sizeof(filter)) != 0) {
-    throw_error("cannot attach the backbone socket's filter: {}; set backbone.threads to 1",
-                std::strerror(errno));
+    throw_error("cannot attach the backbone socket's filter: {}", std::strerror(errno));
   }
 }
 
@@ -44,14 +43,14 @@ std::vector<FileDescriptor> bind_shard_sockets(const SocketAddress& address, siz
   // The first socket is exclusive while it binds, so a second relay on the port fails.
   std::vector<FileDescriptor> sockets;
   const int first_socket = sockets.emplace_back(bind_udp_socket(address)).get_value();
-  if (shard_count > 1) {
-    allow_port_sharing(first_socket);
-    while (sockets.size() < shard_count) {
-      sockets.push_back(
-          bind_udp_socket(SocketAddress::from_socket(first_socket), PortBinding::shared));
-    }
-    attach_shard_filter(first_socket, shard_count);
+  allow_port_sharing(first_socket);
+  // The kernel refuses the filter until a second socket shares the port.
+  while (sockets.size() < std::max(shard_count, 2UZ)) {
+    sockets.push_back(
+        bind_udp_socket(SocketAddress::from_socket(first_socket), PortBinding::shared));
   }
+  attach_shard_filter(first_socket, shard_count);
+  sockets.resize(shard_count);
   return sockets;
 }
 

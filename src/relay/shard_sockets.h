@@ -8,7 +8,8 @@
 namespace zephyr {
 
 /// Binds `shard_count` UDP sockets to `address`, among which the kernel steers each datagram to the
-/// one that `select_datagram_shard` names. Throws if the address is in use.
+/// one that `select_datagram_shard` names. Sockets that share the address later receive nothing.
+/// Throws if the address is in use.
 std::vector<FileDescriptor> bind_shard_sockets(const SocketAddress& address, size_t shard_count);
 
 }  // namespace zephyr

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "relay/shard_sockets.h"
+
 namespace zephyr {
 namespace {
 
@@ -36,7 +38,8 @@ class BackboneSocketTest : public testing::Test {
 
   Clock clock;
   LoopMonitor monitor{clock.get_time()};
-  BackboneSocket socket{bind_udp_socket(*SocketAddress::resolve("127.0.0.1:0"))};
+  BackboneSocket socket{
+      std::move(bind_shard_sockets(*SocketAddress::resolve("127.0.0.1:0"), 1)[0])};
   size_t received_count = 0;
   Duration last_age{};
 };
