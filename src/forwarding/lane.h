@@ -37,11 +37,15 @@ struct Hop {
 
 using ShardIndex = uint8_t;
 inline constexpr size_t max_shard_count = 32;
+/// A prime above `max_shard_count`, so that the lanes of one neighbor have different shards. With a
+/// stride of 1, those of consecutive nodes would overlap on a few shards.
+inline constexpr uint32_t lane_shard_stride = 37;
 
-/// The lanes of one neighbor have consecutive shards, as have the first lanes of consecutive nodes.
 /// The kernel evaluates the same formula; see `bind_shard_sockets`.
 constexpr ShardIndex select_lane_shard(LaneId lane, size_t shard_count) {
-  return (std::to_underlying(lane.neighbor.site) + lane.neighbor.index + lane.index) % shard_count;
+  return (std::to_underlying(lane.neighbor.site) + lane.neighbor.index +
+          lane_shard_stride * lane.index) %
+         shard_count;
 }
 
 /// The shard that handles `datagram`; 0 for an invalid one.

@@ -18,11 +18,12 @@ void attach_shard_filter(int descriptor, uint32_t shard_count) {
   std::array program = std::to_array<sock_filter>({
       BPF_STMT(BPF_LDX | BPF_IMM, 0),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
-      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, lane_flag, 0, 3),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, lane_flag, 0, 4),
       BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, lane_shift),
       BPF_STMT(BPF_ALU | BPF_AND | BPF_K, max_lane_count - 1),
+      BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, lane_shard_stride),
       BPF_STMT(BPF_MISC | BPF_TAX, 0),
-      // X is the lane. Add the sender's site and its index.
+      // X is the lane's offset. Add the sender's site and its index.
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 1),
       BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
       BPF_STMT(BPF_MISC | BPF_TAX, 0),
