@@ -20,6 +20,53 @@ cores idle. Six separate relays side by side kept their speed per core, so the k
 | Replay budget | One for the node, behind a mutex | A budget per shard gives the one shard whose lane failed a fraction of what it had |
 | Frames to the workers | Through the control thread, as pointers | Directly from the shard saves a hop, but the directory, reference frames and stream states all need the frames in order |
 
+## The two designs
+
+`benchmarks/hub_transit.py` with 8 threads on an otherwise idle 32-core Zen 3 VM; Gbit/s per core of the hub, in
+three rounds of alternating runs. The loads are below saturation, so that the cost is that of forwarding.
+The roofline is `minimal_forwarder` on the same kind of host: 3.77 per core, or 30 Gbit/s on 8.
+
+| Design | 2 neighbors, 16 Gbit/s | 60 neighbors, 12 Gbit/s |
+| --- | --- | --- |
+| **Shards own channels**; a busy neighbor gets more lanes | 2.77, 2.69, 2.43 | 2.20, 2.32, 2.27 |
+| Shards own streams, with 8 lanes to every neighbor (`experiments/stream-shards.patch`) | 2.92, 2.87, 2.65 | 1.47 with 3.9% lost, 1.82, 1.80 |
+| Hybrid: a packet takes the next lane of its own shard if all 8 are active (`experiments/same-shard-lanes.patch`) | 2.98, 2.99, 3.08 | Not run: with one lane each it is the first design |
+
+The host was contended in the last round of the first column and the first round of the second.
+
+Owning streams saves the change of threads, which is worth 5 to 9% and 2 ms. With 60 neighbors it has 480 thin channels
+in place of 60, and loses 20%. It also needs both ends to agree on the lane count. Channels won.
+
+The hybrid gains 8 to 11% in the quiet rounds, but did not raise the highest rate: all four runs at 22 Gbit/s
+collapsed, like those of the first design. It applies only above 4 Gbit/s to one neighbor, and it copies any imbalance
+of the incoming lanes to the sending work and to the next node, where the stream hash evens it out. It was left out.
+
+## Later changes
+
+| Change | How it was found | Its own gain |
+| --- | --- | --- |
+| Lane 0 sends from a second socket, which is in no epoll set | With 32 neighbors, 13% of the profile was a spin lock, and 2% with 2. Most callers were `sock_wfree`: for each segment sent, the kernel calls the waiters of the socket, and epoll is always one. Further lanes had a socket of their own already. | 32 neighbors, 16 Gbit/s: from 2.55, 2.66, 2.68 to 2.73, 2.92, 2.79 per core |
+| A stride of 37 shards between a neighbor's lanes, in place of 1 | In `trunk`, 8 consecutive sites with 4 lanes each used 11 of 16 shards, with up to 4 lanes on one | The hub's busiest thread at 6,000 streams: from 62% to 49%, one run each |
+
+`ppoll` would avoid the first cost too, but registers with all 16 sockets at each wait of an idle node; it was not built.
+The first version attached the filter to a lone socket, which the kernel refuses, so a relay with one shard did not start.
+
+## Why runs collapsed
+
+Runs at 12 to 20 Gbit/s lost most frames for seconds while no thread used a whole core.
+
+| Suspect | Finding |
+| --- | --- |
+| Other processes | The cause on the shared machine: by `schedstat`, threads waited for a CPU 40 to 90% of the time. On the idle VM all 9 runs of the present design at 16 Gbit/s were clean. |
+| One saturated thread | The cause on the idle VM. Each collapse that was traced began with the busiest thread at 89% or more. A stream is bound to its lanes, so the slowest of 8 virtual CPUs sets the limit. Their speed varies with the host: the same load took 5.8 to 6.6 cores. |
+| Replays | An amplifier. Once a socket's backlog is 250 ms old, lanes become suspect, and the hub replays up to 250,000 packets per second on the other lanes. |
+| First-touch page faults | They run at 0.3 GB/s per thread in a new VM, but a run collapsed alike after 48 GB had been touched. |
+| veth rings | They dropped nothing until a collapse had begun. A queue for each CPU changed nothing at 22 or 30 Gbit/s. |
+| Memory of the hub | A wrong guess: it has 260 MB at 23 Gbit/s. The testbed's peak of 1.6 GB is an egress relay's. |
+
+Open: after some collapses the peers sent no media for 4 s or more, although the links were up and the hub was idle.
+These runs predate `OverloadController`.
+
 ## What the guards found
 
 - The campaign's new pause of the control part delivered frames up to 1.4 s old from its mailbox. The edge would
