@@ -65,7 +65,8 @@ Runs at 12 to 20 Gbit/s lost most frames for seconds while no thread used a whol
 | Memory of the hub | A wrong guess: it has 260 MB at 23 Gbit/s. The testbed's peak of 1.6 GB is an egress relay's. |
 
 Open: after some collapses the peers sent no media for 4 s or more, although the links were up and the hub was idle.
-These runs predate `OverloadController`.
+These runs predate the single overload mechanism. In docs/performance.md, the run of `trunk` with 8,000 streams and the
+worse ones with 5,000 and 6,000 also predate the stride.
 
 ## What the guards found
 
