@@ -45,6 +45,10 @@ with one budget for the edge: equal shares would give each of 31 workers too sma
 The first design counted only waiting subscriptions. Repeating one *live* name fills `edge.max_viewers` just as well,
 hence bulk subscriptions. WHEP offers outlive their HTTP request, so one connection could hold every session.
 
+Idle sockets could fill `edge.max_connections`. Connections without a viewer, publisher or replay request are now in a second
+`FairShareIndex`, updated at each admission: removing admitted ones lazily would count a NAT's viewers as its idle connections.
+Equal addresses were ordered by their value, so a flood of one socket per address would always evict the highest one; the oldest goes now.
+
 ## Not covered
 
 A client that opens `edge.max_connections` connections, each with one request, looks like an audience. Each may hold about

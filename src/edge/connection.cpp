@@ -48,6 +48,7 @@ Connection::~Connection() {
 
 void Connection::start_reading(const HandlerFactory& create_handler) {
   start_timer(worker_.config_.handshake_timeout, true);
+  update_idle_index();
   handler_ = create_handler(*this);
   if (!worker_.poller_.add_socket(socket_.get_value(), *this)) {
     worker_.statistics_.refused_connections.add();
@@ -55,8 +56,28 @@ void Connection::start_reading(const HandlerFactory& create_handler) {
   }
 }
 
+void Connection::add_admission() {
+  ++admission_count_;
+  update_idle_index();
+}
+
+void Connection::remove_admission() {
+  --admission_count_;
+  update_idle_index();
+}
+
+void Connection::update_idle_index() {
+  const bool is_idle = state_ != State::closed && admission_count_ == 0 && !accepts_media_;
+  if (is_idle && !IdleConnectionHook::is_linked()) {
+    worker_.idle_connections_.add_item(*this, {get_client_key(), this});
+  } else if (!is_idle && IdleConnectionHook::is_linked()) {
+    worker_.idle_connections_.remove_item(*this, {get_client_key(), this});
+  }
+}
+
 void Connection::allow_media_input() {
   accepts_media_ = true;
+  update_idle_index();
   RequestReader::unlink();
   if (std::exchange(is_throttled_, false) || has_unread_replies_) {
     has_unread_replies_ = false;
@@ -185,6 +206,7 @@ TimePoint Connection::compute_arrival_time(const msghdr& message, TimePoint now)
   if (!is_throttled_) {
     worker_.monitor_.record_input(time, now);
   }
+  receive_time_ = time;
   // TCP merges queued segments and keeps only the newest timestamp, so the age of data that
   // accumulated during a pause is unknown. The start of the pause is its upper bound.
   time = std::min(time, worker_.monitor_.find_pause_start(drained_time_, now));
@@ -378,6 +400,7 @@ void Connection::close_socket() {
     return;
   }
   state_ = State::closed;
+  update_idle_index();
   ++timer_generation_;
   timer_.cancel();
   socket_ = FileDescriptor();

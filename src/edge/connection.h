@@ -38,9 +38,12 @@ class ConnectionHandler {
 /// Called from every worker thread.
 using HandlerFactory = std::function<std::unique_ptr<ConnectionHandler>(Connection&)>;
 
+using IdleConnectionHook = boost::intrusive::list_base_hook<boost::intrusive::tag<Connection>>;
+
 /// A client's TCP or TLS connection. Frames wait in their streams, not here, until the socket can
 /// send them, so a slow viewer holds no queue and the deadline is checked at the write.
 class Connection final : public WriteTarget,
+                         public IdleConnectionHook,
                          private SocketListener,
                          private CoalescedReader,
                          private RequestReader,
@@ -66,6 +69,9 @@ class Connection final : public WriteTarget,
   /// timer is the handshake timeout, which closes the connection.
   void set_timer(Duration delay);
   void cancel_timer();
+
+  void add_admission() override;
+  void remove_admission() override;
 
   void allow_media_input() override;
   /// Lets a busy worker read this connection less often, and so several frames at a time. The
@@ -93,6 +99,11 @@ class Connection final : public WriteTarget,
   [[nodiscard]] size_t get_backlog_bytes() const {
     return message_bytes_ + writer_.get_remainder_bytes();
   }
+  [[nodiscard]] uint64_t count_acknowledged_bytes() const {
+    return state_ == State::closed ? 0 : writer_.count_acknowledged_bytes();
+  }
+  /// When the last input reached the kernel, however late the worker read it.
+  [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
   /// For logs.
   [[nodiscard]] std::string get_peer_address();
 
@@ -108,6 +119,8 @@ class Connection final : public WriteTarget,
   /// Returns true if the read took `max_byte_count`.
   bool read_input(size_t max_byte_count = ConnectionBuffers::read_bytes);
   void select_events();
+  /// Keeps this connection in the worker's `idle_connections_` while it has no admission.
+  void update_idle_index();
   [[nodiscard]] std::optional<SocketAddress> find_peer_address() const;
   void handle_ciphertext(ByteSpan ciphertext, TimePoint arrival_time);
   TimePoint compute_arrival_time(const msghdr& message, TimePoint now);
@@ -141,7 +154,9 @@ class Connection final : public WriteTarget,
   /// When a read last emptied the socket.
   TimePoint drained_time_ = TimePoint::min();
   TimePoint last_arrival_time_ = TimePoint::min();
+  TimePoint receive_time_;
   std::optional<ClientKey> client_key_;
+  uint32_t admission_count_ = 0;
   bool accepts_media_ = false;
   bool is_throttled_ = false;
   bool is_read_coalesced_ = false;

@@ -36,6 +36,8 @@ constexpr Description summed_statistics[] = {
      "Times that a client's socket held back output."},
     {&S::refused_connections, "edge_refused_connections_total",
      "Connections closed at the connection limit."},
+    {&S::evicted_connections, "edge_evicted_connections_total",
+     "Idle connections closed in favor of new ones at the connection limit."},
     {&S::refused_viewers, "edge_refused_viewers_total",
      "Viewers refused because of their token, or because the edge was full or draining."},
     {&S::evicted_viewers, "edge_evicted_viewers_total",

@@ -42,6 +42,7 @@ struct EdgeStatistics {
   Statistic fast_start_misses;
   Statistic congestion_events;
   Statistic refused_connections;
+  Statistic evicted_connections;
   Statistic refused_viewers;
   Statistic evicted_viewers;
   Statistic refused_publishers;

@@ -42,12 +42,12 @@ class FairShareIndex {
   }
 
   /// Returns the newest item of the largest connection of the largest address, or null. Among
-  /// equal connections, the one that has held items longest is chosen.
+  /// equal addresses and connections, the one that has held items longest is chosen.
   [[nodiscard]] Item* find_largest_holder_item() const {
     if (address_ranking_.empty()) {
       return nullptr;
     }
-    const Address& address = addresses_.at(address_ranking_.rbegin()->second);
+    const Address& address = addresses_.at(std::get<ClientKey>(*address_ranking_.rbegin()));
     return &std::get<Connection*>(*address.connection_ranking.rbegin())->items.back();
   }
 
@@ -77,7 +77,13 @@ class FairShareIndex {
   void update_owner(const ShareOwner& owner, const auto& change_items) {
     Connection& connection = connections_.at(owner.connection);
     Address& address = addresses_[owner.address];
-    address_ranking_.erase({address.item_count, owner.address});
+    const auto get_address_rank = [&] {
+      return std::tuple(address.item_count, std::get<1>(*address.connection_ranking.rbegin()),
+                        owner.address);
+    };
+    if (address.item_count > 0) {
+      address_ranking_.erase(get_address_rank());
+    }
     address.connection_ranking.erase({connection.items.size(), connection.age_rank, &connection});
     address.item_count -= connection.items.size();
     change_items(connection.items);
@@ -90,13 +96,13 @@ class FairShareIndex {
     if (address.item_count == 0) {
       addresses_.erase(owner.address);
     } else {
-      address_ranking_.emplace(address.item_count, owner.address);
+      address_ranking_.insert(get_address_rank());
     }
   }
 
   absl::node_hash_map<const void*, Connection> connections_;
   absl::node_hash_map<ClientKey, Address> addresses_;
-  absl::btree_set<std::pair<size_t, ClientKey>> address_ranking_;
+  absl::btree_set<std::tuple<size_t, int64_t, ClientKey>> address_ranking_;
   size_t item_count_ = 0;
   int64_t last_age_rank_ = 0;
 };

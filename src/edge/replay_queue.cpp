@@ -16,6 +16,10 @@ constexpr size_t min_progress_bytes = size_t{64} << 10;
 constexpr Duration progress_period = 2s;
 /// Memory is short for this long after a request had to wait.
 constexpr Duration shortage_hold_time = 100ms;
+/// A connection that has acknowledged this much reads; an unread receive buffer takes less.
+constexpr uint64_t min_reader_bytes = uint64_t{1} << 20;
+/// A request that is this many times smaller may overtake one of a higher rank.
+constexpr size_t min_overtaking_ratio = 8;
 
 /// The estimates for a stream that this worker has not served yet.
 constexpr size_t default_segment_bytes = size_t{16} << 20;
@@ -36,6 +40,9 @@ std::shared_ptr<void> ReplayQueue::add_request(Connection* connection, StreamId 
     entry->second = clients_.insert(
         clients_.end(), {connection, connection != nullptr ? connection->weak_from_this()
                                                            : std::weak_ptr<Connection>()});
+    if (connection != nullptr) {
+      connection->add_admission();
+    }
   }
   const std::shared_ptr<Request> request(
       new Request{entry->second, stream, segment_count, std::move(start)}, [this](Request* ended) {
@@ -43,10 +50,14 @@ std::shared_ptr<void> ReplayQueue::add_request(Connection* connection, StreamId 
         delete ended;
       });
   Client& client = *request->client;
+  const TimePoint now = clock_.get_time();
+  if (client.waiting_requests.empty()) {
+    // Busy workers read late, so `now` would misorder the requests of different workers.
+    client.wait_time = connection != nullptr ? connection->get_receive_time() : now;
+  }
   client.waiting_requests.push_back(request.get());
   // During a shortage, a new request must not overtake the connections that wait.
-  if (const TimePoint now = clock_.get_time();
-      now - shortage_hold_time > memory_.get_last_shortage_time()) {
+  if (now - shortage_hold_time > memory_.get_last_shortage_time()) {
     measure_output(client, now);
     start_requests(client, now);
   }
@@ -86,15 +97,29 @@ size_t ReplayQueue::estimate_size(const Request& request) const {
       min_request_bytes, Connection::max_backlog_bytes / 2);
 }
 
-bool ReplayQueue::start_requests(Client& client, TimePoint now) {
+std::optional<size_t> ReplayQueue::find_next_size(const Client& client) const {
+  if (client.waiting_requests.empty() || client.output_bytes > 0) {
+    return std::nullopt;
+  }
+  const size_t size = estimate_size(*client.waiting_requests.front());
+  if (client.reserved_bytes > 0 && client.reserved_bytes + size > max_client_reserved_bytes) {
+    return std::nullopt;
+  }
+  return size;
+}
+
+bool ReplayQueue::start_requests(Client& client, TimePoint now, size_t preferred_bytes) {
   bool has_started = false;
-  while (!client.waiting_requests.empty() && client.output_bytes == 0) {
+  while (const std::optional<size_t> next_size = find_next_size(client)) {
     Request& request = *client.waiting_requests.front();
-    const size_t size = estimate_size(request);
-    if ((client.reserved_bytes > 0 && client.reserved_bytes + size > max_client_reserved_bytes) ||
-        !memory_.try_reserve(size, limit_bytes_, now)) {
+    const size_t size = *next_size;
+    // `try_reserve` requires twice a request's size to be free.
+    const size_t withheld_bytes =
+        size * min_overtaking_ratio <= preferred_bytes ? 0 : 2 * preferred_bytes;
+    if (!memory_.try_reserve(size, limit_bytes_ - std::min(withheld_bytes, limit_bytes_), now)) {
       break;
     }
+    client.wait_time = now;
     client.waiting_requests.pop_front();
     client.reserved_bytes += size;
     request.reserved_bytes = size;
@@ -134,22 +159,64 @@ void ReplayQueue::poll_clients() {
         now - client.checkpoint_time >= progress_period) {
       statistics_.stalled_replays.add();
       client.checkpoint_time = now;
-      client.connection.lock()->close_socket();
+      const auto connection = client.connection.lock();
+      ranking_.record_stall(connection->get_client_key(), now);
+      connection->close_socket();
     }
   }
+  if (ranking_.is_active(now)) {
+    ranking_.set_blocked_request(this, start_requests_by_rank(now));
+  } else {
+    ranking_.set_blocked_request(this, std::nullopt);
+    start_requests_in_turn(now);
+  }
+  remove_idle_clients();
+  schedule_poll();
+}
+
+void ReplayQueue::start_requests_in_turn(TimePoint now) {
   ClientList served_clients;
   for (auto next = clients_.begin(); next != clients_.end();) {
-    const auto client = next++;
-    if (start_requests(*client, now)) {
+    if (const auto client = next++; start_requests(*client, now)) {
       served_clients.splice(served_clients.end(), clients_, client);
-    } else if (client->waiting_requests.empty() && client->reserved_bytes == 0 &&
-               client->output_bytes == 0) {
-      clients_by_connection_.erase(client->key);
-      clients_.erase(client);
     }
   }
   clients_.splice(clients_.end(), served_clients);
-  schedule_poll();
+}
+
+std::optional<ReplayRanking::BlockedRequest> ReplayQueue::start_requests_by_rank(TimePoint now) {
+  for (Client& client : clients_) {
+    if (const auto connection = client.connection.lock(); connection && find_next_size(client)) {
+      client.rank = ranking_.compute_rank(
+          client.rank.is_reader || connection->count_acknowledged_bytes() >= min_reader_bytes,
+          connection->get_client_key(), client.wait_time);
+    }
+  }
+  clients_.sort([](const Client& first, const Client& second) { return first.rank > second.rank; });
+  std::optional<ReplayRanking::BlockedRequest> preferred = ranking_.find_blocked_request(this);
+  std::optional<ReplayRanking::BlockedRequest> first_blocked;
+  for (Client& client : clients_) {
+    const bool is_outranked = preferred && preferred->rank >= client.rank;
+    start_requests(client, now, is_outranked ? preferred->size_bytes : 0);
+    if (const std::optional<size_t> size = find_next_size(client); size && !first_blocked) {
+      first_blocked = {client.rank, *size};
+      preferred = is_outranked ? preferred : first_blocked;
+    }
+  }
+  return first_blocked;
+}
+
+void ReplayQueue::remove_idle_clients() {
+  clients_.remove_if([this](const Client& client) {
+    if (!client.waiting_requests.empty() || client.reserved_bytes > 0 || client.output_bytes > 0) {
+      return false;
+    }
+    if (const auto connection = client.connection.lock()) {
+      connection->remove_admission();
+    }
+    clients_by_connection_.erase(client.key);
+    return true;
+  });
 }
 
 void ReplayQueue::schedule_poll() {

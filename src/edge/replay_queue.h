@@ -12,20 +12,22 @@
 #include "base/edge_messages.h"
 #include "edge/edge_statistics.h"
 #include "edge/replay_memory.h"
+#include "edge/replay_ranking.h"
 
 namespace zephyr {
 
 class Connection;
 
 /// Starts one worker's replay requests while the edge has memory for their responses. Connections
-/// take turns, and no rule depends on a client's address. A response counts until the kernel has
+/// take turns, except while the `ReplayRanking` is active. A response counts until the kernel has
 /// accepted it; when requests wait for memory, connections that do not read are closed.
 class ReplayQueue {
  public:
   ReplayQueue(boost::asio::io_context& io_context, const Clock& clock, ReplayMemory& memory,
-              size_t limit_bytes, EdgeStatistics& statistics)
+              ReplayRanking& ranking, size_t limit_bytes, EdgeStatistics& statistics)
       : clock_(clock),
         memory_(memory),
+        ranking_(ranking),
         limit_bytes_(limit_bytes),
         statistics_(statistics),
         timer_(io_context) {}
@@ -55,6 +57,9 @@ class ReplayQueue {
     /// The backlog when the client last made progress, and the time.
     size_t checkpoint_backlog_bytes = 0;
     TimePoint checkpoint_time;
+    /// When the first of `waiting_requests` became the first.
+    TimePoint wait_time;
+    ReplayRanking::Rank rank;
   };
   using ClientList = std::list<Client>;
 
@@ -74,8 +79,14 @@ class ReplayQueue {
 
   StreamSizes& get_sizes(StreamId stream);
   [[nodiscard]] size_t estimate_size(const Request& request) const;
-  /// Returns true if any request started.
-  bool start_requests(Client& client, TimePoint now);
+  /// Returns the estimate of the next request of `client`, unless it waits for `client` itself.
+  [[nodiscard]] std::optional<size_t> find_next_size(const Client& client) const;
+  /// Leaves memory for a request of `preferred_bytes`. Returns true if any request started.
+  bool start_requests(Client& client, TimePoint now, size_t preferred_bytes = 0);
+  void start_requests_in_turn(TimePoint now);
+  /// Returns the highest-ranked request that lacks memory.
+  std::optional<ReplayRanking::BlockedRequest> start_requests_by_rank(TimePoint now);
+  void remove_idle_clients();
   void remove_request(Request& request);
   void measure_output(Client& client, TimePoint now);
   void poll_clients();
@@ -83,6 +94,7 @@ class ReplayQueue {
 
   const Clock& clock_;
   ReplayMemory& memory_;
+  ReplayRanking& ranking_;
   size_t limit_bytes_;
   EdgeStatistics& statistics_;
   boost::asio::steady_timer timer_;

@@ -5,6 +5,7 @@
 #include "base/time.h"
 #include "base/token_bucket.h"
 #include "edge/replay_memory.h"
+#include "edge/replay_ranking.h"
 
 namespace zephyr {
 
@@ -16,6 +17,7 @@ struct SharedEdgeState {
   std::atomic<TokenBucket> watch_budget;
   /// See `ReplayQueue`.
   ReplayMemory replay_memory;
+  ReplayRanking replay_ranking;
 };
 
 }  // namespace zephyr

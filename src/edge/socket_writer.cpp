@@ -90,6 +90,14 @@ void SocketWriter::start_backpressure(TimePoint now) {
   congestion_time_ = std::min(congestion_time_, now + max_kernel_queue_age);
 }
 
+uint64_t SocketWriter::count_acknowledged_bytes() const {
+  int unacknowledged_bytes = 0;
+  if (written_bytes_ == 0 || ioctl(descriptor_, SIOCOUTQ, &unacknowledged_bytes) != 0) {
+    return 0;
+  }
+  return written_bytes_ - std::min<uint64_t>(unacknowledged_bytes, written_bytes_);
+}
+
 bool SocketWriter::is_kernel_queue_stale(TimePoint now) {
   if (now < checkpoint_time_ + max_kernel_queue_age) {
     return false;

@@ -46,6 +46,8 @@ class SocketWriter {
   /// True if the backpressure has lasted too long for a burst, or the kernel's queue was stale.
   [[nodiscard]] bool is_congested(TimePoint now) const { return now >= congestion_time_; }
 
+  /// The bytes that the peer's kernel has acknowledged.
+  [[nodiscard]] uint64_t count_acknowledged_bytes() const;
   [[nodiscard]] size_t get_remainder_bytes() const { return remainder_bytes_; }
   /// True after an error such as a reset by the peer.
   [[nodiscard]] bool has_failed() const { return has_failed_; }

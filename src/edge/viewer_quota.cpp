@@ -27,11 +27,13 @@ ViewerQuota::Viewer::Viewer(ViewerQuota& owner, LiveStream& stream, WriteTarget&
       target(write_target),
       evict(std::move(handler)) {
   ++target.subscription_count;
+  target.add_admission();
 }
 
 ViewerQuota::Viewer::~Viewer() {
   quota.remove_viewer(*this);
   --target.subscription_count;
+  target.remove_admission();
 }
 
 ViewerQuota::ViewerQuota(const EdgeConfig& config, EdgeStatistics& statistics,

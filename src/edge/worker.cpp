@@ -42,8 +42,8 @@ Worker::Worker(WorkerIndex index, const EdgeConfig& config, SharedEdgeState& sha
       notify_core_(std::move(notify_core)),
       scheduler_(config),
       request_scheduler_(clock),
-      replay_queue_(io_context_, clock, shared_state.replay_memory, config.max_replay_bytes,
-                    statistics_),
+      replay_queue_(io_context_, clock, shared_state.replay_memory, shared_state.replay_ranking,
+                    config.max_replay_bytes, statistics_),
       viewer_quota_(config, statistics_, shared_state.waiting_stream_count),
       watch_pacer_(shared_state.watch_budget,
                    std::bind_front(&ViewerQuota::has_waiting_player, &viewer_quota_),
@@ -83,7 +83,7 @@ void Worker::post_connection(int descriptor, const HandlerFactory& create_handle
                              TlsContext tls_context) {
   boost::asio::post(
       io_context_, [this, descriptor, &create_handler, tls_context = std::move(tls_context)] {
-        if (is_stopping_ || connections_.size() >= get_share(config_.max_connection_count)) {
+        if (is_stopping_ || !try_reserve_connection()) {
           statistics_.refused_connections.add();
           ::close(descriptor);
           return;
@@ -92,6 +92,18 @@ void Worker::post_connection(int descriptor, const HandlerFactory& create_handle
         connections_.emplace(connection.get(), connection);
         connection->start_reading(create_handler);
       });
+}
+
+bool Worker::try_reserve_connection() {
+  if (connections_.size() < get_share(config_.max_connection_count)) {
+    return true;
+  }
+  Connection* victim = idle_connections_.find_largest_holder_item();
+  if (victim != nullptr) {
+    statistics_.evicted_connections.add();
+    victim->close_socket();
+  }
+  return victim != nullptr;
 }
 
 void Worker::post_events(std::vector<CoreEvent>& events) {

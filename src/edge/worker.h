@@ -97,6 +97,8 @@ class Worker {
   /// Returns false if either half has left work undone.
   bool write_output();
 
+  /// At the limit, evicts an idle connection. Returns false if there is none.
+  bool try_reserve_connection();
   void run_event_loop();
   void run_handlers(TimePoint end_time);
   void read_sockets();
@@ -154,6 +156,8 @@ class Worker {
   absl::flat_hash_map<PublisherId, Publication*> publications_;
   absl::flat_hash_map<RequestId, std::function<void(CoreEvent&)>> requests_;
   absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_;
+  /// The connections without a viewer, a publisher or a replay request.
+  FairShareIndex<Connection, IdleConnectionHook> idle_connections_;
   std::vector<std::shared_ptr<Connection>> connections_with_messages_;
   uint64_t next_id_ = 0;
 

@@ -25,6 +25,10 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   virtual void close_target(const std::string& /*reason*/) {}
   /// Exempts the transport of an authorized publisher from the limits of the `RequestScheduler`.
   virtual void allow_media_input() {}
+  /// Count the viewers and replays that protect the transport from eviction at the connection
+  /// limit.
+  virtual void add_admission() {}
+  virtual void remove_admission() {}
   /// Never changes.
   [[nodiscard]] virtual ClientKey get_client_key() { return {}; }
 

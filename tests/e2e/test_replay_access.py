@@ -88,16 +88,14 @@ def read_peak_memory_bytes(node):
     return int(status.partition("VmHWM:")[2].split()[0]) << 10
 
 
-@pytest.mark.parametrize("protocol", ["hls", "native"])
-def test_clients_that_do_not_read_hold_bounded_memory(
-    start_cluster, wait_until, tmp_path, protocol
-):
+def record_large_segment(cluster, wait_until, tmp_path):
+    """Return the URLs of the playlist and of its one segment, and the segment's response."""
+
     def pad_packet(packet):
         filler = b"\x0c" + b"\xff" * 500_000 + b"\x80"
         payload = packet.payload + len(filler).to_bytes(4, "big") + filler
         return dataclasses.replace(packet, payload=payload) if packet.track == "video" else packet
 
-    cluster = start_cluster("small")
     node = cluster.get_node("sin")
     packets = encode_packets(tmp_path / "source.mp4", 2)
     with ScriptedPublisher(cluster, "sin", STREAM) as publisher:
@@ -107,6 +105,16 @@ def test_clients_that_do_not_read_hold_bounded_memory(
     (segment_url,) = list_segment_urls(url, wait_for_end(wait_until, url, 2))
     expected_response = fetch_url(segment_url)
     assert len(expected_response[1]) > 24_000_000
+    return url, segment_url, expected_response
+
+
+@pytest.mark.parametrize("protocol", ["hls", "native"])
+def test_clients_that_do_not_read_hold_bounded_memory(
+    start_cluster, wait_until, tmp_path, protocol
+):
+    cluster = start_cluster("small")
+    node = cluster.get_node("sin")
+    url, segment_url, expected_response = record_large_segment(cluster, wait_until, tmp_path)
     initial_bytes = read_peak_memory_bytes(node)
 
     target = "/" + segment_url.split("/", 3)[3]
@@ -128,6 +136,24 @@ def test_clients_that_do_not_read_hold_bounded_memory(
         growth_bytes = read_peak_memory_bytes(node) - initial_bytes
     assert growth_bytes < MAX_GROWTH_BYTES, f"the peak memory grew by {growth_bytes >> 20} MiB"
     assert read_metrics(node["admin_url"])["edge_stalled_replays_total"] > 0
+
+
+@pytest.mark.parametrize("source", ["same_address", "distinct_addresses"])
+def test_reader_overtakes_clients_that_do_not_read(start_cluster, wait_until, tmp_path, source):
+    client_count = 300
+    cluster = start_cluster("small", "--set", "edge.workers=3")
+    _, segment_url, expected_response = record_large_segment(cluster, wait_until, tmp_path)
+    address = urllib.parse.urlsplit(segment_url)
+    with contextlib.ExitStack() as stack:
+        for index in range(client_count):
+            host = "127.0.0.1" if source == "same_address" else f"127.1.{index >> 7}.{index % 128}"
+            client = socket.create_connection((address.hostname, address.port), 30, (host, 0))
+            stack.enter_context(client)
+            client.sendall(f"GET {address.path}?{address.query} HTTP/1.1\r\n\r\n".encode())
+        for _ in range(3):
+            assert fetch_url(segment_url) == expected_response
+        metrics = read_metrics(cluster.get_node("sin")["admin_url"])
+    assert metrics["edge_stalled_replays_total"] < client_count / 3
 
 
 def test_readers_at_one_address_take_turns_beyond_memory_limit(start_cluster, wait_until, tmp_path):

@@ -76,6 +76,24 @@ def test_http_flood_gives_way_but_waiting_audience_stays(start_relay, publish_st
         assert (status, connection.recv(3)) == (200, b"FLV")
 
 
+def test_idle_connections_are_evicted_at_connection_limit(start_relay, publish_stream):
+    relay = start_relay("edge.workers=1", "edge.max_connections=50")
+    publish_stream(relay.create_publish_url("show"))
+    assert_plays(relay, "show")
+    _, waiting_viewer = open_flv_request(relay, "later")
+    host, port = relay.get_address("HTTP").split(":")
+    other_client = socket.create_connection((host, int(port)), 30, ("127.0.0.2", 0))
+    idle_clients = [socket.create_connection((host, int(port)), 30) for _ in range(200)]
+    assert_plays(relay, "show")
+    assert idle_clients[0].recv(1) == b""
+    other_client.sendall(b"GET /live/show.flv HTTP/1.1\r\n\r\n")
+    assert other_client.recv(12) == b"HTTP/1.1 200"
+    publish_stream(relay.create_publish_url("later"))
+    assert waiting_viewer.recv(3) == b"FLV"
+    assert read_metric(relay, "edge_evicted_connections_total") >= 150
+    assert read_metric(relay, "edge_refused_connections_total") == 0
+
+
 def test_whep_offers_that_never_connect_give_way(start_relay, publish_stream):
     relay = start_relay("edge.workers=1", "edge.max_connections=4200")
     publish_stream(relay.create_publish_url("show"))

@@ -188,8 +188,14 @@ TEST_F(ConnectionTest, ClosesSilentClientAtHandshakeTimeout) {
 }
 
 TEST_F(ConnectionTest, RefusesConnectionsBeyondLimit) {
-  start_server({.max_connection_count = 1}, [](Connection&, ByteSpan, TimePoint) {});
-  const tcp::socket admitted_client = connect_client();
+  std::atomic<bool> is_admitted = false;
+  start_server({.max_connection_count = 1}, [&](Connection& connection, ByteSpan, TimePoint) {
+    connection.allow_media_input();
+    is_admitted = true;
+  });
+  tcp::socket admitted_client = connect_client();
+  boost::asio::write(admitted_client, boost::asio::buffer("x"));
+  ASSERT_TRUE(wait_until([&] { return is_admitted.load(); }));
   tcp::socket refused_client = connect_client();
   EXPECT_TRUE(read_until_closed(refused_client).empty());
   EXPECT_EQ(core_->get_metric("edge_refused_connections_total"), 1);
