@@ -327,15 +327,6 @@ std::optional<StreamRecord> Registrar::find_record(StreamId stream) const {
   return entry->second.record;
 }
 
-std::optional<uint64_t> Registrar::find_held_generation(StreamId stream) const {
-  const auto holder = holders_.find(stream);
-  if (holder == holders_.end() ||
-      !context_.view.find_node_status(holder->second.requester.edge.node)) {
-    return std::nullopt;
-  }
-  return table_.get_entries().at(stream).record.epoch.generation;
-}
-
 void Registrar::advance_time(TimePoint now) {
   if (recovery_) {
     recovery_->advance_time(now);

@@ -41,8 +41,6 @@ class Registrar {
   void handle_message(NodeId source, const session_proto::Message& message, TimePoint now);
 
   [[nodiscard]] std::optional<StreamRecord> find_record(StreamId stream) const;
-  /// The generation that an edge in the network view holds or claims.
-  [[nodiscard]] std::optional<uint64_t> find_held_generation(StreamId stream) const;
   [[nodiscard]] size_t get_entry_count() const { return table_.get_entries().size(); }
   [[nodiscard]] bool is_recovered() const { return !recovery_; }
   [[nodiscard]] bool is_member() const { return is_member_; }

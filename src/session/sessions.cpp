@@ -47,14 +47,6 @@ void Sessions::prefetch_publisher(PublisherId publisher) const {
   claimant_->prefetch_publisher(publisher);
 }
 
-std::optional<uint64_t> Sessions::find_held_generation(StreamId stream) const {
-  std::optional<uint64_t> generation;
-  for (const auto& registrar : registrars_) {
-    generation = std::max(generation, registrar->find_held_generation(stream));
-  }
-  return generation;
-}
-
 std::optional<StreamRecord> Sessions::find_record(StreamId stream) const {
   for (const auto& registrar : registrars_) {
     if (auto record = registrar->find_record(stream)) {

@@ -45,8 +45,6 @@ class Sessions {
 
   /// The highest record that a local registrar knows for `stream`.
   [[nodiscard]] std::optional<StreamRecord> find_record(StreamId stream) const;
-  /// See `Registrar::find_held_generation`.
-  [[nodiscard]] std::optional<uint64_t> find_held_generation(StreamId stream) const;
 
   /// Every local registrar votes; true on a node without one. For `NodeStatus`; poll it.
   [[nodiscard]] bool is_recovered() const;

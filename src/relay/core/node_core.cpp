@@ -149,6 +149,7 @@ void NodeCore::set_destinations(StreamId stream, const SiteSet& sites, uint32_t 
 void NodeCore::handle_record_change(const StreamName& name, const StreamRecord& record,
                                     TimePoint now) {
   directory_.handle_registrar_record(name.get_id(), record, now);
+  storage_.handle_record_change(name.get_id(), record);
 }
 
 }  // namespace zephyr

@@ -183,9 +183,6 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void handle_segment_acknowledged(const SegmentAcknowledged& event) override;
   void handle_segment_outcome(const StreamName& name, const Epoch& epoch, uint32_t segment_index,
                               SegmentOutcome outcome) override;
-  [[nodiscard]] std::optional<uint64_t> find_live_generation(StreamId stream) const override {
-    return sessions_.find_held_generation(stream);
-  }
   void handle_segments_listed(SegmentsListed event) override;
   void handle_segment_fetched(SegmentFetched event) override;
 

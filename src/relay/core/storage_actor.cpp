@@ -94,6 +94,26 @@ void StorageActor::execute_command(const QueuePosition& command, TimePoint /*now
   queue_position_ = command.position;
 }
 
+void StorageActor::execute_command(const SessionRecordChanged& command, TimePoint /*now*/) {
+  StreamRecord& record = open_sessions_[command.stream];
+  record = std::max(record, command.record);
+  if (record.state == StreamState::ended) {
+    open_sessions_.erase(command.stream);
+  }
+}
+
+std::optional<uint64_t> StorageActor::find_live_generation(StreamId stream) const {
+  const auto entry = open_sessions_.find(stream);
+  if (entry == open_sessions_.end()) {
+    return std::nullopt;
+  }
+  const StreamRecord& record = entry->second;
+  // Only a publisher that keeps its ticket counts its attempts; an edge claims with attempt 0.
+  const bool is_resumable = record.epoch.attempt > 0;
+  const bool is_held = record.end_sequence.value == 0 && view_.find_node_status(record.ingest_node);
+  return is_resumable || is_held ? std::optional(record.epoch.generation) : std::nullopt;
+}
+
 StorageState StorageActor::read_state() const {
   return {storage_.get_status(), storage_.is_recovered(), storage_.has_pending_segments(),
           queue_position_};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include "relay/core/storage_exchange.h"
@@ -41,6 +42,7 @@ class StorageActor final : StorageListener, KeyValueStore {
   void execute_command(NetworkSnapshot& command, TimePoint now);
   void execute_command(const MetadataCompletion& command, TimePoint now);
   void execute_command(const QueuePosition& command, TimePoint now);
+  void execute_command(const SessionRecordChanged& command, TimePoint now);
 
   [[nodiscard]] StorageState read_state() const;
   void flush_events();
@@ -51,6 +53,7 @@ class StorageActor final : StorageListener, KeyValueStore {
                               SegmentOutcome outcome) override;
   void handle_segments_listed(SegmentsListed event) override;
   void handle_segment_fetched(SegmentFetched event) override;
+  [[nodiscard]] std::optional<uint64_t> find_live_generation(StreamId stream) const override;
 
   // KeyValueStore: `metadata_`, with the callbacks on the actor's thread.
   void scan_prefix(std::string_view prefix, const Visitor& visitor) const override;
@@ -64,6 +67,8 @@ class StorageActor final : StorageListener, KeyValueStore {
   std::vector<StorageCommand> commands_;
   std::vector<StorageEvent> events_;
   uint64_t queue_position_ = 0;
+  /// The records of the local registrars that have not ended.
+  absl::flat_hash_map<StreamId, StreamRecord> open_sessions_;
   Storage storage_;
   StorageState state_;
 };

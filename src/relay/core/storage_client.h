@@ -49,6 +49,10 @@ class StorageClient {
   void fetch_segment(const FetchSegment& request);
   void handle_message(NodeId source, ByteSpan payload);
   void handle_network_change();
+  /// Passes on a local registrar's record, from which listings tell whether a broadcast runs.
+  void handle_record_change(StreamId stream, const StreamRecord& record) {
+    queue_command(SessionRecordChanged{stream, record});
+  }
 
   /// Delivers the actor's events, and passes on the commands that are due.
   void advance_time(TimePoint now);

@@ -32,9 +32,15 @@ struct QueuePosition {
   uint64_t position = 0;
 };
 
-using StorageCommand = std::variant<StartRecording, PublishFrame, UploadSegment, StopRecording,
-                                    AbandonSegments, ListSegments, FetchSegment, ReceivedMessage,
-                                    NetworkSnapshot, MetadataCompletion, QueuePosition>;
+struct SessionRecordChanged {
+  StreamId stream{};
+  StreamRecord record;
+};
+
+using StorageCommand =
+    std::variant<StartRecording, PublishFrame, UploadSegment, StopRecording, AbandonSegments,
+                 ListSegments, FetchSegment, ReceivedMessage, NetworkSnapshot, MetadataCompletion,
+                 QueuePosition, SessionRecordChanged>;
 
 struct SegmentOutcomeReported {
   StreamName name;
