@@ -30,7 +30,8 @@ and whether a segment starts with a keyframe.
 
 The plan of each HLS segment is in its URL, so a segment request needs no listing and no state.
 Formatting 72 h (129,600 entries, 40 MB with a grant) took 338 ms with a string for each parameter,
-and takes 63 to 84 ms with one buffer, on a loaded machine. It still runs on a worker.
+and takes 63 to 84 ms with one buffer, on a loaded machine. That delayed the worker's live viewers, so a long playlist is now
+formatted on another thread. Short ones stay on the worker, where they do not queue behind long ones.
 
 ## A pause of the video
 
@@ -46,6 +47,10 @@ Its MP4 demuxer does not pass on the duration of a fragment's sample, so one lon
 With B-frames, x264 gives the first frames after a pause decode times from before it, with composition
 offsets of 12 s. hls.js ended that replay at 28.2 s until those decode times were moved to the end of
 the pause.
+
+Beyond 60 s an HLS segment ends inside the pause, later ones repeat a keyframe, and the frames that resumed the group of pictures
+were dropped. One segment for the whole pause has no bound, and a running playlist cannot know how the video will resume. So the
+resuming segment names the stored segments of that group and repeats their frames 1 ms apart. It also starts with a keyframe that way.
 
 ## Other findings
 
@@ -75,7 +80,15 @@ The ingest node knows both, and is nearly always a holder, so each listing respo
 generation its node still records or writes. After a failover, the new ingest node is no holder until it
 has stored a segment, and players that reloaded in those seconds got an end. So the index members also report the session that their
 registrars know. They do so only while its edge is reachable, or the newest segment of an RTMP broadcast whose edge died would be
-withheld for 10 s. A playlist fetched between an edge's death and the next claim therefore still has an end.
+withheld for 10 s. That left an end between an edge's death and the next claim. Only a native publisher can resume, and only it
+claims with an attempt above 0, so such a session now counts as running until a quorum ends it. That change alone failed its test: since
+storage has its own thread, its listener had not reached the registrars at all. They now send each record change to that thread.
+
+Earlier entries changed when a track or audio format appeared, or retention deleted the start: tracks, format, positions and numbers all
+came from the whole listing. State at the edge would not survive a change of edge, and the number of deleted entries cannot be derived.
+The reload URL therefore carries those decisions, anchored at the newest entry. A late track is left out for such a player; adding it after a
+discontinuity was not tried, since a Media Source buffer cannot gain a track. Still open: the target duration can rise, an entry
+whose filler came from a deleted segment gets another source, and a late upload that fills a hole changes later entries.
 
 ## Memory
 
@@ -91,3 +104,8 @@ does not bound the edge. Serving one request at a time on a connection would mak
 share a native connection time out. So there is one budget, and only a connection that does not read
 while others wait is closed. A size is unknown until the segment arrives, so a request reserves the
 largest size seen for its stream.
+
+With 300 such connections, a real request waited behind all of them: about 8 fit the budget, and each holds it for 2 s. They cannot be
+told from real ones before they are served, and a shorter timeout would close real clients on lossy links. After a stall the order
+is therefore proven readers, then clean addresses, then last in, first out. The order is shared by the workers, because the one that closes a
+connection would otherwise always reuse its memory. A new connection that arrives just before a flood, from the same address, still waits behind it.

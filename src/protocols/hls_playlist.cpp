@@ -24,6 +24,42 @@ bool has_same_configuration(const TrackInfo& first, const TrackInfo& second) {
   return first.codec == second.codec && first.record_checksum == second.record_checksum;
 }
 
+bool has_same_configurations(const HlsPlaylistEntry& first, const HlsPlaylistEntry& second) {
+  return std::ranges::all_of(all_tracks, [&](Track track) {
+    return has_same_configuration(first.source_tracks[track], second.source_tracks[track]);
+  });
+}
+
+bool has_discontinuity(const HlsPlaylistEntry& previous, const HlsPlaylistEntry& entry) {
+  return entry.follows_interruption || !has_same_configurations(previous, entry);
+}
+
+int64_t count_discontinuities(std::span<const HlsPlaylistEntry> entries) {
+  int64_t count = 0;
+  for (size_t index = 1; index < entries.size(); ++index) {
+    count += has_discontinuity(entries[index - 1], entries[index]) ? 1 : 0;
+  }
+  return count;
+}
+
+bool has_media_info(std::span<const SegmentInfo> segments) {
+  return std::ranges::all_of(
+      segments, [](const SegmentInfo& segment) { return segment.media_info.has_value(); });
+}
+
+/// Counts back from the anchor of `pin` to the first of `entries`.
+std::string format_sequence_tags(const HlsPlaylistPin& pin,
+                                 std::span<const HlsPlaylistEntry> entries) {
+  const auto end =
+      std::ranges::upper_bound(entries, pin.anchor_id, {},
+                               [](const HlsPlaylistEntry& entry) { return entry.plan.first_id; });
+  const std::span counted_entries(entries.begin(), end);
+  return fmt::format(
+      "#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
+      std::max<int64_t>(pin.media_sequence + 1 - std::ssize(counted_entries), 0),
+      std::max<int64_t>(pin.discontinuity_sequence - count_discontinuities(counted_entries), 0));
+}
+
 /// hls.js cannot play MP3 from MP4, and ffmpeg reads only the first initialization segment, so it
 /// would miss a change of the AAC configuration. MPEG-TS has neither problem, but lacks AV1, and
 /// hls.js does not read Opus from it.
@@ -60,8 +96,7 @@ void append_map_tag(const HlsSegmentPlan& plan, const std::string& encoded_grant
   text += "\"\n";
 }
 
-/// Three days make 130,000 entries, and the worker's live viewers wait meanwhile, so this appends
-/// to one buffer.
+/// Three days make 130,000 entries, so this appends to one buffer.
 void append_entries(std::span<const HlsPlaylistEntry> entries, bool is_transport_stream,
                     const std::string& encoded_grant, std::string& text) {
   constexpr size_t typical_entry_bytes = 160;
@@ -69,10 +104,8 @@ void append_entries(std::span<const HlsPlaylistEntry> entries, bool is_transport
   const HlsPlaylistEntry* previous = nullptr;
   for (const HlsPlaylistEntry& entry : entries) {
     const bool has_new_configuration =
-        previous == nullptr || !std::ranges::all_of(all_tracks, [&](Track track) {
-          return has_same_configuration(entry.source_tracks[track], previous->source_tracks[track]);
-        });
-    if (previous != nullptr && (has_new_configuration || entry.follows_interruption)) {
+        previous == nullptr || !has_same_configurations(*previous, entry);
+    if (previous != nullptr && has_discontinuity(*previous, entry)) {
       text += "#EXT-X-DISCONTINUITY\n";
     }
     if (has_new_configuration && !is_transport_stream) {
@@ -91,17 +124,26 @@ void append_entries(std::span<const HlsPlaylistEntry> entries, bool is_transport
 }  // namespace
 
 Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, bool is_running,
-                                        std::string_view grant) {
-  const bool has_media_info = std::ranges::all_of(
-      segments, [](const SegmentInfo& segment) { return segment.media_info.has_value(); });
+                                        std::string_view grant,
+                                        const std::optional<HlsPlaylistPin>& pin) {
+  const bool is_planned = has_media_info(segments);
+  const bool is_pinned = is_planned && pin;
   std::vector<HlsPlaylistEntry> entries =
-      has_media_info ? plan_hls_segments(segments) : list_stored_segments(segments);
+      is_planned ? plan_hls_segments(segments, pin) : list_stored_segments(segments);
   if (entries.empty()) {
     return make_error(
         "the recording has no H.264, HEVC, AV1, AAC, MP3 or Opus track, so HLS cannot carry it; "
         "use `zephyr replay`");
   }
-  const bool is_transport_stream = !has_media_info || needs_transport_stream(entries);
+  const bool is_transport_stream =
+      is_pinned ? pin->is_transport_stream : !is_planned || needs_transport_stream(entries);
+  // The first remaining entry may have lost stored segments, and has lost its predecessor.
+  if (is_pinned && segments.front().id > pin->first_id && entries.size() > 1) {
+    entries.erase(entries.begin());
+  }
+  const std::string sequence_tags =
+      is_pinned ? format_sequence_tags(*pin, entries)
+                : fmt::format("#EXT-X-MEDIA-SEQUENCE:{}\n", entries.front().plan.first_id.index);
   if (is_running) {
     entries.pop_back();
   }
@@ -112,13 +154,33 @@ Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, b
       1s,
       std::chrono::floor<std::chrono::seconds>(
           std::ranges::max_element(entries, {}, &HlsPlaylistEntry::duration)->duration + 500ms));
+  // A running playlist has no type, because the type EVENT forbids the removal of entries.
   std::string text = fmt::format(
-      "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n"
-      "#EXT-X-PLAYLIST-TYPE:{}\n#EXT-X-START:TIME-OFFSET=0\n",
-      target_duration.count(), entries.front().plan.first_id.index, is_running ? "EVENT" : "VOD");
+      "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n{}{}#EXT-X-START:TIME-OFFSET=0\n",
+      target_duration.count(), sequence_tags,
+      is_running || pin ? "" : "#EXT-X-PLAYLIST-TYPE:VOD\n");
   append_entries(entries, is_transport_stream, encode_url_component(grant), text);
   text += is_running ? "" : "#EXT-X-ENDLIST\n";
   return text;
+}
+
+std::optional<HlsPlaylistPin> create_playlist_pin(std::span<const SegmentInfo> segments) {
+  if (!has_media_info(segments)) {
+    return std::nullopt;
+  }
+  const std::vector<HlsPlaylistEntry> entries = plan_hls_segments(segments);
+  if (entries.size() < 2) {
+    return std::nullopt;
+  }
+  const HlsSegmentPlan& anchor = entries.back().plan;
+  return HlsPlaylistPin{
+      .first_id = segments.front().id,
+      .anchor_id = anchor.first_id,
+      .anchor_time = anchor.start_times.front(),
+      .media_sequence = entries.front().plan.first_id.index + std::ssize(entries) - 1,
+      .discontinuity_sequence = count_discontinuities(entries),
+      .is_transport_stream = needs_transport_stream(entries),
+      .has_track = {anchor.tracks.video.has_value(), anchor.tracks.audio.has_value()}};
 }
 
 }  // namespace zephyr

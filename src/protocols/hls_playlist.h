@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/edge_messages.h"
+#include "protocols/hls_playlist_pin.h"
 
 namespace zephyr {
 
@@ -11,7 +12,12 @@ namespace zephyr {
 /// the broadcast runs, the playlist has no end and omits the last HLS segment, which can still
 /// grow; the result is empty if that leaves none. A non-empty `grant` is added to each URL, since
 /// players do not repeat the query of the playlist. Fails if HLS carries none of the codecs.
+/// With a `pin` whose anchor is in `segments`, the result continues the pinned playlist.
 Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, bool is_running,
-                                        std::string_view grant);
+                                        std::string_view grant,
+                                        const std::optional<HlsPlaylistPin>& pin = std::nullopt);
+
+/// Returns nothing if the running playlist of `segments` has no entry, or lists stored segments.
+std::optional<HlsPlaylistPin> create_playlist_pin(std::span<const SegmentInfo> segments);
 
 }  // namespace zephyr

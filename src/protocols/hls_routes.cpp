@@ -1,8 +1,10 @@
 #include "protocols/hls_routes.h"
 
 #include <absl/strings/numbers.h>
+#include <fmt/format.h>
 
 #include "edge/worker.h"
+#include "protocols/background_responder.h"
 #include "protocols/hls_mp4.h"
 #include "protocols/hls_playlist.h"
 #include "protocols/hls_transport_stream.h"
@@ -16,8 +18,11 @@ namespace {
 
 using SegmentList = Result<std::vector<SegmentInfo>>;
 
-/// The joined segments, and a source for each track.
-constexpr size_t max_fetched_bytes = 3 * max_segment_bytes;
+/// The joined segments, the references, and a source for each track.
+constexpr size_t max_fetched_bytes = 4 * max_segment_bytes;
+
+/// A worker formats this many in half a millisecond, so they need not queue behind long playlists.
+constexpr size_t max_inline_segment_count = 1000;
 
 HttpResponse make_error_response(HttpStatus status, const Error& error) {
   return make_text_response(status, error.message + "\n");
@@ -62,30 +67,96 @@ class ReplayRequest {
   RequestHandle queue_entry_;
 };
 
+/// Everything that a playlist's response depends on.
+struct PlaylistInput {
+  std::string stream_name;
+  /// Not empty.
+  std::vector<SegmentInfo> segments;
+  bool is_running = false;
+  std::string grant;
+  /// The request carried a token, not `grant`.
+  bool is_grant_new = false;
+  std::optional<uint64_t> generation;
+  std::optional<HlsPlaylistPin> pin;
+};
+
+/// Players reload the URL that they were redirected to, also after their token has expired.
+HttpResponse make_redirect(const PlaylistInput& input, const std::optional<HlsPlaylistPin>& pin) {
+  std::vector<std::string> parameters;
+  if (input.generation) {
+    parameters.push_back(fmt::format("generation={}", *input.generation));
+  }
+  if (pin) {
+    parameters.push_back("pin=" + format_playlist_pin(*pin));
+  }
+  if (!input.grant.empty()) {
+    parameters.push_back("token=" + encode_url_component(input.grant));
+  }
+  return {.status = HttpStatus::found,
+          .headers = {{"Location", fmt::format("index.m3u8?{}", fmt::join(parameters, "&"))}}};
+}
+
+HttpResponse create_playlist_response(const PlaylistInput& input) {
+  if (input.is_running && !input.pin) {
+    if (const auto pin = create_playlist_pin(input.segments)) {
+      return make_redirect(input, pin);
+    }
+  }
+  Result<std::string> playlist =
+      format_hls_playlist(input.segments, input.is_running, input.grant, input.pin);
+  if (!playlist) {
+    return make_error_response(HttpStatus::unprocessable_entity, playlist.error());
+  }
+  if (playlist->empty()) {
+    return make_error_response(
+        HttpStatus::not_found,
+        {fmt::format("stream {} has no complete segment yet; retry later", input.stream_name)});
+  }
+  if (input.is_running && input.is_grant_new) {
+    return make_redirect(input, input.pin);
+  }
+  const auto text = std::make_shared<const std::string>(std::move(*playlist));
+  return {.content_type = "application/vnd.apple.mpegurl", .body = {text, to_byte_span(*text)}};
+}
+
 class PlaylistRequest final : public ReplayRequest {
  public:
   using ReplayRequest::ReplayRequest;
 
-  void start_request() {
-    if (const auto text = find_query_parameter(exchange_.get_request().target(), "generation");
+  void start_request(BackgroundResponder& responder) {
+    const std::string_view target = exchange_.get_request().target();
+    if (const auto text = find_query_parameter(target, "generation");
         text && !absl::SimpleAtoi(*text, &generation_.emplace())) {
       send_response(make_error_response(HttpStatus::bad_request,
                                         {"the query parameter \"generation\" must be an integer"}));
       return;
     }
-    enqueue_request(0, 0, [this] {
-      storage_request_ = worker_.list_segments(name_, [this](SegmentList segments) {
-        HttpResponse response =
-            segments ? create_response(std::move(*segments))
-                     : make_error_response(HttpStatus::service_unavailable, segments.error());
-        response.headers.emplace_back("Cache-Control", "no-cache");
-        send_response(response);
+    if (const auto text = find_query_parameter(target, "pin")) {
+      pin_ = parse_playlist_pin(name_.get_id(), *text);
+      if (!pin_) {
+        send_response(make_error_response(HttpStatus::bad_request,
+                                          {"the query parameter \"pin\" is invalid; remove it"}));
+        return;
+      }
+    }
+    enqueue_request(0, 0, [this, &responder] {
+      storage_request_ = worker_.list_segments(name_, [this, &responder](SegmentList segments) {
+        if (segments) {
+          handle_listing(std::move(*segments), responder);
+        } else {
+          send_uncached(make_error_response(HttpStatus::service_unavailable, segments.error()));
+        }
       });
     });
   }
 
  private:
-  [[nodiscard]] HttpResponse create_response(std::vector<SegmentInfo> segments) const {
+  void send_uncached(HttpResponse response) {
+    response.headers.emplace_back("Cache-Control", "no-cache");
+    send_response(response);
+  }
+
+  void handle_listing(std::vector<SegmentInfo> segments, BackgroundResponder& responder) {
     const std::optional<uint64_t> grant_generation =
         worker_.get_authorizer().find_replay_grant_generation(credential_);
     const uint64_t newest_generation = segments.empty() ? 0 : segments.back().id.generation;
@@ -94,38 +165,35 @@ class PlaylistRequest final : public ReplayRequest {
              segment.id.generation != generation_.value_or(segment.id.generation);
     });
     if (segments.empty()) {
-      return make_error_response(HttpStatus::not_found,
-                                 {fmt::format("stream {} has no recording", name_.get_text())});
+      send_uncached(make_error_response(
+          HttpStatus::not_found, {fmt::format("stream {} has no recording", name_.get_text())}));
+      return;
     }
-    const bool is_running =
+    PlaylistInput input{.stream_name = std::string(name_.get_text()), .generation = generation_};
+    input.is_running =
         segments.back().is_stream_recording && segments.back().id.generation == newest_generation;
     // A grant is never renewed, or its holder could keep access for ever.
-    const std::string grant = grant_generation ? credential_
-                                               : worker_.get_authorizer().create_replay_grant(
-                                                     name_, credential_, segments);
-    Result<std::string> playlist = format_hls_playlist(segments, is_running, grant);
-    if (!playlist) {
-      return make_error_response(HttpStatus::unprocessable_entity, playlist.error());
+    input.grant = grant_generation
+                      ? credential_
+                      : worker_.get_authorizer().create_replay_grant(name_, credential_, segments);
+    input.is_grant_new = !grant_generation && !input.grant.empty();
+    if (pin_ && std::ranges::binary_search(segments, pin_->anchor_id, {}, &SegmentInfo::id)) {
+      input.pin = pin_;
     }
-    if (playlist->empty()) {
-      return make_error_response(
-          HttpStatus::not_found,
-          {fmt::format("stream {} has no complete segment yet; retry later", name_.get_text())});
+    input.segments = std::move(segments);
+    if (input.segments.size() <= max_inline_segment_count) {
+      send_uncached(create_playlist_response(input));
+      return;
     }
-    if (is_running && !grant_generation && !grant.empty()) {
-      // Players reload the URL that they were redirected to, after the token has expired.
-      return {
-          .status = HttpStatus::found,
-          .headers = {{"Location",
-                       fmt::format("index.m3u8?{}token={}",
-                                   generation_ ? fmt::format("generation={}&", *generation_) : "",
-                                   encode_url_component(grant))}}};
-    }
-    const auto text = std::make_shared<const std::string>(std::move(*playlist));
-    return {.content_type = "application/vnd.apple.mpegurl", .body = {text, to_byte_span(*text)}};
+    background_request_ = responder.post_request(
+        worker_.get_io_context(),
+        [input = std::move(input)] { return create_playlist_response(input); },
+        std::bind_front(&PlaylistRequest::send_uncached, this));
   }
 
   std::optional<uint64_t> generation_;
+  std::optional<HlsPlaylistPin> pin_;
+  RequestHandle background_request_;
 };
 
 /// Fetches stored segments one after another, and responds with what `mux` makes of them.
@@ -206,9 +274,10 @@ Request& create_request(HttpExchange& exchange, const StreamName& name) {
   return *request;
 }
 
-void serve_playlist(HttpExchange& exchange, const std::vector<std::string>& captures) {
+void serve_playlist(const std::shared_ptr<BackgroundResponder>& responder, HttpExchange& exchange,
+                    const std::vector<std::string>& captures) {
   if (const auto name = parse_http_stream_name(exchange, captures[0])) {
-    create_request<PlaylistRequest>(exchange, *name).start_request();
+    create_request<PlaylistRequest>(exchange, *name).start_request(*responder);
   }
 }
 
@@ -277,7 +346,8 @@ void serve_segment(bool is_mp4, HttpExchange& exchange, const std::vector<std::s
 }  // namespace
 
 void add_hls_routes(HttpRouter& router) {
-  router.add_route(HttpMethod::get, "/replay/*/index.m3u8", serve_playlist);
+  router.add_route(HttpMethod::get, "/replay/*/index.m3u8",
+                   std::bind_front(serve_playlist, std::make_shared<BackgroundResponder>()));
   router.add_route(HttpMethod::get, "/replay/*/init.mp4", serve_initialization);
   router.add_route(HttpMethod::get, "/replay/*/*.m4s", std::bind_front(serve_segment, true));
   router.add_route(HttpMethod::get, "/replay/*/*.ts", std::bind_front(serve_segment, false));

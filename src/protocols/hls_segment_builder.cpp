@@ -32,28 +32,111 @@ Codec get_codec(const MediaFrame& frame) {
                                      : frame.configuration->audio_codec;
 }
 
-/// Returns the frames of `track` on the playlist's timeline.
+Duration get_presentation_time(const MediaFrame& frame) {
+  return frame.decode_time + frame.composition_offset;
+}
+
+void set_times(MediaFrame& frame, Duration decode_time, Duration presentation_time) {
+  frame.decode_time = decode_time;
+  frame.composition_offset = presentation_time - decode_time;
+}
+
+/// Appends the frames of the track of `source`, with `stored` moved to `start_time`.
+void append_frames(const std::vector<MediaFrame>& stored, Duration start_time,
+                   const MediaFrame& source, std::vector<MediaFrame>& frames) {
+  const Duration offset =
+      start_time - std::ranges::min_element(stored, {}, &MediaFrame::decode_time)->decode_time;
+  for (const MediaFrame& frame : stored) {
+    if (frame.track == source.track && !frame.payload.empty()) {
+      auto configuration = frame.configuration ? frame.configuration
+                           : frames.empty()    ? source.configuration
+                                               : frames.back().configuration;
+      frames.push_back(frame);
+      frames.back().decode_time += offset;
+      frames.back().configuration = std::move(configuration);
+    }
+  }
+}
+
+/// Returns the frames of the track of `source` on the playlist's timeline.
 std::vector<MediaFrame> collect_frames(const HlsSegmentPlan& plan, const StoredFrames& segments,
                                        const MediaFrame& source) {
   std::vector<MediaFrame> frames;
   SegmentId id = plan.first_id;
   for (const Duration start_time : plan.start_times) {
-    const std::vector<MediaFrame>& stored = segments.at(id);
+    append_frames(segments.at(id), start_time, source, frames);
     ++id.index;
-    const Duration offset =
-        start_time - std::ranges::min_element(stored, {}, &MediaFrame::decode_time)->decode_time;
-    for (const MediaFrame& frame : stored) {
-      if (frame.track == source.track && !frame.payload.empty()) {
-        auto configuration = frame.configuration ? frame.configuration
-                             : frames.empty()    ? source.configuration
-                                                 : frames.back().configuration;
-        frames.push_back(frame);
-        frames.back().decode_time += offset;
-        frames.back().configuration = std::move(configuration);
-      }
-    }
   }
   return frames;
+}
+
+/// Returns the video of `plan.references` from its last keyframe; nothing if there is none in the
+/// codec of `source`.
+std::vector<MediaFrame> collect_references(const HlsSegmentPlan& plan, const StoredFrames& segments,
+                                           const MediaFrame& source) {
+  std::vector<MediaFrame> frames;
+  for (const ReferenceSegment& reference : plan.references) {
+    append_frames(segments.at(reference.id), reference.start_time, source, frames);
+  }
+  const auto keyframe =
+      std::ranges::find(std::views::reverse(frames), true, &MediaFrame::is_keyframe);
+  if (keyframe == frames.rend() || get_codec(*keyframe) != get_codec(source)) {
+    return {};
+  }
+  return {std::prev(keyframe.base()), frames.end()};
+}
+
+/// Inserts `references`, `min_frame_interval` apart, at the time of the first of `frames`. The
+/// first frames are late by the inserted time, and catch up at twice their rate.
+void prepend_references(std::vector<MediaFrame> references, std::vector<MediaFrame>& frames) {
+  // The reordering depth of H.264 and HEVC is at most 16; no composition offset becomes negative.
+  constexpr int max_reordered_frame_count = 16;
+  const Duration start_time = frames.front().decode_time;
+  const Duration inserted_time =
+      min_frame_interval * (std::ssize(references) + max_reordered_frame_count);
+  const auto move_time = [&](Duration time) {
+    return std::max(time, start_time + inserted_time + (time - start_time) / 2);
+  };
+  for (MediaFrame& frame : frames) {
+    set_times(frame, move_time(frame.decode_time), move_time(get_presentation_time(frame)));
+  }
+  std::vector<Duration> sorted_times(references.size());
+  std::ranges::transform(references, sorted_times.begin(), get_presentation_time);
+  std::ranges::sort(sorted_times);
+  Duration decode_time = start_time;
+  for (MediaFrame& frame : references) {
+    const Duration time = get_presentation_time(frame);
+    const auto rank = std::ranges::lower_bound(sorted_times, time) - sorted_times.begin();
+    // An encoder with B-frames outputs the first frames after a pause with earlier decode times.
+    set_times(frame, decode_time,
+              time >= start_time
+                  ? move_time(time)
+                  : start_time + min_frame_interval * (rank + max_reordered_frame_count));
+    decode_time += min_frame_interval;
+  }
+  frames.insert(frames.begin(), references.begin(), references.end());
+}
+
+/// Frames can be decoded before a pause and presented after it. If the pause continues beyond
+/// `end_time`, this presents them before it, or a player would extend the segment to their times.
+void advance_late_presentation_times(std::vector<MediaFrame>& frames, Duration end_time) {
+  const auto is_late = [&](const MediaFrame& frame) {
+    return get_presentation_time(frame) > end_time && frame.composition_offset > max_held_duration;
+  };
+  Duration first_late_time = Duration::max();
+  Duration last_time = frames.back().decode_time;
+  for (const MediaFrame& frame : frames) {
+    if (is_late(frame)) {
+      first_late_time = std::min(first_late_time, get_presentation_time(frame));
+    } else {
+      last_time = std::max(last_time, get_presentation_time(frame));
+    }
+  }
+  for (MediaFrame& frame : frames) {
+    if (is_late(frame)) {
+      frame.composition_offset -= first_late_time - last_time - min_frame_interval;
+    }
+  }
 }
 
 /// Makes the decode times rise within the interval of `plan`.
@@ -163,9 +246,7 @@ void divide_video_pauses(std::vector<MediaFrame>& frames, Duration end_time) {
                  : time;
     };
     for (MediaFrame& frame : std::span(frames).first(next)) {
-      const Duration presentation_time = move_time(frame.decode_time + frame.composition_offset);
-      frame.decode_time = move_time(frame.decode_time);
-      frame.composition_offset = presentation_time - frame.decode_time;
+      set_times(frame, move_time(frame.decode_time), move_time(get_presentation_time(frame)));
     }
   }
 }
@@ -192,6 +273,12 @@ HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
     return get_codec(frame) != get_codec(source) ||
            (!is_video && frame.configuration->audio_record != source.configuration->audio_record);
   });
+  if (is_video && !frames.empty()) {
+    if (auto references = collect_references(plan, segments, source); !references.empty()) {
+      prepend_references(std::move(references), frames);
+    }
+    advance_late_presentation_times(frames, track_plan.end_time);
+  }
   if (is_video && !plan.continues_video) {
     frames.erase(frames.begin(), std::ranges::find(frames, true, &MediaFrame::is_keyframe));
   }

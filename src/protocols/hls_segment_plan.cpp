@@ -60,6 +60,9 @@ std::vector<SegmentId> HlsSegmentPlan::list_segment_ids() const {
   while (ids.size() < start_times.size()) {
     ++ids.emplace_back(ids.back()).index;
   }
+  for (const ReferenceSegment& reference : references) {
+    ids.push_back(reference.id);
+  }
   for (const Track track : all_tracks) {
     if (const auto& plan = tracks[track]; plan && std::ranges::count(ids, plan->source) == 0) {
       ids.push_back(plan->source);
@@ -85,6 +88,11 @@ void append_plan_query(const HlsSegmentPlan& plan, std::string& url) {
   if (plan.continues_video) {
     url += "&continues=1";
   }
+  separator = "&references=";
+  for (const ReferenceSegment& reference : plan.references) {
+    append_text(url, std::exchange(separator, ","), reference.id.index);
+    append_text(url, ",", reference.start_time.count());
+  }
 }
 
 Result<HlsSegmentPlan> parse_segment_plan(const SegmentId& first_id, std::string_view target) {
@@ -104,6 +112,17 @@ Result<HlsSegmentPlan> parse_segment_plan(const SegmentId& first_id, std::string
         return make_parameter_error(get_track_name(track));
       }
     }
+  }
+  const std::vector<std::string> fields = split_parameter(target, "references");
+  for (size_t index = 0; index < fields.size(); index += 2) {
+    SegmentId id = first_id;
+    const auto time = index + 1 < fields.size() ? parse_time(fields[index + 1]) : std::nullopt;
+    if (!time || !absl::SimpleAtoi(fields[index], &id.index) || id.index >= first_id.index ||
+        (index > 0 && id.index <= plan.references.back().id.index) ||
+        plan.references.size() == max_joined_segment_count) {
+      return make_parameter_error("references");
+    }
+    plan.references.push_back({id, *time});
   }
   return plan;
 }

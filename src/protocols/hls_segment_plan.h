@@ -27,6 +27,14 @@ struct TrackPlan {
   bool operator==(const TrackPlan&) const = default;
 };
 
+/// An earlier stored segment of the same session, and its timeline position.
+struct ReferenceSegment {
+  SegmentId id;
+  Duration start_time{};
+
+  bool operator==(const ReferenceSegment&) const = default;
+};
+
 /// How to build one HLS segment from consecutive stored segments. The segment's URL carries it, so
 /// any edge can serve the segment without a listing.
 struct HlsSegmentPlan {
@@ -37,8 +45,10 @@ struct HlsSegmentPlan {
   TrackMap<std::optional<TrackPlan>> tracks;
   /// The video starts inside a group of pictures of the previous HLS segment.
   bool continues_video = false;
+  /// The stored segments of the group of pictures that the video resumes after a long pause.
+  std::vector<ReferenceSegment> references;
 
-  /// Returns the joined segments in order, then any other source.
+  /// Returns the joined segments in order, then the references and any other source.
   [[nodiscard]] std::vector<SegmentId> list_segment_ids() const;
 
   bool operator==(const HlsSegmentPlan&) const = default;

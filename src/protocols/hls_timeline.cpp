@@ -12,6 +12,8 @@ namespace {
 constexpr Duration max_paused_duration = 60s;
 /// An HLS segment ends after this time even inside a group of pictures.
 constexpr Duration max_joined_duration = 2 * max_paused_duration;
+/// With the joined segments, this stays below `max_hls_segment_bytes`.
+constexpr size_t max_reference_bytes = size_t{24} << 20;
 /// A track that starts within this time of the other is interleaved, not late.
 constexpr Duration max_track_skew = 500ms;
 /// Separates sessions, whose composition offsets can differ.
@@ -122,6 +124,21 @@ std::vector<PlacedSegment> place_segments(std::span<const SegmentInfo> segments)
   return placed;
 }
 
+/// Restores the positions that the segments had before retention deleted earlier ones.
+void move_to_anchor(const HlsPlaylistPin& pin, std::span<PlacedSegment> segments) {
+  const auto anchor = std::ranges::lower_bound(segments, pin.anchor_id, {}, &PlacedSegment::id);
+  if (anchor == segments.end()) {
+    return;
+  }
+  const Duration offset = std::max(pin.anchor_time - anchor->info.get_start_time(),
+                                   min_origin - segments.front().info.get_start_time());
+  for (PlacedSegment& segment : segments) {
+    for (const Track track : all_tracks) {
+      segment.info[track].start_time += offset;
+    }
+  }
+}
+
 std::vector<SegmentGroup> group_segments(std::span<const PlacedSegment> segments) {
   std::vector<SegmentGroup> groups;
   groups.reserve(segments.size());
@@ -198,6 +215,36 @@ void plan_track(Track track, const PlacedSegment* source, std::span<const Segmen
   }
 }
 
+/// A keyframe is repeated during a long pause, which resets the decoder. Video that resumes inside
+/// its group of pictures therefore gets the stored segments of that group as references.
+void assign_references(std::span<const SegmentGroup> groups, std::span<HlsPlaylistEntry> entries) {
+  // Empty if the last keyframe is missing or beyond the limits.
+  std::vector<ReferenceSegment> references;
+  size_t size_bytes = 0;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    HlsSegmentPlan& plan = entries[index].plan;
+    if (entries[index].follows_interruption) {
+      references.clear();
+    }
+    if (!plan.continues_video && groups[index].starts_inside_group_of_pictures()) {
+      plan.references = references;
+    }
+    for (const PlacedSegment& segment : groups[index].get_segments()) {
+      if (segment.info.video.keyframe_position != KeyframePosition::none) {
+        references.clear();
+        size_bytes = 0;
+      } else if (references.empty() || !segment.info.video.has_frames()) {
+        continue;
+      }
+      references.push_back({segment.id, segment.info.get_start_time()});
+      size_bytes += segment.size_bytes;
+      if (references.size() > max_joined_segment_count || size_bytes > max_reference_bytes) {
+        references.clear();
+      }
+    }
+  }
+}
+
 /// Players align the earliest frame of a segment with its position in the playlist.
 void assign_durations(std::span<HlsPlaylistEntry> entries) {
   // Positions are rounded, not durations, so that the playlist's sum does not drift.
@@ -225,10 +272,16 @@ bool is_consecutive(const SegmentId& previous, const SegmentId& next) {
   return is_same_session(previous, next) && previous.index + 1 == next.index;
 }
 
-std::vector<HlsPlaylistEntry> plan_hls_segments(std::span<const SegmentInfo> segments) {
-  const std::vector<PlacedSegment> placed = place_segments(segments);
-  const TrackMap<const PlacedSegment*> sources{find_source(placed, Track::video),
-                                               find_source(placed, Track::audio)};
+std::vector<HlsPlaylistEntry> plan_hls_segments(std::span<const SegmentInfo> segments,
+                                                const std::optional<HlsPlaylistPin>& pin) {
+  std::vector<PlacedSegment> placed = place_segments(segments);
+  if (pin) {
+    move_to_anchor(*pin, placed);
+  }
+  TrackMap<const PlacedSegment*> sources;
+  for (const Track track : all_tracks) {
+    sources[track] = !pin || pin->has_track[track] ? find_source(placed, track) : nullptr;
+  }
   if (sources.video == nullptr && sources.audio == nullptr) {
     return {};
   }
@@ -256,6 +309,7 @@ std::vector<HlsPlaylistEntry> plan_hls_segments(std::span<const SegmentInfo> seg
       plan_track(track, sources[track], groups, entries);
     }
   }
+  assign_references(groups, entries);
   assign_durations(entries);
   return entries;
 }

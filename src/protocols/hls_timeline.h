@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/edge_messages.h"
+#include "protocols/hls_playlist_pin.h"
 #include "protocols/hls_segment_plan.h"
 
 namespace zephyr {
@@ -19,8 +20,10 @@ struct HlsPlaylistEntry {
 /// Places `segments`, which are in id order and all have their `media_info`, on one continuous
 /// timeline, and joins them into HLS segments that start with a keyframe. Every entry has every
 /// track of the recording. Appending to `segments` changes only the last entry, unless it adds a
-/// track. Returns no entry if HLS carries none of the codecs.
-std::vector<HlsPlaylistEntry> plan_hls_segments(std::span<const SegmentInfo> segments);
+/// track. A `pin` fixes the tracks and the timeline. Returns no entry if HLS carries none of the
+/// codecs.
+std::vector<HlsPlaylistEntry> plan_hls_segments(
+    std::span<const SegmentInfo> segments, const std::optional<HlsPlaylistPin>& pin = std::nullopt);
 
 /// True if `next` directly follows `previous` in one session.
 bool is_consecutive(const SegmentId& previous, const SegmentId& next);

@@ -2,7 +2,9 @@
 
 import concurrent.futures
 import dataclasses
+import signal
 import subprocess
+import urllib.request
 
 import pytest
 from http_tools import count_durable_segments, fetch_status, fetch_url, read_metrics
@@ -67,6 +69,11 @@ CASES = {
     "long_encoder_pause": Case(45, lambda encode: [encode(45, options=pause_encoder(3, 40))]),
     "long_video_pause": Case(
         80, lambda encode: [remove_packets(encode(80), "video", 3, 76)], repeats_keyframe=True
+    ),
+    "encoder_pause_over_60_s": Case(
+        84,
+        lambda encode: [encode(84, options=f"-g 250 {pause_encoder(3, 75)}")],
+        repeats_keyframe=True,
     ),
     "video_ends_early": Case(
         24, lambda encode: [remove_packets(encode(24), "video", 3, 25)], repeats_keyframe=True
@@ -358,7 +365,41 @@ def test_playlist_of_running_broadcast_only_grows(start_cluster, wait_until, tmp
         publisher.send_packets([p for p in packets if p.decode_time_s < 7])
         wait_until(lambda: sum_durations(fetch_playlist(url)) > 3)
         running_playlist = fetch_playlist(url)
-        assert "ENDLIST" not in running_playlist and "PLAYLIST-TYPE:EVENT" in running_playlist
+        assert "ENDLIST" not in running_playlist and "PLAYLIST-TYPE" not in running_playlist
         publisher.send_packets([p for p in packets if p.decode_time_s >= 7])
     playlist = wait_for_end(wait_until, url, 14)
     assert running_playlist.partition("#EXT-X-MAP")[2] in playlist
+
+
+def test_playlist_has_no_end_before_publisher_claims_again(
+    start_cluster, start_process, wait_until, tmp_path
+):
+    cluster = start_cluster("small")
+    url = cluster.get_replay_url("fra", STREAM)
+    command = [cluster.binary, "publish", STREAM, "-", "--token", cluster.create_token(STREAM)]
+    command += ["--edge", cluster.get_node("sin")["native_address"]]
+    publisher = start_process(command, stdin=subprocess.PIPE)
+    publisher.stdin.write(encode_clip(tmp_path / "clip.flv", "testsrc2", "160x90", 8).read_bytes())
+    publisher.stdin.flush()
+    wait_until(lambda: sum_durations(fetch_playlist(url)) > 3)
+    publisher.send_signal(signal.SIGSTOP)
+    cluster.apply_fault(type="kill_site", site="sin")
+    publisher.kill()
+    wait_until(lambda: "ENDLIST" in fetch_playlist(url), timeout_s=60)
+    registrars = [node for node in cluster.list_nodes() if node["site"] != "sin"]
+    metrics = [read_metrics(node["admin_url"]) for node in registrars]
+    assert sum(values["session_ended_orphans_total"] for values in metrics) > 0
+
+
+def test_reloaded_playlist_keeps_entries_when_audio_appears(start_cluster, wait_until, tmp_path):
+    cluster = start_cluster("small")
+    packets = remove_packets(encode_packets(tmp_path / "source.mp4", 14), "audio", 0, 9)
+    url = cluster.get_replay_url("cgk", STREAM)
+    with ScriptedPublisher(cluster, "sin", STREAM) as publisher:
+        publisher.send_packets([p for p in packets if p.decode_time_s < 7])
+        wait_until(lambda: sum_durations(fetch_playlist(url)) > 3)
+        with urllib.request.urlopen(url, timeout=30) as response:
+            reload_url, running_playlist = response.url, response.read().decode()
+        publisher.send_packets([p for p in packets if p.decode_time_s >= 7])
+    assert wait_for_end(wait_until, reload_url, 14).startswith(running_playlist)
+    assert "audio=" in wait_for_end(wait_until, url, 14)

@@ -67,6 +67,12 @@ class LoopbackCore {
     is_paused_ = is_paused;
   }
 
+  /// Sets the result of every listing.
+  void set_segments(std::vector<SegmentInfo> segments) {
+    const std::lock_guard lock(mutex_);
+    segments_ = std::move(segments);
+  }
+
   /// The commands of one type so far, except frames.
   template <typename Command>
   std::vector<Command> get_commands() {
@@ -147,7 +153,7 @@ class LoopbackCore {
   }
 
   void handle_command(WorkerIndex worker, ListSegments& command) {
-    server_.post_event(worker, SegmentsListed{command.request, std::vector<SegmentInfo>(2)});
+    server_.post_event(worker, SegmentsListed{command.request, segments_});
   }
 
   void handle_command(WorkerIndex /*worker*/, auto& /*command*/) {}
@@ -156,6 +162,7 @@ class LoopbackCore {
   EdgeServer server_;
   std::mutex mutex_;
   bool is_paused_ = false;
+  std::vector<SegmentInfo> segments_ = std::vector<SegmentInfo>(2);
   std::vector<EdgeCommand> commands_;
   std::map<StreamId, Stream> streams_;
   std::map<PublisherId, StreamId> publishers_;

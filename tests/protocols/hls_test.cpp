@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <sstream>
 
 #include "protocols/audio_format.h"
 #include "protocols/hls_mp4.h"
@@ -142,14 +143,41 @@ TEST(HlsTimelineTest, EveryFramePlaysOnContinuousTracks) {
   }
 }
 
+TEST(HlsTimelineTest, VideoResumesInsideGroupOfPicturesAfterLongPauses) {
+  for (const Duration pause : {59s, 61s, 70s, 200s}) {
+    Recording recording;
+    for (int count = 0; count < 3; ++count) {
+      recording.add_frames(3s, true, true, 250);
+      recording.add_frames(pause, false, true);
+    }
+    recording.add_frames(3s, true, true, 250);
+    recording.close_segment();
+    std::set<uint64_t> numbers;
+    uint64_t last_number = 0;
+    for (const HlsPlaylistEntry& entry : plan_hls_segments(recording.segments)) {
+      std::string target;
+      append_plan_query(entry.plan, target);
+      const HlsSegmentPlan plan = parse_segment_plan(entry.plan.first_id, target).value();
+      const auto tracks = build_hls_tracks(plan, recording.frames, true).value();
+      for (const MediaFrame& frame : tracks.video.frames) {
+        const uint64_t number = ByteReader(frame.payload.get_span().last(4)).read_uint<4>();
+        ASSERT_TRUE(frame.is_keyframe || number == last_number + 1) << number;
+        numbers.insert(last_number = number);
+      }
+    }
+    EXPECT_EQ(numbers.size(), recording.video_frame_count) << pause.count();
+  }
+}
+
 TEST(HlsTimelineTest, UrlCarriesPlan) {
   for (const HlsPlaylistEntry& entry : plan_hls_segments(create_random_recording(1).segments)) {
     std::string target;
     append_plan_query(entry.plan, target);
     EXPECT_EQ(parse_segment_plan(entry.plan.first_id, target).value(), entry.plan);
   }
-  for (const char* target : {"?start=-1", "?start=0&video=2,1", "?audio=0,1",
-                             "?start=0&audio=0,1,x", "?start=99999999999999999"}) {
+  for (const char* target :
+       {"?start=-1", "?start=0&video=2,1", "?audio=0,1", "?references=0", "?references=0,0",
+        "?start=0&audio=0,1,x", "?start=99999999999999999"}) {
     EXPECT_THAT(parse_segment_plan({}, target).error().message, HasSubstr("is invalid")) << target;
   }
 }
@@ -179,6 +207,69 @@ TEST(HlsPlaylistTest, RunningPlaylistIsPrefixOfLaterOnes) {
     for (size_t count = 1; count < segments.size(); ++count) {
       ASSERT_THAT(entries, testing::StartsWith(format_entries(std::span(segments).first(count))));
     }
+  }
+}
+
+/// Returns each entry's discontinuity sequence number, duration and URL by media sequence number.
+std::map<int, std::string> parse_entries(const std::string& playlist) {
+  std::map<int, std::string> entries;
+  int media_sequence = 0;
+  int discontinuity_sequence = 0;
+  std::istringstream lines(playlist);
+  for (std::string line, url; std::getline(lines, line);) {
+    const std::string value = line.substr(line.find(':') + 1);
+    if (line.starts_with("#EXT-X-MEDIA-SEQUENCE")) {
+      media_sequence = std::stoi(value);
+    } else if (line.starts_with("#EXT-X-DISCONTINUITY-SEQUENCE")) {
+      discontinuity_sequence = std::stoi(value);
+    } else if (line == "#EXT-X-DISCONTINUITY") {
+      ++discontinuity_sequence;
+    } else if (line.starts_with("#EXTINF") && std::getline(lines, url)) {
+      entries[media_sequence++] = fmt::format("{} {} {}", discontinuity_sequence, value, url);
+    }
+  }
+  return entries;
+}
+
+TEST(HlsPlaylistTest, PinnedEntriesOutlastNewTrackAndAudioFormat) {
+  for (const bool starts_with_audio : {false, true}) {
+    Recording recording;
+    recording.add_frames(9s, true, starts_with_audio);
+    const auto pin = create_playlist_pin(recording.segments);
+    const std::string first = format_hls_playlist(recording.segments, true, "", pin).value();
+    recording.add_frames(9s, true, true);
+    ++recording.segments.back().media_info.value().audio.record_checksum;
+    for (const bool is_running : {true, false}) {
+      EXPECT_THAT(format_hls_playlist(recording.segments, is_running, "", pin).value(),
+                  testing::StartsWith(first));
+    }
+  }
+}
+
+TEST(HlsPlaylistTest, PinnedEntriesOutlastDeletionOfEarlierSegments) {
+  Recording recording;
+  for (int session = 0; session < 3; ++session) {
+    recording.add_frames(30s, true, true, 250);
+    recording.time += 1h;
+    recording.add_frames(20s, true, true, 250);
+    recording.start_session();
+  }
+  const std::span segments(recording.segments);
+  const auto pin =
+      parse_playlist_pin({}, format_playlist_pin(create_playlist_pin(segments).value()));
+  const auto expected = parse_entries(format_hls_playlist(segments, true, "", pin).value());
+  for (size_t count = 1; count + 6 < segments.size(); ++count) {
+    const auto entries =
+        parse_entries(format_hls_playlist(segments.subspan(count), true, "", pin).value());
+    ASSERT_FALSE(entries.empty());
+    ASSERT_THAT(entries, testing::IsSubsetOf(expected)) << count;
+  }
+}
+
+TEST(HlsPlaylistTest, RefusesInvalidPin) {
+  for (const char* text :
+       {"", "1,2", "x,x,0,0,0,0,1,1", "1-000000000000000a-0,1-000000000000000a-1,-1,0,0,0,1,1"}) {
+    EXPECT_FALSE(parse_playlist_pin({}, text)) << text;
   }
 }
 

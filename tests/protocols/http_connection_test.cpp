@@ -7,10 +7,12 @@
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
 
+#include "base/thread_cpu_time.h"
 #include "edge/loopback_core.h"
 #include "edge/worker.h"
 #include "protocols/client_listeners.h"
 #include "protocols/flv_test_tags.h"
+#include "protocols/hls_playlist.h"
 #include "protocols/rtmp_client.h"
 
 namespace zephyr {
@@ -31,11 +33,17 @@ void count_segments(HttpExchange& exchange, const std::vector<std::string>& capt
       }));
 }
 
+void report_cpu_time(HttpExchange& exchange, const std::vector<std::string>& /*captures*/) {
+  exchange.send_response(make_text_response(
+      HttpStatus::ok, std::to_string(read_thread_cpu_time(pthread_self()).count())));
+}
+
 class HttpConnectionTest : public testing::Test {
  protected:
   HttpConnectionTest() {
     HttpRouter router;
     router.add_route(HttpMethod::get, "/count/*.txt", count_segments);
+    router.add_route(HttpMethod::get, "/cpu", report_cpu_time);
     ports_ = add_client_listeners(
         core_.get_server(), {.rtmp = {"127.0.0.1:0"}, .http = {"127.0.0.1:0"}}, std::move(router));
     core_.start_threads();
@@ -69,6 +77,32 @@ class HttpConnectionTest : public testing::Test {
        .find_alternate_edge = [] { return NodeSpec{.http_url = "http://other.invalid"}; }}};
   ClientListenerPorts ports_;
 };
+
+TEST_F(HttpConnectionTest, FormatsLongPlaylistOutsideWorker) {
+  std::vector<SegmentInfo> segments(72h / 2s);
+  for (uint32_t index = 0; index < segments.size(); ++index) {
+    const TrackInfo video{2s * index, 2'000'000, 0, Codec::h264, KeyframePosition::first};
+    segments[index] = {.id = {.index = index}, .media_info = MediaInfo{{.video = video}}};
+  }
+  core_.set_segments(segments);
+  const Duration start_time = read_thread_cpu_time(pthread_self());
+  const std::string expected = format_hls_playlist(segments, false, "").value();
+  const Duration format_time = read_thread_cpu_time(pthread_self()) - start_time;
+  const auto read_worker_time = [&] {
+    const std::string response = fetch_response("GET /cpu HTTP/1.0\r\n\r\n");
+    return Duration(std::stoll(response.substr(response.rfind('\n'))));
+  };
+  const Duration initial_time = read_worker_time();
+  EXPECT_THAT(fetch_response("HEAD /replay/show/index.m3u8 HTTP/1.0\r\n\r\n"),
+              HasSubstr(fmt::format("Content-Length: {}\r\n", expected.size())));
+  const Duration worker_time = read_worker_time() - initial_time;
+  RecordProperty("worker_time_us", std::to_string(worker_time.count()));
+  RecordProperty("format_time_us", std::to_string(format_time.count()));
+  EXPECT_LT(worker_time, format_time / 2);
+  // A client that leaves cancels its job.
+  send_request("GET /replay/show/index.m3u8 HTTP/1.0\r\n\r\n").close();
+  EXPECT_TRUE(fetch_response("GET /replay/show/index.m3u8 HTTP/1.0\r\n\r\n").ends_with(expected));
+}
 
 TEST_F(HttpConnectionTest, AnswersPipelinedAsynchronousRequestsInOrder) {
   EXPECT_THAT(fetch_response("GET /count/a%2Db.txt?x=1 HTTP/1.1\r\n\r\n"
