@@ -19,7 +19,7 @@ struct ChannelReport {
   Duration jitter{};
   /// Datagram loss before repair, 0 to 1.
   double loss_ratio = 0;
-  /// Offered IP bits per second over about the last 150 ms, with repairs and reports, and
+  /// Offered IP bits per second over about the last 100 ms, with repairs and reports, and
   /// with packets that the pacer dropped. Packets on a local-repair detour do not count.
   double load_bps = 0;
   /// The pacing rate that the channel needs: all that it sends, plus its backlog.

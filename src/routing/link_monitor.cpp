@@ -5,6 +5,9 @@
 namespace zephyr {
 namespace {
 
+/// Smooths keyframe bursts out of the load.
+constexpr Duration load_time_constant = 100ms;
+
 template <typename T>
 void update_beyond_threshold(T& advertised, T measured, T threshold) {
   if (measured > advertised + threshold || measured < advertised - threshold) {
@@ -19,6 +22,9 @@ LinkMonitor::LinkMonitor(const RouterConfig& config)
 
 const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
                                                double configured_capacity_bps, TimePoint now) {
+  const Duration elapsed = now - last_update_.value_or(now);
+  last_update_ = now;
+  load_bps_.add_sample(sample.load_bps, Ewma::compute_weight(elapsed, load_time_constant));
   update_capacity(sample, configured_capacity_bps);
   link_.is_up = sample.is_up;
   if (sample.is_up) {
@@ -31,7 +37,7 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
   if (config_.placement_policy == PlacementPolicy::full) {
     damper_.record_health(link_.is_up && !link_.is_lossy, now);
     link_.is_withheld = damper_.is_withheld(now);
-    shed_controller_.record_utilization(sample.load_bps / link_.capacity_bps, config_, now);
+    shed_controller_.record_utilization(load_bps_.get_mean() / link_.capacity_bps, config_, now);
     link_.shed_level = static_cast<float>(shed_controller_.get_level());
   }
   return link_;
@@ -59,8 +65,9 @@ void LinkMonitor::update_measurements(const LinkSample& sample) {
   update_beyond_threshold<float>(link_.loss_ratio, std::min(sample.loss_ratio, 1.0),
                                  std::max(0.005, 0.25 * link_.loss_ratio));
   // The threshold shrinks with the spare capacity: only a busy link needs an exact load.
-  const double spare_bps = link_.capacity_bps - std::max<double>(link_.load_bps, sample.load_bps);
-  update_beyond_threshold<float>(link_.load_bps, sample.load_bps,
+  const double spare_bps =
+      link_.capacity_bps - std::max<double>(link_.load_bps, load_bps_.get_mean());
+  update_beyond_threshold<float>(link_.load_bps, load_bps_.get_mean(),
                                  std::max(0.01 * link_.capacity_bps, 0.05 * spare_bps));
 }
 

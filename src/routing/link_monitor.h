@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/ewma.h"
 #include "routing/advertisement.h"
 #include "routing/flap_damper.h"
 #include "routing/shed_controller.h"
@@ -24,6 +25,8 @@ class LinkMonitor {
   AdvertisedLink link_;
   FlapDamper damper_;
   ShedController shed_controller_;
+  std::optional<TimePoint> last_update_;
+  Ewma load_bps_;
 };
 
 }  // namespace zephyr

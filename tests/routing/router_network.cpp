@@ -166,8 +166,6 @@ void RouterNetwork::place_frames() {
     }
   }
   for (auto& [sites, direction] : directions_) {
-    direction.measured_load_bps.add_sample(std::max(direction.load_bps, 0.0),
-                                           Ewma::compute_weight(tick, 150ms));
     direction.peak_load_bps = std::max(direction.peak_load_bps, direction.load_bps);
   }
 }
@@ -187,7 +185,7 @@ void RouterNetwork::report_channels(Node& node) {
       report.delay = direction.delay;
       report.min_round_trip = 2 * direction.delay;
       report.loss_ratio = direction.loss_ratio;
-      report.load_bps = direction.measured_load_bps.get_mean() / channel_count;
+      report.load_bps = std::max(direction.load_bps, 0.0) / channel_count;
       direction.has_measured_bottleneck =
           direction.bottleneck_bps &&
           (direction.has_measured_bottleneck || direction.load_bps > *direction.bottleneck_bps);

@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "base/ewma.h"
 #include "routing/router.h"
 
 namespace zephyr {
@@ -38,8 +37,6 @@ class RouterNetwork {
     /// The load has exceeded `bottleneck_bps`, so the channels keep an estimate of it.
     bool has_measured_bottleneck = false;
     double load_bps = 0;
-    /// What the channels report.
-    Ewma measured_load_bps;
     double peak_load_bps = 0;
   };
 
