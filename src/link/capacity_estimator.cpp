@@ -19,7 +19,6 @@ constexpr Duration deep_queue_delay = 150ms;
 constexpr double disproof_factor = 1.2;
 /// The limit is this share of the measured capacity, so that the queue drains.
 constexpr double drain_factor = 0.93;
-constexpr double min_limit_bps = 1e6;
 constexpr Duration limit_hold_time = 2s;
 constexpr double limit_growth_per_second = 1.05;
 
@@ -33,8 +32,11 @@ bool CapacityEstimator::add_sample(const DeliverySample& sample, Duration schedu
     base_delay_.emplace(base_delay_period, delay, now);
   }
   base_delay_->add_sample(delay, now);
-  if (!is_confirmed_ && sample.send_time >= reduction_time_ &&
+  if (sample.send_time >= reduction_time_ &&
       delay - base_delay_->get_minimum() - scheduling_margin <= standing_queue_delay) {
+    is_draining_ = false;
+  }
+  if (!is_draining_ && !is_confirmed_) {
     discard_limit();
   }
   interval_min_delay_ = std::min(interval_min_delay_, delay);
@@ -99,9 +101,9 @@ bool CapacityEstimator::reduce_limit(const Interval& interval, TimePoint now) {
     base_delivery_ratio_ = Ewma(interval.delivery_ratio);
     return false;
   }
-  limit_bps_ = std::max(drain_factor * interval.delivered_bps / base_delivery_ratio_.get_mean(),
-                        min_limit_bps);
+  limit_bps_ = drain_factor * interval.delivered_bps / base_delivery_ratio_.get_mean();
   reduction_time_ = now;
+  is_draining_ = true;
   unverified_reduction_ = interval;
   return true;
 }

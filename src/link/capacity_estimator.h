@@ -27,6 +27,8 @@ class CapacityEstimator {
 
   /// Infinite while no reduction is remembered.
   [[nodiscard]] double get_limit_bps(TimePoint now) const;
+  /// True from a reduction until the queue that caused it is gone.
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
 
   /// A stall of one host looks like a bottleneck too, so a limit outlasts the queue only while the
   /// site confirms it from the measurements of all its channels.
@@ -54,6 +56,7 @@ class CapacityEstimator {
 
   double limit_bps_ = std::numeric_limits<double>::infinity();
   bool is_confirmed_ = false;
+  bool is_draining_ = false;
   TimePoint reduction_time_ = TimePoint::min();
   /// The cause of the last reduction, while no uncongested interval has confirmed its effect.
   std::optional<Interval> unverified_reduction_;

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration rate_update_interval = 20ms;
 constexpr Duration rate_time_constant = 150ms;
-/// Keeps reports and control packets flowing whatever share the owner assigns.
+/// Keeps reports and control packets flowing whatever the share or the measured capacity.
 constexpr double min_capacity_bps = 100e3;
 
 /// The IP bytes that a packet occupies in full datagrams.
@@ -80,7 +80,8 @@ class Channel::Implementation {
     if (session_) {
       CapacityEstimator& estimator = session_->get_capacity_estimator();
       estimator.set_confirmed(is_link_degraded_);
-      capacity_limit_bps_ = estimator.get_limit_bps(now);
+      is_draining_queue_ = estimator.is_draining();
+      capacity_limit_bps_ = std::max(estimator.get_limit_bps(now), min_capacity_bps);
     }
   }
 
@@ -95,6 +96,7 @@ class Channel::Implementation {
   ChannelUsage usage_;
   double configured_capacity_bps_ = 0;
   bool is_link_degraded_ = false;
+  bool is_draining_queue_ = false;
   double capacity_limit_bps_ = HUGE_VAL;
   Ewma sent_bps_;
   Ewma offered_bps_;
@@ -240,7 +242,7 @@ ChannelMeasurements Channel::get_measurements() const {
     measurements.burst_length = loss.burst_length;
   }
   measurements.capacity_bps = self.configured_capacity_bps_;
-  if (!self.is_link_degraded_) {
+  if (self.is_draining_queue_) {
     measurements.capacity_bps = std::min(measurements.capacity_bps, self.capacity_limit_bps_);
   }
   if (self.capacity_limit_bps_ <

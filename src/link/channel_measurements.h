@@ -49,8 +49,8 @@ struct ChannelMeasurements {
   double report_bps = 0;
   /// Storage packets, a part of `sent_bps`. They yield to media.
   double storage_bps = 0;
-  /// The pacing rate: the channel's share of the link, or a lower `bottleneck_bps` that the site
-  /// has not confirmed.
+  /// The pacing rate: the channel's share of the link, or a lower `bottleneck_bps` until the queue
+  /// at the bottleneck has drained.
   double capacity_bps = 0;
   /// What this channel got through a bottleneck; see `CapacityEstimator`.
   std::optional<double> bottleneck_bps;

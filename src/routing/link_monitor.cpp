@@ -1,12 +1,17 @@
 #include "routing/link_monitor.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace zephyr {
 namespace {
 
 /// Smooths keyframe bursts out of the load.
 constexpr Duration load_time_constant = 100ms;
+
+/// A channel detects a bottleneck within this time, so a load that exceeds the estimate for longer
+/// disproves it.
+constexpr Duration bottleneck_detection_time = 700ms;
 
 template <typename T>
 void update_beyond_threshold(T& advertised, T measured, T threshold) {
@@ -25,7 +30,7 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
   const Duration elapsed = now - last_update_.value_or(now);
   last_update_ = now;
   load_bps_.add_sample(sample.load_bps, Ewma::compute_weight(elapsed, load_time_constant));
-  update_capacity(sample, configured_capacity_bps);
+  update_capacity(sample, configured_capacity_bps, elapsed);
   link_.is_up = sample.is_up;
   if (sample.is_up) {
     link_.is_lossy =
@@ -43,13 +48,23 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
   return link_;
 }
 
-void LinkMonitor::update_capacity(const LinkSample& sample, double configured_capacity_bps) {
-  if (sample.is_bottlenecked && sample.delivered_bps < configured_capacity_bps) {
-    update_beyond_threshold<float>(link_.capacity_bps, sample.delivered_bps,
-                                   0.02 * link_.capacity_bps);
-  } else {
-    link_.capacity_bps = static_cast<float>(configured_capacity_bps);
+void LinkMonitor::update_capacity(const LinkSample& sample, double configured_capacity_bps,
+                                  Duration elapsed) {
+  if (sample.is_bottlenecked && sample.delivered_bps > 0) {
+    degraded_capacity_bps_ = sample.delivered_bps;
+  } else if (degraded_capacity_bps_) {
+    *degraded_capacity_bps_ *= 1 + config_.capacity_growth_per_second * to_seconds(elapsed);
   }
+  const bool exceeds_estimate =
+      !sample.is_bottlenecked && sample.delivered_bps > degraded_capacity_bps_.value_or(HUGE_VAL);
+  excess_duration_ = exceeds_estimate ? excess_duration_ + elapsed : Duration{};
+  if (degraded_capacity_bps_ >= configured_capacity_bps ||
+      excess_duration_ > bottleneck_detection_time) {
+    degraded_capacity_bps_.reset();
+  }
+  update_beyond_threshold<float>(link_.capacity_bps,
+                                 degraded_capacity_bps_.value_or(configured_capacity_bps),
+                                 degraded_capacity_bps_ ? 0.02 * link_.capacity_bps : 0);
 }
 
 void LinkMonitor::update_measurements(const LinkSample& sample) {

@@ -18,7 +18,7 @@ class LinkMonitor {
                                     TimePoint now);
 
  private:
-  void update_capacity(const LinkSample& sample, double configured_capacity_bps);
+  void update_capacity(const LinkSample& sample, double configured_capacity_bps, Duration elapsed);
   void update_measurements(const LinkSample& sample);
 
   const RouterConfig& config_;
@@ -27,6 +27,11 @@ class LinkMonitor {
   ShedController shed_controller_;
   std::optional<TimePoint> last_update_;
   Ewma load_bps_;
+  /// Empty while the link is believed to have its configured capacity. It outlasts the estimates of
+  /// the channels, which end one by one as streams move between them.
+  std::optional<double> degraded_capacity_bps_;
+  /// How long the link has delivered more than that.
+  Duration excess_duration_{};
 };
 
 }  // namespace zephyr

@@ -17,9 +17,6 @@ constexpr double free_loss_ratio = 0.01;
 /// A frame is late if any of its packets needs a repair; this is a typical packet count.
 constexpr double packets_per_frame = 8;
 
-/// The time to detect a loss, beyond the round trip of its retransmission.
-constexpr Duration loss_detection_delay = 50ms;
-
 /// Exceeds the delay of any path that fits the deadline.
 constexpr Duration withheld_cost = 1s;
 
@@ -153,8 +150,7 @@ Duration NetworkGraph::compute_cost(const GraphEdge& edge) const {
     loss_ratio = std::max(loss_ratio, 1 - 1 / edge.get_utilization());
   }
   const double repair_count = packets_per_frame * std::max(0.0, loss_ratio - free_loss_ratio);
-  const Duration repair_cost =
-      from_seconds(repair_count * to_seconds(2 * edge.state.base_delay + loss_detection_delay));
+  const Duration repair_cost = from_seconds(repair_count * to_seconds(2 * edge.state.base_delay));
   return edge.state.delay + hop_cost + repair_cost +
          (edge.state.is_withheld || edge.is_draining ? withheld_cost : Duration{});
 }

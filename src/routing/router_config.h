@@ -60,6 +60,8 @@ struct RouterConfig {
   /// Shedding starts when a link has been overloaded for this long, and lessens when it has been
   /// below `return_utilization` for this long.
   Duration shed_delay = 1s;
+  /// Relative growth per second of a capacity estimate that is below the configured capacity.
+  double capacity_growth_per_second = 0.05;
 };
 
 }  // namespace zephyr

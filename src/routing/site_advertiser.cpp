@@ -154,7 +154,7 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
       std::move(report),
       membership_.select_advertiser(incumbent_, bypassed_nodes).value_or(local_node_.index), now);
   advertiser_ = membership_.select_advertiser(incumbent_, bypassed_nodes);
-  // Every node runs the monitors, so that a successor inherits their damping state.
+  // Every node runs the monitors, so that a successor inherits their damping and capacity state.
   Advertisement next{.site = local_node_.site,
                      .stamp{.boot_id = local_status_.boot_id},
                      .links = update_links(now),
@@ -249,7 +249,12 @@ double SiteAdvertiser::get_channel_capacity_bps(NodeId peer) const {
     return 0;
   }
   const double configured_bps = link->second.configured_capacity_bps;
-  const double capacity_bps = find_degraded_capacity_bps(peer.site).value_or(configured_bps);
+  // A channel that has disproved its estimate must not wait until the site has done the same.
+  const auto own_channel = channels_.find(peer);
+  const double capacity_bps =
+      own_channel != channels_.end() && own_channel->second.report.bottleneck_bps
+          ? find_degraded_capacity_bps(peer.site).value_or(configured_bps)
+          : configured_bps;
   CapacityShare node_share;
   for (const auto& [node, report] : membership_.get_reports()) {
     if (const auto sample = report.links.find(peer.site); sample != report.links.end()) {

@@ -101,9 +101,10 @@ TEST_F(ChannelTest, PacesAtItsShareOfAConfirmedBottleneck) {
   run_traffic(40, 1s);
   change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 20; });
   run_traffic(40, 500ms);
-  get_sender().set_capacity(25e6, true);
+  get_sender().set_capacity(22e6, true);
+  link->run_for(1s);
   EXPECT_THAT(get_sender().get_measurements().bottleneck_bps, testing::Optional(testing::Lt(20e6)));
-  EXPECT_EQ(get_sender().get_measurements().capacity_bps, 25e6);
+  EXPECT_EQ(get_sender().get_measurements().capacity_bps, 22e6);
 }
 
 TEST_F(ChannelTest, DoesNotMistakeADelayRampForCapacityDrop) {

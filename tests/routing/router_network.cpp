@@ -179,17 +179,14 @@ void RouterNetwork::report_channels(Node& node) {
     }
     ChannelReport report{.is_up = now - node.last_contact[peer] < failure_detection_delay};
     if (peer.site != node.id.site) {
-      Direction& direction = directions_.at({node.id.site, peer.site});
+      const Direction& direction = directions_.at({node.id.site, peer.site});
       const double channel_count = std::ranges::count(peers, peer.site, &NodeId::site) *
                                    topology.find_site(node.id.site)->nodes.size();
       report.delay = direction.delay;
       report.min_round_trip = 2 * direction.delay;
       report.loss_ratio = direction.loss_ratio;
       report.load_bps = std::max(direction.load_bps, 0.0) / channel_count;
-      direction.has_measured_bottleneck =
-          direction.bottleneck_bps &&
-          (direction.has_measured_bottleneck || direction.load_bps > *direction.bottleneck_bps);
-      if (direction.has_measured_bottleneck) {
+      if (direction.bottleneck_bps && direction.load_bps > *direction.bottleneck_bps) {
         report.bottleneck_bps = *direction.bottleneck_bps / channel_count;
       }
     }

@@ -34,8 +34,6 @@ class RouterNetwork {
     bool is_failed = false;
     double loss_ratio = 0;
     std::optional<double> bottleneck_bps;
-    /// The load has exceeded `bottleneck_bps`, so the channels keep an estimate of it.
-    bool has_measured_bottleneck = false;
     double load_bps = 0;
     double peak_load_bps = 0;
   };
