@@ -12,12 +12,12 @@ class MetricsBuffer final : public MetricsSink {
  public:
   void add_counter(std::string_view name, std::string_view help, double value,
                    const MetricLabels& labels) override {
-    add_value(name, {std::string(help), true}, value, labels);
+    add_value(name, help, /*is_counter=*/true, value, labels);
   }
 
   void add_gauge(std::string_view name, std::string_view help, double value,
                  const MetricLabels& labels) override {
-    add_value(name, {std::string(help), false}, value, labels);
+    add_value(name, help, /*is_counter=*/false, value, labels);
   }
 
   void collect_metrics(MetricsSink& sink) const {
@@ -39,8 +39,9 @@ class MetricsBuffer final : public MetricsSink {
     std::map<Labels, double> values;
   };
 
-  void add_value(std::string_view name, Family family, double value, const MetricLabels& labels) {
-    families_.try_emplace(std::string(name), std::move(family))
+  void add_value(std::string_view name, std::string_view help, bool is_counter, double value,
+                 const MetricLabels& labels) {
+    families_.try_emplace(std::string(name), Family{std::string(help), is_counter})
         .first->second.values[Labels(labels.begin(), labels.end())] += value;
   }
 

@@ -76,8 +76,7 @@ std::optional<SiteIds> run_relay(const RelayArguments& arguments,
     return start_admin_server(control_context, address, uses_tls, reloader.get_admin_credentials(),
                               [&](AdminRequest request, AdminResponder respond) {
                                 if (!dashboard.try_handle_request(request, respond)) {
-                                  relay.post_admin_request(std::move(request.path),
-                                                           std::move(respond));
+                                  relay.post_admin_request(request.path, std::move(respond));
                                 }
                               });
   };

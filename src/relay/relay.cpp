@@ -221,7 +221,7 @@ void Relay::update_edge_candidates(TimePoint now) {
   }
 }
 
-void Relay::post_admin_request(std::string path, AdminResponder respond) {
+void Relay::post_admin_request(const std::string& path, AdminResponder respond) {
   const auto post_request = [this, path, respond = std::move(respond)](MetricsBuffer metrics) {
     tasks_.post_task([this, path, respond, metrics = std::move(metrics)](TimePoint now) {
       shard_metrics_ = metrics;

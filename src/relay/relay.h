@@ -32,7 +32,7 @@ class Relay final : CoreEventSink {
   /// Returns site ids if the relay has stopped because its deployment uses these instead.
   std::optional<SiteIds> run_until_stopped();
 
-  void post_admin_request(std::string path, AdminResponder respond);
+  void post_admin_request(const std::string& path, AdminResponder respond);
   /// Applies the topology, the token policy, the certificate, the webhook and the drain timeout of
   /// `config`, or none of them, and then calls `report_result` on the core thread.
   void post_reload(RelayConfig config, std::function<void(const Result<void>&)> report_result);
