@@ -51,6 +51,8 @@ that a new viewer gets.
 | 1.2 Gbit/s, after | 24, 24, 21 | 7.2, 7.1, 7.7 | 4.7, 5.0, 4.7 | 67, 62, 55 | 1,054, 1,712, 954 |
 | 2.4 Gbit/s, before | 310, 73, 211 | 15.1, 9.7, 14.3 | | 148, 125, 150 | 1,196, 641, 907 |
 | 2.4 Gbit/s, after | 382, 65, 48 | 13.0, 7.2, 7.7 | 14.0, 4.5, 4.8 | 411, 48, 58 | 51,692, 622, 748 |
+| 2.4 Gbit/s again, before | 450, 362, 51 | 16.0, 15.2, 13.9 | | 246, 182, 158 | 8,285, 1,565, 659 |
+| 2.4 Gbit/s again, after | 415, 68, 42 | 11.5, 6.3, 7.1 | 7.2, 5.2, 5.0 | 324, 89, 51 | 1,525, 1,671, 1,196 |
 
 - One further pair at 1.2 Gbit/s gave 100 ms before and 54 ms after.
 - The control thread's own CPU time did not fall (7.2-7.6 s before, 7.1-7.7 s after, at 1.2 Gbit/s). It now
@@ -60,7 +62,8 @@ that a new viewer gets.
 - The first run at 2.4 Gbit/s after the change failed: 86% on time, and `deadline`, `stall` and
   `single_publisher` were broken. Its details were not kept. In further runs at a load of about 80, two of three
   new runs and the one old run did not finish in 45 s, with frames that expired at ingest. The storage queue
-  and the mailboxes dropped nothing in them. The cause is not established; repeat this on an idle machine.
+  and the mailboxes dropped nothing in them. In the second series, two old runs and one new run broke `deadline`
+  and `stall`, so both versions fail at this rate on the shared machine. The cause is not established; repeat this on an idle machine.
 - `steady` with 80 streams, half of them recorded, shows no difference within the noise: a p99 of 284-346 ms
   before and 299-338 ms after. Two new runs and one old run, of six each, broke `deadline` and `stall` while the relays
   waited 120-170 s for a CPU.
