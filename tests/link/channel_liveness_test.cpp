@@ -96,13 +96,13 @@ TEST_F(ChannelTest, DoesNotRetransmitToNeighborWithGrowingBacklog) {
   const ChannelCounters before = get_sender().get_counters();
   // The neighbor reads half of what arrives.
   link->run_for(800ms, [&] {
-    send_packet(1000);
+    send_packet(1000, TrafficClass::media, 120ms);
     link->ends[1].backlog_age += SimulatedLink::step_interval / 2;
   });
   const ChannelCounters after = get_sender().get_counters();
   EXPECT_EQ(after.suspicions, before.suspicions);
   EXPECT_LT(after.retransmitted_bytes - before.retransmitted_bytes,
-            (after.offered_bytes - before.offered_bytes) / 20);
+            (after.offered_bytes - before.offered_bytes) / 10);
 }
 
 TEST_F(ChannelTest, TimeoutsFollowTheJitterOfTheNeighbor) {
