@@ -20,7 +20,7 @@ groups:
         for: 2m
         labels: {severity: warning, promise: deadline}
         annotations:
-          summary: The core thread of {{ $labels.instance }} is over 80% busy; add a node.
+          summary: The control thread of {{ $labels.instance }} is over 80% busy; add a node.
       - alert: ZephyrEdgeSaturated
         expr: avg by (instance) (zephyr_edge_utilization_ratio) > 0.8
         for: 2m

@@ -22,7 +22,7 @@ struct NodeStatus {
   uint8_t edge_load_percent = 0;
   /// Set by the site, not by the node: it lags, so it is bypassed and gets no new clients.
   bool is_slow = false;
-  /// The core thread is saturated, and takes no stream of lower `compute_shed_priority`.
+  /// The control thread is saturated, and takes no stream of lower `compute_shed_priority`.
   float shed_level = 0;
   /// The node is about to exit.
   bool is_draining = false;

@@ -30,7 +30,7 @@ struct EdgeConfig {
   size_t max_viewer_count = 200'000;
   size_t max_publisher_count = 100'000;
   /// Streams without a publisher that viewers wait for; see `ViewerQuota`. Each takes about 5 KiB,
-  /// and this many take 7% of the core thread.
+  /// and this many take 7% of the control thread.
   size_t max_waiting_stream_count = 30'000;
   /// Replay responses that the kernel has not accepted yet; see `ReplayQueue`.
   size_t max_replay_bytes = size_t{256} << 20;

@@ -11,7 +11,7 @@
 namespace zephyr {
 namespace {
 
-/// After this time in one pass over the inline workers, the core thread returns to the backbone.
+/// After this time in one pass over the inline workers, the control thread returns to the backbone.
 constexpr Duration max_inline_pass_time = 2ms;
 
 size_t sum_statistic(const std::vector<std::unique_ptr<Worker>>& workers,

@@ -25,16 +25,16 @@ class EdgeService {
   /// Runs after the workers' threads have ended, and before the workers are destroyed.
   virtual ~EdgeService() = default;
 
-  /// Called from the core thread.
+  /// Called from the control thread.
   virtual void collect_metrics(MetricsSink& sink) const = 0;
 };
 
 /// The client-facing half of a relay: TCP listeners, worker threads and the queues between the
-/// workers and the core. Call every function from the core thread.
+/// workers and the core. Call every function from the control thread.
 class EdgeServer {
  public:
   /// `clock` outlives the server. A worker thread calls `notify_core` when commands become
-  /// available; the core thread then calls `consume_commands`.
+  /// available; the control thread then calls `consume_commands`.
   EdgeServer(EdgeConfig config, const Clock& clock, const std::function<void()>& notify_core);
   /// Calls `stop_workers`.
   ~EdgeServer();
@@ -64,7 +64,7 @@ class EdgeServer {
   void set_core_saturated(bool is_saturated);
 
   /// While `is_inline` is set, each worker suspends its thread after its current iteration, and the
-  /// core thread runs it by calling the next two functions in every iteration.
+  /// control thread runs it by calling the next two functions in every iteration.
   void set_inline(bool is_inline);
   /// Call it before `consume_commands`.
   void read_inline_input();

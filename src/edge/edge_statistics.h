@@ -53,7 +53,7 @@ struct EdgeStatistics {
   Statistic paused_reads;
   Statistic throttled_connections;
   Statistic refused_keyframe_requests;
-  /// Written by the core thread.
+  /// Written by the control thread.
   Statistic dropped_events;
 };
 

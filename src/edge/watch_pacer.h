@@ -16,11 +16,11 @@ inline bool has_publisher(StreamState state) {
 }
 
 /// Paces a worker's commands for streams that have no known publisher, since any client can invent
-/// names, and each one costs the core thread and the directory. A stream's commands are merged
+/// names, and each one costs the control thread and the directory. A stream's commands are merged
 /// while they wait. Sans-I/O.
 class WatchPacer {
  public:
-  /// The sustained rate of an edge; a new name takes the core thread about 10 us.
+  /// The sustained rate of an edge; a new name takes the control thread about 10 us.
   static constexpr Duration watch_interval = 100us;
   /// The reserve beyond the first burst keeps bulk subscriptions at one worker from delaying
   /// players at another.

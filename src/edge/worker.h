@@ -91,7 +91,7 @@ class Worker {
   /// See `EdgeServer::set_inline`.
   void set_inline(bool is_inline);
 
-  // The two halves of an iteration. The core thread calls them while `handover_` is suspended.
+  // The two halves of an iteration. The control thread calls them while `handover_` is suspended.
   /// Returns its start time.
   TimePoint read_input();
   /// Returns false if either half has left work undone.
@@ -174,11 +174,11 @@ class Worker {
   TimePoint next_eviction_time_;
   ViewerLimit viewer_limit_;
   bool is_saturated_ = false;
-  /// Written by the core thread.
+  /// Written by the control thread.
   std::atomic<bool> is_core_saturated_ = false;
   bool is_stopping_ = false;
 
-  /// Read by the core thread; see `EdgeServer::get_input_time`.
+  /// Read by the control thread; see `EdgeServer::get_input_time`.
   alignas(64) std::atomic<TimePoint> input_time_ = TimePoint::min();
   ThreadHandover handover_;
   std::thread thread_;

@@ -16,8 +16,8 @@ constexpr int iterations_per_delay = 25;
 constexpr Duration min_batch_interval = 250us;
 constexpr Duration max_batch_interval = 4ms;
 
-/// From this rate on, waking for single frames costs the worker and the core thread more than the
-/// frames do, so the worker coalesces at any utilization.
+/// From this rate on, waking for single frames costs the worker and the control thread more than
+/// the frames do, so the worker coalesces at any utilization.
 constexpr double high_frames_per_second = 8000;
 /// The state of fewer streams stays in the cache, so their latency matters more than the saving.
 constexpr size_t min_batched_stream_count = 1000;

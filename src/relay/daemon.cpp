@@ -116,7 +116,7 @@ void run_daemon(RelayArguments arguments) {
   const int nice_value = getpriority(PRIO_PROCESS, 0);
   while ((arguments.site_ids = run_relay(arguments, signal_descriptor))) {
     spdlog::info("starting again with the site ids that the deployment uses");
-    // The next workers must not inherit the priority of the core thread.
+    // The next workers must not inherit the priority of the control thread.
     setpriority(PRIO_PROCESS, 0, nice_value);
   }
   spdlog::info("relay stopped");

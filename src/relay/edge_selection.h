@@ -10,7 +10,7 @@
 
 namespace zephyr {
 
-/// Offers edges to clients from a snapshot that the core thread updates. Thread-safe.
+/// Offers edges to clients from a snapshot that the control thread updates. Thread-safe.
 class EdgeSelection {
  public:
   /// `local_site` is the position of a client that gives none.

@@ -11,7 +11,7 @@ namespace zephyr {
 
 /// Keeps the backbone address of each peer. A peer whose lookup failed, or that is not connected,
 /// is looked up again periodically, and then moves on to its host's next address. A failed lookup
-/// never removes an address. Call every function from the core thread.
+/// never removes an address. Call every function from the control thread.
 class PeerResolver {
  public:
   /// Host names are resolved by `update_addresses`. `listen_address` is that of the backbone
@@ -47,7 +47,7 @@ class PeerResolver {
   /// Shared with a detached thread, because a stop must not wait for a silent name server.
   struct LookupBatch {
     BatchQueue<Lookup> results;
-    /// Used by the core thread only.
+    /// Used by the control thread only.
     size_t pending_count = 0;
   };
 

@@ -83,7 +83,7 @@ EdgeConfig Relay::create_edge_config() {
 
 SiteIdExchange::Config Relay::create_exchange_config(const std::filesystem::path& data_directory) {
   const auto store_ids = [this, data_directory](const SiteIds& ids) {
-    // The core thread must not wait for a sync, except to keep two writes in order.
+    // The control thread must not wait for a sync, except to keep two writes in order.
     site_id_write_ = {};
     site_id_write_ = std::async(std::launch::async, [data_directory, ids] {
       try {
@@ -108,7 +108,7 @@ PostCompletion Relay::create_completion_poster(CoreTaskQueue& tasks) {
 std::optional<SiteIds> Relay::run_until_stopped() {
   edge_.start_workers();
   storage_thread_.start_thread(core_.get_storage().get_actor());
-  // A delayed worker only writes larger batches; a delayed core thread is taken for failed.
+  // A delayed worker only writes larger batches; a delayed control thread is taken for failed.
   raise_thread_priority();
   while (stop_sequence_.get_phase() != StopPhase::stopped && !adopted_site_ids_) {
     run_iteration();

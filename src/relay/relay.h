@@ -22,7 +22,7 @@
 namespace zephyr {
 
 /// One node's sockets, disks and threads around its `NodeCore`. The thread that calls
-/// `run_until_stopped` is the core thread; other threads call only the `post` functions.
+/// `run_until_stopped` is the control thread; other threads call only the `post` functions.
 class Relay final : CoreEventSink {
  public:
   /// Opens the stores and binds the backbone and client sockets, or throws.
@@ -34,7 +34,7 @@ class Relay final : CoreEventSink {
 
   void post_admin_request(const std::string& path, AdminResponder respond);
   /// Applies the topology, the token policy, the certificate, the webhook and the drain timeout of
-  /// `config`, or none of them, and then calls `report_result` on the core thread.
+  /// `config`, or none of them, and then calls `report_result` on the control thread.
   void post_reload(RelayConfig config, std::function<void(const Result<void>&)> report_result);
   /// See `StopSequence::request_stop`.
   void post_stop();

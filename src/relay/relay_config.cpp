@@ -280,7 +280,7 @@ void read_record(TomlTable table, RelayConfig& config) {
 void read_edge(TomlTable table, RelayConfig& config) {
   EdgeConfig& edge = config.edge;
   constexpr int64_t max_count = 100'000'000;
-  // One core is left to the core thread.
+  // One core is left to the control thread.
   edge.worker_count = std::max(count_usable_cores(), 2U) - 1;
   assign_if_present(edge.worker_count, table.find_integer("workers", 1, 1024));
   edge.write_delay = table.find_number("write_delay_ms", 0, 400).transform(from_milliseconds);

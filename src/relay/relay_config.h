@@ -61,7 +61,7 @@ struct RelayConfig {
   std::optional<std::filesystem::path> admin_fault_directory;
   std::optional<WebhookConfig> webhook;
 
-  /// The core thread starts an iteration at most this often, which fills its batches under load.
+  /// The control thread starts an iteration at most this often, which fills its batches under load.
   Duration batch_interval = 500us;
   /// The time between iterations while the workers are inline, or 0; see `InlineController`.
   Duration inline_interval = 2500us;

@@ -6,7 +6,7 @@ namespace zephyr {
 namespace {
 
 constexpr Duration commit_retry_delay = 250ms;
-/// Bounds the time that the core thread spends serializing one commit.
+/// Bounds the time that the control thread spends serializing one commit.
 constexpr size_t max_commit_size = 8192;
 
 std::string format_entry_key(std::string_view prefix, StreamId stream) {

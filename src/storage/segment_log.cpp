@@ -243,7 +243,7 @@ class SegmentLog final : public SegmentDisk {
       } else {
         spdlog::error("the segment log refuses writes: {}", result.error().message);
       }
-      // Wakes the core thread, which advertises the new state.
+      // Wakes the storage thread, which reports the new state.
       post_([](TimePoint) {});
     }
   }

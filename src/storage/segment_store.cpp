@@ -11,7 +11,7 @@ constexpr std::string_view eviction_horizon_key = "storage/1/eviction_horizon";
 /// Beyond this a slow disk refuses writes, and the senders choose another store.
 constexpr uint64_t max_pending_write_bytes = uint64_t{512} << 20;
 constexpr Duration retention_interval = 1s;
-/// Bounds the work of one retention step on the core thread.
+/// Bounds the work of one retention step on the storage thread.
 constexpr int max_erased_extents_per_step = 256;
 /// The two copies of a segment are written at slightly different times.
 constexpr Duration age_tolerance = 1s;

@@ -10,7 +10,7 @@
 
 namespace zephyr {
 
-/// Answers the admin requests of docs/configuration.md, on the core thread.
+/// Answers the admin requests of docs/configuration.md, on the control thread.
 class AdminApi {
  public:
   /// The worker index under which this object sends commands to the core.

@@ -71,7 +71,7 @@ void NodeCore::collect_metrics(MetricsSink& sink) const {
   directory_.collect_metrics(sink);
   sessions_.collect_metrics(sink);
   storage_.collect_metrics(sink);
-  sink.add_gauge("core_shed_level", "Above 0 while a saturated core thread sheds streams.",
+  sink.add_gauge("core_shed_level", "Above 0 while a saturated control thread sheds streams.",
                  status_.shed_level);
   sink.add_counter("unleased_frames_total", "Frames dropped because their session had no lease.",
                    unleased_frame_count_);

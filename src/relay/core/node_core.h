@@ -75,7 +75,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   [[nodiscard]] bool has_publishers() const { return !publishers_.empty(); }
   /// See `OverloadController::record_load`.
   void record_load(const NodeLoad& load, TimePoint now) { backbone_.record_load(load, now); }
-  /// The core thread has no capacity for new clients.
+  /// The control thread has no capacity for new clients.
   [[nodiscard]] bool is_saturated() const {
     return backbone_.get_overload().should_refuse_clients();
   }
