@@ -73,6 +73,9 @@ worse ones with 5,000 and 6,000 also predate the stride.
 - The campaign's new pause of the control part delivered frames up to 1.4 s old from its mailbox. The edge would
   have dropped them, but the backbone's contract is that none is late, so they now become gaps.
 - Dropping frames at a full mailbox broke "each sequence number once". They become gaps too.
+- One of 10,000 seeds delivered a frame 889 ms old. A channel took the link's known delay only when it was opened,
+  so one that was opened at boot, and whose first handshake came later during a one-way queue, took half of the
+  queue for a clock offset. Channels without a session now get the delay whenever a sibling measures it.
 - Looking up a channel used to open it as a side effect. Without that, a packet that took a sibling channel never
   opened the one to the new owner; `ClosesTheChannelsThatANodeFailureOpened` caught it.
 - Reports every 20 ms delayed the detection of a host with a queueing network by one 50 ms tick. A lane now also

@@ -73,6 +73,12 @@ void LaneTable::set_conditions(NodeConditions conditions) {
     request_review();
   }
   conditions_ = std::move(conditions);
+  // A queue may delay the first handshake of a lane until after another lane has measured the link.
+  for (const auto& lane : lanes_) {
+    if (!lane->status.had_session) {
+      apply_base_delay(*lane);
+    }
+  }
 }
 
 void LaneTable::apply_settings(const NeighborSettings& settings, TimePoint now) {
@@ -182,16 +188,20 @@ LaneTable::Lane* LaneTable::find_or_open_lane(LaneId id, TimePoint now) {
   lane.channel = std::make_unique<Channel>(
       context_.config.channel, identity, get_path_capacity_bps(*context_.routes, id.neighbor.site),
       context_.exchange.host.get_sink(shard_, id.index), now);
-  if (id.neighbor.site == context_.local_node.site) {
-    lane.channel->set_known_base_delay(in_site_base_delay);
-  } else if (const auto delay = conditions_.base_delays.find(id.neighbor.site);
-             delay != conditions_.base_delays.end()) {
-    lane.channel->set_known_base_delay(delay->second);
-  }
+  apply_base_delay(lane);
   lane.last_use_time = now;
   lane_index_[pack_lane_id(id)] = &lane;
   request_review();
   return &lane;
+}
+
+void LaneTable::apply_base_delay(Lane& lane) const {
+  if (lane.id.neighbor.site == context_.local_node.site) {
+    lane.channel->set_known_base_delay(in_site_base_delay);
+  } else if (const auto delay = conditions_.base_delays.find(lane.id.neighbor.site);
+             delay != conditions_.base_delays.end()) {
+    lane.channel->set_known_base_delay(delay->second);
+  }
 }
 
 void LaneTable::apply_topology(TimePoint now) {

@@ -73,6 +73,7 @@ class LaneTable {
   [[nodiscard]] bool is_required(LaneId lane) const;
   [[nodiscard]] Lane* find_lane(LaneId id) const;
   Lane* find_or_open_lane(LaneId id, TimePoint now);
+  void apply_base_delay(Lane& lane) const;
   void apply_topology(TimePoint now);
   void update_usage(Lane& lane, TimePoint now) const;
   void advance_channel(Lane& lane, TimePoint now, LocalDelay local_delay);

@@ -247,6 +247,20 @@ TEST_F(OverlayTest, BypassesOnlyTheNodeWhoseHostQueuesDatagrams) {
   }
 }
 
+TEST_F(OverlayTest, TakesNoQueueAtAFirstHandshakeForAClockOffset) {
+  start_workload("");
+  const NodeId late_node{get_site("alt"), 0};
+  get_simulation().set_node_isolated(late_node, true);
+  get_simulation().run_until(2s);
+  get_simulation().set_node_delay({get_site("dst"), 3}, 0ms, 400ms);
+  get_simulation().set_node_isolated(late_node, false);
+  get_simulation().run_until(6s);
+  // Both of its links take 60 ms. A clock offset would hide half of the queue.
+  EXPECT_GT(workload->get_metric(late_node, "channel_delay_seconds") -
+                0.06 * workload->get_metric(late_node, "channels"),
+            0.38);
+}
+
 TEST_F(OverlayTest, ProbesSlowlyWhileEveryNeighborIsOverdue) {
   start_workload("");
   const NodeId node{get_site("dst"), 0};
