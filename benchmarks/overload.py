@@ -76,7 +76,7 @@ def is_admitting_clients(node: Table) -> bool:
     with urllib.request.urlopen(node["admin_url"] + "/v1/network", timeout=5) as response:
         status = json.load(response)
     site = next(site for site in status["sites"] if site["name"] == node["site"])
-    return site["nodes"][0]["accepting_clients"]
+    return bool(site["nodes"][0]["accepting_clients"])
 
 
 def measure_run(run: Run, directory: pathlib.Path) -> Table:

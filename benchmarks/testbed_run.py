@@ -81,4 +81,5 @@ class TestbedRun:
 
     def wait_for_report(self) -> Table:
         self.process.wait()
-        return json.loads((self.directory / "report.json").read_text())
+        report: Table = json.loads((self.directory / "report.json").read_text())
+        return report
