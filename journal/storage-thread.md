@@ -39,7 +39,30 @@ the client is native. So a full queue sends the publisher to another edge, and k
 | Uploads, messages and replay requests are refused from half the limit | Seed 904 of 1,000 failed: a replay's own fetches reached that half. |
 | Replay requests are refused only at the full limit | 1,000 seeds pass. |
 
-## Measurements
+## Collapse after a backlog
+
+At 2.4 Gbit/s, about half of the runs ended with an acknowledgement p99 of 35-59 s, 3.5 GB of memory and hundreds
+of dropped segments. The actor executed its whole queue in one iteration, and a call window advances once per
+iteration. So a backlog lengthened the iteration, fewer bytes left, and each new segment needed fresh pages. The
+kernel's page clearing was 53% of the thread's samples, at about the ingest rate, so the backlog stayed. Calls
+timed out behind the thread itself and shrank the window, and one iteration's writes exceeded the disk queue.
+
+- Frames, uploads and stops now wait in a second queue, of which an iteration executes 4 ms. Everything else
+  overtakes them. A fixed encoding rate was not restored, because it also limits a thread that is fast.
+- Messages are dropped by the bytes that the actor has not received, so a frame backlog drops no response.
+- A segment beyond `max_pending_bytes` is retried while the disk is writable. At 64 MiB of those the second queue
+  stops, and the overflow rule bounds the memory.
+
+To force the transient, the storage thread got `SCHED_IDLE` beside a busy loop, from 4 s after the launch. All
+runs had 8 cores of a machine with a load of 29-44.
+
+| 2.4 Gbit/s | `ack_ms_p99` | Retries | Dropped segments | Peak memory, MB |
+| --- | --- | --- | --- | --- |
+| Before, starved for 3 s | No acknowledgement in 10 s | 986 | 50 | |
+| After, starved for 3 s | 2,080, 2,342 | 0 | 0 | 1,494, 1,975 |
+| After | 605, 838, 578, 595, 656, 777 | 0 | 0 | 742-1,013 |
+
+## Measurements before the time slice
 
 `benchmarks/storage/compare_recording.py`, old and new in turn, on 24 cores that other jobs shared (load
 20 to 95). CPU times are sums over both relays, and include the final replay. The p99 includes the history
@@ -63,7 +86,7 @@ that a new viewer gets.
   `single_publisher` were broken. Its details were not kept. In further runs at a load of about 80, two of three
   new runs and the one old run did not finish in 45 s, with frames that expired at ingest. The storage queue
   and the mailboxes dropped nothing in them. In the second series, two old runs and one new run broke `deadline`
-  and `stall`, so both versions fail at this rate on the shared machine. The cause is not established; repeat this on an idle machine.
+  and `stall`, so both versions fail at this rate on the shared machine. The section above has the likely cause.
 - `steady` with 80 streams, half of them recorded, shows no difference within the noise: a p99 of 284-346 ms
   before and 299-338 ms after. Two new runs and one old run, of six each, broke `deadline` and `stall` while the relays
   waited 120-170 s for a CPU.

@@ -13,6 +13,8 @@ constexpr Duration failure_retry_delay = 100ms;
 constexpr Duration selection_retry_delay = 500ms;
 /// A segment is reported if writable stores have failed to sync any copy for this long.
 constexpr Duration first_copy_timeout = 5s;
+/// Segments beyond `max_pending_bytes` that wait for the local disk; one group commit.
+constexpr uint64_t max_overflow_bytes = uint64_t{64} << 20;
 constexpr size_t max_remembered_extents = 4;
 
 }  // namespace
@@ -29,7 +31,7 @@ void Replicator::replicate_segment(OutgoingSegment segment,
     return;
   }
   if (pending_bytes_ + segment.bytes.size() > context_.config.max_pending_bytes) {
-    write_overflow_segment(segment, std::move(callback), now);
+    write_overflow_segment(segment, std::move(placement), std::move(callback), now);
     return;
   }
   pending_bytes_ += segment.bytes.size();
@@ -39,7 +41,12 @@ void Replicator::replicate_segment(OutgoingSegment segment,
   advance_segment(pending, now);
 }
 
+bool Replicator::can_accept_segment() const {
+  return overflow_bytes_ < max_overflow_bytes;
+}
+
 void Replicator::abandon_pending_segments() {
+  is_abandoned_ = true;
   while (!pending_.empty()) {
     const PendingPtr pending = pending_.begin()->second;
     finish_segment(*pending);
@@ -50,12 +57,20 @@ void Replicator::abandon_pending_segments() {
   }
 }
 
-void Replicator::write_overflow_segment(const OutgoingSegment& segment, OutcomeCallback callback,
-                                        TimePoint now) {
-  ++overflow_write_count_;
-  const auto handle_status = [this, segment, callback = std::move(callback)](pb::Status status,
-                                                                             TimePoint time) {
-    --overflow_write_count_;
+void Replicator::write_overflow_segment(const OutgoingSegment& segment,
+                                        std::shared_ptr<SessionPlacement> placement,
+                                        OutcomeCallback callback, TimePoint now) {
+  overflow_bytes_ += segment.bytes.size();
+  const auto handle_status = [this, segment, placement = std::move(placement),
+                              callback = std::move(callback)](pb::Status status, TimePoint time) {
+    if (status == pb::STATUS_UNAVAILABLE && store_.is_writable() && !is_abandoned_) {
+      context_.timers.schedule_timer(time + failure_retry_delay, [=, this](TimePoint retry_time) {
+        overflow_bytes_ -= segment.bytes.size();
+        replicate_segment(segment, placement, callback, retry_time);
+      });
+      return;
+    }
+    overflow_bytes_ -= segment.bytes.size();
     if (status == pb::STATUS_OK) {
       defer_second_copy(segment.id, callback, time);
     } else if (status == pb::STATUS_CONFLICT) {

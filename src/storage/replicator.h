@@ -27,8 +27,9 @@ class Replicator {
   /// Also gets the outcomes of other segments that the same start submitted earlier.
   using OutcomeCallback = std::function<void(uint32_t segment_index, SegmentOutcome outcome)>;
 
-  Replicator(StorageContext& context, StoreSelector& selector, Repairer& repairer)
-      : context_(context), selector_(selector), repairer_(repairer) {}
+  Replicator(StorageContext& context, const SegmentStore& store, StoreSelector& selector,
+             Repairer& repairer)
+      : context_(context), store_(store), selector_(selector), repairer_(repairer) {}
 
   /// `callback` never runs if other bytes exist under the segment's id.
   void replicate_segment(OutgoingSegment segment, std::shared_ptr<SessionPlacement> placement,
@@ -38,8 +39,9 @@ class Replicator {
   void abandon_pending_segments();
 
   [[nodiscard]] bool has_pending_segments() const {
-    return !pending_.empty() || overflow_write_count_ != 0;
+    return !pending_.empty() || overflow_bytes_ != 0;
   }
+  [[nodiscard]] bool can_accept_segment() const;
   [[nodiscard]] uint64_t get_unstored_count() const { return unstored_count_; }
   [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
   void collect_metrics(MetricsSink& sink) const;
@@ -66,8 +68,9 @@ class Replicator {
   };
   using PendingPtr = std::shared_ptr<PendingSegment>;
 
-  /// Stores a segment that exceeds `max_pending_bytes`. The local store bounds its own queue.
-  void write_overflow_segment(const OutgoingSegment& segment, OutcomeCallback callback,
+  /// Stores a segment that exceeds `max_pending_bytes`. It is lost only if the disk is unwritable.
+  void write_overflow_segment(const OutgoingSegment& segment,
+                              std::shared_ptr<SessionPlacement> placement, OutcomeCallback callback,
                               TimePoint now);
   /// Starts whichever steps are missing, or finishes the segment.
   void advance_segment(const PendingPtr& pending, TimePoint now);
@@ -84,12 +87,14 @@ class Replicator {
   void report_conflict(const OutgoingSegment& segment);
 
   StorageContext& context_;
+  const SegmentStore& store_;
   StoreSelector& selector_;
   Repairer& repairer_;
   absl::btree_map<SegmentId, PendingPtr> pending_;
   uint64_t pending_bytes_ = 0;
   uint64_t durable_count_ = 0;
-  uint64_t overflow_write_count_ = 0;
+  uint64_t overflow_bytes_ = 0;
+  bool is_abandoned_ = false;
   uint64_t unstored_count_ = 0;
   uint64_t lost_count_ = 0;
   uint64_t conflict_count_ = 0;

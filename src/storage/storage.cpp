@@ -26,7 +26,7 @@ struct Storage::Components {
         service(context, store),
         media_info_loader(context, store),
         repairer(context, store, selector, now),
-        replicator(context, selector, repairer),
+        replicator(context, store, selector, repairer),
         recorder(context, replicator, listener),
         replayer(context, listener) {
     update_indexes(now);
@@ -157,6 +157,10 @@ void Storage::stop_recording(PublisherId publisher, TimePoint now) {
 
 bool Storage::has_pending_segments() const {
   return components_->recorder.has_pending_segments();
+}
+
+bool Storage::can_accept_segment() const {
+  return components_->replicator.can_accept_segment();
 }
 
 void Storage::abandon_pending_segments() {

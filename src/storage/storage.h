@@ -80,6 +80,9 @@ class Storage {
 
   /// True while a complete segment is being encoded or copied, or waits in memory for a store.
   [[nodiscard]] bool has_pending_segments() const;
+  /// False while memory is full and the local disk lags. The caller then holds back frames and
+  /// uploads, because no segment is dropped while that disk accepts writes.
+  [[nodiscard]] bool can_accept_segment() const;
   /// Call it before the node stops: reports the segments that no store has synced as lost.
   void abandon_pending_segments();
 

@@ -1,5 +1,7 @@
 // The control part beside a storage actor that lags.
 
+#include "relay/core/storage_actor.h"
+
 #include <gmock/gmock.h>
 
 #include "metric_sum.h"
@@ -109,6 +111,23 @@ TEST_F(StorageActorTest, PausedActorsDelayNoFrameAndLoseNone) {
   simulation.run_for(3s);
   EXPECT_FALSE(get_core().has_pending_segments());
   EXPECT_EQ(count_replayed_frames(), 50);
+}
+
+TEST_F(StorageActorTest, SlowThreadStartsOneSegmentOfItsBacklogPerIteration) {
+  constexpr size_t segment_bytes = 20 * frame_bytes;
+  start_session();
+  simulation.pause_storage(ingest_node, 20s);
+  send_frames(81);
+  StorageActor& actor = get_core().get_storage().get_actor();
+  TimePoint now = simulation.get_node_time(ingest_node);
+  double pending_bytes = 0;
+  while (actor.get_next_wakeup() == TimePoint::min()) {
+    actor.run_iteration([&] { return now += 1ms; });
+    const double previous_bytes =
+        std::exchange(pending_bytes, sum_metric(actor, "storage_pending_bytes"));
+    ASSERT_LT(pending_bytes - previous_bytes, 2 * segment_bytes);
+  }
+  EXPECT_GE(pending_bytes, 4 * segment_bytes);
 }
 
 TEST_F(StorageActorTest, FullQueueClosesPublisherAndKeepsItsAdmittedFrames) {

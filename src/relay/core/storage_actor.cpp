@@ -3,6 +3,19 @@
 #include "forwarding/storage_port.h"
 
 namespace zephyr {
+namespace {
+
+/// A call window advances once per iteration, so the duration of an iteration bounds the rate at
+/// which segments leave memory. It must not grow with the backlog. A slice below the longest
+/// batch interval of the thread would let it sleep during a backlog.
+constexpr Duration recording_time_slice = 4ms;
+
+template <typename... Commands>
+bool holds_any_of(const StorageCommand& command) {
+  return (std::holds_alternative<Commands>(command) || ...);
+}
+
+}  // namespace
 
 StorageActor::StorageActor(const StorageConfig& config, BootId boot_id, NetworkSnapshot view,
                            StorageExchange& exchange, StoragePort& port, KeyValueStore& metadata,
@@ -22,21 +35,56 @@ void StorageActor::run_iteration(ReadClock read_clock) {
   port_.poll_mailbox();
   view_.update_path_delays(port_.get_routes());
   for (StorageCommand& command : commands_) {
-    std::visit([&](auto& content) { execute_command(content, read_clock()); }, command);
+    receive_command(command, read_clock);
   }
   commands_.clear();
   for (const ReceivedMessage& message : port_.reassemble_messages(read_clock())) {
     execute_command(message, read_clock());
   }
   storage_.advance_time(read_clock());
+  const TimePoint slice_end_time = read_clock() + recording_time_slice;
+  while (is_recording_queue_ready()) {
+    execute_recording_command(read_clock);
+    if (read_clock() >= slice_end_time) {
+      break;
+    }
+  }
   exchange_.highest_generation = storage_.get_highest_generation();
   flush_events();
   port_.flush_packets(read_clock());
 }
 
 TimePoint StorageActor::get_next_wakeup() const {
-  return exchange_.commands.is_urgent() || port_.has_packets() ? TimePoint::min()
-                                                               : storage_.get_next_wakeup();
+  const bool has_input =
+      exchange_.commands.is_urgent() || port_.has_packets() || is_recording_queue_ready();
+  return has_input ? TimePoint::min() : storage_.get_next_wakeup();
+}
+
+void StorageActor::receive_command(StorageCommand& command, ReadClock read_clock) {
+  if (const auto* const marker = std::get_if<QueuePosition>(&command)) {
+    received_position_ = marker->position;
+  }
+  if (holds_any_of<PublishFrame, UploadSegment, StopRecording, QueuePosition>(command)) {
+    recording_queue_.push_back(std::move(command));
+    return;
+  }
+  // The queued segments are submitted regardless of room, so that their loss is reported too.
+  while (std::holds_alternative<AbandonSegments>(command) && !recording_queue_.empty()) {
+    execute_recording_command(read_clock);
+  }
+  std::visit([&](auto& content) { execute_command(content, read_clock()); }, command);
+}
+
+void StorageActor::execute_recording_command(ReadClock read_clock) {
+  const TimePoint now = read_clock();
+  std::visit([&](auto& content) { execute_command(content, now); }, recording_queue_.front());
+  recording_queue_.pop_front();
+  storage_.advance_time(now);
+}
+
+bool StorageActor::is_recording_queue_ready() const {
+  return !recording_queue_.empty() &&
+         (storage_.can_accept_segment() || holds_any_of<QueuePosition>(recording_queue_.front()));
 }
 
 void StorageActor::collect_metrics(MetricsSink& sink) const {
@@ -63,9 +111,7 @@ void StorageActor::execute_command(const StopRecording& command, TimePoint now) 
   storage_.stop_recording(command.publisher, now);
 }
 
-void StorageActor::execute_command(const AbandonSegments& /*command*/, TimePoint now) {
-  // Encodes the segments that the same batch has completed, so that they are reported too.
-  storage_.advance_time(now);
+void StorageActor::execute_command(const AbandonSegments& /*command*/, TimePoint /*now*/) {
   storage_.abandon_pending_segments();
 }
 
@@ -116,7 +162,7 @@ std::optional<uint64_t> StorageActor::find_live_generation(StreamId stream) cons
 
 StorageState StorageActor::read_state() const {
   return {storage_.get_status(), storage_.is_recovered(), storage_.has_pending_segments(),
-          queue_position_};
+          queue_position_, received_position_};
 }
 
 void StorageActor::flush_events() {

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <deque>
+
 #include "relay/core/storage_exchange.h"
 
 namespace zephyr {
@@ -21,8 +23,9 @@ class StorageActor final : StorageListener, KeyValueStore {
                StorageExchange& exchange, StoragePort& port, KeyValueStore& metadata,
                SegmentDisk& disk, TimePoint now);
 
-  /// Handles every queued input and due timer, and passes the outputs on. Call it after disk
-  /// callbacks too. Each input gets a time that was read after its arrival.
+  /// Handles every queued message, request and due timer, then one time slice of the recording
+  /// queue, and passes the outputs on. Call it after disk callbacks too. Each input gets a time
+  /// that was read after its arrival.
   void run_iteration(ReadClock read_clock);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
@@ -31,6 +34,11 @@ class StorageActor final : StorageListener, KeyValueStore {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  void receive_command(StorageCommand& command, ReadClock read_clock);
+  /// Also encodes and submits the segment that the command completes.
+  void execute_recording_command(ReadClock read_clock);
+  [[nodiscard]] bool is_recording_queue_ready() const;
+
   void execute_command(const StartRecording& command, TimePoint now);
   void execute_command(const PublishFrame& command, TimePoint now);
   void execute_command(const UploadSegment& command, TimePoint now);
@@ -66,6 +74,9 @@ class StorageActor final : StorageListener, KeyValueStore {
   /// Reused for each batch.
   std::vector<StorageCommand> commands_;
   std::vector<StorageEvent> events_;
+  /// The commands that can start a segment's copies, and those that must not overtake them.
+  std::deque<StorageCommand> recording_queue_;
+  uint64_t received_position_ = 0;
   uint64_t queue_position_ = 0;
   /// The records of the local registrars that have not ended.
   absl::flat_hash_map<StreamId, StreamRecord> open_sessions_;

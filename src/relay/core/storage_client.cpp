@@ -84,10 +84,13 @@ void StorageClient::fetch_segment(const FetchSegment& request) {
 }
 
 void StorageClient::handle_message(NodeId source, ByteSpan payload) {
-  if (!check_overflow(config_.max_queued_bytes / 2)) {
-    queue_command(ReceivedMessage{source, Service::storage, SharedBytes(to_bytes(payload))},
-                  payload.size());
+  // Messages overtake the frames that the actor has received, and responses release its memory.
+  if (queue_position_ - state_.received_position >= config_.max_queued_bytes / 2) {
+    ++overflow_count_;
+    return;
   }
+  queue_command(ReceivedMessage{source, Service::storage, SharedBytes(to_bytes(payload))},
+                payload.size());
 }
 
 void StorageClient::handle_network_change() {

@@ -55,6 +55,8 @@ struct StorageState {
   bool is_recovered = false;
   bool has_pending_segments = false;
   uint64_t queue_position = 0;
+  /// Up to here, only frames, uploads and stops can still wait.
+  uint64_t received_position = 0;
 
   bool operator==(const StorageState&) const = default;
 };
