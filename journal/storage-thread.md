@@ -62,6 +62,12 @@ runs had 8 cores of a machine with a load of 29-44.
 | After, starved for 3 s | 2,080, 2,342 | 0 | 0 | 1,494, 1,975 |
 | After | 605, 838, 578, 595, 656, 777 | 0 | 0 | 742-1,013 |
 
+Starved for 4.5 s, the queue reached `max_queued_bytes`, and all 800 publishers moved to the other node at once.
+Storage recovered within 7 s and dropped nothing, but frames expired at the new edge, and the clients uploaded
+only about 50 segments per second to a thread that was 5% busy. One run was stopped after 57 s. The other had an
+`ack_ms_p99` of 35,709 and broke `deadline`, `stall` and `single_publisher`, with a saturated load generator.
+Neither the upload rate nor these violations were traced.
+
 ## Measurements before the time slice
 
 `benchmarks/storage/compare_recording.py`, old and new in turn, on 24 cores that other jobs shared (load
