@@ -53,3 +53,9 @@ Rewriting a damaged file would write to a failing disk and need space, so the sc
 copy used to be erased at once. With one region it is the only copy, and `EIO` may pass, so it now stays until repair has replaced it.
 A torn write cannot be told from damage to the last record, and is reported too. A newest file that is cut at a record
 boundary cannot be told from a complete one; repair covers that.
+
+## Starting the child
+
+The child was first a plain fork. Under AddressSanitizer one run of seven then hung at the start of a new child, probably
+on a lock that another thread had held at the fork. The relay now spawns its own executable, and a constructor takes
+over before `main`, so the unit tests need no helper program.

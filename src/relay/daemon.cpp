@@ -74,7 +74,7 @@ std::optional<SiteIds> run_relay(const RelayArguments& arguments,
   Dashboard dashboard(config.admin_fault_directory);
   const auto serve_admin_api = [&](const SocketAddress& address, bool uses_tls) {
     return start_admin_server(control_context, address, uses_tls, reloader.get_admin_credentials(),
-                              [&](AdminRequest request, AdminResponder respond) {
+                              [&](const AdminRequest& request, AdminResponder respond) {
                                 if (!dashboard.try_handle_request(request, respond)) {
                                   relay.post_admin_request(request.path, std::move(respond));
                                 }

@@ -1,5 +1,6 @@
 #include "storage/lmdb_process.h"
 
+#include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -99,24 +100,17 @@ DatabaseResult<> send_entries(int socket, LmdbDatabase& database, std::string_vi
   return result;
 }
 
-/// Drops what a fork inherits: the relay's sockets and locks, and its reaction to signals.
-void detach_from_parent(int socket) {
+/// The child's `argv[0]`; the directory and the mode follow.
+constexpr std::string_view child_name = "zephyr-metadata";
+constexpr std::string_view replacement_mode = "replacement";
+constexpr int child_descriptor = STDERR_FILENO + 1;
+
+[[noreturn]] void serve_requests(int socket, const std::filesystem::path& directory,
+                                 bool is_replacement) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  prctl(PR_SET_NAME, "zephyr-metadata");
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGXFSZ}) {
-    std::signal(signal, SIG_IGN);
-  }
+  prctl(PR_SET_NAME, child_name.data());
   const rlimit no_core_dump{};
   setrlimit(RLIMIT_CORE, &no_core_dump);
-  close_range(STDERR_FILENO + 1, socket - 1, 0);
-  close_range(socket + 1, UINT_MAX, 0);
-}
-
-// An exception must not unwind into the parent's stack frames, hence `noexcept`.
-// NOLINTNEXTLINE(bugprone-exception-escape)
-[[noreturn]] void serve_requests(int socket, const std::filesystem::path& directory,
-                                 bool is_replacement) noexcept {
-  detach_from_parent(socket);
   LmdbDatabase database;
   const DatabaseResult<> opened = database.open_database(directory);
   send_result(socket, opened && !is_replacement ? database.verify_database() : opened);
@@ -128,8 +122,42 @@ void detach_from_parent(int socket) {
   _exit(0);
 }
 
-DatabaseError describe_errno() {
-  return {std::generic_category().message(errno), false};
+/// Turns any executable with this file into the child, before its `main`. A fork without exec could
+/// inherit a lock that another thread holds. glibc passes the arguments to constructors.
+[[gnu::constructor]] void run_if_child(int argument_count, char** arguments) {
+  if (argument_count == 3 && arguments[0] == child_name) {
+    serve_requests(child_descriptor, arguments[1], arguments[2] == replacement_mode);
+  }
+}
+
+/// Returns an `errno` value, or 0 and sets `process_id`.
+int spawn_child(int socket, std::string directory, bool is_replacement, pid_t& process_id) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, socket, child_descriptor);
+  posix_spawn_file_actions_addclosefrom_np(&actions, child_descriptor + 1);
+  // A signal to the relay's process group must not look like a crash of LMDB.
+  sigset_t blocked_signals;
+  sigemptyset(&blocked_signals);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGXFSZ}) {
+    sigaddset(&blocked_signals, signal);
+  }
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+  std::string name(child_name);
+  std::string mode(is_replacement ? replacement_mode : "existing");
+  const std::array<char*, 4> arguments{name.data(), directory.data(), mode.data(), nullptr};
+  const int error =
+      posix_spawn(&process_id, "/proc/self/exe", &actions, &attributes, arguments.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  return error;
+}
+
+DatabaseError describe_error(int error) {
+  return {std::generic_category().message(error), false};
 }
 
 }  // namespace
@@ -138,16 +166,13 @@ DatabaseResult<std::unique_ptr<LmdbProcess>> LmdbProcess::start_process(
     const std::filesystem::path& directory, bool is_replacement) {
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
-    return std::unexpected(describe_errno());
+    return std::unexpected(describe_error(errno));
   }
   FileDescriptor parent_socket(sockets[0]);
   FileDescriptor child_socket(sockets[1]);
-  const pid_t process_id = fork();
-  if (process_id < 0) {
-    return std::unexpected(describe_errno());
-  }
-  if (process_id == 0) {
-    serve_requests(child_socket.get_value(), directory, is_replacement);
+  pid_t process_id = 0;
+  if (const int error = spawn_child(sockets[1], directory, is_replacement, process_id)) {
+    return std::unexpected(describe_error(error));
   }
   child_socket = FileDescriptor();
   auto process = std::make_unique<LmdbProcess>(process_id, std::move(parent_socket));

@@ -35,7 +35,8 @@ class OverloadControllerTest : public testing::Test {
         const double work_s = std::min(spare_s, queue.front().work_s);
         spare_s -= work_s;
         delay = now - queue.front().arrival_time;
-        if ((queue.front().work_s -= work_s) <= 0 || delay > overload::discard_delay) {
+        queue.front().work_s -= work_s;
+        if (queue.front().work_s <= 0 || delay > overload::discard_delay) {
           queue.pop_front();
         }
       }
