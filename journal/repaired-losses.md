@@ -37,6 +37,25 @@ two repaired losses would answer 503 for good. If every node has restarted, the 
 
 The test passes 400 seeds, on 4 to 20 sites, with up to 30 losses each.
 
+## Acknowledged before marked
+
+Six of 10,000 campaign seeds then listed a stream without an acknowledged segment. In each, both
+holders were silent and the segment had no mark. The first segment of a pair is no reliable witness:
+a repeated upload or repair copies it to a third store, its mark is sent once and can be lost, and a
+new pair of known holders gets none.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 6487, 7647, 7875 | The holders left together, and the marks were trusted. | Such a pair fails the listing, whatever the marks say. |
+| 2159 | They left 3 s apart, and the survivor marked only segments that it saw in two regions. | A holder marks its earlier segments when another one leaves. |
+| 5969 | No quorum; they left 1.8 s apart, which counted as repaired, although repair waits 3 s. | "Together" is 3/4 of `replacement_delay`, not at most 2 s. |
+| 8547 | Every node restarted; no quorum, and no history of departures. | An edge without a quorum awaits unseen holders for `replacement_delay`. |
+
+This narrows the fault and is no proof. A listing can still omit an unmarked segment if the edge never
+saw its holders leave, or if the survivor could neither mark nor repair it. Waiting for each segment's mark before
+the acknowledgement would be a proof wherever the index has a quorum. It was not built or measured: it costs a
+round trip and an index write for each segment.
+
 ## One copy
 
 Segments waited in memory for a second region, and beyond 1 GiB new ones were dropped before their

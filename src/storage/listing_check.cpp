@@ -3,8 +3,19 @@
 namespace zephyr::storage {
 namespace {
 
-/// The nodes beyond a partition leave the view within this time of each other.
-constexpr Duration max_partition_spread = 2s;
+/// True if repair cannot have started between the two departures. The margin allows for the
+/// different times at which two nodes detect one departure.
+bool have_departed_together(const StorageContext& context, NodeId first, NodeId second,
+                            TimePoint now) {
+  const Duration interval = context.config.replacement_delay * 3 / 4;
+  return context.peers.have_departed_together(first, second, interval, now);
+}
+
+/// True if this node has not seen `node`, and started less than `replacement_delay` ago.
+bool may_be_restarting(const StorageContext& context, NodeId node, TimePoint now) {
+  return !context.peers.has_seen_node(node) &&
+         context.peers.find_absence(node, now) < context.config.replacement_delay;
+}
 
 /// Returns the first two of `stores` that are in different regions and satisfy `is_match`.
 HolderSet find_store_pair(const StorageContext& context, const HolderSet& stores,
@@ -20,7 +31,8 @@ HolderSet find_store_pair(const StorageContext& context, const HolderSet& stores
 }
 
 HolderSet find_hiding_holders(const StorageContext& context, const ExtentId& id,
-                              const ExtentRecord& record, const StoreAnswers& answers) {
+                              const ExtentRecord& record, bool has_quorum,
+                              const StoreAnswers& answers, TimePoint now) {
   HolderSet silent_holders;
   for (const NodeId holder : record.holders) {
     if (answers.silent_stores.contains(holder) && context.find_region(holder)) {
@@ -34,16 +46,15 @@ HolderSet find_hiding_holders(const StorageContext& context, const ExtentId& id,
   const auto listed = answers.listed_segments.find(id);
   const SegmentSet unlisted_segments =
       listed == answers.listed_segments.end() ? ~SegmentSet() : ~listed->second;
-  if (record.durable_segments && (*record.durable_segments & unlisted_segments).none()) {
-    return {};
-  }
-  return find_store_pair(context, silent_holders, [](NodeId, NodeId) { return true; });
-}
-
-bool have_departed_together(const StorageContext& context, NodeId first, NodeId second,
-                            TimePoint now) {
-  const Duration interval = std::min(max_partition_spread, context.config.replacement_delay / 2);
-  return context.peers.have_departed_together(first, second, interval, now);
+  const bool lacks_marked_segment =
+      !record.durable_segments || (*record.durable_segments & unlisted_segments).any();
+  // An acknowledgement precedes its mark. A holder marks its segments when another one departs,
+  // so the marks prove nothing about two holders that departed together.
+  return find_store_pair(context, silent_holders, [&](NodeId first, NodeId second) {
+    return lacks_marked_segment || have_departed_together(context, first, second, now) ||
+           (!has_quorum && may_be_restarting(context, first, now) &&
+            may_be_restarting(context, second, now));
+  });
 }
 
 }  // namespace
@@ -69,7 +80,9 @@ HolderSet find_hiding_stores(const StorageContext& context, const ExtentLookup& 
     if (record.is_expired) {
       continue;
     }
-    if (HolderSet holders = find_hiding_holders(context, id, record, answers); !holders.empty()) {
+    if (HolderSet holders =
+            find_hiding_holders(context, id, record, lookup.has_quorum, answers, now);
+        !holders.empty()) {
       return holders;
     }
   }

@@ -56,6 +56,16 @@ class LossSequenceTest : public testing::Test {
     cluster.run_for(repair_duration);
   }
 
+  /// Records segments 0 and 1 on one pair of stores. Only segment 0 is marked as durable, and a
+  /// repeated upload copies it to site 8. Returns the pair.
+  std::vector<size_t> record_unmarked_segment() {
+    record_segments(1);
+    const SegmentId id = record_segments(1, 1);
+    cluster.upload_segment(8, name, 0, 100);
+    cluster.run_for(1s);
+    return cluster.find_holders(id);
+  }
+
   void expect_incomplete_listing(size_t site) {
     const auto segments = cluster.list_segments(site, name);
     ASSERT_FALSE(segments);
@@ -144,6 +154,47 @@ TEST_F(LossSequenceTest, FailsListingWhileBothHoldersOfLaterSegmentsAreDown) {
     cluster.start_node(site);
   }
   cluster.run_for(5s);
+  expect_incomplete_listing(8);
+}
+
+TEST_F(LossSequenceTest, FailsListingWhenHoldersOfUnmarkedSegmentDepartTogether) {
+  for (const size_t site : record_unmarked_segment()) {
+    cluster.kill_node(site);
+  }
+  expect_incomplete_listing(8);
+}
+
+TEST_F(LossSequenceTest, FailsListingWhenSecondHolderOfUnmarkedSegmentDepartsJustBeforeRepair) {
+  const std::vector<size_t> holders = record_unmarked_segment();
+  cluster.kill_node(holders.front());
+  cluster.run_for(replacement_delay - 100ms);
+  cluster.kill_node(holders.back());
+  expect_incomplete_listing(8);
+}
+
+TEST_F(LossSequenceTest, FailsListingWithoutQuorumWhenHoldersDepartWithinReplacementDelay) {
+  const std::vector<size_t> holders = cluster.find_holders(record_segments(2));
+  cluster.upload_segment(1, name, 0, 100);
+  cluster.run_for(1s);
+  for (const size_t site : {6, 7, 8}) {
+    lose_site(site);
+  }
+  cluster.kill_node(holders.front());
+  cluster.run_for(3s);
+  cluster.kill_node(holders.back());
+  expect_incomplete_listing(1);
+}
+
+TEST_F(LossSequenceTest, FailsListingWhileHoldersOfUnmarkedSegmentHaveNotRestarted) {
+  const std::vector<size_t> holders = record_unmarked_segment();
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.kill_node(site);
+  }
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    if (std::ranges::count(holders, site) == 0) {
+      cluster.start_node(site);
+    }
+  }
   expect_incomplete_listing(8);
 }
 
