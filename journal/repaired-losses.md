@@ -50,6 +50,7 @@ new pair of known holders gets none.
 | 2159 | They left 3 s apart, and the survivor marked only segments that it saw in two regions. | A holder marks its earlier segments when another one leaves. |
 | 5969 | No quorum; they left 1.8 s apart, which counted as repaired, although repair waits 3 s. | "Together" is 3/4 of `replacement_delay`, not at most 2 s. |
 | 8547 | Every node restarted; no quorum, and no history of departures. | An edge without a quorum awaits unseen holders for `replacement_delay`. |
+| 6255, 9255 (next run) | A restarted edge without a quorum had a stale record, or none, and had seen some other site. | It awaits any unseen store for `replacement_delay`, not only the record's holders. |
 
 This narrows the fault and is no proof. A listing can still omit an unmarked segment if the edge never
 saw its holders leave, or if the survivor could neither mark nor repair it. Waiting for each segment's mark before

@@ -91,12 +91,14 @@ HolderSet find_hiding_stores(const StorageContext& context, const ExtentLookup& 
   }
   // Any two stores may share an extent that `lookup` lacks. If they failed one after the other,
   // repair has copied it; if they left together, they may even be recording beyond a partition.
+  // A store that this node has not seen since a recent start has an unknown departure time.
   const auto is_reported = [&](NodeId node) {
     return answers.departed_stores.contains(node) && !context.peers.has_seen_node(node);
   };
   return find_store_pair(context, answers.silent_stores, [&](NodeId first, NodeId second) {
     return answers.listed_segments.empty() || (is_reported(first) && is_reported(second)) ||
-           have_departed_together(context, first, second, now);
+           have_departed_together(context, first, second, now) ||
+           may_be_restarting(context, first, now);
   });
 }
 

@@ -185,6 +185,26 @@ TEST_F(LossSequenceTest, FailsListingWithoutQuorumWhenHoldersDepartWithinReplace
   expect_incomplete_listing(1);
 }
 
+TEST_F(LossSequenceTest, FailsListingWithoutQuorumAtEdgeThatRestartedAfterHoldersDeparted) {
+  const std::vector<size_t> holders = cluster.find_holders(record_segments(2));
+  cluster.upload_segment(1, name, 0, 100);
+  cluster.run_for(1s);
+  for (const size_t site : {6, 7, 8}) {
+    lose_site(site);
+  }
+  // No store that answers has seen the holders depart.
+  const std::vector<size_t> sites = list_running_sites(cluster);
+  for (const size_t site : sites) {
+    cluster.kill_node(site);
+  }
+  for (const size_t site : sites) {
+    if (std::ranges::count(holders, site) == 0) {
+      cluster.start_node(site);
+    }
+  }
+  expect_incomplete_listing(1);
+}
+
 TEST_F(LossSequenceTest, FailsListingWhileHoldersOfUnmarkedSegmentHaveNotRestarted) {
   const std::vector<size_t> holders = record_unmarked_segment();
   for (size_t site = 0; site < cluster.get_site_count(); ++site) {
