@@ -63,3 +63,42 @@ Commits d747c2c and 914dbee alternately, on an otherwise idle VM.
 | Viewer-frames that `gray-failures` lost, of 3 million | 1, 0, 0 | 7, 1, 3 |
 
 The last row was not traced. One candidate is that a change of base delay is no longer advertised at once.
+
+## Against version 0.2
+
+Version 0.2 and the current code alternately, on an otherwise idle VM with 32 AMD EPYC cores (family 25, model 1).
+`steady.toml` with recording off; each cell is 0.2 / current. With shared connections each version used its own harness for 60 s.
+The other rows last 30 s, and use the current harness with `--load-threads 16` and, for 0.2, `--upgrade-from`. Every promise held.
+
+| Clients | Seed | Gbit/s per relay core | `relay_cpu_s` | p50, ms | p99, ms | Decodable |
+| --- | --- | --- | --- | --- | --- | --- |
+| Shared connections | 11 | 2.61 / 4.01 | 285 / 184 | 72 / 77 | 242 / 220 | 0.999995 / 0.999995 |
+| | 12 | 2.59 / 4.15 | 276 / 172 | 85 / 88 | 266 / 217 | 1 / 1 |
+| | 13 | 2.68 / 4.34 | 283 / 175 | 79 / 83 | 263 / 213 | 1 / 1 |
+| A connection each | 11 | 2.03 / 2.91 | 162 / 113 | 73 / 78 | 245 / 222 | 1 / 1 |
+| | 12 | 1.67 / 2.77 | 192 / 116 | 141 / 89 | 387 / 221 | 0.9936 / 1 |
+| | 13 | 2.08 / 3.09 | 163 / 109 | 79 / 83 | 272 / 214 | 1 / 1 |
+| A TLS connection each | 11 | 1.26 / 1.32 | 263 / 248 | 76 / 74 | 265 / 220 | 0.99996 / 1 |
+| | 12 | 1.20 / 1.32 | 265 / 242 | 86 / 88 | 272 / 224 | 0.9997 / 0.99996 |
+| | 13 | 1.28 / 1.42 | 261 / 238 | 79 / 83 | 273 / 219 | 0.9995 / 1 |
+
+The gain is 54 to 62% with shared connections, 43 to 49% with a connection each, and 5 to 10% with TLS. Without TLS the median latency
+is 3 to 5 ms higher. Why TLS keeps so little of the gain was not profiled.
+
+- The VM waited 511 s for its host during the three runs of 0.2 with seed 12, and under 3 s in every other group. The second of them saturated
+  the harness, and is left out of the gain. The other two agree with the other seeds.
+- All six TLS runs saturated the harness: a load generator thread was late by 204 to 263 ms. Sixteen threads is the most that the testbed
+  derives on 32 cores; more were not tried. A stream's viewers share one thread, which is the suspected cause.
+
+Two more comparisons ran on the same VM:
+
+| Figure | Version 0.2 | Current |
+| --- | --- | --- |
+| `herd`, one pair: `relay_cpu_s`; largest relay, MB; p99, ms | 507; 260; 255 | 579; 376; 265 |
+| `herd`: viewer-frames lost, of 35 million | 163 | 7 |
+| `bursts`, seeds 1 to 3 side by side: decodable | 0.965, 0.974, 0.906 | 0.976, 0.975, 0.984 |
+| `bursts`: longest stall, ms | 1,028, 411, 410 | 454, 356, 367 |
+| `bursts`: `relay_cpu_s` | 98, 98, 100 | 78, 81, 86 |
+
+`herd` costs 14% more, which was not traced; on another VM, slightly earlier code took 653 s. Seed 1 of `bursts` broke `stall` and `deadline` in
+version 0.2, and also in one run of that earlier code (1,046 ms, 0.955 decodable).
