@@ -108,7 +108,7 @@ constexpr int child_descriptor = STDERR_FILENO + 1;
 [[noreturn]] void serve_requests(int socket, const std::filesystem::path& directory,
                                  bool is_replacement) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  prctl(PR_SET_NAME, child_name.data());
+  prctl(PR_SET_NAME, std::string(child_name).c_str());
   const rlimit no_core_dump{};
   setrlimit(RLIMIT_CORE, &no_core_dump);
   LmdbDatabase database;
