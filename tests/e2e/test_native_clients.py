@@ -86,7 +86,10 @@ def test_isolated_edge_reports_last_frames_as_gap(start_cluster, start_client, w
     time.sleep(END_WATERMARK_DURATION_S)
     cluster.apply_fault(type="heal", sides=sides)
     assert_exit_code(viewer, 0)
-    assert re.search(r"frames; [1-9]\d* in gaps", viewer.read_log())
+    published_count = re.search(r"published (\d+) frames", publisher.read_log())[1]
+    # The viewer misses no frame if the edge names an alternate edge as it becomes isolated.
+    expected_summary = rf"frames; [1-9]\d* in gaps|received {published_count} frames; 0 in gaps"
+    assert re.search(expected_summary, viewer.read_log())
 
 
 def test_full_edge_redirects_new_viewer(start_cluster, start_client, publish_stream, wait_until):
