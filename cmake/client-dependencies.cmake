@@ -1,13 +1,10 @@
 # The libraries that the client library links. The installed CMake package includes this file too.
+# Each must exist for phones; scripts/create-sysroot.sh lists their arm64 packages.
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
-find_package(spdlog REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(CURL REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(Boost 1.81 REQUIRED)
-find_package(nlohmann_json REQUIRED)
-find_package(tomlplusplus REQUIRED)
-pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)

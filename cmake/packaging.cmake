@@ -16,10 +16,8 @@ install(DIRECTORY docs TYPE DOC)
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME client)
 set(include_directory ${CMAKE_INSTALL_INCLUDEDIR}/zephyr)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/zephyr)
-foreach(library client wire schemas base http_request)
-  set_target_properties(zephyr_${library} PROPERTIES EXPORT_NAME ${library})
-  install(TARGETS zephyr_${library} EXPORT zephyr-targets INCLUDES DESTINATION ${include_directory})
-endforeach()
+get_property(client_libraries GLOBAL PROPERTY zephyr_client_libraries)
+install(TARGETS ${client_libraries} EXPORT zephyr-targets INCLUDES DESTINATION ${include_directory})
 target_compile_features(zephyr_client INTERFACE cxx_std_23)
 install(DIRECTORY src/base src/wire src/client ${PROJECT_BINARY_DIR}/generated/wire
         DESTINATION ${include_directory} FILES_MATCHING PATTERN *.h)
@@ -47,6 +45,6 @@ set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME libzephyr-client-dev)
 set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The C++ publisher, viewer and replay library.")
 set(CPACK_DEBIAN_CLIENT_PACKAGE_SECTION libdevel)
 string(JOIN ", " CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS
-       libabsl-dev libboost1.81-dev libcurl4-openssl-dev libfmt-dev libipsec-mb-dev libisal-dev
-       libprotobuf-dev libspdlog-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev pkg-config)
+       libabsl-dev libboost1.81-dev libcurl4-openssl-dev libfmt-dev libprotobuf-dev
+       libssl-dev pkg-config)
 include(CPack)

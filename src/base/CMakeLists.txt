@@ -1,7 +1,16 @@
-zephyr_add_module(base DEPENDS absl::flat_hash_map absl::flat_hash_set absl::node_hash_map
-                  absl::btree absl::inlined_vector absl::strings fmt::fmt spdlog::spdlog
-                  OpenSSL::SSL tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json
-                  Threads::Threads)
+# The part that the client library links. It must build for a phone: no server or x86 library.
+set(client_sources clock.cpp digest.cpp openssl_adapters.cpp socket_address.cpp stream_name.cpp
+                   timeline_normalizer.cpp tls_session.cpp)
+zephyr_add_client_library(client_base SOURCES ${client_sources}
+                          DEPENDS absl::flat_hash_map absl::strings fmt::fmt OpenSSL::SSL
+                                  Threads::Threads)
+zephyr_add_client_library(http_request SOURCES http/http_request.cpp
+                          DEPENDS zephyr_client_base CURL::libcurl)
+if(ZEPHYR_CLIENT_ONLY)
+  return()
+endif()
 
-add_library(zephyr_http_request STATIC http/http_request.cpp)
-target_link_libraries(zephyr_http_request PUBLIC zephyr_base PRIVATE CURL::libcurl)
+zephyr_add_module(base EXCLUDE ${client_sources}
+                  DEPENDS zephyr_client_base absl::flat_hash_set absl::node_hash_map absl::btree
+                          absl::inlined_vector spdlog::spdlog tomlplusplus::tomlplusplus
+                          nlohmann_json::nlohmann_json)

@@ -1,7 +1,5 @@
 #include "wire/segment_format.h"
 
-#include <isa-l/crc.h>
-
 #include <cassert>
 #include <charconv>
 
@@ -146,12 +144,6 @@ Result<Segment> parse_segment(const SharedBytes& bytes) {
                       header->duration.count(), duration.count());
   }
   return segment;
-}
-
-uint32_t compute_crc32c(ByteSpan bytes, uint32_t prefix_crc) {
-  // ISA-L does not modify the buffer, and leaves the final inversion to its caller.
-  return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()),
-                      ~prefix_crc);
 }
 
 void write_segment_id(ByteWriter& writer, const SegmentId& id) {

@@ -5,6 +5,7 @@
 #include "base/byte_codec.h"
 #include "base/error.h"
 #include "base/frame.h"
+#include "wire/crc32c.h"
 
 /// The encoding of a recorded segment; `docs/storage.md` has the layout. Equal ids and frames give
 /// equal bytes, so a publisher's backfill matches what the edge built from the live frames.
@@ -53,10 +54,6 @@ uint32_t read_segment_checksum(ByteSpan bytes);
 
 /// Verifies the segment and decodes its frames.
 Result<Segment> parse_segment(const SharedBytes& bytes);
-
-/// The CRC32C (Castagnoli) of `bytes`.
-/// `prefix_crc` is the result for the bytes that precede `bytes`.
-uint32_t compute_crc32c(ByteSpan bytes, uint32_t prefix_crc = 0);
 
 void write_segment_id(ByteWriter& writer, const SegmentId& id);
 SegmentId read_segment_id(ByteReader& reader);
