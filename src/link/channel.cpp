@@ -240,6 +240,7 @@ ChannelMeasurements Channel::get_measurements() const {
     const LossModel loss = self.session_->get_routing_loss();
     measurements.loss_ratio = loss.loss_ratio;
     measurements.burst_length = loss.burst_length;
+    measurements.burst_duration = loss.burst_duration;
   }
   measurements.capacity_bps = self.configured_capacity_bps_;
   if (self.is_draining_queue_) {

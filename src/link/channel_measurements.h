@@ -38,6 +38,8 @@ struct ChannelMeasurements {
   double loss_ratio = 0;
   /// Mean number of consecutive datagrams lost.
   double burst_length = 1;
+  /// Mean time from the first to the last lost datagram of a burst.
+  Duration burst_duration{};
   /// Everything transmitted, retransmissions and parity included.
   double sent_bps = 0;
   /// Demand: control and media packets passed to `send_packet`, without replays and repair. It can

@@ -35,7 +35,9 @@ constexpr double min_interval_count = 50;
 
 }  // namespace
 
-void LossEstimator::Counts::add_burst(double lost_run_length, double received_run_length) {
+void LossEstimator::Counts::add_burst(double lost_run_length, double received_run_length,
+                                      Duration duration) {
+  burst_duration_sum_s += to_seconds(duration);
   datagram_count += lost_run_length + received_run_length;
   lost_count += lost_run_length;
   ++burst_count;
@@ -47,6 +49,7 @@ void LossEstimator::Counts::scale_counts(double factor) {
   lost_count *= factor;
   burst_count *= factor;
   long_burst_count *= factor;
+  burst_duration_sum_s *= factor;
   interval_count *= factor;
   interval_loss_sum *= factor;
   duration_s *= factor;
@@ -93,8 +96,10 @@ void LossEstimator::finish_burst(TimePoint send_time) {
     const double elapsed_share =
         to_seconds(send_time - previous_burst_time_) / to_seconds(min_history);
     history_.scale_counts(1 - std::clamp(elapsed_share, 0.0, 1 / history_burst_count));
-    history_.add_burst(static_cast<double>(lost_run_length_), 0);
-    interval_.add_burst(static_cast<double>(lost_run_length_), 0);
+    history_.add_burst(static_cast<double>(lost_run_length_), 0,
+                       burst_end_time_ - burst_start_time_);
+    interval_.add_burst(static_cast<double>(lost_run_length_), 0,
+                        burst_end_time_ - burst_start_time_);
     detect_loss_rise();
     previous_burst_time_ = send_time;
     received_run_length_ = 0;
@@ -121,7 +126,8 @@ void LossEstimator::detect_loss_rise() {
     recent_ = {};
   }
   const auto distance = static_cast<double>(received_run_length_);
-  recent_.add_burst(static_cast<double>(lost_run_length_), distance);
+  recent_.add_burst(static_cast<double>(lost_run_length_), distance,
+                    burst_end_time_ - burst_start_time_);
   const double expected_bursts = std::max(distance * history_.burst_count / history_.datagram_count,
                                           predict_burst_count(burst_start_time_));
   rise_log_likelihood_ = std::max(
@@ -140,7 +146,8 @@ double LossEstimator::predict_burst_count(TimePoint end_time) const {
 
 LossModel LossEstimator::get_estimate() const {
   return {history_.lost_count / std::max(history_.datagram_count, min_datagram_count),
-          history_.burst_count > 0 ? history_.lost_count / history_.burst_count : 1};
+          history_.burst_count > 0 ? history_.lost_count / history_.burst_count : 1,
+          from_seconds(history_.burst_duration_sum_s / std::max(history_.burst_count, 1.0))};
 }
 
 LossModel LossEstimator::get_routing_estimate() const {

@@ -11,10 +11,12 @@ namespace zephyr {
 /// second path costs little more than the lost bytes.
 inline constexpr uint64_t long_burst_length = 8;
 
-/// The two parameters of a Gilbert loss process.
+/// A Gilbert loss process: a two-state Markov chain that loses every datagram in one state.
 struct LossModel {
   double loss_ratio = 0;
   double burst_length = 1;
+  /// Mean time from the first to the last lost datagram of a burst.
+  Duration burst_duration{};
 };
 
 /// Estimates loss and burst length from the outcome of each datagram. Its memory is a number of
@@ -43,12 +45,13 @@ class LossEstimator {
     double lost_count = 0;
     double burst_count = 0;
     double long_burst_count = 0;
+    double burst_duration_sum_s = 0;
     /// The sampling intervals that had a datagram, and the sum of their loss ratios.
     double interval_count = 0;
     double interval_loss_sum = 0;
     double duration_s = 0;
 
-    void add_burst(double lost_run_length, double received_run_length);
+    void add_burst(double lost_run_length, double received_run_length, Duration duration);
     void scale_counts(double factor);
   };
 

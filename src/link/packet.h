@@ -27,6 +27,9 @@ struct OutgoingPacket {
   Duration retention{};
   /// Adds parity to the first transmission even if a retransmission would meet the deadline.
   bool prefers_parity = false;
+  /// Part of a code across paths, which repairs its loss: the channel adds no parity and requests
+  /// no second path for it. The channel still retransmits it until `deadline`.
+  bool is_coded = false;
   /// From another site, so the packet must survive a failure of this one.
   bool is_transit = false;
   /// Replayed by local repair, so not counted in `ChannelMeasurements::offered_bps`.

@@ -217,7 +217,7 @@ void PacketQueue::request_second_path(const Symbol& symbol) {
   for (const Symbol::Slice& slice : symbol.slices) {
     PendingPacket& pending = *slice.pending;
     if (pending.packet.traffic_class == TrafficClass::media && !pending.packet.is_duplicate &&
-        !std::exchange(pending.has_second_path, true)) {
+        !pending.packet.is_coded && !std::exchange(pending.has_second_path, true)) {
       second_path_packets_.push_back(pending.packet);
       ++counters_.second_path_packets;
     }

@@ -156,7 +156,8 @@ bool SessionSender::needs_second_path(const Symbol& symbol, TimePoint now) const
 
 std::optional<ProtectionRequest> SessionSender::choose_protection(const Symbol& symbol,
                                                                   TimePoint now) const {
-  if (symbol.due_time == never || symbol.due_time < now + dependencies_.delay.get_minimum_delay()) {
+  if (!symbol.has_uncoded_media ||
+      symbol.due_time < now + dependencies_.delay.get_minimum_delay()) {
     return std::nullopt;
   }
   return policy_.choose_protection(symbol, get_slack(symbol.due_time, now));

@@ -20,6 +20,7 @@ size_t Symbol::append_slice(const PendingPacketPtr& pending, size_t offset) {
   if (packet.traffic_class == TrafficClass::media) {
     prefers_parity |= packet.prefers_parity;
     is_transit |= packet.is_transit;
+    has_uncoded_media |= !packet.is_coded;
     due_time = std::min(due_time, packet.deadline - packet.downstream_delay);
   }
   return slice_size;

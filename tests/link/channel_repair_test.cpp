@@ -105,6 +105,21 @@ TEST_F(ChannelTest, RepairsOnlyTransitPacketsByParityWhileRetransmissionsHaveTim
   }
 }
 
+TEST_F(ChannelTest, OnlyRetransmitsPacketsThatAreCodedAcrossPaths) {
+  start_link({.delay_ms = 125, .loss_percent = 5, .loss_burst_ms = 20});
+  link->ends[1].handle_packet = [](const ReceivedPacket&) {};
+  link->run_for(20s, [&] {
+    link->send_packet(0, {.deadline = link->get_time() + 430ms,
+                          .is_coded = true,
+                          .payload = SharedBytes(Bytes(600))});
+  });
+  const ChannelCounters& counters = get_sender().get_counters();
+  EXPECT_EQ(counters.parity_bytes, 0);
+  EXPECT_EQ(counters.second_path_packets, 0);
+  EXPECT_GT(counters.retransmitted_bytes, 0);
+  EXPECT_NEAR(to_milliseconds(get_sender().get_measurements().burst_duration), 20, 10);
+}
+
 TEST_F(ChannelTest, CopiesEachUnacknowledgedPacketOnce) {
   start_link({.delay_ms = 10});
   send_packet(5000);
