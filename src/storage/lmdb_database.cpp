@@ -127,7 +127,9 @@ DatabaseResult<> LmdbDatabase::verify_database() {
       throw DatabaseException(
           fmt::format("it has {} entries and declares {}", entry_count, statistics.ms_entries));
     }
-    if (stored && stored->checksum != integrity_.checksum) {
+    // The checksum is outdated if a version 1 relay has made a later commit.
+    if (stored && stored->commit_count >= mdb_txn_id(transaction.get()) &&
+        stored->checksum != integrity_.checksum) {
       throw DatabaseException("the entries do not match their checksum");
     }
     integrity_.commit_count = stored.value_or(Integrity{}).commit_count;
@@ -146,7 +148,7 @@ DatabaseResult<> LmdbDatabase::scan_prefix(std::string_view prefix,
 DatabaseResult<> LmdbDatabase::commit_writes(std::span<const KeyValueWrite> writes) {
   return catch_errors([&] {
     Transaction transaction = begin_transaction(0);
-    Integrity next{integrity_.commit_count + 1, integrity_.checksum};
+    Integrity next{mdb_txn_id(transaction.get()), integrity_.checksum};
     for (const KeyValueWrite& write : writes) {
       if (const auto previous = find_value(transaction.get(), write.key)) {
         next.checksum -= hash_entry(write.key, *previous);

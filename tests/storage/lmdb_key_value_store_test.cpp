@@ -1,6 +1,7 @@
 #include "storage/lmdb_key_value_store.h"
 
 #include <gmock/gmock.h>
+#include <lmdb.h>
 
 #include <fstream>
 #include <random>
@@ -101,6 +102,31 @@ TEST_F(LmdbKeyValueStoreTest, SetsADamagedDatabaseAsideAndReportsIt) {
   const std::filesystem::path kept_file = directory / "data.mdb.1.damaged";
   EXPECT_EQ(read_file(kept_file), content);
   EXPECT_THAT(damage_report.get_descriptions(), testing::ElementsAre(testing::Key(kept_file)));
+}
+
+TEST_F(LmdbKeyValueStoreTest, KeepsEntriesAfterCommitWithoutChecksum) {
+  reopen_store();
+  commit_random_writes(10);
+  open_store.reset();
+  MDB_env* environment = nullptr;
+  MDB_txn* transaction = nullptr;
+  MDB_dbi database = 0;
+  std::string text = "key/version 1";
+  MDB_val value{text.size(), text.data()};
+  ASSERT_EQ(mdb_env_create(&environment), 0);
+  ASSERT_EQ(mdb_env_open(environment, directory.c_str(), 0, 0600), 0);
+  ASSERT_EQ(mdb_txn_begin(environment, nullptr, 0, &transaction), 0);
+  ASSERT_EQ(mdb_dbi_open(transaction, nullptr, 0, &database), 0);
+  ASSERT_EQ(mdb_put(transaction, database, &value, &value, 0), 0);
+  ASSERT_EQ(mdb_txn_commit(transaction), 0);
+  mdb_env_close(environment);
+  expected_entries[text] = Bytes(text.begin(), text.end());
+  for (int round = 0; round < 2; ++round) {
+    reopen_store();
+    EXPECT_THAT(damage_report.get_descriptions(), testing::IsEmpty());
+    EXPECT_EQ(read_entries("key/"), expected_entries);
+    commit_random_writes(10);
+  }
 }
 
 TEST_F(LmdbKeyValueStoreTest, GivesExactEntriesOrDeclaresTheLossAfterRandomDamage) {
