@@ -52,10 +52,27 @@ new pair of known holders gets none.
 | 8547 | Every node restarted; no quorum, and no history of departures. | An edge without a quorum awaits unseen holders for `replacement_delay`. |
 | 6255, 9255 (next run) | A restarted edge without a quorum had a stale record, or none, and had seen some other site. | It awaits any unseen store for `replacement_delay`, not only the record's holders. |
 
-This narrows the fault and is no proof. A listing can still omit an unmarked segment if the edge never
-saw its holders leave, or if the survivor could neither mark nor repair it. Waiting for each segment's mark before
-the acknowledgement would be a proof wherever the index has a quorum. It was not built or measured: it costs a
-round trip and an index write for each segment.
+That narrowed the fault and was no proof: a listing still omitted an unmarked segment at an edge that never saw the
+holders leave, as a unit test showed.
+
+## Marking before acknowledging
+
+The acknowledgement now waits for the segment's mark. With an index quorum, two unreachable holders can then hide nothing. That
+deleted the witness segment, the holders' marks at a departure and two of the listing's rules.
+
+| Option | Why not |
+| --- | --- |
+| Mark in parallel with the copies, or a window of segments ahead | Marks of segments that never existed would fail listings for good after a repaired loss. Voiding them needs a fence against an ingest node that was only paused. |
+| Each store opens and closes its share of an extent | Five index writes for each extent instead of 129, but a version for each holder that must survive the loss of its disk. |
+| Vote for a mark from memory | The holders' verifications would still sync it every 7.5 s, and a restart of the whole cell would lose the newest marks. |
+
+Failing the listing as soon as *one* holder of a missing segment is silent would also cover a destroyed copy beside an unreachable
+one. It was built, and campaign seed 11 refuted it: after both copies of one segment had been destroyed, a later failure of one site
+hid all the stream's other segments, which breaks `durability`.
+
+The cost is a round trip to the cell for each acknowledgement, and about 31,000 marks per second at each member at the
+brief's load (calculated). Keyed by extent, each mark would dirty its own LMDB page among 50 million entries. The marks are
+therefore keyed by a serial number, so the 62,000 growing extents of a cell share about 1,100 pages.
 
 ## One copy
 

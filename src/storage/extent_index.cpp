@@ -43,6 +43,12 @@ std::string format_key(const std::string& prefix, const ExtentId& id) {
   return prefix + std::string(to_string_view(suffix));
 }
 
+std::string format_key(const std::string& prefix, uint64_t serial_number) {
+  Bytes suffix;
+  ByteWriter(suffix).write_uint<8>(serial_number);
+  return prefix + std::string(to_string_view(suffix));
+}
+
 ExtentId parse_key(std::string_view prefix, std::string_view key) {
   ByteReader reader(to_byte_span(key.substr(prefix.size())));
   return get_extent_id(read_segment_id(reader));
@@ -57,7 +63,7 @@ ExtentIndex::ExtentIndex(StorageContext& context, CellSpec cell, TimePoint now)
     : context_(context),
       cell_(std::move(cell)),
       holders_key_prefix_(format_key_prefix("extent", cell_)),
-      contents_key_prefix_(format_key_prefix("extent_contents", cell_)) {
+      marks_key_prefix_(format_key_prefix("extent_marks", cell_)) {
   load_entries(now);
 }
 
@@ -71,9 +77,13 @@ void ExtentIndex::load_entries(TimePoint now) {
       entry.record.holders.insert(unpack_node_id(reader.read_uint<2>()));
     }
   });
-  context_.metadata.scan_prefix(contents_key_prefix_, [&](std::string_view key, ByteSpan value) {
-    if (const auto contents = parse_message<pb::Extent>(value)) {
-      entries_[parse_key(contents_key_prefix_, key)].record.merge_record(from_proto(*contents));
+  context_.metadata.scan_prefix(marks_key_prefix_, [&](std::string_view key, ByteSpan value) {
+    last_serial_number_ =
+        ByteReader(to_byte_span(key.substr(marks_key_prefix_.size()))).read_uint<8>();
+    if (const auto extent = parse_message<pb::Extent>(value)) {
+      Entry& entry = entries_[get_extent_id(from_proto(extent->id()))];
+      entry.record.merge_record(from_proto(*extent));
+      entry.serial_number = last_serial_number_;
     }
   });
 }
@@ -99,11 +109,12 @@ void ExtentIndex::handle_register(const Caller& caller, const pb::RegisterExtent
   }
   // An unrecovered member does not vote, but what it knows serves callers that get no quorum.
   Entry& entry = entries_[id];
-  const bool has_changed = merge_extent(entry, request.extent(), now);
+  const bool was_synced = entry.synced_revision == entry.revision;
+  const Change change = merge_extent(entry, request.extent(), now);
   pb::Response response;
   response.set_status(is_recovered_ ? pb::STATUS_OK : pb::STATUS_UNAVAILABLE);
   to_proto(id, entry.record, response.add_extents());
-  if (!has_changed && entry.synced_revision == entry.revision) {
+  if (change == Change::none && was_synced) {
     context_.rpc.send_response(caller, std::move(response), {}, now);
     return;
   }
@@ -117,8 +128,10 @@ void ExtentIndex::handle_register(const Caller& caller, const pb::RegisterExtent
     synced->second.synced_revision = revision;
     context_.rpc.send_response(caller, response, {}, time);
   };
-  std::vector<KeyValueWrite> writes;
-  append_entry_writes(id, entry, writes);
+  std::vector writes{encode_marks(id, entry)};
+  if (change == Change::entry || !was_synced) {
+    writes.push_back(encode_holders(id, entry));
+  }
   context_.metadata.commit_writes(std::move(writes), guard_callback(send_vote));
 }
 
@@ -148,23 +161,27 @@ void ExtentIndex::handle_scan(const Caller& caller, const pb::ScanExtents& reque
   context_.rpc.send_response(caller, std::move(response), {}, now);
 }
 
-bool ExtentIndex::merge_extent(Entry& entry, const pb::Extent& extent, TimePoint now) const {
+ExtentIndex::Change ExtentIndex::merge_extent(Entry& entry, const pb::Extent& extent,
+                                              TimePoint now) const {
+  const size_t holder_count = entry.record.holders.size();
   const bool has_changed = entry.record.merge_record(from_proto(extent));
   entry.revision += has_changed ? 1 : 0;
   const Duration uptime = context_.uptime.get_uptime(now) - Duration(extent.age_us());
-  if (!has_changed && uptime - get_refresh_interval(context_.config) <= entry.registered_uptime) {
-    return false;
+  if (entry.record.holders.size() == holder_count &&
+      uptime - get_refresh_interval(context_.config) <= entry.registered_uptime) {
+    return has_changed ? Change::marks : Change::none;
   }
   entry.registered_uptime = std::max(entry.registered_uptime, uptime);
-  return true;
+  return Change::entry;
 }
 
 void ExtentIndex::merge_page(const pb::Response& page, TimePoint now) {
   std::vector<KeyValueWrite> writes;
   for (const pb::Extent& extent : page.extents()) {
     const ExtentId id = get_extent_id(from_proto(extent.id()));
-    if (Entry& entry = entries_[id]; merge_extent(entry, extent, now)) {
-      append_entry_writes(id, entry, writes);
+    if (Entry& entry = entries_[id]; merge_extent(entry, extent, now) != Change::none) {
+      writes.push_back(encode_holders(id, entry));
+      writes.push_back(encode_marks(id, entry));
     }
   }
   if (!writes.empty()) {
@@ -223,7 +240,7 @@ void ExtentIndex::expire_entries(ExtentId first, TimePoint now) {
     if (entry->second.registered_uptime <
         uptime - get_entry_lifetime(context_.config, entry->second.record)) {
       writes.push_back({format_key(holders_key_prefix_, entry->first), std::nullopt});
-      writes.push_back({format_key(contents_key_prefix_, entry->first), std::nullopt});
+      writes.push_back({format_key(marks_key_prefix_, entry->second.serial_number), std::nullopt});
       entry = entries_.erase(entry);
     } else {
       ++entry;
@@ -238,20 +255,24 @@ void ExtentIndex::expire_entries(ExtentId first, TimePoint now) {
       guard_callback([this, next](TimePoint time) { expire_entries(next, time); }));
 }
 
-void ExtentIndex::append_entry_writes(const ExtentId& id, const Entry& entry,
-                                      std::vector<KeyValueWrite>& writes) const {
+KeyValueWrite ExtentIndex::encode_holders(const ExtentId& id, const Entry& entry) const {
   Bytes value;
   ByteWriter writer(value);
   writer.write_signed_varint(entry.registered_uptime.count());
   for (const NodeId node : entry.record.holders) {
     writer.write_uint<2>(pack_node_id(node));
   }
-  writes.push_back({format_key(holders_key_prefix_, id), std::move(value)});
-  pb::Extent contents;
-  to_proto(id, entry.record, &contents);
-  contents.clear_id();
-  contents.clear_holders();
-  writes.push_back({format_key(contents_key_prefix_, id), serialize_message(contents)});
+  return {format_key(holders_key_prefix_, id), std::move(value)};
+}
+
+KeyValueWrite ExtentIndex::encode_marks(const ExtentId& id, Entry& entry) {
+  if (entry.serial_number == 0) {
+    entry.serial_number = ++last_serial_number_;
+  }
+  pb::Extent extent;
+  to_proto(id, entry.record, &extent);
+  extent.clear_holders();
+  return {format_key(marks_key_prefix_, entry.serial_number), serialize_message(extent)};
 }
 
 }  // namespace zephyr::storage

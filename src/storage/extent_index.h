@@ -35,17 +35,21 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
     /// Counts the changes of `record`; the disk has at least the first `synced_revision`.
     uint32_t revision = 0;
     uint32_t synced_revision = 0;
+    /// Names the entry's second key; 0 until that key is written.
+    uint64_t serial_number = 0;
   };
 
-  /// Returns whether the entry changed enough to be written.
-  bool merge_extent(Entry& entry, const pb::Extent& extent, TimePoint now) const;
+  enum class Change : uint8_t { none, marks, entry };
+
+  /// Returns what changed enough to be written.
+  Change merge_extent(Entry& entry, const pb::Extent& extent, TimePoint now) const;
   void merge_page(const pb::Response& page, TimePoint now);
   void schedule_recovery(TimePoint time);
   void run_recovery_round(TimePoint now);
   void expire_entries(ExtentId first, TimePoint now);
   void load_entries(TimePoint now);
-  void append_entry_writes(const ExtentId& id, const Entry& entry,
-                           std::vector<KeyValueWrite>& writes) const;
+  [[nodiscard]] KeyValueWrite encode_holders(const ExtentId& id, const Entry& entry) const;
+  KeyValueWrite encode_marks(const ExtentId& id, Entry& entry);
 
   /// Wraps `function` so that it is skipped once this replica is destroyed.
   template <typename Function>
@@ -59,9 +63,12 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
 
   StorageContext& context_;
   CellSpec cell_;
-  /// An entry is stored under two keys: its uptime and holders, and the other fields of its record.
+  /// An entry is stored under two keys: its uptime and holders by id, and the other fields of its
+  /// record by serial number. Every segment rewrites the second, so the growing extents are
+  /// adjacent there and share database pages.
   std::string holders_key_prefix_;
-  std::string contents_key_prefix_;
+  std::string marks_key_prefix_;
+  uint64_t last_serial_number_ = 0;
   absl::btree_map<ExtentId, Entry> entries_;
   bool is_recovered_ = false;
   /// Set by a recovery without a quorum of recovered members.

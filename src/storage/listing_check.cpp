@@ -31,8 +31,7 @@ HolderSet find_store_pair(const StorageContext& context, const HolderSet& stores
 }
 
 HolderSet find_hiding_holders(const StorageContext& context, const ExtentId& id,
-                              const ExtentRecord& record, bool has_quorum,
-                              const StoreAnswers& answers, TimePoint now) {
+                              const ExtentRecord& record, const StoreAnswers& answers) {
   HolderSet silent_holders;
   for (const NodeId holder : record.holders) {
     if (answers.silent_stores.contains(holder) && context.find_region(holder)) {
@@ -48,13 +47,9 @@ HolderSet find_hiding_holders(const StorageContext& context, const ExtentId& id,
       listed == answers.listed_segments.end() ? ~SegmentSet() : ~listed->second;
   const bool lacks_marked_segment =
       !record.durable_segments || (*record.durable_segments & unlisted_segments).any();
-  // An acknowledgement precedes its mark. A holder marks its segments when another one departs,
-  // so the marks prove nothing about two holders that departed together.
-  return find_store_pair(context, silent_holders, [&](NodeId first, NodeId second) {
-    return lacks_marked_segment || have_departed_together(context, first, second, now) ||
-           (!has_quorum && may_be_restarting(context, first, now) &&
-            may_be_restarting(context, second, now));
-  });
+  // One silent site must not hide the other segments of a stream that has lost one for good.
+  return find_store_pair(context, silent_holders,
+                         [&](NodeId, NodeId) { return lacks_marked_segment; });
 }
 
 }  // namespace
@@ -80,9 +75,7 @@ HolderSet find_hiding_stores(const StorageContext& context, const ExtentLookup& 
     if (record.is_expired) {
       continue;
     }
-    if (HolderSet holders =
-            find_hiding_holders(context, id, record, lookup.has_quorum, answers, now);
-        !holders.empty()) {
+    if (HolderSet holders = find_hiding_holders(context, id, record, answers); !holders.empty()) {
       return holders;
     }
   }

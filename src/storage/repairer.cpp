@@ -35,7 +35,6 @@ void Repairer::handle_extent_change(const ExtentId& id, ExtentChange change, Tim
     case ExtentChange::segment_written:
       schedule_verification(id, now + write_verification_delay);
       states_.at(id).has_new_segments = true;
-      states_.at(id).has_unmarked_segments = true;
       break;
     case ExtentChange::segment_lost:
       schedule_verification(id, now);
@@ -91,7 +90,6 @@ void Repairer::handle_peer_changes(const PeerTracker::Changes& changes, TimePoin
   if (changes.departed_nodes.empty()) {
     return;
   }
-  look_up_unmarked_extents(now);
   const Duration delay = context_.config.replacement_delay;
   context_.timers.schedule_timer(now + delay,
                                  [this, delay, nodes = changes.departed_nodes](TimePoint time) {
@@ -103,54 +101,6 @@ void Repairer::handle_peer_changes(const PeerTracker::Changes& changes, TimePoin
                                    }
                                    schedule_holders_of(lost_nodes, time);
                                  });
-}
-
-void Repairer::look_up_unmarked_extents(TimePoint now) {
-  const auto handle_lookup = [this](const ExtentLookup& lookup, TimePoint time) {
-    for (const auto& [id, record] : lookup.value) {
-      mark_segments_of_absent_holders(id, record, time);
-    }
-  };
-  std::set<StreamId> streams;
-  for (const auto& [id, state] : states_) {
-    if (state.has_unmarked_segments && streams.insert(id.first_segment.stream).second) {
-      look_up_extents(context_, state.name, handle_lookup, now);
-    }
-  }
-}
-
-void Repairer::mark_segments_of_absent_holders(const ExtentId& id, const ExtentRecord& record,
-                                               TimePoint now) {
-  const StoredExtent* extent = store_.find_extent(id);
-  if (extent == nullptr) {
-    return;
-  }
-  const NodeId local_node = context_.view.get_local_node();
-  Duration min_absence = Duration::max();
-  for (const NodeId holder : record.holders) {
-    if (context_.are_in_different_regions(holder, local_node)) {
-      min_absence =
-          std::min(min_absence, context_.peers.find_absence(holder, now).value_or(min_absence));
-    }
-  }
-  ExtentState& state = states_.at(id);
-  const SegmentSet marked_segments = record.durable_segments.value_or(SegmentSet());
-  SegmentSet segments;
-  state.has_unmarked_segments = false;
-  for (const auto& [index, segment] : extent->segments) {
-    const uint32_t offset = get_segment_offset(index);
-    if (!marked_segments.test(offset)) {
-      state.has_unmarked_segments = true;
-      segments[offset] = !state.adopted_segments.test(offset) &&
-                         context_.uptime.get_uptime(now) - segment.recorded_uptime >= min_absence;
-    }
-  }
-  // The marks of an older relay's entry must stay absent, which means that all may be durable.
-  if (segments.any() && record.durable_segments) {
-    register_extent(
-        context_, state.name, id, {{local_node}, segments},
-        [](const Registration& /*registration*/, TimePoint /*time*/) {}, now);
-  }
 }
 
 void Repairer::schedule_holders_of(const HolderSet& nodes, TimePoint now) {
@@ -238,7 +188,6 @@ void Repairer::start_verification(const ExtentId& id, TimePoint now) {
       set_single_region_count(states_.at(verification->id), verification->missing_indexes.size());
       finish_verification(*verification, time);
     } else {
-      mark_segments_of_absent_holders(verification->id, registration.value, time);
       query_holders(verification, time);
     }
   };

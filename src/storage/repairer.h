@@ -52,8 +52,6 @@ class Repairer {
     bool is_verifying = false;
     /// Written since the last verification started, so `holders` may be incomplete.
     bool has_new_segments = false;
-    /// The index may lack the durable mark of a local segment.
-    bool has_unmarked_segments = false;
     /// The other holders have not heard of a local loss yet.
     bool has_lost_segments = false;
   };
@@ -86,12 +84,6 @@ class Repairer {
   };
   using VerificationPtr = std::shared_ptr<Verification>;
 
-  /// Learns the holders of the extents with unmarked segments, with one lookup for each stream.
-  void look_up_unmarked_extents(TimePoint now);
-  /// Marks the local segments that were written before a holder in another region departed, since
-  /// they may have been acknowledged. Updates `has_unmarked_segments`.
-  void mark_segments_of_absent_holders(const ExtentId& id, const ExtentRecord& record,
-                                       TimePoint now);
   void schedule_holders_of(const HolderSet& nodes, TimePoint now);
   void enqueue_extent(const ExtentId& id, ExtentState& state, TimePoint time);
   void arm_timer();

@@ -107,10 +107,12 @@ void Replicator::advance_segment(const PendingPtr& pending, TimePoint now) {
   }
   SessionPlacement& placement = *pending->placement;
   const auto extent = placement.extents.find(get_extent_id(pending->segment.id));
-  if (extent == placement.extents.end() || !std::ranges::includes(extent->second.holders, stores)) {
+  const bool has_both_copies = synced_count == pending->copies.size();
+  if (extent == placement.extents.end() || !std::ranges::includes(extent->second, stores) ||
+      (has_both_copies && !pending->is_marked)) {
     start_registration(pending, stores, now);
-  } else if (synced_count == pending->copies.size()) {
-    acknowledge_segment(*pending, stores, now);
+  } else if (has_both_copies) {
+    acknowledge_segment(*pending);
   } else if (synced_count == stores.size()) {
     finish_single_copy(pending, *stores.begin(), now);
   }
@@ -173,8 +175,11 @@ void Replicator::start_registration(const PendingPtr& pending, const HolderSet& 
     return;
   }
   const ExtentId id = get_extent_id(pending->segment.id);
-  const auto handle_result = [this, pending, id, holders](const Registration& registration,
-                                                          TimePoint time) {
+  SegmentSet marks;
+  marks[get_segment_offset(pending->segment.id.index)] =
+      std::ranges::all_of(pending->copies, &Copy::is_synced);
+  const auto handle_result = [this, pending, id, holders, marks](const Registration& registration,
+                                                                 TimePoint time) {
     pending->is_registering = false;
     if (!registration.has_quorum) {
       schedule_retry(pending, selection_retry_delay, time);
@@ -185,24 +190,15 @@ void Replicator::start_registration(const PendingPtr& pending, const HolderSet& 
       extents.erase(extents.begin());
     }
     // Other holders in `registration` may be known to a minority only.
-    extents[id].holders.insert_all(holders);
-    extents[id].has_durable_segment = false;
+    extents[id].insert_all(holders);
+    pending->is_marked |= marks.any();
     advance_segment(pending, time);
   };
-  register_extent(context_, pending->segment.name, id, {holders, SegmentSet()}, handle_result, now);
+  register_extent(context_, pending->segment.name, id, {holders, marks}, handle_result, now);
 }
 
-void Replicator::acknowledge_segment(PendingSegment& pending, const HolderSet& stores,
-                                     TimePoint now) {
+void Replicator::acknowledge_segment(PendingSegment& pending) {
   const SegmentId& id = pending.segment.id;
-  // One segment of each pair of stores lets a listing notice that both are down, until their
-  // verifications have registered the others.
-  if (!std::exchange(pending.placement->extents.at(get_extent_id(id)).has_durable_segment, true)) {
-    register_extent(
-        context_, pending.segment.name, get_extent_id(id),
-        {stores, SegmentSet().set(get_segment_offset(id.index))},
-        [](const Registration& /*registration*/, TimePoint /*time*/) {}, now);
-  }
   ++durable_count_;
   repairer_.release_segment(id);
   finish_segment(pending);

@@ -9,19 +9,13 @@ namespace zephyr::storage {
 /// The stores that one session uses, which stay the same until one fails, and what it has
 /// registered for its recent extents.
 struct SessionPlacement {
-  struct RegisteredExtent {
-    HolderSet holders;
-    /// The index has been told of a durable segment since `holders` grew.
-    bool has_durable_segment = false;
-  };
-
   std::vector<NodeId> stores;
-  absl::btree_map<ExtentId, RegisteredExtent> extents;
+  absl::btree_map<ExtentId, HolderSet> extents;
 };
 
-/// Makes new segments durable: two synced copies in different regions, and both stores registered
-/// at a quorum. The three steps run in parallel, and each is retried until it succeeds. A segment
-/// that cannot get its second copy now leaves memory, and the `Repairer` completes it.
+/// Makes new segments durable: two synced copies in different regions, both stores registered at a
+/// quorum, and then the segment's mark in the index. Each step is retried until it succeeds. A
+/// segment that cannot get its second copy now leaves memory, and the `Repairer` completes it.
 class Replicator {
  public:
   /// Also gets the outcomes of other segments that the same start submitted earlier.
@@ -63,6 +57,7 @@ class Replicator {
     /// `SegmentOutcome::store_failed` has been reported, and no copy has been synced since.
     bool is_unstored = false;
     bool is_registering = false;
+    bool is_marked = false;
     bool is_retry_scheduled = false;
     bool is_finished = false;
   };
@@ -76,8 +71,9 @@ class Replicator {
   void advance_segment(const PendingPtr& pending, TimePoint now);
   void start_missing_copies(const PendingPtr& pending, TimePoint now);
   void start_copy(const PendingPtr& pending, size_t copy_index, NodeId store, TimePoint now);
+  /// Also marks the segment as durable if both of its copies are synced.
   void start_registration(const PendingPtr& pending, const HolderSet& holders, TimePoint now);
-  void acknowledge_segment(PendingSegment& pending, const HolderSet& stores, TimePoint now);
+  void acknowledge_segment(PendingSegment& pending);
   void finish_single_copy(const PendingPtr& pending, NodeId store, TimePoint now);
   void defer_second_copy(const SegmentId& id, OutcomeCallback callback, TimePoint now);
   void set_unstored(PendingSegment& pending, bool is_unstored);

@@ -56,9 +56,9 @@ class LossSequenceTest : public testing::Test {
     cluster.run_for(repair_duration);
   }
 
-  /// Records segments 0 and 1 on one pair of stores. Only segment 0 is marked as durable, and a
-  /// repeated upload copies it to site 8. Returns the pair.
-  std::vector<size_t> record_unmarked_segment() {
+  /// Records segments 0 and 1 on one pair of stores. A repeated upload copies segment 0 to site 8.
+  /// Returns the pair.
+  std::vector<size_t> record_on_one_pair() {
     record_segments(1);
     const SegmentId id = record_segments(1, 1);
     cluster.upload_segment(8, name, 0, 100);
@@ -157,15 +157,15 @@ TEST_F(LossSequenceTest, FailsListingWhileBothHoldersOfLaterSegmentsAreDown) {
   expect_incomplete_listing(8);
 }
 
-TEST_F(LossSequenceTest, FailsListingWhenHoldersOfUnmarkedSegmentDepartTogether) {
-  for (const size_t site : record_unmarked_segment()) {
+TEST_F(LossSequenceTest, FailsListingWhenHoldersOfNewSegmentDepartTogether) {
+  for (const size_t site : record_on_one_pair()) {
     cluster.kill_node(site);
   }
   expect_incomplete_listing(8);
 }
 
-TEST_F(LossSequenceTest, FailsListingWhenSecondHolderOfUnmarkedSegmentDepartsJustBeforeRepair) {
-  const std::vector<size_t> holders = record_unmarked_segment();
+TEST_F(LossSequenceTest, FailsListingWhenSecondHolderOfNewSegmentDepartsJustBeforeRepair) {
+  const std::vector<size_t> holders = record_on_one_pair();
   cluster.kill_node(holders.front());
   cluster.run_for(replacement_delay - 100ms);
   cluster.kill_node(holders.back());
@@ -205,8 +205,8 @@ TEST_F(LossSequenceTest, FailsListingWithoutQuorumAtEdgeThatRestartedAfterHolder
   expect_incomplete_listing(1);
 }
 
-TEST_F(LossSequenceTest, FailsListingWhileHoldersOfUnmarkedSegmentHaveNotRestarted) {
-  const std::vector<size_t> holders = record_unmarked_segment();
+TEST_F(LossSequenceTest, FailsListingWhileHoldersOfNewSegmentHaveNotRestarted) {
+  const std::vector<size_t> holders = record_on_one_pair();
   for (size_t site = 0; site < cluster.get_site_count(); ++site) {
     cluster.kill_node(site);
   }
@@ -216,6 +216,29 @@ TEST_F(LossSequenceTest, FailsListingWhileHoldersOfUnmarkedSegmentHaveNotRestart
     }
   }
   expect_incomplete_listing(8);
+}
+
+TEST_F(LossSequenceTest, FailsListingAtEdgeThatNeverSawHoldersOfNewSegment) {
+  for (const size_t site : record_on_one_pair()) {
+    cluster.kill_node(site);
+  }
+  cluster.wipe_node(2);
+  cluster.run_for(repair_duration);
+  expect_incomplete_listing(2);
+}
+
+TEST_F(LossSequenceTest, WithholdsAcknowledgementUntilQuorumHasMarkedSegment) {
+  record_segments(1);
+  cluster.filter = [](size_t, size_t destination) {
+    return destination >= 7 ? std::nullopt : std::optional<Duration>(0s);
+  };
+  const SegmentId id = cluster.upload_segment(0, name, 1, 100);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.count_regions(id), 2);
+  EXPECT_FALSE(cluster.acknowledged_ids.contains(id));
+  cluster.filter = nullptr;
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
 }
 
 TEST_F(LossSequenceTest, FailsListingAtIsolatedHolder) {
