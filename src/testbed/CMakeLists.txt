@@ -1,6 +1,7 @@
-# The link model is a library of its own, because the simulator and protocol tests use it too.
-add_library(zephyr_link_model STATIC link_model.cpp)
+# The link models are a library of their own, because the simulator and protocol tests use them too.
+add_library(zephyr_link_model STATIC link_model.cpp last_mile/last_mile_model.cpp)
 target_link_libraries(zephyr_link_model PUBLIC zephyr_base)
 
-zephyr_add_module(testbed SUBDIRECTORIES load EXCLUDE link_model.cpp
+zephyr_add_module(testbed SUBDIRECTORIES load last_mile
+                  EXCLUDE link_model.cpp last_mile/last_mile_model.cpp
                   DEPENDS zephyr_client zephyr_http_request zephyr_link_model)

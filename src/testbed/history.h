@@ -7,6 +7,7 @@
 
 #include "base/byte_codec.h"
 #include "base/frame.h"
+#include "testbed/last_mile/last_mile_counters.h"
 #include "testbed/scenario.h"
 #include "testbed/viewer_log.h"
 
@@ -15,7 +16,7 @@
 /// of the run. Each record has one writer thread.
 namespace zephyr {
 
-enum class FrameKind : uint8_t { delta, scheduled_keyframe, requested_keyframe };
+enum class FrameKind : uint8_t { delta, scheduled_keyframe, requested_keyframe, audio };
 
 struct SentFrame {
   /// Read just before the frame is handed to the client library.
@@ -24,6 +25,12 @@ struct SentFrame {
   FrameKind kind : 2 = FrameKind::delta;
 
   [[nodiscard]] Duration get_send_time() const { return Duration(send_time_us); }
+  [[nodiscard]] Track get_track() const {
+    return kind == FrameKind::audio ? Track::audio : Track::video;
+  }
+  [[nodiscard]] bool is_keyframe() const {
+    return kind == FrameKind::scheduled_keyframe || kind == FrameKind::requested_keyframe;
+  }
 };
 
 /// One transmission of a whole segment on a session, as live frames or as backfill.
@@ -117,6 +124,25 @@ struct ReplayHistory {
   std::vector<ReplayedSegment> segments;
 };
 
+/// Every frame that a publisher handed to the client library, whether or not a session carried it.
+struct CaptureHistory {
+  StreamIndex stream = 0;
+  std::vector<SentFrame> frames;
+};
+
+enum class ClientRole : uint8_t { viewer, publisher };
+
+/// The link of one client with a profile.
+struct LastMileHistory {
+  ClientRole role = ClientRole::viewer;
+  /// The `viewer_id` or the `StreamIndex`.
+  uint32_t client_id = 0;
+  /// Into `Scenario::profiles`.
+  size_t profile_index = 0;
+  SiteId site{};
+  LastMileCounters counters;
+};
+
 struct History {
   /// Indexed by `StreamIndex`; lists every stream of the scenario.
   std::vector<StreamHistory> streams;
@@ -124,6 +150,9 @@ struct History {
   std::vector<SessionHistory> sessions;
   std::vector<ViewerHistory> viewers;
   std::vector<ReplayHistory> replays;
+  /// Both are empty in a scenario without profiles.
+  std::vector<CaptureHistory> captures;
+  std::vector<LastMileHistory> last_miles;
   uint32_t connection_count = 0;
   uint32_t max_subscriptions_per_connection = 0;
   /// One sentence with the measured value for each way in which the harness fell behind.

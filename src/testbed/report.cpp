@@ -6,6 +6,7 @@
 
 #include "base/file_io.h"
 #include "testbed/checker.h"
+#include "testbed/last_mile/last_mile_report.h"
 #include "testbed/violation_timeline.h"
 
 namespace zephyr {
@@ -17,21 +18,6 @@ constexpr double max_emulator_overflow_ratio = 1e-4;
 
 /// In the order of `GapReason`.
 constexpr std::array gap_reason_names{"expired", "overload", "slow_viewer", "failover"};
-
-/// Null if `denominator` is 0.
-Report divide_counts(uint64_t numerator, uint64_t denominator) {
-  return denominator == 0
-             ? Report()
-             : Report(static_cast<double>(numerator) / static_cast<double>(denominator));
-}
-
-Report describe_distribution(const DurationHistogram& histogram) {
-  return {{"p50", to_milliseconds(histogram.get_quantile(0.5))},
-          {"p95", to_milliseconds(histogram.get_quantile(0.95))},
-          {"p99", to_milliseconds(histogram.get_quantile(0.99))},
-          {"max", to_milliseconds(histogram.get_maximum())},
-          {"count", histogram.get_count()}};
-}
 
 Report describe_counts(const FrameCounts& counts) {
   return {{"expected", counts.expected},
@@ -174,13 +160,9 @@ Report describe_links(const Scenario& scenario, const RunMeasurements& measureme
       }
     }
     links.push_back({{"from", scenario.get_site(scenario.get_source_site(direction)).name},
-                     {"to", scenario.get_site(scenario.get_destination_site(direction)).name},
-                     {"packets", counters.packet_count},
-                     {"ip_bytes", counters.ip_bytes},
-                     {"queue_drops", counters.queue_drop_count},
-                     {"loss_drops", counters.loss_drop_count},
-                     {"failure_drops", counters.failure_drop_count},
-                     {"mbps_by_second", rates_mbps}});
+                     {"to", scenario.get_site(scenario.get_destination_site(direction)).name}});
+    links.back().update(describe_link_counters(counters));
+    links.back()["mbps_by_second"] = rates_mbps;
   }
   return links;
 }
@@ -267,6 +249,28 @@ void add_harness_figures(const Scenario& scenario, const RunRecord& record, Repo
 
 }  // namespace
 
+Report divide_counts(uint64_t numerator, uint64_t denominator) {
+  return denominator == 0
+             ? Report()
+             : Report(static_cast<double>(numerator) / static_cast<double>(denominator));
+}
+
+Report describe_distribution(const DurationHistogram& histogram) {
+  return {{"p50", to_milliseconds(histogram.get_quantile(0.5))},
+          {"p95", to_milliseconds(histogram.get_quantile(0.95))},
+          {"p99", to_milliseconds(histogram.get_quantile(0.99))},
+          {"max", to_milliseconds(histogram.get_maximum())},
+          {"count", histogram.get_count()}};
+}
+
+Report describe_link_counters(const LinkCounters& counters) {
+  return {{"packets", counters.packet_count},
+          {"ip_bytes", counters.ip_bytes},
+          {"queue_drops", counters.queue_drop_count},
+          {"loss_drops", counters.loss_drop_count},
+          {"failure_drops", counters.failure_drop_count}};
+}
+
 Report create_report(const Scenario& scenario, const RunRecord& record) {
   const Findings findings =
       check_history(scenario, record.history, find_missing_sites(scenario, record));
@@ -289,6 +293,7 @@ Report create_report(const Scenario& scenario, const RunRecord& record) {
   add_relay_figures(record.measurements, report);
   add_frame_breakdowns(scenario, findings, report);
   report["latency_by_pair"] = describe_pair_latencies(scenario, findings.latency_by_pair);
+  add_last_mile_figures(scenario, record.history, report);
   report["links"] = describe_links(scenario, record.measurements);
   return report;
 }

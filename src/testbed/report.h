@@ -2,12 +2,18 @@
 
 #include <nlohmann/json.hpp>
 
+#include "testbed/duration_histogram.h"
 #include "testbed/run_record.h"
 
 /// The report of docs/report.md.
 namespace zephyr {
 
 using Report = nlohmann::ordered_json;
+
+/// Null if `denominator` is 0.
+Report divide_counts(uint64_t numerator, uint64_t denominator);
+Report describe_distribution(const DurationHistogram& histogram);
+Report describe_link_counters(const LinkCounters& counters);
 
 /// Checks `record.history` and reports it together with `record.measurements`. A site with a node
 /// outside `record.nodes` counts as missing.

@@ -1,6 +1,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include "testbed/last_mile/last_mile_report.h"
 #include "testbed/report.h"
 
 namespace zephyr {
@@ -20,6 +21,7 @@ class SummaryWriter {
     text_ += "\n";
     write_client_figures();
     write_network_figures();
+    text_ += format_last_mile_table(report_);
     write_verdict();
     return std::move(text_);
   }

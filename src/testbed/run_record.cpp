@@ -10,7 +10,9 @@ namespace zephyr {
 namespace {
 
 /// The magic and the format version. The file ends with the SHA-256 digest of all that precedes it.
-constexpr std::string_view file_header = "zephyr-history 4\n";
+constexpr std::string_view file_header = "zephyr-history 5\n";
+/// Version 4 lacks the captures and last miles that follow the `LinkTraffic`.
+constexpr std::string_view version_4_header = "zephyr-history 4\n";
 /// Version 3 lacks the `LinkTraffic` that follows the record. The viewer logs of version 2 also
 /// have no unknown gaps and no flow states.
 constexpr std::string_view version_3_header = "zephyr-history 3\n";
@@ -53,6 +55,13 @@ void visit_fields(auto& visit, History& value) {
 void visit_fields(auto& visit, LinkCounters& value) {
   visit(value.packet_count, value.ip_bytes, value.queue_drop_count, value.loss_drop_count,
         value.failure_drop_count);
+}
+void visit_fields(auto& visit, CaptureHistory& value) {
+  visit(value.stream, value.frames);
+}
+void visit_fields(auto& visit, LastMileHistory& value) {
+  visit(value.role, value.client_id, value.profile_index, value.site, value.counters.downlink,
+        value.counters.uplink, value.counters.lagging_packet_count);
 }
 void visit_fields(auto& visit, EmulatorStatistics& value) {
   visit(value.directions, value.lagging_packet_count, value.max_lag_ms, value.overflow_drop_count);
@@ -201,7 +210,8 @@ void merge_measurements(RunMeasurements& merged, RunMeasurements& other) {
 void write_run_record(const std::filesystem::path& path, RunRecord& record) {
   Bytes bytes = to_bytes(to_byte_span(file_header));
   RecordWriter writer(bytes);
-  writer(record, record.measurements.link_traffic);
+  writer(record, record.measurements.link_traffic, record.history.captures,
+         record.history.last_miles);
   ByteWriter(bytes).write_bytes(compute_sha256(bytes));
   write_file_atomically(path, to_string_view(bytes));
 }
@@ -209,9 +219,9 @@ void write_run_record(const std::filesystem::path& path, RunRecord& record) {
 RunRecord read_run_record(const std::filesystem::path& path) {
   const std::string text = read_file(path);
   if (!(text.starts_with(version_2_header) || text.starts_with(version_3_header) ||
-        text.starts_with(file_header)) ||
+        text.starts_with(version_4_header) || text.starts_with(file_header)) ||
       text.size() < file_header.size() + sizeof(Digest)) {
-    throw_error("{} is not a history file of version 2 to 4; write one with `zephyr run --history`",
+    throw_error("{} is not a history file of version 2 to 5; write one with `zephyr run --history`",
                 path.string());
   }
   const ByteSpan content = to_byte_span(text).first(text.size() - sizeof(Digest));
@@ -221,8 +231,11 @@ RunRecord read_run_record(const std::filesystem::path& path) {
   RunRecord record;
   RecordReader reader(content.subspan(file_header.size()));
   reader(record);
-  if (text.starts_with(file_header)) {
+  if (text.starts_with(version_4_header) || text.starts_with(file_header)) {
     reader(record.measurements.link_traffic);
+  }
+  if (text.starts_with(file_header)) {
+    reader(record.history.captures, record.history.last_miles);
   }
   if (!reader.is_complete()) {
     throw_error("{} is malformed", path.string());
@@ -243,6 +256,8 @@ Result<void> merge_run_record(RunRecord& merged, RunRecord other) {
   append_elements(history.sessions, other.history.sessions);
   append_elements(history.viewers, other.history.viewers);
   append_elements(history.replays, other.history.replays);
+  append_elements(history.captures, other.history.captures);
+  append_elements(history.last_miles, other.history.last_miles);
   append_elements(history.saturation_reasons, other.history.saturation_reasons);
   history.connection_count += other.history.connection_count;
   history.max_subscriptions_per_connection = std::max(

@@ -41,6 +41,17 @@ const PublisherGroup& Scenario::get_stream_group(StreamIndex stream) const {
       std::ranges::upper_bound(publishers, stream, {}, &PublisherGroup::first_stream));
 }
 
+size_t Scenario::count_last_mile_clients() const {
+  size_t client_count = 0;
+  for (const PublisherGroup& group : publishers) {
+    client_count += group.profile_index ? group.count : 0;
+  }
+  for (const ViewerGroup& group : viewers) {
+    client_count += group.profile_index ? group.count : 0;
+  }
+  return client_count;
+}
+
 Topology Scenario::make_topology() const {
   Topology topology;
   for (const SiteId id : get_all_sites()) {

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/site_set.h"
 #include "base/topology.h"
+#include "testbed/last_mile/last_mile_model.h"
 #include "testbed/link_model.h"
 
 /// A validated scenario file; see docs/scenarios.md. Defaults are filled in and names resolved: a
@@ -40,6 +41,8 @@ struct PublisherGroup {
   std::vector<SiteId> sites;
   double min_bitrate_kbps = 2000;
   double max_bitrate_kbps = 4000;
+  /// In addition to the video's bitrate; 0 means no audio track.
+  double audio_kbps = 0;
   double fps = 30;
   Duration keyframe_interval = 2s;
   double keyframe_ratio = 8;
@@ -50,6 +53,8 @@ struct PublisherGroup {
   /// Stops are spread uniformly over this interval before `stop`.
   Duration stop_ramp{};
   bool record = true;
+  /// Into `Scenario::profiles`; empty: the publishers have no last mile.
+  std::optional<size_t> profile_index;
 };
 
 struct ViewerGroup {
@@ -65,6 +70,8 @@ struct ViewerGroup {
   /// The viewers take the streams in turn as their first, each at a site other than the stream's.
   bool is_remote_round_robin = false;
   bool uses_fast_start = false;
+  /// Into `Scenario::profiles`; empty: the viewers have no last mile.
+  std::optional<size_t> profile_index;
 };
 
 struct Battle {
@@ -157,6 +164,8 @@ struct Scenario {
   double max_healthy_loss_percent = 5;
   std::vector<ScenarioSite> sites;
   std::vector<ScenarioLink> links;
+  /// The built-in ones, then those of the file.
+  std::vector<LastMileProfile> profiles;
   std::vector<PublisherGroup> publishers;
   std::vector<ViewerGroup> viewers;
   std::vector<Battle> battles;
@@ -174,6 +183,10 @@ struct Scenario {
   [[nodiscard]] std::vector<NodeId> list_nodes() const;
   [[nodiscard]] StreamIndex get_stream_count() const;
   [[nodiscard]] const PublisherGroup& get_stream_group(StreamIndex stream) const;
+
+  /// The number of publishers and viewers with a profile.
+  [[nodiscard]] size_t count_last_mile_clients() const;
+  [[nodiscard]] bool has_last_mile() const { return count_last_mile_clients() > 0; }
 
   [[nodiscard]] size_t get_direction_count() const { return 2 * links.size(); }
   [[nodiscard]] SiteId get_source_site(DirectionIndex direction) const {

@@ -8,12 +8,15 @@
 #include "base/frame.h"
 #include "base/stream_name.h"
 #include "base/topology_file.h"
+#include "testbed/last_mile/profile_parser.h"
 #include "testbed/scenario_keys.h"
 
 namespace zephyr {
 namespace {
 
 constexpr double default_duration_s = 60;
+/// Each has a thread, a network namespace and two devices.
+constexpr size_t max_last_mile_client_count = 2000;
 
 void read_topology(TomlTable& root, Scenario& scenario) {
   Topology topology;
@@ -40,6 +43,31 @@ void read_topology(TomlTable& root, Scenario& scenario) {
     }
     table.reject_unknown_keys();
   }
+}
+
+void read_profiles(TomlTable& root, Scenario& scenario) {
+  scenario.profiles = get_builtin_profiles();
+  for (TomlTable& table : root.get_tables("profiles")) {
+    const std::string name = table.get_string("name");
+    if (std::ranges::count(scenario.profiles, name, &LastMileProfile::name) != 0) {
+      table.throw_key_error("name", fmt::format(R"(repeats the built-in or earlier profile "{}")",
+                                                absl::Utf8SafeCHexEscape(name)));
+    }
+    scenario.profiles.push_back(read_profile(table, scenario.profiles));
+    scenario.profiles.back().name = name;
+  }
+}
+
+/// Reads the profile of a group of `client_count` clients that is not in `scenario` yet.
+std::optional<size_t> read_group_profile(TomlTable& table, size_t client_count,
+                                         const Scenario& scenario) {
+  const std::optional<size_t> index = find_profile_index(table, "profile", scenario.profiles);
+  const size_t total_count = scenario.count_last_mile_clients() + client_count;
+  if (index && total_count > max_last_mile_client_count) {
+    table.throw_key_error("profile", fmt::format("gives {} clients a profile; the limit is {}",
+                                                 total_count, max_last_mile_client_count));
+  }
+  return index;
 }
 
 /// Reads a time that lies within the run; an absent key means 0.
@@ -107,6 +135,7 @@ PublisherGroup read_publisher_group(TomlTable& table, const Scenario& scenario,
   group.count = table.find_integer("count", 1, max_client_count).value_or(group.count);
   group.sites = read_site_list(table, "sites", topology);
   read_bitrate_range(table, group);
+  group.audio_kbps = table.find_number("audio_kbps", 0, 10'000).value_or(group.audio_kbps);
   group.fps = table.find_number("fps", 1, 1000).value_or(group.fps);
   group.keyframe_interval = table.find_number("keyframe_interval_s", 0.001, 3600)
                                 .transform(from_seconds)
@@ -120,6 +149,7 @@ PublisherGroup read_publisher_group(TomlTable& table, const Scenario& scenario,
       std::min(find_duration(table, "stop_s").value_or(Duration::max()), scenario.duration);
   group.stop_ramp = find_duration(table, "stop_ramp_s").value_or(Duration::zero());
   group.record = table.find_bool("record").value_or(true);
+  group.profile_index = read_group_profile(table, group.count, scenario);
   table.reject_unknown_keys();
   validate_publisher_group(table, group, scenario);
   return group;
@@ -142,6 +172,7 @@ ViewerGroup read_viewer_group(TomlTable& table, const Scenario& scenario,
     table.throw_key_error("remote_round_robin", "needs at least two different sites");
   }
   group.uses_fast_start = table.find_bool("fast_start").value_or(group.uses_fast_start);
+  group.profile_index = read_group_profile(table, group.count, scenario);
   table.reject_unknown_keys();
   return group;
 }
@@ -194,12 +225,14 @@ Scenario parse_scenario(std::string_view text, const std::string& file_name) {
       root.find_number("max_healthy_loss_percent", scenario.max_healthy_loss_percent, 99)
           .value_or(scenario.max_healthy_loss_percent);
   // A misspelled table name is reported before the errors that its absence causes.
-  for (const char* key : {"sites", "links", "publishers", "viewers", "battles", "events"}) {
+  for (const char* key :
+       {"sites", "links", "profiles", "publishers", "viewers", "battles", "events"}) {
     root.find_node(key);
   }
   root.reject_unknown_keys();
 
   read_topology(root, scenario);
+  read_profiles(root, scenario);
   const Topology topology = scenario.make_topology();
   for (TomlTable& table : root.get_tables("publishers")) {
     scenario.publishers.push_back(read_publisher_group(table, scenario, topology));

@@ -16,6 +16,8 @@ constexpr Duration progress_interval = 5s;
 /// After the relays are healthy: the links take their first measurements, and the load generator
 /// plans its workload.
 constexpr Duration warm_up_time = 1s;
+/// Added to `warm_up_time` for the namespace and the devices of each client with a profile.
+constexpr Duration last_mile_setup_time = 20ms;
 /// A relay is asked for its figures this long before it is killed and before the streams end.
 constexpr Duration statistics_lead_time = 300ms;
 /// The checker assumes the scheduled times, so an event applied later than this distorts the run.
@@ -183,7 +185,9 @@ RunRecord run_on_one_host(const Scenario& scenario, const RunOptions& options) {
   const Clock clock;
   Cluster cluster(scenario, options.cluster);
   cluster.wait_until_ready(clock.get_time() + Cluster::start_timeout);
-  return run_workload(scenario, cluster, options, clock.get_time() + warm_up_time);
+  const auto client_count = static_cast<int64_t>(scenario.count_last_mile_clients());
+  return run_workload(scenario, cluster, options,
+                      clock.get_time() + warm_up_time + client_count * last_mile_setup_time);
 }
 
 RunRecord run_host_share(const Scenario& scenario, const RunOptions& options) {

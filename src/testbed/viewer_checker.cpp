@@ -31,12 +31,24 @@ struct DecoderState {
   bool has_unrepaired_loss = false;
 
   void add_frame(FrameKind kind, bool is_on_time, bool is_expected) {
+    if (kind == FrameKind::audio) {
+      return;
+    }
     has_unrepaired_loss &= kind != FrameKind::scheduled_keyframe;
     has_unrepaired_loss |= is_expected && !is_on_time;
     has_picture = is_on_time && (has_picture || kind != FrameKind::delta);
     is_decodable = has_picture && !has_unrepaired_loss;
   }
 };
+
+/// True if `next` follows `previous` with only audio frames between them.
+bool is_next_video_frame(const SessionHistory& session, FrameSequence previous,
+                         FrameSequence next) {
+  return previous < next &&
+         std::ranges::all_of(
+             std::span(session.frames).subspan(previous.value + 1, next - previous - 1),
+             [](const SentFrame& frame) { return frame.kind == FrameKind::audio; });
+}
 
 class ViewerChecker {
  public:
@@ -172,15 +184,19 @@ class ViewerChecker {
     if (!event.is_intact || sent.get_send_time() > session.fence_time) {
       report_frame(Promise::order, event, "is decode-only, and is corrupt or fenced");
     }
-    if (sent.kind == FrameKind::delta && (previous == nullptr || previous->epoch != event.epoch ||
-                                          previous->first + 1 != event.first)) {
+    if (!sent.is_keyframe() &&
+        (previous == nullptr || previous->epoch != event.epoch ||
+         !is_next_video_frame(*session.history, previous->first, event.first))) {
       report_frame(Promise::order, event, "is decode-only, and does not follow its predecessor");
     }
     findings_.delivered_bytes += sent.payload_bytes;
     std::vector<FrameOutcome>& outcomes = outcomes_[session_index];
-    if (const size_t sequence = event.first.value; sequence + 1 < outcomes.size()) {
-      outcomes[sequence + 1].follows_decode_only_frames =
-          sent.kind != FrameKind::delta || outcomes[sequence].follows_decode_only_frames;
+    const size_t sequence = event.first.value;
+    for (size_t next = sequence + 1;
+         next < outcomes.size() && is_next_video_frame(*session.history, event.first, {next});
+         ++next) {
+      outcomes[next].follows_decode_only_frames =
+          sent.is_keyframe() || outcomes[sequence].follows_decode_only_frames;
     }
   }
 
@@ -268,10 +284,11 @@ class ViewerChecker {
             outcomes_[session_index][sequence - 1].status == FrameOutcome::Status::reported;
       }
       decoder.add_frame(frames[sequence].kind, is_on_time, is_expected);
-      if (decoder.is_decodable) {
+      const bool is_video = frames[sequence].get_track() == Track::video;
+      if (is_video && decoder.is_decodable) {
         arrivals_.decodable_times.push_back(outcome.receive_time);
       }
-      if (decoder.has_picture) {
+      if (is_video && decoder.has_picture) {
         arrivals_.picture_times.push_back(outcome.receive_time);
       }
       if (!is_expected) {
@@ -280,12 +297,13 @@ class ViewerChecker {
       }
       const bool is_shed = outcome.status == FrameOutcome::Status::reported &&
                            outcome.gap_reason == GapReason::overload;
-      const FrameCounts frame_counts{1, is_on_time, decoder.is_decodable, is_shed};
+      const FrameCounts frame_counts{1, is_on_time, is_video ? decoder.is_decodable : is_on_time,
+                                     is_shed};
       counts += frame_counts;
       if (send_time >= join_end) {
         pair_latency.add_frames(
             is_on_time ? outcome.receive_time - send_time : PairLatency::missed_latency,
-            frames[sequence].kind != FrameKind::delta);
+            frames[sequence].is_keyframe());
       }
       const size_t step = send_time / Findings::timeline_step;
       findings_.frames_by_time.resize(std::max(findings_.frames_by_time.size(), step + 1));

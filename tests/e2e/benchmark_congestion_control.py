@@ -19,9 +19,10 @@ from typing import Any
 from media_tools import encode_file
 from network_clients import STREAM, publish_clip
 from network_namespaces import Network
-from tun_shaper import LAST_MILE_PROFILES
 
-PROFILES = {"clean": {"round_trip_ms": 40, "rate_mbps": 30}} | LAST_MILE_PROFILES
+PROFILES = {"clean": {"round_trip_ms": 40, "rate_mbps": 30}} | {
+    name: {"base": name} for name in ("wifi", "4g", "weak-4g")
+}
 BUDGETS_MS = (500, 200)
 VIEWER_COUNT = 2
 DURATION_S = 45
@@ -63,7 +64,7 @@ def compare_algorithms(
 ) -> None:
     binary, seed, *algorithms = arguments
     clip = encode_file(directory / "clip.flv", CLIP_OPTIONS)
-    network = Network(start_process)
+    network = Network(start_process, binary)
     edge = network.add_host()
     viewers = [(("", ""), edge, "127.0.0.1")]
     for profile, conditions in PROFILES.items():

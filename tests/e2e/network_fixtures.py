@@ -9,8 +9,8 @@ from network_namespaces import Network, RoutedPath
 
 
 @pytest.fixture
-def network(start_process):
-    return Network(start_process)
+def network(start_process, zephyr_binary):
+    return Network(start_process, zephyr_binary)
 
 
 @pytest.fixture(scope="session")

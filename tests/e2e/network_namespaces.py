@@ -1,14 +1,9 @@
 """Hosts in private network namespaces, which have no route to the machine's own network."""
 
-import json
-import pathlib
 import re
 import subprocess
-import sys
 
 from deployments import Relay
-
-SHAPER = pathlib.Path(__file__).with_name("tun_shaper.py")
 
 
 class Host:
@@ -72,7 +67,9 @@ class Host:
 class Network:
     """Creates hosts in one user namespace, so it needs no privileges."""
 
-    def __init__(self, start_process):
+    def __init__(self, start_process, zephyr_binary=None):
+        """Only links with conditions need `zephyr_binary`."""
+        self.zephyr_binary = zephyr_binary
         self.start_process = start_process
         self.root = Host(start_process, ["unshare", "--map-root-user", "--net", "--mount"])
         self.link_count = 0
@@ -90,13 +87,15 @@ class Network:
         """Add link N (from 1), named `linkN` at both ends, as the default route of `host`.
 
         `gateway` gets 10.0.N.1 and fd00:N::1, and `host` gets 10.0.N.2 and fd00:N::2. With
-        `conditions`, the fields of `tun_shaper.Conditions`, the link passes through a shaper.
+        `conditions`, the keys of a last-mile profile and `seed`, it passes through `zephyr shape`.
         """
         self.link_count += 1
         number, name = self.link_count, f"link{self.link_count}"
         if conditions:
+            seed = conditions.pop("seed", 1)
             shaper = self.root.start_process(
-                [sys.executable, SHAPER, "first", "second", json.dumps(conditions)],
+                [self.zephyr_binary, "shape", "--devices", "first", "second", f"--seed={seed}"]
+                + [f"--set={key}={value}" for key, value in conditions.items()],
                 stdout=subprocess.PIPE,
             )
             assert shaper.stdout.readline(), "the shaper failed"

@@ -5,6 +5,7 @@
 #include "cli/command_registry.h"
 #include "cli/testbed_commands/cluster_options.h"
 #include "cli/testbed_commands/descriptions.h"
+#include "testbed/last_mile/network_namespace.h"
 #include "testbed/report.h"
 #include "testbed/scenario_runner.h"
 #include "testbed/shutdown_signal.h"
@@ -46,6 +47,9 @@ void execute_run_command(const RunCommandOptions& options) {
   scenario.seed = options.seed.value_or(scenario.seed);
   check_parent_directory(options.report_path);
   check_parent_directory(options.history_path);
+  if (scenario.has_last_mile() && options.run.cluster.hosts.entries.empty()) {
+    isolate_process_network();
+  }
   install_shutdown_handlers();
   raise_descriptor_limit();
 

@@ -78,6 +78,8 @@ struct LoadGenerator::State {
       : context(scenario, layout, std::move(options)) {}
 
   void add_media_clients(const std::function<bool(NodeId)>& is_local);
+  /// Returns a thread for one client, since a network namespace belongs to a thread.
+  MediaThread& add_last_mile_thread(const LastMileHistory& link);
   void add_replays(const std::function<bool(NodeId)>& is_local);
 
   LoadContext context;
@@ -86,6 +88,13 @@ struct LoadGenerator::State {
   LoadThread replay_thread{context};
   std::vector<LoadThread*> all_threads{&replay_thread};
 };
+
+MediaThread& LoadGenerator::State::add_last_mile_thread(const LastMileHistory& link) {
+  MediaThread& entry = media_threads.emplace_back(context, media_threads.size(), false);
+  entry.thread.set_last_mile(link);
+  all_threads.push_back(&entry.thread);
+  return entry;
+}
 
 void LoadGenerator::State::add_media_clients(const std::function<bool(NodeId)>& is_local) {
   std::vector<ViewerPlan> viewers = context.workload.plan_viewers(is_local);
@@ -108,10 +117,22 @@ void LoadGenerator::State::add_media_clients(const std::function<bool(NodeId)>& 
     all_threads.push_back(&entry->thread);
   }
   for (const PublisherPlan* plan : publishers) {
-    threads[plan->stream % threads.size()]->add_publisher(*plan);
+    const std::optional<size_t> profile =
+        context.scenario.get_stream_group(plan->stream).profile_index;
+    MediaThread& thread =
+        profile
+            ? add_last_mile_thread({ClientRole::publisher, plan->stream, *profile, plan->edge.site})
+            : *threads[plan->stream % threads.size()];
+    thread.add_publisher(*plan);
   }
   for (ViewerPlan& plan : viewers) {
-    MediaThread& thread = *threads[plan.viewer_id % threads.size()];
+    const std::optional<size_t> profile =
+        plan.viewer_group_index ? context.scenario.viewers[*plan.viewer_group_index].profile_index
+                                : std::nullopt;
+    MediaThread& thread =
+        profile
+            ? add_last_mile_thread({ClientRole::viewer, plan.viewer_id, *profile, plan.edge.site})
+            : *threads[plan.viewer_id % threads.size()];
     thread.add_viewer(std::move(plan));
   }
 }
@@ -168,6 +189,7 @@ bool LoadGenerator::is_finished() const {
 
 History LoadGenerator::take_history() {
   History history{.streams = state_->context.workload.list_streams()};
+  std::ranges::for_each(state_->all_threads, &LoadThread::request_stop);
   for (LoadThread* thread : state_->all_threads) {
     thread->stop_thread();
     thread->export_history(history);

@@ -12,6 +12,7 @@ constexpr Duration min_requested_keyframe_interval = 500ms;
 constexpr double frame_size_variation = 0.25;
 /// On a batching thread, the frames that are captured between two send times share a write.
 constexpr int send_times_per_frame_interval = 5;
+constexpr Duration audio_frame_interval = 20ms;
 
 HandoverMode to_handover_mode(OldSession old_session) {
   switch (old_session) {
@@ -35,7 +36,13 @@ LoadPublisher::LoadPublisher(LoadThread& thread, Client& client, const Publisher
       group_(context_.scenario.get_stream_group(plan.stream)),
       random_(plan.random),
       frames_per_keyframe_(
-          std::max<int64_t>(1, std::lround(group_.fps * to_seconds(group_.keyframe_interval)))) {
+          std::max<int64_t>(1, std::lround(group_.fps * to_seconds(group_.keyframe_interval)))),
+      configuration_(std::make_shared<const CodecConfiguration>(
+          CodecConfiguration{.video_codec = Codec::opaque,
+                             .audio_codec = group_.audio_kbps > 0 ? Codec::opaque : Codec::none})) {
+  if (context_.scenario.has_last_mile()) {
+    capture_ = {.stream = plan.stream};
+  }
   thread.schedule_task(plan.start_time, [this](TimePoint now) { start_broadcast(now); });
   for (const PublisherSwitch& request : plan.switches) {
     thread.schedule_task(request.time,
@@ -87,7 +94,7 @@ void LoadPublisher::schedule_frame() {
   const bool is_inner_frame = frame_index_ > 0 && send_time < plan_.stop_time;
   thread_.schedule_task(
       thread_.is_batching() && is_inner_frame ? send_time : capture_time.time_since_epoch(),
-      [this](TimePoint now) { send_frame(now); });
+      [this](TimePoint now) { send_video_frame(now); });
 }
 
 FrameKind LoadPublisher::choose_frame_kind(TimePoint now) {
@@ -116,25 +123,48 @@ size_t LoadPublisher::draw_payload_bytes(FrameKind kind) {
   return std::min(static_cast<size_t>(mean_bytes * factor), max_frame_payload_bytes);
 }
 
-void LoadPublisher::send_frame(TimePoint now) {
-  static const auto configuration =
-      std::make_shared<const CodecConfiguration>(CodecConfiguration{.video_codec = Codec::opaque});
+void LoadPublisher::send_video_frame(TimePoint now) {
   if (!is_generating_) {
     return;
   }
   const FrameKind kind = choose_frame_kind(now);
   MediaFrame frame{.is_keyframe = kind != FrameKind::delta,
                    .decode_time = get_decode_time(frame_index_++)};
-  frame.configuration = frame.is_keyframe ? configuration : nullptr;
-  frame.payload = make_synthetic_payload(plan_.stream, frame, positions_, draw_payload_bytes(kind));
-  current_frame_.send_time_us = context_.to_run_time(now).count();
-  current_frame_.payload_bytes = frame.payload.size();
-  current_frame_.kind = kind;
+  frame.configuration = frame.is_keyframe ? configuration_ : nullptr;
   const bool is_last_frame = *first_frame_time_ + get_decode_time(frame_index_) >= plan_.stop_time;
-  get_value_or_throw(publisher_->send_frame(frame, now, is_last_frame));
+  send_frame(std::move(frame), kind, draw_payload_bytes(kind), is_last_frame, now);
   if (!is_last_frame) {
     schedule_frame();
   }
+}
+
+void LoadPublisher::schedule_audio_frame() {
+  // The last frame of a broadcast is a video frame, at most one frame interval before the stop.
+  const Duration time = *first_frame_time_ + audio_frame_index_ * audio_frame_interval;
+  if (group_.audio_kbps > 0 && time + get_decode_time(1) < plan_.stop_time) {
+    thread_.schedule_task(time, [this](TimePoint now) { send_audio_frame(now); });
+  }
+}
+
+void LoadPublisher::send_audio_frame(TimePoint now) {
+  if (is_generating_) {
+    send_frame({.track = Track::audio, .decode_time = audio_frame_index_++ * audio_frame_interval},
+               FrameKind::audio,
+               std::lround(group_.audio_kbps * 125 * to_seconds(audio_frame_interval)), false, now);
+    schedule_audio_frame();
+  }
+}
+
+void LoadPublisher::send_frame(MediaFrame frame, FrameKind kind, size_t payload_bytes,
+                               bool is_last_frame, TimePoint now) {
+  frame.payload = make_synthetic_payload(plan_.stream, frame, positions_, payload_bytes);
+  current_frame_.send_time_us = context_.to_run_time(now).count();
+  current_frame_.payload_bytes = frame.payload.size();
+  current_frame_.kind = kind;
+  if (capture_) {
+    capture_->frames.push_back(current_frame_);
+  }
+  get_value_or_throw(publisher_->send_frame(frame, now, is_last_frame));
 }
 
 void LoadPublisher::handle_accept(const Epoch& epoch, bool is_recording, TimePoint now) {
@@ -151,6 +181,7 @@ void LoadPublisher::handle_accept(const Epoch& epoch, bool is_recording, TimePoi
   if (!first_frame_time_) {
     first_frame_time_ = session.accept_time;
     schedule_frame();
+    schedule_audio_frame();
   }
 }
 
@@ -208,6 +239,9 @@ void LoadPublisher::handle_segment_sent(Attempt attempt, const SegmentId& id,
 
 void LoadPublisher::export_history(History& history) {
   std::ranges::move(sessions_, std::back_inserter(history.sessions));
+  if (capture_) {
+    history.captures.push_back(std::move(*capture_));
+  }
 }
 
 }  // namespace zephyr

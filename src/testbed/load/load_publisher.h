@@ -18,7 +18,12 @@ class LoadPublisher final : public LoadClient, private PublisherListener {
   void start_broadcast(TimePoint now);
   void switch_edge(const PublisherSwitch& request, TimePoint now);
   void schedule_frame();
-  void send_frame(TimePoint now);
+  void send_video_frame(TimePoint now);
+  void schedule_audio_frame();
+  void send_audio_frame(TimePoint now);
+  /// Adds a payload of `payload_bytes` to `frame`, and hands it to the client library.
+  void send_frame(MediaFrame frame, FrameKind kind, size_t payload_bytes, bool is_last_frame,
+                  TimePoint now);
   FrameKind choose_frame_kind(TimePoint now);
   size_t draw_payload_bytes(FrameKind kind);
   [[nodiscard]] Duration get_decode_time(uint64_t frame_index) const;
@@ -52,7 +57,11 @@ class LoadPublisher final : public LoadClient, private PublisherListener {
   /// The run time of frame 0: the first acceptance.
   std::optional<Duration> first_frame_time_;
   uint64_t frame_index_ = 0;
+  int64_t audio_frame_index_ = 0;
+  std::shared_ptr<const CodecConfiguration> configuration_;
   SentFrame current_frame_;
+  /// Set in a scenario with profiles.
+  std::optional<CaptureHistory> capture_;
   TimePoint next_requested_keyframe_time_ = TimePoint::min();
   bool is_keyframe_requested_ = false;
   bool has_new_session_ = false;

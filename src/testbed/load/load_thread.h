@@ -1,10 +1,12 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <map>
 #include <thread>
 
 #include "client/tcp_client.h"
+#include "testbed/last_mile/last_mile_shaper.h"
 #include "testbed/load/load_context.h"
 
 namespace zephyr {
@@ -50,7 +52,13 @@ class LoadThread {
   /// Runs `task` at the run time `time`. Tasks of equal times run in the order of these calls.
   void schedule_task(Duration time, Task task) { tasks_.emplace(time, std::move(task)); }
 
+  /// Puts every socket of the thread behind the profile of `link`. Call it before `start_thread`.
+  void set_last_mile(const LastMileHistory& link) { last_mile_ = link; }
+
+  /// Throws if the last mile cannot be created.
   void start_thread();
+  /// Returns at once, so that many threads can delete their devices in parallel.
+  void request_stop() { io_context_.stop(); }
   void stop_thread();
   void export_history(History& history);
 
@@ -64,6 +72,7 @@ class LoadThread {
   [[nodiscard]] Duration get_run_time() const { return context_.to_run_time(clock_.get_time()); }
 
  private:
+  void run_behind_last_mile(std::promise<void> is_ready);
   void run_event_loop();
   void run_due_tasks();
 
@@ -78,6 +87,7 @@ class LoadThread {
   std::multimap<Duration, Task> tasks_;
   LoadCounters counters_;
   Duration max_task_delay_{};
+  std::optional<LastMileHistory> last_mile_;
   std::jthread thread_;
 };
 
