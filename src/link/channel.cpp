@@ -124,7 +124,8 @@ bool Channel::send_packet(OutgoingPacket packet, TimePoint now) {
     return false;
   }
   packet.deadline = std::min(packet.deadline, now + max_packet_lifetime);
-  if (!packet.is_replay && packet.traffic_class != TrafficClass::storage) {
+  if (!packet.is_replay && packet.traffic_class != TrafficClass::storage &&
+      packet.path_coding != PathCoding::parity) {
     self.counters_.offered_bytes += estimate_wire_bytes(packet.get_size());
   }
   if (self.session_) {

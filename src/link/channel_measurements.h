@@ -38,7 +38,7 @@ struct ChannelMeasurements {
   double loss_ratio = 0;
   /// Mean number of consecutive datagrams lost.
   double burst_length = 1;
-  /// Mean time from the first to the last lost datagram of a burst.
+  /// Mean duration of a burst if the bursts are long, and otherwise 0; see `LossModel`.
   Duration burst_duration{};
   /// Everything transmitted, retransmissions and parity included.
   double sent_bps = 0;

@@ -25,8 +25,13 @@ constexpr uint64_t min_outage_datagrams = 16;
 /// Keeps the first losses of a session from giving an extreme ratio.
 constexpr double min_datagram_count = 50;
 constexpr double assumed_burst_length = 3;
-/// With this mean length, 30% of the bursts reach `long_burst_length`.
-constexpr double min_long_burst_mean = 6;
+/// Datagrams that are sent within this time of each other form a batch.
+constexpr Duration max_batch_gap = 100us;
+/// Bursts are long if they take this many datagrams of a batch on average.
+constexpr double min_long_burst_mean = 16;
+/// One burst counts with at most this many such means, and as many recoveries are assumed, so that
+/// no burst decides alone.
+constexpr double max_burst_weight = 3;
 /// Fewer long bursts than this are discounted: their ratio is often twice the true one.
 constexpr double min_conclusive_burst_count = 16;
 constexpr Duration sampling_interval = 10ms;
@@ -35,20 +40,22 @@ constexpr double min_interval_count = 50;
 
 }  // namespace
 
-void LossEstimator::Counts::add_burst(double lost_run_length, double received_run_length,
-                                      Duration duration) {
-  burst_duration_sum_s += to_seconds(duration);
-  datagram_count += lost_run_length + received_run_length;
-  lost_count += lost_run_length;
+void LossEstimator::Counts::add_burst(const Burst& burst, double received_run_length) {
+  datagram_count += static_cast<double>(burst.lost_count) + received_run_length;
+  lost_count += static_cast<double>(burst.lost_count);
   ++burst_count;
-  long_burst_count += lost_run_length >= long_burst_length ? 1 : 0;
+  batch_lost_count +=
+      std::min(static_cast<double>(burst.batch_lost_count), max_burst_weight * min_long_burst_mean);
+  batch_recovery_count += burst.has_batch_recovery ? 1 : 0;
+  burst_duration_sum_s += to_seconds(burst.end_time - burst.start_time);
 }
 
 void LossEstimator::Counts::scale_counts(double factor) {
   datagram_count *= factor;
   lost_count *= factor;
   burst_count *= factor;
-  long_burst_count *= factor;
+  batch_lost_count *= factor;
+  batch_recovery_count *= factor;
   burst_duration_sum_s *= factor;
   interval_count *= factor;
   interval_loss_sum *= factor;
@@ -57,14 +64,18 @@ void LossEstimator::Counts::scale_counts(double factor) {
 
 void LossEstimator::record_datagram(bool is_received, TimePoint send_time) {
   interval_start_time_ = interval_start_time_.value_or(send_time);
+  const bool follows_loss_in_batch =
+      burst_.lost_count > 0 && send_time - burst_.end_time <= max_batch_gap;
+  burst_.batch_lost_count += follows_loss_in_batch ? 1 : 0;
   if (!is_received) {
-    if (lost_run_length_++ == 0) {
-      burst_start_time_ = send_time;
+    if (burst_.lost_count++ == 0) {
+      burst_.start_time = send_time;
     }
-    burst_end_time_ = send_time;
+    burst_.end_time = send_time;
     return;
   }
-  if (lost_run_length_ > 0) {
+  if (burst_.lost_count > 0) {
+    burst_.has_batch_recovery = follows_loss_in_batch;
     finish_burst(send_time);
   }
   ++history_.datagram_count;
@@ -91,20 +102,18 @@ void LossEstimator::record_datagram(bool is_received, TimePoint send_time) {
 }
 
 void LossEstimator::finish_burst(TimePoint send_time) {
-  if (lost_run_length_ < min_outage_datagrams ||
-      burst_end_time_ - burst_start_time_ < min_outage_duration) {
+  if (burst_.lost_count < min_outage_datagrams ||
+      burst_.end_time - burst_.start_time < min_outage_duration) {
     const double elapsed_share =
         to_seconds(send_time - previous_burst_time_) / to_seconds(min_history);
     history_.scale_counts(1 - std::clamp(elapsed_share, 0.0, 1 / history_burst_count));
-    history_.add_burst(static_cast<double>(lost_run_length_), 0,
-                       burst_end_time_ - burst_start_time_);
-    interval_.add_burst(static_cast<double>(lost_run_length_), 0,
-                        burst_end_time_ - burst_start_time_);
+    history_.add_burst(burst_, 0);
+    interval_.add_burst(burst_, 0);
     detect_loss_rise();
     previous_burst_time_ = send_time;
     received_run_length_ = 0;
   }
-  lost_run_length_ = 0;
+  burst_ = {};
 }
 
 void LossEstimator::finish_interval(TimePoint send_time) {
@@ -126,10 +135,9 @@ void LossEstimator::detect_loss_rise() {
     recent_ = {};
   }
   const auto distance = static_cast<double>(received_run_length_);
-  recent_.add_burst(static_cast<double>(lost_run_length_), distance,
-                    burst_end_time_ - burst_start_time_);
+  recent_.add_burst(burst_, distance);
   const double expected_bursts = std::max(distance * history_.burst_count / history_.datagram_count,
-                                          predict_burst_count(burst_start_time_));
+                                          predict_burst_count(burst_.start_time));
   rise_log_likelihood_ = std::max(
       rise_log_likelihood_ + std::log(rise_factor) - (rise_factor - 1) * expected_bursts, 0.0);
   if (rise_log_likelihood_ > rise_log_likelihood_threshold) {
@@ -145,9 +153,10 @@ double LossEstimator::predict_burst_count(TimePoint end_time) const {
 }
 
 LossModel LossEstimator::get_estimate() const {
-  return {history_.lost_count / std::max(history_.datagram_count, min_datagram_count),
-          history_.burst_count > 0 ? history_.lost_count / history_.burst_count : 1,
-          from_seconds(history_.burst_duration_sum_s / std::max(history_.burst_count, 1.0))};
+  return {
+      history_.lost_count / std::max(history_.datagram_count, min_datagram_count),
+      history_.burst_count > 0 ? history_.lost_count / history_.burst_count : 1,
+      has_long_bursts() ? from_seconds(history_.burst_duration_sum_s / history_.burst_count) : 0us};
 }
 
 LossModel LossEstimator::get_routing_estimate() const {
@@ -155,14 +164,15 @@ LossModel LossEstimator::get_routing_estimate() const {
   if (history_.interval_count >= min_interval_count) {
     estimate.loss_ratio = history_.interval_loss_sum / history_.interval_count;
   }
-  if (estimate.burst_length >= min_long_burst_mean) {
+  if (estimate.burst_length >= long_burst_length) {
     estimate.loss_ratio *= std::min(history_.burst_count / min_conclusive_burst_count, 1.0);
   }
   return estimate;
 }
 
 bool LossEstimator::has_long_bursts() const {
-  return history_.long_burst_count > 1 && get_estimate().burst_length >= min_long_burst_mean;
+  return history_.batch_lost_count >
+         min_long_burst_mean * (history_.batch_recovery_count + max_burst_weight);
 }
 
 LossModel LossEstimator::get_upper_estimate() const {

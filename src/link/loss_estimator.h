@@ -15,7 +15,8 @@ inline constexpr uint64_t long_burst_length = 8;
 struct LossModel {
   double loss_ratio = 0;
   double burst_length = 1;
-  /// Mean time from the first to the last lost datagram of a burst.
+  /// Mean time from the first to the last lost datagram of a burst; 0 unless
+  /// `LossEstimator::has_long_bursts`.
   Duration burst_duration{};
 };
 
@@ -36,22 +37,34 @@ class LossEstimator {
   /// has left.
   [[nodiscard]] LossModel get_routing_estimate() const;
 
-  /// Whether long bursts cause most of the loss. One outage among short bursts does not count.
+  /// Whether a burst usually takes the rest of a batch, as one does that lasts for a time and not
+  /// for a few datagrams. One outage among short bursts does not count.
   [[nodiscard]] bool has_long_bursts() const;
 
  private:
+  struct Burst {
+    uint64_t lost_count = 0;
+    /// See `Counts`.
+    uint64_t batch_lost_count = 0;
+    bool has_batch_recovery = false;
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+
   struct Counts {
     double datagram_count = 0;
     double lost_count = 0;
     double burst_count = 0;
-    double long_burst_count = 0;
+    /// The losses that the next datagram followed in the same batch, and how often it arrived.
+    double batch_lost_count = 0;
+    double batch_recovery_count = 0;
     double burst_duration_sum_s = 0;
     /// The sampling intervals that had a datagram, and the sum of their loss ratios.
     double interval_count = 0;
     double interval_loss_sum = 0;
     double duration_s = 0;
 
-    void add_burst(double lost_run_length, double received_run_length, Duration duration);
+    void add_burst(const Burst& burst, double received_run_length);
     void scale_counts(double factor);
   };
 
@@ -70,11 +83,9 @@ class LossEstimator {
   /// Since `interval_start_time_`.
   Counts interval_;
   std::optional<TimePoint> interval_start_time_;
-  uint64_t lost_run_length_ = 0;
+  Burst burst_;
   uint64_t received_run_length_ = 0;
   TimePoint received_run_start_time_;
-  TimePoint burst_start_time_;
-  TimePoint burst_end_time_;
   TimePoint previous_burst_time_;
   TimePoint next_aging_time_ = TimePoint::min();
 };

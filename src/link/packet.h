@@ -15,6 +15,16 @@ inline constexpr size_t max_packet_bytes = 16'000;
 /// A later deadline is reduced to this, so that it fits the wire format.
 inline constexpr Duration max_packet_lifetime = 60s;
 
+/// The role of a media packet in a code across paths, which a channel does not duplicate.
+enum class PathCoding : uint8_t {
+  none,
+  /// The channel retransmits the packet, but adds no parity and requests no second path.
+  source,
+  /// The channel transmits the packet once, after the media that is on time, and counts it as
+  /// parity. Local repair does not replay it.
+  parity,
+};
+
 /// The neighbor receives `header` followed by `payload`: 1 to `max_packet_bytes` in total.
 struct OutgoingPacket {
   TrafficClass traffic_class = TrafficClass::media;
@@ -27,9 +37,7 @@ struct OutgoingPacket {
   Duration retention{};
   /// Adds parity to the first transmission even if a retransmission would meet the deadline.
   bool prefers_parity = false;
-  /// Part of a code across paths, which repairs its loss: the channel adds no parity and requests
-  /// no second path for it. The channel still retransmits it until `deadline`.
-  bool is_coded = false;
+  PathCoding path_coding = PathCoding::none;
   /// From another site, so the packet must survive a failure of this one.
   bool is_transit = false;
   /// Replayed by local repair, so not counted in `ChannelMeasurements::offered_bps`.

@@ -47,7 +47,9 @@ void PacketQueue::renew_retention(const Symbol& symbol, TimePoint now) {
 void PacketQueue::enqueue_packet(PendingPacketPtr pending) {
   const OutgoingPacket& packet = pending->packet;
   queued_bytes_[std::to_underlying(packet.traffic_class)] += packet.get_size();
-  if (packet.traffic_class == TrafficClass::media) {
+  if (packet.path_coding == PathCoding::parity) {
+    late_media_.push_back(std::move(pending));
+  } else if (packet.traffic_class == TrafficClass::media) {
     media_heap_.push_back(
         {packet.deadline - packet.downstream_delay, media_count_++, std::move(pending)});
     std::push_heap(media_heap_.begin(), media_heap_.end());
@@ -124,7 +126,8 @@ std::optional<Symbol> PacketQueue::pop_symbol(TimePoint arrival_time) {
     }
     const size_t slice_size = symbol->append_slice(current_, current_offset_);
     queued_bytes_[std::to_underlying(packet.traffic_class)] -= slice_size;
-    counters_.media_bytes += packet.traffic_class == TrafficClass::media ? slice_size : 0;
+    (packet.path_coding == PathCoding::parity ? counters_.parity_bytes : counters_.media_bytes) +=
+        packet.traffic_class == TrafficClass::media ? slice_size : 0;
     counters_.storage_bytes += packet.traffic_class == TrafficClass::storage ? slice_size : 0;
     current_offset_ += slice_size;
     if (current_offset_ == packet.get_size()) {
@@ -217,7 +220,8 @@ void PacketQueue::request_second_path(const Symbol& symbol) {
   for (const Symbol::Slice& slice : symbol.slices) {
     PendingPacket& pending = *slice.pending;
     if (pending.packet.traffic_class == TrafficClass::media && !pending.packet.is_duplicate &&
-        !pending.packet.is_coded && !std::exchange(pending.has_second_path, true)) {
+        pending.packet.path_coding == PathCoding::none &&
+        !std::exchange(pending.has_second_path, true)) {
       second_path_packets_.push_back(pending.packet);
       ++counters_.second_path_packets;
     }
@@ -240,6 +244,7 @@ std::vector<OutgoingPacket> PacketQueue::copy_pending_packets(TimePoint now) {
   std::vector<OutgoingPacket> packets;
   for (PendingPacket& pending : pending_) {
     if (pending.packet.deadline >= now && !pending.is_settled() && !pending.packet.is_duplicate &&
+        pending.packet.path_coding != PathCoding::parity &&
         !std::exchange(pending.is_replayed, true)) {
       pending.has_second_path = true;
       packets.push_back(pending.packet);

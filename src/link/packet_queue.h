@@ -10,7 +10,8 @@
 namespace zephyr {
 
 /// Holds packets until their first transmission, and cuts them into symbols in priority order:
-/// control, media by earliest due time, media that has missed its due time, storage.
+/// control, media by earliest due time, media that has missed its due time or is parity across
+/// paths, storage.
 class PacketQueue {
  public:
   PacketQueue(size_t max_bytes_per_class, ChannelCounters& counters)

@@ -156,7 +156,7 @@ bool SessionSender::needs_second_path(const Symbol& symbol, TimePoint now) const
 
 std::optional<ProtectionRequest> SessionSender::choose_protection(const Symbol& symbol,
                                                                   TimePoint now) const {
-  if (!symbol.has_uncoded_media ||
+  if (symbol.path_coding != PathCoding::none ||
       symbol.due_time < now + dependencies_.delay.get_minimum_delay()) {
     return std::nullopt;
   }
@@ -176,7 +176,9 @@ void SessionSender::send_data(Symbol symbol, TimePoint now) {
                   }
                   write_block_header(placement.header, output);
                   sent.block = std::move(placement.outcome);
-                  sent.symbol = std::move(symbol);
+                  if (symbol.path_coding != PathCoding::parity) {
+                    sent.symbol = std::move(symbol);
+                  }
                 });
 }
 

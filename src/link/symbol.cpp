@@ -17,10 +17,11 @@ size_t Symbol::append_slice(const PendingPacketPtr& pending, size_t offset) {
   slices.push_back({pending, static_cast<uint16_t>(offset), static_cast<uint16_t>(slice_size)});
   traffic_class = std::min(traffic_class, packet.traffic_class);
   deadline = std::max(deadline, packet.deadline);
-  if (packet.traffic_class == TrafficClass::media) {
+  const bool is_media = packet.traffic_class == TrafficClass::media;
+  path_coding = std::min(path_coding, is_media ? packet.path_coding : PathCoding::source);
+  if (is_media) {
     prefers_parity |= packet.prefers_parity;
     is_transit |= packet.is_transit;
-    has_uncoded_media |= !packet.is_coded;
     due_time = std::min(due_time, packet.deadline - packet.downstream_delay);
   }
   return slice_size;

@@ -51,8 +51,8 @@ struct Symbol {
   TrafficClass traffic_class = TrafficClass::storage;
   bool prefers_parity = false;
   bool is_transit = false;
-  /// It holds media that no code across paths protects; see `OutgoingPacket::is_coded`.
-  bool has_uncoded_media = false;
+  /// The lowest value among the packets; a packet of another class than media counts as `source`.
+  PathCoding path_coding = PathCoding::parity;
   /// The latest transmission was lost in a long burst.
   bool is_burst_loss = false;
   /// The latest deadline among the packets.

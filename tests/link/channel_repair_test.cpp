@@ -105,19 +105,37 @@ TEST_F(ChannelTest, RepairsOnlyTransitPacketsByParityWhileRetransmissionsHaveTim
   }
 }
 
-TEST_F(ChannelTest, OnlyRetransmitsPacketsThatAreCodedAcrossPaths) {
-  start_link({.delay_ms = 125, .loss_percent = 5, .loss_burst_ms = 20});
-  link->ends[1].handle_packet = [](const ReceivedPacket&) {};
-  link->run_for(20s, [&] {
-    link->send_packet(0, {.deadline = link->get_time() + 430ms,
-                          .is_coded = true,
-                          .payload = SharedBytes(Bytes(600))});
-  });
-  const ChannelCounters& counters = get_sender().get_counters();
-  EXPECT_EQ(counters.parity_bytes, 0);
-  EXPECT_EQ(counters.second_path_packets, 0);
-  EXPECT_GT(counters.retransmitted_bytes, 0);
-  EXPECT_NEAR(to_milliseconds(get_sender().get_measurements().burst_duration), 20, 10);
+TEST_F(ChannelTest, RetransmitsOnlySourcesOfCodeAcrossPaths) {
+  for (const PathCoding coding : {PathCoding::source, PathCoding::parity}) {
+    start_link({.delay_ms = 125, .loss_percent = 5, .loss_burst_ms = 20});
+    link->ends[1].handle_packet = [](const ReceivedPacket&) {};
+    link->run_for(5s, [&] {
+      link->send_packet(0, {.deadline = link->get_time() + 430ms,
+                            .path_coding = coding,
+                            .payload = SharedBytes(Bytes(600))});
+    });
+    const ChannelCounters& counters = get_sender().get_counters();
+    const bool is_source = coding == PathCoding::source;
+    EXPECT_EQ(counters.parity_bytes, is_source ? 0 : 20'000 * 600);
+    EXPECT_EQ(counters.offered_bytes > 0, is_source);
+    EXPECT_EQ(counters.retransmitted_bytes > 0, is_source);
+    EXPECT_EQ(counters.second_path_packets, 0);
+  }
+}
+
+TEST_F(ChannelTest, MeasuresBurstDurationOfThinChannelOnlyIfBurstsLastForATime) {
+  const auto measure_burst_duration = [&](const LinkConditions& conditions) {
+    start_link(conditions);
+    for (int count = 0; count < 600; ++count) {
+      send_packet(6000);
+      link->run_for(33ms);
+    }
+    return to_milliseconds(get_sender().get_measurements().burst_duration);
+  };
+  EXPECT_NEAR(measure_burst_duration({.delay_ms = 125, .loss_percent = 5, .loss_burst_ms = 20}), 20,
+              12);
+  EXPECT_EQ(measure_burst_duration({.delay_ms = 125, .loss_percent = 5, .loss_burst_packets = 4}),
+            0);
 }
 
 TEST_F(ChannelTest, CopiesEachUnacknowledgedPacketOnce) {
