@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -9,6 +10,10 @@
 namespace zephyr {
 
 inline constexpr size_t max_frame_payload_bytes = size_t{8} << 20;
+
+/// Renditions are encodings of the same pictures. Index 0 has the highest bitrate.
+using RenditionIndex = uint8_t;
+inline constexpr RenditionIndex max_rendition_count = 3;
 
 enum class Track : uint8_t { video, audio };
 
@@ -39,11 +44,23 @@ struct MediaFrame {
   /// An audio frame with the configuration, during a pause of the video. A viewer's audio can start
   /// here; its video still waits for a keyframe. Set by the ingest node, and never recorded.
   bool is_audio_join_point = false;
+  /// A video frame that no other frame references. Never recorded.
+  bool is_disposable = false;
+  /// The rendition that this frame belongs to, and the session's number of renditions. Set by the
+  /// ingest node, and never recorded.
+  RenditionIndex rendition = 0;
+  RenditionIndex rendition_count = 1;
   Duration decode_time{};
   Duration composition_offset{};
   /// Set on every keyframe and on the first frame after a change, so it never expires.
   std::shared_ptr<const CodecConfiguration> configuration;
   SharedBytes payload;
+  /// From a publisher to its ingest node only: the same picture in renditions 1 and up, or null.
+  /// See docs/renditions.md.
+  std::shared_ptr<const std::vector<MediaFrame>> lower_renditions;
+
+  /// True if the frame only occupies the sequence number of a picture that its rendition lacks.
+  [[nodiscard]] bool is_placeholder() const { return is_disposable && payload.empty(); }
 };
 
 /// A frame admitted to the backbone.
@@ -63,7 +80,7 @@ enum class GapReason : uint8_t {
   expired,
   /// The backbone stopped carrying the stream because demand exceeded every path.
   overload,
-  /// The viewer did not read fast enough.
+  /// The viewer's downlink could not deliver the frame in time.
   slow_viewer,
   /// Published while the viewer or the publisher was changing edges.
   failover,
@@ -76,6 +93,8 @@ struct Gap {
   FrameSequence first;
   FrameSequence last;
   GapReason reason = GapReason::expired;
+  /// No later frame references these frames, so decoding continues without a keyframe.
+  bool is_disposable = false;
 };
 
 /// An unknown number of frames of `epoch`, possibly none, will not be delivered: those before the

@@ -3,6 +3,7 @@
 #include <boost/intrusive/list.hpp>
 #include <optional>
 
+#include "edge/downlink_estimate.h"
 #include "edge/flow_monitor.h"
 #include "edge/output_batch.h"
 #include "edge/stream_frame.h"
@@ -24,6 +25,9 @@ class ViewerEncoder {
   virtual void write_decode_only_frame(const StreamFrame& /*frame*/, OutputBatch& /*output*/) {}
   virtual void write_gap(const Gap& gap, OutputBatch& output) = 0;
   virtual void write_unknown_gap(const UnknownGap& /*gap*/, OutputBatch& /*output*/) {}
+  /// Writes about `byte_count` bytes that the viewer ignores, so that the transport can measure a
+  /// rate above that of the media. Called only while the viewer gets less than the best video.
+  virtual void write_padding(size_t /*byte_count*/, OutputBatch& /*output*/) {}
   /// `state` is `idle` or `overdue`, and holds until the next call or frame.
   virtual void write_flow_state(FlowState /*state*/, OutputBatch& /*output*/) {}
   virtual void write_stream_state(const Epoch& /*epoch*/, StreamState /*state*/,

@@ -43,6 +43,11 @@ class WriteTarget : public boost::intrusive::list_base_hook<
  protected:
   /// Encodes the ready subscriptions' frames, round-robin, until `output` holds `max_byte_count`.
   void collect_output(OutputBatch& output, size_t max_byte_count, bool is_congested, TimePoint now);
+  /// The same, with only the frames that `downlink` can deliver in time.
+  void collect_output(OutputBatch& output, size_t max_byte_count, const DownlinkEstimate& downlink,
+                      TimePoint now) {
+    collect_output(output, max_byte_count, downlink.stall_duration > Duration::zero(), now);
+  }
   [[nodiscard]] bool has_ready_subscriptions() const { return !ready_subscriptions_.empty(); }
 
   /// Schedules `flush_output` for `time`, unless it is already scheduled earlier.

@@ -1,5 +1,7 @@
 #include "wire/media_codec.h"
 
+#include <array>
+
 namespace zephyr {
 namespace {
 
@@ -7,6 +9,37 @@ constexpr uint64_t audio_flag = 1;
 constexpr uint64_t keyframe_flag = 2;
 constexpr uint64_t configuration_flag = 4;
 constexpr uint64_t audio_join_point_flag = 8;
+constexpr uint64_t disposable_flag = 16;
+/// The three bits from here on index `rendition_codes`.
+constexpr int rendition_code_shift = 5;
+
+struct RenditionCode {
+  RenditionIndex rendition = 0;
+  RenditionIndex rendition_count = 1;
+};
+
+constexpr std::array<RenditionCode, 8> rendition_codes{
+    {{0, 1}, {0, 1}, {0, 2}, {1, 2}, {0, 3}, {1, 3}, {2, 3}, {0, 1}}};
+
+uint64_t encode_live_flags(const MediaFrame& frame) {
+  const uint64_t rendition_code = 2 * (frame.rendition_count - 1) + frame.rendition;
+  return (frame.is_disposable ? disposable_flag : 0) | rendition_code << rendition_code_shift;
+}
+
+void write_header(ByteWriter& writer, const MediaFrame& frame, uint64_t extra_flags) {
+  writer.write_uint<1>((frame.track == Track::audio ? audio_flag : 0) |
+                       (frame.is_keyframe ? keyframe_flag : 0) |
+                       (frame.is_audio_join_point ? audio_join_point_flag : 0) |
+                       (frame.configuration ? configuration_flag : 0) | extra_flags);
+  writer.write_signed_varint(frame.decode_time.count());
+  writer.write_signed_varint(frame.composition_offset.count());
+  if (frame.configuration) {
+    writer.write_uint<1>(std::to_underlying(frame.configuration->video_codec));
+    writer.write_length_prefixed(frame.configuration->video_record);
+    writer.write_uint<1>(std::to_underlying(frame.configuration->audio_codec));
+    writer.write_length_prefixed(frame.configuration->audio_record);
+  }
+}
 
 Codec read_codec(ByteReader& reader) {
   const uint64_t value = reader.read_uint<1>();
@@ -38,26 +71,23 @@ Epoch read_epoch(ByteReader& reader) {
 }
 
 void write_media_header(ByteWriter& writer, const MediaFrame& frame) {
-  writer.write_uint<1>((frame.track == Track::audio ? audio_flag : 0) |
-                       (frame.is_keyframe ? keyframe_flag : 0) |
-                       (frame.is_audio_join_point ? audio_join_point_flag : 0) |
-                       (frame.configuration ? configuration_flag : 0));
-  writer.write_signed_varint(frame.decode_time.count());
-  writer.write_signed_varint(frame.composition_offset.count());
-  if (frame.configuration) {
-    writer.write_uint<1>(std::to_underlying(frame.configuration->video_codec));
-    writer.write_length_prefixed(frame.configuration->video_record);
-    writer.write_uint<1>(std::to_underlying(frame.configuration->audio_codec));
-    writer.write_length_prefixed(frame.configuration->audio_record);
-  }
+  write_header(writer, frame, encode_live_flags(frame));
+}
+
+void write_recorded_media_header(ByteWriter& writer, const MediaFrame& frame) {
+  write_header(writer, frame, 0);
 }
 
 Result<MediaFrame> parse_media_frame(const SharedBytes& bytes) {
   ByteReader reader(bytes.get_span());
   const uint64_t flags = reader.read_uint<1>();
+  const RenditionCode code = rendition_codes[flags >> rendition_code_shift];
   MediaFrame frame{.track = (flags & audio_flag) != 0 ? Track::audio : Track::video,
                    .is_keyframe = (flags & keyframe_flag) != 0,
                    .is_audio_join_point = (flags & audio_join_point_flag) != 0,
+                   .is_disposable = (flags & disposable_flag) != 0,
+                   .rendition = code.rendition,
+                   .rendition_count = code.rendition_count,
                    .decode_time = read_timestamp(reader),
                    .composition_offset = read_timestamp(reader)};
   if ((flags & configuration_flag) != 0) {

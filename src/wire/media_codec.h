@@ -12,6 +12,8 @@ Epoch read_epoch(ByteReader& reader);
 
 /// Writes everything but the payload, which the caller appends. Equal frames give equal bytes.
 void write_media_header(ByteWriter& writer, const MediaFrame& frame);
+/// Omits `is_disposable` and the rendition, so that all releases encode a segment alike.
+void write_recorded_media_header(ByteWriter& writer, const MediaFrame& frame);
 
 /// Parses a media header and takes the remaining bytes as the payload, without copying them.
 Result<MediaFrame> parse_media_frame(const SharedBytes& bytes);

@@ -80,7 +80,7 @@ SharedBytes SegmentBuilder::encode_segment(const SegmentId& id) const {
   for (const MediaFrame& frame : frames_) {
     media_header.clear();
     ByteWriter header_writer(media_header);
-    write_media_header(header_writer, frame);
+    write_recorded_media_header(header_writer, frame);
     writer.write_varint(media_header.size() + frame.payload.size());
     writer.write_bytes(media_header);
     writer.write_bytes(frame.payload.get_span());
