@@ -1,10 +1,14 @@
 #include "storage/index_client.h"
 
+#include <numeric>
+
 namespace zephyr::storage {
 namespace {
 
 /// Below this size, one lost disk can hold a quorum's only copy of an entry.
 constexpr size_t min_trusted_cell_size = 3;
+/// About 1 MB of pages in flight from one member.
+constexpr size_t max_parallel_ranges = 16;
 
 void to_proto(const CellSpec& cell, pb::Cell* output) {
   output->set_region(cell.region);
@@ -41,32 +45,49 @@ class QuorumRound {
   IndexAnswer<Value> answer_;
 };
 
+/// Reads ranges of stream ids in parallel, each page by page.
 struct MemberScan {
   NodeId member;
   pb::Request request;
   std::function<void(const pb::Response&, TimePoint)> handle_page;
+  /// Empty after a failure.
   std::function<void(ScanResult, TimePoint)> callback;
   std::optional<BootId> boot_id;
+  size_t range_count = 1;
   bool is_recovered = true;
 };
 
-void request_page(StorageContext& context, const std::shared_ptr<MemberScan>& scan, TimePoint now) {
-  const auto handle_reply = [&context, scan](const Reply& reply, TimePoint time) {
+/// Reads the range from `first` to the end of `last_stream`.
+void request_page(StorageContext& context, const std::shared_ptr<MemberScan>& scan,
+                  const SegmentId& first, StreamId last_stream, TimePoint now) {
+  const auto handle_reply = [&context, scan, last_stream](const Reply& reply, TimePoint time) {
+    if (!scan->callback) {
+      return;
+    }
     // Pages from two boots of the member are not one consistent scan.
     if (!reply.is_ok() || scan->boot_id.value_or(reply.boot_id) != reply.boot_id) {
-      scan->callback(ScanResult::failed, time);
+      std::exchange(scan->callback, {})(ScanResult::failed, time);
       return;
     }
     scan->boot_id = reply.boot_id;
     scan->is_recovered &= reply.response.is_recovered();
     scan->handle_page(reply.response, time);
-    if (!reply.response.has_next()) {
-      scan->callback(scan->is_recovered ? ScanResult::recovered : ScanResult::unrecovered, time);
-      return;
+    const SegmentId next = from_proto(reply.response.next());
+    if (!reply.response.has_next() || next.stream > last_stream) {
+      if (--scan->range_count == 0) {
+        scan->callback(scan->is_recovered ? ScanResult::recovered : ScanResult::unrecovered, time);
+      }
+    } else if (next.stream < last_stream && scan->range_count < max_parallel_ranges) {
+      const uint64_t middle =
+          std::midpoint(std::to_underlying(next.stream), std::to_underlying(last_stream));
+      ++scan->range_count;
+      request_page(context, scan, next, StreamId{middle}, time);
+      request_page(context, scan, {.stream = StreamId{middle + 1}}, last_stream, time);
+    } else {
+      request_page(context, scan, next, last_stream, time);
     }
-    *scan->request.mutable_scan_extents()->mutable_first() = reply.response.next();
-    request_page(context, scan, time);
   };
+  storage::to_proto(first, scan->request.mutable_scan_extents()->mutable_first());
   context.rpc.start_call(scan->member, scan->request, {}, {}, handle_reply, now);
 }
 
@@ -126,9 +147,9 @@ void scan_member_extents(StorageContext& context, const CellSpec& cell, NodeId m
       .member = member, .handle_page = std::move(handle_page), .callback = std::move(callback)});
   pb::ScanExtents& request = *scan->request.mutable_scan_extents();
   to_proto(cell, request.mutable_cell());
-  request.mutable_first()->set_stream(std::to_underlying(stream.value_or(StreamId{})));
   request.set_is_single_stream(stream.has_value());
-  request_page(context, scan, now);
+  request_page(context, scan, {.stream = stream.value_or(StreamId{})},
+               stream.value_or(StreamId{UINT64_MAX}), now);
 }
 
 }  // namespace zephyr::storage

@@ -20,20 +20,6 @@ Bytes compute_tag(ByteSpan fields, uint64_t salt) {
   return to_bytes(ByteSpan(compute_hmac_sha256(key, fields)).first(tag_bytes));
 }
 
-/// Leaves the name empty if it is invalid.
-SegmentRecord parse_fields(ByteSpan fields) {
-  ByteReader reader(fields);
-  SegmentRecord record{.id = read_segment_id(reader),
-                       .size_bytes = static_cast<uint32_t>(reader.read_uint<4>()),
-                       .checksum = static_cast<uint32_t>(reader.read_uint<4>()),
-                       .duration = Duration(reader.read_uint<8>()),
-                       .recorded_uptime = Duration(reader.read_uint<8>())};
-  record.name =
-      StreamName::parse(to_string_view(reader.read_length_prefixed())).value_or(StreamName());
-  record.media_info = parse_media_info(reader.get_remaining());
-  return record;
-}
-
 }  // namespace
 
 Bytes encode_file_header(uint64_t salt) {
@@ -74,16 +60,29 @@ Bytes encode_log_header(const SegmentRecord& record, uint64_t salt) {
   return header;
 }
 
+SegmentRecord parse_unverified_log_header(ByteSpan header) {
+  ByteReader reader(header.first(log_header_bytes - tag_bytes));
+  SegmentRecord record{.id = read_segment_id(reader),
+                       .size_bytes = static_cast<uint32_t>(reader.read_uint<4>()),
+                       .checksum = static_cast<uint32_t>(reader.read_uint<4>()),
+                       .duration = Duration(reader.read_uint<8>()),
+                       .recorded_uptime = Duration(reader.read_uint<8>())};
+  record.name =
+      StreamName::parse(to_string_view(reader.read_length_prefixed())).value_or(StreamName());
+  record.media_info = parse_media_info(reader.get_remaining());
+  return record;
+}
+
 std::optional<SegmentRecord> parse_log_header(ByteSpan header, uint64_t salt) {
   const ByteSpan fields = header.first(log_header_bytes - tag_bytes);
   if (!std::ranges::equal(compute_tag(fields, salt), header.subspan(fields.size(), tag_bytes))) {
     return std::nullopt;
   }
-  return parse_fields(fields);
+  return parse_unverified_log_header(header);
 }
 
 StreamName salvage_stream_name(ByteSpan header, StreamId stream) {
-  const StreamName name = parse_fields(header).name;
+  const StreamName name = parse_unverified_log_header(header).name;
   return name.get_id() == stream ? name : StreamName();
 }
 

@@ -35,6 +35,8 @@ constexpr size_t get_log_record_size(size_t segment_bytes) {
 /// publisher cannot craft a payload that a scan after a torn write takes for a record.
 Bytes encode_log_header(const SegmentRecord& record, uint64_t salt);
 std::optional<SegmentRecord> parse_log_header(ByteSpan header, uint64_t salt);
+/// Ignores the checksum, and leaves the name empty if it is invalid.
+SegmentRecord parse_unverified_log_header(ByteSpan header);
 
 /// Returns the name in a damaged record `header` if it is that of `stream`, or else an empty name.
 StreamName salvage_stream_name(ByteSpan header, StreamId stream);

@@ -54,23 +54,21 @@ class LogScanner {
     if (!entry_bytes) {
       return false;
     }
-    decltype(scan_.records) records;
     ByteReader entries(*entry_bytes);
+    constexpr size_t entry_size = sizeof(uint64_t) + log_header_bytes;
+    scan_.records.reserve(entry_bytes->size() / entry_size);
     FileRange data;
-    while (entries.get_remaining().size() >= sizeof(uint64_t) + log_header_bytes) {
+    while (entries.get_remaining().size() >= entry_size) {
       const uint64_t offset = entries.read_uint<8>();
-      auto record = parse_log_header(entries.read_bytes(log_header_bytes), salt + offset);
-      if (!record) {
-        return false;
-      }
-      record->is_suspect = offset + log_header_bytes + record->size_bytes > file_bytes_;
+      // The summary's checksum covers the header.
+      SegmentRecord record = parse_unverified_log_header(entries.read_bytes(log_header_bytes));
+      record.is_suspect = offset + log_header_bytes + record.size_bytes > file_bytes_;
       data = offset < data.end ? data : file_.find_data(offset);
       // The summary never changes, so the holes tell which records have been erased.
       if (offset >= data.start || offset >= file_bytes_) {
-        records.emplace_back(std::move(*record), offset);
+        scan_.records.emplace_back(std::move(record), offset);
       }
     }
-    scan_.records = std::move(records);
     return true;
   }
 

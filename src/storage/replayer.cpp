@@ -11,16 +11,22 @@ namespace {
 
 /// Requests beyond these limits fail at once.
 constexpr size_t max_active_listings = 1024;
-constexpr size_t max_waiting_fetches = 16384;
+constexpr size_t max_fetch_requests = 16384;
 /// Further fetches wait, which bounds the buffers.
 constexpr size_t max_active_fetches = 128;
 /// Further lookups are not cached.
 constexpr size_t max_cached_streams = 4096;
 constexpr Duration cache_lifetime = 30s;
+constexpr Duration segment_cache_lifetime = 2min;
 constexpr Duration fetch_timeout = 10s;
 constexpr Duration fetch_retry_delay = 250ms;
 
 }  // namespace
+
+Replayer::Replayer(StorageContext& context, StorageListener& listener)
+    : context_(context),
+      listener_(listener),
+      segment_cache_(context.timers, segment_cache_lifetime) {}
 
 void Replayer::look_up_locations(const StreamName& name,
                                  std::function<void(const Locations&, TimePoint)> callback,
@@ -149,37 +155,46 @@ void Replayer::finish_listing(const Listing& listing, TimePoint now) {
 }
 
 void Replayer::fetch_segment(const FetchSegment& request, TimePoint now) {
-  if (active_fetch_count_ < max_active_fetches) {
-    start_fetch(request, now);
-  } else if (waiting_fetches_.size() < max_waiting_fetches) {
-    waiting_fetches_.push_back(request);
-  } else {
+  if (fetch_request_count_ >= max_fetch_requests) {
     ++overflow_count_;
     listener_.handle_segment_fetched(
         {request.request,
-         make_error("this edge has its limit of {} waiting segment requests; retry "
-                    "later",
-                    max_waiting_fetches)});
+         make_error("this edge has its limit of {} waiting segment requests; retry later",
+                    max_fetch_requests)});
+    return;
+  }
+  SegmentId id = request.id;
+  // The name decides which stream a client may read.
+  id.stream = request.name.get_id();
+  std::vector<RequestId>& requests = fetch_requests_[id];
+  requests.push_back(request.request);
+  ++fetch_request_count_;
+  if (requests.size() == 1) {
+    waiting_fetches_.push_back({request.name, id});
+    start_waiting_fetches(now);
   }
 }
 
-void Replayer::start_fetch(const FetchSegment& request, TimePoint now) {
-  ++active_fetch_count_;
-  const auto fetch = std::make_shared<Fetch>(Fetch{request, now + fetch_timeout});
-  // The name decides which stream a client may read.
-  fetch->request.id.stream = request.name.get_id();
-  const auto cached = location_cache_.find(request.name.get_id());
-  if (cached != location_cache_.end() &&
-      cached->second->value.contains(get_extent_id(fetch->request.id))) {
-    start_round(fetch, cached->second, now);
-  } else {
-    start_round_with_lookup(fetch, now);
+void Replayer::start_waiting_fetches(TimePoint now) {
+  while (active_fetch_count_ < max_active_fetches && !waiting_fetches_.empty()) {
+    ++active_fetch_count_;
+    const auto fetch = std::make_shared<Fetch>(std::move(waiting_fetches_.front()));
+    waiting_fetches_.pop_front();
+    fetch->initial_request_count = fetch_requests_.at(fetch->id).size();
+    fetch->deadline = now + fetch_timeout;
+    const auto cached = location_cache_.find(fetch->id.stream);
+    if (cached != location_cache_.end() &&
+        cached->second->value.contains(get_extent_id(fetch->id))) {
+      start_round(fetch, cached->second, now);
+    } else {
+      start_round_with_lookup(fetch, now);
+    }
   }
 }
 
 void Replayer::start_round_with_lookup(const std::shared_ptr<Fetch>& fetch, TimePoint now) {
   look_up_locations(
-      fetch->request.name,
+      fetch->name,
       [this, fetch](const Locations& locations, TimePoint time) {
         fetch->is_proof_of_absence = true;
         start_round(fetch, locations, time);
@@ -192,7 +207,7 @@ void Replayer::start_round(const std::shared_ptr<Fetch>& fetch, const Locations&
   const NetworkView& view = context_.view;
   if (!locations->has_quorum) {
     fetch->holders = view.get_topology().list_nodes();
-  } else if (const auto extent = locations->value.find(get_extent_id(fetch->request.id));
+  } else if (const auto extent = locations->value.find(get_extent_id(fetch->id));
              extent != locations->value.end()) {
     fetch->holders.assign(extent->second.holders.begin(), extent->second.holders.end());
   }
@@ -205,29 +220,36 @@ void Replayer::start_round(const std::shared_ptr<Fetch>& fetch, const Locations&
 }
 
 void Replayer::try_next_holder(const std::shared_ptr<Fetch>& fetch, TimePoint now) {
-  const FetchSegment& request = fetch->request;
   if (!fetch->holders.empty()) {
     const NodeId holder = fetch->holders.back();
     fetch->holders.pop_back();
-    const auto handle_result = [this, fetch](pb::Status status, const SharedBytes& bytes,
-                                             TimePoint time) {
+    const auto handle_result = [this, fetch, holder](pb::Status status, const SharedBytes& bytes,
+                                                     TimePoint time) {
       if (status == pb::STATUS_OK) {
+        if (holder != context_.view.get_local_node() &&
+            segment_cache_.find_segment(fetch->id) == nullptr) {
+          segment_cache_.insert_segment(fetch->id, bytes, time);
+        }
         finish_fetch(*fetch, bytes, time);
         return;
       }
       fetch->is_proof_of_absence &= status == pb::STATUS_NOT_FOUND;
       try_next_holder(fetch, time);
     };
-    download_segment(context_, holder, request.id, handle_result, now);
+    if (const SharedBytes* cached = segment_cache_.find_segment(fetch->id)) {
+      revalidate_segment(context_, holder, fetch->id, *cached, handle_result, now);
+    } else {
+      download_segment(context_, holder, fetch->id, handle_result, now);
+    }
   } else if (fetch->is_proof_of_absence) {
     finish_fetch(*fetch,
-                 make_error("stream {} has no segment {}", request.name.get_text(),
-                            format_segment_id(request.id)),
+                 make_error("stream {} has no segment {}", fetch->name.get_text(),
+                            format_segment_id(fetch->id)),
                  now);
   } else if (now >= fetch->deadline) {
     finish_fetch(*fetch,
                  make_error("no reachable store has segment {} of stream {}; retry later",
-                            format_segment_id(request.id), request.name.get_text()),
+                            format_segment_id(fetch->id), fetch->name.get_text()),
                  now);
   } else {
     context_.timers.schedule_timer(now + fetch_retry_delay, [this, fetch](TimePoint time) {
@@ -236,15 +258,21 @@ void Replayer::try_next_holder(const std::shared_ptr<Fetch>& fetch, TimePoint no
   }
 }
 
-void Replayer::finish_fetch(const Fetch& fetch, Result<SharedBytes> bytes, TimePoint now) {
+void Replayer::finish_fetch(const Fetch& fetch, const Result<SharedBytes>& bytes, TimePoint now) {
   --active_fetch_count_;
-  ++(bytes ? fetched_count_ : failed_count_);
-  listener_.handle_segment_fetched({fetch.request.request, std::move(bytes)});
-  if (!waiting_fetches_.empty()) {
-    const FetchSegment next = std::move(waiting_fetches_.front());
-    waiting_fetches_.pop_front();
-    start_fetch(next, now);
+  std::vector<RequestId> requests = std::move(fetch_requests_.extract(fetch.id).mapped());
+  if (!bytes && requests.size() > fetch.initial_request_count) {
+    fetch_requests_[fetch.id].assign(requests.begin() + fetch.initial_request_count,
+                                     requests.end());
+    waiting_fetches_.push_back({fetch.name, fetch.id});
+    requests.resize(fetch.initial_request_count);
   }
+  fetch_request_count_ -= requests.size();
+  (bytes ? fetched_count_ : failed_count_) += requests.size();
+  for (const RequestId request : requests) {
+    listener_.handle_segment_fetched({request, bytes});
+  }
+  start_waiting_fetches(now);
 }
 
 void Replayer::collect_metrics(MetricsSink& sink) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/listing_check.h"
+#include "storage/segment_cache.h"
 #include "storage/storage.h"
 
 namespace zephyr::storage {
@@ -8,8 +9,7 @@ namespace zephyr::storage {
 /// Lists and fetches a stream's segments for this node's clients, wherever they are stored.
 class Replayer {
  public:
-  Replayer(StorageContext& context, StorageListener& listener)
-      : context_(context), listener_(listener) {}
+  Replayer(StorageContext& context, StorageListener& listener);
 
   void list_segments(const ListSegments& request, TimePoint now);
   void fetch_segment(const FetchSegment& request, TimePoint now);
@@ -36,7 +36,10 @@ class Replayer {
   };
 
   struct Fetch {
-    FetchSegment request;
+    StreamName name;
+    SegmentId id;
+    /// Requests that join later may be newer than the segment, so they do not share a failure.
+    size_t initial_request_count = 0;
     TimePoint deadline;
     /// The holders that this round has not tried yet; the nearest is last.
     std::vector<NodeId> holders;
@@ -51,11 +54,11 @@ class Replayer {
                     TimePoint now);
   void finish_listing(const Listing& listing, TimePoint now);
 
-  void start_fetch(const FetchSegment& request, TimePoint now);
+  void start_waiting_fetches(TimePoint now);
   void start_round_with_lookup(const std::shared_ptr<Fetch>& fetch, TimePoint now);
   void start_round(const std::shared_ptr<Fetch>& fetch, const Locations& locations, TimePoint now);
   void try_next_holder(const std::shared_ptr<Fetch>& fetch, TimePoint now);
-  void finish_fetch(const Fetch& fetch, Result<SharedBytes> bytes, TimePoint now);
+  void finish_fetch(const Fetch& fetch, const Result<SharedBytes>& bytes, TimePoint now);
 
   StorageContext& context_;
   StorageListener& listener_;
@@ -63,7 +66,12 @@ class Replayer {
   absl::btree_map<StreamId, Locations> location_cache_;
   size_t active_listing_count_ = 0;
   size_t active_fetch_count_ = 0;
-  std::deque<FetchSegment> waiting_fetches_;
+  /// Downloaded segments. A holder confirms each before it is served again.
+  SegmentCache segment_cache_;
+  /// The requests for one segment share a fetch, which is active or waiting.
+  absl::btree_map<SegmentId, std::vector<RequestId>> fetch_requests_;
+  size_t fetch_request_count_ = 0;
+  std::deque<Fetch> waiting_fetches_;
   uint64_t fetched_count_ = 0;
   uint64_t failed_count_ = 0;
   uint64_t overflow_count_ = 0;

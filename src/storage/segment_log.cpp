@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <variant>
 
@@ -21,6 +22,8 @@ using storage::LogRemainder;
 constexpr int block_index_bits = 28;
 /// Bounds the delay of a write that is queued behind others.
 constexpr uint64_t max_group_bytes = uint64_t{64} << 20;
+/// Files that start-up reads at once, to overlap the latency of the disk.
+constexpr size_t max_parallel_scans = 8;
 
 DiskLocation pack_location(uint64_t file_number, uint64_t offset) {
   return static_cast<DiskLocation>(file_number << block_index_bits |
@@ -59,21 +62,14 @@ class SegmentLog final : public SegmentDisk {
         file_number_ = std::max(file_number_, number);
       }
     }
-    Records records;
-    for (auto& [number, state] : files_) {
-      storage::LogScan scan = storage::scan_log_file(get_path(number), damage_report_);
-      state = {scan.records.size(), scan.remainder};
-      for (auto& [record, offset] : scan.records) {
-        records.emplace_back(std::move(record), pack_location(number, offset));
-      }
-    }
+    Records records = scan_files();
     restore_stream_names(records);
     remove_empty_files();
     update_writability(check_free_space(0));
     writer_.enable_idle_batches();
     // The visitor may erase segments, and from then on the writer thread owns the file table.
-    for (const auto& [record, location] : records) {
-      visitor(record, location);
+    for (; !records.empty(); records.pop_front()) {
+      visitor(records.front().first, records.front().second);
     }
   }
 
@@ -98,7 +94,7 @@ class SegmentLog final : public SegmentDisk {
   [[nodiscard]] bool is_writable() const override { return is_writable_; }
 
  private:
-  using Records = std::vector<std::pair<SegmentRecord, DiskLocation>>;
+  using Records = std::deque<std::pair<SegmentRecord, DiskLocation>>;
 
   struct FileState {
     uint64_t record_count = 0;
@@ -121,8 +117,31 @@ class SegmentLog final : public SegmentDisk {
     return directory_ / fmt::format("{:010}.log", file_number);
   }
 
+  Records scan_files() {
+    Records records;
+    std::deque<std::future<storage::LogScan>> scans;
+    auto next_file = files_.begin();
+    for (auto& [number, state] : files_) {
+      for (; next_file != files_.end() && scans.size() < max_parallel_scans; ++next_file) {
+        scans.push_back(std::async(std::launch::async, storage::scan_log_file,
+                                   get_path(next_file->first), std::ref(damage_report_)));
+      }
+      storage::LogScan scan = scans.front().get();
+      scans.pop_front();
+      state = {scan.records.size(), scan.remainder};
+      for (auto& [record, offset] : scan.records) {
+        records.emplace_back(std::move(record), pack_location(number, offset));
+      }
+    }
+    return records;
+  }
+
   /// Names each salvaged record after another record of its stream, or leaves it to be set aside.
   void restore_stream_names(Records& records) {
+    const auto lacks_name = [](const auto& entry) { return entry.first.name.get_text().empty(); };
+    if (std::ranges::none_of(records, lacks_name)) {
+      return;
+    }
     std::map<StreamId, StreamName> names;
     for (const auto& [record, location] : records) {
       if (!record.name.get_text().empty()) {
@@ -137,7 +156,7 @@ class SegmentLog final : public SegmentDisk {
         state = {state.record_count - 1, std::max(state.remainder, LogRemainder::damaged)};
       }
     }
-    std::erase_if(records, [](const auto& entry) { return entry.first.name.get_text().empty(); });
+    std::erase_if(records, lacks_name);
   }
 
   void apply_changes(std::vector<Change>& batch) {

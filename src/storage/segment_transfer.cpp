@@ -136,4 +136,23 @@ void download_segment(StorageContext& context, NodeId store, const SegmentId& id
   std::make_shared<Download>(context, store, id, std::move(callback))->request_chunk(0, now);
 }
 
+void revalidate_segment(StorageContext& context, NodeId store, const SegmentId& id,
+                        const SharedBytes& bytes,
+                        std::function<void(pb::Status, const SharedBytes&, TimePoint)> callback,
+                        TimePoint now) {
+  const ByteSpan checksum = bytes.get_span().last(sizeof(SegmentHeader::checksum));
+  pb::Request request;
+  to_proto(id, request.mutable_read_chunk()->mutable_id());
+  request.mutable_read_chunk()->set_offset(bytes.size() - checksum.size());
+  const auto handle_reply = [bytes, checksum, callback = std::move(callback)](const Reply& reply,
+                                                                              TimePoint time) {
+    const bool has_other_bytes =
+        reply.is_ok() && !std::ranges::equal(reply.attachment.get_span(), checksum);
+    callback(has_other_bytes ? pb::STATUS_CONFLICT : reply.response.status(), bytes, time);
+  };
+  context.rpc.start_call(store, std::move(request), {},
+                         {chunk_timeout, checksum.size(), TransferPriority::replay}, handle_reply,
+                         now);
+}
+
 }  // namespace zephyr::storage

@@ -46,4 +46,11 @@ void download_segment(StorageContext& context, NodeId store, const SegmentId& id
                       std::function<void(pb::Status, const SharedBytes&, TimePoint)> callback,
                       TimePoint now);
 
+/// Reports `STATUS_OK` and `bytes` if `store` still has these bytes under `id`. Transfers only the
+/// checksum.
+void revalidate_segment(StorageContext& context, NodeId store, const SegmentId& id,
+                        const SharedBytes& bytes,
+                        std::function<void(pb::Status, const SharedBytes&, TimePoint)> callback,
+                        TimePoint now);
+
 }  // namespace zephyr::storage

@@ -12,14 +12,15 @@ constexpr uint64_t max_upload_bytes = uint64_t{512} << 20;
 constexpr size_t max_load_count = 512;
 /// An upload is dropped after this long without a chunk.
 constexpr Duration upload_timeout = 10s;
-/// The oldest cached segment is evicted beyond this size.
-constexpr uint64_t max_cache_bytes = uint64_t{128} << 20;
 constexpr Duration cache_lifetime = 3s;
 /// An ingest node is forgotten after this long without a new segment.
 constexpr Duration ingest_node_lifetime = 2min;
 constexpr int page_segment_count = 2048;
 
 }  // namespace
+
+StoreService::StoreService(StorageContext& context, SegmentStore& store)
+    : context_(context), store_(store), cache_(context.timers, cache_lifetime) {}
 
 void StoreService::handle_write(const Caller& caller, const pb::WriteChunk& request,
                                 const SharedBytes& chunk, TimePoint now) {
@@ -113,8 +114,8 @@ void StoreService::erase_upload(const UploadKey& key) {
 
 void StoreService::handle_read(const Caller& caller, const pb::ReadChunk& request, TimePoint now) {
   const SegmentId id = from_proto(request.id());
-  if (const auto cached = cache_.find(id); cached != cache_.end()) {
-    send_chunk({caller, request}, cached->second.bytes, now);
+  if (const SharedBytes* cached = cache_.find_segment(id)) {
+    send_chunk({caller, request}, *cached, now);
   } else if (const auto load = loads_.find(id); load != loads_.end()) {
     load->second.emplace_back(caller, request);
   } else if (loads_.size() >= max_load_count) {
@@ -141,24 +142,9 @@ void StoreService::finish_load(const SegmentId& id, pb::Status status, const Sha
       context_.rpc.send_status(reader.first, status, now);
     }
   }
-  if (status != pb::STATUS_OK) {
-    return;
+  if (status == pb::STATUS_OK) {
+    cache_.insert_segment(id, bytes, now);
   }
-  const auto timer = context_.timers.schedule_timer(now + cache_lifetime,
-                                                    [this, id](TimePoint) { evict_segment(id); });
-  cache_[id] = {bytes, timer};
-  cache_by_expiry_[timer] = id;
-  cache_bytes_ += bytes.size();
-  while (cache_bytes_ > max_cache_bytes) {
-    evict_segment(cache_by_expiry_.begin()->second);
-  }
-}
-
-void StoreService::evict_segment(const SegmentId& id) {
-  const auto cached = cache_.extract(id);
-  context_.timers.cancel_timer(cached.mapped().expiry_timer);
-  cache_by_expiry_.erase(cached.mapped().expiry_timer);
-  cache_bytes_ -= cached.mapped().bytes.size();
 }
 
 void StoreService::send_chunk(const Reader& reader, const SharedBytes& bytes, TimePoint now) const {

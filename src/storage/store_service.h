@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/segment_cache.h"
 #include "storage/segment_store.h"
 #include "storage/segment_transfer.h"
 
@@ -8,7 +9,7 @@ namespace zephyr::storage {
 /// Answers the requests that other nodes, and this one, send to the local store.
 class StoreService {
  public:
-  StoreService(StorageContext& context, SegmentStore& store) : context_(context), store_(store) {}
+  StoreService(StorageContext& context, SegmentStore& store);
 
   void handle_write(const Caller& caller, const pb::WriteChunk& request, const SharedBytes& chunk,
                     TimePoint now);
@@ -27,12 +28,6 @@ class StoreService {
     TimerQueue::TimerId expiry_timer;
   };
 
-  /// Keeps a segment in memory while its chunks are requested one by one.
-  struct CachedSegment {
-    SharedBytes bytes;
-    TimerQueue::TimerId expiry_timer;
-  };
-
   struct IngestNode {
     NodeId node;
     TimerQueue::TimerId expiry_timer;
@@ -46,7 +41,6 @@ class StoreService {
   void record_ingest_node(StreamId stream, NodeId node, TimePoint now);
   void erase_upload(const UploadKey& key);
   void finish_load(const SegmentId& id, pb::Status status, const SharedBytes& bytes, TimePoint now);
-  void evict_segment(const SegmentId& id);
   void send_chunk(const Reader& reader, const SharedBytes& bytes, TimePoint now) const;
 
   StorageContext& context_;
@@ -54,11 +48,10 @@ class StoreService {
   std::map<UploadKey, Upload> uploads_;
   uint64_t upload_bytes_ = 0;
   std::map<SegmentId, std::vector<Reader>> loads_;
-  std::map<SegmentId, CachedSegment> cache_;
-  std::map<TimerQueue::TimerId, SegmentId> cache_by_expiry_;
+  /// Keeps a segment in memory while its chunks are requested one by one.
+  SegmentCache cache_;
   /// It may hold no copy, so a listing would not otherwise ask whether it is still recording.
   absl::btree_map<StreamId, IngestNode> ingest_nodes_;
-  uint64_t cache_bytes_ = 0;
   uint64_t overflow_count_ = 0;
 };
 

@@ -82,6 +82,43 @@ TEST_F(ReplayTest, ListsAndRecoversIndexOfSeveralPages) {
   EXPECT_EQ(cluster.get_metric(6, "storage_index_entries"), segment_count);
 }
 
+TEST_F(ReplayTest, RecoversLargeIndexInFewRoundTrips) {
+  constexpr int extent_count = 14'000;
+  for (int index = 0; index < extent_count; ++index) {
+    cluster.upload_segment(0, make_stream_name(fmt::format("r2.show{}", index)), 0, 10);
+  }
+  cluster.run_for(2s);
+  cluster.filter = [](size_t, size_t) { return 100ms; };
+  cluster.wipe_node(6);
+  // The silence of 2 s, and 7 round trips for the 14 pages.
+  cluster.run_for(3600ms);
+  EXPECT_TRUE(cluster.get_node(6).storage->is_recovered());
+  EXPECT_EQ(cluster.get_metric(6, "storage_index_entries"), extent_count);
+}
+
+TEST_F(ReplayTest, DownloadsPopularSegmentOnce) {
+  const SegmentId id = cluster.upload_segment(0, name, 0, 800'000);
+  cluster.run_for(500ms);
+  cluster.sent_bytes = 0;
+  StorageCluster::Node& node = cluster.get_node(8);
+  for (int count = 0; count < 400; ++count) {
+    node.storage->fetch_segment({.name = name, .id = id}, cluster.now);
+    cluster.run_for(2ms);
+  }
+  cluster.run_for(500ms);
+  EXPECT_EQ(std::ranges::count(node.fetched, true, &Result<SharedBytes>::has_value), 400);
+  EXPECT_THAT(cluster.sent_bytes, testing::AllOf(testing::Gt(800'000), testing::Lt(820'000)));
+}
+
+TEST_F(ReplayTest, DoesNotServeCachedSegmentThatNoStoreHas) {
+  const SegmentId id = record_segment(0);
+  ASSERT_TRUE(cluster.fetch_segment(8, name, id));
+  for (const size_t site : cluster.find_holders(id)) {
+    cluster.wipe_node(site);
+  }
+  EXPECT_THAT(cluster.fetch_segment(8, name, id).error().message, HasSubstr("has no segment"));
+}
+
 TEST_F(ReplayTest, MemberWithEmptyDiskDoesNotVoteBeforeCatchingUp) {
   cluster.set_isolated(8, true);
   record_segment(0);

@@ -36,6 +36,7 @@ std::optional<Duration> StorageCluster::Node::find_path_delay(SiteId id) const {
 void StorageCluster::Node::send_message(NodeId destination, Service, Bytes payload,
                                         const SendOptions&, TimePoint now) {
   ASSERT_LE(payload.size(), max_message_bytes);
+  cluster.sent_bytes += payload.size();
   const size_t peer_site = std::to_underlying(destination.site);
   const std::optional<Duration> extra_delay =
       cluster.filter ? cluster.filter(site, peer_site) : 0ms;
@@ -165,8 +166,8 @@ Result<SharedBytes> StorageCluster::fetch_segment(size_t site, const StreamName&
                                                   const SegmentId& id) {
   Node& node = get_node(site);
   node.storage->fetch_segment({.name = name, .id = id}, now);
-  run_until([&] { return node.fetched.has_value(); });
-  return std::exchange(node.fetched, {}).value();
+  run_until([&] { return !node.fetched.empty(); });
+  return std::exchange(node.fetched, {}).at(0);
 }
 
 testing::AssertionResult StorageCluster::check_replay(size_t site, const StreamName& name) {

@@ -42,7 +42,9 @@ class StorageCluster {
     void handle_segments_listed(SegmentsListed event) override {
       listing = std::move(event.segments);
     }
-    void handle_segment_fetched(SegmentFetched event) override { fetched = std::move(event.bytes); }
+    void handle_segment_fetched(SegmentFetched event) override {
+      fetched.push_back(std::move(event.bytes));
+    }
 
     StorageCluster& cluster;
     size_t site;
@@ -55,7 +57,7 @@ class StorageCluster {
     MemorySegmentDisk disk;
     std::unique_ptr<Storage> storage;
     std::optional<Result<std::vector<SegmentInfo>>> listing;
-    std::optional<Result<SharedBytes>> fetched;
+    std::vector<Result<SharedBytes>> fetched;
   };
 
   /// Returns after the index has recovered.
@@ -92,6 +94,7 @@ class StorageCluster {
 
   Topology topology;
   TimePoint now{1h};
+  uint64_t sent_bytes = 0;
   double loss_ratio = 0;
   double duplicate_ratio = 0;
   /// Returns an extra delay for a message, or nothing to drop it. The view does not notice.
