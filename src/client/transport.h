@@ -1,11 +1,14 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/path_estimate.h"
 #include "base/time.h"
+#include "last_mile/outgoing_message.h"
 
 namespace zephyr {
 
@@ -26,6 +29,11 @@ class ByteStreamListener {
   virtual void handle_connect(TimePoint now) = 0;
   virtual void handle_bytes(ByteSpan bytes, TimePoint now) = 0;
   virtual void handle_disconnect(const Error& error, TimePoint now) = 0;
+  /// A packet arrived from the edge, whether or not it completed a message.
+  virtual void handle_activity(TimePoint /*now*/) {}
+  /// A frame from `ByteStream::send_frame` was replaced by `ClientMessage.dropped_frame`. The edge
+  /// may have received it nevertheless.
+  virtual void handle_frame_drop(const MessageTraits& /*traits*/, TimePoint /*now*/) {}
 };
 
 /// An ordered, reliable connection. Destruction closes it and discards unwritten bytes.
@@ -35,6 +43,19 @@ class ByteStream {
 
   /// Returns the buffer to append to. The bytes are written once control returns to the event loop.
   virtual Bytes& prepare_output() = 0;
+
+  /// Appends one whole frame message. A stream that has a `PathEstimate` drops it if it cannot
+  /// arrive by `traits.deadline`.
+  virtual void send_frame(Bytes message, const MessageTraits& /*traits*/) {
+    Bytes& output = prepare_output();
+    output.insert(output.end(), message.begin(), message.end());
+  }
+  /// Empty on plain TCP. It excludes segment chunks, which wait for all other messages.
+  [[nodiscard]] virtual std::optional<PathEstimate> estimate_path(TimePoint /*now*/) {
+    return std::nullopt;
+  }
+  /// Sends a short run of padding, so that the estimate can rise to `bits_per_second`.
+  virtual void probe_rate(double /*bits_per_second*/) {}
 
   /// Totals since the start: bytes appended, and those of them that the kernel has accepted.
   [[nodiscard]] virtual uint64_t get_appended_bytes() const = 0;

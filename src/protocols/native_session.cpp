@@ -46,6 +46,8 @@ class NativeSession::PublisherChannel final : public PublicationListener {
     return {};
   }
 
+  void skip_frame() { next_sequence_ = next_sequence_ + 1; }
+
   Result<void> handle_segment_chunk(ByteSpan body) {
     const Result<std::optional<uint32_t>> index = assemble_segment(upload_, body);
     if (!index) {
@@ -69,6 +71,7 @@ class NativeSession::PublisherChannel final : public PublicationListener {
     EdgeMessage message;
     to_proto(event.epoch, message.mutable_accepted()->mutable_epoch());
     message.mutable_accepted()->set_is_recording(event.is_recording);
+    message.mutable_accepted()->set_supports_dropped_frames(true);
     session_.send_control(channel_, message);
   }
 
@@ -193,6 +196,11 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
     case ClientMessage::kRequestKeyframe:
       if (const auto entry = viewers_.find(channel); entry != viewers_.end()) {
         entry->second->subscription->request_keyframe(worker_.get_time());
+      }
+      return {};
+    case ClientMessage::kDroppedFrame:
+      if (const auto entry = publishers_.find(channel); entry != publishers_.end()) {
+        entry->second->skip_frame();
       }
       return {};
     case ClientMessage::kRequestTicket: {

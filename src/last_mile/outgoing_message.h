@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace zephyr {
+
+/// Decides whether and when a message may be dropped.
+enum class MessageKind : uint8_t {
+  /// Never dropped.
+  control,
+  /// Dropped only if it cannot arrive by its deadline.
+  audio,
+  /// Video is also dropped if it would delay audio, or if a frame that it depends on was dropped.
+  keyframe,
+  reference_video,
+  /// No other frame depends on it.
+  discardable_video,
+  /// Never dropped, and sent only while no other message waits. Ordered among its kind only.
+  bulk,
+};
+
+struct MessageTraits {
+  MessageKind kind = MessageKind::control;
+  /// Video depends on the earlier video of its channel, back to a keyframe.
+  uint32_t channel = 0;
+  /// The latest useful arrival time of audio or video, on the sender's clock.
+  TimePoint deadline = never;
+  /// Identifies a dropped message to the caller.
+  uint64_t tag = 0;
+};
+
+/// One message of the native protocol: `head` followed by `payload`.
+struct OutgoingMessage {
+  MessageTraits traits;
+  Bytes head;
+  SharedBytes payload;
+
+  [[nodiscard]] size_t get_size() const { return head.size() + payload.size(); }
+};
+
+}  // namespace zephyr
