@@ -1,4 +1,4 @@
-.PHONY: all demo package test test-sanitize test-thread fuzz soak bench lint clean
+.PHONY: all demo package test test-sanitize test-thread test-aarch64 fuzz soak bench lint clean
 
 all:
 	scripts/install-packages.sh build
@@ -12,6 +12,7 @@ demo: all
 
 package: all
 	scripts/install-packages.sh package
+	cmake --build --preset release --target zephyr_client_c
 	cpack --config build/release/CPackConfig.cmake -B build/packages
 
 test: all build/tools/usr/bin/promtool build/released/zephyr
@@ -46,6 +47,19 @@ test-thread:
 	cmake --preset thread
 	cmake --build --preset thread
 	scripts/test-thread.sh
+
+# The client library for a phone's processor, under emulation, against this machine's relay.
+test-aarch64: all build/aarch64-sysroot
+	scripts/install-packages.sh test aarch64
+	cmake --preset aarch64
+	cmake --build --preset aarch64
+	ctest --preset aarch64 --parallel $$(nproc)
+	ZEPHYR_CLIENT_PRESET=aarch64 /usr/bin/python3 -m pytest tests/e2e/test_c_library.py
+
+build/aarch64-sysroot: scripts/create-sysroot.sh
+	scripts/install-packages.sh aarch64
+	rm -rf $@
+	scripts/create-sysroot.sh $@
 
 FUZZ_SECONDS = 600
 fuzz:

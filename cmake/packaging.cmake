@@ -1,6 +1,5 @@
 # Install rules and Debian packages. Component `relay` is the program; `client` is the library.
-include(GNUInstallDirs)
-include(CMakePackageConfigHelpers)
+include(${CMAKE_CURRENT_LIST_DIR}/client-install.cmake)
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME relay)
 install(TARGETS zephyr zephyr-testbed)
@@ -12,20 +11,6 @@ install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/zephyr)
 install(FILES README.md CHANGELOG.md TYPE DOC)
 install(FILES LICENSE TYPE DOC RENAME copyright)
 install(DIRECTORY docs TYPE DOC)
-
-set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME client)
-set(include_directory ${CMAKE_INSTALL_INCLUDEDIR}/zephyr)
-set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/zephyr)
-get_property(client_libraries GLOBAL PROPERTY zephyr_client_libraries)
-install(TARGETS ${client_libraries} EXPORT zephyr-targets INCLUDES DESTINATION ${include_directory})
-target_compile_features(zephyr_client INTERFACE cxx_std_23)
-install(DIRECTORY src/base src/wire src/client ${PROJECT_BINARY_DIR}/generated/wire
-        DESTINATION ${include_directory} FILES_MATCHING PATTERN *.h)
-install(EXPORT zephyr-targets NAMESPACE zephyr:: DESTINATION ${package_directory})
-write_basic_package_version_file(zephyr-config-version.cmake COMPATIBILITY SameMinorVersion)
-install(FILES packaging/zephyr-config.cmake cmake/client-dependencies.cmake
-              ${PROJECT_BINARY_DIR}/zephyr-config-version.cmake
-        DESTINATION ${package_directory})
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Zephyr maintainers")
@@ -42,7 +27,7 @@ set(CPACK_DEBIAN_RELAY_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/deb
                                              ${PROJECT_SOURCE_DIR}/packaging/debian/prerm
                                              ${PROJECT_SOURCE_DIR}/packaging/debian/postrm)
 set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME libzephyr-client-dev)
-set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The C++ publisher, viewer and replay library.")
+set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The C and C++ publisher, viewer and replay library.")
 set(CPACK_DEBIAN_CLIENT_PACKAGE_SECTION libdevel)
 string(JOIN ", " CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS
        libabsl-dev libboost1.81-dev libcurl4-openssl-dev libfmt-dev libprotobuf-dev

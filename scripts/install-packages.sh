@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: scripts/install-packages.sh GROUP...
 # Installs the missing Debian 12 packages of each GROUP:
-# build, demo, test, bench, thread, fuzz, soak, package or lint.
+# build, demo, test, bench, thread, fuzz, soak, aarch64, package or lint.
 set -euo pipefail
 
 declare -A groups=(
@@ -18,6 +18,7 @@ declare -A groups=(
   [thread]="clang-19 libclang-rt-19-dev llvm-19"
   [fuzz]="clang-19 libclang-rt-19-dev ffmpeg"
   [soak]="ffmpeg openssl python3-aiortc"
+  [aarch64]="g++-aarch64-linux-gnu mmdebstrap qemu-user"
   [package]="dpkg-dev file"
   [lint]="git clang-format-19 clang-tidy-19 shellcheck flake8 mypy npm"
 )

@@ -57,3 +57,14 @@ def test_package_provides_bbr_without_changing_the_default(installed_prefix):
     assert "tcp_bbr" in modules
     assert re.search(r"^net.ipv4.tcp_allowed_congestion_control = .*\bbbr$", settings, re.MULTILINE)
     assert "net.ipv4.tcp_congestion_control" not in settings
+
+
+def test_packaged_c_example_builds_with_pkg_config(installed_prefix, tmp_path):
+    source_directory = installed_prefix / "share/zephyr/examples/round_trip"
+    subprocess.check_call(
+        ["cmake", "-S", source_directory, "-B", tmp_path, f"-DCMAKE_PREFIX_PATH={installed_prefix}"]
+        + ["-DCMAKE_C_FLAGS=-std=gnu11 -Wall -Wpedantic -Werror"]
+    )
+    subprocess.check_call(["cmake", "--build", tmp_path])
+    result = subprocess.run([tmp_path / "round_trip"], capture_output=True, text=True)
+    assert result.stderr.startswith("usage: round_trip")

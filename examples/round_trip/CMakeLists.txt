@@ -1,0 +1,10 @@
+cmake_minimum_required(VERSION 3.25)
+project(round_trip LANGUAGES C)
+
+if(PROJECT_IS_TOP_LEVEL)
+  find_package(PkgConfig REQUIRED)
+  pkg_check_modules(zephyr REQUIRED IMPORTED_TARGET zephyr-client)
+  add_library(zephyr::client_c ALIAS PkgConfig::zephyr)
+endif()
+add_executable(round_trip main.c)
+target_link_libraries(round_trip PRIVATE zephyr::client_c)

@@ -1,0 +1,116 @@
+#include "client/c_api/handles.h"
+#include "client/c_api/media_conversion.h"
+#include "client/publisher.h"
+
+using namespace zephyr;
+
+namespace {
+
+class PublisherAdapter final : public CallbackAdapter<ZephyrPublisherConfig>,
+                               private PublisherListener {
+ public:
+  using Config = ZephyrPublisherConfig;
+
+  PublisherAdapter(Client& client, EdgeList edges, const Config& config)
+      : CallbackAdapter(config),
+        publisher(client, parse_stream_name(config.stream), std::move(edges), *this,
+                  {.token = copy_optional_text(config.token),
+                   .record = !config.disables_recording,
+                   .accepts_keyframe_requests = config.handle_keyframe_request != nullptr,
+                   .prefers_low_delay = config.prefers_low_delay}) {}
+
+  void start_client(TimePoint now) { publisher.start_broadcast(now); }
+
+  Publisher publisher;
+
+ private:
+  void handle_accept(const Epoch& epoch, bool is_recording, TimePoint /*now*/) override {
+    const ZephyrEpoch converted = to_c_epoch(epoch);
+    invoke_callback(&Config::handle_accept, &converted, is_recording);
+  }
+
+  void handle_keyframe_request() override { invoke_callback(&Config::handle_keyframe_request); }
+
+  void handle_segment_acknowledged(Attempt /*attempt*/, const SegmentId& id,
+                                   TimePoint /*now*/) override {
+    invoke_callback(&Config::handle_segment_acknowledged, id.index);
+  }
+
+  void handle_segment_discarded(uint32_t index) override {
+    invoke_callback(&Config::handle_segment_discarded, index);
+  }
+
+  void handle_attempt_start(Attempt /*attempt*/, const std::string& address,
+                            TimePoint /*now*/) override {
+    invoke_callback(&Config::handle_edge_change, address.c_str());
+  }
+
+  void handle_attempt_end(Attempt /*attempt*/, const Error& cause) override {
+    invoke_callback(&Config::handle_edge_error, cause.message.c_str());
+  }
+
+  void handle_finish(const Result<void>& result) override {
+    invoke_callback(&Config::handle_finish, get_error_message(result));
+  }
+};
+
+}  // namespace
+
+struct ZephyrPublisher : AdapterHandle<PublisherAdapter> {
+  using AdapterHandle::AdapterHandle;
+};
+
+namespace {
+
+/// Posts the result of `create_call()`, which copies the arguments on the caller's thread, as
+/// `call(Publisher&, TimePoint now)`.
+bool post_publisher_call(ZephyrPublisher* handle, ZephyrError* error, const auto& create_call) {
+  return catch_exceptions(error, [&] {
+    require_pointer(handle, "publisher")
+        ->post_call([call = create_call()](PublisherAdapter& adapter, TimePoint now) {
+          std::invoke(call, adapter.publisher, now);
+        });
+    return true;
+  });
+}
+
+}  // namespace
+
+ZephyrPublisher* zephyr_create_publisher(ZephyrClient* client, const ZephyrEdgeList* edges,
+                                         const ZephyrPublisherConfig* config, ZephyrError* error) {
+  return catch_exceptions(error, [&] { return new ZephyrPublisher(client, edges, config); });
+}
+
+bool zephyr_send_frame(ZephyrPublisher* publisher, const ZephyrMediaFrame* frame,
+                       ZephyrError* error) {
+  return post_publisher_call(publisher, error, [&] {
+    return
+        [copy = copy_c_frame(*require_pointer(frame, "frame"))](Publisher& target, TimePoint now) {
+          get_value_or_throw(target.send_frame(copy, now));
+        };
+  });
+}
+
+bool zephyr_switch_edge(ZephyrPublisher* publisher, const ZephyrEdgeList* edges,
+                        ZephyrError* error) {
+  return post_publisher_call(publisher, error, [&] {
+    return [copy = require_pointer(edges, "edges")->edges](Publisher& target, TimePoint now) {
+      target.switch_edge(copy, HandoverMode::keep_sending, now);
+    };
+  });
+}
+
+bool zephyr_set_publish_token(ZephyrPublisher* publisher, const char* token, ZephyrError* error) {
+  return post_publisher_call(publisher, error, [&] {
+    return [copy = std::string(require_pointer(token, "token"))](
+               Publisher& target, TimePoint /*now*/) { target.set_token(copy); };
+  });
+}
+
+bool zephyr_end_broadcast(ZephyrPublisher* publisher, ZephyrError* error) {
+  return post_publisher_call(publisher, error, [] { return &Publisher::end_broadcast; });
+}
+
+void zephyr_destroy_publisher(ZephyrPublisher* publisher) {
+  ZephyrPublisher::destroy_handle(publisher);
+}

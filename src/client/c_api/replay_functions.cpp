@@ -1,0 +1,59 @@
+#include "client/c_api/handles.h"
+#include "client/c_api/media_conversion.h"
+#include "client/replay_reader.h"
+
+using namespace zephyr;
+
+namespace {
+
+class ReplayAdapter final : public CallbackAdapter<ZephyrReplayConfig>, private ReplayListener {
+ public:
+  using Config = ZephyrReplayConfig;
+
+  ReplayAdapter(Client& client, EdgeList edges, const Config& config)
+      : CallbackAdapter(config),
+        reader_(client, parse_stream_name(config.stream), std::move(edges), *this,
+                {.token = copy_optional_text(config.token)}) {}
+
+  void start_client(TimePoint now) { reader_.start_replay(now); }
+
+ private:
+  void handle_segment(const SegmentInfo& info, const Result<SharedBytes>& bytes) override {
+    const Result<Segment> segment = bytes ? parse_segment(*bytes) : std::unexpected(bytes.error());
+    std::vector<ZephyrCodecConfiguration> configurations(segment ? segment->frames.size() : 0);
+    std::vector<ZephyrMediaFrame> frames(configurations.size());
+    for (size_t index = 0; index < frames.size(); ++index) {
+      frames[index] = to_c_frame(segment->frames[index], configurations[index]);
+    }
+    const ZephyrSegment converted{.generation = info.id.generation,
+                                  .start_nonce = info.id.start_nonce,
+                                  .index = info.id.index,
+                                  .duration_us = info.duration.count(),
+                                  .frames = frames.data(),
+                                  .frame_count = frames.size(),
+                                  .error_message = get_error_message(segment)};
+    invoke_callback(&Config::handle_segment, &converted);
+  }
+
+  void handle_finish(const Result<void>& result) override {
+    invoke_callback(&Config::handle_finish, get_error_message(result));
+  }
+
+  ReplayReader reader_;
+};
+
+}  // namespace
+
+struct ZephyrReplayReader : AdapterHandle<ReplayAdapter> {
+  using AdapterHandle::AdapterHandle;
+};
+
+ZephyrReplayReader* zephyr_create_replay_reader(ZephyrClient* client, const ZephyrEdgeList* edges,
+                                                const ZephyrReplayConfig* config,
+                                                ZephyrError* error) {
+  return catch_exceptions(error, [&] { return new ZephyrReplayReader(client, edges, config); });
+}
+
+void zephyr_destroy_replay_reader(ZephyrReplayReader* reader) {
+  ZephyrReplayReader::destroy_handle(reader);
+}

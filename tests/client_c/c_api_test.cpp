@@ -1,0 +1,135 @@
+#include <arpa/inet.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+#include <zephyr_client.h>
+
+#include <atomic>
+#include <future>
+#include <thread>
+#include <utility>
+
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+/// The only edge is a bound socket that does not listen, so each attempt fails and calls back.
+class CApiTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    sockaddr_in bound{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof bound;
+    ASSERT_EQ(bind(descriptor, reinterpret_cast<sockaddr*>(&bound), size), 0);
+    ASSERT_EQ(getsockname(descriptor, reinterpret_cast<sockaddr*>(&bound), &size), 0);
+    const std::string address = "127.0.0.1:" + std::to_string(ntohs(bound.sin_port));
+    const char* const pointer = address.c_str();
+    edges = zephyr_create_edge_list(&pointer, 1, &error);
+    ASSERT_NE(edges, nullptr) << error.message;
+  }
+
+  void TearDown() override {
+    zephyr_destroy_client(client);
+    zephyr_destroy_edge_list(edges);
+    close(descriptor);
+  }
+
+  int descriptor = socket(AF_INET, SOCK_STREAM, 0);
+  ZephyrError error{};
+  ZephyrClient* client = zephyr_create_client(nullptr, nullptr);
+  ZephyrEdgeList* edges = nullptr;
+};
+
+TEST_F(CApiTest, NamesInvalidArguments) {
+  const char* const address = "no-port";
+  EXPECT_EQ(zephyr_create_edge_list(&address, 1, &error), nullptr);
+  EXPECT_THAT(error.message, HasSubstr("no-port"));
+  EXPECT_EQ(zephyr_create_edge_list(&address, 0, &error), nullptr);
+  EXPECT_THAT(error.message, HasSubstr("address_count is 0"));
+
+  const ZephyrClientConfig client_config{.ca_file = "missing.pem"};
+  EXPECT_EQ(zephyr_create_client(&client_config, &error), nullptr);
+  EXPECT_THAT(error.message, HasSubstr("missing.pem"));
+
+  ZephyrViewerConfig config{};
+  EXPECT_EQ(zephyr_create_viewer(client, edges, &config, &error), nullptr);
+  EXPECT_STREQ(error.message, "stream is NULL");
+  config.stream = "a/b";
+  EXPECT_EQ(zephyr_create_viewer(client, edges, &config, &error), nullptr);
+  EXPECT_THAT(error.message, HasSubstr("\"a/b\" is invalid"));
+  config = {.stream = "show", .uses_fast_start = true};
+  EXPECT_EQ(zephyr_create_viewer(client, edges, &config, &error), nullptr);
+  EXPECT_THAT(error.message, HasSubstr("handle_decode_only_frame is NULL"));
+  EXPECT_EQ(zephyr_create_replay_reader(client, nullptr, nullptr, nullptr), nullptr);
+  EXPECT_FALSE(zephyr_end_broadcast(nullptr, &error));
+  EXPECT_STREQ(error.message, "publisher is NULL");
+  zephyr_destroy_viewer(nullptr);
+}
+
+TEST_F(CApiTest, RefusesInvalidFrames) {
+  const ZephyrPublisherConfig config{.stream = "show"};
+  ZephyrPublisher* publisher = zephyr_create_publisher(client, edges, &config, &error);
+  const ZephyrCodecConfiguration unknown_codec{.audio_codec = 99};
+  const std::pair<ZephyrMediaFrame, const char*> cases[] = {
+      {{.track = 2}, "track is 2"},
+      {{.is_keyframe = true}, "every keyframe requires one"},
+      {{.decode_time_us = INT64_MIN}, "decode_time_us is -"},
+      {{.configuration = &unknown_codec}, "audio_codec is 99"},
+      {{.payload = {nullptr, 1}}, "payload.data is NULL"},
+      {{.payload = {nullptr, (8 << 20) + 1}}, "the limit is 8388608"}};
+  for (const auto& [frame, expected_text] : cases) {
+    EXPECT_FALSE(zephyr_send_frame(publisher, &frame, &error));
+    EXPECT_THAT(error.message, HasSubstr(expected_text));
+  }
+  const ZephyrMediaFrame valid_frame{};
+  EXPECT_TRUE(zephyr_send_frame(publisher, &valid_frame, &error));
+  zephyr_destroy_publisher(publisher);
+}
+
+TEST_F(CApiTest, DestructionWaitsForRunningCallback) {
+  struct State {
+    std::promise<void> start;
+    std::atomic<int> started_count = 0;
+    std::atomic<int> finished_count = 0;
+  } state;
+  const ZephyrViewerConfig config{
+      .stream = "show", .user_data = &state, .handle_edge_change = [](void* data, const char*) {
+        State& shared = *static_cast<State*>(data);
+        if (++shared.started_count == 1) {
+          shared.start.set_value();
+        }
+        std::this_thread::sleep_for(50ms);
+        ++shared.finished_count;
+      }};
+  ZephyrViewer* viewer = zephyr_create_viewer(client, edges, &config, &error);
+  state.start.get_future().wait();
+  zephyr_destroy_viewer(viewer);
+  const int finished_count = state.finished_count;
+  EXPECT_EQ(finished_count, state.started_count);
+  std::this_thread::sleep_for(300ms);  // Exceeds the delay of the next attempt.
+  EXPECT_EQ(state.started_count, finished_count);
+}
+
+TEST_F(CApiTest, CallbackDestroysTheLastHandleOfItsThread) {
+  struct State {
+    std::atomic<ZephyrPublisher*> handle = nullptr;
+    std::promise<void> destruction;
+    std::atomic<int> call_count = 0;
+  } state;
+  const ZephyrPublisherConfig config{
+      .stream = "show", .user_data = &state, .handle_edge_error = [](void* data, const char*) {
+        State& shared = *static_cast<State*>(data);
+        if (shared.handle != nullptr && ++shared.call_count == 1) {
+          zephyr_destroy_publisher(shared.handle);
+          shared.destruction.set_value();
+        }
+      }};
+  ZephyrPublisher* publisher = zephyr_create_publisher(client, edges, &config, &error);
+  zephyr_destroy_client(std::exchange(client, nullptr));
+  state.handle = publisher;
+  state.destruction.get_future().wait();
+  std::this_thread::sleep_for(300ms);  // Exceeds the delay of the next attempt.
+  EXPECT_EQ(state.call_count, 1);
+}
+
+}  // namespace
