@@ -1,6 +1,5 @@
 #include "relay/inline_controller.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace zephyr {
@@ -19,6 +18,8 @@ constexpr Duration switch_delay = 500ms;
 
 }  // namespace
 
+InlineController::InlineController() : switch_timer_(switch_delay) {}
+
 void InlineController::record_usage(const Usage& usage, TimePoint now) {
   if (now - sample_time_ < sample_interval) {
     return;
@@ -35,10 +36,9 @@ void InlineController::record_usage(const Usage& usage, TimePoint now) {
   const bool should_inline =
       !needs_threads &&
       messages_per_second > (is_inline_ ? low_messages_per_second : high_messages_per_second);
-  switch_request_time_ = should_inline == is_inline_ ? never : std::min(switch_request_time_, now);
-  if (needs_threads || switch_request_time_ <= now - switch_delay) {
+  if (switch_timer_.record_sample(!needs_threads && should_inline != is_inline_, now) ||
+      needs_threads) {
     is_inline_ = should_inline;
-    switch_request_time_ = never;
   }
 }
 

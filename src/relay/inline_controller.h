@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "base/time.h"
+#include "base/hold_timer.h"
 
 namespace zephyr {
 
@@ -25,6 +25,8 @@ class InlineController {
     bool has_shard_threads = false;
   };
 
+  InlineController();
+
   /// Call it in each iteration.
   void record_usage(const Usage& usage, TimePoint now);
 
@@ -34,8 +36,7 @@ class InlineController {
   bool is_inline_ = false;
   TimePoint sample_time_;
   Usage sample_usage_;
-  /// Since when every sample has called for the other mode.
-  TimePoint switch_request_time_ = never;
+  HoldTimer switch_timer_;
 };
 
 }  // namespace zephyr

@@ -146,6 +146,7 @@ void Relay::select_worker_threads() {
   if (config_.inline_interval == 0us || config_.edge.write_delay) {
     return;
   }
+  const bool was_inline = inline_controller_.is_inline();
   inline_controller_.record_usage({.control_busy_time = shards_.get_control_loop().get_busy_time(),
                                    .message_count = edge_.get_message_count(),
                                    .worker_utilization = worker_utilization_,
@@ -153,6 +154,9 @@ void Relay::select_worker_threads() {
                                    .has_shard_threads = shards_.has_shard_threads()},
                                   clock_.get_time());
   edge_.set_inline(inline_controller_.is_inline());
+  if (was_inline && !inline_controller_.is_inline()) {
+    shards_.restart_sample(clock_.get_time());
+  }
 }
 
 void Relay::advance_control(TimePoint now) {

@@ -29,8 +29,7 @@ size_t select_thread(ShardIndex shard, size_t thread_count) {
 ShardPool::ShardPool(const Config& config, const Clock& clock)
     : clock_(clock),
       has_dedicated_threads_(config.has_dedicated_threads),
-      controller_(config.shard_count),
-      sample_time_(clock.get_time()) {
+      controller_(config.shard_count) {
   for (FileDescriptor& socket : bind_shard_sockets(config.address, config.shard_count)) {
     runners_.emplace_back(std::move(socket),
                           std::bind_front(&ShardPool::queue_control_datagram, this), clock);
@@ -52,7 +51,7 @@ void ShardPool::attach_backbone(const Backbone& backbone) {
   }
   current_loop = &get_control_loop();
   threads_.front().id = gettid();
-  threads_.front().cpu_time = read_thread_cpu_time(control_thread_);
+  restart_sample(clock_.get_time());
   get_control_loop().set_runners(list_runners(0, 0));
 }
 
@@ -108,6 +107,11 @@ void ShardPool::supervise_threads(TimePoint now) {
     controller_.record_utilizations(utilizations, now);
     set_thread_count(has_dedicated_threads_ ? runners_.size() : controller_.get_thread_count());
   }
+}
+
+void ShardPool::restart_sample(TimePoint now) {
+  sample_time_ = now;
+  threads_.front().cpu_time = read_thread_cpu_time(control_thread_);
 }
 
 void ShardPool::check_thread(size_t index, ThreadWatchdog& watchdog, Duration used_time) const {

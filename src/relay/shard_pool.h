@@ -40,6 +40,8 @@ class ShardPool final : public ShardHost {
   /// Adapts the number of threads to the load, and aborts the process if one hangs. Call it in each
   /// iteration, outside `ShardLoop::run_shards`.
   void supervise_threads(TimePoint now);
+  /// Excludes the control thread's time so far from the next decision of `supervise_threads`.
+  void restart_sample(TimePoint now);
 
   [[nodiscard]] LoopLoad get_worst_load() const;
   /// From any thread but the control thread, since it waits for each shard's iteration.

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "base/time.h"
+#include "base/hold_timer.h"
 
 namespace zephyr {
 
@@ -10,7 +10,7 @@ namespace zephyr {
 /// most of its time on waking up, so it uses as few as keep up; see journal/sharding.md.
 class ThreadCountController {
  public:
-  explicit ThreadCountController(size_t shard_count) : shard_count_(shard_count) {}
+  explicit ThreadCountController(size_t shard_count);
 
   /// `utilizations` are the shares of a core that the control thread and then each shard thread has
   /// used since the previous call.
@@ -22,8 +22,7 @@ class ThreadCountController {
  private:
   size_t shard_count_;
   size_t thread_count_ = 0;
-  /// Since when fewer threads would have sufficed.
-  TimePoint underload_start_ = never;
+  HoldTimer merge_timer_;
 };
 
 }  // namespace zephyr

@@ -53,18 +53,20 @@ size_t settle_thread_count(ThreadCountController& controller, double cores, Time
 TEST(ThreadCountControllerTest, UsesAsFewThreadsAsKeepUp) {
   ThreadCountController controller(12);
   TimePoint now;
-  EXPECT_EQ(settle_thread_count(controller, 0.5, now), 0);
-  EXPECT_EQ(settle_thread_count(controller, 0.7, now), 2);
-  EXPECT_EQ(settle_thread_count(controller, 1.4, now), 4);
+  EXPECT_EQ(settle_thread_count(controller, 0.7, now), 0);
+  EXPECT_EQ(settle_thread_count(controller, 0.8, now), 2);
+  EXPECT_EQ(settle_thread_count(controller, 1.6, now), 4);
   EXPECT_EQ(settle_thread_count(controller, 9, now), 12);
-  EXPECT_EQ(settle_thread_count(controller, 1.4, now), 4);
+  EXPECT_EQ(settle_thread_count(controller, 1.6, now), 4);
   EXPECT_EQ(settle_thread_count(controller, 0.3, now), 0);
 }
 
-TEST(ThreadCountControllerTest, GivesEveryShardAThreadAtOnceWhenSaturated) {
+TEST(ThreadCountControllerTest, DoublesWithEachSaturatedSample) {
   ThreadCountController controller(8);
-  controller.record_utilizations(std::array{0.95}, {});
-  EXPECT_EQ(controller.get_thread_count(), 8);
+  for (const size_t expected_count : {2, 4, 8, 8}) {
+    controller.record_utilizations(std::vector(controller.get_thread_count() + 1, 0.95), {});
+    EXPECT_EQ(controller.get_thread_count(), expected_count);
+  }
 }
 
 TEST(ThreadCountControllerTest, KeepsOneShardOnTheControlThread) {
