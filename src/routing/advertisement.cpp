@@ -32,6 +32,7 @@ bool has_similar_load(const AdvertisedLink& first, const AdvertisedLink& second)
 
 bool has_similar_cost(const AdvertisedLink& first, const AdvertisedLink& second) {
   return first.is_withheld == second.is_withheld &&
+         (first.burst_duration > 0ms) == (second.burst_duration > 0ms) &&
          std::abs(first.loss_ratio - second.loss_ratio) <= significant_loss_change &&
          !has_delay_difference(first, second);
 }
@@ -113,6 +114,9 @@ void to_proto(const Advertisement& advertisement, proto::link_state::Advertiseme
     link->set_base_delay_us(state.base_delay.count());
     link->set_jitter_us(state.jitter.count());
     link->set_loss_ratio(state.loss_ratio);
+    if (state.burst_duration) {
+      link->set_burst_duration_us(state.burst_duration->count());
+    }
     link->set_load_bps(state.load_bps);
     link->set_capacity_bps(state.capacity_bps);
     link->set_shed_level(state.shed_level);
@@ -148,6 +152,9 @@ std::optional<Advertisement> from_proto(const proto::link_state::Advertisement& 
         .base_delay = Duration{link.base_delay_us()},
         .jitter = Duration{link.jitter_us()},
         .loss_ratio = link.loss_ratio(),
+        .burst_duration = link.has_burst_duration_us()
+                              ? std::optional(Duration{link.burst_duration_us()})
+                              : std::nullopt,
         .load_bps = link.load_bps(),
         .capacity_bps = link.capacity_bps(),
         .shed_level = link.shed_level()};

@@ -17,6 +17,9 @@ struct AdvertisedLink {
   Duration base_delay{};
   Duration jitter{};
   float loss_ratio = 0;
+  /// The mean duration of long loss bursts, or 0 if there are none. Empty if a node of the site, or
+  /// one that has relayed the advertisement, does not support path coding.
+  std::optional<Duration> burst_duration;
   float load_bps = 0;
   float capacity_bps = 0;
   /// Streams of lower `compute_shed_priority` may not use the link.

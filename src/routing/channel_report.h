@@ -19,6 +19,8 @@ struct ChannelReport {
   Duration jitter{};
   /// Datagram loss before repair, 0 to 1.
   double loss_ratio = 0;
+  /// See `ChannelMeasurements::burst_duration`.
+  Duration burst_duration{};
   /// Offered IP bits per second over about the last 100 ms, with repairs and reports, and
   /// with packets that the pacer dropped. Packets on a local-repair detour do not count.
   double load_bps = 0;

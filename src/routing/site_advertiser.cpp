@@ -34,6 +34,7 @@ LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
       .min_round_trip = std::max(report.min_round_trip, Duration{}),
       .jitter = report.jitter,
       .loss_ratio = report.loss_ratio,
+      .burst_duration = report.burst_duration,
       .load_bps = report.load_bps,
       .delivered_bps = report.bottleneck_bps.value_or(report.load_bps * (1 - report.loss_ratio)),
       .demand_ratio = report.demand_bps / capacity_bps,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 
 #include "base/network_view.h"
@@ -16,6 +17,8 @@ struct LinkSample {
   Duration min_round_trip{};
   Duration jitter{};
   double loss_ratio = 0;
+  /// See `AdvertisedLink::burst_duration`.
+  std::optional<Duration> burst_duration = Duration{};
   double load_bps = 0;
   double delivered_bps = 0;
   /// The pacing rate that the channels need, as a share of the link's configured capacity.
