@@ -162,6 +162,9 @@ int main(int argc, char** argv) try {
   application.add_flag("!--no-local-repair",
                        options.config.node.backbone.forwarding.enable_local_repair,
                        "Turns off detours and replays");
+  application.add_flag("!--no-path-coding",
+                       options.config.node.backbone.forwarding.enable_path_coding,
+                       "Turns off the code across paths");
   application.add_flag("--idle", options.is_idle, "Omits the clients and events");
   application
       .add_option("--link", options.link_names, "Adds a column with the load of FROM-TO in percent")

@@ -15,6 +15,9 @@ struct ForwardingConfig {
   bool enable_retained_replay = true;
   /// Local repair sends a copy of a packet's last possible retransmission on a detour.
   bool enable_second_path = true;
+  /// Spreads media over disjoint paths, with parity, where a link loses in long bursts. Without it,
+  /// such a link has only its own parity and the second path; see journal/path-coding.md.
+  bool enable_path_coding = true;
   /// Lets an egress node request missing frames from the ingest node.
   bool enable_source_repair = true;
 

@@ -2,6 +2,7 @@
 
 #include "forwarding/backbone_config.h"
 #include "forwarding/neighbor_table.h"
+#include "forwarding/path_code_planner.h"
 #include "forwarding/shard_outbox.h"
 
 namespace zephyr {
@@ -18,6 +19,7 @@ struct ForwardingContext {
   RouteView routes{exchange.routes};
   const NodeId local_node = routes->get_local_node();
   NeighborTable neighbors{routes};
+  PathCodePlanner code_planner{config, routes};
   ShardOutbox outbox{exchange, config.shards.max_mailbox_size};
 };
 

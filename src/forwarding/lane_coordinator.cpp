@@ -107,6 +107,7 @@ ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neig
       report.loss_ratio = measurements.loss_ratio;
     }
     const double load_bps = get_load_bps(measurements);
+    report.burst_duration = std::max(report.burst_duration, measurements.burst_duration);
     report.load_bps += load_bps;
     report.demand_bps += get_demand_bps(measurements);
     lost_bps += load_bps * measurements.loss_ratio;

@@ -32,7 +32,9 @@ struct Packet {
     return Packet{traffic_class, deadline, prefix, std::move(body)};
   }
 
-  [[nodiscard]] bool is_message() const { return prefix.type == BodyType::message_fragment; }
+  /// Parity is routed like a message.
+  [[nodiscard]] bool is_message() const { return prefix.has_destination(); }
+  [[nodiscard]] bool is_parity() const { return prefix.type == BodyType::parity; }
   /// For a message: the `StoragePort` reassembles it, and not the control part.
   [[nodiscard]] bool is_for_storage_port() const {
     return traffic_class == TrafficClass::storage && (prefix.flow_id & storage_port_id_flag) != 0;

@@ -37,6 +37,10 @@ void PacketForwarder::handle_packet(NodeId previous_hop, const ReceivedPacket& r
   }
   // An expired packet goes no farther, but a local viewer still learns of the gap from it.
   expired_count_ += received.deadline < now ? 1 : 0;
+  if (header.code_tag) {
+    forward_coded_source(previous_hop, header.route, *header.code_tag, *packet, now);
+    return;
+  }
   if (is_routed) {
     forward_route(header.route, header.excluded_links, *packet, previous_hop, now);
     return;
@@ -114,28 +118,48 @@ void PacketForwarder::forward_route(RouteSpan route, const ExcludedLinks& exclud
     next_traffic_notice_time_ = now + traffic_notice_interval;
     context_.outbox.post_to_control(TrafficNotice{});
   }
-  visit_children(route,
-                 [&](RouteSpan subtree) { forward_subtree(subtree, excluded_links, packet, now); });
+  visit_children(route, [&](RouteSpan subtree) {
+    if (excluded_links.empty()) {
+      code_or_forward_subtree(subtree, packet, now);
+    } else {
+      forward_subtree(subtree, excluded_links, packet, now);
+    }
+  });
   if (route.front().is_destination) {
     deliver_to_site(
         packet, {true, !excluded_links.empty(), previous_hop, {route.begin(), route.end()}}, now);
   }
 }
 
+void PacketForwarder::code_or_forward_subtree(RouteSpan subtree, const Packet& packet,
+                                              TimePoint now) {
+  if (packet.prefix.type == BodyType::frame_fragment &&
+      packet.traffic_class == TrafficClass::media) {
+    if (const auto segment =
+            context_.code_planner.find_segment(subtree, packet.deadline - now, now)) {
+      request_coding(subtree, *segment, packet, now);
+      return;
+    }
+  }
+  forward_subtree(subtree, {}, packet, now);
+}
+
 void PacketForwarder::forward_subtree(RouteSpan subtree, const ExcludedLinks& excluded_links,
-                                      const Packet& packet, TimePoint now) {
+                                      const Packet& packet, TimePoint now, const CodeTag* tag) {
   const std::optional<NodeId> node = select_next_node(subtree.front().site, packet);
   const std::optional<Hop> hop = node ? select_hop(*node, packet) : std::nullopt;
   if (hop && !hop->status.is_open) {
     context_.outbox.post_to_lane(hop->lane, LaneOpening{hop->lane});
   }
   const bool is_working = hop && hop->status.is_working();
-  if (!is_working && try_working_channels(hop, subtree, excluded_links, packet, now)) {
+  // A decoder takes a source without its tag for lost, and parity has copies enough.
+  if (!is_working && !packet.is_parity() &&
+      try_working_channels(hop, subtree, excluded_links, packet, now) && tag == nullptr) {
     return;
   }
   // If no alternative serves every destination, the suspicion may still prove false.
   if (hop) {
-    send_subtree(*hop, subtree, excluded_links, packet, now);
+    send_subtree(*hop, subtree, excluded_links, packet, now, tag);
   } else {
     ++unroutable_count_;
   }
@@ -164,7 +188,9 @@ void PacketForwarder::deliver_to_site(const Packet& packet, Arrival arrival, Tim
 }
 
 void PacketForwarder::deliver_locally(const Packet& packet, Arrival arrival) {
-  if (packet.is_message() && packet.is_for_storage_port()) {
+  if (packet.is_parity()) {
+    context_.outbox.post_to_stream(packet.get_stream(), CodedParity{packet});
+  } else if (packet.is_message() && packet.is_for_storage_port()) {
     context_.outbox.post_to_storage(packet);
   } else if (packet.is_message()) {
     context_.outbox.post_to_control(packet);
@@ -175,8 +201,11 @@ void PacketForwarder::deliver_locally(const Packet& packet, Arrival arrival) {
 
 void PacketForwarder::send_subtree(const Hop& hop, RouteSpan subtree,
                                    const ExcludedLinks& excluded_links, const Packet& packet,
-                                   TimePoint now) {
-  HopOptions options{.is_replay = !excluded_links.empty()};
+                                   TimePoint now, const CodeTag* tag) {
+  HopOptions options{.is_replay = !excluded_links.empty(),
+                     .path_coding = packet.is_parity() ? PathCoding::parity
+                                    : tag != nullptr   ? PathCoding::source
+                                                       : PathCoding::none};
   if (subtree.size() > 1) {
     const Duration link_delay =
         routes_->find_link_delay(local_node_.site, subtree.front().site).value_or(0ms);
@@ -185,14 +214,18 @@ void PacketForwarder::send_subtree(const Hop& hop, RouteSpan subtree,
   }
   const SiteId next_site = subtree.front().site;
   if (config_.enable_local_repair && config_.enable_retained_replay &&
-      packet.traffic_class == TrafficClass::media && !packet.is_duplicate) {
+      packet.traffic_class == TrafficClass::media && !packet.is_duplicate && !packet.is_parity()) {
     visit_children(subtree, [&](RouteSpan child) {
       options.retention =
           std::max(options.retention, compute_retention(next_site, child.front().site));
     });
   }
   ByteWriter writer = start_header(header_);
-  write_route_header(writer, subtree, excluded_links);
+  if (tag != nullptr) {
+    write_coded_route_header(writer, subtree, *tag);
+  } else {
+    write_route_header(writer, subtree, excluded_links);
+  }
   send_with_header(hop, packet, options);
 }
 
@@ -214,6 +247,7 @@ void PacketForwarder::send_with_header(const std::optional<Hop>& hop, const Pack
                              .downstream_delay = options.downstream_delay,
                              .retention = options.retention,
                              .prefers_parity = packet.prefix.prefers_parity,
+                             .path_coding = options.path_coding,
                              .is_transit = packet.prefix.source.site != local_node_.site,
                              .is_replay = options.is_replay || packet.is_duplicate,
                              .is_duplicate = packet.is_duplicate,

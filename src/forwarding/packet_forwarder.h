@@ -21,6 +21,15 @@ class PacketForwarder {
   /// Originates a packet. `route` is rooted at the local site, and is not a planner's memory.
   void send_along_route(RouteSpan route, const Packet& packet, TimePoint now);
 
+  /// `route` is rooted at the local site.
+  void forward_route(RouteSpan route, const ExcludedLinks& excluded_links, const Packet& packet,
+                     NodeId previous_hop, TimePoint now);
+  /// `subtree` is rooted at a linked site. A copy that local repair sends has no `tag`.
+  void forward_subtree(RouteSpan subtree, const ExcludedLinks& excluded_links, const Packet& packet,
+                       TimePoint now, const CodeTag* tag = nullptr);
+  /// The same, but with a code across paths where a link of `subtree` needs one.
+  void code_or_forward_subtree(RouteSpan subtree, const Packet& packet, TimePoint now);
+
   /// Sends a packet to other nodes of the local site, through a tree if they are many.
   void send_to_site_nodes(std::span<const NodeIndex> nodes, const Packet& packet);
 
@@ -55,13 +64,15 @@ class PacketForwarder {
     Duration downstream_delay{};
     Duration retention{};
     bool is_replay = false;
+    PathCoding path_coding = PathCoding::none;
   };
 
-  void forward_route(RouteSpan route, const ExcludedLinks& excluded_links, const Packet& packet,
-                     NodeId previous_hop, TimePoint now);
-  /// `subtree` is rooted at a linked site.
-  void forward_subtree(RouteSpan subtree, const ExcludedLinks& excluded_links, const Packet& packet,
-                       TimePoint now);
+  /// Passes the packet to a `PathEncoder`.
+  void request_coding(RouteSpan subtree, const CodedSegment& segment, const Packet& packet,
+                      TimePoint now);
+  /// Passes the packet on, or to its `PathDecoder`.
+  void forward_coded_source(NodeId previous_hop, const RouteTree& route, const CodeTag& tag,
+                            const Packet& packet, TimePoint now);
   /// Returns true if every destination of `subtree` has been served without a failed channel.
   /// `preferred_hop` is empty, new or failed.
   bool try_working_channels(const std::optional<Hop>& preferred_hop, RouteSpan subtree,
@@ -78,7 +89,7 @@ class PacketForwarder {
   void broadcast_in_site(const Packet& packet);
 
   void send_subtree(const Hop& hop, RouteSpan subtree, const ExcludedLinks& excluded_links,
-                    const Packet& packet, TimePoint now);
+                    const Packet& packet, TimePoint now, const CodeTag* tag = nullptr);
   /// Sends `header_` and the body.
   void send_with_header(const std::optional<Hop>& hop, const Packet& packet,
                         const HopOptions& options);

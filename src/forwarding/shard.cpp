@@ -3,6 +3,8 @@
 #include "base/prefetch.h"
 #include "forwarding/lane_table.h"
 #include "forwarding/media_egress.h"
+#include "forwarding/path_decoder.h"
+#include "forwarding/path_encoder.h"
 
 namespace zephyr {
 
@@ -13,7 +15,10 @@ class Shard::Implementation {
       : index_(index),
         context_(config, exchange),
         mailbox_(exchange.shard_mailboxes[index]),
-        lanes_(index, identity, context_, forwarder_, now) {}
+        lanes_(index, identity, context_, forwarder_, now),
+        path_encoder_(mix_bits(mix_bits(std::to_underlying(identity.local_boot_id)) +
+                               (pack_node_id(identity.local_node) << 8 | index)),
+                      context_, forwarder_) {}
 
  private:
   friend class Shard;
@@ -63,6 +68,8 @@ class Shard::Implementation {
     });
     messages_.clear();
     egress_.advance_time(now);
+    path_encoder_.advance_time(now);
+    path_decoder_.advance_time(now);
   }
 
   void handle_message(LanePacket& outgoing, TimePoint now) {
@@ -71,6 +78,15 @@ class Shard::Implementation {
   void handle_message(LaneOpening opening, TimePoint now) { lanes_.open_lane(opening.lane, now); }
   void handle_message(const EgressPacket& incoming, TimePoint now) {
     egress_.handle_packet(incoming.packet, incoming.arrival, now);
+  }
+  void handle_message(const CodingRequest& request, TimePoint now) {
+    path_encoder_.handle_packet(request, now);
+  }
+  void handle_message(const CodedSource& source, TimePoint now) {
+    path_decoder_.handle_source(source, now);
+  }
+  void handle_message(const CodedParity& parity, TimePoint now) {
+    path_decoder_.handle_parity(parity.packet, now);
   }
   void handle_message(const MisdirectedDatagram& datagram, TimePoint now) {
     handle_datagram(datagram.bytes.get_span(), std::min(datagram.arrival_time, now), now);
@@ -103,6 +119,8 @@ class Shard::Implementation {
   PacketForwarder forwarder_{context_};
   LaneTable lanes_;
   MediaEgress egress_{context_, forwarder_};
+  PathEncoder path_encoder_;
+  PathDecoder path_decoder_{context_, forwarder_};
   /// Reused for each datagram, and for each batch of messages.
   std::vector<ReceivedPacket> received_packets_;
   std::vector<ShardMessage> messages_;
@@ -140,8 +158,10 @@ void Shard::advance_time(TimePoint now, LocalDelay local_delay) {
 
 TimePoint Shard::get_next_wakeup() const {
   return has_messages() ? TimePoint::min()
-                        : std::min(implementation_->lanes_.get_next_wakeup(),
-                                   implementation_->egress_.get_next_wakeup());
+                        : std::min({implementation_->lanes_.get_next_wakeup(),
+                                    implementation_->egress_.get_next_wakeup(),
+                                    implementation_->path_encoder_.get_next_wakeup(),
+                                    implementation_->path_decoder_.get_next_wakeup()});
 }
 
 uint64_t Shard::get_small_flush_count() const {
@@ -160,6 +180,8 @@ void Shard::collect_metrics(MetricsSink& sink) const {
   self.lanes_.collect_metrics(sink);
   self.forwarder_.collect_metrics(sink);
   self.egress_.collect_metrics(sink);
+  self.path_encoder_.collect_metrics(sink);
+  self.path_decoder_.collect_metrics(sink);
 }
 
 }  // namespace zephyr

@@ -7,6 +7,7 @@
 #include "forwarding/frame_orderer.h"
 #include "forwarding/lane.h"
 #include "forwarding/packet.h"
+#include "forwarding/path_code_messages.h"
 #include "link/packet.h"
 
 // What the shards of a node and its control part send to each other.
@@ -82,9 +83,10 @@ struct ReceivingStop {
   StreamId stream{};
 };
 
-using ShardMessage = std::variant<LanePacket, LaneOpening, EgressPacket, MisdirectedDatagram,
-                                  LaneStatusChange, NeighborSettings, LaneCapacity, NodeConditions,
-                                  RoutesChanged, EgressCommand, ReceivingStop>;
+using ShardMessage =
+    std::variant<LanePacket, LaneOpening, EgressPacket, MisdirectedDatagram, LaneStatusChange,
+                 NeighborSettings, LaneCapacity, NodeConditions, RoutesChanged, EgressCommand,
+                 ReceivingStop, CodingRequest, CodedSource, CodedParity>;
 
 struct LaneReport {
   LaneId lane;

@@ -13,6 +13,13 @@ TrafficClass get_traffic_class(const ShardMessage& message) {
   if (const auto* const incoming = std::get_if<EgressPacket>(&message)) {
     return incoming->packet.traffic_class;
   }
+  if (std::holds_alternative<CodingRequest>(message) ||
+      std::holds_alternative<CodedSource>(message)) {
+    return TrafficClass::media;
+  }
+  if (std::holds_alternative<CodedParity>(message)) {
+    return TrafficClass::storage;
+  }
   // The neighbor retransmits the content of a dropped datagram.
   return std::holds_alternative<MisdirectedDatagram>(message) ? TrafficClass::media
                                                               : TrafficClass::control;

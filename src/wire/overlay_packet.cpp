@@ -32,6 +32,15 @@ void write_route_header(ByteWriter& writer, RouteSpan route, const ExcludedLinks
   write_route(writer, route);
 }
 
+void write_coded_route_header(ByteWriter& writer, RouteSpan route, const CodeTag& tag) {
+  write_first_byte(writer, ForwardingMode::coded_route, 0);
+  write_route(writer, route);
+  writer.write_uint<2>(pack_node_id(tag.decoder));
+  writer.write_uint<8>(tag.code_id);
+  writer.write_varint(tag.sequence);
+  writer.write_uint<4>(tag.deadline_stamp);
+}
+
 void write_site_owner_header(ByteWriter& writer) {
   write_first_byte(writer, ForwardingMode::site_owner, 0);
 }
@@ -45,14 +54,18 @@ OverlayHeader read_overlay_header(ByteReader& reader) {
   const uint64_t first_byte = reader.read_uint<1>();
   const uint64_t excluded_link_count = first_byte & 3;
   OverlayHeader header{.mode = static_cast<ForwardingMode>(first_byte >> 2 & 3)};
-  if (first_byte >> 4 != overlay_version || header.mode > ForwardingMode::nodes ||
-      excluded_link_count > max_detour_count) {
+  if (first_byte >> 4 != overlay_version || excluded_link_count > max_detour_count) {
     reader.invalidate();
   } else if (header.mode == ForwardingMode::route) {
     for (uint64_t index = 0; index < excluded_link_count; ++index) {
       header.excluded_links.push_back({read_site(reader), read_site(reader)});
     }
     header.route = read_route(reader);
+  } else if (header.mode == ForwardingMode::coded_route) {
+    header.mode = ForwardingMode::route;
+    header.route = read_route(reader);
+    header.code_tag = {unpack_node_id(reader.read_uint<2>()), reader.read_uint<8>(),
+                       reader.read_varint(), static_cast<uint32_t>(reader.read_uint<4>())};
   } else if (header.mode == ForwardingMode::nodes) {
     const ByteSpan nodes = reader.read_length_prefixed();
     header.nodes.assign(nodes.begin(), nodes.end());
@@ -68,7 +81,7 @@ void write_body_prefix(ByteWriter& writer, const BodyPrefix& prefix) {
                        (prefix.prefers_parity ? prefers_parity_flag : 0));
   writer.write_uint<2>(pack_node_id(prefix.source));
   writer.write_uint<8>(prefix.flow_id);
-  if (prefix.type == BodyType::message_fragment) {
+  if (prefix.has_destination()) {
     writer.write_uint<2>(pack_node_id(prefix.destination));
   }
 }
@@ -79,9 +92,9 @@ BodyPrefix read_body_prefix(ByteReader& reader) {
                     .prefers_parity = (first_byte & prefers_parity_flag) != 0,
                     .source = unpack_node_id(reader.read_uint<2>()),
                     .flow_id = reader.read_uint<8>()};
-  if (prefix.type > BodyType::message_fragment) {
+  if (prefix.type > BodyType::parity) {
     reader.invalidate();
-  } else if (prefix.type == BodyType::message_fragment) {
+  } else if (prefix.has_destination()) {
     prefix.destination = unpack_node_id(reader.read_uint<2>());
   }
   return prefix;

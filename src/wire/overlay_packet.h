@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
+
 #include "base/byte_codec.h"
 #include "wire/route.h"
 
@@ -24,6 +26,19 @@ enum class ForwardingMode : uint8_t {
   site_owner,
   /// The receiver takes the packet and passes it on to `nodes` in its site.
   nodes,
+  /// Like `route`, for a source of a code across paths. Only for sites that support path coding.
+  coded_route,
+};
+
+/// Accompanies a source of a code across paths from its encoder to its decoder.
+struct CodeTag {
+  NodeId decoder;
+  uint64_t code_id = 0;
+  uint64_t sequence = 0;
+  /// The packet's deadline on the encoder's clock: the low 32 bits, in microseconds.
+  uint32_t deadline_stamp = 0;
+
+  bool operator==(const CodeTag&) const = default;
 };
 
 struct OverlayHeader {
@@ -32,27 +47,32 @@ struct OverlayHeader {
   /// The links that the packet was detoured around.
   ExcludedLinks excluded_links;
   NodeList nodes;
+  /// Present if the mode on the wire was `coded_route`, for which `mode` is `route`.
+  std::optional<CodeTag> code_tag;
 };
 
 void write_route_header(ByteWriter& writer, RouteSpan route, const ExcludedLinks& excluded_links);
+void write_coded_route_header(ByteWriter& writer, RouteSpan route, const CodeTag& tag);
 void write_site_owner_header(ByteWriter& writer);
 void write_nodes_header(ByteWriter& writer, std::span<const NodeIndex> nodes);
 
 /// Invalidates `reader` for another version or a malformed header.
 OverlayHeader read_overlay_header(ByteReader& reader);
 
-enum class BodyType : uint8_t { frame_fragment, watermark, message_fragment };
+enum class BodyType : uint8_t { frame_fragment, watermark, message_fragment, parity };
 
 /// The start of every body: all that a transit node reads of it.
 struct BodyPrefix {
   BodyType type = BodyType::frame_fragment;
   bool prefers_parity = false;
   NodeId source;
-  /// A stream id or a message id.
+  /// A stream id, a message id or a code id.
   uint64_t flow_id = 0;
-  /// Only for a message.
+  /// Only if `has_destination`.
   NodeId destination;
 
+  /// The packet is for one node, and belongs to no stream.
+  [[nodiscard]] bool has_destination() const { return type >= BodyType::message_fragment; }
   bool operator==(const BodyPrefix&) const = default;
 };
 

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cmath>
+#include <span>
+
+#include "routing/network_graph.h"
+
+// How much parity a code across paths needs, and how much traffic its paths have capacity for.
+// journal/path-coding.md derives the formulas.
+namespace zephyr {
+
+/// The share of packets that may miss their deadline. Each costs about 30 frames of its stream.
+inline constexpr double max_residual_loss = 1e-5;
+inline constexpr size_t max_code_path_count = 4;
+
+/// One of the paths of a code, none of which shares the links that cause its loss.
+struct CodePath {
+  SitePath sites;
+  Duration delay{};
+  double loss_ratio = 0;
+  Duration burst_duration{};
+  /// What a retransmission on its longest lossy link adds to `delay`.
+  Duration retransmission_delay{};
+};
+
+template <typename Value>
+using PerPath = absl::InlinedVector<Value, max_code_path_count>;
+
+/// The share of a link's losses that its retransmissions do not repair within `slack`.
+double compute_unrepaired_share(double loss_ratio, Duration retransmission_delay, Duration slack);
+
+/// The loss that a sliding window of symbols sees on a set of paths.
+class PathCodeModel {
+ public:
+  PathCodeModel() = default;
+  /// `weights` are the paths' shares of the symbols. Packets must arrive within `time_left`, which
+  /// exceeds the delay of each path.
+  PathCodeModel(std::span<const CodePath> paths, std::span<const double> weights,
+                Duration time_left);
+
+  /// The share of parity among the symbols that leaves `max_residual_loss`, for a window of
+  /// `source_count` sources. No code suffices if it is 1 or more.
+  [[nodiscard]] double compute_parity_share(double source_count = HUGE_VAL) const;
+  /// Parity symbols per source: at most 1, or 2 where a small `source_count` requires it.
+  [[nodiscard]] double compute_parity_ratio(double source_count = HUGE_VAL) const;
+
+ private:
+  double loss_ratio_ = 0;
+  /// The share of a window that a mean burst takes.
+  double burst_share_ = 0;
+  /// The number of such bursts, beyond the mean loss, that the parity must cover.
+  double burst_count_ = 0;
+};
+
+struct PathCapacity {
+  /// The offered traffic whose own route is this path. Coding takes it off that route.
+  double routed_bps = 0;
+  /// The most by which coding may raise the path's load; not negative.
+  double max_added_bps = 0;
+};
+
+struct PathAllocation {
+  /// The share of the offered traffic that is coded. The rest keeps its route.
+  double coded_share = 0;
+  /// Each path's share of the symbols, and the resulting change of its load.
+  PerPath<double> weights;
+  PerPath<double> added_bps;
+  PathCodeModel model;
+};
+
+/// Codes as much of `offered_bps` as fits `capacities`, on the most equal shares of `paths`.
+PathAllocation allocate_paths(std::span<const CodePath> paths,
+                              std::span<const PathCapacity> capacities, double offered_bps,
+                              Duration time_left);
+
+}  // namespace zephyr
