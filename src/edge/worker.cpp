@@ -364,9 +364,9 @@ Result<std::unique_ptr<Subscription>> Worker::open_subscription(WriteTarget& tar
 }
 
 void Worker::restart_subscription(std::unique_ptr<Subscription>& subscription, WriteTarget& target,
-                                  ViewerEncoder& encoder) {
-  subscription = viewer_quota_.create_subscription(subscription->get_stream(), target, encoder, {},
-                                                   nullptr, get_time());
+                                  ViewerEncoder& encoder, const SubscriptionOptions& options) {
+  subscription = viewer_quota_.create_subscription(subscription->get_stream(), target, encoder,
+                                                   options, nullptr, get_time());
 }
 
 std::expected<std::unique_ptr<Publication>, PublisherClosed> Worker::open_publication(

@@ -44,7 +44,7 @@ class Worker {
                                                           EvictionHandler evict = nullptr);
   /// Replaces `subscription` by one that starts anew. The viewer stays admitted.
   void restart_subscription(std::unique_ptr<Subscription>& subscription, WriteTarget& target,
-                            ViewerEncoder& encoder);
+                            ViewerEncoder& encoder, const SubscriptionOptions& options);
 
   /// Verifies `token`. The error's reason is `rejected` for an invalid token, and `unavailable`
   /// if the edge is full or draining. `listener` outlives the publication.

@@ -28,6 +28,14 @@ class RtpMediaTest : public testing::Test {
     OutputBatch output;
     sender_.set_write_time(now_ + frame_age_);
     sender_.write_frame(frame_builder_.build_frame(frame), output);
+    transmitter_.send_due_packets(now_ + frame_age_);
+    return std::exchange(packets_, {});
+  }
+
+  /// Returns the packets that answer a NACK.
+  std::vector<Bytes> request_packet(uint16_t sequence, TimePoint now) {
+    transmitter_.handle_nack(sequence, now);
+    transmitter_.send_due_packets(now);
     return std::exchange(packets_, {});
   }
 
@@ -59,7 +67,9 @@ class RtpMediaTest : public testing::Test {
   Epoch epoch_{1};
   StreamFrameBuilder frame_builder_;
   std::vector<Bytes> packets_;
-  RtpSender sender_{formats, std::bind_front(&RtpMediaTest::record_packet, this)};
+  RtpTransmitter transmitter_{{RtpFormat{102}, RtpFormat{111}},
+                              std::bind_front(&RtpMediaTest::record_packet, this)};
+  RtpSender sender_{transmitter_};
   std::vector<MediaFrame> frames_;
   std::vector<uint64_t> lost_frame_counts_;
   std::vector<uint16_t> missing_sequences_;
@@ -81,7 +91,7 @@ TEST_F(RtpMediaTest, CarriesEveryFrameSizeAcrossSequenceAndTimestampWrap) {
     expected.audio_record = to_bytes(create_opus_record(2));
     return expected;
   }());
-  std::vector<size_t> sizes = {1, 1172, 1173, 2341, 2342};
+  std::vector<size_t> sizes = {1, 1160, 1161, 2317, 2318};
   sizes.insert(sizes.end(), 20, 4 << 20);
   for (const size_t size : sizes) {
     const size_t index = frames_.size();
@@ -105,19 +115,17 @@ TEST_F(RtpMediaTest, RepairsLossByRetransmissionWithinDeadlineOnly) {
   receive_packets(send_video(false));
   EXPECT_EQ(frames_.size(), 1);
   ASSERT_THAT(missing_sequences_, ElementsAre(6));
-  ASSERT_TRUE(sender_.retransmit_packet(6, now_));
-  ASSERT_THAT(packets_, ElementsAre(packets[1]));
-  receive_packets(packets_);
+  ASSERT_THAT(request_packet(6, now_), ElementsAre(packets[1]));
+  receive_packets({packets[1]});
   EXPECT_EQ(frames_.size(), 3);
   EXPECT_EQ(keyframe_request_count_, 0);
 
-  EXPECT_FALSE(sender_.retransmit_packet(11, now_));
-  EXPECT_FALSE(sender_.retransmit_packet(6, now_ - frame_interval + relay_frame_deadline + 1ms));
+  EXPECT_THAT(request_packet(11, now_), IsEmpty());
+  EXPECT_THAT(request_packet(6, now_ - frame_interval + relay_frame_deadline + 1ms), IsEmpty());
 }
 
 TEST_F(RtpMediaTest, AsksForJitterBufferThatComplementsMeanFrameAge) {
-  sender_ = RtpSender({RtpFormat{.payload_type = 102, .playout_delay_id = 5}},
-                      [this](const auto&... arguments) { record_packet(arguments...); });
+  transmitter_.set_video_format({.payload_type = 102, .playout_delay = {5}});
   const auto send_at_age = [this](Duration age) {
     frame_age_ = age;
     const std::vector<Bytes> packets = send_video(frames_.empty());
@@ -130,16 +138,37 @@ TEST_F(RtpMediaTest, AsksForJitterBufferThatComplementsMeanFrameAge) {
 
   const Bytes packet = send_video(false).front();
   send_at_age(0ms);
-  ASSERT_TRUE(sender_.retransmit_packet(8, now_));
-  EXPECT_THAT(packets_, ElementsAre(packet));
+  EXPECT_THAT(request_packet(8, now_), ElementsAre(packet));
+}
+
+TEST_F(RtpMediaTest, AsksCoHostForNoJitterBuffer) {
+  transmitter_.set_video_format({.payload_type = 102, .playout_delay = {5}});
+  const auto frame =
+      std::make_shared<Frame>(Frame{{}, epoch_, {}, now_, make_h264_frame(true, 1, 0)});
+  RtpSender sender(transmitter_, true);
+  OutputBatch output;
+  sender.set_write_time(now_);
+  sender.write_frame(frame_builder_.build_frame(frame), output);
+  transmitter_.send_due_packets(now_);
+  EXPECT_THAT(parse_rtp_packet(packets_.at(0)).value().find_extension(5), ElementsAre(0, 0, 0));
+}
+
+TEST_F(RtpMediaTest, ContinuesAfterDisposableGap) {
+  receive_packets(send_video(true));
+  OutputBatch output;
+  sender_.write_gap({.is_disposable = true}, output);
+  receive_packets(send_video(false));
+  EXPECT_EQ(frames_.size(), 2);
+  EXPECT_THAT(missing_sequences_, IsEmpty());
 }
 
 TEST_F(RtpMediaTest, RetransmitsNoMoreThanItSent) {
   const size_t packet_count = send_video(true).size();
+  size_t retransmission_count = 0;
   for (int attempt = 0; attempt < 100; ++attempt) {
-    sender_.retransmit_packet(2, now_);
+    retransmission_count += request_packet(2, now_).size();
   }
-  EXPECT_EQ(packets_.size(), packet_count);
+  EXPECT_EQ(retransmission_count, packet_count);
 }
 
 TEST_F(RtpMediaTest, AcceptsRetransmissionInRtxFormat) {
@@ -210,7 +239,7 @@ TEST_F(RtpMediaTest, ShowsGapAsLossAndResumesAtKeyframe) {
   sender_.write_gap({}, output);
   EXPECT_THAT(send_video(false), IsEmpty());
   EXPECT_EQ(parse_rtp_packet(send_video(true).front())->header.sequence, last_sequence + 2);
-  EXPECT_FALSE(sender_.retransmit_packet(last_sequence + 1, now_));
+  EXPECT_THAT(request_packet(last_sequence + 1, now_), IsEmpty());
 }
 
 TEST_F(RtpMediaTest, StopsVideoWithBFramesUntilNextSession) {

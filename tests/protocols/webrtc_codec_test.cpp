@@ -48,7 +48,8 @@ TEST(SdpTest, SelectsNonInterleavedH264AndRejectsOtherSections) {
                     HasSubstr("m=application 0 "), HasSubstr("a=recvonly"),
                     HasSubstr("a=setup:passive"), HasSubstr(" 192.0.2.1 8080 typ host")));
   EXPECT_THAT(create_sdp_answer(parse_sdp_offer(text, PeerRole::viewer).value(), transport),
-              AllOf(HasSubstr("a=sendonly"), Not(HasSubstr("rtx"))));
+              AllOf(HasSubstr("a=sendonly"), HasSubstr("SAVPF 102 103\r\n"),
+                    HasSubstr("a=ssrc-group:FID")));
 }
 
 std::string answer_edited_offer(PeerRole role, const std::string& from, const std::string& to) {

@@ -6,6 +6,8 @@ export interface WebRtcOptions {
   edgeUrl: string;
   stream: string;
   token?: string;
+  /** For a co-host's feed: `playWhep` presents each picture as soon as it is decoded. */
+  prefersLowDelay?: boolean;
 }
 
 export interface WebRtcSession {
@@ -20,7 +22,7 @@ export interface WebRtcSession {
 async function negotiateSession(
   peerConnection: RTCPeerConnection,
   protocol: "whip" | "whep",
-  { edgeUrl, stream, token }: WebRtcOptions,
+  { edgeUrl, stream, token, prefersLowDelay }: WebRtcOptions,
 ): Promise<WebRtcSession> {
   const authorization: Record<string, string> = token ? { Authorization: `Bearer ${token}` } : {};
   try {
@@ -28,6 +30,9 @@ async function negotiateSession(
     const url = new URL(`/live/${encodeURIComponent(stream)}/${protocol}`, edgeUrl);
     // A full edge redirects to another origin, and browsers drop the Authorization header there.
     url.searchParams.set("token", token ?? "");
+    if (prefersLowDelay) {
+      url.searchParams.set("low_delay", "true");
+    }
     const response = await fetch(url, {
       method: "POST",
       headers: { "Content-Type": "application/sdp" },

@@ -10,8 +10,8 @@
 /// The RTP payload format of H.264 in non-interleaved mode (RFC 6184).
 namespace zephyr {
 
-/// With the RTP header, its extension and the SRTP tag, a datagram has 1,208 bytes at most.
-inline constexpr size_t max_h264_payload_size = 1172;
+/// With all headers and the SRTP tag, a parity datagram has 1,232 bytes: an IPv6 packet of 1,280.
+inline constexpr size_t max_h264_payload_size = 1160;
 
 /// The payloads refer to `units`' bytes. A few bytes of padding give all fragments of a unit one
 /// size, so that they and a smaller packet after them leave in one segmentation offload.

@@ -25,14 +25,17 @@ class PlayoutDelayEstimator {
     age_s_.add_sample(to_seconds(age), 1.0 / sample_count_);
   }
 
-  [[nodiscard]] PlayoutDelay get_delay(uint8_t extension_id) const {
-    const Duration min_delay =
-        std::max(presentation_delay - from_seconds(age_s_.get_mean()), min_buffer_delay);
+  /// `one_way_delay` is that of the last mile.
+  [[nodiscard]] PlayoutDelay get_delay(uint8_t extension_id, Duration one_way_delay) const {
+    const Duration delay = std::min(presentation_delay, max_presentation_delay - one_way_delay);
+    const Duration min_delay = std::max(delay - from_seconds(age_s_.get_mean()), min_buffer_delay);
     return {extension_id, min_delay, min_delay + adaptation_range};
   }
 
  private:
+  /// Without the last mile, and with it.
   static constexpr Duration presentation_delay = 380ms;
+  static constexpr Duration max_presentation_delay = 420ms;
   /// What the viewer may add for the jitter of its own network.
   static constexpr Duration adaptation_range = 50ms;
   /// A minimum of zero would turn off libwebrtc's smoothing.

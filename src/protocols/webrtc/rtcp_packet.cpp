@@ -20,6 +20,8 @@ constexpr uint8_t canonical_name_item = 1;
 
 constexpr int nack_mask_bit_count = 16;
 constexpr uint32_t max_lost_count = 0x7fffff;
+/// A few bytes can report 65,535 lost packets, so a datagram's reports share this limit.
+constexpr size_t max_status_count = 4096;
 
 void read_nack_entries(ByteReader& reader, std::vector<uint16_t>& sequences) {
   while (reader.get_remaining().size() >= 4) {
@@ -37,6 +39,7 @@ void read_nack_entries(ByteReader& reader, std::vector<uint16_t>& sequences) {
 
 RtcpContent parse_rtcp_packets(ByteSpan compound_packet, uint32_t video_ssrc) {
   RtcpContent content;
+  size_t status_budget = max_status_count;
   for (ByteReader reader(compound_packet); !reader.get_remaining().empty();) {
     const uint64_t format = reader.read_uint<1>() & 0x1f;
     const uint64_t type = reader.read_uint<1>();
@@ -54,6 +57,13 @@ RtcpContent parse_rtcp_packets(ByteSpan compound_packet, uint32_t video_ssrc) {
     } else if (type == transport_layer_feedback_type && format == nack_format &&
                body.read_uint<4>() == video_ssrc) {
       read_nack_entries(body, content.missing_sequences);
+    } else if (type == transport_layer_feedback_type && format == transport_feedback_format) {
+      body.read_uint<4>();
+      auto report = parse_transport_report(body.get_remaining(), status_budget);
+      status_budget = report ? status_budget - report->arrival_offsets.size() : 0;
+      if (report) {
+        content.transport_reports.push_back(std::move(*report));
+      }
     }
     content.requests_keyframe |=
         type == payload_feedback_type &&

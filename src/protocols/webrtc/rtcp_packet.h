@@ -6,6 +6,7 @@
 
 #include "base/byte_codec.h"
 #include "base/time.h"
+#include "protocols/webrtc/transport_feedback.h"
 
 /// RTCP reports (RFC 3550) and feedback (RFC 4585).
 namespace zephyr {
@@ -36,6 +37,7 @@ struct RtcpContent {
   std::vector<SenderReport> sender_reports;
   /// From generic NACKs about the source that the parser was given.
   std::vector<uint16_t> missing_sequences;
+  std::vector<TransportReport> transport_reports;
   bool requests_keyframe = false;
 };
 

@@ -81,13 +81,22 @@ void write_rtp_packet(const RtpHeader& header, const RtpPayload& payload, Mutabl
   boost::endian::store_big_u16(&output[2], header.sequence);
   boost::endian::store_big_u32(&output[4], header.timestamp);
   boost::endian::store_big_u32(&output[8], header.ssrc);
-  if (const PlayoutDelay& delay = header.playout_delay; delay.extension_id != 0) {
+  if (const size_t word_count = header.get_extension_word_count(); word_count > 0) {
     output[0] |= extension_flag;
-    // One 32-bit word: the id, the length minus one, and two 12-bit delays in units of 10 ms.
-    boost::endian::store_big_u32(&output[12], one_byte_extension_profile << 16 | 1);
+    boost::endian::store_big_u32(&output[12], one_byte_extension_profile << 16 | word_count);
+  }
+  // An element starts with its id and its length minus one.
+  if (const PlayoutDelay& delay = header.playout_delay; delay.extension_id != 0) {
     output[16] = delay.extension_id << 4 | 2;
+    // Two 12-bit delays in units of 10 ms.
     boost::endian::store_big_u24(&output[17],
                                  delay.min_delay / 10ms << 12 | delay.max_delay / 10ms);
+  }
+  if (header.transport_sequence_id != 0) {
+    uint8_t* const element = &output[header.get_size() - 4];
+    element[0] = header.transport_sequence_id << 4 | 1;
+    boost::endian::store_big_u16(element + 1, header.transport_sequence);
+    element[3] = 0;
   }
   uint8_t* const body =
       std::copy_n(payload.prefix.begin(), payload.prefix_size, output.data() + header.get_size());

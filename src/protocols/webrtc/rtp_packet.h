@@ -11,8 +11,6 @@
 namespace zephyr {
 
 inline constexpr size_t rtp_header_size = 12;
-/// A header extension that holds only the playout delay.
-inline constexpr size_t rtp_playout_delay_size = 8;
 
 constexpr int64_t get_rtp_clock_rate(Track track) {
   return track == Track::video ? 90'000 : 48'000;
@@ -42,11 +40,18 @@ struct RtpHeader {
   uint16_t sequence = 0;
   uint32_t timestamp = 0;
   uint32_t ssrc = 0;
-  /// Written unless its extension id is 0; never parsed.
+  /// Each of these two is written unless its extension id is 0, and never parsed.
   PlayoutDelay playout_delay;
+  uint8_t transport_sequence_id = 0;
+  uint16_t transport_sequence = 0;
 
+  /// Each element is padded to one word, so that it has a fixed offset.
+  [[nodiscard]] size_t get_extension_word_count() const {
+    return (playout_delay.extension_id != 0 ? 1 : 0) + (transport_sequence_id != 0 ? 1 : 0);
+  }
   [[nodiscard]] size_t get_size() const {
-    return rtp_header_size + (playout_delay.extension_id != 0 ? rtp_playout_delay_size : 0);
+    const size_t word_count = get_extension_word_count();
+    return rtp_header_size + (word_count > 0 ? 4 + 4 * word_count : 0);
   }
 };
 
@@ -67,7 +72,7 @@ std::optional<RtpPacket> parse_rtp_packet(ByteSpan bytes);
 /// An outgoing payload: a short prefix, a range of a frame, and padding.
 struct RtpPayload {
   ByteSpan body;
-  std::array<uint8_t, 2> prefix{};
+  std::array<uint8_t, 4> prefix{};
   uint8_t prefix_size = 0;
   uint8_t padding_size = 0;
 

@@ -47,7 +47,7 @@ bool RtpReceiver::insert_packet(Track track, RtpPacket packet, TimePoint arrival
   if (!format || (header.payload_type != format->payload_type && !is_retransmission)) {
     return false;
   }
-  if (const ByteSpan value = packet.find_extension(format->transport_sequence_id); !value.empty()) {
+  if (const ByteSpan value = packet.find_extension(format->transport_sequence.id); !value.empty()) {
     last_ssrc_ = header.ssrc;
     arrivals_.record_arrival(ByteReader(value).read_uint<2>(), arrival_time);
   }

@@ -21,6 +21,7 @@ constexpr std::string_view transport_sequence_uri =
     "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01";
 constexpr std::string_view playout_delay_uri =
     "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay";
+constexpr std::string_view parity_encoding = "flexfec-03/90000";
 
 constexpr std::array<std::string_view, 4> directions{"sendrecv", "sendonly", "recvonly",
                                                      "inactive"};
@@ -68,11 +69,6 @@ bool has_parameter(const std::string& parameters, const std::string& parameter) 
   const Words words = absl::StrSplit(absl::AsciiStrToLower(parameters), absl::ByAnyChar("; "));
   return std::ranges::count(words, parameter) > 0;
 }
-
-struct HeaderExtension {
-  uint8_t id = 0;
-  bool has_direction = false;
-};
 
 /// Reads `extmap:ID[/DIRECTION] URI [ATTRIBUTES]` (RFC 8285). The id is 0 if `role` cannot use
 /// `uri`.
@@ -151,21 +147,33 @@ std::vector<RtpFormat> list_usable_formats(const SdpBlock& session, const SdpBlo
   });
   if (role == PeerRole::publisher && !formats.empty()) {
     formats.resize(1);
-    const std::string association = fmt::format("apt={}", formats[0].payload_type);
-    for (const RtpFormat& retransmission : list_formats(section, "rtx/")) {
-      if (has_parameter(retransmission.parameters, association)) {
-        formats[0].retransmission_payload_type = retransmission.payload_type;
-      }
+  }
+  const bool is_viewer_video = role == PeerRole::viewer && track == Track::video;
+  RtpFormat common{.transport_sequence =
+                       find_extension(session, section, transport_sequence_uri, role)};
+  if (is_viewer_video) {
+    common.playout_delay = find_extension(session, section, playout_delay_uri, role);
+    if (const std::vector<RtpFormat> parity = list_formats(section, parity_encoding);
+        !parity.empty()) {
+      common.parity_payload_type = parity.front().payload_type;
     }
-    const HeaderExtension extension =
-        find_extension(session, section, transport_sequence_uri, role);
-    formats[0].transport_sequence_id = extension.id;
-    formats[0].has_extension_direction = extension.has_direction;
-  } else if (track == Track::video) {
-    const HeaderExtension extension = find_extension(session, section, playout_delay_uri, role);
-    for (RtpFormat& format : formats) {
-      format.playout_delay_id = extension.id;
-      format.has_extension_direction = extension.has_direction;
+  }
+  const std::vector<RtpFormat> retransmission_formats =
+      role == PeerRole::publisher || is_viewer_video ? list_formats(section, "rtx/")
+                                                     : std::vector<RtpFormat>();
+  for (RtpFormat& format : formats) {
+    // A viewer that offers the extension without the feedback sends no reports.
+    if (role == PeerRole::publisher ||
+        section.find_attribute(fmt::format("rtcp-fb:{} transport-cc", format.payload_type))) {
+      format.transport_sequence = common.transport_sequence;
+    }
+    format.playout_delay = common.playout_delay;
+    format.parity_payload_type = common.parity_payload_type;
+    const std::string association = fmt::format("apt={}", format.payload_type);
+    for (const RtpFormat& retransmission : retransmission_formats) {
+      if (has_parameter(retransmission.parameters, association)) {
+        format.retransmission_payload_type = retransmission.payload_type;
+      }
     }
   }
   return formats;
@@ -202,6 +210,38 @@ Result<void> read_transport(const SdpBlock& session, const SdpBlock& section, Sd
   return {};
 }
 
+std::string format_extension(HeaderExtension extension, std::string_view uri, PeerRole role) {
+  return extension.id == 0
+             ? ""
+             : fmt::format(
+                   "a=extmap:{}{} {}\r\n", extension.id,
+                   extension.has_direction ? fmt::format("/{}", get_answer_direction(role)) : "",
+                   uri);
+}
+
+std::string format_sources(Track track, const RtpFormat& format) {
+  std::string groups;
+  std::string sources =
+      fmt::format("a=ssrc:{} cname:{}\r\n", get_local_ssrc(track), local_canonical_name);
+  for (const auto& [type, semantics, ssrc] :
+       {std::tuple(format.retransmission_payload_type, "FID", local_retransmission_ssrc),
+        std::tuple(format.parity_payload_type, "FEC-FR", local_parity_ssrc)}) {
+    if (type) {
+      groups += fmt::format("a=ssrc-group:{} {} {}\r\n", semantics, get_local_ssrc(track), ssrc);
+      sources += fmt::format("a=ssrc:{} cname:{}\r\n", ssrc, local_canonical_name);
+    }
+  }
+  return groups + sources;
+}
+
+std::string format_payload_types(const RtpFormat& format) {
+  std::string text = std::to_string(format.payload_type);
+  for (const auto& type : {format.retransmission_payload_type, format.parity_payload_type}) {
+    text += type ? fmt::format(" {}", *type) : "";
+  }
+  return text;
+}
+
 std::string format_media_attributes(Track track, const RtpFormat& format, PeerRole role) {
   const int type = format.payload_type;
   std::string text = fmt::format("a=rtpmap:{} {}\r\n", type,
@@ -212,15 +252,14 @@ std::string format_media_attributes(Track track, const RtpFormat& format, PeerRo
   if (track == Track::video) {
     text += fmt::format("a=rtcp-fb:{0} nack\r\na=rtcp-fb:{0} nack pli\r\n", type);
   }
-  const std::string direction =
-      format.has_extension_direction ? fmt::format("/{}", get_answer_direction(role)) : "";
-  if (format.transport_sequence_id != 0) {
-    text += fmt::format("a=rtcp-fb:{} transport-cc\r\na=extmap:{}{} {}\r\n", type,
-                        format.transport_sequence_id, direction, transport_sequence_uri);
+  if (format.transport_sequence.id != 0) {
+    text += fmt::format("a=rtcp-fb:{} transport-cc\r\n", type);
   }
-  if (format.playout_delay_id != 0) {
-    text +=
-        fmt::format("a=extmap:{}{} {}\r\n", format.playout_delay_id, direction, playout_delay_uri);
+  text += format_extension(format.transport_sequence, transport_sequence_uri, role);
+  text += format_extension(format.playout_delay, playout_delay_uri, role);
+  if (format.parity_payload_type) {
+    text += fmt::format("a=rtpmap:{0} {1}\r\na=fmtp:{0} repair-window={2}\r\n",
+                        *format.parity_payload_type, parity_encoding, frame_deadline.count());
   }
   if (format.retransmission_payload_type) {
     text += fmt::format("a=rtpmap:{0} rtx/{1}\r\na=fmtp:{0} apt={2}\r\n",
@@ -230,8 +269,8 @@ std::string format_media_attributes(Track track, const RtpFormat& format, PeerRo
   if (role == PeerRole::publisher) {
     return text + "a=recvonly\r\n";
   }
-  return text + fmt::format("a=sendonly\r\na=msid:{0} {1}\r\na=ssrc:{2} cname:{0}\r\n",
-                            local_canonical_name, get_track_name(track), get_local_ssrc(track));
+  return text + fmt::format("a=sendonly\r\na=msid:{} {}\r\n{}", local_canonical_name,
+                            get_track_name(track), format_sources(track, format));
 }
 
 std::string format_transport_attributes(const SdpOffer& offer, const LocalTransport& transport) {
@@ -307,12 +346,10 @@ std::string create_sdp_answer(const SdpOffer& offer, const LocalTransport& trans
       continue;
     }
     const RtpFormat& format = *offer.formats[std::to_underlying(*section.track)];
-    const auto& retransmission_type = format.retransmission_payload_type;
     bundle += " " + section.mid;
-    sections += fmt::format("m={} 9 UDP/TLS/RTP/SAVPF {}{}\r\n{}{}{}", section.media_type,
-                            format.payload_type,
-                            retransmission_type ? fmt::format(" {}", *retransmission_type) : "",
-                            common_lines, format_transport_attributes(offer, transport),
+    sections += fmt::format("m={} 9 UDP/TLS/RTP/SAVPF {}\r\n{}{}{}", section.media_type,
+                            format_payload_types(format), common_lines,
+                            format_transport_attributes(offer, transport),
                             format_media_attributes(*section.track, format, offer.role));
   }
   return fmt::format(

@@ -20,20 +20,28 @@ enum class PeerRole : uint8_t { publisher, viewer };
 constexpr uint32_t get_local_ssrc(Track track) {
   return track == Track::video ? 0x5a560001 : 0x5a410001;
 }
+inline constexpr uint32_t local_retransmission_ssrc = 0x5a560002;
+inline constexpr uint32_t local_parity_ssrc = 0x5a560003;
 inline constexpr std::string_view local_canonical_name = "zephyr";
+
+struct HeaderExtension {
+  /// 0 if the peer cannot use the extension.
+  uint8_t id = 0;
+  /// The offer limits the extension to the section's direction, so the answer must too.
+  bool has_direction = false;
+};
 
 struct RtpFormat {
   uint8_t payload_type = 0;
   /// The offer's `a=fmtp` value.
   std::string parameters;
-  /// For a publisher only: its RTX payload type (RFC 4588), and the id of its transport-wide
-  /// sequence number extension or 0.
+  /// RTX (RFC 4588).
   std::optional<uint8_t> retransmission_payload_type;
-  uint8_t transport_sequence_id = 0;
-  /// For a viewer's video only: the id of its playout delay extension or 0.
-  uint8_t playout_delay_id = 0;
-  /// The offer limits that extension to the section's direction, so the answer must too.
-  bool has_extension_direction = false;
+  /// The transport-wide sequence number.
+  HeaderExtension transport_sequence;
+  /// For a viewer's video only.
+  HeaderExtension playout_delay;
+  std::optional<uint8_t> parity_payload_type;
 };
 
 /// Indexed by `Track`; empty for a track that was not offered.

@@ -9,10 +9,10 @@
 namespace zephyr {
 namespace {
 
-using ReferenceTime = std::chrono::duration<int64_t, std::ratio<64, 1000>>;
+using ReferenceTime = TransportReport::ReferenceTime;
 constexpr Duration delta_unit = 250us;
 
-enum class PacketStatus : uint8_t { lost, small_delta, large_delta };
+enum class PacketStatus : uint8_t { lost, small_delta, large_delta, reserved };
 
 /// Writes status vector chunks with two-bit symbols.
 void write_status_chunks(const std::vector<PacketStatus>& statuses, ByteWriter& writer) {
@@ -26,7 +26,50 @@ void write_status_chunks(const std::vector<PacketStatus>& statuses, ByteWriter& 
   }
 }
 
+/// Appends the statuses of a run-length chunk or a status vector chunk, up to `status_count`.
+void read_status_chunk(uint64_t chunk, size_t status_count, std::vector<PacketStatus>& statuses) {
+  constexpr int vector_bit_count = 14;
+  if (chunk >> 15 == 0) {
+    statuses.resize(std::min(statuses.size() + (chunk & 0x1fff), status_count),
+                    static_cast<PacketStatus>(chunk >> 13));
+    return;
+  }
+  const int symbol_bits = (chunk >> vector_bit_count & 1) != 0 ? 2 : 1;
+  for (int shift = vector_bit_count - symbol_bits; shift >= 0 && statuses.size() < status_count;
+       shift -= symbol_bits) {
+    statuses.push_back(static_cast<PacketStatus>(chunk >> shift & ((1U << symbol_bits) - 1)));
+  }
+}
+
 }  // namespace
+
+std::optional<TransportReport> parse_transport_report(ByteSpan body, size_t max_status_count) {
+  ByteReader reader(body);
+  TransportReport report{.base_sequence = static_cast<uint16_t>(reader.read_uint<2>())};
+  const size_t status_count = reader.read_uint<2>();
+  report.reference_time = static_cast<uint32_t>(reader.read_uint<4>() >> 8);
+  if (status_count > max_status_count) {
+    return std::nullopt;
+  }
+  std::vector<PacketStatus> statuses;
+  while (statuses.size() < status_count && reader.is_valid()) {
+    read_status_chunk(reader.read_uint<2>(), status_count, statuses);
+  }
+  Duration offset{};
+  for (const PacketStatus status : statuses) {
+    if (status == PacketStatus::reserved) {
+      return std::nullopt;
+    }
+    if (status != PacketStatus::lost) {
+      offset += delta_unit * (status == PacketStatus::small_delta
+                                  ? static_cast<int64_t>(reader.read_uint<1>())
+                                  : static_cast<int16_t>(reader.read_uint<2>()));
+    }
+    report.arrival_offsets.push_back(status == PacketStatus::lost ? std::nullopt
+                                                                  : std::optional(offset));
+  }
+  return reader.is_valid() ? std::optional(std::move(report)) : std::nullopt;
+}
 
 void TransportFeedback::record_arrival(uint16_t sequence, TimePoint arrival_time) {
   next_sequence_ = next_sequence_.value_or(sequence);

@@ -2,11 +2,27 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
 
 namespace zephyr {
+
+/// One feedback packet of a viewer.
+struct TransportReport {
+  using ReferenceTime = std::chrono::duration<int64_t, std::ratio<64, 1000>>;
+
+  uint16_t base_sequence = 0;
+  /// The low 24 bits of a `ReferenceTime` on the viewer's clock.
+  uint32_t reference_time = 0;
+  /// For each packet from `base_sequence` on, from the reference time; empty for a lost one.
+  std::vector<std::optional<Duration>> arrival_offsets;
+};
+
+/// `body` follows the two SSRCs. Returns nothing if it is malformed, or if it has more than
+/// `max_status_count` packets.
+std::optional<TransportReport> parse_transport_report(ByteSpan body, size_t max_status_count);
 
 /// Reports each packet's arrival time to a publisher, whose congestion controller sets the bitrate
 /// from them (draft-holmer-rmcat-transport-wide-cc-extensions-01).

@@ -37,6 +37,7 @@ struct WebrtcStatistics {
   Statistic refused_offers;
   Statistic retransmitted_packets;
   Statistic unrepaired_packets;
+  Statistic parity_packets;
   Statistic invalid_datagrams;
   Statistic unsent_datagrams;
 };

@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 
 #include "protocols/http_admission.h"
+#include "protocols/url_query.h"
 #include "protocols/webrtc/whep_session.h"
 #include "protocols/webrtc/whip_session.h"
 
@@ -33,13 +34,15 @@ std::optional<HttpResponse> start_session(WebrtcEndpoint& endpoint, PeerRole rol
   if (endpoint.is_full()) {
     return make_unavailable_response(exchange, "this edge is at its limit of WebRTC sessions");
   }
-  WebrtcRequest request{name,
-                        std::move(*offer),
-                        fmt::format("/live/{}/{}", name.get_text(), get_protocol_name(role)),
-                        endpoint.get_context().candidates.select_candidates(
-                            std::string(http_request[boost::beast::http::field::host])),
-                        create_http_responder(exchange),
-                        exchange.get_connection().get_client_key()};
+  WebrtcRequest request{
+      name,
+      std::move(*offer),
+      fmt::format("/live/{}/{}", name.get_text(), get_protocol_name(role)),
+      endpoint.get_context().candidates.select_candidates(
+          std::string(http_request[boost::beast::http::field::host])),
+      create_http_responder(exchange),
+      exchange.get_connection().get_client_key(),
+      find_query_parameter(std::string(http_request.target()), "low_delay") == "true"};
   if (role == PeerRole::viewer) {
     const Result<void> result = start_whep_session(endpoint, std::move(request));
     return result ? std::nullopt

@@ -18,6 +18,8 @@ struct WebrtcRequest {
   /// Completes the offer's HTTP request.
   HttpResponder respond;
   ClientKey client_key{};
+  /// A co-host's feed: the edge does not coalesce its writes, and asks for no jitter buffer.
+  bool prefers_low_delay = false;
 };
 
 /// The ICE-lite, DTLS and SRTP state of one WHIP or WHEP peer, on its worker's thread.

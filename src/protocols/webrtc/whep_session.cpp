@@ -20,10 +20,12 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
       : WebrtcSession(endpoint, std::move(request)),
         WriteTarget(get_worker().get_write_scheduler()),
         start_time_(get_worker().get_time()),
-        sender_(get_request().offer.formats,
-                [this](const RtpHeader& header, const RtpPayload& payload) {
-                  send_rtp(header, payload);
-                }) {}
+        transmitter_(get_request().offer.formats,
+                     [this](const RtpHeader& header, const RtpPayload& payload) {
+                       send_rtp(header, payload);
+                     }),
+        sender_(transmitter_, get_request().prefers_low_delay),
+        pacing_timer_(get_worker().get_io_context()) {}
 
   Result<void> subscribe_to_stream() {
     auto subscription = get_worker().open_subscription(*this, get_request().name, sender_);
@@ -36,7 +38,8 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
 
  private:
   void handle_connected() override {
-    get_worker().restart_subscription(subscription_, *this, sender_);
+    get_worker().restart_subscription(subscription_, *this, sender_,
+                                      {.prefers_low_delay = get_request().prefers_low_delay});
   }
 
   void close_target(const std::string& reason) override { close_session(reason); }
@@ -46,21 +49,48 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
     if (is_connected() && !is_closed()) {
       OutputBatch unused_output;
       sender_.set_write_time(now);
-      collect_output(unused_output, SIZE_MAX, false, now);
+      collect_output(unused_output, SIZE_MAX, transmitter_.estimate_downlink(now), now);
+      send_due_packets(now);
     }
+  }
+
+  void send_due_packets(TimePoint now) {
+    const TimePoint time = transmitter_.send_due_packets(now);
+    if (time >= pacing_time_) {
+      return;
+    }
+    pacing_time_ = time;
+    pacing_timer_.expires_after(time - now);
+    pacing_timer_.async_wait(
+        [this, weak_session = weak_from_this()](boost::system::error_code error) {
+          if (const auto session = weak_session.lock(); session && !error && !is_closed()) {
+            pacing_time_ = never;
+            send_due_packets(get_worker().get_time());
+          }
+        });
   }
 
   void handle_rtcp(const RtcpContent& content, TimePoint /*arrival_time*/) override {
     const TimePoint now = get_worker().get_time();
-    WebrtcStatistics& statistics = get_endpoint().get_statistics();
-    for (const uint16_t sequence : content.missing_sequences) {
-      (sender_.retransmit_packet(sequence, now) ? statistics.retransmitted_packets
-                                                : statistics.unrepaired_packets)
-          .add();
+    for (const TransportReport& report : content.transport_reports) {
+      transmitter_.handle_report(report, now);
     }
+    for (const uint16_t sequence : content.missing_sequences) {
+      transmitter_.handle_nack(sequence, now);
+    }
+    send_due_packets(now);
+    publish_repair_counters();
     if (content.requests_keyframe) {
       subscription_->request_keyframe(now);
     }
+  }
+
+  void publish_repair_counters() {
+    const RtpTransmitter::RepairCounters counters = transmitter_.take_repair_counters();
+    WebrtcStatistics& statistics = get_endpoint().get_statistics();
+    statistics.retransmitted_packets.add(counters.retransmitted_packets);
+    statistics.unrepaired_packets.add(counters.unrepaired_packets);
+    statistics.parity_packets.add(counters.parity_packets);
   }
 
   Duration handle_timer(TimePoint now) override {
@@ -68,7 +98,7 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
       probe_stream(now);
       return probe_interval;
     }
-    sender_.evict_expired_frames(now);
+    transmitter_.evict_expired_frames(now);
     for (const Track track : {Track::video, Track::audio}) {
       if (auto report =
               sender_.create_sender_report(track, now, get_worker().get_clock().get_wall_time())) {
@@ -99,7 +129,7 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
     if (is_offered(Track::video)) {
       RtpFormat format =
           select_h264_format(get_request().offer.video_formats, probe_.get_video_record());
-      sender_.set_video_payload_type(format.payload_type);
+      transmitter_.set_video_format(format);
       set_video_format(std::move(format));
     }
     send_answer();
@@ -107,7 +137,7 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
 
   void release_stream() override {
     subscription_.reset();
-    sender_.evict_expired_frames(get_worker().get_time() + frame_deadline);
+    transmitter_.evict_expired_frames(get_worker().get_time() + frame_deadline);
   }
 
   [[nodiscard]] std::string describe_media_problems() const override {
@@ -135,7 +165,10 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
   PlaybackChecker probe_;
   uint64_t probe_index_ = 0;
   Duration probe_timeout_ = offline_probe_timeout;
+  RtpTransmitter transmitter_;
   RtpSender sender_;
+  boost::asio::steady_timer pacing_timer_;
+  TimePoint pacing_time_ = never;
   std::unique_ptr<Subscription> subscription_;
 };
 
