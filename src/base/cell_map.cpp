@@ -119,13 +119,13 @@ const CellSpec& CellMap::get_home_cell(const StreamName& name) const {
     }
   }
   const auto highest = std::ranges::max_element(region_hashes_, {}, [&](uint64_t region_hash) {
-    return mix_bits(std::to_underlying(name.get_id()) ^ region_hash);
+    return mix_bits(std::to_underlying(name.get_main_id()) ^ region_hash);
   });
   return cells_[highest - region_hashes_.begin()];
 }
 
 std::optional<NodeId> CellMap::find_root(const StreamName& name, const NetworkView& view) const {
-  for (const NodeId member : rank_cell_members(get_home_cell(name), name.get_id())) {
+  for (const NodeId member : rank_cell_members(get_home_cell(name), name.get_main_id())) {
     const std::optional<NodeStatus> status = view.find_node_status(member);
     if (status && status->is_registrar_recovered) {
       return member;

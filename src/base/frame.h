@@ -59,6 +59,14 @@ struct MediaFrame {
   /// See docs/renditions.md.
   std::shared_ptr<const std::vector<MediaFrame>> lower_renditions;
 
+  /// With those of `lower_renditions`.
+  [[nodiscard]] size_t count_payload_bytes() const {
+    size_t byte_count = payload.size();
+    for (size_t index = 0; lower_renditions && index < lower_renditions->size(); ++index) {
+      byte_count += (*lower_renditions)[index].payload.size();
+    }
+    return byte_count;
+  }
   /// True if the frame only occupies the sequence number of a picture that its rendition lacks.
   [[nodiscard]] bool is_placeholder() const { return is_disposable && payload.empty(); }
 };

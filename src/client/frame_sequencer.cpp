@@ -23,10 +23,18 @@ void FrameSequencer::add_frame(const ReceivedFrame& received, GapReason skip_rea
     return;
   }
   report_gap_before(frame.sequence, skip_reason, now);
-  if (now > received.expiry_time) {
-    report_gap_before(frame.sequence + 1, GapReason::expired, now);
+  const MediaFrame& media = frame.media;
+  if (media.track == Track::video && !media.is_keyframe && media.rendition != rendition_) {
+    // The previous edge sent another rendition, or this one's keyframe was lost.
+    report_gap_before(frame.sequence + 1, GapReason::failover, now);
     return;
   }
+  if (now > received.expiry_time || media.is_placeholder()) {
+    report_gap_before(frame.sequence + 1, GapReason::expired, now,
+                      !media.is_keyframe && (media.is_disposable || media.track == Track::audio));
+    return;
+  }
+  rendition_ = media.is_keyframe ? media.rendition : rendition_;
   is_decodable_ = is_decodable_ || frame.media.is_keyframe || position_ == decode_only_end_;
   position_->sequence = frame.sequence + 1;
   if (frame.media.is_keyframe || frame.media.track == Track::video) {
@@ -37,12 +45,12 @@ void FrameSequencer::add_frame(const ReceivedFrame& received, GapReason skip_rea
 }
 
 void FrameSequencer::add_gap(const Epoch& epoch, FrameSequence first, FrameSequence last,
-                             GapReason reason, TimePoint now) {
+                             GapReason reason, bool is_disposable, TimePoint now) {
   if (!position_) {
     start_sequence({epoch, first}, now, now);
   }
   if (enter_epoch(epoch)) {
-    report_gap_before(last + 1, reason, now);
+    report_gap_before(last + 1, reason, now, is_disposable && first <= position_->sequence);
   }
 }
 
@@ -61,6 +69,7 @@ void FrameSequencer::add_decode_only_frame(const Frame& frame, TimePoint now) {
     report_gap_before(frame.sequence + 1, GapReason::failover, now);
   }
   decode_only_end_ = position_.value_or(Position{frame.epoch, frame.sequence + 1});
+  rendition_ = frame.media.rendition;
   listener_.handle_decode_only_frame(frame, now);
 }
 
@@ -97,11 +106,12 @@ bool FrameSequencer::enter_epoch(const Epoch& epoch) {
   return epoch == position_->epoch;
 }
 
-void FrameSequencer::report_gap_before(FrameSequence end, GapReason reason, TimePoint now) {
+void FrameSequencer::report_gap_before(FrameSequence end, GapReason reason, TimePoint now,
+                                       bool is_disposable) {
   if (position_->sequence < end) {
     const FrameSequence first = std::exchange(position_->sequence, end);
-    is_decodable_ = false;
-    listener_.handle_gap({stream_, position_->epoch, first, end - 1, reason}, now);
+    is_decodable_ = is_decodable_ && is_disposable;
+    listener_.handle_gap({stream_, position_->epoch, first, end - 1, reason, is_disposable}, now);
   }
 }
 

@@ -33,7 +33,7 @@ class FrameSequencer {
   /// Frames that `received` skips become a gap with `skip_reason`.
   void add_frame(const ReceivedFrame& received, GapReason skip_reason, TimePoint now);
   void add_gap(const Epoch& epoch, FrameSequence first, FrameSequence last, GapReason reason,
-               TimePoint now);
+               bool is_disposable, TimePoint now);
   void add_unknown_gap(const Epoch& epoch, GapReason reason, TimePoint now);
   /// Ignored unless `needs_decode_only_frame(frame)`.
   void add_decode_only_frame(const Frame& frame, TimePoint now);
@@ -56,7 +56,8 @@ class FrameSequencer {
   /// Returns false for an older epoch; a newer one becomes the current one.
   bool enter_epoch(const Epoch& epoch);
   /// Reports the frames from the position up to, not including, `end`.
-  void report_gap_before(FrameSequence end, GapReason reason, TimePoint now);
+  void report_gap_before(FrameSequence end, GapReason reason, TimePoint now,
+                         bool is_disposable = false);
 
   StreamId stream_;
   ViewerListener& listener_;
@@ -69,6 +70,8 @@ class FrameSequencer {
   TimePoint first_subscribe_time_ = never;
   /// The current edge cannot know how long the viewer has waited.
   bool is_subscription_late_ = false;
+  /// Of the latest keyframe.
+  RenditionIndex rendition_ = 0;
   bool is_decodable_ = false;
   bool lacks_first_keyframe_ = true;
 };

@@ -101,6 +101,7 @@ void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
   subscribe.set_grant(grant_);
   subscribe.set_prefers_low_delay(config_.prefers_low_delay);
   subscribe.set_accepts_decode_only_frames(listener_.accepts_decode_only_frames());
+  subscribe.set_is_adaptive(config_.is_adaptive);
   sequencer_.record_subscription(now);
   if (const auto& position = sequencer_.get_position()) {
     to_proto(position->epoch, subscribe.mutable_resume_epoch());
@@ -158,7 +159,7 @@ void Viewer::handle_gap(const proto::native::GapReport& gap, TimePoint now) {
       sequencer_.get_position()->epoch == epoch) {
     sequencer_.add_unknown_gap(epoch, reason, now);
   } else {
-    sequencer_.add_gap(epoch, {gap.first()}, {gap.last()}, reason, now);
+    sequencer_.add_gap(epoch, {gap.first()}, {gap.last()}, reason, gap.is_disposable(), now);
   }
 }
 

@@ -19,6 +19,9 @@ struct ViewerConfig {
   /// to one keyframe interval needs a fast downlink. Turn it on for feeds that change streams
   /// often; see journal/fast-start.md.
   bool uses_fast_start = false;
+  /// On a slow downlink the edge may switch to a lower rendition, whose keyframe brings another
+  /// codec configuration, and may omit disposable frames. Turn it off to record the top rendition.
+  bool is_adaptive = true;
 };
 
 /// A subscription that survives edge failures and publisher sessions. It waits for a stream that

@@ -12,8 +12,8 @@ class ViewerListener {
 
   /// Frames and gaps come in `(epoch, sequence)` order, each sequence of an epoch exactly once.
   /// `frame.ingest_time` is on the local clock. The payload is valid only during the call.
-  /// `is_decodable` is false from a gap or a new epoch until the next keyframe, which may be a
-  /// decode-only frame.
+  /// `is_decodable` is false from a gap that is not disposable, or a new epoch, until the next
+  /// keyframe, which may be a decode-only frame.
   virtual void handle_frame(const Frame& frame, bool is_decodable, TimePoint now) = 0;
   virtual void handle_gap(const Gap& gap, TimePoint now) = 0;
 

@@ -61,13 +61,16 @@ void Directory::handle_keyframe(StreamId stream, WatchLevel level) {
 
 void Directory::handle_registrar_record(StreamId stream, const StreamRecord& record,
                                         TimePoint now) {
-  if (WatchEntry* entry = find_mutable_entry(stream, WatchLevel::root)) {
-    merge_record(*entry, record, true, now);
-    schedule_entry(*entry, now);
-  }
-  if (const WatchEntry* standby = find_entry(stream, WatchLevel::standby);
-      standby != nullptr && record.state == StreamState::claimed) {
-    hand_over_interest(*standby, record.ingest_node, false, now);
+  for (RenditionIndex rendition = 0; rendition < max_rendition_count; ++rendition) {
+    const StreamId id = get_rendition_id(stream, rendition);
+    if (WatchEntry* entry = find_mutable_entry(id, WatchLevel::root)) {
+      merge_record(*entry, record, true, now);
+      schedule_entry(*entry, now);
+    }
+    if (const WatchEntry* standby = find_entry(id, WatchLevel::standby);
+        standby != nullptr && record.state == StreamState::claimed) {
+      hand_over_interest(*standby, record.ingest_node, false, now);
+    }
   }
 }
 
@@ -88,7 +91,7 @@ void Directory::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
 
 void Directory::handle_watch(NodeId source, BootId boot_id, const proto::directory::Watch& watch,
                              TimePoint now) {
-  const Result<StreamName> name = StreamName::parse(watch.name());
+  const Result<StreamName> name = StreamName::parse_with_rendition(watch.name());
   const std::optional<WatchLevel> level = parse_level(watch.level());
   const std::optional<WatchLevel> sender_level = parse_level(watch.sender_level());
   if (!name || !level || !sender_level || *level == WatchLevel::node) {
@@ -129,7 +132,7 @@ void Directory::handle_watch(NodeId source, BootId boot_id, const proto::directo
   if (*level == WatchLevel::site && watch.is_expedited()) {
     send_expedited_watch(*entry, now);
   } else if (*level == WatchLevel::standby && *sender_level == WatchLevel::site) {
-    const std::optional<StreamRecord> record = host_.find_registrar_record(name->get_id());
+    const std::optional<StreamRecord> record = host_.find_registrar_record(name->get_main_id());
     if (record && record->state != StreamState::ended && !sites.empty()) {
       hand_over_interest(*entry, record->ingest_node, true, now);
     }
@@ -167,7 +170,7 @@ bool Directory::is_home_site(const WatchEntry& entry) const {
     return entry.is_root_site || entry.is_ingest_site || entry.level == WatchLevel::root ||
            entry.level == WatchLevel::ingest;
   }
-  const std::optional<StreamRecord> record = host_.find_registrar_record(entry.name.get_id());
+  const std::optional<StreamRecord> record = host_.find_registrar_record(entry.name.get_main_id());
   return parent_selector_.is_root_site(entry.name) ||
          (record && record->ingest_node.site == view_.get_local_node().site);
 }
@@ -282,7 +285,8 @@ WatchEntry* Directory::ensure_entry(const StreamName& name, WatchLevel level, Ti
     entry.needs_keyframe = true;
     host_.set_receiving(stream, true, now);
   } else if (level == WatchLevel::root) {
-    if (const std::optional<StreamRecord> record = host_.find_registrar_record(stream)) {
+    if (const std::optional<StreamRecord> record =
+            host_.find_registrar_record(name.get_main_id())) {
       merge_record(entry, *record, true, now);
     }
   }

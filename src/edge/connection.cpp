@@ -16,8 +16,6 @@ namespace {
 
 /// Frames are committed to the socket in batches of this size, each with its own deadline check.
 constexpr size_t max_batch_bytes = 256 << 10;
-/// After a congestion, little is committed until the socket has proved that it drains.
-constexpr size_t max_congested_batch_bytes = 32 << 10;
 
 /// Enough for a frame of the maximum size.
 constexpr int max_coalesced_read_count = max_frame_payload_bytes / ConnectionBuffers::read_bytes;
@@ -297,14 +295,24 @@ bool Connection::write_frames(TimePoint now) {
   if (!has_ready_subscriptions()) {
     return true;
   }
-  if (writer_.is_kernel_queue_stale(now)) {
-    return false;
+  downlink_meter_.record_write(writer_.get_written_bytes(), now);
+  if (downlink_meter_.is_sample_due(now)) {
+    const TcpSample sample = read_tcp_sample(socket_.get_value());
+    downlink_meter_.record_sample(sample, now);
+    // Written frames cannot be recalled, so they wait in their streams while the socket is stalled.
+    if (sample.unsent_bytes >= SocketWriter::congested_unsent_bytes &&
+        downlink_meter_.get_estimate().stall_duration > Duration::zero()) {
+      return false;
+    }
   }
+  DownlinkEstimate downlink = downlink_meter_.get_estimate();
+  downlink.has_held_frames = writer_.is_congested(now);
   OutputBatch& batch = worker_.buffers_.output;
   batch.clear();
-  collect_output(batch, writer_.has_backpressure() ? max_congested_batch_bytes : max_batch_bytes,
-                 writer_.is_congested(now), now);
-  if (!write_batch(batch)) {
+  collect_output(batch, max_batch_bytes, downlink, now);
+  const bool is_complete = write_batch(batch);
+  downlink_meter_.record_write(writer_.get_written_bytes(), now);
+  if (!is_complete) {
     return false;
   }
   if (has_ready_subscriptions()) {

@@ -13,6 +13,7 @@
 #include "edge/request_scheduler.h"
 #include "edge/socket_poller.h"
 #include "edge/socket_writer.h"
+#include "edge/tcp_downlink_meter.h"
 #include "edge/write_scheduler.h"
 
 namespace zephyr {
@@ -145,6 +146,7 @@ class Connection final : public WriteTarget,
   std::unique_ptr<TlsSession> tls_;
   size_t message_bytes_ = 0;
   SocketWriter writer_;
+  TcpDownlinkMeter downlink_meter_;
   /// The bytes from `send_bytes` that `writer_` has not got yet.
   std::vector<SharedBytes> messages_;
 

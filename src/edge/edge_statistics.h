@@ -38,6 +38,10 @@ struct EdgeStatistics {
   Statistic published_frames;
   Statistic delivered_frames;
   Statistic gap_frames;
+  Statistic withheld_video_frames;
+  Statistic withheld_audio_frames;
+  Statistic rendition_switches;
+  Statistic padding_bytes;
   Statistic overdue_reports;
   Statistic fast_start_misses;
   Statistic congestion_events;

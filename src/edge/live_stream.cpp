@@ -33,8 +33,19 @@ constexpr size_t max_leading_gap_count = 16;
 
 }  // namespace
 
+FramePosition get_last_position(const LiveStream::Entry& entry) {
+  if (const auto* frame = std::get_if<StreamFrame>(&entry)) {
+    return {frame->frame->epoch, frame->frame->sequence};
+  }
+  return {std::get<Gap>(entry).epoch, std::get<Gap>(entry).last};
+}
+
 LiveStream::LiveStream(StreamTable& table, StreamName name)
-    : table_(table), name_(std::move(name)), entries_(initial_entry_capacity) {}
+    : table_(table), name_(std::move(name)), entries_(initial_entry_capacity) {
+  while (get_rendition_id(name_.get_main_id(), rendition_) != name_.get_id()) {
+    ++rendition_;
+  }
+}
 
 void LiveStream::append_frame(FramePtr frame, TimePoint now) {
   // After a quick resubscription, the core's replay can overlap frames that were still queued.
@@ -47,7 +58,16 @@ void LiveStream::append_frame(FramePtr frame, TimePoint now) {
   if (group_of_pictures_) {
     group_of_pictures_->append_frame(frame);
   }
+  if (!newest_position_ || newest_position_->epoch != frame->epoch) {
+    for (RenditionIndex rendition = 0; rendition < max_rendition_count; ++rendition) {
+      if (const LiveStream* other = find_rendition(rendition)) {
+        frame_builder_.adopt_timeline(other->frame_builder_, frame->epoch);
+      }
+    }
+  }
   newest_position_ = {frame->epoch, frame->sequence};
+  rendition_count_ = frame->media.rendition_count;
+  rate_meter_.record_frame(*frame, now);
   const TimePoint ingest_time = frame->ingest_time;
   flow_.record_frame(*frame);
   append_entry(frame_builder_.build_frame(std::move(frame)), ingest_time, now);
@@ -103,6 +123,9 @@ void LiveStream::append_entry(Entry entry, TimePoint ingest_time, TimePoint now)
   }
   entries_.push_back(std::move(entry));
   wake_idle_subscriptions(ingest_time, now);
+  for (RenditionSwitcher& switcher : switchers_) {
+    switcher.handle_candidate_entry(ingest_time, now);
+  }
 }
 
 void LiveStream::set_state(const StreamStateChanged& state, TimePoint now) {
@@ -142,14 +165,29 @@ void LiveStream::evict_expired_entries(TimePoint now) {
 }
 
 void LiveStream::evict_oldest_entry() {
-  if (const auto* entry = std::get_if<StreamFrame>(&entries_.front())) {
-    evicted_position_ = {entry->frame->epoch, entry->frame->sequence};
-  } else {
-    const Gap& gap = std::get<Gap>(entries_.front());
-    evicted_position_ = {gap.epoch, gap.last};
-  }
+  evicted_position_ = get_last_position(entries_.front());
   entries_.pop_front();
   ++begin_index_;
+}
+
+uint64_t LiveStream::find_entry_index(const FramePosition& position) const {
+  size_t index = entries_.size();
+  while (index > 0 && get_last_position(entries_[index - 1]) >= position) {
+    --index;
+  }
+  return begin_index_ + index;
+}
+
+LiveStream* LiveStream::open_rendition(RenditionIndex rendition) {
+  LiveStream* stream = table_.find_stream(get_rendition_id(name_.get_main_id(), rendition));
+  if (stream == nullptr) {
+    return table_.open_stream(name_.derive_rendition_name(rendition)).value_or(nullptr);
+  }
+  return stream->name_.get_main_id() == name_.get_main_id() ? stream : nullptr;
+}
+
+const LiveStream* LiveStream::find_rendition(RenditionIndex rendition) const {
+  return table_.find_stream(get_rendition_id(name_.get_main_id(), rendition));
 }
 
 std::optional<uint64_t> LiveStream::find_start_index(TimePoint now) const {
@@ -206,14 +244,12 @@ void LiveStream::add_viewer(bool is_resuming, TimePoint now) {
   }
   has_resumed_viewer_ |= is_resuming;
   ++viewer_count_;
-  get_statistics().viewers.add();
   table_.mark_changed(*this);
 }
 
 void LiveStream::remove_viewer() {
   assert(viewer_count_ > 0);
   --viewer_count_;
-  get_statistics().viewers.add(-1);
   table_.mark_changed(*this);
 }
 

@@ -13,6 +13,7 @@
 #include "base/timer_queue.h"
 #include "base/token_bucket.h"
 #include "edge/edge_statistics.h"
+#include "edge/rendition_switcher.h"
 #include "edge/subscription.h"
 
 namespace zephyr {
@@ -39,6 +40,8 @@ class LiveStream {
   void remove_viewer();
   /// Calls `subscription.schedule_write` at the next entry or state change.
   void add_idle_subscription(Subscription& subscription) { idle_.push_back(subscription); }
+  /// Calls `switcher.handle_candidate_entry` at each entry, until it unlinks itself.
+  void add_switcher(RenditionSwitcher& switcher) { switchers_.push_back(switcher); }
   /// For a joining viewer.
   void request_keyframe(TimePoint now);
   /// For a viewer whose decoding was interrupted; subject to the worker's budget.
@@ -61,10 +64,24 @@ class LiveStream {
   }
   /// Returns the index of the newest keyframe that a viewer can start from, if there is one.
   [[nodiscard]] std::optional<uint64_t> find_start_index(TimePoint now) const;
+  /// Returns the index of the first entry that is not wholly before `position`.
+  [[nodiscard]] uint64_t find_entry_index(const FramePosition& position) const;
+  /// Of the newest frame.
+  [[nodiscard]] const std::optional<FramePosition>& get_newest_position() const {
+    return newest_position_;
+  }
   /// The last position of the newest evicted entry.
   [[nodiscard]] const std::optional<FramePosition>& get_evicted_position() const {
     return evicted_position_;
   }
+
+  /// These return the stream of another rendition of the same broadcast, or null.
+  LiveStream* open_rendition(RenditionIndex rendition);
+  [[nodiscard]] const LiveStream* find_rendition(RenditionIndex rendition) const;
+  [[nodiscard]] RenditionIndex get_rendition() const { return rendition_; }
+  /// Of the newest frame's session.
+  [[nodiscard]] RenditionIndex get_rendition_count() const { return rendition_count_; }
+  [[nodiscard]] const StreamRateMeter& get_rate_meter() const { return rate_meter_; }
 
   [[nodiscard]] const StreamName& get_name() const { return name_; }
   [[nodiscard]] const StreamStateChanged& get_state() const { return state_; }
@@ -90,6 +107,9 @@ class LiveStream {
   uint64_t begin_index_ = 0;
   std::optional<FramePosition> evicted_position_;
   SubscriptionList idle_;
+  RenditionSwitcherList switchers_;
+  RenditionIndex rendition_ = 0;
+  RenditionIndex rendition_count_ = 1;
 
   uint32_t viewer_count_ = 0;
   uint32_t reported_viewer_count_ = 0;
@@ -106,10 +126,13 @@ class LiveStream {
   TimePoint wakeup_ = never;
   std::optional<FramePosition> newest_position_;
   StreamFrameBuilder frame_builder_;
+  StreamRateMeter rate_meter_;
   /// Kept from the first fast start request on, or from a fetch until the next keyframe, so other
   /// streams pay nothing for it.
   std::optional<GroupOfPictures> group_of_pictures_;
 };
+
+FramePosition get_last_position(const LiveStream::Entry& entry);
 
 /// The streams that one worker's viewers watch. Sans-I/O.
 class StreamTable {

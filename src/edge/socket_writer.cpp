@@ -7,8 +7,8 @@
 namespace zephyr {
 namespace {
 
-/// A socket is congested if it has not sent bytes that it accepted this long ago.
-constexpr Duration max_kernel_queue_age = 100ms;
+/// A socket is congested if it has held output back for this long.
+constexpr Duration max_burst_backpressure = 100ms;
 
 constexpr int send_flags = MSG_DONTWAIT | MSG_NOSIGNAL;
 
@@ -87,7 +87,7 @@ void SocketWriter::append_remainder(SharedBytes bytes) {
 }
 
 void SocketWriter::start_backpressure(TimePoint now) {
-  congestion_time_ = std::min(congestion_time_, now + max_kernel_queue_age);
+  congestion_time_ = std::min(congestion_time_, now + max_burst_backpressure);
 }
 
 uint64_t SocketWriter::count_acknowledged_bytes() const {
@@ -96,21 +96,6 @@ uint64_t SocketWriter::count_acknowledged_bytes() const {
     return 0;
   }
   return written_bytes_ - std::min<uint64_t>(unacknowledged_bytes, written_bytes_);
-}
-
-bool SocketWriter::is_kernel_queue_stale(TimePoint now) {
-  if (now < checkpoint_time_ + max_kernel_queue_age) {
-    return false;
-  }
-  int unsent_bytes = 0;
-  ioctl(descriptor_, SIOCOUTQNSD, &unsent_bytes);
-  if (unsent_bytes >= congested_unsent_bytes && written_bytes_ - unsent_bytes < checkpoint_bytes_) {
-    congestion_time_ = now;
-    return true;
-  }
-  checkpoint_bytes_ = written_bytes_;
-  checkpoint_time_ = now;
-  return false;
 }
 
 }  // namespace zephyr

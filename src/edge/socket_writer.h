@@ -36,18 +36,16 @@ class SocketWriter {
   /// Retries the bytes that the kernel has not accepted. Overwrites `scratch`.
   void write_remainder(OutputBatch& scratch);
 
-  /// True if the kernel has not sent bytes that it accepted too long ago.
-  bool is_kernel_queue_stale(TimePoint now);
-
   /// Backpressure lasts from a blocked write until the owner has written what it held back.
   void start_backpressure(TimePoint now);
   void end_backpressure() { congestion_time_ = never; }
-  [[nodiscard]] bool has_backpressure() const { return congestion_time_ != never; }
-  /// True if the backpressure has lasted too long for a burst, or the kernel's queue was stale.
+  /// True if the backpressure has lasted too long for a burst.
   [[nodiscard]] bool is_congested(TimePoint now) const { return now >= congestion_time_; }
 
   /// The bytes that the peer's kernel has acknowledged.
   [[nodiscard]] uint64_t count_acknowledged_bytes() const;
+  /// The bytes that the kernel has accepted.
+  [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
   [[nodiscard]] size_t get_remainder_bytes() const { return remainder_bytes_; }
   /// True after an error such as a reset by the peer.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
@@ -64,9 +62,6 @@ class SocketWriter {
   size_t remainder_bytes_ = 0;
   TimePoint congestion_time_ = never;
   uint64_t written_bytes_ = 0;
-  /// `written_bytes_` at the last inspection of the kernel's send queue, and its time.
-  uint64_t checkpoint_bytes_ = 0;
-  TimePoint checkpoint_time_ = TimePoint::min();
   std::vector<SharedBytes> remainder_;
 };
 

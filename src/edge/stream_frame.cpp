@@ -14,6 +14,23 @@ constexpr Duration max_session_time_step = 1h;
 
 }  // namespace
 
+StreamFrame StreamFrame::convert_to_join_point() const {
+  if (!join_point) {
+    Frame copy = *frame;
+    copy.media.is_audio_join_point = !copy.media.is_keyframe;
+    copy.media.configuration = configuration;
+    join_point = std::make_shared<const Frame>(std::move(copy));
+  }
+  return {join_point, continuous_decode_time, configuration};
+}
+
+void StreamFrameBuilder::adopt_timeline(const StreamFrameBuilder& other, const Epoch& epoch) {
+  if (other.epoch_ > epoch_ && other.epoch_ <= epoch) {
+    *this = other;
+    configuration_ = nullptr;
+  }
+}
+
 StreamFrame StreamFrameBuilder::build_frame(FramePtr frame) {
   const Duration decode_time = rebase_decode_time(*frame);
   const auto& configuration = frame->media.configuration;

@@ -19,6 +19,11 @@ struct StreamFrame {
   /// The configuration in effect; null if none is known. Equal configurations share one pointer.
   std::shared_ptr<const CodecConfiguration> configuration;
   mutable std::array<Bytes, wire_format_count> headers;
+  mutable FramePtr join_point;
+
+  /// Returns this audio frame as a join point with `configuration`, for a viewer that has missed
+  /// the frame that carried it. Its payload lives as long as this object.
+  [[nodiscard]] StreamFrame convert_to_join_point() const;
 
   /// Returns the bytes that precede the payload in `format`. `write_header(Bytes&)` runs for the
   /// first viewer only.
@@ -38,6 +43,9 @@ class StreamFrameBuilder {
  public:
   /// Takes the stream's frames in delivery order.
   StreamFrame build_frame(FramePtr frame);
+  /// Makes the decode times from `epoch` on equal those of `other`, which builds another rendition,
+  /// if that is closer to `epoch`. Call it before the first frame of `epoch`.
+  void adopt_timeline(const StreamFrameBuilder& other, const Epoch& epoch);
   /// Starts loading the reference counts that `build_frame` changes.
   void prefetch_configuration() const;
 

@@ -9,63 +9,69 @@ namespace zephyr {
 namespace {
 
 constexpr Duration max_first_frame_delay = max_join_delay - max_connect_delay;
+/// Withheld video requests a keyframe once the scheduled one is this late: some publishers send
+/// keyframes only on request.
+constexpr Duration scheduled_keyframe_allowance = 1s;
 
 }  // namespace
 
 Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncoder& encoder,
                            const SubscriptionOptions& options, TimePoint now)
-    : stream_(stream),
+    : stream_(&stream),
       target_(target),
       encoder_(encoder),
       join_time_(now),
       prefers_low_delay_(options.prefers_low_delay),
-      accepts_decode_only_frames_(options.accepts_decode_only_frames) {
-  stream_.add_viewer(options.resume_after.has_value(), now);
+      accepts_decode_only_frames_(options.accepts_decode_only_frames),
+      is_adaptive_(options.is_adaptive) {
+  stream_->get_statistics().viewers.add();
+  stream_->add_viewer(options.resume_after.has_value(), now);
   if (options.resume_after) {
     next_ = {options.resume_after->epoch, options.resume_after->sequence + 1};
     awaited_frame_ =
         options.lacks_first_keyframe ? AwaitedFrame::video_keyframe : AwaitedFrame::none;
     skip_reason_ = GapReason::failover;
-    cursor_ = stream_.get_begin_index();
+    cursor_ = stream_->get_begin_index();
     // The stream has yet to reach this worker, so a gap is likely.
-    if (stream_.get_end_index() == 0) {
-      stream_.request_recovery_keyframe(now);
+    if (stream_->get_end_index() == 0) {
+      stream_->request_recovery_keyframe(now);
     }
   } else if (options.uses_fast_start && try_fast_start(now)) {
     awaited_frame_ = AwaitedFrame::none;
-  } else if (const auto start_index = stream_.find_start_index(now)) {
+    has_picture_ = true;
+  } else if (const auto start_index = stream_->find_start_index(now)) {
     cursor_ = *start_index;
   } else {
-    cursor_ = stream_.get_end_index();
-    stream_.request_keyframe(now);
+    cursor_ = stream_->get_end_index();
+    stream_->request_keyframe(now);
   }
   target_.add_ready_subscription(*this, now);
 }
 
 bool Subscription::try_fast_start(TimePoint now) {
-  decode_only_frames_ = stream_.request_fast_start(now);
+  decode_only_frames_ = stream_->request_fast_start(now);
   if (decode_only_frames_.empty()) {
     return false;
   }
   next_ = {decode_only_frames_.back()->epoch, decode_only_frames_.back()->sequence};
-  cursor_ = stream_.get_end_index() - 1;
+  cursor_ = stream_->get_end_index() - 1;
   decode_only_frames_.pop_back();
   return true;
 }
 
 bool Subscription::try_queue_reference_frames(const Frame& frame, TimePoint now) {
   if (!accepts_decode_only_frames_ || awaited_frame_ == AwaitedFrame::keyframe ||
-      frame.media.track != Track::video) {
+      is_video_withheld_ || frame.media.track != Track::video) {
     return false;
   }
   // An older frame could expire at the client behind the decode-only frames.
-  for (uint64_t index = cursor_ + 1; index < stream_.get_end_index(); ++index) {
-    const auto* entry = std::get_if<StreamFrame>(&stream_.get_entry(index));
+  for (uint64_t index = cursor_ + 1; index < stream_->get_end_index(); ++index) {
+    const auto* entry = std::get_if<StreamFrame>(&stream_->get_entry(index));
     if (entry != nullptr && entry->frame->media.track == Track::video) {
       return false;
     }
   }
-  const std::span<const FramePtr> frames = stream_.request_reference_frames(frame, now);
+  const std::span<const FramePtr> frames = stream_->request_reference_frames(frame, now);
   if (frames.empty()) {
     return false;
   }
@@ -76,72 +82,160 @@ bool Subscription::try_queue_reference_frames(const Frame& frame, TimePoint now)
 }
 
 Subscription::~Subscription() {
-  stream_.remove_viewer();
+  stream_->get_statistics().viewers.add(-1);
+  stream_->remove_viewer();
 }
 
 void Subscription::request_keyframe(TimePoint now) {
-  stream_.request_recovery_keyframe(now);
+  if (!is_video_withheld_) {
+    stream_->request_recovery_keyframe(now);
+  }
 }
 
 void Subscription::schedule_write(TimePoint ingest_time, TimePoint now) {
   prefetch_object(encoder_);
-  target_.add_ready_subscription(
-      *this,
-      prefers_low_delay_ ? now : target_.get_scheduler().compute_flush_time(ingest_time, now));
+  is_idle_ = false;
+  target_.add_ready_subscription(*this, prefers_low_delay_
+                                            ? now
+                                            : target_.get_scheduler().compute_flush_time(
+                                                  ingest_time, now, target_.get_downlink_delay()));
 }
 
-bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count, bool is_congested,
-                                 TimePoint now) {
-  if (!decode_only_frames_.empty() && !write_decode_only_frames(output, max_byte_count)) {
+void Subscription::wake_if_idle(TimePoint ingest_time, TimePoint now) {
+  if (is_idle_) {
+    unlink();
+    schedule_write(ingest_time, now);
+  }
+}
+
+bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
+                                 DownlinkBudget& budget) {
+  const TimePoint now = budget.get_time();
+  if (!decode_only_frames_.empty() && !write_decode_only_frames(output, max_byte_count, budget)) {
     return false;
   }
-  if (cursor_ < stream_.get_begin_index()) {
-    cursor_ = stream_.get_begin_index();
-    if (is_congested || !is_within_join(now - relay_frame_deadline)) {
-      skip_expired(*stream_.get_evicted_position(), is_congested, output);
+  if (stream_->get_rendition_count() > 1 && is_adaptive_ && !switcher_) {
+    switcher_ = std::make_unique<RenditionSwitcher>(*this);
+  }
+  if (switcher_) {
+    switcher_->update_candidate(*stream_, budget, has_picture_);
+    fall_back_to_main_stream(now);
+  }
+  if (cursor_ < stream_->get_begin_index()) {
+    cursor_ = stream_->get_begin_index();
+    if (budget.is_congested() || !is_within_join(now - relay_frame_deadline)) {
+      skip_expired(*stream_->get_evicted_position(), budget.is_congested(), output);
     }
   }
-  const uint64_t end_index = stream_.get_end_index();
-  for (; cursor_ < end_index && output.get_byte_count() < max_byte_count; ++cursor_) {
-    const LiveStream::Entry& entry = stream_.get_entry(cursor_);
+  bool is_held = false;
+  for (; cursor_ < stream_->get_end_index() && output.get_byte_count() < max_byte_count;
+       ++cursor_) {
+    if (switcher_ && !try_switch_rendition(budget)) {
+      is_held = true;
+      break;
+    }
+    const LiveStream::Entry& entry = stream_->get_entry(cursor_);
     if (const auto* frame = std::get_if<StreamFrame>(&entry)) {
-      if (!write_frame(*frame, output, is_congested, now)) {
+      if (!write_frame(*frame, output, budget)) {
         break;
       }
     } else {
       skip_gap(std::get<Gap>(entry), output, now);
     }
   }
-  if (cursor_ == end_index) {
+  const bool is_complete = cursor_ == stream_->get_end_index();
+  if (is_complete) {
     skip_missing_frames(output, now);
   }
   write_pending_gap(output);
   if (std::exchange(is_decoding_interrupted_, false)) {
-    stream_.request_recovery_keyframe(now);
+    request_keyframe(now);
   }
-  if (cursor_ < end_index) {
+  if (!is_complete && !is_held) {
     return false;
   }
-  write_states(output);
-  stream_.add_idle_subscription(*this);
+  if (is_complete) {
+    write_states(output);
+    if (is_video_withheld_ || stream_->get_rendition() > 0) {
+      recover_video(output, budget);
+    }
+  }
+  is_idle_ = true;
+  stream_->add_idle_subscription(*this);
   return true;
 }
 
+bool Subscription::try_switch_rendition(const DownlinkBudget& budget) {
+  // Decode-only frames belong to the current rendition's next frame.
+  if (switcher_->get_candidate() == nullptr || !decode_only_frames_.empty()) {
+    return true;
+  }
+  const LiveStream::Entry& entry = stream_->get_entry(cursor_);
+  const auto* frame = std::get_if<StreamFrame>(&entry);
+  const FramePosition last = get_last_position(entry);
+  if (const auto index = switcher_->find_keyframe(next_.value_or(last), last)) {
+    enter_candidate(*index, budget.get_time());
+    return true;
+  }
+  return frame == nullptr || !switcher_->should_hold(*stream_, *frame->frame, budget);
+}
+
+void Subscription::fall_back_to_main_stream(TimePoint now) {
+  if (switcher_->get_candidate() == nullptr || cursor_ < stream_->get_end_index()) {
+    return;
+  }
+  if (const auto index = switcher_->find_fallback(*stream_, next_.value_or(FramePosition{}))) {
+    enter_candidate(*index, now);
+  }
+}
+
+void Subscription::enter_candidate(uint64_t index, TimePoint now) {
+  const StreamStateChanged state = stream_->get_state();
+  const bool is_state_written = state_version_ == stream_->get_state_version();
+  stream_ = &switcher_->complete_switch(*stream_, now);
+  cursor_ = index;
+  // Each rendition gets the same states, but not at the same time.
+  const StreamStateChanged& new_state = stream_->get_state();
+  const auto order =
+      std::tie(new_state.epoch, new_state.state) <=> std::tie(state.epoch, state.state);
+  state_version_ = order < 0 || (order == 0 && is_state_written) ? stream_->get_state_version() : 0;
+  if (awaited_frame_ == AwaitedFrame::none) {
+    awaited_frame_ = AwaitedFrame::video_keyframe;
+  }
+}
+
+void Subscription::recover_video(OutputBatch& output, DownlinkBudget& budget) {
+  if (stream_->get_flow().get_state() != FlowState::flowing) {
+    return;
+  }
+  const StreamRate rate = stream_->get_rate_meter().compute_rate();
+  if (is_video_withheld_ && budget.can_deliver_keyframe(rate) && !budget.is_congested() &&
+      (rate.next_keyframe_time == never ||
+       budget.get_time() - scheduled_keyframe_allowance > rate.next_keyframe_time)) {
+    stream_->request_recovery_keyframe(budget.get_time());
+  }
+  if (const size_t byte_count = prober_.take_probe_bytes(budget, rate); byte_count > 0) {
+    encoder_.write_padding(byte_count, output);
+    budget.add_bytes(byte_count);
+    stream_->get_statistics().padding_bytes.add(static_cast<int64_t>(byte_count));
+  }
+}
+
 void Subscription::write_states(OutputBatch& output) {
-  const FlowMonitor& flow = stream_.get_flow();
+  const FlowMonitor& flow = stream_->get_flow();
   // A resumed viewer proves that the stream has had a session, of which this edge has not heard.
   const FlowState flow_state = flow.get_state() == FlowState::idle && next_ && !flow.has_session()
                                    ? FlowState::overdue
                                    : flow.get_state();
   if (flow_state != flow_state_ && flow_state != FlowState::flowing) {
     flow_state_ = flow_state;
-    stream_.get_statistics().overdue_reports.add(flow_state == FlowState::overdue ? 1 : 0);
+    stream_->get_statistics().overdue_reports.add(flow_state == FlowState::overdue ? 1 : 0);
     encoder_.write_flow_state(flow_state, output);
   }
   // A viewer may leave at `ended`, so the state follows the last frame or its gap.
-  if (state_version_ != stream_.get_state_version() && !awaits_closed_session()) {
-    state_version_ = stream_.get_state_version();
-    const StreamStateChanged& state = stream_.get_state();
+  if (state_version_ != stream_->get_state_version() && !awaits_closed_session()) {
+    state_version_ = stream_->get_state_version();
+    const StreamStateChanged& state = stream_->get_state();
     if (state.state == StreamState::ended && next_ && next_->epoch <= state.epoch) {
       finish_session(output);
     }
@@ -149,7 +243,8 @@ void Subscription::write_states(OutputBatch& output) {
   }
 }
 
-bool Subscription::write_decode_only_frames(OutputBatch& output, size_t max_byte_count) {
+bool Subscription::write_decode_only_frames(OutputBatch& output, size_t max_byte_count,
+                                            DownlinkBudget& budget) {
   if (decode_only_cursor_ == decode_only_frames_.size()) {
     decode_only_frames_ = std::vector<FramePtr>();
     decode_only_cursor_ = 0;
@@ -157,56 +252,118 @@ bool Subscription::write_decode_only_frames(OutputBatch& output, size_t max_byte
   }
   while (decode_only_cursor_ < decode_only_frames_.size() &&
          output.get_byte_count() < max_byte_count) {
+    budget.add_bytes(decode_only_frames_[decode_only_cursor_]->media.payload.size());
     encoder_.write_decode_only_frame({decode_only_frames_[decode_only_cursor_++]}, output);
   }
   return decode_only_cursor_ == decode_only_frames_.size();
 }
 
-bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output, bool is_congested,
-                               TimePoint now) {
+bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output,
+                               DownlinkBudget& budget) {
+  const TimePoint now = budget.get_time();
   const Frame& frame = *entry.frame;
   const FramePosition position{frame.epoch, frame.sequence};
   detect_late_join(position, frame.ingest_time, output);
   const bool is_expired = now - frame.ingest_time > relay_frame_deadline;
   if (!next_) {
+    // A keyframe from before the join may be too old for a downlink that delivers later ones.
+    const bool is_stale =
+        is_expired || (frame.ingest_time < join_time_ && !is_admitted(frame, budget));
     if (!(frame.media.is_keyframe || frame.media.is_audio_join_point) ||
-        (is_expired && !is_congested && is_within_join(frame.ingest_time))) {
+        (is_stale && !budget.is_congested() && is_within_join(frame.ingest_time))) {
       is_decoding_interrupted_ = true;
       return true;
     }
     next_ = position;
   }
   if (is_expired) {
-    skip_expired(position, is_congested, output);
+    skip_expired(position, budget.is_congested(), output);
     return true;
   }
   if (!try_enter_session(position, output)) {
     return true;
   }
-  if (awaited_frame_ != AwaitedFrame::none && !try_resume_track(frame.media) &&
+  skip_until(frame.sequence, skip_reason_, output);
+  if (awaited_frame_ != AwaitedFrame::none && !try_resume_track(entry) &&
       !try_queue_reference_frames(frame, now)) {
-    skip_until(frame.sequence + 1, skip_reason_, output);
+    stream_->get_statistics().withheld_video_frames.add(is_video_withheld_ ? 1 : 0);
+    skip_until(frame.sequence + 1, is_video_withheld_ ? GapReason::slow_viewer : skip_reason_,
+               output);
     return true;
   }
-  skip_until(frame.sequence, skip_reason_, output);
-  write_pending_gap(output);
   if (decode_only_cursor_ < decode_only_frames_.size()) {
+    write_pending_gap(output);
     is_decoding_interrupted_ = false;
     return false;
   }
-  if (frame.media.is_keyframe) {
-    is_decoding_interrupted_ = false;
+  if (is_admitted(frame, budget)) {
+    deliver_frame(entry, output, budget);
+  } else {
+    withhold_frame(frame, output, budget);
   }
-  skip_reason_ = GapReason::expired;
-  next_->sequence = frame.sequence + 1;
-  has_unknown_end_ = false;
-  flow_state_ = FlowState::flowing;
-  encoder_.write_frame(entry, output);
-  stream_.get_statistics().delivered_frames.add();
   return true;
 }
 
-bool Subscription::try_resume_track(const MediaFrame& frame) {
+void Subscription::deliver_frame(const StreamFrame& entry, OutputBatch& output,
+                                 DownlinkBudget& budget) {
+  const MediaFrame& media = entry.frame->media;
+  write_pending_gap(output);
+  if (media.is_keyframe) {
+    is_decoding_interrupted_ = false;
+    is_video_withheld_ = false;
+    has_picture_ = true;
+  }
+  skip_reason_ = GapReason::expired;
+  next_->sequence = entry.frame->sequence + 1;
+  has_unknown_end_ = false;
+  flow_state_ = FlowState::flowing;
+  if (lacks_configuration_ && media.track == Track::audio && entry.configuration) {
+    lacks_configuration_ = false;
+    encoder_.write_frame(entry.convert_to_join_point(), output);
+  } else {
+    lacks_configuration_ = lacks_configuration_ && !media.configuration;
+    encoder_.write_frame(entry, output);
+  }
+  budget.add_bytes(media.payload.size());
+  stream_->get_statistics().delivered_frames.add();
+}
+
+bool Subscription::is_admitted(const Frame& frame, const DownlinkBudget& budget) const {
+  if (budget.compute_slack(frame) < Duration::zero()) {
+    return false;
+  }
+  if (!budget.has_capacity() || frame.media.track == Track::audio || frame.media.is_placeholder()) {
+    return true;
+  }
+  const StreamRate rate = stream_->get_rate_meter().compute_rate();
+  return budget.admits_video(frame, is_adaptive_ && frame.media.is_disposable, rate,
+                             switcher_ ? switcher_->estimate_next_rate(*stream_) : rate);
+}
+
+void Subscription::withhold_frame(const Frame& frame, OutputBatch& output,
+                                  const DownlinkBudget& budget) {
+  const bool is_audio = frame.media.track == Track::audio;
+  const bool is_disposable = is_audio || (frame.media.is_disposable && !frame.media.is_keyframe);
+  EdgeStatistics& statistics = stream_->get_statistics();
+  (is_audio ? statistics.withheld_audio_frames : statistics.withheld_video_frames).add();
+  lacks_configuration_ |= frame.media.configuration != nullptr;
+  if (!is_disposable || !is_adaptive_) {
+    // Without a queue, the cause is the frame's delay in the backbone, which a keyframe repairs.
+    if (!budget.is_congested() && !frame.media.is_keyframe) {
+      request_keyframe(budget.get_time());
+    }
+    withhold_video();
+  }
+  skip_until(frame.sequence + 1, GapReason::slow_viewer, output, is_disposable && is_adaptive_);
+}
+
+void Subscription::withhold_video() {
+  awaited_frame_ = AwaitedFrame::video_keyframe;
+  is_video_withheld_ = true;
+}
+
+bool Subscription::try_resume_track(const StreamFrame& entry) {
+  const MediaFrame& frame = entry.frame->media;
   if (frame.is_keyframe) {
     awaited_frame_ = AwaitedFrame::none;
     return true;
@@ -215,7 +372,8 @@ bool Subscription::try_resume_track(const MediaFrame& frame) {
                                     awaited_frame_ == AwaitedFrame::session_start)) {
     awaited_frame_ = AwaitedFrame::video_keyframe;
   }
-  return frame.track == Track::audio && awaited_frame_ == AwaitedFrame::video_keyframe;
+  return frame.track == Track::audio && awaited_frame_ == AwaitedFrame::video_keyframe &&
+         (entry.configuration || !lacks_configuration_);
 }
 
 void Subscription::skip_expired(const FramePosition& last, bool is_congested, OutputBatch& output) {
@@ -227,8 +385,8 @@ void Subscription::skip_expired(const FramePosition& last, bool is_congested, Ou
     return;
   }
   if (is_congested) {
-    // Frames that the viewer cannot decode would only prolong the congestion.
-    awaited_frame_ = AwaitedFrame::keyframe;
+    withhold_video();
+    lacks_configuration_ = true;
     skip_reason_ = GapReason::slow_viewer;
   }
   skip_until(last.sequence + 1, skip_reason_, output);
@@ -252,7 +410,7 @@ void Subscription::start_after_loss(const FramePosition& position, GapReason rea
                                     OutputBatch& output) {
   next_ = position;
   if (position.sequence.value > 0) {
-    encoder_.write_unknown_gap({stream_.get_name().get_id(), position.epoch, reason}, output);
+    encoder_.write_unknown_gap({stream_->get_name().get_main_id(), position.epoch, reason}, output);
   }
 }
 
@@ -281,7 +439,7 @@ void Subscription::skip_missing_frames(OutputBatch& output, TimePoint now) {
       skip_until(end.sequence, skip_reason_, output);
     }
   };
-  const FlowMonitor& flow = stream_.get_flow();
+  const FlowMonitor& flow = stream_->get_flow();
   if (const auto& session = flow.get_closed_session();
       awaits_closed_session() && now >= session->expiry_time) {
     skip_to(session->end);
@@ -293,20 +451,20 @@ void Subscription::skip_missing_frames(OutputBatch& output, TimePoint now) {
 }
 
 bool Subscription::awaits_closed_session() const {
-  const auto& session = stream_.get_flow().get_closed_session();
+  const auto& session = stream_->get_flow().get_closed_session();
   return session && next_ && *next_ < session->end;
 }
 
 void Subscription::finish_session(OutputBatch& output) {
-  const auto& session = stream_.get_flow().get_closed_session();
+  const auto& session = stream_->get_flow().get_closed_session();
   const bool is_end_known = session && session->end.epoch == next_->epoch;
   if (is_end_known) {
     skip_until(session->end.sequence, skip_reason_, output);
   }
   write_pending_gap(output);
   if (!is_end_known && !std::exchange(has_unknown_end_, true)) {
-    encoder_.write_unknown_gap({stream_.get_name().get_id(), next_->epoch, GapReason::failover},
-                               output);
+    encoder_.write_unknown_gap(
+        {stream_->get_name().get_main_id(), next_->epoch, GapReason::failover}, output);
   }
 }
 
@@ -319,11 +477,13 @@ bool Subscription::try_enter_session(const FramePosition& position, OutputBatch&
     has_unknown_end_ = false;
     next_ = {position.epoch, FrameSequence{}};
     awaited_frame_ = AwaitedFrame::session_start;
+    is_video_withheld_ = false;
   }
   return true;
 }
 
-void Subscription::skip_until(FrameSequence end, GapReason reason, OutputBatch& output) {
+void Subscription::skip_until(FrameSequence end, GapReason reason, OutputBatch& output,
+                              bool is_disposable) {
   if (end <= next_->sequence) {
     return;
   }
@@ -331,18 +491,26 @@ void Subscription::skip_until(FrameSequence end, GapReason reason, OutputBatch& 
     write_pending_gap(output);
   }
   if (!pending_gap_) {
-    pending_gap_ = Gap{stream_.get_name().get_id(), next_->epoch, next_->sequence, {}, reason};
+    pending_gap_ = Gap{stream_->get_name().get_main_id(),
+                       next_->epoch,
+                       next_->sequence,
+                       {},
+                       reason,
+                       is_disposable};
   }
+  pending_gap_->is_disposable &= is_disposable;
   pending_gap_->last = end - 1;
   next_->sequence = end;
   // A keyframe costs every viewer bandwidth, so neither a slow viewer nor an overload asks for one.
-  is_decoding_interrupted_ = reason == GapReason::expired || reason == GapReason::failover;
+  if (!is_disposable) {
+    is_decoding_interrupted_ = reason == GapReason::expired || reason == GapReason::failover;
+  }
 }
 
 void Subscription::write_pending_gap(OutputBatch& output) {
   if (pending_gap_) {
     encoder_.write_gap(*pending_gap_, output);
-    stream_.get_statistics().gap_frames.add(
+    stream_->get_statistics().gap_frames.add(
         static_cast<int64_t>(pending_gap_->last - pending_gap_->first) + 1);
     pending_gap_.reset();
   }

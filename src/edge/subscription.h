@@ -1,9 +1,10 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <memory>
 #include <optional>
 
-#include "edge/downlink_estimate.h"
+#include "edge/bandwidth_prober.h"
 #include "edge/flow_monitor.h"
 #include "edge/output_batch.h"
 #include "edge/stream_frame.h"
@@ -11,6 +12,7 @@
 namespace zephyr {
 
 class LiveStream;
+class RenditionSwitcher;
 class WriteTarget;
 
 /// Serializes what one viewer receives. Called immediately before the socket write, in delivery
@@ -48,11 +50,14 @@ struct SubscriptionOptions {
   /// If the viewer loses a later session's first keyframe, that session's first video frame is
   /// preceded by the video since the keyframe, as decode-only frames.
   bool accepts_decode_only_frames = false;
+  /// The viewer follows a change of the rendition, and decodes on after a disposable gap.
+  bool is_adaptive = true;
 };
 
 /// One viewer of one stream: a cursor into the stream's recent frames, which all viewers share.
 /// Delivery starts at a keyframe, and so does each later publisher session's video. From its first
-/// frame on, the viewer gets every sequence number as a frame or in a gap. Destruction
+/// frame on, the viewer gets every sequence number as a frame or in a gap. Video that the downlink
+/// cannot deliver in time is withheld until a keyframe that it can; audio continues. Destruction
 /// unsubscribes.
 class Subscription : public boost::intrusive::list_base_hook<
                          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -64,17 +69,21 @@ class Subscription : public boost::intrusive::list_base_hook<
   Subscription(const Subscription&) = delete;
   Subscription& operator=(const Subscription&) = delete;
 
-  /// Asks the publisher for a keyframe; coalesced and rate-limited.
+  /// Asks the publisher for a keyframe; coalesced and rate-limited. Ignored while video is
+  /// withheld.
   void request_keyframe(TimePoint now);
 
-  [[nodiscard]] LiveStream& get_stream() const { return stream_; }
+  /// The stream of the current rendition.
+  [[nodiscard]] LiveStream& get_stream() const { return *stream_; }
 
   /// Called by the stream when an entry arrives for an idle subscription.
   void schedule_write(TimePoint ingest_time, TimePoint now);
+  /// The same, for an entry of another rendition; does nothing if a write is already scheduled.
+  void wake_if_idle(TimePoint ingest_time, TimePoint now);
 
-  /// Encodes pending entries until `output` holds `max_byte_count` bytes. Returns true if none
-  /// remains. `is_congested` says that the viewer's socket held them back.
-  bool write_pending(OutputBatch& output, size_t max_byte_count, bool is_congested, TimePoint now);
+  /// Encodes pending entries until `output` holds `max_byte_count` bytes, and charges them to
+  /// `budget`. Returns true if the subscription now waits for its stream.
+  bool write_pending(OutputBatch& output, size_t max_byte_count, DownlinkBudget& budget);
 
  private:
   /// The frame before which others are skipped.
@@ -87,16 +96,30 @@ class Subscription : public boost::intrusive::list_base_hook<
     video_keyframe,
   };
 
-  /// Returns false if `frame` is skipped. Otherwise updates `awaited_frame_`.
-  bool try_resume_track(const MediaFrame& frame);
+  /// Returns false if `entry` is skipped. Otherwise updates `awaited_frame_`.
+  bool try_resume_track(const StreamFrame& entry);
   bool try_fast_start(TimePoint now);
   /// If `frame` is the newest video of a session whose keyframe the viewer lost, and the frames
   /// that it depends on are available, queues them as decode-only frames and returns true.
   bool try_queue_reference_frames(const Frame& frame, TimePoint now);
   /// Returns true if none remains.
-  bool write_decode_only_frames(OutputBatch& output, size_t max_byte_count);
+  bool write_decode_only_frames(OutputBatch& output, size_t max_byte_count, DownlinkBudget& budget);
   /// Returns false if decode-only frames must be written first.
-  bool write_frame(const StreamFrame& entry, OutputBatch& output, bool is_congested, TimePoint now);
+  bool write_frame(const StreamFrame& entry, OutputBatch& output, DownlinkBudget& budget);
+  void deliver_frame(const StreamFrame& entry, OutputBatch& output, DownlinkBudget& budget);
+  [[nodiscard]] bool is_admitted(const Frame& frame, const DownlinkBudget& budget) const;
+  /// Reports `frame`, which the downlink cannot deliver in time, as a gap.
+  void withhold_frame(const Frame& frame, OutputBatch& output, const DownlinkBudget& budget);
+  /// Withholds video until the next keyframe that is admitted.
+  void withhold_video();
+  /// Probes the bandwidth of a viewer with limited video, and requests the keyframe that it needs.
+  void recover_video(OutputBatch& output, DownlinkBudget& budget);
+  /// Moves to the candidate rendition if that has a keyframe in place of the entry at the cursor.
+  /// Returns false if that entry must wait for the candidate.
+  bool try_switch_rendition(const DownlinkBudget& budget);
+  /// Moves to the main stream if the current rendition has ceased.
+  void fall_back_to_main_stream(TimePoint now);
+  void enter_candidate(uint64_t index, TimePoint now);
   void skip_expired(const FramePosition& last, bool is_congested, OutputBatch& output);
   void skip_gap(const Gap& gap, OutputBatch& output, TimePoint now);
   /// True if the viewer has not started, and may start after a frame of `ingest_time` without a
@@ -117,10 +140,11 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// Returns false if the viewer is already past `position`. Otherwise enters its session.
   bool try_enter_session(const FramePosition& position, OutputBatch& output);
   /// Marks the frames from `next_` up to `end`, exclusive, as lost.
-  void skip_until(FrameSequence end, GapReason reason, OutputBatch& output);
+  void skip_until(FrameSequence end, GapReason reason, OutputBatch& output,
+                  bool is_disposable = false);
   void write_pending_gap(OutputBatch& output);
 
-  LiveStream& stream_;
+  LiveStream* stream_;
   WriteTarget& target_;
   ViewerEncoder& encoder_;
   /// Released one write after the last of them, since an `OutputBatch` only refers to payloads.
@@ -144,6 +168,17 @@ class Subscription : public boost::intrusive::list_base_hook<
   bool is_decoding_interrupted_ = false;
   bool prefers_low_delay_;
   bool accepts_decode_only_frames_;
+  bool is_adaptive_;
+  /// The subscription is in its stream's list of idle ones.
+  bool is_idle_ = false;
+  bool has_picture_ = false;
+  /// Video waits for a keyframe because of the downlink.
+  bool is_video_withheld_ = false;
+  /// A frame that carried the codec configuration may have been withheld.
+  bool lacks_configuration_ = false;
+  /// Null until the stream has had several renditions.
+  std::unique_ptr<RenditionSwitcher> switcher_;
+  BandwidthProber prober_;
 };
 
 using SubscriptionList =

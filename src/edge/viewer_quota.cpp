@@ -79,7 +79,7 @@ void ViewerQuota::remove_viewer(Viewer& viewer) {
     bulk_viewers_.remove_item(viewer, get_owner(viewer.target));
   }
   if (viewer.AudienceHook::is_linked()) {
-    update_audience(viewer.get_stream().get_name().get_id(),
+    update_audience(viewer.get_stream().get_name().get_main_id(),
                     [&](Audience& audience) { audience.erase(audience.iterator_to(viewer)); });
   }
 }
@@ -113,7 +113,7 @@ Result<void> ViewerQuota::reserve_waiting_stream(WriteTarget& target) {
       return std::unexpected(Error{reason});
     }
   }
-  const StreamId stream = victim.get_stream().get_name().get_id();
+  const StreamId stream = victim.get_stream().get_name().get_main_id();
   while (audiences_.contains(stream)) {
     evict_viewer(audiences_.at(stream).back(), reason);
   }

@@ -37,17 +37,17 @@ class WriteTarget : public boost::intrusive::list_base_hook<
 
   [[nodiscard]] const WriteScheduler& get_scheduler() const { return scheduler_; }
 
+  /// From a write until the viewer has a small frame, with one repair, as of the last write.
+  [[nodiscard]] Duration get_downlink_delay() const { return downlink_delay_; }
+
   /// Maintained by `ViewerQuota`.
   size_t subscription_count = 0;
 
  protected:
-  /// Encodes the ready subscriptions' frames, round-robin, until `output` holds `max_byte_count`.
-  void collect_output(OutputBatch& output, size_t max_byte_count, bool is_congested, TimePoint now);
-  /// The same, with only the frames that `downlink` can deliver in time.
+  /// Encodes the ready subscriptions' frames that `downlink` can deliver in time, round-robin, until
+  /// `output` holds `max_byte_count`.
   void collect_output(OutputBatch& output, size_t max_byte_count, const DownlinkEstimate& downlink,
-                      TimePoint now) {
-    collect_output(output, max_byte_count, downlink.stall_duration > Duration::zero(), now);
-  }
+                      TimePoint now);
   [[nodiscard]] bool has_ready_subscriptions() const { return !ready_subscriptions_.empty(); }
 
   /// Schedules `flush_output` for `time`, unless it is already scheduled earlier.
@@ -59,6 +59,7 @@ class WriteTarget : public boost::intrusive::list_base_hook<
   WriteScheduler& scheduler_;
   SubscriptionList ready_subscriptions_;
   TimePoint flush_time_;
+  Duration downlink_delay_{};
 };
 
 /// Orders a worker's socket writes, and chooses how long frames wait to share one write.
@@ -74,7 +75,9 @@ class WriteScheduler {
   /// Sets how long a frame may have waited in a publisher's socket, which counts toward its delay.
   void set_read_interval(Duration interval) { read_interval_ = interval; }
   /// Returns when to write a frame that has reached the worker, and those that follow it.
-  [[nodiscard]] TimePoint compute_flush_time(TimePoint ingest_time, TimePoint now) const;
+  /// `downlink_delay` is what the frame needs from the write to the viewer.
+  [[nodiscard]] TimePoint compute_flush_time(TimePoint ingest_time, TimePoint now,
+                                             Duration downlink_delay = {}) const;
 
   /// Flushes the earliest target if it is due within `lookahead`. Returns false if none is.
   bool flush_next(TimePoint now, Duration lookahead = {});

@@ -1,7 +1,6 @@
 #include "protocols/flv_viewer_encoder.h"
 
 #include "edge/connection.h"
-#include "protocols/amf0.h"
 
 namespace zephyr {
 namespace {
@@ -31,7 +30,7 @@ Bytes serialize_record(Codec codec, ByteSpan record) {
 }  // namespace
 
 void FlvViewerEncoder::write_frame(const StreamFrame& frame, OutputBatch& output) {
-  if (!frame.configuration) {
+  if (!frame.configuration || frame.frame->media.is_placeholder()) {
     return;
   }
   is_overdue_ = false;
@@ -103,6 +102,16 @@ void FlvViewerEncoder::write_unknown_gap(const UnknownGap& gap, OutputBatch& out
   write_tag(FlvTagType::script, timestamp_ms_, serialize_amf_values({"onGap", properties}), output);
 }
 
+void FlvViewerEncoder::write_padding(size_t byte_count, OutputBatch& output) {
+  // The size of a short AMF string has 16 bits.
+  constexpr size_t max_tag_padding_bytes = 60'000;
+  for (size_t size = 0; configuration_ && byte_count > 0; byte_count -= size) {
+    size = std::min(byte_count, max_tag_padding_bytes);
+    write_cue_point({{"name", std::string("onPadding")}, {"padding", std::string(size, ' ')}},
+                    output);
+  }
+}
+
 void FlvViewerEncoder::write_flow_state(FlowState state, OutputBatch& output) {
   const bool was_overdue = std::exchange(is_overdue_, state == FlowState::overdue);
   if (configuration_ && was_overdue != is_overdue_) {
@@ -123,11 +132,14 @@ void FlvViewerEncoder::write_stream_state(const Epoch& epoch, StreamState state,
     return;
   }
   ended_epoch_ = epoch;
+  write_cue_point({{"name", std::string("onBroadcastEnd")}}, output);
+  connection_->set_timer(republish_timeout);
+}
+
+void FlvViewerEncoder::write_cue_point(const AmfObject& properties, OutputBatch& output) {
   // ffmpeg opens a further stream for a script tag with another name or a later timestamp, and
   // ffprobe 5.1 crashes on a stream that opens after the start.
-  const AmfObject cue_point = {{"name", std::string("onBroadcastEnd")}};
-  write_tag(FlvTagType::script, 0, serialize_amf_values({"onCuePoint", cue_point}), output);
-  connection_->set_timer(republish_timeout);
+  write_tag(FlvTagType::script, 0, serialize_amf_values({"onCuePoint", properties}), output);
 }
 
 Bytes FlvViewerEncoder::serialize_media_header(const StreamFrame& frame) {

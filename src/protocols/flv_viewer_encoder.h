@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/subscription.h"
+#include "protocols/amf0.h"
 #include "protocols/flv_tag.h"
 
 namespace zephyr {
@@ -23,6 +24,7 @@ class FlvViewerEncoder : public ViewerEncoder {
   void write_frame(const StreamFrame& frame, OutputBatch& output) final;
   void write_gap(const Gap& gap, OutputBatch& output) final;
   void write_unknown_gap(const UnknownGap& gap, OutputBatch& output) final;
+  void write_padding(size_t byte_count, OutputBatch& output) final;
   /// Writes an `onFlowState` script tag for `overdue`, and for an `idle` that ends it.
   void write_flow_state(FlowState state, OutputBatch& output) final;
   void write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output) final;
@@ -45,6 +47,7 @@ class FlvViewerEncoder : public ViewerEncoder {
 
  private:
   void write_configuration(const StreamFrame& frame, OutputBatch& output);
+  void write_cue_point(const AmfObject& properties, OutputBatch& output);
 
   Connection* connection_;
   std::shared_ptr<const CodecConfiguration> configuration_;

@@ -59,6 +59,8 @@ bool FrameBuilder::prepare_video_frame(Codec codec, MediaFrame& frame) {
   // An encoder with intra refresh or open groups of pictures may send only one IDR picture.
   frame.is_keyframe =
       frame.is_keyframe || has_recovery_point(codec, record, frame.payload.get_span());
+  frame.is_disposable =
+      !frame.is_keyframe && is_unreferenced_picture(codec, record, frame.payload.get_span());
   if (frame.is_keyframe) {
     const auto updated_record = update_decoder_record(codec, record, frame.payload.get_span());
     if (updated_record && updated_record->size() <= max_record_bytes) {

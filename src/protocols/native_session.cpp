@@ -71,6 +71,7 @@ class NativeSession::PublisherChannel final : public PublicationListener {
     EdgeMessage message;
     to_proto(event.epoch, message.mutable_accepted()->mutable_epoch());
     message.mutable_accepted()->set_is_recording(event.is_recording);
+    message.mutable_accepted()->set_accepts_renditions(true);
     message.mutable_accepted()->set_supports_dropped_frames(true);
     session_.send_control(channel_, message);
   }
@@ -279,7 +280,8 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
   }
   SubscriptionOptions options{.prefers_low_delay = request.prefers_low_delay(),
                               .uses_fast_start = request.uses_fast_start(),
-                              .accepts_decode_only_frames = request.accepts_decode_only_frames()};
+                              .accepts_decode_only_frames = request.accepts_decode_only_frames(),
+                              .is_adaptive = request.is_adaptive()};
   if (request.has_resume_epoch()) {
     options.resume_after = {from_proto(request.resume_epoch()), {request.resume_sequence()}};
     options.lacks_first_keyframe = request.lacks_first_keyframe();
@@ -317,9 +319,10 @@ void NativeSession::renew_play_grants() {
     entry = entry == play_grants_.end() ? play_grants_.begin() : entry;
     last_checked_grant_ = entry->first;
     if (now >= entry->second.renewal_time) {
-      send_play_grant(entry->first,
-                      viewers_.at(entry->first)->subscription->get_stream().get_name(),
-                      entry->second.grant);
+      send_play_grant(
+          entry->first,
+          viewers_.at(entry->first)->subscription->get_stream().get_name().derive_rendition_name(0),
+          entry->second.grant);
     }
   }
 }

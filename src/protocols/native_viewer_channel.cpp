@@ -21,6 +21,7 @@ void NativeViewerChannel::write_gap(const Gap& gap, OutputBatch& output) {
   report.set_first(gap.first.value);
   report.set_last(gap.last.value);
   report.set_is_exact(true);
+  report.set_is_disposable(gap.is_disposable);
   report.set_reason(std::to_underlying(gap.reason));
   write_control(message, output);
 }
@@ -29,6 +30,12 @@ void NativeViewerChannel::write_unknown_gap(const UnknownGap& gap, OutputBatch& 
   EdgeMessage message;
   to_proto(gap.epoch, message.mutable_unknown_gap()->mutable_epoch());
   message.mutable_unknown_gap()->set_reason(std::to_underlying(gap.reason));
+  write_control(message, output);
+}
+
+void NativeViewerChannel::write_padding(size_t byte_count, OutputBatch& output) {
+  EdgeMessage message;
+  message.mutable_padding()->resize(byte_count);
   write_control(message, output);
 }
 

@@ -16,6 +16,7 @@ class NativeViewerChannel final : public ViewerEncoder {
   void write_decode_only_frame(const StreamFrame& entry, OutputBatch& output) override;
   void write_gap(const Gap& gap, OutputBatch& output) override;
   void write_unknown_gap(const UnknownGap& gap, OutputBatch& output) override;
+  void write_padding(size_t byte_count, OutputBatch& output) override;
   void write_flow_state(FlowState state, OutputBatch& output) override;
   void write_stream_state(const Epoch& epoch, StreamState state, OutputBatch& output) override;
 

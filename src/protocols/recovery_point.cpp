@@ -8,7 +8,10 @@ namespace {
 
 constexpr uint8_t h264_last_slice_type = 5;
 constexpr uint8_t h264_sei = 6;
+constexpr uint8_t h264_reference_mask = 0x60;
+constexpr uint8_t hevc_last_non_reference_type = 14;
 constexpr uint8_t hevc_last_slice_type = 31;
+constexpr uint8_t hevc_last_parameter_set_type = 34;
 constexpr uint8_t hevc_prefix_sei = 39;
 constexpr uint64_t recovery_point_message = 6;
 /// Of the byte that holds the size of a NAL unit's length field.
@@ -76,6 +79,32 @@ bool has_recovery_point(Codec codec, ByteSpan record, ByteSpan payload) {
     if (type == (is_hevc ? hevc_prefix_sei : h264_sei) &&
         contains_recovery_point_message(unit.subspan(header_size))) {
       return true;
+    }
+  }
+  return false;
+}
+
+bool is_unreferenced_picture(Codec codec, ByteSpan record, ByteSpan payload) {
+  if (codec != Codec::h264 && codec != Codec::hevc) {
+    return false;
+  }
+  const size_t length_size = read_length_size(codec, record);
+  for (ByteReader reader(payload); !reader.get_remaining().empty();) {
+    const ByteSpan unit = read_length_prefixed_unit(reader, length_size);
+    if (unit.size() < 2) {
+      continue;
+    }
+    // The first slice stands for all; a parameter set before it is needed by later pictures.
+    const uint8_t type = get_nal_unit_type(codec, unit[0]);
+    if (codec == Codec::h264 &&
+        (type <= h264_last_slice_type || (unit[0] & h264_reference_mask) != 0)) {
+      return (unit[0] & h264_reference_mask) == 0;
+    }
+    if (codec == Codec::hevc && type <= hevc_last_parameter_set_type) {
+      // A higher temporal layer may reference a sub-layer non-reference picture.
+      const int layer_count =
+          record.size() > hevc_length_size_offset ? record[hevc_length_size_offset] >> 3 & 7 : 0;
+      return type <= hevc_last_non_reference_type && type % 2 == 0 && (unit[1] & 7) == layer_count;
     }
   }
   return false;

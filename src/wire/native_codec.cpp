@@ -18,6 +18,7 @@ constexpr size_t retained_buffer_bytes = size_t{256} << 10;
 constexpr uint64_t has_segment_flag = 1;
 constexpr uint64_t first_frame_flag = 2;
 constexpr uint64_t last_frame_flag = 4;
+constexpr uint64_t has_renditions_flag = 8;
 
 /// Appends a message whose body `write_body` writes.
 void append_message(Bytes& output, NativeMessageType type, ChannelId channel,
@@ -50,6 +51,39 @@ Result<FrameType> add_remaining_media(FrameType frame, const ByteReader& reader,
   }
   frame.media = std::move(*media);
   return frame;
+}
+
+/// Writes a count, and each frame with its length.
+void write_lower_renditions(ByteWriter& writer, std::span<const MediaFrame> frames) {
+  writer.write_uint<1>(frames.size());
+  for (const MediaFrame& frame : frames) {
+    Bytes header;
+    ByteWriter header_writer(header);
+    write_media_header(header_writer, frame);
+    writer.write_varint(header.size() + frame.payload.size());
+    writer.write_bytes(header);
+    writer.write_bytes(frame.payload.get_span());
+  }
+}
+
+/// `reader` reads `body`.
+Result<std::vector<MediaFrame>> read_lower_renditions(ByteReader& reader, const SharedBytes& body) {
+  const uint64_t count = reader.read_uint<1>();
+  if (count >= max_rendition_count) {
+    return make_error("a frame has {} lower renditions; the limit is {}", count,
+                      max_rendition_count - 1);
+  }
+  std::vector<MediaFrame> frames;
+  while (frames.size() < count) {
+    const size_t size = reader.read_length_prefixed().size();
+    Result<MediaFrame> frame =
+        parse_media_frame(body.get_slice(body.size() - reader.get_remaining().size() - size, size));
+    if (!frame) {
+      return std::unexpected(frame.error());
+    }
+    frames.push_back(std::move(*frame));
+  }
+  return frames;
 }
 
 }  // namespace
@@ -124,13 +158,17 @@ void append_control_message(Bytes& output, ChannelId channel,
 void append_published_frame(Bytes& output, ChannelId channel, const PublishedFrame& frame) {
   append_message(output, NativeMessageType::frame, channel, [&](ByteWriter& writer) {
     writer.write_signed_varint(frame.latest_ingest_time.time_since_epoch().count());
+    const uint64_t renditions_flag = frame.media.lower_renditions ? has_renditions_flag : 0;
     if (frame.segment) {
-      writer.write_uint<1>(has_segment_flag |
+      writer.write_uint<1>(renditions_flag | has_segment_flag |
                            (frame.segment->is_first_frame ? first_frame_flag : 0) |
                            (frame.segment->is_last_frame ? last_frame_flag : 0));
       writer.write_uint<4>(frame.segment->index);
     } else {
-      writer.write_uint<1>(0);
+      writer.write_uint<1>(renditions_flag);
+    }
+    if (frame.media.lower_renditions) {
+      write_lower_renditions(writer, *frame.media.lower_renditions);
     }
     write_media_header(writer, frame.media);
     writer.write_bytes(frame.media.payload.get_span());
@@ -140,12 +178,25 @@ void append_published_frame(Bytes& output, ChannelId channel, const PublishedFra
 Result<PublishedFrame> parse_published_frame(const SharedBytes& body) {
   ByteReader reader(body.get_span());
   PublishedFrame frame{.latest_ingest_time = decode_time_point(reader.read_signed_varint())};
-  if (const uint64_t flags = reader.read_uint<1>(); (flags & has_segment_flag) != 0) {
+  const uint64_t flags = reader.read_uint<1>();
+  if ((flags & has_segment_flag) != 0) {
     frame.segment =
         SegmentPosition{static_cast<uint32_t>(reader.read_uint<4>()),
                         (flags & first_frame_flag) != 0, (flags & last_frame_flag) != 0};
   }
-  return add_remaining_media(std::move(frame), reader, body);
+  if ((flags & has_renditions_flag) == 0) {
+    return add_remaining_media(std::move(frame), reader, body);
+  }
+  Result<std::vector<MediaFrame>> lower_frames = read_lower_renditions(reader, body);
+  if (!lower_frames) {
+    return std::unexpected(lower_frames.error());
+  }
+  Result<PublishedFrame> result = add_remaining_media(std::move(frame), reader, body);
+  if (result) {
+    result->media.lower_renditions =
+        std::make_shared<const std::vector<MediaFrame>>(std::move(*lower_frames));
+  }
+  return result;
 }
 
 void append_delivered_frame_prefix(Bytes& output, const Frame& frame) {

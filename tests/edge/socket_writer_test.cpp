@@ -59,7 +59,6 @@ TEST(SocketWriterTest, IsCongestedOnlyAfterSustainedBackpressure) {
   const TimePoint start_time{1000s};
   writer.start_backpressure(start_time);
   writer.start_backpressure(start_time + 50ms);
-  EXPECT_TRUE(writer.has_backpressure());
   EXPECT_FALSE(writer.is_congested(start_time + 50ms));
   EXPECT_TRUE(writer.is_congested(start_time + 100ms));
   writer.end_backpressure();

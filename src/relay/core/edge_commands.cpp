@@ -120,9 +120,11 @@ void NodeCore::hold_frame(PublishFrame&& frame) {
   if (entry != publishers_.end() && entry->second.epoch) {
     Publisher& publisher = entry->second;
     held_publishers_.insert(frame.publisher);
-    backbone_.record_held_frame(publisher.name.get_id(), *publisher.epoch);
+    for (const StreamId stream : publisher.list_streams()) {
+      backbone_.record_held_frame(stream, *publisher.epoch);
+    }
     publisher.end_sequence = frame.sequence + 1;
-    const size_t size = frame.media.payload.size();
+    const size_t size = frame.media.count_payload_bytes();
     if (publisher.held_frames.size() < max_held_frame_count &&
         publisher.held_bytes + size <= max_held_bytes) {
       publisher.held_bytes += size;
@@ -135,22 +137,47 @@ void NodeCore::hold_frame(PublishFrame&& frame) {
 
 void NodeCore::admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint now) {
   const StreamId stream = publisher.name.get_id();
+  const auto lower_renditions = std::move(frame.media.lower_renditions);
   // A client's segments keep its own times, so that they equal the ones that it uploads.
   if (!publisher.options.has_client_segments) {
     publisher.timeline.normalize_frame(frame.media, frame.ingest_time);
   }
-  if (publisher.options.record) {
+  if (publisher.options.record &&
+      (publisher.options.has_client_segments || !frame.media.is_placeholder())) {
     storage_.record_frame(frame, now);
   }
   if (publisher.options.has_client_segments) {
     publisher.timeline.normalize_frame(frame.media, frame.ingest_time);
   }
-  if (frame.media.is_keyframe) {
+  publisher.configuration_repeater.update_frame(frame.media, frame.ingest_time);
+  frame.media.rendition = 0;
+  frame.media.rendition_count = 1;
+  if (lower_renditions && !publisher.splitter) {
+    publisher.splitter = std::make_unique<RenditionSplitter>();
+  }
+  if (publisher.splitter) {
+    const RenditionIndex started_count = publisher.splitter->get_rendition_count();
+    const std::span<MediaFrame> frames = publisher.splitter->split_frame(
+        frame.media, lower_renditions ? *lower_renditions : std::span<const MediaFrame>());
+    // Lowest first: it is the smallest, and its viewers have the least time left.
+    for (MediaFrame& media : std::views::reverse(frames)) {
+      const StreamId rendition_stream = get_rendition_id(stream, media.rendition);
+      if (media.rendition >= started_count) {
+        start_stream(frame.publisher, rendition_stream, now);
+      }
+      send_frame(publisher, rendition_stream, frame, std::move(media), now);
+    }
+  }
+  send_frame(publisher, stream, frame, std::move(frame.media), now);
+}
+
+void NodeCore::send_frame(const Publisher& publisher, StreamId stream, const PublishFrame& command,
+                          MediaFrame&& media, TimePoint now) {
+  if (media.is_keyframe) {
     directory_.handle_keyframe(stream, WatchLevel::ingest);
   }
-  publisher.configuration_repeater.update_frame(frame.media, frame.ingest_time);
   const FramePtr admitted_frame = make_slab_shared(
-      Frame{stream, *publisher.epoch, frame.sequence, frame.ingest_time, std::move(frame.media)});
+      Frame{stream, *publisher.epoch, command.sequence, command.ingest_time, std::move(media)});
   reference_frame_repair_.handle_ingested_frame(admitted_frame);
   backbone_.send_frame(admitted_frame, publisher.options.prefers_low_delay, now);
 }
@@ -237,17 +264,22 @@ void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoi
   if (publisher.options.has_client_segments) {
     publisher.timeline = TimelineNormalizer(max_native_forward_step);
   }
-  accepted_publishers_[publisher.name.get_id()] = id;
-  backbone_.start_sending(publisher.name.get_id(), epoch, now);
-  if (!publisher.options.accepts_keyframe_requests) {
-    reference_frame_repair_.start_session(publisher.name.get_id(), now);
-  }
+  start_stream(id, publisher.name.get_id(), now);
   const RecordingMode mode = storage_.start_recording(id, publisher.name, epoch, publisher.options);
   publisher.options.record = mode.is_recorded;
   // A client that gets no acknowledgements marks no segments.
   publisher.options.has_client_segments = mode.has_client_segments;
   events_.post_event(publisher.worker, ClaimAccepted{id, epoch, mode.is_acknowledged});
   events_.handle_publication_event({PublicationEventType::started, publisher.name, epoch});
+}
+
+void NodeCore::start_stream(PublisherId id, StreamId stream, TimePoint now) {
+  const Publisher& publisher = publishers_.at(id);
+  accepted_publishers_[stream] = id;
+  backbone_.start_sending(stream, *publisher.epoch, now);
+  if (!publisher.options.accepts_keyframe_requests) {
+    reference_frame_repair_.start_session(stream, now);
+  }
 }
 
 void NodeCore::handle_publisher_closed(PublisherClosed event, TimePoint now) {
@@ -267,18 +299,19 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
     return;
   }
   unleased_frame_count_ += entry.mapped().held_frames.size();
-  const StreamId stream = entry.mapped().name.get_id();
   events_.handle_publication_event({cause, entry.mapped().name, *entry.mapped().epoch});
   if (entry.mapped().options.record) {
     storage_.stop_recording(id);
   }
   const bool is_final =
       cause == PublicationEventType::ended || cause == PublicationEventType::disconnected;
-  backbone_.finish_sending(stream, {*entry.mapped().epoch, entry.mapped().end_sequence, is_final},
-                           now);
-  const auto accepted = accepted_publishers_.find(stream);
-  if (accepted != accepted_publishers_.end() && accepted->second == id) {
-    accepted_publishers_.erase(accepted);
+  for (const StreamId stream : entry.mapped().list_streams()) {
+    backbone_.finish_sending(stream, {*entry.mapped().epoch, entry.mapped().end_sequence, is_final},
+                             now);
+    const auto accepted = accepted_publishers_.find(stream);
+    if (accepted != accepted_publishers_.end() && accepted->second == id) {
+      accepted_publishers_.erase(accepted);
+    }
   }
 }
 

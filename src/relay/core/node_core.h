@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "base/timeline_normalizer.h"
@@ -11,6 +12,7 @@
 #include "forwarding/reference_frame_repair.h"
 #include "relay/core/configuration_repeater.h"
 #include "relay/core/core_event_sink.h"
+#include "relay/core/rendition_splitter.h"
 #include "relay/core/storage_client.h"
 #include "relay/core/worker_fan_out.h"
 #include "session/sessions.h"
@@ -112,6 +114,15 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     FrameSequence end_sequence;
     TimelineNormalizer timeline;
     ConfigurationRepeater configuration_repeater;
+    /// Null until a frame has had lower renditions.
+    std::unique_ptr<RenditionSplitter> splitter;
+
+    /// The streams of the session's renditions; the first is the published one.
+    [[nodiscard]] auto list_streams() const {
+      return std::views::iota(RenditionIndex{0},
+                              splitter ? splitter->get_rendition_count() : RenditionIndex{1}) |
+             std::views::transform(std::bind_front(get_rendition_id, name.get_id()));
+    }
   };
 
   /// The close of a publisher whose held frames still wait for the leases.
@@ -137,6 +148,11 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   /// Admits the held frames of the publishers whose leases have been renewed.
   void resume_held_publishers(TimePoint now);
   void admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint now);
+  /// Sends `media` as the frame of `stream` that `command` stands for.
+  void send_frame(const Publisher& publisher, StreamId stream, const PublishFrame& command,
+                  MediaFrame&& media, TimePoint now);
+  /// Makes the session of `id` the source of `stream`, which is one of its renditions.
+  void start_stream(PublisherId id, StreamId stream, TimePoint now);
   void post_publisher_event(PublisherId publisher, CoreEvent event);
   void post_reply(RequestId request, CoreEvent event);
   void complete_pending_closes(TimePoint now);

@@ -1,0 +1,44 @@
+#include "edge/bandwidth_prober.h"
+
+#include <algorithm>
+
+namespace zephyr {
+namespace {
+
+/// A probe occupies the path for this long at the estimated rate, and for at most half of the time
+/// that the frames behind it have left.
+constexpr Duration max_probe_duration = 160ms;
+constexpr size_t min_probe_bytes = 2 << 10;
+constexpr size_t max_probe_bytes = 256 << 10;
+constexpr Duration min_probe_interval = 500ms;
+constexpr Duration max_probe_interval = 4s;
+constexpr double significant_rise = 1.1;
+
+}  // namespace
+
+size_t BandwidthProber::take_probe_bytes(const DownlinkBudget& budget, const StreamRate& rate) {
+  const DownlinkEstimate& estimate = budget.get_estimate();
+  const TimePoint now = budget.get_time();
+  const bool has_risen = estimate.bytes_per_second > probed_bytes_per_second_ * significant_rise;
+  if (now < last_probe_time_ + (has_risen ? min_probe_interval : interval_) ||
+      budget.is_congested()) {
+    return 0;
+  }
+  const Duration duration = std::min(
+      max_probe_duration, (DownlinkBudget::max_arrival_age - rate.keyframe_age -
+                           budget.predict_delay(0) - estimate.repair_delay) / 2);
+  const bool delays_keyframe =
+      rate.next_keyframe_time != never &&
+      std::chrono::abs(rate.next_keyframe_time + rate.keyframe_age - now) < 3 * duration;
+  if (duration <= Duration::zero() || delays_keyframe) {
+    return 0;
+  }
+  last_probe_time_ = now;
+  interval_ = std::clamp(has_risen ? Duration::zero() : 2 * interval_, min_probe_interval,
+                         max_probe_interval);
+  probed_bytes_per_second_ = estimate.bytes_per_second;
+  return std::clamp(static_cast<size_t>(estimate.bytes_per_second * to_seconds(duration)),
+                    min_probe_bytes, max_probe_bytes);
+}
+
+}  // namespace zephyr

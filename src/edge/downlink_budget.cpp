@@ -1,0 +1,70 @@
+#include "edge/downlink_budget.h"
+
+#include <algorithm>
+
+namespace zephyr {
+namespace {
+
+/// A shorter queue is jitter, or the tail of the previous frame.
+constexpr Duration max_idle_queue_delay = 40ms;
+/// Covers jitter, and a share of the predicted delay for the error of the rate.
+constexpr Duration min_margin = 20ms;
+constexpr int rate_error_divisor = 6;
+
+}  // namespace
+
+bool DownlinkBudget::is_congested() const {
+  return estimate_.has_held_frames || estimate_.stall_duration > Duration::zero() ||
+         compute_queue_delay() > max_idle_queue_delay;
+}
+
+Duration DownlinkBudget::compute_queue_delay() const {
+  return has_capacity() ? std::max(compute_transmission_time(static_cast<double>(queued_bytes_)) -
+                                       estimate_.min_round_trip,
+                                   Duration::zero())
+                        : Duration::zero();
+}
+
+Duration DownlinkBudget::compute_margin(Duration delay) const {
+  return min_margin + std::max(estimate_.repair_delay, delay / rate_error_divisor);
+}
+
+Duration DownlinkBudget::compute_keyframe_slack(const StreamRate& rate) const {
+  const Duration delay =
+      estimate_.min_round_trip / 2 + compute_transmission_time(rate.keyframe_bytes);
+  return max_arrival_age - rate.keyframe_age - delay - compute_margin(delay);
+}
+
+bool DownlinkBudget::admits_video(const Frame& frame, bool is_disposable, const StreamRate& rate,
+                                  const StreamRate& next_rate) const {
+  if (estimate_.bytes_per_second >= rate.bytes_per_second) {
+    return true;
+  }
+  const size_t size = frame.media.payload.size();
+  const Duration queue_delay = compute_queue_delay();
+  if ((is_disposable && queue_delay > max_idle_queue_delay) ||
+      compute_slack(frame) < compute_margin(predict_delay(size))) {
+    return false;
+  }
+  if (frame.media.is_keyframe || next_rate.next_keyframe_time <= frame.ingest_time ||
+      next_rate.next_keyframe_time == never) {
+    return true;
+  }
+  // This frame is worth less than the group of pictures that it would displace.
+  const Duration keyframe_slack = compute_keyframe_slack(next_rate);
+  return keyframe_slack < Duration::zero() ||
+         queue_delay + compute_transmission_time(static_cast<double>(size)) <=
+             keyframe_slack + (next_rate.next_keyframe_time - frame.ingest_time);
+}
+
+bool DownlinkBudget::can_sustain(const StreamRate& rate, double headroom) const {
+  return estimate_.bytes_per_second > rate.bytes_per_second * headroom &&
+         compute_keyframe_slack(rate.scale_by(headroom)) >= Duration::zero();
+}
+
+bool DownlinkBudget::can_deliver_keyframe(const StreamRate& rate) const {
+  return !has_capacity() || estimate_.bytes_per_second >= rate.bytes_per_second ||
+         compute_keyframe_slack(rate) >= Duration::zero();
+}
+
+}  // namespace zephyr

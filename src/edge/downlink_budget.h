@@ -1,0 +1,67 @@
+#pragma once
+
+#include "edge/downlink_estimate.h"
+#include "edge/stream_rate_meter.h"
+
+namespace zephyr {
+
+/// Decides which frames a downlink can deliver in time, during one write. All subscriptions of a
+/// transport share it.
+class DownlinkBudget {
+ public:
+  /// The client library discards an older frame.
+  static constexpr Duration max_arrival_age = frame_deadline - 10ms;
+
+  DownlinkBudget(const DownlinkEstimate& estimate, TimePoint now)
+      : estimate_(estimate), now_(now), queued_bytes_(estimate.unacknowledged_bytes) {}
+
+  void add_bytes(size_t byte_count) { queued_bytes_ += byte_count; }
+
+  /// True if the estimate states a capacity, and not only a lower bound.
+  [[nodiscard]] bool has_capacity() const {
+    return !estimate_.is_lower_bound && estimate_.bytes_per_second > 0;
+  }
+  /// True if a frame that has expired at the edge did so because of the downlink.
+  [[nodiscard]] bool is_congested() const;
+  /// How long the bytes that have been written still occupy the path.
+  [[nodiscard]] Duration compute_queue_delay() const;
+  /// From now until the viewer has `byte_count` further bytes.
+  [[nodiscard]] Duration predict_delay(size_t byte_count) const {
+    const Duration delay = estimate_.stall_duration + estimate_.min_round_trip / 2;
+    return has_capacity() ? delay + compute_queue_delay() + compute_transmission_time(byte_count)
+                          : delay;
+  }
+  /// The time that `frame` has left on arrival; negative if it would be late.
+  [[nodiscard]] Duration compute_slack(const Frame& frame) const {
+    return frame.ingest_time + max_arrival_age - now_ - predict_delay(frame.media.payload.size());
+  }
+
+  /// For a video frame that has slack, on a downlink that `has_capacity`. If that is below `rate`,
+  /// the queue can only grow: video then leaves room for the audio behind it and for the next
+  /// keyframe, of `next_rate`, and an `is_disposable` frame takes only an idle path.
+  [[nodiscard]] bool admits_video(const Frame& frame, bool is_disposable, const StreamRate& rate,
+                                  const StreamRate& next_rate) const;
+  /// True if the estimated rate, divided by `headroom`, sustains a stream of `rate` and delivers
+  /// its keyframes in time.
+  [[nodiscard]] bool can_sustain(const StreamRate& rate, double headroom) const;
+  /// True if a keyframe of `rate` would be admitted on an idle path.
+  [[nodiscard]] bool can_deliver_keyframe(const StreamRate& rate) const;
+
+  [[nodiscard]] const DownlinkEstimate& get_estimate() const { return estimate_; }
+  [[nodiscard]] TimePoint get_time() const { return now_; }
+
+ private:
+  [[nodiscard]] Duration compute_transmission_time(double byte_count) const {
+    return from_seconds(byte_count / estimate_.bytes_per_second);
+  }
+  /// The slack that protects the audio behind a video frame with a predicted `delay`.
+  [[nodiscard]] Duration compute_margin(Duration delay) const;
+  /// The slack of a keyframe of `rate` on an idle path, less its margin.
+  [[nodiscard]] Duration compute_keyframe_slack(const StreamRate& rate) const;
+
+  DownlinkEstimate estimate_;
+  TimePoint now_;
+  size_t queued_bytes_;
+};
+
+}  // namespace zephyr

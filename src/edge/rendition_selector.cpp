@@ -1,0 +1,78 @@
+#include "edge/rendition_selector.h"
+
+#include <algorithm>
+
+namespace zephyr {
+namespace {
+
+/// The downlink's rate over the bitrate: to keep a rendition, to move down to one, and to move up.
+constexpr double stay_headroom = 1.1;
+constexpr double descent_headroom = 1.2;
+constexpr double rise_headroom = 1.35;
+
+/// The hold after a move down. It doubles if that follows a move up within `failed_rise_window`.
+constexpr Duration min_hold_duration = 2s;
+constexpr Duration max_hold_duration = 32s;
+constexpr Duration failed_rise_window = 10s;
+
+/// Of TCP and QUIC.
+constexpr double initial_window_bytes = 14'600;
+
+}  // namespace
+
+RenditionIndex RenditionSelector::find_best_rendition(const DownlinkBudget& budget,
+                                                      RenditionIndex current,
+                                                      RenditionIndex rendition_count,
+                                                      const StreamRate& rate,
+                                                      double headroom) const {
+  RenditionIndex index = 0;
+  while (index + 1 < rendition_count &&
+         !budget.can_sustain(estimate_rate(index, current, rate), headroom)) {
+    ++index;
+  }
+  return index;
+}
+
+RenditionIndex RenditionSelector::select_first_rendition(const DownlinkBudget& budget,
+                                                         RenditionIndex current,
+                                                         RenditionIndex rendition_count,
+                                                         const StreamRate& rate) const {
+  DownlinkEstimate estimate = budget.get_estimate();
+  if (!budget.has_capacity()) {
+    estimate.bytes_per_second =
+        std::max(estimate.bytes_per_second,
+                 initial_window_bytes / to_seconds(std::max(estimate.min_round_trip, Duration(1))));
+  }
+  return find_best_rendition({estimate, budget.get_time()}, current, rendition_count, rate,
+                             stay_headroom);
+}
+
+RenditionIndex RenditionSelector::select_rendition(const DownlinkBudget& budget,
+                                                   RenditionIndex current,
+                                                   RenditionIndex rendition_count,
+                                                   const StreamRate& rate) {
+  const auto find_best = [&](double headroom) {
+    return find_best_rendition(budget, current, rendition_count, rate, headroom);
+  };
+  if (const RenditionIndex higher = find_best(rise_headroom); higher < current) {
+    surplus_start_ = surplus_start_.value_or(budget.get_time());
+    return budget.get_time() - *surplus_start_ >= hold_duration_ ? higher : current;
+  }
+  surplus_start_.reset();
+  return budget.has_capacity() && !budget.can_sustain(rate, stay_headroom)
+             ? std::max(current, find_best(descent_headroom))
+             : current;
+}
+
+void RenditionSelector::record_switch(RenditionIndex previous, RenditionIndex next, TimePoint now) {
+  surplus_start_.reset();
+  if (next < previous) {
+    last_rise_time_ = now;
+    return;
+  }
+  const bool has_rise_failed = now - failed_rise_window < last_rise_time_;
+  hold_duration_ = std::clamp(has_rise_failed ? 2 * hold_duration_ : Duration::zero(),
+                              min_hold_duration, max_hold_duration);
+}
+
+}  // namespace zephyr

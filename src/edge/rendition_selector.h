@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "edge/downlink_budget.h"
+
+namespace zephyr {
+
+/// Chooses the rendition that one viewer's downlink sustains. Sans-I/O; see docs/renditions.md.
+class RenditionSelector {
+ public:
+  /// Records that rendition `index` has `ratio` times the bitrate of rendition `current`.
+  void record_ratio(RenditionIndex index, RenditionIndex current, double ratio) {
+    relative_rates_[index] = relative_rates_[current] * ratio;
+  }
+  /// The expected rate of rendition `index`, if rendition `current` has `rate`.
+  [[nodiscard]] StreamRate estimate_rate(RenditionIndex index, RenditionIndex current,
+                                         const StreamRate& rate) const {
+    return rate.scale_by(relative_rates_[index] / relative_rates_[current]);
+  }
+
+  /// For a viewer that has had no keyframe. Its path is unmeasured, so this is the best rendition
+  /// that fits a transport's initial window.
+  [[nodiscard]] RenditionIndex select_first_rendition(const DownlinkBudget& budget,
+                                                      RenditionIndex current,
+                                                      RenditionIndex rendition_count,
+                                                      const StreamRate& rate) const;
+  /// Returns the rendition to move to, or `current`, which has `rate`.
+  RenditionIndex select_rendition(const DownlinkBudget& budget, RenditionIndex current,
+                                  RenditionIndex rendition_count, const StreamRate& rate);
+  void record_switch(RenditionIndex previous, RenditionIndex next, TimePoint now);
+
+ private:
+  /// The best rendition that `budget` sustains with `headroom`, or else the lowest.
+  [[nodiscard]] RenditionIndex find_best_rendition(const DownlinkBudget& budget,
+                                                   RenditionIndex current,
+                                                   RenditionIndex rendition_count,
+                                                   const StreamRate& rate, double headroom) const;
+
+  /// Until they are measured, each rendition is assumed to halve the bitrate.
+  std::array<double, max_rendition_count> relative_rates_{1, 0.5, 0.25};
+  /// Since when a higher rendition has fitted without interruption.
+  std::optional<TimePoint> surplus_start_;
+  /// How long it must fit before the switch.
+  Duration hold_duration_{};
+  TimePoint last_rise_time_ = TimePoint::min();
+};
+
+}  // namespace zephyr

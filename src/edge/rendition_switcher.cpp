@@ -1,0 +1,147 @@
+#include "edge/rendition_switcher.h"
+
+#include "edge/live_stream.h"
+
+namespace zephyr {
+namespace {
+
+constexpr Duration selection_interval = 50ms;
+/// A keyframe costs every viewer bandwidth, so a move up first waits this long for a scheduled one.
+constexpr Duration scheduled_keyframe_timeout = 3s;
+/// A frame waits for a candidate that lags by up to this much, if that leaves it `min_hold_slack`.
+constexpr Duration max_candidate_lag = 120ms;
+constexpr Duration min_hold_slack = 100ms;
+
+/// True if the directory names a session of which `stream` has had no frame, or its frames are
+/// overdue. The session may lack the rendition, or a relay on its path may not know renditions.
+bool may_have_ceased(const LiveStream& stream) {
+  const std::optional<FramePosition>& newest = stream.get_newest_position();
+  return stream.get_flow().get_state() == FlowState::overdue ||
+         (newest && stream.get_state().epoch > newest->epoch);
+}
+
+}  // namespace
+
+void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudget& budget,
+                                         bool has_picture) {
+  const TimePoint now = budget.get_time();
+  const RenditionIndex index = current.get_rendition();
+  is_fallback_ = index > 0 && may_have_ceased(current);
+  if (is_fallback_) {
+    set_candidate(current.open_rendition(0), now);
+    return;
+  }
+  if (now < next_selection_time_) {
+    return;
+  }
+  next_selection_time_ = now + selection_interval;
+  RenditionIndex selected = index;
+  if (index > 0 || budget.has_capacity() || !has_picture) {
+    measure_ratios(current);
+    const StreamRate rate = current.get_rate_meter().compute_rate();
+    const RenditionIndex count = current.get_rendition_count();
+    selected = has_picture ? selector_.select_rendition(budget, index, count, rate)
+                           : selector_.select_first_rendition(budget, index, count, rate);
+  }
+  LiveStream* const previous_candidate = candidate_;
+  set_candidate(selected == index ? nullptr : current.open_rendition(selected), now);
+  if (candidate_ != previous_candidate) {
+    keyframe_request_time_ = selected > index ? now : now + scheduled_keyframe_timeout;
+  }
+  if (candidate_ != nullptr && now >= keyframe_request_time_) {
+    keyframe_request_time_ = now + scheduled_keyframe_timeout;
+    candidate_->request_recovery_keyframe(now);
+  }
+}
+
+void RenditionSwitcher::measure_ratios(const LiveStream& current) {
+  const double current_rate = current.get_rate_meter().compute_rate().bytes_per_second;
+  for (RenditionIndex index = 0; index < current.get_rendition_count(); ++index) {
+    const LiveStream* const stream = current.find_rendition(index);
+    if (stream == nullptr || stream == &current || !stream->get_rate_meter().is_settled()) {
+      continue;
+    }
+    if (const double rate = stream->get_rate_meter().compute_rate().bytes_per_second;
+        rate > 0 && current_rate > 0) {
+      selector_.record_ratio(index, current.get_rendition(), rate / current_rate);
+    }
+  }
+}
+
+void RenditionSwitcher::set_candidate(LiveStream* candidate, TimePoint now) {
+  if (candidate == candidate_) {
+    return;
+  }
+  if (candidate_ != nullptr) {
+    unlink();
+    candidate_->remove_viewer();
+  }
+  candidate_ = candidate;
+  if (candidate_ != nullptr) {
+    candidate_->add_viewer(/*is_resuming=*/false, now);
+    candidate_->add_switcher(*this);
+  }
+}
+
+StreamRate RenditionSwitcher::estimate_next_rate(const LiveStream& current) const {
+  const RenditionIndex index = current.get_rendition();
+  return selector_.estimate_rate(
+      candidate_ == nullptr ? index : std::max(index, candidate_->get_rendition()), index,
+      current.get_rate_meter().compute_rate());
+}
+
+std::optional<uint64_t> RenditionSwitcher::find_keyframe(const FramePosition& first,
+                                                         const FramePosition& last) const {
+  if (is_fallback_) {
+    return std::nullopt;
+  }
+  for (uint64_t index = candidate_->find_entry_index(first); index < candidate_->get_end_index();
+       ++index) {
+    const auto* entry = std::get_if<StreamFrame>(&candidate_->get_entry(index));
+    if (entry == nullptr || FramePosition{entry->frame->epoch, entry->frame->sequence} > last) {
+      break;
+    }
+    if (entry->frame->media.is_keyframe) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+bool RenditionSwitcher::should_hold(const LiveStream& current, const Frame& frame,
+                                    const DownlinkBudget& budget) const {
+  const std::optional<FramePosition>& newest = candidate_->get_newest_position();
+  return !is_fallback_ && frame.media.track == Track::video && newest &&
+         newest->epoch == frame.epoch &&
+         candidate_->find_entry_index({frame.epoch, frame.sequence}) ==
+             candidate_->get_end_index() &&
+         current.get_rate_meter().get_last_frame_time() -
+                 candidate_->get_rate_meter().get_last_frame_time() <=
+             max_candidate_lag &&
+         budget.compute_slack(frame) >= min_hold_slack;
+}
+
+std::optional<uint64_t> RenditionSwitcher::find_fallback(const LiveStream& current,
+                                                         const FramePosition& next) const {
+  if (!is_fallback_ || candidate_->get_newest_position() < next ||
+      (current.get_flow().get_state() != FlowState::overdue &&
+       candidate_->get_rendition_count() > current.get_rendition())) {
+    return std::nullopt;
+  }
+  return candidate_->find_entry_index(next);
+}
+
+LiveStream& RenditionSwitcher::complete_switch(LiveStream& current, TimePoint now) {
+  unlink();
+  selector_.record_switch(current.get_rendition(), candidate_->get_rendition(), now);
+  current.remove_viewer();
+  current.get_statistics().rendition_switches.add();
+  is_fallback_ = false;
+  return *std::exchange(candidate_, nullptr);
+}
+
+void RenditionSwitcher::handle_candidate_entry(TimePoint ingest_time, TimePoint now) {
+  subscription_.wake_if_idle(ingest_time, now);
+}
+
+}  // namespace zephyr

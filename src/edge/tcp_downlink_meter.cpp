@@ -1,0 +1,160 @@
+#include "edge/tcp_downlink_meter.h"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/ewma.h"
+
+namespace zephyr {
+namespace {
+
+/// Between samples of a path without a queue, and of any other.
+constexpr Duration idle_sample_interval = 100ms;
+constexpr Duration busy_sample_interval = 15ms;
+
+/// Write marks are at least this far apart, and cover a round trip several times.
+constexpr Duration min_mark_interval = 15ms;
+constexpr int marks_per_round_trip = 4;
+
+/// A byte counts as queued if its acknowledgement is later than the minimum round trip by this.
+constexpr Duration jitter_allowance = 20ms;
+/// Fewer queued bytes may be one delayed acknowledgement, or the loss of the last packet.
+constexpr uint64_t min_queued_bytes = 4 << 10;
+/// Linux delays an acknowledgement by 40 ms.
+constexpr Duration acknowledgement_allowance = 50ms;
+
+/// Jitter distorts a shorter interval, and a longer one contains a stall.
+constexpr Duration min_rate_interval = 40ms;
+constexpr Duration max_rate_interval = 200ms;
+constexpr Duration rate_time_constant = 400ms;
+/// The weight of the previous estimate, however old it is.
+constexpr Duration min_rate_weight = 80ms;
+/// After this long without a full path, the rate is only a lower bound. It exceeds the interval
+/// between the probes of a viewer with limited video.
+constexpr Duration capacity_lifetime = 10s;
+constexpr Duration loss_lifetime = 10s;
+
+/// BBR holds this window for 200 ms in every 10 s, to measure the round trip.
+constexpr uint32_t min_window_packets = 4;
+/// Up to here, a queue without a longer round trip is due to slow start.
+constexpr uint64_t slow_start_bytes = 128 << 10;
+
+}  // namespace
+
+TcpSample read_tcp_sample(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {.delivered_bytes = info.tcpi_bytes_acked + uint64_t{info.tcpi_sacked} * info.tcpi_snd_mss,
+          .unsent_bytes = info.tcpi_notsent_bytes,
+          .window_packets = info.tcpi_snd_cwnd,
+          .retransmitted_packets = info.tcpi_total_retrans,
+          // The minimum is all ones before the first measurement.
+          .min_round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+          .smoothed_round_trip = Duration(info.tcpi_rtt)};
+}
+
+void TcpDownlinkMeter::record_write(uint64_t total_bytes, TimePoint now) {
+  if (std::exchange(written_bytes_, total_bytes) != total_bytes && now >= next_mark_time_) {
+    marks_[next_mark_index_] = {now, total_bytes};
+    next_mark_index_ = (next_mark_index_ + 1) % marks_.size();
+    next_mark_time_ =
+        now + std::max(min_mark_interval, estimate_.min_round_trip / marks_per_round_trip);
+  }
+}
+
+void TcpDownlinkMeter::record_sample(const TcpSample& sample, TimePoint now) {
+  estimate_.min_round_trip = sample.min_round_trip;
+  had_minimal_window_ |= sample.window_packets <= min_window_packets;
+  const uint64_t delivered_bytes = std::min(sample.delivered_bytes, written_bytes_);
+  if (delivered_bytes > delivered_bytes_ || delivered_bytes == written_bytes_) {
+    delivered_bytes_ = delivered_bytes;
+    progress_time_ = now;
+    update_rate(sample, now);
+  }
+  estimate_.is_lower_bound = now >= capacity_expiry_;
+
+  if (std::exchange(retransmitted_packets_, sample.retransmitted_packets) !=
+      sample.retransmitted_packets) {
+    loss_expiry_ = now + loss_lifetime;
+  }
+  // BBR keeps up to two round trips of data in flight, behind which a retransmission waits.
+  estimate_.repair_delay = now < loss_expiry_ ? 2 * sample.min_round_trip : Duration::zero();
+
+  bool has_queue = false;
+  estimate_.stall_duration = {};
+  if (delivered_bytes_ < written_bytes_) {
+    const TimePoint due_time = std::min(find_oldest_write_time(), now) + sample.min_round_trip;
+    has_queue = now > due_time + jitter_allowance;
+    estimate_.stall_duration = std::max(
+        now - std::max(due_time, progress_time_) - acknowledgement_allowance, Duration::zero());
+  }
+  next_sample_time_ =
+      now + (has_queue || !estimate_.is_lower_bound ? busy_sample_interval : idle_sample_interval);
+}
+
+void TcpDownlinkMeter::update_rate(const TcpSample& sample, TimePoint now) {
+  const Duration elapsed = now - interval_start_;
+  if (elapsed < min_rate_interval) {
+    return;
+  }
+  const bool is_slow_start = delivered_bytes_ < slow_start_bytes &&
+                             sample.smoothed_round_trip < sample.min_round_trip * 3 / 2;
+  const bool was_full =
+      delivered_bytes_ + min_queued_bytes <=
+          find_mark(interval_start_ - sample.min_round_trip - jitter_allowance).total_bytes &&
+      !had_minimal_window_ && !is_slow_start;
+  const Duration interval = was_full ? std::min(elapsed, max_rate_interval) : elapsed;
+  const double rate =
+      static_cast<double>(delivered_bytes_ - interval_start_bytes_) / to_seconds(interval);
+  interval_start_ = now;
+  interval_start_bytes_ = delivered_bytes_;
+  had_minimal_window_ = sample.window_packets <= min_window_packets;
+
+  double& estimate = estimate_.bytes_per_second;
+  if (!was_full && now >= capacity_expiry_) {
+    estimate = std::max(estimate, rate);
+    return;
+  }
+  rate_weight_ -= from_seconds(to_seconds(rate_weight_) *
+                               Ewma::compute_weight(elapsed, rate_time_constant));
+  if (was_full || rate > estimate) {
+    rate_weight_ = std::max(rate_weight_, min_rate_weight) + interval;
+    estimate += (rate - estimate) * (estimate > 0 ? to_seconds(interval) / to_seconds(rate_weight_) : 1);
+  }
+  if (was_full) {
+    capacity_expiry_ = now + capacity_lifetime;
+  }
+}
+
+TcpDownlinkMeter::WriteMark TcpDownlinkMeter::find_mark(TimePoint time) const {
+  WriteMark newest;
+  for (const WriteMark& mark : marks_) {
+    if (mark.time <= time && mark.total_bytes > newest.total_bytes) {
+      newest = mark;
+    }
+  }
+  return newest;
+}
+
+TimePoint TcpDownlinkMeter::find_oldest_write_time() const {
+  TimePoint time = never;
+  for (const WriteMark& mark : marks_) {
+    if (mark.total_bytes > delivered_bytes_) {
+      time = std::min(time, mark.time);
+    }
+  }
+  return time;
+}
+
+DownlinkEstimate TcpDownlinkMeter::get_estimate() const {
+  DownlinkEstimate estimate = estimate_;
+  estimate.unacknowledged_bytes = written_bytes_ - delivered_bytes_;
+  return estimate;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "edge/downlink_estimate.h"
+
+namespace zephyr {
+
+/// The fields of `TCP_INFO` that describe a connection's sending direction.
+struct TcpSample {
+  /// Acknowledged cumulatively or selectively.
+  uint64_t delivered_bytes = 0;
+  uint32_t unsent_bytes = 0;
+  uint32_t window_packets = 0;
+  uint32_t retransmitted_packets = 0;
+  Duration min_round_trip{};
+  Duration smoothed_round_trip{};
+};
+
+/// All fields are 0 if `descriptor` is no TCP socket.
+TcpSample read_tcp_sample(int descriptor);
+
+/// Estimates a TCP connection's downlink from its acknowledgements. An interval throughout which
+/// written bytes were queued measures the capacity; any other gives a lower bound. BBR's own rate
+/// is no substitute, since it never falls while the sender is limited by its media. Sans-I/O.
+class TcpDownlinkMeter {
+ public:
+  /// True if the next write needs a new sample. A path without a queue is sampled rarely.
+  [[nodiscard]] bool is_sample_due(TimePoint now) const { return now >= next_sample_time_; }
+  void record_sample(const TcpSample& sample, TimePoint now);
+  /// `total_bytes` have been written to the connection since it was opened.
+  void record_write(uint64_t total_bytes, TimePoint now);
+
+  [[nodiscard]] DownlinkEstimate get_estimate() const;
+
+ private:
+  /// At least `total_bytes` had been written by `time`.
+  struct WriteMark {
+    TimePoint time = never;
+    uint64_t total_bytes = 0;
+  };
+
+  /// Returns the newest mark that is not after `time`; its `total_bytes` is 0 if there is none.
+  [[nodiscard]] WriteMark find_mark(TimePoint time) const;
+  /// Returns when the oldest unacknowledged byte was written, or a later time.
+  [[nodiscard]] TimePoint find_oldest_write_time() const;
+  void update_rate(const TcpSample& sample, TimePoint now);
+
+  TimePoint next_sample_time_ = TimePoint::min();
+  DownlinkEstimate estimate_;
+  uint64_t written_bytes_ = 0;
+  uint64_t delivered_bytes_ = 0;
+  TimePoint next_mark_time_ = TimePoint::min();
+  uint8_t next_mark_index_ = 0;
+  /// The congestion window has been at its minimum in the current interval.
+  bool had_minimal_window_ = false;
+  uint32_t retransmitted_packets_ = 0;
+  /// Of the latest sample that found new acknowledgements or nothing to acknowledge.
+  TimePoint progress_time_;
+  /// The start of the interval that the next rate sample covers.
+  TimePoint interval_start_;
+  uint64_t interval_start_bytes_ = 0;
+  /// The time that the rate samples in `estimate_` cover, decayed with their age.
+  Duration rate_weight_{};
+  TimePoint capacity_expiry_ = TimePoint::min();
+  TimePoint loss_expiry_ = TimePoint::min();
+  std::array<WriteMark, 12> marks_;
+};
+
+}  // namespace zephyr
