@@ -63,10 +63,11 @@ def encode_clip(name: str, options: str) -> bytes:
 
 def load_clip(uses_opus: bool) -> list[Tag]:
     """3 Mbit/s of H.264 with a keyframe of about 90 KB every 2 s, and 96 kbit/s of audio."""
-    noise = "-f lavfi -i anoisesrc=sample_rate=48000:seed=1"
+    # A browser drains its buffer by shortening a tone or speech. The noise makes frames differ.
+    sound = "-f lavfi -i aevalsrc=0.3*sin(2*PI*220*t)+0.01*random(0):sample_rate=48000"
     flv = encode_clip(
         "last-mile-clip.flv",
-        f"-f lavfi -i testsrc2=size=960x540:rate=30,noise=alls=7 {noise} -pix_fmt yuv420p"
+        f"-f lavfi -i testsrc2=size=960x540:rate=30,noise=alls=7 {sound} -pix_fmt yuv420p"
         " -c:v libx264 -preset veryfast -profile:v baseline -g 60 -sc_threshold 0 -b:v 3500k"
         " -maxrate 3500k -bufsize 850k -c:a aac -ac 2 -b:a 96k -f flv",
     )
@@ -77,7 +78,7 @@ def load_clip(uses_opus: bool) -> list[Tag]:
     ]
     if uses_opus:
         opus = encode_clip(
-            "last-mile-clip.opus", f"{noise} -map 0 -c:a libopus -ac 2 -b:a 96k -vbr off -f data"
+            "last-mile-clip.opus", f"{sound} -map 0 -c:a libopus -ac 2 -b:a 96k -vbr off -f data"
         )
         tags = [tag for tag in tags if tag.kind == VIDEO_TAG]
         tags.insert(0, Tag(AUDIO_TAG, 0, OPUS_CONFIGURATION))

@@ -18,9 +18,9 @@ from typing import IO, Any
 from benchmark_tools import BUILD_DIRECTORY
 from last_mile_media import Arrivals, read_flv_tags
 
+# Firefox has H.264 in WebRTC only with the OpenH264 plugin; set MOZ_GMP_PATH to its directory.
 FIREFOX_PREFERENCES = """
-user_pref("media.webrtc.hw.h264.enabled", true);
-user_pref("media.navigator.mediadatadecoder_h264_enabled", true);
+user_pref("media.gmp-gmpopenh264.version", "system-installed");
 user_pref("media.peerconnection.ice.obfuscate_host_addresses", false);
 """
 

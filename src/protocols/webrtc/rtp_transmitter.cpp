@@ -57,11 +57,7 @@ void RtpTransmitter::add_frame(RtpFrame frame, TimePoint now) {
   frame.header.ssrc = get_local_ssrc(media.track);
   frame.header.transport_sequence_id = get_format(media.track)->transport_sequence.id;
   if (media.track == Track::audio) {
-    // A small packet after video shares its segmentation offload.
-    send_due_packets(now);
-    const int64_t sequence = history.get_end_sequence();
-    history.add_frame(std::move(frame));
-    send_original(Track::audio, sequence, *history.find_packet(sequence), now);
+    add_audio_frame(std::move(frame), now);
     return;
   }
   needs_keyframe_ = needs_keyframe_ && !media.is_keyframe;
@@ -70,6 +66,21 @@ void RtpTransmitter::add_frame(RtpFrame frame, TimePoint now) {
       unsent_bytes_ += payload.get_size();
     }
     history.add_frame(std::move(frame));
+  }
+}
+
+void RtpTransmitter::add_audio_frame(RtpFrame frame, TimePoint now) {
+  // A small packet after video shares its segmentation offload.
+  send_due_packets(now);
+  RtpHistory& history = get_history(Track::audio);
+  const int64_t sequence = history.get_end_sequence();
+  history.add_frame(std::move(frame));
+  send_original(Track::audio, sequence, *history.find_packet(sequence), now);
+  const RtpHistory::Packet* previous = history.find_packet(sequence - 1);
+  if (previous != nullptr && path_.get_loss_ratio() >= min_parity_loss_ratio &&
+      (prefers_low_delay_ ||
+       get_slack(previous->get_ingest_time(), now) < get_repair_round_trip() + report_interval)) {
+    send_retransmission(Track::audio, sequence - 1, now);
   }
 }
 
@@ -149,9 +160,10 @@ void RtpTransmitter::handle_outcome(const RtpPathEstimator::Transmission& transm
   if (outcome == Outcome::received) {
     packet->is_received = true;
   } else if (transmission.track == Track::audio) {
-    // Browsers send no NACK for audio, and no report tells its copies apart.
+    // Browsers send no NACK for audio, and no report tells its copies apart. Their audio buffer
+    // grows to the delay of any repair.
     const int copy_count = outcome == Outcome::lost ? count_copies(*packet, 0) : 1;
-    for (int copy = 0; copy < copy_count; ++copy) {
+    for (int copy = 0; copy < copy_count && !prefers_low_delay_; ++copy) {
       send_retransmission(Track::audio, transmission.media_sequence, now);
     }
   } else if (outcome == Outcome::lost && --packet->outstanding_count == 0 && !packet->is_received) {

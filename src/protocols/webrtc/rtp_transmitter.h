@@ -30,8 +30,11 @@ class RtpTransmitter {
     int64_t parity_packets = 0;
   };
 
-  RtpTransmitter(RtpFormats formats, PacketSender send_packet)
-      : formats_(std::move(formats)), send_packet_(std::move(send_packet)) {}
+  /// With `prefers_low_delay`, audio is sent twice on a lossy path instead of being repaired.
+  RtpTransmitter(RtpFormats formats, PacketSender send_packet, bool prefers_low_delay = false)
+      : formats_(std::move(formats)),
+        send_packet_(std::move(send_packet)),
+        prefers_low_delay_(prefers_low_delay) {}
 
   /// Call it before the first frame.
   void set_video_format(RtpFormat format) {
@@ -83,6 +86,8 @@ class RtpTransmitter {
   [[nodiscard]] int64_t count_repair_rounds(const RtpHistory::Packet& packet, TimePoint now) const;
   [[nodiscard]] int count_copies(const RtpHistory::Packet& packet, int64_t round_count) const;
 
+  /// Also repeats the previous packet if a report of its loss would come too late.
+  void add_audio_frame(RtpFrame frame, TimePoint now);
   void handle_outcome(const RtpPathEstimator::Transmission& transmission,
                       RtpPathEstimator::Outcome outcome, TimePoint now);
   void request_retransmission(int64_t sequence, RtpHistory::Packet& packet, TimePoint now);
@@ -108,6 +113,7 @@ class RtpTransmitter {
 
   RtpFormats formats_;
   PacketSender send_packet_;
+  bool prefers_low_delay_;
   std::array<RtpHistory, 2> histories_;
   std::array<TrackCounters, 2> counters_;
   RepairCounters repair_counters_;

@@ -20,10 +20,12 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
       : WebrtcSession(endpoint, std::move(request)),
         WriteTarget(get_worker().get_write_scheduler()),
         start_time_(get_worker().get_time()),
-        transmitter_(get_request().offer.formats,
-                     [this](const RtpHeader& header, const RtpPayload& payload) {
-                       send_rtp(header, payload);
-                     }),
+        transmitter_(
+            get_request().offer.formats,
+            [this](const RtpHeader& header, const RtpPayload& payload) {
+              send_rtp(header, payload);
+            },
+            get_request().prefers_low_delay),
         sender_(transmitter_, get_request().prefers_low_delay),
         pacing_timer_(get_worker().get_io_context()) {}
 
