@@ -19,7 +19,7 @@ include(CTest)
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
-foreach(module base wire client)
+foreach(module base wire last_mile client)
   add_subdirectory(src/${module})
 endforeach()
 add_library(zephyr::client ALIAS zephyr_client)

@@ -8,3 +8,5 @@ find_package(OpenSSL REQUIRED)
 find_package(CURL REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(Boost 1.81 REQUIRED)
+pkg_check_modules(quic_libraries REQUIRED IMPORTED_TARGET libngtcp2>=1.11 libngtcp2_crypto_gnutls
+                  gnutls)

@@ -31,5 +31,5 @@ set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The C and C++ publisher, viewer and replay 
 set(CPACK_DEBIAN_CLIENT_PACKAGE_SECTION libdevel)
 string(JOIN ", " CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS
        libabsl-dev libboost1.81-dev libcurl4-openssl-dev libfmt-dev libprotobuf-dev
-       libssl-dev pkg-config)
+       libssl-dev pkg-config libgnutls28-dev "libngtcp2-dev (>= 1.11)" libngtcp2-crypto-gnutls-dev)
 include(CPack)

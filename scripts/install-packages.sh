@@ -9,7 +9,8 @@ declare -A groups=(
     libipsec-mb-dev libisal-dev libmimalloc-dev libprotobuf-dev protobuf-compiler liblmdb-dev
     libabsl-dev libtomlplusplus-dev libcli11-dev libspdlog-dev libfmt-dev prometheus-cpp-dev
     zlib1g-dev libcurl4-openssl-dev libcpp-jwt-dev nlohmann-json3-dev libavformat-dev
-    libsrt-gnutls-dev libsrtp2-dev libgtest-dev libgmock-dev librapidcheck-dev"
+    libsrt-gnutls-dev libsrtp2-dev libgtest-dev libgmock-dev librapidcheck-dev libgnutls28-dev
+    libngtcp2-dev/bookworm-backports libngtcp2-crypto-gnutls-dev/bookworm-backports"
   [demo]="ffmpeg"
   [bench]="ethtool iproute2"
   [test]="ffmpeg git openssl python3-pytest python3-pytest-xdist python3-selenium chromium
@@ -28,14 +29,24 @@ installed=$(dpkg-query -W -f '${db:Status-Status} ${Package} ${Provides} \n' | g
 missing=()
 for group in "$@"; do
   for package in ${groups[$group]}; do
-    if [[ ${installed//,/ } != *" $package "* ]]; then
+    if [[ $package == */* ]]; then
+      # Debian 12 itself has a version that is too old.
+      [[ $(dpkg-query -W -f '${db:Status-Status} ${Version}' "${package%/*}" 2>&1) == installed*bpo* ]] ||
+        missing+=("$package")
+    elif [[ ${installed//,/ } != *" $package "* ]]; then
       missing+=("$package")
     fi
   done
 done
 ((${#missing[@]} > 0)) || exit 0
 
-apt=(env DEBIAN_FRONTEND=noninteractive apt-get -q)
-((EUID == 0)) || apt=(sudo "${apt[@]}")
+as_root=()
+((EUID == 0)) || as_root=(sudo)
+apt=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -q)
+# apt takes a backport only if it is named, so this source changes no other package.
+if [[ ${missing[*]} == */bookworm-backports* && $(apt-get indextargets --no-release-info) != *bookworm-backports* ]]; then
+  echo "deb http://deb.debian.org/debian bookworm-backports main" |
+    "${as_root[@]}" tee /etc/apt/sources.list.d/zephyr-backports.list
+fi
 "${apt[@]}" update
 "${apt[@]}" install -y --no-install-recommends "${missing[@]}"

@@ -43,7 +43,8 @@ class NativeViewerGroup final : public ViewerGroup {
   EdgeList edges_;
   FrameChecker& checker_;
   boost::asio::io_context io_context_{1};
-  TcpClient client_{io_context_, {.max_channels_per_connection = 1}};
+  TcpClient client_{io_context_,
+                    {.transport = TransportChoice::tcp, .max_channels_per_connection = 1}};
   std::vector<std::unique_ptr<CheckedViewer>> viewers_;
 };
 

@@ -226,7 +226,7 @@ class CellBenchmark {
 
   std::filesystem::path state_directory_;
   boost::asio::io_context context_;
-  TcpClient client_{context_};
+  TcpClient client_{context_, {.transport = TransportChoice::tcp}};
   bool polls_between_requests_ = true;
   Progress progress_;
   std::deque<Stream> streams_;

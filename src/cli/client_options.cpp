@@ -20,6 +20,16 @@ void ClientOptions::add_to_command(CLI::App& command) {
       ->delimiter(',')
       ->needs(discovery);
   command.add_option("--ca-file", ca_file, "PEM certificates to trust in place of the system's");
+  const std::map<std::string, TransportChoice> transports{{"auto", TransportChoice::automatic},
+                                                          {"tcp", TransportChoice::tcp},
+                                                          {"quic", TransportChoice::quic}};
+  command
+      .add_option_function<std::string>(
+          "--transport",
+          [this, transports](const std::string& name) { config.transport = transports.at(name); },
+          "For live media; auto is QUIC where it works, and TCP elsewhere")
+      ->check(CLI::IsMember(transports))
+      ->default_str("auto");
 }
 
 StreamName ClientOptions::parse_stream_name() const {

@@ -22,6 +22,7 @@ struct ClientOptions {
   std::vector<std::string> edge_addresses{"127.0.0.1:7401"};
   std::string discovery_url;
   std::filesystem::path ca_file;
+  ClientConfig config;
   std::optional<std::pair<double, double>> location;
 };
 

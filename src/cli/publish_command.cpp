@@ -26,7 +26,7 @@ class PublishCommand final : private PublisherListener {
  public:
   explicit PublishCommand(const PublishCommandOptions& options)
       : timeout_(options.timeout_s),
-        tcp_client_(context_, {}, options.client.load_tls_context()),
+        tcp_client_(context_, options.client.config, options.client.load_tls_context()),
         input_(context_, options.input_path, std::bind_front(&PublishCommand::handle_input, this)),
         publisher_(tcp_client_.get_client(), options.client.parse_stream_name(),
                    options.client.resolve_edges(), *this,

@@ -20,7 +20,7 @@ class ReplayCommand final : private ReplayListener {
  public:
   explicit ReplayCommand(const ReplayOptions& options)
       : options_(options),
-        tcp_client_(context_, {}, options.client.load_tls_context()),
+        tcp_client_(context_, options.client.config, options.client.load_tls_context()),
         reader_(tcp_client_.get_client(), options.client.parse_stream_name(),
                 options.client.resolve_edges(), *this, {.token = options.client.token}) {}
 

@@ -26,7 +26,7 @@ class WatchCommand final : private ViewerListener {
  public:
   explicit WatchCommand(const WatchOptions& options)
       : options_(options),
-        tcp_client_(context_, {}, options.client.load_tls_context()),
+        tcp_client_(context_, options.client.config, options.client.load_tls_context()),
         viewer_(tcp_client_.get_client(), options.client.parse_stream_name(),
                 options.client.resolve_edges(), *this,
                 {.token = options.client.token, .uses_fast_start = options.uses_fast_start}) {

@@ -55,16 +55,17 @@ EdgeConnection::Health Client::get_edge_health(const std::string& address) const
   return entry == edges_.end() ? EdgeConnection::Health() : entry->second.health;
 }
 
-EdgeConnection& Client::acquire_connection(const std::string& address, TimePoint now) {
+EdgeConnection& Client::acquire_connection(const std::string& address, TimePoint now,
+                                           ConnectionUse use) {
   Edge& edge = edges_[address];
   auto entry = std::ranges::find_if(edge.connections, [&](const auto& connection) {
-    return !connection->has_failed() &&
+    return !connection->has_failed() && connection->get_use() == use &&
            connection->get_channel_count() < config_.max_channels_per_connection;
   });
   if (entry == edge.connections.end()) {
     entry = edge.connections.insert(
         entry, std::make_unique<EdgeConnection>(transport_, address, config_.connection,
-                                                edge.health, now));
+                                                edge.health, now, use));
     (*entry)->set_reading_paused(is_reading_paused_, now);
     ++statistics_.opened_connection_count;
   }

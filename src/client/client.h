@@ -10,6 +10,8 @@ namespace zephyr {
 
 struct ClientConfig {
   ConnectionConfig connection;
+  /// Applied by `TcpClient`.
+  TransportChoice transport = TransportChoice::automatic;
   /// Another connection to the same edge is opened beyond this number.
   size_t max_channels_per_connection = 256;
   /// An edge that failed is not chosen for this long, unless every edge has failed.
@@ -71,7 +73,8 @@ class Client {
   };
 
   /// Returns a connection that has room for one more channel.
-  EdgeConnection& acquire_connection(const std::string& address, TimePoint now);
+  EdgeConnection& acquire_connection(const std::string& address, TimePoint now,
+                                     ConnectionUse use = ConnectionUse::live);
 
   Transport& transport_;
   ClientConfig config_;
@@ -105,8 +108,9 @@ class ClientTimer {
 /// One channel on a pooled connection. Destruction closes it.
 class EdgeChannel {
  public:
-  EdgeChannel(Client& client, const std::string& address, ChannelListener& listener, TimePoint now)
-      : connection_(client.acquire_connection(address, now)),
+  EdgeChannel(Client& client, const std::string& address, ChannelListener& listener, TimePoint now,
+              ConnectionUse use = ConnectionUse::live)
+      : connection_(client.acquire_connection(address, now, use)),
         id_(connection_.add_channel(listener)) {}
   EdgeChannel(const EdgeChannel&) = delete;
   EdgeChannel& operator=(const EdgeChannel&) = delete;

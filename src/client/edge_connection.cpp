@@ -16,11 +16,14 @@ constexpr Duration initial_ping_interval = 50ms;
 }  // namespace
 
 EdgeConnection::EdgeConnection(Transport& transport, const std::string& address,
-                               const ConnectionConfig& config, Health& health, TimePoint now)
+                               const ConnectionConfig& config, Health& health, TimePoint now,
+                               ConnectionUse use)
     : address_(address),
       config_(config),
       health_(health),
-      stream_(transport.open_stream(address, *this)),
+      use_(use),
+      stream_(use == ConnectionUse::replay ? transport.open_tcp_stream(address, *this)
+                                           : transport.open_stream(address, *this)),
       reader_(max_control_bytes),
       open_time_(now),
       last_use_time_(now),

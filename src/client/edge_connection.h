@@ -23,6 +23,9 @@ struct ConnectionConfig {
   Duration connect_timeout = 2500ms;
 };
 
+/// Replay has its own connections, which are always TCP.
+enum class ConnectionUse : uint8_t { live, replay };
+
 /// Receives the events of one channel. A callback may destroy its own channel.
 class ChannelListener {
  public:
@@ -53,7 +56,7 @@ class EdgeConnection final : private ByteStreamListener {
   };
 
   EdgeConnection(Transport& transport, const std::string& address, const ConnectionConfig& config,
-                 Health& health, TimePoint now);
+                 Health& health, TimePoint now, ConnectionUse use = ConnectionUse::live);
 
   ChannelId add_channel(ChannelListener& listener);
   void remove_channel(ChannelId channel) { channels_.erase(channel); }
@@ -69,6 +72,7 @@ class EdgeConnection final : private ByteStreamListener {
   [[nodiscard]] ByteStream& get_stream() { return *stream_; }
   [[nodiscard]] const EdgeClock& get_clock() const { return clock_; }
   [[nodiscard]] size_t get_channel_count() const { return channels_.size(); }
+  [[nodiscard]] ConnectionUse get_use() const { return use_; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   /// True once the connection has had no channel for long enough to be closed.
   [[nodiscard]] bool is_expired(TimePoint now) const;
@@ -87,6 +91,7 @@ class EdgeConnection final : private ByteStreamListener {
   std::string address_;
   ConnectionConfig config_;
   Health& health_;
+  ConnectionUse use_;
   std::unique_ptr<ByteStream> stream_;
   NativeMessageReader reader_;
   EdgeClock clock_;

@@ -19,7 +19,8 @@ void ReplayReader::start_replay(TimePoint now) {
 }
 
 void ReplayReader::send_request(const std::string& address, TimePoint now) {
-  channel_.emplace(client_, address, static_cast<ChannelListener&>(*this), now);
+  channel_.emplace(client_, address, static_cast<ChannelListener&>(*this), now,
+                   ConnectionUse::replay);
   request_timer_.set_expiry(now + config_.request_timeout);
   proto::native::ClientMessage message;
   if (segments_) {

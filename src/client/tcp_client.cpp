@@ -257,7 +257,8 @@ std::unique_ptr<ByteStream> TcpTransport::open_stream(const std::string& address
 }
 
 TcpClient::TcpClient(asio::io_context& context, ClientConfig config, TlsContext tls_context)
-    : transport_(context, clock_, std::move(tls_context)),
+    : tcp_transport_(context, clock_, std::move(tls_context)),
+      transport_(context, clock_, tcp_transport_, config.transport),
       client_(transport_, config),
       timer_(context) {
   schedule_tick();

@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "base/tls_session.h"
 #include "client/client.h"
+#include "client/transport_race.h"
 
 namespace zephyr {
 
@@ -25,8 +26,8 @@ class TcpTransport final : public Transport {
   Bytes read_buffer_;
 };
 
-/// A `Client` with real sockets and its periodic timer. Callbacks run on the thread that runs
-/// `context`, which must not run after this object's destruction.
+/// A `Client` with real TCP and QUIC sockets and its periodic timer. Callbacks run on the thread
+/// that runs `context`, which must not run after this object's destruction.
 class TcpClient {
  public:
   /// `tls_context` is from `load_tls_client_context`; null trusts the system's certificates.
@@ -40,7 +41,8 @@ class TcpClient {
   void schedule_tick();
 
   Clock clock_;
-  TcpTransport transport_;
+  TcpTransport tcp_transport_;
+  RacingTransport transport_;
   Client client_;
   boost::asio::steady_timer timer_;
 };

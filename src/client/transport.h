@@ -20,6 +20,14 @@ constexpr std::string_view remove_tls_prefix(std::string_view address) {
   return address.substr(address.starts_with(tls_address_prefix) ? tls_address_prefix.size() : 0);
 }
 
+enum class TransportChoice : uint8_t {
+  /// QUIC where it works, and TCP elsewhere.
+  automatic,
+  tcp,
+  /// A connection fails unless it starts on QUIC.
+  quic,
+};
+
 /// Never called from inside a `Transport` or `ByteStream` function, nor after the stream's
 /// destruction.
 class ByteStreamListener {
@@ -76,6 +84,11 @@ class Transport {
   /// completes.
   virtual std::unique_ptr<ByteStream> open_stream(const std::string& address,
                                                   ByteStreamListener& listener) = 0;
+  /// The same without QUIC, for replay.
+  virtual std::unique_ptr<ByteStream> open_tcp_stream(const std::string& address,
+                                                      ByteStreamListener& listener) {
+    return open_stream(address, listener);
+  }
 };
 
 }  // namespace zephyr

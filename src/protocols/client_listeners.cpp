@@ -1,9 +1,12 @@
 #include "protocols/client_listeners.h"
 
+#include <spdlog/spdlog.h>
+
 #include "protocols/hls_routes.h"
 #include "protocols/http_connection.h"
 #include "protocols/http_flv.h"
 #include "protocols/native_connection.h"
+#include "protocols/quic/quic_service.h"
 #include "protocols/rtmp_connection.h"
 #include "protocols/srt/srt_service.h"
 #include "protocols/web_routes.h"
@@ -11,6 +14,21 @@
 #include "protocols/websocket_route.h"
 
 namespace zephyr {
+namespace {
+
+/// An edge without QUIC still serves every client, so a UDP port that is in use is no error.
+void add_quic_listener(QuicService& quic, const std::string& address, uint16_t port, bool is_tls) {
+  if (address.empty()) {
+    return;
+  }
+  try {
+    quic.add_listener(get_value_or_throw(SocketAddress::resolve(address)).with_port(port), is_tls);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("{}; native clients of this port use TCP", error.what());
+  }
+}
+
+}  // namespace
 
 ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListenerConfig& config,
                                          HttpRouter router) {
@@ -26,14 +44,22 @@ ClientListenerPorts add_client_listeners(EdgeServer& server, const ClientListene
     }
     return ports;
   };
+  auto quic_service = std::make_unique<QuicService>(server);
+  QuicService* const quic = quic_service.get();
+  server.add_service(std::move(quic_service));
+  const TcpPorts native_ports = add_listener(
+      "native", config.native,
+      [quic](Connection& connection) { return create_native_handler(connection, quic); });
+  add_quic_listener(*quic, config.native.plain, native_ports.plain, /*is_tls=*/false);
+  add_quic_listener(*quic, config.native.tls, native_ports.tls, /*is_tls=*/true);
   add_http_flv_route(router);
   add_hls_routes(router);
-  add_websocket_route(router);
+  add_websocket_route(router, quic);
   add_web_routes(router);
   const uint16_t webrtc_port =
       config.webrtc.address.empty() ? 0 : add_webrtc_service(server, config.webrtc, router);
   const auto shared_router = std::make_shared<const HttpRouter>(std::move(router));
-  return {.native = add_listener("native", config.native, create_native_handler),
+  return {.native = native_ports,
           .rtmp = add_listener("rtmp", config.rtmp, create_rtmp_handler),
           .http = add_listener("http", config.http,
                                [shared_router](Connection& connection) {

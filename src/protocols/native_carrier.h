@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/frame.h"
 #include "edge/output_batch.h"
 
 namespace zephyr {
@@ -12,7 +13,8 @@ class NativeCarrier {
   /// Queues one whole message.
   virtual void send_message(Bytes message) = 0;
   /// Writes whatever must precede a message of `size` bytes that is encoded into `output`.
-  virtual void write_envelope(size_t /*size*/, OutputBatch& /*output*/) {}
+  /// `frame` is null unless the message ends with that frame's payload.
+  virtual void write_envelope(size_t /*size*/, OutputBatch& /*output*/, const Frame* /*frame*/) {}
 };
 
 }  // namespace zephyr

@@ -4,6 +4,8 @@
 
 #include "edge/client_log.h"
 #include "protocols/native_session.h"
+#include "protocols/quic/quic_service.h"
+#include "protocols/quic/quic_tunnel.h"
 
 namespace zephyr {
 namespace {
@@ -21,12 +23,13 @@ class TcpCarrier final : public NativeCarrier {
   Connection& connection_;
 };
 
-class NativeHandler final : public ConnectionHandler {
+class NativeHandler final : public ConnectionHandler, private NativeTransport {
  public:
-  NativeHandler(Connection& connection, std::unique_ptr<NativeCarrier> carrier)
+  NativeHandler(Connection& connection, std::unique_ptr<NativeCarrier> carrier, QuicService* quic)
       : connection_(connection),
+        quic_(quic),
         carrier_(std::move(carrier)),
-        session_(connection.get_worker(), connection, *carrier_, &connection) {}
+        session_(connection.get_worker(), connection, *carrier_, &connection, this) {}
 
   void handle_data(ByteSpan data, TimePoint arrival_time) override {
     has_received_data_ = true;
@@ -50,25 +53,60 @@ class NativeHandler final : public ConnectionHandler {
   }
 
   void handle_status_change(const EdgeStatus& /*status*/) override {
-    session_.handle_status_change();
+    session_.report_status_change();
   }
 
  private:
+  Result<void> handle_hello(const proto::native::Hello& hello,
+                            proto::native::EdgeStatus& reply) override {
+    if (hello.requests_quic_offer() && quic_ != nullptr) {
+      if (const auto offer =
+              quic_->create_offer(is_tls(), connection_.get_worker().get_clock().get_wall_time())) {
+        *reply.mutable_quic_offer() = *offer;
+      }
+    }
+    if (hello.session_token().empty()) {
+      return {};
+    }
+    QuicEndpoint* endpoint =
+        quic_ != nullptr ? quic_->find_endpoint(hello.session_token()) : nullptr;
+    if (endpoint == nullptr) {
+      return make_error("session_token names no QUIC session of this edge");
+    }
+    tunnel_ =
+        std::make_shared<QuicTunnel>(connection_, *carrier_, *endpoint, hello.session_token());
+    tunnel_->attach_to_session();
+    return {};
+  }
+
+  bool try_forward_packet(ByteSpan packet, TimePoint arrival_time) override {
+    if (tunnel_) {
+      tunnel_->forward_packet(packet, arrival_time);
+    }
+    return tunnel_ != nullptr;
+  }
+
+  [[nodiscard]] bool is_tls() const override { return connection_.is_tls(); }
+
   Connection& connection_;
+  QuicService* quic_;
   std::unique_ptr<NativeCarrier> carrier_;
+  std::shared_ptr<QuicTunnel> tunnel_;
   NativeSession session_;
   bool has_received_data_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<ConnectionHandler> create_native_handler(Connection& connection) {
-  return create_carrier_handler(connection, std::make_unique<TcpCarrier>(connection));
+std::unique_ptr<ConnectionHandler> create_native_handler(Connection& connection,
+                                                         QuicService* quic) {
+  return create_carrier_handler(connection, std::make_unique<TcpCarrier>(connection), quic);
 }
 
 std::unique_ptr<ConnectionHandler> create_carrier_handler(Connection& connection,
-                                                          std::unique_ptr<NativeCarrier> carrier) {
-  return std::make_unique<NativeHandler>(connection, std::move(carrier));
+                                                          std::unique_ptr<NativeCarrier> carrier,
+                                                          QuicService* quic) {
+  return std::make_unique<NativeHandler>(connection, std::move(carrier), quic);
 }
 
 }  // namespace zephyr

@@ -9,7 +9,6 @@ namespace {
 using proto::native::ClientMessage;
 using proto::native::EdgeMessage;
 
-constexpr size_t max_control_bytes = size_t{16} << 10;
 constexpr size_t max_channel_count = 4096;
 constexpr size_t max_request_count = 64;
 /// While a client is sending, it hears from the edge this often: its pings may be queued behind a
@@ -102,12 +101,12 @@ class NativeSession::PublisherChannel final : public PublicationListener {
 };
 
 NativeSession::NativeSession(Worker& worker, WriteTarget& target, NativeCarrier& carrier,
-                             Connection* connection)
+                             Connection* connection, NativeTransport* transport)
     : worker_(worker),
       target_(target),
       carrier_(carrier),
       connection_(connection),
-      is_tls_(connection != nullptr && connection->is_tls()),
+      transport_(transport),
       reader_(max_control_bytes) {}
 
 NativeSession::~NativeSession() = default;
@@ -144,6 +143,12 @@ Result<void> NativeSession::handle_message(const NativeMessage& message, TimePoi
   if (message.type == NativeMessageType::decode_only_frame) {
     return make_error("a client must not send decode-only frames");
   }
+  if (message.type == NativeMessageType::packet) {
+    if (transport_ == nullptr || !transport_->try_forward_packet(message.body, arrival_time)) {
+      return make_error("a packet message needs a hello with a session_token");
+    }
+    return {};
+  }
   if (message.type != NativeMessageType::control) {
     const auto entry = publishers_.find(message.channel);
     if (entry == publishers_.end() && has_completed_handshake_) {
@@ -176,8 +181,15 @@ Result<void> NativeSession::handle_connection_control(const ClientMessage& messa
       return make_error("the first message must be a hello with version {}, not {}",
                         native_protocol_version, message.hello().version());
     }
+    proto::native::EdgeStatus reply;
+    if (Result<void> result = transport_ != nullptr
+                                  ? transport_->handle_hello(message.hello(), reply)
+                                  : Result<void>();
+        !result) {
+      return result;
+    }
     has_completed_handshake_ = true;
-    send_status();
+    send_status(std::move(reply));
   } else if (message.has_ping()) {
     EdgeMessage reply;
     proto::native::Pong& pong = *reply.mutable_pong();
@@ -361,6 +373,9 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
   if (!authorization) {
     return make_refusal(CloseReason::rejected, authorization.error().message);
   }
+  if (transport_ != nullptr && connection_ == nullptr) {
+    return make_refusal(CloseReason::rejected, "replay needs a TCP or WebSocket connection");
+  }
   if (requests_.size() >= max_request_count) {
     return make_refusal(
         CloseReason::unavailable,
@@ -420,14 +435,28 @@ void NativeSession::send_control(ChannelId channel, const EdgeMessage& message) 
   carrier_.send_message(std::move(bytes));
 }
 
-void NativeSession::send_status() {
-  const EdgeStatus& status = worker_.get_status();
-  EdgeMessage message;
-  proto::native::EdgeStatus& body = *message.mutable_edge_status();
-  if (status.is_draining || status.is_isolated) {
-    body.set_is_unavailable(true);
-    body.set_alternate_address(worker_.find_alternate_edge(is_tls_).native_address);
+bool NativeSession::is_edge_unavailable() const {
+  return worker_.get_status().is_draining || worker_.get_status().is_isolated;
+}
+
+std::string NativeSession::find_alternate_address() const {
+  return worker_.find_alternate_edge(transport_ != nullptr && transport_->is_tls()).native_address;
+}
+
+void NativeSession::report_status_change() {
+  if (has_completed_handshake_ && is_edge_unavailable() != has_reported_unavailability_) {
+    send_status();
   }
+}
+
+void NativeSession::send_status(proto::native::EdgeStatus status) {
+  has_reported_unavailability_ = is_edge_unavailable();
+  if (has_reported_unavailability_) {
+    status.set_is_unavailable(true);
+    status.set_alternate_address(find_alternate_address());
+  }
+  EdgeMessage message;
+  *message.mutable_edge_status() = std::move(status);
   send_control(connection_channel, message);
   last_status_time_ = worker_.get_time();
 }
@@ -437,8 +466,7 @@ void NativeSession::send_closed(ChannelId channel, CloseReason reason, const std
   message.mutable_closed()->set_reason(std::to_underlying(reason));
   message.mutable_closed()->set_detail(detail);
   if (reason == CloseReason::unavailable) {
-    message.mutable_closed()->set_alternate_address(
-        worker_.find_alternate_edge(is_tls_).native_address);
+    message.mutable_closed()->set_alternate_address(find_alternate_address());
   }
   send_control(channel, message);
   remove_channel(channel);

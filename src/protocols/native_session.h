@@ -8,17 +8,35 @@
 
 namespace zephyr {
 
+/// The part of the handshake that depends on the transport.
+class NativeTransport {
+ public:
+  virtual ~NativeTransport() = default;
+
+  /// An error closes the connection.
+  virtual Result<void> handle_hello(const proto::native::Hello& hello,
+                                    proto::native::EdgeStatus& reply) = 0;
+  /// Returns false unless the connection is a tunnel.
+  virtual bool try_forward_packet(ByteSpan /*packet*/, TimePoint /*arrival_time*/) { return false; }
+  /// A TLS client is sent only to TLS addresses.
+  [[nodiscard]] virtual bool is_tls() const = 0;
+};
+
 /// The edge's side of the native protocol for one connection; see docs/native-protocol.md.
 class NativeSession {
  public:
-  /// `target`, `carrier` and `connection`, which buffers what `carrier` sends, outlive the session.
+  static constexpr size_t max_control_bytes = size_t{16} << 10;
+
+  /// `target`, `carrier`, `transport` and `connection`, which buffers what `carrier` sends, outlive
+  /// the session. With a `transport` and no `connection`, replay is refused.
   NativeSession(Worker& worker, WriteTarget& target, NativeCarrier& carrier,
-                Connection* connection = nullptr);
+                Connection* connection = nullptr, NativeTransport* transport = nullptr);
   ~NativeSession();
 
   /// After an error, which has been sent to the client, the caller closes the connection.
   Result<void> handle_bytes(ByteSpan bytes, TimePoint arrival_time);
-  void handle_status_change() { send_status(); }
+  /// Tells the client if the edge has become available or unavailable.
+  void report_status_change();
 
   [[nodiscard]] bool has_completed_handshake() const { return has_completed_handshake_; }
   /// A publisher has been accepted on this connection, so media may arrive.
@@ -60,7 +78,9 @@ class NativeSession {
                                                               std::string_view stream);
 
   void send_control(ChannelId channel, const proto::native::EdgeMessage& message);
-  void send_status();
+  void send_status(proto::native::EdgeStatus status = {});
+  [[nodiscard]] bool is_edge_unavailable() const;
+  [[nodiscard]] std::string find_alternate_address() const;
   void send_closed(ChannelId channel, CloseReason reason, const std::string& detail);
   void remove_channel(ChannelId channel);
 
@@ -68,11 +88,12 @@ class NativeSession {
   WriteTarget& target_;
   NativeCarrier& carrier_;
   Connection* connection_;
-  bool is_tls_;
+  NativeTransport* transport_;
   NativeMessageReader reader_;
   size_t partial_message_bytes_ = 0;
   bool has_completed_handshake_ = false;
   bool has_published_ = false;
+  bool has_reported_unavailability_ = false;
   TimePoint last_status_time_;
   ChannelId last_opened_channel_ = connection_channel;
 

@@ -61,7 +61,7 @@ void NativeViewerChannel::write_media(NativeMessageType type, const StreamFrame&
   const SharedBytes& payload = entry.frame->media.payload;
   const size_t body_size = prefix.size() + payload.size();
   const NativeHeader header = encode_native_header(type, channel_, body_size);
-  carrier_.write_envelope(header.size() + body_size, output);
+  carrier_.write_envelope(header.size() + body_size, output, entry.frame.get());
   output.append_copy(header);
   output.append_copy(prefix);
   output.append_shared(payload);
@@ -70,7 +70,7 @@ void NativeViewerChannel::write_media(NativeMessageType type, const StreamFrame&
 void NativeViewerChannel::write_control(const EdgeMessage& message, OutputBatch& output) {
   Bytes bytes;
   append_control_message(bytes, channel_, message);
-  carrier_.write_envelope(bytes.size(), output);
+  carrier_.write_envelope(bytes.size(), output, nullptr);
   output.append_copy(bytes);
 }
 

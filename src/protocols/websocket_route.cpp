@@ -29,7 +29,7 @@ class WebSocketCarrier final : public NativeCarrier {
     send_frame(connection_, WebSocketOpcode::binary, message);
   }
 
-  void write_envelope(size_t size, OutputBatch& output) override {
+  void write_envelope(size_t size, OutputBatch& output, const Frame* /*frame*/) override {
     output.append_copy(encode_websocket_header(WebSocketOpcode::binary, size));
   }
 
@@ -40,10 +40,10 @@ class WebSocketCarrier final : public NativeCarrier {
 /// Removes the WebSocket framing from the input of a native handler.
 class WebSocketHandler final : public ConnectionHandler {
  public:
-  explicit WebSocketHandler(Connection& connection)
+  WebSocketHandler(Connection& connection, QuicService* quic)
       : connection_(connection),
-        native_handler_(
-            create_carrier_handler(connection, std::make_unique<WebSocketCarrier>(connection))) {}
+        native_handler_(create_carrier_handler(
+            connection, std::make_unique<WebSocketCarrier>(connection), quic)) {}
 
   void handle_data(ByteSpan data, TimePoint arrival_time) override {
     while (!data.empty() && connection_.is_open()) {
@@ -90,7 +90,8 @@ class WebSocketHandler final : public ConnectionHandler {
 };
 
 /// Any origin may connect: tokens travel in native messages, so a page has no ambient authority.
-void accept_websocket(HttpExchange& exchange, const std::vector<std::string>& /*captures*/) {
+void accept_websocket(QuicService* quic, HttpExchange& exchange,
+                      const std::vector<std::string>& /*captures*/) {
   const HttpRequest& request = exchange.get_request();
   const std::string_view key = request[http::field::sec_websocket_key];
   if (!websocket::is_upgrade(request) || key.empty() ||
@@ -105,13 +106,13 @@ void accept_websocket(HttpExchange& exchange, const std::vector<std::string>& /*
   }
   exchange.switch_protocol(
       {{"Upgrade", "websocket"}, {"Sec-WebSocket-Accept", compute_websocket_accept(key)}},
-      std::make_unique<WebSocketHandler>(exchange.get_connection()));
+      std::make_unique<WebSocketHandler>(exchange.get_connection(), quic));
 }
 
 }  // namespace
 
-void add_websocket_route(HttpRouter& router) {
-  router.add_route(HttpMethod::get, "/v1/native", accept_websocket);
+void add_websocket_route(HttpRouter& router, QuicService* quic) {
+  router.add_route(HttpMethod::get, "/v1/native", std::bind_front(accept_websocket, quic));
 }
 
 }  // namespace zephyr

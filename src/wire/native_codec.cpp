@@ -10,8 +10,7 @@ namespace zephyr {
 namespace {
 
 constexpr size_t header_size = std::tuple_size_v<NativeHeader>;
-/// Room for the fields and the codec configuration that precede a payload.
-constexpr size_t max_prefix_bytes = size_t{128} << 10;
+constexpr size_t max_packet_bytes = 1500;
 /// A larger reassembly buffer is released after use.
 constexpr size_t retained_buffer_bytes = size_t{256} << 10;
 
@@ -29,12 +28,6 @@ void append_message(Bytes& output, NativeMessageType type, ChannelId channel,
   write_body(writer);
   std::ranges::copy(encode_native_header(type, channel, output.size() - start - header_size),
                     output.data() + start);
-}
-
-NativeMessage split_message(ByteSpan bytes) {
-  ByteReader reader(bytes);
-  const auto type = static_cast<NativeMessageType>(reader.read_uint<1>());
-  return {type, static_cast<ChannelId>(reader.read_uint<4>()), bytes.subspan(header_size)};
 }
 
 /// Completes `frame` with the media that follows `reader`'s position in `body`.
@@ -88,6 +81,12 @@ Result<std::vector<MediaFrame>> read_lower_renditions(ByteReader& reader, const 
 
 }  // namespace
 
+NativeMessage split_native_message(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  const auto type = static_cast<NativeMessageType>(reader.read_uint<1>());
+  return {type, static_cast<ChannelId>(reader.read_uint<4>()), bytes.subspan(header_size)};
+}
+
 NativeHeader encode_native_header(NativeMessageType type, ChannelId channel, size_t body_size) {
   NativeHeader header{std::to_underlying(type)};
   boost::endian::store_big_u32(&header[1], std::to_underlying(channel));
@@ -111,13 +110,13 @@ Result<std::optional<NativeMessage>> NativeMessageReader::read_message(ByteSpan&
     return std::unexpected(size.error());
   }
   if (partial_.empty() && input.size() >= *size) {
-    return split_message(std::exchange(input, input.subspan(*size)).first(*size));
+    return split_native_message(std::exchange(input, input.subspan(*size)).first(*size));
   }
   if (!fill_buffer(partial_, *size, input)) {
     return std::nullopt;
   }
   is_partial_complete_ = true;
-  return split_message(partial_);
+  return split_native_message(partial_);
 }
 
 Result<size_t> NativeMessageReader::parse_message_size(ByteSpan header) const {
@@ -132,10 +131,13 @@ Result<size_t> NativeMessageReader::parse_message_size(ByteSpan header) const {
       break;
     case NativeMessageType::frame:
     case NativeMessageType::decode_only_frame:
-      limit = max_frame_payload_bytes + max_prefix_bytes;
+      limit = max_frame_payload_bytes + max_message_prefix_bytes;
       break;
     case NativeMessageType::segment:
-      limit = max_segment_bytes + max_prefix_bytes;
+      limit = max_segment_bytes + max_message_prefix_bytes;
+      break;
+    case NativeMessageType::packet:
+      limit = max_packet_bytes;
       break;
     default:
       return make_error("unknown message type {}; the peer does not use the native protocol", type);
@@ -153,6 +155,11 @@ void append_control_message(Bytes& output, ChannelId channel,
     output.resize(start + message.ByteSizeLong());
     message.SerializeWithCachedSizesToArray(output.data() + start);
   });
+}
+
+void append_packet_message(Bytes& output, ByteSpan packet) {
+  append_message(output, NativeMessageType::packet, connection_channel,
+                 [&](ByteWriter& writer) { writer.write_bytes(packet); });
 }
 
 void append_published_frame(Bytes& output, ChannelId channel, const PublishedFrame& frame) {

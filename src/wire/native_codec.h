@@ -29,6 +29,8 @@ enum class NativeMessageType : uint8_t {
   segment = 3,
   /// Fast start: a delivered `Frame` that the viewer decodes but does not present.
   decode_only_frame = 4,
+  /// A packet of the QUIC session for which the connection is a tunnel.
+  packet = 5,
 };
 
 struct NativeMessage {
@@ -38,6 +40,14 @@ struct NativeMessage {
 };
 
 using NativeHeader = std::array<uint8_t, 9>;
+
+/// Room for the fields and the codec configuration that precede a payload.
+inline constexpr size_t max_message_prefix_bytes = size_t{128} << 10;
+inline constexpr size_t max_frame_message_bytes =
+    sizeof(NativeHeader) + max_message_prefix_bytes + max_frame_payload_bytes;
+
+/// `bytes` starts with a header. The body is the rest of `bytes`, whatever size the header names.
+NativeMessage split_native_message(ByteSpan bytes);
 
 NativeHeader encode_native_header(NativeMessageType type, ChannelId channel, size_t body_size);
 
@@ -68,6 +78,8 @@ constexpr TimePoint decode_time_point(int64_t microseconds) {
 
 void append_control_message(Bytes& output, ChannelId channel,
                             const google::protobuf::MessageLite& message);
+
+void append_packet_message(Bytes& output, ByteSpan packet);
 
 /// True if `message` closes its channel for a reason that another edge would give too.
 inline bool is_rejection(const proto::native::EdgeMessage& message) {

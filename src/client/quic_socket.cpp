@@ -1,0 +1,86 @@
+#include "client/quic_socket.h"
+
+#include <linux/errqueue.h>
+#include <poll.h>
+
+namespace zephyr {
+namespace {
+
+/// Enough for the input that accumulates while the process is descheduled.
+constexpr int max_batches_per_read = 128;
+
+UdpSocket open_socket(const SocketAddress& edge) {
+  const bool is_ipv6 = edge.get_family() == AF_INET6;
+  UdpSocket socket(get_value_or_throw(SocketAddress::resolve(is_ipv6 ? "[::]:0" : "0.0.0.0:0")));
+  // Without this option, only a connected socket learns of ICMP errors.
+  const int enabled = 1;
+  setsockopt(socket.get_descriptor(), is_ipv6 ? IPPROTO_IPV6 : IPPROTO_IP,
+             is_ipv6 ? IPV6_RECVERR : IP_RECVERR, &enabled, sizeof(enabled));
+  return socket;
+}
+
+}  // namespace
+
+QuicSocket::QuicSocket(boost::asio::io_context& context, const Clock& clock,
+                       const SocketAddress& edge, DatagramHandler handle_datagram)
+    : clock_(clock),
+      handle_datagram_(std::move(handle_datagram)),
+      socket_(open_socket(edge)),
+      waiter_(context, socket_.get_descriptor()),
+      path_{socket_.get_local_address(), edge},
+      connection_(*this, path_, last_mile::native_quic_protocol, clock.get_time()) {}
+
+void QuicSocket::read_datagrams() {
+  const auto handle_train = [this](const DatagramTrain& train) {
+    arrival_time_ = clock_.convert_kernel_timestamp(train.kernel_timestamp);
+    train.for_each_datagram(
+        [&](ByteSpan bytes) { connection_.receive_udp_datagram(path_, bytes, arrival_time_); });
+  };
+  int count = 0;
+  while (count < max_batches_per_read && socket_.receive_trains(handle_train) > 0) {
+    ++count;
+  }
+  if (count == 0) {
+    read_errors();
+  }
+}
+
+void QuicSocket::read_errors() {
+  for (;;) {
+    // The kernel first writes the options that the socket has enabled.
+    alignas(cmsghdr) std::array<char, 512> control;
+    msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
+    if (recvmsg(socket_.get_descriptor(), &message, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) {
+      return;
+    }
+    for (cmsghdr* header = CMSG_FIRSTHDR(&message); header != nullptr;
+         header = CMSG_NXTHDR(&message, header)) {
+      if ((header->cmsg_level == IPPROTO_IP && header->cmsg_type == IP_RECVERR) ||
+          (header->cmsg_level == IPPROTO_IPV6 && header->cmsg_type == IPV6_RECVERR)) {
+        sock_extended_err error;
+        std::memcpy(&error, CMSG_DATA(header), sizeof(error));
+        is_refused_ = is_refused_ || error.ee_errno == ECONNREFUSED;
+      }
+    }
+  }
+}
+
+bool QuicSocket::has_pending_input() const {
+  pollfd descriptor{socket_.get_descriptor(), POLLIN, 0};
+  return poll(&descriptor, 1, 0) > 0;
+}
+
+TimePoint QuicSocket::flush_output(TimePoint now) {
+  const TimePoint wakeup_time = connection_.advance_time(now);
+  if (std::exchange(has_queued_output_, false)) {
+    socket_.flush_datagrams();
+  }
+  return wakeup_time;
+}
+
+void QuicSocket::send_udp_datagram(const last_mile::QuicPath& /*path*/, ByteSpan bytes) {
+  has_queued_output_ = true;
+  socket_.queue_datagram(path_.remote, bytes);
+}
+
+}  // namespace zephyr

@@ -1,0 +1,252 @@
+#include "client/transport_race.h"
+
+#include <boost/asio/steady_timer.hpp>
+#include <list>
+
+#include "client/quic_stream.h"
+#include "wire/common_codec.h"
+#include "wire/native_codec.h"
+
+namespace zephyr {
+namespace {
+
+/// QUIC completes a round trip before the edge's offer arrives over TCP. It gets this much longer,
+/// or the second time once a datagram has shown that UDP works.
+constexpr Duration silent_grace_period = 50ms;
+constexpr Duration responsive_grace_period = 500ms;
+constexpr size_t max_status_bytes = size_t{16} << 10;
+
+}  // namespace
+
+/// Holds the output until one attempt has won, and then forwards everything to it.
+class RacingTransport::Stream final : public ByteStream {
+ public:
+  Stream(RacingTransport& transport, const std::string& address, ByteStreamListener& listener)
+      : transport_(transport),
+        listener_(listener),
+        requires_offer_(address.starts_with(tls_address_prefix)),
+        timer_(transport.context_) {
+    Attempt& tcp = attempts_.emplace_back(*this);
+    tcp.stream = transport.tcp_transport_.open_stream(address, tcp);
+    proto::native::ClientMessage message;
+    message.mutable_hello()->set_version(native_protocol_version);
+    message.mutable_hello()->set_requests_quic_offer(true);
+    append_control_message(tcp.stream->prepare_output(), connection_channel, message);
+    start_quic_attempts(address);
+  }
+
+  Bytes& prepare_output() override { return winner_ ? winner_->prepare_output() : pending_; }
+
+  void send_frame(Bytes message, const MessageTraits& traits) override {
+    if (winner_) {
+      winner_->send_frame(std::move(message), traits);
+    } else {
+      ByteStream::send_frame(std::move(message), traits);
+    }
+  }
+
+  [[nodiscard]] std::optional<PathEstimate> estimate_path(TimePoint now) override {
+    return winner_ ? winner_->estimate_path(now) : std::nullopt;
+  }
+
+  void probe_rate(double bits_per_second) override {
+    if (winner_) {
+      winner_->probe_rate(bits_per_second);
+    }
+  }
+
+  [[nodiscard]] uint64_t get_appended_bytes() const override {
+    return winner_ ? winner_->get_appended_bytes() : pending_.size();
+  }
+
+  [[nodiscard]] uint64_t get_written_bytes() const override {
+    return winner_ ? winner_->get_written_bytes() : 0;
+  }
+
+  [[nodiscard]] bool has_pending_input() override {
+    return winner_ ? winner_->has_pending_input()
+                   : std::ranges::any_of(attempts_, [](const Attempt& attempt) {
+                       return attempt.stream && attempt.stream->has_pending_input();
+                     });
+  }
+
+  void set_reading_paused(bool is_paused) override {
+    is_reading_paused_ = is_paused;
+    if (winner_) {
+      winner_->set_reading_paused(is_paused);
+    }
+  }
+
+ private:
+  struct Attempt final : ByteStreamListener {
+    explicit Attempt(Stream& owner) : race(owner) {}
+
+    void handle_connect(TimePoint now) override {
+      is_connected = true;
+      race.evaluate_attempts(now);
+    }
+
+    void handle_bytes(ByteSpan bytes, TimePoint now) override {
+      if (race.winner_) {
+        race.listener_.handle_bytes(bytes, now);
+      } else {
+        race.handle_tcp_bytes(bytes, now);
+      }
+    }
+
+    void handle_disconnect(const Error& error, TimePoint now) override {
+      if (race.winner_ || quic == nullptr) {
+        race.report_failure(error, now);
+      } else {
+        stream.reset();
+        race.evaluate_attempts(now);
+      }
+    }
+
+    void handle_activity(TimePoint now) override { race.listener_.handle_activity(now); }
+
+    void handle_frame_drop(const MessageTraits& traits, TimePoint now) override {
+      race.listener_.handle_frame_drop(traits, now);
+    }
+
+    Stream& race;
+    /// Null once the attempt has ended or won.
+    std::unique_ptr<ByteStream> stream;
+    /// `stream`, unless the attempt is TCP.
+    QuicStream* quic = nullptr;
+    bool is_connected = false;
+  };
+
+  /// Starts one for the first address of each family.
+  void start_quic_attempts(const std::string& address) {
+    std::vector<int> families;
+    for (const SocketAddress& edge : SocketAddress::resolve_all(remove_tls_prefix(address))
+                                         .value_or(std::vector<SocketAddress>())) {
+      if (std::ranges::count(families, edge.get_family()) > 0) {
+        continue;
+      }
+      families.push_back(edge.get_family());
+      Attempt& attempt = attempts_.emplace_back(*this);
+      try {
+        auto stream = open_quic_stream(transport_.context_, transport_.clock_, edge,
+                                       transport_.tcp_transport_, address, attempt);
+        attempt.quic = stream.get();
+        attempt.stream = std::move(stream);
+      } catch (const std::runtime_error&) {
+        // The host lacks the address family or a descriptor, which TCP reports if it is affected.
+        attempts_.pop_back();
+      }
+    }
+  }
+
+  void handle_tcp_bytes(ByteSpan bytes, TimePoint now) {
+    tcp_input_.insert(tcp_input_.end(), bytes.begin(), bytes.end());
+    ByteSpan input = tcp_input_;
+    NativeMessageReader reader(max_status_bytes);
+    const Result<std::optional<NativeMessage>> message = reader.read_message(input);
+    if (offer_time_ != never || (message && !message->has_value())) {
+      return;
+    }
+    offer_time_ = now;
+    if (const auto status =
+            message ? parse_message<proto::native::EdgeMessage>((*message)->body) : std::nullopt) {
+      offered_hash_ = status->edge_status().quic_offer().certificate_sha256();
+    }
+    evaluate_attempts(now);
+  }
+
+  void evaluate_attempts(TimePoint now) {
+    const bool has_offer = offer_time_ != never;
+    TimePoint end_time = TimePoint::min();
+    for (Attempt& attempt : attempts_) {
+      if (attempt.quic == nullptr || !attempt.stream) {
+        continue;
+      }
+      if (attempt.is_connected &&
+          (!requires_offer_ ||
+           to_string_view(attempt.quic->get_certificate_hash()) == offered_hash_)) {
+        select_winner(attempt, now);
+        return;
+      }
+      if (!has_offer) {
+        end_time = never;
+      } else if (!attempt.is_connected && !offered_hash_.empty()) {
+        const bool is_responsive = attempt.quic->has_received_input() ||
+                                   attempt.stream->has_pending_input() ||
+                                   transport_.choice_ == TransportChoice::quic;
+        end_time = std::max(end_time, offer_time_ + (is_responsive ? responsive_grace_period
+                                                                   : silent_grace_period));
+      }
+    }
+    if (now < end_time) {
+      set_timer(end_time, now);
+    } else if (transport_.choice_ == TransportChoice::quic) {
+      report_failure({"QUIC is required, and its handshake failed"}, now);
+    } else if (attempts_.front().is_connected) {
+      select_winner(attempts_.front(), now);
+    }
+  }
+
+  void set_timer(TimePoint time, TimePoint now) {
+    if (time == never) {
+      return;
+    }
+    timer_.expires_after(time - now);
+    timer_.async_wait([this, token = std::weak_ptr(race_token_)](boost::system::error_code error) {
+      if (!error && !token.expired()) {
+        evaluate_attempts(transport_.clock_.get_time());
+      }
+    });
+  }
+
+  void select_winner(Attempt& attempt, TimePoint now) {
+    winner_ = std::move(attempt.stream);
+    end_race();
+    Bytes& output = winner_->prepare_output();
+    output.insert(output.end(), pending_.begin(), pending_.end());
+    winner_->set_reading_paused(is_reading_paused_);
+    listener_.handle_connect(now);
+    if (attempt.quic == nullptr && !tcp_input_.empty()) {
+      listener_.handle_bytes(tcp_input_, now);
+    }
+  }
+
+  void report_failure(const Error& error, TimePoint now) {
+    end_race();
+    listener_.handle_disconnect(error, now);
+  }
+
+  void end_race() {
+    race_token_.reset();
+    for (Attempt& attempt : attempts_) {
+      attempt.stream.reset();
+    }
+  }
+
+  RacingTransport& transport_;
+  ByteStreamListener& listener_;
+  /// A TLS client uses QUIC only with the certificate that the edge names over TLS.
+  bool requires_offer_;
+  boost::asio::steady_timer timer_;
+  /// Expires with the race, for a timer handler that is already queued.
+  std::shared_ptr<bool> race_token_ = std::make_shared<bool>();
+  /// TCP first.
+  std::list<Attempt> attempts_;
+  std::unique_ptr<ByteStream> winner_;
+  Bytes pending_;
+  Bytes tcp_input_;
+  /// When the edge replied over TCP. `offered_hash_` is empty if it has no QUIC.
+  TimePoint offer_time_ = never;
+  std::string offered_hash_;
+  bool is_reading_paused_ = false;
+};
+
+std::unique_ptr<ByteStream> RacingTransport::open_stream(const std::string& address,
+                                                         ByteStreamListener& listener) {
+  if (choice_ == TransportChoice::tcp) {
+    return open_tcp_stream(address, listener);
+  }
+  return std::make_unique<Stream>(*this, address, listener);
+}
+
+}  // namespace zephyr

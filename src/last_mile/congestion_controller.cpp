@@ -1,0 +1,85 @@
+#include "last_mile/congestion_controller.h"
+
+#include "last_mile/feedback_writer.h"
+
+namespace zephyr::last_mile {
+namespace {
+
+/// A viewer's first frame is a keyframe, which a slow start would deliver late.
+constexpr double min_initial_bytes_per_second = 6e6 / 8;
+/// On a short path, the initial rate is this much per round trip.
+constexpr double initial_window_bytes = 32 << 10;
+constexpr Duration min_initial_round_trip = 1ms;
+
+/// The excess over the estimate finds a higher rate.
+constexpr double pacing_gain = 1.5;
+/// A burst is one system call, and usually a whole frame.
+constexpr Duration burst_time = 18ms;
+constexpr size_t min_burst_bytes = 3 * max_packet_bytes;
+constexpr size_t max_burst_bytes = size_t{128} << 10;
+
+/// The queue at the bottleneck that the window permits.
+constexpr Duration live_queue_time = 110ms;
+constexpr Duration bulk_queue_time = 25ms;
+constexpr size_t min_window_bytes = 4 * max_packet_bytes;
+constexpr size_t max_window_bytes = size_t{6} << 20;
+
+/// A measured rate may be too low by this factor, and a lower bound by the second.
+constexpr double measured_rate_tolerance = 1.15;
+constexpr double unmeasured_rate_tolerance = 16;
+
+double compute_initial_rate(Duration round_trip) {
+  return std::max(min_initial_bytes_per_second,
+                  initial_window_bytes / to_seconds(std::max(round_trip, min_initial_round_trip)));
+}
+
+}  // namespace
+
+CongestionController::CongestionController(Duration initial_round_trip)
+    : delays(initial_round_trip), capacity(compute_initial_rate(initial_round_trip)) {}
+
+void CongestionController::reset_path() {
+  const Duration round_trip = delays.get_min_round_trip();
+  delays = DelayModel(round_trip);
+  capacity = CapacityEstimator(
+      std::min(capacity.get_bytes_per_second(), compute_initial_rate(round_trip)));
+  pacer_ = {};
+}
+
+Duration CongestionController::record_send(size_t size, TimePoint now) {
+  const Duration transmission_time = capacity.get_transmission_time(size);
+  in_flight_bytes_ += size;
+  pacer_.consume_tokens(std::chrono::ceil<Duration>(transmission_time / pacing_gain), now);
+  return delays.add_packet(now, transmission_time);
+}
+
+TimePoint CongestionController::estimate_earliest_arrival(size_t byte_count, TimePoint now) const {
+  const Duration standing_delay = delays.get_standing_delay();
+  const Duration rate_dependent_delay =
+      delays.get_queue_delay(now) - standing_delay + capacity.get_transmission_time(byte_count);
+  const double tolerance =
+      capacity.is_measured(now) ? measured_rate_tolerance : unmeasured_rate_tolerance;
+  return now + delays.get_min_round_trip() / 2 + standing_delay +
+         std::chrono::floor<Duration>(rate_dependent_delay / tolerance);
+}
+
+double CongestionController::get_available_bytes_per_second() const {
+  const Duration cycle =
+      delays.get_min_round_trip() + delays.get_standing_delay() + FeedbackWriter::max_delay;
+  return std::min(capacity.get_bytes_per_second(),
+                  static_cast<double>(get_window_bytes(Lane::live)) / to_seconds(cycle));
+}
+
+size_t CongestionController::get_window_bytes(Lane lane) const {
+  const Duration time = delays.get_min_round_trip() + FeedbackWriter::max_delay +
+                        (lane == Lane::live ? live_queue_time : bulk_queue_time);
+  return std::clamp(static_cast<size_t>(capacity.get_bytes_per_second() * to_seconds(time)),
+                    min_window_bytes, max_window_bytes);
+}
+
+Duration CongestionController::get_burst_time() const {
+  return std::clamp(burst_time, capacity.get_transmission_time(min_burst_bytes),
+                    capacity.get_transmission_time(max_burst_bytes));
+}
+
+}  // namespace zephyr::last_mile

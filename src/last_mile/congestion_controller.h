@@ -1,0 +1,55 @@
+#pragma once
+
+#include "base/token_bucket.h"
+#include "last_mile/capacity_estimator.h"
+#include "last_mile/loss_model.h"
+#include "last_mile/packet_format.h"
+
+namespace zephyr::last_mile {
+
+/// Limits the bytes in flight to what the bottleneck carries in the minimum round trip plus a fixed
+/// queue, so the rate falls as any queue grows. Bursts are paced above the bottleneck's rate.
+class CongestionController {
+ public:
+  /// The IP, UDP and QUIC bytes of a packet, which sizes here include.
+  static constexpr size_t packet_overhead_bytes = 58;
+
+  explicit CongestionController(Duration initial_round_trip);
+
+  /// Forgets what was measured, except that the path was slow.
+  void reset_path();
+
+  /// Returns the packet's predicted queue delay.
+  Duration record_send(size_t size, TimePoint now);
+  /// Call it once for each packet that was sent.
+  void remove_from_flight(size_t size) { in_flight_bytes_ -= size; }
+
+  [[nodiscard]] bool has_window(Lane lane) const {
+    return in_flight_bytes_ < get_window_bytes(lane);
+  }
+  [[nodiscard]] bool has_pacing_budget(TimePoint now) const {
+    return pacer_.get_debt(now) < get_burst_time();
+  }
+  /// When the pacer permits most of a burst again.
+  [[nodiscard]] TimePoint get_pacing_time() const {
+    return pacer_.get_ready_time(get_burst_time() / 4);
+  }
+
+  /// When `byte_count` bytes whose transmission starts at `now` arrive at the earliest.
+  [[nodiscard]] TimePoint estimate_earliest_arrival(size_t byte_count, TimePoint now) const;
+  /// The lesser of the bottleneck's rate and what the window permits.
+  [[nodiscard]] double get_available_bytes_per_second() const;
+
+  DelayModel delays;
+  CapacityEstimator capacity;
+  LossModel losses;
+
+ private:
+  [[nodiscard]] size_t get_window_bytes(Lane lane) const;
+  [[nodiscard]] Duration get_burst_time() const;
+
+  TokenBucket pacer_;
+  size_t in_flight_bytes_ = 0;
+};
+
+}  // namespace zephyr::last_mile

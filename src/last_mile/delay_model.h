@@ -1,0 +1,75 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/ewma.h"
+#include "base/time.h"
+
+namespace zephyr::last_mile {
+
+/// The minimum of the samples in the last one to two periods.
+class RecentMinimum {
+ public:
+  explicit RecentMinimum(Duration period) : period_(period) {}
+
+  void add_sample(Duration sample, TimePoint now) {
+    if (now >= period_end_) {
+      previous_ = current_;
+      current_ = Duration::max();
+      period_end_ = now + period_;
+    }
+    current_ = std::min(current_, sample);
+  }
+
+  [[nodiscard]] Duration get_minimum(Duration fallback = {}) const {
+    return current_ == Duration::max() ? fallback : std::min(previous_, current_);
+  }
+
+ private:
+  Duration period_;
+  TimePoint period_end_ = TimePoint::min();
+  Duration previous_ = Duration::max();
+  Duration current_ = Duration::max();
+};
+
+/// Measures the delays of a path, and predicts the queue at its bottleneck.
+class DelayModel {
+ public:
+  explicit DelayModel(Duration initial_round_trip) : round_trip_(initial_round_trip) {}
+
+  /// `transit_time` is the arrival on the receiver's clock minus the send time. Returns the part of
+  /// it that the packet spent in queues. `predicted_delay` is from `add_packet`.
+  Duration record_delivery(Duration transit_time, Duration predicted_delay, TimePoint now);
+  void record_round_trip(Duration sample, TimePoint now);
+
+  /// Appends a packet to the predicted queue, and returns its predicted delay.
+  Duration add_packet(TimePoint send_time, Duration transmission_time);
+  /// Restarts the prediction from a delivered packet. The caller adds the later ones again.
+  void set_drain_time(TimePoint time) { drain_time_ = time; }
+
+  /// For a packet that is sent at `now`.
+  [[nodiscard]] Duration get_queue_delay(TimePoint now) const {
+    return std::max(drain_time_, now + get_standing_delay()) - now;
+  }
+  /// When the packets sent so far have left the bottleneck.
+  [[nodiscard]] TimePoint get_drain_time() const { return drain_time_; }
+  /// The queue that has not drained lately, which other flows usually cause.
+  [[nodiscard]] Duration get_standing_delay() const { return standing_delay_.get_minimum(); }
+  /// How much later than predicted a packet may arrive.
+  [[nodiscard]] Duration get_jitter_bound() const;
+  [[nodiscard]] Duration get_min_round_trip() const {
+    return min_round_trip_.get_minimum(round_trip_);
+  }
+  [[nodiscard]] Duration get_smoothed_round_trip() const { return round_trip_; }
+
+ private:
+  RecentMinimum min_transit_time_{20s};
+  RecentMinimum min_round_trip_{20s};
+  RecentMinimum standing_delay_{500ms};
+  Duration round_trip_;
+  TimePoint drain_time_ = TimePoint::min();
+  /// The mean absolute error of the prediction, in seconds.
+  Ewma prediction_error_{0.005};
+};
+
+}  // namespace zephyr::last_mile

@@ -1,0 +1,408 @@
+#include "last_mile/media_sender.h"
+
+#include "last_mile/erasure_code.h"
+#include "last_mile/feedback_writer.h"
+
+namespace zephyr::last_mile {
+namespace {
+
+/// Covers the lateness of timers, the transmission of the parity, and the receiver's processing.
+constexpr Duration parity_margin = 20ms;
+/// A block also takes the symbols whose parity would be due within this time.
+constexpr Duration parity_lookahead = 30ms;
+/// Each source packet permits this much parity, which bounds the overhead on a congested path.
+constexpr double parity_per_source = 0.4;
+constexpr double max_parity_budget = 64;
+
+constexpr Duration max_reordering_window = 60ms;
+/// The window shrinks by this fraction at each feedback.
+constexpr int reordering_decay_divisor = 256;
+/// The keepalive interval grows to this fraction of the time without feedback.
+constexpr int keepalive_backoff_divisor = 8;
+constexpr Duration probe_duration = 80ms;
+constexpr double max_probe_gain = 3;
+constexpr double repair_ratio_weight = 1.0 / 1000;
+/// The message bytes of a full source packet over its size on the network.
+constexpr double packet_efficiency = 0.93;
+
+}  // namespace
+
+void MediaSender::add_message(OutgoingMessage message, TimePoint now) {
+  if (message.traits.deadline != never) {
+    keepalive_end_time_ = now + keepalive_duration;
+  }
+  queue_.add_message(std::move(message));
+}
+
+void MediaSender::probe_rate(double bits_per_second) {
+  const double capacity = controller_.capacity.get_bytes_per_second();
+  const double rate = bits_per_second / 8 / packet_efficiency;
+  if (rate > controller_.get_available_bytes_per_second()) {
+    probe_bytes_ =
+        static_cast<size_t>(std::min(rate, max_probe_gain * capacity) * to_seconds(probe_duration));
+  }
+}
+
+void MediaSender::reset_path(bool is_reliable) {
+  is_path_reliable_ = is_reliable;
+  discard_resolved_state(get_next_packet_number());
+  controller_.reset_path();
+}
+
+bool MediaSender::handle_feedback(const Feedback& feedback, TimePoint now) {
+  if (feedback.first_packet_number > get_next_packet_number() ||
+      feedback.arrival_times.size() > get_next_packet_number() - feedback.first_packet_number) {
+    return false;
+  }
+  if (feedback.receiver_time < feedback_time_) {
+    return true;
+  }
+  feedback_time_ = feedback.receiver_time;
+  queue_.set_delivered_count(feedback.delivered_message_count);
+  record_deliveries(feedback, now);
+  detect_losses(feedback);
+  discard_resolved_state(feedback.first_packet_number);
+  controller_.capacity.evaluate_loss(controller_.delays.get_smoothed_round_trip(), now);
+  unanswered_time_ =
+      !packets_.empty() && packets_.back().state == PacketState::unreported ? now : never;
+  return true;
+}
+
+void MediaSender::record_deliveries(const Feedback& feedback, TimePoint now) {
+  DelayModel& delays = controller_.delays;
+  const uint64_t end = feedback.first_packet_number + feedback.arrival_times.size();
+  for (uint64_t number = std::max(feedback.first_packet_number, first_packet_number_); number < end;
+       ++number) {
+    const TimePoint arrival_time = feedback.arrival_times[number - feedback.first_packet_number];
+    const SentPacket& packet = get_packet(number);
+    if (arrival_time == never || packet.state == PacketState::received) {
+      continue;
+    }
+    const Duration delay =
+        delays.record_delivery(arrival_time - packet.send_time, packet.predicted_delay, now);
+    controller_.capacity.record_delivery({packet.send_time, arrival_time, delay, packet.size},
+                                         delays, now);
+    controller_.losses.record_delivery();
+    resolve_packet(number, PacketState::received);
+    if (number + 1 == end) {
+      const Duration hold_time = feedback.receiver_time - arrival_time;
+      delays.record_round_trip(std::max(now - packet.send_time - hold_time, Duration::zero()), now);
+      delays.set_drain_time(packet.send_time + delay);
+      for (uint64_t later = end; later < get_next_packet_number(); ++later) {
+        delays.add_packet(get_packet(later).send_time,
+                          controller_.capacity.get_transmission_time(get_packet(later).size));
+      }
+    }
+  }
+}
+
+void MediaSender::detect_losses(const Feedback& feedback) {
+  reordering_window_ -= reordering_window_ / reordering_decay_divisor;
+  // The earliest arrival among the later packets, and the transit time of that packet.
+  TimePoint later_arrival_time = never;
+  Duration later_transit_time{};
+  absl::InlinedVector<uint64_t, 16> lost_numbers;
+  const uint64_t begin = std::max(feedback.first_packet_number, first_packet_number_);
+  for (uint64_t number = feedback.first_packet_number + feedback.arrival_times.size();
+       number-- > begin;) {
+    const TimePoint arrival_time = feedback.arrival_times[number - feedback.first_packet_number];
+    SentPacket& packet = get_packet(number);
+    const Duration excess_time =
+        std::min(arrival_time, feedback.receiver_time) - packet.send_time - later_transit_time;
+    if (arrival_time != never && arrival_time <= later_arrival_time) {
+      later_arrival_time = arrival_time;
+      later_transit_time = arrival_time - packet.send_time;
+    } else if (arrival_time != never) {
+      reordering_window_ = std::clamp(excess_time, reordering_window_, max_reordering_window);
+    } else if (packet.state <= PacketState::missing && later_arrival_time != never) {
+      packet.state = PacketState::missing;
+      if (excess_time >= reordering_window_) {
+        lost_numbers.push_back(number);
+      }
+    }
+  }
+  for (size_t index = lost_numbers.size(); index-- > 0;) {
+    resolve_packet(lost_numbers[index], PacketState::lost);
+  }
+}
+
+void MediaSender::resolve_packet(uint64_t number, PacketState state) {
+  SentPacket& packet = get_packet(number);
+  const PacketState previous_state = std::exchange(packet.state, state);
+  if (previous_state <= PacketState::missing) {
+    controller_.remove_from_flight(packet.size);
+  }
+  if (previous_state == PacketState::missing && state == PacketState::lost) {
+    controller_.losses.record_loss(number);
+    controller_.capacity.record_loss();
+    ++counters_.lost_packets;
+  }
+  if (packet.symbol_id == no_symbol) {
+    return;
+  }
+  // Parity has succeeded if the messages are delivered; `needs_retransmission` checks that.
+  const size_t span = packet.type == PacketType::parity ? max_block_span : 1;
+  for (uint64_t id = packet.symbol_id; id < packet.symbol_id + span; ++id) {
+    Symbol* symbol = find_symbol(id);
+    if (symbol == nullptr || symbol->state == SymbolState::done) {
+      continue;
+    }
+    if (packet.type == PacketType::source && state == PacketState::received) {
+      symbol->state = SymbolState::done;
+      for (const Chunk& chunk : symbol->chunks) {
+        queue_.acknowledge_chunk(chunk);
+      }
+    } else if (symbol->last_packet_number == number && symbol->state != SymbolState::lost) {
+      symbol->state = SymbolState::lost;
+      lost_symbol_ids_.push_back(id);
+    }
+  }
+}
+
+void MediaSender::discard_resolved_state(uint64_t first_reported_number) {
+  for (; first_packet_number_ < first_reported_number; ++first_packet_number_) {
+    if (packets_.front().state <= PacketState::missing) {
+      resolve_packet(first_packet_number_, PacketState::lost);
+    }
+    packets_.pop_front();
+  }
+  for (; !symbols_.empty() && symbols_.front().state == SymbolState::done; ++first_symbol_id_) {
+    symbols_.pop_front();
+  }
+}
+
+TimePoint MediaSender::send_packets(PacketSink send_packet, TimePoint now) {
+  queue_.drop_expired_messages(controller_.estimate_earliest_arrival(0, now));
+  TimePoint wakeup_time = never;
+  TimePoint parity_time = send_due_parity(send_packet, now);
+  const uint64_t first_number = get_next_packet_number();
+  for (std::optional<Lane> lane = select_lane(now); lane && controller_.has_window(*lane);
+       lane = select_lane(now)) {
+    if (!controller_.has_pacing_budget(now)) {
+      wakeup_time = controller_.get_pacing_time();
+      break;
+    }
+    send_next_packet(*lane, send_packet, now);
+  }
+  if (get_next_packet_number() != first_number) {
+    parity_time = send_due_parity(send_packet, now);
+  }
+  if (get_keepalive_time(now) <= now) {
+    send_padding(0, send_packet, now);
+  }
+  return std::min({wakeup_time, parity_time, get_keepalive_time(now)});
+}
+
+std::optional<Lane> MediaSender::select_lane(TimePoint now) {
+  for (; !lost_symbol_ids_.empty(); lost_symbol_ids_.pop_front()) {
+    Symbol* symbol = find_symbol(lost_symbol_ids_.front());
+    if (symbol != nullptr && symbol->state == SymbolState::lost) {
+      if (needs_retransmission(*symbol, now)) {
+        return Lane::live;
+      }
+      symbol->state = SymbolState::done;
+    }
+  }
+  if (QueuedMessage* message = queue_.find_next_message(Lane::live)) {
+    const size_t unsent_bytes = message->content.get_size() - message->sent_bytes;
+    if (message->content.traits.deadline <
+        controller_.estimate_earliest_arrival(unsent_bytes, now)) {
+      queue_.drop_message(*message);
+    }
+    return Lane::live;
+  }
+  if (probe_bytes_ > 0) {
+    return Lane::live;
+  }
+  return queue_.find_next_message(Lane::bulk) != nullptr ? std::optional(Lane::bulk) : std::nullopt;
+}
+
+bool MediaSender::needs_retransmission(Symbol& symbol, TimePoint now) {
+  const TimePoint arrival_time = controller_.estimate_earliest_arrival(0, now);
+  for (const Chunk& chunk : symbol.chunks) {
+    if (chunk.message->content.traits.deadline < arrival_time) {
+      queue_.drop_message(*chunk.message);
+    }
+  }
+  return std::ranges::any_of(symbol.chunks,
+                             [](const Chunk& chunk) { return !chunk.message->is_finished; });
+}
+
+void MediaSender::send_next_packet(Lane lane, PacketSink send_packet, TimePoint now) {
+  const bool is_retransmission = !lost_symbol_ids_.empty();
+  repair_ratio_.add_sample(is_retransmission ? 1 : 0, repair_ratio_weight);
+  if (is_retransmission) {
+    send_source(lost_symbol_ids_.front(), send_packet, now);
+    lost_symbol_ids_.pop_front();
+    ++counters_.retransmitted_packets;
+  } else if (queue_.find_next_message(lane) != nullptr) {
+    symbols_.push_back({.chunks = queue_.cut_symbol(lane), .lane = lane});
+    send_source(first_symbol_id_ + symbols_.size() - 1, send_packet, now);
+  } else {
+    send_padding(max_symbol_bytes, send_packet, now);
+    probe_bytes_ -= std::min(probe_bytes_, max_symbol_bytes);
+  }
+}
+
+void MediaSender::send_source(uint64_t symbol_id, PacketSink send_packet, TimePoint now) {
+  Symbol& symbol = *find_symbol(symbol_id);
+  symbol.state = SymbolState::in_flight;
+  symbol.send_time = now;
+  symbol.last_packet_number = get_next_packet_number();
+  symbol.deadline = never;
+  for (const Chunk& chunk : symbol.chunks) {
+    if (!chunk.message->is_finished) {
+      symbol.deadline = std::min(symbol.deadline, chunk.message->content.traits.deadline);
+    }
+  }
+  parity_budget_ = std::min(parity_budget_ + parity_per_source, max_parity_budget);
+  PacketWriter writer;
+  write_data_packet(writer, {.type = PacketType::source,
+                             .number = static_cast<uint32_t>(symbol.last_packet_number),
+                             .symbol_id = static_cast<uint32_t>(symbol_id)});
+  write_symbol(writer, symbol.chunks);
+  transmit_packet(writer, PacketType::source, symbol_id, send_packet, now);
+}
+
+void MediaSender::send_padding(size_t byte_count, PacketSink send_packet, TimePoint now) {
+  PacketWriter writer;
+  write_data_packet(writer, {.number = static_cast<uint32_t>(get_next_packet_number())});
+  writer.write_zeros(byte_count);
+  transmit_packet(writer, PacketType::padding, no_symbol, send_packet, now);
+}
+
+void MediaSender::transmit_packet(const PacketWriter& writer, PacketType type, uint64_t symbol_id,
+                                  PacketSink send_packet, TimePoint now) {
+  const size_t size = writer.get_size() + CongestionController::packet_overhead_bytes;
+  packets_.push_back(
+      {now, controller_.record_send(size, now), symbol_id, static_cast<uint16_t>(size), type});
+  last_send_time_ = now;
+  unanswered_time_ = std::min(unanswered_time_, now);
+  ++counters_.sent_packets;
+  send_packet(writer.get_span());
+}
+
+TimePoint MediaSender::send_due_parity(PacketSink send_packet, TimePoint now) {
+  if (is_path_reliable_) {
+    return never;
+  }
+  // The frame in transmission gets its parity after its last symbol.
+  const QueuedMessage* next = queue_.find_next_message(Lane::live);
+  const TimePoint excluded_deadline =
+      next != nullptr && next->sent_bytes > 0 ? next->content.traits.deadline : never;
+  const auto is_uncovered = [](const Symbol& symbol) {
+    return symbol.state == SymbolState::in_flight && symbol.lane == Lane::live;
+  };
+  TimePoint deadline = never;
+  for (const Symbol& symbol : symbols_) {
+    if (is_uncovered(symbol) && symbol.deadline != excluded_deadline) {
+      deadline = std::min(deadline, symbol.deadline);
+    }
+  }
+  if (deadline == never) {
+    return never;
+  }
+  const DelayModel& delays = controller_.delays;
+  const Duration lead_time =
+      delays.get_min_round_trip() / 2 + delays.get_jitter_bound() + parity_margin;
+  if (now + delays.get_queue_delay(now) + lead_time < deadline) {
+    return deadline - lead_time - delays.get_standing_delay();
+  }
+  // A symbol delays all later ones, so it has the earliest of their deadlines.
+  const Duration feedback_delay = delays.get_smoothed_round_trip() + FeedbackWriter::max_delay;
+  const TimePoint due_time = now + delays.get_queue_delay(now) + parity_lookahead;
+  std::vector<uint64_t> ids;
+  deadline = never;
+  for (size_t index = symbols_.size(); index-- > 0;) {
+    const Symbol& symbol = symbols_[index];
+    if (is_uncovered(symbol)) {
+      deadline = std::min(deadline, symbol.deadline);
+      if (deadline - lead_time <= std::max(symbol.send_time + feedback_delay, due_time)) {
+        ids.push_back(first_symbol_id_ + index);
+      }
+    }
+  }
+  std::ranges::reverse(ids);
+  for (auto first = ids.begin(); first != ids.end();) {
+    const auto last = std::lower_bound(first, ids.end(), *first + max_block_span);
+    send_parity_block({first, last}, send_packet, now);
+    first = last;
+  }
+  return send_due_parity(send_packet, now);
+}
+
+void MediaSender::send_parity_block(std::span<const uint64_t> symbol_ids, PacketSink send_packet,
+                                    TimePoint now) {
+  const TimePoint arrival_time = controller_.estimate_earliest_arrival(0, now);
+  absl::InlinedVector<uint64_t, max_block_span> ids;
+  for (const uint64_t id : symbol_ids) {
+    Symbol& symbol = *find_symbol(id);
+    symbol.state = SymbolState::covered_by_parity;
+    if (std::ranges::any_of(symbol.chunks, [&](const Chunk& chunk) {
+          return !chunk.message->is_finished &&
+                 chunk.message->content.traits.deadline >= arrival_time;
+        })) {
+      ids.push_back(id);
+    }
+  }
+  const size_t count = ids.empty() ? 0
+                                   : std::min(controller_.losses.compute_parity_count(ids.size()),
+                                              static_cast<size_t>(parity_budget_));
+  if (count == 0) {
+    return;
+  }
+  parity_budget_ -= static_cast<double>(count);
+  DataPacket packet{.type = PacketType::parity, .symbol_id = static_cast<uint32_t>(ids.front())};
+  std::vector<std::array<uint8_t, max_symbol_bytes>> parity(count);
+  size_t symbol_size = 0;
+  for (const uint64_t id : ids) {
+    Symbol& symbol = *find_symbol(id);
+    symbol.last_packet_number = get_next_packet_number() + count - 1;
+    packet.mask.set(id - ids.front());
+    PacketWriter source;
+    write_symbol(source, symbol.chunks);
+    symbol_size = std::max(symbol_size, source.get_size());
+    for (size_t index = 0; index < count; ++index) {
+      add_parity_term(parity[index], index, source.get_span(), id - ids.front());
+    }
+  }
+  for (size_t index = 0; index < count; ++index) {
+    packet.number = get_next_packet_number();
+    packet.parity_index = index;
+    packet.symbol = ByteSpan(parity[index]).first(symbol_size);
+    PacketWriter writer;
+    write_data_packet(writer, packet);
+    transmit_packet(writer, PacketType::parity, index + 1 == count ? ids.front() : no_symbol,
+                    send_packet, now);
+    repair_ratio_.add_sample(1, repair_ratio_weight);
+  }
+  counters_.parity_packets += count;
+}
+
+TimePoint MediaSender::get_keepalive_time(TimePoint now) const {
+  if (symbols_.empty() && now >= keepalive_end_time_ && controller_.has_window(Lane::bulk)) {
+    return never;
+  }
+  // Its feedback also reveals the loss of the packets before it.
+  const Duration silence = last_send_time_ - std::min(unanswered_time_, last_send_time_);
+  return last_send_time_ + std::max(keepalive_interval, silence / keepalive_backoff_divisor);
+}
+
+PathEstimate MediaSender::estimate_path(TimePoint now) const {
+  const double bytes_per_second = controller_.get_available_bytes_per_second() * packet_efficiency *
+                                  (1 - repair_ratio_.get_mean());
+  const DelayModel& delays = controller_.delays;
+  return {.bits_per_second = bytes_per_second * 8,
+          .is_rate_limited = controller_.capacity.is_measured(now),
+          .queue_delay = delays.get_queue_delay(now) +
+                         from_seconds(static_cast<double>(queue_.get_unsent_bytes(Lane::live)) /
+                                      bytes_per_second),
+          .round_trip_time = delays.get_min_round_trip(),
+          .loss_ratio = controller_.losses.get_loss_ratio()};
+}
+
+MediaSender::Symbol* MediaSender::find_symbol(uint64_t id) {
+  return id - first_symbol_id_ < symbols_.size() ? &symbols_[id - first_symbol_id_] : nullptr;
+}
+
+}  // namespace zephyr::last_mile

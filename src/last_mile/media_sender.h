@@ -1,0 +1,132 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "base/path_estimate.h"
+#include "last_mile/congestion_controller.h"
+#include "last_mile/send_queue.h"
+
+namespace zephyr::last_mile {
+
+using PacketSink = absl::FunctionRef<void(ByteSpan packet)>;
+
+struct SenderCounters {
+  uint64_t sent_packets = 0;
+  uint64_t retransmitted_packets = 0;
+  uint64_t parity_packets = 0;
+  uint64_t lost_packets = 0;
+};
+
+/// Sends messages in order under congestion control. A lost symbol is retransmitted while that is
+/// in time, and the symbols that are still unacknowledged at their last useful send time get
+/// parity.
+class MediaSender {
+ public:
+  /// While media flows, the receiver gets a packet at least this often.
+  static constexpr Duration keepalive_interval = 50ms;
+  /// Media counts as flowing for this long after the last frame.
+  static constexpr Duration keepalive_duration = 1s;
+
+  MediaSender(Duration initial_round_trip, DropHandler handle_drop)
+      : queue_(std::move(handle_drop)), controller_(initial_round_trip) {}
+
+  void add_message(OutgoingMessage message, TimePoint now);
+  /// Sends a short run of padding at `bits_per_second`, if that exceeds the estimate.
+  void probe_rate(double bits_per_second);
+  /// The packets in flight are lost, and the path is another one. A reliable path needs no parity.
+  void reset_path(bool is_reliable);
+
+  /// Returns false if `feedback` names packets that were not sent.
+  [[nodiscard]] bool handle_feedback(const Feedback& feedback, TimePoint now);
+  /// Sends what is due, and returns when to call again unless a message or feedback comes first.
+  TimePoint send_packets(PacketSink send_packet, TimePoint now);
+
+  [[nodiscard]] PathEstimate estimate_path(TimePoint now) const;
+  [[nodiscard]] Duration get_round_trip() const { return controller_.delays.get_min_round_trip(); }
+  /// Since when packets have been in flight without any feedback; `never` if none is in flight.
+  [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }
+  [[nodiscard]] const SendQueue& get_queue() const { return queue_; }
+  [[nodiscard]] const SenderCounters& get_counters() const { return counters_; }
+
+ private:
+  static constexpr uint64_t no_symbol = ~uint64_t{0};
+
+  enum class SymbolState : uint8_t { in_flight, covered_by_parity, lost, done };
+
+  struct Symbol {
+    SymbolChunks chunks;
+    /// The earliest of its messages.
+    TimePoint deadline = never;
+    TimePoint send_time;
+    /// The last packet that can supply the symbol, as its source or as parity.
+    uint64_t last_packet_number = 0;
+    SymbolState state = SymbolState::in_flight;
+    Lane lane = Lane::live;
+  };
+
+  enum class PacketState : uint8_t { unreported, missing, lost, received };
+
+  struct SentPacket {
+    TimePoint send_time;
+    Duration predicted_delay{};
+    /// For the last parity packet of a block, the block's first symbol.
+    uint64_t symbol_id = no_symbol;
+    uint16_t size = 0;
+    PacketType type = PacketType::padding;
+    PacketState state = PacketState::unreported;
+  };
+
+  // The processing of feedback.
+  void record_deliveries(const Feedback& feedback, TimePoint now);
+  void detect_losses(const Feedback& feedback);
+  void resolve_packet(uint64_t number, PacketState state);
+  void discard_resolved_state(uint64_t first_reported_number);
+
+  // The transmission.
+  /// Returns the lane of the next retransmission, new symbol or padding, if there is one.
+  std::optional<Lane> select_lane(TimePoint now);
+  /// Drops the messages of a lost symbol that are too late. Returns false if none remains.
+  bool needs_retransmission(Symbol& symbol, TimePoint now);
+  void send_next_packet(Lane lane, PacketSink send_packet, TimePoint now);
+  void send_source(uint64_t symbol_id, PacketSink send_packet, TimePoint now);
+  void send_padding(size_t byte_count, PacketSink send_packet, TimePoint now);
+  void transmit_packet(const PacketWriter& writer, PacketType type, uint64_t symbol_id,
+                       PacketSink send_packet, TimePoint now);
+  /// Sends the parity that is due, and returns when more is.
+  TimePoint send_due_parity(PacketSink send_packet, TimePoint now);
+  void send_parity_block(std::span<const uint64_t> symbol_ids, PacketSink send_packet,
+                         TimePoint now);
+  [[nodiscard]] TimePoint get_keepalive_time(TimePoint now) const;
+
+  Symbol* find_symbol(uint64_t id);
+  SentPacket& get_packet(uint64_t number) { return packets_[number - first_packet_number_]; }
+  [[nodiscard]] uint64_t get_next_packet_number() const {
+    return first_packet_number_ + packets_.size();
+  }
+
+  SendQueue queue_;
+  CongestionController controller_;
+  std::deque<Symbol> symbols_;
+  uint64_t first_symbol_id_ = 0;
+  std::deque<SentPacket> packets_;
+  uint64_t first_packet_number_ = 0;
+  /// In the order of their detection.
+  std::deque<uint64_t> lost_symbol_ids_;
+
+  /// On the receiver's clock.
+  TimePoint feedback_time_ = TimePoint::min();
+  /// How much longer than its successors a packet may take without counting as lost.
+  Duration reordering_window_{};
+  TimePoint unanswered_time_ = never;
+  TimePoint last_send_time_;
+  TimePoint keepalive_end_time_ = TimePoint::min();
+  /// In packets.
+  double parity_budget_ = 32;
+  /// The share of packets that are retransmissions or parity.
+  Ewma repair_ratio_;
+  size_t probe_bytes_ = 0;
+  bool is_path_reliable_ = false;
+  SenderCounters counters_;
+};
+
+}  // namespace zephyr::last_mile

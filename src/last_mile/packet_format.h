@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+/// The packets of a `MediaSession`; see docs/last-mile.md.
+namespace zephyr::last_mile {
+
+/// With QUIC's overhead this fits the minimum MTU of IPv6.
+inline constexpr size_t max_packet_bytes = 1196;
+inline constexpr size_t max_block_span = 128;
+inline constexpr size_t max_parity_count = 128;
+/// The type and the packet number.
+inline constexpr size_t packet_header_bytes = 5;
+inline constexpr size_t source_header_bytes = packet_header_bytes + 4;
+inline constexpr size_t max_parity_header_bytes = source_header_bytes + 2 + max_block_span / 8;
+inline constexpr size_t max_symbol_bytes = max_packet_bytes - max_parity_header_bytes;
+/// Each entry takes up to 3 bytes.
+inline constexpr size_t max_feedback_entry_count = 380;
+
+enum class PacketType : uint8_t { source = 1, parity = 2, padding = 3, feedback = 4, probe = 5 };
+
+/// An independently ordered sequence of messages.
+enum class Lane : uint8_t { live, bulk };
+
+/// Bit `n` stands for the symbol `n` after the block's first.
+using BlockMask = std::bitset<max_block_span>;
+
+/// Builds one packet or symbol without allocation. The caller keeps within `max_packet_bytes`.
+class PacketWriter {
+ public:
+  void write_byte(uint8_t value) { bytes_[size_++] = value; }
+  /// Writes the low 32 bits.
+  void write_number(uint64_t value);
+  void write_varint(uint64_t value);
+  void write_bytes(ByteSpan bytes);
+  void write_zeros(size_t count);
+
+  [[nodiscard]] ByteSpan get_span() const { return {bytes_.data(), size_}; }
+  [[nodiscard]] size_t get_size() const { return size_; }
+
+ private:
+  std::array<uint8_t, max_packet_bytes> bytes_;
+  size_t size_ = 0;
+};
+
+/// A source, parity or padding packet. Numbers are truncated to 32 bits.
+struct DataPacket {
+  PacketType type = PacketType::padding;
+  uint32_t number = 0;
+  /// For parity, the first of its block.
+  uint32_t symbol_id = 0;
+  uint8_t parity_index = 0;
+  BlockMask mask;
+  ByteSpan symbol;
+};
+
+/// Writes the fields that `packet.type` has, and `packet.symbol`.
+void write_data_packet(PacketWriter& writer, const DataPacket& packet);
+std::optional<DataPacket> parse_data_packet(ByteSpan bytes);
+
+/// The part of one message that a symbol carries.
+struct ChunkHeader {
+  Lane lane = Lane::live;
+  bool is_drop_notice = false;
+  uint64_t message_index = 0;
+  size_t message_size = 0;
+  size_t offset = 0;
+  size_t length = 0;
+};
+
+/// An upper bound that is exact for a `length` from 127.
+size_t get_chunk_header_size(const ChunkHeader& header);
+void write_chunk_header(PacketWriter& writer, const ChunkHeader& header);
+/// Removes a header from the front of `symbol`, which then has at least `length` bytes.
+std::optional<ChunkHeader> read_chunk_header(ByteSpan& symbol);
+
+struct Feedback {
+  /// On the receiver's clock, as are `arrival_times`.
+  TimePoint receiver_time;
+  /// Of `Lane::live`.
+  uint64_t delivered_message_count = 0;
+  uint64_t first_packet_number = 0;
+  /// For consecutive packets; `never` if one has not arrived.
+  std::vector<TimePoint> arrival_times;
+};
+
+void write_feedback(PacketWriter& writer, const Feedback& feedback);
+/// Overwrites `feedback`, reusing its memory. Returns false for a malformed packet.
+bool parse_feedback(ByteSpan bytes, Feedback& feedback);
+
+}  // namespace zephyr::last_mile

@@ -1,0 +1,171 @@
+#include "last_mile/send_queue.h"
+
+namespace zephyr::last_mile {
+namespace {
+
+/// A symbol with less room than this takes no further chunk. It exceeds any chunk header.
+constexpr size_t min_chunk_room = 32;
+/// Channels that were closed while interrupted are forgotten beyond this count.
+constexpr size_t max_interrupted_channel_count = 8192;
+
+bool is_dependent_video(MessageKind kind) {
+  return kind == MessageKind::reference_video || kind == MessageKind::discardable_video;
+}
+
+ChunkHeader make_chunk_header(const QueuedMessage& message, size_t offset, size_t length) {
+  return {message.lane, message.is_drop_notice, message.index, message.content.get_size(), offset,
+          length};
+}
+
+}  // namespace
+
+void write_symbol(PacketWriter& writer, const SymbolChunks& chunks) {
+  for (const Chunk& chunk : chunks) {
+    write_chunk_header(writer, make_chunk_header(*chunk.message, chunk.offset, chunk.length));
+    const OutgoingMessage& content = chunk.message->content;
+    ByteSpan head = content.head;
+    const size_t payload_offset = chunk.offset - take_front(head, chunk.offset).size();
+    head = take_front(head, chunk.length);
+    writer.write_bytes(head);
+    writer.write_bytes(
+        content.payload.get_span().subspan(payload_offset, chunk.length - head.size()));
+  }
+}
+
+void SendQueue::add_message(OutgoingMessage message) {
+  const MessageTraits traits = message.traits;
+  const Lane lane = traits.kind == MessageKind::bulk ? Lane::bulk : Lane::live;
+  unsent_bytes_[std::to_underlying(lane)] += message.get_size();
+  unacknowledged_bytes_ += message.get_size();
+  const uint64_t index = lane == Lane::bulk ? bulk_end_++ : get_live_end();
+  (lane == Lane::bulk ? bulk_ : live_)
+      .push_back(std::make_shared<QueuedMessage>(
+          QueuedMessage{.content = std::move(message), .lane = lane, .index = index}));
+  if (interrupted_channels_.empty()) {
+    return;
+  }
+  if (traits.kind == MessageKind::keyframe) {
+    interrupted_channels_.erase(traits.channel);
+  } else if (is_dependent_video(traits.kind) && interrupted_channels_.contains(traits.channel)) {
+    replace_by_notice(index);
+  }
+}
+
+void SendQueue::drop_message(QueuedMessage& message) {
+  if (message.is_finished) {
+    return;
+  }
+  const MessageTraits traits = message.content.traits;
+  const uint64_t first_index = message.index;
+  replace_by_notice(first_index);
+  if (traits.kind != MessageKind::keyframe && traits.kind != MessageKind::reference_video) {
+    return;
+  }
+  for (uint64_t index = first_index + 1; index < get_live_end(); ++index) {
+    const QueuedMessage& later = *live_[index - live_begin_];
+    if (later.content.traits.channel != traits.channel) {
+      continue;
+    }
+    if (later.content.traits.kind == MessageKind::keyframe) {
+      return;
+    }
+    if (is_dependent_video(later.content.traits.kind) &&
+        later.acknowledged_bytes < later.content.get_size()) {
+      replace_by_notice(index);
+    }
+  }
+  if (interrupted_channels_.size() >= max_interrupted_channel_count) {
+    interrupted_channels_.clear();
+  }
+  interrupted_channels_.insert(traits.channel);
+}
+
+void SendQueue::drop_expired_messages(TimePoint arrival_time) {
+  for (expiry_cursor_ = std::max(expiry_cursor_, live_cursor_); expiry_cursor_ < get_live_end();
+       ++expiry_cursor_) {
+    QueuedMessage& message = *live_[expiry_cursor_ - live_begin_];
+    if (message.content.traits.deadline < arrival_time) {
+      drop_message(message);
+    } else if (message.content.traits.deadline != never) {
+      return;
+    }
+  }
+}
+
+void SendQueue::replace_by_notice(uint64_t index) {
+  MessagePtr& entry = live_[index - live_begin_];
+  size_t& unsent_bytes = unsent_bytes_[std::to_underlying(Lane::live)];
+  unsent_bytes -= entry->content.get_size() - entry->sent_bytes;
+  finish_message(*entry);
+  entry = std::make_shared<QueuedMessage>(QueuedMessage{
+      .content = {.head = handle_drop_(entry->content)}, .is_drop_notice = true, .index = index});
+  unsent_bytes += entry->content.get_size();
+  if (index < live_cursor_) {
+    late_notices_.push_back(entry);
+  }
+}
+
+void SendQueue::finish_message(QueuedMessage& message) {
+  if (!std::exchange(message.is_finished, true) && !message.is_drop_notice) {
+    unacknowledged_bytes_ -= message.content.get_size() - message.acknowledged_bytes;
+  }
+}
+
+const SendQueue::MessagePtr* SendQueue::find_next_entry(Lane lane) const {
+  if (lane == Lane::bulk) {
+    return bulk_.empty() ? nullptr : &bulk_.front();
+  }
+  if (!late_notices_.empty()) {
+    return &late_notices_.back();
+  }
+  return live_cursor_ < get_live_end() ? &live_[live_cursor_ - live_begin_] : nullptr;
+}
+
+QueuedMessage* SendQueue::find_next_message(Lane lane) const {
+  const MessagePtr* entry = find_next_entry(lane);
+  return entry == nullptr ? nullptr : entry->get();
+}
+
+SymbolChunks SendQueue::cut_symbol(Lane lane) {
+  SymbolChunks chunks;
+  size_t room = max_symbol_bytes;
+  for (const MessagePtr* entry = find_next_entry(lane); entry != nullptr && room >= min_chunk_room;
+       entry = find_next_entry(lane)) {
+    QueuedMessage& message = **entry;
+    room -= get_chunk_header_size(make_chunk_header(message, message.sent_bytes, 0));
+    const size_t length = std::min(room, message.content.get_size() - message.sent_bytes);
+    chunks.push_back(
+        {*entry, static_cast<uint32_t>(message.sent_bytes), static_cast<uint32_t>(length)});
+    room -= length;
+    message.sent_bytes += length;
+    unsent_bytes_[std::to_underlying(lane)] -= length;
+    if (message.sent_bytes < message.content.get_size()) {
+      break;
+    }
+    if (lane == Lane::bulk) {
+      bulk_.pop_front();
+    } else if (!late_notices_.empty()) {
+      late_notices_.pop_back();
+    } else {
+      ++live_cursor_;
+    }
+  }
+  return chunks;
+}
+
+void SendQueue::acknowledge_chunk(const Chunk& chunk) {
+  QueuedMessage& message = *chunk.message;
+  if (!message.is_finished && !message.is_drop_notice) {
+    message.acknowledged_bytes += chunk.length;
+    unacknowledged_bytes_ -= chunk.length;
+  }
+}
+
+void SendQueue::set_delivered_count(uint64_t count) {
+  for (; live_begin_ < std::min(count, live_cursor_); ++live_begin_) {
+    finish_message(*live_.front());
+    live_.pop_front();
+  }
+}
+
+}  // namespace zephyr::last_mile

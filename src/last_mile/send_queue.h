@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <functional>
+#include <utility>
+
+#include "last_mile/outgoing_message.h"
+#include "last_mile/packet_format.h"
+
+namespace zephyr::last_mile {
+
+struct QueuedMessage {
+  OutgoingMessage content;
+  Lane lane = Lane::live;
+  bool is_drop_notice = false;
+  /// The message was delivered or replaced by a drop notice, so its chunks need no repair.
+  bool is_finished = false;
+  uint64_t index = 0;
+  /// The bytes that are in symbols, and those of them that the receiver has acknowledged.
+  size_t sent_bytes = 0;
+  size_t acknowledged_bytes = 0;
+};
+
+struct Chunk {
+  std::shared_ptr<QueuedMessage> message;
+  uint32_t offset = 0;
+  uint32_t length = 0;
+};
+
+/// The content of one source packet.
+using SymbolChunks = absl::InlinedVector<Chunk, 2>;
+
+void write_symbol(PacketWriter& writer, const SymbolChunks& chunks);
+
+/// Returns the message that replaces a dropped one; it may be empty. It must not call the sender.
+using DropHandler = std::function<Bytes(const OutgoingMessage& dropped)>;
+
+/// The messages that the receiver has not delivered yet. Cuts them into symbols in their order,
+/// and replaces those that are dropped by notices.
+class SendQueue {
+ public:
+  explicit SendQueue(DropHandler handle_drop) : handle_drop_(std::move(handle_drop)) {}
+
+  void add_message(OutgoingMessage message);
+
+  /// Also drops the video that depends on `message`. Does nothing if it is finished.
+  void drop_message(QueuedMessage& message);
+  /// Drops the unsent messages at the front whose deadline precedes `arrival_time`.
+  void drop_expired_messages(TimePoint arrival_time);
+
+  /// The message of `lane` that the next symbol starts with, or null.
+  [[nodiscard]] QueuedMessage* find_next_message(Lane lane) const;
+  /// Requires a next message.
+  SymbolChunks cut_symbol(Lane lane);
+
+  void acknowledge_chunk(const Chunk& chunk);
+  /// Finishes the live messages whose index is below `count`.
+  void set_delivered_count(uint64_t count);
+
+  [[nodiscard]] size_t get_unsent_bytes(Lane lane) const {
+    return unsent_bytes_[std::to_underlying(lane)];
+  }
+  /// The bytes of the added messages that are neither acknowledged nor dropped.
+  [[nodiscard]] size_t get_unacknowledged_bytes() const { return unacknowledged_bytes_; }
+  [[nodiscard]] size_t get_message_count() const { return live_.size() + bulk_.size(); }
+
+ private:
+  using MessagePtr = std::shared_ptr<QueuedMessage>;
+
+  [[nodiscard]] const MessagePtr* find_next_entry(Lane lane) const;
+  void replace_by_notice(uint64_t index);
+  void finish_message(QueuedMessage& message);
+  [[nodiscard]] uint64_t get_live_end() const { return live_begin_ + live_.size(); }
+
+  DropHandler handle_drop_;
+  /// The messages from the index `live_begin_` on.
+  std::deque<MessagePtr> live_;
+  uint64_t live_begin_ = 0;
+  /// The first index that is not wholly in symbols.
+  uint64_t live_cursor_ = 0;
+  /// No unsent message below this index can expire.
+  uint64_t expiry_cursor_ = 0;
+  /// The unsent notices for messages below `live_cursor_`.
+  std::vector<MessagePtr> late_notices_;
+  /// Unsent.
+  std::deque<MessagePtr> bulk_;
+  uint64_t bulk_end_ = 0;
+  /// Their video is dropped up to their next keyframe.
+  absl::flat_hash_set<uint32_t> interrupted_channels_;
+  std::array<size_t, 2> unsent_bytes_{};
+  size_t unacknowledged_bytes_ = 0;
+};
+
+}  // namespace zephyr::last_mile

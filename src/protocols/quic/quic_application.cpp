@@ -1,0 +1,32 @@
+#include "protocols/quic/quic_application.h"
+
+#include <array>
+
+namespace zephyr {
+namespace {
+
+class NativeApplication final : public QuicApplication {
+ public:
+  Result<void> handle_stream_data(int64_t stream_id, ByteSpan /*bytes*/,
+                                  bool /*is_final*/) override {
+    return make_error("the client opened stream {}; {} has only datagrams", stream_id,
+                      last_mile::native_quic_protocol);
+  }
+
+  std::optional<ByteSpan> unwrap_datagram(ByteSpan payload) override { return payload; }
+  [[nodiscard]] ByteSpan get_datagram_prefix() const override { return {}; }
+};
+
+}  // namespace
+
+std::span<const std::string_view> get_quic_protocols() {
+  static constexpr std::array protocols{last_mile::native_quic_protocol};
+  return protocols;
+}
+
+std::unique_ptr<QuicApplication> create_quic_application(
+    last_mile::QuicConnection& /*connection*/) {
+  return std::make_unique<NativeApplication>();
+}
+
+}  // namespace zephyr

@@ -1,0 +1,212 @@
+#include "protocols/quic/quic_endpoint.h"
+
+#include <boost/asio/post.hpp>
+
+#include "base/address_scope.h"
+#include "protocols/quic/quic_service.h"
+#include "protocols/quic/quic_session.h"
+
+namespace zephyr {
+namespace {
+
+using last_mile::QuicConnectionId;
+using last_mile::QuicPath;
+
+/// The worker's other handlers run after this long.
+constexpr Duration max_handler_time = 1ms;
+/// Incomplete handshakes, even of proven addresses.
+constexpr size_t max_handshake_count = 4096;
+constexpr size_t session_secret_bytes = 16;
+/// Timers that are this close share a wake-up.
+constexpr Duration timer_resolution = 1ms;
+
+}  // namespace
+
+QuicPort::QuicPort(boost::asio::io_context& context, FileDescriptor descriptor,
+                   bool has_tls_clients)
+    : socket(std::move(descriptor)),
+      waiter(context, socket.get_descriptor()),
+      address(socket.get_local_address()),
+      is_wildcard(is_wildcard_address(address)),
+      is_tls(has_tls_clients) {}
+
+void QuicPort::queue_datagram(const QuicPath& path, ByteSpan bytes) {
+  std::ranges::copy(bytes, socket
+                               .allocate_datagram(path.remote, bytes.size(),
+                                                  is_wildcard ? path.local : SocketAddress())
+                               .begin());
+}
+
+QuicEndpoint::QuicEndpoint(Worker& worker, QuicService& service)
+    : worker_(worker), service_(service), timer_(worker.get_io_context()) {}
+
+QuicEndpoint::~QuicEndpoint() {
+  while (!sessions_.empty()) {
+    sessions_.begin()->second->close_target("the relay stopped");
+  }
+}
+
+void QuicEndpoint::add_socket(FileDescriptor descriptor, bool is_tls) {
+  wait_for_datagrams(ports_.emplace_back(worker_.get_io_context(), std::move(descriptor), is_tls));
+}
+
+void QuicEndpoint::wait_for_datagrams(QuicPort& port) {
+  port.waiter.async_wait(boost::asio::posix::descriptor_base::wait_read,
+                         [this, &port](boost::system::error_code error) {
+                           if (!error) {
+                             receive_datagrams(port);
+                             wait_for_datagrams(port);
+                           }
+                         });
+}
+
+void QuicEndpoint::receive_datagrams(QuicPort& port) {
+  const auto route_train = [&](const DatagramTrain& train) {
+    const TimePoint time = worker_.get_clock().convert_kernel_timestamp(train.kernel_timestamp);
+    const QuicPath path{port.is_wildcard ? train.local_address : port.address, train.source};
+    worker_.get_statistics().received_bytes.add(std::ssize(train.bytes));
+    train.for_each_datagram([&](ByteSpan bytes) { route_datagram(port, path, bytes, time); });
+  };
+  const TimePoint end_time = worker_.get_time() + max_handler_time;
+  while (port.socket.receive_trains(route_train) > 0 && worker_.get_time() < end_time) {
+  }
+}
+
+void QuicEndpoint::route_datagram(QuicPort& port, const QuicPath& path, ByteSpan bytes,
+                                  TimePoint arrival_time) {
+  const std::optional<QuicConnectionId> id = last_mile::parse_destination_id(bytes);
+  const auto entry = id ? sessions_by_id_.find(*id) : sessions_by_id_.end();
+  if (entry != sessions_by_id_.end()) {
+    entry->second->receive_datagram(path, bytes, arrival_time);
+  } else if (!id) {
+    statistics_.invalid_datagrams.add();
+  } else if (QuicSession* session = accept_connection(port, path, bytes, *id)) {
+    session->receive_datagram(path, bytes, arrival_time);
+  }
+}
+
+QuicSession* QuicEndpoint::accept_connection(QuicPort& port, const QuicPath& path, ByteSpan bytes,
+                                             QuicConnectionId id) {
+  const size_t handshake_count = sessions_.size() - sessions_by_token_.size();
+  Bytes reply;
+  const std::optional<last_mile::QuicInitial> initial = acceptor_.accept_datagram(
+      bytes, path.remote, handshake_count >= max_unvalidated_handshake_count,
+      generate_connection_id(), reply, worker_.get_time());
+  if (!reply.empty()) {
+    statistics_.retries.add();
+    port.queue_datagram(path, reply);
+    port.socket.flush_datagrams();
+    return nullptr;
+  }
+  if (!initial || handshake_count >= max_handshake_count) {
+    (initial ? worker_.get_statistics().refused_connections : statistics_.invalid_datagrams).add();
+    return nullptr;
+  }
+  auto owner =
+      std::make_unique<QuicSession>(*this, port, path, *initial, id,
+                                    service_.get_certificate(worker_.get_clock().get_wall_time()));
+  QuicSession* session = owner.get();
+  sessions_by_id_.emplace(id, session);
+  sessions_.emplace(session, std::move(owner));
+  statistics_.sessions.set(std::ssize(sessions_));
+  return session;
+}
+
+QuicConnectionId QuicEndpoint::generate_connection_id() const {
+  // The top 16 bits are congruent to the worker's index; see `attach_steering_filter`.
+  constexpr int low_bit_count = 48;
+  const uint64_t worker_count = worker_.get_config().worker_count;
+  const uint64_t random = generate_random_uint64();
+  const uint64_t prefix =
+      (random >> low_bit_count) % (UINT16_MAX / worker_count) * worker_count + worker_.get_index();
+  return QuicConnectionId{prefix << low_bit_count |
+                          (random & ((uint64_t{1} << low_bit_count) - 1))};
+}
+
+QuicConnectionId QuicEndpoint::add_connection_id(QuicSession& session) {
+  for (;;) {
+    if (const QuicConnectionId id = generate_connection_id();
+        sessions_by_id_.emplace(id, &session).second) {
+      return id;
+    }
+  }
+}
+
+std::optional<std::string> QuicEndpoint::admit_session(QuicSession& session) {
+  const EdgeConfig& config = worker_.get_config();
+  const size_t count = sessions_by_token_.size() + worker_.get_statistics().connections.get();
+  if (count * config.worker_count >= config.max_connection_count) {
+    QuicSession* victim = idle_sessions_.find_largest_holder_item();
+    if (victim == nullptr) {
+      worker_.get_statistics().refused_connections.add();
+      return std::nullopt;
+    }
+    worker_.get_statistics().evicted_connections.add();
+    victim->close_target("this edge is at its connection limit");
+  }
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_uint<2>(worker_.get_index());
+  writer.write_bytes(generate_random_bytes(session_secret_bytes));
+  return sessions_by_token_.emplace(to_string_view(bytes), &session).first->first;
+}
+
+QuicSession* QuicEndpoint::find_session(const std::string& token) const {
+  const auto entry = sessions_by_token_.find(token);
+  return entry == sessions_by_token_.end() ? nullptr : entry->second;
+}
+
+void QuicEndpoint::remove_session(QuicSession& session) {
+  sessions_by_token_.erase(session.get_token());
+  if (closed_sessions_.empty()) {
+    boost::asio::post(worker_.get_io_context(), [this] { closed_sessions_.clear(); });
+  }
+  closed_sessions_.push_back(std::move(sessions_.extract(&session).mapped()));
+  statistics_.sessions.set(std::ssize(sessions_));
+}
+
+void QuicEndpoint::move_timer(QuicSession& session, TimePoint& time, TimePoint new_time) {
+  if (new_time == never) {
+    timers_.cancel_timer(std::exchange(time, never), &session);
+  } else if (new_time != time) {
+    timers_.move_timer(time, new_time, &session);
+    arm_timer();
+  }
+}
+
+void QuicEndpoint::arm_timer() {
+  const TimePoint time = timers_.get_next_wakeup();
+  if (time == never || time + timer_resolution >= armed_time_) {
+    return;
+  }
+  const TimePoint now = worker_.get_time();
+  const auto handle_expiry = [this](boost::system::error_code error = {}) {
+    if (!error) {
+      handle_timers();
+    }
+  };
+  if (time <= now) {
+    armed_time_ = TimePoint::min();
+    boost::asio::post(worker_.get_io_context(), handle_expiry);
+  } else {
+    armed_time_ = get_next_multiple(time, timer_resolution);
+    timer_.expires_after(armed_time_ - now);
+    timer_.async_wait(handle_expiry);
+  }
+}
+
+void QuicEndpoint::handle_timers() {
+  armed_time_ = TimePoint::min();
+  const TimePoint start_time = worker_.get_time();
+  for (TimePoint now = start_time; now < start_time + max_handler_time; now = worker_.get_time()) {
+    const auto timer = timers_.pop_due_timer(start_time);
+    if (!timer) {
+      break;
+    }
+    timer->key->handle_timer(now);
+  }
+  armed_time_ = never;
+  arm_timer();
+}
+
+}  // namespace zephyr

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <list>
+
+#include "base/timer_queue.h"
+#include "base/udp_socket.h"
+#include "edge/worker.h"
+#include "last_mile/quic_acceptor.h"
+
+namespace zephyr {
+
+class QuicService;
+class QuicSession;
+
+/// quic_service.cpp describes each.
+struct QuicStatistics {
+  Statistic sessions;
+  Statistic sent_packets;
+  Statistic lost_packets;
+  Statistic retransmitted_packets;
+  Statistic parity_packets;
+  Statistic dropped_frames;
+  Statistic migrations;
+  Statistic tunnels;
+  Statistic retries;
+  Statistic invalid_datagrams;
+};
+
+/// One worker's socket on a QUIC port.
+struct QuicPort {
+  QuicPort(boost::asio::io_context& context, FileDescriptor descriptor, bool has_tls_clients);
+  ~QuicPort() { waiter.release(); }
+
+  void queue_datagram(const last_mile::QuicPath& path, ByteSpan bytes);
+
+  UdpSocket socket;
+  /// Does not own the socket's descriptor.
+  boost::asio::posix::stream_descriptor waiter;
+  SocketAddress address;
+  bool is_wildcard;
+  /// The port has the number of the TLS listener.
+  bool is_tls;
+};
+
+using IdleSessionHook = boost::intrusive::list_base_hook<boost::intrusive::tag<QuicSession>>;
+
+/// One worker's QUIC sessions, with their sockets, timers and admission.
+class QuicEndpoint {
+ public:
+  /// From this many incomplete handshakes on, a client must first prove its address.
+  static constexpr size_t max_unvalidated_handshake_count = 128;
+
+  QuicEndpoint(Worker& worker, QuicService& service);
+  ~QuicEndpoint();
+
+  void add_socket(FileDescriptor descriptor, bool is_tls);
+
+  /// The id steers the client's datagrams to this worker and to `session`.
+  last_mile::QuicConnectionId add_connection_id(QuicSession& session);
+  void remove_connection_id(last_mile::QuicConnectionId id) { sessions_by_id_.erase(id); }
+  /// Call it once the handshake of `session` is complete. Returns its token, or nothing if the
+  /// worker is at its connection limit.
+  std::optional<std::string> admit_session(QuicSession& session);
+  [[nodiscard]] QuicSession* find_session(const std::string& token) const;
+  /// Destroys `session`, which is closed, in a later event loop iteration.
+  void remove_session(QuicSession& session);
+
+  /// Calls `QuicSession::send_output` at `new_time`, instead of at `time`, which is updated.
+  void move_timer(QuicSession& session, TimePoint& time, TimePoint new_time);
+
+  [[nodiscard]] Worker& get_worker() const { return worker_; }
+  [[nodiscard]] QuicStatistics& get_statistics() { return statistics_; }
+  /// The admitted sessions without a viewer or a publisher.
+  [[nodiscard]] auto& get_idle_sessions() { return idle_sessions_; }
+
+ private:
+  void wait_for_datagrams(QuicPort& port);
+  void receive_datagrams(QuicPort& port);
+  void route_datagram(QuicPort& port, const last_mile::QuicPath& path, ByteSpan bytes,
+                      TimePoint arrival_time);
+  QuicSession* accept_connection(QuicPort& port, const last_mile::QuicPath& path, ByteSpan bytes,
+                                 last_mile::QuicConnectionId id);
+  [[nodiscard]] last_mile::QuicConnectionId generate_connection_id() const;
+  void handle_timers();
+  void arm_timer();
+
+  Worker& worker_;
+  QuicService& service_;
+  QuicStatistics statistics_;
+  last_mile::QuicAcceptor acceptor_;
+  std::list<QuicPort> ports_;
+  TimerQueue<QuicSession*> timers_;
+  boost::asio::steady_timer timer_;
+  /// When `timer_` expires.
+  TimePoint armed_time_ = never;
+  absl::flat_hash_map<last_mile::QuicConnectionId, QuicSession*> sessions_by_id_;
+  absl::flat_hash_map<std::string, QuicSession*> sessions_by_token_;
+  FairShareIndex<QuicSession, IdleSessionHook> idle_sessions_;
+  absl::flat_hash_map<QuicSession*, std::unique_ptr<QuicSession>> sessions_;
+  std::vector<std::unique_ptr<QuicSession>> closed_sessions_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,299 @@
+#include "protocols/quic/quic_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include "edge/client_log.h"
+
+namespace zephyr {
+namespace {
+
+using last_mile::PacketType;
+using last_mile::QuicConnectionId;
+using last_mile::QuicPath;
+
+constexpr last_mile::ReceiverLimits viewer_limits{
+    .max_message_bytes = NativeSession::max_control_bytes + sizeof(NativeHeader),
+    .max_buffered_bytes = size_t{256} << 10};
+constexpr last_mile::ReceiverLimits publisher_limits{.max_message_bytes = max_frame_message_bytes,
+                                                     .max_buffered_bytes = size_t{32} << 20};
+/// Clients ping at least every 4 s.
+constexpr Duration client_silence_timeout = 10s;
+/// A client with more undelivered messages does not read.
+constexpr size_t max_queued_message_count = size_t{1} << 16;
+/// 200 packets of requests per second, after a burst that subscribes to every channel.
+constexpr Duration request_packet_cost = 5ms;
+constexpr Duration max_request_debt = 1500 * request_packet_cost;
+constexpr std::array probe_packet{std::to_underlying(PacketType::probe)};
+
+}  // namespace
+
+QuicSession::QuicSession(QuicEndpoint& endpoint, QuicPort& port, const QuicPath& path,
+                         const last_mile::QuicInitial& initial, QuicConnectionId initial_id,
+                         const last_mile::QuicCertificate& certificate)
+    : WriteTarget(endpoint.get_worker().get_write_scheduler()),
+      endpoint_(endpoint),
+      port_(port),
+      worker_(endpoint.get_worker()),
+      connection_ids_{initial_id},
+      connection_(*this, path, initial, certificate, get_quic_protocols(), worker_.get_time()),
+      open_time_(worker_.get_time()),
+      receive_time_(open_time_),
+      client_key_(compute_client_key(path.remote)),
+      carrier_([this](OutgoingMessage message) {
+        media_->get_sender().add_message(std::move(message), receive_time_);
+        schedule_output();
+      }),
+      native_(worker_, *this, carrier_, nullptr, this) {}
+
+void QuicSession::receive_datagram(const QuicPath& path, ByteSpan bytes, TimePoint arrival_time) {
+  arrival_time_ = arrival_time;
+  connection_.receive_udp_datagram(path, bytes, arrival_time);
+  try_start_session();
+  schedule_output();
+}
+
+bool QuicSession::try_start_session() {
+  if (!media_ && !failure_ && connection_.is_established()) {
+    const std::optional<std::string> token = endpoint_.admit_session(*this);
+    if (!token) {
+      failure_ = Error{"this edge is at its connection limit"};
+      return false;
+    }
+    token_ = *token;
+    media_.emplace(connection_.get_round_trip(), viewer_limits, [this](const auto& frame) {
+      endpoint_.get_statistics().dropped_frames.add();
+      return create_gap_notice(frame);
+    });
+    application_ = create_quic_application(connection_);
+    update_idle_index();
+  }
+  return media_ && !failure_;
+}
+
+void QuicSession::handle_datagram(ByteSpan payload) {
+  const std::optional<ByteSpan> packet =
+      try_start_session() ? application_->unwrap_datagram(payload) : std::nullopt;
+  if (packet && !packet->empty() && packet->front() == probe_packet.front()) {
+    has_unanswered_probe_ = true;
+  } else if (packet) {
+    handle_packet(*packet, arrival_time_);
+  }
+}
+
+void QuicSession::handle_stream_data(int64_t stream_id, ByteSpan bytes, bool is_final) {
+  if (try_start_session()) {
+    record_failure(application_->handle_stream_data(stream_id, bytes, is_final));
+  }
+}
+
+void QuicSession::receive_tunneled_packet(ByteSpan packet, TimePoint arrival_time) {
+  handle_packet(packet, arrival_time);
+  schedule_output();
+}
+
+void QuicSession::handle_packet(ByteSpan packet, TimePoint arrival_time) {
+  receive_time_ = std::max(receive_time_, arrival_time);
+  if (!accepts_media_ && !packet.empty() &&
+      packet.front() != std::to_underlying(PacketType::feedback)) {
+    if (request_budget_.get_debt(receive_time_) > max_request_debt) {
+      return;
+    }
+    request_budget_.consume_tokens(request_packet_cost, receive_time_);
+  }
+  record_failure(media_->handle_packet(packet, receive_time_, [&](ByteSpan message) {
+    if (!failure_) {
+      record_failure(native_.handle_bytes(message, receive_time_));
+    }
+  }));
+}
+
+void QuicSession::record_failure(const Result<void>& result) {
+  if (!result && !failure_) {
+    failure_ = result.error();
+    worker_.get_statistics().protocol_errors.add();
+    spdlog::log(select_client_log_level(native_.has_published()), "closing QUIC client {}: {}",
+                connection_.get_peer_address().to_string(), result.error().message);
+  }
+}
+
+Result<void> QuicSession::handle_hello(const proto::native::Hello& /*hello*/,
+                                       proto::native::EdgeStatus& reply) {
+  reply.set_session_token(token_);
+  return {};
+}
+
+void QuicSession::attach_tunnel(const QuicTunnel::Handle& tunnel) {
+  if (tunnel_) {
+    tunnel_->close_tunnel();
+  }
+  tunnel_ = tunnel;
+  endpoint_.get_statistics().tunnels.add();
+  media_->get_sender().reset_path(/*is_reliable=*/true);
+  schedule_output();
+}
+
+void QuicSession::detach_tunnel(const QuicTunnel::Handle& tunnel) {
+  if (tunnel_ == tunnel) {
+    tunnel_.reset();
+    media_->get_sender().reset_path(/*is_reliable=*/false);
+    schedule_output();
+  }
+}
+
+void QuicSession::flush_output(TimePoint now) {
+  if (is_closed_) {
+    return;
+  }
+  thread_local OutputBatch output;
+  output.clear();
+  last_mile::MediaSender& sender = media_->get_sender();
+  collect_output(output, SIZE_MAX, estimate_downlink(sender, now), now);
+  carrier_.queue_output(output, sender, now);
+  send_output(now);
+}
+
+void QuicSession::schedule_output() {
+  if (!is_closed_) {
+    endpoint_.move_timer(*this, timer_time_, TimePoint::min());
+  }
+}
+
+void QuicSession::handle_timer(TimePoint now) {
+  timer_time_ = never;
+  send_output(now);
+}
+
+void QuicSession::send_output(TimePoint now) {
+  TimePoint wakeup_time = media_ ? send_media_packets(now) : never;
+  wakeup_time = std::min({wakeup_time, connection_.advance_time(now), get_expiry_time()});
+  if (const std::optional<Error> failure = find_failure(now)) {
+    close_target(failure->message);
+    return;
+  }
+  if (std::exchange(has_queued_datagrams_, false)) {
+    port_.socket.flush_datagrams();
+  }
+  endpoint_.move_timer(*this, timer_time_, std::max(wakeup_time, now + 1us));
+}
+
+TimePoint QuicSession::send_media_packets(TimePoint now) {
+  native_.report_status_change();
+  const ByteSpan prefix = application_->get_datagram_prefix();
+  if (std::exchange(has_unanswered_probe_, false)) {
+    connection_.send_datagram(prefix, probe_packet, now);
+  }
+  // No media goes to a new address before the client has proved it.
+  if (std::exchange(is_migrating_, !connection_.is_path_validated()) && !is_migrating_) {
+    endpoint_.get_statistics().migrations.add();
+    media_->get_sender().reset_path(/*is_reliable=*/tunnel_.has_value());
+  }
+  if (is_migrating_ && !tunnel_) {
+    return never;
+  }
+  std::vector<Bytes> tunnel_messages;
+  const TimePoint wakeup_time = media_->send_packets(
+      [&](ByteSpan packet) {
+        if (tunnel_) {
+          append_packet_message(tunnel_messages.emplace_back(), packet);
+        } else {
+          connection_.send_datagram(prefix, packet, now);
+        }
+      },
+      now);
+  if (!tunnel_messages.empty()) {
+    tunnel_->send_messages(std::move(tunnel_messages));
+  }
+  update_statistics();
+  return wakeup_time;
+}
+
+TimePoint QuicSession::get_expiry_time() const {
+  return native_.has_completed_handshake() ? receive_time_ + client_silence_timeout
+                                           : open_time_ + worker_.get_config().handshake_timeout;
+}
+
+std::optional<Error> QuicSession::find_failure(TimePoint now) const {
+  if (failure_) {
+    return failure_;
+  }
+  if (now >= get_expiry_time()) {
+    return Error{"the client was silent for too long"};
+  }
+  if (media_ && media_->get_sender().get_queue().get_message_count() > max_queued_message_count) {
+    return Error{fmt::format("the client has not read {} messages", max_queued_message_count)};
+  }
+  return tunnel_ ? std::nullopt : connection_.get_error();
+}
+
+void QuicSession::close_target(const std::string& reason) {
+  if (std::exchange(is_closed_, true)) {
+    return;
+  }
+  connection_.close_connection(reason, worker_.get_time());
+  port_.socket.flush_datagrams();
+  if (tunnel_) {
+    tunnel_->close_tunnel();
+  }
+  for (const QuicConnectionId id : connection_ids_) {
+    endpoint_.remove_connection_id(id);
+  }
+  update_idle_index();
+  endpoint_.move_timer(*this, timer_time_, never);
+  endpoint_.remove_session(*this);
+}
+
+void QuicSession::send_udp_datagram(const QuicPath& path, ByteSpan bytes) {
+  has_queued_datagrams_ = true;
+  worker_.get_statistics().sent_bytes.add(std::ssize(bytes));
+  port_.queue_datagram(path, bytes);
+}
+
+QuicConnectionId QuicSession::allocate_connection_id() {
+  return connection_ids_.emplace_back(endpoint_.add_connection_id(*this));
+}
+
+void QuicSession::release_connection_id(QuicConnectionId id) {
+  std::erase(connection_ids_, id);
+  endpoint_.remove_connection_id(id);
+}
+
+void QuicSession::allow_media_input() {
+  accepts_media_ = true;
+  media_->set_receiver_limits(publisher_limits);
+  update_idle_index();
+}
+
+void QuicSession::add_admission() {
+  ++admission_count_;
+  update_idle_index();
+}
+
+void QuicSession::remove_admission() {
+  --admission_count_;
+  update_idle_index();
+}
+
+void QuicSession::update_idle_index() {
+  const bool is_idle = !is_closed_ && admission_count_ == 0 && !accepts_media_;
+  if (is_idle && !IdleSessionHook::is_linked()) {
+    endpoint_.get_idle_sessions().add_item(*this, {client_key_, this});
+  } else if (!is_idle && IdleSessionHook::is_linked()) {
+    endpoint_.get_idle_sessions().remove_item(*this, {client_key_, this});
+  }
+}
+
+void QuicSession::update_statistics() {
+  const last_mile::SenderCounters& counters = media_->get_sender().get_counters();
+  const auto add_increase = [&](Statistic& statistic,
+                                uint64_t last_mile::SenderCounters::* member) {
+    statistic.add(static_cast<int64_t>(counters.*member - reported_counters_.*member));
+  };
+  QuicStatistics& statistics = endpoint_.get_statistics();
+  add_increase(statistics.sent_packets, &last_mile::SenderCounters::sent_packets);
+  add_increase(statistics.lost_packets, &last_mile::SenderCounters::lost_packets);
+  add_increase(statistics.retransmitted_packets, &last_mile::SenderCounters::retransmitted_packets);
+  add_increase(statistics.parity_packets, &last_mile::SenderCounters::parity_packets);
+  reported_counters_ = counters;
+}
+
+}  // namespace zephyr

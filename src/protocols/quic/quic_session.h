@@ -1,0 +1,95 @@
+#pragma once
+
+#include "last_mile/media_session.h"
+#include "protocols/native_session.h"
+#include "protocols/quic/quic_application.h"
+#include "protocols/quic/quic_endpoint.h"
+#include "protocols/quic/quic_tunnel.h"
+#include "protocols/quic/session_carrier.h"
+
+namespace zephyr {
+
+/// A native session on a QUIC connection, or on the tunnel that stands in for it.
+class QuicSession final : public WriteTarget,
+                          public IdleSessionHook,
+                          private last_mile::QuicListener,
+                          private NativeTransport {
+ public:
+  /// `initial_id` is the destination id of the client's first packets.
+  QuicSession(QuicEndpoint& endpoint, QuicPort& port, const last_mile::QuicPath& path,
+              const last_mile::QuicInitial& initial, last_mile::QuicConnectionId initial_id,
+              const last_mile::QuicCertificate& certificate);
+
+  void receive_datagram(const last_mile::QuicPath& path, ByteSpan bytes, TimePoint arrival_time);
+  void handle_timer(TimePoint now);
+
+  /// The session's packets take `tunnel` until it is detached.
+  void attach_tunnel(const QuicTunnel::Handle& tunnel);
+  void detach_tunnel(const QuicTunnel::Handle& tunnel);
+  void receive_tunneled_packet(ByteSpan packet, TimePoint arrival_time);
+
+  void flush_output(TimePoint now) override;
+  void close_target(const std::string& reason) override;
+  void allow_media_input() override;
+  void add_admission() override;
+  void remove_admission() override;
+  [[nodiscard]] ClientKey get_client_key() override { return client_key_; }
+
+  /// Empty until the handshake is complete.
+  [[nodiscard]] const std::string& get_token() const { return token_; }
+  [[nodiscard]] bool is_tls() const override { return port_.is_tls; }
+
+ private:
+  void send_udp_datagram(const last_mile::QuicPath& path, ByteSpan bytes) override;
+  void handle_datagram(ByteSpan payload) override;
+  void handle_stream_data(int64_t stream_id, ByteSpan bytes, bool is_final) override;
+  last_mile::QuicConnectionId allocate_connection_id() override;
+  void release_connection_id(last_mile::QuicConnectionId id) override;
+  Result<void> handle_hello(const proto::native::Hello& hello,
+                            proto::native::EdgeStatus& reply) override;
+
+  /// Creates what follows the handshake, once. Returns false if the session cannot take input.
+  bool try_start_session();
+  void handle_packet(ByteSpan packet, TimePoint arrival_time);
+  void record_failure(const Result<void>& result);
+  void schedule_output();
+  /// Sends what is due, sets the timer, and closes the session if it has failed.
+  void send_output(TimePoint now);
+  TimePoint send_media_packets(TimePoint now);
+  [[nodiscard]] std::optional<Error> find_failure(TimePoint now) const;
+  [[nodiscard]] TimePoint get_expiry_time() const;
+  void update_statistics();
+  void update_idle_index();
+
+  QuicEndpoint& endpoint_;
+  QuicPort& port_;
+  Worker& worker_;
+  /// Precedes `connection_`, whose constructor allocates the first.
+  std::vector<last_mile::QuicConnectionId> connection_ids_;
+  last_mile::QuicConnection connection_;
+  std::unique_ptr<QuicApplication> application_;
+  std::optional<last_mile::MediaSession> media_;
+  std::optional<QuicTunnel::Handle> tunnel_;
+  TimePoint timer_time_ = never;
+  TimePoint open_time_;
+  /// Of the latest datagram, authentic or not, and of the latest packet.
+  TimePoint arrival_time_;
+  TimePoint receive_time_;
+  /// Limits the packets of a client that is not a publisher.
+  TokenBucket request_budget_;
+  last_mile::SenderCounters reported_counters_;
+  std::optional<Error> failure_;
+  std::string token_;
+  ClientKey client_key_;
+  uint32_t admission_count_ = 0;
+  bool accepts_media_ = false;
+  bool has_queued_datagrams_ = false;
+  bool has_unanswered_probe_ = false;
+  bool is_migrating_ = false;
+  bool is_closed_ = false;
+  SessionCarrier carrier_;
+  /// Last, because its destruction uses the other members.
+  NativeSession native_;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,96 @@
+#include "protocols/quic/session_carrier.h"
+
+#include "last_mile/feedback_writer.h"
+#include "wire/common_codec.h"
+#include "wire/native_codec.h"
+
+namespace zephyr {
+namespace {
+
+/// Clients discard older frames. They know the edge's clock only to half the round trip, and
+/// assume the worst.
+constexpr Duration client_frame_deadline = 490ms;
+/// A path with less loss than this reserves no time for a repair.
+constexpr double negligible_loss_ratio = 1e-4;
+
+MessageKind classify_frame(const MediaFrame& frame) {
+  if (frame.track == Track::audio) {
+    return MessageKind::audio;
+  }
+  if (frame.is_keyframe) {
+    return MessageKind::keyframe;
+  }
+  return frame.is_disposable ? MessageKind::discardable_video : MessageKind::reference_video;
+}
+
+}  // namespace
+
+void SessionCarrier::write_envelope(size_t size, OutputBatch& /*output*/, const Frame* frame) {
+  envelopes_.push_back({size, frame});
+}
+
+void SessionCarrier::queue_output(const OutputBatch& output, last_mile::MediaSender& sender,
+                                  TimePoint now) {
+  auto segment = output.get_segments().begin();
+  ByteSpan bytes;
+  // Consumes `count` bytes of `output`, and appends them to `copy` unless that is null.
+  const auto read_output = [&](size_t count, Bytes* copy) {
+    while (count > 0) {
+      bytes = bytes.empty() ? output.get_span(*segment++) : bytes;
+      const ByteSpan part = take_front(bytes, count);
+      count -= part.size();
+      if (copy != nullptr) {
+        copy->insert(copy->end(), part.begin(), part.end());
+      }
+    }
+  };
+  for (const auto& [size, frame] : envelopes_) {
+    OutgoingMessage message;
+    if (frame != nullptr) {
+      message.payload = frame->media.payload;
+    }
+    read_output(size - message.payload.size(), &message.head);
+    read_output(message.payload.size(), nullptr);
+    if (frame != nullptr) {
+      const NativeMessage header = split_native_message(message.head);
+      message.traits = {
+          classify_frame(frame->media), std::to_underlying(header.channel),
+          header.type == NativeMessageType::frame
+              ? frame->ingest_time + client_frame_deadline - sender.get_round_trip() / 2
+              : never};
+    }
+    sender.add_message(std::move(message), now);
+  }
+  envelopes_.clear();
+}
+
+Bytes create_gap_notice(const OutgoingMessage& frame) {
+  const NativeMessage header = split_native_message(frame.head);
+  const Frame prefix = get_value_or_throw(parse_delivered_frame(SharedBytes(nullptr, header.body)));
+  proto::native::EdgeMessage message;
+  proto::native::GapReport& report = *message.mutable_gap();
+  to_proto(prefix.epoch, report.mutable_epoch());
+  report.set_first(prefix.sequence.value);
+  report.set_last(prefix.sequence.value);
+  report.set_is_exact(true);
+  report.set_reason(std::to_underlying(GapReason::slow_viewer));
+  Bytes notice;
+  append_control_message(notice, header.channel, message);
+  return notice;
+}
+
+DownlinkEstimate estimate_downlink(const last_mile::MediaSender& sender, TimePoint now) {
+  const PathEstimate path = sender.estimate_path(now);
+  const Duration feedback_delay = path.round_trip_time + last_mile::FeedbackWriter::max_delay;
+  const TimePoint unanswered_time = std::min(sender.get_unanswered_time(), now);
+  const double bytes_per_second = path.bits_per_second / 8;
+  return {.bytes_per_second = bytes_per_second,
+          .is_lower_bound = !path.is_rate_limited,
+          .min_round_trip = path.round_trip_time,
+          .repair_delay = path.loss_ratio > negligible_loss_ratio ? feedback_delay : Duration(),
+          .stall_duration = std::max(now - unanswered_time - 2 * feedback_delay, Duration()),
+          .unacknowledged_bytes = static_cast<size_t>(
+              bytes_per_second * to_seconds(path.queue_delay + path.round_trip_time))};
+}
+
+}  // namespace zephyr

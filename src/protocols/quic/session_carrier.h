@@ -1,0 +1,37 @@
+#pragma once
+
+#include "edge/downlink_estimate.h"
+#include "last_mile/media_sender.h"
+#include "protocols/native_carrier.h"
+
+namespace zephyr {
+
+/// Turns the output of a native session into the messages of a `MediaSender`.
+class SessionCarrier final : public NativeCarrier {
+ public:
+  /// `queue_message` takes the messages from `send_message`.
+  explicit SessionCarrier(std::function<void(OutgoingMessage)> queue_message)
+      : queue_message_(std::move(queue_message)) {}
+
+  void send_message(Bytes message) override { queue_message_({.head = std::move(message)}); }
+  void write_envelope(size_t size, OutputBatch& output, const Frame* frame) override;
+
+  /// Adds the messages that were encoded into `output`, which was empty before, to `sender`.
+  void queue_output(const OutputBatch& output, last_mile::MediaSender& sender, TimePoint now);
+
+ private:
+  struct Envelope {
+    size_t size = 0;
+    const Frame* frame = nullptr;
+  };
+
+  std::function<void(OutgoingMessage)> queue_message_;
+  std::vector<Envelope> envelopes_;
+};
+
+/// Returns the `GapReport` for a frame that `SessionCarrier` has queued.
+Bytes create_gap_notice(const OutgoingMessage& frame);
+
+DownlinkEstimate estimate_downlink(const last_mile::MediaSender& sender, TimePoint now);
+
+}  // namespace zephyr
