@@ -113,9 +113,13 @@ void EdgeConnection::handle_connect(TimePoint now) {
   send_ping(now);
 }
 
-void EdgeConnection::handle_bytes(ByteSpan bytes, TimePoint now) {
+void EdgeConnection::handle_activity(TimePoint now) {
   health_.last_receive_time = last_receive_time_ = now;
   unanswered_ping_time_.reset();
+}
+
+void EdgeConnection::handle_bytes(ByteSpan bytes, TimePoint now) {
+  handle_activity(now);
   while (!bytes.empty() && !has_failed_) {
     const Result<std::optional<NativeMessage>> message = reader_.read_message(bytes);
     if (!message) {

@@ -81,6 +81,7 @@ class EdgeConnection final : private ByteStreamListener {
   void handle_connect(TimePoint now) override;
   void handle_bytes(ByteSpan bytes, TimePoint now) override;
   void handle_disconnect(const Error& error, TimePoint now) override;
+  void handle_activity(TimePoint now) override;
 
   Result<void> dispatch_message(const NativeMessage& message, TimePoint now);
   Result<void> handle_connection_control(const proto::native::EdgeMessage& message, TimePoint now);
