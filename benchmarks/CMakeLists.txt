@@ -14,6 +14,8 @@ zephyr_add_benchmark(backbone_peer SOURCES backbone_peer.cpp ../src/cli/allocato
                      DEPENDS zephyr_relay mimalloc)
 zephyr_add_benchmark(cell_benchmark SOURCES session/cell_benchmark.cpp DEPENDS zephyr_testbed)
 zephyr_add_benchmark(fill_segment_log SOURCES storage/fill_segment_log.cpp DEPENDS zephyr_storage)
+zephyr_add_benchmark(last_mile_simulation SOURCES last_mile_simulation.cpp
+                     DEPENDS zephyr_last_mile zephyr_link_model)
 zephyr_add_benchmark(link_recovery SOURCES link_recovery.cpp DEPENDS zephyr_link zephyr_link_model)
 zephyr_add_benchmark(minimal_forwarder SOURCES minimal_forwarder.cpp DEPENDS zephyr_wire)
 zephyr_add_benchmark(overlay_simulation
