@@ -54,8 +54,8 @@ void print_row(const LastMileProfile& profile, std::string_view backbone,
     counters.parity_packets += session.get_sender().get_counters().parity_packets;
   }
   const double percent = 100.0 / seed_count;
-  fmt::print("{:12} {:14} {:9.2f} {:7.2f} {:7.2f} {:8.1f} {:7.1f} {:9.1f}\n", profile.name, backbone,
-             sum.decodable_ratio * percent, worst_ratio * 100, sum.audio_ratio * percent,
+  fmt::print("{:12} {:14} {:9.2f} {:7.2f} {:7.2f} {:8.1f} {:7.1f} {:9.1f}\n", profile.name,
+             backbone, sum.decodable_ratio * percent, worst_ratio * 100, sum.audio_ratio * percent,
              sum.overhead_ratio * percent,
              100.0 * static_cast<double>(counters.parity_packets) /
                  static_cast<double>(counters.sent_packets),
@@ -77,7 +77,8 @@ int main(int argument_count, char** arguments) {
       print_row(profile, "185 ms", {.backbone_delay = 185ms}, seed_count);
       print_row(profile, "225 ms", {.backbone_delay = 225ms}, seed_count);
       print_row(profile, "185 + 5% 80 ms",
-                {.backbone_delay = 185ms, .repair_delay = 80ms, .repaired_ratio = 0.05}, seed_count);
+                {.backbone_delay = 185ms, .repair_delay = 80ms, .repaired_ratio = 0.05},
+                seed_count);
     }
   }
 }

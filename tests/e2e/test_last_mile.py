@@ -19,7 +19,7 @@ def test_client_connections_use_bbr_whatever_the_host_default(
     host.write_sysctl("net/ipv4/tcp_congestion_control", "reno")
     start_lone_relay(host)
     publish_clip(host, noise_clip)
-    watch_until_first_picture(host, zephyr_binary)
+    watch_until_first_picture(host, zephyr_binary, "--transport=tcp")
     for selector, algorithm in [
         ("sport = 7401", "bbr"),
         ("dport = 7401", "bbr"),

@@ -53,7 +53,8 @@ inline std::vector<SimulatedFrame> generate_frames(const SimulatedSource& source
   std::ranges::stable_sort(frames, {}, &SimulatedFrame::ingest_time);
   TimePoint ready_time;
   for (SimulatedFrame& frame : frames) {
-    const Duration extra = uniform(random) < source.repaired_ratio ? source.repair_delay : Duration();
+    const Duration extra =
+        uniform(random) < source.repaired_ratio ? source.repair_delay : Duration();
     frame.ready_time = ready_time =
         std::max(ready_time, frame.ingest_time + source.backbone_delay + extra);
   }
@@ -118,7 +119,8 @@ class SimulatedSession {
              .payload = SharedBytes(make_message(next_index, frame.size))},
             now_);
       }
-      for (; !packets_.empty() && packets_.begin()->first <= now_; packets_.erase(packets_.begin())) {
+      for (; !packets_.empty() && packets_.begin()->first <= now_;
+           packets_.erase(packets_.begin())) {
         const auto& [direction, bytes] = packets_.begin()->second;
         get_value_or_throw((direction == LastMileDirection::downlink ? client_ : edge_)
                                .handle_packet(bytes, now_, deliver_message));
