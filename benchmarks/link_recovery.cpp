@@ -17,7 +17,6 @@ int main(int argument_count, char** arguments) {
   double scheduling_delay_ms = 0;
   double duration_s = 20;
   PathWorkload workload;
-  double partial_margin_ms = to_milliseconds(workload.config.partial_parity_margin);
   double target_lead_ms = to_milliseconds(workload.config.target_lead);
   const std::map<std::string, RecoveryMode> modes{{"arq", RecoveryMode::arq},
                                                   {"duplicates", RecoveryMode::duplicates},
@@ -35,10 +34,9 @@ int main(int argument_count, char** arguments) {
   application.add_option("--scheduling-delay-ms", scheduling_delay_ms,
                          "Mean of each node's random pauses, about one per second");
   application.add_option("--duration-s", duration_s)->check(CLI::Range(3, 3600));
-  application.add_option("--partial-parity-margin-ms", partial_margin_ms);
   application.add_option("--target-lead-ms", target_lead_ms);
   application.add_option("--target-residual-loss", workload.config.target_residual_loss);
-  application.add_option("--loss-safety-factor", workload.config.loss_safety_factor);
+  application.add_option("--deadline-residual-loss", workload.config.deadline_residual_loss);
   application.add_flag("--prefer-parity", workload.prefers_parity);
   application.add_option("--streams", workload.stream_count)->check(CLI::PositiveNumber);
   application.add_option("--seed", workload.seed);
@@ -47,7 +45,6 @@ int main(int argument_count, char** arguments) {
   workload.duration = from_seconds(duration_s);
   workload.mean_scheduling_delay = from_milliseconds(scheduling_delay_ms);
   workload.pause_duration = from_milliseconds(pause_ms);
-  workload.config.partial_parity_margin = from_milliseconds(partial_margin_ms);
   workload.config.target_lead = from_milliseconds(target_lead_ms);
   for (const double delay_ms : delays_ms) {
     LinkConditions& hop = workload.hops.emplace_back(lossy);
@@ -57,14 +54,17 @@ int main(int argument_count, char** arguments) {
       hop.loss_percent = 0;
     }
   }
-  fmt::print("| Mode | On time % | Decodable % | Overhead % | p50 ms | p99 ms | p99.9 ms |\n");
-  fmt::print("| --- | --- | --- | --- | --- | --- | --- |\n");
+  fmt::print(
+      "| Mode | On time % | Decodable % | Overhead % | p50 ms | p99 ms | p99.9 ms |"
+      " Over 350 ms % | Keyframe p99 ms |\n");
+  fmt::print("| --- | --- | --- | --- | --- | --- | --- | --- | --- |\n");
   for (const std::string& name : mode_names) {
     workload.config.recovery_mode = modes.at(name);
     const PathResult result = SimulatedPath(workload).run_workload();
-    fmt::print("| {} | {:.3f} | {:.3f} | {:.1f} | {:.0f} | {:.0f} | {:.0f} |\n", name,
-               100 * result.on_time_ratio, 100 * result.decodable_ratio,
+    fmt::print("| {} | {:.3f} | {:.3f} | {:.1f} | {:.0f} | {:.0f} | {:.0f} | {:.3f} | {:.0f} |\n",
+               name, 100 * result.on_time_ratio, 100 * result.decodable_ratio,
                100 * result.overhead_ratio, to_milliseconds(result.median_latency),
-               to_milliseconds(result.p99_latency), to_milliseconds(result.p999_latency));
+               to_milliseconds(result.p99_latency), to_milliseconds(result.p999_latency),
+               100 * result.slow_ratio, to_milliseconds(result.keyframe_p99_latency));
   }
 }

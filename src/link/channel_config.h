@@ -39,17 +39,12 @@ struct ChannelConfig {
   /// last mile. 0 saves the parity that meets it; see journal/target-time.md.
   Duration target_lead = 200ms;
   /// The probability of missing the target time on this hop that parity is sized for, per datagram.
-  double target_residual_loss = 1e-5;
-  /// Parity is sized for the measured loss times this factor.
-  double loss_safety_factor = 1.5;
-  /// A parity block that serves to lower latency closes after this time at the latest.
-  Duration max_block_duration = 20ms;
-  /// Slack beyond one round trip that a retransmission needs: feedback delay and scheduling.
+  double target_residual_loss = 2e-5;
+  /// The repair of a low-delay feed takes at most this time on each hop.
+  Duration low_delay_repair_time = 20ms;
+  /// Time beyond one round trip that a retransmission takes at least: feedback delay and
+  /// scheduling.
   Duration retransmission_margin = 20ms;
-  /// With less slack than this beyond one round trip, a short scheduling delay makes a
-  /// retransmission late, so the first transmission gets light parity where that is cheap.
-  /// 0 disables it, which saves overhead but raises the tail latency.
-  Duration partial_parity_margin = 70ms;
 
   /// Received data is acknowledged within this time.
   Duration feedback_interval = 5ms;

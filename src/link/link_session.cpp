@@ -21,13 +21,11 @@ constexpr Duration timeout_margin = 4ms;
 constexpr Duration burst_margin = 70ms;
 /// A timer that fires later than this means that the process was not running.
 constexpr Duration local_pause_threshold = 10ms;
-/// Overload is likely, and generous parity would add to it, with more path queueing than these. The
-/// lower queue applies after a recent suspicion.
-constexpr Duration stressed_queue = 50ms;
-constexpr Duration suspect_stressed_queue = 20ms;
-constexpr Duration recent_suspicion_duration = 1s;
-/// Stress outlasts its symptoms, which come and go on a saturated host.
-constexpr Duration stress_duration = 2s;
+/// With a longer queue on the link or in the channel, loss and lateness are due to overload.
+constexpr Duration max_link_queue_delay = 40ms;
+constexpr Duration max_channel_queue_delay = 60ms;
+/// Hold time of the overload state, since the queues of a saturated host are intermittent.
+constexpr Duration overload_hold_time = 2s;
 
 /// Below this rate most prompt reports would acknowledge only one or two datagrams.
 constexpr double thin_channel_bps = 6e6;
@@ -263,15 +261,14 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   history.detect_timeouts(timeout, urgent_due_time, now);
   update_state(now);
   if (get_state() != ChannelState::up) {
-    recent_suspicion_end_ = now + recent_suspicion_duration;
     history.get_path_mtu().record_suspicion();
   }
-  const bool has_queue = delay_.get_excess_delay() >
-                         (now < recent_suspicion_end_ ? suspect_stressed_queue : stressed_queue);
   if (local_delay_.smoothed_delay > overload::parity_delay || neighbor_backlog_ > 0us ||
-      has_queue) {
-    stress_end_ = now + stress_duration;
+      delay_.get_excess_delay() > max_link_queue_delay || capacity_.is_draining()) {
+    overload_end_ = now + overload_hold_time;
   }
+  const bool is_overloaded =
+      now < overload_end_ || measurements.queue_delay > max_channel_queue_delay;
   const bool allows_delayed_feedback = now >= urgency_end_ &&
                                        measurements.sent_bps < thin_channel_bps &&
                                        measurements.loss_ratio <= elevated_loss_ratio;
@@ -287,7 +284,10 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   if (is_mtu_probe_due) {
     sender_.send_mtu_probe(now);
   }
-  sender_.send_symbols(measurements, now < stress_end_, now);
+  // The loss of the last datagrams of a frame shows only at the timeout.
+  const Duration retransmission_delay =
+      std::max(timeout, delay_.get_round_trip_time() + config_.retransmission_margin);
+  sender_.send_symbols(measurements, {retransmission_delay, is_overloaded}, now);
   if (is_report_due && !is_report_first) {
     send_report(allows_delayed_feedback, now);
   }

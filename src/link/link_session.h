@@ -47,7 +47,10 @@ class LinkSession {
     return sender_.get_history().get_loss_estimator().get_estimate();
   }
   [[nodiscard]] LossModel get_routing_loss() const {
-    return sender_.get_history().get_loss_estimator().get_routing_estimate();
+    LossModel loss = sender_.get_history().get_loss_estimator().get_routing_estimate();
+    // A full link or host loses in long bursts too, but more redundancy would add to them.
+    loss.burst_duration = sender_.get_random_loss().burst_duration;
+    return loss;
   }
   [[nodiscard]] CapacityEstimator& get_capacity_estimator() { return capacity_; }
   [[nodiscard]] bool is_unused_at_both_ends() const {
@@ -85,8 +88,7 @@ class LinkSession {
   /// `overload::lag_delay`.
   Duration neighbor_backlog_{};
   Duration last_backlog_sample_{};
-  TimePoint recent_suspicion_end_ = TimePoint::min();
-  TimePoint stress_end_ = TimePoint::min();
+  TimePoint overload_end_ = TimePoint::min();
   TimePoint last_report_time_;
   ChannelUsage usage_;
   int probe_backoff_ = 1;

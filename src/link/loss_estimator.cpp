@@ -24,9 +24,15 @@ constexpr Duration min_outage_duration = 60ms;
 constexpr uint64_t min_outage_datagrams = 16;
 /// Keeps the first losses of a session from giving an extreme ratio.
 constexpr double min_datagram_count = 50;
+/// In datagrams: a link without history is assumed to lose 1% in short bursts.
 constexpr double assumed_burst_length = 3;
+constexpr double assumed_burst_interval = 300;
+/// A link that loses 0.4% in bursts of 4 passes this many datagrams without loss once in 20 times.
+constexpr uint64_t min_loss_free_count = 3000;
+/// Keeps the upper estimate a valid Gilbert process.
+constexpr double max_upper_loss_ratio = 0.6;
 /// Datagrams that are sent within this time of each other form a batch.
-constexpr Duration max_batch_gap = 100us;
+constexpr Duration max_batch_gap = 1ms;
 /// Bursts are long if they take this many datagrams of a batch on average.
 constexpr double min_long_burst_mean = 16;
 /// One burst counts with at most this many such means, and as many recoveries are assumed, so that
@@ -64,6 +70,7 @@ void LossEstimator::Counts::scale_counts(double factor) {
 
 void LossEstimator::record_datagram(bool is_received, TimePoint send_time) {
   interval_start_time_ = interval_start_time_.value_or(send_time);
+  ++total_count_;
   const bool follows_loss_in_batch =
       burst_.lost_count > 0 && send_time - burst_.end_time <= max_batch_gap;
   burst_.batch_lost_count += follows_loss_in_batch ? 1 : 0;
@@ -176,9 +183,21 @@ bool LossEstimator::has_long_bursts() const {
 }
 
 LossModel LossEstimator::get_upper_estimate() const {
-  const double lost_count = history_.lost_count + assumed_burst_length;
-  return {lost_count / std::max(history_.datagram_count + assumed_burst_length, min_datagram_count),
-          lost_count / (history_.burst_count + 1)};
+  const double assumed_count = std::max(1 - history_.burst_count / min_conclusive_burst_count, 0.0);
+  const double burst_count = history_.burst_count + assumed_count;
+  const double factor = 1 + std::sqrt(history_.burst_count) / (history_.burst_count + 1);
+  const double mean_length =
+      (history_.lost_count + assumed_count * assumed_burst_length) / burst_count;
+  const double burst_length = 1 + (mean_length - 1) * factor;
+  const double burst_ratio = factor * history_.burst_count / std::max(history_.datagram_count, min_datagram_count) +
+      assumed_count / (history_.datagram_count + assumed_burst_interval);
+  return {std::min(burst_ratio * burst_length, max_upper_loss_ratio), burst_length,
+          get_estimate().burst_duration};
+}
+
+bool LossEstimator::is_loss_free(double loss_ratio) const {
+  return total_count_ >= min_loss_free_count &&
+         history_.lost_count < loss_ratio * history_.datagram_count;
 }
 
 }  // namespace zephyr

@@ -29,8 +29,12 @@ class LossEstimator {
 
   [[nodiscard]] LossModel get_estimate() const;
 
-  /// Assumes one more burst than was observed, so it is high while there are few observations.
+  /// Adds a standard error to the rate and the length of the bursts, and assumes up to one more
+  /// burst than a short history has, so it is high while there are few observations.
   [[nodiscard]] LossModel get_upper_estimate() const;
+
+  /// Whether the session has sent enough to show loss, and its ratio is below `loss_ratio`.
+  [[nodiscard]] bool is_loss_free(double loss_ratio) const;
 
   /// Weights equal times equally, whatever was sent in them. Unlike the ratio per
   /// datagram, it is not dominated by the first burst after a rise in traffic, or by traffic that
@@ -84,6 +88,7 @@ class LossEstimator {
   Counts interval_;
   std::optional<TimePoint> interval_start_time_;
   Burst burst_;
+  uint64_t total_count_ = 0;
   uint64_t received_run_length_ = 0;
   TimePoint received_run_start_time_;
   TimePoint previous_burst_time_;

@@ -1,14 +1,13 @@
 #include "link/parity_encoder.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "link/reed_solomon.h"
 
 namespace zephyr {
 namespace {
 
-/// Parity symbols that are due within this time leave together, to share a wake-up.
+/// Spaced parity symbols that are due within this time leave together, to share a wake-up.
 constexpr Duration send_granularity = 1ms;
 
 /// Parity that leaves later might find its block dropped by the neighbor.
@@ -19,68 +18,95 @@ constexpr Duration max_parity_age = block_retention - 80ms;
 ParityEncoder::Placement ParityEncoder::add_source(const ProtectionRequest& request,
                                                    ByteSpan symbol, uint64_t sequence,
                                                    TimePoint now) {
-  const bool is_interleaved = request.protection == Protection::interleaved;
-  OpenBlock& block = is_interleaved ? select_interleaved_block(now)
-                                    : blocks_[std::to_underlying(request.protection)];
-  if (!block.outcome) {
-    last_block_id_ = last_block_id_ % max_block_id + 1;
-    block.id = last_block_id_;
-    block.protection = request.protection;
-    block.outcome = std::make_shared<BlockOutcome>();
-    block.first_sequence = sequence;
-    block.open_time = now;
+  if (request.spacing > 0us) {
+    return add_spaced_source(request, symbol, sequence, now);
   }
-  const size_t index = block.source_count++;
-  block.sources.resize(std::max(block.sources.size(), index + 1));
-  SymbolBuffer& buffer = block.sources[index];
-  std::fill(std::copy_n(symbol.data(), symbol.size(), buffer.begin()), buffer.end(), 0);
-  block.symbol_size = std::max(block.symbol_size, symbol.size());
-  block.last_sequence = sequence;
-  block.next_symbol_time = now + request.spacing;
-  block.close_time = std::min(block.close_time, now + request.max_block_duration);
-  block.repair_deadline = std::min(block.repair_deadline, now + request.slack);
-  block.retransmission_deadline =
-      std::min(block.retransmission_deadline, now + request.retransmission_slack);
-
-  Placement placement{{block.id, static_cast<uint8_t>(index)},
-                      is_interleaved ? nullptr : block.outcome};
-  if (block.source_count >= policy_.get_max_source_count(block.protection) ||
-      block.next_symbol_time > block.close_time) {
-    close_block(block, now);
-    if (is_interleaved) {
-      interleaved_blocks_.pop_back();
-    }
+  if (group_source_count_ == 0) {
+    group_.resize(policy_.choose_block_count());
+  }
+  OpenBlock& block = group_[group_source_count_++ % group_.size()];
+  Placement placement = append_source(block, request, symbol, sequence, now);
+  group_close_time_ = std::min(group_close_time_, block.close_time);
+  if (group_source_count_ >= group_.size() * policy_.get_max_source_count()) {
+    close_group(sequence + 1, now);
   }
   return placement;
 }
 
-ParityEncoder::OpenBlock& ParityEncoder::select_interleaved_block(TimePoint now) {
+ParityEncoder::Placement ParityEncoder::add_spaced_source(const ProtectionRequest& request,
+                                                          ByteSpan symbol, uint64_t sequence,
+                                                          TimePoint now) {
   OpenBlock block;
-  if (!interleaved_blocks_.empty() && interleaved_blocks_.front().next_symbol_time <= now) {
-    block = std::move(interleaved_blocks_.front());
-    interleaved_blocks_.pop_front();
+  if (request.max_block_duration > 0us && !spaced_blocks_.empty() &&
+      spaced_blocks_.front().next_symbol_time <= now) {
+    block = std::move(spaced_blocks_.front());
+    spaced_blocks_.pop_front();
   }
-  return interleaved_blocks_.emplace_back(std::move(block));
+  const BlockHeader header = append_source(block, request, symbol, sequence, now).header;
+  block.next_symbol_time = now + request.spacing;
+  if (block.source_sequences.size() == ParityPolicy::max_spaced_source_count ||
+      block.next_symbol_time > block.close_time) {
+    close_block(block, policy_.allocate_spaced_parity(block),
+                get_next_multiple(block.next_symbol_time, send_granularity));
+  } else {
+    spaced_blocks_.push_back(std::move(block));
+  }
+  return {header, nullptr};
 }
 
-void ParityEncoder::close_block(OpenBlock& block, TimePoint now) {
-  const size_t source_count = block.source_count;
-  const auto [parity_count, spread] = policy_.allocate_parity(block, now);
+ParityEncoder::Placement ParityEncoder::append_source(OpenBlock& block,
+                                                      const ProtectionRequest& request,
+                                                      ByteSpan symbol, uint64_t sequence,
+                                                      TimePoint now) {
+  const size_t index = block.source_sequences.size();
+  if (index == 0) {
+    last_block_id_ = last_block_id_ % max_block_id + 1;
+    block.id = last_block_id_;
+    block.outcome = std::make_shared<BlockOutcome>();
+    block.open_time = now;
+  }
+  block.source_sequences.push_back(sequence);
+  block.sources.resize(std::max(block.sources.size(), index + 1));
+  SymbolBuffer& buffer = block.sources[index];
+  std::fill(std::copy_n(symbol.data(), symbol.size(), buffer.begin()), buffer.end(), 0);
+  block.symbol_size = std::max(block.symbol_size, symbol.size());
+  block.inverse_residual_sum += 1 / request.residual_loss;
+  block.close_time = std::min(block.close_time, now + request.max_block_duration);
+  if (request.retransmission_slack) {
+    block.retransmission_deadline =
+        std::min(block.retransmission_deadline, now + *request.retransmission_slack);
+  }
+  return {{block.id, static_cast<uint8_t>(index)}, block.outcome};
+}
+
+void ParityEncoder::close_group(uint64_t next_sequence, TimePoint now) {
+  const size_t block_count = std::min(group_.size(), group_source_count_);
+  policy_.record_group(group_source_count_, group_close_time_ - group_.front().open_time, now);
+  for (size_t index = 0; index < block_count; ++index) {
+    OpenBlock& block = group_[index];
+    close_block(block, policy_.allocate_parity(block, {next_sequence, index, block_count}, now),
+                now);
+  }
+  group_source_count_ = 0;
+  group_close_time_ = never;
+}
+
+void ParityEncoder::close_block(OpenBlock& block, ParityPlan plan, TimePoint send_time) {
+  const size_t source_count = block.source_sequences.size();
   block.outcome->source_count = source_count;
-  block.outcome->parity_count = parity_count;
-  if (parity_count > 0) {
-    const auto storage =
-        std::make_shared_for_overwrite<uint8_t[]>(parity_count * block.symbol_size);
+  block.outcome->parity_count = plan.count;
+  block.outcome->defers_retransmission = plan.defers_retransmission;
+  if (plan.count > 0) {
+    const auto storage = std::make_shared_for_overwrite<uint8_t[]>(plan.count * block.symbol_size);
     std::vector<uint8_t*> sources(source_count);
-    std::vector<uint8_t*> parity(parity_count);
+    std::vector<uint8_t*> parity(plan.count);
     for (size_t index = 0; index < source_count; ++index) {
       sources[index] = block.sources[index].data();
     }
-    for (size_t index = 0; index < parity_count; ++index) {
+    for (size_t index = 0; index < plan.count; ++index) {
       parity[index] = &storage[static_cast<ptrdiff_t>(index * block.symbol_size)];
-      const Duration delay = spread * (index + 1) / parity_count;
       scheduled_parity_.emplace(
-          now + delay - delay % send_granularity,
+          std::pair(send_time, index),
           ParitySymbol{{block.id, static_cast<uint8_t>(index), static_cast<uint8_t>(source_count)},
                        SharedBytes(storage, {parity[index], block.symbol_size}),
                        block.outcome,
@@ -91,26 +117,25 @@ void ParityEncoder::close_block(OpenBlock& block, TimePoint now) {
   block.sources = std::exchange(block, {}).sources;
 }
 
-std::optional<ParitySymbol> ParityEncoder::pop_parity(TimePoint now) {
-  for (OpenBlock& block : std::views::reverse(blocks_)) {
-    if (block.close_time <= now) {
-      close_block(block, now);
-    }
+std::optional<ParitySymbol> ParityEncoder::pop_parity(uint64_t next_sequence, TimePoint now) {
+  if (group_close_time_ <= now) {
+    close_group(next_sequence, now);
   }
-  while (!interleaved_blocks_.empty() && interleaved_blocks_.front().close_time <= now) {
-    close_block(interleaved_blocks_.front(), now);
-    interleaved_blocks_.pop_front();
+  while (!spaced_blocks_.empty() && spaced_blocks_.front().close_time <= now) {
+    OpenBlock& block = spaced_blocks_.front();
+    close_block(block, policy_.allocate_spaced_parity(block), now);
+    spaced_blocks_.pop_front();
   }
-  if (scheduled_parity_.empty() || scheduled_parity_.begin()->first > now) {
+  if (scheduled_parity_.empty() || scheduled_parity_.begin()->first.first > now) {
     return std::nullopt;
   }
   return std::move(scheduled_parity_.extract(scheduled_parity_.begin()).mapped());
 }
 
 TimePoint ParityEncoder::get_next_wakeup() const {
-  return std::min({blocks_[0].close_time, blocks_[1].close_time,
-                   interleaved_blocks_.empty() ? never : interleaved_blocks_.front().close_time,
-                   scheduled_parity_.empty() ? never : scheduled_parity_.begin()->first});
+  return std::min({group_close_time_,
+                   spaced_blocks_.empty() ? never : spaced_blocks_.front().close_time,
+                   scheduled_parity_.empty() ? never : scheduled_parity_.begin()->first.first});
 }
 
 }  // namespace zephyr

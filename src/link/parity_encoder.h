@@ -14,8 +14,9 @@ namespace zephyr {
 /// has `source_count` symbols, so acknowledgements alone tell whether a lost source is repaired.
 struct BlockOutcome {
   size_t source_count = 0;
-  /// Empty while the block is open.
-  std::optional<size_t> parity_count;
+  size_t parity_count = 0;
+  /// See `ParityPlan`; false while the block is open.
+  bool defers_retransmission = false;
   size_t received_count = 0;
   size_t lost_count = 0;
   /// Lost sources, held until the block is known to be recovered or not.
@@ -30,7 +31,8 @@ struct ParitySymbol {
   TimePoint expiry_time;
 };
 
-/// Groups transmitted symbols into blocks, and schedules each block's parity.
+/// Collects transmitted symbols in blocks, and schedules each block's parity. One group of blocks
+/// is open at a time, and takes the sources in turn; spaced blocks are separate from it.
 class ParityEncoder {
  public:
   struct Placement {
@@ -46,8 +48,9 @@ class ParityEncoder {
   Placement add_source(const ProtectionRequest& request, ByteSpan symbol, uint64_t sequence,
                        TimePoint now);
 
-  /// Closes the blocks that are due, and returns a parity symbol if one is due.
-  std::optional<ParitySymbol> pop_parity(TimePoint now);
+  /// Closes the blocks that are due, and returns a parity symbol if one is due, to be sent as
+  /// datagram `next_sequence`.
+  std::optional<ParitySymbol> pop_parity(uint64_t next_sequence, TimePoint now);
 
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
@@ -60,20 +63,26 @@ class ParityEncoder {
     std::vector<SymbolBuffer> sources;
     TimePoint open_time;
     TimePoint close_time = never;
+    /// The last source's send time plus its `ProtectionRequest::spacing`.
+    TimePoint next_symbol_time;
   };
 
-  /// Moves a block that is due for its next source, or a new one, to the back of the queue.
-  OpenBlock& select_interleaved_block(TimePoint now);
-  void close_block(OpenBlock& block, TimePoint now);
+  Placement add_spaced_source(const ProtectionRequest& request, ByteSpan symbol, uint64_t sequence,
+                              TimePoint now);
+  Placement append_source(OpenBlock& block, const ProtectionRequest& request, ByteSpan symbol,
+                          uint64_t sequence, TimePoint now);
+  void close_group(uint64_t next_sequence, TimePoint now);
+  void close_block(OpenBlock& block, ParityPlan plan, TimePoint send_time);
 
   ParityPolicy& policy_;
-  /// Indexed by `Protection::partial` and `Protection::full`.
-  std::array<OpenBlock, 2> blocks_;
+  std::vector<OpenBlock> group_;
+  size_t group_source_count_ = 0;
+  TimePoint group_close_time_ = never;
   /// In the order of their latest sources. One for each source of the last spacing.
-  std::deque<OpenBlock> interleaved_blocks_;
+  std::deque<OpenBlock> spaced_blocks_;
   uint32_t last_block_id_ = 0;
-  /// By send time. Bounded, since parity takes precedence over new sources.
-  std::multimap<TimePoint, ParitySymbol> scheduled_parity_;
+  /// By send time and parity index. Bounded, since parity takes precedence over new sources.
+  std::multimap<std::pair<TimePoint, size_t>, ParitySymbol> scheduled_parity_;
 };
 
 }  // namespace zephyr

@@ -1,122 +1,121 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
+#include "base/ewma.h"
 #include "link/channel_config.h"
-#include "link/channel_measurements.h"
 #include "link/loss_estimator.h"
-#include "link/repair_budget.h"
+#include "link/parity_budget.h"
+#include "link/reed_solomon.h"
 #include "link/symbol.h"
 
 namespace zephyr {
 
-enum class Protection : uint8_t {
-  /// Parity sized for `ChannelConfig::target_residual_loss`, for symbols that have time for a
-  /// retransmission before their deadline.
-  partial,
-  /// Parity sized for `ChannelConfig::deadline_residual_loss`.
-  full,
-  /// One parity symbol for a few sources that are far apart in time, so that a long burst rarely
-  /// takes two of a block. Retransmissions do not wait for it.
-  interleaved,
-};
-
-/// How one source symbol is to be protected. The durations start at its transmission.
+/// How one transmission of a source symbol is to be protected. The durations start at it.
 struct ProtectionRequest {
-  Protection protection = Protection::full;
+  ParityGoal goal = ParityGoal::deadline;
+  /// The probability with which the symbol may be lost and not recovered.
+  double residual_loss = 0;
   /// How long its block may stay open.
   Duration max_block_duration{};
-  /// How long its repair may take.
-  Duration slack{};
-  /// A block that closes later reports its failure too late for a retransmission.
-  Duration retransmission_slack{};
-  /// The least time until the next symbol of an interleaved block.
+  /// A block that closes later reports its failure too late for a retransmission. Empty if every
+  /// retransmission is too late.
+  std::optional<Duration> retransmission_slack;
+  /// Above 0 for a spaced block: the least time until its next symbol.
   Duration spacing{};
 };
 
 /// The properties of a block that its parity depends on.
 struct BlockSummary {
-  Protection protection = Protection::full;
-  size_t source_count = 0;
+  std::vector<uint64_t> source_sequences;
   size_t symbol_size = 0;
-  uint64_t first_sequence = 0;
-  uint64_t last_sequence = 0;
-  /// Parity sent by this time repairs every source in time.
-  TimePoint repair_deadline = never;
-  /// If the block closes by this time, every source can still be retransmitted after its failure.
+  /// The sum of the reciprocals of the sources' `ProtectionRequest::residual_loss`.
+  double inverse_residual_sum = 0;
+  /// If the block closes by this time, its sources can still be retransmitted after its failure.
   TimePoint retransmission_deadline = never;
-  /// The last source's send time plus its `ProtectionRequest::spacing`.
-  TimePoint next_symbol_time;
+};
+
+/// Where the parity of a block is sent. The blocks of a group close together, and their parity
+/// symbols alternate.
+struct ParityPosition {
+  /// Of the group's first parity symbol.
+  uint64_t sequence = 0;
+  size_t block_index = 0;
+  size_t block_count = 1;
 };
 
 struct ParityPlan {
   size_t count = 0;
-  /// The parity symbols are sent at equal intervals over this time.
-  Duration spread{};
+  /// A lost source is retransmitted only once its block is known to have failed.
+  bool defers_retransmission = true;
 };
 
-/// Decides which symbols of a channel get parity, and how much.
+/// What a channel knows about its link when it transmits.
+struct LinkConditionSample {
+  /// From a transmission to the retransmission that its loss causes.
+  Duration retransmission_delay{};
+  /// A queue on the link or at either host shows that they are full.
+  bool is_overloaded = false;
+};
+
+/// Decides which symbols of a channel get parity, and how much: the least that reaches a residual
+/// loss under the measured loss process. docs/links.md explains the model.
 class ParityPolicy {
  public:
+  /// The sources of a spaced block, which has one parity symbol.
+  static constexpr int max_spaced_source_count = 3;
+
   /// `config` must outlive the policy.
-  explicit ParityPolicy(const ChannelConfig& config);
+  explicit ParityPolicy(const ChannelConfig& config) : config_(config) {}
 
-  /// `is_stressed` means that overload is likely, which parity would add to.
-  void update_conditions(const ChannelMeasurements& measurements, const LossEstimator& loss,
-                         bool is_stressed);
+  void update_conditions(const ChannelMeasurements& measurements, const LossEstimator& estimator,
+                         LinkConditionSample condition);
 
-  /// Call it for each first transmission of media, protected or not: it funds parity.
-  void record_media(size_t bytes, TimePoint now) {
-    for (RepairBudget* const budget : {&budget_, &stress_budget_, &target_budget_}) {
-      budget->advance_time(now);
-      budget->record_original(bytes);
-    }
-  }
+  /// The loss process, without the loss that overload has added.
+  [[nodiscard]] const LossModel& get_random_loss() const { return loss_; }
 
-  /// For a media symbol whose repair may take `slack`. Empty if it gets no parity.
-  [[nodiscard]] std::optional<ProtectionRequest> choose_protection(const Symbol& symbol,
-                                                                   Duration slack) const;
+  /// For a media symbol whose repair may take `slack`. Empty if it gets no parity. Call it for each
+  /// transmission, since the first one adds to the budget.
+  std::optional<ProtectionRequest> request_protection(const Symbol& symbol, Duration slack);
 
-  [[nodiscard]] size_t get_max_source_count(Protection protection) const;
+  /// The number of blocks over which a new group distributes its sources.
+  [[nodiscard]] size_t choose_block_count() const;
+  [[nodiscard]] size_t get_max_source_count() const;
 
-  /// Sizes the parity of a block that closes now, and charges it to the budgets.
-  ParityPlan allocate_parity(const BlockSummary& block, TimePoint now);
+  /// Records a group that closes now, and was allowed to stay open for `max_duration`.
+  void record_group(size_t source_count, Duration max_duration, TimePoint now);
+
+  /// Sizes the parity of a block that closes now, and charges it to the budget.
+  ParityPlan allocate_parity(const BlockSummary& block, ParityPosition position, TimePoint now);
+  ParityPlan allocate_spaced_parity(const BlockSummary& block);
 
  private:
-  [[nodiscard]] LossModel get_design_loss() const;
-  [[nodiscard]] double estimate_source_count(Duration block_duration) const;
-  [[nodiscard]] double compute_target_parity_ratio(const ChannelMeasurements& measurements) const;
-  [[nodiscard]] bool can_afford_partial_parity(Duration block_duration) const;
-  [[nodiscard]] size_t get_available_parity_count(size_t symbol_size) const;
-  [[nodiscard]] ParityPlan plan_parity(const BlockSummary& block, TimePoint now) const;
-  [[nodiscard]] size_t choose_partial_parity_count(const BlockSummary& block, TimePoint now) const;
-  [[nodiscard]] size_t choose_full_parity_count(const BlockSummary& block, Duration spread) const;
+  [[nodiscard]] std::optional<ProtectionRequest> choose_protection(const Symbol& symbol,
+                                                                   Duration slack) const;
+  [[nodiscard]] std::optional<ProtectionRequest> choose_spaced_protection(const Symbol& symbol,
+                                                                          Duration slack) const;
+  [[nodiscard]] double get_target_residual_loss() const;
+  /// The expected number of unrecovered sources that is acceptable in any block.
+  [[nodiscard]] double compute_max_missing_count() const;
+  /// The probability that the earlier transmissions of `symbol` are all lost.
+  [[nodiscard]] double compute_retransmission_probability(const Symbol& symbol) const;
 
   const ChannelConfig& config_;
-  LossModel measured_loss_;
-  LossModel upper_loss_;
-  Duration round_trip_time_{};
-  Duration min_round_trip_time_{};
-  double datagrams_per_second_ = 0;
-  double unstressed_loss_ratio_ = 0;
-  /// The parity per byte of media that the link has room for to meet the target time.
-  double target_parity_ratio_ = 0;
-  /// What a partial block of `max_block_symbols` needs for the target time, as of the last block.
-  size_t full_block_parity_count_ = 0;
-  bool is_stressed_ = false;
-  bool is_nearly_full_ = false;
-  /// Media waits for the link, so parity delays it.
-  bool is_congested_ = false;
-  /// Bursts outlast the parity of consecutive sources.
-  bool has_uncovered_bursts_ = false;
-  /// There are such bursts, and interleaved parity is affordable.
-  bool uses_interleaving_ = false;
-  RepairBudget budget_;
-  /// Applies under stress or congestion. With its short time constant, a quiet period earns no
-  /// credit.
-  RepairBudget stress_budget_;
-  /// Separate, so that the target time never takes parity from the deadline.
-  RepairBudget target_budget_{0};
+  ParityBudget budget_;
+  /// The upper estimate; during overload the one from before it.
+  LossModel loss_;
+  /// The point estimate of the same time.
+  double measured_loss_ratio_ = 0;
+  bool is_loss_free_ = false;
+  Duration base_delay_{};
+  Duration retransmission_delay_{};
+  /// Leaves room in a block for the parity that the last large one needed.
+  size_t max_source_count_ = max_block_symbols / 2;
+  /// Of the symbols that join groups.
+  Ewma sources_per_second_;
+  Duration group_duration_{};
+  TimePoint group_close_time_;
 };
 
 }  // namespace zephyr

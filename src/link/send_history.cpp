@@ -140,7 +140,7 @@ void SendHistory::record_unsent_parity(BlockOutcome& block) {
 
 void SendHistory::update_block(BlockOutcome& block) {
   // On a round trip shorter than the block's duration, a retransmission is faster than parity.
-  if (!block.parity_count || block.lost_count > *block.parity_count) {
+  if (!block.defers_retransmission || block.lost_count > block.parity_count) {
     for (Symbol& symbol : block.lost_sources) {
       get_lost_symbols(symbol.traffic_class).push_back(std::move(symbol));
     }

@@ -63,12 +63,12 @@ void SessionSender::send_mtu_probe(TimePoint now) {
                 });
 }
 
-void SessionSender::send_symbols(const ChannelMeasurements& measurements, bool is_stressed,
-                                 TimePoint now) {
+void SessionSender::send_symbols(const ChannelMeasurements& measurements,
+                                 LinkConditionSample condition, TimePoint now) {
   dependencies_.queue.set_symbol_capacity(
       get_symbol_capacity(history_.get_path_mtu().get_datagram_bytes()), now);
   pacer_.refill_tokens(measurements.capacity_bps, now);
-  policy_.update_conditions(measurements, history_.get_loss_estimator(), is_stressed);
+  policy_.update_conditions(measurements, history_.get_loss_estimator(), condition);
   while (pacer_.can_send() && send_next_symbol(now)) {
   }
 }
@@ -88,14 +88,13 @@ bool SessionSender::send_next_symbol(TimePoint now) {
     return false;
   }
   if (auto symbol = queue.pop_symbol(now + dependencies_.delay.get_minimum_delay())) {
-    policy_.record_media(symbol->due_time == never ? 0 : get_wire_size(symbol->size), now);
     send_data(std::move(*symbol), now);
   }
   return true;
 }
 
 bool SessionSender::send_next_parity(TimePoint now) {
-  std::optional<ParitySymbol> parity = encoder_.pop_parity(now);
+  std::optional<ParitySymbol> parity = encoder_.pop_parity(history_.get_next_sequence(), now);
   if (!parity) {
     return false;
   }
@@ -130,6 +129,7 @@ bool SessionSender::retransmit_next_symbol(TrafficClass traffic_class, TimePoint
     dependencies_.queue.requeue_packets(symbol, now);
     return true;
   }
+  symbol.loss_count += symbol.loss_count < UINT8_MAX ? 1 : 0;
   dependencies_.queue.renew_retention(symbol, now);
   if (needs_second_path(symbol, now)) {
     dependencies_.queue.request_second_path(symbol);
@@ -154,17 +154,17 @@ bool SessionSender::needs_second_path(const Symbol& symbol, TimePoint now) const
          (is_loss_rare && round_trip_time > long_round_trip_time);
 }
 
-std::optional<ProtectionRequest> SessionSender::choose_protection(const Symbol& symbol,
-                                                                  TimePoint now) const {
+std::optional<ProtectionRequest> SessionSender::request_protection(const Symbol& symbol,
+                                                                   TimePoint now) {
   if (symbol.path_coding != PathCoding::none ||
       symbol.due_time < now + dependencies_.delay.get_minimum_delay()) {
     return std::nullopt;
   }
-  return policy_.choose_protection(symbol, get_slack(symbol.due_time, now));
+  return policy_.request_protection(symbol, get_slack(symbol.due_time, now));
 }
 
 void SessionSender::send_data(Symbol symbol, TimePoint now) {
-  const std::optional<ProtectionRequest> request = choose_protection(symbol, now);
+  const std::optional<ProtectionRequest> request = request_protection(symbol, now);
   const uint64_t sequence = history_.get_next_sequence();
   send_datagram(DatagramType::data, block_header_bytes + symbol.size, now,
                 [&](uint8_t* output, SentDatagram& sent) {

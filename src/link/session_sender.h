@@ -24,8 +24,9 @@ class SessionSender {
 
   SessionSender(const Dependencies& dependencies, KeySchedule keys, TimePoint now);
 
-  /// Sends retransmissions, parity and new symbols as pacing allows. `is_stressed` reduces parity.
-  void send_symbols(const ChannelMeasurements& measurements, bool is_stressed, TimePoint now);
+  /// Sends retransmissions, parity and new symbols as pacing allows.
+  void send_symbols(const ChannelMeasurements& measurements, LinkConditionSample condition,
+                    TimePoint now);
 
   /// A report is not delayed by pacing.
   void send_report(ByteSpan report, bool requests_report, TimePoint now);
@@ -35,6 +36,7 @@ class SessionSender {
 
   [[nodiscard]] TimePoint get_next_wakeup() const;
   [[nodiscard]] TimePoint get_next_send_time() const { return pacer_.get_next_send_time(); }
+  [[nodiscard]] const LossModel& get_random_loss() const { return policy_.get_random_loss(); }
   SendHistory& get_history() { return history_; }
   [[nodiscard]] const SendHistory& get_history() const { return history_; }
 
@@ -47,8 +49,7 @@ class SessionSender {
   /// How long the repair of a symbol that is sent now may take for it to arrive by `time`.
   [[nodiscard]] Duration get_slack(TimePoint time, TimePoint now) const;
   [[nodiscard]] bool needs_second_path(const Symbol& symbol, TimePoint now) const;
-  [[nodiscard]] std::optional<ProtectionRequest> choose_protection(const Symbol& symbol,
-                                                                   TimePoint now) const;
+  std::optional<ProtectionRequest> request_protection(const Symbol& symbol, TimePoint now);
 
   /// `write_plaintext(uint8_t*, SentDatagram&)` fills the `plaintext_size` bytes and the record.
   template <typename Function>

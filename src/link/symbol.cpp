@@ -22,7 +22,10 @@ size_t Symbol::append_slice(const PendingPacketPtr& pending, size_t offset) {
   if (is_media) {
     prefers_parity |= packet.prefers_parity;
     is_transit |= packet.is_transit;
-    due_time = std::min(due_time, packet.deadline - packet.downstream_delay);
+    if (packet.deadline - packet.downstream_delay < due_time) {
+      due_time = packet.deadline - packet.downstream_delay;
+      downstream_delay = packet.downstream_delay;
+    }
   }
   return slice_size;
 }

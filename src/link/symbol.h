@@ -55,10 +55,14 @@ struct Symbol {
   PathCoding path_coding = PathCoding::parity;
   /// The latest transmission was lost in a long burst.
   bool is_burst_loss = false;
+  /// The transmissions that were declared lost.
+  uint8_t loss_count = 0;
   /// The latest deadline among the packets.
   TimePoint deadline = TimePoint::min();
   /// When the most urgent media packet should reach the neighbor; `never` without media.
   TimePoint due_time = never;
+  /// `OutgoingPacket::downstream_delay` of that packet.
+  Duration downstream_delay{};
   absl::InlinedVector<Slice, 3> slices;
 
   /// Appends as much of `pending`, from `offset`, as fits, and returns that number of bytes.

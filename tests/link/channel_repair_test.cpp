@@ -27,7 +27,7 @@ TEST_F(ChannelTest, LimitsParityToAMultipleOfSparseMedia) {
 
 TEST_F(ChannelTest, LimitsParityAsSoonAsTheHostIsShortOfCpu) {
   start_link({.delay_ms = 40, .loss_percent = 2});
-  run_traffic(20, 4s);
+  link->run_for(4s, [&] { send_packet(600, TrafficClass::media, 140ms); });
   const auto run_with_scheduling_delays = [&] {
     link->run_for(1s, [&] {
       send_packet(600, TrafficClass::media, 140ms);
@@ -81,6 +81,22 @@ TEST_F(ChannelTest, DoesNotFillALossyLinkWithParity) {
     link->run_for(2ms);
   }
   EXPECT_LT(get_sender().get_measurements().sent_bps, 92e6);
+}
+
+TEST_F(ChannelTest, ReducesParityIfLossComesFromAFullLink) {
+  start_link({.delay_ms = 200, .loss_percent = 2, .loss_burst_packets = 2, .capacity_mbps = 100});
+  const auto measure_parity_bytes = [&] {
+    const uint64_t previous_bytes = get_sender().get_counters().parity_bytes;
+    run_traffic(20, 1s);
+    return get_sender().get_counters().parity_bytes - previous_bytes;
+  };
+  measure_parity_bytes();
+  const uint64_t normal_bytes = measure_parity_bytes();
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 15; });
+  measure_parity_bytes();
+  for (int second = 0; second < 5; ++second) {
+    EXPECT_LT(measure_parity_bytes(), normal_bytes);
+  }
 }
 
 TEST_F(ChannelTest, SendsNoParityInsideASite) {
@@ -187,7 +203,7 @@ TEST_F(ChannelTest, RestartsRetentionAtARetransmission) {
 }
 
 TEST_F(ChannelTest, RequestsSecondPathOnlyForLastRetransmissionAfterLongBurst) {
-  start_link({.delay_ms = 50});
+  start_link({.delay_ms = 50}, {.target_lead = 0ms});
   const auto lose_packet = [&](size_t size, Duration lifetime) {
     link->ends[0].outgoing_model.set_failed(true);
     send_packet(size, TrafficClass::media, lifetime);
@@ -215,7 +231,7 @@ TEST_F(ChannelTest, RequestsSecondPathForFirstRetransmissionOnLongLink) {
 }
 
 TEST_F(ChannelTest, CopiesPendingPacketThatWasOfferedToASecondPath) {
-  start_link({.delay_ms = 50});
+  start_link({.delay_ms = 50}, {.target_lead = 0ms});
   link->ends[0].outgoing_model.set_failed(true);
   send_packet(5000, TrafficClass::media, 260ms);
   link->run_for(150ms);

@@ -5,6 +5,10 @@
 namespace zephyr {
 namespace {
 
+Symbol make_full_symbol(uint8_t loss_count = 0) {
+  return {.size = max_symbol_bytes, .loss_count = loss_count};
+}
+
 /// A link with a round trip of 260 ms that loses 20 ms of every 400 ms.
 class LongBurstPolicyTest : public testing::Test {
  protected:
@@ -12,21 +16,13 @@ class LongBurstPolicyTest : public testing::Test {
     for (Duration time{}; time < 5s; time += 50us) {
       loss.record_datagram(time % 400ms >= 20ms, TimePoint(1h + time));
     }
+    set_load(0.2);
   }
 
-  std::optional<Protection> choose_protection(double load_ratio, Duration queue_delay,
-                                              Duration slack) {
-    ChannelMeasurements measurements;
-    measurements.round_trip_time = 260ms;
-    measurements.base_delay = 130ms;
-    measurements.capacity_bps = 400e6;
-    measurements.offered_bps = load_ratio * measurements.capacity_bps;
-    measurements.sent_bps = 1.4 * measurements.offered_bps;
-    measurements.spare_capacity_bps = measurements.capacity_bps - measurements.sent_bps;
-    measurements.queue_delay = queue_delay;
-    policy.update_conditions(measurements, loss, false);
-    const auto request = policy.choose_protection({}, slack);
-    return request ? std::optional(request->protection) : std::nullopt;
+  void set_load(double load_ratio, bool is_overloaded = false) {
+    const ChannelMeasurements measurements{
+        .base_delay = 130ms, .offered_bps = load_ratio * 400e6, .capacity_bps = 400e6};
+    policy.update_conditions(measurements, loss, {275ms, is_overloaded});
   }
 
   ChannelConfig config;
@@ -34,62 +30,84 @@ class LongBurstPolicyTest : public testing::Test {
   LossEstimator loss;
 };
 
-TEST_F(LongBurstPolicyTest, InterleavesOnBusyLinkUntilQueueIsLong) {
-  EXPECT_EQ(choose_protection(0.7, 0ms, 290ms), Protection::interleaved);
-  EXPECT_EQ(choose_protection(0.6, 30ms, 260ms), Protection::interleaved);
-  EXPECT_EQ(choose_protection(0.6, 80ms, 210ms), std::nullopt);
+TEST_F(LongBurstPolicyTest, SpacesSourcesUntilLinkIsFull) {
+  set_load(0.65);
+  const ProtectionRequest request = policy.request_protection(make_full_symbol(), 290ms).value();
+  EXPECT_GT(request.spacing, 60ms);
+  EXPECT_LT(request.max_block_duration + request.spacing, 290ms);
+  set_load(0.75);
+  EXPECT_FALSE(policy.request_protection(make_full_symbol(), 290ms));
+  set_load(0.6, true);
+  EXPECT_FALSE(policy.request_protection(make_full_symbol(), 290ms));
 }
 
 TEST_F(LongBurstPolicyTest, ProtectsRetransmissionOnlyWithSpareCapacity) {
-  EXPECT_EQ(choose_protection(0.2, 0ms, 15ms), Protection::full);
-  EXPECT_EQ(choose_protection(0.6, 0ms, 15ms), std::nullopt);
+  EXPECT_TRUE(policy.request_protection(make_full_symbol(1), 15ms));
+  set_load(0.6);
+  EXPECT_FALSE(policy.request_protection(make_full_symbol(1), 15ms));
 }
 
 /// A thin channel with a round trip of 180 ms that loses 4 of every 400 datagrams in a row.
-class TargetPolicyTest : public testing::Test {
+class ShortBurstPolicyTest : public testing::Test {
  protected:
-  TargetPolicyTest() {
-    for (int index = 0; index < 40'000; ++index) {
-      loss.record_datagram(index % 400 >= 4, TimePoint(1h + index * 1ms));
-    }
-    measurements.round_trip_time = 180ms;
+  ShortBurstPolicyTest() {
+    record_bursts(4);
     measurements.base_delay = 90ms;
-    measurements.capacity_bps = 20e6;
+    measurements.capacity_bps = 25e6;
     set_load(0.2);
   }
 
+  void record_bursts(int burst_length) {
+    for (int index = 0; index < 40'000; ++index) {
+      loss.record_datagram(index % 400 >= burst_length, now += 1ms);
+    }
+  }
+
   void set_load(double load_ratio) {
-    measurements.offered_bps = measurements.sent_bps = load_ratio * measurements.capacity_bps;
-    measurements.spare_capacity_bps = measurements.capacity_bps - measurements.sent_bps;
+    measurements.offered_bps = load_ratio * measurements.capacity_bps;
   }
 
   /// The parity symbols of 50 blocks of 40 sources with `slack`.
-  size_t count_parity(Duration slack, bool is_stressed = false) {
-    ParityPolicy policy(config);
-    policy.update_conditions(measurements, loss, is_stressed);
+  size_t count_parity(Duration slack, bool is_overloaded = false, uint8_t loss_count = 0) {
     size_t count = 0;
-    for (TimePoint now(1h); now < TimePoint(1h + 4s); now += 80ms) {
-      policy.record_media(40 * get_wire_size(max_plaintext_bytes), now);
-      if (const auto request = policy.choose_protection({}, slack)) {
-        const BlockSummary block{
-            .protection = request->protection, .source_count = 40, .symbol_size = max_symbol_bytes};
-        count += policy.allocate_parity(block, now).count;
+    for (int block_index = 0; block_index < 50; ++block_index) {
+      policy.update_conditions(measurements, loss, {200ms, is_overloaded});
+      BlockSummary block{.symbol_size = max_symbol_bytes};
+      for (uint64_t sequence = 0; sequence < 40; ++sequence) {
+        if (loss_count > 0) {
+          policy.request_protection(make_full_symbol(), relay_frame_deadline);
+        }
+        if (const auto request = policy.request_protection(make_full_symbol(loss_count), slack)) {
+          block.source_sequences.push_back(sequence);
+          block.inverse_residual_sum += 1 / request->residual_loss;
+        }
+      }
+      if (!block.source_sequences.empty()) {
+        count += policy.allocate_parity(block, {.sequence = 40}, now += 80ms).count;
       }
     }
     return count;
   }
 
   ChannelConfig config;
+  ParityPolicy policy{config};
   ChannelMeasurements measurements;
   LossEstimator loss;
+  TimePoint now{1h};
 };
 
-TEST_F(TargetPolicyTest, AddsParityOnlyIfRetransmissionMissesTargetTime) {
+TEST_F(ShortBurstPolicyTest, AddsParityOnlyIfRetransmissionMissesTargetTime) {
   EXPECT_GT(count_parity(390ms), 0);
   EXPECT_EQ(count_parity(410ms), 0);
 }
 
-TEST_F(TargetPolicyTest, ReducesParityAsLinkFills) {
+TEST_F(ShortBurstPolicyTest, AddsMoreParityForDeadlineAndLessForRetransmission) {
+  const size_t target_count = count_parity(300ms);
+  EXPECT_GT(count_parity(190ms), target_count);
+  EXPECT_LT(count_parity(300ms, false, 1), target_count / 2);
+}
+
+TEST_F(ShortBurstPolicyTest, ReducesParityAsLinkFills) {
   const size_t unlimited_count = count_parity(300ms);
   set_load(0.6);
   EXPECT_GT(count_parity(300ms), 0);
@@ -98,10 +116,41 @@ TEST_F(TargetPolicyTest, ReducesParityAsLinkFills) {
   EXPECT_EQ(count_parity(300ms), 0);
 }
 
-TEST_F(TargetPolicyTest, AddsNoParityOnLateHostOrBehindQueue) {
+TEST_F(ShortBurstPolicyTest, AddsNoParityForTargetTimeDuringOverload) {
+  EXPECT_GT(count_parity(300ms), 0);
   EXPECT_EQ(count_parity(300ms, true), 0);
-  measurements.queue_delay = 80ms;
-  EXPECT_EQ(count_parity(300ms), 0);
+}
+
+TEST_F(ShortBurstPolicyTest, IgnoresLossThatOverloadAdds) {
+  record_bursts(8);
+  measurements = {.base_delay = 90ms, .offered_bps = 50e6, .capacity_bps = 250e6};
+  const size_t normal_count = count_parity(150ms);
+  const size_t overloaded_count = count_parity(150ms, true);
+  EXPECT_GT(overloaded_count, 0);
+  EXPECT_LT(overloaded_count, normal_count / 4);
+  record_bursts(100);
+  EXPECT_LE(count_parity(150ms, true), overloaded_count);
+  EXPECT_EQ(policy.get_random_loss().burst_duration, 0us);
+}
+
+TEST_F(ShortBurstPolicyTest, StartsNoParityIfOverloadTakesTheSlack) {
+  record_bursts(8);
+  measurements = {.base_delay = 90ms, .offered_bps = 50e6, .capacity_bps = 250e6};
+  EXPECT_EQ(count_parity(450ms), 0);
+  EXPECT_EQ(count_parity(150ms, true), 0);
+}
+
+TEST_F(ShortBurstPolicyTest, DistributesSourcesOverAsManyBlocksAsTheyFill) {
+  count_parity(300ms);
+  const auto choose_block_count = [&](size_t source_count) {
+    for (int index = 0; index < 100; ++index) {
+      policy.record_group(source_count, 80ms, now += 80ms);
+    }
+    return policy.choose_block_count();
+  };
+  EXPECT_EQ(choose_block_count(40), 1);
+  EXPECT_EQ(choose_block_count(5 * policy.get_max_source_count() / 2), 2);
+  EXPECT_EQ(choose_block_count(10'000), 8);
 }
 
 }  // namespace

@@ -6,8 +6,8 @@
 #include <random>
 
 #include "base/bytes.h"
+#include "link/block_loss_model.h"
 #include "link/parity_decoder.h"
-#include "link/parity_sizing.h"
 #include "link/reed_solomon.h"
 #include "testbed/link_model.h"
 
@@ -50,20 +50,22 @@ TEST(ReedSolomonTest, RecoversAnyLossesUpToTheParityCount) {
   }));
 }
 
-double measure_residual_loss(const LossModel& model, size_t source_count, size_t parity_count) {
+/// The symbols of a block are `distance` datagrams apart.
+double measure_residual_loss(const LossModel& model, size_t source_count, size_t parity_count,
+                             size_t distance) {
   LinkModel link({.loss_percent = model.loss_ratio * 100, .loss_burst_packets = model.burst_length},
                  1);
-  constexpr size_t block_count = 40'000;
+  const size_t block_count = 3'000'000 / (source_count + parity_count) / distance;
   TimePoint now;
   double unrecovered_count = 0;
   for (size_t block = 0; block < block_count; ++block) {
     size_t lost_count = 0;
     size_t lost_source_count = 0;
-    for (size_t index = 0; index < source_count + parity_count; ++index) {
+    for (size_t index = 0; index < (source_count + parity_count) * distance; ++index) {
       now += 1ms;
-      if (!link.transmit_packet(100, now)) {
+      if (!link.transmit_packet(100, now) && index % distance == 0) {
         ++lost_count;
-        lost_source_count += index < source_count ? 1 : 0;
+        lost_source_count += index / distance < source_count ? 1 : 0;
       }
     }
     unrecovered_count += lost_count > parity_count ? static_cast<double>(lost_source_count) : 0;
@@ -85,22 +87,32 @@ TEST(ParityDecoderTest, HoldsNoSymbolsOfBlocksThatArrivedWithoutLoss) {
   EXPECT_EQ(counters.overflowed_symbols, 0);
 }
 
-TEST(ParitySizingTest, MeetsTheTargetWithoutMuchExcess) {
-  constexpr double target = 1e-3;
-  for (const LossModel model : {LossModel{0.05, 1}, {0.2, 1}, {0.02, 4}, {0.1, 2}}) {
-    for (const size_t source_count : {10, 100}) {
-      const size_t parity_count = compute_parity_count(model, source_count, target, 150);
-      EXPECT_LT(measure_residual_loss(model, source_count, parity_count), 1.3 * target);
-      EXPECT_GT(measure_residual_loss(model, source_count, parity_count * 2 / 3), target);
+TEST(BlockLossModelTest, PredictsMeasuredResidualLoss) {
+  for (const LossModel loss : {LossModel{0.05, 1}, {0.2, 1}, {0.02, 4}, {0.1, 2}}) {
+    for (const auto& [source_count, distance] : {std::pair{10UZ, 1UZ}, {100UZ, 1UZ}, {30UZ, 3UZ}}) {
+      std::vector<uint64_t> sequences(source_count);
+      for (size_t index = 0; index < source_count; ++index) {
+        sequences[index] = index * distance;
+      }
+      BlockLossModel model(loss, sequences);
+      EXPECT_NEAR(model.compute_residual_loss(), loss.loss_ratio, 1e-6);
+      while (model.compute_residual_loss() > 3e-3) {
+        model.add_parity(distance);
+      }
+      EXPECT_NEAR(measure_residual_loss(loss, source_count, model.get_parity_count(), distance) /
+                      model.compute_residual_loss(),
+                  1, 0.2)
+          << loss.loss_ratio << " loss, " << source_count << " sources";
     }
   }
 }
 
-TEST(ParitySizingTest, HandlesTheExtremes) {
-  EXPECT_EQ(compute_parity_count({0, 1}, 100, 1e-6, 50), 0);
-  EXPECT_EQ(compute_parity_count({1, 1000}, 100, 1e-6, 50), 50);
-  EXPECT_NEAR(sample_loss_model({0.01, 4}, 1).burst_length, 4, 1e-9);
-  EXPECT_NEAR(sample_loss_model({0.01, 4}, 100).burst_length, 1 / 0.99, 1e-9);
+TEST(BlockLossModelTest, HandlesTheExtremes) {
+  const std::vector<uint64_t> sequences{0, 1, 1'000'000};
+  EXPECT_EQ(BlockLossModel({0, 1}, sequences).compute_residual_loss(), 0);
+  BlockLossModel model({0.6, 1e9}, sequences);
+  model.add_parity(1);
+  EXPECT_NEAR(model.compute_residual_loss(), 0.6, 1e-3);
 }
 
 }  // namespace

@@ -32,6 +32,9 @@ struct PathResult {
   Duration median_latency{};
   Duration p99_latency{};
   Duration p999_latency{};
+  /// The share of all frames that are lost or take over 350 ms.
+  double slow_ratio = 0;
+  Duration keyframe_p99_latency{};
 };
 
 /// Carries video streams of 2 to 4 Mbit/s over a chain of channels, in virtual time.
@@ -149,6 +152,7 @@ class SimulatedPath {
 
   [[nodiscard]] PathResult summarize_frames(const SimulatedLink& longest_link) const {
     std::vector<Duration> latencies;
+    std::vector<Duration> keyframe_latencies;
     double frame_count = 0;
     double decodable_count = 0;
     for (const Stream& stream : streams_) {
@@ -160,10 +164,15 @@ class SimulatedPath {
         decodable_count += is_decodable ? 1 : 0;
         if (is_on_time) {
           latencies.push_back(stream.frames[index].latency);
+          if (index % keyframe_interval == 0) {
+            keyframe_latencies.push_back(latencies.back());
+          }
         }
       }
     }
     std::ranges::sort(latencies);
+    std::ranges::sort(keyframe_latencies);
+    const auto fast_count = std::ranges::upper_bound(latencies, 350ms) - latencies.begin();
     const uint64_t ip_bytes = longest_link.ends[0].outgoing_model.get_counters().ip_bytes +
                               longest_link.ends[1].outgoing_model.get_counters().ip_bytes;
     return {static_cast<double>(latencies.size()) / frame_count,
@@ -171,7 +180,9 @@ class SimulatedPath {
             static_cast<double>(ip_bytes) / static_cast<double>(media_bytes_) - 1,
             latencies.at(latencies.size() / 2),
             latencies.at(latencies.size() * 99 / 100),
-            latencies.at(latencies.size() * 999 / 1000)};
+            latencies.at(latencies.size() * 999 / 1000),
+            1 - static_cast<double>(fast_count) / frame_count,
+            keyframe_latencies.at(keyframe_latencies.size() * 99 / 100)};
   }
 
   PathWorkload workload_;
