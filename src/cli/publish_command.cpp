@@ -14,6 +14,15 @@ namespace {
 
 /// A file has no arrival times, so a longer step of its timestamps is taken for a jump.
 constexpr Duration max_file_pause = 30s;
+/// Between the warnings of a degraded broadcast.
+constexpr Duration status_log_interval = 5s;
+
+/// The share of the frames since `earlier` that were sent live.
+std::string format_sent_share(const TrackCounters& earlier, const TrackCounters& later) {
+  const uint64_t frame_count = later.frame_count - earlier.frame_count;
+  const uint64_t dropped_count = later.dropped_frame_count - earlier.dropped_frame_count;
+  return fmt::format("{} of {}", frame_count - std::min(frame_count, dropped_count), frame_count);
+}
 
 struct PublishCommandOptions {
   ClientOptions client;
@@ -44,6 +53,11 @@ class PublishCommand final : private PublisherListener {
     get_value_or_throw(result_);
     spdlog::info("published {} frames; {} segments acknowledged", frame_count_,
                  acknowledged_indexes_.size());
+    if (const PublisherStatus status = publisher_.get_status();
+        status.video.dropped_frame_count + status.audio.dropped_frame_count > 0) {
+      spdlog::warn("{} video frames and {} audio frames were sent live",
+                   format_sent_share({}, status.video), format_sent_share({}, status.audio));
+    }
     if (discarded_segment_count_ > 0) {
       throw_error("{} segments overflowed the backlog and may be missing from the recording",
                   discarded_segment_count_);
@@ -86,6 +100,7 @@ class PublishCommand final : private PublisherListener {
       if (!is_ending_) {
         get_value_or_throw(publisher_.send_frame(frame, tcp_client_.get_time()));
         ++frame_count_;
+        log_dropped_frames();
         input_.read_frame();
       }
     });
@@ -98,6 +113,39 @@ class PublishCommand final : private PublisherListener {
     if (!std::exchange(is_ending_, true)) {
       start_timeout("the last segments were not acknowledged");
       publisher_.end_broadcast(tcp_client_.get_time());
+      if (const size_t count = publisher_.get_status().unacknowledged_segment_count; count > 2) {
+        spdlog::info("completing the recording: {} segments remain", count);
+      }
+    }
+  }
+
+  void log_dropped_frames() {
+    if (!next_log_time_ || tcp_client_.get_time() < *next_log_time_) {
+      return;
+    }
+    const PublisherStatus status = publisher_.get_status();
+    spdlog::warn(
+        "sent {} video frames and {} audio frames live; the source has {:.0f} kbit/s and the "
+        "uplink carries {:.0f}; {} segments are unacknowledged",
+        format_sent_share(logged_status_.video, status.video),
+        format_sent_share(logged_status_.audio, status.audio), status.source_bitrate_bps / 1000,
+        status.uplink.bits_per_second / 1000, status.unacknowledged_segment_count);
+    logged_status_ = status;
+    next_log_time_ = tcp_client_.get_time() + status_log_interval;
+  }
+
+  void handle_state_change(const PublisherStatus& status) override {
+    const PublisherState previous_state = std::exchange(logged_status_, status).state;
+    next_log_time_.reset();
+    if (status.state == PublisherState::degraded) {
+      spdlog::warn("degraded: the uplink cannot carry every frame in time");
+      next_log_time_ = tcp_client_.get_time() + status_log_interval;
+    } else if (status.state == PublisherState::stalled) {
+      spdlog::warn("stalled: neither {} nor another edge replies", edge_address_);
+    } else if (status.state == PublisherState::connecting) {
+      spdlog::warn("not live: connecting to an edge");
+    } else if (previous_state != PublisherState::connecting) {
+      spdlog::info("live again: every frame is sent");
     }
   }
 
@@ -123,7 +171,10 @@ class PublishCommand final : private PublisherListener {
 
   void handle_segment_acknowledged(Attempt /*attempt*/, const SegmentId& id,
                                    TimePoint /*now*/) override {
-    acknowledged_indexes_.insert(id.index);
+    // The backlog of a slow uplink may need longer than the timeout, which only detects a halt.
+    if (acknowledged_indexes_.insert(id.index).second && is_ending_) {
+      start_timeout("the last segments were not acknowledged");
+    }
   }
 
   void handle_segment_discarded(uint32_t /*index*/) override { ++discarded_segment_count_; }
@@ -144,6 +195,9 @@ class PublishCommand final : private PublisherListener {
   Publisher publisher_;
   RetryLog retry_log_;
   std::string edge_address_;
+  PublisherStatus logged_status_;
+  /// Set while the broadcast is degraded.
+  std::optional<TimePoint> next_log_time_;
   std::optional<MediaFrame> first_frame_;
   /// The local time of decode time 0; set at the first acceptance.
   std::optional<TimePoint> time_origin_;
@@ -163,7 +217,7 @@ void define_publish_command(CLI::App& command) {
   command.add_flag("!--no-record", options->record, "Do not record the stream");
   command
       .add_option("--timeout-s", options->timeout_s,
-                  "Seconds to wait for the first edge, and for the last acknowledgements")
+                  "Seconds to wait for the first edge, and for each last acknowledgement")
       ->check(CLI::Range(1U, UINT32_MAX))
       ->capture_default_str();
   command.callback([options] { PublishCommand(*options).run_broadcast(); });

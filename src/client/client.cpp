@@ -59,13 +59,14 @@ EdgeConnection& Client::acquire_connection(const std::string& address, TimePoint
                                            ConnectionUse use) {
   Edge& edge = edges_[address];
   auto entry = std::ranges::find_if(edge.connections, [&](const auto& connection) {
-    return !connection->has_failed() && connection->get_use() == use &&
+    return !connection->has_failed() && !connection->is_suspected() &&
+           connection->get_use() == use &&
            connection->get_channel_count() < config_.max_channels_per_connection;
   });
   if (entry == edge.connections.end()) {
     entry = edge.connections.insert(
         entry, std::make_unique<EdgeConnection>(transport_, address, config_.connection,
-                                                edge.health, now, use));
+edge.health, access_monitor_, now, use));
     (*entry)->set_reading_paused(is_reading_paused_, now);
     ++statistics_.opened_connection_count;
   }

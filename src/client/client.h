@@ -29,10 +29,6 @@ struct ClientStatistics {
   size_t max_channels_per_connection = 0;
 };
 
-/// Addresses of the form `[tls://]host:port`, best first; shared because it rarely differs among
-/// viewers.
-using EdgeList = std::shared_ptr<const std::vector<std::string>>;
-
 EdgeList make_edge_list(std::vector<std::string> addresses);
 
 /// The connections and timers that publishers, viewers and replay readers share; it must outlive
@@ -60,6 +56,7 @@ class Client {
     acquire_connection(address, now).request_reply(now);
   }
 
+  [[nodiscard]] AccessMonitor& get_access_monitor() { return access_monitor_; }
   [[nodiscard]] const ClientConfig& get_config() const { return config_; }
   [[nodiscard]] const ClientStatistics& get_statistics() const { return statistics_; }
 
@@ -79,6 +76,7 @@ class Client {
   Transport& transport_;
   ClientConfig config_;
   ClientStatistics statistics_;
+  AccessMonitor access_monitor_{*this};
   std::map<std::string, Edge> edges_;
   std::multimap<TimePoint, class ClientTimer*> timers_;
   bool is_reading_paused_ = false;
@@ -119,6 +117,7 @@ class EdgeChannel {
   void send_control(const proto::native::ClientMessage& message);
 
   [[nodiscard]] ChannelId get_id() const { return id_; }
+  [[nodiscard]] EdgeConnection& get_connection() { return connection_; }
   [[nodiscard]] ByteStream& get_stream() { return connection_.get_stream(); }
   [[nodiscard]] const EdgeClock& get_clock() const { return connection_.get_clock(); }
 

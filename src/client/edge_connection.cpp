@@ -1,5 +1,6 @@
 #include "client/edge_connection.h"
 
+#include "client/tcp_uplink.h"
 #include "wire/common_codec.h"
 
 namespace zephyr {
@@ -12,15 +13,21 @@ constexpr Duration unused_connection_timeout = 3s;
 /// The first samples are taken quickly, since the very first one queues behind the join.
 constexpr uint32_t initial_sample_count = 4;
 constexpr Duration initial_ping_interval = 50ms;
+/// A ping is overdue after the round trip plus this time.
+constexpr Duration ping_margin = 40ms;
+/// From the probe of the best alternate edge to those of the other ranks, and between repetitions.
+constexpr Duration probe_interval = 80ms;
+/// After another edge's reply, a live edge gets the round trip plus this time for its own.
+constexpr Duration reply_margin = 20ms;
 
 }  // namespace
 
 EdgeConnection::EdgeConnection(Transport& transport, const std::string& address,
-                               const ConnectionConfig& config, Health& health, TimePoint now,
-                               ConnectionUse use)
+const ConnectionConfig& config, Health& health, AccessMonitor& access_monitor, TimePoint now, ConnectionUse use)
     : address_(address),
       config_(config),
       health_(health),
+      access_monitor_(access_monitor),
       use_(use),
       stream_(use == ConnectionUse::replay ? transport.open_tcp_stream(address, *this)
                                            : transport.open_stream(address, *this)),
@@ -39,6 +46,23 @@ ChannelId EdgeConnection::add_channel(ChannelListener& listener) {
   const ChannelId channel{++last_channel_id_};
   channels_.emplace(channel, &listener);
   return channel;
+}
+
+void EdgeConnection::remove_channel(ChannelId channel) {
+  channels_.erase(channel);
+  if (uplink_) {
+    uplink_->remove_channel(channel);
+  }
+}
+
+Uplink& EdgeConnection::get_uplink(TimePoint now) {
+  if (!uplink_ && stream_->estimate_path(now)) {
+    uplink_ = std::make_unique<DatagramUplink>(*stream_);
+  } else if (!uplink_) {
+    uplink_ =
+        std::make_unique<TcpUplink>(*stream_, clock_, static_cast<ByteStreamListener&>(*this));
+  }
+  return *uplink_;
 }
 
 void EdgeConnection::visit_channels(const auto& callback) {
@@ -71,15 +95,13 @@ void EdgeConnection::advance_time(TimePoint now) {
   }
   const Duration ping_delay =
       is_media_flowing_ ? config_.media_ping_delay : config_.idle_ping_delay;
-  // The wait is timed from the ping, so a client that was descheduled does not blame the edge.
-  const Duration round_trip = pong_count_ > 1 ? clock_.get_round_trip_time() : *handshake_duration_;
-  if (!is_reading_paused_ && unanswered_ping_time_ &&
-      now - last_receive_time_ >= config_.silence_timeout + round_trip &&
-      now - *unanswered_ping_time_ >= config_.silence_timeout - ping_delay + round_trip &&
-      !stream_->has_pending_input()) {
+  if (!is_reading_paused_ && unanswered_ping_time_ && check_silence(ping_delay, now)) {
     handle_disconnect(
         {fmt::format("silent for {:.0f} ms", to_milliseconds(now - last_receive_time_))}, now);
     return;
+  }
+  if (uplink_) {
+    uplink_->advance_time(now);
   }
   const bool is_idle = !unanswered_ping_time_ && now - last_receive_time_ >= ping_delay;
   const Duration interval = pong_count_ < initial_sample_count && !is_reading_paused_
@@ -88,6 +110,39 @@ void EdgeConnection::advance_time(TimePoint now) {
   if (is_idle || now - last_ping_time_ >= interval) {
     send_ping(now);
   }
+}
+
+bool EdgeConnection::check_silence(Duration ping_delay, TimePoint now) {
+  // The wait is timed from the ping, so a client that was descheduled does not blame the edge.
+  const Duration round_trip = pong_count_ > 1 ? clock_.get_round_trip_time() : *handshake_duration_;
+  const Duration ping_wait = now - *unanswered_ping_time_ - round_trip;
+  const Duration silence = now - last_receive_time_ - round_trip;
+  if (ping_wait < ping_margin || silence < ping_delay || stream_->has_pending_input()) {
+    return false;
+  }
+  const bool has_timed_out =
+      silence >= config_.silence_timeout && ping_wait >= config_.silence_timeout - ping_delay;
+  if (channels_.empty()) {
+    return has_timed_out;
+  }
+  if (!suspicion_) {
+    suspicion_ = {.start_time = now, .next_probe_time = now};
+    // If the last packet in either direction was lost, a later one starts its retransmission.
+    send_ping(now);
+  }
+  std::optional<TimePoint>& confirmation_time = suspicion_->access_confirmation_time;
+  if (!confirmation_time && access_monitor_.has_round_trip_after(*unanswered_ping_time_)) {
+    confirmation_time = now;
+  }
+  if (confirmation_time && has_timed_out && now - *confirmation_time >= round_trip + reply_margin &&
+      !stream_->is_repairing_loss(config_.silence_timeout + round_trip)) {
+    return true;
+  }
+  if (!confirmation_time && now >= suspicion_->next_probe_time) {
+    access_monitor_.probe_alternate_edges(address_, now > suspicion_->start_time, now);
+    suspicion_->next_probe_time = now + round_trip + probe_interval;
+  }
+  return ping_wait >= config_.access_stall_timeout;
 }
 
 void EdgeConnection::request_reply(TimePoint now) {
@@ -100,6 +155,7 @@ void EdgeConnection::set_reading_paused(bool is_paused, TimePoint now) {
   is_reading_paused_ = is_paused;
   last_receive_time_ = now;
   unanswered_ping_time_.reset();
+  suspicion_.reset();
   stream_->set_reading_paused(is_paused);
 }
 
@@ -110,12 +166,22 @@ bool EdgeConnection::is_expired(TimePoint now) const {
 void EdgeConnection::handle_connect(TimePoint now) {
   handshake_duration_ = now - open_time_;
   health_.last_connect_time = last_receive_time_ = now;
+  access_monitor_.record_round_trip(open_time_);
+  // The ping of the constructor has waited for the handshake, so its age says nothing of the edge.
+  unanswered_ping_time_.reset();
   send_ping(now);
 }
 
 void EdgeConnection::handle_activity(TimePoint now) {
   health_.last_receive_time = last_receive_time_ = now;
   unanswered_ping_time_.reset();
+  suspicion_.reset();
+}
+
+void EdgeConnection::handle_frame_drop(const MessageTraits& traits, TimePoint now) {
+  if (const auto entry = channels_.find(ChannelId{traits.channel}); entry != channels_.end()) {
+    entry->second->handle_frame_drop(traits, now);
+  }
 }
 
 void EdgeConnection::handle_bytes(ByteSpan bytes, TimePoint now) {
@@ -137,6 +203,7 @@ void EdgeConnection::handle_disconnect(const Error& error, TimePoint now) {
     return;
   }
   health_.failure_time = now;
+  health_.probe_start_time = suspicion_ ? std::optional(suspicion_->start_time) : std::nullopt;
   ++health_.consecutive_failure_count;
   const Error edge_error{fmt::format("edge {}: {}", address_, error.message)};
   visit_channels([&](ChannelListener& listener) { listener.handle_edge_failure(edge_error, now); });
@@ -174,6 +241,7 @@ Result<void> EdgeConnection::handle_connection_control(const proto::native::Edge
     const proto::native::Pong& pong = message.pong();
     clock_.add_sample(
         {decode_time_point(pong.client_time()), decode_time_point(pong.edge_time()), now});
+    access_monitor_.record_round_trip(std::min(now, decode_time_point(pong.client_time())));
     ++pong_count_;
     is_media_flowing_ = false;
     health_.consecutive_failure_count = 0;

@@ -2,15 +2,17 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "client/access_monitor.h"
 #include "client/edge_clock.h"
-#include "client/transport.h"
-#include "wire/native_codec.h"
+#include "client/uplink.h"
 
 namespace zephyr {
 
 struct ConnectionConfig {
-  /// The edge has failed after this much silence, plus the round trip.
+  /// The edge has failed after this much silence, plus the round trip, if the access link works.
   Duration silence_timeout = 250ms;
+  /// The same while no other edge replies either, as when the radio has stalled.
+  Duration access_stall_timeout = 3s;
   /// A connection that has been silent for this long sends a ping, which a live edge answers.
   Duration idle_ping_delay = 70ms;
   /// The same after media. It exceeds the write interval of a loaded edge, which a ping and a pong
@@ -36,6 +38,8 @@ class ChannelListener {
   virtual Result<void> handle_data(const NativeMessage& message, TimePoint /*now*/) {
     return make_error("unexpected message of type {}", std::to_underlying(message.type));
   }
+  /// The `Uplink` has dropped a frame of this channel.
+  virtual void handle_frame_drop(const MessageTraits& /*traits*/, TimePoint /*now*/) {}
   /// The connection is dead; no other event follows.
   virtual void handle_edge_failure(const Error& error, TimePoint now) = 0;
   /// The edge is isolated or draining. Repeated while that lasts. `alternate_address` may be empty.
@@ -53,13 +57,15 @@ class EdgeConnection final : private ByteStreamListener {
     TimePoint last_receive_time = TimePoint::min();
     /// When a connection last completed its handshake.
     TimePoint last_connect_time = TimePoint::min();
+    /// If the last failure was silence: when the probes of other edges started.
+    std::optional<TimePoint> probe_start_time;
   };
 
   EdgeConnection(Transport& transport, const std::string& address, const ConnectionConfig& config,
-                 Health& health, TimePoint now, ConnectionUse use = ConnectionUse::live);
+Health& health, AccessMonitor& access_monitor, TimePoint now, ConnectionUse use = ConnectionUse::live);
 
   ChannelId add_channel(ChannelListener& listener);
-  void remove_channel(ChannelId channel) { channels_.erase(channel); }
+  void remove_channel(ChannelId channel);
 
   void advance_time(TimePoint now);
 
@@ -70,19 +76,34 @@ class EdgeConnection final : private ByteStreamListener {
   void set_reading_paused(bool is_paused, TimePoint now);
 
   [[nodiscard]] ByteStream& get_stream() { return *stream_; }
+  /// Requires a message from the edge, which settles the transport.
+  [[nodiscard]] Uplink& get_uplink(TimePoint now);
+  [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   [[nodiscard]] const EdgeClock& get_clock() const { return clock_; }
   [[nodiscard]] size_t get_channel_count() const { return channels_.size(); }
   [[nodiscard]] ConnectionUse get_use() const { return use_; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  /// True from an overdue ping until the next input or the failure.
+  [[nodiscard]] bool is_suspected() const { return suspicion_.has_value(); }
   /// True once the connection has had no channel for long enough to be closed.
   [[nodiscard]] bool is_expired(TimePoint now) const;
 
  private:
+  struct Suspicion {
+    TimePoint start_time;
+    TimePoint next_probe_time;
+    /// When another connection showed that the access link works.
+    std::optional<TimePoint> access_confirmation_time;
+  };
+
   void handle_connect(TimePoint now) override;
+  void handle_frame_drop(const MessageTraits& traits, TimePoint now) override;
   void handle_bytes(ByteSpan bytes, TimePoint now) override;
   void handle_disconnect(const Error& error, TimePoint now) override;
   void handle_activity(TimePoint now) override;
 
+  /// Probes other edges once the unanswered ping is overdue. Returns true if the edge has failed.
+  bool check_silence(Duration ping_delay, TimePoint now);
   Result<void> dispatch_message(const NativeMessage& message, TimePoint now);
   Result<void> handle_connection_control(const proto::native::EdgeMessage& message, TimePoint now);
   void send_ping(TimePoint now);
@@ -92,10 +113,13 @@ class EdgeConnection final : private ByteStreamListener {
   std::string address_;
   ConnectionConfig config_;
   Health& health_;
+  AccessMonitor& access_monitor_;
   ConnectionUse use_;
   std::unique_ptr<ByteStream> stream_;
   NativeMessageReader reader_;
   EdgeClock clock_;
+  /// Null until a publisher needs it.
+  std::unique_ptr<Uplink> uplink_;
   proto::native::EdgeStatus edge_status_;
   absl::flat_hash_map<ChannelId, ChannelListener*> channels_;
   uint32_t last_channel_id_ = 0;
@@ -107,6 +131,7 @@ class EdgeConnection final : private ByteStreamListener {
   TimePoint last_ping_time_;
   /// The first ping since `last_receive_time_`.
   std::optional<TimePoint> unanswered_ping_time_;
+  std::optional<Suspicion> suspicion_;
   std::optional<Duration> handshake_duration_;
   /// Media has arrived since the last pong.
   bool is_media_flowing_ = false;

@@ -1,26 +1,24 @@
 #include "client/edge_selector.h"
 
-#include <bit>
-
 namespace zephyr {
 
 EdgeSelector::EdgeSelector(Client& client, EdgeList edges, ConnectCallback connect)
     : client_(client),
       edges_(std::move(edges)),
       connect_(std::move(connect)),
-      retry_timer_(client, std::bind_front(&EdgeSelector::start_attempt, this)),
+      retry_timer_(client, [this](TimePoint now) { start_attempt(now, now); }),
       probe_timer_(client, std::bind_front(&EdgeSelector::check_replies, this)) {}
 
 void EdgeSelector::connect_best_edge(TimePoint now) {
   cancel_retry();
   index_ = client_.find_healthy_edge(edges_, 0, now).value_or(0);
-  start_attempt(now);
+  start_attempt(now, now);
 }
 
 void EdgeSelector::connect_next_edge(TimePoint now) {
   cancel_retry();
-  const bool has_connection_failed =
-      client_.get_edge_health((*edges_)[index_]).consecutive_failure_count > 0;
+  const EdgeConnection::Health health = client_.get_edge_health((*edges_)[index_]);
+  const bool has_connection_failed = health.consecutive_failure_count > 0;
   // After a success the search restarts at the best rank, so a client does not drift away.
   std::optional<size_t> healthy = client_.find_healthy_edge(edges_, 0, now);
   if (failure_count_ > 0 || healthy == index_) {
@@ -32,7 +30,9 @@ void EdgeSelector::connect_next_edge(TimePoint now) {
     if (has_connection_failed) {
       client_.probe_edge((*edges_)[index_], now);
     }
-    start_attempt(now);
+    // The next edge may have been probed already, while the failed one was silent.
+    const bool has_just_failed = health.failure_time == now;
+    start_attempt(has_just_failed ? health.probe_start_time.value_or(now) : now, now);
   } else {
     retry_timer_.set_expiry(now + client_.get_config().retry_delay);
   }
@@ -45,11 +45,16 @@ void EdgeSelector::cancel_retry() {
   requires_reply_ = false;
 }
 
-void EdgeSelector::start_attempt(TimePoint now) {
+void EdgeSelector::start_attempt(TimePoint probe_time, TimePoint now) {
   const ClientConfig& config = client_.get_config();
-  probe_time_ = now;
-  probe_timer_.set_expiry(now +
+  probe_time_ = probe_time;
+  probe_timer_.set_expiry(probe_time +
                           (requires_reply_ ? config.probe_delay : config.handshake_probe_delay));
+  connect_current_edge(now);
+}
+
+void EdgeSelector::connect_current_edge(TimePoint now) {
+  client_.get_access_monitor().set_alternate_edges((*edges_)[index_], edges_);
   connect_((*edges_)[index_], now);
 }
 
@@ -68,7 +73,7 @@ void EdgeSelector::check_replies(TimePoint now) {
   });
   if (replacement != probed_indexes_.end()) {
     index_ = *replacement;
-    connect_((*edges_)[index_], now);
+    connect_current_edge(now);
     return;
   }
   if (probed_indexes_.empty()) {
@@ -78,19 +83,9 @@ void EdgeSelector::check_replies(TimePoint now) {
 }
 
 void EdgeSelector::start_probes(TimePoint now) {
-  std::vector<size_t> candidates;
-  const bool skips_failed_edges = has_healthy_alternative(now);
-  for (size_t index = 0; index < edges_->size(); ++index) {
-    if (index != index_ &&
-        (!skips_failed_edges || client_.is_edge_healthy((*edges_)[index], now))) {
-      candidates.push_back(index);
-    }
-  }
-  // Ranks 1, 2, 4, 8 and so on, and the last, pass a run of any length with few connections.
-  for (size_t rank = 1; rank <= candidates.size(); ++rank) {
-    if (std::has_single_bit(rank) || rank == candidates.size()) {
-      client_.probe_edge((*edges_)[probed_indexes_.emplace_back(candidates[rank - 1])], now);
-    }
+  probed_indexes_ = select_probe_targets(client_, edges_, {(*edges_)[index_]}, now);
+  for (const size_t index : probed_indexes_) {
+    client_.probe_edge((*edges_)[index], now);
   }
   probe_time_ = now;
 }

@@ -39,7 +39,9 @@ class EdgeSelector {
   [[nodiscard]] bool has_healthy_alternative(TimePoint now) const;
 
  private:
-  void start_attempt(TimePoint now);
+  /// `probe_time` is when the current edge was first asked for a reply.
+  void start_attempt(TimePoint probe_time, TimePoint now);
+  void connect_current_edge(TimePoint now);
   /// Runs at each tick from `probe_delay` on, until the current edge or a probed one has replied.
   void check_replies(TimePoint now);
   void start_probes(TimePoint now);

@@ -1,14 +1,46 @@
 #include "client/publisher.h"
 
+#include <bit>
+#include <ranges>
+
 #include "wire/common_codec.h"
 
 namespace zephyr {
 namespace {
 
 constexpr size_t max_retired_session_count = 3;
-/// One chunk per tick is 26 Mbit/s, and a chunk delays a live frame by little even on a slow
-/// uplink.
-constexpr size_t backfill_chunk_bytes = size_t{32} << 10;
+/// One chunk per tick is 26 Mbit/s.
+constexpr size_t max_backfill_chunk_bytes = size_t{32} << 10;
+constexpr size_t min_backfill_chunk_bytes = 1200;
+/// See `PublisherState`. The first exceeds the usual keyframe interval.
+constexpr Duration degraded_hold_time = 3s;
+constexpr Duration min_reported_stall = 500ms;
+constexpr Duration min_keyframe_request_interval = 1s;
+/// Under overload the queue stays at the limit of the video, and the audio waits in it. That limit
+/// takes no allowance, and leaves this much more time for a repair in the backbone.
+constexpr Duration overload_margin = 65ms;
+/// Backfill and probes pause this long before an expected keyframe, which then finds no queue.
+constexpr Duration backfill_pause = 100ms;
+constexpr Duration probe_pause = 350ms;
+
+/// Identifies a dropped frame; the `MessageTraits::tag`.
+struct FrameTag {
+  uint64_t segment_index : 32;
+  uint64_t has_segment : 1;
+  uint64_t starts_segment : 1;
+  uint64_t keyframe_count : 30;
+};
+constexpr uint32_t keyframe_count_modulus = 1 << 30;
+
+MessageKind get_message_kind(const MediaFrame& frame) {
+  if (frame.track == Track::audio) {
+    return MessageKind::audio;
+  }
+  if (frame.is_keyframe) {
+    return MessageKind::keyframe;
+  }
+  return frame.is_disposable ? MessageKind::discardable_video : MessageKind::reference_video;
+}
 
 }  // namespace
 
@@ -19,6 +51,9 @@ struct Publisher::Session final : ChannelListener {
 
   void handle_control(const proto::native::EdgeMessage& message, TimePoint now) override {
     publisher.handle_control(*this, message, now);
+  }
+  void handle_frame_drop(const MessageTraits& traits, TimePoint now) override {
+    publisher.handle_frame_drop(*this, traits, now);
   }
   void handle_edge_failure(const Error& error, TimePoint now) override {
     publisher.handle_session_failure(*this, error, now);
@@ -31,11 +66,16 @@ struct Publisher::Session final : ChannelListener {
     return {publisher.name_.get_id(), epoch->generation, epoch->start_nonce, index};
   }
 
+  [[nodiscard]] Uplink& get_uplink(TimePoint now) {
+    return channel.get_connection().get_uplink(now);
+  }
+
   Publisher& publisher;
   Attempt attempt;
   EdgeChannel channel;
   /// Set once accepted.
   std::optional<Epoch> epoch;
+  bool supports_dropped_frames = false;
   bool is_abandoned = false;
   bool has_sent_end = false;
 
@@ -43,10 +83,9 @@ struct Publisher::Session final : ChannelListener {
   std::optional<uint32_t> live_segment;
   TimePoint last_frame_time;
 
-  /// A position in the connection's output, and when it was appended.
-  uint64_t checkpoint_bytes = 0;
-  TimePoint checkpoint_time;
-  bool is_congested = false;
+  /// The uplink drops all video until the next keyframe.
+  bool is_video_suspended = false;
+  TimePoint next_keyframe_request_time = TimePoint::min();
 };
 
 Publisher::Publisher(Client& client, StreamName name, EdgeList edges, PublisherListener& listener,
@@ -64,7 +103,8 @@ Publisher::Publisher(Client& client, StreamName name, EdgeList edges, PublisherL
                                              now);
                     }),
       backfill_timer_(client, std::bind_front(&Publisher::advance_backfill, this)),
-      backlog_(config_.segments) {}
+      backlog_(config_.segments),
+      bitrate_(config_.max_bitrate_bps) {}
 
 Publisher::~Publisher() = default;
 
@@ -92,6 +132,7 @@ void Publisher::start_session(const std::string& address, TimePoint now) {
       sessions_.emplace_back(std::make_unique<Session>(*this, ++last_attempt_, address, now)).get();
   accept_timer_.set_expiry(now + config_.accept_timeout);
   listener_.handle_attempt_start(current_->attempt, address, now);
+  update_state(now);
   if (!ticket_.empty()) {
     send_claim(*current_);
     return;
@@ -149,8 +190,11 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
 void Publisher::handle_accepted(Session& session, const proto::native::Accepted& accepted,
                                 TimePoint now) {
   session.epoch = from_proto(accepted.epoch());
+  session.supports_dropped_frames = accepted.supports_dropped_frames();
+  was_accepted_ = true;
   is_recording_ = is_recording_ || accepted.is_recording();
   listener_.handle_accept(*session.epoch, accepted.is_recording(), now);
+  update_state(now);
   if (&session == current_) {
     accept_timer_.cancel_expiry();
     selector_.record_success();
@@ -167,6 +211,7 @@ void Publisher::handle_session_failure(Session& session, const Error& error, Tim
     return;
   }
   remove_session(session, error);
+  update_state(now);
   if (is_current) {
     selector_.connect_next_edge(now);
   }
@@ -213,6 +258,7 @@ void Publisher::remove_session(Session& session, const Error& cause) {
 
 void Publisher::finish_broadcast(const Result<void>& result) {
   is_finished_ = true;
+  status_.state = PublisherState::finished;
   current_ = nullptr;
   sessions_.clear();
   selector_.cancel_retry();
@@ -240,6 +286,19 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
     position->is_last_frame = true;
     backlog_.close_segment();
   }
+  const size_t size_bytes = get_media_bytes(frame);
+  bitrate_.record_frame(size_bytes, now);
+  if (get_message_kind(frame) == MessageKind::keyframe) {
+    keyframe_count_ = (keyframe_count_ + 1) % keyframe_count_modulus;
+    keyframe_bytes_ = size_bytes;
+    keyframe_schedule_.record_keyframe(now);
+  }
+  Session* const sending_session = find_sending_session();
+  if (was_accepted_) {
+    TrackCounters& counters = frame.track == Track::audio ? status_.audio : status_.video;
+    ++counters.frame_count;
+    counters.dropped_frame_count += sending_session == nullptr ? 1 : 0;
+  }
   for (const auto& session : sessions_) {
     if (session->epoch && !session->is_abandoned) {
       send_live_frame(*session, frame, position, now);
@@ -251,25 +310,35 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
     }
     backfill_timer_.set_expiry(now);
   }
+  if (sending_session != nullptr) {
+    adapt_to_uplink(*sending_session, now);
+  }
+  update_state(now);
   return {};
 }
 
 void Publisher::send_live_frame(Session& session, const MediaFrame& frame,
                                 std::optional<SegmentPosition> position, TimePoint now) {
-  const bool was_congested = session.is_congested;
-  if (update_congestion(session, now)) {
-    session.live_segment.reset();
-    return;
-  }
-  // The first frame after a drop has no position, which makes the edge discard its open segment.
-  if (position && position->is_first_frame && !was_congested) {
+  if (position && position->is_first_frame) {
     complete_live_segment(session, now);
     session.live_segment = position->index;
   }
-  append_published_frame(
-      session.channel.get_stream().prepare_output(), session.channel.get_id(),
-      {session.channel.get_clock().estimate_arrival_time(now) + config_.uplink_allowance,
-       session.live_segment ? position : std::nullopt, frame});
+  const MessageKind kind = get_message_kind(frame);
+  session.is_video_suspended = session.is_video_suspended && kind != MessageKind::keyframe;
+  Uplink& uplink = session.get_uplink(now);
+  const FrameTag tag{.segment_index = position ? position->index : 0,
+                     .has_segment = position.has_value(),
+                     .starts_segment = position && position->is_first_frame,
+                     .keyframe_count = keyframe_count_};
+  uplink.send_frame({.content = {session.channel.get_clock().estimate_arrival_time(now) +
+                                     config_.uplink_allowance,
+                                 session.live_segment ? position : std::nullopt, frame},
+                     .traits = {.kind = kind,
+                                .channel = std::to_underlying(session.channel.get_id()),
+                                .deadline = compute_deadline(kind, uplink.estimate_path(now), now),
+                                .tag = std::bit_cast<uint64_t>(tag)},
+                     .reports_drop = session.supports_dropped_frames},
+                    now);
   session.last_frame_time = now;
   listener_.handle_frame_sent(session.attempt);
   if (position && position->is_last_frame) {
@@ -277,17 +346,97 @@ void Publisher::send_live_frame(Session& session, const MediaFrame& frame,
   }
 }
 
-bool Publisher::update_congestion(Session& session, TimePoint now) {
-  const ByteStream& stream = session.channel.get_stream();
-  if (stream.get_written_bytes() >= session.checkpoint_bytes) {
-    session.checkpoint_bytes = stream.get_appended_bytes();
-    session.checkpoint_time = now;
+TimePoint Publisher::compute_deadline(MessageKind kind, const PathEstimate& path,
+                                      TimePoint now) const {
+  const Duration one_way_delay = path.round_trip_time / 2;
+  if (kind == MessageKind::audio) {
+    return now + one_way_delay + config_.uplink_allowance + relay_frame_deadline;
   }
-  const bool is_congested = now - session.checkpoint_time > config_.max_send_backlog;
-  if (std::exchange(session.is_congested, is_congested) && !is_congested) {
+  if (!bitrate_.is_overloaded(path)) {
+    return now + one_way_delay + config_.uplink_allowance + config_.max_send_backlog;
+  }
+  // Some video must be dropped, and the end of a group of pictures has the fewest dependents.
+  return std::min(now + config_.max_send_backlog - overload_margin,
+                  keyframe_schedule_.predict_next_keyframe(now)) +
+         one_way_delay;
+}
+
+void Publisher::handle_frame_drop(Session& session, const MessageTraits& traits, TimePoint now) {
+  const auto tag = std::bit_cast<FrameTag>(traits.tag);
+  const auto index = static_cast<uint32_t>(tag.segment_index);
+  if (tag.has_segment && session.live_segment == index) {
+    session.live_segment.reset();
+  }
+  if (tag.has_segment && &session == current_) {
+    backlog_.reset_upload_time(index);
+    // The edge completes a segment at the first frame of the next one.
+    if (tag.starts_segment) {
+      backlog_.reset_upload_time(index - 1);
+    }
+    backfill_timer_.set_expiry(now);
+  }
+  if ((traits.kind == MessageKind::keyframe || traits.kind == MessageKind::reference_video) &&
+      tag.keyframe_count == keyframe_count_) {
+    session.is_video_suspended = true;
+  }
+  if (&session == find_sending_session()) {
+    ++(traits.kind == MessageKind::audio ? status_.audio : status_.video).dropped_frame_count;
+    last_drop_time_ = now;
+    update_state(now);
+  }
+}
+
+void Publisher::adapt_to_uplink(Session& session, TimePoint now) {
+  Uplink& uplink = session.get_uplink(now);
+  const PathEstimate& path = status_.uplink = uplink.estimate_path(now);
+  if (const std::optional<uint64_t> target_bps = bitrate_.update_target(path, now)) {
+    listener_.handle_target_bitrate(*target_bps);
+  }
+  // Backfill measures the uplink as well as padding does.
+  if (!upload_ && now + probe_pause < keyframe_schedule_.predict_next_keyframe(now)) {
+    if (const auto probe_bps = bitrate_.schedule_probe(path, session.is_video_suspended, now)) {
+      uplink.probe_rate(*probe_bps, now);
+    }
+  }
+  if (session.is_video_suspended && now >= session.next_keyframe_request_time &&
+      !session.channel.get_connection().is_suspected() &&
+      path.estimate_delivery_delay(keyframe_bytes_) <=
+          path.round_trip_time / 2 + config_.max_send_backlog) {
+    session.next_keyframe_request_time = now + min_keyframe_request_interval;
     listener_.handle_keyframe_request();
   }
-  return is_congested;
+}
+
+void Publisher::update_state(TimePoint now) {
+  PublisherState state = PublisherState::live;
+  if (Session* const session = find_sending_session(); session == nullptr) {
+    state = PublisherState::connecting;
+  } else if (const EdgeConnection& connection = session->channel.get_connection();
+             connection.is_suspected() &&
+             now - connection.get_last_receive_time() >= min_reported_stall) {
+    state = PublisherState::stalled;
+  } else if (last_drop_time_ > now - degraded_hold_time) {
+    state = PublisherState::degraded;
+  }
+  if (std::exchange(status_.state, state) != state) {
+    listener_.handle_state_change(get_status());
+  }
+}
+
+PublisherStatus Publisher::get_status() const {
+  PublisherStatus status = status_;
+  status.source_bitrate_bps = bitrate_.get_source_bitrate_bps();
+  status.unacknowledged_segment_count = backlog_.get_segment_count();
+  return status;
+}
+
+Publisher::Session* Publisher::find_sending_session() const {
+  for (const auto& session : std::views::reverse(sessions_)) {
+    if (session->epoch && !session->is_abandoned) {
+      return session.get();
+    }
+  }
+  return nullptr;
 }
 
 void Publisher::complete_live_segment(Session& session, TimePoint now) {
@@ -306,6 +455,8 @@ void Publisher::advance_backfill(TimePoint now) {
   if (is_ending_ && !is_finished_ && backlog_.get_segment_count() == 0) {
     if (!is_accepted) {
       finish_broadcast({});
+    } else if (current_->get_uplink(now).has_queued_frames(current_->channel.get_id())) {
+      backfill_timer_.set_expiry(now + Duration(1));
     } else if (!std::exchange(current_->has_sent_end, true)) {
       proto::native::ClientMessage message;
       message.mutable_close()->set_ends_stream(true);
@@ -319,9 +470,9 @@ void Publisher::advance_backfill(TimePoint now) {
 }
 
 void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
-  ByteStream& stream = session.channel.get_stream();
-  // Live frames have priority: a chunk is added only to an almost empty queue.
-  if (stream.get_appended_bytes() - stream.get_written_bytes() > backfill_chunk_bytes) {
+  const size_t allowance = session.get_uplink(now).get_backfill_allowance(now);
+  if (allowance < min_backfill_chunk_bytes ||
+      now + backfill_pause >= keyframe_schedule_.predict_next_keyframe(now)) {
     return;
   }
   if (!upload_) {
@@ -332,10 +483,11 @@ void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
     upload_ = Upload{*index, backlog_.find_segment(*index)->frames.encode_segment(
                                  session.get_segment_id(*index))};
   }
-  const size_t size = std::min(backfill_chunk_bytes, upload_->remaining.size());
+  const size_t size = std::min({allowance, max_backfill_chunk_bytes, upload_->remaining.size()});
   const SegmentChunk chunk{upload_->index, size == upload_->remaining.size(),
                            upload_->remaining.get_span().first(size)};
-  append_segment_chunk(stream.prepare_output(), session.channel.get_id(), chunk);
+  append_segment_chunk(session.channel.get_stream().prepare_output(), session.channel.get_id(),
+                       chunk);
   upload_->remaining = upload_->remaining.get_slice(size);
   if (chunk.is_last) {
     upload_.reset();

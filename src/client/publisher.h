@@ -1,7 +1,10 @@
 #pragma once
 
 #include "base/timeline_normalizer.h"
+#include "client/bitrate_controller.h"
 #include "client/edge_selector.h"
+#include "client/keyframe_schedule.h"
+#include "client/publisher_status.h"
 #include "client/segment_backlog.h"
 
 namespace zephyr {
@@ -12,12 +15,15 @@ struct PublisherConfig {
   bool accepts_keyframe_requests = true;
   /// A co-host feed: links prefer parity to retransmission.
   bool prefers_low_delay = false;
+  /// The encoder's highest bitrate, over all tracks. If not 0, the listener gets targets up to it.
+  uint64_t max_bitrate_bps = 0;
 
   /// Time in the uplink's queues beyond this counts against a frame's deadline. It covers the
   /// transmission of a keyframe on a slow uplink.
   Duration uplink_allowance = 150ms;
-  /// While bytes this old are still unwritten, frames are recorded but not sent live.
-  Duration max_send_backlog = 400ms;
+  /// Video that would wait longer in the uplink's queues, beyond `uplink_allowance`, is recorded
+  /// but not sent live. The limit is lower while the source exceeds the uplink's rate.
+  Duration max_send_backlog = 425ms;
   /// For an edge to accept an attempt, including the wait for the previous holder's lease.
   Duration accept_timeout = 3s;
   /// A segment that stays unacknowledged for this long is uploaded again.
@@ -36,6 +42,10 @@ class PublisherListener {
   /// The session is live. Viewers join it at its first keyframe, so produce one now.
   virtual void handle_accept(const Epoch& epoch, bool is_recording, TimePoint now) = 0;
   virtual void handle_keyframe_request() {}
+  /// Set the encoder to `bitrate_bps`, over all tracks; see `PublisherConfig::max_bitrate_bps`.
+  virtual void handle_target_bitrate(uint64_t /*bitrate_bps*/) {}
+  /// `status.state` has changed.
+  virtual void handle_state_change(const PublisherStatus& /*status*/) {}
   /// The last call: the broadcast ended as requested, or was superseded or rejected.
   virtual void handle_finish(const Result<void>& result) = 0;
 
@@ -47,6 +57,7 @@ class PublisherListener {
   /// The remaining calls are for logs and histories.
   virtual void handle_attempt_start(Attempt, const std::string& /*address*/, TimePoint /*now*/) {}
   virtual void handle_attempt_end(Attempt, const Error& /*cause*/) {}
+  /// The frame of the running `send_frame` has a sequence number, even if it is dropped later.
   virtual void handle_frame_sent(Attempt) {}
   /// `send_time` is that of the segment's last frame or last backfill chunk.
   virtual void handle_segment_sent(Attempt, const SegmentId&, const SegmentBuilder&,
@@ -88,6 +99,8 @@ class Publisher {
   /// registrars end it, 10 s after its last session.
   void set_token(std::string token) { config_.token = std::move(token); }
 
+  [[nodiscard]] PublisherStatus get_status() const;
+
  private:
   struct Session;
 
@@ -109,8 +122,15 @@ class Publisher {
 
   void send_live_frame(Session& session, const MediaFrame& frame,
                        std::optional<SegmentPosition> position, TimePoint now);
-  /// Tracks whether the uplink keeps up, and returns true if it does not.
-  bool update_congestion(Session& session, TimePoint now);
+  /// The latest useful arrival time at the edge.
+  [[nodiscard]] TimePoint compute_deadline(MessageKind kind, const PathEstimate& path,
+                                           TimePoint now) const;
+  void handle_frame_drop(Session& session, const MessageTraits& traits, TimePoint now);
+  /// Derives the target bitrate, probes and keyframe requests from the uplink's estimate.
+  void adapt_to_uplink(Session& session, TimePoint now);
+  void update_state(TimePoint now);
+  /// The newest session that is accepted and not abandoned, or null.
+  [[nodiscard]] Session* find_sending_session() const;
   void complete_live_segment(Session& session, TimePoint now);
   /// Sends a chunk of backfill if one is due, or ends the stream if nothing is outstanding.
   void advance_backfill(TimePoint now);
@@ -125,6 +145,13 @@ class Publisher {
   ClientTimer backfill_timer_;
   SegmentBacklog backlog_;
   TimelineNormalizer timeline_;
+  BitrateController bitrate_;
+  PublisherStatus status_;
+  TimePoint last_drop_time_ = TimePoint::min();
+  /// Counts the video keyframes, and so numbers the groups of pictures.
+  uint32_t keyframe_count_ = 0;
+  size_t keyframe_bytes_ = 0;
+  KeyframeSchedule keyframe_schedule_;
 
   std::string ticket_;
   Attempt last_attempt_ = 0;
@@ -133,6 +160,7 @@ class Publisher {
   /// The newest session; null while waiting to retry.
   Session* current_ = nullptr;
   std::optional<Upload> upload_;
+  bool was_accepted_ = false;
   bool is_recording_ = false;
   bool is_ending_ = false;
   bool is_finished_ = false;

@@ -56,6 +56,12 @@ void SegmentBacklog::reset_upload_times() {
   }
 }
 
+void SegmentBacklog::reset_upload_time(uint32_t index) {
+  if (Entry* entry = find_segment(index)) {
+    entry->upload_time = TimePoint::min();
+  }
+}
+
 SegmentBacklog::Entry* SegmentBacklog::find_segment(uint32_t index) {
   const auto entry = closed_.find(index);
   return entry == closed_.end() ? nullptr : &entry->second;

@@ -41,6 +41,8 @@ class SegmentBacklog {
 
   /// Makes every closed segment due for upload.
   void reset_upload_times();
+  /// The same for one segment, if it is closed and unacknowledged.
+  void reset_upload_time(uint32_t index);
 
   /// These cover closed segments only.
   [[nodiscard]] Entry* find_segment(uint32_t index);

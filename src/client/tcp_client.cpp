@@ -8,6 +8,7 @@
 
 #include "base/congestion_control.h"
 #include "client/tcp_connector.h"
+#include "client/tcp_socket_state.h"
 
 namespace zephyr {
 namespace {
@@ -219,6 +220,19 @@ class TcpStream final : public ByteStream {
   }
 
   [[nodiscard]] uint64_t get_written_bytes() const override { return state_->written_bytes; }
+
+  [[nodiscard]] uint64_t get_delivered_bytes() override {
+    return state_->written_bytes -
+           std::min(state_->written_bytes, count_undelivered_bytes(state_->socket.native_handle()));
+  }
+
+  void restart_congestion_control() override {
+    restart_tcp_congestion_control(state_->socket.native_handle());
+  }
+
+  [[nodiscard]] bool is_repairing_loss(Duration max_silence) override {
+    return is_tcp_repairing_loss(state_->socket.native_handle(), max_silence);
+  }
 
   [[nodiscard]] bool has_pending_input() override {
     if (!state_->is_connected) {

@@ -68,7 +68,14 @@ class ByteStream {
   /// Totals since the start: bytes appended, and those of them that the kernel has accepted.
   [[nodiscard]] virtual uint64_t get_appended_bytes() const = 0;
   [[nodiscard]] virtual uint64_t get_written_bytes() const = 0;
+  /// Those of the written bytes that the peer has acknowledged, in any order.
+  [[nodiscard]] virtual uint64_t get_delivered_bytes() { return get_written_bytes(); }
 
+  /// Makes the congestion control forget its measurements.
+  virtual void restart_congestion_control() {}
+
+  /// True if a lost packet blocks the stream, and the peer's host was heard within `max_silence`.
+  [[nodiscard]] virtual bool is_repairing_loss(Duration /*max_silence*/) { return false; }
   /// True if an event is pending for the listener, as after this process was descheduled.
   [[nodiscard]] virtual bool has_pending_input() = 0;
 

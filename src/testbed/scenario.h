@@ -43,6 +43,8 @@ struct PublisherGroup {
   double max_bitrate_kbps = 4000;
   /// In addition to the video's bitrate; 0 means no audio track.
   double audio_kbps = 0;
+  /// The video bitrate drops to the target of the client library, like that of a live encoder.
+  bool follows_target_bitrate = false;
   double fps = 30;
   Duration keyframe_interval = 2s;
   double keyframe_ratio = 8;

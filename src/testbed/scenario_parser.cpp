@@ -136,6 +136,7 @@ PublisherGroup read_publisher_group(TomlTable& table, const Scenario& scenario,
   group.sites = read_site_list(table, "sites", topology);
   read_bitrate_range(table, group);
   group.audio_kbps = table.find_number("audio_kbps", 0, 10'000).value_or(group.audio_kbps);
+  group.follows_target_bitrate = table.find_bool("follows_target_bitrate").value_or(false);
   group.fps = table.find_number("fps", 1, 1000).value_or(group.fps);
   group.keyframe_interval = table.find_number("keyframe_interval_s", 0.001, 3600)
                                 .transform(from_seconds)

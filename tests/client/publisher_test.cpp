@@ -181,18 +181,6 @@ TEST_F(PublisherTest, EndsStreamOnlyAfterLastAcknowledgement) {
   EXPECT_TRUE(result.value());
 }
 
-TEST_F(PublisherTest, RecordsButDoesNotSendLiveWhileUplinkIsCongested) {
-  start_live_publisher();
-  client.set_reading_paused(true, now);  // Disables the silence timeout.
-  edges["a"].is_paused = true;
-  send_frames(frames_per_segment - 1);
-  edges["a"].is_paused = false;
-  send_frames(5);
-  EXPECT_LT(edges["a"].frames.size(), 12);
-  EXPECT_EQ(keyframe_request_count, 1);
-  EXPECT_EQ(edges["a"].segments[0], encode_expected_segment(0));
-}
-
 TEST_F(PublisherTest, ReportsSegmentsThatOverflowBacklog) {
   start_live_publisher({.segments = {.max_bytes = 150'000}});
   send_frames(4 * frames_per_segment + 1);

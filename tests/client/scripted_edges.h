@@ -16,6 +16,7 @@ struct ScriptedEdge {
   /// The requests on the channels, without pings.
   std::vector<proto::native::ClientMessage> requests;
   std::vector<PublishedFrame> frames;
+  std::vector<TimePoint> frame_arrival_times;
   /// The complete backfill uploads.
   std::map<uint32_t, Bytes> segments;
   /// The newest channel.
@@ -24,9 +25,12 @@ struct ScriptedEdge {
   size_t ping_count = 0;
   /// The edge neither reads nor writes.
   bool is_paused = false;
+  /// The edge reads this much in each half tick, and sends heartbeats if that leaves a queue.
+  size_t max_read_bytes = SIZE_MAX;
 
   ByteStreamListener* listener = nullptr;
   Bytes input;
+  NativeMessageReader reader{SIZE_MAX};
   Bytes partial_segment;
   uint64_t read_bytes = 0;
   bool is_connected = false;
@@ -120,6 +124,7 @@ class ScriptedEdgeTest : public testing::Test, private Transport {
     ScriptedEdge& edge = edges[address];
     edge.listener = &listener;
     edge.input.clear();
+    edge.reader = NativeMessageReader(SIZE_MAX);
     edge.is_connected = false;
     ++edge.connection_count;
     return std::make_unique<Stream>(edge, listener);
@@ -133,11 +138,18 @@ class ScriptedEdgeTest : public testing::Test, private Transport {
       if (!std::exchange(edge.is_connected, true)) {
         edge.listener->handle_connect(now);
       }
-      const Bytes input = std::exchange(edge.input, {});
+      const auto end = edge.input.begin() + std::min(edge.max_read_bytes, edge.input.size());
+      const Bytes input(edge.input.begin(), end);
+      edge.input.erase(edge.input.begin(), end);
       edge.read_bytes += input.size();
-      NativeMessageReader reader(SIZE_MAX);
+      if (!edge.input.empty()) {
+        send_control(
+            address, [](auto& message) { message.mutable_edge_status(); }, connection_channel);
+      }
       for (ByteSpan remaining = input; !remaining.empty();) {
-        read_message(address, reader.read_message(remaining).value().value());
+        if (const auto message = edge.reader.read_message(remaining).value()) {
+          read_message(address, *message);
+        }
       }
     }
   }
@@ -146,6 +158,7 @@ class ScriptedEdgeTest : public testing::Test, private Transport {
     ScriptedEdge& edge = edges[address];
     if (message.type == NativeMessageType::frame) {
       edge.frames.push_back(parse_published_frame(SharedBytes(to_bytes(message.body))).value());
+      edge.frame_arrival_times.push_back(now);
     } else if (message.type == NativeMessageType::segment) {
       if (const auto index = assemble_segment(edge.partial_segment, message.body).value()) {
         edge.segments[*index] = std::exchange(edge.partial_segment, {});

@@ -155,7 +155,7 @@ TEST_F(ViewerTest, ResumesAtNextEdgeAfterSilenceTimeout) {
   send_frame("a", {7, true});
   edges["a"].is_paused = true;
   advance_time(240ms);
-  EXPECT_EQ(edges["b"].connection_count, 0);
+  EXPECT_TRUE(edges["b"].requests.empty());
   advance_time(30ms);
   ASSERT_EQ(edges["b"].requests.size(), 1);
   EXPECT_EQ(edges["b"].requests[0].subscribe().resume_sequence(), 7);

@@ -83,6 +83,9 @@ TEST_F(CApiTest, RefusesInvalidFrames) {
   }
   const ZephyrMediaFrame valid_frame{};
   EXPECT_TRUE(zephyr_send_frame(publisher, &valid_frame, &error));
+  ZephyrPublisherStatus status{.state = ZEPHYR_PUBLISHER_LIVE};
+  EXPECT_TRUE(zephyr_get_publisher_status(publisher, &status, &error));
+  EXPECT_EQ(status.state, ZEPHYR_PUBLISHER_CONNECTING);
   zephyr_destroy_publisher(publisher);
 }
 

@@ -79,9 +79,9 @@ class AdapterHandle {
   AdapterHandle(ZephyrClient* client, const ZephyrEdgeList* edges, const auto* config)
       : thread_(require_pointer(client, "client")->thread) {
     thread_->run_task([&] {
-      adapter_ = std::make_unique<Adapter>(thread_->get_client(),
-                                           require_pointer(edges, "edges")->edges,
-                                           *require_pointer(config, "config"));
+      adapter_ =
+          std::make_unique<Adapter>(thread_->get_client(), require_pointer(edges, "edges")->edges,
+                                    *require_pointer(config, "config"));
     });
     post_call(&Adapter::start_client);
   }

@@ -55,6 +55,7 @@ ZephyrMediaFrame to_c_frame(const MediaFrame& frame, ZephyrCodecConfiguration& c
   }
   return {.track = std::to_underlying(frame.track),
           .is_keyframe = frame.is_keyframe,
+          .is_disposable = frame.is_disposable,
           .decode_time_us = frame.decode_time.count(),
           .composition_offset_us = frame.composition_offset.count(),
           .configuration = frame.configuration ? &configuration : nullptr,
@@ -65,6 +66,7 @@ MediaFrame copy_c_frame(const ZephyrMediaFrame& frame) {
   MediaFrame copy{
       .track = convert_c_enum(frame.track, "track", Track::audio),
       .is_keyframe = frame.is_keyframe,
+      .is_disposable = frame.is_disposable,
       .decode_time = convert_c_timestamp(frame.decode_time_us, "decode_time_us"),
       .composition_offset =
           convert_c_timestamp(frame.composition_offset_us, "composition_offset_us"),

@@ -6,6 +6,21 @@ using namespace zephyr;
 
 namespace {
 
+static_assert(ZEPHYR_PUBLISHER_FINISHED == std::to_underlying(PublisherState::finished));
+
+ZephyrPublisherStatus to_c_status(const PublisherStatus& status) {
+  return {.state = std::to_underlying(status.state),
+          .video_frame_count = status.video.frame_count,
+          .dropped_video_frame_count = status.video.dropped_frame_count,
+          .audio_frame_count = status.audio.frame_count,
+          .dropped_audio_frame_count = status.audio.dropped_frame_count,
+          .source_bitrate_bps = static_cast<uint64_t>(status.source_bitrate_bps),
+          .uplink_bitrate_bps = static_cast<uint64_t>(status.uplink.bits_per_second),
+          .is_uplink_rate_limited = status.uplink.is_rate_limited,
+          .round_trip_time_us = status.uplink.round_trip_time.count(),
+          .unacknowledged_segment_count = status.unacknowledged_segment_count};
+}
+
 class PublisherAdapter final : public CallbackAdapter<ZephyrPublisherConfig>,
                                private PublisherListener {
  public:
@@ -17,7 +32,12 @@ class PublisherAdapter final : public CallbackAdapter<ZephyrPublisherConfig>,
                   {.token = copy_optional_text(config.token),
                    .record = !config.disables_recording,
                    .accepts_keyframe_requests = config.handle_keyframe_request != nullptr,
-                   .prefers_low_delay = config.prefers_low_delay}) {}
+                   .prefers_low_delay = config.prefers_low_delay,
+                   .max_bitrate_bps = config.handle_target_bitrate ? config.max_bitrate_bps : 0}) {
+    if (config.handle_target_bitrate != nullptr && config.max_bitrate_bps == 0) {
+      throw_error("handle_target_bitrate is set, but max_bitrate_bps is 0");
+    }
+  }
 
   void start_client(TimePoint now) { publisher.start_broadcast(now); }
 
@@ -30,6 +50,15 @@ class PublisherAdapter final : public CallbackAdapter<ZephyrPublisherConfig>,
   }
 
   void handle_keyframe_request() override { invoke_callback(&Config::handle_keyframe_request); }
+
+  void handle_target_bitrate(uint64_t bitrate_bps) override {
+    invoke_callback(&Config::handle_target_bitrate, bitrate_bps);
+  }
+
+  void handle_state_change(const PublisherStatus& status) override {
+    const ZephyrPublisherStatus converted = to_c_status(status);
+    invoke_callback(&Config::handle_state_change, &converted);
+  }
 
   void handle_segment_acknowledged(Attempt /*attempt*/, const SegmentId& id,
                                    TimePoint /*now*/) override {
@@ -104,6 +133,16 @@ bool zephyr_set_publish_token(ZephyrPublisher* publisher, const char* token, Zep
   return post_publisher_call(publisher, error, [&] {
     return [copy = std::string(require_pointer(token, "token"))](
                Publisher& target, TimePoint /*now*/) { target.set_token(copy); };
+  });
+}
+
+bool zephyr_get_publisher_status(const ZephyrPublisher* publisher, ZephyrPublisherStatus* status,
+                                 ZephyrError* error) {
+  return catch_exceptions(error, [&] {
+    require_pointer(publisher, "publisher")->read_adapter([&](const PublisherAdapter& adapter) {
+      *require_pointer(status, "status") = to_c_status(adapter.publisher.get_status());
+    });
+    return true;
   });
 }
 

@@ -76,6 +76,8 @@ typedef struct {
   ZephyrTrack track;
   /* A video keyframe or, in a stream without video, a periodic audio frame. */
   bool is_keyframe;
+  /* A video frame that no other frame references; it is dropped without harm to the others. */
+  bool is_disposable;
   int64_t decode_time_us;
   int64_t composition_offset_us;
   /* Required on every keyframe and on the first frame after a change; otherwise NULL. */
@@ -185,6 +187,33 @@ void zephyr_destroy_viewer(ZephyrViewer* viewer);
 
 /* ---- Publisher ---- */
 
+typedef uint8_t ZephyrPublisherState;
+enum {
+  /* No edge has accepted the current attempt. */
+  ZEPHYR_PUBLISHER_CONNECTING,
+  ZEPHYR_PUBLISHER_LIVE,
+  /* The uplink could not carry some frames of the last 3 s in time. They are still recorded. */
+  ZEPHYR_PUBLISHER_DEGRADED,
+  /* The edge has been silent for 500 ms and no other edge has replied. */
+  ZEPHYR_PUBLISHER_STALLED,
+  ZEPHYR_PUBLISHER_FINISHED
+};
+
+typedef struct {
+  ZephyrPublisherState state;
+  /* Since the first `handle_accept`. A dropped frame was not sent live. */
+  uint64_t video_frame_count;
+  uint64_t dropped_video_frame_count;
+  uint64_t audio_frame_count;
+  uint64_t dropped_audio_frame_count;
+  uint64_t source_bitrate_bps;
+  /* A lower bound unless `is_uplink_rate_limited`. */
+  uint64_t uplink_bitrate_bps;
+  bool is_uplink_rate_limited;
+  int64_t round_trip_time_us;
+  size_t unacknowledged_segment_count;
+} ZephyrPublisherStatus;
+
 typedef struct {
   const char* stream;
   /* A publish token. */
@@ -192,12 +221,18 @@ typedef struct {
   bool disables_recording;
   /* A co-host feed: links prefer parity to retransmission. */
   bool prefers_low_delay;
+  /* The encoder's highest bitrate, over all tracks. Required with `handle_target_bitrate`. */
+  uint64_t max_bitrate_bps;
 
   void* user_data;
   /* A session has started: at first, and after each change of edge. Send a keyframe now. */
   void (*handle_accept)(void* user_data, const ZephyrEpoch* epoch, bool is_recording);
   /* If NULL, viewers wait for the encoder's next keyframe. */
   void (*handle_keyframe_request)(void* user_data);
+  /* Set the encoder to `bitrate_bps`, over all tracks. It starts at `max_bitrate_bps`. */
+  void (*handle_target_bitrate)(void* user_data, uint64_t bitrate_bps);
+  /* `status->state` has changed. */
+  void (*handle_state_change)(void* user_data, const ZephyrPublisherStatus* status);
   /* The segment is synced in two regions. May be repeated for one index. */
   void (*handle_segment_acknowledged)(void* user_data, uint32_t index);
   /* The backlog overflowed, and the segment may be missing from the recording. */
@@ -221,6 +256,8 @@ bool zephyr_switch_edge(ZephyrPublisher* publisher, const ZephyrEdgeList* edges,
                         ZephyrError* error);
 /* Sets the token of later sessions. */
 bool zephyr_set_publish_token(ZephyrPublisher* publisher, const char* token, ZephyrError* error);
+bool zephyr_get_publisher_status(const ZephyrPublisher* publisher, ZephyrPublisherStatus* status,
+                                 ZephyrError* error);
 /* Completes the recording, ends the stream and then calls `handle_finish`. */
 bool zephyr_end_broadcast(ZephyrPublisher* publisher, ZephyrError* error);
 /* Before `handle_finish`, this acts as a lost connection and discards unacknowledged segments. */

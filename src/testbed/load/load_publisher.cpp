@@ -35,6 +35,7 @@ LoadPublisher::LoadPublisher(LoadThread& thread, Client& client, const Publisher
       plan_(plan),
       group_(context_.scenario.get_stream_group(plan.stream)),
       random_(plan.random),
+      video_kbps_(plan.bitrate_kbps),
       frames_per_keyframe_(
           std::max<int64_t>(1, std::lround(group_.fps * to_seconds(group_.keyframe_interval)))),
       configuration_(std::make_shared<const CodecConfiguration>(
@@ -58,14 +59,22 @@ LoadPublisher::LoadPublisher(LoadThread& thread, Client& client, const Publisher
 
 void LoadPublisher::start_broadcast(TimePoint now) {
   const StreamName name = context_.make_stream_name(plan_.stream);
-  // The checker measures the deadline from the send time, so the uplink gets no allowance.
+  // The checker measures the deadline from the send time, so even the one-way delay counts.
+  const Duration one_way_delay =
+      group_.profile_index
+          ? from_milliseconds(
+                context_.scenario.profiles[*group_.profile_index].conditions.round_trip_ms / 2)
+          : 0ms;
+  const auto max_bitrate_bps = static_cast<uint64_t>(
+      group_.follows_target_bitrate ? 1000 * (plan_.bitrate_kbps + group_.audio_kbps) : 0);
   publisher_.emplace(client_, name, context_.get_edge_list(plan_.edge),
                      static_cast<PublisherListener&>(*this),
                      PublisherConfig{.token = context_.make_token(TokenScope::publish, name),
                                      .record = group_.record,
                                      .accepts_keyframe_requests = group_.honors_keyframe_requests,
                                      .prefers_low_delay = plan_.is_battle_host,
-                                     .uplink_allowance = 0ms});
+                                     .max_bitrate_bps = max_bitrate_bps,
+                                     .uplink_allowance = -one_way_delay});
   ++thread_.get_counters().publisher_count;
   is_generating_ = true;
   publisher_->start_broadcast(now);
@@ -115,7 +124,7 @@ FrameKind LoadPublisher::choose_frame_kind(TimePoint now) {
 
 size_t LoadPublisher::draw_payload_bytes(FrameKind kind) {
   const auto frame_count = static_cast<double>(frames_per_keyframe_);
-  const double bytes_per_keyframe_interval = plan_.bitrate_kbps * 125 * frame_count / group_.fps;
+  const double bytes_per_keyframe_interval = video_kbps_ * 125 * frame_count / group_.fps;
   const double mean_bytes = bytes_per_keyframe_interval /
                             (frame_count - 1 + group_.keyframe_ratio) *
                             (kind == FrameKind::delta ? 1 : group_.keyframe_ratio);
@@ -183,6 +192,10 @@ void LoadPublisher::handle_accept(const Epoch& epoch, bool is_recording, TimePoi
     schedule_frame();
     schedule_audio_frame();
   }
+}
+
+void LoadPublisher::handle_target_bitrate(uint64_t bitrate_bps) {
+  video_kbps_ = std::max(0.0, static_cast<double>(bitrate_bps) / 1000 - group_.audio_kbps);
 }
 
 void LoadPublisher::handle_finish(const Result<void>& result) {

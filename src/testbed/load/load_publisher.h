@@ -31,6 +31,7 @@ class LoadPublisher final : public LoadClient, private PublisherListener {
 
   void handle_accept(const Epoch& epoch, bool is_recording, TimePoint now) override;
   void handle_keyframe_request() override { is_keyframe_requested_ = true; }
+  void handle_target_bitrate(uint64_t bitrate_bps) override;
   void handle_finish(const Result<void>& result) override;
   void handle_segment_acknowledged(Attempt attempt, const SegmentId& id, TimePoint now) override;
   void handle_attempt_start(Attempt attempt, const std::string& address, TimePoint now) override;
@@ -45,6 +46,7 @@ class LoadPublisher final : public LoadClient, private PublisherListener {
   const PublisherPlan& plan_;
   const PublisherGroup& group_;
   SplitMix64 random_;
+  double video_kbps_;
   uint64_t frames_per_keyframe_;
   std::optional<Publisher> publisher_;
 

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace zephyr {
+
+class Client;
+
+/// Addresses of the form `[tls://]host:port`, best first; shared because it rarely differs among
+/// viewers.
+using EdgeList = std::shared_ptr<const std::vector<std::string>>;
+
+/// Tells a dead edge from a stalled access link, such as a phone's radio. Both silence a
+/// connection, but only a working access link completes a round trip on another connection.
+class AccessMonitor {
+ public:
+  explicit AccessMonitor(Client& client) : client_(client) {}
+
+  /// `edges` contains `address`; its other entries are probed while `address` is silent.
+  void set_alternate_edges(const std::string& address, EdgeList edges);
+
+  /// Probes the best alternate of `silent_address` and, with `probes_all_ranks`, the edges that
+  /// `EdgeSelector` would probe after it. Without an alternate, it opens another connection to that
+  /// address.
+  void probe_alternate_edges(const std::string& silent_address, bool probes_all_ranks,
+                             TimePoint now);
+
+  /// A handshake or a ping that started at `start_time` has completed, on any connection.
+  void record_round_trip(TimePoint start_time) {
+    latest_start_time_ = std::max(latest_start_time_, start_time);
+  }
+  [[nodiscard]] bool has_round_trip_after(TimePoint time) const {
+    return latest_start_time_ > time;
+  }
+
+ private:
+  Client& client_;
+  std::map<std::string, EdgeList> alternates_;
+  TimePoint latest_start_time_ = TimePoint::min();
+};
+
+/// Returns the ascending indexes of the edges of ranks 1, 2, 4, 8 and so on, and of the last, which
+/// pass a run of dead edges of any length with few connections. The ranks omit
+/// `excluded_addresses`, and the edges in their hold-down unless all are.
+std::vector<size_t> select_probe_targets(const Client& client, const EdgeList& edges,
+                                         std::initializer_list<std::string_view> excluded_addresses,
+                                         TimePoint now);
+
+}  // namespace zephyr

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "base/ewma.h"
+#include "base/path_estimate.h"
+
+namespace zephyr {
+
+/// Compares a publisher's source with its uplink: whether it fits, which bitrate would, and when to
+/// probe for a higher rate.
+class BitrateController {
+ public:
+  /// `max_bitrate_bps` is 0 for an encoder that takes no target.
+  explicit BitrateController(uint64_t max_bitrate_bps)
+      : max_bitrate_bps_(max_bitrate_bps), target_bitrate_bps_(max_bitrate_bps) {}
+
+  void record_frame(size_t size_bytes, TimePoint now);
+
+  /// Returns the target if the encoder should change to it.
+  std::optional<uint64_t> update_target(const PathEstimate& path, TimePoint now);
+
+  /// Returns the rate of a probe if one is due. An uplink that is not kept busy cannot show that it
+  /// has become faster.
+  std::optional<double> schedule_probe(const PathEstimate& path, bool is_video_suspended,
+                                       TimePoint now);
+
+  /// True if the source exceeds the uplink's rate.
+  [[nodiscard]] bool is_overloaded(const PathEstimate& path) const {
+    return path.is_rate_limited && get_source_bitrate_bps() > path.bits_per_second;
+  }
+  [[nodiscard]] double get_source_bitrate_bps() const;
+  [[nodiscard]] uint64_t get_target_bitrate_bps() const { return target_bitrate_bps_; }
+
+ private:
+  uint64_t max_bitrate_bps_;
+  uint64_t target_bitrate_bps_;
+  TimePoint next_increase_time_ = TimePoint::min();
+  TimePoint last_probe_time_ = TimePoint::min();
+
+  /// Exponentially decaying sums.
+  double source_bits_ = 0;
+  double source_seconds_ = 0;
+  std::optional<TimePoint> last_frame_time_;
+};
+
+}  // namespace zephyr

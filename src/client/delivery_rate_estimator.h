@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "base/time.h"
+
+namespace zephyr {
+
+/// Estimates the rate and the round trip of a reliable stream's path from the counts of sent and
+/// delivered bytes.
+///
+/// While bytes are overdue, the path is the limit and its delivery rate is a sample of the
+/// capacity. The estimate is the median of the last samples, so one stall or one loss does not
+/// lower it. At other times the delivery rate is a lower bound, which raises every sample.
+class DeliveryRateEstimator {
+ public:
+  DeliveryRateEstimator();
+
+  /// Call this every few milliseconds. `min_round_trip_time` is that of the empty path.
+  void record_progress(uint64_t sent_bytes, uint64_t delivered_bytes, Duration min_round_trip_time,
+                       TimePoint now);
+
+  /// Without the stream's own queue, but with the standing queue of other traffic.
+  [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
+  /// True if a higher round trip is about to be adopted, so the stream's own queue should drain.
+  [[nodiscard]] bool needs_drain(TimePoint now) const;
+  [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
+  /// False if the estimate is only a lower bound.
+  [[nodiscard]] bool is_rate_limited(TimePoint now) const;
+
+ private:
+  struct Progress {
+    TimePoint time;
+    uint64_t sent_bytes = 0;
+    uint64_t delivered_bytes = 0;
+  };
+
+  /// Returns the newest entry at or before `time`, or else the oldest one.
+  [[nodiscard]] const Progress& find_progress(TimePoint time) const;
+  void add_round_trip_sample(Duration sample, TimePoint now);
+  void add_busy_interval(uint64_t delivered_bytes, Duration duration, TimePoint now);
+
+  /// Oldest first. Covers the undelivered bytes and at least one sample duration.
+  std::deque<Progress> history_;
+  /// In bytes per second, oldest first.
+  std::array<double, 5> samples_{};
+  double bytes_per_second_ = 0;
+  TimePoint last_sample_time_ = TimePoint::min();
+
+  Duration round_trip_time_{};
+  /// When a sample last confirmed `round_trip_time_`, and the least sample since.
+  TimePoint confirmation_time_;
+  Duration least_unconfirming_sample_ = Duration::max();
+
+  /// The incomplete sample.
+  uint64_t busy_bytes_ = 0;
+  Duration busy_duration_{};
+  /// Busy time since the last delivery. It counts only if a later delivery is busy too.
+  Duration stalled_duration_{};
+};
+
+}  // namespace zephyr
