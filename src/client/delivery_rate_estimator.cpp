@@ -8,7 +8,8 @@ namespace {
 
 /// 4 Mbit/s. It only sizes the first window.
 constexpr double initial_bytes_per_second = 500'000;
-constexpr Duration sample_duration = 100ms;
+/// A sample also covers a round trip, since a window may be delivered in one burst.
+constexpr Duration min_sample_duration = 100ms;
 /// A byte is overdue after the round trip plus this time, which covers jitter.
 constexpr Duration overdue_margin = 30ms;
 /// Two packets; one lost packet or a delayed acknowledgement is no sign of a queue.
@@ -44,6 +45,7 @@ void DeliveryRateEstimator::record_progress(uint64_t sent_bytes, uint64_t delive
     add_round_trip_sample(std::max(now - send_time, min_round_trip_time), now);
   }
   const TimePoint due_time = now - round_trip_time_ - overdue_margin;
+  const Duration sample_duration = std::max(min_sample_duration, round_trip_time_);
   const Progress& sample_start = find_progress(now - sample_duration);
   if (const Progress& due = find_progress(due_time);
       due.time <= due_time && due.sent_bytes >= delivered_bytes + min_overdue_bytes) {
@@ -102,7 +104,7 @@ void DeliveryRateEstimator::add_busy_interval(uint64_t delivered_bytes, Duration
   }
   busy_bytes_ += delivered_bytes;
   busy_duration_ += std::exchange(stalled_duration_, {});
-  if (busy_duration_ >= sample_duration) {
+  if (busy_duration_ >= std::max(min_sample_duration, round_trip_time_)) {
     std::shift_left(samples_.begin(), samples_.end(), 1);
     samples_.back() = static_cast<double>(std::exchange(busy_bytes_, 0)) /
                       to_seconds(std::exchange(busy_duration_, {}));

@@ -17,7 +17,8 @@ constexpr Duration degraded_hold_time = 3s;
 constexpr Duration min_reported_stall = 500ms;
 constexpr Duration min_keyframe_request_interval = 1s;
 /// Under overload the queue stays at the limit of the video, and the audio waits in it. That limit
-/// takes no allowance, and leaves this much more time for a repair in the backbone.
+/// is this much below `max_send_backlog`, which leaves time for a repair in the backbone, but this
+/// much above the transmission time of a keyframe, without which there is no video.
 constexpr Duration overload_margin = 65ms;
 /// Backfill and probes pause this long before an expected keyframe, which then finds no queue.
 constexpr Duration backfill_pause = 100ms;
@@ -352,11 +353,15 @@ TimePoint Publisher::compute_deadline(MessageKind kind, const PathEstimate& path
   if (kind == MessageKind::audio) {
     return now + one_way_delay + config_.uplink_allowance + relay_frame_deadline;
   }
+  const Duration max_wait = config_.uplink_allowance + config_.max_send_backlog;
   if (!bitrate_.is_overloaded(path)) {
-    return now + one_way_delay + config_.uplink_allowance + config_.max_send_backlog;
+    return now + one_way_delay + max_wait;
   }
+  const Duration overload_wait =
+      std::max(config_.max_send_backlog - overload_margin,
+               from_seconds(8.0 * keyframe_bytes_ / path.bits_per_second) + overload_margin);
   // Some video must be dropped, and the end of a group of pictures has the fewest dependents.
-  return std::min(now + config_.max_send_backlog - overload_margin,
+  return std::min(now + std::min(overload_wait, max_wait),
                   keyframe_schedule_.predict_next_keyframe(now)) +
          one_way_delay;
 }

@@ -69,7 +69,9 @@ void TcpUplink::advance_time(TimePoint now) {
   }
   estimator_.record_progress(stream_.get_appended_bytes(), delivered_bytes_,
                              clock_.get_round_trip_time(), now);
-  if (now >= next_restart_time_) {
+  // A restarted BBR takes the least round trip of the connection, which must still be valid.
+  if (now >= next_restart_time_ &&
+      estimator_.get_round_trip_time() <= clock_.get_round_trip_time() + max_filler_queue_delay) {
     next_restart_time_ = now + congestion_control_restart_interval;
     stream_.restart_congestion_control();
   }
