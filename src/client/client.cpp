@@ -66,7 +66,7 @@ EdgeConnection& Client::acquire_connection(const std::string& address, TimePoint
   if (entry == edge.connections.end()) {
     entry = edge.connections.insert(
         entry, std::make_unique<EdgeConnection>(transport_, address, config_.connection,
-edge.health, access_monitor_, now, use));
+                                                edge.health, access_monitor_, now, use));
     (*entry)->set_reading_paused(is_reading_paused_, now);
     ++statistics_.opened_connection_count;
   }

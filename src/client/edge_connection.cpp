@@ -23,7 +23,8 @@ constexpr Duration reply_margin = 20ms;
 }  // namespace
 
 EdgeConnection::EdgeConnection(Transport& transport, const std::string& address,
-const ConnectionConfig& config, Health& health, AccessMonitor& access_monitor, TimePoint now, ConnectionUse use)
+                               const ConnectionConfig& config, Health& health,
+                               AccessMonitor& access_monitor, TimePoint now, ConnectionUse use)
     : address_(address),
       config_(config),
       health_(health),

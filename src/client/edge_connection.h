@@ -62,7 +62,8 @@ class EdgeConnection final : private ByteStreamListener {
   };
 
   EdgeConnection(Transport& transport, const std::string& address, const ConnectionConfig& config,
-Health& health, AccessMonitor& access_monitor, TimePoint now, ConnectionUse use = ConnectionUse::live);
+                 Health& health, AccessMonitor& access_monitor, TimePoint now,
+                 ConnectionUse use = ConnectionUse::live);
 
   ChannelId add_channel(ChannelListener& listener);
   void remove_channel(ChannelId channel);

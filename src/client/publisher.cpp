@@ -40,7 +40,16 @@ MessageKind get_message_kind(const MediaFrame& frame) {
   if (frame.is_keyframe) {
     return MessageKind::keyframe;
   }
-  return frame.is_disposable ? MessageKind::discardable_video : MessageKind::reference_video;
+  const bool is_disposable =
+      frame.is_disposable &&
+      (!frame.lower_renditions ||
+       std::ranges::all_of(*frame.lower_renditions, &MediaFrame::is_disposable));
+  return is_disposable ? MessageKind::discardable_video : MessageKind::reference_video;
+}
+
+MediaFrame remove_lower_renditions(MediaFrame frame) {
+  frame.lower_renditions.reset();
+  return frame;
 }
 
 }  // namespace
@@ -77,6 +86,7 @@ struct Publisher::Session final : ChannelListener {
   /// Set once accepted.
   std::optional<Epoch> epoch;
   bool supports_dropped_frames = false;
+  bool accepts_renditions = false;
   bool is_abandoned = false;
   bool has_sent_end = false;
 
@@ -192,6 +202,7 @@ void Publisher::handle_accepted(Session& session, const proto::native::Accepted&
                                 TimePoint now) {
   session.epoch = from_proto(accepted.epoch());
   session.supports_dropped_frames = accepted.supports_dropped_frames();
+  session.accepts_renditions = accepted.accepts_renditions();
   was_accepted_ = true;
   is_recording_ = is_recording_ || accepted.is_recording();
   listener_.handle_accept(*session.epoch, accepted.is_recording(), now);
@@ -269,9 +280,14 @@ void Publisher::finish_broadcast(const Result<void>& result) {
 }
 
 Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last_frame) {
-  if (frame.payload.size() > max_frame_payload_bytes) {
-    return make_error("frame payload has {} bytes; the limit is {}", frame.payload.size(),
+  const size_t size_bytes = frame.count_payload_bytes();
+  if (size_bytes > max_frame_payload_bytes) {
+    return make_error("frame payload has {} bytes; the limit is {}", size_bytes,
                       max_frame_payload_bytes);
+  }
+  if (frame.lower_renditions && frame.lower_renditions->size() >= max_rendition_count) {
+    return make_error("frame has {} lower renditions; the limit is {}",
+                      frame.lower_renditions->size(), max_rendition_count - 1);
   }
   if (is_ending_ || is_finished_) {
     return {};
@@ -281,13 +297,12 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
   if (is_recording_) {
     // A session that missed part of the open segment starts a new one as early as possible.
     const bool needs_cut = current_ != nullptr && current_->epoch && !current_->live_segment;
-    position = backlog_.add_frame(frame, needs_cut);
+    position = backlog_.add_frame(remove_lower_renditions(frame), needs_cut);
   }
   if (position && is_last_frame) {
     position->is_last_frame = true;
     backlog_.close_segment();
   }
-  const size_t size_bytes = get_media_bytes(frame);
   bitrate_.record_frame(size_bytes, now);
   if (get_message_kind(frame) == MessageKind::keyframe) {
     keyframe_count_ = (keyframe_count_ + 1) % keyframe_count_modulus;
@@ -331,15 +346,17 @@ void Publisher::send_live_frame(Session& session, const MediaFrame& frame,
                      .has_segment = position.has_value(),
                      .starts_segment = position && position->is_first_frame,
                      .keyframe_count = keyframe_count_};
-  uplink.send_frame({.content = {session.channel.get_clock().estimate_arrival_time(now) +
-                                     config_.uplink_allowance,
-                                 session.live_segment ? position : std::nullopt, frame},
-                     .traits = {.kind = kind,
-                                .channel = std::to_underlying(session.channel.get_id()),
-                                .deadline = compute_deadline(kind, uplink.estimate_path(now), now),
-                                .tag = std::bit_cast<uint64_t>(tag)},
-                     .reports_drop = session.supports_dropped_frames},
-                    now);
+  uplink.send_frame(
+      {.content = {session.channel.get_clock().estimate_arrival_time(now) +
+                       config_.uplink_allowance,
+                   session.live_segment ? position : std::nullopt,
+                   session.accepts_renditions ? frame : remove_lower_renditions(frame)},
+       .traits = {.kind = kind,
+                  .channel = std::to_underlying(session.channel.get_id()),
+                  .deadline = compute_deadline(kind, uplink.estimate_path(now), now),
+                  .tag = std::bit_cast<uint64_t>(tag)},
+       .reports_drop = session.supports_dropped_frames},
+      now);
   session.last_frame_time = now;
   listener_.handle_frame_sent(session.attempt);
   if (position && position->is_last_frame) {

@@ -20,7 +20,7 @@ constexpr size_t max_padding_bytes = 16'000;
 }  // namespace
 
 void TcpUplink::send_frame(UplinkFrame frame, TimePoint now) {
-  const size_t size_bytes = get_media_bytes(frame.content.media);
+  const size_t size_bytes = frame.content.media.count_payload_bytes();
   if (get_free_window(max_frame_queue_delay) == 0) {
     delivered_bytes_ = stream_.get_delivered_bytes();
   }

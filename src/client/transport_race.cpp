@@ -63,6 +63,20 @@ class RacingTransport::Stream final : public ByteStream {
     return winner_ ? winner_->get_written_bytes() : 0;
   }
 
+  [[nodiscard]] uint64_t get_delivered_bytes() override {
+    return winner_ ? winner_->get_delivered_bytes() : 0;
+  }
+
+  void restart_congestion_control() override {
+    if (winner_) {
+      winner_->restart_congestion_control();
+    }
+  }
+
+  [[nodiscard]] bool is_repairing_loss(Duration max_silence) override {
+    return winner_ && winner_->is_repairing_loss(max_silence);
+  }
+
   [[nodiscard]] bool has_pending_input() override {
     return winner_ ? winner_->has_pending_input()
                    : std::ranges::any_of(attempts_, [](const Attempt& attempt) {

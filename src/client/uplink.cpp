@@ -8,16 +8,6 @@ constexpr uint64_t max_unsent_bytes = 64 << 10;
 
 }  // namespace
 
-size_t get_media_bytes(const MediaFrame& frame) {
-  size_t size_bytes = frame.payload.size();
-  if (frame.lower_renditions) {
-    for (const MediaFrame& rendition : *frame.lower_renditions) {
-      size_bytes += rendition.payload.size();
-    }
-  }
-  return size_bytes;
-}
-
 void DatagramUplink::send_frame(UplinkFrame frame, TimePoint /*now*/) {
   Bytes message;
   append_published_frame(message, frame.get_channel(), frame.content);

@@ -14,9 +14,6 @@ struct UplinkFrame {
   [[nodiscard]] ChannelId get_channel() const { return ChannelId{traits.channel}; }
 };
 
-/// The payload bytes of `frame` in all of its renditions.
-size_t get_media_bytes(const MediaFrame& frame);
-
 /// Schedules the media of all publishers of one connection: frames in publish order, then backfill.
 /// A frame that cannot arrive by its deadline is dropped, and so is the video that depends on it.
 /// Each drop is reported to `ByteStreamListener::handle_frame_drop`.

@@ -181,6 +181,20 @@ TEST_F(PublisherTest, EndsStreamOnlyAfterLastAcknowledgement) {
   EXPECT_TRUE(result.value());
 }
 
+TEST_F(PublisherTest, SendsLowerRenditionsOnlyToEdgeThatAcceptsThem) {
+  const MediaFrame frame{.is_keyframe = true,
+                         .lower_renditions = std::make_shared<const std::vector<MediaFrame>>(1)};
+  start_live_publisher();
+  publisher->switch_edge(make_edge_list({"b"}), HandoverMode::keep_sending, now);
+  advance_time();
+  send_control("b",
+               [](auto& message) { message.mutable_accepted()->set_accepts_renditions(true); });
+  ASSERT_TRUE(publisher->send_frame(frame, now));
+  advance_time();
+  EXPECT_FALSE(edges["a"].frames.at(0).media.lower_renditions);
+  EXPECT_TRUE(edges["b"].frames.at(0).media.lower_renditions);
+}
+
 TEST_F(PublisherTest, ReportsSegmentsThatOverflowBacklog) {
   start_live_publisher({.segments = {.max_bytes = 150'000}});
   send_frames(4 * frames_per_segment + 1);
