@@ -26,15 +26,16 @@ constexpr Duration tunnel_probe_interval = 1s;
 constexpr std::array probe_packet{std::to_underlying(last_mile::PacketType::probe)};
 
 /// The state of a stream, which pending handlers keep alive after its destruction.
-struct QuicSession : std::enable_shared_from_this<QuicSession> {
-  QuicSession(boost::asio::io_context& context, const Clock& time_source, const SocketAddress& edge,
-              Transport& transport, std::string tcp_address, ByteStreamListener& stream_listener)
+struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
+  QuicStreamState(boost::asio::io_context& context, const Clock& time_source,
+                  const SocketAddress& edge, Transport& transport, std::string tcp_address,
+                  ByteStreamListener& stream_listener)
       : clock(time_source),
         tcp_transport(transport),
         address(std::move(tcp_address)),
         listener(&stream_listener),
         timer(context),
-        socket(context, clock, edge, std::bind_front(&QuicSession::handle_datagram, this)) {}
+        socket(context, clock, edge, std::bind_front(&QuicStreamState::handle_datagram, this)) {}
 
   void wait_for_input() {
     if (is_reading_paused || listener == nullptr || std::exchange(is_waiting_for_input, true)) {
@@ -88,7 +89,7 @@ struct QuicSession : std::enable_shared_from_this<QuicSession> {
     }
     if (listener != nullptr && !media && connection.is_established()) {
       media.emplace(connection.get_round_trip(), receiver_limits,
-                    std::bind_front(&QuicSession::create_drop_notice, this));
+                    std::bind_front(&QuicStreamState::create_drop_notice, this));
       listener->handle_connect(clock.get_time());
     }
     if (listener == nullptr) {
@@ -143,12 +144,12 @@ struct QuicSession : std::enable_shared_from_this<QuicSession> {
     pending.clear();
   }
 
-  void queue_message(OutgoingMessage message, TimePoint now) {
+  void queue_message(last_mile::OutgoingMessage message, TimePoint now) {
     queued_bytes += message.get_size();
     media->get_sender().add_message(std::move(message), now);
   }
 
-  Bytes create_drop_notice(const OutgoingMessage& dropped) {
+  Bytes create_drop_notice(const last_mile::OutgoingMessage& dropped) {
     dropped_frames.push_back(dropped.traits);
     proto::native::ClientMessage message;
     message.mutable_dropped_frame();
@@ -305,7 +306,7 @@ struct QuicSession : std::enable_shared_from_this<QuicSession> {
 
 class SessionStream final : public QuicStream {
  public:
-  explicit SessionStream(std::shared_ptr<QuicSession> state) : state_(std::move(state)) {
+  explicit SessionStream(std::shared_ptr<QuicStreamState> state) : state_(std::move(state)) {
     state_->schedule_iteration();
     state_->wait_for_input();
   }
@@ -361,7 +362,7 @@ class SessionStream final : public QuicStream {
   }
 
  private:
-  std::shared_ptr<QuicSession> state_;
+  std::shared_ptr<QuicStreamState> state_;
 };
 
 }  // namespace
@@ -371,7 +372,7 @@ std::unique_ptr<QuicStream> open_quic_stream(boost::asio::io_context& context, c
                                              const std::string& address,
                                              ByteStreamListener& listener) {
   return std::make_unique<SessionStream>(
-      std::make_shared<QuicSession>(context, clock, edge, tcp_transport, address, listener));
+      std::make_shared<QuicStreamState>(context, clock, edge, tcp_transport, address, listener));
 }
 
 }  // namespace zephyr

@@ -34,6 +34,9 @@ class CapacityEstimator {
   /// False if the estimate is only a lower bound or the initial guess.
   [[nodiscard]] bool is_measured(TimePoint now) const { return now < measurement_expiry_; }
 
+  /// True if the estimate is close to the last measurement, however old that is.
+  [[nodiscard]] bool is_near_measurement() const { return measurement_expiry_ != TimePoint::min(); }
+
  private:
   struct Checkpoint {
     TimePoint send_time;

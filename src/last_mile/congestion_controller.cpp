@@ -11,10 +11,17 @@ constexpr double min_initial_bytes_per_second = 6e6 / 8;
 constexpr double initial_window_bytes = 32 << 10;
 constexpr Duration min_initial_round_trip = 1ms;
 
-/// The excess over the estimate finds a higher rate.
-constexpr double pacing_gain = 1.5;
-/// A burst is one system call, and usually a whole frame.
-constexpr Duration burst_time = 18ms;
+/// The pacing rate over the estimate. The excess finds a higher rate, but builds a queue in the
+/// network, which repairs cannot overtake. So it is small while the estimate is trusted.
+constexpr double measured_gain = 1.1;
+constexpr double stale_gain = 1.25;
+constexpr double search_gain = 1.5;
+constexpr double probe_gain = 2.5;
+/// A measurement is too low if sending at its rate for this long leaves a shorter queue.
+constexpr Duration min_saturation_time = 250ms;
+constexpr Duration min_saturation_queue = 20ms;
+/// A burst is one system call, and on most paths a whole frame.
+constexpr Duration burst_time = 10ms;
 constexpr size_t min_burst_bytes = 3 * max_packet_bytes;
 constexpr size_t max_burst_bytes = size_t{128} << 10;
 
@@ -44,12 +51,30 @@ void CongestionController::reset_path() {
   capacity = CapacityEstimator(
       std::min(capacity.get_bytes_per_second(), compute_initial_rate(round_trip)));
   pacer_ = {};
+  pacing_time_ = {};
 }
 
-Duration CongestionController::record_send(size_t size, TimePoint now) {
+double CongestionController::select_pacing_gain(TimePoint now) const {
+  const bool is_refuted =
+      now - saturation_start_ >= min_saturation_time &&
+      delays.get_latest_delay() - delays.get_standing_delay() < min_saturation_queue;
+  if (!capacity.is_near_measurement() || is_refuted) {
+    return search_gain;
+  }
+  return capacity.is_measured(now) ? measured_gain : stale_gain;
+}
+
+Duration CongestionController::record_send(size_t size, TimePoint now, bool is_probe) {
+  if (now > pacing_time_ + get_burst_time() && pacer_.get_debt(now) == Duration::zero()) {
+    saturation_start_ = now;
+  }
   const Duration transmission_time = capacity.get_transmission_time(size);
   in_flight_bytes_ += size;
-  pacer_.consume_tokens(std::chrono::ceil<Duration>(transmission_time / pacing_gain), now);
+  const double gain = is_probe ? probe_gain : select_pacing_gain(now);
+  pacer_.consume_tokens(std::chrono::ceil<Duration>(transmission_time / gain), now);
+  if (pacer_.get_debt(now) >= get_burst_time()) {
+    pacing_time_ = pacer_.get_ready_time(get_burst_time() / 4);
+  }
   return delays.add_packet(now, transmission_time);
 }
 

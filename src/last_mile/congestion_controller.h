@@ -20,20 +20,16 @@ class CongestionController {
   void reset_path();
 
   /// Returns the packet's predicted queue delay.
-  Duration record_send(size_t size, TimePoint now);
+  Duration record_send(size_t size, TimePoint now, bool is_probe = false);
   /// Call it once for each packet that was sent.
   void remove_from_flight(size_t size) { in_flight_bytes_ -= size; }
 
   [[nodiscard]] bool has_window(Lane lane) const {
     return in_flight_bytes_ < get_window_bytes(lane);
   }
-  [[nodiscard]] bool has_pacing_budget(TimePoint now) const {
-    return pacer_.get_debt(now) < get_burst_time();
-  }
-  /// When the pacer permits most of a burst again.
-  [[nodiscard]] TimePoint get_pacing_time() const {
-    return pacer_.get_ready_time(get_burst_time() / 4);
-  }
+  [[nodiscard]] bool has_pacing_budget(TimePoint now) const { return now >= pacing_time_; }
+  /// The earliest time of the next packet. After a full burst, most of another one must fit.
+  [[nodiscard]] TimePoint get_pacing_time() const { return pacing_time_; }
 
   /// When `byte_count` bytes whose transmission starts at `now` arrive at the earliest.
   [[nodiscard]] TimePoint estimate_earliest_arrival(size_t byte_count, TimePoint now) const;
@@ -47,8 +43,12 @@ class CongestionController {
  private:
   [[nodiscard]] size_t get_window_bytes(Lane lane) const;
   [[nodiscard]] Duration get_burst_time() const;
+  [[nodiscard]] double select_pacing_gain(TimePoint now) const;
 
   TokenBucket pacer_;
+  TimePoint pacing_time_;
+  /// Since when the pacer has limited the sender.
+  TimePoint saturation_start_;
   size_t in_flight_bytes_ = 0;
 };
 

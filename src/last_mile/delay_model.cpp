@@ -15,6 +15,7 @@ Duration DelayModel::record_delivery(Duration transit_time, Duration predicted_d
                                      TimePoint now) {
   min_transit_time_.add_sample(transit_time, now);
   const Duration delay = transit_time - min_transit_time_.get_minimum();
+  latest_delay_ = delay;
   standing_delay_.add_sample(delay, now);
   prediction_error_.add_sample(
       to_seconds(std::min(std::chrono::abs(delay - predicted_delay), max_error_sample)),

@@ -35,7 +35,8 @@ class RecentMinimum {
 /// Measures the delays of a path, and predicts the queue at its bottleneck.
 class DelayModel {
  public:
-  explicit DelayModel(Duration initial_round_trip) : round_trip_(initial_round_trip) {}
+  explicit DelayModel(Duration initial_round_trip)
+      : round_trip_(initial_round_trip), prediction_error_(to_seconds(initial_round_trip) / 8) {}
 
   /// `transit_time` is the arrival on the receiver's clock minus the send time. Returns the part of
   /// it that the packet spent in queues. `predicted_delay` is from `add_packet`.
@@ -55,8 +56,14 @@ class DelayModel {
   [[nodiscard]] TimePoint get_drain_time() const { return drain_time_; }
   /// The queue that has not drained lately, which other flows usually cause.
   [[nodiscard]] Duration get_standing_delay() const { return standing_delay_.get_minimum(); }
+  [[nodiscard]] Duration get_latest_delay() const { return latest_delay_; }
   /// How much later than predicted a packet may arrive.
   [[nodiscard]] Duration get_jitter_bound() const;
+  /// The same for a packet that is sent at `now`. The prediction of a queue includes some jitter.
+  [[nodiscard]] Duration get_residual_jitter(TimePoint now) const {
+    return std::max(get_jitter_bound() - get_queue_delay(now) + get_standing_delay(),
+                    get_jitter_bound() / 2);
+  }
   [[nodiscard]] Duration get_min_round_trip() const {
     return min_round_trip_.get_minimum(round_trip_);
   }
@@ -67,9 +74,10 @@ class DelayModel {
   RecentMinimum min_round_trip_{20s};
   RecentMinimum standing_delay_{500ms};
   Duration round_trip_;
+  Duration latest_delay_{};
   TimePoint drain_time_ = TimePoint::min();
   /// The mean absolute error of the prediction, in seconds.
-  Ewma prediction_error_{0.005};
+  Ewma prediction_error_;
 };
 
 }  // namespace zephyr::last_mile

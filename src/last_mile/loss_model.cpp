@@ -16,7 +16,10 @@ constexpr double min_loss_ratio = 0.002;
 constexpr double max_continuation_ratio = 0.9;
 /// The tolerated probability of an unrecoverable block, per source symbol. A group of pictures of
 /// 700 symbols that all depend on parity then fails once in 500.
-constexpr double residual_loss_ratio = 3e-6;
+constexpr double min_residual_loss_ratio = 3e-6;
+/// The tolerance grows with the square of the loss ratio: lossy links are slow, and there more
+/// parity makes more frames late than it recovers.
+constexpr double residual_loss_factor = 0.1;
 
 }  // namespace
 
@@ -39,6 +42,8 @@ size_t LossModel::compute_parity_count(size_t source_count) const {
   // The parity packets, about a quarter as many, are lost too.
   const double burst_count =
       (1.25 * sources + 1) * std::max(get_loss_ratio(), min_loss_ratio) * (1 - continuation);
+  const double residual_loss_ratio =
+      std::max(min_residual_loss_ratio, residual_loss_factor * get_loss_ratio() * get_loss_ratio());
   // The number of losses has a Polya-Aeppli distribution, which has a three-term recurrence.
   double previous = 0;
   double probability = std::exp(-burst_count);

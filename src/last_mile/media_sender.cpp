@@ -7,7 +7,7 @@ namespace zephyr::last_mile {
 namespace {
 
 /// Covers the lateness of timers, the transmission of the parity, and the receiver's processing.
-constexpr Duration parity_margin = 20ms;
+constexpr Duration parity_margin = 22ms;
 /// A block also takes the symbols whose parity would be due within this time.
 constexpr Duration parity_lookahead = 30ms;
 /// Each source packet permits this much parity, which bounds the overhead on a congested path.
@@ -20,12 +20,19 @@ constexpr int reordering_decay_divisor = 256;
 /// The keepalive interval grows to this fraction of the time without feedback.
 constexpr int keepalive_backoff_divisor = 8;
 constexpr Duration probe_duration = 80ms;
-constexpr double max_probe_gain = 3;
+/// At the estimated rate.
+constexpr Duration max_padding_time = 160ms;
 constexpr double repair_ratio_weight = 1.0 / 1000;
 /// The message bytes of a full source packet over its size on the network.
 constexpr double packet_efficiency = 0.93;
 
 }  // namespace
+
+bool MediaSender::Symbol::is_useful(TimePoint arrival_time) const {
+  return std::ranges::any_of(chunks, [&](const Chunk& chunk) {
+    return !chunk.message->is_finished && chunk.message->content.traits.deadline >= arrival_time;
+  });
+}
 
 void MediaSender::add_message(OutgoingMessage message, TimePoint now) {
   if (message.traits.deadline != never) {
@@ -35,12 +42,15 @@ void MediaSender::add_message(OutgoingMessage message, TimePoint now) {
 }
 
 void MediaSender::probe_rate(double bits_per_second) {
-  const double capacity = controller_.capacity.get_bytes_per_second();
-  const double rate = bits_per_second / 8 / packet_efficiency;
-  if (rate > controller_.get_available_bytes_per_second()) {
-    probe_bytes_ =
-        static_cast<size_t>(std::min(rate, max_probe_gain * capacity) * to_seconds(probe_duration));
+  const double bytes_per_second = bits_per_second / 8 / packet_efficiency;
+  if (bytes_per_second > controller_.get_available_bytes_per_second()) {
+    add_padding(static_cast<size_t>(bytes_per_second * to_seconds(probe_duration)));
   }
+}
+
+void MediaSender::add_padding(size_t byte_count) {
+  const double limit = controller_.capacity.get_bytes_per_second() * to_seconds(max_padding_time);
+  probe_bytes_ = std::min(probe_bytes_ + byte_count, static_cast<size_t>(limit));
 }
 
 void MediaSender::reset_path(bool is_reliable) {
@@ -140,7 +150,7 @@ void MediaSender::resolve_packet(uint64_t number, PacketState state) {
   if (packet.symbol_id == no_symbol) {
     return;
   }
-  // Parity has succeeded if the messages are delivered; `needs_retransmission` checks that.
+  // Parity has succeeded if the messages are delivered; `select_lane` checks that.
   const size_t span = packet.type == PacketType::parity ? max_block_span : 1;
   for (uint64_t id = packet.symbol_id; id < packet.symbol_id + span; ++id) {
     Symbol* symbol = find_symbol(id);
@@ -197,11 +207,15 @@ std::optional<Lane> MediaSender::select_lane(TimePoint now) {
   for (; !lost_symbol_ids_.empty(); lost_symbol_ids_.pop_front()) {
     Symbol* symbol = find_symbol(lost_symbol_ids_.front());
     if (symbol != nullptr && symbol->state == SymbolState::lost) {
-      if (needs_retransmission(*symbol, now)) {
+      if (symbol->is_useful(controller_.estimate_earliest_arrival(0, now))) {
         return Lane::live;
       }
-      symbol->state = SymbolState::done;
+      symbol->state = symbol->is_useful(TimePoint::min()) ? SymbolState::late : SymbolState::done;
+      has_late_symbols_ = has_late_symbols_ || symbol->state == SymbolState::late;
     }
+  }
+  if (has_late_symbols_) {
+    drop_late_messages();
   }
   if (QueuedMessage* message = queue_.find_next_message(Lane::live)) {
     const size_t unsent_bytes = message->content.get_size() - message->sent_bytes;
@@ -217,15 +231,25 @@ std::optional<Lane> MediaSender::select_lane(TimePoint now) {
   return queue_.find_next_message(Lane::bulk) != nullptr ? std::optional(Lane::bulk) : std::nullopt;
 }
 
-bool MediaSender::needs_retransmission(Symbol& symbol, TimePoint now) {
-  const TimePoint arrival_time = controller_.estimate_earliest_arrival(0, now);
-  for (const Chunk& chunk : symbol.chunks) {
-    if (chunk.message->content.traits.deadline < arrival_time) {
-      queue_.drop_message(*chunk.message);
+void MediaSender::drop_late_messages() {
+  // A message's delivery shows only after all its symbols and those of earlier messages.
+  TimePoint undecided_deadline = never;
+  for (const Symbol& symbol : symbols_) {
+    if (symbol.state <= SymbolState::covered_by_parity) {
+      undecided_deadline = std::min(undecided_deadline, symbol.deadline);
     }
   }
-  return std::ranges::any_of(symbol.chunks,
-                             [](const Chunk& chunk) { return !chunk.message->is_finished; });
+  has_late_symbols_ = false;
+  for (Symbol& symbol : symbols_) {
+    if (symbol.state == SymbolState::late && symbol.deadline >= undecided_deadline) {
+      has_late_symbols_ = true;
+    } else if (symbol.state == SymbolState::late) {
+      symbol.state = SymbolState::done;
+      for (const Chunk& chunk : symbol.chunks) {
+        queue_.drop_message(*chunk.message);
+      }
+    }
+  }
 }
 
 void MediaSender::send_next_packet(Lane lane, PacketSink send_packet, TimePoint now) {
@@ -274,8 +298,8 @@ void MediaSender::send_padding(size_t byte_count, PacketSink send_packet, TimePo
 void MediaSender::transmit_packet(const PacketWriter& writer, PacketType type, uint64_t symbol_id,
                                   PacketSink send_packet, TimePoint now) {
   const size_t size = writer.get_size() + CongestionController::packet_overhead_bytes;
-  packets_.push_back(
-      {now, controller_.record_send(size, now), symbol_id, static_cast<uint16_t>(size), type});
+  packets_.push_back({now, controller_.record_send(size, now, type == PacketType::padding),
+                      symbol_id, static_cast<uint16_t>(size), type});
   last_send_time_ = now;
   unanswered_time_ = std::min(unanswered_time_, now);
   ++counters_.sent_packets;
@@ -290,12 +314,13 @@ TimePoint MediaSender::send_due_parity(PacketSink send_packet, TimePoint now) {
   const QueuedMessage* next = queue_.find_next_message(Lane::live);
   const TimePoint excluded_deadline =
       next != nullptr && next->sent_bytes > 0 ? next->content.traits.deadline : never;
-  const auto is_uncovered = [](const Symbol& symbol) {
-    return symbol.state == SymbolState::in_flight && symbol.lane == Lane::live;
+  const auto is_uncovered = [&](const Symbol& symbol) {
+    return symbol.state == SymbolState::in_flight && symbol.lane == Lane::live &&
+           (symbol.deadline != excluded_deadline || symbol.deadline == never);
   };
   TimePoint deadline = never;
   for (const Symbol& symbol : symbols_) {
-    if (is_uncovered(symbol) && symbol.deadline != excluded_deadline) {
+    if (is_uncovered(symbol)) {
       deadline = std::min(deadline, symbol.deadline);
     }
   }
@@ -303,10 +328,12 @@ TimePoint MediaSender::send_due_parity(PacketSink send_packet, TimePoint now) {
     return never;
   }
   const DelayModel& delays = controller_.delays;
-  const Duration lead_time =
-      delays.get_min_round_trip() / 2 + delays.get_jitter_bound() + parity_margin;
-  if (now + delays.get_queue_delay(now) + lead_time < deadline) {
-    return deadline - lead_time - delays.get_standing_delay();
+  const Duration min_lead_time = delays.get_min_round_trip() / 2 + parity_margin;
+  const Duration lead_time = min_lead_time + delays.get_residual_jitter(now);
+  const TimePoint idle_due_time =
+      deadline - min_lead_time - delays.get_jitter_bound() - delays.get_standing_delay();
+  if (now + delays.get_queue_delay(now) + lead_time < deadline && now < idle_due_time) {
+    return idle_due_time;
   }
   // A symbol delays all later ones, so it has the earliest of their deadlines.
   const Duration feedback_delay = delays.get_smoothed_round_trip() + FeedbackWriter::max_delay;
@@ -338,10 +365,7 @@ void MediaSender::send_parity_block(std::span<const uint64_t> symbol_ids, Packet
   for (const uint64_t id : symbol_ids) {
     Symbol& symbol = *find_symbol(id);
     symbol.state = SymbolState::covered_by_parity;
-    if (std::ranges::any_of(symbol.chunks, [&](const Chunk& chunk) {
-          return !chunk.message->is_finished &&
-                 chunk.message->content.traits.deadline >= arrival_time;
-        })) {
+    if (symbol.is_useful(arrival_time)) {
       ids.push_back(id);
     }
   }

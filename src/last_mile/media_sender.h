@@ -33,6 +33,8 @@ class MediaSender {
   void add_message(OutgoingMessage message, TimePoint now);
   /// Sends a short run of padding at `bits_per_second`, if that exceeds the estimate.
   void probe_rate(double bits_per_second);
+  /// Sends about `byte_count` bytes well above the estimated rate, while no message waits.
+  void add_padding(size_t byte_count);
   /// The packets in flight are lost, and the path is another one. A reliable path needs no parity.
   void reset_path(bool is_reliable);
 
@@ -51,7 +53,14 @@ class MediaSender {
  private:
   static constexpr uint64_t no_symbol = ~uint64_t{0};
 
-  enum class SymbolState : uint8_t { in_flight, covered_by_parity, lost, done };
+  enum class SymbolState : uint8_t {
+    in_flight,
+    covered_by_parity,
+    lost,
+    /// Lost, and too late for a retransmission. Parity may have recovered it.
+    late,
+    done
+  };
 
   struct Symbol {
     SymbolChunks chunks;
@@ -62,6 +71,9 @@ class MediaSender {
     uint64_t last_packet_number = 0;
     SymbolState state = SymbolState::in_flight;
     Lane lane = Lane::live;
+
+    /// True if it has a part of an unfinished message whose deadline is from `arrival_time` on.
+    [[nodiscard]] bool is_useful(TimePoint arrival_time) const;
   };
 
   enum class PacketState : uint8_t { unreported, missing, lost, received };
@@ -80,13 +92,12 @@ class MediaSender {
   void record_deliveries(const Feedback& feedback, TimePoint now);
   void detect_losses(const Feedback& feedback);
   void resolve_packet(uint64_t number, PacketState state);
+  void drop_late_messages();
   void discard_resolved_state(uint64_t first_reported_number);
 
   // The transmission.
   /// Returns the lane of the next retransmission, new symbol or padding, if there is one.
   std::optional<Lane> select_lane(TimePoint now);
-  /// Drops the messages of a lost symbol that are too late. Returns false if none remains.
-  bool needs_retransmission(Symbol& symbol, TimePoint now);
   void send_next_packet(Lane lane, PacketSink send_packet, TimePoint now);
   void send_source(uint64_t symbol_id, PacketSink send_packet, TimePoint now);
   void send_padding(size_t byte_count, PacketSink send_packet, TimePoint now);
@@ -126,6 +137,7 @@ class MediaSender {
   Ewma repair_ratio_;
   size_t probe_bytes_ = 0;
   bool is_path_reliable_ = false;
+  bool has_late_symbols_ = false;
   SenderCounters counters_;
 };
 

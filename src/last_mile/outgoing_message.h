@@ -30,6 +30,8 @@ struct MessageTraits {
   uint64_t tag = 0;
 };
 
+namespace last_mile {
+
 /// One message of the native protocol: `head` followed by `payload`.
 struct OutgoingMessage {
   MessageTraits traits;
@@ -39,4 +41,5 @@ struct OutgoingMessage {
   [[nodiscard]] size_t get_size() const { return head.size() + payload.size(); }
 };
 
+}  // namespace last_mile
 }  // namespace zephyr

@@ -39,7 +39,7 @@ QuicSession::QuicSession(QuicEndpoint& endpoint, QuicPort& port, const QuicPath&
       open_time_(worker_.get_time()),
       receive_time_(open_time_),
       client_key_(compute_client_key(path.remote)),
-      carrier_([this](OutgoingMessage message) {
+      carrier_([this](last_mile::OutgoingMessage message) {
         media_->get_sender().add_message(std::move(message), receive_time_);
         schedule_output();
       }),

@@ -23,6 +23,12 @@ MessageKind classify_frame(const MediaFrame& frame) {
   return frame.is_disposable ? MessageKind::discardable_video : MessageKind::reference_video;
 }
 
+bool is_padding(ByteSpan control_message) {
+  const auto message =
+      parse_message<proto::native::EdgeMessage>(split_native_message(control_message).body);
+  return message && message->has_padding();
+}
+
 }  // namespace
 
 void SessionCarrier::write_envelope(size_t size, OutputBatch& /*output*/, const Frame* frame) {
@@ -45,7 +51,7 @@ void SessionCarrier::queue_output(const OutputBatch& output, last_mile::MediaSen
     }
   };
   for (const auto& [size, frame] : envelopes_) {
-    OutgoingMessage message;
+    last_mile::OutgoingMessage message;
     if (frame != nullptr) {
       message.payload = frame->media.payload;
     }
@@ -58,13 +64,16 @@ void SessionCarrier::queue_output(const OutputBatch& output, last_mile::MediaSen
           header.type == NativeMessageType::frame
               ? frame->ingest_time + client_frame_deadline - sender.get_round_trip() / 2
               : never};
+    } else if (is_padding(message.head)) {
+      sender.add_padding(size);
+      continue;
     }
     sender.add_message(std::move(message), now);
   }
   envelopes_.clear();
 }
 
-Bytes create_gap_notice(const OutgoingMessage& frame) {
+Bytes create_gap_notice(const last_mile::OutgoingMessage& frame) {
   const NativeMessage header = split_native_message(frame.head);
   const Frame prefix = get_value_or_throw(parse_delivered_frame(SharedBytes(nullptr, header.body)));
   proto::native::EdgeMessage message;
@@ -73,6 +82,7 @@ Bytes create_gap_notice(const OutgoingMessage& frame) {
   report.set_first(prefix.sequence.value);
   report.set_last(prefix.sequence.value);
   report.set_is_exact(true);
+  report.set_is_disposable(frame.traits.kind == MessageKind::discardable_video);
   report.set_reason(std::to_underlying(GapReason::slow_viewer));
   Bytes notice;
   append_control_message(notice, header.channel, message);

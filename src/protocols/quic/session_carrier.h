@@ -10,7 +10,7 @@ namespace zephyr {
 class SessionCarrier final : public NativeCarrier {
  public:
   /// `queue_message` takes the messages from `send_message`.
-  explicit SessionCarrier(std::function<void(OutgoingMessage)> queue_message)
+  explicit SessionCarrier(std::function<void(last_mile::OutgoingMessage)> queue_message)
       : queue_message_(std::move(queue_message)) {}
 
   void send_message(Bytes message) override { queue_message_({.head = std::move(message)}); }
@@ -25,12 +25,12 @@ class SessionCarrier final : public NativeCarrier {
     const Frame* frame = nullptr;
   };
 
-  std::function<void(OutgoingMessage)> queue_message_;
+  std::function<void(last_mile::OutgoingMessage)> queue_message_;
   std::vector<Envelope> envelopes_;
 };
 
 /// Returns the `GapReport` for a frame that `SessionCarrier` has queued.
-Bytes create_gap_notice(const OutgoingMessage& frame);
+Bytes create_gap_notice(const last_mile::OutgoingMessage& frame);
 
 DownlinkEstimate estimate_downlink(const last_mile::MediaSender& sender, TimePoint now);
 
