@@ -37,7 +37,7 @@ struct ChannelConfig {
   double deadline_residual_loss = 1e-6;
   /// The target time of media precedes its deadline by this much, which leaves time for a viewer's
   /// last mile. 0 saves the parity that meets it; see journal/target-time.md.
-  Duration target_lead = 200ms;
+  Duration target_lead = 225ms;
   /// The probability of missing the target time on this hop that parity is sized for, per datagram.
   double target_residual_loss = 2e-5;
   /// The repair of a low-delay feed takes at most this time on each hop.

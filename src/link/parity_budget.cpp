@@ -9,7 +9,7 @@ namespace {
 /// the load at which routing moves streams.
 constexpr double max_target_load_ratio = 0.7;
 constexpr double max_deadline_load_ratio = 0.9;
-/// Parity bytes per byte of media whose slack is the whole deadline.
+/// Parity bytes per byte of media whose slack is at least half the deadline.
 constexpr double max_parity_ratio = 3;
 /// Parity bytes per byte that a full link or host is expected to lose at random.
 constexpr double min_parity_per_loss = 4;
@@ -46,7 +46,7 @@ void ParityBudget::update_ratios(const ChannelMeasurements& measurements, double
 
 void ParityBudget::record_media(size_t bytes, ParityGoal goal, Duration slack) {
   const double slack_ratio =
-      max_parity_ratio * to_seconds(slack) / to_seconds(relay_frame_deadline);
+      max_parity_ratio * to_seconds(slack) / to_seconds(relay_frame_deadline / 2);
   media_bytes_ += static_cast<double>(bytes);
   credit_bytes_ +=
       static_cast<double>(bytes) * std::max(std::min(get_ratio(goal), slack_ratio), min_ratio_);
