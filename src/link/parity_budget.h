@@ -13,9 +13,11 @@ enum class ParityGoal : uint8_t { target_time, deadline };
 /// link fills and as the media loses its slack. So overload, which causes both, reduces parity.
 class ParityBudget {
  public:
+  explicit ParityBudget(TimePoint now) : update_time_(now) {}
+
   /// `loss_ratio` must exclude the loss that overload causes.
-  void update_ratios(const ChannelMeasurements& measurements, double loss_ratio,
-                     bool is_overloaded);
+  void update_ratios(const ChannelMeasurements& measurements, double loss_ratio, bool is_overloaded,
+                     TimePoint now);
 
   /// The parity bytes per byte of media that the link has capacity for.
   [[nodiscard]] double get_ratio(ParityGoal goal) const {
@@ -35,10 +37,12 @@ class ParityBudget {
   double min_ratio_ = 0;
   /// What the channel spent before the overload, which it does not exceed during it.
   double normal_ratio_ = 0;
+  double credit_bytes_ = 0;
+  /// Sums that decay: the media that limits the credit, and the two terms of `normal_ratio_`.
+  double recent_bytes_ = 0;
   double media_bytes_ = 0;
   double parity_bytes_ = 0;
-  double credit_bytes_ = 0;
-  double max_credit_bytes_ = 0;
+  TimePoint update_time_;
 };
 
 }  // namespace zephyr

@@ -39,8 +39,8 @@ size_t get_parity_wire_size(const BlockSummary& block) {
 }  // namespace
 
 void ParityPolicy::update_conditions(const ChannelMeasurements& measurements,
-                                     const LossEstimator& estimator,
-                                     LinkConditionSample condition) {
+                                     const LossEstimator& estimator, LinkConditionSample condition,
+                                     TimePoint now) {
   // Overload adds loss that parity would only increase, so the estimate waits for its end.
   if (!condition.is_overloaded) {
     loss_ = estimator.get_upper_estimate();
@@ -49,7 +49,7 @@ void ParityPolicy::update_conditions(const ChannelMeasurements& measurements,
   is_loss_free_ = estimator.is_loss_free(config_.target_residual_loss);
   base_delay_ = measurements.base_delay;
   retransmission_delay_ = condition.retransmission_delay;
-  budget_.update_ratios(measurements, measured_loss_ratio_, condition.is_overloaded);
+  budget_.update_ratios(measurements, measured_loss_ratio_, condition.is_overloaded, now);
 }
 
 std::optional<ProtectionRequest> ParityPolicy::request_protection(const Symbol& symbol,

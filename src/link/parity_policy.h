@@ -67,10 +67,11 @@ class ParityPolicy {
   static constexpr int max_spaced_source_count = 3;
 
   /// `config` must outlive the policy.
-  explicit ParityPolicy(const ChannelConfig& config) : config_(config) {}
+  ParityPolicy(const ChannelConfig& config, TimePoint now)
+      : config_(config), budget_(now), group_close_time_(now) {}
 
   void update_conditions(const ChannelMeasurements& measurements, const LossEstimator& estimator,
-                         LinkConditionSample condition);
+                         LinkConditionSample condition, TimePoint now);
 
   /// The loss process, without the loss that overload has added.
   [[nodiscard]] const LossModel& get_random_loss() const { return loss_; }

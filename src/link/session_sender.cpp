@@ -25,7 +25,7 @@ SessionSender::SessionSender(const Dependencies& dependencies, KeySchedule keys,
     : dependencies_(dependencies),
       keys_(std::move(keys)),
       pacer_(now),
-      policy_(dependencies.config) {}
+      policy_(dependencies.config, now) {}
 
 template <typename Function>
 void SessionSender::send_datagram(DatagramType type, size_t plaintext_size, TimePoint now,
@@ -68,7 +68,7 @@ void SessionSender::send_symbols(const ChannelMeasurements& measurements,
   dependencies_.queue.set_symbol_capacity(
       get_symbol_capacity(history_.get_path_mtu().get_datagram_bytes()), now);
   pacer_.refill_tokens(measurements.capacity_bps, now);
-  policy_.update_conditions(measurements, history_.get_loss_estimator(), condition);
+  policy_.update_conditions(measurements, history_.get_loss_estimator(), condition, now);
   while (pacer_.can_send() && send_next_symbol(now)) {
   }
 }

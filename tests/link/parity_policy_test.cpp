@@ -22,11 +22,11 @@ class LongBurstPolicyTest : public testing::Test {
   void set_load(double load_ratio, bool is_overloaded = false) {
     const ChannelMeasurements measurements{
         .base_delay = 130ms, .offered_bps = load_ratio * 400e6, .capacity_bps = 400e6};
-    policy.update_conditions(measurements, loss, {275ms, is_overloaded});
+    policy.update_conditions(measurements, loss, {275ms, is_overloaded}, TimePoint(1h + 5s));
   }
 
   ChannelConfig config;
-  ParityPolicy policy{config};
+  ParityPolicy policy{config, TimePoint(1h)};
   LossEstimator loss;
 };
 
@@ -71,7 +71,7 @@ class ShortBurstPolicyTest : public testing::Test {
   size_t count_parity(Duration slack, bool is_overloaded = false, uint8_t loss_count = 0) {
     size_t count = 0;
     for (int block_index = 0; block_index < 50; ++block_index) {
-      policy.update_conditions(measurements, loss, {200ms, is_overloaded});
+      policy.update_conditions(measurements, loss, {200ms, is_overloaded}, now);
       BlockSummary block{.symbol_size = max_symbol_bytes};
       for (uint64_t sequence = 0; sequence < 40; ++sequence) {
         if (loss_count > 0) {
@@ -83,22 +83,23 @@ class ShortBurstPolicyTest : public testing::Test {
         }
       }
       if (!block.source_sequences.empty()) {
-        count += policy.allocate_parity(block, {.sequence = 40}, now += 80ms).count;
+        count += policy.allocate_parity(block, {.sequence = 40}, now).count;
       }
+      now += 80ms;
     }
     return count;
   }
 
   ChannelConfig config;
-  ParityPolicy policy{config};
+  ParityPolicy policy{config, TimePoint(1h)};
   ChannelMeasurements measurements;
   LossEstimator loss;
   TimePoint now{1h};
 };
 
 TEST_F(ShortBurstPolicyTest, AddsParityOnlyIfRetransmissionMissesTargetTime) {
-  EXPECT_GT(count_parity(390ms), 0);
-  EXPECT_EQ(count_parity(410ms), 0);
+  EXPECT_GT(count_parity(415ms), 0);
+  EXPECT_EQ(count_parity(435ms), 0);
 }
 
 TEST_F(ShortBurstPolicyTest, AddsMoreParityForDeadlineAndLessForRetransmission) {
