@@ -48,6 +48,7 @@ void FrameSequencer::add_gap(const Epoch& epoch, FrameSequence first, FrameSeque
                              GapReason reason, bool is_disposable, TimePoint now) {
   if (!position_) {
     start_sequence({epoch, first}, now, now);
+    lacks_first_keyframe_ = true;
   }
   if (enter_epoch(epoch)) {
     report_gap_before(last + 1, reason, now, is_disposable && first <= position_->sequence);

@@ -90,6 +90,8 @@ class Subscription : public boost::intrusive::list_base_hook<
   enum class AwaitedFrame : uint8_t {
     none,
     keyframe,
+    /// The same, for a viewer that has had no frame. Reference frames can replace it.
+    first_keyframe,
     /// At a new session: a keyframe, or an audio frame with the configuration.
     session_start,
     /// Audio is delivered meanwhile.
@@ -163,7 +165,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// `finish_session` has reported an `UnknownGap`, and no frame has followed.
   bool has_unknown_end_ = false;
   FlowState flow_state_ = FlowState::flowing;
-  AwaitedFrame awaited_frame_ = AwaitedFrame::keyframe;
+  AwaitedFrame awaited_frame_ = AwaitedFrame::first_keyframe;
   /// The current write has skipped frames, and no keyframe has followed them.
   bool is_decoding_interrupted_ = false;
   bool prefers_low_delay_;

@@ -59,6 +59,13 @@ void ReferenceFrameRepair::start_session(StreamId stream, TimePoint now) {
   }
 }
 
+void ReferenceFrameRepair::extend_session(StreamId stream, TimePoint now) {
+  if (sessions_.size() < max_session_count / 2 + (sessions_.contains(stream) ? 1 : 0)) {
+    sessions_[stream].expiry_time = now + lifetime;
+    expiry_timers_.add_timer(now + lifetime, stream);
+  }
+}
+
 void ReferenceFrameRepair::handle_ingested_frame(const FramePtr& frame) {
   if (const auto session = sessions_.find(frame->stream); session != sessions_.end()) {
     session->second.group_of_pictures.append_frame(frame);

@@ -12,9 +12,9 @@
 
 namespace zephyr {
 
-/// Repairs the loss of a session's first keyframe if the publisher takes no keyframe requests: the
-/// ingest node keeps the group of pictures, and an egress node fetches its expired part, which
-/// viewers decode without presenting it. Sans-I/O.
+/// Repairs the loss of a session's or a viewer's first keyframe if the publisher takes no keyframe
+/// requests: the ingest node keeps the group of pictures, and an egress node fetches its expired
+/// part, which viewers decode without presenting it. Sans-I/O.
 class ReferenceFrameRepair {
  public:
   /// Of a session's frames from its acceptance, and of a fetch. It covers the 2 s reconnect bound.
@@ -30,6 +30,9 @@ class ReferenceFrameRepair {
 
   /// At the ingest node.
   void start_session(StreamId stream, TimePoint now);
+  /// For a keyframe request that the publisher does not take: keeps the frames for `lifetime` from
+  /// now. Such streams fill at most half of `max_session_count`.
+  void extend_session(StreamId stream, TimePoint now);
   void handle_ingested_frame(const FramePtr& frame);
 
   /// At an egress node; idempotent. The request is sent with the next delivered frame.

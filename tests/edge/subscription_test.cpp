@@ -176,6 +176,21 @@ TEST(SubscriptionTest, SendsReferenceFramesToResumedViewerOnlyIfItLacksFirstKeyf
   EXPECT_THAT(other_viewer.events, ElementsAre("1:1"));
 }
 
+TEST(SubscriptionTest, SendsReferenceFramesToViewerThatStartsWithGap) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer({.accepts_decode_only_frames = true});
+  worker.deliver_frame(1, 5);
+  worker.advance_time(2s);
+  worker.deliver_frame(1, 6, keyframe, 1s);
+  worker.deliver_frame(1, 7);
+  EXPECT_EQ(worker.count_commands<FetchReferenceFrames>(), 1);
+  worker.get_stream().set_group_of_pictures(
+      std::array{worker.make_frame(1, 6, keyframe, 1s), worker.make_frame(1, 7)});
+  worker.deliver_frame(1, 8);
+  EXPECT_THAT(viewer.events,
+              ElementsAre("1:6-6 expired", "1:7-7 expired", "decode 6", "decode 7", "1:8"));
+}
+
 TEST(SubscriptionTest, SendsReferenceFramesUpToNewestVideoFrame) {
   VirtualWorker worker;
   worker.add_viewer();

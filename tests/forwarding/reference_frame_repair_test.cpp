@@ -71,6 +71,26 @@ class ReferenceFrameRepairTest : public testing::Test {
   ReferenceFrameRepair egress{egress_sender};
 };
 
+TEST_F(ReferenceFrameRepairTest, KeepsFramesWhileKeyframeRequestsContinue) {
+  ingest.extend_session(test_stream, now);
+  now += ReferenceFrameRepair::lifetime - 1ms;
+  ingest_frame(60, {.is_keyframe = true});
+  ingest.extend_session(test_stream, now);
+  now += 1s;
+  egress.start_fetch(test_stream, {}, now);
+  deliver_frame(61);
+  EXPECT_THAT(transfer_messages(), ElementsAre(60, 61));
+}
+
+TEST_F(ReferenceFrameRepairTest, LeavesRoomForNewSessionsBesideKeyframeRequests) {
+  for (uint64_t index = 1; index <= ReferenceFrameRepair::max_session_count; ++index) {
+    ingest.extend_session(StreamId{std::to_underlying(test_stream) + index}, now);
+  }
+  start_session();
+  deliver_frame(2);
+  EXPECT_THAT(transfer_messages(), ElementsAre(0, 1, 2));
+}
+
 TEST_F(ReferenceFrameRepairTest, JoinsFetchedAndDeliveredFrames) {
   start_session();
   deliver_frame(2);

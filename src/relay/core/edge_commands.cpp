@@ -323,6 +323,8 @@ bool NodeCore::try_request_publisher_keyframe(StreamId stream, TimePoint now) {
       return false;
     }
     post_publisher_event(accepted->second, KeyframeRequested{accepted->second});
+  } else if (accepted != accepted_publishers_.end()) {
+    reference_frame_repair_.extend_session(stream, now);
   }
   return true;
 }
