@@ -108,6 +108,7 @@ ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neig
     }
     const double load_bps = get_load_bps(measurements);
     report.burst_duration = std::max(report.burst_duration, measurements.burst_duration);
+    report.burst_loss_ratio = std::max(report.burst_loss_ratio, measurements.burst_loss_ratio);
     report.load_bps += load_bps;
     report.demand_bps += get_demand_bps(measurements);
     lost_bps += load_bps * measurements.loss_ratio;

@@ -40,6 +40,7 @@ struct ChannelMeasurements {
   double burst_length = 1;
   /// Mean duration of a burst if the bursts are long, and otherwise 0; see `LossModel`.
   Duration burst_duration{};
+  double burst_loss_ratio = 0;
   /// Everything transmitted, retransmissions and parity included.
   double sent_bps = 0;
   /// Demand: control and media packets passed to `send_packet`, without replays and repair. It can

@@ -53,7 +53,6 @@ void LossEstimator::Counts::add_burst(const Burst& burst, double received_run_le
   batch_lost_count +=
       std::min(static_cast<double>(burst.batch_lost_count), max_burst_weight * min_long_burst_mean);
   batch_recovery_count += burst.has_batch_recovery ? 1 : 0;
-  burst_duration_sum_s += to_seconds(burst.end_time - burst.start_time);
 }
 
 void LossEstimator::Counts::scale_counts(double factor) {
@@ -62,7 +61,6 @@ void LossEstimator::Counts::scale_counts(double factor) {
   burst_count *= factor;
   batch_lost_count *= factor;
   batch_recovery_count *= factor;
-  burst_duration_sum_s *= factor;
   interval_count *= factor;
   interval_loss_sum *= factor;
   duration_s *= factor;
@@ -104,6 +102,7 @@ void LossEstimator::record_datagram(bool is_received, TimePoint send_time) {
   }
   if (send_time >= next_aging_time_) {
     history_.scale_counts(aging_factor);
+    durations_.record_time(1s, aging_factor);
     next_aging_time_ = send_time + 1s;
   }
 }
@@ -120,6 +119,9 @@ void LossEstimator::finish_burst(TimePoint send_time) {
     previous_burst_time_ = send_time;
     received_run_length_ = 0;
   }
+  // The burst ended at some time before the datagram that arrived.
+  const Duration end_error = std::min(send_time - burst_.end_time, sampling_interval) / 2;
+  durations_.record_burst(burst_.end_time + end_error - burst_.start_time, has_long_bursts());
   burst_ = {};
 }
 
@@ -160,10 +162,10 @@ double LossEstimator::predict_burst_count(TimePoint end_time) const {
 }
 
 LossModel LossEstimator::get_estimate() const {
-  return {
-      history_.lost_count / std::max(history_.datagram_count, min_datagram_count),
-      history_.burst_count > 0 ? history_.lost_count / history_.burst_count : 1,
-      has_long_bursts() ? from_seconds(history_.burst_duration_sum_s / history_.burst_count) : 0us};
+  const LongBursts bursts = durations_.get_estimate();
+  return {history_.lost_count / std::max(history_.datagram_count, min_datagram_count),
+          history_.burst_count > 0 ? history_.lost_count / history_.burst_count : 1,
+          bursts.duration, bursts.loss_ratio};
 }
 
 LossModel LossEstimator::get_routing_estimate() const {
@@ -189,7 +191,8 @@ LossModel LossEstimator::get_upper_estimate() const {
   const double mean_length =
       (history_.lost_count + assumed_count * assumed_burst_length) / burst_count;
   const double burst_length = 1 + (mean_length - 1) * factor;
-  const double burst_ratio = factor * history_.burst_count / std::max(history_.datagram_count, min_datagram_count) +
+  const double burst_ratio =
+      factor * history_.burst_count / std::max(history_.datagram_count, min_datagram_count) +
       assumed_count / (history_.datagram_count + assumed_burst_interval);
   return {std::min(burst_ratio * burst_length, max_upper_loss_ratio), burst_length,
           get_estimate().burst_duration};

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "link/burst_duration_estimator.h"
 
 namespace zephyr {
 
@@ -15,9 +16,9 @@ inline constexpr uint64_t long_burst_length = 8;
 struct LossModel {
   double loss_ratio = 0;
   double burst_length = 1;
-  /// Mean time from the first to the last lost datagram of a burst; 0 unless
-  /// `LossEstimator::has_long_bursts`.
+  /// See `LongBursts`.
   Duration burst_duration{};
+  double burst_loss_ratio = 0;
 };
 
 /// Estimates loss and burst length from the outcome of each datagram. Its memory is a number of
@@ -62,7 +63,6 @@ class LossEstimator {
     /// The losses that the next datagram followed in the same batch, and how often it arrived.
     double batch_lost_count = 0;
     double batch_recovery_count = 0;
-    double burst_duration_sum_s = 0;
     /// The sampling intervals that had a datagram, and the sum of their loss ratios.
     double interval_count = 0;
     double interval_loss_sum = 0;
@@ -80,6 +80,7 @@ class LossEstimator {
   /// lose per datagram and others per time, so a change in loss must show by both measures.
   [[nodiscard]] double predict_burst_count(TimePoint end_time) const;
 
+  BurstDurationEstimator durations_;
   Counts history_;
   /// Since `rise_log_likelihood_` was last 0.
   Counts recent_;

@@ -116,6 +116,7 @@ void to_proto(const Advertisement& advertisement, proto::link_state::Advertiseme
     link->set_loss_ratio(state.loss_ratio);
     if (state.burst_duration) {
       link->set_burst_duration_us(state.burst_duration->count());
+      link->set_burst_loss_ratio(state.burst_loss_ratio);
     }
     link->set_load_bps(state.load_bps);
     link->set_capacity_bps(state.capacity_bps);
@@ -139,7 +140,7 @@ std::optional<Advertisement> from_proto(const proto::link_state::Advertisement& 
   }
   for (const proto::link_state::Link& link : advertisement.links()) {
     const std::array measurements{link.loss_ratio(), link.load_bps(), link.capacity_bps(),
-                                  link.shed_level()};
+                                  link.shed_level(), link.burst_loss_ratio()};
     if (link.neighbor() > max_site_count || link.loss_ratio() > 1 ||
         !std::ranges::all_of(measurements, is_valid_measurement)) {
       return std::nullopt;
@@ -155,6 +156,7 @@ std::optional<Advertisement> from_proto(const proto::link_state::Advertisement& 
         .burst_duration = link.has_burst_duration_us()
                               ? std::optional(Duration{link.burst_duration_us()})
                               : std::nullopt,
+        .burst_loss_ratio = link.burst_loss_ratio(),
         .load_bps = link.load_bps(),
         .capacity_bps = link.capacity_bps(),
         .shed_level = link.shed_level()};

@@ -20,6 +20,8 @@ struct AdvertisedLink {
   /// The mean duration of long loss bursts, or 0 if there are none. Empty if a node of the site, or
   /// one that has relayed the advertisement, does not support path coding.
   std::optional<Duration> burst_duration;
+  /// The share of the time in such bursts, including those that are outages to `loss_ratio`.
+  float burst_loss_ratio = 0;
   float load_bps = 0;
   float capacity_bps = 0;
   /// Streams of lower `compute_shed_priority` may not use the link.

@@ -21,6 +21,7 @@ struct ChannelReport {
   double loss_ratio = 0;
   /// See `ChannelMeasurements::burst_duration`.
   Duration burst_duration{};
+  double burst_loss_ratio = 0;
   /// Offered IP bits per second over about the last 100 ms, with repairs and reports, and
   /// with packets that the pacer dropped. Packets on a local-repair detour do not count.
   double load_bps = 0;

@@ -34,7 +34,9 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
   link_.is_up = sample.is_up;
   if (link_.burst_duration && sample.burst_duration) {
     update_beyond_threshold(*link_.burst_duration, *sample.burst_duration,
-                            *link_.burst_duration / 4);
+                            *link_.burst_duration / 8);
+    update_beyond_threshold<float>(link_.burst_loss_ratio, sample.burst_loss_ratio,
+                                   link_.burst_loss_ratio / 8);
   } else {
     link_.burst_duration = sample.burst_duration;
   }

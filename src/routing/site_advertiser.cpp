@@ -35,6 +35,7 @@ LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
       .jitter = report.jitter,
       .loss_ratio = report.loss_ratio,
       .burst_duration = report.burst_duration,
+      .burst_loss_ratio = report.burst_loss_ratio,
       .load_bps = report.load_bps,
       .delivered_bps = report.bottleneck_bps.value_or(report.load_bps * (1 - report.loss_ratio)),
       .demand_ratio = report.demand_bps / capacity_bps,

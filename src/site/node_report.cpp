@@ -24,6 +24,7 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
     result.burst_duration = result.burst_duration && sample.burst_duration
                                 ? std::max(result.burst_duration, sample.burst_duration)
                                 : std::nullopt;
+    result.burst_loss_ratio = std::max(result.burst_loss_ratio, sample.burst_loss_ratio);
     if (!sample.is_up) {
       continue;
     }
@@ -86,6 +87,7 @@ void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
     link->set_loss_ratio(static_cast<float>(sample.loss_ratio));
     if (sample.burst_duration) {
       link->set_burst_duration_us(sample.burst_duration->count());
+      link->set_burst_loss_ratio(static_cast<float>(sample.burst_loss_ratio));
     }
     link->set_load_bps(static_cast<float>(sample.load_bps));
     link->set_delivered_bps(static_cast<float>(sample.delivered_bps));
@@ -101,7 +103,8 @@ std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
   for (const proto::site::LinkSample& link : report.links()) {
     if (link.neighbor() > max_site_count || !is_valid_measurement(link.loss_ratio()) ||
         !is_valid_measurement(link.load_bps()) || !is_valid_measurement(link.delivered_bps()) ||
-        !is_valid_measurement(link.demand_ratio())) {
+        !is_valid_measurement(link.demand_ratio()) ||
+        !is_valid_measurement(link.burst_loss_ratio())) {
       return std::nullopt;
     }
     result.links[static_cast<SiteId>(link.neighbor())] = {
@@ -113,6 +116,7 @@ std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
         .burst_duration = link.has_burst_duration_us()
                               ? std::optional(Duration{link.burst_duration_us()})
                               : std::nullopt,
+        .burst_loss_ratio = link.burst_loss_ratio(),
         .load_bps = link.load_bps(),
         .delivered_bps = link.delivered_bps(),
         .demand_ratio = link.demand_ratio(),

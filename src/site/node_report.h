@@ -19,6 +19,7 @@ struct LinkSample {
   double loss_ratio = 0;
   /// See `AdvertisedLink::burst_duration`.
   std::optional<Duration> burst_duration = Duration{};
+  double burst_loss_ratio = 0;
   double load_bps = 0;
   double delivered_bps = 0;
   /// The pacing rate that the channels need, as a share of the link's configured capacity.
