@@ -165,6 +165,9 @@ int main(int argc, char** argv) try {
   application.add_flag("!--no-path-coding",
                        options.config.node.backbone.forwarding.enable_path_coding,
                        "Turns off the code across paths");
+  application.add_option("--path-code-residual-loss",
+                         options.config.node.backbone.forwarding.path_code_residual_loss,
+                         "The share of late packets that this code is sized for");
   application.add_flag("--idle", options.is_idle, "Omits the clients and events");
   application
       .add_option("--link", options.link_names, "Adds a column with the load of FROM-TO in percent")

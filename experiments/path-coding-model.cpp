@@ -1,5 +1,5 @@
 // Compares designs of a code across paths; see journal/path-coding.md.
-// g++ -O2 -std=c++20 path-coding-model.cpp -o model && ./model
+// g++ -O2 -std=c++20 path-coding-model.cpp -o model && ./model [DESIGN]
 //
 // One interleaved code of equal symbols. Each path has one link with 5% loss in exponential bursts
 // of 20 ms. Prints the share of source symbols that miss the deadline, per million.
@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <map>
 #include <random>
+#include <string_view>
 #include <vector>
 
 namespace {
@@ -24,10 +25,19 @@ struct Path {
   double retransmission_ms = 0;
 };
 
+enum class Layout {
+  /// Every path gets the same mix of sources and parity.
+  mixed,
+  /// All sources take the first path, and parity the others.
+  sources_on_one_path,
+  /// Every path gets as many symbols, with parity on the last ones.
+  parity_on_slowest_path,
+};
+
 struct Design {
   const char* name = "";
   std::vector<Path> paths;
-  bool spreads_sources = true;
+  Layout layout = Layout::mixed;
   bool is_sliding = true;
   bool retransmits = true;
   /// Source symbols per window or block.
@@ -122,9 +132,16 @@ void evaluate_design(const Design& design, double parity_ratio) {
   std::vector<Arrival> arrivals;
   std::vector<double> send_times;
   size_t symbol_count = 0;
+  double source_draw = 0;
+  double parity_draw = 0;
   const auto send_symbol = [&](double time, int first, int end, bool is_source) {
     size_t index = symbol_count++ % design.paths.size();
-    if (!design.spreads_sources) {
+    if (design.layout == Layout::parity_on_slowest_path) {
+      const double source_share = 1 / (1 + parity_ratio);
+      const double draw = std::fmod((is_source ? source_draw : parity_draw) += 0.618034, 1);
+      index = design.paths.size() *
+              (is_source ? draw * source_share : source_share + draw * (1 - source_share));
+    } else if (design.layout == Layout::sources_on_one_path) {
       symbol_count -= is_source ? 1 : 0;
       index = is_source ? 0 : 1 + symbol_count % (design.paths.size() - 1);
     }
@@ -161,27 +178,34 @@ void evaluate_design(const Design& design, double parity_ratio) {
 
 }  // namespace
 
-int main() {
+int main(int argc, char** argv) {
   const std::vector<Path> three{{179, 268}, {186, 254}, {196, 288}};
   const std::vector<Path> two{three[0], three[1]};
   // From `sin` to `lax`, the other paths lead back through `cgk` and on through `nyc`.
   const std::vector<Path> detours{three[0], {288, 254}, {298, 288}};
   const std::vector<Design> designs{
       {"one path, sliding", {three[0]}},
-      {"parity alone on 2 other paths", three, false},
+      {"parity alone on 2 other paths", three, Layout::sources_on_one_path},
       {"3 paths between the hop's ends", detours},
-      {"3 paths, block", three, true, false},
+      {"3 paths, block", three, Layout::mixed, false},
       {"3 paths, sliding", three},
-      {"3 paths, block, no ARQ", three, true, false, false},
-      {"3 paths, sliding, no ARQ", three, true, true, false},
-      {"3 paths, sliding, 12 sources", three, true, true, true, 12},
-      {"3 paths, sliding, 24 sources", three, true, true, true, 24},
-      {"3 paths, sliding, 96 sources", three, true, true, true, 96},
+      {"3 paths, block, no ARQ", three, Layout::mixed, false, false},
+      {"3 paths, sliding, no ARQ", three, Layout::mixed, true, false},
+      {"3 paths, sliding, 12 sources", three, Layout::mixed, true, true, 12},
+      {"3 paths, sliding, 24 sources", three, Layout::mixed, true, true, 24},
+      {"3 paths, sliding, 96 sources", three, Layout::mixed, true, true, 96},
       {"2 paths, sliding", two},
-      {"2 paths, sliding, no ARQ", two, true, true, false},
+      {"2 paths, sliding, no ARQ", two, Layout::mixed, true, false},
+      {"3 paths, parity on the slowest", three, Layout::parity_on_slowest_path},
+      {"the same, no ARQ", three, Layout::parity_on_slowest_path, true, false},
+      {"the same, 12 sources", three, Layout::parity_on_slowest_path, true, true, 12},
+      {"2 paths, parity on the slowest", two, Layout::parity_on_slowest_path},
   };
   std::printf("late per million (p99 in ms) at parity ratios of 0.2, 0.3, 0.4, 0.5, 0.7, 1\n");
   for (const Design& design : designs) {
+    if (argc > 1 && design.name != std::string_view(argv[1])) {
+      continue;
+    }
     std::printf("%-32s", design.name);
     for (const double parity_ratio : {0.2, 0.3, 0.4, 0.5, 0.7, 1.0}) {
       evaluate_design(design, parity_ratio);

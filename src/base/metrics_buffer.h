@@ -30,6 +30,15 @@ class MetricsBuffer final : public MetricsSink {
     }
   }
 
+  /// The sum of the metric `name` over all labels.
+  [[nodiscard]] double sum_values(const std::string& name) const {
+    double sum = 0;
+    for (const auto& [labels, value] : families_.at(name).values) {
+      sum += value;
+    }
+    return sum;
+  }
+
  private:
   using Labels = std::vector<std::pair<std::string, std::string>>;
 

@@ -18,6 +18,12 @@ struct ForwardingConfig {
   /// Spreads media over disjoint paths, with parity, where a link loses in long bursts. Without it,
   /// such a link has only its own parity and the second path; see journal/path-coding.md.
   bool enable_path_coding = true;
+  /// The share of packets that this code is sized to leave late. Each costs the rest of a group of
+  /// pictures.
+  double path_code_residual_loss = 1.5e-5;
+  /// Every link counts as having bursts of at least this duration. The fault campaign sets it,
+  /// because its streams are too thin to measure bursts.
+  Duration min_burst_duration{};
   /// Lets an egress node request missing frames from the ingest node.
   bool enable_source_repair = true;
 

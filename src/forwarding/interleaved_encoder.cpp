@@ -1,46 +1,42 @@
 #include "forwarding/interleaved_encoder.h"
 
 #include <algorithm>
+#include <bit>
+#include <numbers>
+
+#include "routing/path_split.h"
 
 namespace zephyr {
 namespace {
 
 /// Sources per window. More repair no more losses, and the work per byte is proportional to it.
 constexpr size_t window_source_count = 32;
-/// A size class spans a factor of two, or this part of it if there are sources for many codes.
-constexpr int fine_classes_per_octave = 4;
+/// A factor of two in size is divided into one class for each this many sources of all windows, up
+/// to the limit, which pads parity by 2%.
+constexpr size_t sources_per_class = 4 * window_source_count;
+constexpr size_t max_classes_per_octave = 16;
 
 }  // namespace
 
-size_t InterleavedEncoder::Code::select_path(std::span<const double> path_weights) {
-  if (path_credits.size() != path_weights.size()) {
-    // Codes that start together start on different paths.
-    path_credits.assign(path_weights.size(), 0);
-    path_credits[id % path_credits.size()] = 0.1;
-  }
-  size_t best_index = 0;
-  double best_credit = -HUGE_VAL;
-  for (size_t index = 0; index < path_weights.size(); ++index) {
-    path_credits[index] += path_weights[index];
-    if (path_weights[index] > 0 && path_credits[index] > best_credit) {
-      best_index = index;
-      best_credit = path_credits[index];
-    }
-  }
-  --path_credits[best_index];
-  return best_index;
+// Sources fill the fastest paths, on which they have the most time for a retransmission.
+size_t InterleavedEncoder::Code::select_path(const PathAllocation& allocation, bool is_source) {
+  double& draw = is_source ? source_draw : parity_draw;
+  draw = std::fmod(draw + std::numbers::phi, 1);
+  const double source_share = 1 / (1 + allocation.model.compute_parity_ratio(lifetimes.size()));
+  return select_weighted_index(allocation.weights,
+                               is_source ? draw * source_share : std::lerp(source_share, 1, draw))
+      .value_or(0);
 }
 
 InterleavedEncoder::Source InterleavedEncoder::add_source(ByteSpan head, ByteSpan body,
                                                           TimePoint deadline, TimePoint end_time,
-                                                          std::span<const double> path_weights,
+                                                          const PathAllocation& allocation,
                                                           TimePoint now) {
-  const int class_width = source_count_ > 2 * fine_classes_per_octave * window_source_count
-                              ? 1
-                              : fine_classes_per_octave;
-  const double level = fine_classes_per_octave * std::log2(head.size() + body.size());
+  const size_t class_count =
+      std::bit_floor(std::clamp(source_count_ / sources_per_class, 1UZ, max_classes_per_octave));
+  const double class_width = 1 / static_cast<double>(class_count);
   SizeClass& size_class =
-      size_classes_[class_width * static_cast<int>(std::ceil(level / class_width))];
+      size_classes_[class_width * std::ceil(std::log2(head.size() + body.size()) / class_width)];
   Code& code = select_code(size_class);
   if (code.lifetimes.size() == max_window_symbols) {
     remove_oldest_source(size_class, code);
@@ -48,7 +44,7 @@ InterleavedEncoder::Source InterleavedEncoder::add_source(ByteSpan head, ByteSpa
   code.lifetimes.push_back({now, end_time, deadline});
   ++size_class.source_count;
   ++source_count_;
-  return {code.id, code.encoder.add_source(head, body), code.select_path(path_weights)};
+  return {code.id, code.encoder.add_source(head, body), code.select_path(allocation, true)};
 }
 
 InterleavedEncoder::Code& InterleavedEncoder::select_code(SizeClass& size_class) {
@@ -57,7 +53,9 @@ InterleavedEncoder::Code& InterleavedEncoder::select_code(SizeClass& size_class)
   size_class.next_index = size_class.next_index < code_count ? size_class.next_index : 0;
   if (size_class.next_index >= size_class.codes.size()) {
     size_class.next_index = size_class.codes.size();
-    size_class.codes.emplace_back().id = next_code_id_++;
+    Code& code = size_class.codes.emplace_back();
+    code.id = next_code_id_++;
+    code.source_draw = code.parity_draw = to_unit_interval(code.id);
   }
   return size_class.codes[size_class.next_index++];
 }
@@ -93,11 +91,12 @@ void InterleavedEncoder::emit_parity(const PathAllocation& allocation, TimePoint
           earned_share * allocation.model.compute_parity_ratio(code.lifetimes.size());
       for (; code.parity_credit >= 1; --code.parity_credit) {
         const ParityWindow window = code.encoder.encode_parity(parity_);
-        send_parity({code.id, window, code.select_path(allocation.weights), deadline, parity_});
+        send_parity({code.id, window, code.select_path(allocation, false), deadline, parity_});
       }
     }
     std::erase_if(size_class.codes, [](const Code& code) { return code.lifetimes.empty(); });
   }
+  std::erase_if(size_classes_, [](const auto& entry) { return entry.second.codes.empty(); });
 }
 
 }  // namespace zephyr

@@ -35,7 +35,7 @@ class InterleavedEncoder {
 
   /// The source is in the parity that is sent until `end_time`, which is after `now`.
   Source add_source(ByteSpan head, ByteSpan body, TimePoint deadline, TimePoint end_time,
-                    std::span<const double> path_weights, TimePoint now);
+                    const PathAllocation& allocation, TimePoint now);
 
   /// Emits the parity for the time since the last call. Each source earns its share evenly until
   /// its `end_time`, so that parity is spread over time even if the sources are not.
@@ -58,10 +58,11 @@ class InterleavedEncoder {
     std::deque<Lifetime> lifetimes;
     /// From half a symbol, so that a single source gets its parity well before its end.
     double parity_credit = 0.5;
-    /// By path index: the symbols that each path is behind its weight.
-    PerPath<double> path_credits;
+    /// The last elements of two sequences that are evenly distributed from 0 to 1.
+    double source_draw = 0;
+    double parity_draw = 0;
 
-    size_t select_path(std::span<const double> path_weights);
+    size_t select_path(const PathAllocation& allocation, bool is_source);
   };
 
   struct SizeClass {
@@ -76,7 +77,7 @@ class InterleavedEncoder {
   uint64_t next_code_id_;
   TimePoint parity_time_;
   /// By the logarithm of their largest size.
-  std::map<int, SizeClass> size_classes_;
+  std::map<double, SizeClass> size_classes_;
   size_t source_count_ = 0;
   /// Reused for each parity symbol.
   Bytes parity_;

@@ -9,7 +9,9 @@ namespace {
 /// The residual loss is `loss_ratio / 2 * exp(-decay_per_burst * burst_count)`, and a window of `n`
 /// sources acts like bursts of `sampling_share / n`. Both are fitted to a simulation.
 constexpr double decay_per_burst = 1.5;
-constexpr double sampling_share = 0.25;
+constexpr double sampling_share = 0.2;
+/// The time that a retransmission takes varies by this much around its mean.
+constexpr Duration retransmission_spread = 20ms;
 /// With more of the symbols on one path, the others could not replace them.
 constexpr double max_path_weight = 2.0 / 3;
 constexpr int coded_share_step_count = 16;
@@ -37,7 +39,7 @@ PerPath<double> divide_rate(double total_bps, const PerPath<double>& limits_bps)
 std::optional<PathAllocation> try_allocate_share(std::span<const CodePath> paths,
                                                  std::span<const PathCapacity> capacities,
                                                  double coded_share, double offered_bps,
-                                                 Duration time_left) {
+                                                 const CodeTarget& target) {
   PerPath<double> limits_bps;
   for (const PathCapacity& capacity : capacities) {
     limits_bps.push_back(coded_share * capacity.routed_bps + capacity.max_added_bps);
@@ -51,7 +53,7 @@ std::optional<PathAllocation> try_allocate_share(std::span<const CodePath> paths
     if (allocation.weights.empty() || std::ranges::max(allocation.weights) > max_path_weight) {
       return std::nullopt;
     }
-    allocation.model = PathCodeModel(paths, allocation.weights, time_left);
+    allocation.model = PathCodeModel(paths, allocation.weights, target);
   }
   for (size_t index = 0; index < paths.size(); ++index) {
     allocation.added_bps.push_back(allocation.weights[index] * total_bps -
@@ -63,31 +65,42 @@ std::optional<PathAllocation> try_allocate_share(std::span<const CodePath> paths
 }  // namespace
 
 double compute_unrepaired_share(double loss_ratio, Duration retransmission_delay, Duration slack) {
-  return std::pow(loss_ratio, std::max(slack, Duration{}) / retransmission_delay);
+  const Duration longest_slack = std::max(slack + retransmission_spread / 2, Duration{});
+  const auto round_count = static_cast<double>(longest_slack / retransmission_delay);
+  const double last_round_share = std::min(
+      to_seconds(longest_slack % retransmission_delay) / to_seconds(retransmission_spread), 1.0);
+  return std::lerp(std::pow(loss_ratio, std::max(round_count - 1, 0.0)),
+                   std::pow(loss_ratio, round_count), last_round_share);
 }
 
 PathCodeModel::PathCodeModel(std::span<const CodePath> paths, std::span<const double> weights,
-                             Duration time_left) {
-  Duration window = time_left;
+                             const CodeTarget& target) {
+  Duration window = target.time_left;
   double burst_s = 0;
-  // A geometric mean, since each retransmission also frees parity for the other paths.
-  double unrepaired_share = 1;
   for (size_t index = 0; index < paths.size(); ++index) {
-    if (const CodePath& path = paths[index]; weights[index] > 0 && path.loss_ratio > 0) {
-      const double path_loss_ratio = weights[index] * path.loss_ratio;
-      loss_ratio_ += path_loss_ratio;
-      burst_s += path_loss_ratio * weights[index] * to_seconds(path.burst_duration);
-      unrepaired_share *=
-          std::pow(compute_unrepaired_share(path.loss_ratio, path.retransmission_delay,
-                                            time_left - path.delay),
-                   weights[index]);
+    if (const CodePath& path = paths[index]; weights[index] > 0) {
+      loss_ratio_ += weights[index] * path.loss_ratio;
+      burst_s += std::pow(weights[index], 2) * path.loss_ratio * to_seconds(path.burst_duration);
+      window = std::min(window, target.time_left - path.delay);
     }
-    window = weights[index] > 0 ? std::min(window, time_left - paths[index].delay) : window;
   }
-  if (const double residual_loss = loss_ratio_ / 2 * unrepaired_share;
-      residual_loss > max_residual_loss) {
-    burst_share_ = burst_s / loss_ratio_ / to_seconds(window);
-    burst_count_ = std::log(residual_loss / max_residual_loss) / decay_per_burst;
+  burst_share_ = loss_ratio_ > 0 ? burst_s / loss_ratio_ / to_seconds(window) : 0;
+  // The parity determines which paths the sources fill, and so their retransmissions.
+  for (int iteration = 0; iteration < 2; ++iteration) {
+    const double source_share = 1 / (1 + compute_parity_ratio());
+    double remaining_share = source_share;
+    double residual_loss = loss_ratio_ / 2;
+    for (size_t index = 0; index < paths.size(); ++index) {
+      const CodePath& path = paths[index];
+      const double share = std::min(weights[index], remaining_share);
+      remaining_share -= share;
+      // A geometric mean, since each retransmission also frees parity for the other paths.
+      residual_loss *= std::pow(
+          compute_unrepaired_share(std::max(path.loss_ratio, loss_ratio_),
+                                   path.retransmission_delay, target.time_left - path.delay),
+          share / source_share);
+    }
+    burst_count_ = std::log(std::max(residual_loss / target.residual_loss, 1.0)) / decay_per_burst;
   }
 }
 
@@ -105,11 +118,11 @@ double PathCodeModel::compute_parity_ratio(double source_count) const {
 
 PathAllocation allocate_paths(std::span<const CodePath> paths,
                               std::span<const PathCapacity> capacities, double offered_bps,
-                              Duration time_left) {
+                              const CodeTarget& target) {
   for (int step = coded_share_step_count; step > 0; --step) {
     if (std::optional<PathAllocation> allocation = try_allocate_share(
             paths, capacities, static_cast<double>(step) / coded_share_step_count, offered_bps,
-            time_left)) {
+            target)) {
       return std::move(*allocation);
     }
   }

@@ -11,8 +11,6 @@
 // journal/path-coding.md derives the formulas.
 namespace zephyr {
 
-/// The share of packets that may miss their deadline. Each costs about 30 frames of its stream.
-inline constexpr double max_residual_loss = 1e-5;
 inline constexpr size_t max_code_path_count = 4;
 
 /// One of the paths of a code, none of which shares the links that cause its loss.
@@ -25,6 +23,13 @@ struct CodePath {
   Duration retransmission_delay{};
 };
 
+struct CodeTarget {
+  /// Packets must reach the decoder within this time, which exceeds the delay of each path.
+  Duration time_left{};
+  /// The share of them that may fail to.
+  double residual_loss = 0;
+};
+
 template <typename Value>
 using PerPath = absl::InlinedVector<Value, max_code_path_count>;
 
@@ -35,12 +40,12 @@ double compute_unrepaired_share(double loss_ratio, Duration retransmission_delay
 class PathCodeModel {
  public:
   PathCodeModel() = default;
-  /// `weights` are the paths' shares of the symbols. Packets must arrive within `time_left`, which
-  /// exceeds the delay of each path.
+  /// `weights` are the paths' shares of the symbols. Sources fill the first paths, and parity the
+  /// rest.
   PathCodeModel(std::span<const CodePath> paths, std::span<const double> weights,
-                Duration time_left);
+                const CodeTarget& target);
 
-  /// The share of parity among the symbols that leaves `max_residual_loss`, for a window of
+  /// The share of parity among the symbols that meets the target, for a window of
   /// `source_count` sources. No code suffices if it is 1 or more.
   [[nodiscard]] double compute_parity_share(double source_count = HUGE_VAL) const;
   /// Parity symbols per source: at most 1, or 2 where a small `source_count` requires it.
@@ -73,6 +78,6 @@ struct PathAllocation {
 /// Codes as much of `offered_bps` as fits `capacities`, on the most equal shares of `paths`.
 PathAllocation allocate_paths(std::span<const CodePath> paths,
                               std::span<const PathCapacity> capacities, double offered_bps,
-                              Duration time_left);
+                              const CodeTarget& target);
 
 }  // namespace zephyr

@@ -8,19 +8,20 @@
 namespace zephyr {
 namespace {
 
-/// The orderer waits for a packet until this long before its deadline.
-constexpr Duration ordering_lead_time = relay_frame_deadline - FrameOrderer::max_hold_age;
+/// The orderer waits until the next frame, which is mostly audio 10 ms later, has `max_hold_age`.
+constexpr Duration ordering_lead_time = relay_frame_deadline - FrameOrderer::max_hold_age - 10ms;
 /// The time left is rounded down to multiples of this, and exceeds each path's delay by as much.
 constexpr Duration time_step = 10ms;
 /// Added to each loss ratio when links are ranked, since an idle link reveals its loss slowly.
 constexpr double unseen_loss_ratio = 0.01;
 
-bool is_bursty(const GraphEdge& edge) {
-  return edge.state.burst_duration > 0ms;
+/// The first ratio follows a rise sooner, and the second includes the longest bursts.
+double get_loss_ratio(const GraphEdge& edge) {
+  return std::min(std::max(edge.state.loss_ratio, edge.state.burst_loss_ratio), 1.0F);
 }
 
 double compute_loss_risk(const GraphEdge& edge) {
-  return (edge.state.loss_ratio + unseen_loss_ratio) * to_seconds(edge.state.delay);
+  return (get_loss_ratio(edge) + unseen_loss_ratio) * to_seconds(edge.state.delay);
 }
 
 /// The first entry from `index` on that is a destination or has several children.
@@ -32,23 +33,24 @@ size_t find_chain_end(RouteSpan tree, size_t index) {
   return index;
 }
 
-PerPath<CodePath> select_paths(std::span<const CodePath> candidates, Duration time_left) {
+PerPath<CodePath> select_paths(std::span<const CodePath> candidates, const CodeTarget& target) {
   PerPath<CodePath> paths;
-  std::ranges::copy_if(candidates, std::back_inserter(paths),
-                       [&](const CodePath& path) { return path.delay + time_step <= time_left; });
-  size_t best_count = 0;
+  std::ranges::copy_if(candidates, std::back_inserter(paths), [&](const CodePath& path) {
+    return path.delay + time_step <= target.time_left;
+  });
+  PerPath<CodePath> best_paths;
   double best_share = HUGE_VAL;
   for (size_t count = 2; count <= paths.size(); ++count) {
+    const std::span subset = std::span(paths).first(count);
+    std::ranges::stable_sort(subset, {}, &CodePath::delay);
     const PerPath<double> weights(count, 1.0 / static_cast<double>(count));
-    const double share =
-        PathCodeModel(std::span(paths).first(count), weights, time_left).compute_parity_share();
-    if (share < best_share) {
-      best_count = count;
+    if (const double share = PathCodeModel(subset, weights, target).compute_parity_share();
+        share < best_share) {
+      best_paths.assign(subset.begin(), subset.end());
       best_share = share;
     }
   }
-  paths.resize(best_count);
-  return paths;
+  return best_paths;
 }
 
 }  // namespace
@@ -56,8 +58,10 @@ PerPath<CodePath> select_paths(std::span<const CodePath> candidates, Duration ti
 void PathCodePlanner::review_links() {
   const NetworkGraph& graph = routes_->get_graph();
   graph_version_ = graph.get_version();
-  has_bursty_link_ =
-      config_.forwarding.enable_path_coding && std::ranges::any_of(graph.get_edges(), is_bursty);
+  has_bursty_link_ = config_.forwarding.enable_path_coding &&
+                     std::ranges::any_of(graph.get_edges(), [this](const GraphEdge& edge) {
+                       return get_burst_duration(edge) > 0ms;
+                     });
 }
 
 std::optional<CodedSegment> PathCodePlanner::search_route(RouteSpan subtree, Duration time_left,
@@ -67,14 +71,14 @@ std::optional<CodedSegment> PathCodePlanner::search_route(RouteSpan subtree, Dur
   std::optional<CodedSegment> segment;
   const auto visit_link = [&](SiteId parent, size_t index) {
     const GraphEdge* const edge = graph.find_edge(parent, subtree[index].site);
-    if (!segment && edge != nullptr && is_bursty(*edge)) {
+    if (!segment && edge != nullptr && get_burst_duration(*edge) > 0ms) {
       const Duration slack =
           time_left - ordering_lead_time - compute_tree_delay(graph, subtree) -
           routes_->find_link_delay(local_site, subtree.front().site).value_or(0ms);
-      const double loss_ratio = edge->state.loss_ratio;
+      const double loss_ratio = get_loss_ratio(*edge);
       if (loss_ratio *
               compute_unrepaired_share(loss_ratio, compute_retransmission_delay(*edge), slack) >
-          max_residual_loss) {
+          config_.forwarding.path_code_residual_loss) {
         segment = plan_segment(subtree, {edge->from, edge->to}, index, time_left, now);
       }
     }
@@ -125,7 +129,8 @@ std::span<const CodePath> PathCodePlanner::find_paths(SiteId decoder, Duration t
     if (is_new_decoder) {
       candidates->second = compute_disjoint_paths(decoder);
     }
-    selected->second = select_paths(candidates->second, step_count * time_step);
+    selected->second = select_paths(
+        candidates->second, {step_count * time_step, config_.forwarding.path_code_residual_loss});
   }
   return selected->second;
 }
@@ -162,8 +167,8 @@ PerPath<CodePath> PathCodePlanner::compute_disjoint_paths(SiteId decoder) const 
       path.delay += edge->state.delay;
       if (2 * compute_loss_risk(*edge) >= max_risk) {
         is_taken[edge->index] = true;
-        path.loss_ratio = std::min(path.loss_ratio + edge->state.loss_ratio, 1.0);
-        path.burst_duration = std::max(path.burst_duration, *edge->state.burst_duration);
+        path.loss_ratio = std::min(path.loss_ratio + get_loss_ratio(*edge), 1.0);
+        path.burst_duration = std::max(path.burst_duration, get_burst_duration(*edge));
         path.retransmission_delay =
             std::max(path.retransmission_delay, compute_retransmission_delay(*edge));
       }
@@ -176,6 +181,10 @@ PerPath<CodePath> PathCodePlanner::compute_disjoint_paths(SiteId decoder) const 
     path.burst_duration = path.burst_duration > 0ms ? path.burst_duration : max_burst_duration;
   }
   return paths;
+}
+
+Duration PathCodePlanner::get_burst_duration(const GraphEdge& edge) const {
+  return std::max(edge.state.burst_duration.value_or(0ms), config_.forwarding.min_burst_duration);
 }
 
 Duration PathCodePlanner::compute_retransmission_delay(const GraphEdge& edge) const {

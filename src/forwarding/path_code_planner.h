@@ -30,7 +30,7 @@ class PathCodePlanner {
   }
 
   /// The paths to `decoder` that need the least parity for packets that must be there within
-  /// `time_left`: two or more, or none. Valid until the next call on the planner.
+  /// `time_left`: two or more, fastest first, or none. Valid until the next call on the planner.
   std::span<const CodePath> find_paths(SiteId decoder, Duration time_left, TimePoint now);
 
  private:
@@ -41,6 +41,7 @@ class PathCodePlanner {
                                            Duration time_left, TimePoint now);
   /// Cheapest first.
   [[nodiscard]] PerPath<CodePath> compute_disjoint_paths(SiteId decoder) const;
+  [[nodiscard]] Duration get_burst_duration(const GraphEdge& edge) const;
   [[nodiscard]] Duration compute_retransmission_delay(const GraphEdge& edge) const;
 
   const BackboneConfig& config_;

@@ -89,7 +89,7 @@ bool PathEncoder::try_send_source(const CodingRequest& request, Flow& flow, Time
     return false;
   }
   const TimePoint due_time = packet.deadline - request.segment.lead_time;
-  const TimePoint end_time = due_time - std::ranges::max(flow.paths, {}, &CodePath::delay).delay;
+  const TimePoint end_time = due_time - flow.paths.back().delay;
   if (end_time < now + 2 * parity_interval) {
     return false;
   }
@@ -97,7 +97,7 @@ bool PathEncoder::try_send_source(const CodingRequest& request, Flow& flow, Time
   const uint32_t deadline_stamp = to_deadline_stamp(packet.deadline);
   build_source_head(deadline_stamp, tail, head_);
   const InterleavedEncoder::Source source = flow.encoder.add_source(
-      head_, packet.body.get_span(), packet.deadline, end_time, flow.allocation.weights, now);
+      head_, packet.body.get_span(), packet.deadline, end_time, flow.allocation, now);
   const RouteTree route = join_route(flow.paths[source.path_index].sites, tail);
   if (route.empty()) {
     return false;
@@ -162,7 +162,8 @@ void PathEncoder::update_allocation(SiteId decoder, Flow& flow, TimePoint now) {
   const std::span<const CodePath> paths =
       context_.code_planner.find_paths(decoder, flow.time_left, now);
   flow.allocation =
-      allocate_paths(paths, compute_capacities(paths, flow), flow.offered_bps, flow.time_left);
+      allocate_paths(paths, compute_capacities(paths, flow), flow.offered_bps,
+                     {flow.time_left, context_.config.forwarding.path_code_residual_loss});
   flow.paths.assign(paths.begin(), paths.end());
   flow.routes_version = context_.routes->get_version();
 }

@@ -251,6 +251,8 @@ void read_forwarding(TomlTable table, ForwardingConfig& settings) {
   assign_if_present(settings.enable_retained_replay, table.find_bool("retained_replay"));
   assign_if_present(settings.enable_second_path, table.find_bool("second_path"));
   assign_if_present(settings.enable_path_coding, table.find_bool("path_coding"));
+  assign_if_present(settings.path_code_residual_loss,
+                    table.find_number("path_code_residual_loss", 1e-9, 0.01));
   assign_if_present(settings.enable_source_repair, table.find_bool("source_repair"));
   assign_if_present(settings.max_fragment_bytes,
                     table.find_integer("max_fragment_bytes", 500, 10'000));

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/metrics_buffer.h"
 #include "simulator/fault_injector.h"
 #include "simulator/random_scenario.h"
 #include "simulator/simulated_publisher.h"
@@ -32,6 +33,11 @@ SimulationConfig make_simulation_config(const NodeCoreConfig& node_config, Rando
       .max_lane_bps = random.draw_chance(50) ? 20e3 : ShardConfig().max_lane_bps,
       .max_mailbox_size = random.draw_chance(50) ? 64 : ShardConfig().max_mailbox_size};
   config.node.backbone.channel.key_lifetime_bits = 8;
+  if (random.draw_chance(40)) {
+    // Retransmissions never reach this target, so every lossy link gets a code across paths.
+    config.node.backbone.forwarding.path_code_residual_loss = 1e-100;
+    config.node.backbone.forwarding.min_burst_duration = 10ms;
+  }
   return config;
 }
 
@@ -60,6 +66,7 @@ class FaultCampaign final : public SimulationListener {
         run_fault_phase();
       }
       wait_for_recovery();
+      count_recovered_packets();
       replay_after_site_loss();
     } catch (const std::exception& error) {
       result.violation =
@@ -178,6 +185,15 @@ class FaultCampaign final : public SimulationListener {
     wait_until_absent([&] { return find_recovery_problem(start_time); }, recovery_timeout);
   }
 
+  void count_recovered_packets() {
+    MetricsBuffer metrics;
+    for (const NodeId node : nodes_) {
+      simulation_.collect_metrics(node, metrics);
+    }
+    counters_.recovered_packet_count =
+        static_cast<uint64_t>(metrics.sum_values("path_code_recovered_packets_total"));
+  }
+
   void replay_after_site_loss() {
     const SiteId lost_site = random_.draw_element(nodes_).site;
     spdlog::info("{:.3f} s: kill {} and replay", to_seconds(simulation_.get_time()),
@@ -233,6 +249,7 @@ CampaignCounters& CampaignCounters::operator+=(const CampaignCounters& other) {
   delivered_frame_count += other.delivered_frame_count;
   acknowledged_segment_count += other.acknowledged_segment_count;
   replayed_segment_count += other.replayed_segment_count;
+  recovered_packet_count += other.recovered_packet_count;
   simulated_time += other.simulated_time;
   return *this;
 }

@@ -13,6 +13,8 @@ struct CampaignCounters {
   uint64_t delivered_frame_count = 0;
   uint64_t acknowledged_segment_count = 0;
   uint64_t replayed_segment_count = 0;
+  /// By a code across paths, since each node's last start.
+  uint64_t recovered_packet_count = 0;
   Duration simulated_time{};
 
   CampaignCounters& operator+=(const CampaignCounters& other);

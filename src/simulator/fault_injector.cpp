@@ -194,6 +194,7 @@ void FaultInjector::degrade_link() {
   const LinkConditions original = scenario_.links[direction / 2].conditions;
   LinkConditions degraded = original;
   degraded.loss_percent = random_.draw_real(0, 60);
+  degraded.loss_burst_ms = random_.draw_chance(30) ? random_.draw_real(1, 60) : 0;
   degraded.jitter_ms = to_milliseconds(random_.draw_duration(1ms, 600ms));
   degraded.reorder_percent = random_.draw_real(0, 50);
   link.set_conditions(degraded);

@@ -36,6 +36,14 @@ TEST_F(FaultCampaignTest, RepeatsExactlyForOneSeed) {
   EXPECT_NE(run_fault_campaign(2).trace_hash, trace_hash);
 }
 
+TEST_F(FaultCampaignTest, ExercisesTheCodeAcrossPaths) {
+  uint64_t recovered_count = 0;
+  for (uint64_t seed = 1; seed <= 50 && recovered_count == 0; ++seed) {
+    recovered_count = run_fault_campaign(seed).counters.recovered_packet_count;
+  }
+  EXPECT_GT(recovered_count, 0);
+}
+
 TEST_F(FaultCampaignTest, DetectsRegistrarsThatDoNotWaitForLeases) {
   EXPECT_THAT(find_violation({.session = {.lease_wait_factor = 0}}),
               testing::HasSubstr("single_publisher: "));

@@ -47,10 +47,12 @@ void run_seeds(const SimulateOptions& options) {
   jobs.clear();
   fmt::print(
       "{} of {} seeds passed: {:.0f} simulated seconds, {} faults, {} sessions, {} frames "
-      "delivered, {} segments acknowledged, {} replayed; trace hash {:016x}\n",
+      "delivered, {} packets recovered across paths, {} segments acknowledged, {} replayed; trace "
+      "hash {:016x}\n",
       options.seed_count - failure_count, options.seed_count, to_seconds(totals.simulated_time),
       totals.fault_count, totals.accepted_session_count, totals.delivered_frame_count,
-      totals.acknowledged_segment_count, totals.replayed_segment_count, trace_hash);
+      totals.recovered_packet_count, totals.acknowledged_segment_count,
+      totals.replayed_segment_count, trace_hash);
   if (failure_count != 0) {
     throw CLI::RuntimeError(1);
   }
