@@ -3,8 +3,8 @@
 
 All contestants run at the same time in a private network namespace, and their viewers get the same
 seeds. A contestant is SERVER/PROTOCOL: zephyr/native, zephyr/flv, zephyr/whep,
-zephyr/whep-low-delay, nginx/rtmp, srt/srt, srt/srt-fec, mediamtx/whep or srs/whep. The label of a
---zephyr variant also names a server.
+zephyr/whep-low-delay, zephyr/webtransport, zephyr/websocket, nginx/rtmp, srt/srt, srt/srt-fec,
+mediamtx/whep or srs/whep. The label of a --zephyr variant also names a server.
 """
 
 import argparse
@@ -119,7 +119,8 @@ def compare_contestants(run: Run, arguments: argparse.Namespace) -> None:
     viewers = {}
     for label in arguments.contestants:
         name, protocol = label.split("/")
-        count = arguments.browser_viewers if protocol.startswith("whep") else arguments.viewers
+        is_browser = protocol.startswith(("whep", "web"))
+        count = arguments.browser_viewers if is_browser else arguments.viewers
         seeds = range(1000 * arguments.seed, 1000 * arguments.seed + count)
         viewers[label] = [servers[name].start_viewer(protocol, seed) for seed in seeds]
     time.sleep(run.end_time_s - time.time())

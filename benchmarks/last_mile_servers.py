@@ -124,7 +124,10 @@ class ZephyrServer(Server):
             command = [self.binary, "watch", STREAM, f"--edge={self.edge['native_address']}"]
             return self.run.start_pipe_viewer([*command, "-o", "-"], seed)
         query = "?low_delay=true" if protocol == "whep-low-delay" else ""
-        return self.run.start_browser_viewer(f"{url}/whep{query}", seed, self.arguments.browser)
+        parameters = {"whep": f"{url}/whep{query}"}
+        if protocol.startswith("web"):
+            parameters = {"edge": self.edge["http_url"], "stream": STREAM, "transport": protocol}
+        return self.run.start_browser_viewer(parameters, seed, self.arguments.browser)
 
 
 class NginxServer(Server):
@@ -144,7 +147,7 @@ class SrsServer(Server):
 
     def start_viewer(self, protocol: str, seed: int) -> Viewer:
         url = f"http://{WEBRTC_HOST}:{self.http_port}/rtc/v1/whep/?app=live&stream={STREAM}"
-        return self.run.start_browser_viewer(url, seed, self.arguments.browser)
+        return self.run.start_browser_viewer({"whep": url}, seed, self.arguments.browser)
 
 
 class MediamtxServer(Server):
@@ -154,7 +157,7 @@ class MediamtxServer(Server):
 
     def start_viewer(self, protocol: str, seed: int) -> Viewer:
         url = f"http://127.0.0.1:{self.http_port}/live/{STREAM}/whep"
-        return self.run.start_browser_viewer(url, seed, self.arguments.browser)
+        return self.run.start_browser_viewer({"whep": url}, seed, self.arguments.browser)
 
 
 def read_srt_fingerprints(stream: IO[bytes]) -> Iterator[bytes]:

@@ -97,7 +97,8 @@ class Run:
         threading.Thread(target=record_arrivals, args=[process.stdout], daemon=True).start()
         return viewer
 
-    def start_browser_viewer(self, whep_url: str, seed: int, browser: str) -> Viewer:
+    def start_browser_viewer(self, parameters: dict[str, str], seed: int, browser: str) -> Viewer:
+        """`parameters` are those of whep_probe.html or of player_probe.html."""
         index = len(self.viewers)
         home = self.directory / f"browser-{index}"
         home.mkdir()
@@ -108,7 +109,7 @@ class Run:
             command = "chromium --headless --no-sandbox --disable-gpu --disable-dev-shm-usage".split()
             command += ["--disable-background-networking", "--disable-component-update"]
             command += ["--remote-debugging-port=0", f"--user-data-dir={home}"]
-        query = urllib.parse.urlencode({"viewer": index, "whep": whep_url, "end": self.end_time_s})
+        query = urllib.parse.urlencode(parameters | {"viewer": index, "end": self.end_time_s})
         command.append(f"http://127.0.0.1:{self.page_port}/?{query}")
         environment = os.environ | {"HOME": str(home), "TMPDIR": str(home)}
         return self.start_shaped_process(command, seed, env=environment)[0]
@@ -121,7 +122,8 @@ class Run:
                 self.send_response(200)
                 self.send_header("Content-Type", "text/html")
                 self.end_headers()
-                self.wfile.write(pathlib.Path(__file__).with_name("whep_probe.html").read_bytes())
+                page = "whep_probe.html" if "whep=" in self.path else "player_probe.html"
+                self.wfile.write(pathlib.Path(__file__).with_name(page).read_bytes())
 
             def do_POST(self) -> None:
                 query = urllib.parse.parse_qs(urllib.parse.urlsplit(self.path).query)

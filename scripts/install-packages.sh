@@ -15,7 +15,7 @@ declare -A groups=(
   [bench]="ethtool iproute2"
   [test]="ffmpeg git openssl python3-pytest python3-pytest-xdist python3-selenium chromium
     curl iproute2 nftables python3-aiortc
-    chromium-driver npm"
+    chromium-driver firefox-esr npm"
   [thread]="clang-19 libclang-rt-19-dev llvm-19"
   [fuzz]="clang-19 libclang-rt-19-dev ffmpeg"
   [soak]="ffmpeg openssl python3-aiortc"

@@ -1,11 +1,13 @@
 # Bundles the TypeScript sources and embeds the result, with the static files, in a library.
 find_program(ESBUILD esbuild REQUIRED)
-file(GLOB script_sources CONFIGURE_DEPENDS zephyr.ts client/*.ts player/*.ts player/h264/*.ts
+file(GLOB script_sources CONFIGURE_DEPENDS *.ts client/*.ts client/last_mile/*.ts
+     player/*.ts player/h264/*.ts
      pages/*.ts dashboard/*.ts)
 file(GLOB static_assets CONFIGURE_DEPENDS pages/*.html pages/*.css pages/*.svg dashboard/*.html
      dashboard/*.css dashboard/*.svg)
 
-set(entry_points zephyr.ts pages/index.ts pages/watch.ts pages/publish.ts dashboard/dashboard.ts)
+set(entry_points zephyr.ts transport_worker.ts pages/index.ts pages/watch.ts pages/publish.ts
+    dashboard/dashboard.ts)
 list(TRANSFORM entry_points REPLACE "^(.*/)?(.*)\\.ts$" "${CMAKE_CURRENT_BINARY_DIR}/\\2.js"
      OUTPUT_VARIABLE bundles)
 

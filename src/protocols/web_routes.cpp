@@ -8,7 +8,8 @@ namespace {
 
 /// Scripts and styles come from this edge only; connections may fail over to any other edge.
 constexpr std::string_view content_security_policy =
-    "default-src 'self'; connect-src * ws: wss:; img-src 'self' data:; base-uri 'none'";
+    "default-src 'self'; connect-src * ws: wss:; img-src 'self' data:; worker-src 'self' blob:; "
+    "base-uri 'none'";
 
 void send_asset(HttpExchange& exchange, std::string_view name) {
   const std::optional<WebAsset> asset = find_web_asset(name);

@@ -28,6 +28,10 @@ export class ByteReader {
     return Number(this.readUint(1));
   }
 
+  readUint32(): number {
+    return this.readBytes(4).reduce((value, byte) => value * 256 + byte, 0);
+  }
+
   readUint(byteCount: number): bigint {
     return this.readBytes(byteCount).reduce((value, byte) => (value << 8n) | BigInt(byte), 0n);
   }

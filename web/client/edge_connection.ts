@@ -1,5 +1,13 @@
+import { type Carrier, type CarrierListener, openWebSocket } from "./carrier";
 import { EdgeClock } from "./edge_clock";
-import { type EdgeMessage, encodeHello, encodePing, parseEdgeMessage } from "./messages";
+import { openWebTransport } from "./last_mile/worker_carrier";
+import {
+  type EdgeMessage,
+  type QuicOffer,
+  encodeHello,
+  encodePing,
+  parseEdgeMessage,
+} from "./messages";
 import { SleepDetector } from "./sleep_detector";
 
 const TICK_INTERVAL_MS = 50;
@@ -13,6 +21,8 @@ const CLOCK_PING_INTERVAL_MS = 1000;
 /** The first samples are taken quickly, since page loading delays the very first one. */
 const INITIAL_PING_COUNT = 5;
 
+export type Transport = "websocket" | "webtransport";
+
 export interface EdgeConnectionListener {
   handleOpen(): void;
   handleMessage(message: EdgeMessage, nowMs: number): void;
@@ -20,11 +30,12 @@ export interface EdgeConnectionListener {
   handleFailure(detail: string): void;
 }
 
-/** One WebSocket to an edge: the handshake, clock samples and failure detection. */
+/** One connection to an edge: the handshake, clock samples and failure detection. */
 export class EdgeConnection {
   readonly clock = new EdgeClock();
+  readonly transport: Transport;
   private readonly sleepDetector = new SleepDetector();
-  private readonly socket: WebSocket;
+  private readonly carrier: Carrier;
   private readonly timer = setInterval(() => {
     this.checkLiveness();
   }, TICK_INTERVAL_MS);
@@ -35,34 +46,42 @@ export class EdgeConnection {
   private silenceMs = 0;
   private isAwaitingReply = true;
 
+  /** Uses WebTransport if it has `quicOffer`. */
   constructor(
     readonly edgeUrl: string,
+    quicOffer: QuicOffer | undefined,
     private readonly listener: EdgeConnectionListener,
   ) {
-    this.socket = new WebSocket(`${edgeUrl.replace(/^http/, "ws")}/v1/native`);
-    this.socket.binaryType = "arraybuffer";
-    this.socket.onopen = () => {
-      this.send(encodeHello());
-      // The pong precedes every frame, so each frame's ingest time can be translated.
-      this.sendPing(performance.now());
-      listener.handleOpen();
+    const carrierListener: CarrierListener = {
+      handleOpen: () => {
+        this.send(encodeHello(!quicOffer));
+        // The pong precedes every frame, so each frame's ingest time can be translated.
+        this.sendPing(performance.now());
+        listener.handleOpen();
+      },
+      handleMessage: this.receiveMessage.bind(this),
+      handleActivity: this.recordActivity.bind(this),
+      handleClose: this.failConnection.bind(this),
     };
-    this.socket.onmessage = (event: MessageEvent<ArrayBuffer>) => {
-      this.receiveMessage(new Uint8Array(event.data));
-    };
-    this.socket.onclose = () => {
-      this.failConnection("the connection closed");
-    };
+    this.transport = quicOffer ? "webtransport" : "websocket";
+    this.carrier = quicOffer
+      ? openWebTransport({ edgeUrl, offer: quicOffer }, carrierListener)
+      : openWebSocket(edgeUrl, carrierListener);
   }
 
   send(message: ArrayBuffer): void {
-    this.socket.send(message);
+    this.carrier.send(message);
   }
 
   close(): void {
     clearInterval(this.timer);
-    this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
-    this.socket.close();
+    this.carrier.close();
+  }
+
+  private recordActivity(): void {
+    this.lastReceiveTimeMs = performance.now();
+    this.isAwaitingReply = false;
+    this.silenceMs = 0;
   }
 
   private receiveMessage(bytes: Uint8Array): void {
@@ -72,9 +91,7 @@ export class EdgeConnection {
       return;
     }
     const nowMs = performance.now();
-    this.lastReceiveTimeMs = nowMs;
-    this.isAwaitingReply = false;
-    this.silenceMs = 0;
+    this.recordActivity();
     // Hidden pages have their timers throttled, but not their messages.
     this.sendPingIfDue(nowMs);
     let message: EdgeMessage;

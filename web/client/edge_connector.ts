@@ -1,6 +1,7 @@
-import { EdgeConnection } from "./edge_connection";
+import type { EdgeConnection } from "./edge_connection";
 import { EdgeList } from "./edge_list";
 import type { EdgeMessage } from "./messages";
+import { TransportSelector } from "./transport_selector";
 
 /** After a lost connection, other edges are tried too if the next one is silent for this long. */
 const PROBE_DELAY_MS = 80;
@@ -19,11 +20,12 @@ export interface EdgeConnectorListener {
 export class EdgeConnector {
   private readonly edges: EdgeList;
   /** Any number that are connecting, or one that is open. */
-  private readonly connections = new Set<EdgeConnection>();
+  private readonly connections = new Set<TransportSelector>();
   private timer?: number;
 
   constructor(
     edgeUrls: string[],
+    private readonly usesWebTransport: boolean,
     private readonly listener: EdgeConnectorListener,
   ) {
     this.edges = new EdgeList(edgeUrls.map((url) => url.replace(/\/$/, "")));
@@ -35,7 +37,7 @@ export class EdgeConnector {
     this.closeOtherConnections(undefined);
   }
 
-  private closeOtherConnections(keptConnection: EdgeConnection | undefined): void {
+  private closeOtherConnections(keptConnection: TransportSelector | undefined): void {
     clearTimeout(this.timer);
     for (const connection of this.connections) {
       if (connection !== keptConnection) {
@@ -60,23 +62,32 @@ export class EdgeConnector {
   }
 
   private openConnection(edgeUrl: string): void {
-    const connection = new EdgeConnection(edgeUrl, {
-      handleOpen: () => {
-        this.closeOtherConnections(connection);
-        void this.edges.discoverEdges(edgeUrl);
+    const selector = new TransportSelector(edgeUrl, this.usesWebTransport, {
+      handleOpen: (connection) => {
+        this.closeOtherConnections(selector);
+        if (connection.transport === "websocket") {
+          void this.edges.discoverEdges(edgeUrl);
+        }
         this.listener.handleOpen(connection);
       },
-      handleMessage: (message, nowMs) => {
-        this.handleMessage(connection, message, nowMs);
+      handleMessage: (connection, message, nowMs) => {
+        if (!this.handleEdgeMessage(selector, message, nowMs)) {
+          this.listener.handleMessage(connection, message, nowMs);
+        }
       },
       handleFailure: (detail) => {
-        this.leaveEdge(connection, detail, true);
+        this.leaveEdge(selector, detail, true);
       },
     });
-    this.connections.add(connection);
+    this.connections.add(selector);
   }
 
-  private handleMessage(connection: EdgeConnection, message: EdgeMessage, nowMs: number): void {
+  /** Returns false for a message that does not concern the choice of the edge. */
+  private handleEdgeMessage(
+    connection: TransportSelector,
+    message: EdgeMessage,
+    nowMs: number,
+  ): boolean {
     if (message.type === "closed" && !message.isRejected) {
       this.leaveEdge(connection, message.detail, false);
     } else if (message.type === "edge_status" && message.isUnavailable) {
@@ -86,11 +97,16 @@ export class EdgeConnector {
         this.leaveEdge(connection, "it is isolated or draining", false);
       }
     } else {
-      this.listener.handleMessage(connection, message, nowMs);
+      return false;
     }
+    return true;
   }
 
-  private leaveEdge(connection: EdgeConnection, detail: string, isConnectionLost: boolean): void {
+  private leaveEdge(
+    connection: TransportSelector,
+    detail: string,
+    isConnectionLost: boolean,
+  ): void {
     connection.close();
     this.connections.delete(connection);
     this.edges.recordFailure(connection.edgeUrl, performance.now());

@@ -12,6 +12,7 @@ const PROTOCOL_VERSION = 1;
 const CONTROL_MESSAGE = 1;
 const FRAME_MESSAGE = 2;
 const DECODE_ONLY_FRAME_MESSAGE = 4;
+const PACKET_MESSAGE = 5;
 const HEADER_SIZE = 9;
 const CONNECTION_CHANNEL = 0;
 /** A connection carries one subscription. */
@@ -20,6 +21,9 @@ const VIEWER_CHANNEL = 1;
 const AUDIO_FLAG = 1;
 const KEYFRAME_FLAG = 2;
 const CONFIGURATION_FLAG = 4;
+const DISPOSABLE_FLAG = 16;
+const RENDITION_CODE_SHIFT = 5;
+const RENDITIONS_BY_CODE = [0, 0, 0, 1, 0, 1, 2];
 
 const CODECS = ["none", "opaque", "h264", "hevc", "av1", "aac", "opus", "mp3"] as const;
 const GAP_REASONS = ["expired", "overload", "slow_viewer", "failover"] as const;
@@ -58,6 +62,10 @@ export interface CodecConfiguration {
 export interface Frame extends Position {
   track: "video" | "audio";
   isKeyframe: boolean;
+  /** No later frame references it. */
+  isDisposable: boolean;
+  /** 0 is the top one. It changes only at a keyframe. */
+  rendition: number;
   /** When the frame reached the ingest edge. `Viewer` translates it to `performance.now()`. */
   ingestTimeMs: number;
   decodeTimeMs: number;
@@ -73,6 +81,8 @@ export interface Gap {
   first: number;
   last: number;
   reason: GapReason;
+  /** No later frame references them, so the video stays decodable. */
+  isDisposable: boolean;
 }
 
 /** An unknown number of frames of `epoch`, possibly none, will not be delivered. */
@@ -91,6 +101,13 @@ export interface Subscription {
   acceptsDecodeOnlyFrames: boolean;
   resumeAfter?: Position;
   lacksFirstKeyframe: boolean;
+  isAdaptive: boolean;
+}
+
+/** Where the edge accepts WebTransport, and the SHA-256 of its certificate there. */
+export interface QuicOffer {
+  port: number;
+  certificateHash: Uint8Array;
 }
 
 export type EdgeMessage =
@@ -101,7 +118,8 @@ export type EdgeMessage =
   | { type: "flow_state"; state: FlowState }
   | { type: "state"; state: StreamState }
   | { type: "pong"; clientTimeMs: number; edgeTimeMs: number }
-  | { type: "edge_status"; isUnavailable: boolean }
+  | { type: "edge_status"; isUnavailable: boolean; quicOffer?: QuicOffer; sessionToken: Uint8Array }
+  | { type: "packet"; packet: Uint8Array }
   | { type: "play_grant"; grant: string }
   | { type: "closed"; isRejected: boolean; detail: string }
   | { type: "unknown" };
@@ -112,18 +130,33 @@ export function compareEpochs(left: Epoch, right: Epoch): number {
   return differences.find((difference) => difference !== 0) ?? 0;
 }
 
-function encodeControl(channel: number, field: number, ...fields: number[][]): ArrayBuffer {
-  const body = encodeMessageField(field, ...fields);
+function encodeMessage(type: number, channel: number, body: ArrayLike<number>): ArrayBuffer {
   const view = new DataView(new ArrayBuffer(HEADER_SIZE + body.length));
-  view.setUint8(0, CONTROL_MESSAGE);
+  view.setUint8(0, type);
   view.setUint32(1, channel);
   view.setUint32(5, body.length);
   new Uint8Array(view.buffer).set(body, HEADER_SIZE);
   return view.buffer;
 }
 
-export function encodeHello(): ArrayBuffer {
-  return encodeControl(CONNECTION_CHANNEL, 1, encodeVarintField(1, PROTOCOL_VERSION));
+function encodeControl(channel: number, field: number, ...fields: number[][]): ArrayBuffer {
+  return encodeMessage(CONTROL_MESSAGE, channel, encodeMessageField(field, ...fields));
+}
+
+function encodeHelloWith(field: number[]): ArrayBuffer {
+  return encodeControl(CONNECTION_CHANNEL, 1, encodeVarintField(1, PROTOCOL_VERSION), field);
+}
+
+export function encodeHello(requestsQuicOffer: boolean): ArrayBuffer {
+  return encodeHelloWith(encodeVarintField(2, requestsQuicOffer));
+}
+
+export function encodeTunnelHello(sessionToken: Uint8Array): ArrayBuffer {
+  return encodeHelloWith(encodeMessageField(3, [...sessionToken]));
+}
+
+export function encodeTunneledPacket(packet: Uint8Array): ArrayBuffer {
+  return encodeMessage(PACKET_MESSAGE, CONNECTION_CHANNEL, packet);
 }
 
 /** `timeMs` is not negative, so its zigzag encoding is twice its value. */
@@ -140,6 +173,7 @@ export function encodeSubscribe(subscription: Subscription): ArrayBuffer {
     encodeVarintField(7, subscription.acceptsDecodeOnlyFrames),
     encodeVarintField(8, subscription.lacksFirstKeyframe),
     encodeTextField(15, subscription.grant),
+    encodeVarintField(20, subscription.isAdaptive),
   ];
   if (subscription.resumeAfter) {
     const [generation, startNonce, attempt, connectionId] = subscription.resumeAfter.epoch;
@@ -186,6 +220,8 @@ function readFrame(reader: ByteReader): Frame {
     ingestTimeMs,
     track: flags & AUDIO_FLAG ? "audio" : "video",
     isKeyframe: (flags & KEYFRAME_FLAG) !== 0,
+    isDisposable: (flags & DISPOSABLE_FLAG) !== 0,
+    rendition: RENDITIONS_BY_CODE[flags >> RENDITION_CODE_SHIFT] ?? 0,
     decodeTimeMs: decodeTime(reader.readVarint()),
     compositionOffsetMs: decodeTime(reader.readVarint()),
     configuration:
@@ -210,6 +246,7 @@ function decodeGap(report: ProtobufMessage): Gap {
     first: Number(report.getInteger(2)),
     last: Number(report.getInteger(3)),
     reason: decodeGapReason(report.getInteger(4)),
+    isDisposable: report.getInteger(20) !== 0n,
   };
 }
 
@@ -218,6 +255,10 @@ function decodeUnknownGap(report: ProtobufMessage): UnknownGap {
     epoch: decodeEpoch(report.getMessage(1)),
     reason: decodeGapReason(report.getInteger(2)),
   };
+}
+
+function decodeQuicOffer(offer: ProtobufMessage): QuicOffer {
+  return { port: Number(offer.getInteger(1)), certificateHash: offer.getBytes(2) };
 }
 
 /** The decoder of each `EdgeMessage` field that a viewer receives. */
@@ -230,7 +271,15 @@ const CONTROL_DECODERS = new Map<number, (body: ProtobufMessage) => EdgeMessage>
       edgeTimeMs: decodeTime(pong.getInteger(2)),
     }),
   ],
-  [2, (status) => ({ type: "edge_status", isUnavailable: status.getInteger(1) !== 0n })],
+  [
+    2,
+    (status) => ({
+      type: "edge_status",
+      isUnavailable: status.getInteger(1) !== 0n,
+      quicOffer: status.hasMessage(3) ? decodeQuicOffer(status.getMessage(3)) : undefined,
+      sessionToken: status.getBytes(4),
+    }),
+  ],
   [3, (report) => ({ type: "gap", gap: decodeGap(report) })],
   [
     4,
@@ -258,7 +307,11 @@ const CONTROL_DECODERS = new Map<number, (body: ProtobufMessage) => EdgeMessage>
   ],
 ]);
 
-/** Parses one WebSocket message, or throws a `RangeError`. */
+export function isFrameMessage(bytes: Uint8Array): boolean {
+  return bytes[0] === FRAME_MESSAGE;
+}
+
+/** Parses one message, or throws a `RangeError`. */
 export function parseEdgeMessage(bytes: Uint8Array): EdgeMessage {
   const reader = new ByteReader(bytes);
   const [messageType] = reader.readBytes(HEADER_SIZE);
@@ -267,6 +320,9 @@ export function parseEdgeMessage(bytes: Uint8Array): EdgeMessage {
   }
   if (messageType === DECODE_ONLY_FRAME_MESSAGE) {
     return { type: "decode_only_frame", frame: readFrame(reader) };
+  }
+  if (messageType === PACKET_MESSAGE) {
+    return { type: "packet", packet: reader.readRemaining() };
   }
   if (messageType === CONTROL_MESSAGE) {
     const message = new ProtobufMessage(reader.readRemaining());

@@ -6,7 +6,7 @@ const WIRE_FIXED64 = 1;
 const WIRE_BYTES = 2;
 const WIRE_FIXED32 = 5;
 
-function encodeVarint(value: bigint): number[] {
+export function encodeVarint(value: bigint): number[] {
   return value < 0x80n
     ? [Number(value)]
     : [Number(value & 0x7fn) | 0x80, ...encodeVarint(value >> 7n)];
@@ -67,7 +67,11 @@ export class ProtobufMessage {
   }
 
   getMessage(field: number): ProtobufMessage {
-    return new ProtobufMessage(this.byteRanges.get(field) ?? new Uint8Array());
+    return new ProtobufMessage(this.getBytes(field));
+  }
+
+  getBytes(field: number): Uint8Array {
+    return this.byteRanges.get(field) ?? new Uint8Array();
   }
 
   getInteger(field: number): bigint {

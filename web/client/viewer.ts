@@ -1,4 +1,4 @@
-import type { EdgeConnection } from "./edge_connection";
+import type { EdgeConnection, Transport } from "./edge_connection";
 import { EdgeConnector } from "./edge_connector";
 import { FlowReporter } from "./flow_reporter";
 import {
@@ -23,6 +23,11 @@ const KEYFRAME_REQUEST_INTERVAL_MS = 500;
 const MAX_JOIN_DELAY_MS = 1000;
 const MAX_CONNECT_DELAY_MS = 200;
 
+/** True if `frame` only occupies the sequence number of a picture that its rendition lacks. */
+function isPlaceholder(frame: Frame): boolean {
+  return frame.isDisposable && frame.payload.length === 0;
+}
+
 export interface ViewerOptions {
   /** HTTP URLs of edges, best first. The viewer learns further ones from /v1/edges. */
   edgeUrls: string[];
@@ -30,7 +35,14 @@ export interface ViewerOptions {
   token?: string;
   /** Exempts the viewer from the edge's write coalescing, as for a co-host feed. */
   prefersLowDelay?: boolean;
-  /** `isDecodable` is false from a gap or a new session until the next keyframe. */
+  /** On by default where the browser has it. A WebSocket serves while it does not work. */
+  usesWebTransport?: boolean;
+  /**
+   * On by default. On a slow downlink the edge may switch to a lower rendition, whose keyframe
+   * brings another configuration, and may omit disposable frames.
+   */
+  isAdaptive?: boolean;
+  /** `isDecodable` is false from a new session or a gap that is not disposable until a keyframe. */
   onFrame?: (frame: Frame, isDecodable: boolean) => void;
   /**
    * If set, a session's first video frame may follow the frames since the latest keyframe: at a
@@ -53,14 +65,14 @@ export interface ViewerOptions {
    */
   onFlowState?: (state: FlowState) => void;
   onStreamState?: (state: StreamState) => void;
-  /** The viewer has subscribed at `edgeUrl`. */
-  onEdgeChange?: (edgeUrl: string) => void;
+  /** The viewer has subscribed at `edgeUrl`, or has changed its transport to it. */
+  onEdgeChange?: (edgeUrl: string, transport: Transport) => void;
   /** Unless `isFinal`, the viewer reconnects by itself. */
   onError?: (detail: string, isFinal: boolean) => void;
 }
 
 /**
- * Receives one stream over WebSocket. Frames arrive in order, without duplicates and within the
+ * Receives one stream. Frames arrive in order, without duplicates and within the
  * deadline, across publisher sessions and edge failures; every other frame is reported in a gap.
  */
 export class Viewer {
@@ -80,12 +92,15 @@ export class Viewer {
   /** The current edge's decode-only frames make the frame at `next` decodable. */
   private hasDecodeOnlyFrames = false;
   private hasFrameFromEdge = false;
+  /** Of the last keyframe. */
+  private rendition = 0;
   private grant = "";
   private nextKeyframeRequestTimeMs = 0;
 
   constructor(private readonly options: ViewerOptions) {
     this.flow = new FlowReporter(this.startTimeMs + MAX_JOIN_DELAY_MS, options.onFlowState);
-    this.connector = new EdgeConnector(options.edgeUrls, {
+    const usesWebTransport = "WebTransport" in globalThis && (options.usesWebTransport ?? true);
+    this.connector = new EdgeConnector(options.edgeUrls, usesWebTransport, {
       handleOpen: (connection) => {
         this.subscribeAtEdge(connection);
       },
@@ -129,13 +144,14 @@ export class Viewer {
         usesFastStart: acceptsDecodeOnlyFrames && usesFastStart && !resumeAfter,
         acceptsDecodeOnlyFrames,
         resumeAfter,
+        isAdaptive: this.options.isAdaptive ?? true,
         lacksFirstKeyframe: acceptsDecodeOnlyFrames && this.lacksFirstKeyframe,
       }),
     );
     this.connection = connection;
     this.hasDecodeOnlyFrames = false;
     this.isSubscriptionLate = performance.now() - this.startTimeMs > MAX_CONNECT_DELAY_MS;
-    this.options.onEdgeChange?.(connection.edgeUrl);
+    this.options.onEdgeChange?.(connection.edgeUrl, connection.transport);
   }
 
   private handleMessage(connection: EdgeConnection, message: EdgeMessage, nowMs: number): void {
@@ -144,9 +160,10 @@ export class Viewer {
     } else if (message.type === "decode_only_frame") {
       this.handleDecodeOnlyFrame(connection, message.frame);
     } else if (message.type === "gap") {
-      const { epoch, first, last, reason } = message.gap;
+      const { epoch, first, last, reason, isDisposable } = message.gap;
       this.detectLateJoin({ epoch, sequence: first }, nowMs);
-      this.reportGapBefore(this.enterEpoch(epoch, first), last + 1, reason);
+      const next = this.enterEpoch(epoch, first);
+      this.reportGapBefore(next, last + 1, reason, isDisposable && first <= (next?.sequence ?? 0));
     } else if (message.type === "unknown_gap") {
       this.reportUnknownGap(message.gap);
     } else if (message.type === "flow_state") {
@@ -171,10 +188,18 @@ export class Viewer {
     }
     this.reportGapBefore(next, frame.sequence, this.hasFrameFromEdge ? "expired" : "failover");
     this.hasFrameFromEdge = true;
-    if (nowMs - connection.clock.getEarliestLocalTime(frame.ingestTimeMs) > FRAME_DEADLINE_MS) {
-      this.reportGapBefore(next, frame.sequence + 1, "expired");
+    if (frame.track === "video" && !frame.isKeyframe && frame.rendition !== this.rendition) {
+      // The previous edge sent another rendition, or this one's keyframe was lost.
+      this.reportGapBefore(next, frame.sequence + 1, "failover");
       return;
     }
+    const ageMs = nowMs - connection.clock.getEarliestLocalTime(frame.ingestTimeMs);
+    if (ageMs > FRAME_DEADLINE_MS || isPlaceholder(frame)) {
+      const isDisposable = !frame.isKeyframe && (frame.isDisposable || frame.track === "audio");
+      this.reportGapBefore(next, frame.sequence + 1, "expired", isDisposable);
+      return;
+    }
+    this.rendition = frame.isKeyframe ? frame.rendition : this.rendition;
     next.sequence = frame.sequence + 1;
     frame.ingestTimeMs = ingestTimeMs;
     this.isInUnknownGap = false;
@@ -199,7 +224,10 @@ export class Viewer {
     if (next && frame.sequence <= next.sequence && this.lacksFirstKeyframe && this.connection) {
       next.sequence = Math.max(next.sequence, frame.sequence + 1);
       this.hasDecodeOnlyFrames ||= frame.isKeyframe;
-      this.options.onDecodeOnlyFrame?.(frame);
+      this.rendition = frame.rendition;
+      if (!isPlaceholder(frame)) {
+        this.options.onDecodeOnlyFrame?.(frame);
+      }
     }
   }
 
@@ -230,11 +258,17 @@ export class Viewer {
     return order < 0 ? undefined : this.next;
   }
 
-  private reportGapBefore(next: Position | undefined, end: number, reason: GapReason): void {
+  private reportGapBefore(
+    next: Position | undefined,
+    end: number,
+    reason: GapReason,
+    isDisposable = false,
+  ): void {
     if (next && next.sequence < end && this.connection) {
-      const gap = { epoch: next.epoch, first: next.sequence, last: end - 1, reason };
+      const gap = { epoch: next.epoch, first: next.sequence, last: end - 1, reason, isDisposable };
       next.sequence = end;
-      this.isDecodable = this.hasDecodeOnlyFrames = false;
+      this.isDecodable &&= isDisposable;
+      this.hasDecodeOnlyFrames &&= isDisposable;
       this.options.onGap?.(gap);
     }
   }

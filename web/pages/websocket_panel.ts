@@ -124,7 +124,8 @@ export class WebSocketPanel extends StreamPanel {
           this.presentation.expireActivity();
         }
       },
-      onEdgeChange: (edgeUrl) => {
+      onEdgeChange: (edgeUrl, transport) => {
+        this.setStatistic("transport", transport === "websocket" ? "WebSocket" : "WebTransport");
         this.connectionStatus = "";
         this.hasEnded = false;
         this.showEdge(new URL(edgeUrl).host);

@@ -45,7 +45,9 @@ export class WebSocketPlayer {
       usesFastStart: options.usesFastStart ?? false,
       onDecodeOnlyFrame: this.queueDecodeOnlyFrame.bind(this),
       onGap: (gap) => {
-        this.video.recordGap();
+        if (!gap.isDisposable) {
+          this.video.recordGap();
+        }
         options.onGap?.(gap);
       },
       onUnknownGap: (gap) => {

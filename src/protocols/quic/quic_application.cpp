@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "protocols/quic/web_transport_application.h"
+
 namespace zephyr {
 namespace {
 
@@ -20,12 +22,14 @@ class NativeApplication final : public QuicApplication {
 }  // namespace
 
 std::span<const std::string_view> get_quic_protocols() {
-  static constexpr std::array protocols{last_mile::native_quic_protocol};
+  static constexpr std::array protocols{last_mile::native_quic_protocol, http3_protocol};
   return protocols;
 }
 
-std::unique_ptr<QuicApplication> create_quic_application(
-    last_mile::QuicConnection& /*connection*/) {
+std::unique_ptr<QuicApplication> create_quic_application(last_mile::QuicConnection& connection) {
+  if (connection.get_protocol() == http3_protocol) {
+    return create_web_transport_application(connection);
+  }
   return std::make_unique<NativeApplication>();
 }
 

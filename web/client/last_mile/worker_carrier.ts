@@ -1,0 +1,54 @@
+/**
+ * Runs each `WebTransportCarrier` in a worker. Drawing and scripts delay the page's thread, and the
+ * edge would take that for queueing on the path.
+ */
+import type { Carrier, CarrierListener } from "../carrier";
+import type { QuicOffer } from "../messages";
+
+/** Comes with a `MessagePort`, which takes messages for the edge, and null to close. */
+export interface CarrierRequest {
+  edgeUrl: string;
+  offer: QuicOffer;
+}
+
+export type CarrierEvent =
+  | { type: "open" | "activity" }
+  | { type: "message"; message: Uint8Array }
+  | { type: "close"; detail: string };
+
+let worker: Worker | undefined;
+
+/** Starts the page's worker if it is not running. */
+export function acquireWorker(): Worker {
+  // A page of another origin cannot name the script directly.
+  const source = `import ${JSON.stringify(new URL("transport_worker.js", import.meta.url))};`;
+  return (worker ??= new Worker(
+    URL.createObjectURL(new Blob([source], { type: "text/javascript" })),
+    { type: "module" },
+  ));
+}
+
+export function openWebTransport(request: CarrierRequest, listener: CarrierListener): Carrier {
+  const { port1: port, port2: workerPort } = new MessageChannel();
+  port.onmessage = ({ data: event }: MessageEvent<CarrierEvent>) => {
+    if (event.type === "message") {
+      listener.handleMessage(event.message);
+    } else if (event.type === "close") {
+      listener.handleClose(event.detail);
+    } else if (event.type === "open") {
+      listener.handleOpen();
+    } else {
+      listener.handleActivity?.();
+    }
+  };
+  acquireWorker().postMessage(request, [workerPort]);
+  return {
+    send: (message) => {
+      port.postMessage(message);
+    },
+    close: () => {
+      port.onmessage = () => undefined;
+      port.postMessage(null);
+    },
+  };
+}
