@@ -17,11 +17,6 @@ constexpr Duration close_linger = 2s;
 
 constexpr size_t small_flush_bytes = 2 * max_datagram_bytes;
 
-/// Repeated suspicions are mostly false, as on an overloaded host.
-constexpr Duration min_retained_replay_interval = 5s;
-/// A suspicion was not false if the channel then stayed down for this time.
-constexpr Duration real_failure_duration = 500ms;
-
 /// A longer one-way delay between two nodes of one site may be a queue in either direction.
 constexpr Duration in_site_base_delay = 1ms;
 
@@ -113,7 +108,7 @@ void LaneTable::advance_time(TimePoint now, LocalDelay local_delay) {
       advance_channel(lane, now, local_delay);
     }
     const bool was_working = lane.status.is_working();
-    const bool has_new_status = update_status(lane, now);
+    const bool has_new_status = update_status(lane);
     if (was_working && !lane.status.is_working()) {
       failed_lanes.push_back(&lane);
     }
@@ -244,7 +239,7 @@ void LaneTable::advance_channel(Lane& lane, TimePoint now, LocalDelay local_dela
   }
 }
 
-bool LaneTable::update_status(Lane& lane, TimePoint now) {
+bool LaneTable::update_status(Lane& lane) {
   const LaneStatus status{
       .is_open = true,
       .state = lane.channel->get_state(),
@@ -252,12 +247,6 @@ bool LaneTable::update_status(Lane& lane, TimePoint now) {
       .is_lossy = lane.loss_bypass.is_active(),
       .has_neighbor_queue = context_.neighbors.get_settings(lane.id.neighbor).has_queue};
   const LaneStatus previous = std::exchange(lane.status, status);
-  if (status.state == ChannelState::down && previous.state != ChannelState::down) {
-    lane.failure_time = now;
-  } else if (status.state == ChannelState::down &&
-             now - lane.failure_time > real_failure_duration) {
-    lane.next_retained_replay = now;
-  }
   if (status != previous) {
     publish_status(lane.id, status);
   }
@@ -297,8 +286,7 @@ void LaneTable::report_measurements(Lane& lane, bool is_forced, TimePoint now) {
 
 void LaneTable::repair_lane(Lane& lane, TimePoint now) {
   forwarder_.replay_pending_packets({lane.id, lane.status}, *lane.channel, now);
-  if (lane.status.state != ChannelState::up && now >= lane.next_retained_replay) {
-    lane.next_retained_replay = now + min_retained_replay_interval;
+  if (lane.status.state != ChannelState::up) {
     forwarder_.replay_retained_packets(*lane.channel, now);
   }
 }

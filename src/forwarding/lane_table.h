@@ -57,8 +57,6 @@ class LaneTable {
     bool was_probing = false;
     TimePoint next_report;
     Duration reported_round_trip{};
-    TimePoint next_retained_replay = TimePoint::min();
-    TimePoint failure_time;
     ChannelUsage usage;
     /// When the channel was opened or last transmitted data.
     TimePoint last_use_time;
@@ -78,7 +76,7 @@ class LaneTable {
   void update_usage(Lane& lane, TimePoint now) const;
   void advance_channel(Lane& lane, TimePoint now, LocalDelay local_delay);
   /// Returns true if the status has changed.
-  bool update_status(Lane& lane, TimePoint now);
+  bool update_status(Lane& lane);
   void publish_status(LaneId lane, const LaneStatus& status);
   void report_measurements(Lane& lane, bool is_forced, TimePoint now);
   void repair_lane(Lane& lane, TimePoint now);
