@@ -422,10 +422,12 @@ DownlinkEstimate RtpTransmitter::estimate_downlink(TimePoint now) const {
   const Duration queue_delay = std::max(path_.get_drain_time(), now) - now;
   const auto in_flight_bytes =
       static_cast<size_t>(bytes_per_second * to_seconds(min_round_trip + queue_delay));
+  // Only the packets of a frame's last round trip cannot be retransmitted during its transmission.
+  const Duration repair_delay = from_seconds(parity_share * to_seconds(get_repair_round_trip()));
   return {.bytes_per_second = bytes_per_second,
           .is_lower_bound = !path_.is_rate_limited(now),
           .min_round_trip = min_round_trip,
-          .repair_delay = loss_ratio < min_parity_loss_ratio ? 0us : get_repair_round_trip(),
+          .repair_delay = loss_ratio < min_parity_loss_ratio ? 0us : repair_delay,
           .stall_duration = path_.get_stall_duration(now),
           .unacknowledged_bytes = in_flight_bytes + unsent_bytes_ + padding_bytes_};
 }
