@@ -16,13 +16,6 @@ constexpr size_t packet_overhead_bytes = 20 + 8 + 16;
 /// The share of a full video packet's IP bytes that is media.
 constexpr double media_share = 0.94;
 
-/// Trains that are faster than the estimate keep the bottleneck busy, and show if its rate rose.
-constexpr double pacing_gain = 1.5;
-/// The packets of this long leave in one segmentation offload.
-constexpr Duration pacing_burst = 4ms;
-/// Audio and repairs wait at most this long behind video in the bottleneck's queue.
-constexpr Duration max_queue_delay = 45ms;
-
 constexpr int64_t max_retransmission_budget = 1024;
 constexpr size_t max_padding_bytes = 1 << 20;
 /// What a repair takes beyond the minimum round trip: the packet that reveals the loss, jitter
@@ -77,7 +70,7 @@ void RtpTransmitter::add_audio_frame(RtpFrame frame, TimePoint now) {
   history.add_frame(std::move(frame));
   send_original(Track::audio, sequence, *history.find_packet(sequence), now);
   const RtpHistory::Packet* previous = history.find_packet(sequence - 1);
-  if (previous != nullptr && path_.get_loss_ratio() >= min_parity_loss_ratio &&
+  if (previous != nullptr && get_loss_ratio() >= min_parity_loss_ratio &&
       (prefers_low_delay_ ||
        get_slack(previous->get_ingest_time(), now) < get_repair_round_trip() + report_interval)) {
     send_retransmission(Track::audio, sequence - 1, now);
@@ -137,7 +130,7 @@ void RtpTransmitter::handle_nack(uint16_t sequence, TimePoint now) {
   // A viewer repeats its NACK without knowing the round trip.
   if (!packet->is_received &&
       (packet->transmission_count == 1 ? packet->outstanding_count <= 1
-                                       : now - packet->send_time >= path_.get_mean_round_trip())) {
+                                       : now - packet->send_time >= get_mean_round_trip())) {
     request_retransmission(extended_sequence, *packet, now);
   }
 }
@@ -187,12 +180,12 @@ void RtpTransmitter::request_retransmission(int64_t sequence, RtpHistory::Packet
 }
 
 Duration RtpTransmitter::get_repair_round_trip() const {
-  return path_.get_min_round_trip() + loss_detection_delay;
+  return get_delays().get_min_round_trip() + loss_detection_delay;
 }
 
 Duration RtpTransmitter::get_slack(TimePoint ingest_time, TimePoint now) const {
-  return ingest_time + relay_frame_deadline - std::max(now, path_.get_drain_time()) -
-         path_.get_min_round_trip() / 2;
+  return ingest_time + relay_frame_deadline - now - get_delays().get_queue_delay(now) -
+         get_delays().get_min_round_trip() / 2;
 }
 
 int64_t RtpTransmitter::count_repair_rounds(const RtpHistory::Packet& packet, TimePoint now) const {
@@ -200,7 +193,7 @@ int64_t RtpTransmitter::count_repair_rounds(const RtpHistory::Packet& packet, Ti
 }
 
 int RtpTransmitter::count_copies(const RtpHistory::Packet& packet, int64_t round_count) const {
-  const double loss_ratio = std::clamp(path_.get_loss_ratio(), target_residual_loss, 0.5);
+  const double loss_ratio = std::clamp(get_loss_ratio(), target_residual_loss, 0.5);
   const double missing_count =
       std::ceil(std::log(target_residual_loss) / std::log(loss_ratio)) - packet.transmission_count;
   return static_cast<int>(std::clamp<double>(
@@ -221,23 +214,26 @@ bool RtpTransmitter::has_queued_packets() const {
          padding_bytes_ > 0;
 }
 
-TimePoint RtpTransmitter::get_pacer_time() const {
-  return has_feedback() ? std::max(pacer_.get_ready_time(pacing_burst) + max_queue_delay,
-                                   path_.get_drain_time()) -
-                              max_queue_delay
-                        : TimePoint::min();
+TimePoint RtpTransmitter::get_send_time(TimePoint now) const {
+  const last_mile::CongestionController& controller = path_.get_controller();
+  if (!has_feedback()) {
+    return now;
+  }
+  if (!controller.has_window(last_mile::Lane::live)) {
+    return never;
+  }
+  return controller.has_pacing_budget(now) ? now : controller.get_pacing_time();
 }
 
 TimePoint RtpTransmitter::send_due_packets(TimePoint now) {
   evict_expired_frames(now);
+  path_.expire_transmissions(now);
   TimePoint parity_time = queue_due_parity(now);
-  while (has_queued_packets() && get_pacer_time() <= now) {
+  while (has_queued_packets() && get_send_time(now) <= now) {
     send_next_packet(now);
-    continues_train_ = true;
     parity_time = queue_due_parity(now);
   }
-  continues_train_ = has_queued_packets();
-  return continues_train_ ? get_pacer_time() + pacing_burst : parity_time;
+  return has_queued_packets() ? get_send_time(now) : parity_time;
 }
 
 void RtpTransmitter::send_next_packet(TimePoint now) {
@@ -306,7 +302,7 @@ void RtpTransmitter::send_padding(TimePoint now) {
 
 TimePoint RtpTransmitter::queue_due_parity(TimePoint now) {
   RtpHistory& history = get_history(Track::video);
-  const double loss_ratio = path_.get_loss_ratio();
+  const double loss_ratio = get_loss_ratio();
   if (loss_ratio < min_parity_loss_ratio || loss_ratio > max_parity_loss_ratio || !has_feedback() ||
       !get_format(Track::video)->parity_payload_type) {
     unprotected_sequence_ = unsent_sequence_;
@@ -339,7 +335,8 @@ TimePoint RtpTransmitter::queue_due_parity(TimePoint now) {
       parity_share *
       static_cast<double>((frame_end - unprotected_sequence_) * first.get_payload().get_size());
   const Duration lead_time =
-      parity_margin + from_seconds(parity_bytes / path_.get_bytes_per_second());
+      parity_margin + 
+      from_seconds(parity_bytes / path_.get_controller().capacity.get_bytes_per_second());
   if (slack > lead_time) {
     return now + slack - lead_time;
   }
@@ -352,7 +349,7 @@ TimePoint RtpTransmitter::queue_due_parity(TimePoint now) {
       continue;
     }
     const Duration report_wait =
-        packet->send_time + get_repair_round_trip() + report_interval - now;
+        packet->send_time + get_mean_round_trip() + report_interval - now;
     if (unprotected_sequence_ >= frame_end &&
         get_slack(packet->get_ingest_time(), now) - parity_margin > report_wait) {
       break;
@@ -401,31 +398,28 @@ uint16_t RtpTransmitter::send_new_packet(RtpHeader header, const RtpPayload& pay
                                          RtpPathEstimator::Transmission transmission) {
   if (header.transport_sequence_id != 0) {
     transmission.ip_bytes = header.get_size() + payload.get_size() + packet_overhead_bytes;
-    transmission.continues_train = continues_train_;
     header.transport_sequence = path_.record_transmission(transmission);
-    pacer_.consume_tokens(from_seconds(static_cast<double>(transmission.ip_bytes) /
-                                       (pacing_gain * path_.get_bytes_per_second())),
-                          transmission.time);
   }
   send_packet_(header, payload);
   return header.transport_sequence;
 }
 
 DownlinkEstimate RtpTransmitter::estimate_downlink(TimePoint now) const {
-  const Duration min_round_trip = path_.get_min_round_trip();
-  if (min_round_trip == Duration::zero()) {
+  const Duration min_round_trip = get_delays().get_min_round_trip();
+  if (!path_.has_report()) {
     return {};
   }
-  const double loss_ratio = path_.get_loss_ratio();
-  const double bytes_per_second = path_.get_bytes_per_second() * media_share * (1 - loss_ratio);
+  const double loss_ratio = get_loss_ratio();
+  const double bytes_per_second =
+      path_.get_controller().get_available_bytes_per_second() * media_share * (1 - loss_ratio);
   // Reports come in batches, so the bytes in flight are derived from the queue.
-  const Duration queue_delay = std::max(path_.get_drain_time(), now) - now;
+  const Duration queue_delay = get_delays().get_queue_delay(now);
   const auto in_flight_bytes =
       static_cast<size_t>(bytes_per_second * to_seconds(min_round_trip + queue_delay));
   // Only the packets of a frame's last round trip cannot be retransmitted during its transmission.
   const Duration repair_delay = from_seconds(parity_share * to_seconds(get_repair_round_trip()));
   return {.bytes_per_second = bytes_per_second,
-          .is_lower_bound = !path_.is_rate_limited(now),
+          .is_lower_bound = !path_.get_controller().capacity.is_measured(now),
           .min_round_trip = min_round_trip,
           .repair_delay = loss_ratio < min_parity_loss_ratio ? 0us : repair_delay,
           .stall_duration = path_.get_stall_duration(now),

@@ -3,7 +3,6 @@
 #include <deque>
 #include <functional>
 
-#include "base/token_bucket.h"
 #include "edge/downlink_estimate.h"
 #include "protocols/webrtc/rtp_history.h"
 #include "protocols/webrtc/rtp_path_estimator.h"
@@ -55,13 +54,14 @@ class RtpTransmitter {
   void handle_nack(uint16_t sequence, TimePoint now);
   void handle_report(const TransportReport& report, TimePoint now);
 
-  /// Sends what the pacer allows, and returns when to call again; `never` if nothing is queued.
+  /// Sends what the pacer allows, and returns when to call again; `never` if that needs a frame or
+  /// a report.
   TimePoint send_due_packets(TimePoint now);
   /// Releases the frames that are past their deadline, sent or not.
   void evict_expired_frames(TimePoint now);
 
   [[nodiscard]] DownlinkEstimate estimate_downlink(TimePoint now) const;
-  [[nodiscard]] Duration get_one_way_delay() const { return path_.get_mean_round_trip() / 2; }
+  [[nodiscard]] Duration get_one_way_delay() const { return get_mean_round_trip() / 2; }
   [[nodiscard]] const TrackCounters& get_counters(Track track) const {
     return counters_[std::to_underlying(track)];
   }
@@ -77,7 +77,18 @@ class RtpTransmitter {
   [[nodiscard]] bool has_feedback() const;
   [[nodiscard]] bool has_retransmission_stream() const;
   [[nodiscard]] bool has_queued_packets() const;
-  [[nodiscard]] TimePoint get_pacer_time() const;
+  /// When the congestion controller permits the next packet; `never` until a report arrives.
+  [[nodiscard]] TimePoint get_send_time(TimePoint now) const;
+  [[nodiscard]] const last_mile::DelayModel& get_delays() const {
+    return path_.get_controller().delays;
+  }
+  /// These two are 0 until a report arrives.
+  [[nodiscard]] Duration get_mean_round_trip() const {
+    return path_.has_report() ? get_delays().get_smoothed_round_trip() : 0us;
+  }
+  [[nodiscard]] double get_loss_ratio() const {
+    return path_.has_report() ? path_.get_controller().losses.get_loss_ratio() : 0;
+  }
   /// From a transmission to that of its repair.
   [[nodiscard]] Duration get_repair_round_trip() const;
   /// How long before its deadline a packet that is sent at `now` arrives, without jitter.
@@ -118,9 +129,6 @@ class RtpTransmitter {
   std::array<TrackCounters, 2> counters_;
   RepairCounters repair_counters_;
   RtpPathEstimator path_;
-  TokenBucket pacer_;
-  /// The last call of `send_due_packets` left packets queued, or the current one has sent some.
-  bool continues_train_ = false;
 
   /// The first video packet that has not been sent.
   int64_t unsent_sequence_ = 0;
