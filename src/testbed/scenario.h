@@ -16,6 +16,8 @@
 /// `SiteId` is an index into `Scenario::sites`, and times count from the start of the run.
 namespace zephyr {
 
+enum class TransportChoice : uint8_t;
+
 /// Numbers the streams of all publisher groups in file order.
 using StreamIndex = uint32_t;
 
@@ -57,6 +59,7 @@ struct PublisherGroup {
   bool record = true;
   /// Into `Scenario::profiles`; empty: the publishers have no last mile.
   std::optional<size_t> profile_index;
+  TransportChoice transport{};
 };
 
 struct ViewerGroup {
@@ -74,6 +77,7 @@ struct ViewerGroup {
   bool uses_fast_start = false;
   /// Into `Scenario::profiles`; empty: the viewers have no last mile.
   std::optional<size_t> profile_index;
+  TransportChoice transport{};
 };
 
 struct Battle {

@@ -8,6 +8,7 @@
 #include "base/frame.h"
 #include "base/stream_name.h"
 #include "base/topology_file.h"
+#include "client/transport.h"
 #include "testbed/last_mile/profile_parser.h"
 #include "testbed/scenario_keys.h"
 
@@ -68,6 +69,13 @@ std::optional<size_t> read_group_profile(TomlTable& table, size_t client_count,
                                                  total_count, max_last_mile_client_count));
   }
   return index;
+}
+
+/// A connection without a last mile stands for many clients, on a path that TCP serves best.
+TransportChoice read_transport(TomlTable& table, bool has_profile) {
+  return table.find_choice("transport", {"automatic", "tcp", "quic"})
+      .transform([](size_t index) { return static_cast<TransportChoice>(index); })
+      .value_or(has_profile ? TransportChoice::automatic : TransportChoice::tcp);
 }
 
 /// Reads a time that lies within the run; an absent key means 0.
@@ -151,6 +159,7 @@ PublisherGroup read_publisher_group(TomlTable& table, const Scenario& scenario,
   group.stop_ramp = find_duration(table, "stop_ramp_s").value_or(Duration::zero());
   group.record = table.find_bool("record").value_or(true);
   group.profile_index = read_group_profile(table, group.count, scenario);
+  group.transport = read_transport(table, group.profile_index.has_value());
   table.reject_unknown_keys();
   validate_publisher_group(table, group, scenario);
   return group;
@@ -174,6 +183,7 @@ ViewerGroup read_viewer_group(TomlTable& table, const Scenario& scenario,
   }
   group.uses_fast_start = table.find_bool("fast_start").value_or(group.uses_fast_start);
   group.profile_index = read_group_profile(table, group.count, scenario);
+  group.transport = read_transport(table, group.profile_index.has_value());
   table.reject_unknown_keys();
   return group;
 }

@@ -37,27 +37,34 @@ size_t compute_thread_count(const LoadContext& context, const std::vector<Stream
 class MediaThread {
  public:
   MediaThread(const LoadContext& context, size_t index, bool is_batching)
-      : thread(context, index, is_batching),
-        publisher_pool_(thread.add_connection_pool(max_media_channels_per_connection)),
-        viewer_pool_(thread.add_connection_pool(max_media_channels_per_connection)) {}
+      : thread(context, index, is_batching) {}
 
   void add_publisher(const PublisherPlan& plan) {
-    thread.add_client(std::make_unique<LoadPublisher>(thread, publisher_pool_, plan));
+    const TransportChoice transport =
+        thread.get_context().scenario.get_stream_group(plan.stream).transport;
+    thread.add_client(std::make_unique<LoadPublisher>(
+        thread, acquire_pool(ClientRole::publisher, transport, {}), plan));
   }
 
   void add_viewer(ViewerPlan plan) {
-    Client& pool = plan.read_pauses.empty() ? viewer_pool_ : acquire_paused_pool(plan.read_pauses);
+    const TransportChoice transport =
+        plan.viewer_group_index
+            ? thread.get_context().scenario.viewers[*plan.viewer_group_index].transport
+            : TransportChoice::tcp;
+    Client& pool = acquire_pool(ClientRole::viewer, transport, plan.read_pauses);
     thread.add_client(std::make_unique<LoadViewer>(thread, pool, std::move(plan)));
   }
 
   LoadThread thread;
 
  private:
-  /// Viewers with equal pauses share a pool, in which each has its own socket.
-  Client& acquire_paused_pool(const std::vector<TimeRange>& pauses) {
-    Client*& pool = paused_pools_[pauses];
+  /// Clients with equal arguments share a pool. With `pauses`, each has its own socket.
+  Client& acquire_pool(ClientRole role, TransportChoice transport,
+                       const std::vector<TimeRange>& pauses) {
+    Client*& pool = pools_[{role, transport, pauses}];
     if (pool == nullptr) {
-      pool = &thread.add_connection_pool(1);
+      pool = &thread.add_connection_pool(pauses.empty() ? max_media_channels_per_connection : 1,
+                                         transport);
       for (const TimeRange& pause : pauses) {
         thread.schedule_task(pause.begin, std::bind_front(&Client::set_reading_paused, pool, true));
         thread.schedule_task(pause.end, std::bind_front(&Client::set_reading_paused, pool, false));
@@ -66,9 +73,7 @@ class MediaThread {
     return *pool;
   }
 
-  Client& publisher_pool_;
-  Client& viewer_pool_;
-  std::map<std::vector<TimeRange>, Client*> paused_pools_;
+  std::map<std::tuple<ClientRole, TransportChoice, std::vector<TimeRange>>, Client*> pools_;
 };
 
 }  // namespace

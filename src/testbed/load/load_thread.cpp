@@ -12,10 +12,10 @@ constexpr Duration lone_viewer_task_interval = 20ms;
 
 }  // namespace
 
-Client& LoadThread::add_connection_pool(size_t max_channels_per_connection) {
-  // A connection without a last mile stands for many clients, on a path that TCP serves best.
+Client& LoadThread::add_connection_pool(size_t max_channels_per_connection,
+                                        TransportChoice transport) {
   const ClientConfig config{
-      .transport = last_mile_ ? TransportChoice::automatic : TransportChoice::tcp,
+      .transport = transport,
       .max_channels_per_connection =
           context_.options.uses_connection_per_client ? 1 : max_channels_per_connection};
   return connection_pools_

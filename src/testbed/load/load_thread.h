@@ -45,7 +45,8 @@ class LoadThread {
   ~LoadThread() { stop_thread(); }
 
   /// Returns a connection pool that lives as long as the thread object.
-  Client& add_connection_pool(size_t max_channels_per_connection);
+  Client& add_connection_pool(size_t max_channels_per_connection,
+                              TransportChoice transport = TransportChoice::tcp);
   /// The client decrements `LoadCounters::unfinished_client_count` when it has finished.
   void add_client(std::unique_ptr<LoadClient> client);
 
