@@ -57,7 +57,8 @@ std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
       automatic_hosts.push_back(hosts.size() - 1);
       continue;
     }
-    const std::vector<std::string> names = absl::StrSplit(entry.substr(separator + 1), '+');
+    const std::vector<std::string> names =
+        absl::StrSplit(entry.substr(separator + 1), '+', absl::SkipEmpty());
     for (const std::string& name : names) {
       for (const NodeId node : list_named_nodes(name, topology)) {
         if (!assigned_nodes.insert(node).second) {
@@ -98,6 +99,12 @@ std::string ClusterLayout::get_native_address(NodeId node) const {
          nodes.at(node).get_address(PortRole::native);
 }
 
+bool ClusterLayout::has_client(NodeId first_edge, uint32_t client_id, bool has_profile) const {
+  return has_profile && last_mile_host_count > 0
+             ? local_last_mile_index == client_id % last_mile_host_count
+             : local_nodes.contains(first_edge);
+}
+
 SiteSet ClusterLayout::get_local_sites() const {
   SiteSet sites;
   for (const NodeId node : local_nodes) {
@@ -123,6 +130,12 @@ ClusterLayout make_multi_host_layout(const Scenario& scenario, const HostOptions
     throw_error("--host-index is {}; expected 0 to {}", options.local_index, hosts.size() - 1);
   }
   ClusterLayout layout{.local_nodes = hosts[options.local_index].nodes};
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    if (index == options.local_index && hosts[index].nodes.empty()) {
+      layout.local_last_mile_index = layout.last_mile_host_count;
+    }
+    layout.last_mile_host_count += hosts[index].nodes.empty() ? 1 : 0;
+  }
   size_t port = options.base_port;
   for (const NodeId node : scenario.list_nodes()) {
     port += ports_per_node;

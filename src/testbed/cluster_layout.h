@@ -37,9 +37,10 @@ struct HostSpec {
   std::set<NodeId> nodes;
 };
 
-/// Parses entries of the form `ADDRESS` or `ADDRESS=SITE+SITE/INDEX`. The nodes that no entry names
+/// Parses entries of the form `ADDRESS`, `ADDRESS=SITE+SITE/INDEX`, or `ADDRESS=` for a machine
+/// without nodes that is behind a real last mile. The nodes that no entry names
 /// go in turn to the entries that name none, which spreads a busy site over many machines.
-/// Throws unless each node gets one host and each host a node.
+/// Throws unless each node gets one host and each other host a node.
 std::vector<HostSpec> parse_host_list(const std::vector<std::string>& entries,
                                       const Scenario& scenario);
 
@@ -57,6 +58,13 @@ struct ClusterLayout {
   std::set<NodeId> local_nodes;
   /// Whether the native ports accept TLS instead of plain TCP.
   bool uses_tls = false;
+  /// The machines behind a real last mile, which take the clients with a profile in turn, and the
+  /// index of this machine among them.
+  size_t last_mile_host_count = 0;
+  std::optional<size_t> local_last_mile_index;
+
+  /// Whether this machine runs a client. `client_id` is its `viewer_id` or `StreamIndex`.
+  [[nodiscard]] bool has_client(NodeId first_edge, uint32_t client_id, bool has_profile) const;
 
   /// `[tls://]host:port`.
   [[nodiscard]] std::string get_native_address(NodeId node) const;

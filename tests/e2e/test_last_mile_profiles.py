@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -110,3 +111,26 @@ def test_report_has_the_figures_of_each_profile(zephyr_binary, tmp_path):
     assert far["downlink"]["ip_bytes"] > far["media_bytes"] > far["uplink"]["ip_bytes"]
     assert narrow["video"]["on_time_ratio"] < 0.5
     assert reports[0]["publishers"]["wifi"]["clients"] == 1
+
+
+def test_machine_behind_real_last_mile_takes_the_clients_with_a_profile(
+    zephyr_binary, network, tmp_path
+):
+    edge, phone = network.add_host(), network.add_host()
+    network.connect_hosts(edge, phone, round_trip_ms=60)
+    scenario, secret, report = tmp_path / "scenario.toml", tmp_path / "secret", tmp_path / "report"
+    scenario.write_text(SCENARIO)
+    secret.write_text("0123456789abcdef" * 2)
+    histories = [tmp_path / "0.history", tmp_path / "1.history"]
+    command = [zephyr_binary, "run", scenario, "--secret-file", secret]
+    command += ["--hosts", "10.0.1.1,10.0.1.2=", "--start-time", str(time.time() + 10)]
+    runners = [
+        host.start_process([*command, f"--host-index={index}", "--history", histories[index]])
+        for index, host in enumerate([edge, phone])
+    ]
+    assert [runner.wait() for runner in runners] == [0, 0]
+    subprocess.run([zephyr_binary, "check", *histories, "--report", report])
+    narrow = json.loads(report.read_text())["last_mile"]["viewers"]["narrow"]
+    assert narrow["clients"] == 1
+    assert narrow["downlink"]["packets"] == 0
+    assert narrow["latency_ms"]["p50"] >= 60

@@ -37,7 +37,8 @@ Report describe_figures(const LastMileFigures& figures) {
   entry["latency_ms"] = describe_distribution(figures.latency);
   const Report ratio = divide_counts(
       figures.counters.downlink.ip_bytes + figures.counters.uplink.ip_bytes, figures.media_bytes);
-  entry["overhead_ratio"] = ratio.is_null() ? ratio : Report(ratio.get<double>() - 1);
+  entry["overhead_ratio"] =
+      ratio.is_null() || ratio == 0 ? Report() : Report(ratio.get<double>() - 1);
   entry["media_bytes"] = figures.media_bytes;
   entry["downlink"] = describe_link_counters(figures.counters.downlink);
   entry["uplink"] = describe_link_counters(figures.counters.uplink);

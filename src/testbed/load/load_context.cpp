@@ -10,7 +10,10 @@ constexpr Duration token_lifetime_margin = 24h;
 
 LoadContext::LoadContext(const Scenario& run_scenario, const ClusterLayout& layout,
                          LoadOptions load_options)
-    : scenario(run_scenario), options(std::move(load_options)), workload(run_scenario) {
+    : scenario(run_scenario),
+      options(std::move(load_options)),
+      workload(run_scenario),
+      shapes_last_mile(layout.last_mile_host_count == 0) {
   for (const auto& [node, address] : layout.nodes) {
     nodes_.emplace(layout.get_native_address(node), node);
     std::vector<std::string> addresses;

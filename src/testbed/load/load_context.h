@@ -27,6 +27,8 @@ class LoadContext {
   const Scenario& scenario;
   const LoadOptions options;
   const Workload workload;
+  /// False if the clients with a profile are behind a real last mile.
+  const bool shapes_last_mile;
 
  private:
   absl::flat_hash_map<NodeId, EdgeList> edge_lists_;

@@ -82,7 +82,7 @@ struct LoadGenerator::State {
   State(const Scenario& scenario, const ClusterLayout& layout, LoadOptions options)
       : context(scenario, layout, std::move(options)) {}
 
-  void add_media_clients(const std::function<bool(NodeId)>& is_local);
+  void add_media_clients(const ClusterLayout& layout);
   /// Returns a thread for one client, since a network namespace belongs to a thread.
   MediaThread& add_last_mile_thread(const LastMileHistory& link);
   void add_replays(const std::function<bool(NodeId)>& is_local);
@@ -101,12 +101,25 @@ MediaThread& LoadGenerator::State::add_last_mile_thread(const LastMileHistory& l
   return entry;
 }
 
-void LoadGenerator::State::add_media_clients(const std::function<bool(NodeId)>& is_local) {
-  std::vector<ViewerPlan> viewers = context.workload.plan_viewers(is_local);
+void LoadGenerator::State::add_media_clients(const ClusterLayout& layout) {
+  const auto find_viewer_profile = [&](const ViewerPlan& plan) {
+    return plan.viewer_group_index
+               ? context.scenario.viewers[*plan.viewer_group_index].profile_index
+               : std::nullopt;
+  };
+  std::vector<ViewerPlan> viewers = context.workload.plan_viewers([&](NodeId node) {
+    return layout.local_last_mile_index || layout.local_nodes.contains(node);
+  });
+  std::erase_if(viewers, [&](const ViewerPlan& plan) {
+    return !layout.has_client(plan.edge, plan.viewer_id, find_viewer_profile(plan).has_value());
+  });
   std::vector<const PublisherPlan*> publishers;
   std::vector<StreamIndex> client_streams;
   for (const PublisherPlan& plan : context.workload.get_publishers()) {
-    if (is_local(plan.edge) && plan.start_time < plan.stop_time) {
+    const bool has_profile =
+        context.scenario.get_stream_group(plan.stream).profile_index.has_value();
+    if (layout.has_client(plan.edge, plan.stream, has_profile) &&
+        plan.start_time < plan.stop_time) {
       publishers.push_back(&plan);
       client_streams.push_back(plan.stream);
     }
@@ -131,9 +144,7 @@ void LoadGenerator::State::add_media_clients(const std::function<bool(NodeId)>& 
     thread.add_publisher(*plan);
   }
   for (ViewerPlan& plan : viewers) {
-    const std::optional<size_t> profile =
-        plan.viewer_group_index ? context.scenario.viewers[*plan.viewer_group_index].profile_index
-                                : std::nullopt;
+    const std::optional<size_t> profile = find_viewer_profile(plan);
     MediaThread& thread =
         profile
             ? add_last_mile_thread({ClientRole::viewer, plan.viewer_id, *profile, plan.edge.site})
@@ -158,7 +169,7 @@ LoadGenerator::LoadGenerator(const Scenario& scenario, const ClusterLayout& layo
                              LoadOptions options)
     : state_(std::make_unique<State>(scenario, layout, std::move(options))) {
   const auto is_local = [&](NodeId node) { return layout.local_nodes.contains(node); };
-  state_->add_media_clients(is_local);
+  state_->add_media_clients(layout);
   state_->add_replays(is_local);
   for (LoadThread* thread : state_->all_threads) {
     thread->start_thread();

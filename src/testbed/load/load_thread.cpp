@@ -29,7 +29,7 @@ void LoadThread::add_client(std::unique_ptr<LoadClient> client) {
 }
 
 void LoadThread::start_thread() {
-  if (last_mile_) {
+  if (last_mile_ && context_.shapes_last_mile) {
     std::promise<void> is_ready;
     std::future<void> result = is_ready.get_future();
     thread_ =
