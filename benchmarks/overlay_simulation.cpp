@@ -118,13 +118,17 @@ void print_summary(const SimulatedWorkload& workload) {
   if (joins.empty()) {
     return;
   }
+  const DeliveryCounts& counts = workload.get_counts();
   fmt::print(
-      "on_time_ratio {:.5f} decodable_ratio {:.5f} shed_frames {} max_stall_ms {} join_ms p50 {} "
+      "on_time_ratio {:.5f} decodable_ratio {:.5f} kept_decodable_ratio {:.5f} shed_frames {} "
+      "max_stall_ms {} join_ms p50 {} "
       "p95 {} max {} "
       "home_directory_messages {} path_changes {}\n",
       workload.get_counts().get_on_time_ratio(), workload.get_counts().get_decodable_ratio(),
-      workload.get_counts().shed_count, workload.get_max_stall() / 1ms,
-      joins[joins.size() / 2] / 1ms, joins[joins.size() * 95 / 100] / 1ms, joins.back() / 1ms,
+      static_cast<double>(counts.decodable_count) /
+          std::max<double>(counts.on_time_count + counts.missed_count - counts.shed_count, 1),
+      counts.shed_count, workload.get_max_stall() / 1ms, joins[joins.size() / 2] / 1ms,
+      joins[joins.size() * 95 / 100] / 1ms, joins.back() / 1ms,
       workload.get_home_directory_message_count(),
       workload.sum_metric("routing_path_changes_total"));
   fmt::print("{}\n", workload.describe_cost_and_latency().dump());

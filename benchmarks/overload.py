@@ -88,9 +88,10 @@ def measure_run(run: Run, directory: pathlib.Path) -> Table:
     with TestbedRun(build_scenario(run), directory, other_cores, run.relay_binary, options) as bed:
         nodes = [node for node in bed.nodes if run.case == "shared" or node["site"] == "b"]
         for thread in (thread for node in nodes for thread in list_threads(node["pid"])):
-            os.sched_setaffinity(thread, relay_cores)
-            if run.case != "shared":
-                os.setpriority(os.PRIO_PROCESS, thread, STARVED_NICE_VALUE)
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(thread, relay_cores)
+                if run.case != "shared":
+                    os.setpriority(os.PRIO_PROCESS, thread, STARVED_NICE_VALUE)
         sleep_until(bed.start_time + OVERLOAD_START_S)
         with contextlib.ExitStack() as stack:
             for core in relay_cores if run.case != "shared" else []:

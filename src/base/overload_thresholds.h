@@ -24,15 +24,14 @@ inline constexpr double saturated_utilization = 0.9;
 inline constexpr double recovered_utilization = 0.8;
 inline constexpr Duration saturation_duration = 1s;
 
-/// Shed: once the integral of the queueing delay above `max_target_delay` exceeds
-/// `max_delay_integral_s2`, which tolerates a pause and the burst of a failover; or once the delay
-/// exceeds `shed_delay` and grows by `shed_growth` seconds per second. The shed level then holds
-/// the delay between the two targets.
-inline constexpr double max_delay_integral_s2 = 0.15;
-inline constexpr Duration shed_delay = 200ms;
-inline constexpr double shed_growth = 0.4;
-inline constexpr Duration max_target_delay = 40ms;
-inline constexpr Duration min_target_delay = 20ms;
+/// Shed: the demand on a thread is its utilization, plus the input that it falls behind by or
+/// drops, plus what drains the queue beyond `tolerated_delay` in `drain_time`. Once that has
+/// exceeded 1, `ShedController` holds it at the first target. A thread that waits for a CPU has a
+/// capacity that others change, so its target tends to the second.
+inline constexpr Duration tolerated_delay = 20ms;
+inline constexpr Duration drain_time = 1s;
+inline constexpr double target_utilization = 0.95;
+inline constexpr double competing_target_utilization = 0.8;
 /// The delay of an edge worker counts only if it waits this much for a CPU, which shedding frees.
 /// Otherwise its own clients are the cause, and the node's other streams should not suffer for
 /// them.

@@ -132,6 +132,12 @@ bool EdgeServer::write_inline_output() {
   return is_complete;
 }
 
+void EdgeServer::set_core_shedding(bool is_shedding) {
+  for (const auto& worker : workers_) {
+    worker->is_core_shedding_ = is_shedding;
+  }
+}
+
 void EdgeServer::set_core_saturated(bool is_saturated) {
   for (const auto& worker : workers_) {
     worker->is_core_saturated_ = is_saturated;

@@ -62,6 +62,8 @@ class EdgeServer {
   void start_drain();
   /// While set, new viewers and publishers are refused.
   void set_core_saturated(bool is_saturated);
+  /// While set, new publishers are refused, and so are viewers if another edge accepts them.
+  void set_core_shedding(bool is_shedding);
 
   /// While `is_inline` is set, each worker suspends its thread after its current iteration, and the
   /// control thread runs it by calling the next two functions in every iteration.

@@ -32,6 +32,10 @@ constexpr Duration eviction_interval = 5s;
 /// The core reads `input_time_` in each iteration, and each change costs it a cache miss.
 constexpr Duration input_time_resolution = 10ms;
 
+Result<void> make_cpu_limit_error() {
+  return make_error("this edge is at its CPU limit; connect to another edge");
+}
+
 }  // namespace
 
 Worker::Worker(WorkerIndex index, const EdgeConfig& config, SharedEdgeState& shared_state,
@@ -321,7 +325,20 @@ Result<void> Worker::check_availability() const {
     return make_error("this edge is draining; connect to another edge");
   }
   if (is_core_saturated_ || is_saturated_ || viewer_limit_.is_reached(count_viewer_connections())) {
-    return make_error("this edge is at its CPU limit; connect to another edge");
+    return make_cpu_limit_error();
+  }
+  return {};
+}
+
+Result<void> Worker::admit_client(bool is_viewer) {
+  if (Result<void> availability = check_availability(); !availability) {
+    return availability;
+  }
+  // Shedding bounds the cost of viewers, but not that of reading a publisher.
+  if ((is_core_shedding_ && (!is_viewer || config_.find_alternate_edge())) ||
+      !slow_start_.try_admit_client(statistics_.viewers.get() + statistics_.publishers.get(),
+                                    get_time())) {
+    return make_cpu_limit_error();
   }
   return {};
 }
@@ -334,7 +351,7 @@ Result<void> Worker::check_limit(const Statistic& count, size_t edge_limit) cons
 }
 
 Result<void> Worker::admit_viewer(WriteTarget& target, const StreamName& name) {
-  if (Result<void> availability = check_availability(); !availability) {
+  if (Result<void> availability = admit_client(true); !availability) {
     return availability;
   }
   if (Result<void> limit = check_limit(statistics_.viewers, config_.max_viewer_count);
@@ -387,7 +404,7 @@ std::expected<std::unique_ptr<Publication>, PublisherClosed> Worker::open_public
     return refuse(CloseReason::rejected, authorization.error().message);
   }
   for (const Result<void>& admission :
-       {check_availability(), check_limit(statistics_.publishers, config_.max_publisher_count)}) {
+       {admit_client(false), check_limit(statistics_.publishers, config_.max_publisher_count)}) {
     if (!admission) {
       return refuse(CloseReason::unavailable, admission.error().message);
     }
@@ -465,13 +482,16 @@ void Worker::sample_utilization(TimePoint now) {
       statistics_.streams.get() + statistics_.publishers.get());
 
   is_saturated_ = load.is_saturated;
+  if (is_core_saturated_ || is_core_shedding_) {
+    slow_start_.record_overload(now);
+  }
   viewer_limit_.record_sample(load.utilization, count_viewer_connections());
   statistics_.utilization_permille.set(static_cast<int64_t>(load.utilization * 1000));
   statistics_.write_delay_us.set(scheduler_.get_delay().count());
   statistics_.read_interval_us.set(read_coalescer_.get_interval().count());
   const bool has_room = check_limit(statistics_.viewers, config_.max_viewer_count) ||
                         viewer_quota_.has_evictable_viewer();
-  statistics_.is_full.set(check_availability() && has_room ? 0 : 1);
+  statistics_.is_full.set(check_availability() && !is_core_shedding_ && has_room ? 0 : 1);
 }
 
 TimePoint Worker::record_activity() {

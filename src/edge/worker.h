@@ -16,6 +16,7 @@
 #include "edge/publication.h"
 #include "edge/replay_queue.h"
 #include "edge/shared_edge_state.h"
+#include "edge/slow_start.h"
 #include "edge/thread_handover.h"
 #include "edge/viewer_authorizer.h"
 #include "edge/viewer_limit.h"
@@ -115,6 +116,8 @@ class Worker {
   [[nodiscard]] size_t count_viewer_connections() const;
   /// These explain why a client is refused, if it is.
   [[nodiscard]] Result<void> check_availability() const;
+  /// `check_availability`, and the limits that follow an overload.
+  Result<void> admit_client(bool is_viewer);
   [[nodiscard]] Result<void> check_limit(const Statistic& count, size_t edge_limit) const;
   Result<void> admit_viewer(WriteTarget& target, const StreamName& name);
   void handle_stream_state(LiveStream& stream, const StreamStateChanged& state, TimePoint now);
@@ -173,9 +176,11 @@ class Worker {
   size_t exchanged_message_count_ = 0;
   TimePoint next_eviction_time_;
   ViewerLimit viewer_limit_;
+  SlowStart slow_start_;
   bool is_saturated_ = false;
   /// Written by the control thread.
   std::atomic<bool> is_core_saturated_ = false;
+  std::atomic<bool> is_core_shedding_ = false;
   bool is_stopping_ = false;
 
   /// Read by the control thread; see `EdgeServer::get_input_time`.

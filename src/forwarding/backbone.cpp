@@ -77,7 +77,7 @@ class Backbone::Implementation {
   StoragePort storage_port;
   EgressClient egress{context};
   MediaIngest ingest{config.forwarding, router, forwarder, egress};
-  OverloadController overload;
+  OverloadController overload{config.router, router.get_priority_histogram()};
   std::vector<std::unique_ptr<Shard>> shards;
 
  private:

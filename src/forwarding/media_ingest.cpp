@@ -20,7 +20,7 @@ constexpr Duration max_first_watermark_delay = 250ms;
 /// Between the watermarks of frames that are shed or too old, and of a finished session. A
 /// watermark costs a saturated node as much as a small frame.
 constexpr Duration watermark_interval = 400ms;
-/// A stream that an overloaded node admits again resumes at a keyframe, since earlier frames would
+/// A stream that is no longer shed resumes at a keyframe, since earlier frames would
 /// cost as much and be undecodable. Some publishers send one only when a viewer requests it.
 constexpr Duration max_keyframe_wait = 2s;
 /// The repetitions of a finished session's watermark outlast a stalled node on the path.
@@ -111,15 +111,14 @@ void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, Time
 
 SiteSet MediaIngest::select_shed_sites(Stream& stream, const MediaFrame& frame, TimePoint now) {
   Session& session = *stream.session;
-  const SiteSet& node_shed_sites = stream.placement.node_shed_destinations;
-  session.keyframe_wait_sites |= node_shed_sites;
-  if (session.keyframe_wait_sites == node_shed_sites || frame.is_keyframe ||
-      frame.is_audio_join_point || now - session.keyframe_wait_start >= max_keyframe_wait) {
-    session.keyframe_wait_sites = node_shed_sites;
+  const SiteSet& shed_sites = stream.placement.shed_destinations;
+  session.keyframe_wait_sites |= shed_sites;
+  if (session.keyframe_wait_sites == shed_sites || frame.is_keyframe || frame.is_audio_join_point ||
+      now - session.keyframe_wait_start >= max_keyframe_wait) {
+    session.keyframe_wait_sites = shed_sites;
     session.keyframe_wait_start = now;
   }
-  return stream.placement.shed_destinations |
-         (session.keyframe_wait_sites & stream.demand.destinations);
+  return session.keyframe_wait_sites & stream.demand.destinations;
 }
 
 void MediaIngest::prefetch_ingest_streams(std::span<const StreamId> streams) const {

@@ -63,8 +63,8 @@ class MediaIngest {
     SiteSet shed_sites;
     FrameSequence shed_first;
     TimePoint shed_since;
-    /// The sites that an overloaded node has shed since the last keyframe, and the last time at
-    /// which it shed all of them.
+    /// The sites that were shed since the last keyframe, and the last time at which all of them
+    /// were.
     SiteSet keyframe_wait_sites;
     TimePoint keyframe_wait_start;
     /// Set by `finish_sending`, after which the directory withdraws the destinations.

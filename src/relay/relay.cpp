@@ -193,7 +193,8 @@ void Relay::update_status(TimePoint now) {
   cpu_wait_ratio_ = shards_.get_control_loop().get_monitor().get_load().cpu_wait_ratio +
                     (inline_controller_.is_inline() ? 0 : edge_.sum_cpu_wait_ratios());
   const int load_percent = static_cast<int>(edge_.get_utilization() * 100);
-  edge_.set_core_saturated(core_.is_saturated());
+  edge_.set_core_saturated(core_.get_backbone().get_overload().is_saturated());
+  edge_.set_core_shedding(core_.get_backbone().get_overload().get_shed_level() > 0);
   core_.set_edge_status(!is_draining && !edge_.is_full(), load_percent);
   storage_thread_.check_thread(status_interval);
   advance_stop_sequence(now);

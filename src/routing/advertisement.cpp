@@ -99,6 +99,7 @@ AdvertisementStamp from_proto(const proto::link_state::Stamp& stamp) {
 void to_proto(const Advertisement& advertisement, proto::link_state::Advertisement* output) {
   to_proto(advertisement.site, advertisement.stamp, output->mutable_stamp());
   output->set_configured_node_count(advertisement.configured_node_count);
+  advertisement.priority_histogram.encode(output->mutable_load_by_priority_kbps());
   for (const auto& [index, status] : advertisement.nodes) {
     proto::link_state::Node* node = output->add_nodes();
     node->set_index(index);
@@ -129,9 +130,11 @@ std::optional<Advertisement> from_proto(const proto::link_state::Advertisement& 
       advertisement.nodes().empty() || advertisement.configured_node_count() > max_nodes_per_site) {
     return std::nullopt;
   }
-  Advertisement result{.site = static_cast<SiteId>(advertisement.stamp().site()),
-                       .stamp = from_proto(advertisement.stamp()),
-                       .configured_node_count = advertisement.configured_node_count()};
+  Advertisement result{
+      .site = static_cast<SiteId>(advertisement.stamp().site()),
+      .stamp = from_proto(advertisement.stamp()),
+      .configured_node_count = advertisement.configured_node_count(),
+      .priority_histogram = PriorityHistogram::decode(advertisement.load_by_priority_kbps())};
   for (const proto::link_state::Node& node : advertisement.nodes()) {
     if (node.index() >= max_nodes_per_site) {
       return std::nullopt;

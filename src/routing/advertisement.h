@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/network_view.h"
+#include "site/priority_histogram.h"
 #include "wire/link_state.pb.h"
 
 namespace zephyr {
@@ -46,6 +47,8 @@ struct Advertisement {
   std::map<SiteId, AdvertisedLink> links;
   /// Advertised so that all nodes agree on stream owners while their topologies differ.
   uint32_t configured_node_count = 0;
+  /// Of the streams that the site ingests.
+  PriorityHistogram priority_histogram;
 };
 
 using AdvertisementMap = std::map<SiteId, Advertisement>;

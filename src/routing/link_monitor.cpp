@@ -22,8 +22,11 @@ void update_beyond_threshold(T& advertised, T measured, T threshold) {
 
 }  // namespace
 
-LinkMonitor::LinkMonitor(const RouterConfig& config)
-    : config_(config), damper_(config.flap_damper) {}
+LinkMonitor::LinkMonitor(const RouterConfig& config, const PriorityHistogram& histogram)
+    : config_(config),
+      histogram_(histogram),
+      damper_(config.flap_damper),
+      shed_controller_(config) {}
 
 const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
                                                double configured_capacity_bps, TimePoint now) {
@@ -50,7 +53,9 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
   if (config_.placement_policy == PlacementPolicy::full) {
     damper_.record_health(link_.is_up && !link_.is_lossy, now);
     link_.is_withheld = damper_.is_withheld(now);
-    shed_controller_.record_utilization(load_bps_.get_mean() / link_.capacity_bps, config_, now);
+    shed_controller_.record_demand({.demand_ratio = load_bps_.get_mean() / link_.capacity_bps,
+                                    .target_ratio = config_.target_utilization},
+                                   histogram_, now);
     link_.shed_level = static_cast<float>(shed_controller_.get_level());
   }
   return link_;

@@ -12,7 +12,8 @@ namespace zephyr {
 /// changes only when the measurement has moved far enough to matter for a routing decision.
 class LinkMonitor {
  public:
-  explicit LinkMonitor(const RouterConfig& config);
+  /// `config` and `histogram`, which is the network's, outlive the monitor.
+  LinkMonitor(const RouterConfig& config, const PriorityHistogram& histogram);
 
   const AdvertisedLink& update_link(const LinkSample& sample, double configured_capacity_bps,
                                     TimePoint now);
@@ -22,6 +23,7 @@ class LinkMonitor {
   void update_measurements(const LinkSample& sample);
 
   const RouterConfig& config_;
+  const PriorityHistogram& histogram_;
   AdvertisedLink link_;
   FlapDamper damper_;
   ShedController shed_controller_;

@@ -127,6 +127,8 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
 DatabaseChange LinkStateDatabase::store_advertisement(Advertisement advertisement) {
   Advertisement& stored = advertisements_[advertisement.site];
   const bool is_structural = has_structural_difference(stored, advertisement);
+  priority_histogram_.add_histogram(stored.priority_histogram, -1);
+  priority_histogram_.add_histogram(advertisement.priority_histogram);
   stored = std::move(advertisement);
   return is_structural ? DatabaseChange::structure : DatabaseChange::measurements;
 }

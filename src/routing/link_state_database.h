@@ -47,6 +47,10 @@ class LinkStateDatabase {
 
   [[nodiscard]] const AdvertisementMap& get_advertisements() const { return advertisements_; }
   [[nodiscard]] const Advertisement* find_advertisement(SiteId site) const;
+  /// The sum over all advertisements. Changes in place.
+  [[nodiscard]] const PriorityHistogram& get_priority_histogram() const {
+    return priority_histogram_;
+  }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -64,6 +68,7 @@ class LinkStateDatabase {
   NodeId local_node_;
   MessageSender& sender_;
   AdvertisementMap advertisements_;
+  PriorityHistogram priority_histogram_;
   CongestionDetector congestion_detector_;
   std::set<NodeId> up_peers_;
   /// Of the peers that were up before.

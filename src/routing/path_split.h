@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/unit_interval.h"
 #include "routing/tree_builder.h"
 
 namespace zephyr {
@@ -22,11 +23,6 @@ struct WeightedPath {
 /// has spare capacity.
 std::vector<WeightedPath> split_spare_capacity(
     const NetworkGraph& graph, SiteId target, absl::FunctionRef<bool(const GraphEdge&)> is_allowed);
-
-/// Maps `hash` to a number in [0, 1).
-inline double to_unit_interval(uint64_t hash) {
-  return static_cast<double>(mix_bits(hash) >> 11) * 0x1p-53;
-}
 
 /// Picks an index with probability proportional to its weight, given a uniform `draw` in [0, 1).
 /// Empty if no weight is positive.

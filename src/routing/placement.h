@@ -16,8 +16,6 @@ struct Placement {
   RouteTree tree;
   /// Destinations that are not served because demand exceeds every path.
   SiteSet shed_destinations;
-  /// Those of `shed_destinations` that are behind an overloaded node.
-  SiteSet node_shed_destinations;
 
   /// Private to the routing module.
   struct State {

@@ -71,6 +71,10 @@ void Router::set_local_health(NodeHealth health) {
   components_->advertiser.set_local_health(health);
 }
 
+const PriorityHistogram& Router::get_priority_histogram() const {
+  return components_->database.get_priority_histogram();
+}
+
 const RouteSnapshot& Router::get_routes() const {
   return components_->routes;
 }
@@ -109,6 +113,9 @@ void Router::handle_message(NodeId source, Service service, ByteSpan payload, Ti
 
 void Router::advance_time(TimePoint now) {
   Components& self = *components_;
+  if (now >= self.advertiser.get_next_wakeup()) {
+    self.advertiser.set_local_histogram(self.placer.update_priority_histogram(now));
+  }
   self.apply_change(self.advertiser.advance_time(now), now);
   self.routes.set_advertiser(self.advertiser.find_advertiser());
   self.database.advance_time(now);

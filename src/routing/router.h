@@ -63,6 +63,9 @@ class Router final : public NetworkView {
   void set_local_status(const NodeStatus& status, TimePoint now);
   void set_local_health(NodeHealth health);
 
+  /// The load of all streams of the network. Changes in place.
+  [[nodiscard]] const PriorityHistogram& get_priority_histogram() const;
+
   /// Changes in place; copy it for another thread.
   [[nodiscard]] const RouteSnapshot& get_routes() const;
 

@@ -4,75 +4,89 @@
 #include <cmath>
 #include <utility>
 
-#include "routing/path_split.h"
+#include "base/ewma.h"
 
 namespace zephyr {
 namespace {
 
-/// The utilization is a mean over about this time, and says nothing about earlier times.
-constexpr Duration max_sample_duration = 100ms;
-
-/// A step that changes the utilization by less than this has crossed no stream's priority.
-constexpr double min_step_response = 0.02;
-/// With few streams on a link, the response to one step predicts the next one poorly.
-constexpr double secant_damping = 0.6;
-/// Restoring too few streams delays only those, so the level falls more slowly than it rises.
-constexpr double restore_damping = 0.3;
+/// A shorter backlog leaves frames on time.
+constexpr double max_backlog_s = 0.15;
+/// A level needs this long to reach the ingest nodes, and its effect to return and be measured.
+constexpr Duration feedback_delay = 700ms;
+/// Restored streams resume at their next keyframes, within about this time.
+constexpr Duration resume_time_constant = 1500ms;
+/// One step up keeps at least this part of the load.
+constexpr double min_step_factor = 0.25;
+/// Restoring too few streams delays only those, so a step down takes only this part of a small
+/// headroom.
+constexpr double min_restore_gain = 0.5;
 
 }  // namespace
 
-double compute_shed_priority(StreamId stream, uint32_t audience) {
-  return std::log2(std::max(audience, 1U)) +
-         priority_spread * to_unit_interval(~std::to_underlying(stream));
-}
-
-void ShedController::record_utilization(double utilization, const RouterConfig& config,
-                                        TimePoint now) {
-  // The streams that remain need some capacity for their keyframes.
-  const double max_utilization = level_ > 0 ? config.overload_utilization : 1;
-  const bool is_overloaded = utilization > max_utilization;
-  const Duration elapsed = std::min(now - std::exchange(sample_time_, now), max_sample_duration);
-  backlog_s_ =
-      (overload_start_ == never ? 0 : backlog_s_) + (utilization - 1) * to_seconds(elapsed);
-  if (is_overloaded) {
-    overload_start_ = std::min(overload_start_, now);
-  } else if (utilization < config.return_utilization || backlog_s_ < 0) {
-    // The load of an overloaded link dips below its capacity between keyframes, but not on average.
-    overload_start_ = never;
-  }
-  underload_start_ =
-      utilization < config.return_utilization ? std::min(underload_start_, now) : never;
-  const bool must_shed =
-      is_overloaded && (level_ > 0 || now - overload_start_ >= config.shed_delay);
-  const bool can_restore =
-      level_ > 0 && underload_start_ != never && now - underload_start_ >= config.shed_delay;
-  if (!must_shed && !can_restore) {
-    last_step_ = 0;
-    return;
-  }
+void ShedController::record_demand(const ResourceDemand& demand, const PriorityHistogram& histogram,
+                                   TimePoint now) {
+  const Duration elapsed =
+      std::min(now - std::exchange(sample_time_, now), config_.rebalance_interval);
+  resumed_ratio_ += (1 - resumed_ratio_) * Ewma::compute_weight(elapsed, resume_time_constant);
+  const bool is_overloaded = detect_overload(demand, elapsed, now);
   if (now < next_step_time_) {
     return;
   }
-  const double excess =
-      utilization - (must_shed ? config.return_utilization : config.target_utilization);
-  // Proportional to the excess, and too small rather than too large for streams of one audience.
-  double step = priority_spread * excess / std::max(utilization, 2.0);
-  if (step * last_step_ > 0 && std::abs(utilization - last_utilization_) < min_step_response) {
-    // Restoring too many streams damages all others, so that step shrinks with the spare capacity.
-    const double max_restore_step =
-        std::min(priority_spread, config.target_utilization - utilization);
-    step = step > 0 ? std::min(2 * last_step_, priority_spread)
-                    : std::max(2 * last_step_, -max_restore_step);
-  } else if (step > 0 && last_step_ > 0) {
-    // The secant method: the streams have several audiences, so the last step shed too few.
-    const double response = std::max(last_utilization_ - utilization, min_step_response);
-    const double secant_step = secant_damping * last_step_ * excess / response;
-    step = std::max(step, std::min({secant_step, 2 * last_step_, priority_spread}));
+  raise_count_ = is_overloaded ? raise_count_ + 1 : 0;
+  if (is_overloaded) {
+    raise_level(demand, histogram);
+    next_step_time_ = now + feedback_delay + demand.queue_delay;
+  } else if (level_ > 0) {
+    lower_level(demand, histogram);
+    next_step_time_ = now + config_.advertisement_interval;
+    relapse_end_ = now + config_.return_period;
   }
-  level_ = std::clamp(level_ + (must_shed ? 1 : restore_damping) * step, 0.0, max_shed_level);
-  last_step_ = step;
-  last_utilization_ = utilization;
-  next_step_time_ = now + config.rebalance_interval;
+}
+
+bool ShedController::detect_overload(const ResourceDemand& demand, Duration elapsed,
+                                     TimePoint now) {
+  // The demand dips below the capacity between keyframes, but not on average. Traffic beyond the
+  // deadline has expired.
+  backlog_s_ = level_ > 0 ? 0
+                          : std::clamp(backlog_s_ + (demand.demand_ratio - 1) * to_seconds(elapsed),
+                                       0.0, to_seconds(relay_frame_deadline));
+  overload_start_ = backlog_s_ > 0 ? std::min(overload_start_, now) : never;
+  if (level_ > 0) {
+    return demand.demand_ratio > (1 + demand.target_ratio) / 2;
+  }
+  const bool is_lasting = backlog_s_ > max_backlog_s && now - overload_start_ >= config_.shed_delay;
+  const bool is_deadline_near =
+      to_seconds(relay_frame_deadline - demand.queue_delay) < max_backlog_s;
+  return demand.demand_ratio > 1 && (is_lasting || is_deadline_near || now < relapse_end_);
+}
+
+void ShedController::raise_level(const ResourceDemand& demand, const PriorityHistogram& histogram) {
+  const double flowing_share =
+      histogram.compute_kept_share(level_) * std::exchange(resumed_ratio_, 1);
+  if (raise_count_ == 1) {
+    // The repairs that an overload causes are an unknown part of its excess.
+    unshed_demand_ratio_ = std::sqrt(demand.demand_ratio) / flowing_share;
+  }
+  // If the last step was too small, part of the demand does not depend on the level, or the
+  // resource has larger audiences than the network.
+  const double step_factor = std::pow(demand.target_ratio / demand.demand_ratio, raise_count_);
+  level_ = histogram.find_shed_level(flowing_share * std::max(step_factor, min_step_factor));
+}
+
+void ShedController::lower_level(const ResourceDemand& demand, const PriorityHistogram& histogram) {
+  const double kept_share = histogram.compute_kept_share(level_);
+  const double flowing_share = kept_share * resumed_ratio_;
+  const double headroom = demand.target_ratio - demand.demand_ratio;
+  // The first bound is the lower one if the overload has ended. The second is if nearly everything
+  // is shed, so that the demand is mostly that of an idle resource.
+  const double demand_per_share =
+      std::min(demand.demand_ratio / flowing_share, unshed_demand_ratio_);
+  // Threads that share a CPU overstate their headroom, unless it is large.
+  const double gain = std::max(headroom / demand.target_ratio, min_restore_gain);
+  if (const double share = flowing_share + gain * headroom / demand_per_share; share > kept_share) {
+    level_ = histogram.find_shed_level(share);
+    resumed_ratio_ = flowing_share / std::min(share, 1.0);
+  }
 }
 
 }  // namespace zephyr

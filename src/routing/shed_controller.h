@@ -1,41 +1,55 @@
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
-
-#include "base/ids.h"
 #include "routing/router_config.h"
+#include "site/priority_histogram.h"
 
 namespace zephyr {
 
-/// The width of the priority interval of one audience size.
-inline constexpr double priority_spread = 0.5;
-/// Above the priority of any 32-bit audience.
-inline constexpr double max_shed_level = 33;
+/// What is asked of a link or of a node's threads, as shares of their capacity.
+struct ResourceDemand {
+  double demand_ratio = 0;
+  /// The demand at which shedding aims; below 1.
+  double target_ratio = 0;
+  /// How long the traffic that is already queued hides the effect of a step.
+  Duration queue_delay{};
+};
 
-/// Ranks a stream for shedding: the binary logarithm of its audience, plus a fixed fraction that
-/// spreads streams of equal audience over an interval so that some of them can be shed.
-double compute_shed_priority(StreamId stream, uint32_t audience);
-
-/// Finds, by feedback, the shed level at which a link's load fits its capacity. The link's site
-/// advertises the level, so all ingest nodes shed in one order without knowing each other's
-/// streams.
+/// Finds the shed level at which the demand on a link or node fits its capacity. The level is
+/// advertised, so all ingest nodes shed in one order without knowing each other's streams.
+///
+/// A step scales the kept share of the load by the target over the demand, and the network's
+/// `PriorityHistogram` converts that share to a level. Further steps correct for the difference
+/// between the network's streams and those of the resource.
 class ShedController {
  public:
-  void record_utilization(double utilization, const RouterConfig& config, TimePoint now);
+  explicit ShedController(const RouterConfig& config) : config_(config) {}
+
+  void record_demand(const ResourceDemand& demand, const PriorityHistogram& histogram,
+                     TimePoint now);
 
   [[nodiscard]] double get_level() const { return level_; }
 
  private:
+  /// Returns true if the level must rise. The first step waits for more than a burst.
+  bool detect_overload(const ResourceDemand& demand, Duration elapsed, TimePoint now);
+  void raise_level(const ResourceDemand& demand, const PriorityHistogram& histogram);
+  void lower_level(const ResourceDemand& demand, const PriorityHistogram& histogram);
+
+  const RouterConfig& config_;
   double level_ = 0;
-  TimePoint overload_start_ = never;
-  /// The integral of the utilization above 1 since `overload_start_`.
-  double backlog_s_ = 0;
   TimePoint sample_time_;
-  TimePoint underload_start_ = never;
+  TimePoint overload_start_ = never;
+  /// The integral of the demand above 1 since `overload_start_`.
+  double backlog_s_ = 0;
+  /// The share of the kept load that flows. A restored stream first waits for a keyframe.
+  double resumed_ratio_ = 1;
+  /// The demand at level 0, extrapolated from the start of the last series of steps up.
+  double unshed_demand_ratio_ = 1;
+  /// The steps up since the demand was last below the threshold of one.
+  int raise_count_ = 0;
   TimePoint next_step_time_ = TimePoint::min();
-  double last_step_ = 0;
-  double last_utilization_ = 0;
+  /// Until this time, a new overload is the return of the last one.
+  TimePoint relapse_end_ = TimePoint::min();
 };
 
 }  // namespace zephyr

@@ -26,6 +26,8 @@ constexpr Duration channel_report_lifetime = 1s;
 
 /// Smaller changes of a node's edge load are not advertised.
 constexpr int edge_load_threshold_percent = 10;
+/// The same for its `PriorityHistogram`.
+constexpr double histogram_threshold = 0.2;
 
 LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
   return {
@@ -80,7 +82,9 @@ void SiteAdvertiser::set_topology(const Topology& topology, TimePoint now) {
   });
   for (const SiteSpec& site : topology.sites) {
     if (const LinkSpec* link = topology.find_link(local_node_.site, site.id)) {
-      links_.try_emplace(site.id, Link{.monitor = LinkMonitor(config_)})
+      links_
+          .try_emplace(site.id,
+                       Link{.monitor = LinkMonitor(config_, database_.get_priority_histogram())})
           .first->second.configured_capacity_bps = link->capacity_mbps * 1e6;
     }
   }
@@ -102,6 +106,12 @@ void SiteAdvertiser::set_local_status(NodeStatus status, TimePoint now) {
     return;
   }
   local_status_ = status;
+}
+
+void SiteAdvertiser::set_local_histogram(const PriorityHistogram& histogram) {
+  if (histogram.compute_distance(local_histogram_) > histogram_threshold) {
+    local_histogram_ = histogram;
+  }
 }
 
 void SiteAdvertiser::handle_channel_report(NodeId peer, const ChannelReport& report,
@@ -169,6 +179,9 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     return DatabaseChange::none;
   }
   next.nodes = update_nodes(collect_nodes(previous, &NodeStatus::is_slow), now);
+  for (const auto& [node, node_report] : membership_.get_reports()) {
+    next.priority_histogram.add_histogram(node_report.priority_histogram);
+  }
   // If the cause is a queue in this host's network, the advertisement would arrive late and replace
   // that of the majority.
   if (membership_.has_lost_majority(now)) {
@@ -217,7 +230,8 @@ TimePoint SiteAdvertiser::get_measurement_due_time(const Advertisement& previous
   if (is_cost_changed) {
     return previous_time + get_congested_interval();
   }
-  const bool is_changed = previous.links != next.links || previous.nodes != next.nodes;
+  const bool is_changed = previous.links != next.links || previous.nodes != next.nodes ||
+                          previous.priority_histogram != next.priority_histogram;
   return previous_time + (is_changed ? site_count_ * config_.routine_interval_per_site
                                      : config_.advertisement_refresh_interval);
 }
@@ -296,7 +310,8 @@ void SiteAdvertiser::expire_channels(TimePoint now) {
 }
 
 NodeReport SiteAdvertiser::build_report() const {
-  NodeReport report{.status = local_status_, .health = local_health_};
+  NodeReport report{
+      .status = local_status_, .health = local_health_, .priority_histogram = local_histogram_};
   std::vector<LinkSample> samples;
   for (const auto& [neighbor, link] : links_) {
     samples.clear();

@@ -22,6 +22,9 @@ class SiteAdvertiser {
   void set_topology(const Topology& topology, TimePoint now);
   void set_local_status(NodeStatus status, TimePoint now);
   void set_local_health(NodeHealth health) { local_health_ = health; }
+  /// Call it when `get_next_wakeup` is due, with the histogram of the streams that the node
+  /// ingests.
+  void set_local_histogram(const PriorityHistogram& histogram);
   void handle_channel_report(NodeId peer, const ChannelReport& report, TimePoint now);
   void handle_site_message(NodeIndex source, ByteSpan payload, TimePoint now);
 
@@ -82,6 +85,7 @@ class SiteAdvertiser {
   std::optional<BootId> incumbent_;
   NodeStatus local_status_;
   NodeHealth local_health_;
+  PriorityHistogram local_histogram_;
   uint32_t site_node_count_ = 1;
   int site_count_ = 1;
   std::map<NodeId, Channel> channels_;

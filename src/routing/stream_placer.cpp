@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "routing/baseline_placement.h"
-#include "routing/shed_controller.h"
 #include "routing/stream_shedding.h"
 
 namespace zephyr {
@@ -101,9 +100,20 @@ bool StreamPlacer::place_frame(Placement& placement, const StreamDemand& demand,
   if (tree) {
     commit_tree(review, std::move(*tree));
   }
+  if (is_rebalance && state.full_tree.size() > 1) {
+    priority_histogram_.add_load(
+        compute_shed_priority(demand.stream, demand.audience),
+        get_rate_bps(state) * static_cast<double>(state.full_tree.size() - 1) *
+            to_seconds(config_.rebalance_interval) / to_seconds(rate_window));
+  }
   state.graph_version = graph_.get_version();
   state.destinations = demand.destinations;
   return apply_shedding(placement, demand);
+}
+
+const PriorityHistogram& StreamPlacer::update_priority_histogram(TimePoint now) {
+  refresh_caches(now);
+  return priority_histogram_;
 }
 
 void StreamPlacer::collect_metrics(MetricsSink& sink) const {
@@ -311,10 +321,7 @@ void StreamPlacer::commit_tree(const Review& review, RouteTree tree) {
 
 bool StreamPlacer::apply_shedding(Placement& placement, const StreamDemand& demand) {
   const RouteTree& full_tree = placement.state.full_tree;
-  const auto [behind_links, behind_nodes] =
-      find_shed_destinations(graph_, view_, full_tree, demand);
-  const SiteSet shed_destinations = behind_links | behind_nodes;
-  placement.node_shed_destinations = behind_nodes;
+  const SiteSet shed_destinations = find_shed_destinations(graph_, view_, full_tree, demand);
   if (shed_destinations.empty() && placement.shed_destinations.empty() &&
       placement.tree == full_tree) {
     return false;
@@ -356,14 +363,15 @@ void StreamPlacer::refresh_caches(TimePoint now) {
   }
   if (pending_load_bps_.size() != graph_.get_edges().size()) {
     pending_load_bps_.assign(graph_.get_edges().size(), 0);
-    pending_decay_time_ = now;
+    decay_time_ = now;
   }
-  if (const Duration elapsed = now - pending_decay_time_; elapsed >= 20ms) {
+  if (const Duration elapsed = now - decay_time_; elapsed >= 20ms) {
     const double decay = std::exp(-to_seconds(elapsed) / to_seconds(config_.rebalance_interval));
     for (double& load_bps : pending_load_bps_) {
       load_bps *= decay;
     }
-    pending_decay_time_ = now;
+    priority_histogram_.scale_loads(std::exp(-to_seconds(elapsed) / to_seconds(rate_window)));
+    decay_time_ = now;
   }
 }
 

@@ -22,6 +22,9 @@ class StreamPlacer {
   /// In the first rate window, the bytes so far give a lower bound.
   static double get_rate_bps(const Placement::State& state);
 
+  /// What the streams ask of all links, shed or not, over about the last 2 s.
+  const PriorityHistogram& update_priority_histogram(TimePoint now);
+
   [[nodiscard]] const std::map<uint32_t, uint64_t>& get_path_change_histogram() const {
     return path_change_histogram_;
   }
@@ -94,7 +97,9 @@ class StreamPlacer {
   std::map<SiteId, std::vector<WeightedPath>> splits_;
   /// By edge index: load that this node has placed too recently for advertisements to show it.
   std::vector<double> pending_load_bps_;
-  TimePoint pending_decay_time_;
+  PriorityHistogram priority_histogram_;
+  /// Of `pending_load_bps_` and `priority_histogram_`.
+  TimePoint decay_time_;
   std::map<uint32_t, uint64_t> path_change_histogram_;
   uint64_t path_change_count_ = 0;
   uint64_t shed_count_ = 0;

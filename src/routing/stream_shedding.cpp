@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "routing/shed_controller.h"
 #include "routing/tree_builder.h"
 
 namespace zephyr {
@@ -21,22 +20,18 @@ float get_node_shed_level(const NetworkGraph& graph, const NetworkView& view, Si
 
 }  // namespace
 
-ShedDestinations find_shed_destinations(const NetworkGraph& graph, const NetworkView& view,
-                                        RouteSpan tree, const StreamDemand& demand) {
-  const auto is_shed = [&](double level) {
-    return level > 0 && compute_shed_priority(demand.stream, demand.audience) < level;
-  };
-  ShedDestinations destinations;
+SiteSet find_shed_destinations(const NetworkGraph& graph, const NetworkView& view, RouteSpan tree,
+                               const StreamDemand& demand) {
+  SiteSet destinations;
   visit_tree_edges(tree, [&](SiteId parent, size_t index) {
     const SiteId site = tree[index].site;
-    const bool is_shed_by_node =
-        is_shed(std::max(get_node_shed_level(graph, view, parent, demand.stream),
-                         get_node_shed_level(graph, view, site, demand.stream)));
-    if (!is_shed_by_node && !is_shed(graph.find_edge(parent, site)->state.shed_level)) {
+    const float level = std::max({get_node_shed_level(graph, view, parent, demand.stream),
+                                  get_node_shed_level(graph, view, site, demand.stream),
+                                  graph.find_edge(parent, site)->state.shed_level});
+    if (level == 0 || compute_shed_priority(demand.stream, demand.audience) >= level) {
       return true;
     }
-    (is_shed_by_node ? destinations.behind_nodes : destinations.behind_links) |=
-        collect_destinations(get_subtree(tree, index));
+    destinations |= collect_destinations(get_subtree(tree, index));
     return false;
   });
   return destinations;

@@ -5,14 +5,9 @@
 
 namespace zephyr {
 
-struct ShedDestinations {
-  SiteSet behind_links;
-  SiteSet behind_nodes;
-};
-
 /// Returns the destinations of `tree` behind a link or node whose shed level exceeds the stream's
 /// priority. Every link of `tree` must be in `graph`.
-ShedDestinations find_shed_destinations(const NetworkGraph& graph, const NetworkView& view,
-                                        RouteSpan tree, const StreamDemand& demand);
+SiteSet find_shed_destinations(const NetworkGraph& graph, const NetworkView& view, RouteSpan tree,
+                               const StreamDemand& demand);
 
 }  // namespace zephyr

@@ -77,6 +77,7 @@ void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
   to_proto(report.status, output->mutable_status());
   output->set_lag_percent(report.health.lag_percent);
   output->set_core_load_percent(report.health.core_load_percent);
+  report.priority_histogram.encode(output->mutable_load_by_priority_kbps());
   for (const auto& [neighbor, sample] : report.links) {
     proto::site::LinkSample* link = output->add_links();
     link->set_neighbor(std::to_underlying(neighbor));
@@ -99,7 +100,8 @@ void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
 std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
   NodeReport result{
       .status = from_proto(report.status()),
-      .health = {clamp_percent(report.lag_percent()), clamp_percent(report.core_load_percent())}};
+      .health = {clamp_percent(report.lag_percent()), clamp_percent(report.core_load_percent())},
+      .priority_histogram = PriorityHistogram::decode(report.load_by_priority_kbps())};
   for (const proto::site::LinkSample& link : report.links()) {
     if (link.neighbor() > max_site_count || !is_valid_measurement(link.loss_ratio()) ||
         !is_valid_measurement(link.load_bps()) || !is_valid_measurement(link.delivered_bps()) ||

@@ -6,6 +6,7 @@
 
 #include "base/network_view.h"
 #include "site/node_health.h"
+#include "site/priority_histogram.h"
 #include "wire/site.pb.h"
 
 namespace zephyr {
@@ -37,6 +38,8 @@ struct NodeReport {
   NodeStatus status;
   std::map<SiteId, LinkSample> links;
   NodeHealth health;
+  /// Of the streams that the node ingests.
+  PriorityHistogram priority_histogram;
 };
 
 void to_proto(const NodeStatus& status, proto::site::NodeStatus* output);

@@ -41,7 +41,7 @@ bool is_similar_sample(const LinkSample& first, const LinkSample& second) {
 bool is_similar_report(const NodeReport& first, const NodeReport& second) {
   constexpr int lag_tolerance_percent = 1;
   constexpr int core_load_tolerance_percent = 10;
-  return first.status == second.status &&
+  return first.status == second.status && first.priority_histogram == second.priority_histogram &&
          std::abs(first.health.lag_percent - second.health.lag_percent) <= lag_tolerance_percent &&
          std::abs(first.health.core_load_percent - second.health.core_load_percent) <=
              core_load_tolerance_percent &&

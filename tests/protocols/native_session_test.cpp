@@ -123,6 +123,13 @@ TEST_F(NativeSessionTest, RefusesViewerWhileCoreIsSaturated) {
   EXPECT_TRUE(wait_until([&] { return core_.get_subscribed_worker_count("show") == 1; }));
 }
 
+TEST_F(NativeSessionTest, SheddingEdgeSendsViewerToAlternateEdge) {
+  send_hello();
+  core_.get_server().set_core_shedding(true);
+  send_subscribe(1, "show");
+  EXPECT_EQ(read_closed(1).alternate_address(), "other:1");
+}
+
 TEST_F(NativeSessionTest, FullEdgeNamesAlternateEdge) {
   send_hello();
   send_subscribe(1, "show");

@@ -28,6 +28,11 @@ class OverloadControllerTest : public testing::Test {
 
   /// `demand` is the share of the thread that all streams together need.
   void run_for(Duration duration, double demand) {
+    histogram = {};
+    for (int index = 0; has_histogram && index < stream_count; ++index) {
+      histogram.add_load(compute_shed_priority(static_cast<StreamId>(index), get_audience(index)),
+                         1e6);
+    }
     for (const TimePoint end_time = now + duration; now < end_time; now += step) {
       queue.push_back({now, demand * update_served_ratio() * to_seconds(step)});
       double spare_s = to_seconds(step);
@@ -71,14 +76,18 @@ class OverloadControllerTest : public testing::Test {
     for (int index = 0; index < step_count; ++index) {
       run_for(step, demand);
       EXPECT_LE(delay, 250ms);
-      EXPECT_TRUE(controller.should_refuse_clients());
+      EXPECT_GT(controller.get_shed_level(), 0);
       total_load += demand * served_ratio;
     }
     return total_load / step_count;
   }
 
   std::function<uint32_t(int)> get_audience = [](int /*index*/) { return 1; };
-  OverloadController controller;
+  /// False as in a network of relays of version 0.2.
+  bool has_histogram = true;
+  RouterConfig config;
+  PriorityHistogram histogram;
+  OverloadController controller{config, histogram};
   LoopLoad load;
   TimePoint now{1h};
   std::deque<Batch> queue;
@@ -102,18 +111,24 @@ TEST_P(OverloadDemandTest, FillsThreadWithZipfAudiences) {
 
 TEST_P(OverloadDemandTest, FindsLevelOfEqualLargeAudiences) {
   get_audience = [](int /*index*/) { return 16; };
-  EXPECT_GT(run_overload(GetParam(), 20s), 0.85);
+  EXPECT_GT(run_overload(GetParam()), 0.9);
+}
+
+TEST_P(OverloadDemandTest, FindsLevelWithoutHistogram) {
+  has_histogram = false;
+  get_audience = [](int index) { return stream_count / (index + 1); };
+  EXPECT_GT(run_overload(GetParam()), 0.85);
 }
 
 TEST_P(OverloadDemandTest, RestoresEveryStreamWithinThreeSeconds) {
   get_audience = [](int index) { return stream_count / (index + 1); };
   run_overload(GetParam());
   run_for(3s, 0.3);
-  EXPECT_FALSE(controller.should_refuse_clients());
+  EXPECT_EQ(controller.get_shed_level(), 0);
   EXPECT_GT(served_ratio, 0.99);
 }
 
-INSTANTIATE_TEST_SUITE_P(Demands, OverloadDemandTest, testing::Values(1.4, 2.0, 3.0));
+INSTANTIATE_TEST_SUITE_P(Demands, OverloadDemandTest, testing::Values(1.1, 1.4, 2.0, 3.0));
 
 TEST_F(OverloadControllerTest, ShedsEnoughForTwiceItsCapacityWithinThreeSeconds) {
   run_for(5s, 0.6);
@@ -124,7 +139,7 @@ TEST_F(OverloadControllerTest, ShedsEnoughForTwiceItsCapacityWithinThreeSeconds)
 TEST_F(OverloadControllerTest, BusyThreadWithoutBacklogOnlyRefusesClients) {
   load.is_saturated = true;
   run_for(10s, 0.99);
-  EXPECT_TRUE(controller.should_refuse_clients());
+  EXPECT_TRUE(controller.is_saturated());
   EXPECT_EQ(controller.get_shed_level(), 0);
 }
 
@@ -133,7 +148,7 @@ TEST_F(OverloadControllerTest, IgnoresBurstOfOneFailover) {
   run_for(600ms, 1.5);
   for (Duration time{}; time < 3s; time += step) {
     run_for(step, 0.6);
-    ASSERT_FALSE(controller.should_refuse_clients());
+    ASSERT_EQ(controller.get_shed_level(), 0);
   }
 }
 

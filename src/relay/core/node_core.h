@@ -77,10 +77,6 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   [[nodiscard]] bool has_publishers() const { return !publishers_.empty(); }
   /// See `OverloadController::record_load`.
   void record_load(const NodeLoad& load, TimePoint now) { backbone_.record_load(load, now); }
-  /// The control thread has no capacity for new clients.
-  [[nodiscard]] bool is_saturated() const {
-    return backbone_.get_overload().should_refuse_clients();
-  }
 
   /// See the functions of `StorageClient`.
   [[nodiscard]] bool has_pending_segments() const { return storage_.has_pending_segments(); }
