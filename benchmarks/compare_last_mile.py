@@ -81,12 +81,21 @@ def format_median_ms(delays: list[tuple[Tag, float]]) -> str:
     return f"{1000 * statistics.median(finite_delays):.0f}" if finite_delays else "-"
 
 
+def format_overhead(server: Server, viewers: list[Viewer]) -> str:
+    """The downlinks' IP bytes over the bytes of the frames that arrived, minus 1."""
+    sizes = {tag.get_fingerprint(): len(tag.body) for tag in load_clip(server.uses_opus)}
+    ip_bytes = media_bytes = 0
+    for viewer in viewers:
+        if viewer.counters_path.exists():
+            ip_bytes += json.loads(viewer.counters_path.read_text())["downlink"]["ip_bytes"]
+            media_bytes += sum(sizes.get(fingerprint, 0) for fingerprint, _ in viewer.arrivals)
+    return f"{ip_bytes / media_bytes - 1:.0%}" if media_bytes else "-"
+
+
 def format_row(label: str, server: Server, sent: SentFrames, viewers: list[Viewer]) -> str:
     def list_delays(viewer: Viewer, kind: int) -> SentFrames:
-        return [
-            (tag, DEADLINE_S if server.delivers_at_deadline and math.isfinite(delay_s) else delay_s)
-            for tag, delay_s in measure_delays(sent, viewer.arrivals, kind)
-        ]
+        delays = measure_delays(sent, viewer.arrivals, kind)
+        return [(tag, delay_s - server.allowance_s) for tag, delay_s in delays]
 
     video = [list_delays(viewer, VIDEO_TAG) for viewer in viewers]
     shares = [count_broken_frames(delays) / len(delays) for delays in video]
@@ -99,7 +108,7 @@ def format_row(label: str, server: Server, sent: SentFrames, viewers: list[Viewe
     return (
         f"| {label} | {statistics.mean(shares):.2%} ({min(shares):.1%}-{max(shares):.1%})"
         f" | {late_share:.2%} | {f'{audio_share:.2%}' if audio_share else '-'}"
-        f" | {format_median_ms(frames)}"
+        f" | {format_median_ms(frames)} | {format_overhead(server, viewers)}"
         f" | {f'{shown_share:.1%}, {format_median_ms(displays)}' if shown_share else '-'} |"
     )
 
@@ -129,10 +138,11 @@ def compare_contestants(run: Run, arguments: argparse.Namespace) -> None:
             print("A viewer received nothing:", (run.directory / "processes.log").read_text())
             break
         time.sleep(0.1)
+    run.stop_viewers()
 
     print(
         "| Contestant | Broken video (range) | Late video | Audio on time | Delay p50, ms"
-        " | Displayed, p50 in ms |\n" + "| --- " * 6 + "|"
+        " | Overhead | Displayed, p50 in ms |\n" + "| --- " * 7 + "|"
     )
     for label, group in viewers.items():
         name = label.split("/")[0]
@@ -153,7 +163,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--viewers", type=int, default=6, help="of each contestant but WHEP")
     parser.add_argument("--browser-viewers", type=int, default=2)
     parser.add_argument("--browser", choices=["chromium", "firefox"], default="chromium")
-    parser.add_argument("--srt-filter", default="fec,cols:10,rows:1,arq:always")
+    parser.add_argument("--srt-filter", default="fec,cols:10,rows:5,arq:always")
     parser.add_argument("--srs", type=os.path.abspath, metavar="BINARY")
     parser.add_argument("--mediamtx", type=os.path.abspath, metavar="BINARY")
     parser.add_argument("--statistics", type=pathlib.Path, help="JSON file for the browsers' own")

@@ -68,8 +68,8 @@ class Server:
     uses_opus = False
     # Whether the frames cross the backbone's delay inside the server.
     has_backbone = False
-    # A viewer gets each frame at the deadline or never, so its reader's lateness is not counted.
-    delivers_at_deadline = False
+    # Subtracted from each delay.
+    allowance_s = 0.0
 
     def __init__(self, run: Run, arguments: argparse.Namespace) -> None:
         self.run = run
@@ -174,7 +174,9 @@ def read_srt_fingerprints(stream: IO[bytes]) -> Iterator[bytes]:
 class SrtServer(Server):
     """One srt-live-transmit for each viewer. Its messages carry frames without MPEG-TS overhead."""
 
-    delivers_at_deadline = True
+    # SRT holds each message until the deadline, so any time that this harness takes to write or
+    # read a keyframe's messages would make the frame late.
+    allowance_s = 0.02
 
     def __init__(self, run: Run, arguments: argparse.Namespace) -> None:
         super().__init__(run, arguments)
@@ -196,6 +198,8 @@ class SrtServer(Server):
         # The longest buffer that still meets the deadline leaves the most time for repairs.
         path_ms = self.arguments.backbone_delay_ms + self.arguments.max_one_way_delay_ms
         options = f"latency={1000 * DEADLINE_S - path_ms:.0f}&maxbw=-1"
+        # The drift tracer takes queueing for drift, and moves the delivery past the deadline.
+        options += "&drifttracer=0"
         options += {"srt": "", "srt-fec": f"&packetfilter={self.arguments.srt_filter}"}[protocol]
         input_port, port = next(self.run.ports), next(self.run.ports)
         command = ["srt-live-transmit", "-q"]

@@ -49,6 +49,7 @@ class Run:
         self.shape_options = shape_options
         self.end_time_s = 0.0
         self.viewers: list[Viewer] = []
+        self.shapers: list[subprocess.Popen[bytes]] = []
         self.log = stack.enter_context((directory / "processes.log").open("w"))
         self.ports = itertools.count(3000)
         self.page_port = next(self.ports)
@@ -79,7 +80,16 @@ class Run:
         self.viewers.append(viewer)
         shaper = [BUILD_DIRECTORY / "zephyr", "shape", *self.shape_options, f"--seed={seed}"]
         shaper.append(f"--counters={viewer.counters_path}")
-        return viewer, self.start_process([*shaper, "--", *command], **options)
+        self.shapers.append(self.start_process([*shaper, "--", *command], **options))
+        return viewer, self.shapers[-1]
+
+    def stop_viewers(self) -> None:
+        """Their shapers then write the counters."""
+        for shaper in self.shapers:
+            shaper.terminate()
+        for shaper in self.shapers:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                shaper.wait(3)
 
     def start_pipe_viewer(
         self,
