@@ -113,6 +113,9 @@ class ParityPolicy {
   Duration retransmission_delay_{};
   /// Leaves room in a block for the parity that the last large one needed.
   size_t max_source_count_ = max_block_symbols / 2;
+  /// The run of protected symbols that the latest one belongs to.
+  TimePoint frame_due_time_;
+  size_t frame_symbol_count_ = 0;
   /// Of the symbols that join groups.
   Ewma sources_per_second_;
   Duration group_duration_{};

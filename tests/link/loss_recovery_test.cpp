@@ -79,6 +79,12 @@ TEST(LossRecoveryTest, MeetsTargetTimeWhereRetransmissionMeetsOnlyDeadline) {
   EXPECT_EQ(result.decodable_ratio, 1);
 }
 
+TEST(LossRecoveryTest, RepairsKeyframeWithoutWaitingForLaterFrames) {
+  const PathResult result = run_path({20, 90, 30}, {.loss_percent = 3}, {.stream_count = 3}, 20s);
+  EXPECT_LT(result.keyframe_p99_latency, 155ms);
+  EXPECT_GT(result.p99_latency, 190ms);
+}
+
 TEST(LossRecoveryTest, PreferringParityAvoidsTheRetransmissionDelay) {
   const auto measure_p99 = [](bool prefers_parity) {
     return run_path({10, 60}, {.loss_percent = 2},
