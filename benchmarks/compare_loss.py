@@ -3,13 +3,15 @@
 
 SRT runs on the lossy hop only, with all the latency that the deadline leaves, and carries one
 stream of 3 Mbit/s. zephyr runs the scenario itself, with one such stream or with --streams.
-Every frame that is sent counts as expected, whatever the loss.
+Every frame that is sent counts as expected, whatever the loss. Several --modes, --codes or
+--srt-fec values give the curve of overhead against the decodable share.
 """
 
 import argparse
 import concurrent.futures
 import contextlib
 import json
+import os
 import pathlib
 import re
 import subprocess
@@ -22,7 +24,7 @@ from srt_chain import StreamResult
 
 SCENARIO = pathlib.Path(__file__).resolve().parents[1] / "scenarios/long-haul.toml"
 SRT_LATENCY_MS = 280  # With 175 ms of path delay, keyframes still arrive before the deadline.
-SRT_VARIANTS = {"SRT": "", "SRT, FEC 10x5": "&packetfilter=fec,cols:10,rows:5"}
+CODE_VARIABLES = ["ZEPHYR_CODE", "ZEPHYR_CODE_RATIO", "ZEPHYR_CODE_SPAN_MS"]
 BITRATE_KBPS = 3000
 SECOND_LINK = """
 [[links]]
@@ -42,7 +44,12 @@ def format_row(result: StreamResult, overhead_ratio: float | None) -> str:
     )
 
 
-def measure_zephyr(arguments: argparse.Namespace, loss_percent: float, stream_count: int) -> str:
+def measure_zephyr(
+    arguments: argparse.Namespace, loss_percent: float, stream_count: int, design: str
+) -> str:
+    """`design` is a value of --modes or of --codes."""
+    is_code = design in arguments.codes
+    environment = os.environ | (dict(zip(CODE_VARIABLES, design.split(":"))) if is_code else {})
     replacements = {
         "duration_s = 90": f"duration_s = {arguments.duration_s}\nmax_healthy_loss_percent = 99",
         "loss_percent = 5.0": f"loss_percent = {loss_percent}\n"
@@ -58,7 +65,9 @@ def measure_zephyr(arguments: argparse.Namespace, loss_percent: float, stream_co
         scenario, report_path = (pathlib.Path(directory) / name for name in ["s.toml", "r.json"])
         scenario.write_text(re.sub(pattern, lambda key: replacements[key[0]], text))
         command = [arguments.binary, "run", scenario, "--report", report_path]
-        subprocess.run([*command, f"--seed={arguments.seed}"], capture_output=True)
+        command += [f"--seed={arguments.seed}"]
+        command += [] if is_code else [f"--set=link.recovery_mode={design}"]
+        subprocess.run(command, capture_output=True, env=environment)
         report = json.loads(report_path.read_text())
     result = StreamResult(
         report["on_time_ratio"], report["decodable_ratio"], report["latency_ms"]["p50"]
@@ -68,7 +77,11 @@ def measure_zephyr(arguments: argparse.Namespace, loss_percent: float, stream_co
     return format_row(result, None if arguments.second_path else report["overhead_ratio"]) + remark
 
 
-def measure_srt(arguments: argparse.Namespace, loss_percent: float, options: str) -> str:
+def measure_srt(arguments: argparse.Namespace, loss_percent: float, matrix: str) -> str:
+    """`matrix` is a value of --srt-fec."""
+    column_count, _, row_count = matrix.partition("x")
+    options = f"&packetfilter=fec,cols:{column_count},rows:{row_count}" if row_count else ""
+
     def start_emulator(target_port: int, *conditions: str) -> tuple[subprocess.Popen[str], int]:
         command = [arguments.binary, "emulate", f"--target=127.0.0.1:{target_port}", *conditions]
         emulator = start_process(stack, [*command, f"--seed={arguments.seed}"])
@@ -112,6 +125,16 @@ def parse_arguments() -> argparse.Namespace:
         "--second-path", action="store_true", help="give zephyr another long hop with the same loss"
     )
     parser.add_argument("--streams", type=int, nargs="+", default=[1, 150])
+    parser.add_argument("--modes", nargs="*", default=["hybrid"], help="link.recovery_mode values")
+    parser.add_argument(
+        "--codes",
+        nargs="*",
+        default=[],
+        metavar="NAME:RATIO:SPAN_MS",
+        help="codes of a --binary that was built with experiments/fixed-rate-codes.patch",
+    )
+    parser.add_argument("--srt-fec", nargs="*", default=["none", "10x5"], metavar="COLUMNSxROWS")
+    parser.add_argument("--jobs", type=int, default=4, help="concurrent runs")
     parser.add_argument("--duration-s", type=int, default=60)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--binary", default=str(BUILD_DIRECTORY / "zephyr"))
@@ -122,17 +145,19 @@ def main() -> None:
     arguments = parse_arguments()
     print("| Loss % | Transport | On time % | Decodable % | Overhead % | Latency p50, ms |")
     print("| --- " * 6 + "|")
-    run_count = len(arguments.streams) + len(SRT_VARIANTS)
     for loss_percent in arguments.loss_percent:
-        with concurrent.futures.ProcessPoolExecutor(run_count) as executor:
+        with concurrent.futures.ProcessPoolExecutor(arguments.jobs) as executor:
             rows = {
-                f"zephyr, {count} streams": executor.submit(
-                    measure_zephyr, arguments, loss_percent, count
+                f"zephyr, {design}, {count} streams": executor.submit(
+                    measure_zephyr, arguments, loss_percent, count, design
                 )
                 for count in arguments.streams
+                for design in arguments.modes + arguments.codes
             }
-            for label, options in SRT_VARIANTS.items():
-                rows[label] = executor.submit(measure_srt, arguments, loss_percent, options)
+            for matrix in arguments.srt_fec:
+                rows[f"SRT, FEC {matrix}"] = executor.submit(
+                    measure_srt, arguments, loss_percent, matrix
+                )
             for label, row in rows.items():
                 print(f"| {loss_percent:g} | {label} | {row.result()} |", flush=True)
 

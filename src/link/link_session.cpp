@@ -22,8 +22,7 @@ constexpr Duration burst_margin = 70ms;
 /// A timer that fires later than this means that the process was not running.
 constexpr Duration local_pause_threshold = 10ms;
 /// With a longer queue on the link or in the channel, loss and lateness are due to overload.
-constexpr Duration max_link_queue_delay = 40ms;
-constexpr Duration max_channel_queue_delay = 60ms;
+constexpr Duration max_queue_delay = 40ms;
 /// Hold time of the overload state, since the queues of a saturated host are intermittent.
 constexpr Duration overload_hold_time = 2s;
 
@@ -264,11 +263,10 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
     history.get_path_mtu().record_suspicion();
   }
   if (local_delay_.smoothed_delay > overload::parity_delay || neighbor_backlog_ > 0us ||
-      delay_.get_excess_delay() > max_link_queue_delay || capacity_.is_draining()) {
+      delay_.get_excess_delay() > max_queue_delay || capacity_.is_draining()) {
     overload_end_ = now + overload_hold_time;
   }
-  const bool is_overloaded =
-      now < overload_end_ || measurements.queue_delay > max_channel_queue_delay;
+  const bool is_overloaded = now < overload_end_ || measurements.queue_delay > max_queue_delay;
   const bool allows_delayed_feedback = now >= urgency_end_ &&
                                        measurements.sent_bps < thin_channel_bps &&
                                        measurements.loss_ratio <= elevated_loss_ratio;

@@ -27,8 +27,6 @@ constexpr double min_datagram_count = 50;
 /// In datagrams: a link without history is assumed to lose 1% in short bursts.
 constexpr double assumed_burst_length = 3;
 constexpr double assumed_burst_interval = 300;
-/// A link that loses 0.4% in bursts of 4 passes this many datagrams without loss once in 20 times.
-constexpr uint64_t min_loss_free_count = 3000;
 /// Keeps the upper estimate a valid Gilbert process.
 constexpr double max_upper_loss_ratio = 0.6;
 /// Datagrams that are sent within this time of each other form a batch.
@@ -199,7 +197,7 @@ LossModel LossEstimator::get_upper_estimate() const {
 }
 
 bool LossEstimator::is_loss_free(double loss_ratio) const {
-  return total_count_ >= min_loss_free_count &&
+  return total_count_ >= improbable_run_intervals * assumed_burst_interval &&
          history_.lost_count < loss_ratio * history_.datagram_count;
 }
 

@@ -89,7 +89,7 @@ class LossEstimator {
   Counts interval_;
   std::optional<TimePoint> interval_start_time_;
   Burst burst_;
-  uint64_t total_count_ = 0;
+  double total_count_ = 0;
   uint64_t received_run_length_ = 0;
   TimePoint received_run_start_time_;
   TimePoint previous_burst_time_;

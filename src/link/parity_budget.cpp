@@ -16,24 +16,19 @@ constexpr double max_parity_ratio = 3;
 constexpr double min_parity_per_loss = 4;
 /// With less random loss, a full link or host only retransmits, which saves the CPU time of coding.
 constexpr double min_overloaded_loss_ratio = 0.01;
-/// Credit accumulates for the media of about this time.
-constexpr Duration credit_period = 300ms;
-/// The ratio before an overload is a mean over about this time.
-constexpr Duration usage_period = 2s;
 
 }  // namespace
 
 void ParityBudget::update_ratios(const ChannelMeasurements& measurements, double loss_ratio,
                                  bool is_overloaded, TimePoint now) {
-  const double elapsed_s = to_seconds(now - std::exchange(update_time_, now));
-  recent_bytes_ /= 1 + elapsed_s / to_seconds(credit_period);
-  const double usage_divisor = 1 + elapsed_s / to_seconds(usage_period);
-  media_bytes_ /= usage_divisor;
-  parity_bytes_ /= usage_divisor;
+  const double divisor =
+      1 + to_seconds(now - std::exchange(update_time_, now)) / to_seconds(averaging_period);
+  media_bytes_ /= divisor;
+  parity_bytes_ /= divisor;
 
   // Packets on a detour use the link too, but are not part of `offered_bps`.
   const double load_bps =
-      std::max({measurements.offered_bps, 8 * recent_bytes_ / to_seconds(credit_period), 1.0});
+      std::max({measurements.offered_bps, 8 * media_bytes_ / to_seconds(averaging_period), 1.0});
   const auto compute_spare_ratio = [&](double max_load_ratio) {
     const double ratio = max_load_ratio * measurements.capacity_bps / load_bps - 1;
     return is_overloaded ? 0 : std::clamp(ratio, 0.0, max_parity_ratio);
@@ -51,7 +46,6 @@ void ParityBudget::update_ratios(const ChannelMeasurements& measurements, double
 void ParityBudget::record_media(size_t bytes, ParityGoal goal, Duration slack) {
   const double slack_ratio =
       max_parity_ratio * to_seconds(slack) / to_seconds(relay_frame_deadline / 2);
-  recent_bytes_ += static_cast<double>(bytes);
   media_bytes_ += static_cast<double>(bytes);
   credit_bytes_ +=
       static_cast<double>(bytes) * std::max(std::min(get_ratio(goal), slack_ratio), min_ratio_);
@@ -63,7 +57,7 @@ void ParityBudget::record_parity(size_t bytes) {
 }
 
 size_t ParityBudget::get_available_bytes() const {
-  return static_cast<size_t>(std::clamp(credit_bytes_, 0.0, deadline_ratio_ * recent_bytes_));
+  return static_cast<size_t>(std::clamp(credit_bytes_, 0.0, deadline_ratio_ * media_bytes_));
 }
 
 }  // namespace zephyr

@@ -13,6 +13,9 @@ enum class ParityGoal : uint8_t { target_time, deadline };
 /// link fills and as the media loses its slack. So overload, which causes both, reduces parity.
 class ParityBudget {
  public:
+  /// Rates are means over about this time, and credit accumulates for as long.
+  static constexpr Duration averaging_period = 400ms;
+
   explicit ParityBudget(TimePoint now) : update_time_(now) {}
 
   /// `loss_ratio` must exclude the loss that overload causes.
@@ -38,8 +41,7 @@ class ParityBudget {
   /// What the channel spent before the overload, which it does not exceed during it.
   double normal_ratio_ = 0;
   double credit_bytes_ = 0;
-  /// Sums that decay: the media that limits the credit, and the two terms of `normal_ratio_`.
-  double recent_bytes_ = 0;
+  /// Sums that decay with `averaging_period`.
   double media_bytes_ = 0;
   double parity_bytes_ = 0;
   TimePoint update_time_;

@@ -10,9 +10,6 @@ namespace {
 /// Spaced parity symbols that are due within this time leave together, to share a wake-up.
 constexpr Duration send_granularity = 1ms;
 
-/// Parity that leaves later might find its block dropped by the neighbor.
-constexpr Duration max_parity_age = block_retention - 80ms;
-
 }  // namespace
 
 ParityEncoder::Placement ParityEncoder::add_source(const ProtectionRequest& request,

@@ -8,14 +8,9 @@
 namespace zephyr {
 namespace {
 
-/// On a shorter link, as inside a site, a retransmission is about as fast as parity.
-constexpr Duration min_parity_delay = 2500us;
 /// A transit node holds the only copy of a lost symbol until it is repaired. If that takes longer
 /// than this and the node fails meanwhile, the upstream node's replay is often too late.
 constexpr Duration max_transit_repair_time = 120ms;
-/// A retransmission with less slack than this is late if a node is descheduled meanwhile, so the
-/// parity before it serves the deadline too.
-constexpr Duration max_scheduling_delay = 50ms;
 /// The repair of a symbol that is late for its target time, or whose path is too long for it, may
 /// still take this long. Shorter blocks would raise the parity of every symbol in them.
 constexpr Duration late_repair_time = 40ms;
@@ -28,9 +23,6 @@ constexpr double max_slack_share = 0.9;
 /// Parity for the target time may leave this share of the losses to retransmission, since each
 /// further parity symbol repairs less on a link with more loss.
 constexpr double target_residual_share = 0.002;
-/// The symbols of a spaced block, its parity included, span at most this time.
-constexpr Duration max_spaced_duration = block_retention * 3 / 4;
-constexpr Duration source_rate_time_constant = 500ms;
 
 Duration get_usable_slack(Duration slack) {
   return from_seconds(max_slack_share * to_seconds(slack));
@@ -92,7 +84,8 @@ double ParityPolicy::compute_retransmission_probability(const Symbol& symbol) co
 
 std::optional<ProtectionRequest> ParityPolicy::choose_protection(const Symbol& symbol,
                                                                  Duration slack) const {
-  if (config_.recovery_mode == RecoveryMode::arq || base_delay_ < min_parity_delay) {
+  // On such a short link, as inside a site, a retransmission is about as fast as parity.
+  if (config_.recovery_mode == RecoveryMode::arq || 2 * base_delay_ < config_.feedback_interval) {
     return std::nullopt;
   }
   const bool is_fec = config_.recovery_mode == RecoveryMode::fec;
@@ -110,7 +103,9 @@ std::optional<ProtectionRequest> ParityPolicy::choose_protection(const Symbol& s
 
   ProtectionRequest request{.residual_loss = config_.deadline_residual_loss};
   if (retransmission_delay_ <= slack && !is_fec) {
-    request = {.goal = slack - retransmission_delay_ < max_scheduling_delay
+    // Local repair does not bypass a node that pauses for less than `suspect_timeout`. If that
+    // makes the retransmission late, the parity before it serves the deadline too.
+    request = {.goal = slack - retransmission_delay_ < config_.suspect_timeout
                            ? ParityGoal::deadline
                            : ParityGoal::target_time,
                .residual_loss = get_target_residual_loss(),
@@ -143,7 +138,7 @@ std::optional<ProtectionRequest> ParityPolicy::choose_protection(const Symbol& s
 // slack, so that a burst rarely takes two of its symbols. Without time for that it is a late copy.
 std::optional<ProtectionRequest> ParityPolicy::choose_spaced_protection(const Symbol& symbol,
                                                                         Duration slack) const {
-  const Duration span = std::min(get_usable_slack(slack), max_spaced_duration);
+  const Duration span = get_usable_slack(std::min(slack, max_parity_age));
   const bool is_copy = span < loss_.burst_duration * (max_spaced_source_count + 1);
   const int source_count = is_copy ? 1 : max_spaced_source_count;
   const Duration spacing = is_copy ? span : span / (source_count + 1);
@@ -179,7 +174,7 @@ size_t ParityPolicy::get_max_source_count() const {
 void ParityPolicy::record_group(size_t source_count, Duration max_duration, TimePoint now) {
   const Duration interval = std::max(now - std::exchange(group_close_time_, now), 1us);
   sources_per_second_.add_sample(static_cast<double>(source_count) / to_seconds(interval),
-                                 Ewma::compute_weight(interval, source_rate_time_constant));
+                                 Ewma::compute_weight(interval, ParityBudget::averaging_period));
   group_duration_ = max_duration;
 }
 

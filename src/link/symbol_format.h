@@ -69,6 +69,8 @@ inline constexpr int deadline_unit_shift = 6;
 
 /// A receiver keeps a block's symbols this long.
 inline constexpr Duration block_retention = 400ms;
+/// Parity that leaves later after its first source might find the block dropped.
+inline constexpr Duration max_parity_age = block_retention - 80ms;
 
 using SymbolBuffer = std::array<uint8_t, max_symbol_bytes>;
 
