@@ -107,6 +107,18 @@ bool PacketForwarder::try_working_channels(const std::optional<Hop>& preferred_h
   return true;
 }
 
+// A burst of lost reports also causes a suspicion, and a detour can take far longer than the link.
+void PacketForwarder::copy_to_suspect_channel(const Hop& hop, RouteSpan subtree,
+                                              const ExcludedLinks& excluded_links, Packet packet,
+                                              TimePoint now) {
+  if (hop.status.state == ChannelState::suspect && packet.traffic_class == TrafficClass::media &&
+      context_.exchange.replay_budget.try_charge_copy(packet.body.size(), max_storage_replay_ratio,
+                                                      now)) {
+    packet.is_duplicate = true;
+    send_subtree(hop, subtree, excluded_links, packet, now);
+  }
+}
+
 bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& excluded_links,
                                  const Packet& packet, TimePoint now, bool avoids_site) {
   if (!config_.enable_local_repair || excluded_links.size() == max_detour_count ||

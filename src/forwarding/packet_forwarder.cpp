@@ -155,6 +155,9 @@ void PacketForwarder::forward_subtree(RouteSpan subtree, const ExcludedLinks& ex
   // A decoder takes a source without its tag for lost, and parity has copies enough.
   if (!is_working && !packet.is_parity() &&
       try_working_channels(hop, subtree, excluded_links, packet, now) && tag == nullptr) {
+    if (hop) {
+      copy_to_suspect_channel(*hop, subtree, excluded_links, packet, now);
+    }
     return;
   }
   // If no alternative serves every destination, the suspicion may still prove false.

@@ -78,6 +78,9 @@ class PacketForwarder {
   bool try_working_channels(const std::optional<Hop>& preferred_hop, RouteSpan subtree,
                             const ExcludedLinks& excluded_links, const Packet& packet,
                             TimePoint now);
+  /// Within the budget for copies, a suspect channel also gets a packet that took an alternative.
+  void copy_to_suspect_channel(const Hop& hop, RouteSpan subtree,
+                               const ExcludedLinks& excluded_links, Packet packet, TimePoint now);
   /// With `avoids_site` the detour does not pass through the root of `subtree`.
   bool try_detour(RouteSpan subtree, const ExcludedLinks& excluded_links, const Packet& packet,
                   TimePoint now, bool avoids_site = false);
