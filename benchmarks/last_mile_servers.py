@@ -113,8 +113,8 @@ class ZephyrServer(Server):
             if process.poll() is not None:
                 raise SystemExit((run.directory / "processes.log").read_text())
             time.sleep(0.1)
-        ingest, self.edge = json.loads((state / "cluster.json").read_text())["nodes"]
-        self.rtmp_url = f"{ingest['rtmp_url']}/live/{STREAM}"
+        self.ingest, self.edge = json.loads((state / "cluster.json").read_text())["nodes"]
+        self.rtmp_url = f"{self.ingest['rtmp_url']}/live/{STREAM}"
 
     def start_viewer(self, protocol: str, seed: int) -> Viewer:
         url = f"{self.edge['http_url']}/live/{STREAM}"
