@@ -342,6 +342,8 @@ void Publisher::send_live_frame(Session& session, const MediaFrame& frame,
   const MessageKind kind = get_message_kind(frame);
   session.is_video_suspended = session.is_video_suspended && kind != MessageKind::keyframe;
   Uplink& uplink = session.get_uplink(now);
+  const PathEstimate path = uplink.estimate_path(now);
+  const TimePoint deadline = compute_deadline(kind, path, now);
   const FrameTag tag{.segment_index = position ? position->index : 0,
                      .has_segment = position.has_value(),
                      .starts_segment = position && position->is_first_frame,
@@ -353,8 +355,10 @@ void Publisher::send_live_frame(Session& session, const MediaFrame& frame,
                    session.accepts_renditions ? frame : remove_lower_renditions(frame)},
        .traits = {.kind = kind,
                   .channel = std::to_underlying(session.channel.get_id()),
-                  .deadline = compute_deadline(kind, uplink.estimate_path(now), now),
-                  .tag = std::bit_cast<uint64_t>(tag)},
+                  .deadline = deadline,
+                  .tag = std::bit_cast<uint64_t>(tag),
+                  .repair_allowance = compute_deadline(MessageKind::audio, path, now) - deadline,
+                  .is_overloaded = bitrate_.is_overloaded(path)},
        .reports_drop = session.supports_dropped_frames},
       now);
   session.last_frame_time = now;
@@ -414,8 +418,7 @@ void Publisher::adapt_to_uplink(Session& session, TimePoint now) {
   if (const std::optional<uint64_t> target_bps = bitrate_.update_target(path, now)) {
     listener_.handle_target_bitrate(*target_bps);
   }
-  // Backfill measures the uplink as well as padding does.
-  if (!upload_ && now + probe_pause < keyframe_schedule_.predict_next_keyframe(now)) {
+  if (now + probe_pause < keyframe_schedule_.predict_next_keyframe(now)) {
     if (const auto probe_bps = bitrate_.schedule_probe(path, session.is_video_suspended, now)) {
       uplink.probe_rate(*probe_bps, now);
     }
@@ -492,9 +495,7 @@ void Publisher::advance_backfill(TimePoint now) {
 }
 
 void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
-  const size_t allowance = session.get_uplink(now).get_backfill_allowance(now);
-  if (allowance < min_backfill_chunk_bytes ||
-      now + backfill_pause >= keyframe_schedule_.predict_next_keyframe(now)) {
+  if (now + backfill_pause >= keyframe_schedule_.predict_next_keyframe(now)) {
     return;
   }
   if (!upload_) {
@@ -504,6 +505,10 @@ void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
     }
     upload_ = Upload{*index, backlog_.find_segment(*index)->frames.encode_segment(
                                  session.get_segment_id(*index))};
+  }
+  const size_t allowance = session.get_uplink(now).request_backfill_allowance(now);
+  if (allowance < min_backfill_chunk_bytes) {
+    return;
   }
   const size_t size = std::min({allowance, max_backfill_chunk_bytes, upload_->remaining.size()});
   const SegmentChunk chunk{upload_->index, size == upload_->remaining.size(),

@@ -29,7 +29,13 @@ void TcpUplink::send_frame(UplinkFrame frame, TimePoint now) {
   flush_queue(now);
 }
 
-size_t TcpUplink::get_backfill_allowance(TimePoint now) const {
+size_t TcpUplink::request_backfill_allowance(TimePoint now) {
+  // Backfill measures the uplink as well as padding does.
+  probe_end_time_ = now;
+  return get_filler_allowance(now);
+}
+
+size_t TcpUplink::get_filler_allowance(TimePoint now) const {
   return queue_.empty() && !estimator_.needs_drain(now) ? get_free_window(max_filler_queue_delay)
                                                         : 0;
 }
@@ -140,7 +146,7 @@ void TcpUplink::drop_frame(const UplinkFrame& frame) {
 
 void TcpUplink::send_padding(TimePoint now) {
   proto::native::ClientMessage message;
-  while (const size_t size = std::min(get_backfill_allowance(now), max_padding_bytes)) {
+  while (const size_t size = std::min(get_filler_allowance(now), max_padding_bytes)) {
     message.mutable_padding()->resize(size);
     append_control_message(stream_.prepare_output(), connection_channel, message);
   }

@@ -18,7 +18,7 @@ class TcpUplink final : public Uplink {
       : stream_(stream), clock_(clock), drop_listener_(drop_listener) {}
 
   void send_frame(UplinkFrame frame, TimePoint now) override;
-  [[nodiscard]] size_t get_backfill_allowance(TimePoint now) const override;
+  size_t request_backfill_allowance(TimePoint now) override;
   [[nodiscard]] PathEstimate estimate_path(TimePoint now) const override;
   void probe_rate(double bits_per_second, TimePoint now) override;
   [[nodiscard]] bool has_queued_frames(ChannelId channel) const override;
@@ -43,6 +43,8 @@ class TcpUplink final : public Uplink {
   void drop_frame(const UplinkFrame& frame);
   void send_padding(TimePoint now);
 
+  /// For backfill or padding.
+  [[nodiscard]] size_t get_filler_allowance(TimePoint now) const;
   [[nodiscard]] uint64_t get_undelivered_bytes() const;
   /// The bytes that may be written before the network's queue reaches `queue_delay`.
   [[nodiscard]] size_t get_free_window(Duration queue_delay) const;

@@ -14,7 +14,7 @@ void DatagramUplink::send_frame(UplinkFrame frame, TimePoint /*now*/) {
   stream_.send_frame(std::move(message), frame.traits);
 }
 
-size_t DatagramUplink::get_backfill_allowance(TimePoint /*now*/) const {
+size_t DatagramUplink::request_backfill_allowance(TimePoint /*now*/) {
   return max_unsent_bytes -
          std::min(max_unsent_bytes, stream_.get_appended_bytes() - stream_.get_written_bytes());
 }

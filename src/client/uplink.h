@@ -23,7 +23,7 @@ class Uplink {
 
   virtual void send_frame(UplinkFrame frame, TimePoint now) = 0;
   /// The bytes of segment chunks that may be appended to the stream now.
-  [[nodiscard]] virtual size_t get_backfill_allowance(TimePoint now) const = 0;
+  virtual size_t request_backfill_allowance(TimePoint now) = 0;
 
   [[nodiscard]] virtual PathEstimate estimate_path(TimePoint now) const = 0;
   /// Sends a short run of padding, so that the estimate can rise to `bits_per_second`.
@@ -41,7 +41,7 @@ class DatagramUplink final : public Uplink {
   explicit DatagramUplink(ByteStream& stream) : stream_(stream) {}
 
   void send_frame(UplinkFrame frame, TimePoint now) override;
-  [[nodiscard]] size_t get_backfill_allowance(TimePoint now) const override;
+  size_t request_backfill_allowance(TimePoint now) override;
   [[nodiscard]] PathEstimate estimate_path(TimePoint now) const override;
   void probe_rate(double bits_per_second, TimePoint now) override;
 

@@ -11,6 +11,7 @@ constexpr double max_bytes_per_second = 2e9 / 8;
 /// A lower bound is taken over this time or this many bytes, whichever is less.
 constexpr Duration min_sample_time = 40ms;
 constexpr size_t min_sample_bytes = size_t{48} << 10;
+constexpr Duration long_sample_time = 200ms;
 constexpr size_t max_checkpoint_count = 256;
 /// Covers the resolution of the arrival times.
 constexpr Duration min_jitter = 500us;
@@ -61,13 +62,22 @@ void CapacityEstimator::sample_lower_bound(const Delivery& delivery, Duration ji
          (checkpoints_.size() > 1 && is_far_enough(checkpoints_[1]))) {
     checkpoints_.pop_front();
   }
-  const Checkpoint& start = checkpoints_.front();
-  if (!is_far_enough(start)) {
-    return;
+  if (is_far_enough(checkpoints_.front())) {
+    raise_to_delivery_rate(checkpoints_.front(), jitter);
   }
+  // A wrong estimate inflates `jitter`, which would keep every short sample below that estimate.
+  if (!long_sample_start_ ||
+      delivery.arrival_time - long_sample_start_->arrival_time >= long_sample_time) {
+    raise_to_delivery_rate(long_sample_start_.value_or(checkpoints_.back()), jitter);
+    long_sample_start_ = checkpoints_.back();
+  }
+}
+
+void CapacityEstimator::raise_to_delivery_rate(const Checkpoint& start, Duration jitter) {
+  const Checkpoint& end = checkpoints_.back();
   // After a stall, packets arrive faster than they were sent.
   const Duration elapsed =
-      std::max(delivery.arrival_time - start.arrival_time, delivery.send_time - start.send_time) +
+      std::max(end.arrival_time - start.arrival_time, end.send_time - start.send_time) +
       std::max(jitter, min_jitter);
   const double rate =
       static_cast<double>(delivered_bytes_ - start.delivered_bytes) / to_seconds(elapsed);

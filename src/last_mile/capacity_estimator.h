@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "last_mile/delay_model.h"
 
@@ -52,6 +53,7 @@ class CapacityEstimator {
   };
 
   void sample_lower_bound(const Delivery& delivery, Duration jitter);
+  void raise_to_delivery_rate(const Checkpoint& start, Duration jitter);
   void sample_busy_rate(const Delivery& delivery, const DelayModel& delays, TimePoint now);
   void set_measured_rate(double bytes_per_second, TimePoint now);
 
@@ -61,6 +63,7 @@ class CapacityEstimator {
   TimePoint measurement_expiry_ = TimePoint::min();
   uint64_t delivered_bytes_ = 0;
   std::deque<Checkpoint> checkpoints_;
+  std::optional<Checkpoint> long_sample_start_;
   Delivery previous_;
   /// Sums over the packets that waited behind their predecessors.
   Duration busy_time_{};

@@ -20,6 +20,8 @@ constexpr double min_residual_loss_ratio = 3e-6;
 /// The tolerance grows with the square of the loss ratio: lossy links are slow, and there more
 /// parity makes more frames late than it recovers.
 constexpr double residual_loss_factor = 0.1;
+/// An unrecoverable block costs the rest of its group of pictures, about 50 packets under overload.
+constexpr double overload_failure_probability = 1.0 / 50;
 
 }  // namespace
 
@@ -35,21 +37,24 @@ void LossModel::add_sample(double sample) {
   loss_ratio_.add_sample(sample, 1 / packet_count_);
 }
 
-size_t LossModel::compute_parity_count(size_t source_count) const {
+size_t LossModel::compute_parity_count(size_t source_count, bool displaces_video) const {
   const size_t max_count = std::min(source_count / 2 + 3, max_parity_count - 1);
   const auto sources = static_cast<double>(source_count);
   const double continuation = std::min(continuation_ratio_.get_mean(), max_continuation_ratio);
   // The parity packets, about a quarter as many, are lost too.
-  const double burst_count =
-      (1.25 * sources + 1) * std::max(get_loss_ratio(), min_loss_ratio) * (1 - continuation);
+  const double burst_count = (1.25 * sources + 1) *
+                             std::max(get_loss_ratio(), displaces_video ? 0 : min_loss_ratio) *
+                             (1 - continuation);
   const double residual_loss_ratio =
       std::max(min_residual_loss_ratio, residual_loss_factor * get_loss_ratio() * get_loss_ratio());
+  const double failure_probability =
+      displaces_video ? overload_failure_probability : residual_loss_ratio * sources;
   // The number of losses has a Polya-Aeppli distribution, which has a three-term recurrence.
   double previous = 0;
   double probability = std::exp(-burst_count);
   double tail = 1 - probability;
   size_t count = 0;
-  while (count < max_count && tail > residual_loss_ratio * sources) {
+  while (count < max_count && tail > failure_probability) {
     const auto losses = static_cast<double>(count++);
     const double next =
         ((2 * continuation * losses + burst_count * (1 - continuation)) * probability -

@@ -14,8 +14,10 @@ class LossModel {
   void record_delivery() { add_sample(0); }
   void record_loss(uint64_t packet_number);
 
-  /// The parity that a block of `source_count` unacknowledged symbols needs.
-  [[nodiscard]] size_t compute_parity_count(size_t source_count) const;
+  /// The parity that a block of `source_count` unacknowledged symbols needs. If parity
+  /// `displaces_video`, only the packets that are likely to save more video than they cost.
+  [[nodiscard]] size_t compute_parity_count(size_t source_count,
+                                            bool displaces_video = false) const;
   [[nodiscard]] double get_loss_ratio() const { return loss_ratio_.get_mean(); }
 
  private:

@@ -14,6 +14,8 @@ constexpr Duration parity_lookahead = 30ms;
 constexpr double parity_per_source = 0.4;
 constexpr double max_parity_budget = 64;
 
+/// A loss among packets that queued for this long is taken for an overflow.
+constexpr Duration min_overflow_delay = 150ms;
 constexpr Duration max_reordering_window = 60ms;
 /// The window shrinks by this fraction at each feedback.
 constexpr int reordering_decay_divisor = 256;
@@ -37,6 +39,7 @@ bool MediaSender::Symbol::is_useful(TimePoint arrival_time) const {
 void MediaSender::add_message(OutgoingMessage message, TimePoint now) {
   if (message.traits.deadline != never) {
     keepalive_end_time_ = now + keepalive_duration;
+    is_overloaded_ = message.traits.is_overloaded;
   }
   queue_.add_message(std::move(message));
 }
@@ -143,7 +146,11 @@ void MediaSender::resolve_packet(uint64_t number, PacketState state) {
     controller_.remove_from_flight(packet.size);
   }
   if (previous_state == PacketState::missing && state == PacketState::lost) {
-    controller_.losses.record_loss(number);
+    // Parity cannot help against an overflowing queue, and would only fill it further.
+    if (controller_.delays.get_latest_delay() - controller_.delays.get_standing_delay() <
+        min_overflow_delay) {
+      controller_.losses.record_loss(number);
+    }
     controller_.capacity.record_loss();
     ++counters_.lost_packets;
   }
@@ -222,6 +229,9 @@ std::optional<Lane> MediaSender::select_lane(TimePoint now) {
     if (message->content.traits.deadline <
         controller_.estimate_earliest_arrival(unsent_bytes, now)) {
       queue_.drop_message(*message);
+    } else if (controller_.has_window(Lane::live) && controller_.has_pacing_budget(now)) {
+      MessageTraits& traits = message->content.traits;
+      traits.deadline += std::exchange(traits.repair_allowance, {});
     }
     return Lane::live;
   }
@@ -369,9 +379,10 @@ void MediaSender::send_parity_block(std::span<const uint64_t> symbol_ids, Packet
       ids.push_back(id);
     }
   }
-  const size_t count = ids.empty() ? 0
-                                   : std::min(controller_.losses.compute_parity_count(ids.size()),
-                                              static_cast<size_t>(parity_budget_));
+  const size_t count =
+      ids.empty() ? 0
+                  : std::min(controller_.losses.compute_parity_count(ids.size(), is_overloaded_),
+                             static_cast<size_t>(parity_budget_));
   if (count == 0) {
     return;
   }

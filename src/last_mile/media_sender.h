@@ -136,6 +136,8 @@ class MediaSender {
   /// The share of packets that are retransmissions or parity.
   Ewma repair_ratio_;
   size_t probe_bytes_ = 0;
+  /// See `MessageTraits`; from the latest frame.
+  bool is_overloaded_ = false;
   bool is_path_reliable_ = false;
   bool has_late_symbols_ = false;
   SenderCounters counters_;

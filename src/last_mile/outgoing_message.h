@@ -28,6 +28,10 @@ struct MessageTraits {
   TimePoint deadline = never;
   /// Identifies a dropped message to the caller.
   uint64_t tag = 0;
+  /// Extends `deadline` once the transmission of the message has started.
+  Duration repair_allowance{};
+  /// The source exceeds the path's rate, so each parity packet displaces a packet of video.
+  bool is_overloaded = false;
 };
 
 namespace last_mile {
