@@ -1,6 +1,7 @@
 /* Usage: round_trip STREAM HTTP_URL PUBLISH_TOKEN [REPLAY_TOKEN]
- * Publishes three seconds of numbered frames as STREAM at the edges that HTTP_URL lists, watches
- * them live, and replays the recording. Exits with 0 if every frame that came back was intact. */
+ * Publishes three seconds of numbered frames in two renditions as STREAM at the edges that HTTP_URL
+ * lists, watches them live, and replays the recording. Exits with 0 if every frame that came back
+ * was intact. The variable TRANSPORT may be "tcp" or "quic". */
 
 #include <semaphore.h>
 #include <stdatomic.h>
@@ -26,18 +27,19 @@ static void report_failure(State* state, const char* message) {
   state->has_failed = true;
 }
 
-static void verify_frame(State* state, const ZephyrMediaFrame* frame) {
+static void verify_frame(State* state, const ZephyrMediaFrame* frame, int rendition) {
+  const size_t expected_size = frame_bytes >> rendition;
   uint8_t expected[frame_bytes];
   memset(expected, (int)(frame->decode_time_us / frame_interval_us), sizeof expected);
-  if (frame->payload.size != sizeof expected ||
-      memcmp(frame->payload.data, expected, sizeof expected) != 0) {
+  if (frame->payload.size != expected_size ||
+      memcmp(frame->payload.data, expected, expected_size) != 0) {
     report_failure(state, "a payload differs from the published one");
   }
 }
 
 static void handle_frame(void* user_data, const ZephyrFrame* frame, bool is_decodable) {
   State* state = user_data;
-  verify_frame(state, &frame->media);
+  verify_frame(state, &frame->media, frame->rendition);
   state->live_count += is_decodable;
 }
 
@@ -47,7 +49,7 @@ static void handle_segment(void* user_data, const ZephyrSegment* segment) {
     report_failure(state, segment->error_message);
   }
   for (size_t index = 0; index < segment->frame_count; ++index) {
-    verify_frame(state, &segment->frames[index]);
+    verify_frame(state, &segment->frames[index], 0);
     ++state->replayed_count;
   }
 }
@@ -96,14 +98,27 @@ static void send_frames(State* state, ZephyrPublisher* publisher) {
     memset(payload, index, sizeof payload);
     const bool is_keyframe =
         atomic_exchange(&state->needs_keyframe, false) || index % keyframe_interval == 0;
-    const ZephyrMediaFrame frame = {.is_keyframe = is_keyframe,
-                                    .decode_time_us = (int64_t)index * frame_interval_us,
-                                    .configuration = is_keyframe ? &configuration : NULL,
-                                    .payload = {payload, sizeof payload}};
+    const ZephyrMediaFrame half = {.is_keyframe = is_keyframe,
+                                   .decode_time_us = (int64_t)index * frame_interval_us,
+                                   .configuration = is_keyframe ? &configuration : NULL,
+                                   .payload = {payload, frame_bytes / 2}};
+    ZephyrMediaFrame frame = half;
+    frame.payload.size = frame_bytes;
+    frame.lower_renditions = &half;
+    frame.lower_rendition_count = 1;
     ZephyrError error;
     exit_on_error(zephyr_send_frame(publisher, &frame, &error), &error);
     usleep(frame_interval_us);
   }
+}
+
+static ZephyrTransport read_transport(void) {
+  const char* name = getenv("TRANSPORT");
+  if (name != NULL && strcmp(name, "tcp") == 0) {
+    return ZEPHYR_TRANSPORT_TCP;
+  }
+  return name != NULL && strcmp(name, "quic") == 0 ? ZEPHYR_TRANSPORT_QUIC
+                                                   : ZEPHYR_TRANSPORT_AUTOMATIC;
 }
 
 int main(int argument_count, char** arguments) {
@@ -116,7 +131,8 @@ int main(int argument_count, char** arguments) {
   ZephyrError error;
   ZephyrEdgeList* edges = zephyr_discover_edges(arguments[2], NULL, NULL, &error);
   exit_on_error(edges != NULL, &error);
-  ZephyrClient* client = zephyr_create_client(NULL, &error);
+  const ZephyrClientConfig client_config = {.transport = read_transport()};
+  ZephyrClient* client = zephyr_create_client(&client_config, &error);
   exit_on_error(client != NULL, &error);
 
   const ZephyrViewerConfig viewer_config = {

@@ -78,6 +78,12 @@ struct PublishFrame {
   std::optional<SegmentPosition> segment;
 };
 
+/// The publisher has used `sequence` for a frame that it could not send, so it is not idle.
+struct DropFrame {
+  PublisherId publisher{};
+  FrameSequence sequence;
+};
+
 /// Backfill: a whole encoded segment of the publisher's generation. Never sent live.
 struct UploadSegment {
   PublisherId publisher{};
@@ -107,9 +113,9 @@ struct FetchSegment {
   SegmentId id;
 };
 
-using EdgeCommand =
-    std::variant<SetViewerCount, RequestKeyframe, FetchReferenceFrames, RequestTicket, ClaimStream,
-                 PublishFrame, UploadSegment, ClosePublisher, ListSegments, FetchSegment>;
+using EdgeCommand = std::variant<SetViewerCount, RequestKeyframe, FetchReferenceFrames,
+                                 RequestTicket, ClaimStream, PublishFrame, DropFrame, UploadSegment,
+                                 ClosePublisher, ListSegments, FetchSegment>;
 
 /// Frames and gaps of one stream arrive in `(epoch, sequence)` order without duplicates.
 struct FrameDelivered {

@@ -44,6 +44,12 @@ void Publication::publish_frame(FrameSequence sequence, TimePoint ingest_time, M
   }
 }
 
+void Publication::drop_frame(FrameSequence sequence) {
+  if (is_accepted()) {
+    worker_.send_command(DropFrame{id_, sequence});
+  }
+}
+
 void Publication::upload_segment(uint32_t index, SharedBytes bytes) {
   if (is_accepted()) {
     worker_.send_command(UploadSegment{id_, index, std::move(bytes)});

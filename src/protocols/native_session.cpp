@@ -40,14 +40,12 @@ class NativeSession::PublisherChannel final : public PublicationListener {
     // The client's bound can only age a frame.
     const TimePoint ingest_time =
         std::clamp(frame->latest_ingest_time, arrival_time - max_claimed_frame_age, arrival_time);
-    const FrameSequence sequence = next_sequence_ + std::exchange(dropped_frame_count_, 0);
-    next_sequence_ = sequence + 1;
-    publication->publish_frame(sequence, ingest_time, std::move(frame->media), frame->segment);
+    publication->publish_frame(std::exchange(next_sequence_, next_sequence_ + 1), ingest_time,
+                               std::move(frame->media), frame->segment);
     return {};
   }
 
-  void skip_frame() { ++dropped_frame_count_; }
-  void end_broadcast() { publication->close_publisher(/*ends_stream=*/true, dropped_frame_count_); }
+  void skip_frame() { publication->drop_frame(std::exchange(next_sequence_, next_sequence_ + 1)); }
 
   Result<void> handle_segment_chunk(ByteSpan body) {
     const Result<std::optional<uint32_t>> index = assemble_segment(upload_, body);
@@ -99,8 +97,6 @@ class NativeSession::PublisherChannel final : public PublicationListener {
   NativeSession& session_;
   ChannelId channel_;
   FrameSequence next_sequence_;
-  /// Since the last frame.
-  uint64_t dropped_frame_count_ = 0;
   Bytes upload_;
 };
 
@@ -251,7 +247,7 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
     case ClientMessage::kClose:
       if (const auto entry = publishers_.find(channel);
           entry != publishers_.end() && message.close().ends_stream()) {
-        entry->second->end_broadcast();
+        entry->second->publication->close_publisher(/*ends_stream=*/true);
         return make_refusal(CloseReason::unavailable, "the broadcast has ended");
       }
       remove_channel(channel);

@@ -70,7 +70,10 @@ TEST_F(CApiTest, RefusesInvalidFrames) {
   const ZephyrPublisherConfig config{.stream = "show"};
   ZephyrPublisher* publisher = zephyr_create_publisher(client, edges, &config, &error);
   const ZephyrCodecConfiguration unknown_codec{.audio_codec = 99};
+  const ZephyrMediaFrame invalid_rendition{.track = 3};
   const std::pair<ZephyrMediaFrame, const char*> cases[] = {
+      {{.lower_renditions = &invalid_rendition, .lower_rendition_count = 1}, "track is 3"},
+      {{.lower_renditions = &invalid_rendition, .lower_rendition_count = 3}, "count is 3"},
       {{.track = 2}, "track is 2"},
       {{.is_keyframe = true}, "every keyframe requires one"},
       {{.decode_time_us = INT64_MIN}, "decode_time_us is -"},

@@ -43,14 +43,20 @@ def test_library_needs_no_server_library(build_directory):
 
 
 def test_library_exports_exactly_the_functions_of_its_header(build_directory):
-    symbols = re.findall(r"(?:GLOBAL|WEAK) +\w+ +\d+ (\S+)", read_elf(build_directory, "--dyn-syms"))
+    table = read_elf(build_directory, "--dyn-syms")
+    symbols = re.findall(r"(?:GLOBAL|WEAK) +\w+ +\d+ (\S+)", table)
     header = (SOURCE_DIRECTORY / "src/client/c_api/zephyr_client.h").read_text()
     assert set(symbols) == set(re.findall(r"(zephyr_\w+)\(", header))
 
 
-def test_example_publishes_watches_and_replays(start_cluster, run_round_trip):
+@pytest.mark.parametrize("transport", ["tcp", "quic"])
+def test_example_publishes_watches_and_replays(
+    start_cluster, run_round_trip, monkeypatch, transport
+):
+    monkeypatch.setenv("TRANSPORT", transport)
     cluster = start_cluster("small")
-    result = run_round_trip("show", cluster.get_node("cgk")["http_url"], cluster.create_token("show"))
+    http_url = cluster.get_node("cgk")["http_url"]
+    result = run_round_trip("show", http_url, cluster.create_token("show"))
     assert result.returncode == 0, result.stderr
     assert re.search(r"published 90 frames, watched [1-9]\d*, replayed 90\n", result.stdout)
 

@@ -2,6 +2,7 @@
 
 #include "base/socket_address.h"
 #include "client/c_api/handles.h"
+#include "client/c_api/media_conversion.h"
 #include "client/edge_discovery.h"
 
 using namespace zephyr;
@@ -15,6 +16,9 @@ void zephyr::set_error_message(ZephyrError* error, const char* message) noexcept
 ZephyrClient* zephyr_create_client(const ZephyrClientConfig* config, ZephyrError* error) {
   return catch_exceptions(error, [&] {
     const auto copy = std::make_shared<ZephyrClientConfig>(config ? *config : ZephyrClientConfig());
+    static_assert(ZEPHYR_TRANSPORT_QUIC == std::to_underlying(TransportChoice::quic));
+    const ClientConfig client_config{
+        .transport = convert_c_enum(copy->transport, "transport", TransportChoice::quic)};
     TlsContext tls_context;
     if (copy->ca_file != nullptr) {
       tls_context = get_value_or_throw(load_tls_client_context(copy->ca_file));
@@ -25,7 +29,7 @@ ZephyrClient* zephyr_create_client(const ZephyrClientConfig* config, ZephyrError
       }
     };
     return new ZephyrClient{
-        std::make_shared<ClientThread>(ClientConfig(), std::move(tls_context), handle_exception),
+        std::make_shared<ClientThread>(client_config, std::move(tls_context), handle_exception),
         copy};
   });
 }

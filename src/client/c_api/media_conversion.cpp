@@ -1,15 +1,13 @@
 #include "client/c_api/media_conversion.h"
 
-#include "base/error.h"
-
 namespace zephyr {
 namespace {
 
 static_assert(ZEPHYR_TRACK_AUDIO == std::to_underlying(Track::audio));
 static_assert(ZEPHYR_CODEC_MP3 == std::to_underlying(Codec::mp3));
 
-/// Two records fit into the 128 KiB that the native protocol allows for a frame's header.
-constexpr size_t max_record_bytes = size_t{60} << 10;
+/// The records of all renditions fit into the 128 KiB that the native protocol allows for headers.
+constexpr size_t max_record_bytes = size_t{20} << 10;
 /// An edge accepts timestamps within this distance from 0.
 constexpr int64_t max_timestamp_us = int64_t{1} << 50;
 
@@ -27,19 +25,32 @@ Bytes copy_c_bytes(ZephyrBytes bytes, std::string_view name, size_t max_size) {
   return to_bytes({bytes.data, bytes.size});
 }
 
-template <typename Enum>
-Enum convert_c_enum(uint8_t value, std::string_view name, Enum max_value) {
-  if (value > std::to_underlying(max_value)) {
-    throw_error("{} is {}; expected 0 to {}", name, value, std::to_underlying(max_value));
-  }
-  return static_cast<Enum>(value);
-}
-
 Duration convert_c_timestamp(int64_t value_us, std::string_view name) {
   if (value_us > max_timestamp_us || value_us < -max_timestamp_us) {
     throw_error("{} is {}; its magnitude must not exceed {}", name, value_us, max_timestamp_us);
   }
   return Duration(value_us);
+}
+
+MediaFrame copy_rendition(const ZephyrMediaFrame& frame) {
+  MediaFrame copy{
+      .track = convert_c_enum(frame.track, "track", Track::audio),
+      .is_keyframe = frame.is_keyframe,
+      .is_disposable = frame.is_disposable,
+      .decode_time = convert_c_timestamp(frame.decode_time_us, "decode_time_us"),
+      .composition_offset =
+          convert_c_timestamp(frame.composition_offset_us, "composition_offset_us"),
+      .payload = SharedBytes(copy_c_bytes(frame.payload, "payload", max_frame_payload_bytes))};
+  if (const ZephyrCodecConfiguration* source = frame.configuration) {
+    copy.configuration = std::make_shared<const CodecConfiguration>(
+        CodecConfiguration{convert_c_enum(source->video_codec, "video_codec", Codec::mp3),
+                           copy_c_bytes(source->video_record, "video_record", max_record_bytes),
+                           convert_c_enum(source->audio_codec, "audio_codec", Codec::mp3),
+                           copy_c_bytes(source->audio_record, "audio_record", max_record_bytes)});
+  } else if (frame.is_keyframe) {
+    throw_error("configuration is NULL; every keyframe requires one");
+  }
+  return copy;
 }
 
 }  // namespace
@@ -63,22 +74,22 @@ ZephyrMediaFrame to_c_frame(const MediaFrame& frame, ZephyrCodecConfiguration& c
 }
 
 MediaFrame copy_c_frame(const ZephyrMediaFrame& frame) {
-  MediaFrame copy{
-      .track = convert_c_enum(frame.track, "track", Track::audio),
-      .is_keyframe = frame.is_keyframe,
-      .is_disposable = frame.is_disposable,
-      .decode_time = convert_c_timestamp(frame.decode_time_us, "decode_time_us"),
-      .composition_offset =
-          convert_c_timestamp(frame.composition_offset_us, "composition_offset_us"),
-      .payload = SharedBytes(copy_c_bytes(frame.payload, "payload", max_frame_payload_bytes))};
-  if (const ZephyrCodecConfiguration* source = frame.configuration) {
-    copy.configuration = std::make_shared<const CodecConfiguration>(
-        CodecConfiguration{convert_c_enum(source->video_codec, "video_codec", Codec::mp3),
-                           copy_c_bytes(source->video_record, "video_record", max_record_bytes),
-                           convert_c_enum(source->audio_codec, "audio_codec", Codec::mp3),
-                           copy_c_bytes(source->audio_record, "audio_record", max_record_bytes)});
-  } else if (frame.is_keyframe) {
-    throw_error("configuration is NULL; every keyframe requires one");
+  MediaFrame copy = copy_rendition(frame);
+  if (frame.lower_rendition_count == 0) {
+    return copy;
+  }
+  if (frame.lower_rendition_count >= max_rendition_count || frame.lower_renditions == nullptr) {
+    throw_error("lower_rendition_count is {}; expected at most {}, in lower_renditions",
+                frame.lower_rendition_count, max_rendition_count - 1);
+  }
+  std::vector<MediaFrame> renditions;
+  for (size_t index = 0; index < frame.lower_rendition_count; ++index) {
+    renditions.push_back(copy_rendition(frame.lower_renditions[index]));
+  }
+  copy.lower_renditions = std::make_shared<const std::vector<MediaFrame>>(std::move(renditions));
+  if (copy.count_payload_bytes() > max_frame_payload_bytes) {
+    throw_error("the renditions have {} bytes together; the limit is {}",
+                copy.count_payload_bytes(), max_frame_payload_bytes);
   }
   return copy;
 }

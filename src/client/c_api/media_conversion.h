@@ -2,9 +2,19 @@
 
 #include <zephyr_client.h>
 
+#include "base/error.h"
 #include "base/frame.h"
 
 namespace zephyr {
+
+/// Throws if `value`, the field `name`, exceeds `max_value`.
+template <typename Enum>
+Enum convert_c_enum(uint8_t value, std::string_view name, Enum max_value) {
+  if (value > std::to_underlying(max_value)) {
+    throw_error("{} is {}; expected 0 to {}", name, value, std::to_underlying(max_value));
+  }
+  return static_cast<Enum>(value);
+}
 
 ZephyrEpoch to_c_epoch(const Epoch& epoch);
 

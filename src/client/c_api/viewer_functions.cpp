@@ -20,7 +20,8 @@ class ViewerAdapter final : public CallbackAdapter<ZephyrViewerConfig>, private 
         viewer_(client, parse_stream_name(config.stream), std::move(edges), *this,
                 {.token = copy_optional_text(config.token),
                  .prefers_low_delay = config.prefers_low_delay,
-                 .uses_fast_start = config.uses_fast_start}) {
+                 .uses_fast_start = config.uses_fast_start,
+                 .is_adaptive = !config.disables_adaptation}) {
     if (config.uses_fast_start && !accepts_decode_only_frames_) {
       throw_error("uses_fast_start is true, but handle_decode_only_frame is NULL");
     }
@@ -32,7 +33,7 @@ class ViewerAdapter final : public CallbackAdapter<ZephyrViewerConfig>, private 
   void deliver_frame(auto Config::* callback, const Frame& frame, auto... arguments) const {
     ZephyrCodecConfiguration configuration;
     const ZephyrFrame converted{to_c_epoch(frame.epoch), frame.sequence.value,
-                                frame.ingest_time.time_since_epoch().count(),
+                                frame.ingest_time.time_since_epoch().count(), frame.media.rendition,
                                 to_c_frame(frame.media, configuration)};
     invoke_callback(callback, &converted, arguments...);
   }
@@ -50,8 +51,9 @@ class ViewerAdapter final : public CallbackAdapter<ZephyrViewerConfig>, private 
   }
 
   void handle_gap(const Gap& gap, TimePoint /*now*/) override {
-    const ZephyrGap converted{to_c_epoch(gap.epoch), std::to_underlying(gap.reason),
-                              /*has_sequences=*/true, gap.first.value, gap.last.value};
+    const ZephyrGap converted{to_c_epoch(gap.epoch),  std::to_underlying(gap.reason),
+                              /*has_sequences=*/true, gap.first.value,
+                              gap.last.value,         gap.is_disposable};
     invoke_callback(&Config::handle_gap, &converted);
   }
 

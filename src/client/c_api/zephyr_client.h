@@ -72,7 +72,7 @@ typedef struct {
 } ZephyrCodecConfiguration;
 
 /* One access unit, in the ISO BMFF sample format. */
-typedef struct {
+typedef struct ZephyrMediaFrame {
   ZephyrTrack track;
   /* A video keyframe or, in a stream without video, a periodic audio frame. */
   bool is_keyframe;
@@ -82,8 +82,12 @@ typedef struct {
   int64_t composition_offset_us;
   /* Required on every keyframe and on the first frame after a change; otherwise NULL. */
   const ZephyrCodecConfiguration* configuration;
-  /* At most 8 MiB. */
+  /* At most 8 MiB, together with the lower renditions. */
   ZephyrBytes payload;
+  /* For zephyr_send_frame only: the same picture in up to two encodings of falling bitrate, with
+   * keyframes at the same pictures. Each viewer gets the best one that its downlink carries. */
+  const struct ZephyrMediaFrame* lower_renditions;
+  size_t lower_rendition_count;
 } ZephyrMediaFrame;
 
 /* Identifies one publisher session. A later session compares greater, field by field. */
@@ -96,7 +100,12 @@ typedef struct {
 
 /* ---- Client and edges ---- */
 
+typedef uint8_t ZephyrTransport;
+/* The first selects QUIC where UDP works, and otherwise TCP. */
+enum { ZEPHYR_TRANSPORT_AUTOMATIC, ZEPHYR_TRANSPORT_TCP, ZEPHYR_TRANSPORT_QUIC };
+
 typedef struct {
+  ZephyrTransport transport;
   /* PEM certificates to trust in place of the system's, or NULL. */
   const char* ca_file;
   void* user_data;
@@ -135,6 +144,8 @@ typedef struct {
   uint64_t sequence;
   /* When the frame reached the publisher's edge, on the clock of zephyr_get_time_us. */
   int64_t ingest_time_us;
+  /* 0 has the highest bitrate. It changes at a keyframe, which has the new configuration. */
+  uint8_t rendition;
   ZephyrMediaFrame media;
 } ZephyrFrame;
 
@@ -148,6 +159,8 @@ typedef struct {
   bool has_sequences;
   uint64_t first_sequence;
   uint64_t last_sequence;
+  /* No later frame references the lost ones, so decoding continues. */
+  bool is_disposable;
 } ZephyrGap;
 
 typedef uint8_t ZephyrFlowState;
@@ -164,6 +177,8 @@ typedef struct {
   bool prefers_low_delay;
   /* The first picture does not wait for a keyframe. Requires `handle_decode_only_frame`. */
   bool uses_fast_start;
+  /* Keeps rendition 0 and its disposable frames on a slow downlink. */
+  bool disables_adaptation;
 
   void* user_data;
   /* Frames and gaps come in (epoch, sequence) order, each sequence once. */

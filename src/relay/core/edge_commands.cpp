@@ -120,10 +120,7 @@ void NodeCore::hold_frame(PublishFrame&& frame) {
   if (entry != publishers_.end() && entry->second.epoch) {
     Publisher& publisher = entry->second;
     held_publishers_.insert(frame.publisher);
-    for (const StreamId stream : publisher.list_streams()) {
-      backbone_.record_held_frame(stream, *publisher.epoch);
-    }
-    publisher.end_sequence = frame.sequence + 1;
+    record_unsent_frame(publisher, frame.sequence);
     const size_t size = frame.media.count_payload_bytes();
     if (publisher.held_frames.size() < max_held_frame_count &&
         publisher.held_bytes + size <= max_held_bytes) {
@@ -180,6 +177,21 @@ void NodeCore::send_frame(const Publisher& publisher, StreamId stream, const Pub
       Frame{stream, *publisher.epoch, command.sequence, command.ingest_time, std::move(media)});
   reference_frame_repair_.handle_ingested_frame(admitted_frame);
   backbone_.send_frame(admitted_frame, publisher.options.prefers_low_delay, now);
+}
+
+void NodeCore::execute_command(WorkerIndex /*worker*/, const DropFrame& command,
+                               TimePoint /*now*/) {
+  if (const auto entry = publishers_.find(command.publisher);
+      entry != publishers_.end() && entry->second.epoch) {
+    record_unsent_frame(entry->second, command.sequence);
+  }
+}
+
+void NodeCore::record_unsent_frame(Publisher& publisher, FrameSequence sequence) {
+  for (const StreamId stream : publisher.list_streams()) {
+    backbone_.record_held_frame(stream, *publisher.epoch);
+  }
+  publisher.end_sequence = sequence + 1;
 }
 
 void NodeCore::execute_command(WorkerIndex /*worker*/, const UploadSegment& command,

@@ -133,6 +133,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void execute_command(WorkerIndex worker, const RequestTicket& command, TimePoint now);
   void execute_command(WorkerIndex worker, const ClaimStream& command, TimePoint now);
   void execute_command(WorkerIndex worker, PublishFrame& command, TimePoint now);
+  void execute_command(WorkerIndex worker, const DropFrame& command, TimePoint now);
   void execute_command(WorkerIndex worker, const UploadSegment& command, TimePoint now);
   void execute_command(WorkerIndex worker, const ClosePublisher& command, TimePoint now);
   void execute_command(WorkerIndex worker, const ListSegments& command, TimePoint now);
@@ -143,6 +144,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void admit_held_frames(Publisher& publisher, TimePoint now);
   /// Admits the held frames of the publishers whose leases have been renewed.
   void resume_held_publishers(TimePoint now);
+  /// Viewers then see the stream as overdue, not idle, until a gap covers `sequence`.
+  void record_unsent_frame(Publisher& publisher, FrameSequence sequence);
   void admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint now);
   /// Sends `media` as the frame of `stream` that `command` stands for.
   void send_frame(const Publisher& publisher, StreamId stream, const PublishFrame& command,
