@@ -18,7 +18,9 @@ FlvInput::FlvInput(boost::asio::io_context& context, const std::filesystem::path
     : name_(path == "-" ? "the standard input" : path.string()),
       descriptor_(context),
       handle_frame_(std::move(handle_frame)) {
-  const int descriptor = path == "-" ? STDIN_FILENO : open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  // The writer of several named pipes may open them in any order, so none is waited for here.
+  const int descriptor =
+      path == "-" ? STDIN_FILENO : open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
   struct stat status{};
   if (descriptor < 0 || fstat(descriptor, &status) != 0) {
     throw_error("cannot open {}: {}", name_, std::strerror(errno));
@@ -32,7 +34,11 @@ void FlvInput::read_frame() {
   if (has_file_header_) {
     read_bytes(flv_tag_header_size, &FlvInput::parse_tag_header);
   } else {
-    read_bytes(flv_file_header_size, &FlvInput::parse_file_header);
+    // A named pipe reads as ended until its writer opens it. For a file, the wait fails at once.
+    descriptor_.async_wait(boost::asio::posix::stream_descriptor::wait_read,
+                           [this](const boost::system::error_code& /*error*/) {
+                             read_bytes(flv_file_header_size, &FlvInput::parse_file_header);
+                           });
   }
 }
 

@@ -4,7 +4,7 @@
 
 #include "cli/client_options.h"
 #include "cli/command_registry.h"
-#include "cli/flv_input.h"
+#include "cli/rendition_input.h"
 #include "cli/retry_log.h"
 #include "client/publisher.h"
 #include "client/tcp_client.h"
@@ -27,6 +27,7 @@ std::string format_sent_share(const TrackCounters& earlier, const TrackCounters&
 struct PublishCommandOptions {
   ClientOptions client;
   std::filesystem::path input_path;
+  std::vector<std::filesystem::path> rendition_paths;
   bool record = true;
   uint32_t timeout_s = 30;
 };
@@ -36,7 +37,8 @@ class PublishCommand final : private PublisherListener {
   explicit PublishCommand(const PublishCommandOptions& options)
       : timeout_(options.timeout_s),
         tcp_client_(context_, options.client.config, options.client.load_tls_context()),
-        input_(context_, options.input_path, std::bind_front(&PublishCommand::handle_input, this)),
+        input_(context_, options.input_path, options.rendition_paths,
+               std::bind_front(&PublishCommand::handle_input, this)),
         publisher_(tcp_client_.get_client(), options.client.parse_stream_name(),
                    options.client.resolve_edges(), *this,
                    {.token = options.client.token,
@@ -190,7 +192,7 @@ class PublishCommand final : private PublisherListener {
   boost::asio::steady_timer timeout_timer_{context_};
   boost::asio::steady_timer pacing_timer_{context_};
   TcpClient tcp_client_;
-  FlvInput input_;
+  RenditionInput input_;
   TimelineNormalizer file_timeline_{max_file_pause};
   Publisher publisher_;
   RetryLog retry_log_;
@@ -214,6 +216,11 @@ void define_publish_command(CLI::App& command) {
   options->client.add_to_command(command);
   command.add_option("input", options->input_path, "FLV file, or - for the standard input")
       ->required();
+  command
+      .add_option("--rendition", options->rendition_paths,
+                  "FLV file or named pipe with the same video at a lower bitrate; up to twice, the "
+                  "higher first")
+      ->allow_extra_args(false);
   command.add_flag("!--no-record", options->record, "Do not record the stream");
   command
       .add_option("--timeout-s", options->timeout_s,

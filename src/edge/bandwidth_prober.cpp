@@ -7,16 +7,18 @@ namespace {
 
 /// A probe occupies the path for this long at the estimated rate, and for at most half of the time
 /// that the frames behind it have left.
-constexpr Duration max_probe_duration = 160ms;
-constexpr size_t min_probe_bytes = 2 << 10;
+constexpr Duration max_probe_duration = 140ms;
+constexpr size_t min_probe_bytes = 4 << 10;
 constexpr size_t max_probe_bytes = 256 << 10;
 constexpr Duration min_probe_interval = 500ms;
 constexpr Duration max_probe_interval = 4s;
-constexpr double significant_rise = 1.1;
+constexpr double significant_rise = 1.2;
+/// Keyframes of this share of a probe's size show a rise just as well.
+constexpr double min_keyframe_share = 0.7;
 
 }  // namespace
 
-size_t BandwidthProber::take_probe_bytes(const DownlinkBudget& budget, const StreamRate& rate) {
+size_t BandwidthProber::take_probe_bytes(const DownlinkBudget& budget, const StreamRate& rate, bool gets_keyframes) {
   const DownlinkEstimate& estimate = budget.get_estimate();
   const TimePoint now = budget.get_time();
   const bool has_risen = estimate.bytes_per_second > probed_bytes_per_second_ * significant_rise;
@@ -37,8 +39,11 @@ size_t BandwidthProber::take_probe_bytes(const DownlinkBudget& budget, const Str
   interval_ = std::clamp(has_risen ? Duration::zero() : 2 * interval_, min_probe_interval,
                          max_probe_interval);
   probed_bytes_per_second_ = estimate.bytes_per_second;
-  return std::clamp(static_cast<size_t>(estimate.bytes_per_second * to_seconds(duration)),
-                    min_probe_bytes, max_probe_bytes);
+  const double byte_count = estimate.bytes_per_second * to_seconds(duration);
+  if (!has_risen && gets_keyframes && rate.keyframe_bytes >= byte_count * min_keyframe_share) {
+    return 0;
+  }
+  return std::clamp(static_cast<size_t>(byte_count), min_probe_bytes, max_probe_bytes);
 }
 
 }  // namespace zephyr

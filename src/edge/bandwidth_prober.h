@@ -9,7 +9,7 @@ namespace zephyr {
 class BandwidthProber {
  public:
   /// Returns the number of bytes to write now, usually 0. `rate` is that of the viewer's stream.
-  size_t take_probe_bytes(const DownlinkBudget& budget, const StreamRate& rate);
+  size_t take_probe_bytes(const DownlinkBudget& budget, const StreamRate& rate, bool gets_keyframes);
 
  private:
   TimePoint last_probe_time_ = TimePoint::min();

@@ -8,6 +8,7 @@
 #include <boost/asio/post.hpp>
 #include <cstring>
 
+#include "base/congestion_control.h"
 #include "base/socket_address.h"
 #include "edge/worker.h"
 
@@ -16,6 +17,10 @@ namespace {
 
 /// Frames are committed to the socket in batches of this size, each with its own deadline check.
 constexpr size_t max_batch_bytes = 256 << 10;
+
+/// See `restart_media_congestion_control`. With a shorter round trip, four packets are enough.
+constexpr Duration congestion_control_restart_interval = 7s;
+constexpr Duration min_restart_round_trip = 10ms;
 
 /// Enough for a frame of the maximum size.
 constexpr int max_coalesced_read_count = max_frame_payload_bytes / ConnectionBuffers::read_bytes;
@@ -32,7 +37,8 @@ Connection::Connection(Worker& worker, int descriptor, const TlsContext& tls_con
       socket_(descriptor),
       tls_(tls_context ? std::make_unique<TlsSession>(tls_context) : nullptr),
       writer_(descriptor, worker.statistics_),
-      timer_(worker.io_context_) {
+      timer_(worker.io_context_),
+      congestion_control_restart_time_(worker.get_time() + congestion_control_restart_interval) {
   worker_.statistics_.connections.add();
 }
 
@@ -299,6 +305,11 @@ bool Connection::write_frames(TimePoint now) {
   if (downlink_meter_.is_sample_due(now)) {
     const TcpSample sample = read_tcp_sample(socket_.get_value());
     downlink_meter_.record_sample(sample, now);
+    if (sample.min_round_trip >= min_restart_round_trip && sample.unsent_bytes == 0 &&
+        now >= congestion_control_restart_time_) {
+      congestion_control_restart_time_ = now + congestion_control_restart_interval;
+      restart_media_congestion_control(socket_.get_value());
+    }
     // Written frames cannot be recalled, so they wait in their streams while the socket is stalled.
     if (sample.unsent_bytes >= SocketWriter::congested_unsent_bytes &&
         downlink_meter_.get_estimate().stall_duration > Duration::zero()) {

@@ -157,6 +157,7 @@ class Connection final : public WriteTarget,
   TimePoint drained_time_ = TimePoint::min();
   TimePoint last_arrival_time_ = TimePoint::min();
   TimePoint receive_time_;
+  TimePoint congestion_control_restart_time_;
   std::optional<ClientKey> client_key_;
   uint32_t admission_count_ = 0;
   bool accepts_media_ = false;

@@ -1,6 +1,7 @@
 #include "edge/downlink_budget.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace zephyr {
 namespace {
@@ -33,6 +34,13 @@ Duration DownlinkBudget::compute_keyframe_slack(const StreamRate& rate) const {
   const Duration delay =
       estimate_.min_round_trip / 2 + compute_transmission_time(rate.keyframe_bytes);
   return max_arrival_age - rate.keyframe_age - delay - compute_margin(delay);
+}
+
+bool DownlinkBudget::can_start_with(const Frame& keyframe) const {
+  const double round_count =
+      std::log2(1 + static_cast<double>(keyframe.media.payload.size()) / initial_window_bytes);
+  // One more round trip repairs a loss.
+  return compute_slack(keyframe) >= estimate_.min_round_trip * (round_count + 1);
 }
 
 bool DownlinkBudget::admits_video(const Frame& frame, bool is_disposable, const StreamRate& rate,

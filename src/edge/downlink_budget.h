@@ -11,6 +11,8 @@ class DownlinkBudget {
  public:
   /// The client library discards an older frame.
   static constexpr Duration max_arrival_age = frame_deadline - 10ms;
+  /// Of TCP and QUIC.
+  static constexpr double initial_window_bytes = 14'600;
 
   DownlinkBudget(const DownlinkEstimate& estimate, TimePoint now)
       : estimate_(estimate), now_(now), queued_bytes_(estimate.unacknowledged_bytes) {}
@@ -31,11 +33,17 @@ class DownlinkBudget {
     return has_capacity() ? delay + compute_queue_delay() + compute_transmission_time(byte_count)
                           : delay;
   }
-  /// The time that `frame` has left on arrival; negative if it would be late.
+  /// The time that a frame has left on arrival; negative if it would be late.
+  [[nodiscard]] Duration compute_slack(TimePoint ingest_time, size_t byte_count) const {
+    return ingest_time + max_arrival_age - now_ - predict_delay(byte_count);
+  }
   [[nodiscard]] Duration compute_slack(const Frame& frame) const {
-    return frame.ingest_time + max_arrival_age - now_ - predict_delay(frame.media.payload.size());
+    return compute_slack(frame.ingest_time, frame.media.payload.size());
   }
 
+  /// True if `keyframe` and the frames that have accumulated behind it arrive in time on a new
+  /// connection, whose window doubles once per round trip.
+  [[nodiscard]] bool can_start_with(const Frame& keyframe) const;
   /// For a video frame that has slack, on a downlink that `has_capacity`. If that is below `rate`,
   /// the queue can only grow: video then leaves room for the audio behind it and for the next
   /// keyframe, of `next_rate`, and an `is_disposable` frame takes only an idle path.

@@ -15,9 +15,6 @@ constexpr Duration min_hold_duration = 2s;
 constexpr Duration max_hold_duration = 32s;
 constexpr Duration failed_rise_window = 10s;
 
-/// Of TCP and QUIC.
-constexpr double initial_window_bytes = 14'600;
-
 }  // namespace
 
 RenditionIndex RenditionSelector::find_best_rendition(const DownlinkBudget& budget,
@@ -41,7 +38,7 @@ RenditionIndex RenditionSelector::select_first_rendition(const DownlinkBudget& b
   if (!budget.has_capacity()) {
     estimate.bytes_per_second =
         std::max(estimate.bytes_per_second,
-                 initial_window_bytes / to_seconds(std::max(estimate.min_round_trip, Duration(1))));
+                 DownlinkBudget::initial_window_bytes / to_seconds(std::max(estimate.min_round_trip, Duration(1))));
   }
   return find_best_rendition({estimate, budget.get_time()}, current, rendition_count, rate,
                              stay_headroom);

@@ -111,6 +111,10 @@ std::optional<uint64_t> RenditionSwitcher::find_keyframe(const FramePosition& fi
 bool RenditionSwitcher::should_hold(const LiveStream& current, const Frame& frame,
                                     const DownlinkBudget& budget) const {
   const std::optional<FramePosition>& newest = candidate_->get_newest_position();
+  // The downlink may be unable to deliver a frame of the rendition that the viewer is to leave.
+  const Duration slack = candidate_->get_rendition() > current.get_rendition()
+                             ? budget.compute_slack(frame.ingest_time, 0)
+                             : budget.compute_slack(frame);
   return !is_fallback_ && frame.media.track == Track::video && newest &&
          newest->epoch == frame.epoch &&
          candidate_->find_entry_index({frame.epoch, frame.sequence}) ==
@@ -118,7 +122,7 @@ bool RenditionSwitcher::should_hold(const LiveStream& current, const Frame& fram
          current.get_rate_meter().get_last_frame_time() -
                  candidate_->get_rate_meter().get_last_frame_time() <=
              max_candidate_lag &&
-         budget.compute_slack(frame) >= min_hold_slack;
+         slack >= min_hold_slack;
 }
 
 std::optional<uint64_t> RenditionSwitcher::find_fallback(const LiveStream& current,

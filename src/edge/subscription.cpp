@@ -156,9 +156,9 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
   }
   if (is_complete) {
     write_states(output);
-    if (is_video_withheld_ || stream_->get_rendition() > 0) {
-      recover_video(output, budget);
-    }
+  }
+  if (is_video_withheld_ || stream_->get_rendition() > 0) {
+    recover_video(output, budget);
   }
   is_idle_ = true;
   stream_->add_idle_subscription(*this);
@@ -214,7 +214,7 @@ void Subscription::recover_video(OutputBatch& output, DownlinkBudget& budget) {
        budget.get_time() - scheduled_keyframe_allowance > rate.next_keyframe_time)) {
     stream_->request_recovery_keyframe(budget.get_time());
   }
-  if (const size_t byte_count = prober_.take_probe_bytes(budget, rate); byte_count > 0) {
+  if (const size_t byte_count = prober_.take_probe_bytes(budget, rate, !is_video_withheld_); byte_count > 0) {
     encoder_.write_padding(byte_count, output);
     budget.add_bytes(byte_count);
     stream_->get_statistics().padding_bytes.add(static_cast<int64_t>(byte_count));
@@ -268,7 +268,7 @@ bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output,
   if (!next_) {
     // A keyframe from before the join may be too old for a downlink that delivers later ones.
     const bool is_stale =
-        is_expired || (frame.ingest_time < join_time_ && !is_admitted(frame, budget));
+        is_expired || (frame.ingest_time < join_time_ && !budget.can_start_with(frame));
     if (!(frame.media.is_keyframe || frame.media.is_audio_join_point) ||
         (is_stale && !budget.is_congested() && is_within_join(frame.ingest_time))) {
       is_decoding_interrupted_ = true;

@@ -31,6 +31,10 @@ constexpr Duration acknowledgement_allowance = 50ms;
 constexpr Duration min_rate_interval = 40ms;
 constexpr Duration max_rate_interval = 200ms;
 constexpr Duration rate_time_constant = 400ms;
+/// A path that has been full for this long is not just repairing a loss: its rate in that time
+/// replaces the estimate.
+constexpr Duration sustained_duration = 200ms;
+constexpr uint64_t bunched_bytes = 3000;
 /// The weight of the previous estimate, however old it is.
 constexpr Duration min_rate_weight = 80ms;
 /// After this long without a full path, the rate is only a lower bound. It exceeds the interval
@@ -90,6 +94,10 @@ void TcpDownlinkMeter::record_sample(const TcpSample& sample, TimePoint now) {
   if (delivered_bytes_ < written_bytes_) {
     const TimePoint due_time = std::min(find_oldest_write_time(), now) + sample.min_round_trip;
     has_queue = now > due_time + jitter_allowance;
+    // On a very slow path, a probe that is too short for a rate sample still confirms the limit.
+    if (!estimate_.is_lower_bound && now > due_time + acknowledgement_allowance) {
+      capacity_expiry_ = now + capacity_lifetime;
+    }
     estimate_.stall_duration = std::max(
         now - std::max(due_time, progress_time_) - acknowledgement_allowance, Duration::zero());
   }
@@ -108,27 +116,45 @@ void TcpDownlinkMeter::update_rate(const TcpSample& sample, TimePoint now) {
       delivered_bytes_ + min_queued_bytes <=
           find_mark(interval_start_ - sample.min_round_trip - jitter_allowance).total_bytes &&
       !had_minimal_window_ && !is_slow_start;
-  const Duration interval = was_full ? std::min(elapsed, max_rate_interval) : elapsed;
-  const double rate =
-      static_cast<double>(delivered_bytes_ - interval_start_bytes_) / to_seconds(interval);
+  const uint64_t byte_count =
+      delivered_bytes_ - std::exchange(interval_start_bytes_, delivered_bytes_);
   interval_start_ = now;
-  interval_start_bytes_ = delivered_bytes_;
   had_minimal_window_ = sample.window_packets <= min_window_packets;
-
-  double& estimate = estimate_.bytes_per_second;
-  if (!was_full && now >= capacity_expiry_) {
-    estimate = std::max(estimate, rate);
-    return;
-  }
-  rate_weight_ -= from_seconds(to_seconds(rate_weight_) *
-                               Ewma::compute_weight(elapsed, rate_time_constant));
-  if (was_full || rate > estimate) {
-    rate_weight_ = std::max(rate_weight_, min_rate_weight) + interval;
-    estimate += (rate - estimate) * (estimate > 0 ? to_seconds(interval) / to_seconds(rate_weight_) : 1);
-  }
+  rate_weight_ -=
+      from_seconds(to_seconds(rate_weight_) * Ewma::compute_weight(elapsed, rate_time_constant));
   if (was_full) {
     capacity_expiry_ = now + capacity_lifetime;
+    record_capacity(byte_count, std::min(elapsed, max_rate_interval));
+    return;
   }
+  full_duration_ = {};
+  full_bytes_ = 0;
+  // Acknowledgements arrive in bunches, which would otherwise raise the estimate step by step.
+  const double rate = static_cast<double>(byte_count - std::min(byte_count, bunched_bytes)) /
+                      to_seconds(elapsed + jitter_allowance / 2);
+  if (now >= capacity_expiry_) {
+    estimate_.bytes_per_second = std::max(estimate_.bytes_per_second, rate);
+  } else if (rate > estimate_.bytes_per_second) {
+    average_rate(rate, elapsed);
+  }
+}
+
+void TcpDownlinkMeter::record_capacity(uint64_t byte_count, Duration interval) {
+  const bool was_sustained = full_duration_ >= sustained_duration;
+  full_duration_ += interval;
+  full_bytes_ += byte_count;
+  if (estimate_.bytes_per_second == 0 || (!was_sustained && full_duration_ >= sustained_duration)) {
+    estimate_.bytes_per_second = static_cast<double>(full_bytes_) / to_seconds(full_duration_);
+    rate_weight_ = full_duration_;
+  } else {
+    average_rate(static_cast<double>(byte_count) / to_seconds(interval), interval);
+  }
+}
+
+void TcpDownlinkMeter::average_rate(double bytes_per_second, Duration interval) {
+  rate_weight_ = std::max(rate_weight_, min_rate_weight) + interval;
+  estimate_.bytes_per_second += (bytes_per_second - estimate_.bytes_per_second) *
+                                to_seconds(interval) / to_seconds(rate_weight_);
 }
 
 TcpDownlinkMeter::WriteMark TcpDownlinkMeter::find_mark(TimePoint time) const {

@@ -46,6 +46,9 @@ class TcpDownlinkMeter {
   /// Returns when the oldest unacknowledged byte was written, or a later time.
   [[nodiscard]] TimePoint find_oldest_write_time() const;
   void update_rate(const TcpSample& sample, TimePoint now);
+  /// The path was full throughout `interval`.
+  void record_capacity(uint64_t byte_count, Duration interval);
+  void average_rate(double bytes_per_second, Duration interval);
 
   TimePoint next_sample_time_ = TimePoint::min();
   DownlinkEstimate estimate_;
@@ -63,6 +66,9 @@ class TcpDownlinkMeter {
   uint64_t interval_start_bytes_ = 0;
   /// The time that the rate samples in `estimate_` cover, decayed with their age.
   Duration rate_weight_{};
+  /// Of the latest consecutive intervals in which the path was full.
+  Duration full_duration_{};
+  uint64_t full_bytes_ = 0;
   TimePoint capacity_expiry_ = TimePoint::min();
   TimePoint loss_expiry_ = TimePoint::min();
   std::array<WriteMark, 12> marks_;

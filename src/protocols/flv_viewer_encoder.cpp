@@ -1,6 +1,7 @@
 #include "protocols/flv_viewer_encoder.h"
 
 #include "edge/connection.h"
+#include "protocols/amf0.h"
 
 namespace zephyr {
 namespace {
@@ -107,8 +108,7 @@ void FlvViewerEncoder::write_padding(size_t byte_count, OutputBatch& output) {
   constexpr size_t max_tag_padding_bytes = 60'000;
   for (size_t size = 0; configuration_ && byte_count > 0; byte_count -= size) {
     size = std::min(byte_count, max_tag_padding_bytes);
-    write_cue_point({{"name", std::string("onPadding")}, {"padding", std::string(size, ' ')}},
-                    output);
+    write_cue_point("onPadding", size, output);
   }
 }
 
@@ -132,14 +132,19 @@ void FlvViewerEncoder::write_stream_state(const Epoch& epoch, StreamState state,
     return;
   }
   ended_epoch_ = epoch;
-  write_cue_point({{"name", std::string("onBroadcastEnd")}}, output);
+  write_cue_point("onBroadcastEnd", 0, output);
   connection_->set_timer(republish_timeout);
 }
 
-void FlvViewerEncoder::write_cue_point(const AmfObject& properties, OutputBatch& output) {
+void FlvViewerEncoder::write_cue_point(const std::string& name, size_t padding_bytes, OutputBatch& output) {
+  std::vector<AmfValue> values{"onCuePoint", AmfObject{{"name", name}}};
+  // Players read only two values, and ffmpeg logs an error for a long string among those.
+  if (padding_bytes > 0) {
+    values.emplace_back(std::string(padding_bytes, ' '));
+  }
   // ffmpeg opens a further stream for a script tag with another name or a later timestamp, and
   // ffprobe 5.1 crashes on a stream that opens after the start.
-  write_tag(FlvTagType::script, 0, serialize_amf_values({"onCuePoint", properties}), output);
+  write_tag(FlvTagType::script, 0, serialize_amf_values(values), output);
 }
 
 Bytes FlvViewerEncoder::serialize_media_header(const StreamFrame& frame) {

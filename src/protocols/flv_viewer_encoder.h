@@ -1,7 +1,6 @@
 #pragma once
 
 #include "edge/subscription.h"
-#include "protocols/amf0.h"
 #include "protocols/flv_tag.h"
 
 namespace zephyr {
@@ -47,7 +46,7 @@ class FlvViewerEncoder : public ViewerEncoder {
 
  private:
   void write_configuration(const StreamFrame& frame, OutputBatch& output);
-  void write_cue_point(const AmfObject& properties, OutputBatch& output);
+  void write_cue_point(const std::string& name, size_t padding_bytes, OutputBatch& output);
 
   Connection* connection_;
   std::shared_ptr<const CodecConfiguration> configuration_;

@@ -119,7 +119,8 @@ class FaultCampaign final : public SimulationListener {
       } else if (random_.draw_chance(35)) {
         publisher.switch_session();
       } else if (random_.draw_chance(85)) {
-        viewers_.set_subscribed(node, publisher.get_name(), random_.draw_chance(75));
+        const RenditionIndex rendition = random_.draw_chance(30) ? 1 : 0;
+ viewers_.set_subscribed(node, publisher.get_name().derive_rendition_name(rendition), random_.draw_chance(75));
       } else {
         viewers_.start_replay(node, publisher.get_name(), 10, false);
       }
@@ -150,8 +151,11 @@ class FaultCampaign final : public SimulationListener {
       if (!epoch || !publisher.is_acknowledged_until(start_time)) {
         return fmt::format("{} has {}", name, epoch ? "unacknowledged segments" : "no session");
       }
-      if (const auto node = viewers_.find_stalled_viewer(publisher.get_name().get_id(), *epoch)) {
-        return fmt::format("the viewer of {} at {} receives no frames", name, format_node(*node));
+      for (const RenditionIndex rendition : {0, 1}) {
+        const StreamName stream = publisher.get_name().derive_rendition_name(rendition);
+        if (const auto node = viewers_.find_stalled_viewer(stream.get_id(), *epoch)) {
+          return fmt::format("the viewer of {} at {} receives no frames", stream.get_text(), format_node(*node));
+        }
       }
     }
     return find_missing_copy();

@@ -102,6 +102,8 @@ void SimulatedPublisher::send_frame(PublisherId id, Session& session) {
     frame.media.configuration =
         std::make_shared<CodecConfiguration>(CodecConfiguration{.video_codec = Codec::opaque});
   }
+  MediaFrame lower_frame = frame.media;
+  lower_frame.payload = checker_.create_payload(get_rendition_id(name_.get_id(), 1), *session.epoch, sequence, delta_filler_bytes / 2, simulation_.get_time());
   if (Start& start = *session.start; start.is_native) {
     if (is_first) {
       session.segment_index = start.next_segment_index++;
@@ -118,6 +120,7 @@ void SimulatedPublisher::send_frame(PublisherId id, Session& session) {
           id == current_id_ ? std::optional(time + acknowledgement_timeout) : std::nullopt};
     }
   }
+  frame.media.lower_renditions = std::make_shared<std::vector<MediaFrame>>(1, lower_frame);
   simulation_.submit_command(session.node, std::move(frame));
 }
 
@@ -153,6 +156,7 @@ void SimulatedPublisher::handle_session_event(const TicketIssued& event, Session
 
 void SimulatedPublisher::handle_session_event(const ClaimAccepted& event, Session& session) {
   checker_.check_acceptance(name_.get_id(), event.epoch);
+  checker_.check_acceptance(get_rendition_id(name_.get_id(), 1), event.epoch);
   session.epoch = event.epoch;
   for (auto& [index, segment] : session.start->unacknowledged_segments) {
     if (segment.upload_time) {

@@ -20,7 +20,9 @@ enum class FrameKind : uint8_t { delta, scheduled_keyframe, requested_keyframe, 
 
 struct SentFrame {
   /// Read just before the frame is handed to the client library.
-  uint64_t send_time_us : 38 = 0;
+  uint64_t send_time_us : 37 = 0;
+  /// No other frame references this one.
+  bool is_disposable : 1 = false;
   uint64_t payload_bytes : 24 = 0;
   FrameKind kind : 2 = FrameKind::delta;
 

@@ -51,6 +51,10 @@ struct PublisherGroup {
   Duration keyframe_interval = 2s;
   double keyframe_ratio = 8;
   bool honors_keyframe_requests = true;
+  /// The bitrates of the lower renditions over that of the top one, in falling order.
+  std::vector<double> rendition_ratios;
+  /// Every second video frame is one that no other references.
+  bool has_disposable_frames = false;
   Duration start{};
   Duration ramp{};
   Duration stop{};

@@ -88,6 +88,22 @@ Duration read_run_time(TomlTable& table, std::string_view key, const Scenario& s
   return time;
 }
 
+std::vector<double> read_rendition_ratios(TomlTable& table) {
+  const toml::node* node = table.find_node("rendition_ratios");
+  std::vector<double> ratios;
+  bool is_valid =
+      node == nullptr || (node->is_array() && node->as_array()->size() < max_rendition_count);
+  for (size_t index = 0; node != nullptr && is_valid && index < node->as_array()->size(); ++index) {
+    const double ratio = (*node->as_array())[index].value<double>().value_or(0);
+    is_valid = ratio > 0 && ratio < (ratios.empty() ? 1 : ratios.back());
+    ratios.push_back(ratio);
+  }
+  if (!is_valid) {
+    table.throw_key_error("rendition_ratios", "must be up to two falling numbers between 0 and 1");
+  }
+  return ratios;
+}
+
 void read_bitrate_range(TomlTable& table, PublisherGroup& group) {
   constexpr double max_bitrate_kbps = 1e6;
   const toml::node* node = table.find_node("bitrate_kbps");
@@ -152,6 +168,8 @@ PublisherGroup read_publisher_group(TomlTable& table, const Scenario& scenario,
   group.keyframe_ratio =
       table.find_number("keyframe_ratio", 1, 1000).value_or(group.keyframe_ratio);
   group.honors_keyframe_requests = table.find_bool("keyframe_requests").value_or(true);
+  group.rendition_ratios = read_rendition_ratios(table);
+  group.has_disposable_frames = table.find_bool("disposable_frames").value_or(false);
   group.start = read_run_time(table, "start_s", scenario);
   group.ramp = find_duration(table, "ramp_s").value_or(Duration::zero());
   group.stop =

@@ -53,4 +53,14 @@ struct StreamEvidence {
 
 std::string format_epoch(const Epoch& epoch);
 
+/// The payload of `frame` in a rendition of a stream of `group`.
+inline uint64_t compute_payload_bytes(const PublisherGroup& group, const SentFrame& frame,
+                                      RenditionIndex rendition) {
+  const bool is_scaled =
+      frame.kind != FrameKind::audio && rendition > 0 && rendition <= group.rendition_ratios.size();
+  return is_scaled
+             ? static_cast<uint64_t>(frame.payload_bytes * group.rendition_ratios[rendition - 1])
+             : frame.payload_bytes;
+}
+
 }  // namespace zephyr

@@ -30,8 +30,9 @@ struct DecoderState {
   bool has_picture = false;
   bool has_unrepaired_loss = false;
 
-  void add_frame(FrameKind kind, bool is_on_time, bool is_expected) {
-    if (kind == FrameKind::audio) {
+  void add_frame(const SentFrame& frame, bool is_on_time, bool is_expected) {
+    const FrameKind kind = frame.kind;
+    if (kind == FrameKind::audio || frame.is_disposable) {
       return;
     }
     has_unrepaired_loss &= kind != FrameKind::scheduled_keyframe;
@@ -117,6 +118,7 @@ class ViewerChecker {
     for (std::vector<FrameOutcome>& outcomes : outcomes_) {
       std::ranges::fill(outcomes, FrameOutcome{});
     }
+    keyframe_rendition_.reset();
     const ViewerEvent* newest_frame = nullptr;
     const ViewerEvent* last_decode_only_frame = nullptr;
     SiteId edge_site = viewer_->site;
@@ -160,6 +162,15 @@ class ViewerChecker {
     }
   }
 
+  void check_rendition(const ViewerEvent& event, const SentFrame& sent) {
+    if (sent.is_keyframe()) {
+      keyframe_rendition_ = event.rendition;
+    } else if (sent.kind == FrameKind::delta &&
+               event.rendition != keyframe_rendition_.value_or(event.rendition)) {
+      report_frame(Promise::order, event, "belongs to another rendition than the last keyframe");
+    }
+  }
+
   void mark_gap(const ViewerEvent& gap, std::span<FrameOutcome> outcomes) {
     if (gap.last.value >= outcomes.size()) {
       report_violation(
@@ -189,7 +200,8 @@ class ViewerChecker {
          !is_next_video_frame(*session.history, previous->first, event.first))) {
       report_frame(Promise::order, event, "is decode-only, and does not follow its predecessor");
     }
-    findings_.delivered_bytes += sent.payload_bytes;
+    check_rendition(event, sent);
+    findings_.delivered_bytes += compute_payload_bytes(*stream_.group, sent, event.rendition);
     std::vector<FrameOutcome>& outcomes = outcomes_[session_index];
     const size_t sequence = event.first.value;
     for (size_t next = sequence + 1;
@@ -205,7 +217,8 @@ class ViewerChecker {
     const SentFrame& sent = session.history->frames[event.first.value];
     const Duration latency = event.time - sent.get_send_time();
     findings_.latency.add_sample(latency);
-    findings_.delivered_bytes += sent.payload_bytes;
+    check_rendition(event, sent);
+    findings_.delivered_bytes += compute_payload_bytes(*stream_.group, sent, event.rendition);
     if (arrivals_.frames.empty()) {
       expected_begin_ = std::min(expected_begin_, sent.get_send_time());
     }
@@ -283,12 +296,12 @@ class ViewerChecker {
         decoder.has_unrepaired_loss |=
             outcomes_[session_index][sequence - 1].status == FrameOutcome::Status::reported;
       }
-      decoder.add_frame(frames[sequence].kind, is_on_time, is_expected);
+      decoder.add_frame(frames[sequence], is_on_time, is_expected);
       const bool is_video = frames[sequence].get_track() == Track::video;
-      if (is_video && decoder.is_decodable) {
+      if (is_video && is_on_time && decoder.is_decodable) {
         arrivals_.decodable_times.push_back(outcome.receive_time);
       }
-      if (is_video && decoder.has_picture) {
+      if (is_video && is_on_time && decoder.has_picture) {
         arrivals_.picture_times.push_back(outcome.receive_time);
       }
       if (!is_expected) {
@@ -297,8 +310,8 @@ class ViewerChecker {
       }
       const bool is_shed = outcome.status == FrameOutcome::Status::reported &&
                            outcome.gap_reason == GapReason::overload;
-      const FrameCounts frame_counts{1, is_on_time, is_video ? decoder.is_decodable : is_on_time,
-                                     is_shed};
+      const FrameCounts frame_counts{1, is_on_time,
+                                     is_on_time && (!is_video || decoder.is_decodable), is_shed};
       counts += frame_counts;
       if (send_time >= join_end) {
         pair_latency.add_frames(
@@ -363,6 +376,7 @@ class ViewerChecker {
   std::vector<ViewerEvent> events_;
   std::vector<std::vector<FrameOutcome>> outcomes_;
   ViewerArrivals arrivals_;
+  std::optional<RenditionIndex> keyframe_rendition_;
   /// The send time of the first expected frame.
   Duration expected_begin_{};
 };

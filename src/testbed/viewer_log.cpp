@@ -16,7 +16,8 @@ enum Tag : uint8_t {
   tag_edge,
   tag_decode_only_frame,
   tag_unknown_gap,
-  tag_flow_state
+  tag_flow_state,
+  tag_rendition
 };
 
 constexpr uint8_t intact_flag = 1;
@@ -65,6 +66,13 @@ void ViewerLog::record_decode_only_frame(const Epoch& epoch, FrameSequence seque
   writer.write_uint<1>(is_intact ? intact_flag : 0);
 }
 
+void ViewerLog::set_rendition(RenditionIndex rendition) {
+  if (std::exchange(rendition_, rendition) != rendition) {
+    write_header(tag_rendition, time_);
+    ByteWriter(bytes_).write_uint<1>(rendition);
+  }
+}
+
 void ViewerLog::record_gap(const Gap& gap, Duration time) {
   write_epoch_change(gap.epoch);
   write_header(tag_gap, time);
@@ -96,12 +104,17 @@ void ViewerLog::decode_events(std::vector<ViewerEvent>& events) const {
   Epoch epoch;
   FrameSequence next_sequence;
   Duration time{};
+  RenditionIndex rendition = 0;
   while (!reader.get_remaining().empty()) {
     const uint64_t header = reader.read_varint();
     const bool is_tagged = (header & 1) != 0;
     time += is_tagged ? Duration(reader.read_signed_varint()) : Duration(header >> 1);
     const uint64_t tag = is_tagged ? header >> 1 : uint64_t{tag_frame};
-    ViewerEvent event{.time = time, .epoch = epoch, .first = next_sequence};
+    ViewerEvent event{.time = time, .epoch = epoch, .first = next_sequence, .rendition = rendition};
+    if (tag == tag_rendition) {
+      rendition = std::min<uint64_t>(reader.read_uint<1>(), max_rendition_count - 1);
+      continue;
+    }
     if (tag == tag_epoch) {
       epoch = read_epoch(reader);
       continue;

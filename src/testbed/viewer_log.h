@@ -18,6 +18,7 @@ struct ViewerEvent {
   FrameSequence first;
   FrameSequence last;
   bool is_intact = true;
+  RenditionIndex rendition = 0;
   std::optional<Duration> ingest_time;
   GapReason gap_reason = GapReason::expired;
   FlowState flow_state = FlowState::flowing;
@@ -35,6 +36,8 @@ class ViewerLog {
   /// A frame of a fast start, which the viewer does not present.
   void record_decode_only_frame(const Epoch& epoch, FrameSequence sequence, Duration time,
                                 bool is_intact);
+  /// Applies to the frames that are recorded from now on.
+  void set_rendition(RenditionIndex rendition);
   void record_gap(const Gap& gap, Duration time);
   void record_unknown_gap(const UnknownGap& gap, Duration time);
   void record_flow_state(FlowState state, Duration time);
@@ -55,6 +58,7 @@ class ViewerLog {
   Epoch epoch_;
   FrameSequence next_sequence_;
   Duration time_{};
+  RenditionIndex rendition_ = 0;
 };
 
 }  // namespace zephyr

@@ -18,13 +18,23 @@ async function createSourceStream() {
   return stream;
 }
 
-// Publishes if `token` is set, else plays. `proxyPort` replaces the relay's UDP port.
-window.connectPeer = async (name, url, token, proxyPort) => {
+// Publishes if `token` is set, else plays. `proxyPort` replaces the relay's UDP port, and
+// `sendEncodings` lists simulcast layers.
+window.connectPeer = async (name, url, token, proxyPort, sendEncodings) => {
   const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
   if (token) {
     const stream = await createSourceStream();
     for (const track of stream.getTracks()) {
-      connection.addTransceiver(track, { direction: "sendonly", streams: [stream] });
+      const options = track.kind === "video" && sendEncodings ? { sendEncodings } : {};
+      const { sender } = connection.addTransceiver(track, {
+        direction: "sendonly",
+        streams: [stream],
+        ...options,
+      });
+      if (options.sendEncodings) {
+        const degradationPreference = "maintain-resolution";
+        await sender.setParameters({ ...sender.getParameters(), degradationPreference });
+      }
     }
   } else {
     connection.addTransceiver("video", { direction: "recvonly" });

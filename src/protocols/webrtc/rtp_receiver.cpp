@@ -1,5 +1,6 @@
 #include "protocols/webrtc/rtp_receiver.h"
 
+#include "protocols/libav_codec.h"
 #include "protocols/opus_format.h"
 
 namespace zephyr {
@@ -15,9 +16,13 @@ constexpr size_t original_sequence_size = 2;
 }  // namespace
 
 RtpReceiver::RtpReceiver(RtpFormats formats, Callbacks callbacks)
-    : formats_(std::move(formats)), callbacks_(std::move(callbacks)) {
-  if (formats_[std::to_underlying(Track::video)]) {
+    : formats_(std::move(formats)), callbacks_(std::move(callbacks)), layers_(1) {
+  if (const std::optional<RtpFormat>& video = formats_[std::to_underlying(Track::video)]) {
     builder_.announce_track(Track::video, Codec::h264);
+    if (const size_t layer_count = video->simulcast.layer_ids.size(); layer_count > 1) {
+      layers_.resize(layer_count);
+      merger_.emplace(layer_count);
+    }
   }
   if (formats_[std::to_underlying(Track::audio)]) {
     builder_.set_record(Track::audio, Codec::opus, create_opus_record(opus_channel_count));
@@ -51,7 +56,11 @@ bool RtpReceiver::insert_packet(Track track, RtpPacket packet, TimePoint arrival
     last_ssrc_ = header.ssrc;
     arrivals_.record_arrival(ByteReader(value).read_uint<2>(), arrival_time);
   }
-  TrackState& state = get_track(track);
+  VideoLayer* const layer = track == Track::video ? find_layer(packet, is_retransmission) : nullptr;
+  if (track == Track::video && layer == nullptr) {
+    return is_retransmission || packet.payload.empty();
+  }
+  TrackState& state = layer != nullptr ? *layer : audio_;
   if (is_retransmission) {
     // A shorter payload is the padding with which browsers probe for bandwidth.
     if (state.source && packet.payload.size() >= original_sequence_size) {
@@ -65,7 +74,9 @@ bool RtpReceiver::insert_packet(Track track, RtpPacket packet, TimePoint arrival
     start_time_ = start_time_.value_or(arrival_time);
     state.source.emplace(track, header, arrival_time - *start_time_);
     // The first packets may be lost, which the sequence numbers cannot show.
-    is_loss_unassigned_ |= track == Track::video;
+    if (layer != nullptr) {
+      layer->is_loss_unassigned = true;
+    }
   }
   if (!state.source || header.ssrc != state.source->get_ssrc()) {
     return packet.payload.empty();
@@ -73,6 +84,35 @@ bool RtpReceiver::insert_packet(Track track, RtpPacket packet, TimePoint arrival
   state.source->record_packet(header, arrival_time);
   state.buffer.insert_packet(header, packet.payload, arrival_time);
   return true;
+}
+
+RtpReceiver::VideoLayer* RtpReceiver::find_layer(const RtpPacket& packet, bool is_retransmission) {
+  if (!merger_) {
+    return &layers_.front();
+  }
+  const SimulcastFormat& format = formats_[std::to_underlying(Track::video)]->simulcast;
+  const std::string_view id = to_string_view(
+      packet.find_extension((is_retransmission ? format.repaired_layer_id : format.layer_id).id));
+  for (size_t index = 0; index < layers_.size(); ++index) {
+    std::optional<uint32_t>& ssrc =
+        is_retransmission ? layers_[index].retransmission_ssrc : layers_[index].ssrc;
+    if (ssrc ? ssrc == packet.header.ssrc : !id.empty() && id == format.layer_ids[index]) {
+      ssrc = packet.header.ssrc;
+      return &layers_[index];
+    }
+  }
+  return nullptr;
+}
+
+void RtpReceiver::visit_sources(const std::function<void(RtpSource&)>& visit_source) {
+  for (VideoLayer& layer : layers_) {
+    if (layer.source) {
+      visit_source(*layer.source);
+    }
+  }
+  if (audio_.source) {
+    visit_source(*audio_.source);
+  }
 }
 
 Result<void> RtpReceiver::handle_timer(TimePoint now) {
@@ -89,102 +129,146 @@ Result<void> RtpReceiver::handle_timer(TimePoint now) {
 }
 
 void RtpReceiver::handle_sender_report(const SenderReport& report, TimePoint arrival_time) {
-  for (TrackState& state : tracks_) {
-    if (state.source && state.source->get_ssrc() == report.ssrc) {
-      state.source->record_sender_report(report, arrival_time);
+  visit_sources([&](RtpSource& source) {
+    if (source.get_ssrc() == report.ssrc) {
+      source.record_sender_report(report, arrival_time);
     }
-  }
+  });
 }
 
 void RtpReceiver::request_keyframe(TimePoint now) {
-  keyframe_due_time_ = TimePoint::min();
+  for (VideoLayer& layer : layers_) {
+    layer.keyframe_due_time = TimePoint::min();
+  }
   send_requests(now);
 }
 
 uint64_t RtpReceiver::count_unpublished_frames() const {
-  std::set<uint32_t> timestamps =
-      tracks_[std::to_underlying(Track::video)].buffer.collect_timestamps();
-  if (pending_timestamp_) {
-    timestamps.insert(*pending_timestamp_);
+  // The losses of a simulcast layer take no sequence numbers.
+  if (merger_) {
+    return 0;
+  }
+  const VideoLayer& layer = layers_.front();
+  std::set<uint32_t> timestamps = layer.buffer.collect_timestamps();
+  if (layer.pending_timestamp) {
+    timestamps.insert(*layer.pending_timestamp);
   }
   return builder_.get_lost_frame_count() + timestamps.size();
 }
 
 Result<void> RtpReceiver::release_packets(TimePoint now) {
-  for (const Track track : {Track::video, Track::audio}) {
-    while (std::optional<OrderedPacket> packet = get_track(track).buffer.pop_packet(now)) {
+  for (VideoLayer& layer : layers_) {
+    while (const std::optional<OrderedPacket> packet = layer.buffer.pop_packet(now)) {
       ingest_time_ = std::max(ingest_time_, packet->arrival_time);
-      Result<void> result;
-      if (track == Track::video) {
-        result = append_video_packet(*packet);
-      } else if (!packet->payload.empty()) {
-        result = publish_frame(Codec::opus,
-                               {.track = track, .payload = SharedBytes(std::move(packet->payload))},
-                               packet->header.timestamp);
-      }
-      if (!result) {
+      if (Result<void> result = append_video_packet(layer, *packet); !result) {
         return result;
       }
+    }
+  }
+  while (std::optional<OrderedPacket> packet = audio_.buffer.pop_packet(now)) {
+    ingest_time_ = std::max(ingest_time_, packet->arrival_time);
+    if (packet->payload.empty()) {
+      continue;
+    }
+    MediaFrame frame{.track = Track::audio,
+                     .decode_time = audio_.source->convert_timestamp(packet->header.timestamp),
+                     .payload = SharedBytes(std::move(packet->payload))};
+    if (Result<void> result = publish_frame(Codec::opus, std::move(frame)); !result) {
+      return result;
     }
   }
   return {};
 }
 
-Result<void> RtpReceiver::append_video_packet(const OrderedPacket& packet) {
-  is_loss_unassigned_ |= packet.follows_loss;
+Result<void> RtpReceiver::append_video_packet(VideoLayer& layer, const OrderedPacket& packet) {
+  layer.is_loss_unassigned |= packet.follows_loss;
   if (packet.payload.empty()) {
     return {};
   }
-  const bool follows_loss = std::exchange(is_loss_unassigned_, false);
-  is_pending_frame_damaged_ |= follows_loss;
-  if (pending_timestamp_ != packet.header.timestamp) {
-    if (Result<void> result = complete_video_frame(); !result) {
+  layer.last_packet_time = ingest_time_;
+  const bool follows_loss = std::exchange(layer.is_loss_unassigned, false);
+  layer.is_pending_frame_damaged |= follows_loss;
+  if (layer.pending_timestamp != packet.header.timestamp) {
+    if (Result<void> result = complete_video_frame(layer); !result) {
       return result;
     }
-    pending_timestamp_ = packet.header.timestamp;
-    is_pending_frame_damaged_ = follows_loss && !starts_with_parameter_sets(packet.payload);
+    layer.pending_timestamp = packet.header.timestamp;
+    layer.is_pending_frame_damaged = follows_loss && !starts_with_parameter_sets(packet.payload);
   }
   if (follows_loss) {
-    builder_.interrupt_video();
+    get_builder(layer).interrupt_video();
   }
-  const Result<void> result = depacketizer_.append_payload(packet.payload);
-  return result && packet.header.has_marker ? complete_video_frame() : result;
+  const Result<void> result = layer.depacketizer.append_payload(packet.payload);
+  return result && packet.header.has_marker ? complete_video_frame(layer) : result;
 }
 
-Result<void> RtpReceiver::complete_video_frame() {
-  const std::optional<uint32_t> timestamp = std::exchange(pending_timestamp_, std::nullopt);
+Result<void> RtpReceiver::complete_video_frame(VideoLayer& layer) {
+  const std::optional<uint32_t> timestamp = std::exchange(layer.pending_timestamp, std::nullopt);
   if (!timestamp) {
     return {};
   }
-  std::optional<MediaFrame> frame = depacketizer_.take_frame();
+  std::optional<MediaFrame> frame = layer.depacketizer.take_frame();
   Result<void> result;
-  if (!frame || is_pending_frame_damaged_) {
+  if (!frame || layer.is_pending_frame_damaged) {
     ++skipped_count_;
-    builder_.interrupt_video();
+    get_builder(layer).interrupt_video();
   } else {
     if (frame->is_keyframe) {
-      keyframe_due_time_ = ingest_time_ + keyframe_interval;
+      layer.keyframe_due_time = ingest_time_ + keyframe_interval;
     }
-    if (std::optional<RtpSource>& audio = get_track(Track::audio).source) {
-      get_track(Track::video).source->align_timeline(*audio, max_alignment_step);
+    if (audio_.source) {
+      layer.source->align_timeline(*audio_.source, max_alignment_step);
     }
-    result = publish_frame(Codec::h264, std::move(*frame), *timestamp);
+    result = publish_video_frame(layer, std::move(*frame), *timestamp);
   }
-  if (!builder_.has_video_started()) {
-    keyframe_due_time_ = TimePoint::min();
+  if (!get_builder(layer).has_video_started()) {
+    layer.keyframe_due_time = TimePoint::min();
   }
   return result;
 }
 
-Result<void> RtpReceiver::publish_frame(Codec codec, MediaFrame frame, uint32_t timestamp) {
-  TrackState& state = get_track(frame.track);
-  const uint32_t previous_timestamp = std::exchange(state.timestamp, timestamp).value_or(timestamp);
-  if (frame.track == Track::video && static_cast<int32_t>(timestamp - previous_timestamp) < 0) {
+Result<void> RtpReceiver::publish_video_frame(VideoLayer& layer, MediaFrame frame,
+                                              uint32_t timestamp) {
+  const uint32_t previous_timestamp = std::exchange(layer.timestamp, timestamp).value_or(timestamp);
+  if (static_cast<int32_t>(timestamp - previous_timestamp) < 0) {
     return make_error(
         "video timestamps fall, as with B-frames, and RTP carries no decode time; "
         "turn B-frames off in the encoder, or publish over RTMP or SRT");
   }
-  frame.decode_time = state.source->convert_timestamp(timestamp);
+  frame.decode_time = layer.source->convert_timestamp(timestamp);
+  return merger_ ? merge_layer_frame(layer, std::move(frame))
+                 : publish_frame(Codec::h264, std::move(frame));
+}
+
+Result<void> RtpReceiver::merge_layer_frame(VideoLayer& layer, MediaFrame frame) {
+  std::optional<BuiltFrame> built = layer.builder.build_frame(Codec::h264, std::move(frame));
+  if (!built) {
+    ++skipped_count_;
+    return {};
+  }
+  if (built->media.is_keyframe && built->media.configuration != layer.configuration) {
+    layer.configuration = built->media.configuration;
+    const PictureSize size = parse_picture_size(built->media);
+    layer.pixel_count = uint32_t{size.width} * size.height;
+  }
+  std::vector<MediaFrame> frames;
+  merger_->add_frame(&layer - layers_.data(), std::move(built->media), layer.pixel_count,
+                     ingest_time_, frames);
+  for (MediaFrame& merged : frames) {
+    if (merged.configuration) {
+      builder_.set_record(Track::video, Codec::h264, merged.configuration->video_record);
+    }
+    if (Result<void> result = merged.is_placeholder()
+                                  ? callbacks_.publish_frame({std::move(merged)}, ingest_time_)
+                                  : publish_frame(Codec::h264, std::move(merged));
+        !result) {
+      return result;
+    }
+  }
+  return {};
+}
+
+Result<void> RtpReceiver::publish_frame(Codec codec, MediaFrame frame) {
   std::optional<BuiltFrame> built = builder_.build_frame(codec, std::move(frame));
   if (!built) {
     ++skipped_count_;
@@ -194,20 +278,35 @@ Result<void> RtpReceiver::publish_frame(Codec codec, MediaFrame frame, uint32_t 
 }
 
 void RtpReceiver::send_requests(TimePoint now) {
-  TrackState& video = get_track(Track::video);
-  if (!video.source) {
-    return;
-  }
-  // Each feedback packet is a datagram of its own (RFC 5506): ffmpeg ignores any other NACK.
-  RtcpWriter writer(get_local_ssrc(Track::video));
-  if (const std::vector<uint16_t> missing = video.buffer.collect_requests(now); !missing.empty()) {
-    writer.add_nack(video.source->get_ssrc(), missing);
-    callbacks_.send_rtcp(writer.take_packet());
-  }
-  if (now >= std::max(keyframe_due_time_, next_keyframe_request_time_)) {
+  // A paused layer would never answer, and its requests would cost the others keyframes.
+  const auto is_active = [&](const VideoLayer& layer) {
+    return layer.source &&
+           (!merger_ || layer.last_packet_time > now - SimulcastMerger::layer_timeout);
+  };
+  // All layers are asked together, which aligns their keyframes.
+  const bool requests_keyframes =
+      now >= next_keyframe_request_time_ && std::ranges::any_of(layers_, [&](const auto& layer) {
+        return is_active(layer) &&
+               (now >= layer.keyframe_due_time || (merger_ && merger_->needs_keyframe()));
+      });
+  if (requests_keyframes) {
     next_keyframe_request_time_ = now + min_keyframe_request_interval;
-    writer.add_picture_loss_indication(video.source->get_ssrc());
-    callbacks_.send_rtcp(writer.take_packet());
+  }
+  for (VideoLayer& layer : layers_) {
+    if (!layer.source) {
+      continue;
+    }
+    // Each feedback packet is a datagram of its own (RFC 5506): ffmpeg ignores any other NACK.
+    RtcpWriter writer(get_local_ssrc(Track::video));
+    if (const std::vector<uint16_t> missing = layer.buffer.collect_requests(now);
+        !missing.empty()) {
+      writer.add_nack(layer.source->get_ssrc(), missing);
+      callbacks_.send_rtcp(writer.take_packet());
+    }
+    if (requests_keyframes && is_active(layer)) {
+      writer.add_picture_loss_indication(layer.source->get_ssrc());
+      callbacks_.send_rtcp(writer.take_packet());
+    }
   }
 }
 
@@ -219,11 +318,7 @@ void RtpReceiver::send_arrival_times() {
 
 void RtpReceiver::send_reception_reports(TimePoint now) {
   std::vector<ReceptionReport> reports;
-  for (TrackState& state : tracks_) {
-    if (state.source) {
-      reports.push_back(state.source->create_report(now));
-    }
-  }
+  visit_sources([&](RtpSource& source) { reports.push_back(source.create_report(now)); });
   RtcpWriter writer(get_local_ssrc(Track::video));
   writer.add_receiver_report(reports);
   writer.add_source_description(local_canonical_name);

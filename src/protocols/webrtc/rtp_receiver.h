@@ -7,6 +7,7 @@
 #include "protocols/webrtc/rtp_reorder_buffer.h"
 #include "protocols/webrtc/rtp_source.h"
 #include "protocols/webrtc/sdp.h"
+#include "protocols/webrtc/simulcast_merger.h"
 #include "protocols/webrtc/transport_feedback.h"
 
 namespace zephyr {
@@ -48,40 +49,64 @@ class RtpReceiver {
   struct TrackState {
     RtpReorderBuffer buffer;
     std::optional<RtpSource> source;
+  };
+
+  /// The video of a publisher without simulcast, or one simulcast layer.
+  struct VideoLayer : TrackState {
+    VideoLayer() : TrackState{RtpReorderBuffer(max_video_wait)} {}
+
+    /// Learned from the layer id, which only the first packets of a source carry.
+    std::optional<uint32_t> ssrc;
+    std::optional<uint32_t> retransmission_ssrc;
+    H264Depacketizer depacketizer;
     /// Of the last frame.
     std::optional<uint32_t> timestamp;
+    /// Of the frame in progress.
+    std::optional<uint32_t> pending_timestamp;
+    bool is_pending_frame_damaged = false;
+    bool is_loss_unassigned = false;
+    TimePoint keyframe_due_time = never;
+    TimePoint last_packet_time = TimePoint::min();
+
+    /// With simulcast only: yields the layer's decodable frames, of `pixel_count` pixels.
+    FrameBuilder builder;
+    std::shared_ptr<const CodecConfiguration> configuration;
+    uint32_t pixel_count = 0;
   };
 
   /// Returns false if the packet belongs to another track or source.
   bool insert_packet(Track track, RtpPacket packet, TimePoint arrival_time);
+  /// Returns null if `packet` belongs to no known layer.
+  VideoLayer* find_layer(const RtpPacket& packet, bool is_retransmission);
   Result<void> release_packets(TimePoint now);
-  Result<void> append_video_packet(const OrderedPacket& packet);
-  Result<void> complete_video_frame();
-  Result<void> publish_frame(Codec codec, MediaFrame frame, uint32_t timestamp);
-  /// Sends the NACK and the keyframe request that are due.
+  Result<void> append_video_packet(VideoLayer& layer, const OrderedPacket& packet);
+  Result<void> complete_video_frame(VideoLayer& layer);
+  Result<void> publish_video_frame(VideoLayer& layer, MediaFrame frame, uint32_t timestamp);
+  Result<void> merge_layer_frame(VideoLayer& layer, MediaFrame frame);
+  Result<void> publish_frame(Codec codec, MediaFrame frame);
+  /// Sends the NACKs and the keyframe requests that are due.
   void send_requests(TimePoint now);
   void send_arrival_times();
   void send_reception_reports(TimePoint now);
-  TrackState& get_track(Track track) { return tracks_[std::to_underlying(track)]; }
+  FrameBuilder& get_builder(VideoLayer& layer) { return merger_ ? layer.builder : builder_; }
+  /// Calls `visit_source` for the sources that have sent a packet.
+  void visit_sources(const std::function<void(RtpSource&)>& visit_source);
 
   RtpFormats formats_;
   Callbacks callbacks_;
-  std::array<TrackState, 2> tracks_{TrackState{RtpReorderBuffer(max_video_wait)},
-                                    TrackState{RtpReorderBuffer(max_audio_wait)}};
+  TrackState audio_{RtpReorderBuffer(max_audio_wait)};
+  /// Never empty.
+  std::vector<VideoLayer> layers_;
+  /// Empty without simulcast.
+  std::optional<SimulcastMerger> merger_;
   TransportFeedback arrivals_;
   /// The source of the last packet in `arrivals_`.
   uint32_t last_ssrc_ = 0;
-  H264Depacketizer depacketizer_;
-  /// Of the video frame in progress.
-  std::optional<uint32_t> pending_timestamp_;
-  bool is_pending_frame_damaged_ = false;
-  bool is_loss_unassigned_ = false;
   FrameBuilder builder_;
 
   std::optional<TimePoint> start_time_;
   /// The latest arrival among the released packets.
   TimePoint ingest_time_ = TimePoint::min();
-  TimePoint keyframe_due_time_ = never;
   TimePoint next_keyframe_request_time_ = TimePoint::min();
   TimePoint next_report_time_ = TimePoint::min();
   size_t skipped_count_ = 0;

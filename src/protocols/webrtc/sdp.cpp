@@ -21,6 +21,9 @@ constexpr std::string_view transport_sequence_uri =
     "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01";
 constexpr std::string_view playout_delay_uri =
     "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay";
+constexpr std::string_view layer_id_uri = "urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id";
+constexpr std::string_view repaired_layer_id_uri =
+    "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id";
 constexpr std::string_view parity_encoding = "flexfec-03/90000";
 
 constexpr std::array<std::string_view, 4> directions{"sendrecv", "sendonly", "recvonly",
@@ -138,6 +141,23 @@ std::vector<RtpFormat> list_formats(const SdpBlock& section, std::string_view en
   return formats;
 }
 
+/// Reads `simulcast:send ID[,ALTERNATIVE];~PAUSED_ID`, and accepts the first three layers.
+SimulcastFormat read_simulcast(const SdpBlock& session, const SdpBlock& section) {
+  SimulcastFormat format{
+      .layer_id = find_extension(session, section, layer_id_uri, PeerRole::publisher),
+      .repaired_layer_id =
+          find_extension(session, section, repaired_layer_id_uri, PeerRole::publisher)};
+  const std::string list = section.find_attribute("simulcast:send ").value_or("");
+  for (const std::string& layer : Words(absl::StrSplit(list.substr(0, list.find(' ')), ';'))) {
+    const std::string id = layer.substr(0, layer.find(',')).substr(layer.starts_with('~') ? 1 : 0);
+    if (format.layer_ids.size() < max_rendition_count &&
+        section.find_attribute(fmt::format("rid:{} send", id))) {
+      format.layer_ids.push_back(id);
+    }
+  }
+  return format.layer_id.id != 0 && format.layer_ids.size() > 1 ? format : SimulcastFormat{};
+}
+
 std::vector<RtpFormat> list_usable_formats(const SdpBlock& session, const SdpBlock& section,
                                            Track track, PeerRole role) {
   std::vector<RtpFormat> formats =
@@ -147,6 +167,9 @@ std::vector<RtpFormat> list_usable_formats(const SdpBlock& session, const SdpBlo
   });
   if (role == PeerRole::publisher && !formats.empty()) {
     formats.resize(1);
+    if (track == Track::video) {
+      formats[0].simulcast = read_simulcast(session, section);
+    }
   }
   const bool is_viewer_video = role == PeerRole::viewer && track == Track::video;
   RtpFormat common{.transport_sequence =
@@ -257,6 +280,14 @@ std::string format_media_attributes(Track track, const RtpFormat& format, PeerRo
   }
   text += format_extension(format.transport_sequence, transport_sequence_uri, role);
   text += format_extension(format.playout_delay, playout_delay_uri, role);
+  if (const SimulcastFormat& simulcast = format.simulcast; !simulcast.layer_ids.empty()) {
+    text += format_extension(simulcast.layer_id, layer_id_uri, role);
+    text += format_extension(simulcast.repaired_layer_id, repaired_layer_id_uri, role);
+    for (const std::string& id : simulcast.layer_ids) {
+      text += fmt::format("a=rid:{} recv\r\n", id);
+    }
+    text += fmt::format("a=simulcast:recv {}\r\n", fmt::join(simulcast.layer_ids, ";"));
+  }
   if (format.parity_payload_type) {
     text += fmt::format("a=rtpmap:{0} {1}\r\na=fmtp:{0} repair-window={2}\r\n",
                         *format.parity_payload_type, parity_encoding, frame_deadline.count());

@@ -31,6 +31,15 @@ struct HeaderExtension {
   bool has_direction = false;
 };
 
+/// A publisher's simulcast layers (RFC 8853).
+struct SimulcastFormat {
+  /// Empty without simulcast; otherwise two or three.
+  std::vector<std::string> layer_ids;
+  /// These carry the layer id in media packets and in retransmissions (RFC 8852).
+  HeaderExtension layer_id;
+  HeaderExtension repaired_layer_id;
+};
+
 struct RtpFormat {
   uint8_t payload_type = 0;
   /// The offer's `a=fmtp` value.
@@ -42,6 +51,8 @@ struct RtpFormat {
   /// For a viewer's video only.
   HeaderExtension playout_delay;
   std::optional<uint8_t> parity_payload_type;
+  /// For a publisher's video only.
+  SimulcastFormat simulcast;
 };
 
 /// Indexed by `Track`; empty for a track that was not offered.

@@ -9,8 +9,8 @@ namespace zephyr {
 
 /// Turns each frame of a publisher with renditions into one frame for each lower rendition, so that
 /// each is a complete stream with the same sequence numbers and decode times. Audio is copied. A
-/// missing picture becomes a placeholder, and a rendition that is missing at a keyframe of the next
-/// higher one repeats that until it has a keyframe of its own.
+/// missing picture becomes a placeholder. A rendition that has not even a placeholder at a keyframe
+/// of the next higher one has stopped, and repeats that until it has a keyframe of its own.
 class RenditionSplitter {
  public:
   /// `lower_frames` are the `lower_renditions` of `top`, whose rendition fields this sets. Returns

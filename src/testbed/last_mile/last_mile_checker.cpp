@@ -29,9 +29,11 @@ struct Reception {
   std::set<FrameKey> decode_only_frames;
   uint64_t media_bytes = 0;
   uint64_t session_count = 0;
+  std::array<uint64_t, max_rendition_count> rendition_frame_counts{};
 };
 
-Reception read_reception(const ViewerHistory& viewer, const StreamSource& source) {
+Reception read_reception(const ViewerHistory& viewer, const StreamSource& source,
+                         const PublisherGroup& group) {
   std::vector<ViewerEvent> events;
   viewer.log.decode_events(events);
   Reception reception;
@@ -44,7 +46,8 @@ Reception read_reception(const ViewerHistory& viewer, const StreamSource& source
       continue;
     }
     const SentFrame& frame = session->second->frames[event.first.value];
-    reception.media_bytes += frame.payload_bytes;
+    reception.media_bytes += compute_payload_bytes(group, frame, event.rendition);
+    reception.rendition_frame_counts[event.rendition] += frame.kind == FrameKind::audio ? 0 : 1;
     if (is_presented) {
       reception.latencies.emplace(get_frame_key(frame), event.time - frame.get_send_time());
     } else {
@@ -69,7 +72,7 @@ LastMileFigures count_frames(const ViewerHistory& viewer, const Reception& recep
     has_started[track] |=
         is_delivered || time >= std::max(viewer.subscribe_time, frames.front().get_send_time()) +
                                     keyframe_interval + join_allowance;
-    if (frame.kind != FrameKind::audio) {
+    if (frame.kind != FrameKind::audio && !frame.is_disposable) {
       has_picture = (is_on_time || reception.decode_only_frames.contains(get_frame_key(frame))) &&
                     (has_picture || frame.is_keyframe());
     }
@@ -105,6 +108,9 @@ LastMileFigures& LastMileFigures::operator+=(const LastMileFigures& other) {
   for (size_t track = 0; track < tracks.size(); ++track) {
     tracks[track] += other.tracks[track];
     add_elements(tracks_by_second[track], other.tracks_by_second[track]);
+  }
+  for (size_t index = 0; index < rendition_frame_counts.size(); ++index) {
+    rendition_frame_counts[index] += other.rendition_frame_counts[index];
   }
   latency.merge_histogram(other.latency);
   media_bytes += other.media_bytes;
@@ -156,7 +162,8 @@ LastMileFindings check_last_mile(const Scenario& scenario, const History& histor
     if ((viewer_figures == nullptr && publisher_figures == nullptr) || source == sources.end()) {
       continue;
     }
-    const Reception reception = read_reception(viewer, source->second);
+    const Reception reception =
+        read_reception(viewer, source->second, scenario.get_stream_group(viewer.stream));
     LastMileFigures figures =
         count_frames(viewer, reception, source->second.capture->frames,
                      scenario.get_stream_group(viewer.stream).keyframe_interval);
@@ -165,6 +172,7 @@ LastMileFindings check_last_mile(const Scenario& scenario, const History& histor
     }
     if (viewer_figures != nullptr) {
       figures.media_bytes = reception.media_bytes;
+      figures.rendition_frame_counts = reception.rendition_frame_counts;
       figures.session_count = reception.session_count;
       *viewer_figures += figures;
     }

@@ -28,6 +28,8 @@ struct LastMileFigures {
   std::array<TrackCounts, 2> tracks;
   /// Indexed by `Track`, then by the second of the capture time.
   std::array<std::vector<TrackCounts>, 2> tracks_by_second;
+  /// The video frames that viewers received, by rendition.
+  std::array<uint64_t, max_rendition_count> rendition_frame_counts{};
   DurationHistogram latency;
   /// The payload that viewers received, or that publishers sent.
   uint64_t media_bytes = 0;

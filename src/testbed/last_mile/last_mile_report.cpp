@@ -34,6 +34,7 @@ Report describe_figures(const LastMileFigures& figures) {
     entry[std::string(get_track_name(track))] =
         describe_track(figures.tracks[index], figures.tracks_by_second[index]);
   }
+  entry["video"]["frames_by_rendition"] = figures.rendition_frame_counts;
   entry["latency_ms"] = describe_distribution(figures.latency);
   const Report ratio = divide_counts(
       figures.counters.downlink.ip_bytes + figures.counters.uplink.ip_bytes, figures.media_bytes);

@@ -138,6 +138,8 @@ void LoadPublisher::send_video_frame(TimePoint now) {
   }
   const FrameKind kind = choose_frame_kind(now);
   MediaFrame frame{.is_keyframe = kind != FrameKind::delta,
+                   .is_disposable = group_.has_disposable_frames && kind == FrameKind::delta &&
+                                    frame_index_ % 2 == 1,
                    .decode_time = get_decode_time(frame_index_++)};
   frame.configuration = frame.is_keyframe ? configuration_ : nullptr;
   const bool is_last_frame = *first_frame_time_ + get_decode_time(frame_index_) >= plan_.stop_time;
@@ -167,6 +169,19 @@ void LoadPublisher::send_audio_frame(TimePoint now) {
 void LoadPublisher::send_frame(MediaFrame frame, FrameKind kind, size_t payload_bytes,
                                bool is_last_frame, TimePoint now) {
   frame.payload = make_synthetic_payload(plan_.stream, frame, positions_, payload_bytes);
+  if (frame.track == Track::video && !group_.rendition_ratios.empty()) {
+    auto lower_frames =
+        std::make_shared<std::vector<MediaFrame>>(group_.rendition_ratios.size(), frame);
+    for (size_t index = 0; index < lower_frames->size(); ++index) {
+      MediaFrame& lower = (*lower_frames)[index];
+      lower.rendition = index + 1;
+      lower.payload = make_synthetic_payload(
+          plan_.stream, lower, positions_,
+          static_cast<size_t>(static_cast<double>(payload_bytes) * group_.rendition_ratios[index]));
+    }
+    frame.lower_renditions = std::move(lower_frames);
+  }
+  current_frame_.is_disposable = frame.is_disposable;
   current_frame_.send_time_us = context_.to_run_time(now).count();
   current_frame_.payload_bytes = frame.payload.size();
   current_frame_.kind = kind;

@@ -59,6 +59,7 @@ void LoadViewer::end_subscription(Duration time) {
 
 void LoadViewer::handle_frame(const Frame& frame, bool /*is_decodable*/, TimePoint now) {
   ViewerHistory& subscription = subscriptions_.back();
+  subscription.log.set_rendition(frame.media.rendition);
   subscription.log.record_frame(frame.epoch, frame.sequence, context_.to_run_time(now),
                                 verify_synthetic_payload(subscription.stream, frame),
                                 subscription.is_battle_viewer
@@ -70,6 +71,7 @@ void LoadViewer::handle_frame(const Frame& frame, bool /*is_decodable*/, TimePoi
 
 void LoadViewer::handle_decode_only_frame(const Frame& frame, TimePoint now) {
   ViewerHistory& subscription = subscriptions_.back();
+  subscription.log.set_rendition(frame.media.rendition);
   subscription.log.record_decode_only_frame(frame.epoch, frame.sequence, context_.to_run_time(now),
                                             verify_synthetic_payload(subscription.stream, frame));
 }

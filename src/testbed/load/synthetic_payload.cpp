@@ -27,6 +27,7 @@ uint64_t compute_frame_hash(StreamIndex stream, const MediaFrame& frame, ByteSpa
   uint64_t hash =
       mix_bits(uint64_t{stream} << 32 | filler_bytes << 1 | (frame.is_keyframe ? 1 : 0));
   hash = mix_bits(hash ^ frame.decode_time.count());
+  hash += frame.track == Track::video ? frame.rendition : 0;
   for (const uint8_t byte : header) {
     hash = mix_bits(hash + byte);
   }

@@ -1,0 +1,135 @@
+#include "cli/rendition_input.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+#include <ranges>
+
+namespace zephyr {
+namespace {
+
+/// About 3 s of video and audio, which exceeds the difference between the delays of two encoders.
+constexpr size_t max_queued_frame_count = 256;
+/// FLV rounds times to milliseconds.
+constexpr Duration time_tolerance = 2ms;
+/// A picture of a lower rendition goes with the main input's next one, up to this much later.
+constexpr Duration max_picture_delay = 250ms;
+
+}  // namespace
+
+RenditionInput::RenditionInput(boost::asio::io_context& context,
+                               const std::filesystem::path& main_path,
+                               std::span<const std::filesystem::path> lower_paths,
+                               FlvInput::FrameCallback handle_frame)
+    : context_(context), handle_frame_(std::move(handle_frame)) {
+  if (lower_paths.size() >= max_rendition_count) {
+    throw_error("--rendition is given {} times; the limit is {}", lower_paths.size(),
+                max_rendition_count - 1);
+  }
+  for (size_t index = 0; index <= lower_paths.size(); ++index) {
+    const std::filesystem::path& path = index == 0 ? main_path : lower_paths[index - 1];
+    Source& source = sources_.emplace_back();
+    source.name = path.string();
+    source.input.emplace(
+        context, path,
+        std::bind_front(&RenditionInput::handle_source_frame, this, std::ref(source)));
+  }
+}
+
+void RenditionInput::read_frame() {
+  is_frame_requested_ = true;
+  boost::asio::post(context_, [this] { advance_inputs(); });
+}
+
+void RenditionInput::handle_source_frame(Source& source, std::optional<MediaFrame> frame) {
+  source.is_reading = false;
+  source.has_ended = !frame;
+  const bool is_main = &source == &sources_.front();
+  if (!frame && !is_main && !source.first_decode_time) {
+    throw_error("the rendition {} has no video of a supported codec", source.name);
+  }
+  if (frame && frame->track == Track::video && !source.first_decode_time) {
+    source.first_decode_time = frame->decode_time;
+    source.first_composition_offset = frame->composition_offset;
+  }
+  if (frame && (is_main || frame->track == Track::video)) {
+    source.frames.push_back(std::move(*frame));
+  }
+  advance_inputs();
+}
+
+void RenditionInput::advance_inputs() {
+  Source& main = sources_.front();
+  const auto lower_sources = sources_ | std::views::drop(1);
+  const bool needs_pictures =
+      !lower_sources.empty() && !main.frames.empty() && main.frames.front().track == Track::video;
+  const Duration time =
+      needs_pictures ? main.frames.front().decode_time - *main.first_decode_time : Duration::zero();
+  bool is_complete = !main.frames.empty() || main.has_ended;
+  for (Source& source : lower_sources) {
+    is_complete &= !needs_pictures || align_source(source, time);
+  }
+  // A single input is read only on demand, so that its writer feels the backpressure.
+  const size_t max_frame_count =
+      lower_sources.empty() ? size_t{is_frame_requested_} : max_queued_frame_count;
+  for (Source& source : sources_) {
+    if (!source.has_ended && source.frames.size() < max_frame_count &&
+        !std::exchange(source.is_reading, true)) {
+      source.input->read_frame();
+    }
+  }
+  if (!is_complete || !std::exchange(is_frame_requested_, false)) {
+    return;
+  }
+  if (main.frames.empty()) {
+    handle_frame_(std::nullopt);
+    return;
+  }
+  MediaFrame frame = std::move(main.frames.front());
+  main.frames.pop_front();
+  if (needs_pictures) {
+    auto lower_frames = std::make_shared<std::vector<MediaFrame>>();
+    for (Source& source : lower_sources) {
+      lower_frames->push_back(take_lower_frame(source, time));
+    }
+    frame.lower_renditions = std::move(lower_frames);
+  }
+  handle_frame_(std::move(frame));
+}
+
+bool RenditionInput::align_source(Source& source, Duration time) {
+  while (!source.frames.empty()) {
+    const MediaFrame& frame = source.frames.front();
+    if (frame.decode_time - *source.first_decode_time >= time - max_picture_delay &&
+        (frame.is_keyframe || !source.needs_keyframe)) {
+      source.is_lagging = source.needs_keyframe = false;
+      return true;
+    }
+    if (!std::exchange(source.needs_keyframe, true)) {
+      spdlog::warn(
+          "skipping frames of the rendition {}: it lags, or its frame rate exceeds that of {}",
+          source.name, sources_.front().name);
+    }
+    source.frames.pop_front();
+  }
+  source.is_lagging |= sources_.front().frames.size() >= max_queued_frame_count;
+  return source.has_ended || source.is_lagging;
+}
+
+MediaFrame RenditionInput::take_lower_frame(Source& source, Duration time) {
+  if (source.frames.empty()) {
+    return {};
+  }
+  if (source.frames.front().decode_time - *source.first_decode_time > time + time_tolerance) {
+    return {.is_disposable = true};
+  }
+  MediaFrame frame = std::move(source.frames.front());
+  source.frames.pop_front();
+  // An encoder with fewer B-frames presents each picture sooner after its decode time.
+  frame.composition_offset +=
+      std::max(sources_.front().first_composition_offset - source.first_composition_offset,
+               Duration::zero());
+  return frame;
+}
+
+}  // namespace zephyr

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+
+#include "cli/flv_input.h"
+
+namespace zephyr {
+
+/// Reads a main FLV input, and attaches to each of its video frames the same picture from the
+/// inputs of the lower renditions. Pictures are matched by their time since the input's first one.
+/// All inputs are read ahead, since their common writer blocks when any of its pipes is full.
+class RenditionInput {
+ public:
+  RenditionInput(boost::asio::io_context& context, const std::filesystem::path& main_path,
+                 std::span<const std::filesystem::path> lower_paths,
+                 FlvInput::FrameCallback handle_frame);
+
+  /// Calls the callback once, from the event loop.
+  void read_frame();
+
+  [[nodiscard]] bool is_regular_file() const { return sources_.front().input->is_regular_file(); }
+
+ private:
+  struct Source {
+    std::string name;
+    std::optional<FlvInput> input;
+    std::deque<MediaFrame> frames;
+    /// Of the first video frame.
+    std::optional<Duration> first_decode_time;
+    Duration first_composition_offset{};
+    bool is_reading = false;
+    bool has_ended = false;
+    /// The main input no longer waits for this one.
+    bool is_lagging = false;
+    bool needs_keyframe = false;
+  };
+
+  void handle_source_frame(Source& source, std::optional<MediaFrame> frame);
+  /// Continues reading, and calls the callback if it is due and its frame is complete.
+  void advance_inputs();
+  /// Discards the frames of `source` that precede the main input's picture at `time`. Returns false
+  /// if `source` may yet yield that picture.
+  bool align_source(Source& source, Duration time);
+  /// Returns the frame of an aligned `source` for `time`, as `MediaFrame::lower_renditions` needs.
+  MediaFrame take_lower_frame(Source& source, Duration time);
+
+  boost::asio::io_context& context_;
+  FlvInput::FrameCallback handle_frame_;
+  /// The main input first.
+  std::deque<Source> sources_;
+  bool is_frame_requested_ = false;
+};
+
+}  // namespace zephyr

@@ -1,0 +1,106 @@
+#include "edge/simulated_downlink.h"
+
+namespace zephyr {
+namespace {
+
+constexpr size_t frames_per_second = 1s / SimulatedBroadcast::frame_interval;
+
+class FrameSelectionTest : public testing::Test {
+ protected:
+  /// Returns the start of a measurement of `duration`, whose frames have all been written.
+  TimePoint measure_for(Duration duration) {
+    const TimePoint start_time = broadcast_.worker.now;
+    broadcast_.run_for(duration + 10ms);
+    return start_time;
+  }
+
+  SimulatedBroadcast broadcast_;
+};
+
+TEST_F(FrameSelectionTest, FastPathGetsEveryFrameAndIsSampledRarely) {
+  ShapedViewer& viewer = broadcast_.add_viewer(100);
+  broadcast_.run_for(20s);
+  EXPECT_THAT(viewer.gaps, testing::IsEmpty());
+  EXPECT_EQ(viewer.count_on_time(Track::video, {}), 20 * frames_per_second);
+  EXPECT_LE(viewer.sample_count, 20s / 100ms + 1);
+  EXPECT_EQ(broadcast_.worker.statistics.padding_bytes.get(), 0);
+}
+
+TEST_F(FrameSelectionTest, PathJustAboveBitrateGetsEveryFrame) {
+  ShapedViewer& viewer = broadcast_.add_viewer(3.6);
+  broadcast_.run_for(20s);
+  EXPECT_THAT(viewer.gaps, testing::IsEmpty());
+  EXPECT_EQ(viewer.count_late({}), 0);
+  EXPECT_NEAR(viewer.meter.get_estimate().bytes_per_second, 3.6e6 / 8, 3.6e6 / 80);
+}
+
+TEST_F(FrameSelectionTest, SlowPathGetsAllAudioAndNoLateFrame) {
+  for (const double rate_mbps : {2.7, 2.4, 1.8, 1.0, 0.3}) {
+    SCOPED_TRACE(rate_mbps);
+    ShapedViewer& viewer = broadcast_.add_viewer(rate_mbps);
+    broadcast_.run_for(8s - broadcast_.worker.now.time_since_epoch() % 2s);
+    const TimePoint start_time = measure_for(20s);
+    EXPECT_EQ(viewer.count_late(start_time), 0);
+    EXPECT_GE(viewer.count_on_time(Track::audio, start_time), 20 * frames_per_second - 1);
+    EXPECT_EQ(viewer.count_on_time(Track::video, start_time) > 0, rate_mbps > 1.5);
+  }
+}
+
+TEST_F(FrameSelectionTest, DisposableFramesAreDroppedFirst) {
+  broadcast_.has_disposable_frames = true;
+  ShapedViewer& viewer = broadcast_.add_viewer(2.4);
+  broadcast_.run_for(4s);
+  viewer.gaps.clear();
+  const TimePoint start_time = measure_for(20s);
+  EXPECT_TRUE(std::ranges::all_of(viewer.gaps, &Gap::is_disposable));
+  EXPECT_GT(viewer.count_on_time(Track::video, start_time), 20 * frames_per_second * 6 / 10);
+  EXPECT_EQ(viewer.count_late(start_time), 0);
+}
+
+TEST_F(FrameSelectionTest, ViewerThatIsNotAdaptiveGetsNoDisposableGap) {
+  broadcast_.has_disposable_frames = true;
+  broadcast_.rendition_count = 3;
+  ShapedViewer& viewer = broadcast_.add_viewer(2.4, {.is_adaptive = false});
+  broadcast_.run_for(10s);
+  EXPECT_THAT(viewer.gaps, testing::Not(testing::IsEmpty()));
+  EXPECT_TRUE(std::ranges::none_of(viewer.gaps, &Gap::is_disposable));
+  EXPECT_EQ(broadcast_.find_stream(1), nullptr);
+}
+
+TEST_F(FrameSelectionTest, VideoReturnsAfterCapacityRises) {
+  ShapedViewer& viewer = broadcast_.add_viewer(0.5);
+  broadcast_.run_for(20s);
+  viewer.rate_mbps = 10;
+  broadcast_.run_for(12s);
+  viewer.gaps.clear();
+  broadcast_.run_for(10s);
+  EXPECT_THAT(viewer.gaps, testing::IsEmpty());
+}
+
+TEST_F(FrameSelectionTest, SlowViewerRequestsNoKeyframe) {
+  ShapedViewer& viewer = broadcast_.add_viewer(2);
+  broadcast_.run_for(1900ms);
+  broadcast_.worker.commands.clear();
+  for (int count = 0; count < 5; ++count) {
+    viewer.subscription->request_keyframe(broadcast_.worker.now);
+    broadcast_.run_for(2s);
+  }
+  EXPECT_EQ(broadcast_.worker.count_keyframe_requests(), 0);
+}
+
+TEST_F(FrameSelectionTest, AudioCarriesConfigurationOfWithheldKeyframe) {
+  broadcast_.delays[0] = 470ms;
+  broadcast_.run_for(460ms);
+  ShapedViewer& viewer = broadcast_.add_viewer(100);
+  broadcast_.run_for(1900ms);
+  broadcast_.delays[0] = 400ms;
+  broadcast_.run_for(1s);
+  ASSERT_THAT(viewer.arrivals, testing::Not(testing::IsEmpty()));
+  const MediaFrame& first_frame = viewer.arrivals.front().entry.frame->media;
+  EXPECT_TRUE(first_frame.is_audio_join_point);
+  EXPECT_NE(first_frame.configuration, nullptr);
+  EXPECT_EQ(viewer.count_on_time(Track::video, {}), 0);
+}
+
+}  // namespace
+}  // namespace zephyr

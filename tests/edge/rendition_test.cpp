@@ -1,0 +1,157 @@
+#include <random>
+
+#include "edge/simulated_downlink.h"
+
+namespace zephyr {
+namespace {
+
+class RenditionTest : public testing::Test {
+ protected:
+  RenditionTest() { broadcast_.rendition_count = 3; }
+
+  /// The renditions that the worker watches.
+  std::vector<int> list_watched_renditions() const {
+    std::vector<int> renditions;
+    for (RenditionIndex index = 0; index < max_rendition_count; ++index) {
+      if (broadcast_.find_stream(index) != nullptr) {
+        renditions.push_back(index);
+      }
+    }
+    return renditions;
+  }
+
+  static void expect_rising_decode_times(const ShapedViewer& viewer) {
+    EXPECT_TRUE(std::ranges::is_sorted(viewer.arrivals, {}, [](const auto& arrival) {
+      return arrival.entry.continuous_decode_time;
+    }));
+  }
+
+  SimulatedBroadcast broadcast_;
+};
+
+TEST_F(RenditionTest, FollowsCapacityDownAndUpAndWatchesOnlyOneRendition) {
+  ShapedViewer& viewer = broadcast_.add_viewer(20);
+  for (const auto& [rate_mbps, rendition] :
+       {std::pair{20.0, 0}, {2.4, 1}, {0.9, 2}, {2.4, 1}, {20, 0}, {0.9, 2}, {20, 0}}) {
+    SCOPED_TRACE(rate_mbps);
+    viewer.rate_mbps = rate_mbps;
+    broadcast_.run_for(16s);
+    viewer.gaps.clear();
+    const TimePoint start_time = broadcast_.worker.now;
+    const int64_t switch_count = broadcast_.worker.statistics.rendition_switches.get();
+    broadcast_.run_for(20s);
+    EXPECT_EQ(viewer.get_rendition(), rendition);
+    EXPECT_EQ(broadcast_.worker.statistics.rendition_switches.get(), switch_count);
+    EXPECT_THAT(list_watched_renditions(), testing::ElementsAre(rendition));
+    EXPECT_THAT(viewer.gaps, testing::IsEmpty());
+    EXPECT_EQ(viewer.count_late(start_time), 0);
+  }
+  EXPECT_EQ(broadcast_.worker.statistics.viewers.get(), 1);
+  expect_rising_decode_times(viewer);
+}
+
+TEST_F(RenditionTest, MovesUpWithoutGapToRenditionThatArrivesLater) {
+  broadcast_.delays[0] = 100ms;
+  ShapedViewer& viewer = broadcast_.add_viewer(2.4);
+  broadcast_.run_for(10s);
+  ASSERT_EQ(viewer.get_rendition(), 1);
+  viewer.gaps.clear();
+  viewer.rate_mbps = 20;
+  broadcast_.run_for(15s);
+  EXPECT_EQ(viewer.get_rendition(), 0);
+  EXPECT_THAT(viewer.gaps, testing::IsEmpty());
+}
+
+TEST_F(RenditionTest, MovesDownToRenditionThatArrivesLater) {
+  broadcast_.delays = {20ms, 100ms, 100ms};
+  ShapedViewer& viewer = broadcast_.add_viewer(20);
+  viewer.round_trip = 10ms;
+  broadcast_.run_for(3s);
+  viewer.rate_mbps = 0.9;
+  broadcast_.run_for(8s);
+  EXPECT_EQ(viewer.get_rendition(), 2);
+}
+
+TEST_F(RenditionTest, StartsOnNearbyPathWithTopRenditionAndOnLongPathWithLowerOne) {
+  ShapedViewer& nearby_viewer = broadcast_.add_viewer(100);
+  nearby_viewer.round_trip = 10ms;
+  broadcast_.run_for(1s);
+  ShapedViewer& distant_viewer = broadcast_.add_viewer(100);
+  broadcast_.run_for(12s);
+  EXPECT_EQ(nearby_viewer.arrivals.front().entry.frame->media.rendition, 0);
+  EXPECT_GT(distant_viewer.arrivals.front().entry.frame->media.rendition, 0);
+  EXPECT_EQ(distant_viewer.get_rendition(), 0);
+  EXPECT_THAT(distant_viewer.gaps, testing::IsEmpty());
+}
+
+TEST_F(RenditionTest, StaysOnTopRenditionIfLowerOnesNeverArrive) {
+  broadcast_.delays = {20ms, std::nullopt, std::nullopt};
+  ShapedViewer& viewer = broadcast_.add_viewer(2.4);
+  broadcast_.run_for(4s);
+  const TimePoint start_time = broadcast_.worker.now;
+  broadcast_.run_for(10s);
+  EXPECT_EQ(viewer.get_rendition(), 0);
+  EXPECT_GE(viewer.count_on_time(Track::audio, start_time), 249);
+  EXPECT_GT(viewer.count_on_time(Track::video, start_time), 0);
+}
+
+TEST_F(RenditionTest, ReturnsToMainStreamIfRenditionCeases) {
+  ShapedViewer& viewer = broadcast_.add_viewer(2.4);
+  broadcast_.run_for(9s);
+  ASSERT_EQ(viewer.get_rendition(), 1);
+  broadcast_.delays = {20ms, std::nullopt, std::nullopt};
+  broadcast_.run_for(700ms);
+  EXPECT_EQ(viewer.get_rendition(), 0);
+  expect_rising_decode_times(viewer);
+}
+
+TEST_F(RenditionTest, FollowsNewSessionWithOrWithoutRenditions) {
+  ShapedViewer& viewer = broadcast_.add_viewer(2.4);
+  broadcast_.run_for(9s);
+  broadcast_.start_session(3);
+  broadcast_.run_for(3s);
+  EXPECT_EQ(viewer.arrivals.back().entry.frame->epoch.generation, 2);
+  EXPECT_THAT(list_watched_renditions(), testing::ElementsAre(1));
+
+  broadcast_.start_session(1);
+  broadcast_.run_for(200ms);
+  EXPECT_EQ(viewer.arrivals.back().entry.frame->epoch.generation, 3);
+  EXPECT_THAT(list_watched_renditions(), testing::ElementsAre(0));
+  expect_rising_decode_times(viewer);
+}
+
+/// `ShapedViewer` checks the order, the gaps and the decodability.
+TEST(RenditionPropertyTest, HoldsOrderUnderRandomRatesOutagesAndSessions) {
+  int64_t switch_count = 0;
+  for (uint32_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    SimulatedBroadcast broadcast;
+    broadcast.rendition_count = 3;
+    broadcast.has_disposable_frames = seed % 2 == 0;
+    broadcast.delays = {random() % 150 * 1ms, random() % 150 * 1ms, random() % 150 * 1ms};
+    const auto delays = broadcast.delays;
+    const std::array viewers{&broadcast.add_viewer(10), &broadcast.add_viewer(1)};
+    for (int step = 0; step < 30; ++step) {
+      viewers[random() % 2]->rate_mbps = 0.3 * (1 << random() % 6);
+      broadcast.delays = delays;
+      if (random() % 5 == 0) {
+        broadcast.delays[random() % 3].reset();
+      }
+      if (random() % 8 == 0) {
+        broadcast.start_session(1 + random() % 3);
+      }
+      broadcast.run_for(random() % 400 * 10ms);
+    }
+    switch_count += broadcast.worker.statistics.rendition_switches.get();
+    broadcast.delays = delays;
+    broadcast.run_for(8s);
+    for (const ShapedViewer* viewer : viewers) {
+      EXPECT_GT(viewer->count_on_time(Track::audio, broadcast.worker.now - 1s), 0);
+    }
+  }
+  EXPECT_GT(switch_count, 200);
+}
+
+}  // namespace
+}  // namespace zephyr

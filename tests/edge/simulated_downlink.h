@@ -1,0 +1,218 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "edge/tcp_downlink_meter.h"
+#include "edge/virtual_worker.h"
+
+namespace zephyr {
+
+/// A viewer behind a lossless FIFO path, which a `TcpDownlinkMeter` measures. It checks that every
+/// sequence number is covered once, and that each video frame is decodable.
+class ShapedViewer final : public WriteTarget, public ViewerEncoder {
+ public:
+  static constexpr size_t packet_bytes = 1448;
+
+  struct Arrival {
+    StreamFrame entry;
+    Duration age;
+  };
+
+  using WriteTarget::WriteTarget;
+
+  void flush_output(TimePoint now) override {
+    now_ = now;
+    for (; !acknowledgements_.empty() && acknowledgements_.front().first <= now;
+         acknowledgements_.pop_front()) {
+      acknowledged_bytes_ = acknowledgements_.front().second;
+    }
+    if (meter.is_sample_due(now)) {
+      ++sample_count;
+      meter.record_sample({.delivered_bytes = acknowledged_bytes_,
+                           .window_packets = 100,
+                           .min_round_trip = round_trip,
+                           .smoothed_round_trip = round_trip + std::max(idle_time_ - now, 0us)},
+                          now);
+    }
+    OutputBatch output;
+    collect_output(output, SIZE_MAX, meter.get_estimate(), now);
+    meter.record_write(written_bytes_, now);
+  }
+
+  void write_frame(const StreamFrame& entry, OutputBatch& /*output*/) override {
+    const MediaFrame& media = entry.frame->media;
+    cover_sequences(entry.frame->epoch, entry.frame->sequence, entry.frame->sequence);
+    if (media.is_keyframe) {
+      rendition_ = media.rendition;
+    } else if (media.track == Track::video && !has_backbone_gap_) {
+      EXPECT_EQ(rendition_, media.rendition) << "frame " << entry.frame->sequence.value;
+    }
+    has_backbone_gap_ &= !media.is_keyframe;
+    arrivals.push_back({entry, transmit_bytes(media.payload.size()) - entry.frame->ingest_time});
+  }
+
+  void write_gap(const Gap& gap, OutputBatch& /*output*/) override {
+    cover_sequences(gap.epoch, gap.first, gap.last);
+    gaps.push_back(gap);
+    has_backbone_gap_ |= gap.reason != GapReason::slow_viewer;
+    if (!gap.is_disposable) {
+      rendition_.reset();
+    }
+  }
+
+  void write_padding(size_t byte_count, OutputBatch& /*output*/) override {
+    transmit_bytes(byte_count);
+  }
+
+  /// Of the frames of `track` that were ingested from `start_time` on.
+  [[nodiscard]] size_t count_on_time(Track track, TimePoint start_time) const {
+    return std::ranges::count_if(arrivals, [&](const Arrival& arrival) {
+      return arrival.entry.frame->media.track == track &&
+             arrival.entry.frame->ingest_time >= start_time && arrival.age <= frame_deadline;
+    });
+  }
+  [[nodiscard]] size_t count_late(TimePoint start_time) const {
+    return std::ranges::count_if(arrivals, [&](const Arrival& arrival) {
+      return arrival.entry.frame->ingest_time >= start_time && arrival.age > frame_deadline;
+    });
+  }
+  [[nodiscard]] RenditionIndex get_rendition() const {
+    return arrivals.back().entry.frame->media.rendition;
+  }
+
+  double rate_mbps = 100;
+  Duration round_trip = 60ms;
+  TcpDownlinkMeter meter;
+  size_t sample_count = 0;
+  std::vector<Arrival> arrivals;
+  std::vector<Gap> gaps;
+  std::unique_ptr<Subscription> subscription;
+
+ private:
+  /// Returns when the last byte arrives.
+  TimePoint transmit_bytes(size_t byte_count) {
+    idle_time_ = std::max(idle_time_, now_);
+    for (size_t size = 0; byte_count > 0; byte_count -= size) {
+      size = std::min(byte_count, packet_bytes);
+      idle_time_ += from_seconds(static_cast<double>(size) * 8 / (rate_mbps * 1e6));
+      acknowledgements_.emplace_back(idle_time_ + round_trip, written_bytes_ += size);
+    }
+    return idle_time_ + round_trip / 2;
+  }
+
+  void cover_sequences(const Epoch& epoch, FrameSequence first, FrameSequence last) {
+    if (next_) {
+      EXPECT_GE(epoch, next_->epoch);
+      EXPECT_EQ(first.value, epoch == next_->epoch ? next_->sequence.value : 0);
+    }
+    next_ = {epoch, last + 1};
+  }
+
+  TimePoint now_;
+  TimePoint idle_time_;
+  uint64_t written_bytes_ = 0;
+  uint64_t acknowledged_bytes_ = 0;
+  std::deque<std::pair<TimePoint, uint64_t>> acknowledgements_;
+  std::optional<FramePosition> next_;
+  /// Empty while video is undecodable.
+  std::optional<RenditionIndex> rendition_;
+  /// The edge cannot tell whether such a gap held video, and so continues.
+  bool has_backbone_gap_ = false;
+};
+
+/// A broadcast of 3 Mbit/s with audio, and the core that passes its watched renditions to a worker.
+class SimulatedBroadcast {
+ public:
+  static constexpr Duration frame_interval = 40ms;
+  static constexpr uint64_t frames_per_keyframe = 50;
+  static constexpr std::array rendition_ratios{1.0, 0.4, 0.15};
+
+  ShapedViewer& add_viewer(double rate_mbps, const SubscriptionOptions& options = {}) {
+    ShapedViewer& viewer = *viewers_.emplace_back(std::make_unique<ShapedViewer>(worker.scheduler));
+    viewer.rate_mbps = rate_mbps;
+    viewer.subscription = std::make_unique<Subscription>(**worker.table.open_stream(worker.name),
+                                                         viewer, viewer, options, worker.now);
+    return viewer;
+  }
+
+  /// Each `frame_interval` has a video frame and then an audio frame.
+  void run_for(Duration duration) {
+    for (const TimePoint end_time = worker.now + duration; worker.now < end_time;) {
+      const Duration step = 10ms;
+      if (time_ % frame_interval == 0us) {
+        publish_frame(Track::video);
+      } else if (time_ % frame_interval == 2 * step) {
+        publish_frame(Track::audio);
+      }
+      for (; !in_flight_.empty() && in_flight_.begin()->first <= worker.now;
+           in_flight_.erase(in_flight_.begin())) {
+        const FramePtr& frame = in_flight_.begin()->second;
+        if (LiveStream* stream = worker.table.find_stream(frame->stream)) {
+          stream->append_frame(frame, worker.now);
+        }
+      }
+      worker.advance_time(step);
+      time_ += step;
+    }
+  }
+
+  void start_session(RenditionIndex new_rendition_count) {
+    rendition_count = new_rendition_count;
+    ++epoch_.generation;
+    sequence_ = {};
+    time_ = {};
+    for (RenditionIndex index = 0; index < max_rendition_count; ++index) {
+      if (LiveStream* stream = find_stream(index)) {
+        stream->set_state({stream->get_name().get_id(), epoch_, StreamState::live}, worker.now);
+      }
+    }
+  }
+
+  [[nodiscard]] LiveStream* find_stream(RenditionIndex index) const {
+    return worker.table.find_stream(get_rendition_id(worker.name.get_id(), index));
+  }
+
+  VirtualWorker worker;
+  RenditionIndex rendition_count = 1;
+  bool has_disposable_frames = false;
+  /// By rendition: the time in the backbone; empty if the rendition does not arrive.
+  std::array<std::optional<Duration>, max_rendition_count> delays{20ms, 20ms, 20ms};
+
+ private:
+  void publish_frame(Track track) {
+    const uint64_t picture_index = time_ / frame_interval;
+    const bool is_keyframe = track == Track::video && picture_index % frames_per_keyframe == 0;
+    for (RenditionIndex index = 0; index < rendition_count; ++index) {
+      const double size =
+          track == Track::audio ? 400 : (is_keyframe ? 70'000 : 13'500) * rendition_ratios[index];
+      MediaFrame media{
+          .track = track,
+          .is_keyframe = is_keyframe,
+          .is_disposable = track == Track::video && has_disposable_frames && picture_index % 2 == 1,
+          .rendition = index,
+          .rendition_count = rendition_count,
+          .decode_time = time_,
+          .configuration = is_keyframe ? std::make_shared<CodecConfiguration>(
+                                             CodecConfiguration{.video_record = {index}})
+                                       : nullptr,
+          .payload = payload_.get_slice(0, static_cast<size_t>(size))};
+      if (delays[index]) {
+        in_flight_.emplace(worker.now + *delays[index],
+                           std::make_shared<Frame>(
+                               Frame{get_rendition_id(worker.name.get_id(), index), epoch_,
+                                     sequence_, worker.now, std::move(media)}));
+      }
+    }
+    sequence_ = sequence_ + 1;
+  }
+
+  SharedBytes payload_{Bytes(70'000)};
+  Epoch epoch_{1};
+  FrameSequence sequence_;
+  Duration time_{};
+  std::multimap<TimePoint, FramePtr> in_flight_;
+  std::vector<std::unique_ptr<ShapedViewer>> viewers_;
+};
+
+}  // namespace zephyr
