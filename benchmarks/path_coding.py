@@ -91,6 +91,7 @@ SCENARIOS = {
     "unequal-delays": build_scenario(((10, 100, 15), (35, 140, 30), (45, 170, 50))),
     "no-retransmission": build_scenario(((30, 165, 40), (35, 170, 45), (25, 180, 50))),
     "unequal-capacities": build_scenario(capacities=(2, 0.3, 1)),
+    "busy-links": build_scenario(OCEAN_PATHS[:2], capacities=(1.5, 0.6)),
     "full-links": build_scenario(OCEAN_PATHS[:2], capacities=(1.3, 0.25)),
     "unequal-loss": build_scenario(loss_percents=(3, 8, 5)),
     "slow-clean-path": build_scenario(((20, 125, 30), (50, 190, 50)), loss_percents=(4, 0)),
@@ -143,7 +144,7 @@ def main() -> None:
         "--residual-loss",
         type=float,
         nargs="+",
-        default=[0, 1.5e-5],
+        default=[0, 4e-6],
         help="a column for each target of the code; 0 turns the code off",
     )
     parser.add_argument("--write", type=pathlib.Path, metavar="DIRECTORY")

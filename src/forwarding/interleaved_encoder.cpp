@@ -15,6 +15,7 @@ constexpr size_t window_source_count = 32;
 /// to the limit, which pads parity by 2%.
 constexpr size_t sources_per_class = 4 * window_source_count;
 constexpr size_t max_classes_per_octave = 16;
+constexpr Duration source_count_time_constant = 1s;
 
 }  // namespace
 
@@ -48,8 +49,10 @@ InterleavedEncoder::Source InterleavedEncoder::add_source(ByteSpan head, ByteSpa
 }
 
 InterleavedEncoder::Code& InterleavedEncoder::select_code(SizeClass& size_class) {
+  const size_t source_count = std::max(static_cast<size_t>(size_class.mean_source_count.get_mean()),
+                                       size_class.source_count / 2);
   const size_t code_count =
-      std::max(1UZ, (size_class.source_count + window_source_count / 2) / window_source_count);
+      std::max(1UZ, (source_count + window_source_count / 2) / window_source_count);
   size_class.next_index = size_class.next_index < code_count ? size_class.next_index : 0;
   if (size_class.next_index >= size_class.codes.size()) {
     size_class.next_index = size_class.codes.size();
@@ -70,7 +73,9 @@ void InterleavedEncoder::remove_oldest_source(SizeClass& size_class, Code& code)
 void InterleavedEncoder::emit_parity(const PathAllocation& allocation, TimePoint now,
                                      absl::FunctionRef<void(const Parity&)> send_parity) {
   const TimePoint previous_time = std::exchange(parity_time_, now);
+  const double weight = Ewma::compute_weight(now - previous_time, source_count_time_constant);
   for (auto& [level, size_class] : size_classes_) {
+    size_class.mean_source_count.add_sample(size_class.source_count, weight);
     for (Code& code : size_class.codes) {
       while (!code.lifetimes.empty() && code.lifetimes.front().end_time <= now) {
         remove_oldest_source(size_class, code);

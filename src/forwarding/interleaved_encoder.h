@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/ewma.h"
 #include "forwarding/path_code_model.h"
 #include "forwarding/sliding_window_code.h"
 
@@ -69,6 +70,8 @@ class InterleavedEncoder {
     std::vector<Code> codes;
     size_t next_index = 0;
     size_t source_count = 0;
+    /// Determines the number of codes, since the last sources of a code get half the protection.
+    Ewma mean_source_count;
   };
 
   Code& select_code(SizeClass& size_class);

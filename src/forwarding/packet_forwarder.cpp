@@ -120,7 +120,7 @@ void PacketForwarder::forward_route(RouteSpan route, const ExcludedLinks& exclud
   }
   visit_children(route, [&](RouteSpan subtree) {
     if (excluded_links.empty()) {
-      code_or_forward_subtree(subtree, packet, now);
+      code_or_forward_subtree(subtree, packet, previous_hop.site, now);
     } else {
       forward_subtree(subtree, excluded_links, packet, now);
     }
@@ -132,11 +132,11 @@ void PacketForwarder::forward_route(RouteSpan route, const ExcludedLinks& exclud
 }
 
 void PacketForwarder::code_or_forward_subtree(RouteSpan subtree, const Packet& packet,
-                                              TimePoint now) {
+                                              SiteId previous_site, TimePoint now) {
   if (packet.prefix.type == BodyType::frame_fragment &&
       packet.traffic_class == TrafficClass::media) {
-    if (const auto segment =
-            context_.code_planner.find_segment(subtree, packet.deadline - now, now)) {
+    if (const auto segment = context_.code_planner.find_segment(subtree, previous_site,
+                                                                packet.deadline - now, now)) {
       request_coding(subtree, *segment, packet, now);
       return;
     }

@@ -28,7 +28,8 @@ class PacketForwarder {
   void forward_subtree(RouteSpan subtree, const ExcludedLinks& excluded_links, const Packet& packet,
                        TimePoint now, const CodeTag* tag = nullptr);
   /// The same, but with a code across paths where a link of `subtree` needs one.
-  void code_or_forward_subtree(RouteSpan subtree, const Packet& packet, TimePoint now);
+  void code_or_forward_subtree(RouteSpan subtree, const Packet& packet, SiteId previous_site,
+                               TimePoint now);
 
   /// Sends a packet to other nodes of the local site, through a tree if they are many.
   void send_to_site_nodes(std::span<const NodeIndex> nodes, const Packet& packet);

@@ -14,7 +14,9 @@ constexpr double sampling_share = 0.2;
 constexpr Duration retransmission_spread = 20ms;
 /// With more of the symbols on one path, the others could not replace them.
 constexpr double max_path_weight = 2.0 / 3;
-constexpr int coded_share_step_count = 16;
+/// A smaller coded share gains less than it takes from the parity of the other streams' links.
+constexpr double min_coded_share = 0.25;
+constexpr double coded_share_step = 1.0 / 32;
 
 /// Divides `total_bps` as equally as `limits_bps` allow. Returns the shares, or nothing if
 /// `total_bps` does not fit.
@@ -42,7 +44,7 @@ std::optional<PathAllocation> try_allocate_share(std::span<const CodePath> paths
                                                  const CodeTarget& target) {
   PerPath<double> limits_bps;
   for (const PathCapacity& capacity : capacities) {
-    limits_bps.push_back(coded_share * capacity.routed_bps + capacity.max_added_bps);
+    limits_bps.push_back(std::max(coded_share * capacity.routed_bps + capacity.max_added_bps, 0.0));
   }
   // Unequal weights need more parity, which makes them more unequal; that converges quickly.
   PathAllocation allocation{.coded_share = coded_share};
@@ -69,8 +71,7 @@ double compute_unrepaired_share(double loss_ratio, Duration retransmission_delay
   const auto round_count = static_cast<double>(longest_slack / retransmission_delay);
   const double last_round_share = std::min(
       to_seconds(longest_slack % retransmission_delay) / to_seconds(retransmission_spread), 1.0);
-  return std::lerp(std::pow(loss_ratio, std::max(round_count - 1, 0.0)),
-                   std::pow(loss_ratio, round_count), last_round_share);
+  return std::pow(loss_ratio, std::max(round_count - 1 + last_round_share, 0.0));
 }
 
 PathCodeModel::PathCodeModel(std::span<const CodePath> paths, std::span<const double> weights,
@@ -119,10 +120,9 @@ double PathCodeModel::compute_parity_ratio(double source_count) const {
 PathAllocation allocate_paths(std::span<const CodePath> paths,
                               std::span<const PathCapacity> capacities, double offered_bps,
                               const CodeTarget& target) {
-  for (int step = coded_share_step_count; step > 0; --step) {
-    if (std::optional<PathAllocation> allocation = try_allocate_share(
-            paths, capacities, static_cast<double>(step) / coded_share_step_count, offered_bps,
-            target)) {
+  for (int step = 0; 1 - step * coded_share_step >= min_coded_share; ++step) {
+    if (auto allocation = try_allocate_share(paths, capacities, 1 - step * coded_share_step,
+                                             offered_bps, target)) {
       return std::move(*allocation);
     }
   }

@@ -62,8 +62,10 @@ class PathCodeModel {
 struct PathCapacity {
   /// The offered traffic whose own route is this path. Coding takes it off that route.
   double routed_bps = 0;
-  /// The most by which coding may raise the path's load; not negative.
+  /// The most by which coding may raise the path's load; negative if it must lower it.
   double max_added_bps = 0;
+  /// The capacity of its narrowest link.
+  double capacity_bps = 0;
 };
 
 struct PathAllocation {

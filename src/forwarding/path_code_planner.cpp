@@ -15,9 +15,11 @@ constexpr Duration time_step = 10ms;
 /// Added to each loss ratio when links are ranked, since an idle link reveals its loss slowly.
 constexpr double unseen_loss_ratio = 0.01;
 
-/// The first ratio follows a rise sooner, and the second includes the longest bursts.
+/// The ratio of the bursts is more precise, but follows a gradual rise slowly.
 double get_loss_ratio(const GraphEdge& edge) {
-  return std::min(std::max(edge.state.loss_ratio, edge.state.burst_loss_ratio), 1.0F);
+  const AdvertisedLink& link = edge.state;
+  return link.burst_loss_ratio > 0 ? std::clamp(link.burst_loss_ratio, link.loss_ratio / 1.5F, 1.0F)
+                                   : link.loss_ratio;
 }
 
 double compute_loss_risk(const GraphEdge& edge) {
@@ -64,8 +66,8 @@ void PathCodePlanner::review_links() {
                      });
 }
 
-std::optional<CodedSegment> PathCodePlanner::search_route(RouteSpan subtree, Duration time_left,
-                                                          TimePoint now) {
+std::optional<CodedSegment> PathCodePlanner::search_route(RouteSpan subtree, SiteId previous_site,
+                                                          Duration time_left, TimePoint now) {
   const NetworkGraph& graph = routes_->get_graph();
   const SiteId local_site = graph.get_local_site();
   std::optional<CodedSegment> segment;
@@ -79,7 +81,8 @@ std::optional<CodedSegment> PathCodePlanner::search_route(RouteSpan subtree, Dur
       if (loss_ratio *
               compute_unrepaired_share(loss_ratio, compute_retransmission_delay(*edge), slack) >
           config_.forwarding.path_code_residual_loss) {
-        segment = plan_segment(subtree, {edge->from, edge->to}, index, time_left, now);
+        segment =
+            plan_segment(subtree, previous_site, {edge->from, edge->to}, index, time_left, now);
       }
     }
     return !segment;
@@ -90,9 +93,9 @@ std::optional<CodedSegment> PathCodePlanner::search_route(RouteSpan subtree, Dur
   return segment;
 }
 
-std::optional<CodedSegment> PathCodePlanner::plan_segment(RouteSpan subtree, DirectedLink link,
-                                                          size_t link_end, Duration time_left,
-                                                          TimePoint now) {
+std::optional<CodedSegment> PathCodePlanner::plan_segment(RouteSpan subtree, SiteId previous_site,
+                                                          DirectedLink link, size_t link_end,
+                                                          Duration time_left, TimePoint now) {
   // From the end of the unbranched part of the route backward, the decoder moves to each site at
   // which its paths have already met, or before a link that has no alternative.
   std::optional<CodedSegment> segment;
@@ -111,7 +114,10 @@ std::optional<CodedSegment> PathCodePlanner::plan_segment(RouteSpan subtree, Dir
   // If the paths part later, a node there codes the traffic of more sources, on fewer links.
   const bool has_common_first_hop = std::ranges::all_of(
       paths, [&](const CodePath& path) { return path.sites[1] == subtree.front().site; });
-  return has_common_first_hop ? std::nullopt : segment;
+  // If one leads back, the previous site had the same paths, and no capacity on them.
+  const bool leads_back = std::ranges::any_of(
+      paths, [&](const CodePath& path) { return path.sites[1] == previous_site; });
+  return has_common_first_hop || leads_back ? std::nullopt : segment;
 }
 
 std::span<const CodePath> PathCodePlanner::find_paths(SiteId decoder, Duration time_left,
@@ -188,7 +194,7 @@ Duration PathCodePlanner::get_burst_duration(const GraphEdge& edge) const {
 }
 
 Duration PathCodePlanner::compute_retransmission_delay(const GraphEdge& edge) const {
-  return 2 * edge.state.delay + config_.channel.retransmission_margin;
+  return edge.state.delay + edge.state.base_delay + config_.channel.retransmission_margin;
 }
 
 }  // namespace zephyr

@@ -21,12 +21,14 @@ class PathCodePlanner {
       : config_(config), routes_(routes) {}
 
   /// Returns the first segment of `subtree` that this node should code. `subtree` is rooted at a
-  /// linked site. Constant time while no link of the network has long bursts.
-  std::optional<CodedSegment> find_segment(RouteSpan subtree, Duration time_left, TimePoint now) {
+  /// linked site, and the packet came from `previous_site`. Constant time while no link of the
+  /// network has long bursts.
+  std::optional<CodedSegment> find_segment(RouteSpan subtree, SiteId previous_site,
+                                           Duration time_left, TimePoint now) {
     if (graph_version_ != routes_->get_graph().get_version()) {
       review_links();
     }
-    return has_bursty_link_ ? search_route(subtree, time_left, now) : std::nullopt;
+    return has_bursty_link_ ? search_route(subtree, previous_site, time_left, now) : std::nullopt;
   }
 
   /// The paths to `decoder` that need the least parity for packets that must be there within
@@ -35,10 +37,12 @@ class PathCodePlanner {
 
  private:
   void review_links();
-  std::optional<CodedSegment> search_route(RouteSpan subtree, Duration time_left, TimePoint now);
-  /// `link` leads to the entry `link_end` of `subtree`.
-  std::optional<CodedSegment> plan_segment(RouteSpan subtree, DirectedLink link, size_t link_end,
+  std::optional<CodedSegment> search_route(RouteSpan subtree, SiteId previous_site,
                                            Duration time_left, TimePoint now);
+  /// `link` leads to the entry `link_end` of `subtree`.
+  std::optional<CodedSegment> plan_segment(RouteSpan subtree, SiteId previous_site,
+                                           DirectedLink link, size_t link_end, Duration time_left,
+                                           TimePoint now);
   /// Cheapest first.
   [[nodiscard]] PerPath<CodePath> compute_disjoint_paths(SiteId decoder) const;
   [[nodiscard]] Duration get_burst_duration(const GraphEdge& edge) const;

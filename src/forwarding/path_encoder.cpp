@@ -1,6 +1,7 @@
 #include "forwarding/path_encoder.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "routing/path_split.h"
 #include "routing/tree_builder.h"
@@ -11,9 +12,12 @@ namespace {
 constexpr Duration parity_interval = 4ms;
 /// Coding adds load to a link only up to this utilization, which leaves room for keyframes and
 /// retransmissions, and keeps placement from moving streams because of it.
-constexpr double max_utilization = 0.8;
-/// The advertised load lags by about two updates, so each takes this share of the spare capacity.
-constexpr double spare_capacity_gain = 0.5;
+constexpr double max_utilization = 0.7;
+/// The allocation holds for mean rates. Within one update, a flow may exceed it by this share of a
+/// path's capacity.
+constexpr double max_excess_utilization = 0.05;
+/// The advertised load lags by up to three updates, so each takes this share of the spare capacity.
+constexpr double spare_capacity_gain = 1.0 / 3;
 
 bool contains_link(const SitePath& path, DirectedLink link) {
   return !std::ranges::search(path, std::array{link.from, link.to}).empty();
@@ -62,7 +66,7 @@ void PathEncoder::handle_packet(const CodingRequest& request, TimePoint now) {
     forwarder_.forward_subtree(request.subtree, {}, packet, now);
   } else if (!other_destinations.empty()) {
     forwarder_.code_or_forward_subtree(prune_route(request.subtree, other_destinations), packet,
-                                       now);
+                                       context_.local_node.site, now);
   }
 }
 
@@ -88,6 +92,14 @@ bool PathEncoder::try_send_source(const CodingRequest& request, Flow& flow, Time
   if (to_unit_interval(mix_bits(~packet.prefix.flow_id)) >= flow.allocation.coded_share) {
     return false;
   }
+  const auto is_own_route = [&](size_t index) {
+    return contains_link(flow.paths[index].sites, request.segment.bursty_link);
+  };
+  for (size_t index = 0; index < flow.paths.size(); ++index) {
+    if (flow.available_bytes[index] < 0 && !is_own_route(index)) {
+      return false;
+    }
+  }
   const TimePoint due_time = packet.deadline - request.segment.lead_time;
   const TimePoint end_time = due_time - flow.paths.back().delay;
   if (end_time < now + 2 * parity_interval) {
@@ -104,6 +116,10 @@ bool PathEncoder::try_send_source(const CodingRequest& request, Flow& flow, Time
   }
   const CodeTag tag{request.decoder, source.code_id, source.sequence, deadline_stamp};
   source_bytes_ += packet.body.size();
+  flow.available_bytes[source.path_index] -= packet.body.size();
+  for (size_t index = 0; index < flow.paths.size(); ++index) {
+    flow.available_bytes[index] += is_own_route(index) ? packet.body.size() : 0;
+  }
   forwarder_.forward_subtree(route, {}, packet, now, &tag);
   return true;
 }
@@ -139,7 +155,8 @@ void PathEncoder::advance_time(TimePoint now) {
         continue;
       }
       if (flow.packet_count > 0) {
-        flow.offered_bps = 8 * static_cast<double>(flow.offered_bytes) / to_seconds(elapsed);
+        flow.offered_bps = std::midpoint(
+            flow.offered_bps, 8 * static_cast<double>(flow.offered_bytes) / to_seconds(elapsed));
         flow.time_left = flow.time_left_sum / flow.packet_count;
       }
       update_allocation(decoder.site, flow, now);
@@ -151,6 +168,7 @@ void PathEncoder::advance_time(TimePoint now) {
       update_allocation(decoder.site, flow, now);
     }
     flow.encoder.emit_parity(flow.allocation, now, [&](const InterleavedEncoder::Parity& parity) {
+      flow.available_bytes[parity.path_index] -= parity.symbol.size();
       send_parity(decoder, flow.paths[parity.path_index], parity, now);
     });
     ++entry;
@@ -161,8 +179,15 @@ void PathEncoder::advance_time(TimePoint now) {
 void PathEncoder::update_allocation(SiteId decoder, Flow& flow, TimePoint now) {
   const std::span<const CodePath> paths =
       context_.code_planner.find_paths(decoder, flow.time_left, now);
+  const PerPath<PathCapacity> capacities = compute_capacities(paths, flow);
+  flow.available_bytes.clear();
+  for (const PathCapacity& capacity : capacities) {
+    flow.available_bytes.push_back(
+        (std::max(capacity.max_added_bps, 0.0) + max_excess_utilization * capacity.capacity_bps) /
+        8 * to_seconds(PathCodePlanner::update_interval));
+  }
   flow.allocation =
-      allocate_paths(paths, compute_capacities(paths, flow), flow.offered_bps,
+      allocate_paths(paths, capacities, flow.offered_bps,
                      {flow.time_left, context_.config.forwarding.path_code_residual_loss});
   flow.paths.assign(paths.begin(), paths.end());
   flow.routes_version = context_.routes->get_version();
@@ -186,9 +211,11 @@ PerPath<PathCapacity> PathEncoder::compute_capacities(std::span<const CodePath> 
 
   PerPath<PathCapacity> capacities;
   for (const CodePath& path : paths) {
+    PathCapacity& capacity = capacities.emplace_back(PathCapacity{.capacity_bps = HUGE_VAL});
     double spare_bps = HUGE_VAL;
     for (const auto& [edge, path_count] : path_counts) {
       if (contains_link(path.sites, {edge->from, edge->to})) {
+        capacity.capacity_bps = std::min<double>(capacity.capacity_bps, edge->state.capacity_bps);
         spare_bps = std::min(
             spare_bps,
             (max_utilization * edge->state.capacity_bps - edge->state.load_bps) / path_count);
@@ -197,8 +224,7 @@ PerPath<PathCapacity> PathEncoder::compute_capacities(std::span<const CodePath> 
     const auto previous = std::ranges::find(flow.paths, path.sites, &CodePath::sites);
     const double added_bps =
         previous != flow.paths.end() ? flow.allocation.added_bps[previous - flow.paths.begin()] : 0;
-    PathCapacity& capacity = capacities.emplace_back();
-    capacity.max_added_bps = std::max(added_bps + spare_capacity_gain * own_share * spare_bps, 0.0);
+    capacity.max_added_bps = added_bps + spare_capacity_gain * own_share * spare_bps;
     for (const auto& [link, bytes] : flow.routed_bytes) {
       capacity.routed_bps +=
           contains_link(path.sites, link) ? flow.offered_bps * bytes / flow.offered_bytes : 0;

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "base/ewma.h"
 #include "forwarding/interleaved_encoder.h"
 #include "forwarding/packet_forwarder.h"
 
@@ -30,6 +29,8 @@ class PathEncoder {
     InterleavedEncoder encoder;
     PerPath<CodePath> paths;
     PathAllocation allocation;
+    /// What coding may still add to each path until the next update.
+    PerPath<double> available_bytes;
     TimePoint update_time;
     uint64_t routes_version = 0;
     /// The mean time within which a packet must reach the decoder.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/time.h"
@@ -24,20 +25,24 @@ class BurstDurationEstimator {
       duration_sum_s_ += to_seconds(duration);
       square_sum_s2_ += std::pow(to_seconds(duration), 2);
     }
-    verdict_weight_ = has_long_bursts ? 1 : verdict_weight_;
+    remaining_verdict_s_ = has_long_bursts ? verdict_lifetime_s : remaining_verdict_s_;
   }
 
-  /// Multiplies the weight of all observations by `aging_factor`.
-  void record_time(Duration elapsed, double aging_factor) {
-    observed_s_ = aging_factor * observed_s_ + to_seconds(elapsed);
+  /// Call it once for each second in which the link was observed.
+  void record_second() {
+    observed_s_ = aging_factor * observed_s_ + 1;
     duration_sum_s_ *= aging_factor;
     square_sum_s2_ *= aging_factor;
-    verdict_weight_ *= aging_factor;
+    remaining_verdict_s_ = std::max(remaining_verdict_s_ - 1, 0);
+  }
+
+  /// Forgets the time without bursts that preceded a sudden rise to `loss_ratio`.
+  void record_loss_rise(double loss_ratio) {
+    observed_s_ = std::clamp(duration_sum_s_ / loss_ratio, 1.0, observed_s_);
   }
 
   [[nodiscard]] LongBursts get_estimate() const {
-    // A code spreads the traffic, which can make it too thin to renew the verdict for a while.
-    if (verdict_weight_ < 0.5) {
+    if (remaining_verdict_s_ == 0) {
       return {};
     }
     const double duration_sum_s = duration_sum_s_ + assumed_duration_s;
@@ -47,6 +52,10 @@ class BurstDurationEstimator {
   }
 
  private:
+  /// A memory of about a minute. An estimate that is 10% too low doubles the residual loss.
+  static constexpr double aging_factor = 0.985;
+  /// A code spreads the traffic, which can make it too thin to renew the verdict for a while.
+  static constexpr int verdict_lifetime_s = 20;
   /// A longer burst is a failure of the link.
   static constexpr Duration max_duration = 200ms;
   /// One more burst with this mean is assumed, since a short history lacks the longest ones.
@@ -55,7 +64,7 @@ class BurstDurationEstimator {
   double observed_s_ = 1;
   double duration_sum_s_ = 0;
   double square_sum_s2_ = 0;
-  double verdict_weight_ = 0;
+  int remaining_verdict_s_ = 0;
 };
 
 }  // namespace zephyr

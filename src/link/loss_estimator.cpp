@@ -100,7 +100,7 @@ void LossEstimator::record_datagram(bool is_received, TimePoint send_time) {
   }
   if (send_time >= next_aging_time_) {
     history_.scale_counts(aging_factor);
-    durations_.record_time(1s, aging_factor);
+    durations_.record_second();
     next_aging_time_ = send_time + 1s;
   }
 }
@@ -149,6 +149,7 @@ void LossEstimator::detect_loss_rise() {
       rise_log_likelihood_ + std::log(rise_factor) - (rise_factor - 1) * expected_bursts, 0.0);
   if (rise_log_likelihood_ > rise_log_likelihood_threshold) {
     history_ = recent_;
+    durations_.record_loss_rise(history_.lost_count / history_.datagram_count);
     rise_log_likelihood_ = 0;
   }
 }

@@ -107,7 +107,7 @@ TEST_F(PathCodingTest, AddsNoLoadToAFullLink) {
   std::vector<TestLink> links = make_bursty_links();
   links.at(6).conditions.capacity_mbps = 10;
   start_streams(links);
-  EXPECT_NEAR(measure_link_mbps(1, 4, 3s), 8, 0.7);
+  EXPECT_NEAR(measure_link_mbps(1, 4, 3s), 7, 0.7);
   overlay->start_stream(StreamId{100}, fork_node, {make_node(4)}, 33'000);
   overlay->run_for(8s);
   // That stream needs 8.4 Mbit/s.
@@ -145,7 +145,7 @@ TEST(PathCodeModelTest, AllocatesWithinEachCapacity) {
 
 TEST(PathCodeModelTest, CodesOnlyTheShareThatFits) {
   const auto compute_coded_share = [](double spare_bps) {
-    const PerPath<PathCapacity> capacities{{100, 0}, {0, spare_bps}, {0, 0}};
+    const PerPath<PathCapacity> capacities{{100, 0}, {0, spare_bps}, {0, -10}};
     return allocate_paths(model_paths, capacities, 100, model_target).coded_share;
   };
   EXPECT_EQ(compute_coded_share(0), 0);
