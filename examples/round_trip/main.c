@@ -129,7 +129,7 @@ int main(int argument_count, char** arguments) {
   State state = {0};
   sem_init(&state.progress, 0, 0);
   ZephyrError error;
-  ZephyrEdgeList* edges = zephyr_discover_edges(arguments[2], NULL, NULL, &error);
+  ZephyrEdgeList* edges = zephyr_discover_edges(arguments[2], arguments[1], NULL, NULL, &error);
   exit_on_error(edges != NULL, &error);
   const ZephyrClientConfig client_config = {.transport = read_transport()};
   ZephyrClient* client = zephyr_create_client(&client_config, &error);

@@ -41,8 +41,8 @@ EdgeList ClientOptions::resolve_edges() const {
     const auto to_location = [](auto degrees) {
       return ClientLocation{degrees.first, degrees.second};
     };
-    return get_value_or_throw(
-        discover_edges(discovery_url, location.transform(to_location), ca_file));
+    return get_value_or_throw(discover_edges(discovery_url, location.transform(to_location),
+                                             ca_file, parse_stream_name()));
   }
   for (const std::string& address : edge_addresses) {
     get_value_or_throw(parse_host_port(remove_tls_prefix(address)));

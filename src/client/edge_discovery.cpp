@@ -10,10 +10,14 @@
 namespace zephyr {
 
 Result<EdgeList> discover_edges(const std::string& http_url, std::optional<ClientLocation> location,
-                                const std::string& ca_file) {
+                                const std::string& ca_file,
+                                const std::optional<StreamName>& stream) {
   std::string url = std::string(absl::StripSuffix(http_url, "/")) + "/v1/edges";
   if (location) {
     url += fmt::format("?latitude={}&longitude={}", location->latitude, location->longitude);
+  }
+  if (stream) {
+    url += fmt::format("{}stream={}", location ? '&' : '?', stream->get_text());
   }
   const Result<std::string> body = send_http_request(url, {.ca_file = ca_file});
   if (!body) {

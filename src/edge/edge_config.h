@@ -51,6 +51,10 @@ struct EdgeConfig {
   const TokenVerifier* token_verifier = nullptr;
   /// Chooses the edge that a refused client is sent to. Called from every worker thread.
   std::function<std::optional<NodeSpec>()> find_alternate_edge = [] { return std::nullopt; };
+  /// Chooses another node of the site for a viewer of a stream. Called from every worker thread.
+  std::function<std::optional<NodeSpec>(StreamId)> find_stream_edge = [](StreamId) {
+    return std::nullopt;
+  };
 };
 
 struct EdgeStatus {

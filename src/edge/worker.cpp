@@ -418,6 +418,14 @@ NodeSpec Worker::find_alternate_edge(bool is_tls) const {
   return is_tls ? select_tls_addresses(addresses) : addresses;
 }
 
+NodeSpec Worker::find_stream_edge(StreamId stream, bool is_tls) const {
+  if (streams_.find_stream(stream) != nullptr) {
+    return {};
+  }
+  const NodeSpec addresses = config_.find_stream_edge(stream).value_or(NodeSpec{});
+  return is_tls ? select_tls_addresses(addresses) : addresses;
+}
+
 RequestHandle Worker::list_segments(
     const StreamName& name, std::function<void(Result<std::vector<SegmentInfo>>)> callback) {
   const RequestId request{allocate_id()};

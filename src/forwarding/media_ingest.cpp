@@ -59,6 +59,7 @@ void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, Time
     return;
   }
   ++frame_count_;
+  byte_count_ += frame->media.payload.size();
   session.prefers_low_delay = prefers_low_delay;
   session.seen_end = frame->sequence + 1;
   session.has_held_frame = false;
@@ -300,6 +301,7 @@ void MediaIngest::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("ingest_streams", "Streams with a session or destinations at this node.",
                  streams_.size());
   sink.add_counter("ingest_frames_total", "Frames that entered the backbone.", frame_count_);
+  sink.add_counter("ingest_bytes_total", "Payload that entered the backbone.", byte_count_);
   sink.add_counter("ingest_expired_frames_total", "Frames that were already too old to send.",
                    expired_frame_count_);
   sink.add_counter("ingest_shed_frames_total", "Frames withheld from a site because of overload.",

@@ -115,6 +115,7 @@ class MediaIngest {
   bool is_input_delayed_ = false;
 
   uint64_t frame_count_ = 0;
+  uint64_t byte_count_ = 0;
   uint64_t expired_frame_count_ = 0;
   uint64_t shed_frame_count_ = 0;
   uint64_t watermark_count_ = 0;

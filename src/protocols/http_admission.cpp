@@ -37,6 +37,28 @@ HttpResponse make_unavailable_response(const HttpExchange& exchange, std::string
   return response;
 }
 
+bool try_redirect_to_stream_edge(HttpExchange& exchange, const StreamName& name) {
+  const std::string_view target = exchange.get_request().target();
+  if (find_query_parameter(target, "affinity") == "0") {
+    return false;
+  }
+  const NodeSpec edge = exchange.get_connection().get_worker().find_stream_edge(
+      name.get_id(), is_tls_request(exchange));
+  if (edge.http_url.empty()) {
+    return false;
+  }
+  // The parameter comes first, so that it overrides one of the request.
+  const size_t path_size = std::min(target.find('?'), target.size());
+  HttpResponse response =
+      make_text_response(HttpStatus::temporary_redirect, "another node has this stream\n");
+  response.headers = {
+      {"Location", fmt::format("{}{}?affinity=0{}{}", edge.http_url, target.substr(0, path_size),
+                               path_size < target.size() ? "&" : "",
+                               target.substr(std::min(path_size + 1, target.size())))}};
+  exchange.send_response(response);
+  return true;
+}
+
 std::optional<StreamName> parse_http_stream_name(HttpExchange& exchange, std::string_view name) {
   Result<StreamName> parsed_name = StreamName::parse(name);
   if (!parsed_name) {

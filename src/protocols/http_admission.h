@@ -23,4 +23,8 @@ bool check_http_authorization(HttpExchange& exchange, const Result<void>& author
 /// Parses `name` and verifies the request's viewer token. On failure, responds with 400 or 403.
 std::optional<StreamName> authorize_http_viewer(HttpExchange& exchange, std::string_view name);
 
+/// Redirects a viewer, once, to the node of this site that has its stream. Returns false if this
+/// node is to serve the viewer.
+bool try_redirect_to_stream_edge(HttpExchange& exchange, const StreamName& name);
+
 }  // namespace zephyr

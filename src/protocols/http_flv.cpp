@@ -102,7 +102,7 @@ class HttpFlvViewer final : public FlvFileEncoder,
 
 void start_playback(HttpExchange& exchange, const std::vector<std::string>& captures) {
   const std::optional<StreamName> name = authorize_http_viewer(exchange, captures[0]);
-  if (!name) {
+  if (!name || try_redirect_to_stream_edge(exchange, *name)) {
     return;
   }
   const auto viewer = std::make_shared<HttpFlvViewer>(&exchange.get_connection());

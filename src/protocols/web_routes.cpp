@@ -29,7 +29,8 @@ void send_asset(HttpExchange& exchange, std::string_view name) {
 /// The page reads the stream's name from its own URL, so no request text reaches the markup.
 HttpHandler make_stream_page_handler(std::string_view page) {
   return [page](HttpExchange& exchange, const std::vector<std::string>& captures) {
-    if (parse_http_stream_name(exchange, captures[0])) {
+    const std::optional<StreamName> name = parse_http_stream_name(exchange, captures[0]);
+    if (name && !try_redirect_to_stream_edge(exchange, *name)) {
       send_asset(exchange, page);
     }
   };

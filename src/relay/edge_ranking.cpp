@@ -4,6 +4,8 @@
 #include <array>
 #include <map>
 
+#include "site/ownership.h"
+
 namespace zephyr {
 namespace {
 
@@ -32,7 +34,7 @@ std::vector<EdgeCandidate> collect_edge_candidates(const NetworkView& view) {
       const std::optional<NodeStatus> status = view.find_node_status({site.id, index});
       if (status && status->is_accepting_clients && !status->is_slow && index < site.nodes.size()) {
         candidates.push_back({site.name, NodeId{site.id, index}, site.nodes[index], site.latitude,
-                              site.longitude, status->edge_load_percent});
+                              site.longitude, status->edge_load_percent, site.nodes.size()});
       }
     }
   }
@@ -79,6 +81,32 @@ std::vector<const EdgeCandidate*> rank_edges(std::span<const EdgeCandidate> cand
   std::vector<const EdgeCandidate*> edges(ranking.size());
   std::ranges::transform(ranking, edges.begin(), &RankedEdge::edge);
   return edges;
+}
+
+void apply_stream_affinity(std::span<const EdgeCandidate*> edges,
+                           std::span<const EdgeCandidate> candidates, StreamId stream,
+                           StreamAffinity& affinity) {
+  std::map<SiteId, std::vector<const EdgeCandidate**>> slots_by_site;
+  for (const EdgeCandidate*& edge : edges) {
+    slots_by_site[edge->node.site].push_back(&edge);
+  }
+  for (const auto& [site, slots] : slots_by_site) {
+    // The candidates of a site are adjacent.
+    const auto is_in_site = [&](const EdgeCandidate& edge) { return edge.node.site == site; };
+    const auto first = std::ranges::find_if(candidates, is_in_site);
+    std::vector<NodeIndex> indexes;
+    for (auto edge = first; edge != candidates.end() && is_in_site(*edge); ++edge) {
+      indexes.push_back(edge->node.index);
+    }
+    // Only the first edge is expected to get the client.
+    const std::vector<NodeIndex> ranking =
+        slots.front() == edges.data()
+            ? affinity.rank_nodes(site, indexes, first->site_node_count, stream, slots.size())
+            : rank_owners(indexes, first->site_node_count, stream);
+    for (size_t rank = 0; rank < slots.size(); ++rank) {
+      *slots[rank] = &first[std::ranges::lower_bound(indexes, ranking[rank]) - indexes.begin()];
+    }
+  }
 }
 
 }  // namespace zephyr

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/network_view.h"
+#include "site/stream_affinity.h"
 
 namespace zephyr {
 
@@ -16,8 +17,10 @@ struct EdgeCandidate {
   double latitude = 0;
   double longitude = 0;
   uint8_t load_percent = 0;
+  size_t site_node_count = 1;
 };
 
+/// Ascending by node within each site.
 std::vector<EdgeCandidate> collect_edge_candidates(const NetworkView& view);
 
 /// Returns up to `count` edges for a client at the given position, best first. Edges about as near
@@ -26,5 +29,10 @@ std::vector<EdgeCandidate> collect_edge_candidates(const NetworkView& view);
 std::vector<const EdgeCandidate*> rank_edges(std::span<const EdgeCandidate> candidates,
                                              double latitude, double longitude, size_t count,
                                              std::mt19937_64& random);
+
+/// Replaces each of `edges` by the node of its site that suits `stream`.
+void apply_stream_affinity(std::span<const EdgeCandidate*> edges,
+                           std::span<const EdgeCandidate> candidates, StreamId stream,
+                           StreamAffinity& affinity);
 
 }  // namespace zephyr

@@ -73,6 +73,18 @@ std::optional<NodeSpec> EdgeSelection::find_alternate_edge() const {
   return std::nullopt;
 }
 
+std::optional<NodeSpec> EdgeSelection::find_stream_edge(StreamId stream) const {
+  const Candidates candidates = candidates_.get_value();
+  const auto local_edge = std::ranges::find(*candidates, local_node_, &EdgeCandidate::node);
+  if (local_edge == candidates->end() || local_edge->site_node_count == 1) {
+    return std::nullopt;
+  }
+  const EdgeCandidate* edge = &*local_edge;
+  const std::scoped_lock lock(affinity_mutex_);
+  apply_stream_affinity({&edge, 1}, *candidates, stream, affinity_);
+  return edge->node == local_node_ ? std::nullopt : std::optional(edge->addresses);
+}
+
 HttpRouter EdgeSelection::create_router(const ClientListenerPorts& local_ports) const {
   HttpRouter router;
   router.add_route(HttpMethod::get, "/v1/edges",
@@ -93,6 +105,11 @@ HttpResponse EdgeSelection::list_edges(const HttpExchange& exchange,
       return make_text_response(HttpStatus::bad_request, parameter->error().message);
     }
   }
+  const std::optional<Result<StreamName>> name =
+      find_query_parameter(target, "stream").transform(StreamName::parse);
+  if (name && !*name) {
+    return make_text_response(HttpStatus::bad_request, name->error().message);
+  }
   const Candidates candidates = candidates_.get_value();
   if (candidates->empty()) {
     return make_text_response(HttpStatus::service_unavailable,
@@ -111,8 +128,13 @@ HttpResponse EdgeSelection::list_edges(const HttpExchange& exchange,
   nlohmann::json edges = nlohmann::json::array();
   // Ranks spare edges, since one that has no TLS address is omitted.
   const auto ranked_count = static_cast<size_t>(is_tls ? max_edge_count : *count);
-  for (const EdgeCandidate* edge :
-       rank_edges(*candidates, *latitude, *longitude, ranked_count, get_thread_random())) {
+  std::vector<const EdgeCandidate*> ranking =
+      rank_edges(*candidates, *latitude, *longitude, ranked_count, get_thread_random());
+  if (name) {
+    const std::scoped_lock lock(affinity_mutex_);
+    apply_stream_affinity(ranking, *candidates, (*name)->get_id(), affinity_);
+  }
+  for (const EdgeCandidate* edge : ranking) {
     const NodeSpec addresses = select_addresses(*edge);
     if ((is_tls && !has_client_address(addresses)) || edges.size() == static_cast<size_t>(*count)) {
       continue;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 
 #include "base/synchronized_value.h"
 #include "protocols/client_listeners.h"
@@ -26,6 +27,9 @@ class EdgeSelection {
   /// A nearby node other than this one, for a client that this one refuses.
   [[nodiscard]] std::optional<NodeSpec> find_alternate_edge() const;
 
+  /// The node of this site that suits a viewer of `stream`, unless that is this node.
+  [[nodiscard]] std::optional<NodeSpec> find_stream_edge(StreamId stream) const;
+
   /// Returns a router with `GET /v1/edges`, which refers to this object and to `local_ports`.
   [[nodiscard]] HttpRouter create_router(const ClientListenerPorts& local_ports) const;
 
@@ -38,6 +42,8 @@ class EdgeSelection {
   NodeId local_node_;
   std::atomic<double> latitude_;
   std::atomic<double> longitude_;
+  mutable std::mutex affinity_mutex_;
+  mutable StreamAffinity affinity_;
   SynchronizedValue<Candidates> candidates_{std::make_shared<const std::vector<EdgeCandidate>>()};
 };
 

@@ -77,6 +77,7 @@ EdgeConfig Relay::create_edge_config() {
     return token_verifier_.verify_token(token, TokenScope::play, name, clock_.get_wall_time());
   };
   edge.token_verifier = &token_verifier_;
+  edge.find_stream_edge = std::bind_front(&EdgeSelection::find_stream_edge, &edge_selection_);
   edge.find_alternate_edge = [this] { return edge_selection_.find_alternate_edge(); };
   return edge;
 }

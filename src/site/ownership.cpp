@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <functional>
 
 namespace zephyr {
 namespace {
@@ -15,6 +16,16 @@ bool is_partner(int first_index, int first_size, int second_index, int second_si
   return std::min(distance, circumference - distance) <= 2 * std::max(first_size, second_size);
 }
 
+NodeIndex compute_range_index(size_t configured_node_count, StreamId stream) {
+  return static_cast<NodeIndex>(
+      (mix_bits(std::to_underlying(stream)) >> 32) * configured_node_count >> 32);
+}
+
+uint64_t compute_rendezvous_weight(StreamId stream, NodeIndex index) {
+  constexpr uint64_t golden_ratio = 0x9e3779b97f4a7c15;
+  return mix_bits(std::to_underlying(stream) + (index + uint64_t{1}) * golden_ratio);
+}
+
 }  // namespace
 
 std::optional<NodeIndex> select_owner(std::span<const NodeIndex> live_nodes,
@@ -22,15 +33,21 @@ std::optional<NodeIndex> select_owner(std::span<const NodeIndex> live_nodes,
   if (live_nodes.empty()) {
     return std::nullopt;
   }
-  const auto range_index = static_cast<NodeIndex>(
-      (mix_bits(std::to_underlying(stream)) >> 32) * configured_node_count >> 32);
+  const NodeIndex range_index = compute_range_index(configured_node_count, stream);
   if (std::ranges::binary_search(live_nodes, range_index)) {
     return range_index;
   }
-  constexpr uint64_t golden_ratio = 0x9e3779b97f4a7c15;
-  return std::ranges::max(live_nodes, {}, [stream](NodeIndex index) {
-    return mix_bits(std::to_underlying(stream) + (index + uint64_t{1}) * golden_ratio);
+  return std::ranges::max(live_nodes, {}, std::bind_front(compute_rendezvous_weight, stream));
+}
+
+std::vector<NodeIndex> rank_owners(std::span<const NodeIndex> live_nodes,
+                                   size_t configured_node_count, StreamId stream) {
+  const NodeIndex range_index = compute_range_index(configured_node_count, stream);
+  std::vector<NodeIndex> nodes(live_nodes.begin(), live_nodes.end());
+  std::ranges::sort(nodes, std::greater(), [&](NodeIndex index) {
+    return std::pair(index == range_index, compute_rendezvous_weight(stream, index));
   });
+  return nodes;
 }
 
 std::vector<NodeId> select_monitored_peers(const Topology& topology, NodeId node) {

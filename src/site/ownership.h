@@ -14,6 +14,10 @@ namespace zephyr {
 std::optional<NodeIndex> select_owner(std::span<const NodeIndex> live_nodes,
                                       size_t configured_node_count, StreamId stream);
 
+/// Returns `live_nodes` in the order in which they would own `stream` if each failed in turn.
+std::vector<NodeIndex> rank_owners(std::span<const NodeIndex> live_nodes,
+                                   size_t configured_node_count, StreamId stream);
+
 /// Returns, in ascending order, the other nodes of `node`'s site and its partners in each linked
 /// site. The relation is symmetric. The partners own all of the node's streams while they are live,
 /// and are at least two where a site has two nodes, so no single node failure removes them all.

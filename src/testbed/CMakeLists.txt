@@ -4,4 +4,4 @@ target_link_libraries(zephyr_link_model PUBLIC zephyr_base)
 
 zephyr_add_module(testbed SUBDIRECTORIES load last_mile
                   EXCLUDE link_model.cpp last_mile/last_mile_model.cpp
-                  DEPENDS zephyr_client zephyr_http_request zephyr_link_model)
+                  DEPENDS zephyr_client zephyr_http_request zephyr_link_model zephyr_site)

@@ -10,7 +10,7 @@ void RelayStatisticsCollector::request_statistics(const Cluster& cluster, NodeId
   constexpr Duration timeout = 5s;
   replies_[{node, cluster.get_pid(node)}] = std::async(
       std::launch::async,
-      [timeout, url = cluster.get_layout().nodes.at(node).get_admin_url(),
+      [timeout, node, url = cluster.get_layout().nodes.at(node).get_admin_url(),
        label = cluster.get_topology().format_node(node),
        metrics_path = cluster.get_node_directory(node) / "metrics.txt"]() -> Result<Reply> {
         const Clock clock;
@@ -24,12 +24,14 @@ void RelayStatisticsCollector::request_statistics(const Cluster& cluster, NodeId
         const TimePoint receive_time = clock.get_time();
         const Result<std::string> metrics =
             send_http_request(url + "/metrics", {.timeout = timeout});
+        const std::string site_name = label.substr(0, label.rfind('/'));
         LinkTraffic traffic;
         if (metrics) {
           write_file_atomically(metrics_path, *metrics);
-          LinkTrafficSink(label.substr(0, label.rfind('/')), traffic).add_prometheus_text(*metrics);
+          LinkTrafficSink(site_name, traffic).add_prometheus_text(*metrics);
         }
-        return Reply{std::move(*reply), request_time, receive_time, traffic};
+        return Reply{std::move(*reply), request_time, receive_time, traffic,
+                     parse_node_traffic(node, site_name, metrics.value_or(""))};
       });
 }
 
@@ -42,6 +44,7 @@ void RelayStatisticsCollector::add_to_measurements(RunMeasurements& measurements
       continue;
     }
     measurements.link_traffic += reply->link_traffic;
+    measurements.node_traffic.push_back(reply->node_traffic);
     const auto statistics = nlohmann::json::parse(reply->body);
     for (const auto& [changes, count] : statistics.at("stream_count_by_path_changes").items()) {
       measurements.stream_count_by_path_changes[std::stoul(changes)] += count.get<uint64_t>();

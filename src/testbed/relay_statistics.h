@@ -23,6 +23,7 @@ class RelayStatisticsCollector {
     TimePoint request_time;
     TimePoint receive_time;
     LinkTraffic link_traffic;
+    NodeTraffic node_traffic;
   };
 
   /// By node and process id.

@@ -127,6 +127,7 @@ void add_link_figures(const Scenario& scenario, const Findings& findings,
   const LinkCounters total = sum_directions(emulator);
   report.update(
       describe_link_cost(total.ip_bytes, findings.required_bytes, measurements.link_traffic));
+  report.update(describe_node_traffic(measurements.node_traffic));
   report["queue_drop_ratio"] = divide_counts(total.queue_drop_count, total.packet_count);
   report["overhead_ratio"] = nullptr;
   uint64_t max_ip_bytes = 0;

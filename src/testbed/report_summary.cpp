@@ -111,6 +111,10 @@ class SummaryWriter {
       }
       write_row("link cost", "{:.3f}{}", get_number("/link_cost_ratio"), parts);
     }
+    if (!report_["node_load_ratio"].is_null() && !report_["in_site_copy_ratio"].is_null()) {
+      write_row("inside sites", "copies {:.3f}, busiest node {:.2f} times the mean",
+                get_number("/in_site_copy_ratio"), get_number("/node_load_ratio"));
+    }
     if (!report_["queue_drop_ratio"].is_null()) {
       write_row("queue drops", "{:.6f}", get_number("/queue_drop_ratio"));
     }

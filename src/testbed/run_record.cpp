@@ -73,6 +73,10 @@ void visit_fields(auto& visit, LinkTraffic& value) {
   visit(value.sent_bytes, value.media_bytes, value.storage_bytes, value.report_bytes,
         value.retransmitted_bytes, value.parity_bytes);
 }
+void visit_fields(auto& visit, NodeTraffic& value) {
+  visit(value.node, value.in_site_bytes, value.link_bytes, value.ingested_bytes,
+        value.client_bytes);
+}
 void visit_fields(auto& visit, RunMeasurements& value) {
   visit(value.emulator, value.link_bytes_by_second, value.stream_count_by_path_changes,
         value.home_loads, value.relay_cpu_s_by_second, value.relay_wait_s_by_second,
@@ -196,6 +200,7 @@ void merge_measurements(RunMeasurements& merged, RunMeasurements& other) {
     merged.stream_count_by_path_changes[change_count] += stream_count;
   }
   merged.link_traffic += other.link_traffic;
+  append_elements(merged.node_traffic, other.node_traffic);
   append_elements(merged.home_loads, other.home_loads);
   add_elements(merged.relay_cpu_s_by_second, other.relay_cpu_s_by_second);
   add_elements(merged.relay_wait_s_by_second, other.relay_wait_s_by_second);
@@ -211,7 +216,7 @@ void write_run_record(const std::filesystem::path& path, RunRecord& record) {
   Bytes bytes = to_bytes(to_byte_span(file_header));
   RecordWriter writer(bytes);
   writer(record, record.measurements.link_traffic, record.history.captures,
-         record.history.last_miles);
+         record.history.last_miles, record.measurements.node_traffic);
   ByteWriter(bytes).write_bytes(compute_sha256(bytes));
   write_file_atomically(path, to_string_view(bytes));
 }
@@ -235,7 +240,7 @@ RunRecord read_run_record(const std::filesystem::path& path) {
     reader(record.measurements.link_traffic);
   }
   if (text.starts_with(file_header)) {
-    reader(record.history.captures, record.history.last_miles);
+    reader(record.history.captures, record.history.last_miles, record.measurements.node_traffic);
   }
   if (!reader.is_complete()) {
     throw_error("{} is malformed", path.string());

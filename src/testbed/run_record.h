@@ -6,6 +6,7 @@
 #include "testbed/home_load.h"
 #include "testbed/link_cost.h"
 #include "testbed/link_emulator.h"
+#include "testbed/node_traffic.h"
 
 namespace zephyr {
 
@@ -19,6 +20,7 @@ struct RunMeasurements {
   std::map<uint32_t, uint64_t> stream_count_by_path_changes;
   std::vector<NodeHomeLoad> home_loads;
   LinkTraffic link_traffic;
+  std::vector<NodeTraffic> node_traffic;
   /// By second of the run, summed over the relays; see `ProcessUsage`.
   std::vector<double> relay_cpu_s_by_second;
   std::vector<double> relay_wait_s_by_second;

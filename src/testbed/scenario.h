@@ -169,6 +169,7 @@ struct Scenario {
   uint64_t seed = 1;
   /// Clients know the edges of other sites.
   bool has_site_failover = true;
+  bool has_stream_affinity = true;
   Duration duration{};
   /// Viewers expect frames over links that lose at most this much. A file can only raise it.
   double max_healthy_loss_percent = 5;

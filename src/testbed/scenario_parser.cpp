@@ -247,6 +247,7 @@ Scenario parse_scenario(std::string_view text, const std::string& file_name) {
   scenario.source_text = text;
   scenario.name = root.find_string("name").value_or(std::filesystem::path(file_name).stem());
   scenario.seed = root.find_integer("seed", 0, INT64_MAX).value_or(1);
+  scenario.has_stream_affinity = root.find_bool("stream_affinity").value_or(true);
   scenario.has_site_failover = root.find_bool("site_failover").value_or(true);
   scenario.duration = from_seconds(
       root.find_number("duration_s", 1, max_scenario_duration_s).value_or(default_duration_s));

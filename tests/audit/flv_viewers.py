@@ -19,7 +19,8 @@ KEYFRAME_TYPE, MEDIA_PACKET = 1, 1
 
 
 async def receive_http_tags(stream: StreamContext, edge: Node, carrier: Carrier) -> Tags:
-    async with carrier.open_response(edge, "GET", f"/live/{stream.name}.flv") as (_, reader):
+    target = f"/live/{stream.name}.flv?affinity=0"
+    async with carrier.open_response(edge, "GET", target) as (_, reader):
         async for tag in read_tags(reader):
             yield tag
 

@@ -53,7 +53,7 @@ class FlvViewer:
     """Reads HTTP-FLV tag by tag, and keeps the bytes."""
 
     def __init__(self, cluster, site, stream, index=0):
-        url = f"{cluster.get_node(site, index)['http_url']}/live/{stream}.flv"
+        url = f"{cluster.get_node(site, index)['http_url']}/live/{stream}.flv?affinity=0"
         self.response = urllib.request.urlopen(url, timeout=30)
         self.data = b""
         self.video_records = []

@@ -25,10 +25,14 @@ export class EdgeConnector {
 
   constructor(
     edgeUrls: string[],
+    stream: string,
     private readonly usesWebTransport: boolean,
     private readonly listener: EdgeConnectorListener,
   ) {
-    this.edges = new EdgeList(edgeUrls.map((url) => url.replace(/\/$/, "")));
+    this.edges = new EdgeList(
+      edgeUrls.map((url) => url.replace(/\/$/, "")),
+      stream,
+    );
     this.connectNextEdge(false);
   }
 

@@ -7,7 +7,10 @@ export class EdgeList {
   /** Each edge's last failure, in order of preference. */
   private failureTimesMs = new Map<string, number>();
 
-  constructor(private readonly configuredUrls: string[]) {
+  constructor(
+    private readonly configuredUrls: string[],
+    private readonly stream: string,
+  ) {
     if (configuredUrls.length === 0) {
       throw new RangeError("edgeUrls is empty; expected at least one edge's HTTP URL");
     }
@@ -16,7 +19,7 @@ export class EdgeList {
 
   /** Replaces the discovered edges by the ones that `edgeUrl` offers, if it answers. */
   async discoverEdges(edgeUrl: string): Promise<void> {
-    const reply = await fetch(`${edgeUrl}/v1/edges`, {
+    const reply = await fetch(`${edgeUrl}/v1/edges?stream=${encodeURIComponent(this.stream)}`, {
       signal: AbortSignal.timeout(DISCOVERY_TIMEOUT_MS),
     })
       .then((response) => response.json() as Promise<{ edges: { http_url: string }[] }>)

@@ -100,7 +100,7 @@ export class Viewer {
   constructor(private readonly options: ViewerOptions) {
     this.flow = new FlowReporter(this.startTimeMs + MAX_JOIN_DELAY_MS, options.onFlowState);
     const usesWebTransport = "WebTransport" in globalThis && (options.usesWebTransport ?? true);
-    this.connector = new EdgeConnector(options.edgeUrls, usesWebTransport, {
+    this.connector = new EdgeConnector(options.edgeUrls, options.stream, usesWebTransport, {
       handleOpen: (connection) => {
         this.subscribeAtEdge(connection);
       },

@@ -43,6 +43,8 @@ function openPanels(): void {
   applyControls();
 }
 
+// A shared link must not pin its viewers to this node.
+setQueryParameter("affinity", "");
 document.title = `${stream} · Zephyr`;
 document.body.classList.toggle("embedded", getQueryParameter("embed") !== undefined);
 getElement("#publish", HTMLAnchorElement).href = `/live/${encodeURIComponent(stream)}/publish`;

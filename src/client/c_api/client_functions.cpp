@@ -63,15 +63,20 @@ ZephyrEdgeList* zephyr_create_edge_list(const char* const* addresses, size_t add
   });
 }
 
-ZephyrEdgeList* zephyr_discover_edges(const char* http_url, const ZephyrLocation* location,
-                                      const char* ca_file, ZephyrError* error) {
+ZephyrEdgeList* zephyr_discover_edges(const char* http_url, const char* stream,
+                                      const ZephyrLocation* location, const char* ca_file,
+                                      ZephyrError* error) {
   return catch_exceptions(error, [&] {
+    std::optional<StreamName> name;
+    if (stream != nullptr) {
+      name = get_value_or_throw(StreamName::parse(stream));
+    }
     std::optional<ClientLocation> degrees;
     if (location != nullptr) {
       degrees = {location->latitude_degrees, location->longitude_degrees};
     }
     return new ZephyrEdgeList{get_value_or_throw(discover_edges(
-        require_pointer(http_url, "http_url"), degrees, copy_optional_text(ca_file)))};
+        require_pointer(http_url, "http_url"), degrees, copy_optional_text(ca_file), name))};
   });
 }
 

@@ -130,10 +130,11 @@ typedef struct {
 /* Each of the `address_count` addresses has the form [tls://]HOST:PORT. The best comes first. */
 ZephyrEdgeList* zephyr_create_edge_list(const char* const* addresses, size_t address_count,
                                         ZephyrError* error);
-/* Asks the edge at `http_url` for the best edges. Blocks, so a callback must not call it.
- * `location` and `ca_file` may be NULL. */
-ZephyrEdgeList* zephyr_discover_edges(const char* http_url, const ZephyrLocation* location,
-                                      const char* ca_file, ZephyrError* error);
+/* Asks the edge at `http_url` for the best edges for `stream`. Blocks, so a callback must not call
+ * it. `stream`, `location` and `ca_file` may be NULL. */
+ZephyrEdgeList* zephyr_discover_edges(const char* http_url, const char* stream,
+                                      const ZephyrLocation* location, const char* ca_file,
+                                      ZephyrError* error);
 void zephyr_destroy_edge_list(ZephyrEdgeList* edges);
 
 /* ---- Viewer ---- */

@@ -17,10 +17,9 @@ class LoadContext {
   [[nodiscard]] StreamName make_stream_name(StreamIndex stream) const;
   [[nodiscard]] std::string make_token(TokenScope scope, const StreamName& name) const;
 
-  /// The addresses of `Workload::rank_edges`.
-  [[nodiscard]] const EdgeList& get_edge_list(NodeId first_edge) const {
-    return edge_lists_.at(first_edge);
-  }
+  /// The addresses for a client of the stream `name` whose plan has `first_edge`.
+  [[nodiscard]] EdgeList select_edges(NodeId first_edge, const StreamName& name,
+                                      StreamAffinity& affinity) const;
   [[nodiscard]] NodeId get_node(const std::string& address) const { return nodes_.at(address); }
   [[nodiscard]] Duration to_run_time(TimePoint time) const { return time - options.start_time; }
 
@@ -33,6 +32,7 @@ class LoadContext {
  private:
   absl::flat_hash_map<NodeId, EdgeList> edge_lists_;
   absl::flat_hash_map<std::string, NodeId> nodes_;
+  absl::flat_hash_map<NodeId, std::string> addresses_;
 };
 
 }  // namespace zephyr

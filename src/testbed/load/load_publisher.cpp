@@ -67,7 +67,7 @@ void LoadPublisher::start_broadcast(TimePoint now) {
           : 0ms;
   const auto max_bitrate_bps = static_cast<uint64_t>(
       group_.follows_target_bitrate ? 1000 * (plan_.bitrate_kbps + group_.audio_kbps) : 0);
-  publisher_.emplace(client_, name, context_.get_edge_list(plan_.edge),
+  publisher_.emplace(client_, name, thread_.select_edges(plan_.edge, name),
                      static_cast<PublisherListener&>(*this),
                      PublisherConfig{.token = context_.make_token(TokenScope::publish, name),
                                      .record = group_.record,
@@ -83,8 +83,9 @@ void LoadPublisher::start_broadcast(TimePoint now) {
 void LoadPublisher::switch_edge(const PublisherSwitch& request, TimePoint now) {
   if (is_generating_) {
     next_cause_ = SessionCause::network_switch;
-    publisher_->switch_edge(context_.get_edge_list(request.edge),
-                            to_handover_mode(request.old_session), now);
+    publisher_->switch_edge(
+        thread_.select_edges(request.edge, context_.make_stream_name(plan_.stream)),
+        to_handover_mode(request.old_session), now);
   }
 }
 

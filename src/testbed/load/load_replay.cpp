@@ -35,7 +35,7 @@ void LoadReplay::start_next_stream(Reader& reader, TimePoint now) {
   }
   reader.stream = next_stream_++;
   const StreamName name = context.make_stream_name(reader.stream);
-  reader.reader.emplace(client_, name, context.get_edge_list(edge_), reader,
+  reader.reader.emplace(client_, name, thread_.select_edges(edge_, name), reader,
                         ReplayConfig{.token = context.make_token(TokenScope::replay, name)});
   reader.reader->start_replay(now);
 }

@@ -64,6 +64,9 @@ class LoadThread {
   void export_history(History& history);
 
   [[nodiscard]] const LoadContext& get_context() const { return context_; }
+  [[nodiscard]] EdgeList select_edges(NodeId first_edge, const StreamName& name) {
+    return context_.select_edges(first_edge, name, affinity_);
+  }
   [[nodiscard]] size_t get_index() const { return index_; }
   [[nodiscard]] bool is_batching() const { return is_batching_; }
   [[nodiscard]] LoadCounters& get_counters() { return counters_; }
@@ -87,6 +90,7 @@ class LoadThread {
   std::vector<std::unique_ptr<LoadClient>> clients_;
   std::multimap<Duration, Task> tasks_;
   LoadCounters counters_;
+  StreamAffinity affinity_;
   Duration max_task_delay_{};
   std::optional<LastMileHistory> last_mile_;
   std::jthread thread_;

@@ -24,7 +24,7 @@ void LoadViewer::start_subscription(StreamIndex stream, TimePoint now) {
   const ViewerGroup* group =
       plan_.viewer_group_index ? &scenario.viewers[*plan_.viewer_group_index] : nullptr;
   const StreamName name = context_.make_stream_name(stream);
-  viewer_.emplace(client_, name, context_.get_edge_list(plan_.edge),
+  viewer_.emplace(client_, name, thread_.select_edges(plan_.edge, name),
                   static_cast<ViewerListener&>(*this),
                   ViewerConfig{.token = context_.make_token(TokenScope::play, name),
                                .prefers_low_delay = plan_.role == ViewerRole::battle_host,

@@ -1,6 +1,9 @@
 #include "testbed/load/workload.h"
 
 #include <algorithm>
+#include <numeric>
+
+#include "site/ownership.h"
 
 namespace zephyr {
 namespace {
@@ -179,6 +182,24 @@ std::vector<NodeId> Workload::rank_edges(NodeId first_edge) const {
       scenario_.has_site_failover ? std::min(distances_km.size(), ranked_other_site_count) : 0);
   for (const auto& [distance_km, site] : distances_km) {
     add_edge(site, first_edge.index);
+  }
+  return edges;
+}
+
+std::vector<NodeId> Workload::rank_stream_edges(NodeId first_edge, StreamId stream,
+                                                StreamAffinity& affinity) const {
+  std::vector<NodeId> edges = rank_edges(first_edge);
+  for (auto edge = edges.begin(); edge != edges.end();) {
+    std::vector<NodeIndex> nodes(scenario_.get_site(edge->site).node_count);
+    std::iota(nodes.begin(), nodes.end(), 0);
+    if (edge->site != first_edge.site) {
+      edge++->index = *select_owner(nodes, nodes.size(), stream);
+      continue;
+    }
+    for (const NodeIndex index : affinity.rank_nodes(edge->site, nodes, nodes.size(), stream,
+                                                     ranked_node_count_in_first_site)) {
+      edge++->index = index;
+    }
   }
   return edges;
 }

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/stream_name.h"
+#include "site/stream_affinity.h"
 #include "testbed/history.h"
 #include "testbed/split_mix.h"
 
@@ -67,6 +68,10 @@ class Workload {
   /// The ranking that a client of `first_edge` fails over through: that node, others of its site,
   /// then one node of each of the nearest sites.
   [[nodiscard]] std::vector<NodeId> rank_edges(NodeId first_edge) const;
+
+  /// The same sites, with the nodes that `/v1/edges` offers for `stream` while all are healthy.
+  [[nodiscard]] std::vector<NodeId> rank_stream_edges(NodeId first_edge, StreamId stream,
+                                                      StreamAffinity& affinity) const;
 
  private:
   enum class ClientKind : uint8_t { publisher, viewer };
