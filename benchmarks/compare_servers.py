@@ -81,7 +81,7 @@ class Workload:
     viewer_count: int
     write_delay_ms: int | None  # None selects zephyr's adaptive delay.
     worker_count: int = 1
-    protocol: str = "rtmp"  # Or flv, flv-tls, native, whep, websocket.
+    protocol: str = "rtmp"  # Or flv, flv-tls, native, quic, whep, websocket.
     measures_joins: bool = False
     ramp_s: float = 0
 
@@ -96,6 +96,9 @@ WORKLOADS = {
     "hot-110ms-flv": Workload(1, 2000, 98, protocol="flv"),
     "hot-110ms-flv-tls": Workload(1, 2000, 98, protocol="flv-tls", ramp_s=20),
     "hot-110ms-native": Workload(1, 2000, 98, protocol="native"),
+    "hot-110ms-quic": Workload(1, 1000, 98, protocol="quic", ramp_s=5),
+    "tail-110ms-quic": Workload(200, 1000, 98, protocol="quic", ramp_s=5),
+    "hot-40ms-quic": Workload(1, 1000, 30, protocol="quic", ramp_s=5),
     "hot-110ms-websocket": Workload(1, 2000, 98, protocol="websocket"),
     "hot-110ms-whep": Workload(1, 1000, 100, protocol="whep", ramp_s=15),
     "hot-110ms-8-workers": Workload(1, 16000, 98, worker_count=8),
@@ -195,6 +198,7 @@ def build_load_command(workload: Workload, instance: Instance, duration_s: float
         "flv-tls": [http_option, f"--ca-file={instance.directory / CERTIFICATE_FILE_NAME}"],
         "whep": [f"--whep=127.0.0.1:{instance.http_port}"],
         "native": [f"--native=127.0.0.1:{instance.native_port}"],
+        "quic": [f"--native=127.0.0.1:{instance.native_port}", "--quic"],
         "websocket": [f"--websocket=127.0.0.1:{instance.http_port}"],
     }
     return [

@@ -27,8 +27,8 @@ class CheckedViewer final : private ViewerListener {
 
 class NativeViewerGroup final : public ViewerGroup {
  public:
-  NativeViewerGroup(const SocketAddress& server, FrameChecker& checker)
-      : edges_(make_edge_list({server.to_string()})), checker_(checker) {}
+  NativeViewerGroup(const SocketAddress& server, TransportChoice transport, FrameChecker& checker)
+      : edges_(make_edge_list({server.to_string()})), checker_(checker), client_(io_context_, {.transport = transport, .max_channels_per_connection = 1}) {}
 
   /// The library retries after a refusal, which shows as missing frames.
   bool add_viewer(const std::string& stream) override {
@@ -43,8 +43,7 @@ class NativeViewerGroup final : public ViewerGroup {
   EdgeList edges_;
   FrameChecker& checker_;
   boost::asio::io_context io_context_{1};
-  TcpClient client_{io_context_,
-                    {.transport = TransportChoice::tcp, .max_channels_per_connection = 1}};
+  TcpClient client_;
   std::vector<std::unique_ptr<CheckedViewer>> viewers_;
 };
 
@@ -57,9 +56,9 @@ void check_native_frame(FrameChecker& checker, FrameChecker::Position& position,
                       is_video ? video_header_size : audio_header_size);
 }
 
-std::unique_ptr<ViewerGroup> create_native_viewers(const SocketAddress& server,
+std::unique_ptr<ViewerGroup> create_native_viewers(const SocketAddress& server, TransportChoice transport,
                                                    FrameChecker& checker) {
-  return std::make_unique<NativeViewerGroup>(server, checker);
+  return std::make_unique<NativeViewerGroup>(server, transport, checker);
 }
 
 }  // namespace zephyr

@@ -207,7 +207,10 @@ TimePoint MediaSender::send_packets(PacketSink send_packet, TimePoint now) {
   if (get_keepalive_time(now) <= now) {
     send_padding(0, send_packet, now);
   }
-  return std::min({wakeup_time, parity_time, get_keepalive_time(now)});
+  const TimePoint keepalive_time = get_keepalive_time(now);
+// Nothing would follow a lost keepalive to obtain its answer.
+unanswered_time_ = keepalive_time == never ? never : unanswered_time_;
+return std::min({wakeup_time, parity_time, keepalive_time});
 }
 
 std::optional<Lane> MediaSender::select_lane(TimePoint now) {
