@@ -22,6 +22,7 @@ constexpr Duration probe_delay = MediaSender::keepalive_interval + 15ms;
 constexpr Duration probe_interval = 30ms;
 /// After this much it opens a tunnel. One lost keepalive stays below it.
 constexpr Duration tunnel_delay = 2 * MediaSender::keepalive_interval + 30ms;
+constexpr Duration one_way_failure_delay = 300ms;
 constexpr Duration tunnel_probe_interval = 1s;
 constexpr std::array probe_packet{std::to_underlying(last_mile::PacketType::probe)};
 
@@ -198,8 +199,10 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   [[nodiscard]] TimePoint find_silence_start() const {
     const MediaSender& sender = media->get_sender();
     const TimePoint unanswered_time = sender.get_unanswered_time();
-    return std::min(receive_time < keepalive_end_time ? receive_time : never,
-                    unanswered_time == never ? never : unanswered_time + sender.get_round_trip());
+    const TimePoint answer_time = unanswered_time == never ? never : unanswered_time + sender.get_round_trip();
+// An edge that sends but does not answer is more often busy than cut off.
+const TimePoint overdue_time = answer_time == never ? never : std::clamp(receive_time, answer_time, answer_time + one_way_failure_delay);
+return std::min(receive_time < keepalive_end_time ? receive_time : never, overdue_time);
   }
 
   /// Probes a silent path, and opens and closes the tunnel. Returns when to call again.
@@ -235,11 +238,7 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   void open_tunnel() {
     tunnel.emplace(
         tcp_transport, address, session_token,
-        TunnelClient::Callbacks{.handle_connect =
-                                    [this] {
-                                      media->get_sender().reset_path(/*is_reliable=*/true);
-                                      schedule_iteration();
-                                    },
+        TunnelClient::Callbacks{.handle_start = [this] { media->get_sender().reset_path(/*is_reliable=*/true); },
                                 .handle_packet =
                                     [this](ByteSpan packet, TimePoint now) {
                                       schedule_iteration();
@@ -252,7 +251,7 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
                                     }});
   }
 
-  [[nodiscard]] bool is_tunneled() const { return tunnel && tunnel->is_connected(); }
+  [[nodiscard]] bool is_tunneled() const { return tunnel && tunnel->is_started(); }
 
   void set_reading_paused(bool is_paused) {
     if (std::exchange(is_reading_paused, is_paused) && !is_paused) {

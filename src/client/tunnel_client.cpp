@@ -20,11 +20,6 @@ TunnelClient::TunnelClient(Transport& tcp_transport, const std::string& address,
   append_control_message(stream_->prepare_output(), connection_channel, message);
 }
 
-void TunnelClient::handle_connect(TimePoint /*now*/) {
-  is_connected_ = true;
-  callbacks_.handle_connect();
-}
-
 void TunnelClient::handle_bytes(ByteSpan bytes, TimePoint now) {
   while (!bytes.empty()) {
     const Result<std::optional<NativeMessage>> message = reader_.read_message(bytes);
@@ -33,7 +28,8 @@ void TunnelClient::handle_bytes(ByteSpan bytes, TimePoint now) {
       return;
     }
     if (message->has_value() && (*message)->type == NativeMessageType::packet) {
-      callbacks_.handle_packet((*message)->body, now);
+      if (!std::exchange(is_started_, true)) { callbacks_.handle_start(); }
+callbacks_.handle_packet((*message)->body, now);
     }
   }
 }

@@ -12,7 +12,8 @@ class TunnelClient final : private ByteStreamListener {
  public:
   /// None of them may destroy the tunnel.
   struct Callbacks {
-    std::function<void()> handle_connect;
+    /// Precedes the first packet.
+std::function<void()> handle_start;
     std::function<void(ByteSpan packet, TimePoint now)> handle_packet;
     std::function<void(const Error& error)> handle_failure;
   };
@@ -22,18 +23,19 @@ class TunnelClient final : private ByteStreamListener {
 
   void send_packet(ByteSpan packet) { append_packet_message(stream_->prepare_output(), packet); }
 
-  [[nodiscard]] bool is_connected() const { return is_connected_; }
+  /// True once the edge sends through the tunnel.
+[[nodiscard]] bool is_started() const { return is_started_; }
   [[nodiscard]] ByteStream& get_stream() { return *stream_; }
 
  private:
-  void handle_connect(TimePoint now) override;
+  void handle_connect(TimePoint /*now*/) override {}
   void handle_bytes(ByteSpan bytes, TimePoint now) override;
   void handle_disconnect(const Error& error, TimePoint now) override;
 
   Callbacks callbacks_;
   NativeMessageReader reader_;
   std::unique_ptr<ByteStream> stream_;
-  bool is_connected_ = false;
+  bool is_started_ = false;
 };
 
 }  // namespace zephyr

@@ -23,6 +23,7 @@ constexpr size_t max_queued_message_count = size_t{1} << 16;
 /// 200 packets of requests per second, after a burst that subscribes to every channel.
 constexpr Duration request_packet_cost = 5ms;
 constexpr Duration max_request_debt = 1500 * request_packet_cost;
+constexpr Duration echo_allowance = 80ms;
 constexpr std::array probe_packet{std::to_underlying(PacketType::probe)};
 
 }  // namespace
@@ -75,6 +76,7 @@ void QuicSession::handle_datagram(ByteSpan payload) {
       try_start_session() ? application_->unwrap_datagram(payload) : std::nullopt;
   if (packet && !packet->empty() && packet->front() == probe_packet.front()) {
     has_unanswered_probe_ = true;
+probe_time_ = worker_.get_time();
   } else if (packet) {
     handle_packet(*packet, arrival_time_);
   }
@@ -125,19 +127,27 @@ Result<void> QuicSession::handle_hello(const proto::native::Hello& /*hello*/,
 void QuicSession::attach_tunnel(const QuicTunnel::Handle& tunnel) {
   if (tunnel_) {
     tunnel_->close_tunnel();
+    detach_tunnel(*tunnel_);
   }
   tunnel_ = tunnel;
-  endpoint_.get_statistics().tunnels.add();
-  media_->get_sender().reset_path(/*is_reliable=*/true);
+  // A client that still reaches this edge over QUIC has probably met a stall of this worker. It closes the
+  // tunnel at the echo of its probe.
+  const TimePoint now = worker_.get_time();
+  tunnel_start_time_ =
+      now - probe_time_ < echo_allowance ? now + media_->get_sender().get_round_trip() + echo_allowance : now;
   schedule_output();
 }
 
 void QuicSession::detach_tunnel(const QuicTunnel::Handle& tunnel) {
-  if (tunnel_ == tunnel) {
-    tunnel_.reset();
-    media_->get_sender().reset_path(/*is_reliable=*/false);
-    schedule_output();
+  if (tunnel_ != tunnel) {
+    return;
   }
+  tunnel_.reset();
+  tunnel_start_time_ = never;
+  if (std::exchange(is_tunneled_, false)) {
+    media_->get_sender().reset_path(/*is_reliable=*/false);
+  }
+  schedule_output();
 }
 
 void QuicSession::flush_output(TimePoint now) {
@@ -165,7 +175,7 @@ void QuicSession::handle_timer(TimePoint now) {
 
 void QuicSession::send_output(TimePoint now) {
   TimePoint wakeup_time = media_ ? send_media_packets(now) : never;
-  wakeup_time = std::min({wakeup_time, connection_.advance_time(now), get_expiry_time()});
+  wakeup_time = std::min({wakeup_time, connection_.advance_time(now), get_expiry_time(), tunnel_start_time_});
   if (const std::optional<Error> failure = find_failure(now)) {
     close_target(failure->message);
     return;
@@ -182,19 +192,26 @@ TimePoint QuicSession::send_media_packets(TimePoint now) {
   if (std::exchange(has_unanswered_probe_, false)) {
     connection_.send_datagram(prefix, probe_packet, now);
   }
-  // No media goes to a new address before the client has proved it.
+  if (now >= tunnel_start_time_) {
+ tunnel_start_time_ = never;
+ is_tunneled_ = true;
+ endpoint_.get_statistics().tunnels.add();
+ media_->get_sender().reset_path(/*is_reliable=*/true);
+ // The client changes to the tunnel at its first packet.
+ media_->get_sender().add_padding(1);
+}
+// No media goes to a new address before the client has proved it.
   if (std::exchange(is_migrating_, !connection_.is_path_validated()) && !is_migrating_) {
     endpoint_.get_statistics().migrations.add();
-    media_->get_sender().reset_path(/*is_reliable=*/tunnel_.has_value());
+    media_->get_sender().reset_path(/*is_reliable=*/is_tunneled_);
   }
-  if (is_migrating_ && !tunnel_) {
+  if (is_migrating_ && !is_tunneled_) {
     return never;
   }
   std::vector<Bytes> tunnel_messages;
   const TimePoint wakeup_time = media_->send_packets(
       [&](ByteSpan packet) {
-        if (tunnel_) {
-          append_packet_message(tunnel_messages.emplace_back(), packet);
+        if (is_tunneled_) { append_packet_message(tunnel_messages.emplace_back(), packet);
         } else {
           connection_.send_datagram(prefix, packet, now);
         }

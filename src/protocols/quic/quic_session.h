@@ -70,7 +70,11 @@ class QuicSession final : public WriteTarget,
   std::unique_ptr<QuicApplication> application_;
   std::optional<last_mile::MediaSession> media_;
   std::optional<QuicTunnel::Handle> tunnel_;
-  TimePoint timer_time_ = never;
+  /// When the packets change to `tunnel_`.
+TimePoint tunnel_start_time_ = never;
+/// When the worker last read a probe.
+TimePoint probe_time_;
+TimePoint timer_time_ = never;
   TimePoint open_time_;
   /// Of the latest datagram, authentic or not, and of the latest packet.
   TimePoint arrival_time_;
@@ -85,7 +89,8 @@ class QuicSession final : public WriteTarget,
   bool accepts_media_ = false;
   bool has_queued_datagrams_ = false;
   bool has_unanswered_probe_ = false;
-  bool is_migrating_ = false;
+  bool is_tunneled_ = false;
+bool is_migrating_ = false;
   bool is_closed_ = false;
   SessionCarrier carrier_;
   /// Last, because its destruction uses the other members.
