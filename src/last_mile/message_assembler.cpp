@@ -71,7 +71,7 @@ Result<bool> MessageAssembler::store_chunk(LaneState& lane, const ChunkHeader& h
     message.bytes.insert(message.bytes.end(), bytes.begin(), bytes.end());
   } else {
     message.bytes.resize(std::max(message.bytes.size(), header.offset + bytes.size()));
-    std::ranges::copy(bytes, message.bytes.data() + header.offset);
+    std::copy_n(bytes.data(), bytes.size(), message.bytes.data() + header.offset);
   }
   return true;
 }

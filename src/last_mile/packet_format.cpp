@@ -45,7 +45,7 @@ void PacketWriter::write_varint(uint64_t value) {
 
 void PacketWriter::write_bytes(ByteSpan bytes) {
   assert(size_ + bytes.size() <= bytes_.size());
-  std::ranges::copy(bytes, bytes_.data() + size_);
+  std::copy_n(bytes.data(), bytes.size(), bytes_.data() + size_);
   size_ += bytes.size();
 }
 

@@ -31,10 +31,8 @@ QuicPort::QuicPort(boost::asio::io_context& context, FileDescriptor descriptor,
       is_tls(has_tls_clients) {}
 
 void QuicPort::queue_datagram(const QuicPath& path, ByteSpan bytes) {
-  std::ranges::copy(bytes, socket
-                               .allocate_datagram(path.remote, bytes.size(),
-                                                  is_wildcard ? path.local : SocketAddress())
-                               .begin());
+  const MutableByteSpan output = socket.allocate_datagram(path.remote, bytes.size(), is_wildcard ? path.local : SocketAddress());
+  std::copy_n(bytes.data(), bytes.size(), output.data());
 }
 
 QuicEndpoint::QuicEndpoint(Worker& worker, QuicService& service)
