@@ -28,7 +28,9 @@ class CheckedViewer final : private ViewerListener {
 class NativeViewerGroup final : public ViewerGroup {
  public:
   NativeViewerGroup(const SocketAddress& server, TransportChoice transport, FrameChecker& checker)
-      : edges_(make_edge_list({server.to_string()})), checker_(checker), client_(io_context_, {.transport = transport, .max_channels_per_connection = 1}) {}
+      : edges_(make_edge_list({server.to_string()})),
+        checker_(checker),
+        client_(io_context_, {.transport = transport, .max_channels_per_connection = 1}) {}
 
   /// The library retries after a refusal, which shows as missing frames.
   bool add_viewer(const std::string& stream) override {
@@ -56,7 +58,8 @@ void check_native_frame(FrameChecker& checker, FrameChecker::Position& position,
                       is_video ? video_header_size : audio_header_size);
 }
 
-std::unique_ptr<ViewerGroup> create_native_viewers(const SocketAddress& server, TransportChoice transport,
+std::unique_ptr<ViewerGroup> create_native_viewers(const SocketAddress& server,
+                                                   TransportChoice transport,
                                                    FrameChecker& checker) {
   return std::make_unique<NativeViewerGroup>(server, transport, checker);
 }

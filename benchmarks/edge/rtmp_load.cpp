@@ -31,7 +31,7 @@ struct Options {
   std::string http_address;
   std::string ca_file;
   std::string native_address;
-bool uses_quic = false;
+  bool uses_quic = false;
   std::string whep_address;
   std::string websocket_address;
   std::string clip_path;
@@ -126,7 +126,8 @@ void run_publishers(Load& load, size_t first_index, size_t index_step) {
 std::unique_ptr<ViewerGroup> create_viewer_group(const Load& load, FrameChecker& checker) {
   const Options& options = load.options;
   if (!options.native_address.empty()) {
-    return create_native_viewers(get_value_or_throw(SocketAddress::resolve(options.native_address)), options.uses_quic ? TransportChoice::quic : TransportChoice::tcp,
+    return create_native_viewers(get_value_or_throw(SocketAddress::resolve(options.native_address)),
+                                 options.uses_quic ? TransportChoice::quic : TransportChoice::tcp,
                                  checker);
   }
   if (!options.websocket_address.empty()) {
@@ -268,7 +269,7 @@ int main(int argc, char** argv) {
   app.add_option("--ca-file", options.ca_file, "With --http: use TLS and trust this certificate");
   app.add_option("--native", options.native_address, "Play natively from this host:port");
   app.add_flag("--quic", options.uses_quic, "With --native: use QUIC instead of TCP");
-app.add_option("--websocket", options.websocket_address, "Play WebSocket from this host:port");
+  app.add_option("--websocket", options.websocket_address, "Play WebSocket from this host:port");
   app.add_option("--whep", options.whep_address, "Play over WHEP from this host:port");
   app.add_option("--clip", options.clip_path, "An FLV file with H.264 and AAC")->required();
   app.add_option("--streams", options.stream_count)->check(CLI::PositiveNumber);

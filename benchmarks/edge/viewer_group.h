@@ -34,7 +34,8 @@ std::unique_ptr<ViewerGroup> create_flv_viewers(const SocketAddress& server,
                                                 const TlsContext& tls_context,
                                                 FrameChecker& checker);
 /// These use the client library, so the server also answers its pings.
-std::unique_ptr<ViewerGroup> create_native_viewers(const SocketAddress& server, TransportChoice transport,
+std::unique_ptr<ViewerGroup> create_native_viewers(const SocketAddress& server,
+                                                   TransportChoice transport,
                                                    FrameChecker& checker);
 /// The native protocol as a browser uses it. `server` is the HTTP port.
 std::unique_ptr<ViewerGroup> create_websocket_viewers(const SocketAddress& server,

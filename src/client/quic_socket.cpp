@@ -3,6 +3,8 @@
 #include <linux/errqueue.h>
 #include <poll.h>
 
+#include "last_mile/packet_format.h"
+
 namespace zephyr {
 namespace {
 
@@ -33,8 +35,7 @@ QuicSocket::QuicSocket(boost::asio::io_context& context, const Clock& clock,
 void QuicSocket::read_datagrams() {
   const auto handle_train = [this](const DatagramTrain& train) {
     arrival_time_ = clock_.convert_kernel_timestamp(train.kernel_timestamp);
-    train.for_each_datagram(
-        [&](ByteSpan bytes) { connection_.receive_udp_datagram(path_, bytes, arrival_time_); });
+    train.for_each_datagram([&](ByteSpan bytes) { receive_datagram(bytes); });
   };
   int count = 0;
   while (count < max_batches_per_read && socket_.receive_trains(handle_train) > 0) {
@@ -43,6 +44,28 @@ void QuicSocket::read_datagrams() {
   if (count == 0) {
     read_errors();
   }
+}
+
+void QuicSocket::receive_datagram(ByteSpan bytes) {
+  if (direct_ && direct_->is_addressed(bytes)) {
+    std::array<uint8_t, last_mile::max_packet_bytes> buffer;
+    if (const std::optional<ByteSpan> packet = direct_->open_packet(bytes, buffer)) {
+      handle_datagram(*packet);
+    }
+    return;
+  }
+  connection_.receive_udp_datagram(path_, bytes, arrival_time_);
+  if (!direct_ && connection_.is_established()) {
+    direct_.emplace(connection_.export_secret(), connection_.get_first_server_id(),
+                    /*is_server=*/false);
+  }
+}
+
+void QuicSocket::send_packet(ByteSpan packet) {
+  has_queued_output_ = true;
+  direct_->seal_packet(
+      packet, socket_.allocate_datagram(path_.remote,
+                                        packet.size() + last_mile::DirectChannel::overhead_bytes));
 }
 
 void QuicSocket::read_errors() {

@@ -5,7 +5,7 @@
 
 #include "base/clock.h"
 #include "base/udp_socket.h"
-#include "last_mile/quic_connection.h"
+#include "last_mile/direct_channel.h"
 
 namespace zephyr {
 
@@ -28,6 +28,8 @@ class QuicSocket final : private last_mile::QuicListener {
   void read_datagrams();
   [[nodiscard]] bool has_pending_input() const;
 
+  /// Requires an established connection.
+  void send_packet(ByteSpan packet);
   /// Sends what the connection has produced, and returns when to call again.
   TimePoint flush_output(TimePoint now);
 
@@ -40,6 +42,7 @@ class QuicSocket final : private last_mile::QuicListener {
   void send_udp_datagram(const last_mile::QuicPath& path, ByteSpan bytes) override;
   void handle_datagram(ByteSpan payload) override { handle_datagram_(payload, arrival_time_); }
   void read_errors();
+  void receive_datagram(ByteSpan bytes);
 
   const Clock& clock_;
   DatagramHandler handle_datagram_;
@@ -48,6 +51,7 @@ class QuicSocket final : private last_mile::QuicListener {
   boost::asio::posix::stream_descriptor waiter_;
   last_mile::QuicPath path_;
   last_mile::QuicConnection connection_;
+  std::optional<last_mile::DirectChannel> direct_;
   /// Of the latest datagram.
   TimePoint arrival_time_ = never;
   bool has_queued_output_ = false;

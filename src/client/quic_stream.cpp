@@ -101,9 +101,8 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     if (media) {
       queue_pending_output(now);
       wakeup_time = supervise_path(now);
-      wakeup_time =
-          std::min(wakeup_time,
-                   media->send_packets([&](ByteSpan packet) { send_packet(packet, now); }, now));
+      wakeup_time = std::min(
+          wakeup_time, media->send_packets([&](ByteSpan packet) { send_packet(packet); }, now));
     }
     set_timer(std::min(wakeup_time, socket.flush_output(now)), now);
     if (connection.get_error() && !is_tunneled()) {
@@ -123,11 +122,11 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     }
   }
 
-  void send_packet(ByteSpan packet, TimePoint now) {
+  void send_packet(ByteSpan packet) {
     if (is_tunneled()) {
       tunnel->send_packet(packet);
     } else {
-      socket.get_connection().send_datagram({}, packet, now);
+      socket.send_packet(packet);
     }
   }
 
@@ -199,10 +198,14 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   [[nodiscard]] TimePoint find_silence_start() const {
     const MediaSender& sender = media->get_sender();
     const TimePoint unanswered_time = sender.get_unanswered_time();
-    const TimePoint answer_time = unanswered_time == never ? never : unanswered_time + sender.get_round_trip();
-// An edge that sends but does not answer is more often busy than cut off.
-const TimePoint overdue_time = answer_time == never ? never : std::clamp(receive_time, answer_time, answer_time + one_way_failure_delay);
-return std::min(receive_time < keepalive_end_time ? receive_time : never, overdue_time);
+    const TimePoint answer_time =
+        unanswered_time == never ? never : unanswered_time + sender.get_round_trip();
+    // An edge that sends but does not answer is more often busy than cut off.
+    const TimePoint overdue_time =
+        answer_time == never
+            ? never
+            : std::clamp(receive_time, answer_time, answer_time + one_way_failure_delay);
+    return std::min(receive_time < keepalive_end_time ? receive_time : never, overdue_time);
   }
 
   /// Probes a silent path, and opens and closes the tunnel. Returns when to call again.
@@ -238,17 +241,18 @@ return std::min(receive_time < keepalive_end_time ? receive_time : never, overdu
   void open_tunnel() {
     tunnel.emplace(
         tcp_transport, address, session_token,
-        TunnelClient::Callbacks{.handle_start = [this] { media->get_sender().reset_path(/*is_reliable=*/true); },
-                                .handle_packet =
-                                    [this](ByteSpan packet, TimePoint now) {
-                                      schedule_iteration();
-                                      handle_packet(packet, now);
-                                    },
-                                .handle_failure =
-                                    [this](const Error& error) {
-                                      failure = error;
-                                      schedule_iteration();
-                                    }});
+        TunnelClient::Callbacks{
+            .handle_start = [this] { media->get_sender().reset_path(/*is_reliable=*/true); },
+            .handle_packet =
+                [this](ByteSpan packet, TimePoint now) {
+                  schedule_iteration();
+                  handle_packet(packet, now);
+                },
+            .handle_failure =
+                [this](const Error& error) {
+                  failure = error;
+                  schedule_iteration();
+                }});
   }
 
   [[nodiscard]] bool is_tunneled() const { return tunnel && tunnel->is_started(); }

@@ -28,8 +28,10 @@ void TunnelClient::handle_bytes(ByteSpan bytes, TimePoint now) {
       return;
     }
     if (message->has_value() && (*message)->type == NativeMessageType::packet) {
-      if (!std::exchange(is_started_, true)) { callbacks_.handle_start(); }
-callbacks_.handle_packet((*message)->body, now);
+      if (!std::exchange(is_started_, true)) {
+        callbacks_.handle_start();
+      }
+      callbacks_.handle_packet((*message)->body, now);
     }
   }
 }

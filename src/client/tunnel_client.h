@@ -13,7 +13,7 @@ class TunnelClient final : private ByteStreamListener {
   /// None of them may destroy the tunnel.
   struct Callbacks {
     /// Precedes the first packet.
-std::function<void()> handle_start;
+    std::function<void()> handle_start;
     std::function<void(ByteSpan packet, TimePoint now)> handle_packet;
     std::function<void(const Error& error)> handle_failure;
   };
@@ -24,7 +24,7 @@ std::function<void()> handle_start;
   void send_packet(ByteSpan packet) { append_packet_message(stream_->prepare_output(), packet); }
 
   /// True once the edge sends through the tunnel.
-[[nodiscard]] bool is_started() const { return is_started_; }
+  [[nodiscard]] bool is_started() const { return is_started_; }
   [[nodiscard]] ByteStream& get_stream() { return *stream_; }
 
  private:

@@ -12,7 +12,7 @@ constexpr double max_bytes_per_second = 2e9 / 8;
 constexpr Duration min_sample_time = 40ms;
 constexpr size_t min_sample_bytes = size_t{48} << 10;
 constexpr Duration long_sample_time = 200ms;
-constexpr size_t max_checkpoint_count = 256;
+constexpr Duration checkpoint_interval = min_sample_time / 8;
 /// Covers the resolution of the arrival times.
 constexpr Duration min_jitter = 500us;
 
@@ -57,30 +57,31 @@ void CapacityEstimator::sample_lower_bound(const Delivery& delivery, Duration ji
     return delivery.arrival_time - start.arrival_time >= min_sample_time ||
            delivered_bytes_ - start.delivered_bytes >= min_sample_bytes;
   };
-  checkpoints_.push_back({delivery.send_time, delivery.arrival_time, delivered_bytes_});
-  while (checkpoints_.size() > max_checkpoint_count ||
-         (checkpoints_.size() > 1 && is_far_enough(checkpoints_[1]))) {
+  const Checkpoint end{delivery.send_time, delivery.arrival_time, delivered_bytes_};
+if (checkpoints_.empty() || delivery.arrival_time - checkpoints_.back().arrival_time >= checkpoint_interval ||
+      delivered_bytes_ - checkpoints_.back().delivered_bytes >= min_sample_bytes / 8) {
+    checkpoints_.push_back(end);
+  }
+  while (checkpoints_.size() > 1 && is_far_enough(checkpoints_[checkpoints_.get_begin() + 1])) {
     checkpoints_.pop_front();
   }
   if (is_far_enough(checkpoints_.front())) {
-    raise_to_delivery_rate(checkpoints_.front(), jitter);
+    raise_to_delivery_rate(checkpoints_.front(), end, jitter);
   }
   // A wrong estimate inflates `jitter`, which would keep every short sample below that estimate.
   if (!long_sample_start_ ||
       delivery.arrival_time - long_sample_start_->arrival_time >= long_sample_time) {
-    raise_to_delivery_rate(long_sample_start_.value_or(checkpoints_.back()), jitter);
-    long_sample_start_ = checkpoints_.back();
+    raise_to_delivery_rate(long_sample_start_.value_or(end), end, jitter); long_sample_start_ = end;
   }
 }
 
-void CapacityEstimator::raise_to_delivery_rate(const Checkpoint& start, Duration jitter) {
-  const Checkpoint& end = checkpoints_.back();
+void CapacityEstimator::raise_to_delivery_rate(const Checkpoint& start, const Checkpoint& end, Duration jitter) {
   // After a stall, packets arrive faster than they were sent.
   const Duration elapsed =
       std::max(end.arrival_time - start.arrival_time, end.send_time - start.send_time) +
       std::max(jitter, min_jitter);
-  const double rate =
-      static_cast<double>(delivered_bytes_ - start.delivered_bytes) / to_seconds(elapsed);
+  const double rate = static_cast<double>(delivered_bytes_ - start.delivered_bytes) * 1e6 /
+                      static_cast<double>(elapsed.count());
   bytes_per_second_ = std::clamp(rate, bytes_per_second_, max_bytes_per_second);
   if (bytes_per_second_ > measured_bytes_per_second_ * measurement_tolerance) {
     measurement_expiry_ = TimePoint::min();

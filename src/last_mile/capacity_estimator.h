@@ -1,9 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "last_mile/delay_model.h"
+#include "last_mile/ring_queue.h"
 
 namespace zephyr::last_mile {
 
@@ -53,7 +53,7 @@ class CapacityEstimator {
   };
 
   void sample_lower_bound(const Delivery& delivery, Duration jitter);
-  void raise_to_delivery_rate(const Checkpoint& start, Duration jitter);
+  void raise_to_delivery_rate(const Checkpoint& start, const Checkpoint& end, Duration jitter);
   void sample_busy_rate(const Delivery& delivery, const DelayModel& delays, TimePoint now);
   void set_measured_rate(double bytes_per_second, TimePoint now);
 
@@ -62,7 +62,7 @@ class CapacityEstimator {
   double measured_bytes_per_second_ = 0;
   TimePoint measurement_expiry_ = TimePoint::min();
   uint64_t delivered_bytes_ = 0;
-  std::deque<Checkpoint> checkpoints_;
+  RingQueue<Checkpoint> checkpoints_;
   std::optional<Checkpoint> long_sample_start_;
   Delivery previous_;
   /// Sums over the packets that waited behind their predecessors.

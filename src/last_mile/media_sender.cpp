@@ -28,6 +28,9 @@ constexpr double repair_ratio_weight = 1.0 / 1000;
 /// The message bytes of a full source packet over its size on the network.
 constexpr double packet_efficiency = 0.93;
 
+/// An edge's sessions do not fit its cache. This many symbols are about a burst.
+constexpr size_t prefetch_count = 24;
+
 }  // namespace
 
 bool MediaSender::Symbol::is_useful(TimePoint arrival_time) const {
@@ -58,19 +61,21 @@ void MediaSender::add_padding(size_t byte_count) {
 
 void MediaSender::reset_path(bool is_reliable) {
   is_path_reliable_ = is_reliable;
-  discard_resolved_state(get_next_packet_number());
+  discard_resolved_state(packets_.get_end());
   controller_.reset_path();
 }
 
 bool MediaSender::handle_feedback(const Feedback& feedback, TimePoint now) {
-  if (feedback.first_packet_number > get_next_packet_number() ||
-      feedback.arrival_times.size() > get_next_packet_number() - feedback.first_packet_number) {
+  if (feedback.first_packet_number > packets_.get_end() ||
+      feedback.arrival_times.size() > packets_.get_end() - feedback.first_packet_number) {
     return false;
   }
   if (feedback.receiver_time < feedback_time_) {
     return true;
   }
   feedback_time_ = feedback.receiver_time;
+  packets_.prefetch_slots(packets_.get_begin(), feedback.arrival_times.size());
+  symbols_.prefetch_slots(symbols_.get_begin(), std::min(symbols_.size(), prefetch_count));
   queue_.set_delivered_count(feedback.delivered_message_count);
   record_deliveries(feedback, now);
   detect_losses(feedback);
@@ -84,10 +89,10 @@ bool MediaSender::handle_feedback(const Feedback& feedback, TimePoint now) {
 void MediaSender::record_deliveries(const Feedback& feedback, TimePoint now) {
   DelayModel& delays = controller_.delays;
   const uint64_t end = feedback.first_packet_number + feedback.arrival_times.size();
-  for (uint64_t number = std::max(feedback.first_packet_number, first_packet_number_); number < end;
+  for (uint64_t number = std::max(feedback.first_packet_number, packets_.get_begin()); number < end;
        ++number) {
     const TimePoint arrival_time = feedback.arrival_times[number - feedback.first_packet_number];
-    const SentPacket& packet = get_packet(number);
+    const SentPacket& packet = packets_[number];
     if (arrival_time == never || packet.state == PacketState::received) {
       continue;
     }
@@ -101,9 +106,9 @@ void MediaSender::record_deliveries(const Feedback& feedback, TimePoint now) {
       const Duration hold_time = feedback.receiver_time - arrival_time;
       delays.record_round_trip(std::max(now - packet.send_time - hold_time, Duration::zero()), now);
       delays.set_drain_time(packet.send_time + delay);
-      for (uint64_t later = end; later < get_next_packet_number(); ++later) {
-        delays.add_packet(get_packet(later).send_time,
-                          controller_.capacity.get_transmission_time(get_packet(later).size));
+      for (uint64_t later = end; later < packets_.get_end(); ++later) {
+        delays.add_packet(packets_[later].send_time,
+                          controller_.capacity.get_transmission_time(packets_[later].size));
       }
     }
   }
@@ -115,11 +120,11 @@ void MediaSender::detect_losses(const Feedback& feedback) {
   TimePoint later_arrival_time = never;
   Duration later_transit_time{};
   absl::InlinedVector<uint64_t, 16> lost_numbers;
-  const uint64_t begin = std::max(feedback.first_packet_number, first_packet_number_);
+  const uint64_t begin = std::max(feedback.first_packet_number, packets_.get_begin());
   for (uint64_t number = feedback.first_packet_number + feedback.arrival_times.size();
        number-- > begin;) {
     const TimePoint arrival_time = feedback.arrival_times[number - feedback.first_packet_number];
-    SentPacket& packet = get_packet(number);
+    SentPacket& packet = packets_[number];
     const Duration excess_time =
         std::min(arrival_time, feedback.receiver_time) - packet.send_time - later_transit_time;
     if (arrival_time != never && arrival_time <= later_arrival_time) {
@@ -140,7 +145,7 @@ void MediaSender::detect_losses(const Feedback& feedback) {
 }
 
 void MediaSender::resolve_packet(uint64_t number, PacketState state) {
-  SentPacket& packet = get_packet(number);
+  SentPacket& packet = packets_[number];
   const PacketState previous_state = std::exchange(packet.state, state);
   if (previous_state <= PacketState::missing) {
     controller_.remove_from_flight(packet.size);
@@ -166,9 +171,7 @@ void MediaSender::resolve_packet(uint64_t number, PacketState state) {
     }
     if (packet.type == PacketType::source && state == PacketState::received) {
       symbol->state = SymbolState::done;
-      for (const Chunk& chunk : symbol->chunks) {
-        queue_.acknowledge_chunk(chunk);
-      }
+
     } else if (symbol->last_packet_number == number && symbol->state != SymbolState::lost) {
       symbol->state = SymbolState::lost;
       lost_symbol_ids_.push_back(id);
@@ -177,22 +180,25 @@ void MediaSender::resolve_packet(uint64_t number, PacketState state) {
 }
 
 void MediaSender::discard_resolved_state(uint64_t first_reported_number) {
-  for (; first_packet_number_ < first_reported_number; ++first_packet_number_) {
+  for (; packets_.get_begin() < first_reported_number; packets_.pop_front()) {
     if (packets_.front().state <= PacketState::missing) {
-      resolve_packet(first_packet_number_, PacketState::lost);
+      resolve_packet(packets_.get_begin(), PacketState::lost);
     }
-    packets_.pop_front();
   }
-  for (; !symbols_.empty() && symbols_.front().state == SymbolState::done; ++first_symbol_id_) {
+  while (!symbols_.empty() && symbols_.front().state == SymbolState::done) {
     symbols_.pop_front();
   }
 }
 
 TimePoint MediaSender::send_packets(PacketSink send_packet, TimePoint now) {
+  const size_t packet_count =
+      std::min(queue_.get_unsent_bytes(Lane::live) / max_symbol_bytes, prefetch_count);
+  packets_.prefetch_slots(packets_.get_end(), packet_count);
+  symbols_.prefetch_slots(symbols_.get_end(), packet_count);
   queue_.drop_expired_messages(controller_.estimate_earliest_arrival(0, now));
   TimePoint wakeup_time = never;
   TimePoint parity_time = send_due_parity(send_packet, now);
-  const uint64_t first_number = get_next_packet_number();
+  const uint64_t first_number = packets_.get_end();
   for (std::optional<Lane> lane = select_lane(now); lane && controller_.has_window(*lane);
        lane = select_lane(now)) {
     if (!controller_.has_pacing_budget(now)) {
@@ -201,16 +207,16 @@ TimePoint MediaSender::send_packets(PacketSink send_packet, TimePoint now) {
     }
     send_next_packet(*lane, send_packet, now);
   }
-  if (get_next_packet_number() != first_number) {
+  if (packets_.get_end() != first_number) {
     parity_time = send_due_parity(send_packet, now);
   }
   if (get_keepalive_time(now) <= now) {
     send_padding(0, send_packet, now);
   }
   const TimePoint keepalive_time = get_keepalive_time(now);
-// Nothing would follow a lost keepalive to obtain its answer.
-unanswered_time_ = keepalive_time == never ? never : unanswered_time_;
-return std::min({wakeup_time, parity_time, keepalive_time});
+  // Nothing would follow a lost keepalive to obtain its answer.
+  unanswered_time_ = keepalive_time == never ? never : unanswered_time_;
+  return std::min({wakeup_time, parity_time, keepalive_time});
 }
 
 std::optional<Lane> MediaSender::select_lane(TimePoint now) {
@@ -247,13 +253,15 @@ std::optional<Lane> MediaSender::select_lane(TimePoint now) {
 void MediaSender::drop_late_messages() {
   // A message's delivery shows only after all its symbols and those of earlier messages.
   TimePoint undecided_deadline = never;
-  for (const Symbol& symbol : symbols_) {
+  for (uint64_t id = symbols_.get_begin(); id < symbols_.get_end(); ++id) {
+    const Symbol& symbol = symbols_[id];
     if (symbol.state <= SymbolState::covered_by_parity) {
       undecided_deadline = std::min(undecided_deadline, symbol.deadline);
     }
   }
   has_late_symbols_ = false;
-  for (Symbol& symbol : symbols_) {
+  for (uint64_t id = symbols_.get_begin(); id < symbols_.get_end(); ++id) {
+    Symbol& symbol = symbols_[id];
     if (symbol.state == SymbolState::late && symbol.deadline >= undecided_deadline) {
       has_late_symbols_ = true;
     } else if (symbol.state == SymbolState::late) {
@@ -274,7 +282,7 @@ void MediaSender::send_next_packet(Lane lane, PacketSink send_packet, TimePoint 
     ++counters_.retransmitted_packets;
   } else if (queue_.find_next_message(lane) != nullptr) {
     symbols_.push_back({.chunks = queue_.cut_symbol(lane), .lane = lane});
-    send_source(first_symbol_id_ + symbols_.size() - 1, send_packet, now);
+    send_source(symbols_.get_end() - 1, send_packet, now);
   } else {
     send_padding(max_symbol_bytes, send_packet, now);
     probe_bytes_ -= std::min(probe_bytes_, max_symbol_bytes);
@@ -282,10 +290,10 @@ void MediaSender::send_next_packet(Lane lane, PacketSink send_packet, TimePoint 
 }
 
 void MediaSender::send_source(uint64_t symbol_id, PacketSink send_packet, TimePoint now) {
-  Symbol& symbol = *find_symbol(symbol_id);
+  Symbol& symbol = symbols_[symbol_id];
   symbol.state = SymbolState::in_flight;
   symbol.send_time = now;
-  symbol.last_packet_number = get_next_packet_number();
+  symbol.last_packet_number = packets_.get_end();
   symbol.deadline = never;
   for (const Chunk& chunk : symbol.chunks) {
     if (!chunk.message->is_finished) {
@@ -303,7 +311,7 @@ void MediaSender::send_source(uint64_t symbol_id, PacketSink send_packet, TimePo
 
 void MediaSender::send_padding(size_t byte_count, PacketSink send_packet, TimePoint now) {
   PacketWriter writer;
-  write_data_packet(writer, {.number = static_cast<uint32_t>(get_next_packet_number())});
+  write_data_packet(writer, {.number = static_cast<uint32_t>(packets_.get_end())});
   writer.write_zeros(byte_count);
   transmit_packet(writer, PacketType::padding, no_symbol, send_packet, now);
 }
@@ -332,7 +340,8 @@ TimePoint MediaSender::send_due_parity(PacketSink send_packet, TimePoint now) {
            (symbol.deadline != excluded_deadline || symbol.deadline == never);
   };
   TimePoint deadline = never;
-  for (const Symbol& symbol : symbols_) {
+  for (uint64_t id = symbols_.get_begin(); id < symbols_.get_end(); ++id) {
+    const Symbol& symbol = symbols_[id];
     if (is_uncovered(symbol)) {
       deadline = std::min(deadline, symbol.deadline);
     }
@@ -353,12 +362,12 @@ TimePoint MediaSender::send_due_parity(PacketSink send_packet, TimePoint now) {
   const TimePoint due_time = now + delays.get_queue_delay(now) + parity_lookahead;
   std::vector<uint64_t> ids;
   deadline = never;
-  for (size_t index = symbols_.size(); index-- > 0;) {
-    const Symbol& symbol = symbols_[index];
+  for (uint64_t id = symbols_.get_end(); id-- > symbols_.get_begin();) {
+    const Symbol& symbol = symbols_[id];
     if (is_uncovered(symbol)) {
       deadline = std::min(deadline, symbol.deadline);
       if (deadline - lead_time <= std::max(symbol.send_time + feedback_delay, due_time)) {
-        ids.push_back(first_symbol_id_ + index);
+        ids.push_back(id);
       }
     }
   }
@@ -376,7 +385,7 @@ void MediaSender::send_parity_block(std::span<const uint64_t> symbol_ids, Packet
   const TimePoint arrival_time = controller_.estimate_earliest_arrival(0, now);
   absl::InlinedVector<uint64_t, max_block_span> ids;
   for (const uint64_t id : symbol_ids) {
-    Symbol& symbol = *find_symbol(id);
+    Symbol& symbol = symbols_[id];
     symbol.state = SymbolState::covered_by_parity;
     if (symbol.is_useful(arrival_time)) {
       ids.push_back(id);
@@ -394,8 +403,8 @@ void MediaSender::send_parity_block(std::span<const uint64_t> symbol_ids, Packet
   std::vector<std::array<uint8_t, max_symbol_bytes>> parity(count);
   size_t symbol_size = 0;
   for (const uint64_t id : ids) {
-    Symbol& symbol = *find_symbol(id);
-    symbol.last_packet_number = get_next_packet_number() + count - 1;
+    Symbol& symbol = symbols_[id];
+    symbol.last_packet_number = packets_.get_end() + count - 1;
     packet.mask.set(id - ids.front());
     PacketWriter source;
     write_symbol(source, symbol.chunks);
@@ -405,7 +414,7 @@ void MediaSender::send_parity_block(std::span<const uint64_t> symbol_ids, Packet
     }
   }
   for (size_t index = 0; index < count; ++index) {
-    packet.number = get_next_packet_number();
+    packet.number = packets_.get_end();
     packet.parity_index = index;
     packet.symbol = ByteSpan(parity[index]).first(symbol_size);
     PacketWriter writer;
@@ -440,7 +449,7 @@ PathEstimate MediaSender::estimate_path(TimePoint now) const {
 }
 
 MediaSender::Symbol* MediaSender::find_symbol(uint64_t id) {
-  return id - first_symbol_id_ < symbols_.size() ? &symbols_[id - first_symbol_id_] : nullptr;
+  return id - symbols_.get_begin() < symbols_.size() ? &symbols_[id] : nullptr;
 }
 
 }  // namespace zephyr::last_mile

@@ -4,6 +4,7 @@
 
 #include "base/path_estimate.h"
 #include "last_mile/congestion_controller.h"
+#include "last_mile/ring_queue.h"
 #include "last_mile/send_queue.h"
 
 namespace zephyr::last_mile {
@@ -110,17 +111,11 @@ class MediaSender {
   [[nodiscard]] TimePoint get_keepalive_time(TimePoint now) const;
 
   Symbol* find_symbol(uint64_t id);
-  SentPacket& get_packet(uint64_t number) { return packets_[number - first_packet_number_]; }
-  [[nodiscard]] uint64_t get_next_packet_number() const {
-    return first_packet_number_ + packets_.size();
-  }
 
   SendQueue queue_;
   CongestionController controller_;
-  std::deque<Symbol> symbols_;
-  uint64_t first_symbol_id_ = 0;
-  std::deque<SentPacket> packets_;
-  uint64_t first_packet_number_ = 0;
+  RingQueue<Symbol> symbols_;
+  RingQueue<SentPacket> packets_;
   /// In the order of their detection.
   std::deque<uint64_t> lost_symbol_ids_;
 

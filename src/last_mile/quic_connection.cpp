@@ -198,6 +198,7 @@ QuicConnection::QuicConnection(QuicListener& listener, const QuicPath& path,
   check_status(ngtcp2_conn_client_new(&connection_, &destination_id, &source_id, &library_path,
                                       NGTCP2_PROTO_VER_V1, &callbacks, &settings, &parameters,
                                       nullptr, this));
+  ngtcp2_conn_set_keep_alive_timeout(connection_, to_nanoseconds(idle_timeout / 4));
   create_tls_session(/*is_server=*/false, {&protocol, 1});
 }
 
@@ -463,6 +464,22 @@ Digest QuicConnection::get_peer_certificate_hash() const {
   unsigned count = 0;
   const gnutls_datum_t* chain = gnutls_certificate_get_peers(tls_, &count);
   return count == 0 ? Digest{} : compute_sha256({chain->data, chain->size});
+}
+
+Digest QuicConnection::export_secret() const {
+  constexpr std::string_view label = "EXPORTER-zephyr-direct-channel";
+  Digest secret;
+  check_status(gnutls_prf_rfc5705(tls_, label.size(), label.data(), 0, nullptr, secret.size(),
+                                  reinterpret_cast<char*>(secret.data())));
+  return secret;
+}
+
+QuicConnectionId QuicConnection::get_first_server_id() const {
+  const ngtcp2_transport_params* parameters =
+      ngtcp2_conn_is_server(connection_) != 0
+          ? ngtcp2_conn_get_local_transport_params(connection_)
+          : ngtcp2_conn_get_remote_transport_params(connection_);
+  return to_connection_id(parameters->initial_scid.data);
 }
 
 Duration QuicConnection::get_round_trip() const {

@@ -13,7 +13,7 @@ struct ngtcp2_crypto_conn_ref;
 
 namespace zephyr::last_mile {
 
-/// The ALPN name under which each DATAGRAM frame is a packet of a `MediaSession`.
+/// The ALPN name of native clients, whose packets take a `DirectChannel`.
 inline constexpr std::string_view native_quic_protocol = "zephyr/1";
 
 /// The 8 bytes of a connection id that this end has issued, in big-endian order.
@@ -83,13 +83,16 @@ class QuicConnection {
   [[nodiscard]] bool is_established() const { return is_established_; }
   /// False from a change of the peer's address until the peer has answered there.
   [[nodiscard]] bool is_path_validated() const { return is_path_validated_; }
-  [[nodiscard]] const SocketAddress& get_peer_address() const { return path_.remote; }
+  [[nodiscard]] const QuicPath& get_path() const { return path_; }
   /// Set once the connection has ended.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
   /// These require `is_established`.
   [[nodiscard]] std::string_view get_protocol() const;
   [[nodiscard]] Digest get_peer_certificate_hash() const;
   [[nodiscard]] Duration get_round_trip() const;
+  /// These two are equal at both ends; see `DirectChannel`.
+  [[nodiscard]] Digest export_secret() const;
+  [[nodiscard]] QuicConnectionId get_first_server_id() const;
 
  private:
   struct Callbacks;

@@ -1,5 +1,7 @@
 #include "last_mile/send_queue.h"
 
+#include "base/prefetch.h"
+
 namespace zephyr::last_mile {
 namespace {
 
@@ -36,11 +38,9 @@ void SendQueue::add_message(OutgoingMessage message) {
   const MessageTraits traits = message.traits;
   const Lane lane = traits.kind == MessageKind::bulk ? Lane::bulk : Lane::live;
   unsent_bytes_[std::to_underlying(lane)] += message.get_size();
-  unacknowledged_bytes_ += message.get_size();
-  const uint64_t index = lane == Lane::bulk ? bulk_end_++ : get_live_end();
-  (lane == Lane::bulk ? bulk_ : live_)
-      .push_back(std::make_shared<QueuedMessage>(
-          QueuedMessage{.content = std::move(message), .lane = lane, .index = index}));
+  RingQueue<MessagePtr>& messages = lane == Lane::bulk ? bulk_ : live_;
+  const uint64_t index = messages.get_end();
+  messages.push_back(new QueuedMessage(std::move(message), index, /*is_notice=*/false));
   if (interrupted_channels_.empty()) {
     return;
   }
@@ -61,16 +61,15 @@ void SendQueue::drop_message(QueuedMessage& message) {
   if (traits.kind != MessageKind::keyframe && traits.kind != MessageKind::reference_video) {
     return;
   }
-  for (uint64_t index = first_index + 1; index < get_live_end(); ++index) {
-    const QueuedMessage& later = *live_[index - live_begin_];
+  for (uint64_t index = first_index + 1; index < live_.get_end(); ++index) {
+    const QueuedMessage& later = *live_[index];
     if (later.content.traits.channel != traits.channel) {
       continue;
     }
     if (later.content.traits.kind == MessageKind::keyframe) {
       return;
     }
-    if (is_dependent_video(later.content.traits.kind) &&
-        later.acknowledged_bytes < later.content.get_size()) {
+    if (is_dependent_video(later.content.traits.kind)) {
       replace_by_notice(index);
     }
   }
@@ -81,9 +80,9 @@ void SendQueue::drop_message(QueuedMessage& message) {
 }
 
 void SendQueue::drop_expired_messages(TimePoint arrival_time) {
-  for (expiry_cursor_ = std::max(expiry_cursor_, live_cursor_); expiry_cursor_ < get_live_end();
+  for (expiry_cursor_ = std::max(expiry_cursor_, live_cursor_); expiry_cursor_ < live_.get_end();
        ++expiry_cursor_) {
-    QueuedMessage& message = *live_[expiry_cursor_ - live_begin_];
+    QueuedMessage& message = *live_[expiry_cursor_];
     if (message.content.traits.deadline < arrival_time) {
       drop_message(message);
     } else if (message.content.traits.deadline != never) {
@@ -93,32 +92,25 @@ void SendQueue::drop_expired_messages(TimePoint arrival_time) {
 }
 
 void SendQueue::replace_by_notice(uint64_t index) {
-  MessagePtr& entry = live_[index - live_begin_];
+  MessagePtr& entry = live_[index];
   size_t& unsent_bytes = unsent_bytes_[std::to_underlying(Lane::live)];
   unsent_bytes -= entry->content.get_size() - entry->sent_bytes;
-  finish_message(*entry);
-  entry = std::make_shared<QueuedMessage>(QueuedMessage{
-      .content = {.head = handle_drop_(entry->content)}, .is_drop_notice = true, .index = index});
+  entry->is_finished = true;
+  entry = new QueuedMessage({.head = handle_drop_(entry->content)}, index, /*is_notice=*/true);
   unsent_bytes += entry->content.get_size();
   if (index < live_cursor_) {
     late_notices_.push_back(entry);
   }
 }
 
-void SendQueue::finish_message(QueuedMessage& message) {
-  if (!std::exchange(message.is_finished, true) && !message.is_drop_notice) {
-    unacknowledged_bytes_ -= message.content.get_size() - message.acknowledged_bytes;
-  }
-}
-
-const SendQueue::MessagePtr* SendQueue::find_next_entry(Lane lane) const {
+const MessagePtr* SendQueue::find_next_entry(Lane lane) const {
   if (lane == Lane::bulk) {
-    return bulk_.empty() ? nullptr : &bulk_.front();
+    return bulk_.empty() ? nullptr : &bulk_[bulk_.get_begin()];
   }
   if (!late_notices_.empty()) {
     return &late_notices_.back();
   }
-  return live_cursor_ < get_live_end() ? &live_[live_cursor_ - live_begin_] : nullptr;
+  return live_cursor_ < live_.get_end() ? &live_[live_cursor_] : nullptr;
 }
 
 QueuedMessage* SendQueue::find_next_message(Lane lane) const {
@@ -153,18 +145,12 @@ SymbolChunks SendQueue::cut_symbol(Lane lane) {
   return chunks;
 }
 
-void SendQueue::acknowledge_chunk(const Chunk& chunk) {
-  QueuedMessage& message = *chunk.message;
-  if (!message.is_finished && !message.is_drop_notice) {
-    message.acknowledged_bytes += chunk.length;
-    unacknowledged_bytes_ -= chunk.length;
-  }
-}
-
 void SendQueue::set_delivered_count(uint64_t count) {
-  for (; live_begin_ < std::min(count, live_cursor_); ++live_begin_) {
-    finish_message(*live_.front());
-    live_.pop_front();
+  for (uint64_t index = live_.get_begin(); index < std::min(count, live_cursor_); ++index) {
+    prefetch_object(*live_[index]);
+  }
+  for (; live_.get_begin() < std::min(count, live_cursor_); live_.pop_front()) {
+    live_.front()->is_finished = true;
   }
 }
 

@@ -3,29 +3,38 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
-#include <deque>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <functional>
 #include <utility>
 
 #include "last_mile/outgoing_message.h"
 #include "last_mile/packet_format.h"
+#include "last_mile/ring_queue.h"
 
 namespace zephyr::last_mile {
 
-struct QueuedMessage {
-  OutgoingMessage content;
-  Lane lane = Lane::live;
-  bool is_drop_notice = false;
+struct QueuedMessage : boost::intrusive_ref_counter<QueuedMessage, boost::thread_unsafe_counter> {
+  QueuedMessage(OutgoingMessage message, uint64_t message_index, bool is_notice)
+      : lane(message.traits.kind == MessageKind::bulk ? Lane::bulk : Lane::live),
+        is_drop_notice(is_notice),
+        index(message_index),
+        content(std::move(message)) {}
+
+  Lane lane;
+  bool is_drop_notice;
   /// The message was delivered or replaced by a drop notice, so its chunks need no repair.
   bool is_finished = false;
-  uint64_t index = 0;
-  /// The bytes that are in symbols, and those of them that the receiver has acknowledged.
+  uint64_t index;
+  /// The bytes that are in symbols.
   size_t sent_bytes = 0;
-  size_t acknowledged_bytes = 0;
+  OutgoingMessage content;
 };
 
+using MessagePtr = boost::intrusive_ptr<QueuedMessage>;
+
 struct Chunk {
-  std::shared_ptr<QueuedMessage> message;
+  MessagePtr message;
   uint32_t offset = 0;
   uint32_t length = 0;
 };
@@ -56,29 +65,21 @@ class SendQueue {
   /// Requires a next message.
   SymbolChunks cut_symbol(Lane lane);
 
-  void acknowledge_chunk(const Chunk& chunk);
   /// Finishes the live messages whose index is below `count`.
   void set_delivered_count(uint64_t count);
 
   [[nodiscard]] size_t get_unsent_bytes(Lane lane) const {
     return unsent_bytes_[std::to_underlying(lane)];
   }
-  /// The bytes of the added messages that are neither acknowledged nor dropped.
-  [[nodiscard]] size_t get_unacknowledged_bytes() const { return unacknowledged_bytes_; }
   [[nodiscard]] size_t get_message_count() const { return live_.size() + bulk_.size(); }
 
  private:
-  using MessagePtr = std::shared_ptr<QueuedMessage>;
-
   [[nodiscard]] const MessagePtr* find_next_entry(Lane lane) const;
   void replace_by_notice(uint64_t index);
-  void finish_message(QueuedMessage& message);
-  [[nodiscard]] uint64_t get_live_end() const { return live_begin_ + live_.size(); }
 
   DropHandler handle_drop_;
-  /// The messages from the index `live_begin_` on.
-  std::deque<MessagePtr> live_;
-  uint64_t live_begin_ = 0;
+  /// By index.
+  RingQueue<MessagePtr> live_;
   /// The first index that is not wholly in symbols.
   uint64_t live_cursor_ = 0;
   /// No unsent message below this index can expire.
@@ -86,12 +87,10 @@ class SendQueue {
   /// The unsent notices for messages below `live_cursor_`.
   std::vector<MessagePtr> late_notices_;
   /// Unsent.
-  std::deque<MessagePtr> bulk_;
-  uint64_t bulk_end_ = 0;
+  RingQueue<MessagePtr> bulk_;
   /// Their video is dropped up to their next keyframe.
   absl::flat_hash_set<uint32_t> interrupted_channels_;
   std::array<size_t, 2> unsent_bytes_{};
-  size_t unacknowledged_bytes_ = 0;
 };
 
 }  // namespace zephyr::last_mile

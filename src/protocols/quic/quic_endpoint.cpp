@@ -1,5 +1,7 @@
 #include "protocols/quic/quic_endpoint.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <boost/asio/post.hpp>
 
 #include "base/address_scope.h"
@@ -30,11 +32,6 @@ QuicPort::QuicPort(boost::asio::io_context& context, FileDescriptor descriptor,
       is_wildcard(is_wildcard_address(address)),
       is_tls(has_tls_clients) {}
 
-void QuicPort::queue_datagram(const QuicPath& path, ByteSpan bytes) {
-  const MutableByteSpan output = socket.allocate_datagram(path.remote, bytes.size(), is_wildcard ? path.local : SocketAddress());
-  std::copy_n(bytes.data(), bytes.size(), output.data());
-}
-
 QuicEndpoint::QuicEndpoint(Worker& worker, QuicService& service)
     : worker_(worker), service_(service), timer_(worker.get_io_context()) {}
 
@@ -59,28 +56,45 @@ void QuicEndpoint::wait_for_datagrams(QuicPort& port) {
 }
 
 void QuicEndpoint::receive_datagrams(QuicPort& port) {
+  absl::InlinedVector<QuicSession*, 16> sessions;
   const auto route_train = [&](const DatagramTrain& train) {
     const TimePoint time = worker_.get_clock().convert_kernel_timestamp(train.kernel_timestamp);
     const QuicPath path{port.is_wildcard ? train.local_address : port.address, train.source};
     worker_.get_statistics().received_bytes.add(std::ssize(train.bytes));
-    train.for_each_datagram([&](ByteSpan bytes) { route_datagram(port, path, bytes, time); });
+    train.for_each_datagram([&](ByteSpan bytes) {
+      QuicSession* session = route_datagram(port, path, bytes, time);
+      if (session != nullptr && std::ranges::count(sessions, session) == 0) {
+        sessions.push_back(session);
+      }
+    });
   };
   const TimePoint end_time = worker_.get_time() + max_handler_time;
-  while (port.socket.receive_trains(route_train) > 0 && worker_.get_time() < end_time) {
+  while (port.socket.receive_trains(route_train) > 0) {
+    const TimePoint now = worker_.get_time();
+    for (QuicSession* session : sessions) {
+      session->send_output(now);
+    }
+    sessions.clear();
+    if (now >= end_time) {
+      return;
+    }
   }
 }
 
-void QuicEndpoint::route_datagram(QuicPort& port, const QuicPath& path, ByteSpan bytes,
-                                  TimePoint arrival_time) {
+QuicSession* QuicEndpoint::route_datagram(QuicPort& port, const QuicPath& path, ByteSpan bytes,
+                                          TimePoint arrival_time) {
   const std::optional<QuicConnectionId> id = last_mile::parse_destination_id(bytes);
-  const auto entry = id ? sessions_by_id_.find(*id) : sessions_by_id_.end();
-  if (entry != sessions_by_id_.end()) {
-    entry->second->receive_datagram(path, bytes, arrival_time);
-  } else if (!id) {
+  if (!id) {
     statistics_.invalid_datagrams.add();
-  } else if (QuicSession* session = accept_connection(port, path, bytes, *id)) {
+    return nullptr;
+  }
+  const auto entry = sessions_by_id_.find(*id);
+  QuicSession* session =
+      entry != sessions_by_id_.end() ? entry->second : accept_connection(port, path, bytes, *id);
+  if (session != nullptr) {
     session->receive_datagram(path, bytes, arrival_time);
   }
+  return session;
 }
 
 QuicSession* QuicEndpoint::accept_connection(QuicPort& port, const QuicPath& path, ByteSpan bytes,
@@ -123,8 +137,7 @@ QuicConnectionId QuicEndpoint::generate_connection_id() const {
 
 QuicConnectionId QuicEndpoint::add_connection_id(QuicSession& session) {
   for (;;) {
-    if (const QuicConnectionId id = generate_connection_id();
-        sessions_by_id_.emplace(id, &session).second) {
+    if (const QuicConnectionId id = generate_connection_id(); try_add_connection_id(id, session)) {
       return id;
     }
   }

@@ -31,7 +31,14 @@ struct QuicPort {
   QuicPort(boost::asio::io_context& context, FileDescriptor descriptor, bool has_tls_clients);
   ~QuicPort() { waiter.release(); }
 
-  void queue_datagram(const last_mile::QuicPath& path, ByteSpan bytes);
+  /// See `UdpSocket::allocate_datagram`.
+  MutableByteSpan allocate_datagram(const last_mile::QuicPath& path, size_t size) {
+    static const SocketAddress bound_address;
+    return socket.allocate_datagram(path.remote, size, is_wildcard ? path.local : bound_address);
+  }
+  void queue_datagram(const last_mile::QuicPath& path, ByteSpan bytes) {
+    std::copy_n(bytes.data(), bytes.size(), allocate_datagram(path, bytes.size()).data());
+  }
 
   UdpSocket socket;
   /// Does not own the socket's descriptor.
@@ -57,6 +64,10 @@ class QuicEndpoint {
 
   /// The id steers the client's datagrams to this worker and to `session`.
   last_mile::QuicConnectionId add_connection_id(QuicSession& session);
+  /// Returns false if `id` is in use.
+  bool try_add_connection_id(last_mile::QuicConnectionId id, QuicSession& session) {
+    return sessions_by_id_.emplace(id, &session).second;
+  }
   void remove_connection_id(last_mile::QuicConnectionId id) { sessions_by_id_.erase(id); }
   /// Call it once the handshake of `session` is complete. Returns its token, or nothing if the
   /// worker is at its connection limit.
@@ -76,8 +87,9 @@ class QuicEndpoint {
  private:
   void wait_for_datagrams(QuicPort& port);
   void receive_datagrams(QuicPort& port);
-  void route_datagram(QuicPort& port, const last_mile::QuicPath& path, ByteSpan bytes,
-                      TimePoint arrival_time);
+  /// Returns the session that has taken the datagram, if any.
+  QuicSession* route_datagram(QuicPort& port, const last_mile::QuicPath& path, ByteSpan bytes,
+                              TimePoint arrival_time);
   QuicSession* accept_connection(QuicPort& port, const last_mile::QuicPath& path, ByteSpan bytes,
                                  last_mile::QuicConnectionId id);
   [[nodiscard]] last_mile::QuicConnectionId generate_connection_id() const;

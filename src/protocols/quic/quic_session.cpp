@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "edge/client_log.h"
+#include "wire/aead.h"
 
 namespace zephyr {
 namespace {
@@ -26,6 +27,28 @@ constexpr Duration max_request_debt = 1500 * request_packet_cost;
 constexpr Duration echo_allowance = 80ms;
 constexpr std::array probe_packet{std::to_underlying(PacketType::probe)};
 
+/// Several times as fast as GnuTLS.
+class ServerCipher final : public last_mile::PacketCipher {
+ public:
+  explicit ServerCipher(const Digest& key) : aead_(key) {}
+
+  void seal_datagram(const Nonce& nonce, MutableByteSpan datagram, size_t header_size) override {
+    aead_.seal_datagram(nonce, datagram, header_size);
+  }
+
+  bool open_datagram(const Nonce& nonce, ByteSpan datagram, size_t header_size,
+                     MutableByteSpan plaintext) override {
+    return aead_.open_datagram(nonce, datagram, header_size, plaintext);
+  }
+
+ private:
+  Aead aead_;
+};
+
+std::unique_ptr<last_mile::PacketCipher> create_server_cipher(const Digest& key) {
+  return std::make_unique<ServerCipher>(key);
+}
+
 }  // namespace
 
 QuicSession::QuicSession(QuicEndpoint& endpoint, QuicPort& port, const QuicPath& path,
@@ -47,10 +70,16 @@ QuicSession::QuicSession(QuicEndpoint& endpoint, QuicPort& port, const QuicPath&
       native_(worker_, *this, carrier_, nullptr, this) {}
 
 void QuicSession::receive_datagram(const QuicPath& path, ByteSpan bytes, TimePoint arrival_time) {
+  if (direct_ && direct_->is_addressed(bytes)) {
+    std::array<uint8_t, last_mile::max_packet_bytes> buffer;
+    if (const std::optional<ByteSpan> packet = direct_->open_packet(bytes, buffer)) {
+      handle_packet(*packet, arrival_time);
+    }
+    return;
+  }
   arrival_time_ = arrival_time;
   connection_.receive_udp_datagram(path, bytes, arrival_time);
   try_start_session();
-  schedule_output();
 }
 
 bool QuicSession::try_start_session() {
@@ -66,6 +95,13 @@ bool QuicSession::try_start_session() {
       return create_gap_notice(frame);
     });
     application_ = create_quic_application(connection_);
+    if (connection_.get_protocol() == last_mile::native_quic_protocol) {
+      direct_.emplace(connection_.export_secret(), connection_.get_first_server_id(),
+                      /*is_server=*/true, create_server_cipher);
+      if (endpoint_.try_add_connection_id(direct_->get_local_id(), *this)) {
+        connection_ids_.push_back(direct_->get_local_id());
+      }
+    }
     update_idle_index();
   }
   return media_ && !failure_;
@@ -76,7 +112,7 @@ void QuicSession::handle_datagram(ByteSpan payload) {
       try_start_session() ? application_->unwrap_datagram(payload) : std::nullopt;
   if (packet && !packet->empty() && packet->front() == probe_packet.front()) {
     has_unanswered_probe_ = true;
-probe_time_ = worker_.get_time();
+    probe_time_ = worker_.get_time();
   } else if (packet) {
     handle_packet(*packet, arrival_time_);
   }
@@ -114,7 +150,7 @@ void QuicSession::record_failure(const Result<void>& result) {
     failure_ = result.error();
     worker_.get_statistics().protocol_errors.add();
     spdlog::log(select_client_log_level(native_.has_published()), "closing QUIC client {}: {}",
-                connection_.get_peer_address().to_string(), result.error().message);
+                connection_.get_path().remote.to_string(), result.error().message);
   }
 }
 
@@ -130,11 +166,12 @@ void QuicSession::attach_tunnel(const QuicTunnel::Handle& tunnel) {
     detach_tunnel(*tunnel_);
   }
   tunnel_ = tunnel;
-  // A client that still reaches this edge over QUIC has probably met a stall of this worker. It closes the
-  // tunnel at the echo of its probe.
+  // A client that still reaches this edge over QUIC has probably met a stall of this worker. It
+  // closes the tunnel at the echo of its probe.
   const TimePoint now = worker_.get_time();
-  tunnel_start_time_ =
-      now - probe_time_ < echo_allowance ? now + media_->get_sender().get_round_trip() + echo_allowance : now;
+  tunnel_start_time_ = now - probe_time_ < echo_allowance
+                           ? now + media_->get_sender().get_round_trip() + echo_allowance
+                           : now;
   schedule_output();
 }
 
@@ -170,12 +207,22 @@ void QuicSession::schedule_output() {
 
 void QuicSession::handle_timer(TimePoint now) {
   timer_time_ = never;
-  send_output(now);
+  // A write of a keepalive or a repair costs as much as one that also takes the waiting frames.
+  if (has_ready_subscriptions()) {
+    WriteTarget::unlink();
+    flush_output(now);
+  } else {
+    send_output(now);
+  }
 }
 
 void QuicSession::send_output(TimePoint now) {
+  if (is_closed_) {
+    return;
+  }
   TimePoint wakeup_time = media_ ? send_media_packets(now) : never;
-  wakeup_time = std::min({wakeup_time, connection_.advance_time(now), get_expiry_time(), tunnel_start_time_});
+  wakeup_time =
+      std::min({wakeup_time, connection_.advance_time(now), get_expiry_time(), tunnel_start_time_});
   if (const std::optional<Error> failure = find_failure(now)) {
     close_target(failure->message);
     return;
@@ -188,19 +235,18 @@ void QuicSession::send_output(TimePoint now) {
 
 TimePoint QuicSession::send_media_packets(TimePoint now) {
   native_.report_status_change();
-  const ByteSpan prefix = application_->get_datagram_prefix();
   if (std::exchange(has_unanswered_probe_, false)) {
-    connection_.send_datagram(prefix, probe_packet, now);
+    connection_.send_datagram(application_->get_datagram_prefix(), probe_packet, now);
   }
   if (now >= tunnel_start_time_) {
- tunnel_start_time_ = never;
- is_tunneled_ = true;
- endpoint_.get_statistics().tunnels.add();
- media_->get_sender().reset_path(/*is_reliable=*/true);
- // The client changes to the tunnel at its first packet.
- media_->get_sender().add_padding(1);
-}
-// No media goes to a new address before the client has proved it.
+    tunnel_start_time_ = never;
+    is_tunneled_ = true;
+    endpoint_.get_statistics().tunnels.add();
+    media_->get_sender().reset_path(/*is_reliable=*/true);
+    // The client changes to the tunnel at its first packet.
+    media_->get_sender().add_padding(1);
+  }
+  // No media goes to a new address before the client has proved it.
   if (std::exchange(is_migrating_, !connection_.is_path_validated()) && !is_migrating_) {
     endpoint_.get_statistics().migrations.add();
     media_->get_sender().reset_path(/*is_reliable=*/is_tunneled_);
@@ -211,9 +257,10 @@ TimePoint QuicSession::send_media_packets(TimePoint now) {
   std::vector<Bytes> tunnel_messages;
   const TimePoint wakeup_time = media_->send_packets(
       [&](ByteSpan packet) {
-        if (is_tunneled_) { append_packet_message(tunnel_messages.emplace_back(), packet);
+        if (is_tunneled_) {
+          append_packet_message(tunnel_messages.emplace_back(), packet);
         } else {
-          connection_.send_datagram(prefix, packet, now);
+          send_packet(packet, now);
         }
       },
       now);
@@ -222,6 +269,17 @@ TimePoint QuicSession::send_media_packets(TimePoint now) {
   }
   update_statistics();
   return wakeup_time;
+}
+
+void QuicSession::send_packet(ByteSpan packet, TimePoint now) {
+  if (!direct_) {
+    connection_.send_datagram(application_->get_datagram_prefix(), packet, now);
+    return;
+  }
+  const size_t size = packet.size() + last_mile::DirectChannel::overhead_bytes;
+  has_queued_datagrams_ = true;
+  worker_.get_statistics().sent_bytes.add(static_cast<int64_t>(size));
+  direct_->seal_packet(packet, port_.allocate_datagram(connection_.get_path(), size));
 }
 
 TimePoint QuicSession::get_expiry_time() const {

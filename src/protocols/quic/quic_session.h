@@ -1,5 +1,6 @@
 #pragma once
 
+#include "last_mile/direct_channel.h"
 #include "last_mile/media_session.h"
 #include "protocols/native_session.h"
 #include "protocols/quic/quic_application.h"
@@ -20,7 +21,10 @@ class QuicSession final : public WriteTarget,
               const last_mile::QuicInitial& initial, last_mile::QuicConnectionId initial_id,
               const last_mile::QuicCertificate& certificate);
 
+  /// The caller then calls `send_output`.
   void receive_datagram(const last_mile::QuicPath& path, ByteSpan bytes, TimePoint arrival_time);
+  /// Sends what is due, sets the timer, and closes the session if it has failed.
+  void send_output(TimePoint now);
   void handle_timer(TimePoint now);
 
   /// The session's packets take `tunnel` until it is detached.
@@ -53,8 +57,7 @@ class QuicSession final : public WriteTarget,
   void handle_packet(ByteSpan packet, TimePoint arrival_time);
   void record_failure(const Result<void>& result);
   void schedule_output();
-  /// Sends what is due, sets the timer, and closes the session if it has failed.
-  void send_output(TimePoint now);
+  void send_packet(ByteSpan packet, TimePoint now);
   TimePoint send_media_packets(TimePoint now);
   [[nodiscard]] std::optional<Error> find_failure(TimePoint now) const;
   [[nodiscard]] TimePoint get_expiry_time() const;
@@ -68,15 +71,17 @@ class QuicSession final : public WriteTarget,
   std::vector<last_mile::QuicConnectionId> connection_ids_;
   last_mile::QuicConnection connection_;
   std::unique_ptr<QuicApplication> application_;
+  /// Only for native clients; a browser has no access to the connection's secret.
+  std::optional<last_mile::DirectChannel> direct_;
   std::optional<last_mile::MediaSession> media_;
   std::optional<QuicTunnel::Handle> tunnel_;
   /// When the packets change to `tunnel_`.
-TimePoint tunnel_start_time_ = never;
-/// When the worker last read a probe.
-TimePoint probe_time_;
-TimePoint timer_time_ = never;
+  TimePoint tunnel_start_time_ = never;
+  /// When the worker last read a probe.
+  TimePoint probe_time_;
+  TimePoint timer_time_ = never;
   TimePoint open_time_;
-  /// Of the latest datagram, authentic or not, and of the latest packet.
+  /// Of the latest QUIC datagram, authentic or not, and of the latest packet.
   TimePoint arrival_time_;
   TimePoint receive_time_;
   /// Limits the packets of a client that is not a publisher.
@@ -90,7 +95,7 @@ TimePoint timer_time_ = never;
   bool has_queued_datagrams_ = false;
   bool has_unanswered_probe_ = false;
   bool is_tunneled_ = false;
-bool is_migrating_ = false;
+  bool is_migrating_ = false;
   bool is_closed_ = false;
   SessionCarrier carrier_;
   /// Last, because its destruction uses the other members.

@@ -55,6 +55,7 @@ void SessionCarrier::queue_output(const OutputBatch& output, last_mile::MediaSen
     if (frame != nullptr) {
       message.payload = frame->media.payload;
     }
+    message.head.reserve(size - message.payload.size());
     read_output(size - message.payload.size(), &message.head);
     read_output(message.payload.size(), nullptr);
     if (frame != nullptr) {

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+namespace zephyr::last_mile {
+
+/// A queue whose elements are numbered consecutively from 0. Unlike `std::deque`, it allocates only
+/// while it grows, and finds an element without a division.
+template <typename T>
+class RingQueue {
+ public:
+  void push_back(T value) {
+    if (size() == slots_.size()) {
+      std::vector<T> slots(slots_.empty() ? 4 : 2 * slots_.size());
+      for (uint64_t number = begin_; number < end_; ++number) {
+        slots[number & (slots.size() - 1)] = std::move((*this)[number]);
+      }
+      slots_ = std::move(slots);
+      mask_ = slots_.size() - 1;
+    }
+    (*this)[end_++] = std::move(value);
+  }
+
+  void pop_front() {
+    if constexpr (!std::is_trivially_destructible_v<T>) {
+      front() = T();
+    }
+    ++begin_;
+  }
+
+  /// Starts loading the slots of `count` numbers from `first_number`, whether or not they are in
+  /// use.
+  void prefetch_slots(uint64_t first_number, size_t count) const {
+    constexpr size_t step = std::max<size_t>(64 / sizeof(T), 1);
+    for (size_t offset = 0; offset < std::min(count, slots_.size()); offset += step) {
+      __builtin_prefetch(&(*this)[first_number + offset]);
+    }
+  }
+
+  /// `number` is from `get_begin` to `get_end`, exclusive.
+  T& operator[](uint64_t number) { return slots_[number & mask_]; }
+  const T& operator[](uint64_t number) const { return slots_[number & mask_]; }
+  T& front() { return (*this)[begin_]; }
+  T& back() { return (*this)[end_ - 1]; }
+
+  [[nodiscard]] uint64_t get_begin() const { return begin_; }
+  [[nodiscard]] uint64_t get_end() const { return end_; }
+  [[nodiscard]] size_t size() const { return end_ - begin_; }
+  [[nodiscard]] bool empty() const { return end_ == begin_; }
+
+ private:
+  std::vector<T> slots_;
+  uint64_t mask_ = 0;
+  uint64_t begin_ = 0;
+  uint64_t end_ = 0;
+};
+
+}  // namespace zephyr::last_mile
