@@ -13,18 +13,18 @@ namespace {
 
 using boost::system::error_code;
 using last_mile::MediaSender;
+using last_mile::probe_packet;
 
 constexpr last_mile::ReceiverLimits receiver_limits{.max_message_bytes = max_frame_message_bytes,
                                                     .max_buffered_bytes = size_t{64} << 20};
 /// After this much unexpected silence the client sends probes, which also tell the edge a new
 /// address.
 constexpr Duration probe_delay = MediaSender::keepalive_interval + 15ms;
-constexpr Duration probe_interval = 30ms;
+constexpr Duration min_probe_interval = 30ms;
 /// After this much it opens a tunnel. One lost keepalive stays below it.
 constexpr Duration tunnel_delay = 2 * MediaSender::keepalive_interval + 30ms;
-constexpr Duration one_way_failure_delay = 300ms;
-constexpr Duration tunnel_probe_interval = 1s;
-constexpr std::array probe_packet{std::to_underlying(last_mile::PacketType::probe)};
+
+constexpr Duration max_probe_interval = 1s;
 
 /// The state of a stream, which pending handlers keep alive after its destruction.
 struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
@@ -163,6 +163,8 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
       has_echo = true;
       has_activity = true;
       receive_time = arrival_time;
+    } else if (std::ranges::equal(payload, last_mile::alarm_packet)) {
+      alarm_time = std::min(alarm_time, arrival_time - probe_delay);
     } else {
       handle_packet(payload, arrival_time);
     }
@@ -199,19 +201,18 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     const MediaSender& sender = media->get_sender();
     const TimePoint unanswered_time = sender.get_unanswered_time();
     const TimePoint answer_time =
-        unanswered_time == never ? never : unanswered_time + sender.get_round_trip();
-    // An edge that sends but does not answer is more often busy than cut off.
-    const TimePoint overdue_time =
-        answer_time == never
+        unanswered_time == never
             ? never
-            : std::clamp(receive_time, answer_time, answer_time + one_way_failure_delay);
-    return std::min(receive_time < keepalive_end_time ? receive_time : never, overdue_time);
+            : std::max(unanswered_time + sender.get_round_trip(), receive_time);
+    return std::min(
+        {receive_time < keepalive_end_time ? receive_time : never, answer_time, alarm_time});
   }
 
   /// Probes a silent path, and opens and closes the tunnel. Returns when to call again.
   TimePoint supervise_path(TimePoint now) {
     if (std::exchange(has_echo, false)) {
       is_refused = false;
+      alarm_time = never;
       if (is_tunneled()) {
         media->get_sender().reset_path(/*is_reliable=*/false);
       }
@@ -231,11 +232,19 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     if (!tunnel && !session_token.empty() && (is_refused || now >= start_time + tunnel_delay)) {
       open_tunnel();
     }
-    if (now >= probe_time + (is_tunneled() ? tunnel_probe_interval : probe_interval)) {
-      probe_time = now;
-      socket.get_connection().send_datagram({}, probe_packet, now);
+    // The interval grows, so that probes do not add to the load of an edge that is behind.
+    const Duration interval =
+        is_tunneled() ? max_probe_interval
+                      : std::clamp(probe_time - std::min(start_time, probe_time) - probe_delay,
+                                   min_probe_interval, max_probe_interval / 4);
+    if (now < probe_time + interval) {
+      return tunnel || start_time == never || session_token.empty()
+                 ? probe_time + interval
+                 : std::min(probe_time + interval, start_time + tunnel_delay);
     }
-    return probe_time + (is_tunneled() ? tunnel_probe_interval : probe_interval);
+    probe_time = now;
+    socket.get_connection().send_datagram({}, probe_packet, now);
+    return now + min_probe_interval;
   }
 
   void open_tunnel() {
@@ -297,6 +306,8 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
   /// The edge sends keepalives at least until then.
   TimePoint keepalive_end_time = TimePoint::min();
   TimePoint probe_time;
+  /// An alarm counts as silence since this time.
+  TimePoint alarm_time = never;
   /// When QUIC last proved to work in both directions.
   TimePoint echo_time;
   bool has_echo = false;

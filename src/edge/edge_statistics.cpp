@@ -14,7 +14,9 @@ struct Description {
 using S = EdgeStatistics;
 
 constexpr Description summed_statistics[] = {
-    {&S::connections, "edge_connections", "Open client connections."},
+    {&S::connections, "edge_connections", "Open TCP connections of clients."},
+    {&S::quic_connections, "edge_quic_connections",
+     "QUIC connections that have completed their handshake."},
     {&S::viewers, "edge_viewers", "Subscriptions of viewers."},
     {&S::publishers, "edge_publishers", "Publications in any state."},
     {&S::streams, "edge_streams", "Streams with viewers, counted once per worker."},

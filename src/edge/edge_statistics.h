@@ -22,6 +22,7 @@ class Statistic {
 /// One worker's statistics; edge_statistics.cpp describes each.
 struct EdgeStatistics {
   Statistic connections;
+  Statistic quic_connections;
   Statistic viewers;
   Statistic publishers;
   Statistic streams;

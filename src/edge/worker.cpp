@@ -317,7 +317,12 @@ void Worker::notify_status_change() {
 }
 
 size_t Worker::count_viewer_connections() const {
-  return std::min(statistics_.viewers.get(), statistics_.connections.get());
+  // A viewer on QUIC costs as much as this many on TCP.
+  constexpr int64_t quic_weight = 7;
+  const int64_t viewer_count = statistics_.viewers.get();
+  const int64_t quic_count = std::min(viewer_count, statistics_.quic_connections.get());
+  return quic_weight * quic_count +
+         std::min(viewer_count - quic_count, statistics_.connections.get());
 }
 
 Result<void> Worker::check_availability() const {

@@ -58,7 +58,8 @@ void CapacityEstimator::sample_lower_bound(const Delivery& delivery, Duration ji
            delivered_bytes_ - start.delivered_bytes >= min_sample_bytes;
   };
   const Checkpoint end{delivery.send_time, delivery.arrival_time, delivered_bytes_};
-if (checkpoints_.empty() || delivery.arrival_time - checkpoints_.back().arrival_time >= checkpoint_interval ||
+  if (checkpoints_.empty() ||
+      delivery.arrival_time - checkpoints_.back().arrival_time >= checkpoint_interval ||
       delivered_bytes_ - checkpoints_.back().delivered_bytes >= min_sample_bytes / 8) {
     checkpoints_.push_back(end);
   }
@@ -71,11 +72,13 @@ if (checkpoints_.empty() || delivery.arrival_time - checkpoints_.back().arrival_
   // A wrong estimate inflates `jitter`, which would keep every short sample below that estimate.
   if (!long_sample_start_ ||
       delivery.arrival_time - long_sample_start_->arrival_time >= long_sample_time) {
-    raise_to_delivery_rate(long_sample_start_.value_or(end), end, jitter); long_sample_start_ = end;
+    raise_to_delivery_rate(long_sample_start_.value_or(end), end, jitter);
+    long_sample_start_ = end;
   }
 }
 
-void CapacityEstimator::raise_to_delivery_rate(const Checkpoint& start, const Checkpoint& end, Duration jitter) {
+void CapacityEstimator::raise_to_delivery_rate(const Checkpoint& start, const Checkpoint& end,
+                                               Duration jitter) {
   // After a stall, packets arrive faster than they were sent.
   const Duration elapsed =
       std::max(end.arrival_time - start.arrival_time, end.send_time - start.send_time) +

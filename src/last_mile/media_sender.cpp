@@ -186,6 +186,7 @@ void MediaSender::discard_resolved_state(uint64_t first_reported_number) {
     }
   }
   while (!symbols_.empty() && symbols_.front().state == SymbolState::done) {
+    symbols_.front().chunks.clear();
     symbols_.pop_front();
   }
 }
@@ -281,7 +282,9 @@ void MediaSender::send_next_packet(Lane lane, PacketSink send_packet, TimePoint 
     lost_symbol_ids_.pop_front();
     ++counters_.retransmitted_packets;
   } else if (queue_.find_next_message(lane) != nullptr) {
-    symbols_.push_back({.chunks = queue_.cut_symbol(lane), .lane = lane});
+    Symbol& symbol = symbols_.append_slot();
+    symbol.lane = lane;
+    queue_.cut_symbol(lane, symbol.chunks);
     send_source(symbols_.get_end() - 1, send_packet, now);
   } else {
     send_padding(max_symbol_bytes, send_packet, now);

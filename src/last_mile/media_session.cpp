@@ -50,7 +50,12 @@ Result<void> MediaSession::handle_data_packet(const DataPacket& packet, TimePoin
 }
 
 TimePoint MediaSession::send_packets(PacketSink send_packet, TimePoint now) {
-  if (feedback_writer_.get_due_time() <= now) {
+  const uint64_t sent_count = sender_.get_counters().sent_packets;
+  const TimePoint wakeup_time = sender_.send_packets(send_packet, now);
+  // Feedback that accompanies other packets saves a wake-up at both ends.
+  const bool has_sent = sender_.get_counters().sent_packets != sent_count;
+  if (const TimePoint due_time = feedback_writer_.get_due_time();
+      due_time <= now || (has_sent && due_time != never)) {
     Feedback& feedback = get_feedback_buffer();
     feedback_writer_.fill_feedback(feedback, now);
     feedback.delivered_message_count = assembler_.get_delivered_count();
@@ -58,7 +63,7 @@ TimePoint MediaSession::send_packets(PacketSink send_packet, TimePoint now) {
     write_feedback(writer, feedback);
     send_packet(writer.get_span());
   }
-  return std::min(sender_.send_packets(send_packet, now), feedback_writer_.get_due_time());
+  return std::min(wakeup_time, feedback_writer_.get_due_time());
 }
 
 }  // namespace zephyr::last_mile

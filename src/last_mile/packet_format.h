@@ -3,6 +3,7 @@
 #include <array>
 #include <bitset>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -23,7 +24,19 @@ inline constexpr size_t max_symbol_bytes = max_packet_bytes - max_parity_header_
 /// Each entry takes up to 3 bytes.
 inline constexpr size_t max_feedback_entry_count = 380;
 
-enum class PacketType : uint8_t { source = 1, parity = 2, padding = 3, feedback = 4, probe = 5 };
+enum class PacketType : uint8_t {
+  source = 1,
+  parity = 2,
+  padding = 3,
+  feedback = 4,
+  probe = 5,
+  alarm = 6
+};
+
+/// These two never reach a `MediaSession`. An edge echoes a client's probe. It sends an alarm to a
+/// native client whose packets have stopped arriving.
+inline constexpr std::array<uint8_t, 1> probe_packet{std::to_underlying(PacketType::probe)};
+inline constexpr std::array<uint8_t, 1> alarm_packet{std::to_underlying(PacketType::alarm)};
 
 /// An independently ordered sequence of messages.
 enum class Lane : uint8_t { live, bulk };

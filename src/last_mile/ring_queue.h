@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace zephyr::last_mile {
 
 /// A queue whose elements are numbered consecutively from 0. Unlike `std::deque`, it allocates only
@@ -11,7 +13,10 @@ namespace zephyr::last_mile {
 template <typename T>
 class RingQueue {
  public:
-  void push_back(T value) {
+  void push_back(T value) { append_slot() = std::move(value); }
+
+  /// Returns the new last element, which still has the value of an earlier one, or the default.
+  T& append_slot() {
     if (size() == slots_.size()) {
       std::vector<T> slots(slots_.empty() ? 4 : 2 * slots_.size());
       for (uint64_t number = begin_; number < end_; ++number) {
@@ -20,22 +25,18 @@ class RingQueue {
       slots_ = std::move(slots);
       mask_ = slots_.size() - 1;
     }
-    (*this)[end_++] = std::move(value);
+    return (*this)[end_++];
   }
 
-  void pop_front() {
-    if constexpr (!std::is_trivially_destructible_v<T>) {
-      front() = T();
-    }
-    ++begin_;
-  }
+  /// Does not destroy the element, so the caller first releases what it holds.
+  void pop_front() { ++begin_; }
 
   /// Starts loading the slots of `count` numbers from `first_number`, whether or not they are in
   /// use.
   void prefetch_slots(uint64_t first_number, size_t count) const {
     constexpr size_t step = std::max<size_t>(64 / sizeof(T), 1);
     for (size_t offset = 0; offset < std::min(count, slots_.size()); offset += step) {
-      __builtin_prefetch(&(*this)[first_number + offset]);
+      prefetch_bytes(&(*this)[first_number + offset], 1);
     }
   }
 

@@ -118,16 +118,15 @@ QueuedMessage* SendQueue::find_next_message(Lane lane) const {
   return entry == nullptr ? nullptr : entry->get();
 }
 
-SymbolChunks SendQueue::cut_symbol(Lane lane) {
-  SymbolChunks chunks;
+void SendQueue::cut_symbol(Lane lane, SymbolChunks& chunks) {
   size_t room = max_symbol_bytes;
   for (const MessagePtr* entry = find_next_entry(lane); entry != nullptr && room >= min_chunk_room;
        entry = find_next_entry(lane)) {
     QueuedMessage& message = **entry;
     room -= get_chunk_header_size(make_chunk_header(message, message.sent_bytes, 0));
     const size_t length = std::min(room, message.content.get_size() - message.sent_bytes);
-    chunks.push_back(
-        {*entry, static_cast<uint32_t>(message.sent_bytes), static_cast<uint32_t>(length)});
+    chunks.emplace_back(*entry, static_cast<uint32_t>(message.sent_bytes),
+                        static_cast<uint32_t>(length));
     room -= length;
     message.sent_bytes += length;
     unsent_bytes_[std::to_underlying(lane)] -= length;
@@ -135,6 +134,7 @@ SymbolChunks SendQueue::cut_symbol(Lane lane) {
       break;
     }
     if (lane == Lane::bulk) {
+      bulk_.front().reset();
       bulk_.pop_front();
     } else if (!late_notices_.empty()) {
       late_notices_.pop_back();
@@ -142,7 +142,6 @@ SymbolChunks SendQueue::cut_symbol(Lane lane) {
       ++live_cursor_;
     }
   }
-  return chunks;
 }
 
 void SendQueue::set_delivered_count(uint64_t count) {
@@ -150,7 +149,7 @@ void SendQueue::set_delivered_count(uint64_t count) {
     prefetch_object(*live_[index]);
   }
   for (; live_.get_begin() < std::min(count, live_cursor_); live_.pop_front()) {
-    live_.front()->is_finished = true;
+    std::exchange(live_.front(), nullptr)->is_finished = true;
   }
 }
 

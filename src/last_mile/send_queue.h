@@ -62,8 +62,8 @@ class SendQueue {
 
   /// The message of `lane` that the next symbol starts with, or null.
   [[nodiscard]] QueuedMessage* find_next_message(Lane lane) const;
-  /// Requires a next message.
-  SymbolChunks cut_symbol(Lane lane);
+  /// Appends to the empty `chunks`. Requires a next message.
+  void cut_symbol(Lane lane, SymbolChunks& chunks);
 
   /// Finishes the live messages whose index is below `count`.
   void set_delivered_count(uint64_t count);

@@ -14,10 +14,13 @@ namespace {
 using last_mile::QuicConnectionId;
 using last_mile::QuicPath;
 
-/// The worker's other handlers run after this long.
+/// The worker's other work runs after this long.
 constexpr Duration max_handler_time = 1ms;
 /// Incomplete handshakes, even of proven addresses.
 constexpr size_t max_handshake_count = 4096;
+/// A handshake takes about 0.5 ms, so 400 per second are a fifth of a worker's time.
+constexpr Duration handshake_cost = 2500us;
+constexpr Duration max_handshake_debt = 100 * handshake_cost;
 constexpr size_t session_secret_bytes = 16;
 /// Timers that are this close share a wake-up.
 constexpr Duration timer_resolution = 1ms;
@@ -55,10 +58,17 @@ void QuicEndpoint::wait_for_datagrams(QuicPort& port) {
                          });
 }
 
+void QuicEndpoint::read_sockets() {
+  for (QuicPort& port : ports_) {
+    receive_datagrams(port);
+  }
+}
+
 void QuicEndpoint::receive_datagrams(QuicPort& port) {
   absl::InlinedVector<QuicSession*, 16> sessions;
+  TimePoint time;
   const auto route_train = [&](const DatagramTrain& train) {
-    const TimePoint time = worker_.get_clock().convert_kernel_timestamp(train.kernel_timestamp);
+    time = worker_.get_clock().convert_kernel_timestamp(train.kernel_timestamp);
     const QuicPath path{port.is_wildcard ? train.local_address : port.address, train.source};
     worker_.get_statistics().received_bytes.add(std::ssize(train.bytes));
     train.for_each_datagram([&](ByteSpan bytes) {
@@ -68,17 +78,19 @@ void QuicEndpoint::receive_datagrams(QuicPort& port) {
       }
     });
   };
-  const TimePoint end_time = worker_.get_time() + max_handler_time;
+  const TimePoint start_time = worker_.get_time();
   while (port.socket.receive_trains(route_train) > 0) {
     const TimePoint now = worker_.get_time();
     for (QuicSession* session : sessions) {
       session->send_output(now);
     }
     sessions.clear();
-    if (now >= end_time) {
+    if (now >= start_time + max_handler_time) {
+      port.backlog_time = time;
       return;
     }
   }
+  port.backlog_time = never;
 }
 
 QuicSession* QuicEndpoint::route_datagram(QuicPort& port, const QuicPath& path, ByteSpan bytes,
@@ -99,21 +111,31 @@ QuicSession* QuicEndpoint::route_datagram(QuicPort& port, const QuicPath& path, 
 
 QuicSession* QuicEndpoint::accept_connection(QuicPort& port, const QuicPath& path, ByteSpan bytes,
                                              QuicConnectionId id) {
+  const TimePoint now = worker_.get_time();
   const size_t handshake_count = sessions_.size() - sessions_by_token_.size();
   Bytes reply;
   const std::optional<last_mile::QuicInitial> initial = acceptor_.accept_datagram(
       bytes, path.remote, handshake_count >= max_unvalidated_handshake_count,
-      generate_connection_id(), reply, worker_.get_time());
-  if (!reply.empty()) {
+      generate_connection_id(), reply, now);
+  if (!initial && reply.empty()) {
+    statistics_.invalid_datagrams.add();
+    return nullptr;
+  }
+  // A client that gets no answer uses TCP, where a session or a refusal costs far less.
+  if (handshake_count >= max_handshake_count ||
+      handshake_budget_.get_debt(now) > max_handshake_debt ||
+      worker_.get_statistics().is_full.get() != 0 ||
+      (is_at_connection_limit() && idle_sessions_.get_item_count() == 0)) {
+    statistics_.declined_handshakes.add();
+    return nullptr;
+  }
+  if (!initial) {
     statistics_.retries.add();
     port.queue_datagram(path, reply);
     port.socket.flush_datagrams();
     return nullptr;
   }
-  if (!initial || handshake_count >= max_handshake_count) {
-    (initial ? worker_.get_statistics().refused_connections : statistics_.invalid_datagrams).add();
-    return nullptr;
-  }
+  handshake_budget_.consume_tokens(handshake_cost, now);
   auto owner =
       std::make_unique<QuicSession>(*this, port, path, *initial, id,
                                     service_.get_certificate(worker_.get_clock().get_wall_time()));
@@ -143,10 +165,14 @@ QuicConnectionId QuicEndpoint::add_connection_id(QuicSession& session) {
   }
 }
 
-std::optional<std::string> QuicEndpoint::admit_session(QuicSession& session) {
+bool QuicEndpoint::is_at_connection_limit() const {
   const EdgeConfig& config = worker_.get_config();
   const size_t count = sessions_by_token_.size() + worker_.get_statistics().connections.get();
-  if (count * config.worker_count >= config.max_connection_count) {
+  return count * config.worker_count >= config.max_connection_count;
+}
+
+std::optional<std::string> QuicEndpoint::admit_session(QuicSession& session) {
+  if (is_at_connection_limit()) {
     QuicSession* victim = idle_sessions_.find_largest_holder_item();
     if (victim == nullptr) {
       worker_.get_statistics().refused_connections.add();
@@ -159,6 +185,7 @@ std::optional<std::string> QuicEndpoint::admit_session(QuicSession& session) {
   ByteWriter writer(bytes);
   writer.write_uint<2>(worker_.get_index());
   writer.write_bytes(generate_random_bytes(session_secret_bytes));
+  worker_.get_statistics().quic_connections.add();
   return sessions_by_token_.emplace(to_string_view(bytes), &session).first->first;
 }
 
@@ -169,6 +196,7 @@ QuicSession* QuicEndpoint::find_session(const std::string& token) const {
 
 void QuicEndpoint::remove_session(QuicSession& session) {
   sessions_by_token_.erase(session.get_token());
+  worker_.get_statistics().quic_connections.set(std::ssize(sessions_by_token_));
   if (closed_sessions_.empty()) {
     boost::asio::post(worker_.get_io_context(), [this] { closed_sessions_.clear(); });
   }
@@ -208,6 +236,8 @@ void QuicEndpoint::arm_timer() {
 
 void QuicEndpoint::handle_timers() {
   armed_time_ = TimePoint::min();
+  // Unread feedback would cause needless repairs.
+  read_sockets();
   const TimePoint start_time = worker_.get_time();
   for (TimePoint now = start_time; now < start_time + max_handler_time; now = worker_.get_time()) {
     const auto timer = timers_.pop_due_timer(start_time);

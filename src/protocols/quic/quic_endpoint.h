@@ -3,6 +3,7 @@
 #include <list>
 
 #include "base/timer_queue.h"
+#include "base/token_bucket.h"
 #include "base/udp_socket.h"
 #include "edge/worker.h"
 #include "last_mile/quic_acceptor.h"
@@ -23,6 +24,7 @@ struct QuicStatistics {
   Statistic migrations;
   Statistic tunnels;
   Statistic retries;
+  Statistic declined_handshakes;
   Statistic invalid_datagrams;
 };
 
@@ -44,6 +46,8 @@ struct QuicPort {
   /// Does not own the socket's descriptor.
   boost::asio::posix::stream_descriptor waiter;
   SocketAddress address;
+  /// The arrival of the last datagram read, while others wait; otherwise `never`.
+  TimePoint backlog_time = never;
   bool is_wildcard;
   /// The port has the number of the TLS listener.
   bool is_tls;
@@ -61,6 +65,9 @@ class QuicEndpoint {
   ~QuicEndpoint();
 
   void add_socket(FileDescriptor descriptor, bool is_tls);
+
+  /// Handles datagrams for a bounded time. Not for calls from a session.
+  void read_sockets();
 
   /// The id steers the client's datagrams to this worker and to `session`.
   last_mile::QuicConnectionId add_connection_id(QuicSession& session);
@@ -93,6 +100,7 @@ class QuicEndpoint {
   QuicSession* accept_connection(QuicPort& port, const last_mile::QuicPath& path, ByteSpan bytes,
                                  last_mile::QuicConnectionId id);
   [[nodiscard]] last_mile::QuicConnectionId generate_connection_id() const;
+  [[nodiscard]] bool is_at_connection_limit() const;
   void handle_timers();
   void arm_timer();
 
@@ -100,6 +108,7 @@ class QuicEndpoint {
   QuicService& service_;
   QuicStatistics statistics_;
   last_mile::QuicAcceptor acceptor_;
+  TokenBucket handshake_budget_;
   std::list<QuicPort> ports_;
   TimerQueue<QuicSession*> timers_;
   boost::asio::steady_timer timer_;

@@ -30,6 +30,8 @@ constexpr MetricDescription counter_descriptions[] = {
     {&QuicStatistics::tunnels, "quic_tunnels_total", "Moves of a QUIC session to TCP."},
     {&QuicStatistics::retries, "quic_retries_total",
      "Handshakes that had to prove their address first."},
+    {&QuicStatistics::declined_handshakes, "quic_declined_handshakes_total",
+     "Initial packets that got no answer because of load or limits."},
     {&QuicStatistics::invalid_datagrams, "quic_invalid_datagrams_total",
      "Datagrams of no connection."},
 };

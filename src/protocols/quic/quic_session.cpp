@@ -9,6 +9,7 @@ namespace zephyr {
 namespace {
 
 using last_mile::PacketType;
+using last_mile::probe_packet;
 using last_mile::QuicConnectionId;
 using last_mile::QuicPath;
 
@@ -25,7 +26,8 @@ constexpr size_t max_queued_message_count = size_t{1} << 16;
 constexpr Duration request_packet_cost = 5ms;
 constexpr Duration max_request_debt = 1500 * request_packet_cost;
 constexpr Duration echo_allowance = 80ms;
-constexpr std::array probe_packet{std::to_underlying(PacketType::probe)};
+/// Beyond the round trip, without feedback.
+constexpr Duration alarm_delay = 200ms;
 
 /// Several times as fast as GnuTLS.
 class ServerCipher final : public last_mile::PacketCipher {
@@ -194,7 +196,11 @@ void QuicSession::flush_output(TimePoint now) {
   thread_local OutputBatch output;
   output.clear();
   last_mile::MediaSender& sender = media_->get_sender();
-  collect_output(output, SIZE_MAX, estimate_downlink(sender, now), now);
+  DownlinkEstimate downlink = estimate_downlink(sender, now);
+  // Feedback that waits in the socket is no stall of the path.
+  downlink.stall_duration -=
+      std::min(downlink.stall_duration, now - std::min(port_.backlog_time, now));
+  collect_output(output, SIZE_MAX, downlink, now);
   carrier_.queue_output(output, sender, now);
   send_output(now);
 }
@@ -238,7 +244,11 @@ TimePoint QuicSession::send_media_packets(TimePoint now) {
   if (std::exchange(has_unanswered_probe_, false)) {
     connection_.send_datagram(application_->get_datagram_prefix(), probe_packet, now);
   }
-  if (now >= tunnel_start_time_) {
+  // The probes of a client that can still use QUIC may be unread.
+  const bool is_behind = port_.backlog_time < now - echo_allowance / 2;
+  if (now >= tunnel_start_time_ && is_behind) {
+    tunnel_start_time_ = now + 2 * echo_allowance;
+  } else if (now >= tunnel_start_time_) {
     tunnel_start_time_ = never;
     is_tunneled_ = true;
     endpoint_.get_statistics().tunnels.add();
@@ -253,6 +263,13 @@ TimePoint QuicSession::send_media_packets(TimePoint now) {
   }
   if (is_migrating_ && !is_tunneled_) {
     return never;
+  }
+  if (const last_mile::MediaSender& sender = media_->get_sender();
+      direct_ && !tunnel_ && !is_behind &&
+      now - alarm_delay - sender.get_round_trip() >
+          std::max(sender.get_unanswered_time(), alarm_time_)) {
+    alarm_time_ = now;
+    send_packet(last_mile::alarm_packet, now);
   }
   std::vector<Bytes> tunnel_messages;
   const TimePoint wakeup_time = media_->send_packets(

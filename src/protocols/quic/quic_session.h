@@ -79,6 +79,7 @@ class QuicSession final : public WriteTarget,
   TimePoint tunnel_start_time_ = never;
   /// When the worker last read a probe.
   TimePoint probe_time_;
+  TimePoint alarm_time_;
   TimePoint timer_time_ = never;
   TimePoint open_time_;
   /// Of the latest QUIC datagram, authentic or not, and of the latest packet.

@@ -48,6 +48,7 @@ void QuicTunnel::attach_to_session() {
   boost::asio::post(endpoint_.get_worker().get_io_context(),
                     [&endpoint = endpoint_, token = session_token_, handle = *handle_,
                      is_tls = connection_.is_tls()] {
+                      endpoint.read_sockets();
                       QuicSession* session = endpoint.find_session(token);
                       if (session != nullptr && (is_tls || !session->is_tls())) {
                         session->attach_tunnel(handle);

@@ -1,0 +1,146 @@
+"""The native clients choose QUIC, and keep their session when the path fails or changes."""
+
+import re
+import signal
+import subprocess
+
+import pytest
+
+from media_tools import FFMPEG
+from network_clients import ADMIN_URL, STREAM, publish_clip, watch_until_first_picture
+from test_tls import write_certificate
+
+pytest_plugins = ["network_fixtures"]
+
+DROP_UPLINK = "udp dport 7401 drop"
+DROP_DOWNLINK = "udp sport 7401 drop"
+
+
+@pytest.fixture
+def host(network):
+    return network.add_host()
+
+
+@pytest.fixture
+def read_metric(host):
+    return lambda name: sum(host.read_metric(ADMIN_URL, name))
+
+
+@pytest.fixture
+def wait_for_delivery(read_metric, wait_until):
+    """wait_for_delivery() returns once the edge has sent 60 more frames."""
+
+    def wait():
+        frame_count = read_metric("edge_delivered_frames_total") + 60
+        wait_until(lambda: read_metric("edge_delivered_frames_total") >= frame_count)
+
+    return wait
+
+
+def start_viewer(host, binary, *prefix):
+    command = [*prefix, binary, "watch", STREAM, "--transport=quic", "--duration-s=8"]
+    return host.start_process(command, stderr=subprocess.PIPE, text=True)
+
+
+def assert_uninterrupted(viewer):
+    """Wait for `viewer`, which must have had frames from one connection to its end."""
+    log = viewer.communicate(timeout=60)[1]
+    assert viewer.returncode == 0, log
+    assert "edge 127.0.0.1:7401:" not in log, log
+    frame_count, gap_count = re.search(r"received (\d+) frames; (\d+) in gaps", log).groups()
+    assert int(frame_count) > 2 * int(gap_count), log
+
+
+@pytest.mark.parametrize("rules", [[DROP_UPLINK], [DROP_DOWNLINK], ["udp dport 7401 reject"]])
+def test_viewer_starts_on_tcp_where_udp_is_blocked(
+    zephyr_binary, host, start_lone_relay, noise_clip, read_metric, rules
+):
+    start_lone_relay(host)
+    host.filter_packets("input", *rules)
+    publish_clip(host, noise_clip)
+    watch_until_first_picture(host, zephyr_binary)
+    assert read_metric("edge_quic_connections") == 0
+
+
+@pytest.mark.parametrize("rules", [[DROP_UPLINK, DROP_DOWNLINK], [DROP_UPLINK], [DROP_DOWNLINK]])
+def test_session_moves_to_a_tunnel_and_back(
+    zephyr_binary, host, start_lone_relay, noise_clip, read_metric, wait_for_delivery, wait_until, rules
+):
+    start_lone_relay(host, "edge.workers=3")
+    publish_clip(host, noise_clip)
+    viewer = start_viewer(host, zephyr_binary)
+    wait_for_delivery()
+    host.filter_packets("input", *rules)
+    wait_until(lambda: read_metric("quic_tunnels_total") >= 1)
+    wait_for_delivery()
+    host.run_command(["nft", "flush", "ruleset"])
+    wait_until(lambda: "7401" not in host.run_command(["ss", "--tcp", "state", "established"]))
+    assert read_metric("edge_quic_connections") == 1
+    assert_uninterrupted(viewer)
+
+
+def test_sessions_survive_address_changes_at_several_workers(
+    zephyr_binary, network, start_lone_relay, noise_clip
+):
+    host = network.root
+    start_lone_relay(host, "edge.workers=4")
+    publish_clip(host, noise_clip)
+    changes = "--set=changes=[{at_s = 3, new_address = true}, {at_s = 5, new_address = true}]"
+    shape = [zephyr_binary, "shape", "--set=round_trip_ms=20", changes, "--"]
+    viewers = [start_viewer(host, zephyr_binary, *shape) for _ in range(3)]
+    for viewer in viewers:
+        assert_uninterrupted(viewer)
+    assert host.read_metric(ADMIN_URL, "quic_migrations_total") == [6]
+
+
+def test_publisher_keeps_its_session_when_udp_is_blocked(
+    zephyr_binary, host, start_lone_relay, noise_clip, read_metric, wait_for_delivery, wait_until
+):
+    start_lone_relay(host, "record.enabled=false")
+    remux = ["-re", "-stream_loop", "-1", "-i", noise_clip, "-c", "copy", "-f", "flv", "-"]
+    source = host.start_process(FFMPEG + remux, stdout=subprocess.PIPE)
+    command = [zephyr_binary, "publish", STREAM, "-", "--transport=quic", "--no-record"]
+    publisher = host.start_process(command, stdin=source.stdout, stderr=subprocess.PIPE, text=True)
+    watch_until_first_picture(host, zephyr_binary, "--transport=tcp")
+    host.filter_packets("input", DROP_UPLINK, DROP_DOWNLINK)
+    wait_until(lambda: read_metric("quic_tunnels_total") >= 1)
+    wait_for_delivery()
+    source.send_signal(signal.SIGINT)
+    log = publisher.communicate(timeout=60)[1]
+    assert publisher.returncode == 0, log
+    assert "edge 127.0.0.1:7401:" not in log, log
+
+
+@pytest.mark.parametrize("has_impostor", [False, True])
+def test_tls_client_uses_only_the_quic_certificate_that_its_edge_names(
+    zephyr_binary, host, start_lone_relay, noise_clip, read_metric, tmp_path, wait_until, has_impostor
+):
+    certificate = tmp_path / "certificate.pem"
+    write_certificate(certificate)
+    tls_files = [f"tls.certificate_file={certificate}", f"tls.key_file={certificate}"]
+    start_lone_relay(host, "native.tls_listen=127.0.0.1:7403", *tls_files)
+    publish_clip(host, noise_clip)
+    if has_impostor:
+        # Another relay, which lacks the stream, gets the datagrams for the first one's TLS port.
+        directory = tmp_path / "impostor"
+        subprocess.check_call([zephyr_binary, "init", directory])
+        ports = {"native": 7501, "admin": 7502, "backbone": 7500, "rtmp": 7504, "http": 7505}
+        settings = [f"{name}.listen=127.0.0.1:{port}" for name, port in ports.items()]
+        impostor = host.start_relay(zephyr_binary, directory, *settings, "srt.listen=", "webrtc.listen=")
+        wait_until(lambda: "listens on" in impostor.read_log())
+        rule = "type nat hook output priority -100; udp dport 7403 redirect to 7501"
+        host.run_command(["nft", f"table ip test {{ chain on_output {{ {rule}; }}; }}"])
+    options = ["--edge=tls://127.0.0.1:7403", f"--ca-file={certificate}"]
+    watch_until_first_picture(host, zephyr_binary, *options, *([] if has_impostor else ["--transport=quic"]))
+    assert read_metric("edge_quic_connections") == (0 if has_impostor else 1)
+    if has_impostor:
+        assert host.read_metric("http://127.0.0.1:7502", "edge_received_bytes_total") > [0]
+        assert host.read_metric("http://127.0.0.1:7502", "edge_viewers") == [0]
+
+
+def test_viewer_limit_counts_quic_viewers(zephyr_binary, host, start_lone_relay, noise_clip):
+    start_lone_relay(host, "edge.workers=1", "edge.max_viewers=1")
+    publish_clip(host, noise_clip)
+    watch_until_first_picture(host, zephyr_binary, "--transport=quic")
+    log = host.start_process([zephyr_binary, "watch", STREAM], stderr=subprocess.PIPE, text=True).stderr
+    assert any("at its limit of 1" in line for line in log)
