@@ -4,7 +4,8 @@
 All contestants run at the same time in a private network namespace, and their viewers get the same
 seeds. A contestant is SERVER/PROTOCOL: zephyr/native, zephyr/flv, zephyr/whep,
 zephyr/whep-low-delay, zephyr/webtransport, zephyr/websocket, nginx/rtmp, srt/srt, srt/srt-fec,
-mediamtx/whep or srs/whep. The label of a --zephyr variant also names a server.
+mediamtx/whep or srs/whep. The label of a --zephyr variant also names a server, and
+`renditions` is Zephyr with a second, lower rendition.
 """
 
 import argparse
@@ -25,9 +26,11 @@ from last_mile_media import (
     AUDIO_TAG,
     DEADLINE_S,
     VIDEO_TAG,
+    Arrivals,
     Tag,
     count_broken_frames,
     load_clip,
+    load_low_rendition,
     loop_clip,
     measure_delays,
 )
@@ -35,6 +38,7 @@ from last_mile_servers import (
     WEBRTC_HOST,
     MediamtxServer,
     NginxServer,
+    RenditionServer,
     Server,
     SrsServer,
     SrtServer,
@@ -72,6 +76,8 @@ def feed_server(server: Server, start_time_s: float, delay_s: float, sent: SentF
 def start_server(name: str, run: Run, arguments: argparse.Namespace) -> Server:
     if name in PEERS:
         return PEERS[name](run, arguments)
+    if name == "renditions":
+        return RenditionServer(run, arguments, [])
     variants = {words[0]: words[1:] for words in map(str.split, arguments.zephyr or [])}
     return ZephyrServer(run, arguments, ({"zephyr": []} | variants)[name])
 
@@ -83,7 +89,8 @@ def format_median_ms(delays: list[tuple[Tag, float]]) -> str:
 
 def format_overhead(server: Server, viewers: list[Viewer]) -> str:
     """The downlinks' IP bytes over the bytes of the frames that arrived, minus 1."""
-    sizes = {tag.get_fingerprint(): len(tag.body) for tag in load_clip(server.uses_opus)}
+    tags = [*load_clip(server.uses_opus), *load_low_rendition().values()]
+    sizes = {tag.get_fingerprint(): len(tag.body) for tag in tags}
     ip_bytes = media_bytes = 0
     for viewer in viewers:
         if viewer.counters_path.exists():
@@ -93,15 +100,16 @@ def format_overhead(server: Server, viewers: list[Viewer]) -> str:
 
 
 def format_row(label: str, server: Server, sent: SentFrames, viewers: list[Viewer]) -> str:
-    def list_delays(viewer: Viewer, kind: int) -> SentFrames:
-        delays = measure_delays(sent, viewer.arrivals, kind)
+    def list_delays(arrivals: Arrivals, kind: int) -> SentFrames:
+        arrivals = [(server.aliases.get(key, key), time_s) for key, time_s in arrivals]
+        delays = measure_delays(sent, arrivals, kind)
         return [(tag, delay_s - server.allowance_s) for tag, delay_s in delays]
 
-    video = [list_delays(viewer, VIDEO_TAG) for viewer in viewers]
+    video = [list_delays(viewer.arrivals, VIDEO_TAG) for viewer in viewers]
     shares = [count_broken_frames(delays) / len(delays) for delays in video]
     frames = sum(video, [])
-    audio = sum((list_delays(viewer, AUDIO_TAG) for viewer in viewers), [])
-    displays = sum((measure_delays(sent, viewer.displays, VIDEO_TAG) for viewer in viewers), [])
+    audio = sum((list_delays(viewer.arrivals, AUDIO_TAG) for viewer in viewers), [])
+    displays = sum((list_delays(viewer.displays, VIDEO_TAG) for viewer in viewers), [])
     audio_share = statistics.mean(delay_s <= DEADLINE_S for _, delay_s in audio)
     late_share = statistics.mean(DEADLINE_S < delay_s < math.inf for _, delay_s in frames)
     shown_share = statistics.mean(math.isfinite(delay_s) for _, delay_s in displays)
@@ -182,6 +190,7 @@ def main() -> None:
     commands = f"link set lo up\naddress add {WEBRTC_HOST}/32 dev lo"
     subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
     load_clip(uses_opus=True)
+    load_low_rendition()
     options = [f"--profile={arguments.profile}", *(f"--set={each}" for each in arguments.set)]
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
         compare_contestants(Run(stack, pathlib.Path(directory), options), arguments)

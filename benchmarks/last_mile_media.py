@@ -16,7 +16,7 @@ DEADLINE_S = 0.5
 FLV_HEADER = b"FLV\x01\x05\x00\x00\x00\x09\x00\x00\x00\x00"
 AUDIO_TAG, VIDEO_TAG = 8, 9
 # The last bytes of a frame identify it in every container. whep_probe.html uses the same count.
-FINGERPRINT_BYTES = 16
+FINGERPRINT_BYTES = 40
 OPUS_FRAME_MS, OPUS_FRAME_BYTES = 20, 240
 # The sequence start of Enhanced RTMP, with the identification header of 48 kHz stereo.
 OPUS_CONFIGURATION = b"\x90Opus" + b"OpusHead\x01\x02\x38\x01\x80\xbb\x00\x00\x00\x00\x00"
@@ -68,8 +68,8 @@ def load_clip(uses_opus: bool) -> list[Tag]:
     flv = encode_clip(
         "last-mile-clip.flv",
         f"-f lavfi -i testsrc2=size=960x540:rate=30,noise=alls=7 {sound} -pix_fmt yuv420p"
-        " -c:v libx264 -preset veryfast -profile:v baseline -g 60 -sc_threshold 0 -b:v 3500k"
-        " -maxrate 3500k -bufsize 850k -c:a aac -ac 2 -b:a 96k -f flv",
+        " -c:v libx264 -preset veryfast -profile:v baseline -g 60 -sc_threshold 0 -b:v 3M"
+        " -maxrate 3M -bufsize 850k -threads 1 -c:a aac -ac 2 -b:a 96k -f flv",
     )
     tags = [
         tag
@@ -86,6 +86,20 @@ def load_clip(uses_opus: bool) -> list[Tag]:
             packet = opus[index * OPUS_FRAME_BYTES:(index + 1) * OPUS_FRAME_BYTES]
             tags.append(Tag(AUDIO_TAG, index * OPUS_FRAME_MS, b"\x91Opus" + packet))
     return sorted(tags, key=lambda tag: tag.time_ms)
+
+
+def load_low_rendition() -> dict[int, Tag]:
+    """The pictures of `load_clip` at 1.2 Mbit/s, by time; the configuration has the key -1."""
+    flv = encode_clip(
+        "last-mile-clip-low.flv",
+        "-f lavfi -i testsrc2=size=640x360:rate=30,noise=alls=7 -pix_fmt yuv420p -c:v libx264"
+        " -preset veryfast -profile:v baseline -g 60 -sc_threshold 0 -b:v 1200k -maxrate 1200k"
+        " -bufsize 340k -threads 1 -f flv",
+    )
+    configuration, *frames = read_flv_tags(io.BytesIO(flv))
+    tags = [tag for tag in load_clip(uses_opus=False) if tag.kind == VIDEO_TAG]
+    times_ms = [tag.time_ms for tag in tags if not tag.is_configuration()]
+    return {-1: configuration} | dict(zip(times_ms, frames))
 
 
 def loop_clip(clip: list[Tag]) -> Iterator[Tag]:

@@ -1,7 +1,9 @@
 """The servers that compare_last_mile.py measures, each with its source and its kinds of viewer."""
 
 import argparse
+import dataclasses
 import json
+import os
 import socket
 import struct
 import subprocess
@@ -11,7 +13,15 @@ from typing import IO
 
 from benchmark_tools import parse_variant
 from compare_servers import NGINX_CONFIG, NGINX_MODULE
-from last_mile_media import DEADLINE_S, FINGERPRINT_BYTES, FLV_HEADER, Tag
+from last_mile_media import (
+    CLIP_DURATION_MS,
+    DEADLINE_S,
+    FINGERPRINT_BYTES,
+    FLV_HEADER,
+    VIDEO_TAG,
+    Tag,
+    load_low_rendition,
+)
 from last_mile_viewers import Run, Viewer
 
 # Browsers send no media to a loopback address.
@@ -74,6 +84,8 @@ class Server:
     def __init__(self, run: Run, arguments: argparse.Namespace) -> None:
         self.run = run
         self.arguments = arguments
+        # From the fingerprint of a lower rendition's frame to that of the source's.
+        self.aliases: dict[bytes, bytes] = {}
         self.rtmp_port, self.http_port = next(run.ports), next(run.ports)
         self.rtmp_url = f"rtmp://127.0.0.1:{self.rtmp_port}/live/{STREAM}"
 
@@ -130,6 +142,31 @@ class ZephyrServer(Server):
         return self.run.start_browser_viewer(parameters, seed, self.arguments.browser)
 
 
+class RenditionServer(ZephyrServer):
+    """Zephyr with a native publisher of two renditions."""
+
+    def connect_source(self) -> Callable[[Tag], object]:
+        low_tags = load_low_rendition()
+        path = self.run.directory / "low.pipe"
+        os.mkfifo(path)
+        command = [self.binary, "publish", STREAM, f"--edge={self.ingest['native_address']}"]
+        command += ["--no-record", "-", f"--rendition={path}"]
+        pipe = self.run.start_process(command, stdin=subprocess.PIPE, bufsize=0).stdin
+        assert pipe is not None
+        pipe.write(FLV_HEADER)
+        low_pipe = self.run.stack.enter_context(path.open("wb", buffering=0))
+        low_pipe.write(FLV_HEADER)
+
+        def send_tag(tag: Tag) -> None:
+            if tag.kind == VIDEO_TAG:
+                low_tag = low_tags[-1 if tag.is_configuration() else tag.time_ms % CLIP_DURATION_MS]
+                self.aliases[low_tag.get_fingerprint()] = tag.get_fingerprint()
+                low_pipe.write(dataclasses.replace(low_tag, time_ms=tag.time_ms).encode_flv())
+            pipe.write(tag.encode_flv())
+
+        return send_tag
+
+
 class NginxServer(Server):
     def __init__(self, run: Run, arguments: argparse.Namespace) -> None:
         super().__init__(run, arguments)
@@ -172,7 +209,7 @@ def read_srt_fingerprints(stream: IO[bytes]) -> Iterator[bytes]:
 
 
 class SrtServer(Server):
-    """One srt-live-transmit for each viewer. Its messages carry frames without MPEG-TS overhead."""
+    """One srt-live-transmit for each viewer. Its messages have a header in place of MPEG-TS."""
 
     # SRT holds each message until the deadline, so any time that this harness takes to write or
     # read a keyframe's messages would make the frame late.

@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <sys/epoll.h>
 
 #include <deque>
@@ -8,6 +9,15 @@
 
 namespace zephyr {
 namespace {
+
+/// With transport-wide feedback, which the edge must then receive 20 times a second.
+std::string create_browser_offer(const Digest& fingerprint) {
+  const std::string extension =
+      "a=extmap:4 http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01\r\n";
+  return absl::StrReplaceAll(create_test_offer(fingerprint),
+                             {{"a=mid:0", extension + "a=rtcp-fb:102 transport-cc\r\na=mid:0"},
+                              {"a=mid:1", extension + "a=rtcp-fb:111 transport-cc\r\na=mid:1"}});
+}
 
 constexpr size_t unit_length_size = 4;
 
@@ -37,7 +47,7 @@ class WhepViewerGroup final : public ViewerGroup {
   bool add_viewer(const std::string& stream) override {
     const Result<std::string> answer =
         post_offer(fmt::format("http://{}/live/{}/whep", server_.to_string(), stream),
-                   create_test_offer(dtls_context_.get_fingerprint()));
+                   create_browser_offer(dtls_context_.get_fingerprint()));
     if (!answer) {
       return false;
     }
