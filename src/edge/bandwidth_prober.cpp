@@ -8,6 +8,8 @@ namespace {
 /// A probe occupies the path for this long at the estimated rate, and for at most half of the time
 /// that the frames behind it have left.
 constexpr Duration max_probe_duration = 140ms;
+/// The estimate may be a guess, and no next rendition needs proof of more than this.
+constexpr double max_bitrate_factor = 3;
 constexpr size_t min_probe_bytes = 4 << 10;
 constexpr size_t max_probe_bytes = 256 << 10;
 constexpr Duration min_probe_interval = 500ms;
@@ -18,7 +20,8 @@ constexpr double min_keyframe_share = 0.7;
 
 }  // namespace
 
-size_t BandwidthProber::take_probe_bytes(const DownlinkBudget& budget, const StreamRate& rate, bool gets_keyframes) {
+size_t BandwidthProber::take_probe_bytes(const DownlinkBudget& budget, const StreamRate& rate,
+                                         bool gets_keyframes) {
   const DownlinkEstimate& estimate = budget.get_estimate();
   const TimePoint now = budget.get_time();
   const bool has_risen = estimate.bytes_per_second > probed_bytes_per_second_ * significant_rise;
@@ -26,9 +29,10 @@ size_t BandwidthProber::take_probe_bytes(const DownlinkBudget& budget, const Str
       budget.is_congested()) {
     return 0;
   }
-  const Duration duration = std::min(
-      max_probe_duration, (DownlinkBudget::max_arrival_age - rate.keyframe_age -
-                           budget.predict_delay(0) - estimate.repair_delay) / 2);
+  const Duration duration =
+      std::min(max_probe_duration, (DownlinkBudget::max_arrival_age - rate.keyframe_age -
+                                    budget.predict_delay(0) - estimate.repair_delay) /
+                                       2);
   const bool delays_keyframe =
       rate.next_keyframe_time != never &&
       std::chrono::abs(rate.next_keyframe_time + rate.keyframe_age - now) < 3 * duration;
@@ -39,7 +43,9 @@ size_t BandwidthProber::take_probe_bytes(const DownlinkBudget& budget, const Str
   interval_ = std::clamp(has_risen ? Duration::zero() : 2 * interval_, min_probe_interval,
                          max_probe_interval);
   probed_bytes_per_second_ = estimate.bytes_per_second;
-  const double byte_count = estimate.bytes_per_second * to_seconds(duration);
+  const double byte_count =
+      std::min(estimate.bytes_per_second, rate.bytes_per_second * max_bitrate_factor) *
+      to_seconds(duration);
   if (!has_risen && gets_keyframes && rate.keyframe_bytes >= byte_count * min_keyframe_share) {
     return 0;
   }

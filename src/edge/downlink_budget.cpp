@@ -26,6 +26,14 @@ Duration DownlinkBudget::compute_queue_delay() const {
                         : Duration::zero();
 }
 
+bool DownlinkBudget::may_arrive(const Frame& frame) const {
+  const Duration rate_dependent_delay =
+      predict_delay(frame.media.payload.size()) - predict_delay(0) + compute_queue_delay();
+  return compute_slack(frame) + estimate_.stall_duration +
+             rate_dependent_delay / rate_error_divisor >=
+         Duration::zero();
+}
+
 Duration DownlinkBudget::compute_margin(Duration delay) const {
   return min_margin + std::max(estimate_.repair_delay, delay / rate_error_divisor);
 }
@@ -51,7 +59,8 @@ bool DownlinkBudget::admits_video(const Frame& frame, bool is_disposable, const 
   const size_t size = frame.media.payload.size();
   const Duration queue_delay = compute_queue_delay();
   if ((is_disposable && queue_delay > max_idle_queue_delay) ||
-      compute_slack(frame) < compute_margin(predict_delay(size))) {
+      (!estimate_.drops_late_frames &&
+       compute_slack(frame) < compute_margin(predict_delay(size)))) {
     return false;
   }
   if (frame.media.is_keyframe || next_rate.next_keyframe_time <= frame.ingest_time ||

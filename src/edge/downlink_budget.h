@@ -41,12 +41,18 @@ class DownlinkBudget {
     return compute_slack(frame.ingest_time, frame.media.payload.size());
   }
 
+  /// True if `frame` is expected in time, or if the transport would drop it otherwise and it may
+  /// be.
+  [[nodiscard]] bool admits_frame(const Frame& frame) const {
+    return estimate_.drops_late_frames ? may_arrive(frame)
+                                       : compute_slack(frame) >= Duration::zero();
+  }
   /// True if `keyframe` and the frames that have accumulated behind it arrive in time on a new
   /// connection, whose window doubles once per round trip.
   [[nodiscard]] bool can_start_with(const Frame& keyframe) const;
-  /// For a video frame that has slack, on a downlink that `has_capacity`. If that is below `rate`,
-  /// the queue can only grow: video then leaves room for the audio behind it and for the next
-  /// keyframe, of `next_rate`, and an `is_disposable` frame takes only an idle path.
+  /// For a video frame that `admits_frame`, on a downlink that `has_capacity`. If that is below
+  /// `rate`, the queue can only grow: video then leaves room for the audio behind it and for the
+  /// next keyframe, of `next_rate`, and an `is_disposable` frame takes only an idle path.
   [[nodiscard]] bool admits_video(const Frame& frame, bool is_disposable, const StreamRate& rate,
                                   const StreamRate& next_rate) const;
   /// True if the estimated rate, divided by `headroom`, sustains a stream of `rate` and delivers
@@ -62,6 +68,7 @@ class DownlinkBudget {
   [[nodiscard]] Duration compute_transmission_time(double byte_count) const {
     return from_seconds(byte_count / estimate_.bytes_per_second);
   }
+  [[nodiscard]] bool may_arrive(const Frame& frame) const;
   /// The slack that protects the audio behind a video frame with a predicted `delay`.
   [[nodiscard]] Duration compute_margin(Duration delay) const;
   /// The slack of a keyframe of `rate` on an idle path, less its margin.

@@ -36,9 +36,8 @@ RenditionIndex RenditionSelector::select_first_rendition(const DownlinkBudget& b
                                                          const StreamRate& rate) const {
   DownlinkEstimate estimate = budget.get_estimate();
   if (!budget.has_capacity()) {
-    estimate.bytes_per_second =
-        std::max(estimate.bytes_per_second,
-                 DownlinkBudget::initial_window_bytes / to_seconds(std::max(estimate.min_round_trip, Duration(1))));
+    estimate.bytes_per_second = DownlinkBudget::initial_window_bytes /
+                                to_seconds(std::max(estimate.min_round_trip, Duration(1)));
   }
   return find_best_rendition({estimate, budget.get_time()}, current, rendition_count, rate,
                              stay_headroom);

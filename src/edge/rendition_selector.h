@@ -42,8 +42,9 @@ class RenditionSelector {
   std::array<double, max_rendition_count> relative_rates_{1, 0.5, 0.25};
   /// Since when a higher rendition has fitted without interruption.
   std::optional<TimePoint> surplus_start_;
-  /// How long it must fit before the switch.
-  Duration hold_duration_{};
+  /// How long it must fit before the switch. At first, a keyframe and a probe must have
+  /// tested what may be a transport's initial guess.
+  Duration hold_duration_ = 1s;
   TimePoint last_rise_time_ = TimePoint::min();
 };
 

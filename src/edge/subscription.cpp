@@ -214,7 +214,8 @@ void Subscription::recover_video(OutputBatch& output, DownlinkBudget& budget) {
        budget.get_time() - scheduled_keyframe_allowance > rate.next_keyframe_time)) {
     stream_->request_recovery_keyframe(budget.get_time());
   }
-  if (const size_t byte_count = prober_.take_probe_bytes(budget, rate, !is_video_withheld_); byte_count > 0) {
+  if (const size_t byte_count = prober_.take_probe_bytes(budget, rate, !is_video_withheld_);
+      byte_count > 0) {
     encoder_.write_padding(byte_count, output);
     budget.add_bytes(byte_count);
     stream_->get_statistics().padding_bytes.add(static_cast<int64_t>(byte_count));
@@ -329,7 +330,7 @@ void Subscription::deliver_frame(const StreamFrame& entry, OutputBatch& output,
 }
 
 bool Subscription::is_admitted(const Frame& frame, const DownlinkBudget& budget) const {
-  if (budget.compute_slack(frame) < Duration::zero()) {
+  if (!budget.admits_frame(frame)) {
     return false;
   }
   if (!budget.has_capacity() || frame.media.track == Track::audio || frame.media.is_placeholder()) {

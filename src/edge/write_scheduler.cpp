@@ -40,7 +40,8 @@ void WriteTarget::add_ready_subscription(Subscription& subscription, TimePoint t
   schedule_flush(time);
 }
 
-void WriteTarget::collect_output(OutputBatch& output, size_t max_byte_count, const DownlinkEstimate& downlink, TimePoint now) {
+void WriteTarget::collect_output(OutputBatch& output, size_t max_byte_count,
+                                 const DownlinkEstimate& downlink, TimePoint now) {
   DownlinkBudget budget(downlink, now);
   while (!ready_subscriptions_.empty() && output.get_byte_count() < max_byte_count) {
     Subscription& subscription = ready_subscriptions_.front();
@@ -49,7 +50,7 @@ void WriteTarget::collect_output(OutputBatch& output, size_t max_byte_count, con
       ready_subscriptions_.push_back(subscription);
     }
   }
-  downlink_delay_ = budget.predict_delay(0) + downlink.repair_delay;
+  downlink_delay_ = budget.predict_delay(0) + downlink.repair_delay + downlink.min_round_trip;
 }
 
 void WriteTarget::schedule_flush(TimePoint time) {
@@ -91,11 +92,13 @@ Duration WriteScheduler::get_batch_interval() const {
   return interval < min_batch_interval ? Duration::zero() : std::min(interval, max_batch_interval);
 }
 
-TimePoint WriteScheduler::compute_flush_time(TimePoint ingest_time, TimePoint now, Duration downlink_delay) const {
+TimePoint WriteScheduler::compute_flush_time(TimePoint ingest_time, TimePoint now,
+                                             Duration downlink_delay) const {
   // An older frame has crossed the backbone, so its age is not this worker's doing.
   const bool was_read_late = now - ingest_time < read_interval_ * 3 / 2;
   const TimePoint time = (was_read_late ? std::min(ingest_time, now) : now) + delay_;
-  return std::max(now, std::min(time, ingest_time + relay_frame_deadline - coalescing_margin - downlink_delay));
+  return std::max(
+      now, std::min(time, ingest_time + relay_frame_deadline - coalescing_margin - downlink_delay));
 }
 
 void WriteScheduler::add_target(WriteTarget& target) {

@@ -37,15 +37,16 @@ class WriteTarget : public boost::intrusive::list_base_hook<
 
   [[nodiscard]] const WriteScheduler& get_scheduler() const { return scheduler_; }
 
-  /// From a write until the viewer has a small frame, with one repair, as of the last write.
+  /// From a write until the viewer has a frame, as of the last write: with one repair, and a round
+  /// trip for the transmission of a keyframe.
   [[nodiscard]] Duration get_downlink_delay() const { return downlink_delay_; }
 
   /// Maintained by `ViewerQuota`.
   size_t subscription_count = 0;
 
  protected:
-  /// Encodes the ready subscriptions' frames that `downlink` can deliver in time, round-robin, until
-  /// `output` holds `max_byte_count`.
+  /// Encodes the ready subscriptions' frames that `downlink` can deliver in time, round-robin,
+  /// until `output` holds `max_byte_count`.
   void collect_output(OutputBatch& output, size_t max_byte_count, const DownlinkEstimate& downlink,
                       TimePoint now);
   [[nodiscard]] bool has_ready_subscriptions() const { return !ready_subscriptions_.empty(); }

@@ -101,7 +101,8 @@ DownlinkEstimate estimate_downlink(const last_mile::MediaSender& sender, TimePoi
           .repair_delay = path.loss_ratio > negligible_loss_ratio ? feedback_delay : Duration(),
           .stall_duration = std::max(now - unanswered_time - 2 * feedback_delay, Duration()),
           .unacknowledged_bytes = static_cast<size_t>(
-              bytes_per_second * to_seconds(path.queue_delay + path.round_trip_time))};
+              bytes_per_second * to_seconds(path.queue_delay + path.round_trip_time)),
+          .drops_late_frames = true};
 }
 
 }  // namespace zephyr
