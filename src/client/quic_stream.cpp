@@ -243,7 +243,7 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
                  : std::min(probe_time + interval, start_time + tunnel_delay);
     }
     probe_time = now;
-    socket.get_connection().send_datagram({}, probe_packet, now);
+    socket.get_connection().send_datagram(probe_packet, last_mile::probe_padding, now);
     return now + min_probe_interval;
   }
 

@@ -48,7 +48,7 @@ void CapacityEstimator::record_delivery(Delivery delivery, const DelayModel& del
     delivery.send_time = std::max(delivery.send_time, previous_.send_time);
     sample_busy_rate(delivery, delays, now);
   }
-  sample_lower_bound(delivery, delays.get_jitter_bound() / 2);
+  sample_lower_bound(delivery, delays.get_jitter_bound());
   previous_ = delivery;
 }
 

@@ -36,6 +36,9 @@ enum class PacketType : uint8_t {
 /// These two never reach a `MediaSession`. An edge echoes a client's probe. It sends an alarm to a
 /// native client whose packets have stopped arriving.
 inline constexpr std::array<uint8_t, 1> probe_packet{std::to_underlying(PacketType::probe)};
+/// An edge may send three times this to a new address. Its two path challenges then have their
+/// full size, and need no second round trip.
+inline constexpr std::array<uint8_t, 820> probe_padding{};
 inline constexpr std::array<uint8_t, 1> alarm_packet{std::to_underlying(PacketType::alarm)};
 
 /// An independently ordered sequence of messages.

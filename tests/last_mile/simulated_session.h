@@ -115,7 +115,11 @@ class SimulatedSession {
       for (; next_index < frames.size() && frames[next_index].ready_time <= now_; ++next_index) {
         const SimulatedFrame& frame = frames[next_index];
         edge_.get_sender().add_message(
-            {.traits = {frame.kind, 1, get_arrival_deadline(frame, round_trip_), next_index},
+            {.traits = {frame.kind, 1,
+                        frame.kind == MessageKind::control
+                            ? never
+                            : get_arrival_deadline(frame, round_trip_),
+                        next_index},
              .payload = SharedBytes(make_message(next_index, frame.size))},
             now_);
       }

@@ -1,0 +1,136 @@
+#include <gtest/gtest.h>
+
+#include "last_mile/simulated_session.h"
+
+namespace zephyr::last_mile {
+namespace {
+
+SimulationResult simulate_profile(const LastMileProfile& profile, const SimulatedSource& source,
+                                  uint64_t seed = 1) {
+  std::vector<SimulatedFrame> frames = generate_frames(source, seed);
+  return SimulatedSession(profile, seed).send_frames(frames);
+}
+
+TEST(MediaSessionTest, RetransmitsWithoutParityWhileRoundTripsFit) {
+  std::vector<SimulatedFrame> frames = generate_frames({.duration = 20s}, 1);
+  SimulatedSession session(get_builtin_profile("4g"), 1);
+  const SimulationResult result = session.send_frames(frames);
+  EXPECT_EQ(result.decodable_ratio, 1);
+  EXPECT_LT(result.overhead_ratio, 0.12);
+  EXPECT_GT(session.get_sender().get_counters().retransmitted_packets, 0);
+  EXPECT_EQ(session.get_sender().get_counters().parity_packets, 0);
+}
+
+TEST(MediaSessionTest, RecoversByParityWhereNoRoundTripFits) {
+  LastMileProfile profile = get_builtin_profile("weak-4g");
+  profile.conditions.downlink_mbps = 30;
+  const SimulationResult result =
+      simulate_profile(profile, {.duration = 20s, .backbone_delay = 240ms});
+  EXPECT_GT(result.decodable_ratio, 0.85);
+  EXPECT_GT(result.audio_ratio, 0.998);
+}
+
+TEST(MediaSessionTest, KeepsAudioOnLinkBelowBitrate) {
+  LastMileProfile profile = get_builtin_profile("4g");
+  profile.conditions.downlink_mbps = 2;
+  const SimulationResult result = simulate_profile(profile, {.duration = 20s});
+  EXPECT_LT(result.decodable_ratio, 0.7);
+  EXPECT_GT(result.audio_ratio, 0.95);
+}
+
+TEST(MediaSessionTest, EstimatesRateAndDoesNotTakeRandomLossForCongestion) {
+  LastMileProfile profile = get_builtin_profile("4g");
+  profile.conditions.loss_percent = 8;
+  std::vector<SimulatedFrame> frames = generate_frames({.duration = 20s}, 1);
+  SimulatedSession session(profile, 1);
+  EXPECT_EQ(session.send_frames(frames).decodable_ratio, 1);
+  const PathEstimate estimate = session.get_sender().estimate_path(frames.back().ready_time);
+  EXPECT_NEAR(estimate.bits_per_second, 10e6, 2.5e6);
+  EXPECT_NEAR(estimate.loss_ratio, 0.08, 0.03);
+  EXPECT_NEAR(to_milliseconds(estimate.round_trip_time), 63, 4);
+}
+
+TEST(MediaSessionTest, KeepsQueueOfSlowLinkShort) {
+  LastMileProfile profile = get_builtin_profile("4g");
+  profile.conditions.downlink_mbps = 2;
+  profile.conditions.queue_ms = 200;
+  std::vector<SimulatedFrame> frames = generate_frames({.duration = 20s}, 1);
+  SimulatedSession session(profile, 1);
+  const LinkCounters& counters = session.get_model().get_counters(LastMileDirection::downlink);
+  uint64_t initial_drop_count = 0;
+  session.observe_step = [&](TimePoint now) {
+    initial_drop_count = now < TimePoint(3s) ? counters.queue_drop_count : initial_drop_count;
+  };
+  session.send_frames(frames);
+  EXPECT_EQ(counters.queue_drop_count, initial_drop_count);
+}
+
+// `send_frames` throws unless each message or its notice arrives intact, once and in order.
+TEST(MediaSessionTest, DeliversEachMessageOrItsNoticeOnRandomLinks) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto draw_value = [&](double low, double high) {
+      return std::uniform_real_distribution(low, high)(random);
+    };
+    const LastMileProfile profile{.conditions = {.round_trip_ms = draw_value(1, 300),
+                                                 .jitter_ms = draw_value(0, 50),
+                                                 .reorder_percent = draw_value(0, 30),
+                                                 .loss_percent = draw_value(0, 30),
+                                                 .loss_burst_packets = draw_value(1, 10),
+                                                 .downlink_mbps = draw_value(0.3, 10),
+                                                 .queue_ms = draw_value(10, 500)},
+                                  .stall_duration = from_milliseconds(draw_value(0, 900)),
+                                  .stall_interval = 2s};
+    std::vector<SimulatedFrame> frames =
+        generate_frames({.duration = 4s, .backbone_delay = from_seconds(draw_value(0, 0.4))}, seed);
+    for (size_t index = 0; index < frames.size(); index += 25) {
+      frames[index].kind = MessageKind::control;
+    }
+    ASSERT_NO_THROW(SimulatedSession(profile, seed).send_frames(frames)) << "seed " << seed;
+    for (const SimulatedFrame& frame : frames) {
+      ASSERT_TRUE(frame.kind != MessageKind::control || frame.delivery_time != never);
+    }
+  }
+}
+
+TEST(MediaSessionTest, RejectsFeedbackForUnsentPackets) {
+  MediaSession session(10ms, {1000, 1000}, nullptr);
+  PacketWriter writer;
+  write_feedback(writer, {.first_packet_number = 0, .arrival_times = {TimePoint()}});
+  EXPECT_FALSE(session.handle_packet(writer.get_span(), {}, [](ByteSpan) {}));
+}
+
+TEST(MediaSessionTest, RejectsMessageOverLimit) {
+  MediaSession sender(10ms, {1000, 1000}, nullptr);
+  MediaSession receiver(10ms, {1000, 1000}, nullptr);
+  sender.get_sender().add_message({.head = Bytes(1001, 1)}, {});
+  Result<void> result;
+  sender.send_packets(
+      [&](ByteSpan packet) { result = receiver.handle_packet(packet, {}, [](ByteSpan) {}); }, {});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().message, "a message has 1001 bytes; the limit is 1000");
+}
+
+TEST(SendQueueTest, DropsDependentVideoOfOneChannelUpToKeyframe) {
+  std::vector<uint64_t> dropped_tags;
+  SendQueue queue([&](const OutgoingMessage& message) {
+    dropped_tags.push_back(message.traits.tag);
+    return Bytes();
+  });
+  uint64_t tag = 0;
+  const auto add_frame = [&](MessageKind kind, uint32_t channel) {
+    queue.add_message({.traits = {kind, channel, TimePoint(1s), tag++}, .head = Bytes(10)});
+  };
+  add_frame(MessageKind::reference_video, 1);
+  add_frame(MessageKind::audio, 1);
+  add_frame(MessageKind::reference_video, 2);
+  add_frame(MessageKind::discardable_video, 1);
+  queue.drop_message(*queue.find_next_message(Lane::live));
+  add_frame(MessageKind::reference_video, 1);
+  add_frame(MessageKind::keyframe, 1);
+  add_frame(MessageKind::reference_video, 1);
+  EXPECT_EQ(dropped_tags, (std::vector<uint64_t>{0, 3, 4}));
+}
+
+}  // namespace
+}  // namespace zephyr::last_mile
