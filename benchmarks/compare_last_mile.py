@@ -78,8 +78,10 @@ def start_server(name: str, run: Run, arguments: argparse.Namespace) -> Server:
         return PEERS[name](run, arguments)
     if name == "renditions":
         return RenditionServer(run, arguments, [])
-    variants = {words[0]: words[1:] for words in map(str.split, arguments.zephyr or [])}
-    return ZephyrServer(run, arguments, ({"zephyr": []} | variants)[name])
+    variants = {words[0]: words[1:] for words in map(str.split, arguments.zephyr or ["zephyr"])}
+    if name != "zephyr" and name not in variants:
+        raise SystemExit(f"there is no server {name}; see --help")
+    return ZephyrServer(run, arguments, variants.get(name, []))
 
 
 def format_median_ms(delays: list[tuple[Tag, float]]) -> str:
@@ -107,9 +109,9 @@ def format_row(label: str, server: Server, sent: SentFrames, viewers: list[Viewe
 
     video = [list_delays(viewer.arrivals, VIDEO_TAG) for viewer in viewers]
     shares = [count_broken_frames(delays) / len(delays) for delays in video]
-    frames = sum(video, [])
-    audio = sum((list_delays(viewer.arrivals, AUDIO_TAG) for viewer in viewers), [])
-    displays = sum((list_delays(viewer.displays, VIDEO_TAG) for viewer in viewers), [])
+    frames = [entry for delays in video for entry in delays]
+    audio = [entry for each in viewers for entry in list_delays(each.arrivals, AUDIO_TAG)]
+    displays = [entry for each in viewers for entry in list_delays(each.displays, VIDEO_TAG)]
     audio_share = statistics.mean(delay_s <= DEADLINE_S for _, delay_s in audio)
     late_share = statistics.mean(DEADLINE_S < delay_s < math.inf for _, delay_s in frames)
     shown_share = statistics.mean(math.isfinite(delay_s) for _, delay_s in displays)
@@ -160,6 +162,10 @@ def compare_contestants(run: Run, arguments: argparse.Namespace) -> None:
         arguments.statistics.write_text(json.dumps(reports, indent=2))
 
 
+def resolve_path(path: str) -> str:
+    return os.path.abspath(path)
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("contestants", nargs="*", default=DEFAULT_CONTESTANTS)
@@ -172,8 +178,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--browser-viewers", type=int, default=2)
     parser.add_argument("--browser", choices=["chromium", "firefox"], default="chromium")
     parser.add_argument("--srt-filter", default="fec,cols:10,rows:5,arq:always")
-    parser.add_argument("--srs", type=os.path.abspath, metavar="BINARY")
-    parser.add_argument("--mediamtx", type=os.path.abspath, metavar="BINARY")
+    parser.add_argument("--srs", type=resolve_path, metavar="BINARY")
+    parser.add_argument("--mediamtx", type=resolve_path, metavar="BINARY")
     parser.add_argument("--statistics", type=pathlib.Path, help="JSON file for the browsers' own")
     add_variant_option(parser)
     parser.add_argument("--is-isolated", action="store_true", help=argparse.SUPPRESS)

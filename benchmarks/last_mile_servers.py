@@ -6,7 +6,6 @@ import json
 import os
 import socket
 import struct
-import subprocess
 import time
 from collections.abc import Callable, Iterator
 from typing import IO
@@ -69,6 +68,9 @@ paths: {{all_others: }}
 # A message starts with its frame's fingerprint, its index and count in the frame, and its size.
 SRT_HEADER = struct.Struct(f"{FINGERPRINT_BYTES}sHHH")
 SRT_MESSAGE_BYTES = 1316
+# SRT dates a message by its arrival, so a keyframe is written in few segmentation offloads.
+SRT_WRITE_BYTES = 48 * SRT_MESSAGE_BYTES
+UDP_SEGMENT = 103
 
 
 class Server:
@@ -97,8 +99,7 @@ class Server:
 
     def connect_source(self) -> Callable[[Tag], object]:
         command = ["curl", "--silent", "--show-error", "--upload-file", "-", self.rtmp_url]
-        pipe = self.run.start_process(command, stdin=subprocess.PIPE, bufsize=0).stdin
-        assert pipe is not None
+        pipe = self.run.open_input(command)
         pending = [FLV_HEADER]
         # librtmp needs the file header and the first tag in one write.
         return lambda tag: pipe.write((pending.pop() if pending else b"") + tag.encode_flv())
@@ -151,8 +152,7 @@ class RenditionServer(ZephyrServer):
         os.mkfifo(path)
         command = [self.binary, "publish", STREAM, f"--edge={self.ingest['native_address']}"]
         command += ["--no-record", "-", f"--rendition={path}"]
-        pipe = self.run.start_process(command, stdin=subprocess.PIPE, bufsize=0).stdin
-        assert pipe is not None
+        pipe = self.run.open_input(command)
         pipe.write(FLV_HEADER)
         low_pipe = self.run.stack.enter_context(path.open("wb", buffering=0))
         low_pipe.write(FLV_HEADER)
@@ -209,15 +209,16 @@ def read_srt_fingerprints(stream: IO[bytes]) -> Iterator[bytes]:
 
 
 class SrtServer(Server):
-    """One srt-live-transmit for each viewer. Its messages have a header in place of MPEG-TS."""
+    """One srt-live-transmit for each viewer. A header of its own replaces MPEG-TS."""
 
     # SRT holds each message until the deadline, so any time that this harness takes to write or
     # read a keyframe's messages would make the frame late.
-    allowance_s = 0.02
+    allowance_s = 0.05
 
     def __init__(self, run: Run, arguments: argparse.Namespace) -> None:
         super().__init__(run, arguments)
         self.socket = run.stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        self.socket.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, SRT_MESSAGE_BYTES)
         self.input_ports: list[int] = []
 
     def connect_source(self) -> Callable[[Tag], object]:
@@ -226,10 +227,13 @@ class SrtServer(Server):
     def send_tag(self, tag: Tag) -> None:
         part_bytes = SRT_MESSAGE_BYTES - SRT_HEADER.size
         parts = [tag.body[at:at + part_bytes] for at in range(0, len(tag.body), part_bytes)]
-        for index, part in enumerate(parts):
-            message = SRT_HEADER.pack(tag.get_fingerprint(), index, len(parts), len(part)) + part
+        data = b"".join(
+            SRT_HEADER.pack(tag.get_fingerprint(), index, len(parts), len(part)) + part
+            for index, part in enumerate(parts)
+        )
+        for offset in range(0, len(data), SRT_WRITE_BYTES):
             for port in self.input_ports:
-                self.socket.sendto(message, ("127.0.0.1", port))
+                self.socket.sendto(data[offset:offset + SRT_WRITE_BYTES], ("127.0.0.1", port))
 
     def start_viewer(self, protocol: str, seed: int) -> Viewer:
         # The longest buffer that still meets the deadline leaves the most time for repairs.
@@ -241,7 +245,8 @@ class SrtServer(Server):
         input_port, port = next(self.run.ports), next(self.run.ports)
         command = ["srt-live-transmit", "-q"]
         source = f"udp://127.0.0.1:{input_port}?rcvbuf=4000000"
-        self.run.start_process([*command, source, f"srt://127.0.0.1:{port}?mode=listener&{options}"])
+        url = f"srt://127.0.0.1:{port}?{options}"
+        self.run.start_process([*command, source, f"{url}&mode=listener"])
         self.input_ports.append(input_port)
-        command = ["stdbuf", "-o0", *command, f"srt://127.0.0.1:{port}?{options}", "file://con"]
+        command = ["stdbuf", "-o0", *command, url, "file://con"]
         return self.run.start_pipe_viewer(command, seed, read_srt_fingerprints)

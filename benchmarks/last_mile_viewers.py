@@ -57,8 +57,9 @@ class Run:
 
     def start_process(self, command: Sequence[object], **options: Any) -> subprocess.Popen[bytes]:
         """Its process group ends with the run."""
-        options = {"stdin": subprocess.DEVNULL, "stdout": self.log, "stderr": self.log} | options
-        process = subprocess.Popen(
+        defaults: dict[str, Any] = {"stdin": subprocess.DEVNULL, "stdout": self.log}
+        options = defaults | {"stderr": self.log} | options
+        process: subprocess.Popen[bytes] = subprocess.Popen(
             [str(word) for word in command], cwd=self.directory, process_group=0, **options
         )
 
@@ -72,6 +73,12 @@ class Run:
 
         self.stack.callback(stop_process)
         return process
+
+    def open_input(self, command: Sequence[object]) -> IO[bytes]:
+        """Start `command`, and return its unbuffered standard input."""
+        pipe = self.start_process(command, stdin=subprocess.PIPE, bufsize=0).stdin
+        assert pipe is not None
+        return pipe
 
     def start_shaped_process(
         self, command: Sequence[object], seed: int, **options: Any
@@ -116,7 +123,8 @@ class Run:
             (home / "user.js").write_text(FIREFOX_PREFERENCES)
             command = ["firefox-esr", "--headless", "--profile", str(home)]
         else:
-            command = "chromium --headless --no-sandbox --disable-gpu --disable-dev-shm-usage".split()
+            command = ["chromium", "--headless", "--no-sandbox", "--disable-gpu"]
+            command += ["--disable-dev-shm-usage"]
             command += ["--disable-background-networking", "--disable-component-update"]
             command += ["--remote-debugging-port=0", f"--user-data-dir={home}"]
         query = urllib.parse.urlencode(parameters | {"viewer": index, "end": self.end_time_s})

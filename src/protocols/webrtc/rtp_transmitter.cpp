@@ -335,7 +335,7 @@ TimePoint RtpTransmitter::queue_due_parity(TimePoint now) {
       parity_share *
       static_cast<double>((frame_end - unprotected_sequence_) * first.get_payload().get_size());
   const Duration lead_time =
-      parity_margin + 
+      parity_margin +
       from_seconds(parity_bytes / path_.get_controller().capacity.get_bytes_per_second());
   if (slack > lead_time) {
     return now + slack - lead_time;
@@ -348,8 +348,7 @@ TimePoint RtpTransmitter::queue_due_parity(TimePoint now) {
     if (packet == nullptr) {
       continue;
     }
-    const Duration report_wait =
-        packet->send_time + get_mean_round_trip() + report_interval - now;
+    const Duration report_wait = packet->send_time + get_mean_round_trip() + report_interval - now;
     if (unprotected_sequence_ >= frame_end &&
         get_slack(packet->get_ingest_time(), now) - parity_margin > report_wait) {
       break;
