@@ -11,14 +11,15 @@ constexpr std::string_view content_security_policy =
     "default-src 'self'; connect-src * ws: wss:; img-src 'self' data:; worker-src 'self' blob:; "
     "base-uri 'none'";
 
-void send_asset(HttpExchange& exchange, std::string_view name) {
+void send_asset(HttpExchange& exchange, std::string_view name, HttpStatus status = HttpStatus::ok) {
   const std::optional<WebAsset> asset = find_web_asset(name);
   if (!asset) {
     exchange.send_response(make_text_response(HttpStatus::not_found, "unknown asset\n"));
     return;
   }
   exchange.send_response(
-      {.content_type = std::string(asset->content_type),
+      {.status = status,
+       .content_type = std::string(asset->content_type),
        .body = SharedBytes(nullptr, to_byte_span(asset->content)),
        .headers = {{"Content-Security-Policy", std::string(content_security_policy)},
                    // A page's URL may contain a token.
@@ -29,8 +30,11 @@ void send_asset(HttpExchange& exchange, std::string_view name) {
 /// The page reads the stream's name from its own URL, so no request text reaches the markup.
 HttpHandler make_stream_page_handler(std::string_view page) {
   return [page](HttpExchange& exchange, const std::vector<std::string>& captures) {
-    const std::optional<StreamName> name = parse_http_stream_name(exchange, captures[0]);
-    if (name && !try_redirect_to_stream_edge(exchange, *name)) {
+    const Result<StreamName> name = StreamName::parse(captures[0]);
+    if (!name) {
+      // The page then shows the edge's refusal of the name.
+      send_asset(exchange, page, HttpStatus::bad_request);
+    } else if (!try_redirect_to_stream_edge(exchange, *name)) {
       send_asset(exchange, page);
     }
   };

@@ -17,8 +17,8 @@ export class EdgeList {
     this.setDiscoveredUrls([]);
   }
 
-  /** Replaces the discovered edges by the ones that `edgeUrl` offers, if it answers. */
-  async discoverEdges(edgeUrl: string): Promise<void> {
+  /** Replaces the discovered edges by the ones that `edgeUrl` offers. False if it offers none. */
+  async discoverEdges(edgeUrl: string): Promise<boolean> {
     const reply = await fetch(`${edgeUrl}/v1/edges?stream=${encodeURIComponent(this.stream)}`, {
       signal: AbortSignal.timeout(DISCOVERY_TIMEOUT_MS),
     })
@@ -31,6 +31,7 @@ export class EdgeList {
       const scheme = needsTls ? "https:" : "http";
       this.setDiscoveredUrls(urls.filter((url) => url.startsWith(scheme)));
     }
+    return reply !== undefined;
   }
 
   recordFailure(edgeUrl: string, nowMs: number): void {

@@ -46,14 +46,19 @@ const TOKEN_KEY = "admin_token";
 
 export class UnauthorizedError extends Error {}
 
-/** Keeps `token` for the requests of this browser tab. */
+/** Keeps `token` for the requests of this browser tab, without the quotes of a pasted one. */
 export function storeAdminToken(token: string): void {
-  sessionStorage.setItem(TOKEN_KEY, token);
+  sessionStorage.setItem(TOKEN_KEY, token.replace(/^[\s"'`‘’“”]+|[\s"'`‘’“”]+$/g, ""));
 }
 
 /** Rejects with the relay's error message. */
 export async function requestJson<Reply>(path: string, method = "GET"): Promise<Reply> {
   const token = sessionStorage.getItem(TOKEN_KEY);
+  if (token && !/^[ -~]+$/.test(token)) {
+    throw new UnauthorizedError(
+      "the admin token has a character that no token has; paste it again",
+    );
+  }
   const response = await fetch(path, {
     method,
     headers: token ? { Authorization: `Bearer ${token}` } : {},
@@ -62,7 +67,10 @@ export async function requestJson<Reply>(path: string, method = "GET"): Promise<
   const reply: unknown = await response.json();
   if (!response.ok) {
     const { error } = reply as { error: string };
-    throw response.status === 401 ? new UnauthorizedError(error) : new Error(error);
+    if (response.status === 401) {
+      throw new UnauthorizedError(token ? "the admin token is wrong" : "enter the admin token");
+    }
+    throw new Error(error);
   }
   return reply as Reply;
 }

@@ -18,6 +18,7 @@ import {
 import { KeyedChildren } from "./keyed_children";
 import { LinkTable } from "./link_table";
 import { type LinkSummary, summarizeLinks } from "./link_summary";
+import { describeProblems } from "./problem_list";
 import { describeTree, removeBrokenBranches } from "./stream_tree";
 import { WorldMap } from "./world_map";
 
@@ -36,8 +37,8 @@ const siteOptions = new KeyedChildren(
   (site: Site) => site.name,
   ({ name }) => new Option(name, name, false, name === getQueryParameter("site")),
 );
-const worldMap = new WorldMap(toggleLink);
-const linkTable = new LinkTable(toggleLink);
+const worldMap = new WorldMap(handleLinksClick);
+const linkTable = new LinkTable(toggleLink, drawPage);
 const networkReplies = new ActivityTimer(NETWORK_LIFETIME_MS, drawPage);
 const traceReplies = new ActivityTimer(TRACE_LIFETIME_MS, drawPage);
 
@@ -55,6 +56,15 @@ function toggleLink(key: string): void {
     requestJson(`/v1/faults/${type}/${key}`, "POST").catch((error: unknown) => {
       alert(describeError(error));
     });
+  }
+}
+
+/** Where links overlap, the table offers them instead of a guess. */
+function handleLinksClick([key = "", ...otherKeys]: string[]): void {
+  if (otherKeys.length === 0 && canApplyFaults) {
+    toggleLink(key);
+  } else {
+    linkTable.showOnlyLinks([key, ...otherKeys]);
   }
 }
 
@@ -90,6 +100,7 @@ function drawPage(): void {
   const tree = typeof trace === "string" ? undefined : removeBrokenBranches(trace);
   document.body.classList.toggle("stale", isStale);
   setText("#summary", describeNetwork(network));
+  setText("#problems", isStale ? "" : describeProblems(network.sites, links));
   setText("#tree", typeof trace === "string" ? trace : describeTree(trace));
   worldMap.drawNetwork(network.sites, links, isStale, tree);
   linkTable.drawLinks(links, tree?.hops ?? [], canApplyFaults === true);
@@ -100,20 +111,33 @@ function updatePlayer(): void {
   const nodes = network?.sites.find((site) => site.name === siteSelect.value)?.nodes ?? [];
   const edgeUrl = nodes.find((node) => node.alive && node.http_url.startsWith("http"))?.http_url;
   const stream = getQueryParameter("stream");
-  const url = stream && edgeUrl ? `${edgeUrl}/live/${encodeURIComponent(stream)}?embed` : "";
+  const url = stream && edgeUrl ? `${edgeUrl}/live/${encodeURIComponent(stream)}?embed&stats` : "";
+  const lacksEdge = stream && siteSelect.value && !edgeUrl;
+  setText("#player-notice", lacksEdge ? `Site ${siteSelect.value} has no edge to watch at.` : "");
   playerFrame.hidden = !url;
-  playerFrame.src = url || "about:blank";
+  if (url || playerFrame.src !== "about:blank") {
+    playerFrame.src = url || "about:blank";
+  }
+}
+
+/** The player fails over by itself, and the selection follows it. */
+function showPlayerSite(edgeUrl?: string): void {
+  const site = network?.sites.find(({ nodes }) => nodes.some((node) => node.http_url === edgeUrl));
+  if (site && site.name !== siteSelect.value) {
+    setText("#player-notice", `The player has moved from ${siteSelect.value} to ${site.name}.`);
+    siteSelect.value = site.name;
+    setQueryParameter(siteSelect.id, site.name);
+  }
 }
 
 async function refreshNetwork(): Promise<void> {
   try {
     canApplyFaults ??= (await requestJson<{ enabled: boolean }>("/v1/faults")).enabled;
-    const isFirstReply = !network;
     network = await requestJson<Network>("/v1/network");
     networkReplyTime = new Date();
     networkReplies.recordActivity();
     siteOptions.updateChildren(network.sites, () => undefined);
-    if (isFirstReply) {
+    if (playerFrame.hidden) {
       updatePlayer();
     }
     setText("#error", "");
@@ -151,6 +175,7 @@ async function pollForever(refreshData: () => Promise<void>): Promise<never> {
 streamInput.value = getQueryParameter("stream") ?? "";
 for (const control of [streamInput, siteSelect]) {
   control.addEventListener("change", () => {
+    control.value = control.value.trim();
     setQueryParameter(control.id, control.value);
     updatePlayer();
   });
@@ -159,7 +184,12 @@ streamInput.addEventListener("change", () => {
   traceReplies.expireActivity();
 });
 tokenInput.addEventListener("change", () => {
-  storeAdminToken(tokenInput.value.trim());
+  storeAdminToken(tokenInput.value);
+});
+addEventListener("message", ({ source, data }: MessageEvent<{ zephyrEdgeUrl?: string }>) => {
+  if (source === playerFrame.contentWindow) {
+    showPlayerSite(data.zephyrEdgeUrl);
+  }
 });
 void pollForever(refreshNetwork);
 void pollForever(refreshTrace);

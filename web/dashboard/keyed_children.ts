@@ -22,4 +22,14 @@ export class KeyedChildren<Item, Child extends Element> {
       child.remove();
     }
   }
+
+  /** Puts the children into the order of the last update's items. */
+  sortChildren(): void {
+    for (const [index, child] of [...this.children.values()].entries()) {
+      const current = this.parent.children[index] ?? null;
+      if (current !== child) {
+        this.parent.insertBefore(child, current);
+      }
+    }
+  }
 }

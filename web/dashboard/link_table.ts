@@ -3,13 +3,38 @@ import type { Hop } from "./admin_client";
 import { KeyedChildren } from "./keyed_children";
 import { type LinkSummary, formatMeasurements, getLinkKey } from "./link_summary";
 
+const STATES_BY_SEVERITY = ["down", "withheld", "unknown", "busy", "lossy", "up"];
+
+/** By column; each puts the worst link first. */
+const COMPARATORS: ((left: LinkSummary, right: LinkSummary) => number)[] = [
+  (left, right) => left.key.localeCompare(right.key),
+  (left, right) => STATES_BY_SEVERITY.indexOf(left.state) - STATES_BY_SEVERITY.indexOf(right.state),
+  (left, right) => right.delayMs - left.delayMs,
+  (left, right) => right.lossPercent - left.lossPercent,
+  (left, right) => right.utilization - left.utilization,
+];
+
 /** Lists the links, with a button that cuts or restores each. */
 export class LinkTable {
   private readonly rows: KeyedChildren<LinkSummary, HTMLElement>;
+  private readonly body = getElement("#links tbody", HTMLElement);
+  private readonly filterInput = getElement("#filter", HTMLInputElement);
+  private readonly headers = [...document.querySelectorAll("#links th:has(button)")];
+  private sortColumn = 1;
 
-  constructor(onToggle: (key: string) => void) {
+  constructor(
+    onToggle: (key: string) => void,
+    private readonly onViewChange: () => void,
+  ) {
+    this.filterInput.addEventListener("input", onViewChange);
+    for (const [column, header] of this.headers.entries()) {
+      header.addEventListener("click", () => {
+        this.sortColumn = column;
+        onViewChange();
+      });
+    }
     this.rows = new KeyedChildren(
-      getElement("#links tbody", HTMLElement),
+      this.body,
       (link) => link.key,
       (link) => {
         const row = cloneTemplate("#link-row");
@@ -22,9 +47,18 @@ export class LinkTable {
     );
   }
 
+  showOnlyLinks(keys: string[]): void {
+    this.filterInput.value = keys.join(" ");
+    this.onViewChange();
+  }
+
   drawLinks(links: LinkSummary[], hops: Hop[], canApplyFaults: boolean): void {
     const treeKeys = new Set(hops.map(getLinkKey));
-    this.rows.updateChildren(links, (row, link) => {
+    const words = this.filterInput.value.toLowerCase().match(/[^\s,]+/g) ?? [""];
+    this.rows.updateChildren(links.toSorted(COMPARATORS[this.sortColumn]), (row, link) => {
+      row.hidden = !words.some(
+        (word) => link.key.toLowerCase().includes(word) || link.state === word,
+      );
       row.dataset.state = link.state;
       row.classList.toggle("in-tree", treeKeys.has(link.key));
       [link.sites.join(" – "), link.state, ...formatMeasurements(link)].forEach((text, index) => {
@@ -34,5 +68,12 @@ export class LinkTable {
       button.hidden = !canApplyFaults || link.state === "unknown";
       button.textContent = link.isUsable ? "Cut" : "Restore";
     });
+    // Rows that moved under the pointer would make a click cut another link.
+    if (!this.body.matches(":hover")) {
+      this.rows.sortChildren();
+    }
+    for (const [column, header] of this.headers.entries()) {
+      header.ariaSort = column === this.sortColumn ? "other" : null;
+    }
   }
 }

@@ -3,6 +3,8 @@ import type { Hop, Site, Trace } from "./admin_client";
 import { KeyedChildren } from "./keyed_children";
 import { type LinkSummary, formatMeasurements, getLinkKey, hasMeasurements } from "./link_summary";
 import { enablePanAndZoom } from "./map_viewport";
+import { countAliveNodes } from "./problem_list";
+import { hideOverlappingLabels } from "./map_labels";
 
 /** Above this count the links' labels would overlap, and appear on hover only. */
 const MAX_LABELED_LINK_COUNT = 24;
@@ -63,23 +65,33 @@ export class WorldMap {
     (hop: Hop) => `${hop.from}/${hop.to}`,
     () => cloneShape(".hop"),
   );
+  private readonly map = getElement("#map", SVGSVGElement);
   private readonly sites = new KeyedChildren(
     getElement("#map-sites", SVGGElement),
     (site: Site) => site.name,
     () => cloneShape(".site"),
   );
 
-  constructor(onLinkClick: (key: string) => void) {
-    enablePanAndZoom(getElement("#map", SVGSVGElement));
+  /** `onLinksClick` gets every link under the pointer. */
+  constructor(onLinksClick: (keys: string[]) => void) {
+    const { map } = this;
+    enablePanAndZoom(map, () => {
+      hideOverlappingLabels(this.map);
+    });
+    map.addEventListener("click", ({ clientX, clientY }) => {
+      const keys = document
+        .elementsFromPoint(clientX, clientY)
+        .flatMap((element) => element.closest<SVGElement>(".link")?.dataset.link ?? []);
+      if (keys.length > 0) {
+        onLinksClick([...new Set(keys)]);
+      }
+    });
     this.links = new KeyedChildren(
       getElement("#map-links", SVGGElement),
       (link) => link.key,
       (link) => {
         const shape = cloneShape(".link");
         shape.dataset.link = link.key;
-        shape.addEventListener("click", () => {
-          onLinkClick(link.key);
-        });
         return shape;
       },
     );
@@ -96,8 +108,11 @@ export class WorldMap {
       shape.dataset.link = getLinkKey(hop);
       this.drawCurve(shape, hop.from, hop.to);
     });
-    this.sites.updateChildren(sites, (shape, site) => {
-      const aliveCount = site.nodes.filter((node) => node.alive).length;
+    // The sites with the most dead nodes are drawn last, so no other site hides them.
+    const getDeadShare = (site: Site) => 1 - countAliveNodes(site) / site.nodes.length;
+    const sortedSites = sites.toSorted((left, right) => getDeadShare(left) - getDeadShare(right));
+    this.sites.updateChildren(sortedSites, (shape, site) => {
+      const aliveCount = countAliveNodes(site);
       shape.classList.toggle("unknown", isStale);
       shape.classList.toggle("dead", !isStale && aliveCount === 0);
       shape.classList.toggle("degraded", !isStale && aliveCount < site.nodes.length);
@@ -111,6 +126,8 @@ export class WorldMap {
       const state = isStale ? "unknown" : describeNodes(site);
       setText("title", `${site.name} (${site.region}): ${state}`, shape);
     });
+    this.sites.sortChildren();
+    hideOverlappingLabels(this.map);
   }
 
   private drawLink(shape: SVGGElement, link: LinkSummary, hasLabel: boolean): void {

@@ -27,7 +27,12 @@ export function cloneTemplate(selector: string): HTMLElement {
 
 /** Returns the stream name of a page at /live/STREAM or below. */
 export function getPageStream(): string {
-  return decodeURIComponent(location.pathname.split("/")[2] ?? "");
+  // Unlike `decodeURIComponent`, this accepts a malformed escape, so the edge can name the error.
+  return (
+    new URLSearchParams(
+      `name=${location.pathname.split("/")[2]?.replaceAll("&", "%26") ?? ""}`,
+    ).get("name") ?? ""
+  );
 }
 
 export function getQueryParameter(name: string): string | undefined {

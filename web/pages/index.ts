@@ -3,6 +3,6 @@ import { getElement } from "./dom";
 
 getElement("form", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
-  const stream = encodeURIComponent(getElement("#stream", HTMLInputElement).value);
+  const stream = encodeURIComponent(getElement("#stream", HTMLInputElement).value.trim());
   location.assign(`/live/${stream}${event.submitter?.id === "publish" ? "/publish" : ""}`);
 });

@@ -1,7 +1,8 @@
 /** The page at /live/STREAM/publish: goes live from the camera over WHIP. */
 import { type WebRtcSession, publishWhip, watchForFailure } from "../client/webrtc_session";
 import { BroadcastMonitor } from "./broadcast_monitor";
-import { describeError, getElement, getPageStream, getQueryParameter, setText } from "./dom";
+import { getElement, getPageStream, getQueryParameter, setText } from "./dom";
+import { explainPublishError } from "./publish_errors";
 
 const stream = getPageStream();
 const preview = getElement(".picture", HTMLVideoElement);
@@ -13,6 +14,7 @@ let monitor: BroadcastMonitor | undefined;
 
 /** An empty `text` means that the broadcast is live. */
 function setStatus(text: string): void {
+  getElement(".panel", HTMLElement).classList.toggle("failed", text.startsWith("Not live:"));
   setText(".status", text);
   getElement(".panel", HTMLElement).classList.toggle("playing", text === "");
   button.textContent = session ? "End broadcast" : "Go live";
@@ -48,7 +50,7 @@ async function startBroadcast(): Promise<void> {
     setStatus("The connection to the edge has ended");
     void fetchNotice().then((notice) => {
       if (session?.peerConnection === peerConnection) {
-        stopBroadcast(notice || "The connection to the edge failed");
+        stopBroadcast(explainPublishError(notice || "the connection to the edge failed"));
       }
     });
   });
@@ -67,7 +69,7 @@ button.addEventListener("click", () => {
   button.disabled = true;
   startBroadcast()
     .catch((error: unknown) => {
-      stopBroadcast(describeError(error));
+      stopBroadcast(explainPublishError(error));
     })
     .finally(() => {
       button.disabled = false;

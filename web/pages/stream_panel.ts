@@ -1,5 +1,6 @@
 import { ActivityTimer, MEDIA_TIMEOUT_MS } from "./activity_timer";
 import { cloneTemplate, getElement, setText } from "./dom";
+import { recordWorkingEdge } from "./known_edges";
 
 export interface PanelOptions {
   stream: string;
@@ -7,6 +8,11 @@ export interface PanelOptions {
   playoutDelayMs: number;
 }
 
+/** A stream that has not started by then may be misspelled. */
+const HINT_DELAY_MS = 4000;
+
+export const WAITING_STATUS = "Waiting for the stream";
+export const ENDED_STATUS = "The broadcast has ended";
 export const AUDIO_ONLY_STATUS = "Audio only: no video is arriving";
 
 /** One stream on the watch page. It is marked as live only while new pictures are presented. */
@@ -17,7 +23,12 @@ export abstract class StreamPanel {
     this.updateStatus();
   });
 
-  constructor(templateSelector: string, stream: string) {
+  private readonly startTimeMs = performance.now();
+
+  constructor(
+    templateSelector: string,
+    private readonly stream: string,
+  ) {
     this.root = cloneTemplate(templateSelector);
     setText(".stream-name", stream, this.root);
     getElement("#panels", HTMLElement).append(this.root);
@@ -34,12 +45,36 @@ export abstract class StreamPanel {
   }
 
   updateStatus(): void {
-    setText(".status", this.presentation.isActive ? "" : this.describeInterruption(), this.root);
+    const status = this.presentation.isActive ? "" : this.describeInterruption();
+    const needsHint =
+      status === WAITING_STATUS && performance.now() - this.startTimeMs > HINT_DELAY_MS;
+    const hint = `Nobody is broadcasting “${this.stream}”. Check its spelling, case and region prefix.`;
+    setText(".status", status, this.root);
+    setText(".hint", needsHint ? hint : "", this.root);
     this.root.classList.toggle("playing", this.presentation.isActive);
   }
 
   /** Returns the reason why no picture is presented. */
   protected abstract describeInterruption(): string;
+
+  /** A battle of portrait pictures stays side by side on a phone. */
+  protected recordPicture(width: number, height: number): void {
+    this.root.classList.toggle("portrait", height > width);
+    this.presentation.recordActivity();
+  }
+
+  /** Without `edgeUrl`, the panel has no edge. */
+  protected showEdge(edgeUrl?: string): void {
+    if (edgeUrl) {
+      recordWorkingEdge(edgeUrl);
+    }
+    const host = edgeUrl && new URL(edgeUrl).host;
+    setText(
+      ".other-edge",
+      host && host !== location.host ? `Moved to edge ${host}` : "",
+      this.root,
+    );
+  }
 
   protected setStatistic(name: string, text: string): void {
     setText(`[data-statistic="${name}"]`, text, this.root);

@@ -15,6 +15,16 @@ const battleInput = getElement("#battle", HTMLInputElement);
 const soundInput = getElement("#sound", HTMLInputElement);
 let panels: StreamPanel[] = [];
 
+/** Shows a notice, and returns the default, for a value that is no delay. */
+function parseDelay(text = String(DEFAULT_PLAYOUT_DELAY_MS)): number {
+  if (/^\d+$/.test(text) && Number(text) <= FRAME_DEADLINE_MS) {
+    return Number(text);
+  }
+  const expected = `expected 0 to ${FRAME_DEADLINE_MS}. Using ${DEFAULT_PLAYOUT_DELAY_MS} ms`;
+  setText("#notice", `delay=${text} is invalid; ${expected}.`);
+  return DEFAULT_PLAYOUT_DELAY_MS;
+}
+
 function applyControls(): void {
   setText("#delay-text", delayInput.disabled ? "automatic" : `${delayInput.value} ms`);
   for (const panel of panels) {
@@ -49,12 +59,24 @@ document.title = `${stream} · Zephyr`;
 document.body.classList.toggle("embedded", getQueryParameter("embed") !== undefined);
 getElement("#publish", HTMLAnchorElement).href = `/live/${encodeURIComponent(stream)}/publish`;
 transportSelect.value = getQueryParameter("transport") === "whep" ? "whep" : "websocket";
-battleInput.value = getQueryParameter("battle") ?? "";
+battleInput.value = getQueryParameter("battle")?.trim() ?? "";
 delayInput.max = String(FRAME_DEADLINE_MS);
-delayInput.value = getQueryParameter("delay") ?? String(DEFAULT_PLAYOUT_DELAY_MS);
+delayInput.value = String(parseDelay(getQueryParameter("delay")));
+getElement("#stats", HTMLInputElement).checked = getQueryParameter("stats") !== undefined;
+
+const settings = getElement("#settings", HTMLElement);
+getElement("#toggle-settings", HTMLButtonElement).addEventListener("click", () => {
+  settings.hidden = !settings.hidden;
+});
+const fullScreenButton = getElement("#full-screen", HTMLButtonElement);
+fullScreenButton.hidden = !document.fullscreenEnabled;
+fullScreenButton.addEventListener("click", () => {
+  void (document.fullscreenElement ? document.exitFullscreen() : document.body.requestFullscreen());
+});
 
 for (const control of [transportSelect, battleInput, delayInput]) {
   control.addEventListener("change", () => {
+    control.value = control.value.trim();
     setQueryParameter(control.id, control.value);
   });
 }

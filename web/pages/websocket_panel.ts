@@ -3,7 +3,14 @@ import { WebSocketPlayer } from "../player/websocket_player";
 import { ActivityTimer, MEDIA_TIMEOUT_MS } from "./activity_timer";
 import { DelayChart } from "./delay_chart";
 import { describeError, getElement, getQueryParameter, setText } from "./dom";
-import { AUDIO_ONLY_STATUS, type PanelOptions, StreamPanel } from "./stream_panel";
+import { getKnownEdges } from "./known_edges";
+import {
+  AUDIO_ONLY_STATUS,
+  ENDED_STATUS,
+  WAITING_STATUS,
+  type PanelOptions,
+  StreamPanel,
+} from "./stream_panel";
 
 function createTotals() {
   return { frameCount: 0, byteCount: 0, arrivalDelayMs: 0, pictureCount: 0, displayDelayMs: 0 };
@@ -29,6 +36,8 @@ export class WebSocketPanel extends StreamPanel {
   /** Empty while the player is subscribed at an edge. */
   private connectionStatus = "Connecting";
   private decodeErrors = { video: "", audio: "" };
+  /** An audio decoder that keeps failing does so at every frame. */
+  private readonly audioErrors = new ActivityTimer(MEDIA_TIMEOUT_MS);
 
   constructor(options: PanelOptions) {
     super("#websocket-panel", options.stream);
@@ -58,7 +67,11 @@ export class WebSocketPanel extends StreamPanel {
     this.setStatistic("gaps", String(this.gapCount));
     const boundSuffix = this.hasUnknownGap || this.flowState === "overdue" ? "+" : "";
     this.setStatistic("lost-frames", String(this.lostFrameCount) + boundSuffix);
-    setText(".warning", this.decodeErrors.video || this.decodeErrors.audio, this.root);
+    setText(
+      ".warning",
+      this.decodeErrors.video || (this.audioErrors.isActive ? this.decodeErrors.audio : ""),
+      this.root,
+    );
     this.chart.drawChart(this.player?.playoutDelayMs ?? 0);
   }
 
@@ -72,7 +85,7 @@ export class WebSocketPanel extends StreamPanel {
       return this.connectionStatus;
     }
     if (this.hasEnded) {
-      return "The broadcast has ended";
+      return ENDED_STATUS;
     }
     if (this.flowState === "overdue") {
       return "Frames are overdue";
@@ -83,16 +96,15 @@ export class WebSocketPanel extends StreamPanel {
     if (this.flowState === "flowing") {
       return AUDIO_ONLY_STATUS;
     }
-    return this.hasReceivedFrame
-      ? "The publisher is silent or disconnected"
-      : "Waiting for the stream";
+    return this.hasReceivedFrame ? "The publisher is silent or disconnected" : WAITING_STATUS;
   }
 
   private createPlayer(options: PanelOptions): WebSocketPlayer {
-    return new WebSocketPlayer(getElement(".picture", HTMLCanvasElement, this.root), {
+    const canvas = getElement(".picture", HTMLCanvasElement, this.root);
+    return new WebSocketPlayer(canvas, {
       ...options,
       usesFastStart: getQueryParameter("fast_start") !== "0",
-      edgeUrls: [location.origin],
+      edgeUrls: getKnownEdges(),
       onFrame: (frame, isDecodable) => {
         this.isDecodable = isDecodable;
         this.recordFrame(frame);
@@ -102,7 +114,7 @@ export class WebSocketPanel extends StreamPanel {
         this.totals.displayDelayMs += performance.now() - ingestTimeMs;
         this.decodeErrors.video = "";
         if (!this.hasEnded) {
-          this.presentation.recordActivity();
+          this.recordPicture(canvas.width, canvas.height);
         }
       },
       onGap: ({ first, last }) => {
@@ -128,25 +140,21 @@ export class WebSocketPanel extends StreamPanel {
         this.setStatistic("transport", transport === "websocket" ? "WebSocket" : "WebTransport");
         this.connectionStatus = "";
         this.hasEnded = false;
-        this.showEdge(new URL(edgeUrl).host);
+        this.setStatistic("edge", new URL(edgeUrl).host);
+        this.showEdge(edgeUrl);
       },
       onError: (detail, isFinal) => {
         this.connectionStatus = isFinal ? detail : `Reconnecting: ${detail}`;
-        this.showEdge(undefined);
+        this.setStatistic("edge", "–");
+        this.showEdge();
       },
       onDecodeError: (detail, track) => {
         this.decodeErrors[track] = detail;
+        if (track === "audio") {
+          this.audioErrors.recordActivity();
+        }
       },
     });
-  }
-
-  private showEdge(host: string | undefined): void {
-    this.setStatistic("edge", host ?? "–");
-    setText(
-      ".other-edge",
-      host && host !== location.host ? `Moved to edge ${host}` : "",
-      this.root,
-    );
   }
 
   private recordGap(): void {

@@ -1,9 +1,20 @@
+import { EdgeList } from "../client/edge_list";
 import { type WebRtcSession, playWhep, watchForFailure } from "../client/webrtc_session";
 import { ActivityTimer, MEDIA_TIMEOUT_MS } from "./activity_timer";
 import { describeError, getElement, setText } from "./dom";
-import { AUDIO_ONLY_STATUS, type PanelOptions, StreamPanel } from "./stream_panel";
+import { getKnownEdges } from "./known_edges";
+import {
+  AUDIO_ONLY_STATUS,
+  ENDED_STATUS,
+  WAITING_STATUS,
+  type PanelOptions,
+  StreamPanel,
+} from "./stream_panel";
 
-const RETRY_DELAY_MS = 2000;
+/** While no picture is presented, the edge is asked for the reason this often. */
+const CHECK_INTERVAL_MS = 1000;
+/** The notice of src/protocols/webrtc/whep_session.cpp. */
+const ENDED_NOTICE = "the broadcast has ended\n";
 
 export class WhepPanel extends StreamPanel {
   private readonly video = getElement(".picture", HTMLVideoElement, this.root);
@@ -16,11 +27,15 @@ export class WhepPanel extends StreamPanel {
   /** Shown while there is no `session`. */
   private connectionStatus = "Connecting";
   private retryTimer?: number;
+  private readonly edges: EdgeList;
+  private edgeUrl = "";
+  private hasEnded = false;
 
   constructor(private readonly options: PanelOptions) {
     super("#whep-panel", options.stream);
+    this.edges = new EdgeList(getKnownEdges(), options.stream);
     this.observePictures();
-    void this.openSession();
+    this.scheduleSession();
   }
 
   setMuted(isMuted: boolean): void {
@@ -50,6 +65,7 @@ export class WhepPanel extends StreamPanel {
   override close(): void {
     clearTimeout(this.retryTimer);
     this.session?.close();
+    this.session = undefined;
     super.close();
   }
 
@@ -60,40 +76,90 @@ export class WhepPanel extends StreamPanel {
     if (this.session.peerConnection.connectionState === "disconnected") {
       return "The edge does not answer";
     }
+    if (this.hasEnded) {
+      return ENDED_STATUS;
+    }
     if (this.videoArrival.isActive && this.previousReport.framesDecoded && this.video.paused) {
       return "Playback is paused";
     }
     if (this.audioArrival.isActive && !this.videoArrival.isActive) {
       return AUDIO_ONLY_STATUS;
     }
-    return this.previousReport.bytesReceived ? "Waiting for video" : "Waiting for the stream";
+    return this.previousReport.bytesReceived ? "Waiting for video" : WAITING_STATUS;
   }
 
   private observePictures(): void {
     this.video.requestVideoFrameCallback(() => {
-      this.presentation.recordActivity();
+      this.recordPicture(this.video.videoWidth, this.video.videoHeight);
       this.observePictures();
     });
   }
 
+  private scheduleSession(): void {
+    const { edgeUrl, delayMs } = this.edges.selectEdge(performance.now());
+    this.edgeUrl = edgeUrl;
+    this.retryTimer = setTimeout(() => void this.openSession(), delayMs);
+  }
+
+  /** WebRTC itself takes half a minute to give up a dead edge. */
+  private async superviseSession(session: WebRtcSession): Promise<void> {
+    await this.edges.discoverEdges(this.edgeUrl);
+    for (;;) {
+      await new Promise((resolve) => setTimeout(resolve, CHECK_INTERVAL_MS));
+      if (session !== this.session) {
+        return;
+      }
+      if (!this.presentation.isActive) {
+        void this.showNotice(session);
+        if (!(await this.edges.discoverEdges(this.edgeUrl)) && session === this.session) {
+          this.leaveFailedEdge();
+        }
+      }
+    }
+  }
+
+  /** An isolated edge still serves its local streams, so it is left only for another one. */
+  private leaveFailedEdge(): void {
+    this.edges.recordFailure(this.edgeUrl, performance.now());
+    if (this.edges.selectEdge(performance.now()).delayMs === 0) {
+      this.retrySession("Reconnecting: the edge has failed");
+    }
+  }
+
+  private async showNotice(session: WebRtcSession): Promise<void> {
+    const notice = await session.fetchNotice();
+    if (session === this.session) {
+      this.hasEnded = notice === ENDED_NOTICE;
+      setText(".warning", this.hasEnded ? "" : notice, this.root);
+    }
+  }
+
   private async openSession(): Promise<void> {
     try {
-      const session = await playWhep(this.video, { ...this.options, edgeUrl: location.origin });
+      const session = await playWhep(this.video, { ...this.options, edgeUrl: this.edgeUrl });
       if (!this.root.isConnected) {
         session.close();
         return;
       }
       this.session = session;
+      this.showEdge(this.edgeUrl);
+      void this.superviseSession(session);
+      this.hasEnded = false;
       this.previousReport = {};
       this.isDecoding = false;
       this.audioByteCount = 0;
       watchForFailure(session, () => {
         void session.fetchNotice().then((notice) => {
-          this.retrySession(notice || "Reconnecting: the connection to the edge failed");
+          if (session === this.session) {
+            this.retrySession(notice || "Reconnecting: the connection to the edge failed");
+          }
         });
       });
     } catch (error) {
-      this.retrySession(describeError(error));
+      const isNetworkError = error instanceof TypeError;
+      this.retrySession(
+        isNetworkError ? "Reconnecting: the edge is unreachable" : describeError(error),
+      );
     }
   }
 
@@ -105,8 +171,10 @@ export class WhepPanel extends StreamPanel {
     setText(".warning", "", this.root);
     this.session?.close();
     this.session = undefined;
+    this.showEdge();
+    this.edges.recordFailure(this.edgeUrl, performance.now());
     if (this.root.isConnected) {
-      this.retryTimer = setTimeout(() => void this.openSession(), RETRY_DELAY_MS);
+      this.scheduleSession();
     }
   }
 
@@ -129,9 +197,7 @@ export class WhepPanel extends StreamPanel {
     const isDecoding = getIncrease("framesDecoded") > 0;
     if (this.session && isDecoding !== this.isDecoding) {
       this.isDecoding = isDecoding;
-      void this.session.fetchNotice().then((notice) => {
-        setText(".warning", notice, this.root);
-      });
+      void this.showNotice(this.session);
     }
   }
 }

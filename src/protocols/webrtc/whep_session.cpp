@@ -143,6 +143,9 @@ class WhepSession final : public WebrtcSession, private WriteTarget {
   }
 
   [[nodiscard]] std::string describe_media_problems() const override {
+    if (subscription_ && subscription_->get_stream().get_state().state == StreamState::ended) {
+      return "the broadcast has ended\n";
+    }
     return describe_problems(sender_.get_checker().is_conclusive() ? sender_.get_checker()
                                                                    : probe_);
   }
