@@ -172,6 +172,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--profile", default="4g", choices=MAX_ONE_WAY_DELAYS_MS)
     parser.add_argument("--set", action="append", default=[], help="a profile's KEY=VALUE")
     parser.add_argument("--backbone-delay-ms", type=float, default=20, help="before the edge")
+    parser.add_argument(
+        "--route", nargs=3, metavar=("SCENARIO", "FROM", "TO"), help="Zephyr's backbone instead"
+    )
     parser.add_argument("--duration-s", type=float, default=60)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--viewers", type=int, default=6, help="of each contestant but WHEP")

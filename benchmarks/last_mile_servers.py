@@ -3,6 +3,7 @@
 import argparse
 import dataclasses
 import json
+import pathlib
 import os
 import socket
 import struct
@@ -118,6 +119,8 @@ class ZephyrServer(Server):
         state = run.directory / f"zephyr-{self.rtmp_port}"
         topology = state.with_suffix(".toml")
         topology.write_text(TOPOLOGY.format(delay_ms=arguments.backbone_delay_ms))
+        topology, *sites = arguments.route or (topology, "far", "near")
+        topology = pathlib.Path(topology).resolve()
         settings += ["auth.anonymous_publish=true", "record.enabled=false"]
         settings += [f"webrtc.listen={WEBRTC_HOST}:0", "edge.workers=1"]
         command = [self.binary, "up", topology, "--state-dir", state]
@@ -126,7 +129,8 @@ class ZephyrServer(Server):
             if process.poll() is not None:
                 raise SystemExit((run.directory / "processes.log").read_text())
             time.sleep(0.1)
-        self.ingest, self.edge = json.loads((state / "cluster.json").read_text())["nodes"]
+        nodes = json.loads((state / "cluster.json").read_text())["nodes"]
+        self.ingest, self.edge = (next(n for n in nodes if n["site"] == site) for site in sites)
         self.rtmp_url = f"{self.ingest['rtmp_url']}/live/{STREAM}"
 
     def start_viewer(self, protocol: str, seed: int) -> Viewer:

@@ -24,7 +24,7 @@ export class WebTransportCarrier implements Carrier {
   private readonly session = new MediaSession();
   private readonly datagrams: DatagramChannel;
   private tunnel?: Carrier;
-  private isTunnelOpen = false;
+  private isTunneled = false;
   private sessionToken?: Uint8Array;
   private outputTimer?: number;
   private outputTimeMs = Infinity;
@@ -105,7 +105,7 @@ export class WebTransportCarrier implements Carrier {
   private sendDuePackets(): void {
     const nowMs = performance.now();
     for (const packet of this.session.createDuePackets(nowMs)) {
-      if (this.isTunnelOpen) {
+      if (this.isTunneled) {
         this.tunnel?.send(encodeTunneledPacket(packet));
       } else {
         this.datagrams.sendDatagram(packet);
@@ -133,7 +133,7 @@ export class WebTransportCarrier implements Carrier {
     }
     this.suspectTickCount += 1;
     // A probe also tells the edge a new address.
-    if (!this.isTunnelOpen || this.suspectTickCount % TUNNELED_PROBE_TICK_COUNT === 0) {
+    if (!this.isTunneled || this.suspectTickCount % TUNNELED_PROBE_TICK_COUNT === 0) {
       this.datagrams.sendDatagram(Uint8Array.of(PROBE_PACKET));
     }
     if (this.suspectTickCount >= TUNNEL_TICK_COUNT && this.sessionToken) {
@@ -144,12 +144,13 @@ export class WebTransportCarrier implements Carrier {
   private openTunnel(sessionToken: Uint8Array): Carrier {
     return openWebSocket(this.edgeUrl, {
       handleOpen: () => {
-        this.isTunnelOpen = true;
         this.tunnel?.send(encodeTunnelHello(sessionToken));
       },
       handleMessage: (bytes) => {
         const message = parseEdgeMessage(bytes);
         if (message.type === "packet") {
+          // The edge waits with its first packet while datagrams may still pass.
+          this.isTunneled = true;
           this.handlePacket(message.packet);
         }
       },
@@ -160,6 +161,6 @@ export class WebTransportCarrier implements Carrier {
   private closeTunnel(): void {
     this.tunnel?.close();
     this.tunnel = undefined;
-    this.isTunnelOpen = false;
+    this.isTunneled = false;
   }
 }
