@@ -12,6 +12,9 @@ constexpr Duration max_probe_duration = 140ms;
 constexpr double max_bitrate_factor = 3;
 constexpr size_t min_probe_bytes = 4 << 10;
 constexpr size_t max_probe_bytes = 256 << 10;
+/// A shorter path is no radio link, and a smaller probe gives no measurement.
+constexpr Duration min_join_probe_round_trip = 10ms;
+constexpr size_t min_join_probe_bytes = 32 << 10;
 constexpr Duration min_probe_interval = 500ms;
 constexpr Duration max_probe_interval = 4s;
 constexpr double significant_rise = 1.2;
@@ -19,6 +22,20 @@ constexpr double significant_rise = 1.2;
 constexpr double min_keyframe_share = 0.7;
 
 }  // namespace
+
+size_t BandwidthProber::take_join_probe_bytes(const DownlinkBudget& budget,
+                                              const StreamRate& rate) {
+  const DownlinkEstimate& estimate = budget.get_estimate();
+  const auto byte_count =
+      static_cast<size_t>(rate.bytes_per_second * to_seconds(max_probe_duration));
+  if (!estimate.drops_late_frames || budget.has_capacity() ||
+      estimate.min_round_trip < min_join_probe_round_trip || last_probe_time_ != TimePoint::min() ||
+      byte_count < min_join_probe_bytes) {
+    return 0;
+  }
+  last_probe_time_ = budget.get_time();
+  return std::min(byte_count, max_probe_bytes);
+}
 
 size_t BandwidthProber::take_probe_bytes(const DownlinkBudget& budget, const StreamRate& rate,
                                          bool gets_keyframes) {

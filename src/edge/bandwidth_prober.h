@@ -9,7 +9,12 @@ namespace zephyr {
 class BandwidthProber {
  public:
   /// Returns the number of bytes to write now, usually 0. `rate` is that of the viewer's stream.
-  size_t take_probe_bytes(const DownlinkBudget& budget, const StreamRate& rate, bool gets_keyframes);
+  size_t take_probe_bytes(const DownlinkBudget& budget, const StreamRate& rate,
+                          bool gets_keyframes);
+  /// For a viewer that waits for its first keyframe, which would otherwise be sent unmeasured and
+  /// could delay the audio behind it. Returns one probe, on a transport whose padding yields to
+  /// frames.
+  size_t take_join_probe_bytes(const DownlinkBudget& budget, const StreamRate& rate);
 
  private:
   TimePoint last_probe_time_ = TimePoint::min();

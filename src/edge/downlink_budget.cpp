@@ -11,6 +11,10 @@ constexpr Duration max_idle_queue_delay = 40ms;
 /// Covers jitter, and a share of the predicted delay for the error of the rate.
 constexpr Duration min_margin = 20ms;
 constexpr int rate_error_divisor = 6;
+/// For a transport that drops late frames: the share of the delay that may be an error, and the
+/// share of the bitrate from which its rate may be sufficient.
+constexpr int max_rate_error_divisor = 3;
+constexpr double min_doubtful_rate_share = 0.85;
 
 }  // namespace
 
@@ -30,7 +34,7 @@ bool DownlinkBudget::may_arrive(const Frame& frame) const {
   const Duration rate_dependent_delay =
       predict_delay(frame.media.payload.size()) - predict_delay(0) + compute_queue_delay();
   return compute_slack(frame) + estimate_.stall_duration +
-             rate_dependent_delay / rate_error_divisor >=
+             rate_dependent_delay / max_rate_error_divisor >=
          Duration::zero();
 }
 
@@ -58,9 +62,14 @@ bool DownlinkBudget::admits_video(const Frame& frame, bool is_disposable, const 
   }
   const size_t size = frame.media.payload.size();
   const Duration queue_delay = compute_queue_delay();
-  if ((is_disposable && queue_delay > max_idle_queue_delay) ||
-      (!estimate_.drops_late_frames &&
-       compute_slack(frame) < compute_margin(predict_delay(size)))) {
+  if (is_disposable && queue_delay > max_idle_queue_delay) {
+    return false;
+  }
+  if (estimate_.drops_late_frames &&
+      estimate_.bytes_per_second >= rate.bytes_per_second * min_doubtful_rate_share) {
+    return true;
+  }
+  if (compute_slack(frame) < compute_margin(predict_delay(size))) {
     return false;
   }
   if (frame.media.is_keyframe || next_rate.next_keyframe_time <= frame.ingest_time ||

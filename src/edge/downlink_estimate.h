@@ -28,7 +28,7 @@ struct DownlinkEstimate {
   /// abandoned, whether it is in flight or unsent.
   size_t unacknowledged_bytes = 0;
   /// The transport abandons a frame that proves late, and the video that depends on it. A wrong
-  /// admission then harms no audio, so doubtful video is admitted.
+  /// admission then harms little audio, so doubtful video is admitted.
   bool drops_late_frames = false;
   /// The transport has delayed this call for long, because it could take no more bytes.
   bool has_held_frames = false;

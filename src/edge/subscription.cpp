@@ -157,7 +157,7 @@ bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
   if (is_complete) {
     write_states(output);
   }
-  if (is_video_withheld_ || stream_->get_rendition() > 0) {
+  if (!next_ || is_video_withheld_ || stream_->get_rendition() > 0) {
     recover_video(output, budget);
   }
   is_idle_ = true;
@@ -214,8 +214,9 @@ void Subscription::recover_video(OutputBatch& output, DownlinkBudget& budget) {
        budget.get_time() - scheduled_keyframe_allowance > rate.next_keyframe_time)) {
     stream_->request_recovery_keyframe(budget.get_time());
   }
-  if (const size_t byte_count = prober_.take_probe_bytes(budget, rate, !is_video_withheld_);
-      byte_count > 0) {
+  const size_t byte_count = next_ ? prober_.take_probe_bytes(budget, rate, !is_video_withheld_)
+                                  : prober_.take_join_probe_bytes(budget, rate);
+  if (byte_count > 0) {
     encoder_.write_padding(byte_count, output);
     budget.add_bytes(byte_count);
     stream_->get_statistics().padding_bytes.add(static_cast<int64_t>(byte_count));
