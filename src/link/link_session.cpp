@@ -7,8 +7,6 @@
 namespace zephyr {
 namespace {
 
-/// While an acknowledgement is overdue.
-constexpr Duration probe_interval = 3ms;
 /// An idle link with more loss than this reports faster, to notice soon when the loss ends.
 constexpr double elevated_loss_ratio = 0.015;
 constexpr Duration elevated_loss_report_interval = 10ms;

@@ -1,6 +1,7 @@
 #include "link/send_history.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/prefetch.h"
 
@@ -177,12 +178,20 @@ size_t SendHistory::get_first_unanswered_index() const {
 }
 
 TimePoint SendHistory::find_unanswered_request_time(size_t ordinal) const {
-  for (size_t index = get_first_unanswered_index(); index < datagrams_.size(); ++index) {
-    if (datagrams_[index].requests_report && --ordinal == 0) {
-      return datagrams_[index].send_time;
+  auto datagram = datagrams_.nth(get_first_unanswered_index());
+  while (true) {
+    datagram =
+        std::find_if(datagram, datagrams_.end(), std::mem_fn(&SentDatagram::requests_report));
+    if (datagram == datagrams_.end()) {
+      return never;
     }
+    if (--ordinal == 0) {
+      return datagram->send_time;
+    }
+    datagram =
+        std::ranges::lower_bound(datagram, datagrams_.end(), datagram->send_time + probe_interval,
+                                 {}, &SentDatagram::send_time);
   }
-  return never;
 }
 
 TimePoint SendHistory::get_oldest_unanswered_time() const {

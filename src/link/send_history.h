@@ -13,6 +13,9 @@
 
 namespace zephyr {
 
+/// Between the probes for an overdue acknowledgement.
+inline constexpr Duration probe_interval = 3ms;
+
 struct SentDatagram {
   SentDatagram(TimePoint time, size_t size) : send_time(time), wire_size(size) {}
 
@@ -59,7 +62,8 @@ class SendHistory {
   void record_unsent_parity(BlockOutcome& block);
 
   /// The send time of the `ordinal`-th datagram, from 1, that follows the newest acknowledged one
-  /// and requests a report; `never` if there are fewer.
+  /// and requests a report; `never` if there are fewer. Datagrams within `probe_interval` count as
+  /// one, since one report answers them.
   [[nodiscard]] TimePoint find_unanswered_request_time(size_t ordinal) const;
 
   /// The send time of the datagram after the newest acknowledged one, or `never`.

@@ -45,6 +45,18 @@ TEST_F(ChannelTest, StaysUpThroughLossBurstsOnIdleLink) {
   EXPECT_LT(link->ends[0].outgoing_model.get_counters().packet_count, 600 * 35);
 }
 
+TEST_F(ChannelTest, StaysUpThroughBurstsOfLostReportsOnSingleStream) {
+  start_link({.delay_ms = 90, .loss_percent = 2.5, .loss_burst_packets = 4});
+  link->ends[1].handle_packet = [](const ReceivedPacket&) {};
+  for (int count = 0; count < 9000; ++count) {
+    link->send_packet(0, {.deadline = link->get_time() + relay_frame_deadline,
+                          .payload = SharedBytes(Bytes(12'000))});
+    link->run_for(33ms);
+  }
+  EXPECT_GT(get_sender().get_counters().suspicions, 0);
+  EXPECT_EQ(get_sender().get_counters().failures, 0);
+}
+
 TEST_F(ChannelTest, RarelySuspectsALinkWithFrequentLongBursts) {
   start_link({.delay_ms = 50, .loss_percent = 5, .loss_burst_ms = 20});
   run_traffic(10, 60s);
