@@ -22,7 +22,7 @@ constexpr Duration large_frame_block_duration = 5ms;
 constexpr double max_slack_share = 0.9;
 /// Parity for the target time may leave this share of the losses to retransmission, since each
 /// further parity symbol repairs less on a link with more loss.
-constexpr double target_residual_share = 0.002;
+constexpr double target_residual_share = 0.001;
 
 Duration get_usable_slack(Duration slack) {
   return from_seconds(max_slack_share * to_seconds(slack));
@@ -123,7 +123,7 @@ std::optional<ProtectionRequest> ParityPolicy::choose_protection(const Symbol& s
   // Burst durations are exponential, so this one is exceeded as rarely as the request allows.
   // With as much parity as sources, a block covers a burst of half its duration.
   const bool is_spaced =
-      loss_.burst_duration > 0us && config_.recovery_mode == RecoveryMode::hybrid &&
+      loss_.burst_duration > 0us && !is_fec &&
       to_seconds(loss_.burst_duration) * std::log(loss_.loss_ratio / request.residual_loss) >
           to_seconds(request.max_block_duration) / 2;
   // No code repairs the loss with less parity than that.
@@ -139,7 +139,8 @@ std::optional<ProtectionRequest> ParityPolicy::choose_protection(const Symbol& s
 std::optional<ProtectionRequest> ParityPolicy::choose_spaced_protection(const Symbol& symbol,
                                                                         Duration slack) const {
   const Duration span = get_usable_slack(std::min(slack, max_parity_age));
-  const bool is_copy = span < loss_.burst_duration * (max_spaced_source_count + 1);
+  const bool is_copy = config_.recovery_mode == RecoveryMode::duplicates ||
+                       span < loss_.burst_duration * (max_spaced_source_count + 1);
   const int source_count = is_copy ? 1 : max_spaced_source_count;
   const Duration spacing = is_copy ? span : span / (source_count + 1);
   const int64_t retransmission_count = slack / retransmission_delay_;
