@@ -14,9 +14,8 @@ constexpr Duration max_transit_repair_time = 120ms;
 /// The repair of a symbol that is late for its target time, or whose path is too long for it, may
 /// still take this long. Shorter blocks would raise the parity of every symbol in them.
 constexpr Duration late_repair_time = 40ms;
-/// A frame of this many symbols, as most keyframes are, needs more time on a viewer's last mile and
-/// amortizes the parity of a block by itself. So its block closes as soon as it has been sent.
-constexpr size_t min_large_frame_symbols = 32;
+/// A large frame needs more time on a viewer's last mile, and amortizes the parity of a block by
+/// itself. So its block closes as soon as it has been sent.
 constexpr Duration large_frame_block_duration = 5ms;
 /// The last parity symbol leaves within this share of the slack; the rest is a margin for queues.
 constexpr double max_slack_share = 0.9;
@@ -51,15 +50,8 @@ void ParityPolicy::update_conditions(const ChannelMeasurements& measurements,
 std::optional<ProtectionRequest> ParityPolicy::request_protection(const Symbol& symbol,
                                                                   Duration slack) {
   std::optional<ProtectionRequest> request = choose_protection(symbol, slack);
-  if (request && request->spacing == 0us) {
-    // The packets of one frame have the same due time.
-    frame_symbol_count_ = std::exchange(frame_due_time_, symbol.due_time) == symbol.due_time
-                              ? frame_symbol_count_ + 1
-                              : 1;
-    if (frame_symbol_count_ >= min_large_frame_symbols) {
-      request->max_block_duration =
-          std::min(request->max_block_duration, large_frame_block_duration);
-    }
+  if (request && request->spacing == 0us && large_frames_.record_symbol(symbol.deadline)) {
+    request->max_block_duration = std::min(request->max_block_duration, large_frame_block_duration);
   }
   if (symbol.loss_count == 0) {
     budget_.record_media(get_wire_size(block_header_bytes + symbol.size),

@@ -5,6 +5,7 @@
 
 #include "base/ewma.h"
 #include "link/channel_config.h"
+#include "link/large_frame_detector.h"
 #include "link/loss_estimator.h"
 #include "link/parity_budget.h"
 #include "link/reed_solomon.h"
@@ -113,9 +114,7 @@ class ParityPolicy {
   Duration retransmission_delay_{};
   /// Leaves room in a block for the parity that the last large one needed.
   size_t max_source_count_ = max_block_symbols / 2;
-  /// The run of protected symbols that the latest one belongs to.
-  TimePoint frame_due_time_;
-  size_t frame_symbol_count_ = 0;
+  LargeFrameDetector large_frames_;
   /// Of the symbols that join groups.
   Ewma sources_per_second_;
   Duration group_duration_{};

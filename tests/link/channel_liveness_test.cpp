@@ -61,6 +61,8 @@ TEST_F(ChannelTest, RarelySuspectsALinkWithFrequentLongBursts) {
   start_link({.delay_ms = 50, .loss_percent = 5, .loss_burst_ms = 20});
   run_traffic(10, 60s);
   EXPECT_LE(get_sender().get_counters().suspicions, 4);
+  // A burst that takes the last reports would postpone the start of the silence.
+  link->ends[1].outgoing_model.set_conditions({.delay_ms = 50});
   link->ends[0].outgoing_model.set_failed(true);
   EXPECT_LT(run_until_state(ChannelState::suspect, true), 250ms);
 }
