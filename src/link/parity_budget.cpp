@@ -10,6 +10,9 @@ namespace {
 /// the load at which routing moves streams.
 constexpr double max_target_load_ratio = 0.7;
 constexpr double max_deadline_load_ratio = 0.9;
+/// The blocks of a thinner channel have about one source, so parity multiplies its datagrams, and
+/// the CPU time of a node with many such channels. It gets one byte per byte, for the deadline only.
+constexpr double thin_load_bps = 1e6;
 /// Parity bytes per byte of media whose slack is at least half the deadline.
 constexpr double max_parity_ratio = 3;
 /// Parity bytes per byte that a full link or host is expected to lose at random.
@@ -29,9 +32,10 @@ void ParityBudget::update_ratios(const ChannelMeasurements& measurements, double
   // Packets on a detour use the link too, but are not part of `offered_bps`.
   const double load_bps =
       std::max({measurements.offered_bps, 8 * media_bytes_ / to_seconds(averaging_period), 1.0});
+  const bool is_thin = load_bps < thin_load_bps;
   const auto compute_spare_ratio = [&](double max_load_ratio) {
     const double ratio = max_load_ratio * measurements.capacity_bps / load_bps - 1;
-    return is_overloaded ? 0 : std::clamp(ratio, 0.0, max_parity_ratio);
+    return is_overloaded ? 0 : std::clamp(ratio, 0.0, is_thin ? 1 : max_parity_ratio);
   };
   min_ratio_ = min_parity_per_loss * loss_ratio;
   if (is_overloaded) {
@@ -39,7 +43,7 @@ void ParityBudget::update_ratios(const ChannelMeasurements& measurements, double
   } else if (media_bytes_ > 0) {
     normal_ratio_ = parity_bytes_ / media_bytes_;
   }
-  target_ratio_ = compute_spare_ratio(max_target_load_ratio);
+  target_ratio_ = is_thin ? 0 : compute_spare_ratio(max_target_load_ratio);
   deadline_ratio_ = std::max(compute_spare_ratio(max_deadline_load_ratio), min_ratio_);
 }
 

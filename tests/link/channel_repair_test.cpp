@@ -99,6 +99,17 @@ TEST_F(ChannelTest, ReducesParityIfLossComesFromAFullLink) {
   }
 }
 
+TEST_F(ChannelTest, SendsNoParityForTargetTimeOnChannelWithOneThinStream) {
+  start_link({.delay_ms = 100, .loss_percent = 1});
+  for (int count = 0; count < 300; ++count) {
+    send_packet(1000);
+    link->run_for(33ms);
+  }
+  EXPECT_LT(get_sender().get_counters().parity_bytes,
+            get_sender().get_counters().offered_bytes / 20);
+  expect_exactly_once_delivery();
+}
+
 TEST_F(ChannelTest, SendsNoParityInsideASite) {
   start_link({.delay_ms = 0.2, .loss_percent = 1});
   link->run_for(1s, [&] { send_packet(600, TrafficClass::media, 15ms); });
