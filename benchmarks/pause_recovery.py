@@ -71,6 +71,8 @@ def measure_recovery(scenario: Table, binary: str | None, directory: pathlib.Pat
         "recovery_s": max(bad_seconds, default=0),
         "relay_cores": round(report["relay_cpu_s"] / DURATION_S, 1),
         "waiting_threads": round(report["relay_wait_s"] / DURATION_S, 1),
+        "shed_frames": sum(second["shed"] for second in report["frames_by_second"]),
+        "failover_gaps": report["frames"]["gaps"]["failover"],
         "on_time_from_2_s_before": ratios[PAUSE_START_S - 2:],
     }
 

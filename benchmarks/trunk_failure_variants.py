@@ -39,8 +39,8 @@ def create_variant(seed: int) -> Table:
         link["delay_ms"] = round(link["delay_ms"] * generator.uniform(0.85, 1.15), 1)
     loss_start_s = generator.uniform(19, 20)
     loss_end_s = loss_start_s + generator.uniform(2, 6)
-    # The streams return to the trunk from 2 to 12 s after the loss.
-    failure_s = loss_end_s + generator.uniform(6, 16)
+    # The streams return to the trunk within 10 s after a hold-down of a few seconds.
+    failure_s = loss_end_s + generator.uniform(9, 18)
     events = [
         dict(at_s=loss_start_s, type="set_link", loss_percent=generator.uniform(15, 45)),
         dict(at_s=loss_end_s, type="set_link", loss_percent=0.05),

@@ -95,6 +95,11 @@ bool PacketForwarder::try_working_channels(const std::optional<Hop>& preferred_h
       status.had_session && (status.state != ChannelState::up || !status.has_neighbor_queue);
   // A channel that is up has failed by its loss, which its siblings share.
   const bool is_lossy = has_failed && status.state == ChannelState::up;
+  // A lossy link delivers more than a full detour.
+  if (is_lossy &&
+      !routes_.get_planner().has_spare_capacity_for(subtree.front().site, packet.prefix.flow_id)) {
+    return false;
+  }
   const bool is_detoured =
       (!sibling || is_lossy || (has_failed && try_charge_replay(packet, now))) &&
       try_detour(subtree, excluded_links, packet, now);

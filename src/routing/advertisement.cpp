@@ -15,26 +15,24 @@ bool is_equivalent_map(const Map& first, const Map& second, Predicate is_equival
   });
 }
 
-/// Above this utilization placement depends on the exact load.
-constexpr double busy_utilization = 0.6;
-constexpr double significant_utilization_change = 0.1;
+/// Of the spare capacity: the fuller a link, the more placement depends on its exact load.
+constexpr double significant_load_change = 0.1;
 constexpr double significant_loss_change = 0.03;
 constexpr Duration significant_delay_change = 10ms;
-constexpr int significant_edge_load_change_percent = 20;
 
 bool has_similar_load(const AdvertisedLink& first, const AdvertisedLink& second) {
-  const bool is_busy =
-      std::max(first.load_bps, second.load_bps) > busy_utilization * first.capacity_bps;
+  const double spare_bps = first.capacity_bps - std::max(first.load_bps, second.load_bps);
   return first.shed_level == second.shed_level && first.capacity_bps == second.capacity_bps &&
          std::abs(first.load_bps - second.load_bps) <=
-             (is_busy ? 0 : significant_utilization_change * first.capacity_bps);
+             significant_load_change * std::max(spare_bps, 0.0);
 }
 
 bool has_similar_cost(const AdvertisedLink& first, const AdvertisedLink& second) {
   return first.is_withheld == second.is_withheld &&
          (first.burst_duration > 0ms) == (second.burst_duration > 0ms) &&
          std::abs(first.loss_ratio - second.loss_ratio) <= significant_loss_change &&
-         !has_delay_difference(first, second);
+         std::chrono::abs(first.delay - second.delay) <= significant_delay_change &&
+         std::chrono::abs(first.base_delay - second.base_delay) <= significant_delay_change;
 }
 
 }  // namespace
@@ -76,14 +74,8 @@ bool is_significant_load_change(const Advertisement& previous, const Advertiseme
          !is_equivalent_map(previous.nodes, next.nodes,
                             [](const NodeStatus& left, const NodeStatus& right) {
                               return left.shed_level == right.shed_level &&
-                                     std::abs(left.edge_load_percent - right.edge_load_percent) <
-                                         significant_edge_load_change_percent;
+                                     left.edge_load_percent == right.edge_load_percent;
                             });
-}
-
-bool has_delay_difference(const AdvertisedLink& first, const AdvertisedLink& second) {
-  return std::chrono::abs(first.delay - second.delay) > significant_delay_change ||
-         std::chrono::abs(first.base_delay - second.base_delay) > significant_delay_change;
 }
 
 void to_proto(SiteId site, const AdvertisementStamp& stamp, proto::link_state::Stamp* output) {

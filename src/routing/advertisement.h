@@ -71,9 +71,6 @@ bool is_urgent_change(const Advertisement& previous, const Advertisement& next);
 bool is_significant_cost_change(const Advertisement& previous, const Advertisement& next);
 bool is_significant_load_change(const Advertisement& previous, const Advertisement& next);
 
-/// True if the delay or the base delay differs significantly.
-bool has_delay_difference(const AdvertisedLink& first, const AdvertisedLink& second);
-
 void to_proto(SiteId site, const AdvertisementStamp& stamp, proto::link_state::Stamp* output);
 AdvertisementStamp from_proto(const proto::link_state::Stamp& stamp);
 

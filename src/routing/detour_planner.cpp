@@ -5,9 +5,8 @@
 namespace zephyr {
 namespace {
 
-/// Beyond either limit the detour cache is emptied.
-constexpr size_t max_exclusion_count = 256;
-constexpr size_t max_option_list_count = 16384;
+/// Beyond this the detour cache is emptied. An exclusion counts as one entry for each site.
+constexpr size_t max_cache_entry_count = 32'768;
 
 }  // namespace
 
@@ -24,7 +23,7 @@ RouteSpan DetourPlanner::find_detour(const SiteSet& destinations,
   Exclusion& exclusion = get_exclusion(excluded_links);
   const auto [entry, is_new] = exclusion.options.try_emplace(destinations);
   if (is_new) {
-    ++option_list_count_;
+    ++cache_entry_count_;
     entry->second = compute_options(exclusion, destinations);
   }
   const std::vector<DetourOption>& options = entry->second;
@@ -49,6 +48,17 @@ bool DetourPlanner::has_detour_capacity(SiteId neighbor) {
          can_carry_demand(to_route_tree(exclusion.around_links.get_path(neighbor)), exclusion);
 }
 
+bool DetourPlanner::has_spare_capacity_for(SiteId neighbor, uint64_t flow_hash) {
+  drop_stale_caches();
+  const DirectedLink link{graph_.get_local_site(), neighbor};
+  Exclusion& exclusion = get_exclusion({&link, 1});
+  double spare_bps = 0;
+  for (const WeightedPath& entry : get_split(exclusion, neighbor)) {
+    spare_bps += entry.spare_bps;
+  }
+  return to_unit_interval(mix_bits(flow_hash)) * exclusion.demand_bps < spare_bps;
+}
+
 bool DetourPlanner::can_carry_demand(RouteSpan tree, const Exclusion& exclusion) const {
   bool has_capacity = true;
   visit_tree_edges(tree, [&](SiteId parent, size_t index) {
@@ -70,11 +80,10 @@ RouteSpan DetourPlanner::find_path(SiteId destination, size_t path_index) {
 }
 
 void DetourPlanner::drop_stale_caches() {
-  if (graph_version_ != graph_.get_version() || exclusions_.size() > max_exclusion_count ||
-      option_list_count_ > max_option_list_count) {
+  if (graph_version_ != graph_.get_version() || cache_entry_count_ > max_cache_entry_count) {
     graph_version_ = graph_.get_version();
     exclusions_.clear();
-    option_list_count_ = 0;
+    cache_entry_count_ = 0;
     message_paths_.clear();
   }
 }
@@ -87,6 +96,7 @@ DetourPlanner::Exclusion& DetourPlanner::get_exclusion(
   if (!is_new) {
     return exclusion;
   }
+  cache_entry_count_ += graph_.get_reachable_sites().size();
   exclusion.links = entry->first;
   for (const DirectedLink& link : exclusion.links) {
     if (link.to != graph_.get_local_site()) {
@@ -149,15 +159,9 @@ std::vector<DetourPlanner::DetourOption> DetourPlanner::compute_split_options(
         path, [&](SiteId site) { return exclusion.suspected_sites.contains(site); });
     target = junction != path.end() ? *junction : target;
   }
-  const auto [split, is_new] = exclusion.splits.try_emplace(target);
-  if (is_new) {
-    split->second = split_spare_capacity(graph_, target, [&](const GraphEdge& edge) {
-      return !exclusion.is_excluded(edge) && !exclusion.failed_sites.contains(edge.from);
-    });
-  }
   std::vector<DetourOption> options;
   double total_spare_bps = 0;
-  for (const WeightedPath& entry : split->second) {
+  for (const WeightedPath& entry : get_split(exclusion, target)) {
     TreeBuilder builder(graph_.get_local_site());
     builder.extend_along(entry.path);
     options.push_back(complete_option(builder, paths, exclusion, destinations, entry.spare_bps));
@@ -167,6 +171,16 @@ std::vector<DetourPlanner::DetourOption> DetourPlanner::compute_split_options(
     }
   }
   return options;
+}
+
+const std::vector<WeightedPath>& DetourPlanner::get_split(Exclusion& exclusion, SiteId target) {
+  const auto [split, is_new] = exclusion.splits.try_emplace(target);
+  if (is_new) {
+    split->second = split_spare_capacity(graph_, target, [&](const GraphEdge& edge) {
+      return !exclusion.is_excluded(edge) && !exclusion.failed_sites.contains(edge.from);
+    });
+  }
+  return split->second;
 }
 
 DetourPlanner::DetourOption DetourPlanner::complete_option(TreeBuilder builder,

@@ -25,6 +25,10 @@ class DetourPlanner {
   /// False if the best path around the link to `neighbor` cannot take twice that link's load.
   bool has_detour_capacity(SiteId neighbor);
 
+  /// Whether the flow of `flow_hash` is among those that the spare capacity around the link to
+  /// `neighbor` can take from that link.
+  bool has_spare_capacity_for(SiteId neighbor, uint64_t flow_hash);
+
   /// Returns the path for a message from the local site to `destination`: the best one for
   /// `path_index` 0, and for 1 the best one with another first hop. Empty if there is none.
   /// Valid until the next call on the planner.
@@ -62,6 +66,7 @@ class DetourPlanner {
   std::vector<DetourOption> compute_options(Exclusion& exclusion, const SiteSet& destinations);
   std::vector<DetourOption> compute_split_options(Exclusion& exclusion,
                                                   const SiteSet& destinations);
+  const std::vector<WeightedPath>& get_split(Exclusion& exclusion, SiteId target);
   /// Extends `builder` to `destinations` along `paths`, or else around the excluded links only.
   DetourOption complete_option(TreeBuilder builder, const ShortestPaths& paths,
                                const Exclusion& exclusion, const SiteSet& destinations,
@@ -72,7 +77,7 @@ class DetourPlanner {
   const NetworkGraph& graph_;
   uint64_t graph_version_ = 0;
   std::map<LinkList, Exclusion> exclusions_;
-  size_t option_list_count_ = 0;
+  size_t cache_entry_count_ = 0;
   absl::flat_hash_map<std::pair<SiteId, size_t>, RouteTree> message_paths_;
 };
 

@@ -7,8 +7,6 @@
 namespace zephyr {
 namespace {
 
-/// On a link with less loss, a short queue rarely coincides with a repair.
-constexpr double min_paced_loss_ratio = 0.01;
 /// A typical keyframe has the bytes of this duration of its stream.
 constexpr Duration keyframe_media_duration = 250ms;
 /// Keyframes get this share of a link that has less spare capacity.
@@ -23,7 +21,7 @@ bool KeyframePacer::try_admit_keyframe(RouteSpan tree, double rate_bps, TimePoin
   absl::InlinedVector<const GraphEdge*, 4> edges;
   visit_tree_edges(tree, [&](SiteId parent, size_t index) {
     const GraphEdge* edge = graph_.find_edge(parent, tree[index].site);
-    if (edge != nullptr && edge->is_usable && edge->state.loss_ratio > min_paced_loss_ratio) {
+    if (edge != nullptr && edge->is_usable) {
       edges.push_back(edge);
     }
     return true;

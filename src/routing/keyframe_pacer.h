@@ -7,7 +7,7 @@
 namespace zephyr {
 
 /// Spreads the keyframes that this node requests from its publishers over the spare capacity of
-/// links with loss. One burst interrupts every stream on a link; their keyframes together would
+/// their links. One burst interrupts every stream on a link; their keyframes together would
 /// leave no capacity to repair the next burst. See journal/long-bursts.md.
 class KeyframePacer {
  public:

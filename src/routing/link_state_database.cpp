@@ -13,10 +13,6 @@ constexpr Duration flood_batch_delay = 10ms;
 /// An advertisement of 128 nodes and 254 links takes under 16 KB, so this many fit one message.
 constexpr int max_advertisements_per_message = 16;
 
-/// Congestion takes many channels down for up to this time. The answers to their digests would
-/// mostly repeat advertisements that are still queued.
-constexpr Duration max_congestion_outage = 5s;
-
 }  // namespace
 
 LinkStateDatabase::LinkStateDatabase(const RouterConfig& config, NodeId local_node,
@@ -40,14 +36,9 @@ DatabaseChange LinkStateDatabase::store_provisional_advertisement(Advertisement 
 
 void LinkStateDatabase::handle_peer_state(NodeId peer, bool is_up, TimePoint now) {
   if (!is_up) {
-    if (up_peers_.erase(peer) > 0) {
-      failure_times_[peer] = now;
-    }
+    up_peers_.erase(peer);
   } else if (up_peers_.insert(peer).second) {
-    const auto failure = failure_times_.extract(peer);
-    if (!failure || now - failure.mapped() > max_congestion_outage || !is_network_congested(now)) {
-      send_digest(peer, now);
-    }
+    send_digest(peer, now);
   }
 }
 
@@ -111,7 +102,6 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
     }
     return DatabaseChange::none;
   }
-  congestion_detector_.record_advertisement(stored, advertisement, now);
   // A node of this site floods to all the others, but the copies of a slow one arrive far apart.
   const auto source_status = advertisement.nodes.find(source.index);
   const bool is_source_slow = site == source.site && source_status != advertisement.nodes.end() &&

@@ -7,7 +7,6 @@
 #include "base/metrics.h"
 #include "base/site_set.h"
 #include "routing/advertisement.h"
-#include "routing/congestion_detector.h"
 #include "routing/router_config.h"
 
 namespace zephyr {
@@ -32,13 +31,7 @@ class LinkStateDatabase {
   /// `provisional_boot_id`.
   DatabaseChange store_provisional_advertisement(Advertisement advertisement);
 
-  /// See `CongestionDetector`.
-  [[nodiscard]] bool is_network_congested(TimePoint now) const {
-    return congestion_detector_.is_congested(now);
-  }
-
-  /// For monitored peers. A peer that comes up is sent a digest, except after a short outage in a
-  /// congested network.
+  /// For monitored peers. A peer that comes up is sent a digest.
   void handle_peer_state(NodeId peer, bool is_up, TimePoint now);
 
   DatabaseChange handle_message(NodeId source, ByteSpan payload, TimePoint now);
@@ -69,10 +62,7 @@ class LinkStateDatabase {
   MessageSender& sender_;
   AdvertisementMap advertisements_;
   PriorityHistogram priority_histogram_;
-  CongestionDetector congestion_detector_;
   std::set<NodeId> up_peers_;
-  /// Of the peers that were up before.
-  std::map<NodeId, TimePoint> failure_times_;
   /// For each advertisement that waits to be flooded, the sites known to hold it.
   std::map<SiteId, SiteSet> pending_floods_;
   TimePoint flood_time_ = never;

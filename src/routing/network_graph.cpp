@@ -11,12 +11,6 @@ namespace {
 /// The processing and batching delay of one more relay.
 constexpr Duration hop_cost = 2ms;
 
-/// Loss below this ratio costs nothing: repair hides it, and its estimate is mostly noise.
-constexpr double free_loss_ratio = 0.01;
-
-/// A frame is late if any of its packets needs a repair; this is a typical packet count.
-constexpr double packets_per_frame = 8;
-
 /// Exceeds the delay of any path that fits the deadline.
 constexpr Duration withheld_cost = 1s;
 
@@ -149,7 +143,10 @@ Duration NetworkGraph::compute_cost(const GraphEdge& edge) const {
     // These policies have no other way to react to overload.
     loss_ratio = std::max(loss_ratio, 1 - 1 / edge.get_utilization());
   }
-  const double repair_count = packets_per_frame * std::max(0.0, loss_ratio - free_loss_ratio);
+  // The expected wait for retransmissions. Parity repairs light loss before the target time, so the
+  // wait grows faster than the loss, up to one round trip on a lossy link.
+  const double relative_loss = loss_ratio / config_.lossy_enter_ratio;
+  const double repair_count = relative_loss * std::min(std::sqrt(relative_loss), 1.0);
   const Duration repair_cost = from_seconds(repair_count * to_seconds(2 * edge.state.base_delay));
   return edge.state.delay + hop_cost + repair_cost +
          (edge.state.is_withheld || edge.is_draining ? withheld_cost : Duration{});

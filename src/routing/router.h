@@ -70,7 +70,7 @@ class Router final : public NetworkView {
   [[nodiscard]] const RouteSnapshot& get_routes() const;
 
   /// Call it for every open channel, monitored or not: at once when `is_up` changes, and otherwise
-  /// every 20 to 100 ms. The load of a channel without reports for 1 s counts as 0.
+  /// every 20 to 100 ms. A channel that closes is reported as down.
   void handle_channel_report(NodeId peer, const ChannelReport& report, TimePoint now);
 
   /// For `Service::link_state` and `Service::site`.

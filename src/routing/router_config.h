@@ -32,11 +32,11 @@ struct RouterConfig {
   /// The shortest interval between advertisements that announce no failure.
   Duration advertisement_interval = 100ms;
   /// Every advertisement crosses every link, so a site's sustained intervals are these times the
-  /// number of sites: for significant changes, and for all others.
-  Duration significant_interval_per_site = 6ms;
+  /// number of sites: for significant changes of loads, for those of the costs and states of links,
+  /// and for all others.
+  Duration load_interval_per_site = 6ms;
+  Duration cost_interval_per_site = 30ms;
   Duration routine_interval_per_site = 100ms;
-  /// The same for changes of link costs and states while the network is congested.
-  Duration congested_interval_per_site = 30ms;
   Duration advertisement_refresh_interval = 30s;
   /// A node compares its database with one peer's at this interval.
   Duration digest_interval = 1s;

@@ -20,6 +20,8 @@ constexpr double min_step_factor = 0.25;
 /// Restoring too few streams delays only those, so a step down takes only this part of a small
 /// headroom.
 constexpr double min_restore_gain = 0.5;
+/// Streams return slowly even above the target, in case the demand does not depend on them.
+constexpr double min_headroom = 0.02;
 
 }  // namespace
 
@@ -32,10 +34,14 @@ void ShedController::record_demand(const ResourceDemand& demand, const PriorityH
   if (now < next_step_time_) {
     return;
   }
-  raise_count_ = is_overloaded ? raise_count_ + 1 : 0;
-  if (is_overloaded) {
+  raise_count_ = is_overloaded ? raise_count_ : 0;
+  // Only an actual excess repeats a step: the utilization of a thread on a crowded host can be high
+  // whatever its load.
+  if (is_overloaded && (raise_count_ == 0 || demand.demand_ratio > 1)) {
+    ++raise_count_;
     raise_level(demand, histogram);
-    next_step_time_ = now + feedback_delay + demand.queue_delay;
+    // The queue drains, and then that of the repairs which it caused.
+    next_step_time_ = now + feedback_delay + 2 * demand.queue_delay;
   } else if (level_ > 0) {
     lower_level(demand, histogram);
     next_step_time_ = now + config_.advertisement_interval;
@@ -76,7 +82,7 @@ void ShedController::raise_level(const ResourceDemand& demand, const PriorityHis
 void ShedController::lower_level(const ResourceDemand& demand, const PriorityHistogram& histogram) {
   const double kept_share = histogram.compute_kept_share(level_);
   const double flowing_share = kept_share * resumed_ratio_;
-  const double headroom = demand.target_ratio - demand.demand_ratio;
+  const double headroom = std::max(demand.target_ratio - demand.demand_ratio, min_headroom);
   // The first bound is the lower one if the overload has ended. The second is if nearly everything
   // is shed, so that the demand is mostly that of an idle resource.
   const double demand_per_share =

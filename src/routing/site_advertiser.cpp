@@ -13,19 +13,15 @@ constexpr Duration update_interval = 50ms;
 /// Bounds the rate of urgent advertisements, also when two nodes both claim to advertise the site.
 constexpr Duration min_urgent_interval = 10ms;
 
-/// This many significant changes pass at `advertisement_interval`, which covers one mass reroute.
-constexpr int significant_burst_count = 20;
-/// In a congested network, this many further changes of link states follow the first at once.
-constexpr int congested_burst_count = 4;
+/// The size of each budget of advertisements. It covers one mass reroute.
+constexpr int burst_count = 20;
 
 /// Updates this far apart mean that the process was paused and the site may have dropped it.
 constexpr Duration pause_threshold = 400ms;
 constexpr Duration grace_period = 1s;
 
-constexpr Duration channel_report_lifetime = 1s;
-
 /// Smaller changes of a node's edge load are not advertised.
-constexpr int edge_load_threshold_percent = 10;
+constexpr int edge_load_threshold_percent = 15;
 /// The same for its `PriorityHistogram`.
 constexpr double histogram_threshold = 0.2;
 
@@ -45,7 +41,7 @@ LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
 }
 
 /// An origination that exceeds `budget` postpones the next one by `interval` at most.
-void charge_origination(TokenBucket& budget, int burst_count, Duration interval, TimePoint now) {
+void charge_origination(TokenBucket& budget, Duration interval, TimePoint now) {
   budget.limit_debt(burst_count * interval, now);
   budget.consume_tokens(interval, now);
 }
@@ -116,8 +112,8 @@ void SiteAdvertiser::set_local_histogram(const PriorityHistogram& histogram) {
 
 void SiteAdvertiser::handle_channel_report(NodeId peer, const ChannelReport& report,
                                            TimePoint now) {
-  Channel& channel = channels_[peer];
-  if (channel.report.is_up != report.is_up) {
+  ChannelReport& channel = channels_[peer];
+  if (channel.is_up != report.is_up) {
     schedule_update(now);
     if (peer.site == local_node_.site) {
       membership_.handle_channel_state(peer.index, report.is_up, now);
@@ -126,7 +122,7 @@ void SiteAdvertiser::handle_channel_report(NodeId peer, const ChannelReport& rep
   if (peer.site == local_node_.site) {
     membership_.set_channel_suspect(peer.index, report.is_suspect);
   }
-  channel = {report, now};
+  channel = report;
 }
 
 void SiteAdvertiser::handle_site_message(NodeIndex source, ByteSpan payload, TimePoint now) {
@@ -140,14 +136,11 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     return DatabaseChange::none;
   }
   update_time_ = get_next_multiple(now, update_interval);
-  is_network_congested_ = database_.is_network_congested(now);
   if (now - std::exchange(last_update_, now) > pause_threshold) {
     grace_end_ = now + grace_period;
     is_joined_ = false;
     advertiser_.reset();
     membership_.withdraw_report();
-  } else if (now >= grace_end_) {
-    expire_channels(now);
   }
   // A node joins once it can carry traffic, since streams move to it as soon as it is live.
   NodeReport report = build_report();
@@ -205,44 +198,38 @@ TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
       has_membership_difference(*previous, next)) {
     return urgent_time;
   }
-  const TimePoint measurement_time = get_measurement_due_time(*previous, next, *last_origination_);
-  if (!has_link_state_difference(*previous, next)) {
-    return measurement_time;
+  const bool is_changed = previous->links != next.links || previous->nodes != next.nodes ||
+                          previous->priority_histogram != next.priority_histogram;
+  TimePoint time =
+      *last_origination_ + (is_changed ? site_count_ * config_.routine_interval_per_site
+                                       : config_.advertisement_refresh_interval);
+  const auto allow_change = [&](TimePoint earliest_time, TimePoint budget_time) {
+    time = std::min(time, std::max(earliest_time, budget_time));
+  };
+  const TimePoint significant_time = *last_origination_ + config_.advertisement_interval;
+  if (is_significant_load_change(*previous, next)) {
+    allow_change(significant_time, load_budget_.get_ready_time(burst_count * get_load_interval()));
   }
-  if (!is_network_congested_) {
-    return urgent_time;
+  // Costs leave half of their budget to failures.
+  if (is_significant_cost_change(*previous, next)) {
+    allow_change(significant_time,
+                 cost_budget_.get_ready_time(burst_count / 2 * get_cost_interval()));
   }
-  return std::max(
-      urgent_time,
-      std::min(measurement_time,
-               congested_budget_.get_ready_time(congested_burst_count * get_congested_interval())));
-}
-
-TimePoint SiteAdvertiser::get_measurement_due_time(const Advertisement& previous,
-                                                   const Advertisement& next,
-                                                   TimePoint previous_time) const {
-  const bool is_cost_changed = is_significant_cost_change(previous, next);
-  if (is_significant_load_change(previous, next) || (is_cost_changed && !is_network_congested_)) {
-    return std::max(previous_time + config_.advertisement_interval,
-                    significant_budget_.get_ready_time(significant_burst_count * site_count_ *
-                                                       config_.significant_interval_per_site));
+  if (has_link_state_difference(*previous, next)) {
+    allow_change(urgent_time, cost_budget_.get_ready_time(burst_count * get_cost_interval()));
   }
-  if (is_cost_changed) {
-    return previous_time + get_congested_interval();
-  }
-  const bool is_changed = previous.links != next.links || previous.nodes != next.nodes ||
-                          previous.priority_histogram != next.priority_histogram;
-  return previous_time + (is_changed ? site_count_ * config_.routine_interval_per_site
-                                     : config_.advertisement_refresh_interval);
+  return time;
 }
 
 void SiteAdvertiser::record_origination(const Advertisement* previous, const Advertisement& next,
                                         TimePoint now) {
   last_origination_ = now;
-  charge_origination(significant_budget_, significant_burst_count,
-                     site_count_ * config_.significant_interval_per_site, now);
-  if (is_network_congested_ && previous != nullptr && has_link_state_difference(*previous, next)) {
-    charge_origination(congested_budget_, congested_burst_count, get_congested_interval(), now);
+  charge_origination(load_budget_, get_load_interval(), now);
+  // A change of the load carries the current costs along, for which it does not pay.
+  if (previous != nullptr && (has_link_state_difference(*previous, next) ||
+                              (is_significant_cost_change(*previous, next) &&
+                               !is_significant_load_change(*previous, next)))) {
+    charge_origination(cost_budget_, get_cost_interval(), now);
   }
 }
 
@@ -267,10 +254,9 @@ double SiteAdvertiser::get_channel_capacity_bps(NodeId peer) const {
   const double configured_bps = link->second.configured_capacity_bps;
   // A channel that has disproved its estimate must not wait until the site has done the same.
   const auto own_channel = channels_.find(peer);
-  const double capacity_bps =
-      own_channel != channels_.end() && own_channel->second.report.bottleneck_bps
-          ? find_degraded_capacity_bps(peer.site).value_or(configured_bps)
-          : configured_bps;
+  const double capacity_bps = own_channel != channels_.end() && own_channel->second.bottleneck_bps
+                                  ? find_degraded_capacity_bps(peer.site).value_or(configured_bps)
+                                  : configured_bps;
   CapacityShare node_share;
   for (const auto& [node, report] : membership_.get_reports()) {
     if (const auto sample = report.links.find(peer.site); sample != report.links.end()) {
@@ -280,8 +266,8 @@ double SiteAdvertiser::get_channel_capacity_bps(NodeId peer) const {
   }
   CapacityShare channel_share;
   for (const auto& [node, channel] : list_channels(peer.site)) {
-    if (channel.report.is_up || node == peer) {
-      channel_share.add_demand(channel.report.demand_bps, node == peer);
+    if (channel.is_up || node == peer) {
+      channel_share.add_demand(channel.demand_bps, node == peer);
     }
   }
   return channel_share.compute_share_bps(node_share.compute_share_bps(capacity_bps));
@@ -295,18 +281,8 @@ void SiteAdvertiser::collect_metrics(MetricsSink& sink) const {
       collect_nodes(database_.find_advertisement(local_node_.site), &NodeStatus::is_slow).count());
   sink.add_gauge("core_lag_ratio", "Recent share of time in which datagrams waited over 30 ms.",
                  local_health_.lag_percent / 100.0);
-  sink.add_gauge("routing_network_congested",
-                 "1 while changing delays on many links limit the rate of advertisements.",
-                 is_network_congested_ ? 1 : 0);
   sink.add_counter("site_invalid_messages_total", "Malformed node reports.",
                    membership_.get_invalid_message_count());
-}
-
-void SiteAdvertiser::expire_channels(TimePoint now) {
-  std::erase_if(channels_, [&](const auto& entry) {
-    return entry.first.site != local_node_.site &&
-           now - entry.second.report_time > channel_report_lifetime;
-  });
 }
 
 NodeReport SiteAdvertiser::build_report() const {
@@ -316,7 +292,7 @@ NodeReport SiteAdvertiser::build_report() const {
   for (const auto& [neighbor, link] : links_) {
     samples.clear();
     for (const auto& [peer, channel] : list_channels(neighbor)) {
-      samples.push_back(to_sample(channel.report, link.configured_capacity_bps));
+      samples.push_back(to_sample(channel, link.configured_capacity_bps));
     }
     report.links[neighbor] = combine_samples(samples);
   }

@@ -44,11 +44,6 @@ class SiteAdvertiser {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  struct Channel {
-    ChannelReport report;
-    TimePoint report_time;
-  };
-
   struct Link {
     double configured_capacity_bps = 0;
     LinkMonitor monitor;
@@ -59,19 +54,17 @@ class SiteAdvertiser {
     return std::ranges::subrange(channels_.lower_bound({site, 0}),
                                  channels_.lower_bound({site, max_nodes_per_site}));
   }
-  void expire_channels(TimePoint now);
   [[nodiscard]] NodeReport build_report() const;
   std::map<SiteId, AdvertisedLink> update_links(TimePoint now);
   std::map<NodeIndex, NodeStatus> update_nodes(const NodeSet& advertised_slow_nodes, TimePoint now);
   /// When `next` may replace the site's advertisement `previous`, which is null before the first.
   [[nodiscard]] TimePoint get_origination_time(const Advertisement* previous,
                                                const Advertisement& next) const;
-  /// The same without regard to urgent changes; `previous` was originated at `previous_time`.
-  [[nodiscard]] TimePoint get_measurement_due_time(const Advertisement& previous,
-                                                   const Advertisement& next,
-                                                   TimePoint previous_time) const;
-  [[nodiscard]] Duration get_congested_interval() const {
-    return site_count_ * config_.congested_interval_per_site;
+  [[nodiscard]] Duration get_load_interval() const {
+    return site_count_ * config_.load_interval_per_site;
+  }
+  [[nodiscard]] Duration get_cost_interval() const {
+    return site_count_ * config_.cost_interval_per_site;
   }
   void record_origination(const Advertisement* previous, const Advertisement& next, TimePoint now);
 
@@ -88,7 +81,7 @@ class SiteAdvertiser {
   PriorityHistogram local_histogram_;
   uint32_t site_node_count_ = 1;
   int site_count_ = 1;
-  std::map<NodeId, Channel> channels_;
+  std::map<NodeId, ChannelReport> channels_;
   std::map<SiteId, Link> links_;
   TimePoint update_time_;
   TimePoint last_update_;
@@ -96,11 +89,9 @@ class SiteAdvertiser {
   TimePoint grace_end_;
   bool is_joined_ = false;
   std::optional<TimePoint> last_origination_;
-  /// Congestion changes the costs and states of links, and flooding those changes adds to it.
-  bool is_network_congested_ = false;
-  TokenBucket significant_budget_;
-  /// For changes of link states while the network is congested.
-  TokenBucket congested_budget_;
+  TokenBucket load_budget_;
+  /// For the costs and states of links. Queues change those, and flooding them adds to the queues.
+  TokenBucket cost_budget_;
 };
 
 }  // namespace zephyr

@@ -2,21 +2,22 @@
 
 #include <algorithm>
 
+#include "base/overload_thresholds.h"
+
 namespace zephyr {
 namespace {
 
-/// A lag counts if it reaches both the percentage and the multiple of the site's median.
+/// A lag counts if it reaches both the percentage and the multiple of a reference lag.
 struct LagThreshold {
   int percent = 0;
-  double median_factor = 0;
+  double factor = 0;
 
-  [[nodiscard]] bool is_reached(int lag_percent, int median_percent) const {
-    return lag_percent >= percent && lag_percent >= median_factor * median_percent;
+  [[nodiscard]] bool is_reached(int lag_percent, int reference_percent) const {
+    return lag_percent >= percent && lag_percent >= factor * reference_percent;
   }
 };
 
-constexpr LagThreshold enter_threshold{10, 3};
-constexpr LagThreshold exit_threshold{4, 1.5};
+constexpr LagThreshold lag_threshold{10, 3};
 
 /// A saturated node recovers as soon as its streams have left, and a busy host lags in episodes,
 /// so a node's return is damped.
@@ -25,13 +26,9 @@ constexpr FlapDamperConfig damper_config{
 
 /// One node in this many may be slow, or one in a smaller site.
 constexpr size_t nodes_per_slow_node = 4;
-/// At that limit, a node displaces a slow one if its lag is this many times as high.
-constexpr int displacement_factor = 2;
-/// The mean core load that the remaining owners may reach.
-constexpr int max_owner_load_percent = 80;
-/// Above this load a lag must last: it may be the backlog of a failover, which a move would worsen.
-constexpr int light_owner_load_percent = 40;
-constexpr Duration confirmation_delay = 3s;
+/// The remaining owners may reach a mean load of this multiple of the lag that the move avoids. In
+/// a loaded site, a small lag may be the backlog of a failover, which a move would worsen.
+constexpr int load_per_lag = 4;
 
 struct OwnerSummary {
   int count = 0;
@@ -100,12 +97,12 @@ NodeSet SlowNodeSelector::select_slow_nodes(const std::map<NodeIndex, NodeReport
 
   const OwnerSummary owners = summarize_owners(reports, slow_nodes);
   const bool are_owners_healthy =
-      owners.count > 0 && owners.median_lag_percent < enter_threshold.percent;
+      owners.count > 0 && owners.median_lag_percent < lag_threshold.percent;
   for (auto& [index, node] : nodes_) {
     if (slow_nodes[index]) {
       const bool is_lagging =
-          owners.count > 0 && exit_threshold.is_reached(reports.at(index).health.lag_percent,
-                                                        owners.median_lag_percent);
+          owners.count > 0 &&
+          lag_threshold.is_reached(reports.at(index).health.lag_percent, owners.median_lag_percent);
       node.damper.record_health(!is_lagging, now);
       node.is_slow = is_lagging || (are_owners_healthy && node.damper.is_withheld(now));
       slow_nodes[index] = node.is_slow;
@@ -113,19 +110,14 @@ NodeSet SlowNodeSelector::select_slow_nodes(const std::map<NodeIndex, NodeReport
   }
 
   const std::optional<NodeIndex> displaced_node = find_displaced_node(reports, slow_nodes);
-  const auto is_load_below = [&](int percent) {
-    return owners.total_load_percent <= percent * (owners.count - 1);
-  };
-  const bool has_candidate =
-      are_owners_healthy && is_load_below(max_owner_load_percent) &&
-      enter_threshold.is_reached(owners.max_lag_percent, owners.median_lag_percent) &&
-      (!displaced_node || owners.max_lag_percent >
-                              displacement_factor * reports.at(*displaced_node).health.lag_percent);
-  candidate_time_ = has_candidate ? std::min(candidate_time_, now) : never;
-  if (has_candidate &&
-      (is_load_below(light_owner_load_percent) || now - candidate_time_ >= confirmation_delay)) {
+  const double max_load_percent = std::min<double>(load_per_lag * owners.max_lag_percent,
+                                                   100 * overload::recovered_utilization);
+  if (are_owners_healthy && owners.total_load_percent <= max_load_percent * (owners.count - 1) &&
+      lag_threshold.is_reached(owners.max_lag_percent, owners.median_lag_percent) &&
+      (!displaced_node ||
+       lag_threshold.is_reached(owners.max_lag_percent,
+                                reports.at(*displaced_node).health.lag_percent))) {
     mark_slow(owners.most_lagging_node);
-    candidate_time_ = never;
     if (displaced_node) {
       slow_nodes[*displaced_node] = nodes_.at(*displaced_node).is_slow = false;
     }

@@ -25,8 +25,6 @@ class SlowNodeSelector {
 
   /// The nodes that have been slow. An entry outlives its node's absence from the reports.
   std::map<NodeIndex, Node> nodes_;
-  /// Since when some node has met every condition for becoming slow.
-  TimePoint candidate_time_ = never;
 };
 
 }  // namespace zephyr

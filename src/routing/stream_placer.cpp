@@ -13,8 +13,7 @@ namespace {
 constexpr Duration rate_window = 2s;
 
 /// A path is displaced if it costs this much more than the best one; less is measurement noise.
-constexpr Duration min_return_gain = 4ms;
-constexpr double min_return_gain_ratio = 0.03;
+constexpr Duration min_return_gain = 7ms;
 
 /// The shed traffic is unknown, so a shed stream takes new spare capacity with a probability that
 /// is safe while that traffic is below four times the link's capacity.
@@ -52,7 +51,7 @@ bool is_displaced(const PathTotals& current, const ShortestPaths::Vertex& best) 
   // Estimates of equal loss differ by up to a factor of 2, while a longer delay is certain to leave
   // less time for repair. A slower path must therefore be cheaper with its repair cost doubled.
   const Duration loss_margin = best.delay > current.delay ? best.cost - best.delay : Duration{};
-  return current.cost > (1 + min_return_gain_ratio) * best.cost + min_return_gain + loss_margin;
+  return current.cost > best.cost + min_return_gain + loss_margin;
 }
 
 bool has_edge(RouteSpan tree, SiteId from, SiteId to) {

@@ -25,26 +25,20 @@ bool has_structural_difference(const NodeReport& first, const NodeReport& second
          });
 }
 
-/// The advertised load is the sum over the nodes, so each node's part must be nearly exact.
+/// The tolerances keep an idle node quiet.
 bool is_similar_sample(const LinkSample& first, const LinkSample& second) {
-  constexpr double load_tolerance_ratio = 0.01;
   constexpr double load_tolerance_bps = 200e3;
   constexpr double loss_tolerance = 0.01;
   constexpr Duration delay_tolerance = 2ms;
   return !first.is_bottlenecked && !second.is_bottlenecked &&
-         std::abs(first.load_bps - second.load_bps) <=
-             load_tolerance_ratio * first.load_bps + load_tolerance_bps &&
+         std::abs(first.load_bps - second.load_bps) <= load_tolerance_bps &&
          std::abs(first.loss_ratio - second.loss_ratio) <= loss_tolerance &&
          std::chrono::abs(first.delay - second.delay) <= delay_tolerance;
 }
 
 bool is_similar_report(const NodeReport& first, const NodeReport& second) {
-  constexpr int lag_tolerance_percent = 1;
-  constexpr int core_load_tolerance_percent = 10;
   return first.status == second.status && first.priority_histogram == second.priority_histogram &&
-         std::abs(first.health.lag_percent - second.health.lag_percent) <= lag_tolerance_percent &&
-         std::abs(first.health.core_load_percent - second.health.core_load_percent) <=
-             core_load_tolerance_percent &&
+         first.health.lag_percent == second.health.lag_percent &&
          std::ranges::equal(first.links | std::views::values, second.links | std::views::values,
                             is_similar_sample);
 }

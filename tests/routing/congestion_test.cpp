@@ -30,17 +30,17 @@ class CongestionTest : public testing::Test {
     }
   }
 
+  /// Changes every delay until the sites have used their budgets for costs.
   void start_congestion() {
-    set_queue_delay(20ms);
-    network.run_for(400ms);
-    ASSERT_TRUE(is_congested());
+    for (int index = 0; index < 20; ++index) {
+      set_queue_delay(index % 2 == 0 ? 40ms : 20ms);
+      network.run_for(100ms);
+    }
   }
 
   double read_metric(std::string_view name) {
     return sum_metric(network.get_router(to_node(0)), name);
   }
-
-  bool is_congested() { return read_metric("routing_network_congested") > 0; }
 
   bool is_link_up(int neighbor) {
     return network.get_router(to_node(0))
@@ -73,8 +73,6 @@ TEST_F(CongestionTest, SharedQueueDrainsAfterOverload) {
   measure_peak_queue_delay(8s);
   EXPECT_LT(measure_peak_queue_delay(4s), step);
   EXPECT_EQ(network.get_router(to_node(0)).find_path_delay(to_site(14)), 2 * link_delay);
-  network.run_for(30s);
-  EXPECT_FALSE(is_congested());
 }
 
 TEST_F(CongestionTest, SmallChangesOfBaseDelayAreRoutine) {
@@ -89,14 +87,14 @@ TEST_F(CongestionTest, SmallChangesOfBaseDelayAreRoutine) {
 TEST_F(CongestionTest, LimitsFlappingLinkWhileCongested) {
   start_congestion();
   const double initial_count = read_metric("link_state_originated_total");
-  for (int index = 0; index < 10; ++index) {
+  for (int index = 0; index < 20; ++index) {
     network.set_link_failed(0, 1, true);
     network.run_for(250ms);
     network.set_link_failed(0, 1, false);
     network.run_for(50ms);
   }
-  EXPECT_LE(read_metric("link_state_originated_total") - initial_count, 8);
-  network.run_for(site_count * RouterConfig{}.congested_interval_per_site);
+  EXPECT_LE(read_metric("link_state_originated_total") - initial_count, 16);
+  network.run_for(site_count * RouterConfig{}.cost_interval_per_site);
   EXPECT_TRUE(is_link_up(1));
 }
 
@@ -113,21 +111,6 @@ TEST_F(CongestionTest, AdvertisesStatusChangesAndFailureAtOnceWhileCongested) {
   network.kill_node(to_node(1));
   network.run_for(undelayed_reaction_time);
   EXPECT_FALSE(is_link_up(1));
-  EXPECT_TRUE(is_congested());
-}
-
-TEST_F(CongestionTest, OmitsDigestOnlyAfterShortOutageWhileCongested) {
-  const auto count_bytes_after_outage = [&](Duration duration) {
-    const double initial_bytes = read_metric("link_state_sent_bytes_total");
-    Router& router = network.get_router(to_node(0));
-    router.handle_channel_report(to_node(1), {.is_up = false}, network.now);
-    router.handle_channel_report(to_node(1), {.is_up = true}, network.now + duration);
-    return read_metric("link_state_sent_bytes_total") - initial_bytes;
-  };
-  EXPECT_GT(count_bytes_after_outage(0s), 0);
-  start_congestion();
-  EXPECT_EQ(count_bytes_after_outage(0s), 0);
-  EXPECT_GT(count_bytes_after_outage(10s), 0);
 }
 
 TEST_F(CongestionTest, RepeatedFailuresOfManyLinksAreNotDelayed) {
@@ -138,7 +121,6 @@ TEST_F(CongestionTest, RepeatedFailuresOfManyLinksAreNotDelayed) {
     }
     network.run_for(undelayed_reaction_time);
     ASSERT_NE(is_link_up(1), is_failed);
-    ASSERT_FALSE(is_congested());
   }
 }
 

@@ -172,6 +172,16 @@ TEST_F(OverloadControllerTest, RestoresAtOnceWhenCompetitionForCpuEnds) {
   EXPECT_EQ(controller.get_shed_level(), 0);
 }
 
+TEST_F(OverloadControllerTest, RestoresStreamsIfUtilizationDoesNotDependOnThem) {
+  run_for(2s, 1.5);
+  ASSERT_GT(controller.get_shed_level(), 0);
+  for (const TimePoint end_time = now + 150s; now < end_time; now += step) {
+    controller.record_load({.core{.utilization = 0.95, .cpu_wait_ratio = 0.9, .queue_delay = 10ms}},
+                           {}, now);
+  }
+  EXPECT_EQ(controller.get_shed_level(), 0);
+}
+
 TEST_F(OverloadControllerTest, ShedsForWorkerOnlyIfItCompetesForCpu) {
   for (const double cpu_wait_ratio : {0.0, 0.5}) {
     const LoopLoad worker{.utilization = 1, .cpu_wait_ratio = cpu_wait_ratio, .queue_delay = 200ms};

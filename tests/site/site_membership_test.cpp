@@ -54,7 +54,7 @@ TEST_F(SiteMembershipTest, SendsChangedMeasurementsOnlyToTheAdvertiser) {
     first.handle_channel_state(node, true, now);
   }
   first.publish_report({.links = {{SiteId{1}, {.load_bps = 100e6}}}}, 2, now);
-  first.publish_report({.links = {{SiteId{1}, {.load_bps = 100.5e6}}}}, 2, now + 50ms);
+  first.publish_report({.links = {{SiteId{1}, {.load_bps = 100.1e6}}}}, 2, now + 50ms);
   EXPECT_EQ(first_sender.payloads[2].size(), 1);
   first.publish_report({.links = {{SiteId{1}, {.load_bps = 102e6}}}}, 2, now + 100ms);
   EXPECT_EQ(first_sender.payloads[2].size(), 2);
