@@ -10,7 +10,7 @@ cores idle. Six separate relays side by side kept their speed per core, so the k
 | Question | Chosen | Alternatives, and why not |
 | --- | --- | --- |
 | What a thread owns | Shards own channels, and the egress of some streams | See "The two designs" |
-| How many threads run | Shards are actors; the control thread runs all of them until it is 60% busy | A fixed thread for each shard (`backbone.dedicated_threads`) pays a wake-up per thread and batch, and wake-ups were already a quarter of the whole job's profile |
+| How many threads run | Shards are actors; the control thread runs all of them until it is 75% busy (see [thread-count.md](thread-count.md)) | A fixed thread for each shard (`backbone.dedicated_threads`) pays a wake-up per thread and batch, and wake-ups were already a quarter of the whole job's profile |
 | How a datagram finds its shard | A socket per shard on one port, steered by a classic BPF program that reads the clear header | A connected socket per lane needs the peer's source port, which a proxy or NAT changes. A socket per *thread* has fewer system calls at light load, but a change of the thread count would reorder a lane's datagrams, which the sender takes for loss just when the load rises. Both were reasoned about, not built. |
 | The lane in the header | Spare values of the first byte | A longer header changes every size constant of the link layer. A version bump would partition a network in mid-upgrade. |
 | Key separation | Each lane derives its own secret | Adding the lane to the nonce, the tag and the key separately is three places to get wrong |
@@ -64,9 +64,52 @@ Runs at 12 to 20 Gbit/s lost most frames for seconds while no thread used a whol
 | veth rings | They dropped nothing until a collapse had begun. A queue for each CPU changed nothing at 22 or 30 Gbit/s. |
 | Memory of the hub | A wrong guess: it has 260 MB at 23 Gbit/s. The testbed's peak of 1.6 GB is an egress relay's. |
 
-Open: after some collapses the peers sent no media for 4 s or more, although the links were up and the hub was idle.
-These runs predate the single overload mechanism. In docs/performance.md, the run of `trunk` with 8,000 streams and the
-worse ones with 5,000 and 6,000 also predate the stride.
+These runs predate the single overload mechanism.
+
+## Past capacity
+
+With 26 to 30 Gbit/s offered, the hub delivered 4 to 15 with half-idle cores. We suspected replays and the lanes' pacing
+shares. Scraping its metrics twice a second showed neither: at most 4,000 replays, and no lane queue over 21 ms. **The hub was shedding.** One
+drop at a receive buffer made the old controller assume a delay of 475 ms; its level went to 1.3, which is every stream, and the input
+was 0 for a second. An excess of 5% shed half of the streams, which took 7 s to return. The controller was
+[replaced](overload-control.md); the current figures are in docs/performance.md.
+
+What remains is a capacity that falls under a backlog. With 2 neighbors on a quiet host, successive 200 ms intervals carried 19.8, 17.4 and
+16.0 Gbit/s at full utilization. So a short excess does not drain, and the controller measures the lower rate. We infer cold caches,
+and did not confirm it.
+
+Attempts to lower the cost, with 32 neighbors at 16 Gbit/s on Zen 3, in three alternating rounds. A payload is written on one
+core and read on another, and the functions that wait for it have about 10% of the samples.
+
+| Change | Gbit/s per core | Verdict |
+| --- | --- | --- |
+| None | 2.66, 2.61, 2.79 | |
+| `prefetchw` for the packet's buffer | 2.75, 2.83, 2.67 | Within the noise |
+| Non-temporal stores into it | 2.50, 2.65, 2.70 | Worse |
+| No prefetch for it | 2.76, 2.74, 2.95 | 4% better, but 7% worse in two pairs on a busy Zen 5. Left. |
+| No prefetch of the next symbol | 2.61, 2.60, 2.63 | Worse |
+| That prefetch two symbols ahead, into L2 | 2.61, 2.82, 2.78 | Within the noise |
+| Batches of 4 ms in place of 2 | 2.70, 2.93, 2.88 | 3 ms more delay, and a saturated thread has such batches anyway |
+| Link-time optimization | 2.64, 2.57 against 2.72, 2.48 | Nothing |
+
+**The bound.** On Zen 5 the kernel has 59% of the samples and the cipher 11%; on Zen 3 the cipher has 23%, because ipsec-mb 1.3 uses
+VAES only with AVX-512. The busiest thread is 5 to 15% above the mean. So 22 Gbit/s needs about 3.1 per core
+under a backlog, where a forwarder without state reaches 3.77 on Zen 3 without one. 30 is out of reach there.
+
+## Ablations of the lanes' constants
+
+Each was neutralized alone: in the unit tests, and in 10 seeds of 8 kinds of `scenario_variants.py`, three of them with 4 shards and
+lanes of 4 Mbit/s. Figures are percentages of undecodable frames.
+
+| Constant | Result | Verdict |
+| --- | --- | --- |
+| `min_retained_replay_interval`, and its exception `real_failure_duration` | Nothing; 400 campaign seeds pass. 360 real relays that saturated their machine did as badly with it as without. | Deleted: the replay budget bounds the copies |
+| `max_unreported_rise` | Nothing at first, so we deleted it; on a later main, `BypassesOnlyTheNodeWhoseHostQueuesDatagrams` then failed | Restored |
+| `backlog_drain_time` | `capacity3` 3.2 to 4.9, `herd` 0.41 to 0.71 | Kept |
+| `lane_release_ratio` | `full` 1.5 to 2.0 | Kept |
+| `close_linger`, `max_probe_backoff` | A unit test fails | Kept |
+| `in_site_base_delay`, `max_round_trip_age` | Nothing, but no variant has a one-way queue at an in-site handshake, or a stale sample of a standby channel | Kept |
+| Equal pacing rates for the lanes, in place of the overcommitted `CapacityShare` | `herd` 0.41 to 14, `full` 1.5 to 25 | Kept |
 
 ## What the guards found
 

@@ -100,5 +100,27 @@ Two more comparisons ran on the same VM:
 | `bursts`: longest stall, ms | 1,028, 411, 410 | 454, 356, 367 |
 | `bursts`: `relay_cpu_s` | 98, 98, 100 | 78, 81, 86 |
 
-`herd` costs 14% more, which was not traced; on another VM, slightly earlier code took 653 s. Seed 1 of `bursts` broke `stall` and `deadline` in
+`herd` cost 14% more, which [thread-count.md](thread-count.md) explains and removes; on another VM, slightly earlier code took 653 s. Seed 1 of `bursts` broke `stall` and `deadline` in
 version 0.2, and also in one run of that earlier code (1,046 ms, 0.955 decodable).
+
+## Link-time optimization, and what is left
+
+With the last mile, parity by a loss model and the new shedding, `steady` gave 3.92 and 3.80 with seed 21, and 4.37 and 4.11 with seed 22;
+version 0.2 gave 2.56 and 2.69. The median latency was 4 ms higher with the first seed, and within 2 ms with the second.
+
+Those pairs were meant to compare link-time optimization, and seemed to show 3 to 6%. But the link had taken 0.3 s: `-fno-lto` had won, and
+the two executables were the same. **Successive runs of one executable differ by that much.** So we ran both variants at once, on
+the two halves of the machine, and swapped the halves:
+
+| Seed | Without | With `experiments/link-time-optimization.patch` |
+| --- | --- | --- |
+| 31 | 2.87 | 2.93 |
+| 32 | 3.22 | 3.32 |
+| 33 | 3.24 | 3.28 |
+| 34 | 3.21 | 3.26 |
+
+These runs last 30 s, so the ramp weighs more. The gain is 1 to 3%, for 18 s on 32 cores at each link of the relay. It was left out.
+
+The profile has no large part that is ours. TCP writes are 22%, of which 6 points wake the load generator; UDP is 13%; on Zen 3, AES-GCM is 12% and
+Reed-Solomon 8%. Our own code is 35%, and no function of it exceeds 1%. One shard in place of 16 gave 3.18 against 3.07 and 3.10. Even without any of our own
+code the figure would be about 6.2 (calculated), so 5.6 needs longer ticks, which the latency limit forbids.
