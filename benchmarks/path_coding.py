@@ -144,7 +144,7 @@ def main() -> None:
         "--residual-loss",
         type=float,
         nargs="+",
-        default=[0, 4e-6],
+        default=[0, 8e-6],
         help="a column for each target of the code; 0 turns the code off",
     )
     parser.add_argument("--write", type=pathlib.Path, metavar="DIRECTORY")

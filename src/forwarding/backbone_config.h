@@ -20,7 +20,7 @@ struct ForwardingConfig {
   bool enable_path_coding = true;
   /// The share of packets that this code is sized to leave late. Each costs the rest of a group of
   /// pictures.
-  double path_code_residual_loss = 4e-6;
+  double path_code_residual_loss = 8e-6;
   /// Every link counts as having bursts of at least this duration. The fault campaign sets it,
   /// because its streams are too thin to measure bursts.
   Duration min_burst_duration{};

@@ -9,8 +9,6 @@
 namespace zephyr {
 namespace {
 
-/// Sources per window. More repair no more losses, and the work per byte is proportional to it.
-constexpr size_t window_source_count = 32;
 /// A factor of two in size is divided into one class for each this many sources of all windows, up
 /// to the limit, which pads parity by 2%.
 constexpr size_t sources_per_class = 4 * window_source_count;

@@ -9,7 +9,7 @@ namespace {
 /// The residual loss is `loss_ratio / 2 * exp(-decay_per_burst * burst_count)`, and a window of `n`
 /// sources acts like bursts of `sampling_share / n`. Both are fitted to a simulation.
 constexpr double decay_per_burst = 1.5;
-constexpr double sampling_share = 0.2;
+constexpr double sampling_share = 0.45;
 /// The time that a retransmission takes varies by this much around its mean.
 constexpr Duration retransmission_spread = 20ms;
 /// With more of the symbols on one path, the others could not replace them.
@@ -96,10 +96,9 @@ PathCodeModel::PathCodeModel(std::span<const CodePath> paths, std::span<const do
       const double share = std::min(weights[index], remaining_share);
       remaining_share -= share;
       // A geometric mean, since each retransmission also frees parity for the other paths.
-      residual_loss *= std::pow(
-          compute_unrepaired_share(std::max(path.loss_ratio, loss_ratio_),
-                                   path.retransmission_delay, target.time_left - path.delay),
-          share / source_share);
+      residual_loss *= std::pow(compute_unrepaired_share(path.loss_ratio, path.retransmission_delay,
+                                                         target.time_left - path.delay),
+                                share / source_share);
     }
     burst_count_ = std::log(std::max(residual_loss / target.residual_loss, 1.0)) / decay_per_burst;
   }

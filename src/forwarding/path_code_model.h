@@ -12,6 +12,8 @@
 namespace zephyr {
 
 inline constexpr size_t max_code_path_count = 4;
+/// Sources per window. More repair few more losses, and the work per byte is proportional to it.
+inline constexpr size_t window_source_count = 32;
 
 /// One of the paths of a code, none of which shares the links that cause its loss.
 struct CodePath {
@@ -47,9 +49,9 @@ class PathCodeModel {
 
   /// The share of parity among the symbols that meets the target, for a window of
   /// `source_count` sources. No code suffices if it is 1 or more.
-  [[nodiscard]] double compute_parity_share(double source_count = HUGE_VAL) const;
+  [[nodiscard]] double compute_parity_share(double source_count = window_source_count) const;
   /// Parity symbols per source: at most 1, or 2 where a small `source_count` requires it.
-  [[nodiscard]] double compute_parity_ratio(double source_count = HUGE_VAL) const;
+  [[nodiscard]] double compute_parity_ratio(double source_count = window_source_count) const;
 
  private:
   double loss_ratio_ = 0;

@@ -12,6 +12,10 @@ namespace {
 constexpr Duration ordering_lead_time = relay_frame_deadline - FrameOrderer::max_hold_age - 10ms;
 /// The time left is rounded down to multiples of this, and exceeds each path's delay by as much.
 constexpr Duration time_step = 10ms;
+/// A path must deliver this long before the deadline, which leaves time for a viewer's last mile,
+/// unless it is at most `max_added_delay` slower than the fastest.
+constexpr Duration last_mile_time = 125ms;
+constexpr Duration max_added_delay = 50ms;
 /// Added to each loss ratio when links are ranked, since an idle link reveals its loss slowly.
 constexpr double unseen_loss_ratio = 0.01;
 
@@ -36,10 +40,14 @@ size_t find_chain_end(RouteSpan tree, size_t index) {
 }
 
 PerPath<CodePath> select_paths(std::span<const CodePath> candidates, const CodeTarget& target) {
+  Duration max_delay = target.time_left - time_step;
+  for (const CodePath& path : candidates) {
+    max_delay = std::min(max_delay,
+                         std::max(target.time_left - last_mile_time, path.delay + max_added_delay));
+  }
   PerPath<CodePath> paths;
-  std::ranges::copy_if(candidates, std::back_inserter(paths), [&](const CodePath& path) {
-    return path.delay + time_step <= target.time_left;
-  });
+  std::ranges::copy_if(candidates, std::back_inserter(paths),
+                       [&](const CodePath& path) { return path.delay <= max_delay; });
   PerPath<CodePath> best_paths;
   double best_share = HUGE_VAL;
   for (size_t count = 2; count <= paths.size(); ++count) {
@@ -156,7 +164,6 @@ PerPath<CodePath> PathCodePlanner::compute_disjoint_paths(SiteId decoder) const 
                : std::nullopt;
   };
   PerPath<CodePath> paths;
-  Duration max_burst_duration{};
   while (paths.size() < max_code_path_count && decoder != graph.get_local_site()) {
     const ShortestPaths search = graph.compute_shortest_paths(get_weight);
     if (!search.is_reachable(decoder)) {
@@ -179,12 +186,15 @@ PerPath<CodePath> PathCodePlanner::compute_disjoint_paths(SiteId decoder) const 
             std::max(path.retransmission_delay, compute_retransmission_delay(*edge));
       }
     }
-    max_burst_duration = std::max(max_burst_duration, path.burst_duration);
     paths.push_back(std::move(path));
   }
-  // An idle link cannot measure its bursts.
+  // A link that has been idle looks clean, so a path without known bursts counts as the worst one.
   for (CodePath& path : paths) {
-    path.burst_duration = path.burst_duration > 0ms ? path.burst_duration : max_burst_duration;
+    if (path.burst_duration == 0ms) {
+      const CodePath& worst = *std::ranges::max_element(paths, {}, &CodePath::burst_duration);
+      path.loss_ratio = std::max(path.loss_ratio, worst.loss_ratio);
+      path.burst_duration = worst.burst_duration;
+    }
   }
   return paths;
 }

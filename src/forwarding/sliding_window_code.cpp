@@ -171,9 +171,9 @@ void SlidingWindowDecoder::extract_solved_sources(std::vector<Bytes>& recovered)
 
 void SlidingWindowDecoder::remove_expired_symbols(TimePoint now) {
   // In sequence order, so that a source which expires early does not look lost to later parity.
-  while (!sources_.empty() && sources_.begin()->second.expiry_time < now) {
-    sources_.erase(sources_.begin());
-  }
+  sources_.erase(sources_.begin(), std::ranges::find_if(sources_, [now](const auto& entry) {
+                   return entry.second.expiry_time >= now;
+                 }));
   std::erase_if(equations_, [now](const Equation& equation) { return equation.expiry_time < now; });
 }
 

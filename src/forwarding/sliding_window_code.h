@@ -2,7 +2,6 @@
 
 #include <boost/container/flat_map.hpp>
 #include <deque>
-#include <map>
 #include <vector>
 
 #include "wire/coded_packet.h"
@@ -65,7 +64,7 @@ class SlidingWindowDecoder {
   void extract_solved_sources(std::vector<Bytes>& recovered);
 
   /// By sequence number.
-  std::map<uint64_t, Source> sources_;
+  boost::container::flat_map<uint64_t, Source> sources_;
   /// In reduced row echelon form: the first unknown source of each occurs in no other.
   std::vector<Equation> equations_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/time.h"
 
@@ -19,21 +20,22 @@ struct LongBursts {
 /// memory is longer than that of `LossEstimator`, and it counts bursts that are outages to that.
 class BurstDurationEstimator {
  public:
-  /// `has_long_bursts` is the verdict of `LossEstimator` after this burst.
-  void record_burst(Duration duration, bool has_long_bursts) {
+  void record_burst(Duration duration) {
     if (duration < max_duration) {
       duration_sum_s_ += to_seconds(duration);
       square_sum_s2_ += std::pow(to_seconds(duration), 2);
     }
-    remaining_verdict_s_ = has_long_bursts ? verdict_lifetime_s : remaining_verdict_s_;
   }
 
-  /// Call it once for each second in which the link was observed.
+  void record_datagram() { ++datagram_count_; }
+
+  /// Call it once per second.
   void record_second() {
-    observed_s_ = aging_factor * observed_s_ + 1;
+    observed_s_ = aging_factor * observed_s_ +
+                  std::min(std::exchange(datagram_count_, 0) / min_observed_rate, 1.0);
+    observed_s_ = std::max(observed_s_, 1.0);
     duration_sum_s_ *= aging_factor;
     square_sum_s2_ *= aging_factor;
-    remaining_verdict_s_ = std::max(remaining_verdict_s_ - 1, 0);
   }
 
   /// Forgets the time without bursts that preceded a sudden rise to `loss_ratio`.
@@ -42,9 +44,6 @@ class BurstDurationEstimator {
   }
 
   [[nodiscard]] LongBursts get_estimate() const {
-    if (remaining_verdict_s_ == 0) {
-      return {};
-    }
     const double duration_sum_s = duration_sum_s_ + assumed_duration_s;
     const double square_sum_s2 = square_sum_s2_ + 2 * std::pow(assumed_duration_s, 2);
     return {from_seconds(square_sum_s2 / (2 * duration_sum_s)),
@@ -54,8 +53,8 @@ class BurstDurationEstimator {
  private:
   /// A memory of about a minute. An estimate that is 10% too low doubles the residual loss.
   static constexpr double aging_factor = 0.985;
-  /// A code spreads the traffic, which can make it too thin to renew the verdict for a while.
-  static constexpr int verdict_lifetime_s = 20;
+  /// Fewer datagrams per second miss a part of the bursts.
+  static constexpr double min_observed_rate = 100;
   /// A longer burst is a failure of the link.
   static constexpr Duration max_duration = 200ms;
   /// One more burst with this mean is assumed, since a short history lacks the longest ones.
@@ -64,7 +63,7 @@ class BurstDurationEstimator {
   double observed_s_ = 1;
   double duration_sum_s_ = 0;
   double square_sum_s2_ = 0;
-  int remaining_verdict_s_ = 0;
+  int datagram_count_ = 0;
 };
 
 }  // namespace zephyr

@@ -241,8 +241,8 @@ ChannelMeasurements Channel::get_measurements() const {
     const LossModel loss = self.session_->get_routing_loss();
     measurements.loss_ratio = loss.loss_ratio;
     measurements.burst_length = loss.burst_length;
-    measurements.burst_duration = loss.burst_duration;
-    measurements.burst_loss_ratio = loss.burst_loss_ratio;
+    measurements.burst_duration = loss.likely_bursts.duration;
+    measurements.burst_loss_ratio = loss.likely_bursts.loss_ratio;
   }
   measurements.capacity_bps = self.configured_capacity_bps_;
   if (self.is_draining_queue_) {

@@ -49,7 +49,7 @@ class LinkSession {
   [[nodiscard]] LossModel get_routing_loss() const {
     LossModel loss = sender_.get_history().get_loss_estimator().get_routing_estimate();
     // A full link or host loses in long bursts too, but more redundancy would add to them.
-    loss.burst_duration = sender_.get_random_loss().burst_duration;
+    loss.likely_bursts = sender_.get_random_loss().likely_bursts;
     return loss;
   }
   [[nodiscard]] CapacityEstimator& get_capacity_estimator() { return capacity_; }

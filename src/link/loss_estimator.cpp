@@ -36,6 +36,10 @@ constexpr double min_long_burst_mean = 16;
 /// One burst counts with at most this many such means, and as many recoveries are assumed, so that
 /// no burst decides alone.
 constexpr double max_burst_weight = 3;
+/// From this loss ratio and this many datagrams per burst, bursts are long unless batches disprove
+/// it.
+constexpr double min_likely_loss_ratio = 0.015;
+constexpr double min_likely_burst_length = 1.5;
 /// Fewer long bursts than this are discounted: their ratio is often twice the true one.
 constexpr double min_conclusive_burst_count = 16;
 constexpr Duration sampling_interval = 10ms;
@@ -67,6 +71,7 @@ void LossEstimator::Counts::scale_counts(double factor) {
 void LossEstimator::record_datagram(bool is_received, TimePoint send_time) {
   interval_start_time_ = interval_start_time_.value_or(send_time);
   ++total_count_;
+  durations_.record_datagram();
   const bool follows_loss_in_batch =
       burst_.lost_count > 0 && send_time - burst_.end_time <= max_batch_gap;
   burst_.batch_lost_count += follows_loss_in_batch ? 1 : 0;
@@ -119,7 +124,7 @@ void LossEstimator::finish_burst(TimePoint send_time) {
   }
   // The burst ended at some time before the datagram that arrived.
   const Duration end_error = std::min(send_time - burst_.end_time, sampling_interval) / 2;
-  durations_.record_burst(burst_.end_time + end_error - burst_.start_time, has_long_bursts());
+  durations_.record_burst(burst_.end_time + end_error - burst_.start_time);
   burst_ = {};
 }
 
@@ -161,10 +166,18 @@ double LossEstimator::predict_burst_count(TimePoint end_time) const {
 }
 
 LossModel LossEstimator::get_estimate() const {
-  const LongBursts bursts = durations_.get_estimate();
-  return {history_.lost_count / std::max(history_.datagram_count, min_datagram_count),
-          history_.burst_count > 0 ? history_.lost_count / history_.burst_count : 1,
-          bursts.duration, bursts.loss_ratio};
+  LossModel loss{history_.lost_count / std::max(history_.datagram_count, min_datagram_count),
+                 history_.burst_count > 0 ? history_.lost_count / history_.burst_count : 1};
+  const bool is_confirmed = has_long_bursts();
+  // A thin or idle link has few batches. Its bursts count as long until they end inside some.
+  const bool is_likely =
+      loss.loss_ratio >= min_likely_loss_ratio && loss.burst_length >= min_likely_burst_length &&
+      2 * history_.batch_lost_count >= min_long_burst_mean * history_.batch_recovery_count;
+  if (is_confirmed || is_likely) {
+    loss.likely_bursts = durations_.get_estimate();
+  }
+  loss.burst_duration = is_confirmed ? loss.likely_bursts.duration : 0us;
+  return loss;
 }
 
 LossModel LossEstimator::get_routing_estimate() const {
@@ -193,8 +206,10 @@ LossModel LossEstimator::get_upper_estimate() const {
   const double burst_ratio =
       factor * history_.burst_count / std::max(history_.datagram_count, min_datagram_count) +
       assumed_count / (history_.datagram_count + assumed_burst_interval);
-  return {std::min(burst_ratio * burst_length, max_upper_loss_ratio), burst_length,
-          get_estimate().burst_duration};
+  LossModel loss = get_estimate();
+  loss.loss_ratio = std::min(burst_ratio * burst_length, max_upper_loss_ratio);
+  loss.burst_length = burst_length;
+  return loss;
 }
 
 bool LossEstimator::is_loss_free(double loss_ratio) const {

@@ -16,9 +16,11 @@ inline constexpr uint64_t long_burst_length = 8;
 struct LossModel {
   double loss_ratio = 0;
   double burst_length = 1;
-  /// See `LongBursts`.
+  /// See `LongBursts`; 0 unless `LossEstimator::has_long_bursts`.
   Duration burst_duration{};
-  double burst_loss_ratio = 0;
+  /// Also set if the link is too thin to tell, so that a code across paths covers its first
+  /// traffic.
+  LongBursts likely_bursts;
 };
 
 /// Estimates loss and burst length from the outcome of each datagram. Its memory is a number of

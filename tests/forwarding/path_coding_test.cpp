@@ -130,7 +130,7 @@ constexpr CodeTarget model_target{450ms, 1.5e-5};
 TEST(PathCodeModelTest, AgreesWithTheSimulation) {
   // experiments/path-coding-model.cpp: 15 per million are late at a ratio of 0.5.
   const PathCodeModel model(model_paths, std::array{1.0 / 3, 1.0 / 3, 1.0 / 3}, model_target);
-  EXPECT_NEAR(model.compute_parity_ratio(), 0.5, 0.03);
+  EXPECT_NEAR(model.compute_parity_ratio(HUGE_VAL), 0.5, 0.03);
   EXPECT_GT(model.compute_parity_ratio(3), 1);
 }
 
