@@ -18,8 +18,9 @@ constexpr Duration min_jitter = 500us;
 
 /// A packet whose predecessor had a shorter queue may have been delayed by jitter alone.
 constexpr Duration min_busy_delay = 25ms;
-/// Behind such a standing queue, only packets that were sent together show the bottleneck's rate.
-constexpr Duration deep_standing_delay = 50ms;
+
+/// A standing queue of this length shows other flows.
+constexpr Duration shared_standing_delay = 15ms;
 /// A longer pause between two arrivals is a stall of the radio, not its rate.
 constexpr Duration max_busy_gap = 80ms;
 constexpr Duration busy_sample_time = 100ms;
@@ -93,12 +94,14 @@ void CapacityEstimator::raise_to_delivery_rate(const Checkpoint& start, const Ch
 
 void CapacityEstimator::sample_busy_rate(const Delivery& delivery, const DelayModel& delays,
                                          TimePoint now) {
-  const Duration send_gap = delivery.send_time - previous_.send_time;
   const Duration arrival_gap = delivery.arrival_time - previous_.arrival_time;
-  const Duration standing_delay = delays.get_standing_delay();
-  const bool is_busy = standing_delay >= deep_standing_delay
-                           ? send_gap == Duration::zero()
-                           : previous_.queue_delay - standing_delay >= send_gap + min_busy_delay;
+
+  const Duration send_gap = delivery.send_time - previous_.send_time;
+  const bool is_shared = delays.get_standing_delay() >= shared_standing_delay;
+  // Other flows' packets come between two bursts, so only a burst shows the bottleneck's rate.
+  const bool is_busy =
+      is_shared ? send_gap == Duration::zero()
+                : previous_.queue_delay - delays.get_standing_delay() >= send_gap + min_busy_delay;
   if (!is_busy || arrival_gap > max_busy_gap + get_transmission_time(delivery.size)) {
     return;
   }
@@ -111,8 +114,11 @@ void CapacityEstimator::sample_busy_rate(const Delivery& delivery, const DelayMo
   busy_bytes_ += delivery.size;
   if (busy_time_ >= busy_sample_time) {
     const double rate = static_cast<double>(std::exchange(busy_bytes_, 0)) / to_seconds(busy_time_);
-    set_measured_rate(
-        bytes_per_second_ + busy_sample_weight * std::min(rate - bytes_per_second_, 0.0), now);
+    // Jitter biases a sample upward, so it raises the estimate only where no lower bound can.
+    const double change =
+        std::min(rate, bytes_per_second_ * (is_shared ? measurement_tolerance : 1)) -
+        bytes_per_second_;
+    set_measured_rate(bytes_per_second_ + busy_sample_weight * change, now);
   }
 }
 

@@ -28,6 +28,11 @@ constexpr size_t max_burst_bytes = size_t{128} << 10;
 /// The queue at the bottleneck that the window permits.
 constexpr Duration live_queue_time = 110ms;
 constexpr Duration bulk_queue_time = 25ms;
+/// A longer standing queue is another flow's, and yielding to it further would only starve this
+/// one. The sender then keeps this share of the bottleneck, averaged over `contested_burst_time`.
+constexpr Duration contested_queue_time = live_queue_time + 10ms;
+constexpr double contested_share = 0.64;
+constexpr Duration contested_burst_time = 400ms;
 constexpr size_t min_window_bytes = 4 * max_packet_bytes;
 constexpr size_t max_window_bytes = size_t{6} << 20;
 
@@ -75,6 +80,13 @@ Duration CongestionController::record_send(size_t size, TimePoint now, bool is_p
   if (pacer_.get_debt(now) >= get_burst_time()) {
     pacing_time_ = pacer_.get_ready_time(get_burst_time() / 4);
   }
+  if (is_contested()) {
+    share_.consume_tokens(std::chrono::ceil<Duration>(transmission_time / contested_share), now);
+    if (share_.get_debt(now) >= contested_burst_time) {
+      pacing_time_ =
+          std::max(pacing_time_, share_.get_ready_time(contested_burst_time - get_burst_time()));
+    }
+  }
   return delays.add_packet(now, transmission_time);
 }
 
@@ -88,7 +100,14 @@ TimePoint CongestionController::estimate_earliest_arrival(size_t byte_count, Tim
          std::chrono::floor<Duration>(rate_dependent_delay / tolerance);
 }
 
+bool CongestionController::is_contested() const {
+  return delays.get_standing_delay() > contested_queue_time;
+}
+
 double CongestionController::get_available_bytes_per_second() const {
+  if (is_contested()) {
+    return contested_share * capacity.get_bytes_per_second();
+  }
   const Duration cycle =
       delays.get_min_round_trip() + delays.get_standing_delay() + FeedbackWriter::max_delay;
   return std::min(capacity.get_bytes_per_second(),
@@ -96,8 +115,10 @@ double CongestionController::get_available_bytes_per_second() const {
 }
 
 size_t CongestionController::get_window_bytes(Lane lane) const {
-  const Duration time = delays.get_min_round_trip() + FeedbackWriter::max_delay +
-                        (lane == Lane::live ? live_queue_time : bulk_queue_time);
+  const Duration time =
+      delays.get_min_round_trip() + FeedbackWriter::max_delay +
+      (lane == Lane::live ? live_queue_time : bulk_queue_time) +
+      (lane == Lane::live && is_contested() ? delays.get_standing_delay() / 2 : Duration::zero());
   return std::clamp(static_cast<size_t>(capacity.get_bytes_per_second() * to_seconds(time)),
                     min_window_bytes, max_window_bytes);
 }

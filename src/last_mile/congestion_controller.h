@@ -43,9 +43,11 @@ class CongestionController {
  private:
   [[nodiscard]] size_t get_window_bytes(Lane lane) const;
   [[nodiscard]] Duration get_burst_time() const;
+  [[nodiscard]] bool is_contested() const;
   [[nodiscard]] double select_pacing_gain(TimePoint now) const;
 
   TokenBucket pacer_;
+  TokenBucket share_;
   TimePoint pacing_time_;
   /// Since when the pacer has limited the sender.
   TimePoint saturation_start_;
