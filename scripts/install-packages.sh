@@ -12,7 +12,7 @@ declare -A groups=(
     libsrt-gnutls-dev libsrtp2-dev libgtest-dev libgmock-dev librapidcheck-dev libgnutls28-dev
     libngtcp2-dev/bookworm-backports libngtcp2-crypto-gnutls-dev/bookworm-backports"
   [demo]="ffmpeg"
-  [bench]="ethtool iproute2"
+  [bench]="ethtool iperf3 iproute2"
   [test]="ffmpeg git openssl python3-pytest python3-pytest-xdist python3-selenium chromium
     curl iproute2 nftables python3-aiortc
     chromium-driver firefox-esr npm"
