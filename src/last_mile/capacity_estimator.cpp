@@ -19,6 +19,8 @@ constexpr Duration min_jitter = 500us;
 /// A packet whose predecessor had a shorter queue may have been delayed by jitter alone.
 constexpr Duration min_busy_delay = 25ms;
 
+/// Between the bursts of a sender that has a backlog.
+constexpr Duration max_burst_gap = 12ms;
 /// A standing queue of this length shows other flows.
 constexpr Duration shared_standing_delay = 15ms;
 /// A longer pause between two arrivals is a stall of the radio, not its rate.
@@ -27,6 +29,7 @@ constexpr Duration busy_sample_time = 100ms;
 /// The packets of one busy sample are no older than this.
 constexpr Duration max_busy_sample_age = 5s;
 constexpr double busy_sample_weight = 0.7;
+constexpr double max_shared_increase = 2;
 constexpr Duration measurement_lifetime = 6s;
 /// A lower bound this far above a measurement proves that the path has changed.
 constexpr double measurement_tolerance = 1.25;
@@ -98,10 +101,12 @@ void CapacityEstimator::sample_busy_rate(const Delivery& delivery, const DelayMo
 
   const Duration send_gap = delivery.send_time - previous_.send_time;
   const bool is_shared = delays.get_standing_delay() >= shared_standing_delay;
-  // Other flows' packets come between two bursts, so only a burst shows the bottleneck's rate.
+  // Other flows' packets come between two bursts, and would count as the bottleneck's slowness.
+  const bool is_adjacent =
+      send_gap == Duration::zero() || (!is_shared && send_gap <= max_burst_gap);
   const bool is_busy =
-      is_shared ? send_gap == Duration::zero()
-                : previous_.queue_delay - delays.get_standing_delay() >= send_gap + min_busy_delay;
+      is_adjacent && (is_shared || previous_.queue_delay - delays.get_standing_delay() >=
+                                       send_gap + min_busy_delay);
   if (!is_busy || arrival_gap > max_busy_gap + get_transmission_time(delivery.size)) {
     return;
   }
@@ -116,7 +121,7 @@ void CapacityEstimator::sample_busy_rate(const Delivery& delivery, const DelayMo
     const double rate = static_cast<double>(std::exchange(busy_bytes_, 0)) / to_seconds(busy_time_);
     // Jitter biases a sample upward, so it raises the estimate only where no lower bound can.
     const double change =
-        std::min(rate, bytes_per_second_ * (is_shared ? measurement_tolerance : 1)) -
+        std::min(rate, bytes_per_second_ * (is_shared ? max_shared_increase : 1)) -
         bytes_per_second_;
     set_measured_rate(bytes_per_second_ + busy_sample_weight * change, now);
   }

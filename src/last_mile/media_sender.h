@@ -46,6 +46,9 @@ class MediaSender {
 
   [[nodiscard]] PathEstimate estimate_path(TimePoint now) const;
   [[nodiscard]] Duration get_round_trip() const { return controller_.delays.get_min_round_trip(); }
+  [[nodiscard]] Duration get_standing_delay() const {
+    return controller_.delays.get_standing_delay();
+  }
   /// Since when packets have been in flight without any feedback; `never` if none is in flight.
   [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }
   [[nodiscard]] const SendQueue& get_queue() const { return queue_; }

@@ -92,17 +92,22 @@ Bytes create_gap_notice(const last_mile::OutgoingMessage& frame) {
 
 DownlinkEstimate estimate_downlink(const last_mile::MediaSender& sender, TimePoint now) {
   const PathEstimate path = sender.estimate_path(now);
+  // A queue that does not drain delays each frame as distance would; withholding video cannot
+  // shorten it.
+  const Duration standing_delay = sender.get_standing_delay();
   const Duration feedback_delay = path.round_trip_time + last_mile::FeedbackWriter::max_delay;
   const TimePoint unanswered_time = std::min(sender.get_unanswered_time(), now);
   const double bytes_per_second = path.bits_per_second / 8;
-  return {.bytes_per_second = bytes_per_second,
-          .is_lower_bound = !path.is_rate_limited,
-          .min_round_trip = path.round_trip_time,
-          .repair_delay = path.loss_ratio > negligible_loss_ratio ? feedback_delay : Duration(),
-          .stall_duration = std::max(now - unanswered_time - 2 * feedback_delay, Duration()),
-          .unacknowledged_bytes = static_cast<size_t>(
-              bytes_per_second * to_seconds(path.queue_delay + path.round_trip_time)),
-          .drops_late_frames = true};
+  return {
+      .bytes_per_second = bytes_per_second,
+      .is_lower_bound = !path.is_rate_limited,
+      .min_round_trip = path.round_trip_time + 2 * standing_delay,
+      .repair_delay = path.loss_ratio > negligible_loss_ratio ? feedback_delay : Duration(),
+      .stall_duration =
+          std::max(now - unanswered_time - standing_delay - 2 * feedback_delay, Duration()),
+      .unacknowledged_bytes = static_cast<size_t>(
+          bytes_per_second * to_seconds(path.queue_delay + path.round_trip_time + standing_delay)),
+      .drops_late_frames = true};
 }
 
 }  // namespace zephyr
