@@ -10,7 +10,8 @@ import sys
 PAGE = """<!doctype html><canvas></canvas><script type="module">
 const edgeUrl = "http://127.0.0.1:8080";
 const { WebSocketPlayer } = await import(edgeUrl + "/web/zephyr.js");
-const report = { transports: [], videoChecksums: [], pictureCount: 0, errors: [], decodeErrors: [] };
+const report = { transports: [], videoChecksums: [], pictureCount: 0,
+  errors: [], decodeErrors: [] };
 new WebSocketPlayer(document.querySelector("canvas"), {
   edgeUrls: [edgeUrl],
   stream: location.pathname.slice(1),
