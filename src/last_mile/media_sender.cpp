@@ -256,14 +256,14 @@ void MediaSender::drop_late_messages() {
   TimePoint undecided_deadline = never;
   for (uint64_t id = symbols_.get_begin(); id < symbols_.get_end(); ++id) {
     const Symbol& symbol = symbols_[id];
-    if (symbol.state <= SymbolState::covered_by_parity) {
+    if (symbol.state <= SymbolState::lost) {
       undecided_deadline = std::min(undecided_deadline, symbol.deadline);
     }
   }
   has_late_symbols_ = false;
   for (uint64_t id = symbols_.get_begin(); id < symbols_.get_end(); ++id) {
     Symbol& symbol = symbols_[id];
-    if (symbol.state == SymbolState::late && symbol.deadline >= undecided_deadline) {
+    if (symbol.state == SymbolState::late && symbol.is_useful(undecided_deadline)) {
       has_late_symbols_ = true;
     } else if (symbol.state == SymbolState::late) {
       symbol.state = SymbolState::done;

@@ -30,6 +30,15 @@ TEST(MediaSessionTest, RecoversByParityWhereNoRoundTripFits) {
   EXPECT_GT(result.audio_ratio, 0.998);
 }
 
+TEST(MediaSessionTest, DropsNoFrameThatParityRecoversOnBusyLink) {
+  double sum = 0;
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    sum += simulate_profile(get_builtin_profile("weak-4g"), {.backbone_delay = 185ms}, seed)
+               .decodable_ratio;
+  }
+  EXPECT_GT(sum / 5, 0.99);
+}
+
 TEST(MediaSessionTest, KeepsAudioOnLinkBelowBitrate) {
   LastMileProfile profile = get_builtin_profile("4g");
   profile.conditions.downlink_mbps = 2;
