@@ -84,6 +84,8 @@ with the target; they have no edge workers and no system calls. Scaled to 60 s t
 
 ## Open
 
+[parity-model.md](parity-model.md) continues this entry, and settles the first point.
+
 - `ParityPolicy` keeps its thresholds for the deadline, for long bursts and for stress; the model sizes the parity.
 - Routing does not choose paths for the target.
 - An edge worker coalesces writes until a frame is 400 ms old, so a busy edge can spend what the backbone saved.

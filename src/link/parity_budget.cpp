@@ -11,7 +11,7 @@ namespace {
 constexpr double max_target_load_ratio = 0.7;
 constexpr double max_deadline_load_ratio = 0.9;
 /// The blocks of a thinner channel have about one source, so parity multiplies its datagrams, and
-/// the CPU time of a node with many such channels. It gets one byte per byte, for the deadline only.
+/// the CPU time of a node with many such channels. Its limit is 1, for the deadline only.
 constexpr double thin_load_bps = 1e6;
 /// Parity bytes per byte of media whose slack is at least half the deadline.
 constexpr double max_parity_ratio = 3;
