@@ -31,6 +31,13 @@ void BitrateController::record_frame(size_t size_bytes, TimePoint now) {
   source_seconds_ = source_seconds_ * decay + (1 - decay) * to_seconds(source_time_constant);
 }
 
+bool BitrateController::is_overloaded(const PathEstimate& path) const {
+  const bool has_fitting_target =
+      max_bitrate_bps_ > 0 && static_cast<double>(target_bitrate_bps_) <= path.bits_per_second;
+  return path.is_rate_limited && !has_fitting_target &&
+         get_source_bitrate_bps() > path.bits_per_second;
+}
+
 double BitrateController::get_source_bitrate_bps() const {
   return source_bits_ / std::max(source_seconds_, min_source_seconds);
 }

@@ -25,12 +25,9 @@ class BitrateController {
   std::optional<double> schedule_probe(const PathEstimate& path, bool is_video_suspended,
                                        TimePoint now);
 
-  /// True if the source exceeds the uplink's rate.
-  [[nodiscard]] bool is_overloaded(const PathEstimate& path) const {
-    return path.is_rate_limited && get_source_bitrate_bps() > path.bits_per_second;
-  }
+  /// True if the source exceeds the uplink's rate, and no target is about to change that.
+  [[nodiscard]] bool is_overloaded(const PathEstimate& path) const;
   [[nodiscard]] double get_source_bitrate_bps() const;
-  [[nodiscard]] uint64_t get_target_bitrate_bps() const { return target_bitrate_bps_; }
 
  private:
   uint64_t max_bitrate_bps_;

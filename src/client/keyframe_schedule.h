@@ -20,6 +20,10 @@ class KeyframeSchedule {
     return now - last_interval_ / 20 > next_time_ ? never : next_time_;
   }
 
+  [[nodiscard]] bool has_keyframe_since(TimePoint time) const {
+    return last_time_ != never && last_time_ >= time;
+  }
+
  private:
   TimePoint last_time_ = never;
   Duration last_interval_{};

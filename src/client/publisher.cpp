@@ -16,6 +16,8 @@ constexpr size_t min_backfill_chunk_bytes = 1200;
 constexpr Duration degraded_hold_time = 3s;
 constexpr Duration min_reported_stall = 500ms;
 constexpr Duration min_keyframe_request_interval = 1s;
+/// Under overload, a requested keyframe displaces more video than it restores.
+constexpr Duration overload_keyframe_interval = 3s;
 /// Under overload the queue stays at the limit of the video, and the audio waits in it. That limit
 /// is this much below `max_send_backlog`, which leaves time for a repair in the backbone, but this
 /// much above the transmission time of a keyframe, without which there is no video.
@@ -175,7 +177,7 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
   } else if (message.has_accepted()) {
     handle_accepted(session, message.accepted(), now);
   } else if (message.has_keyframe_requested() && !session.is_abandoned) {
-    listener_.handle_keyframe_request();
+    request_keyframe(now);
   } else if (message.has_segment_acknowledged() && session.epoch) {
     const uint32_t index = message.segment_acknowledged().index();
     backlog_.remove_segment(index);
@@ -427,9 +429,19 @@ void Publisher::adapt_to_uplink(Session& session, TimePoint now) {
       !session.channel.get_connection().is_suspected() &&
       path.estimate_delivery_delay(keyframe_bytes_) <=
           path.round_trip_time / 2 + config_.max_send_backlog) {
-    session.next_keyframe_request_time = now + min_keyframe_request_interval;
+    if (request_keyframe(now)) {
+      session.next_keyframe_request_time = now + min_keyframe_request_interval;
+    }
+  }
+}
+
+bool Publisher::request_keyframe(TimePoint now) {
+  const bool is_allowed = !bitrate_.is_overloaded(status_.uplink) ||
+                          !keyframe_schedule_.has_keyframe_since(now - overload_keyframe_interval);
+  if (is_allowed) {
     listener_.handle_keyframe_request();
   }
+  return is_allowed;
 }
 
 void Publisher::update_state(TimePoint now) {

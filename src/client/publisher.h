@@ -128,6 +128,8 @@ class Publisher {
   void handle_frame_drop(Session& session, const MessageTraits& traits, TimePoint now);
   /// Derives the target bitrate, probes and keyframe requests from the uplink's estimate.
   void adapt_to_uplink(Session& session, TimePoint now);
+  /// Returns false if the uplink cannot afford a keyframe.
+  bool request_keyframe(TimePoint now);
   void update_state(TimePoint now);
   /// The newest session that is accepted and not abandoned, or null.
   [[nodiscard]] Session* find_sending_session() const;

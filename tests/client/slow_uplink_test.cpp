@@ -179,6 +179,7 @@ TEST_F(SlowUplinkTest, KeepsAudioAndMostVideoBelowTheBitrate) {
   EXPECT_THAT(states, ElementsAre(PublisherState::live, PublisherState::degraded));
 
   const PublisherStatus status = publisher->get_status();
+  EXPECT_EQ(keyframe_request_count, 0);
   EXPECT_EQ(status.audio.dropped_frame_count, 0);
   EXPECT_EQ(status.video.dropped_frame_count, count_drop_notices());
   EXPECT_EQ(edge.frames.size() + count_drop_notices(), sent_frame_count);
