@@ -16,15 +16,6 @@ constexpr size_t min_backfill_chunk_bytes = 1200;
 constexpr Duration degraded_hold_time = 3s;
 constexpr Duration min_reported_stall = 500ms;
 constexpr Duration min_keyframe_request_interval = 1s;
-/// Under overload, a requested keyframe displaces more video than it restores.
-constexpr Duration overload_keyframe_interval = 3s;
-/// Under overload the queue stays at the limit of the video, and the audio waits in it. That limit
-/// is this much below `max_send_backlog`, which leaves time for a repair in the backbone, but this
-/// much above the transmission time of a keyframe, without which there is no video.
-constexpr Duration overload_margin = 65ms;
-/// Backfill and probes pause this long before an expected keyframe, which then finds no queue.
-constexpr Duration backfill_pause = 100ms;
-constexpr Duration probe_pause = 350ms;
 
 /// Identifies a dropped frame; the `MessageTraits::tag`.
 struct FrameTag {
@@ -34,20 +25,6 @@ struct FrameTag {
   uint64_t keyframe_count : 30;
 };
 constexpr uint32_t keyframe_count_modulus = 1 << 30;
-
-MessageKind get_message_kind(const MediaFrame& frame) {
-  if (frame.track == Track::audio) {
-    return MessageKind::audio;
-  }
-  if (frame.is_keyframe) {
-    return MessageKind::keyframe;
-  }
-  const bool is_disposable =
-      frame.is_disposable &&
-      (!frame.lower_renditions ||
-       std::ranges::all_of(*frame.lower_renditions, &MediaFrame::is_disposable));
-  return is_disposable ? MessageKind::discardable_video : MessageKind::reference_video;
-}
 
 MediaFrame remove_lower_renditions(MediaFrame frame) {
   frame.lower_renditions.reset();
@@ -117,7 +94,7 @@ Publisher::Publisher(Client& client, StreamName name, EdgeList edges, PublisherL
                     }),
       backfill_timer_(client, std::bind_front(&Publisher::advance_backfill, this)),
       backlog_(config_.segments),
-      bitrate_(config_.max_bitrate_bps) {}
+      policy_({config_.max_bitrate_bps, config_.uplink_allowance, config_.max_send_backlog}) {}
 
 Publisher::~Publisher() = default;
 
@@ -177,7 +154,9 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
   } else if (message.has_accepted()) {
     handle_accepted(session, message.accepted(), now);
   } else if (message.has_keyframe_requested() && !session.is_abandoned) {
-    request_keyframe(now);
+    if (policy_.permits_keyframe_request(status_.uplink, now)) {
+      listener_.handle_keyframe_request();
+    }
   } else if (message.has_segment_acknowledged() && session.epoch) {
     const uint32_t index = message.segment_acknowledged().index();
     backlog_.remove_segment(index);
@@ -305,11 +284,9 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
     position->is_last_frame = true;
     backlog_.close_segment();
   }
-  bitrate_.record_frame(size_bytes, now);
+  policy_.record_frame(frame, now);
   if (get_message_kind(frame) == MessageKind::keyframe) {
     keyframe_count_ = (keyframe_count_ + 1) % keyframe_count_modulus;
-    keyframe_bytes_ = size_bytes;
-    keyframe_schedule_.record_keyframe(now);
   }
   Session* const sending_session = find_sending_session();
   if (was_accepted_) {
@@ -344,49 +321,23 @@ void Publisher::send_live_frame(Session& session, const MediaFrame& frame,
   const MessageKind kind = get_message_kind(frame);
   session.is_video_suspended = session.is_video_suspended && kind != MessageKind::keyframe;
   Uplink& uplink = session.get_uplink(now);
-  const PathEstimate path = uplink.estimate_path(now);
-  const TimePoint deadline = compute_deadline(kind, path, now);
-  const FrameTag tag{.segment_index = position ? position->index : 0,
-                     .has_segment = position.has_value(),
-                     .starts_segment = position && position->is_first_frame,
-                     .keyframe_count = keyframe_count_};
-  uplink.send_frame(
-      {.content = {session.channel.get_clock().estimate_arrival_time(now) +
-                       config_.uplink_allowance,
-                   session.live_segment ? position : std::nullopt,
-                   session.accepts_renditions ? frame : remove_lower_renditions(frame)},
-       .traits = {.kind = kind,
-                  .channel = std::to_underlying(session.channel.get_id()),
-                  .deadline = deadline,
-                  .tag = std::bit_cast<uint64_t>(tag),
-                  .repair_allowance = compute_deadline(MessageKind::audio, path, now) - deadline,
-                  .is_overloaded = bitrate_.is_overloaded(path)},
-       .reports_drop = session.supports_dropped_frames},
-      now);
+  MessageTraits traits = policy_.create_traits(kind, uplink.estimate_path(now), now);
+  traits.channel = std::to_underlying(session.channel.get_id());
+  traits.tag =
+      std::bit_cast<uint64_t>(FrameTag{.segment_index = position ? position->index : 0,
+                                       .has_segment = position.has_value(),
+                                       .starts_segment = position && position->is_first_frame,
+                                       .keyframe_count = keyframe_count_});
+  PublishedFrame content{
+      session.channel.get_clock().estimate_arrival_time(now) + config_.uplink_allowance,
+      session.live_segment ? position : std::nullopt,
+      session.accepts_renditions ? frame : remove_lower_renditions(frame)};
+  uplink.send_frame({std::move(content), traits, session.supports_dropped_frames}, now);
   session.last_frame_time = now;
   listener_.handle_frame_sent(session.attempt);
   if (position && position->is_last_frame) {
     complete_live_segment(session, now);
   }
-}
-
-TimePoint Publisher::compute_deadline(MessageKind kind, const PathEstimate& path,
-                                      TimePoint now) const {
-  const Duration one_way_delay = path.round_trip_time / 2;
-  if (kind == MessageKind::audio) {
-    return now + one_way_delay + config_.uplink_allowance + relay_frame_deadline;
-  }
-  const Duration max_wait = config_.uplink_allowance + config_.max_send_backlog;
-  if (!bitrate_.is_overloaded(path)) {
-    return now + one_way_delay + max_wait;
-  }
-  const Duration overload_wait =
-      std::max(config_.max_send_backlog - overload_margin,
-               from_seconds(8.0 * keyframe_bytes_ / path.bits_per_second) + overload_margin);
-  // Some video must be dropped, and the end of a group of pictures has the fewest dependents.
-  return std::min(now + std::min(overload_wait, max_wait),
-                  keyframe_schedule_.predict_next_keyframe(now)) +
-         one_way_delay;
 }
 
 void Publisher::handle_frame_drop(Session& session, const MessageTraits& traits, TimePoint now) {
@@ -417,31 +368,18 @@ void Publisher::handle_frame_drop(Session& session, const MessageTraits& traits,
 void Publisher::adapt_to_uplink(Session& session, TimePoint now) {
   Uplink& uplink = session.get_uplink(now);
   const PathEstimate& path = status_.uplink = uplink.estimate_path(now);
-  if (const std::optional<uint64_t> target_bps = bitrate_.update_target(path, now)) {
+  if (const std::optional<uint64_t> target_bps = policy_.update_target(path, now)) {
     listener_.handle_target_bitrate(*target_bps);
   }
-  if (now + probe_pause < keyframe_schedule_.predict_next_keyframe(now)) {
-    if (const auto probe_bps = bitrate_.schedule_probe(path, session.is_video_suspended, now)) {
-      uplink.probe_rate(*probe_bps, now);
-    }
+  if (const auto probe_bps = policy_.schedule_probe(path, session.is_video_suspended, now)) {
+    uplink.probe_rate(*probe_bps, now);
   }
   if (session.is_video_suspended && now >= session.next_keyframe_request_time &&
-      !session.channel.get_connection().is_suspected() &&
-      path.estimate_delivery_delay(keyframe_bytes_) <=
-          path.round_trip_time / 2 + config_.max_send_backlog) {
-    if (request_keyframe(now)) {
-      session.next_keyframe_request_time = now + min_keyframe_request_interval;
-    }
-  }
-}
-
-bool Publisher::request_keyframe(TimePoint now) {
-  const bool is_allowed = !bitrate_.is_overloaded(status_.uplink) ||
-                          !keyframe_schedule_.has_keyframe_since(now - overload_keyframe_interval);
-  if (is_allowed) {
+      !session.channel.get_connection().is_suspected() && policy_.has_room_for_keyframe(path) &&
+      policy_.permits_keyframe_request(path, now)) {
+    session.next_keyframe_request_time = now + min_keyframe_request_interval;
     listener_.handle_keyframe_request();
   }
-  return is_allowed;
 }
 
 void Publisher::update_state(TimePoint now) {
@@ -462,7 +400,7 @@ void Publisher::update_state(TimePoint now) {
 
 PublisherStatus Publisher::get_status() const {
   PublisherStatus status = status_;
-  status.source_bitrate_bps = bitrate_.get_source_bitrate_bps();
+  status.source_bitrate_bps = policy_.get_source_bitrate_bps();
   status.unacknowledged_segment_count = backlog_.get_segment_count();
   return status;
 }
@@ -507,7 +445,7 @@ void Publisher::advance_backfill(TimePoint now) {
 }
 
 void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
-  if (now + backfill_pause >= keyframe_schedule_.predict_next_keyframe(now)) {
+  if (policy_.is_backfill_paused(now)) {
     return;
   }
   if (!upload_) {

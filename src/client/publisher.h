@@ -1,11 +1,10 @@
 #pragma once
 
 #include "base/timeline_normalizer.h"
-#include "client/bitrate_controller.h"
 #include "client/edge_selector.h"
-#include "client/keyframe_schedule.h"
 #include "client/publisher_status.h"
 #include "client/segment_backlog.h"
+#include "client/send_policy.h"
 
 namespace zephyr {
 
@@ -122,14 +121,9 @@ class Publisher {
 
   void send_live_frame(Session& session, const MediaFrame& frame,
                        std::optional<SegmentPosition> position, TimePoint now);
-  /// The latest useful arrival time at the edge.
-  [[nodiscard]] TimePoint compute_deadline(MessageKind kind, const PathEstimate& path,
-                                           TimePoint now) const;
   void handle_frame_drop(Session& session, const MessageTraits& traits, TimePoint now);
   /// Derives the target bitrate, probes and keyframe requests from the uplink's estimate.
   void adapt_to_uplink(Session& session, TimePoint now);
-  /// Returns false if the uplink cannot afford a keyframe.
-  bool request_keyframe(TimePoint now);
   void update_state(TimePoint now);
   /// The newest session that is accepted and not abandoned, or null.
   [[nodiscard]] Session* find_sending_session() const;
@@ -147,13 +141,11 @@ class Publisher {
   ClientTimer backfill_timer_;
   SegmentBacklog backlog_;
   TimelineNormalizer timeline_;
-  BitrateController bitrate_;
+  SendPolicy policy_;
   PublisherStatus status_;
   TimePoint last_drop_time_ = TimePoint::min();
   /// Counts the video keyframes, and so numbers the groups of pictures.
   uint32_t keyframe_count_ = 0;
-  size_t keyframe_bytes_ = 0;
-  KeyframeSchedule keyframe_schedule_;
 
   std::string ticket_;
   Attempt last_attempt_ = 0;

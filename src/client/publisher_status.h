@@ -11,7 +11,7 @@ enum class PublisherState : uint8_t {
   connecting,
   /// Every recent frame was sent live.
   live,
-  /// The uplink could not carry some frames of the last 3 s in time. They are still recorded.
+  /// The uplink could not carry some frames of the last 3 s in time.
   degraded,
   /// The edge has been silent for 500 ms and no other edge has replied. Viewers get nothing.
   stalled,

@@ -208,7 +208,7 @@ enum {
   /* No edge has accepted the current attempt. */
   ZEPHYR_PUBLISHER_CONNECTING,
   ZEPHYR_PUBLISHER_LIVE,
-  /* The uplink could not carry some frames of the last 3 s in time. They are still recorded. */
+  /* The uplink could not carry some frames of the last 3 s in time. */
   ZEPHYR_PUBLISHER_DEGRADED,
   /* The edge has been silent for 500 ms and no other edge has replied. */
   ZEPHYR_PUBLISHER_STALLED,
