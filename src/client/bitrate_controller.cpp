@@ -17,10 +17,10 @@ constexpr double min_target_bitrate_bps = 150'000;
 /// Smaller changes of the target are noise.
 constexpr double min_relative_change = 0.1;
 constexpr Duration min_increase_interval = 500ms;
-constexpr Duration suspended_probe_interval = 300ms;
+constexpr Duration suspended_probe_interval = 200ms;
 constexpr Duration reduced_probe_interval = 2s;
 /// The rate of a probe, as a multiple of the estimate.
-constexpr double probe_gain = 2;
+constexpr double probe_gain = 3;
 
 }  // namespace
 
