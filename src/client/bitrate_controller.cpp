@@ -38,6 +38,11 @@ bool BitrateController::is_overloaded(const PathEstimate& path) const {
          get_source_bitrate_bps() > path.bits_per_second;
 }
 
+bool BitrateController::lacks_headroom(const PathEstimate& path) const {
+  return path.is_rate_limited &&
+         get_source_bitrate_bps() > target_utilization * path.bits_per_second;
+}
+
 double BitrateController::get_source_bitrate_bps() const {
   return source_bits_ / std::max(source_seconds_, min_source_seconds);
 }

@@ -27,6 +27,8 @@ class BitrateController {
 
   /// True if the source exceeds the uplink's rate, and no target is about to change that.
   [[nodiscard]] bool is_overloaded(const PathEstimate& path) const;
+  /// True if the source needs more of the uplink than a target would.
+  [[nodiscard]] bool lacks_headroom(const PathEstimate& path) const;
   [[nodiscard]] double get_source_bitrate_bps() const;
 
  private:

@@ -39,13 +39,12 @@ void SendPolicy::record_frame(const MediaFrame& frame, TimePoint now) {
 
 MessageTraits SendPolicy::create_traits(MessageKind kind, const PathEstimate& path,
                                         TimePoint now) const {
-  const bool is_overloaded = bitrate_.is_overloaded(path);
   // Audio is sent as long as a relay would forward it.
   const Duration expiry_wait = config_.uplink_allowance + relay_frame_deadline;
   Duration max_wait = kind == MessageKind::audio
                           ? expiry_wait
                           : config_.uplink_allowance + config_.max_send_backlog;
-  if (kind != MessageKind::audio && is_overloaded) {
+  if (kind != MessageKind::audio && bitrate_.is_overloaded(path)) {
     const Duration keyframe_time = from_seconds(8.0 * keyframe_bytes_ / path.bits_per_second);
     max_wait = std::min(max_wait, std::max(config_.max_send_backlog - overload_margin,
                                            keyframe_time + overload_margin));
@@ -55,7 +54,7 @@ MessageTraits SendPolicy::create_traits(MessageKind kind, const PathEstimate& pa
   return {.kind = kind,
           .deadline = now + path.round_trip_time / 2 + max_wait,
           .repair_allowance = std::max(expiry_wait - max_wait, Duration::zero()),
-          .is_overloaded = is_overloaded};
+          .is_overloaded = bitrate_.lacks_headroom(path)};
 }
 
 bool SendPolicy::is_backfill_paused(TimePoint now) const {

@@ -30,7 +30,7 @@ struct MessageTraits {
   uint64_t tag = 0;
   /// Extends `deadline` once the transmission of the message has started.
   Duration repair_allowance{};
-  /// The source exceeds the path's rate, so each parity packet displaces a packet of video.
+  /// The source and the usual parity exceed the path's rate, so parity displaces video.
   bool is_overloaded = false;
 };
 

@@ -43,8 +43,8 @@ def test_drops_are_logged_and_reported_and_the_recording_is_complete(
     publisher_log = publisher.communicate(timeout=120)[1]
     assert publisher.returncode == 0, publisher_log
     assert "degraded: the uplink cannot carry every frame in time" in publisher_log
-    sent_count = int(re.search(r"(\d+) of 100 video frames and .* were sent live", publisher_log)[1])
-    assert 0 < sent_count < 100
+    summary = re.search(r"(\d+) of 100 video frames and .* were sent live", publisher_log)
+    assert 0 < int(summary[1]) < 100
     assert re.search(r"[1-9]\d* in gaps", viewer.communicate(timeout=60)[1])
 
     expected_frames = decode_video(noise_clip)
