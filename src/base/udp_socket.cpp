@@ -121,10 +121,11 @@ UdpSocket::UdpSocket(FileDescriptor descriptor)
   // Fails harmlessly in an unprivileged process.
   setsockopt(get_descriptor(), SOL_SOCKET, SO_RCVBUFFORCE, &kernel_buffer_bytes, sizeof(int));
   set_option(get_descriptor(), SOL_SOCKET, SO_SNDBUF, kernel_buffer_bytes);
-  set_option(get_descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  set_option(get_descriptor(), SOL_SOCKET, SO_RXQ_OVFL, 1);
-  // Without GRO, each train has one datagram.
+  // User-mode emulation lacks these three. Without the first, a datagram has the time of its read.
   const int enabled = 1;
+  setsockopt(get_descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof(enabled));
+  setsockopt(get_descriptor(), SOL_SOCKET, SO_RXQ_OVFL, &enabled, sizeof(enabled));
+  // Without GRO, each train has one datagram.
   setsockopt(get_descriptor(), SOL_UDP, UDP_GRO, &enabled, sizeof(enabled));
   const SocketAddress address = get_local_address();
   if (is_wildcard_address(address)) {
@@ -193,6 +194,9 @@ size_t UdpSocket::read_trains(size_t max_count,
             sockaddr_in6{.sin6_family = AF_INET6,
                          .sin6_addr = read_control_value<in6_pktinfo>(control).ipi6_addr});
       }
+    }
+    if (train.kernel_timestamp.tv_sec == 0) {
+      clock_gettime(CLOCK_REALTIME, &train.kernel_timestamp);
     }
     mean_train_bytes_ = (3 * mean_train_bytes_ + train.bytes.size()) / 4 + 1;
     handle_train(train);

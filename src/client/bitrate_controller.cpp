@@ -39,8 +39,8 @@ bool BitrateController::is_overloaded(const PathEstimate& path) const {
 }
 
 bool BitrateController::lacks_headroom(const PathEstimate& path) const {
-  return path.is_rate_limited &&
-         get_source_bitrate_bps() > target_utilization * path.bits_per_second;
+  // The sender paces by its estimate even if that is only a lower bound.
+  return get_source_bitrate_bps() > target_utilization * path.bits_per_second;
 }
 
 double BitrateController::get_source_bitrate_bps() const {

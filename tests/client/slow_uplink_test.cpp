@@ -57,25 +57,25 @@ class SlowUplinkTest : public ScriptedEdgeTest, private PublisherListener {
   void acknowledge_segments() {
     std::vector<uint32_t> indexes;
     for (const auto& [index, bytes] : std::exchange(edge.segments, {})) {
-      recording[index] = parse_segment(SharedBytes(bytes)).value().frames.size();
+      recording_[index] = parse_segment(SharedBytes(bytes)).value().frames.size();
       indexes.push_back(index);
     }
-    for (; recorded_frame_count < edge.frames.size(); ++recorded_frame_count) {
+    for (; recorded_frame_count_ < edge.frames.size(); ++recorded_frame_count_) {
       const PublishedFrame& frame = edge.frames[recorded_frame_count];
       const size_t source_index = get_source_index(frame.media);
-      if (!frame.segment || (count_drop_notices() > 0 && source_index != next_source_index)) {
-        open_segment.reset();
+      if (!frame.segment || (count_drop_notices() > 0 && source_index != next_source_index_)) {
+        open_segment_.reset();
       }
-      next_source_index = source_index + 1;
+      next_source_index_ = source_index + 1;
       if (frame.segment && frame.segment->is_first_frame) {
-        if (open_segment && open_segment->first + 1 == frame.segment->index) {
-          recording.insert(*open_segment);
-          indexes.push_back(open_segment->first);
+        if (open_segment_ && open_segment_->first + 1 == frame.segment->index) {
+          recording_.insert(*open_segment_);
+          indexes.push_back(open_segment_->first);
         }
-        open_segment = {frame.segment->index, 0};
+        open_segment_ = {frame.segment->index, 0};
       }
-      if (open_segment) {
-        ++open_segment->second;
+      if (open_segment_) {
+        ++open_segment_->second;
       }
     }
     for (const uint32_t index : indexes) {
@@ -116,7 +116,7 @@ class SlowUplinkTest : public ScriptedEdgeTest, private PublisherListener {
     }
     ASSERT_TRUE(edge.requests.back().close().ends_stream());
     size_t frame_count = 0;
-    for (const auto& [index, count] : recording) {
+    for (const auto& [index, count] : recording_) {
       frame_count += count;
     }
     EXPECT_EQ(frame_count, sent_frame_count);
@@ -155,10 +155,10 @@ class SlowUplinkTest : public ScriptedEdgeTest, private PublisherListener {
   }
 
   /// The frame count of each acknowledged segment, and the same for the edge's open one.
-  std::map<uint32_t, size_t> recording;
-  std::optional<std::pair<uint32_t, size_t>> open_segment;
-  size_t recorded_frame_count = 0;
-  size_t next_source_index = 0;
+  std::map<uint32_t, size_t> recording_;
+  std::optional<std::pair<uint32_t, size_t>> open_segment_;
+  size_t recorded_frame_count_ = 0;
+  size_t next_source_index_ = 0;
 };
 
 TEST_F(SlowUplinkTest, SendsEverythingIfTheUplinkIsFastEnough) {

@@ -83,6 +83,7 @@ MediaFrame copy_c_frame(const ZephyrMediaFrame& frame) {
                 frame.lower_rendition_count, max_rendition_count - 1);
   }
   std::vector<MediaFrame> renditions;
+  renditions.reserve(frame.lower_rendition_count);
   for (size_t index = 0; index < frame.lower_rendition_count; ++index) {
     renditions.push_back(copy_rendition(frame.lower_renditions[index]));
   }
