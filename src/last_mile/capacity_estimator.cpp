@@ -61,7 +61,8 @@ void CapacityEstimator::sample_lower_bound(const Delivery& delivery, Duration ji
     return delivery.arrival_time - start.arrival_time >= min_sample_time ||
            delivered_bytes_ - start.delivered_bytes >= min_sample_bytes;
   };
-  const Checkpoint end{delivery.send_time, delivery.arrival_time, delivered_bytes_};
+  const Checkpoint end{delivery.send_time, delivery.arrival_time, delivered_bytes_,
+                       delivery.queue_delay};
   if (checkpoints_.empty() ||
       delivery.arrival_time - checkpoints_.back().arrival_time >= checkpoint_interval ||
       delivered_bytes_ - checkpoints_.back().delivered_bytes >= min_sample_bytes / 8) {
@@ -83,10 +84,11 @@ void CapacityEstimator::sample_lower_bound(const Delivery& delivery, Duration ji
 
 void CapacityEstimator::raise_to_delivery_rate(const Checkpoint& start, const Checkpoint& end,
                                                Duration jitter) {
-  // After a stall, packets arrive faster than they were sent.
+  // After a stall, packets arrive faster than they were sent. Jitter shortens the sample by at
+  // most the delay of its first packet.
   const Duration elapsed =
       std::max(end.arrival_time - start.arrival_time, end.send_time - start.send_time) +
-      std::max(jitter, min_jitter);
+      std::max(std::min(jitter, start.queue_delay), min_jitter);
   const double rate = static_cast<double>(delivered_bytes_ - start.delivered_bytes) * 1e6 /
                       static_cast<double>(elapsed.count());
   bytes_per_second_ = std::clamp(rate, bytes_per_second_, max_bytes_per_second);

@@ -43,6 +43,7 @@ class CapacityEstimator {
     TimePoint send_time;
     TimePoint arrival_time;
     uint64_t delivered_bytes = 0;
+    Duration queue_delay{};
   };
 
   struct LossInterval {

@@ -61,7 +61,7 @@ class SlowUplinkTest : public ScriptedEdgeTest, private PublisherListener {
       indexes.push_back(index);
     }
     for (; recorded_frame_count_ < edge.frames.size(); ++recorded_frame_count_) {
-      const PublishedFrame& frame = edge.frames[recorded_frame_count];
+      const PublishedFrame& frame = edge.frames[recorded_frame_count_];
       const size_t source_index = get_source_index(frame.media);
       if (!frame.segment || (count_drop_notices() > 0 && source_index != next_source_index_)) {
         open_segment_.reset();
