@@ -42,4 +42,9 @@ class Browser(webdriver.Chrome):
 
     def list_script_errors(self):
         """Return uncaught exceptions and policy violations, but not failed requests."""
-        return [entry for entry in self.get_log("browser") if entry["source"] != "network"]
+        return [
+            entry
+            for entry in self.get_log("browser")
+            # A worker's failed requests have another source.
+            if entry["source"] != "network" and "net::ERR_" not in entry["message"]
+        ]
