@@ -33,7 +33,8 @@ def create_variant(seed: int) -> Table:
         for sites in next_links:
             links[tuple(sites)]["capacity_mbps"] = round(1.25 * share * TRUNK_LOAD_MBPS)
     for sites, share in ((("bkk", "sin"), shares[1]), (("cgk", "sin"), shares[2])):
-        links[sites]["capacity_mbps"] = max(links[sites]["capacity_mbps"], round(share * TRUNK_LOAD_MBPS))
+        link = links[sites]
+        link["capacity_mbps"] = max(link["capacity_mbps"], round(share * TRUNK_LOAD_MBPS))
     links["ist", "fra"]["capacity_mbps"] = round(1.1 * other_share * TRUNK_LOAD_MBPS)
     for link in links.values():
         link["delay_ms"] = round(link["delay_ms"] * generator.uniform(0.85, 1.15), 1)

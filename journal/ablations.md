@@ -60,6 +60,27 @@ The `narrow` kinds remain poor in every design: a fifth of the frames is lost wh
 Without an ablation, the two watermark intervals became one, and so did two timer resolutions; reference frames expire
 by a timer queue instead of a periodic scan, and the frame interval lost its floor of 1 ms.
 
+## Second round
+
+`routing` and `site` went from 91 constants to 61, not counting those of stream affinity. The [shed controller](shed-histogram.md) accounts for 8. Simulated figures are
+undecodable percent over 24 seeds.
+
+| Change | Evidence |
+| --- | --- |
+| `CongestionDetector` and the omitted digests give way to a budget for costs that always applies | 90 relays on eight cores after a pause, on the same four VMs: recovery in 3, 1, 0, 3 s; with the detector in 2, 1, 0, 5 s; version 0.2 in 0 s. The unit test of a shared queue still drains. Not compared at 360 relays. |
+| Keyframe requests are paced on every link, not only above 1% loss | With the spare capacity counted up to 100%: `full` 0.77 to 0.42, `narrow3` 41.5 to 35.9. That variant would starve a full link's requests, so the floor stays. |
+| One curve for the cost of loss, and one margin for returning | See [the target time](path-cost.md). |
+| Slow nodes: one lag threshold, and a load limit in proportion to the lag, in place of an exit threshold, a displacement factor, two loads and a timer | Unit tests and `test_sites.py` only; the simulator has no CPU limit. |
+| One significance rule for a link's load, one threshold for a node's loads, one limit for the detour cache, no tolerances for a report's health, no expiry of channel reports | Not ablated singly. 5,600 simulator seeds pass. |
+| `LossBypass` deleted | `narrow3` 35.9 to 16.6, but `thin` 0.03 to 2.2, and trunk failures lose up to 2.6% of a second. Kept. |
+| It moves only the streams that the detours have room for | `narrow` 18.1 to 8.7, `narrow3` 40.3 to 20.5; `capacity`, `thin` and trunk failures unchanged. Chosen. It had moved a whole trunk to a link of 2 Mbit/s. |
+| Only half of that room | `narrow` 6.7, but trunk failures stall up to 670 ms. Rejected. |
+
+Still separate: the detectors of a full link in `link`, `LinkMonitor`'s estimate, and the two bypasses.
+
+After the pause, the relays hardly lag (median 12 ms); the queue is in the emulator, so recovery follows the number of datagrams. Parity on thin channels was
+1.1 times the media, against 0.1 in version 0.2. With 120 relays on eight cores, version 0.2 recovered in 1 s, and this one did not in 12 s, with or without the detector.
+
 ## Shared primitives
 
 `TokenBucket` (GCRA, 8 bytes, so it can be atomic) replaced six rate limiters, `TimerQueue` five queues, and `Ewma` six

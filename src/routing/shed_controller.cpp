@@ -53,15 +53,16 @@ bool ShedController::detect_overload(const ResourceDemand& demand, Duration elap
                                      TimePoint now) {
   // The demand on an overloaded resource dips below its capacity between keyframes, but not far
   // and not on average. Traffic beyond the deadline has expired.
-  backlog_s_ = level_ > 0 || demand.demand_ratio < config_.return_utilization ? 0
-                          : std::clamp(backlog_s_ + (demand.demand_ratio - 1) * to_seconds(elapsed),
-                                       0.0, to_seconds(relay_frame_deadline));
+  backlog_s_ = level_ > 0 || demand.demand_ratio < config_.return_utilization
+                   ? 0
+                   : std::clamp(backlog_s_ + (demand.demand_ratio - 1) * to_seconds(elapsed), 0.0,
+                                to_seconds(relay_frame_deadline));
   overload_start_ = backlog_s_ > 0 ? std::min(overload_start_, now) : never;
   if (level_ > 0) {
     return demand.demand_ratio > (1 + demand.target_ratio) / 2;
   }
   const bool is_lasting = backlog_s_ + to_seconds(demand.queue_delay) > max_backlog_s &&
-      (overload_start_ <= now - config_.shed_delay || now < relapse_end_);
+                          (overload_start_ <= now - config_.shed_delay || now < relapse_end_);
   const bool is_deadline_near =
       to_seconds(relay_frame_deadline - demand.queue_delay) < max_backlog_s;
   return demand.demand_ratio > 1 && (is_lasting || is_deadline_near);

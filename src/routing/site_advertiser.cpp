@@ -20,10 +20,8 @@ constexpr int burst_count = 20;
 constexpr Duration pause_threshold = 400ms;
 constexpr Duration grace_period = 1s;
 
-/// Smaller changes of a node's edge load are not advertised.
-constexpr int edge_load_threshold_percent = 15;
-/// The same for its `PriorityHistogram`.
-constexpr double histogram_threshold = 0.2;
+/// Smaller changes of a node's edge load and `PriorityHistogram` are not advertised.
+constexpr double node_load_threshold = 0.15;
 
 LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
   return {
@@ -98,14 +96,14 @@ void SiteAdvertiser::set_local_status(NodeStatus status, TimePoint now) {
       status.shed_level != local_status_.shed_level) {
     schedule_update(now);
   } else if (std::abs(status.edge_load_percent - local_status_.edge_load_percent) <
-             edge_load_threshold_percent) {
+             100 * node_load_threshold) {
     return;
   }
   local_status_ = status;
 }
 
 void SiteAdvertiser::set_local_histogram(const PriorityHistogram& histogram) {
-  if (histogram.compute_distance(local_histogram_) > histogram_threshold) {
+  if (histogram.compute_distance(local_histogram_) > node_load_threshold) {
     local_histogram_ = histogram;
   }
 }
