@@ -85,7 +85,7 @@ CPU time is not this change's alone. Every frame was decodable unless stated.
 | Losses left to retransmission | Runs |
 | --- | --- |
 | 0.2% | 0.183 / 291, 0.191 / 362, 0.185 / 402 |
-| 0.1% (chosen) | 0.188 / 297, 0.189 / 222 |
+| 0.1% (chosen) | 0.1900 / 257, 0.188 / 297, 0.189 / 222 |
 
 `link_recovery` had shown a tenth of these late frames, because it does not deliver in order.
 
