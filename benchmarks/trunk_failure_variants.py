@@ -13,7 +13,7 @@ HERD_PATH = Path(__file__).resolve().parents[1] / "scenarios/herd.toml"
 TRUNK = ["sin", "fra"]
 TRUNK_LOAD_MBPS = 1550
 # The bottleneck of each alternate, nearest first, and the links that must carry as much.
-ALTERNATES = [
+ALTERNATES: list[tuple[list[str], list[list[str]]]] = [
     (["sin", "dxb"], [["dxb", "fra"]]),
     (["bkk", "ruh"], [["ruh", "ist"]]),
     (["cgk", "ist"], []),
@@ -32,8 +32,8 @@ def create_variant(seed: int) -> Table:
         links[tuple(bottleneck)]["capacity_mbps"] = round(share * TRUNK_LOAD_MBPS)
         for sites in next_links:
             links[tuple(sites)]["capacity_mbps"] = round(1.25 * share * TRUNK_LOAD_MBPS)
-    for sites, share in ((("bkk", "sin"), shares[1]), (("cgk", "sin"), shares[2])):
-        link = links[sites]
+    for site, share in (("bkk", shares[1]), ("cgk", shares[2])):
+        link = links[site, "sin"]
         link["capacity_mbps"] = max(link["capacity_mbps"], round(share * TRUNK_LOAD_MBPS))
     links["ist", "fra"]["capacity_mbps"] = round(1.1 * other_share * TRUNK_LOAD_MBPS)
     for link in links.values():

@@ -80,6 +80,7 @@ Still separate: the detectors of a full link in `link`, `LinkMonitor`'s estimate
 
 After the pause, the relays hardly lag (median 12 ms); the queue is in the emulator, so recovery follows the number of datagrams. Parity on thin channels was
 1.1 times the media, against 0.1 in version 0.2. With 120 relays on eight cores, version 0.2 recovered in 1 s, and this one did not in 12 s, with or without the detector.
+With that parity removed, 90 relays recovered within 2 s in ten runs of ten, and 120 still did not. We did not find the rest of the 15% of CPU time.
 
 ## Shared primitives
 
