@@ -6,7 +6,7 @@ import urllib.request
 import pytest
 from http_tools import fetch_json, fetch_status, read_metrics
 
-NODE_COUNT = 4
+SITE_SIZE = 4
 TOPOLOGY = 'sites = [{name = "sin", region = "r", latitude = 0, longitude = 0, nodes = 4}]'
 
 
@@ -14,8 +14,8 @@ TOPOLOGY = 'sites = [{name = "sin", region = "r", latitude = 0, longitude = 0, n
 def cluster(start_cluster, wait_until, tmp_path):
     (tmp_path / "site.toml").write_text(TOPOLOGY)
     cluster = start_cluster(tmp_path / "site.toml", "--set", "record.enabled=false")
-    for index in range(NODE_COUNT):
-        wait_until(lambda: len(list_edges(cluster, index, "")) == NODE_COUNT)
+    for index in range(SITE_SIZE):
+        wait_until(lambda: len(list_edges(cluster, index, "")) == SITE_SIZE)
     return cluster
 
 
@@ -26,12 +26,12 @@ def list_edges(cluster, index, query):
 def test_nodes_agree_on_rare_streams_and_spread_popular_ones(cluster):
     owners = set()
     for number in range(20):
-        lists = [list_edges(cluster, index, f"stream=r.s{number}") for index in range(NODE_COUNT)]
-        assert lists == lists[:1] * NODE_COUNT
+        lists = [list_edges(cluster, index, f"stream=r.s{number}") for index in range(SITE_SIZE)]
+        assert lists == lists[:1] * SITE_SIZE
         owners.add(lists[0][0]["index"])
     assert len(owners) > 1
     choices = [list_edges(cluster, 0, "stream=r.popular")[0]["index"] for _ in range(100)]
-    assert set(choices) == set(range(NODE_COUNT))
+    assert set(choices) == set(range(SITE_SIZE))
     assert fetch_status(cluster.get_node("sin")["http_url"] + "/v1/edges?stream=a/b") == 400
 
 
