@@ -33,7 +33,8 @@ class RenditionSwitcher : public boost::intrusive::list_base_hook<
   /// Returns the index of the candidate's keyframe from `first` to `last`, if it has one.
   [[nodiscard]] std::optional<uint64_t> find_keyframe(const FramePosition& first,
                                                       const FramePosition& last) const;
-  /// True if `frame` should wait for the candidate's frame of its position, which may be a keyframe.
+  /// True if `frame` should wait for the candidate's frame of its position, which may be a
+  /// keyframe.
   [[nodiscard]] bool should_hold(const LiveStream& current, const Frame& frame,
                                  const DownlinkBudget& budget) const;
   /// If `current` has ceased and the candidate has frames from `next` on, returns the index of its

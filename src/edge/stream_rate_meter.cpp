@@ -48,11 +48,11 @@ StreamRate StreamRateMeter::compute_rate() const {
   }
   const Duration covered_duration = std::max(
       last_frame_time_ - std::min(previous_window_.start, window_.start), min_covered_duration);
-  StreamRate rate{.bytes_per_second =
-                      static_cast<double>(previous_window_.byte_count + window_.byte_count) /
-                      to_seconds(covered_duration),
-                  .keyframe_bytes = static_cast<double>(keyframe_bytes_),
-                  .keyframe_age = keyframe_age_};
+  StreamRate rate{
+      .bytes_per_second = static_cast<double>(previous_window_.byte_count + window_.byte_count) /
+                          to_seconds(covered_duration),
+      .keyframe_bytes = static_cast<double>(keyframe_bytes_),
+      .keyframe_age = keyframe_age_};
   if (keyframe_time_ != never) {
     const Duration interval =
         std::max({keyframe_interval_, previous_keyframe_interval_, Duration(1)});

@@ -13,7 +13,7 @@ namespace zephyr {
 namespace {
 
 /// Between samples of a path without a queue, and of any other.
-constexpr Duration idle_sample_interval = 100ms;
+constexpr Duration idle_sample_interval = 150ms;
 constexpr Duration busy_sample_interval = 15ms;
 
 /// Write marks are at least this far apart, and cover a round trip several times.

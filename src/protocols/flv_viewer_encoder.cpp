@@ -136,7 +136,8 @@ void FlvViewerEncoder::write_stream_state(const Epoch& epoch, StreamState state,
   connection_->set_timer(republish_timeout);
 }
 
-void FlvViewerEncoder::write_cue_point(const std::string& name, size_t padding_bytes, OutputBatch& output) {
+void FlvViewerEncoder::write_cue_point(const std::string& name, size_t padding_bytes,
+                                       OutputBatch& output) {
   std::vector<AmfValue> values{"onCuePoint", AmfObject{{"name", name}}};
   // Players read only two values, and ffmpeg logs an error for a long string among those.
   if (padding_bytes > 0) {

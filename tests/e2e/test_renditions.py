@@ -59,7 +59,7 @@ def list_picture_widths(path):
 
 def remove_incomplete_tag(data):
     end = 13
-    while (next_end := end + 15 + int.from_bytes(data[end + 1 : end + 4], "big")) <= len(data):
+    while (next_end := end + 15 + int.from_bytes(data[end:][1:4], "big")) <= len(data):
         end = next_end
     return data[:end]
 
@@ -101,7 +101,8 @@ def test_each_viewer_gets_the_rendition_of_its_downlink(
     for pipe in pipes:
         os.mkfifo(pipe)
     publisher = edge.start_process(
-        [zephyr_binary, "publish", STREAM, "--edge=127.0.0.1:7401", pipes[0], "--rendition", pipes[1]]
+        [zephyr_binary, "publish", STREAM, "--edge=127.0.0.1:7401", pipes[0]]
+        + ["--rendition", pipes[1]]
     )
     edge.start_process(
         FFMPEG + ["-y", "-re", "-i", top, "-re", "-i", low]
@@ -167,7 +168,8 @@ def test_slow_viewers_get_audio_and_video_across_a_released_relay(
         f'at_s = {at_s}\ntype = "restart_node"\nsite = "{site}"\nnode = 0\ngraceful = true'
         for at_s, site in [(0.5, "source"), (4, "edge")]
     ]
-    report, _ = run_slow_viewers(run_scenario, tmp_path, events, "--upgrade-from", released_binary, start_s=8)
+    arguments = ["--upgrade-from", released_binary]
+    report, _ = run_slow_viewers(run_scenario, tmp_path, events, *arguments, start_s=8)
     slow_viewers = report["last_mile"]["viewers"]["slow"]
     for track in ("audio", "video"):
         assert sum(slow_viewers[track]["decodable_by_second"][-4:]) > 0

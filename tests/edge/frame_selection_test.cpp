@@ -22,7 +22,7 @@ TEST_F(FrameSelectionTest, FastPathGetsEveryFrameAndIsSampledRarely) {
   broadcast_.run_for(20s);
   EXPECT_THAT(viewer.gaps, testing::IsEmpty());
   EXPECT_EQ(viewer.count_on_time(Track::video, {}), 20 * frames_per_second);
-  EXPECT_LE(viewer.sample_count, 20s / 100ms + 1);
+  EXPECT_LE(viewer.sample_count, 20s / 150ms + 1);
   EXPECT_EQ(broadcast_.worker.statistics.padding_bytes.get(), 0);
 }
 

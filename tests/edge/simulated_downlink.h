@@ -198,10 +198,10 @@ class SimulatedBroadcast {
                                        : nullptr,
           .payload = payload_.get_slice(0, static_cast<size_t>(size))};
       if (delays[index]) {
-        in_flight_.emplace(worker.now + *delays[index],
-                           std::make_shared<Frame>(
-                               Frame{get_rendition_id(worker.name.get_id(), index), epoch_,
-                                     sequence_, worker.now, std::move(media)}));
+        in_flight_.emplace(
+            worker.now + *delays[index],
+            std::make_shared<Frame>(Frame{get_rendition_id(worker.name.get_id(), index), epoch_,
+                                          sequence_, worker.now, std::move(media)}));
       }
     }
     sequence_ = sequence_ + 1;

@@ -28,6 +28,7 @@ class SimulcastMergerTest : public testing::Test {
       return frame.is_placeholder() ? '-' : static_cast<char>(frame.payload.data()[0]);
     };
     std::vector<std::string> rows;
+    rows.reserve(frames.size());
     for (const MediaFrame& frame : frames) {
       rows.push_back({get_letter(frame), get_letter(frame.lower_renditions->at(0)),
                       get_letter(frame.lower_renditions->at(1))});

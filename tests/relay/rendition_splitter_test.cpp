@@ -39,9 +39,8 @@ TEST_F(RenditionSplitterTest, CombinesOwnVideoWithAudioAndDecodeTimeOfTopRenditi
   const CodecConfiguration expected{Codec::h264, {12}, Codec::aac, {10}};
   EXPECT_EQ(*frames[1].configuration, expected);
 
-  const MediaFrame audio{.track = Track::audio,
-                         .configuration = top.configuration,
-                         .payload = SharedBytes(Bytes{7})};
+  const MediaFrame audio{
+      .track = Track::audio, .configuration = top.configuration, .payload = SharedBytes(Bytes{7})};
   const MediaFrame lowest = split_frame(audio, {}).at(1);
   EXPECT_EQ(lowest.payload, audio.payload);
   EXPECT_EQ(*lowest.configuration, expected);
