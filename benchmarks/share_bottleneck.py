@@ -54,7 +54,7 @@ def main() -> None:
         source = ["ffmpeg", "-nostdin", "-re", "-stream_loop", "-1", "-i", str(ensure_clip())]
         source += ["-c", "copy", "-f", "flv", "rtmp://127.0.0.1/live/show"]
         for command in (relay, ["iperf3", "-s"], source):
-            process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.STDOUT)
             stack.callback(process.kill)
             time.sleep(2.5)  # A relay's registrar is silent for 2 s after it starts.
         for algorithm in ("cubic", "bbr"):

@@ -38,7 +38,7 @@ def wait_for_delivery(read_metric, wait_until):
 
 
 def start_viewer(host, binary, *prefix):
-    command = [*prefix, binary, "watch", STREAM, "--transport=quic", "--duration-s=8"]
+    command = [*prefix, binary, "watch", STREAM, "--transport=quic", "--duration-s=12"]
     return host.start_process(command, stderr=subprocess.PIPE, text=True)
 
 
@@ -64,7 +64,8 @@ def test_viewer_starts_on_tcp_where_udp_is_blocked(
 
 @pytest.mark.parametrize("rules", [[DROP_UPLINK, DROP_DOWNLINK], [DROP_UPLINK], [DROP_DOWNLINK]])
 def test_session_moves_to_a_tunnel_and_back(
-    zephyr_binary, host, start_lone_relay, noise_clip, read_metric, wait_for_delivery, wait_until, rules
+    zephyr_binary, host, start_lone_relay, noise_clip, read_metric, wait_for_delivery, wait_until,
+    rules,
 ):
     start_lone_relay(host, "edge.workers=3")
     publish_clip(host, noise_clip)
@@ -113,7 +114,8 @@ def test_publisher_keeps_its_session_when_udp_is_blocked(
 
 @pytest.mark.parametrize("has_impostor", [False, True])
 def test_tls_client_uses_only_the_quic_certificate_that_its_edge_names(
-    zephyr_binary, host, start_lone_relay, noise_clip, read_metric, tmp_path, wait_until, has_impostor
+    zephyr_binary, host, start_lone_relay, noise_clip, read_metric, tmp_path, wait_until,
+    has_impostor,
 ):
     certificate = tmp_path / "certificate.pem"
     write_certificate(certificate)
@@ -126,21 +128,36 @@ def test_tls_client_uses_only_the_quic_certificate_that_its_edge_names(
         subprocess.check_call([zephyr_binary, "init", directory])
         ports = {"native": 7501, "admin": 7502, "backbone": 7500, "rtmp": 7504, "http": 7505}
         settings = [f"{name}.listen=127.0.0.1:{port}" for name, port in ports.items()]
-        impostor = host.start_relay(zephyr_binary, directory, *settings, "srt.listen=", "webrtc.listen=")
+        settings += ["srt.listen=", "webrtc.listen="]
+        impostor = host.start_relay(zephyr_binary, directory, *settings)
         wait_until(lambda: "listens on" in impostor.read_log())
         rule = "type nat hook output priority -100; udp dport 7403 redirect to 7501"
         host.run_command(["nft", f"table ip test {{ chain on_output {{ {rule}; }}; }}"])
     options = ["--edge=tls://127.0.0.1:7403", f"--ca-file={certificate}"]
-    watch_until_first_picture(host, zephyr_binary, *options, *([] if has_impostor else ["--transport=quic"]))
+    options.append("--transport=auto" if has_impostor else "--transport=quic")
+    watch_until_first_picture(host, zephyr_binary, *options)
     assert read_metric("edge_quic_connections") == (0 if has_impostor else 1)
     if has_impostor:
         assert host.read_metric("http://127.0.0.1:7502", "edge_received_bytes_total") > [0]
         assert host.read_metric("http://127.0.0.1:7502", "edge_viewers") == [0]
 
 
+def test_clients_and_edges_of_the_release_interoperate(
+    zephyr_binary, released_binary, network, noise_clip, tmp_path, wait_until
+):
+    for edge, client in [(released_binary, zephyr_binary), (zephyr_binary, released_binary)]:
+        host, directory = network.add_host(), tmp_path / str(edge == zephyr_binary)
+        subprocess.check_call([edge, "init", directory])
+        relay = host.start_relay(edge, directory, "auth.anonymous_publish=true")
+        wait_until(lambda: "listens on" in relay.read_log())
+        host.start_process([client, "publish", STREAM, noise_clip, "--no-record"])
+        watch_until_first_picture(host, client)
+
+
 def test_viewer_limit_counts_quic_viewers(zephyr_binary, host, start_lone_relay, noise_clip):
     start_lone_relay(host, "edge.workers=1", "edge.max_viewers=1")
     publish_clip(host, noise_clip)
     watch_until_first_picture(host, zephyr_binary, "--transport=quic")
-    log = host.start_process([zephyr_binary, "watch", STREAM], stderr=subprocess.PIPE, text=True).stderr
+    command = [zephyr_binary, "watch", STREAM]
+    log = host.start_process(command, stderr=subprocess.PIPE, text=True).stderr
     assert any("at its limit of 1" in line for line in log)
