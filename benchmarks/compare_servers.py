@@ -97,7 +97,6 @@ WORKLOADS = {
     "hot-110ms-flv-tls": Workload(1, 2000, 98, protocol="flv-tls", ramp_s=20),
     "hot-110ms-native": Workload(1, 2000, 98, protocol="native"),
     "hot-110ms-quic": Workload(1, 1000, 98, protocol="quic", ramp_s=5),
-    "tail-110ms-quic": Workload(200, 1000, 98, protocol="quic", ramp_s=5),
     "hot-40ms-quic": Workload(1, 1000, 30, protocol="quic", ramp_s=5),
     "hot-110ms-websocket": Workload(1, 2000, 98, protocol="websocket"),
     "hot-110ms-whep": Workload(1, 1000, 100, protocol="whep", ramp_s=15),

@@ -15,9 +15,10 @@ Real rows: `scenarios/last-mile.toml`, viewers at `bkk` and `gru`.
 
 | Candidate | `4g` near | `4g` far | `weak-4g` near | `weak-4g` far |
 | --- | --- | --- | --- | --- |
-| TCP with BBR, real, three runs | 98.4-99.3 | 80-89 | 66-76 | 3-7 |
+| TCP with BBR, real, four runs as the backbone improved | 98.4-99.3 | 80-97 | 62-76 | 1-7 |
 | One QUIC stream per frame, reset at the deadline, ngtcp2's BBR, simulated | 92.0 | 76.9 | 10.6 | 0 |
-| Datagrams with retransmission and last-chance parity, simulated | 100 | 100 | 100 | 97 |
+| Datagrams with retransmission and last-chance parity, simulated | 100 | 100 | 100 | 99.7 |
+| The same, real, three runs | 100 | 100 | 100 | 69-80 |
 
 The stream candidate is `experiments/stream-per-frame.patch`. Its receiver is ideal, and its controller is the library's, untuned. That
 BBR treats over 2% loss as congestion, and paces a keyframe at the rate that it last measured, which for an application-limited
@@ -44,12 +45,14 @@ sender is near the mean. A browser offers streams but no parity, so even a bette
 | A lost symbol no longer drops its frame before all of the frame's parity is decided | 93 | 28 |
 | Bursts of 10 ms instead of 18, margin 20 ms instead of 12 | 98 | 32 |
 | Residual loss target 0.1 p^2 instead of 0.03 p^2 | 97 (89 instead of 86 at 225 ms) | 29 |
-| Rejected: busy samples may also raise the estimate | 91-94 | 29 |
+| A symbol that two messages share waits for the parity of both | 99.7-99.9 | 30 |
+| Rejected: a residual loss target of 0.01 p^2 on an idle link | 100 (86 instead of 88 at 225 ms) | 34 |
+| Rejected, before that fix: busy samples may also raise the estimate | 91-94 | 29 |
 
 - Fast pacing moved the queue into the network, where it took the repair time of the frames in flight. They got parity in small blocks
   at 45%, which lengthened the queue again.
 - The third row was a bug: a keyframe's early symbols were recovered by parity, but only whole messages are reported as delivered, so
-  the sender gave up on a frame that then arrived.
+  the sender gave up on a frame that then arrived. The shared symbol was a second case of it, which parameter sweeps had hidden as a 3% floor.
 - Selecting packets by a long observed delay selects for jitter, so those samples are 10% too high on average.
 - A threshold of 15% loss over 30 packets fired by chance at 10% random loss (94-98% decodable); 20% over 50 gives 99-100%.
 
@@ -57,7 +60,16 @@ sender is near the mean. A browser offers streams but no parity, so even a bette
 
 The first controller starved itself: beside a bulk download on 6 Mbit/s the viewer lost nearly all video, and TCP took 4.7-5.5 Mbit/s.
 Rate samples across two bursts measure the sender's share, so each decrease caused the next. Under a standing queue only packets of
-one burst are sampled now, and above 120 ms the sender holds 64% of the link. `docs/last-mile.md` has the result.
+one burst are sampled now, and above 120 ms the sender holds 64% of the link. Pairs of audio packets had also counted as busy
+while the other flow's queue rose, which gave estimates of 0.3 Mbit/s. `docs/last-mile.md` has the result. Linux's BBR overflows the queue
+with 5-11% loss and still takes most of the link; only an equally aggressive sender would hold its share.
+
+## The tunnel
+
+With UDP blocked for 20 s of 36 at `4g`, viewers decoded 85-88% at `bkk` and 43-70% at `gru`: the estimator took TCP's slow start and repairs
+for a slow link, and the edge withheld video for up to 12 s. Ignoring the tunnel's first 1.5 s did not help (78-97%, 61-76%). Lowering the
+estimate there only under a standing queue of 100 ms gives 97% and 93%. The rest is the change itself: 130 ms of silence, two round
+trips and a slow start. A TCP connection on standby would save one round trip, at a connection per viewer; it is untried.
 
 ## Cost
 

@@ -109,7 +109,8 @@ void CapacityEstimator::sample_busy_rate(const Delivery& delivery, const DelayMo
   const bool is_busy =
       is_adjacent && (is_shared || previous_.queue_delay - delays.get_standing_delay() >=
                                        send_gap + min_busy_delay);
-  if (!is_busy || arrival_gap > max_busy_gap + get_transmission_time(delivery.size)) {
+  if (!is_busy || delivery.is_delay_transient ||
+      arrival_gap > max_busy_gap + get_transmission_time(delivery.size)) {
     return;
   }
   if (busy_bytes_ == 0 || now - busy_start_time_ > max_busy_sample_age) {

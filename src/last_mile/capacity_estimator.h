@@ -18,6 +18,8 @@ class CapacityEstimator {
     TimePoint arrival_time;
     Duration queue_delay{};
     size_t size = 0;
+    /// The delay says nothing about the bottleneck, and cannot lower the estimate.
+    bool is_delay_transient = false;
   };
 
   explicit CapacityEstimator(double bytes_per_second) : bytes_per_second_(bytes_per_second) {}

@@ -21,6 +21,9 @@ constexpr Duration max_reordering_window = 60ms;
 constexpr int reordering_decay_divisor = 256;
 /// The keepalive interval grows to this fraction of the time without feedback.
 constexpr int keepalive_backoff_divisor = 8;
+/// Without such a standing queue, a tunnel's delay is TCP's slow start or repair, not the link's
+/// rate.
+constexpr Duration min_tunnel_queue = 100ms;
 constexpr Duration probe_duration = 80ms;
 /// At the estimated rate.
 constexpr Duration max_padding_time = 160ms;
@@ -61,6 +64,7 @@ void MediaSender::add_padding(size_t byte_count) {
 
 void MediaSender::reset_path(bool is_reliable) {
   is_path_reliable_ = is_reliable;
+
   discard_resolved_state(packets_.get_end());
   controller_.reset_path();
 }
@@ -98,8 +102,9 @@ void MediaSender::record_deliveries(const Feedback& feedback, TimePoint now) {
     }
     const Duration delay =
         delays.record_delivery(arrival_time - packet.send_time, packet.predicted_delay, now);
-    controller_.capacity.record_delivery({packet.send_time, arrival_time, delay, packet.size},
-                                         delays, now);
+    const bool is_transient = is_path_reliable_ && delays.get_standing_delay() < min_tunnel_queue;
+    controller_.capacity.record_delivery(
+        {packet.send_time, arrival_time, delay, packet.size, is_transient}, delays, now);
     controller_.losses.record_delivery();
     resolve_packet(number, PacketState::received);
     if (number + 1 == end) {

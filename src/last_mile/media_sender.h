@@ -128,6 +128,7 @@ class MediaSender {
   Duration reordering_window_{};
   TimePoint unanswered_time_ = never;
   TimePoint last_send_time_;
+
   TimePoint keepalive_end_time_ = TimePoint::min();
   /// In packets.
   double parity_budget_ = 32;

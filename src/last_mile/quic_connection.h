@@ -9,7 +9,7 @@
 
 struct gnutls_session_int;
 struct ngtcp2_conn;
-struct ngtcp2_crypto_conn_ref;
+struct ngtcp2_crypto_conn_ref;  // NOLINT(readability-identifier-naming)
 
 namespace zephyr::last_mile {
 
