@@ -65,3 +65,13 @@ The stalls then caused no new session, in place of 10 in a minute. `edge_failove
 
 With 3% loss, a twice-lost TCP segment still looked like a dead edge: 3 sessions in a run. A socket that has a hole in either direction,
 and has recently heard from its peer, now postpones the verdict: 1 session in each of five runs.
+
+## Checks
+
+| Run | Result |
+| --- | --- |
+| `edge-pause`, `node-faults`, `publisher-switch` | Every promise held; `edge_failover_stall_ms` 600, 43 and 0 |
+| `site-loss`, twice, both with a saturated harness | 513 and 591. The first run also had a stall of 1.8 s and broke `deadline`; the second held every promise. |
+| `edge-pause` with a fifth of the clients, all on QUIC, twice | 538 and 609. `deadline` failed at `gru` with 99.0% and 98.1%; the cause was not found, and the same reduced scenario was not run on TCP. |
+| Profiles that were not used in development | Dip of 5 to 1.4 Mbit/s with 0.7% loss: 100% on QUIC, 92-100% on TCP. 3 Mbit/s with 0.5% loss: 67-72% and 76-88%. |
+| The bad uplinks on a host with a load average of 118 | Not a measurement, but QUIC fell further than TCP: 16-43% against 93% after the dip. |
