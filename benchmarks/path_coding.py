@@ -172,7 +172,8 @@ def main() -> None:
                 for command in commands
             ]
         for name, cells in rows.items():
-            print(f"{name:20}", " | ".join(format_results(list(cell)) for cell in cells), flush=True)
+            results = " | ".join(format_results(list(cell)) for cell in cells)
+            print(f"{name:20} {results}", flush=True)
 
 
 if __name__ == "__main__":

@@ -83,7 +83,9 @@ void SlidingWindowDecoder::Equation::eliminate_pivot(const Equation& other) {
   }
   const uint8_t factor = gf_mul(entry->second, gf_inv(pivot_coefficient));
   for (const auto& [sequence, coefficient] : other.coefficients) {
-    if ((coefficients[sequence] ^= gf_mul(factor, coefficient)) == 0) {
+    uint8_t& sum = coefficients[sequence];
+    sum ^= gf_mul(factor, coefficient);
+    if (sum == 0) {
       coefficients.erase(sequence);
     }
   }
