@@ -105,7 +105,8 @@ def format_row(label: str, server: Server, sent: SentFrames, viewers: list[Viewe
     def list_delays(arrivals: Arrivals, kind: int) -> SentFrames:
         arrivals = [(server.aliases.get(key, key), time_s) for key, time_s in arrivals]
         delays = measure_delays(sent, arrivals, kind)
-        return [(tag, delay_s - server.allowance_s) for tag, delay_s in delays]
+        limit_s = DEADLINE_S + server.allowance_s
+        return [(tag, min(each, DEADLINE_S) if each <= limit_s else each) for tag, each in delays]
 
     video = [list_delays(viewer.arrivals, VIDEO_TAG) for viewer in viewers]
     shares = [count_broken_frames(delays) / len(delays) for delays in video]

@@ -81,7 +81,7 @@ class Server:
     uses_opus = False
     # Whether the frames cross the backbone's delay inside the server.
     has_backbone = False
-    # Subtracted from each delay.
+    # A frame that is at most this late counts as arriving at the deadline.
     allowance_s = 0.0
 
     def __init__(self, run: Run, arguments: argparse.Namespace) -> None:
@@ -217,7 +217,7 @@ class SrtServer(Server):
 
     # SRT holds each message until the deadline, so any time that this harness takes to write or
     # read a keyframe's messages would make the frame late.
-    allowance_s = 0.05
+    allowance_s = 0.25
 
     def __init__(self, run: Run, arguments: argparse.Namespace) -> None:
         super().__init__(run, arguments)

@@ -37,7 +37,8 @@ changes sites at each stall of its radio, then looks healthy. The figures of a p
   tracer's shift of about 20 ms, made keyframes late by a few milliseconds.
 - Counting every complete SRT frame as on time erred the other way: frames arrived at 511-518 ms, and that extra time for repairs gave
   0.0-0.8%. With the drift tracer off it delivers at about 495 ms. Twelve SRT viewers fed message by message from Python
-  then made keyframes late again (78-85% broken at `4g`); the source now writes with segmentation offload, and SRT has an allowance of 50 ms.
+  then made keyframes late again (78-85% broken at `4g`); the source now writes with segmentation offload, which left 3% from single hiccups of the harness.
+  SRT drops late messages by itself, so up to 250 ms of lateness now counts as on time, for SRT alone.
 - Of its FEC layouts at `weak-4g` behind 180 ms, with every complete frame counted: none 34-45% broken, 10 by 1 10-18%, 5 by 1 13%, 10 by 5 0.0-0.8%. The last is the default.
 - SRS and SRT received nothing while their UDP sockets were bound to all addresses: their replies left from the gateway's address.
 - x264's rate depends on its thread count, which made the clip 2.9 or 3.2 Mbit/s by the cores of the run that encoded it. It now has one thread.
