@@ -42,3 +42,11 @@ changes sites at each stall of its radio, then looks healthy. The figures of a p
 - Of its FEC layouts at `weak-4g` behind 180 ms, with every complete frame counted: none 34-45% broken, 10 by 1 10-18%, 5 by 1 13%, 10 by 5 0.0-0.8%. The last is the default.
 - SRS and SRT received nothing while their UDP sockets were bound to all addresses: their replies left from the gateway's address.
 - x264's rate depends on its thread count, which made the clip 2.9 or 3.2 Mbit/s by the cores of the run that encoded it. It now has one thread.
+
+## The comparison's target
+
+The aim was a tenth of the best peer's broken frames. At `4g`, and at `weak-4g` near the source, Zephyr's UDP viewers and the best peer both broke nothing or nearly nothing in
+nine minutes of viewing, so no ratio is known. At `weak-4g` behind 180 ms it is missed against SRT with FEC (1.1%): native viewers broke 0.0 and 1.5%.
+
+Before that they broke 2.1-4.9%. The keyframe was always on time, and the sender dropped a small frame 7 to 11 frames after it; that was a defect in its verdict on symbols that hold two messages.
+Two runs at a load average of 120 on 32 cores gave 9% for native viewers, 24% for WHEP and 45% for WebTransport; the page leaves them out.
