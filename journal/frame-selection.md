@@ -61,7 +61,8 @@ grows by a third of the elapsed time, so about ten more frames of 60 fit, with n
 `TCP_INFO` and the meter took about 12% of a worker's samples on `hot-110ms` at one read per 100 ms, where the previous ioctl took 8.6%. The
 interval of a path without a queue is therefore 150 ms. Four alternating runs at 100 ms on a machine with a load of 50 could not resolve a
 difference: 4,956 (4,651-6,375) viewers per core against 5,464 (5,194-5,797) before on `hot-110ms`, and 2,627 (2,051-2,963) against 2,256
-(2,000-2,857) on `long-tail-110ms`. A viewer takes 0.4 KB more memory.
+(2,000-2,857) on `long-tail-110ms`. At 150 ms, on reserved cores, `hot-110ms` gave 5,162 (4,938-5,405) against 5,246 (5,063-5,369).
+A viewer takes 0.4 KB more memory.
 
 Four last-mile runs on that machine's shared cores were discarded: the two with the testbed reported a saturated harness, and the
 two HTTP-FLV comparisons ran beside them.
