@@ -71,6 +71,9 @@ class SendQueue {
   [[nodiscard]] size_t get_unsent_bytes(Lane lane) const {
     return unsent_bytes_[std::to_underlying(lane)];
   }
+  /// These two count the messages of `Lane::live`.
+  [[nodiscard]] uint64_t get_delivered_count() const { return live_.get_begin(); }
+  [[nodiscard]] uint64_t get_added_count() const { return live_.get_end(); }
   [[nodiscard]] size_t get_message_count() const { return live_.size() + bulk_.size(); }
 
  private:

@@ -149,6 +149,9 @@ Result<void> NativeSession::handle_message(const NativeMessage& message, TimePoi
     }
     return {};
   }
+  if (is_tunnel_) {
+    return make_error("a tunnel carries only packet messages");
+  }
   if (message.type != NativeMessageType::control) {
     const auto entry = publishers_.find(message.channel);
     if (entry == publishers_.end() && has_completed_handshake_) {
@@ -181,6 +184,7 @@ Result<void> NativeSession::handle_connection_control(const ClientMessage& messa
       return make_error("the first message must be a hello with version {}, not {}",
                         native_protocol_version, message.hello().version());
     }
+    is_tunnel_ = !message.hello().session_token().empty();
     proto::native::EdgeStatus reply;
     if (Result<void> result = transport_ != nullptr
                                   ? transport_->handle_hello(message.hello(), reply)

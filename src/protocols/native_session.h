@@ -92,6 +92,7 @@ class NativeSession {
   NativeMessageReader reader_;
   size_t partial_message_bytes_ = 0;
   bool has_completed_handshake_ = false;
+  bool is_tunnel_ = false;
   bool has_published_ = false;
   bool has_reported_unavailability_ = false;
   TimePoint last_status_time_;

@@ -46,5 +46,6 @@ class Browser(webdriver.Chrome):
             entry
             for entry in self.get_log("browser")
             # A worker's failed requests have another source.
-            if entry["source"] != "network" and "net::ERR_" not in entry["message"]
+            if entry["source"] != "network"
+            and not ("transport_worker.js" in entry["message"] and "net::ERR_" in entry["message"])
         ]

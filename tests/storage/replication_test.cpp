@@ -155,12 +155,14 @@ TEST_F(ReplicationTest, StoresSegmentsThatEndTogether) {
 }
 
 TEST_F(ReplicationTest, PacesChunksOfSegment) {
-  const SegmentId first_id = cluster.upload_segment(0, name, 0);
+  cluster.upload_segment(0, name, 0);
   cluster.run_for(1s);
-  const size_t remote_site = cluster.find_holders(first_id).back();
   std::map<TimePoint, int> message_counts;
-  cluster.filter = [&](size_t source, size_t destination) {
-    message_counts[cluster.now] += source == 0 && destination == remote_site ? 1 : 0;
+  cluster.filter = [&, previous_bytes = cluster.sent_bytes](size_t source, size_t) mutable {
+    // Excludes the requests that mark the segment in the index.
+    const bool is_chunk =
+        cluster.sent_bytes - std::exchange(previous_bytes, cluster.sent_bytes) > 1000;
+    message_counts[cluster.now] += source == 0 && is_chunk ? 1 : 0;
     return 0ms;
   };
   const SegmentId id = cluster.upload_segment(0, name, 1, 750'000);

@@ -64,6 +64,7 @@ QuicSession::QuicSession(QuicEndpoint& endpoint, QuicPort& port, const QuicPath&
       connection_(*this, path, initial, certificate, get_quic_protocols(), worker_.get_time()),
       open_time_(worker_.get_time()),
       receive_time_(open_time_),
+      progress_time_(open_time_),
       client_key_(compute_client_key(path.remote)),
       carrier_([this](last_mile::OutgoingMessage message) {
         media_->get_sender().add_message(std::move(message), receive_time_);
@@ -145,6 +146,11 @@ void QuicSession::handle_packet(ByteSpan packet, TimePoint arrival_time) {
       record_failure(native_.handle_bytes(message, receive_time_));
     }
   }));
+  if (const last_mile::SendQueue& queue = media_->get_sender().get_queue();
+      queue.get_delivered_count() >= awaited_message_count_) {
+    awaited_message_count_ = queue.get_added_count();
+    progress_time_ = receive_time_;
+  }
 }
 
 void QuicSession::record_failure(const Result<void>& result) {
@@ -300,7 +306,7 @@ void QuicSession::send_packet(ByteSpan packet, TimePoint now) {
 }
 
 TimePoint QuicSession::get_expiry_time() const {
-  return native_.has_completed_handshake() ? receive_time_ + client_silence_timeout
+  return native_.has_completed_handshake() ? progress_time_ + client_silence_timeout
                                            : open_time_ + worker_.get_config().handshake_timeout;
 }
 
@@ -309,7 +315,7 @@ std::optional<Error> QuicSession::find_failure(TimePoint now) const {
     return failure_;
   }
   if (now >= get_expiry_time()) {
-    return Error{"the client was silent for too long"};
+    return Error{"the client was silent, or took no messages, for too long"};
   }
   if (media_ && media_->get_sender().get_queue().get_message_count() > max_queued_message_count) {
     return Error{fmt::format("the client has not read {} messages", max_queued_message_count)};

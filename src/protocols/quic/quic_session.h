@@ -85,6 +85,11 @@ class QuicSession final : public WriteTarget,
   /// Of the latest QUIC datagram, authentic or not, and of the latest packet.
   TimePoint arrival_time_;
   TimePoint receive_time_;
+  /// When a packet last showed that the client had taken the messages before
+  /// `awaited_message_count_`. Undelivered messages retain their frames, so other packets do not
+  /// keep the session open.
+  TimePoint progress_time_;
+  uint64_t awaited_message_count_ = 0;
   /// Limits the packets of a client that is not a publisher.
   TokenBucket request_budget_;
   last_mile::SenderCounters reported_counters_;

@@ -2,6 +2,7 @@
 
 #include "last_mile/feedback_writer.h"
 #include "wire/common_codec.h"
+#include "wire/media_codec.h"
 #include "wire/native_codec.h"
 
 namespace zephyr {
@@ -76,12 +77,12 @@ void SessionCarrier::queue_output(const OutputBatch& output, last_mile::MediaSen
 
 Bytes create_gap_notice(const last_mile::OutgoingMessage& frame) {
   const NativeMessage header = split_native_message(frame.head);
-  const Frame prefix = get_value_or_throw(parse_delivered_frame(SharedBytes(nullptr, header.body)));
+  ByteReader reader(header.body);
   proto::native::EdgeMessage message;
   proto::native::GapReport& report = *message.mutable_gap();
-  to_proto(prefix.epoch, report.mutable_epoch());
-  report.set_first(prefix.sequence.value);
-  report.set_last(prefix.sequence.value);
+  to_proto(read_epoch(reader), report.mutable_epoch());
+  report.set_first(reader.read_varint());
+  report.set_last(report.first());
   report.set_is_exact(true);
   report.set_is_disposable(frame.traits.kind == MessageKind::discardable_video);
   report.set_reason(std::to_underlying(GapReason::slow_viewer));
