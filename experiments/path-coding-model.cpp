@@ -122,6 +122,7 @@ std::vector<double> decode_sources(std::vector<Arrival> arrivals, int source_cou
 
 void evaluate_design(const Design& design, double parity_ratio) {
   std::vector<LossProcess> losses;
+  losses.reserve(design.paths.size());
   for (size_t index = 0; index < design.paths.size(); ++index) {
     losses.emplace_back(index + 1);
   }

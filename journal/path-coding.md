@@ -69,7 +69,7 @@ with 10 streams, and SRT with one; the others are `bursts.toml` on four hardware
 | Interleaving and copies on a second path (before) | 1.63 / 98.8, 1.64 / 98.9 |
 | Across paths, earlier versions, under 1.60 | 1.55 / 99.80, 1.56 / 99.74, 1.56 / 99.98, 1.58 / 99.78, 1.58 / 99.99, 1.59 / 99.96 |
 | The same, from 1.60 | 1.62 / 99.66 (start), 1.64 / 99.95, 1.71 / 99.56 (start) |
-| **Final code** | **1.61 / 99.99, 1.65 / 99.97, 1.70 / 100** |
+| **Final code** | **Seeds 1 to 6: 1.65 / 99.97, 1.61 / 99.99, 1.70 / 100, 1.57 / 99.93, 1.57 / 99.86, 1.56 / 99.99** |
 | Mean burst duration (below), same target | 1.56 / 99.40, 1.61 / 99.49, 1.61 / 99.72, 1.62 / 99.96, 1.63 / 99.16 |
 | The same, target 5·10⁻⁶, load average up to 115 | 1.65 / 99.82, 1.63 / 99.40, 1.63 / 99.95 |
 
@@ -81,7 +81,7 @@ Simulated with 40 streams and an earlier estimator, eight seeds, as link cost ov
 The cost varies from run to run, because the duration is estimated from the second moment of a few hundred bursts and advertised in steps of 12%.
 `experiments/mean-burst-duration.patch` takes the mean excess over 5 ms, advertises steps of 3%, and gives up a link's excess load at once. Its cost stayed under 1.65, but
 only two of eight real runs reached 99.9%, also at equal cost. We did not find which of the three changes did that, or whether the machine did, which was busier.
-It was dropped because the decodable share matters more. So the final code misses the cost target in some runs, and three runs do not prove that it always meets the other.
+It was dropped because the decodable share matters more. The final code missed each of the two targets in one run of six.
 
 The whole benchmark ran only with that patch, two seeds each. Its rows under 99.9% are the known weak cases: rare long bursts, trees, the start of a lossy link, and the moment of a failure.
 
