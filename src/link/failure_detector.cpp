@@ -26,8 +26,11 @@ TimePoint add_duration(TimePoint time, Duration duration) {
 
 }  // namespace
 
-void FailureDetector::record_progress(TimePoint arrival_time, bool follows_loss, TimePoint now) {
-  jitter_s_ /= 1 + to_seconds(now - progress_time_) / to_seconds(jitter_time_constant);
+void FailureDetector::record_progress(TimePoint arrival_time, bool follows_loss,
+                                      Duration progress_age, TimePoint now) {
+  const Duration interval = now - progress_time_;
+  const Duration advance = interval - std::max(std::min(progress_age, interval), 0us);
+  jitter_s_ /= 1 + to_seconds(advance) / to_seconds(jitter_time_constant);
   if (!follows_loss && arrival_time > answer_time_) {
     const double lateness_s = to_seconds(std::min(arrival_time - answer_time_, max_jitter));
     jitter_s_ += jitter_sample_weight * std::max(lateness_s - jitter_s_, 0.0);
@@ -36,7 +39,7 @@ void FailureDetector::record_progress(TimePoint arrival_time, bool follows_loss,
   peak_probe_backoff_ = 1;
   state_ = ChannelState::up;
   is_probing_ = false;
-  progress_time_ = now;
+  progress_time_ += advance;
 }
 
 void FailureDetector::discount_local_pause(Duration duration, TimePoint now) {

@@ -28,8 +28,10 @@ class FailureDetector {
   FailureDetector(const ChannelConfig& config, TimePoint now)
       : config_(config), progress_time_(now) {}
 
-  /// `follows_loss` tells that a datagram was lost since the previous progress.
-  void record_progress(TimePoint arrival_time, bool follows_loss, TimePoint now);
+  /// `follows_loss` tells that a datagram was lost since the previous progress. A lost report may
+  /// have shown the same progress `progress_age` earlier, so the timeouts start that much earlier.
+  void record_progress(TimePoint arrival_time, bool follows_loss, Duration progress_age,
+                       TimePoint now);
 
   /// Keeps `duration`, in which this process did not run, from counting as silence.
   void discount_local_pause(Duration duration, TimePoint now);

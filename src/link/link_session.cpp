@@ -104,10 +104,11 @@ void LinkSession::handle_report(const Report& report, TimePoint arrival_time, Ti
   const HistoryUpdate update = sender_.get_history().handle_report(report);
   if (update.is_progress) {
     const uint64_t first_sequence = std::exchange(acknowledged_end_, report.end_sequence);
+    const Duration progress_age = has_incoming_loss_ ? report.feedback_delay : 0us;
     const bool follows_loss = std::exchange(has_incoming_loss_, false) ||
                               first_sequence < report.get_first_sequence() ||
                               !report.is_received(first_sequence);
-    failure_detector_.record_progress(arrival_time, follows_loss, now);
+    failure_detector_.record_progress(arrival_time, follows_loss, progress_age, now);
     update_neighbor_backlog(report, arrival_time);
   }
   if (const auto& sample = update.sample) {

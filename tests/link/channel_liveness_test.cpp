@@ -61,10 +61,24 @@ TEST_F(ChannelTest, RarelySuspectsALinkWithFrequentLongBursts) {
   start_link({.delay_ms = 50, .loss_percent = 5, .loss_burst_ms = 20});
   run_traffic(10, 60s);
   EXPECT_LE(get_sender().get_counters().suspicions, 4);
-  // A burst that takes the last reports would postpone the start of the silence.
-  link->ends[1].outgoing_model.set_conditions({.delay_ms = 50});
   link->ends[0].outgoing_model.set_failed(true);
   EXPECT_LT(run_until_state(ChannelState::suspect, true), 250ms);
+}
+
+TEST_F(ChannelTest, LostReportsDoNotPostponeSuspicion) {
+  for (const Duration loss_duration : {20ms, 40ms, 60ms}) {
+    start_link({.delay_ms = 50});
+    run_traffic(10, 1s);
+    const TimePoint failure_time = link->get_time();
+    link->ends[0].outgoing_model.set_failed(true);
+    // The acknowledgements of the last 10 ms before the failure are lost.
+    run_traffic(10, 40ms);
+    link->ends[1].outgoing_model.set_failed(true);
+    run_traffic(10, loss_duration);
+    link->ends[1].outgoing_model.set_failed(false);
+    run_traffic(10, failure_time + 170ms - link->get_time());
+    EXPECT_EQ(get_sender().get_state(), ChannelState::suspect) << to_milliseconds(loss_duration);
+  }
 }
 
 TEST_F(ChannelTest, DoesNotBlameNeighborForLocalPause) {

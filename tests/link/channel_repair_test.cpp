@@ -26,8 +26,6 @@ TEST_F(ChannelTest, LimitsParityToAMultipleOfSparseMedia) {
 }
 
 TEST_F(ChannelTest, LimitsParityAsSoonAsTheHostIsShortOfCpu) {
-  start_link({.delay_ms = 40, .loss_percent = 2});
-  link->run_for(4s, [&] { send_packet(600, TrafficClass::media, 140ms); });
   const auto run_with_scheduling_delays = [&] {
     link->run_for(1s, [&] {
       send_packet(600, TrafficClass::media, 140ms);
@@ -37,12 +35,22 @@ TEST_F(ChannelTest, LimitsParityAsSoonAsTheHostIsShortOfCpu) {
     });
     return get_sender().get_counters();
   };
-  const ChannelCounters before = run_with_scheduling_delays();
-  change_conditions([](LinkConditions& conditions) { conditions.loss_percent = 15; });
-  const ChannelCounters after = run_with_scheduling_delays();
-  EXPECT_GT(after.parity_bytes, before.parity_bytes);
-  EXPECT_LT(after.parity_bytes - before.parity_bytes,
-            (after.offered_bytes - before.offered_bytes) / 5);
+  for (const bool is_warm_up_urgent : {true, false}) {
+    SCOPED_TRACE(is_warm_up_urgent ? "warm-up with 140 ms lifetime"
+                                   : "warm-up with default lifetime");
+    start_link({.delay_ms = 40, .loss_percent = 2});
+    if (is_warm_up_urgent) {
+      link->run_for(4s, [&] { send_packet(600, TrafficClass::media, 140ms); });
+    } else {
+      run_traffic(20, 4s);
+    }
+    const ChannelCounters before = run_with_scheduling_delays();
+    change_conditions([](LinkConditions& conditions) { conditions.loss_percent = 15; });
+    const ChannelCounters after = run_with_scheduling_delays();
+    EXPECT_GT(after.parity_bytes, before.parity_bytes);
+    EXPECT_LT(after.parity_bytes - before.parity_bytes,
+              (after.offered_bytes - before.offered_bytes) / 5);
+  }
 }
 
 TEST_F(ChannelTest, SendsLittleParityIfDelayTakesTheSlackOfASparseChannel) {

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "link/block_loss_model.h"
 #include "link/parity_decoder.h"
+#include "link/parity_policy.h"
 #include "link/reed_solomon.h"
 #include "testbed/link_model.h"
 
@@ -103,6 +104,53 @@ TEST(BlockLossModelTest, PredictsMeasuredResidualLoss) {
                       model.compute_residual_loss(),
                   1, 0.2)
           << loss.loss_ratio << " loss, " << source_count << " sources";
+    }
+  }
+}
+
+struct BlockAllocation {
+  size_t parity_count = 0;
+  /// The upper estimate that the parity is sized for.
+  LossModel estimated_loss;
+};
+
+/// For one block on a link that has measured `loss` and has ample parity budget.
+BlockAllocation allocate_block_parity(const LossModel& loss, size_t source_count,
+                                      double residual_loss) {
+  LinkModel link({.loss_percent = loss.loss_ratio * 100, .loss_burst_packets = loss.burst_length},
+                 2);
+  LossEstimator estimator;
+  TimePoint now{1h};
+  for (int count = 0; count < 200'000; ++count) {
+    now += 100us;
+    estimator.record_datagram(link.transmit_packet(100, now).has_value(), now);
+  }
+  const ChannelConfig config;
+  ParityPolicy policy(config, now);
+  policy.update_conditions({.base_delay = 150ms, .offered_bps = 100e6, .capacity_bps = 1e9},
+                           estimator, {.retransmission_delay = 320ms}, now);
+  for (int count = 0; count < 1000; ++count) {
+    policy.request_protection({.size = max_symbol_bytes}, 250ms);
+  }
+  BlockSummary block{.source_sequences = std::vector<uint64_t>(source_count),
+                     .symbol_size = max_symbol_bytes,
+                     .inverse_residual_sum = static_cast<double>(source_count) / residual_loss};
+  std::iota(block.source_sequences.begin(), block.source_sequences.end(), 0);
+  return {policy.allocate_parity(block, {.sequence = source_count}, now).count,
+          policy.get_random_loss()};
+}
+
+TEST(ParitySizingTest, MeetsTheTargetWithoutMuchExcess) {
+  constexpr double target = 1e-3;
+  for (const LossModel loss : {LossModel{0.05, 1}, {0.2, 1}, {0.02, 4}, {0.1, 2}}) {
+    for (const size_t source_count : {10, 100}) {
+      const auto [parity_count, estimated_loss] = allocate_block_parity(loss, source_count, target);
+      SCOPED_TRACE(testing::Message() << loss.loss_ratio << " loss, " << source_count
+                                      << " sources, " << parity_count << " parity symbols");
+      EXPECT_LT(measure_residual_loss(loss, source_count, parity_count, 1), target);
+      EXPECT_LT(measure_residual_loss(estimated_loss, source_count, parity_count, 1), 1.3 * target);
+      EXPECT_GT(measure_residual_loss(estimated_loss, source_count, parity_count * 2 / 3, 1),
+                target);
     }
   }
 }

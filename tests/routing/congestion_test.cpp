@@ -42,6 +42,18 @@ class CongestionTest : public testing::Test {
     return sum_metric(network.get_router(to_node(0)), name);
   }
 
+  /// Fails and restores the link from site 0 to site 1, once per 300 ms.
+  double count_flap_advertisements(int flap_count) {
+    const double initial_count = read_metric("link_state_originated_total");
+    for (int index = 0; index < flap_count; ++index) {
+      network.set_link_failed(0, 1, true);
+      network.run_for(250ms);
+      network.set_link_failed(0, 1, false);
+      network.run_for(50ms);
+    }
+    return read_metric("link_state_originated_total") - initial_count;
+  }
+
   bool is_link_up(int neighbor) {
     return network.get_router(to_node(0))
         .find_base_link_delay(to_site(0), to_site(neighbor))
@@ -84,16 +96,19 @@ TEST_F(CongestionTest, SmallChangesOfBaseDelayAreRoutine) {
   EXPECT_LE(read_metric("link_state_originated_total") - initial_count, 2);
 }
 
+TEST_F(CongestionTest, LimitsFlappingLinkWithUnusedBudget) {
+  set_queue_delay(20ms);
+  network.run_for(400ms);
+  // 20 flaps are 40 state changes in 6 s. The budget holds 20 advertisements and gains 5 in 6 s.
+  EXPECT_LE(count_flap_advertisements(20), 25);
+  EXPECT_LE(count_flap_advertisements(20), 5);
+  network.run_for(site_count * RouterConfig{}.cost_interval_per_site);
+  EXPECT_TRUE(is_link_up(1));
+}
+
 TEST_F(CongestionTest, LimitsFlappingLinkWhileCongested) {
   start_congestion();
-  const double initial_count = read_metric("link_state_originated_total");
-  for (int index = 0; index < 20; ++index) {
-    network.set_link_failed(0, 1, true);
-    network.run_for(250ms);
-    network.set_link_failed(0, 1, false);
-    network.run_for(50ms);
-  }
-  EXPECT_LE(read_metric("link_state_originated_total") - initial_count, 16);
+  EXPECT_LE(count_flap_advertisements(20), 16);
   network.run_for(site_count * RouterConfig{}.cost_interval_per_site);
   EXPECT_TRUE(is_link_up(1));
 }
