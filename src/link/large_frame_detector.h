@@ -1,6 +1,6 @@
 #pragma once
 
-#include <chrono>
+#include <algorithm>
 #include <utility>
 
 #include "link/symbol_format.h"
@@ -27,7 +27,12 @@ class LargeFrameDetector {
 
   /// Each hop rounds a deadline, and translates it by a clock offset that drifts.
   static bool is_same_deadline(TimePoint first, TimePoint second) {
-    return std::chrono::abs(first - second) <= Duration(2 << deadline_unit_shift);
+    // Unsigned, because a symbol without media has the minimum as its deadline.
+    const auto get_count = [](TimePoint time) {
+      return static_cast<uint64_t>(time.time_since_epoch().count());
+    };
+    return get_count(std::max(first, second)) - get_count(std::min(first, second)) <=
+           2 << deadline_unit_shift;
   }
 
   TimePoint run_deadline_;
