@@ -12,7 +12,7 @@
 namespace zephyr {
 namespace {
 
-/// Between samples of a path without a queue, and of any other.
+/// Between samples of a path without a queue: before its capacity is known, and afterward.
 constexpr Duration idle_sample_interval = 150ms;
 constexpr Duration busy_sample_interval = 15ms;
 
@@ -101,8 +101,9 @@ void TcpDownlinkMeter::record_sample(const TcpSample& sample, TimePoint now) {
     estimate_.stall_duration = std::max(
         now - std::max(due_time, progress_time_) - acknowledgement_allowance, Duration::zero());
   }
-  next_sample_time_ =
-      now + (has_queue || !estimate_.is_lower_bound ? busy_sample_interval : idle_sample_interval);
+  // A queue can drain at any moment, and an outdated one would withhold the next keyframe.
+  const Duration interval = estimate_.is_lower_bound ? idle_sample_interval : busy_sample_interval;
+  next_sample_time_ = has_queue ? now : now + interval;
 }
 
 void TcpDownlinkMeter::update_rate(const TcpSample& sample, TimePoint now) {
