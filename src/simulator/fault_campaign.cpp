@@ -120,7 +120,8 @@ class FaultCampaign final : public SimulationListener {
         publisher.switch_session();
       } else if (random_.draw_chance(85)) {
         const RenditionIndex rendition = random_.draw_chance(30) ? 1 : 0;
- viewers_.set_subscribed(node, publisher.get_name().derive_rendition_name(rendition), random_.draw_chance(75));
+        viewers_.set_subscribed(node, publisher.get_name().derive_rendition_name(rendition),
+                                random_.draw_chance(75));
       } else {
         viewers_.start_replay(node, publisher.get_name(), 10, false);
       }
@@ -154,7 +155,8 @@ class FaultCampaign final : public SimulationListener {
       for (const RenditionIndex rendition : {0, 1}) {
         const StreamName stream = publisher.get_name().derive_rendition_name(rendition);
         if (const auto node = viewers_.find_stalled_viewer(stream.get_id(), *epoch)) {
-          return fmt::format("the viewer of {} at {} receives no frames", stream.get_text(), format_node(*node));
+          return fmt::format("the viewer of {} at {} receives no frames", stream.get_text(),
+                             format_node(*node));
         }
       }
     }

@@ -103,7 +103,9 @@ void SimulatedPublisher::send_frame(PublisherId id, Session& session) {
         std::make_shared<CodecConfiguration>(CodecConfiguration{.video_codec = Codec::opaque});
   }
   MediaFrame lower_frame = frame.media;
-  lower_frame.payload = checker_.create_payload(get_rendition_id(name_.get_id(), 1), *session.epoch, sequence, delta_filler_bytes / 2, simulation_.get_time());
+  lower_frame.payload =
+      checker_.create_payload(get_rendition_id(name_.get_id(), 1), *session.epoch, sequence,
+                              delta_filler_bytes / 2, simulation_.get_time());
   if (Start& start = *session.start; start.is_native) {
     if (is_first) {
       session.segment_index = start.next_segment_index++;

@@ -19,7 +19,8 @@ class RecordingViewer final : public WriteTarget, public ViewerEncoder {
     if (!is_blocked) {
       flush_time = now;
       OutputBatch output;
-      collect_output(output, SIZE_MAX, {.has_held_frames = std::exchange(is_congested, false)}, now);
+      collect_output(output, SIZE_MAX, {.has_held_frames = std::exchange(is_congested, false)},
+                     now);
     }
   }
 
