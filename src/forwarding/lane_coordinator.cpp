@@ -176,10 +176,10 @@ void LaneCoordinator::update_lane_counts(NeighborSettings& settings,
 }
 
 void LaneCoordinator::divide_capacity(NodeId node, Neighbor& neighbor) {
-  const double capacity_bps = node.site == context_.local_node.site
-                                  ? in_site_capacity_bps
-                                  : router_.get_channel_capacity_bps(node);
-  const bool is_link_degraded = router_.is_link_degraded(node.site);
+  const bool is_in_site = node.site == context_.local_node.site;
+  const double capacity_bps =
+      is_in_site ? in_site_capacity_bps : router_.get_channel_capacity_bps(node);
+  const bool is_link_degraded = !is_in_site && router_.is_link_degraded(node.site);
   for (auto& [own_index, own_lane] : neighbor.lanes) {
     CapacityShare share;
     for (const auto& [index, lane] : neighbor.lanes) {

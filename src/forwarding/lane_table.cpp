@@ -34,7 +34,7 @@ LaneTable::LaneTable(ShardIndex shard, const ChannelIdentity& identity, Forwardi
 
 Channel* LaneTable::find_receiving_channel(const DatagramHeader& header, TimePoint now) {
   const LaneId id{header.sender, header.lane};
-  const Lane* lane = find_lane(id);
+  Lane* lane = find_lane(id);
   if (lane == nullptr) {
     const auto close_time = close_times_.find(id);
     const bool is_late_report = header.type == DatagramType::report &&
@@ -42,7 +42,11 @@ Channel* LaneTable::find_receiving_channel(const DatagramHeader& header, TimePoi
                                 now < close_time->second + close_linger;
     lane = is_late_report ? nullptr : find_or_open_lane(id, now);
   }
-  return lane != nullptr ? lane->channel.get() : nullptr;
+  if (lane == nullptr) {
+    return nullptr;
+  }
+  lane->next_review = TimePoint::min();
+  return lane->channel.get();
 }
 
 void LaneTable::send_packet(LanePacket&& outgoing, TimePoint now) {
@@ -53,6 +57,7 @@ void LaneTable::send_packet(LanePacket&& outgoing, TimePoint now) {
   }
   if (lane != nullptr) {
     lane->channel->send_packet(std::move(outgoing.packet), now);
+    lane->next_review = TimePoint::min();
     update_wakeup(*lane->channel);
   }
 }
@@ -90,6 +95,7 @@ void LaneTable::advance_time(TimePoint now, LocalDelay local_delay) {
     apply_topology(now);
   }
   const bool has_new_modes = probe_modes_.update_modes(conditions_.is_dormant);
+  const bool is_full_review = std::exchange(needs_full_review_, false) || has_new_modes;
   const auto can_close = [now](const Lane& lane) {
     return lane.usage.is_unused && now - lane.last_use_time > idle_channel_timeout &&
            lane.channel->can_close();
@@ -100,6 +106,10 @@ void LaneTable::advance_time(TimePoint now, LocalDelay local_delay) {
   next_wakeup_ = never;
   for (const auto& entry : lanes_) {
     Lane& lane = *entry;
+    if (!is_full_review && now < lane.next_review && !lane.usage.is_unused) {
+      next_wakeup_ = std::min(next_wakeup_, lane.next_review);
+      continue;
+    }
     if (has_new_modes || lane.channel->get_next_wakeup() <= now) {
       update_usage(lane, now);
     }
@@ -121,7 +131,8 @@ void LaneTable::advance_time(TimePoint now, LocalDelay local_delay) {
       }
     }
     has_closable_lane |= can_close(lane);
-    update_wakeup(*lane.channel);
+    lane.next_review = lane.channel->get_next_wakeup();
+    next_wakeup_ = std::min(next_wakeup_, lane.next_review);
   }
   // Repair selects other lanes, so it follows the update of every status.
   for (Lane* const lane : failed_lanes) {

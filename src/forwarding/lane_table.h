@@ -41,8 +41,11 @@ class LaneTable {
   void update_wakeup(const Channel& channel) {
     next_wakeup_ = std::min(next_wakeup_, channel.get_next_wakeup());
   }
-  /// Makes `get_next_wakeup` due.
-  void request_review() { next_wakeup_ = TimePoint::min(); }
+  /// Makes `get_next_wakeup` due, and the next `advance_time` review every lane.
+  void request_review() {
+    next_wakeup_ = TimePoint::min();
+    needs_full_review_ = true;
+  }
 
   /// How often a channel has transmitted less than two full datagrams of data at once.
   [[nodiscard]] uint64_t get_small_flush_count() const { return small_flush_count_; }
@@ -50,6 +53,9 @@ class LaneTable {
 
  private:
   struct Lane {
+    /// Until then `advance_time` skips the lane, which saves the cache misses of reading its
+    /// channel. Every input to the channel resets it.
+    TimePoint next_review = TimePoint::min();
     LaneId id;
     std::unique_ptr<Channel> channel;
     /// As last published.
@@ -99,6 +105,7 @@ class LaneTable {
   NodeConditions conditions_;
   ProbeModeSelector probe_modes_;
   TimePoint next_wakeup_ = TimePoint::min();
+  bool needs_full_review_ = false;
   uint64_t small_flush_count_ = 0;
 };
 

@@ -147,6 +147,10 @@ bool Shard::has_messages() const {
   return implementation_->mailbox_.is_urgent() || !implementation_->context_.outbox.is_empty();
 }
 
+const std::atomic<bool>& Shard::get_urgent_flag() const {
+  return implementation_->mailbox_.get_urgent_flag();
+}
+
 void Shard::advance_time(TimePoint now, LocalDelay local_delay) {
   Implementation& self = *implementation_;
   self.handle_messages(now);

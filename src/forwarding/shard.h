@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "base/loop_load.h"
@@ -33,6 +34,9 @@ class Shard {
   void exchange_messages(TimePoint now);
   /// `exchange_messages` has work.
   [[nodiscard]] bool has_messages() const;
+  /// Set while the mailbox has an urgent message. Nothing else changes `get_next_wakeup` between
+  /// calls that run the shard.
+  [[nodiscard]] const std::atomic<bool>& get_urgent_flag() const;
 
   /// The same, and it alone emits datagrams. The datagrams of the last `local_delay.backlog_age`
   /// may be unread, so that a shard that was descheduled does not suspect its neighbors.

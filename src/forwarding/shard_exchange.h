@@ -32,6 +32,7 @@ class Mailbox {
   }
 
   [[nodiscard]] bool is_urgent() const { return is_urgent_; }
+  [[nodiscard]] const std::atomic<bool>& get_urgent_flag() const { return is_urgent_; }
   [[nodiscard]] size_t get_size() const { return queue_.get_size(); }
 
  private:

@@ -4,6 +4,11 @@
 
 namespace zephyr {
 
+void ShardRunner::attach_shard(Shard& shard) {
+  shard_ = &shard;
+  urgent_flag_ = &shard.get_urgent_flag();
+}
+
 void ShardRunner::post_peer_addresses(const PeerAddresses& peers) {
   std::vector<PeerAddresses> batch{peers};
   new_peers_.push_all(batch);
@@ -29,28 +34,38 @@ bool ShardRunner::receive_datagrams(Duration max_duration, LoopMonitor& monitor)
       socket_.receive_datagrams(handle_datagram, max_duration, monitor, clock_);
   read_time_ = now - backlog_age;
   shard_->exchange_messages(now);
+  cached_wakeup_.reset();
   return backlog_age == 0us;
 }
 
 void ShardRunner::exchange_messages() {
-  if (shard_->has_messages()) {
+  if (get_next_wakeup() == TimePoint::min() && shard_->has_messages()) {
     shard_->exchange_messages(clock_.get_time());
+    cached_wakeup_.reset();
   }
 }
 
 void ShardRunner::advance_time(TimePoint poll_time, Duration smoothed_delay, TimePoint now) {
-  if (!read_time_ && shard_->get_next_wakeup() > now) {
+  if (!read_time_ && get_next_wakeup() > now) {
     return;
   }
   now = clock_.get_time();
+  const uint64_t previous_flush_count = shard_->get_small_flush_count();
   shard_->advance_time(
       now, {now - std::exchange(read_time_, std::nullopt).value_or(poll_time), smoothed_delay});
   socket_.flush_datagrams();
+  small_flush_count_ += shard_->get_small_flush_count() - previous_flush_count;
+  cached_wakeup_.reset();
 }
 
-uint64_t ShardRunner::take_small_flush_count() {
-  const uint64_t count = shard_->get_small_flush_count();
-  return count - std::exchange(taken_flush_count_, count);
+TimePoint ShardRunner::get_next_wakeup() {
+  if (*urgent_flag_) {
+    return TimePoint::min();
+  }
+  if (!cached_wakeup_) {
+    cached_wakeup_ = shard_->get_next_wakeup();
+  }
+  return *cached_wakeup_;
 }
 
 void ShardRunner::collect_metrics(MetricsSink& sink) const {

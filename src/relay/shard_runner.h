@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <mutex>
+#include <utility>
 
 #include "base/batch_queue.h"
 #include "forwarding/shard.h"
@@ -19,7 +20,7 @@ class ShardRunner {
               const Clock& clock)
       : divert_datagram_(std::move(divert_datagram)), clock_(clock), socket_(std::move(socket)) {}
 
-  void attach_shard(Shard& shard) { shard_ = &shard; }
+  void attach_shard(Shard& shard);
 
   /// A waiting thread precedes the next iteration of the one that holds the lock.
   void lock() {
@@ -39,9 +40,9 @@ class ShardRunner {
   /// `receive_datagrams` has been called since the last call.
   void advance_time(TimePoint poll_time, Duration smoothed_delay, TimePoint now);
 
-  [[nodiscard]] TimePoint get_next_wakeup() const { return shard_->get_next_wakeup(); }
+  [[nodiscard]] TimePoint get_next_wakeup();
   /// Since the previous call.
-  uint64_t take_small_flush_count();
+  uint64_t take_small_flush_count() { return std::exchange(small_flush_count_, 0); }
   [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
   void collect_metrics(MetricsSink& sink) const;
 
@@ -49,12 +50,16 @@ class ShardRunner {
   std::mutex queue_mutex_;
   std::mutex mutex_;
   Shard* shard_ = nullptr;
-  std::function<void(ByteSpan)> divert_datagram_;
-  const Clock& clock_;
+  const std::atomic<bool>* urgent_flag_ = nullptr;
+  /// The shard's next wake-up; reset whenever the shard runs. An iteration thus reads no memory of
+  /// an idle shard; see journal/idle-control-cost.md.
+  std::optional<TimePoint> cached_wakeup_;
   /// Set from `receive_datagrams` until `advance_time`: every earlier datagram has been read.
   std::optional<TimePoint> read_time_;
-  uint64_t taken_flush_count_ = 0;
+  uint64_t small_flush_count_ = 0;
   BatchQueue<PeerAddresses> new_peers_;
+  std::function<void(ByteSpan)> divert_datagram_;
+  const Clock& clock_;
   BackboneSocket socket_;
 };
 
