@@ -84,3 +84,34 @@ Applying an advertisement looked up all 462 directed links in nested maps, which
 In the simulator all 1,000 nodes are healthy 3 s after a simultaneous boot; 2 s of that is the
 registrars' silence. The first second is the worst case for link state, 20 Mbit/s on the largest link,
 because every channel that comes up exchanges a digest. We left that: it ends within the second.
+
+## The regression against the release
+
+Networks of many mostly idle relays needed about 15% more CPU than with the release. Runs one after another varied by more than that
+on the shared machine, so the binaries ran at the same time on the same 12 cores: the network of `pause_recovery.py` with 48 relays,
+12 publishers, 48 viewers and no pause; run time from `schedstat` over 4 s.
+
+| Cores for all relays, per round | Release | Before | After |
+| --- | --- | --- | --- |
+| 16 shards, the default on 32 cores | 2.05, 2.06, 2.11 | 2.42, 2.39, 2.50 | 2.42, 2.35, 2.46 |
+| One shard | 1.98, 1.97 | 2.25, 2.25 | 2.20, 2.16 |
+
+The excess was 18% with 16 shards and 14% with one, so the shard count explains about a quarter. With one shard, after the changes below,
+context switches (27,000 against 26,400 per second) and the control thread's kernel samples (7,754 against 7,712) equal the release's, and
+its samples in our own code are 15% higher. Wake-ups, scheduler statistics and the storage thread (0.006 cores for 60 relays, 0.095 in
+a sample after the pause) are therefore not the cause in the steady state.
+
+No function explains it. Dozens of small ones each add 0.3 to 1% of the thread's samples, among them `LaneCoordinator::handle_report`,
+`find_degraded_capacity_bps` with its lookup of the advertisement, `ShardOutbox::flush_messages`, `publish_routes` and the runners' mutexes.
+Even trivial getters rank high, which suggests cache misses after each wake-up; we did not count those. The split into control part
+and shards spreads an iteration over more objects, with one shard too.
+
+Three changes went in, timed together. They gain 0.3 to 1.8% with 16 shards and 2 to 4% with one, and leave the simulator's trace hash unchanged.
+
+- `LaneTable` skips the lanes that had no input and are not due.
+- `ShardRunner` caches its shard's next wake-up. We expected it to remove most of the cost of 16 shards, and it did not.
+- The degradation of a link is not looked up for in-site lanes.
+
+**The regression remains**, at 16% with 16 shards and 10% with one. With the full traffic of `pause_recovery.py` on 6 nearly saturated cores, 16 shards showed
+no gain, and the runs with 120 and 360 relays were not repeated. Not tried: creating shards and their sockets only when the load needs them,
+and recomputing a lane's capacity less often than with every report.
