@@ -310,9 +310,15 @@ bool Connection::write_frames(TimePoint now) {
       congestion_control_restart_time_ = now + congestion_control_restart_interval;
       restart_media_congestion_control(socket_.get_value());
     }
-    // Written frames cannot be recalled, so they wait in their streams while the socket is stalled.
+    // Written frames cannot be recalled, so they wait in their streams while the socket is stalled,
+    // or has more unsent bytes than a path of unknown capacity has been seen to deliver in time.
+    const DownlinkEstimate estimate = downlink_meter_.get_estimate();
+    const bool has_overdue_backlog =
+        estimate.is_lower_bound &&
+        static_cast<double>(sample.unsent_bytes) >
+            estimate.bytes_per_second * to_seconds(DownlinkBudget::max_arrival_age);
     if (sample.unsent_bytes >= SocketWriter::congested_unsent_bytes &&
-        downlink_meter_.get_estimate().stall_duration > Duration::zero()) {
+        (estimate.stall_duration > Duration::zero() || has_overdue_backlog)) {
       return false;
     }
   }
