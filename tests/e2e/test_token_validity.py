@@ -25,9 +25,8 @@ window.WebSocket = class extends WebSocket {
   }
 };
 const onFrame = () => (sockets.at(-1).hasFrame = true);
-import("/web/zephyr.js").then(
-  ({ Viewer }) => new Viewer({ edgeUrls: [location.origin], stream, token, onFrame }),
-);
+const options = { edgeUrls: [location.origin], stream, token, onFrame, usesWebTransport: false };
+import("/web/zephyr.js").then(({ Viewer }) => new Viewer(options));
 """
 
 
