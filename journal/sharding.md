@@ -83,7 +83,7 @@ streams were 23 and 45% decodable.
 
 With 360 relays (`pause_recovery.py`) the Zen 3 machine saturated before the pause, at 0 to 3% on time, where the release had 100%. We suspected
 the 16 shards of each relay, but one shard collapsed alike. With 240 relays both versions took 20 cores, and one shard 18; in the first seconds, with
-publishers only, the release took 12 and this version 16. The cause is open.
+publishers only, the release took 12 and this version 16. [The profile](idle-control-cost.md#the-regression-against-the-release) shows no single cause.
 
 Attempts to lower the cost, with 32 neighbors at 16 Gbit/s on Zen 3, in three alternating rounds. A payload is written on one
 core and read on another, and the functions that wait for it have about 10% of the samples.
