@@ -10,6 +10,7 @@
 
 #include <bit>
 #include <cstring>
+#include <filesystem>
 
 #include "base/error.h"
 
@@ -114,6 +115,10 @@ TunPair enter_client_namespace(bool routes_loopback) {
   enter_new_namespace(CLONE_NEWNET);
   if (routes_loopback) {
     set_device_address("lo", private_loopback_address);
+  }
+  // Chromium takes a new link-local address for a network change, and aborts its requests.
+  if (std::filesystem::exists("/proc/sys/net/ipv6")) {
+    write_kernel_setting("/proc/sys/net/ipv6/conf/default/disable_ipv6", "1");
   }
   std::string client_name = "eth0";
   devices.client_device = create_tun_device(client_name);
