@@ -4,33 +4,9 @@
 
 #include "base/ewma.h"
 #include "base/time.h"
+#include "base/windowed_minimum.h"
 
 namespace zephyr::last_mile {
-
-/// The minimum of the samples in the last one to two periods.
-class RecentMinimum {
- public:
-  explicit RecentMinimum(Duration period) : period_(period) {}
-
-  void add_sample(Duration sample, TimePoint now) {
-    if (now >= period_end_) {
-      previous_ = current_;
-      current_ = Duration::max();
-      period_end_ = now + period_;
-    }
-    current_ = std::min(current_, sample);
-  }
-
-  [[nodiscard]] Duration get_minimum(Duration fallback = {}) const {
-    return current_ == Duration::max() ? fallback : std::min(previous_, current_);
-  }
-
- private:
-  Duration period_;
-  TimePoint period_end_ = TimePoint::min();
-  Duration previous_ = Duration::max();
-  Duration current_ = Duration::max();
-};
 
 /// Measures the delays of a path, and predicts the queue at its bottleneck.
 class DelayModel {
@@ -52,10 +28,10 @@ class DelayModel {
   [[nodiscard]] Duration get_queue_delay(TimePoint now) const {
     return std::max(drain_time_, now + get_standing_delay()) - now;
   }
-  /// When the packets sent so far have left the bottleneck.
-  [[nodiscard]] TimePoint get_drain_time() const { return drain_time_; }
   /// The queue that has not drained lately, which other flows usually cause.
-  [[nodiscard]] Duration get_standing_delay() const { return standing_delay_.get_minimum(); }
+  [[nodiscard]] Duration get_standing_delay() const {
+    return standing_delay_.find_minimum().value_or(Duration::zero());
+  }
   [[nodiscard]] Duration get_latest_delay() const { return latest_delay_; }
   /// How much later than predicted a packet may arrive.
   [[nodiscard]] Duration get_jitter_bound() const;
@@ -65,16 +41,17 @@ class DelayModel {
                     get_jitter_bound() / 2);
   }
   [[nodiscard]] Duration get_min_round_trip() const {
-    return min_round_trip_.get_minimum(round_trip_);
+    return min_round_trip_.find_minimum().value_or(round_trip_);
   }
   [[nodiscard]] Duration get_smoothed_round_trip() const { return round_trip_; }
 
  private:
-  RecentMinimum min_transit_time_{20s};
-  RecentMinimum min_round_trip_{20s};
-  RecentMinimum standing_delay_{500ms};
+  WindowedMinimum min_transit_time_{20s};
+  WindowedMinimum min_round_trip_{20s};
+  WindowedMinimum standing_delay_{500ms};
   Duration round_trip_;
   Duration latest_delay_{};
+  /// When the packets sent so far have left the bottleneck.
   TimePoint drain_time_ = TimePoint::min();
   /// The mean absolute error of the prediction, in seconds.
   Ewma prediction_error_;

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/ewma.h"
-#include "link/windowed_minimum.h"
+#include "base/windowed_minimum.h"
 
 namespace zephyr {
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "link/windowed_minimum.h"
+#include "base/windowed_minimum.h"
 
 namespace zephyr {
 
