@@ -15,8 +15,6 @@ import math
 import os
 import pathlib
 import statistics
-import subprocess
-import sys
 import tempfile
 import threading
 import time
@@ -35,7 +33,6 @@ from last_mile_media import (
     measure_delays,
 )
 from last_mile_servers import (
-    WEBRTC_HOST,
     MediamtxServer,
     NginxServer,
     RenditionServer,
@@ -43,6 +40,7 @@ from last_mile_servers import (
     SrsServer,
     SrtServer,
     ZephyrServer,
+    enter_network_namespace,
 )
 from last_mile_viewers import Run, Viewer
 
@@ -194,11 +192,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    if not arguments.is_isolated:
-        command = ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv]
-        os.execvp(command[0], [*command, "--is-isolated"])
-    commands = f"link set lo up\naddress add {WEBRTC_HOST}/32 dev lo"
-    subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
+    enter_network_namespace(arguments.is_isolated)
     load_clip(uses_opus=True)
     load_low_rendition()
     options = [f"--profile={arguments.profile}", *(f"--set={each}" for each in arguments.set)]

@@ -11,7 +11,6 @@ import os
 import pathlib
 import statistics
 import subprocess
-import sys
 import tempfile
 import threading
 import time
@@ -29,7 +28,7 @@ from last_mile_media import (
     loop_clip,
     measure_delays,
 )
-from last_mile_servers import WEBRTC_HOST, ZephyrServer
+from last_mile_servers import ZephyrServer, enter_network_namespace
 from last_mile_viewers import Run, read_flv_fingerprints
 
 DIP = "changes=[{at_s = 8.5, uplink_mbps = 1}, {at_s = 13.5, uplink_mbps = 4}]"
@@ -128,11 +127,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--is-isolated", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
-    if not arguments.is_isolated:
-        command = ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv]
-        os.execvp(command[0], [*command, "--is-isolated"])
-    commands = f"link set lo up\naddress add {WEBRTC_HOST}/32 dev lo"
-    subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
+    enter_network_namespace(arguments.is_isolated)
     load_clip(uses_opus=False)
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
         compare_contestants(Run(stack, pathlib.Path(directory), []), arguments)

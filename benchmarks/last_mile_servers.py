@@ -7,6 +7,8 @@ import pathlib
 import os
 import socket
 import struct
+import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator
 from typing import IO
@@ -72,6 +74,15 @@ SRT_MESSAGE_BYTES = 1316
 # SRT dates a message by its arrival, so a keyframe is written in few segmentation offloads.
 SRT_WRITE_BYTES = 48 * SRT_MESSAGE_BYTES
 UDP_SEGMENT = 103
+
+
+def enter_network_namespace(is_isolated: bool) -> None:
+    """Execute the program again in a new namespace unless `is_isolated`; then add WEBRTC_HOST."""
+    if not is_isolated:
+        command = ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv]
+        os.execvp(command[0], [*command, "--is-isolated"])
+    commands = f"link set lo up\naddress add {WEBRTC_HOST}/32 dev lo"
+    subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
 
 
 class Server:
