@@ -28,6 +28,10 @@ Repairer::Repairer(StorageContext& context, SegmentStore& store, StoreSelector& 
                    TimePoint now)
     : context_(context), store_(store), selector_(selector) {
   schedule_all_verifications(now + startup_delay);
+  for (auto& [id, state] : states_) {
+    state.counted_segments = get_local_segments(id);
+    update_single_region_count(state);
+  }
 }
 
 void Repairer::handle_extent_change(const ExtentId& id, ExtentChange change, TimePoint now) {
@@ -44,17 +48,33 @@ void Repairer::handle_extent_change(const ExtentId& id, ExtentChange change, Tim
       ExtentState& state = states_.at(id);
       state.blocked_count = 0;
       state.adopted_segments.reset();
+      state.has_lost_segments = true;
       enqueue_extent(id, state, now);
       break;
   }
+  if (change != ExtentChange::segment_written) {
+    ExtentState& state = states_.at(id);
+    state.counted_segments &= get_local_segments(id);
+    update_single_region_count(state);
+  }
 }
 
-void Repairer::handle_inventory_request(const ExtentId& id, NodeId holder, bool has_lost_segments,
+void Repairer::handle_inventory_request(const pb::GetInventory& request, NodeId holder,
                                         TimePoint now) {
-  if (const auto state = states_.find(id); state != states_.end()) {
-    state->second.holders.insert(holder);
+  const ExtentId id = get_extent_id(from_proto(request.extent()));
+  const auto state = states_.find(id);
+  if (state == states_.end()) {
+    return;
   }
-  if (has_lost_segments) {
+  state->second.holders.insert(holder);
+  // Uptimes differ, so one holder reaches a common `retention_age` first. That needs no repair.
+  if (request.has_lost_segments() && Duration(request.age_us()) < context_.config.retention_age) {
+    for (HolderCopies& copies : state->second.copies) {
+      if (copies.holder == holder) {
+        copies.segments.reset();
+      }
+    }
+    update_single_region_count(state->second);
     schedule_verification(id, now);
   }
 }
@@ -79,13 +99,23 @@ void Repairer::release_segment(const SegmentId& id) {
 
 void Repairer::handle_peer_changes(const PeerTracker::Changes& changes, TimePoint now) {
   schedule_holders_of(changes.restarted_nodes, now);
-  if (changes.has_returned_store) {
-    for (auto& [id, state] : states_) {
-      if (std::exchange(state.blocked_count, 0) != 0 || state.has_lost_segments ||
-          state.is_verifying) {
-        enqueue_extent(id, state, now);
-      }
+  const bool has_failed_store = !changes.departed_nodes.empty() || !changes.restarted_nodes.empty();
+  if (!has_failed_store && !changes.has_returned_store) {
+    return;
+  }
+  for (auto& [id, state] : states_) {
+    if (changes.has_returned_store && (std::exchange(state.blocked_count, 0) != 0 ||
+                                       state.has_lost_segments || state.is_verifying)) {
+      enqueue_extent(id, state, now);
     }
+    if (state.is_refused && (changes.has_returned_store || !changes.restarted_nodes.empty())) {
+      enqueue_extent(id, state, now);
+    }
+    // The other holder of an unverified segment is unknown, and may be the failed store.
+    if (has_failed_store && (state.has_new_segments || state.is_verifying)) {
+      state.counted_segments = get_local_segments(id);
+    }
+    update_single_region_count(state);
   }
   if (changes.departed_nodes.empty()) {
     return;
@@ -118,6 +148,7 @@ void Repairer::schedule_holders_of(const HolderSet& nodes, TimePoint now) {
 void Repairer::schedule_all_verifications(TimePoint time) {
   for (const auto& [id, extent] : store_.get_extents()) {
     schedule_verification(id, time);
+    update_single_region_count(states_.at(id));
   }
 }
 
@@ -131,6 +162,7 @@ void Repairer::schedule_verification(const ExtentId& id, TimePoint time) {
     state->second.name = extent->name;
     state->second.first_due_time = time;
   }
+  state->second.newest_uptime = extent->newest_uptime;
   enqueue_extent(id, state->second, time);
 }
 
@@ -179,16 +211,20 @@ void Repairer::start_verification(const ExtentId& id, TimePoint now) {
     }
   } else {
     record.is_expired = true;
+    verification->is_deleted = true;
   }
-  const auto handle_registration = [this, verification, is_deleted = record.is_expired](
-                                       const Registration& registration, TimePoint time) {
+  const auto handle_registration = [this, verification](const Registration& registration,
+                                                        TimePoint time) {
     verification->registration = registration;
     verification->is_blocked = !registration.has_quorum;
-    if (is_deleted || !context_.has_two_regions()) {
-      set_single_region_count(states_.at(verification->id), verification->missing_indexes.size());
-      finish_verification(*verification, time);
-    } else {
+    if (context_.has_two_regions() &&
+        (!verification->is_deleted || verification->has_lost_segments)) {
       query_holders(verification, time);
+    } else {
+      ExtentState& current = states_.at(verification->id);
+      current.counted_segments = get_local_segments(verification->id);
+      update_single_region_count(current);
+      finish_verification(*verification, time);
     }
   };
   register_extent(context_, state.name, id, record, handle_registration, now);
@@ -197,11 +233,8 @@ void Repairer::start_verification(const ExtentId& id, TimePoint now) {
 void Repairer::query_holders(const VerificationPtr& verification, TimePoint now) {
   ExtentState& state = states_.at(verification->id);
   state.holders.insert_all(verification->registration.value.holders);
-  pb::Request request;
-  pb::GetInventory& inventory = *request.mutable_get_inventory();
-  to_proto(verification->id.first_segment, inventory.mutable_extent());
-  inventory.set_age_us(get_extent_age(verification->id, now).count());
-  inventory.set_has_lost_segments(verification->has_lost_segments);
+  pb::Request request = create_inventory_request(verification->id, now);
+  request.mutable_get_inventory()->set_has_lost_segments(verification->has_lost_segments);
   for (const NodeId holder : state.holders) {
     if (!context_.are_in_different_regions(holder, context_.view.get_local_node())) {
       continue;
@@ -226,10 +259,14 @@ void Repairer::query_holders(const VerificationPtr& verification, TimePoint now)
 
 void Repairer::record_inventory(Verification& verification, NodeId holder, const Reply& reply,
                                 TimePoint now) const {
-  if (reply.is_ok()) {
+  // A store that would refuse a copy of this age still lists the copies that it has.
+  if (reply.is_ok() || reply.response.status() == pb::STATUS_EXPIRED) {
     verification.answering_holders.push_back(holder);
+    (reply.is_ok() ? verification.accepting_stores : verification.refusing_stores).insert(holder);
+    HolderCopies& copies = verification.copies.emplace_back(holder, reply.boot_id);
     for (const uint32_t index : reply.response.segment_indexes()) {
       verification.missing_indexes.erase(index);
+      copies.segments.set(get_segment_offset(index));
     }
     const StoredExtent* extent = store_.find_extent(verification.id);
     const pb::Response& inventory = reply.response;
@@ -242,8 +279,6 @@ void Repairer::record_inventory(Verification& verification, NodeId holder, const
         verification.durable_segments.set(get_segment_offset(index));
       }
     }
-  } else if (reply.response.status() == pb::STATUS_EXPIRED) {
-    verification.is_expired = true;
   } else if (context_.peers.find_absence(holder, now) < context_.config.replacement_delay) {
     verification.has_unanswered_holder = true;
   } else {
@@ -306,10 +341,18 @@ void Repairer::start_repair(const VerificationPtr& verification, TimePoint now) 
   ExtentState& state = states_.at(verification->id);
   const StoredExtent* extent = store_.find_extent(verification->id);
   auto& missing_indexes = verification->missing_indexes;
-  if (extent == nullptr || verification->is_expired) {
+  if (extent == nullptr) {
     missing_indexes.clear();
   }
-  set_single_region_count(state, missing_indexes.size());
+  state.copies = verification->copies;
+  for (const uint32_t index : missing_indexes) {
+    state.counted_segments.set(get_segment_offset(index));
+  }
+  for (const HolderCopies& copies : state.copies) {
+    state.counted_segments |= copies.segments;
+  }
+  state.counted_segments &= get_local_segments(verification->id);
+  update_single_region_count(state);
   const size_t deferred_count = absl::erase_if(missing_indexes, [&](uint32_t index) {
     const auto segment = extent->segments.find(index);
     return segment == extent->segments.end() ||
@@ -319,6 +362,7 @@ void Repairer::start_repair(const VerificationPtr& verification, TimePoint now) 
   });
   verification->needs_retry = deferred_count != 0;
   if (missing_indexes.empty()) {
+    state.failed_targets = {};
     finish_verification(*verification, now);
     return;
   }
@@ -326,12 +370,37 @@ void Repairer::start_repair(const VerificationPtr& verification, TimePoint now) 
   std::ranges::sort(verification->answering_holders, std::greater(), [&](NodeId node) {
     return std::pair(context_.peers.get_restart_time(node), node);
   });
-  const auto target =
-      selector_.select_store(verification->name.get_id(), context_.view.get_local_node(),
-                             verification->answering_holders, now);
+  select_target(verification, now);
+}
+
+void Repairer::select_target(const VerificationPtr& verification, TimePoint now) {
+  ExtentState& state = states_.at(verification->id);
+  const NodeId local_node = context_.view.get_local_node();
+  HolderSet excluded = verification->refusing_stores;
+  excluded.insert_all(state.failed_targets);
+  const auto target = selector_.select_store(verification->name.get_id(), local_node,
+                                             verification->answering_holders, now, excluded);
   if (!target) {
-    verification->is_blocked = true;
+    if (!std::exchange(state.failed_targets, {}).empty()) {
+      verification->needs_retry = true;
+    } else if (verification->refusing_stores.empty()) {
+      verification->is_blocked = true;
+    } else {
+      verification->is_refused = true;
+    }
     finish_verification(*verification, now);
+    return;
+  }
+  if (!verification->accepting_stores.contains(*target)) {
+    // After one refusal more are likely, so the remaining stores are asked in one round.
+    std::vector<NodeId> stores =
+        excluded.empty() ? std::vector{*target} : context_.view.get_topology().list_nodes();
+    std::erase_if(stores, [&](NodeId node) {
+      return node != *target &&
+             (excluded.contains(node) || verification->accepting_stores.contains(node) ||
+              !selector_.is_eligible(node, local_node));
+    });
+    probe_stores(verification, stores, now);
     return;
   }
   state.holders.insert(*target);
@@ -345,6 +414,27 @@ void Repairer::start_repair(const VerificationPtr& verification, TimePoint now) 
       now);
 }
 
+void Repairer::probe_stores(const VerificationPtr& verification, const std::vector<NodeId>& stores,
+                            TimePoint now) {
+  verification->pending_count = stores.size();
+  for (const NodeId store : stores) {
+    const auto handle_reply = [this, verification, store](const Reply& reply, TimePoint time) {
+      if (reply.is_ok()) {
+        verification->accepting_stores.insert(store);
+      } else if (reply.response.status() == pb::STATUS_EXPIRED) {
+        verification->refusing_stores.insert(store);
+      } else {
+        states_.at(verification->id).failed_targets.insert(store);
+      }
+      if (--verification->pending_count == 0) {
+        select_target(verification, time);
+      }
+    };
+    context_.rpc.start_call(store, create_inventory_request(verification->id, now), {}, {},
+                            handle_reply, now);
+  }
+}
+
 void Repairer::copy_segments(const VerificationPtr& verification, NodeId target, TimePoint now) {
   if (verification->missing_indexes.empty() && verification->pending_count == 0) {
     finish_verification(*verification, now);
@@ -356,8 +446,12 @@ void Repairer::copy_segments(const VerificationPtr& verification, NodeId target,
       ++repaired_segment_count_;
       // The next verification registers and acknowledges the copy.
       verification->next_delay = 0s;
-    } else if (status == pb::STATUS_UNAVAILABLE || status == pb::STATUS_INVALID) {
-      selector_.record_failure(target, time);
+    } else if (status != pb::STATUS_NOT_FOUND) {
+      // `STATUS_NOT_FOUND` is the result of the local read, and says nothing about `target`.
+      if (status == pb::STATUS_UNAVAILABLE || status == pb::STATUS_INVALID) {
+        selector_.record_failure(target, time);
+      }
+      states_.at(verification->id).failed_targets.insert(target);
       verification->needs_retry = true;
       verification->missing_indexes.clear();
     }
@@ -386,6 +480,7 @@ void Repairer::finish_verification(const Verification& verification, TimePoint n
   --active_count_;
   ExtentState& state = states_.at(verification.id);
   state.is_verifying = false;
+  state.is_refused = verification.is_refused;
   state.blocked_count = verification.is_blocked ? state.blocked_count + 1 : 0;
   const bool has_unreported_loss =
       verification.has_lost_segments && verification.has_unanswered_holder;
@@ -402,10 +497,9 @@ void Repairer::finish_verification(const Verification& verification, TimePoint n
     ++deferred_verification_count_;
   }
   const bool is_expiry_reported =
-      verification.registration.value.is_expired && !verification.is_blocked;
+      verification.is_deleted && !verification.is_blocked && !has_unreported_loss;
   if (store_.find_extent(verification.id) == nullptr &&
       (is_expiry_reported || state.blocked_count >= max_expiry_report_count)) {
-    set_single_region_count(state, 0);
     states_.erase(verification.id);
   } else {
     enqueue_extent(verification.id, state, now + delay);
@@ -413,20 +507,43 @@ void Repairer::finish_verification(const Verification& verification, TimePoint n
   arm_timer();
 }
 
-void Repairer::set_single_region_count(ExtentState& state, size_t count) {
-  single_region_count_ += count;
-  single_region_count_ -= std::exchange(state.single_region_count, count);
+void Repairer::update_single_region_count(ExtentState& state) {
+  SegmentSet segments = state.counted_segments;
+  for (const HolderCopies& copies : state.copies) {
+    const auto status = context_.view.find_node_status(copies.holder);
+    if (status && status->boot_id == copies.boot_id &&
+        context_.are_in_different_regions(copies.holder, context_.view.get_local_node())) {
+      segments &= ~copies.segments;
+    }
+  }
+  single_region_count_ += segments.count();
+  single_region_count_ -= std::exchange(state.single_region_count, segments.count());
+}
+
+SegmentSet Repairer::get_local_segments(const ExtentId& id) const {
+  SegmentSet segments;
+  if (const StoredExtent* extent = store_.find_extent(id)) {
+    for (const auto& [index, segment] : extent->segments) {
+      segments.set(get_segment_offset(index));
+    }
+  }
+  return segments;
+}
+
+pb::Request Repairer::create_inventory_request(const ExtentId& id, TimePoint now) const {
+  pb::Request request;
+  to_proto(id.first_segment, request.mutable_get_inventory()->mutable_extent());
+  request.mutable_get_inventory()->set_age_us(get_extent_age(id, now).count());
+  return request;
 }
 
 Duration Repairer::get_extent_age(const ExtentId& id, TimePoint now) const {
-  const StoredExtent* extent = store_.find_extent(id);
-  return extent == nullptr ? context_.config.retention_age
-                           : context_.uptime.get_uptime(now) - extent->newest_uptime;
+  return context_.uptime.get_uptime(now) - states_.at(id).newest_uptime;
 }
 
 void Repairer::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("storage_single_region_segments",
-                 "Local segments whose last verification found no copy in another region.",
+                 "Local segments without a known copy at a reachable store in another region.",
                  single_region_count_);
   sink.add_counter("storage_repaired_segments_total",
                    "Segments that this node copied to restore the second region.",

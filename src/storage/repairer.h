@@ -17,8 +17,7 @@ class Repairer {
   void handle_extent_change(const ExtentId& id, ExtentChange change, TimePoint now);
   void handle_peer_changes(const PeerTracker::Changes& changes, TimePoint now);
   /// `holder` has asked for this node's inventory of the extent.
-  void handle_inventory_request(const ExtentId& id, NodeId holder, bool has_lost_segments,
-                                TimePoint now);
+  void handle_inventory_request(const pb::GetInventory& request, NodeId holder, TimePoint now);
 
   /// Takes over a new segment whose only copy is local. `callback` runs once the segment is synced
   /// in a second region and registered at a quorum. It replaces the extent's earlier callback, so
@@ -29,20 +28,35 @@ class Repairer {
 
   /// Verifies a local extent no later than `time`. Ignores an extent that this node does not hold.
   void schedule_verification(const ExtentId& id, TimePoint time);
-  /// Registers every local extent again, as a change of the cells requires.
+  /// Registers every local extent again, as a change of the cells or of a site's region requires.
   void schedule_all_verifications(TimePoint time);
 
-  /// As of each extent's last verification.
+  /// The local segments without a known copy at a reachable store in another region. A new segment
+  /// is excluded until its extent is verified, or until any node departs or restarts.
   [[nodiscard]] uint64_t get_single_region_count() const { return single_region_count_; }
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  /// The local segments that a holder had at the last verification.
+  struct HolderCopies {
+    NodeId holder;
+    BootId boot_id{};
+    SegmentSet segments;
+  };
+  using CopyList = absl::InlinedVector<HolderCopies, 1>;
+
   /// Outlives a deleted extent until the index has been told.
   struct ExtentState {
     StreamName name;
     TimePoint first_due_time;
     /// All that the index or the holders themselves have reported.
     HolderSet holders;
+    /// The stores to which a copy has failed since all eligible stores were last tried.
+    HolderSet failed_targets;
+    CopyList copies;
+    /// The local segments that count as single-region segments unless `copies` has them.
+    SegmentSet counted_segments;
+    Duration newest_uptime{};
     SegmentSet adopted_segments;
     DurableCallback durable_callback;
     TimePoint due_time = never;
@@ -54,6 +68,8 @@ class Repairer {
     bool has_new_segments = false;
     /// The other holders have not heard of a local loss yet.
     bool has_lost_segments = false;
+    /// At the last verification, the retention of every eligible store excluded the extent.
+    bool is_refused = false;
   };
 
   /// One pass over an extent.
@@ -68,12 +84,18 @@ class Repairer {
     /// The local segments of which a holder in another region has reported equal bytes.
     SegmentSet durable_segments;
     std::vector<NodeId> answering_holders;
+    CopyList copies;
+    /// The stores whose retention admits the extent, and those whose retention excludes it.
+    HolderSet accepting_stores;
+    HolderSet refusing_stores;
     /// Inventory calls, and later copies, that are in progress.
     size_t pending_count = 0;
     /// The longest acceptable wait for the next verification.
     Duration next_delay{};
     bool has_lost_segments = false;
-    bool is_expired = false;
+    /// Retention had deleted the local extent at the start.
+    bool is_deleted = false;
+    bool is_refused = false;
     /// A holder that did not answer is expected back.
     bool has_unanswered_holder = false;
     /// A holder has been unreachable for `replacement_delay`.
@@ -97,10 +119,16 @@ class Repairer {
   void register_durable_segments(const VerificationPtr& verification, TimePoint now);
   void acknowledge_adopted_segments(Verification& verification, TimePoint now);
   void start_repair(const VerificationPtr& verification, TimePoint now);
+  void select_target(const VerificationPtr& verification, TimePoint now);
+  /// Asks `stores` whether their retention admits the extent, before one is registered as a holder.
+  void probe_stores(const VerificationPtr& verification, const std::vector<NodeId>& stores,
+                    TimePoint now);
   void copy_segments(const VerificationPtr& verification, NodeId target, TimePoint now);
   void finish_verification(const Verification& verification, TimePoint now);
 
-  void set_single_region_count(ExtentState& state, size_t count);
+  void update_single_region_count(ExtentState& state);
+  [[nodiscard]] SegmentSet get_local_segments(const ExtentId& id) const;
+  [[nodiscard]] pb::Request create_inventory_request(const ExtentId& id, TimePoint now) const;
   [[nodiscard]] Duration get_extent_age(const ExtentId& id, TimePoint now) const;
 
   StorageContext& context_;

@@ -127,7 +127,12 @@ void Replicator::start_missing_copies(const PendingPtr& pending, TimePoint now) 
     }
   }
   if (copies[0].store && copies[1].store) {
-    return;
+    // A reload can move one store's site into the region of the other.
+    if (!copies[1].is_synced ||
+        context_.are_in_different_regions(*copies[0].store, *copies[1].store)) {
+      return;
+    }
+    copies[1] = {};
   }
   std::vector<NodeId>& session_stores = pending->placement->stores;
   std::vector<NodeId> preferred = std::exchange(session_stores, {});

@@ -48,9 +48,13 @@ struct Storage::Components {
   }
 
   void reload_topology(TimePoint now) {
+    const bool has_moved_site = std::ranges::any_of(topology.sites, [&](const SiteSpec& site) {
+      const SiteSpec* next = context.view.get_topology().find_site(site.id);
+      return next != nullptr && next->region != site.region;
+    });
     topology = context.view.get_topology();
     const CellMap previous = std::exchange(context.cells, CellMap(topology));
-    if (!std::ranges::equal(previous.get_cells(), context.cells.get_cells())) {
+    if (has_moved_site || !std::ranges::equal(previous.get_cells(), context.cells.get_cells())) {
       update_indexes(now);
       repairer.schedule_all_verifications(now);
     }
@@ -103,9 +107,7 @@ struct Storage::Components {
       case pb::Request::kListSegments:
         return handle_list(caller, request.list_segments(), now);
       case pb::Request::kGetInventory:
-        repairer.handle_inventory_request(
-            get_extent_id(from_proto(request.get_inventory().extent())), caller.node,
-            request.get_inventory().has_lost_segments(), now);
+        repairer.handle_inventory_request(request.get_inventory(), caller.node, now);
         return service.handle_inventory(caller, request.get_inventory(), now);
       case pb::Request::KIND_NOT_SET:
         break;

@@ -27,7 +27,7 @@ struct StorageStatus {
   uint64_t unstored_segment_count = 0;
   /// Since this node started.
   uint64_t lost_segment_count = 0;
-  /// Local segments whose last verification found no copy in another region.
+  /// Local segments without a known copy at a reachable store in another region.
   uint64_t single_region_segment_count = 0;
 
   bool operator==(const StorageStatus&) const = default;

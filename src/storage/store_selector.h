@@ -10,11 +10,14 @@ class StoreSelector {
   explicit StoreSelector(const StorageContext& context) : context_(context) {}
 
   /// Returns a reachable, writable store outside the region of `other_copy`: the first usable one
-  /// of `preferred`, or else one in a nearby site, spread by stream.
+  /// of `preferred`, or else one in a nearby site, spread by stream. Never one of `excluded`.
   [[nodiscard]] std::optional<NodeId> select_store(StreamId stream,
                                                    std::optional<NodeId> other_copy,
-                                                   std::span<const NodeId> preferred,
-                                                   TimePoint now) const;
+                                                   std::span<const NodeId> preferred, TimePoint now,
+                                                   const HolderSet& excluded = {}) const;
+
+  /// True if `node` is reachable, writable and outside the region of `other_copy`.
+  [[nodiscard]] bool is_eligible(NodeId node, std::optional<NodeId> other_copy) const;
 
   /// Avoids a store for a while, because the view shows neither a slow disk nor a fresh failure.
   void record_failure(NodeId store, TimePoint now);

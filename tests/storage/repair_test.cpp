@@ -28,6 +28,17 @@ class RepairTest : public testing::Test {
     return copy_count;
   }
 
+  void restart_node(size_t site, const StorageConfig& config) {
+    cluster->kill_node(site);
+    cluster->get_node(site).config = config;
+    cluster->start_node(site);
+  }
+
+  /// Of site 0.
+  [[nodiscard]] uint64_t get_single_region_count() const {
+    return cluster->get_node(0).storage->get_status().single_region_segment_count;
+  }
+
   std::unique_ptr<StorageCluster> cluster;
   StreamName name = make_stream_name("r2.show");
   std::vector<SegmentId> ids;
@@ -165,7 +176,7 @@ TEST_F(RepairTest, RepairCopyKeepsItsAge) {
   EXPECT_EQ(count_copies(), 0);
 }
 
-TEST_F(RepairTest, SizeLimitDeletesOldestExtentAndRepairDoesNotRestoreIt) {
+TEST_F(RepairTest, SizeLimitDeletesOldestExtentAndRepairCopiesItElsewhereOnce) {
   start_cluster({.retention_bytes = 350'000, .verification_interval = 10s});
   const size_t remote_site = record_segments(0, 2);
   cluster->run_for(5s);
@@ -174,10 +185,135 @@ TEST_F(RepairTest, SizeLimitDeletesOldestExtentAndRepairDoesNotRestoreIt) {
   record_segments(128, 2);
   cluster->set_full(remote_site, false);
   cluster->run_for(60s);
-  EXPECT_EQ(cluster->find_holders(ids[0]), std::vector{remote_site});
+  EXPECT_FALSE(cluster->get_node(0).disk.has_intact_segment(ids[0]));
+  EXPECT_EQ(cluster->count_regions(ids[0]), 2);
   EXPECT_EQ(cluster->count_regions(ids[2]), 2);
   EXPECT_LE(cluster->get_metric(0, "storage_stored_bytes"), 350'000);
-  EXPECT_EQ(cluster->get_metric(remote_site, "storage_repaired_segments_total"), 0);
+  EXPECT_EQ(cluster->get_metric(remote_site, "storage_repaired_segments_total"), 2);
+}
+
+TEST_F(RepairTest, ReplacesCopyThatOneStoresRetentionDeletes) {
+  for (const StorageConfig& config :
+       {StorageConfig{.retention_bytes = 1000}, StorageConfig{.retention_age = 70s}}) {
+    start_cluster();
+    ids.clear();
+    const size_t site = record_segments(0, 3);
+    cluster->run_for(61s);
+    restart_node(site, config);
+    cluster->run_for(15s);
+    EXPECT_TRUE(cluster->get_node(site).disk.get_snapshot().empty());
+    EXPECT_EQ(count_copies(), 6);
+    EXPECT_EQ(cluster->count_regions(ids[0]), 2);
+  }
+}
+
+TEST_F(RepairTest, MakesNoCopyWhenOneHolderReachesCommonRetentionAgeFirst) {
+  start_cluster({.retention_age = 100s});
+  const size_t site = record_segments(0, 1);
+  cluster->run_for(57s);
+  cluster->kill_node(site);
+  cluster->run_for(10s);
+  cluster->start_node(site);
+  cluster->run_for(40s);
+  EXPECT_EQ(cluster->find_holders(ids[0]), std::vector{site});
+  EXPECT_EQ(cluster->get_metric(site, "storage_repaired_segments_total"), 0);
+}
+
+TEST_F(RepairTest, SkipsStoresWhoseRetentionRefusesTheCopy) {
+  start_cluster();
+  const size_t site = record_segments(0, 3);
+  for (size_t other_site = 3; other_site < 8; ++other_site) {
+    if (other_site != site) {
+      restart_node(other_site, {.retention_age = 10s});
+    }
+  }
+  cluster->run_for(20s);
+  cluster->wipe_node(site);
+  cluster->kill_node(site);
+  cluster->run_for(32s);
+  EXPECT_EQ(cluster->find_holders(ids[0]), (std::vector<size_t>{0, 8}));
+}
+
+TEST_F(RepairTest, StopsCopyingWhenEveryStoreHasEvictedTheExtentAndResumesWhenOneHasRoom) {
+  start_cluster();
+  record_segments(0, 3);
+  for (size_t site = 3; site < 9; ++site) {
+    restart_node(site, {.retention_bytes = 1000});
+  }
+  cluster->run_for(60s);
+  const double repaired_count = cluster->get_metric(0, "storage_repaired_segments_total");
+  EXPECT_LE(repaired_count, 3 * 5);
+  EXPECT_EQ(get_single_region_count(), 3);
+  cluster->run_for(300s);
+  EXPECT_EQ(cluster->get_metric(0, "storage_repaired_segments_total"), repaired_count);
+  restart_node(8, {});
+  cluster->run_for(2s);
+  EXPECT_EQ(count_copies(), 6);
+  EXPECT_EQ(get_single_region_count(), 0);
+}
+
+TEST_F(RepairTest, TriesEveryStoreWhenSeveralTargetsTimeOut) {
+  start_cluster();
+  const size_t site = record_segments(0, 1);
+  for (size_t other_site = 3; other_site < 8; ++other_site) {
+    cluster->get_node(other_site).is_disk_stalled = true;
+  }
+  cluster->kill_node(site);
+  cluster->run_for(90s);
+  EXPECT_TRUE(cluster->get_node(8).disk.has_intact_segment(ids[0]));
+}
+
+TEST_F(RepairTest, CountsSegmentsFromDepartureOfHolderUntilRepair) {
+  start_cluster();
+  const size_t site = record_segments(0, 3);
+  cluster->run_for(60s);
+  cluster->set_isolated(8, true);
+  EXPECT_EQ(get_single_region_count(), 0);
+  cluster->set_isolated(8, false);
+  cluster->set_isolated(site, true);
+  EXPECT_EQ(get_single_region_count(), 3);
+  cluster->set_isolated(site, false);
+  EXPECT_EQ(get_single_region_count(), 0);
+
+  record_segments(128, 2);
+  EXPECT_EQ(get_single_region_count(), 0);
+  cluster->kill_node(site);
+  for (int step = 0; step < 29; ++step) {
+    ASSERT_EQ(get_single_region_count(), 5) << step;
+    cluster->run_for(1s);
+  }
+  cluster->run_for(4s);
+  EXPECT_EQ(count_copies(), 15);
+  EXPECT_EQ(get_single_region_count(), 0);
+}
+
+TEST_F(RepairTest, CountsSegmentsFromStartUntilVerification) {
+  start_cluster();
+  record_segments(0, 3);
+  restart_node(0, {});
+  EXPECT_EQ(get_single_region_count(), 3);
+  cluster->run_for(4s);
+  EXPECT_EQ(get_single_region_count(), 0);
+}
+
+TEST_F(RepairTest, RepairsAfterHoldersSiteMovesIntoOtherHoldersRegion) {
+  start_cluster();
+  for (const size_t region : {0, 1, 2}) {
+    cluster->topology.cells.push_back({fmt::format("r{}", region), 1, {}});
+    for (const size_t site : {0, 1, 2}) {
+      cluster->topology.cells.back().members.push_back(cluster->get_node_id(3 * region + site));
+    }
+  }
+  cluster->announce_change();
+  cluster->run_for(5s);
+  const size_t site = record_segments(0, 3);
+  cluster->run_for(60s);
+  cluster->topology.sites[site].region = "r0";
+  cluster->announce_change();
+  EXPECT_EQ(get_single_region_count(), 3);
+  cluster->run_for(2s);
+  EXPECT_GE(cluster->count_regions(ids[0]), 2);
+  EXPECT_EQ(get_single_region_count(), 0);
 }
 
 /// One random fault at a time, with continuous uploads over a lossy network.

@@ -112,8 +112,8 @@ void StorageCluster::kill_node(size_t site) {
 void StorageCluster::start_node(size_t site) {
   Node& node = get_node(site);
   node.boot_id = static_cast<BootId>(random());
-  node.storage = std::make_unique<Storage>(config_, node.boot_id, node, node, node.metadata,
-                                           node.disk, node, now);
+  node.storage = std::make_unique<Storage>(node.config.value_or(config_), node.boot_id, node, node,
+                                           node.metadata, node.disk, node, now);
   announce_change();
 }
 

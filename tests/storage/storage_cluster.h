@@ -49,6 +49,8 @@ class StorageCluster {
     StorageCluster& cluster;
     size_t site;
     BootId boot_id{};
+    /// Replaces the cluster's configuration at the node's next start.
+    std::optional<StorageConfig> config;
     bool is_isolated = false;
     /// Runs no timer and sees no change of the view; set it while `is_isolated`.
     bool is_paused = false;
