@@ -22,6 +22,11 @@ constexpr double min_step_factor = 0.25;
 constexpr double min_restore_gain = 0.5;
 /// Streams return slowly even above the target, in case the demand does not depend on them.
 constexpr double min_headroom = 0.02;
+/// Less than any one stream. A share of 0 could not be scaled up again.
+constexpr double min_kept_share = 1e-9;
+/// Steps down of the right size leave less than this integral of the headroom before the restored
+/// streams have filled it.
+constexpr double max_unused_capacity_s = 2;
 
 }  // namespace
 
@@ -31,6 +36,8 @@ void ShedController::record_demand(const ResourceDemand& demand, const PriorityH
       std::min(now - std::exchange(sample_time_, now), config_.rebalance_interval);
   resumed_ratio_ += (1 - resumed_ratio_) * Ewma::compute_weight(elapsed, resume_time_constant);
   const bool is_overloaded = detect_overload(demand, elapsed, now);
+  unused_capacity_s_ = std::max(
+      unused_capacity_s_ + (demand.target_ratio - demand.demand_ratio) * to_seconds(elapsed), 0.0);
   if (now < next_step_time_) {
     return;
   }
@@ -71,6 +78,7 @@ bool ShedController::detect_overload(const ResourceDemand& demand, Duration elap
 void ShedController::raise_level(const ResourceDemand& demand, const PriorityHistogram& histogram) {
   const double flowing_share =
       histogram.compute_kept_share(level_) * std::exchange(resumed_ratio_, 1);
+  unused_capacity_s_ = 0;
   if (raise_count_ == 1) {
     // The repairs that an overload causes are an unknown part of its excess.
     unshed_demand_ratio_ = std::sqrt(demand.demand_ratio) / flowing_share;
@@ -78,13 +86,18 @@ void ShedController::raise_level(const ResourceDemand& demand, const PriorityHis
   // If the last step was too small, part of the demand does not depend on the level, or the
   // resource has larger audiences than the network.
   const double step_factor = std::pow(demand.target_ratio / demand.demand_ratio, raise_count_);
-  level_ = histogram.find_shed_level(flowing_share * std::max(step_factor, min_step_factor));
+  level_ = histogram.find_shed_level(
+      std::max(flowing_share * std::max(step_factor, min_step_factor), min_kept_share));
 }
 
 void ShedController::lower_level(const ResourceDemand& demand, const PriorityHistogram& histogram) {
   const double kept_share = histogram.compute_kept_share(level_);
   const double flowing_share = kept_share * resumed_ratio_;
   const double headroom = std::max(demand.target_ratio - demand.demand_ratio, min_headroom);
+  if (unused_capacity_s_ > max_unused_capacity_s) {
+    // The extrapolation has counted demand that does not depend on the level, or has ended.
+    unshed_demand_ratio_ = 1;
+  }
   // The first bound is the lower one if the overload has ended. The second is if nearly everything
   // is shed, so that the demand is mostly that of an idle resource.
   const double demand_per_share =

@@ -45,6 +45,8 @@ class ShedController {
   double resumed_ratio_ = 1;
   /// The demand at level 0, extrapolated from the start of the last series of steps up.
   double unshed_demand_ratio_ = 1;
+  /// The integral of the headroom since the last step up, which can disprove that extrapolation.
+  double unused_capacity_s_ = 0;
   /// The steps up since the demand was last below the threshold of one.
   int raise_count_ = 0;
   TimePoint next_step_time_ = TimePoint::min();
