@@ -110,6 +110,7 @@ ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neig
     report.burst_duration = std::max(report.burst_duration, measurements.burst_duration);
     report.burst_loss_ratio = std::max(report.burst_loss_ratio, measurements.burst_loss_ratio);
     report.load_bps += load_bps;
+    report.padding_bps += measurements.padding_bps;
     report.demand_bps += get_demand_bps(measurements);
     lost_bps += load_bps * measurements.loss_ratio;
     has_bottleneck |= measurements.bottleneck_bps.has_value();
@@ -180,6 +181,7 @@ void LaneCoordinator::divide_capacity(NodeId node, Neighbor& neighbor) {
   const double capacity_bps =
       is_in_site ? in_site_capacity_bps : router_.get_channel_capacity_bps(node);
   const bool is_link_degraded = !is_in_site && router_.is_link_degraded(node.site);
+  const bool is_link_shedding = is_link_degraded && router_.is_link_shedding(node.site);
   for (auto& [own_index, own_lane] : neighbor.lanes) {
     CapacityShare share;
     for (const auto& [index, lane] : neighbor.lanes) {
@@ -189,7 +191,7 @@ void LaneCoordinator::divide_capacity(NodeId node, Neighbor& neighbor) {
     }
     const double lane_bps =
         neighbor.lanes.size() == 1 ? capacity_bps : share.compute_share_bps(capacity_bps);
-    const LaneCapacity capacity{{node, own_index}, lane_bps, is_link_degraded};
+    const LaneCapacity capacity{{node, own_index}, lane_bps, is_link_degraded, is_link_shedding};
     if (std::exchange(own_lane.capacity, capacity) != capacity) {
       context_.outbox.post_to_lane(capacity.lane, capacity, Urgency::deferred);
     }

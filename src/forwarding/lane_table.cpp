@@ -64,7 +64,8 @@ void LaneTable::send_packet(LanePacket&& outgoing, TimePoint now) {
 
 void LaneTable::set_capacity(const LaneCapacity& capacity) {
   if (Lane* const lane = find_lane(capacity.lane)) {
-    lane->channel->set_capacity(capacity.capacity_bps, capacity.is_link_degraded);
+    lane->channel->set_capacity(capacity.capacity_bps, capacity.is_link_degraded,
+                                capacity.is_link_shedding);
   }
 }
 

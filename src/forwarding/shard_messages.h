@@ -56,6 +56,7 @@ struct LaneCapacity {
   double capacity_bps = 0;
   /// See `Channel::set_capacity`.
   bool is_link_degraded = false;
+  bool is_link_shedding = false;
 
   bool operator==(const LaneCapacity&) const = default;
 };

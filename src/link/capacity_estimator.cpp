@@ -9,6 +9,7 @@ constexpr Duration min_interval = 100ms;
 constexpr uint64_t min_interval_bytes = 50'000;
 constexpr Duration base_delay_period = 5s;
 constexpr Duration standing_queue_delay = 15ms;
+constexpr Duration min_standing_queue_duration = 40ms;
 /// A congested interval delivers less than this share of what random loss alone would deliver.
 constexpr double congested_delivery_ratio = 0.96;
 /// A queue that drops less than this in an interval is evidence only if it is this deep: a host on
@@ -32,10 +33,11 @@ bool CapacityEstimator::add_sample(const DeliverySample& sample, Duration schedu
     base_delay_.emplace(base_delay_period, delay, now);
   }
   base_delay_->add_sample(delay, now);
-  if (sample.send_time >= reduction_time_ &&
-      delay - base_delay_->get_minimum() - scheduling_margin <= standing_queue_delay) {
-    is_draining_ = false;
+  if (delay - base_delay_->get_minimum() - scheduling_margin <= standing_queue_delay) {
+    queue_free_send_time_ = sample.send_time;
+    is_draining_ = is_draining_ && sample.send_time < reduction_time_;
   }
+  has_standing_queue_ = sample.send_time - queue_free_send_time_ > min_standing_queue_duration;
   if (!is_draining_ && !is_confirmed_) {
     discard_limit();
   }

@@ -29,6 +29,10 @@ class CapacityEstimator {
   [[nodiscard]] double get_limit_bps(TimePoint now) const;
   /// True from a reduction until the queue that caused it is gone.
   [[nodiscard]] bool is_draining() const { return is_draining_; }
+  /// The send time of the newest acknowledged datagram that met no queue.
+  [[nodiscard]] TimePoint get_queue_free_send_time() const { return queue_free_send_time_; }
+  /// The later ones have met a queue for longer than jitter explains.
+  [[nodiscard]] bool has_standing_queue() const { return has_standing_queue_; }
 
   /// A stall of one host looks like a bottleneck too, so a limit outlasts the queue only while the
   /// site confirms it from the measurements of all its channels.
@@ -57,6 +61,8 @@ class CapacityEstimator {
   double limit_bps_ = std::numeric_limits<double>::infinity();
   bool is_confirmed_ = false;
   bool is_draining_ = false;
+  TimePoint queue_free_send_time_;
+  bool has_standing_queue_ = false;
   TimePoint reduction_time_ = TimePoint::min();
   /// The cause of the last reduction, while no uncongested interval has confirmed its effect.
   std::optional<Interval> unverified_reduction_;

@@ -68,7 +68,8 @@ class Channel::Implementation {
       rate_bps.add_sample(8 * static_cast<double>(bytes) / elapsed_seconds, weight);
     };
     const ChannelCounters& previous = counters_at_rate_update_;
-    update_rate(sent_bps_, counters_.sent_bytes - previous.sent_bytes);
+    update_rate(sent_bps_, counters_.sent_bytes - previous.sent_bytes -
+                               (counters_.padding_bytes - previous.padding_bytes));
     update_rate(offered_bps_, counters_.offered_bytes - previous.offered_bytes);
     update_rate(report_bps_, counters_.report_bytes - previous.report_bytes);
     update_rate(storage_bps_, counters_.storage_bytes - previous.storage_bytes);
@@ -80,6 +81,9 @@ class Channel::Implementation {
     if (session_) {
       CapacityEstimator& estimator = session_->get_capacity_estimator();
       estimator.set_confirmed(is_link_degraded_);
+      session_->set_withholding_traffic(
+          is_link_degraded_ &&
+          (is_link_shedding_ || queue_.get_queued_bytes(TrafficClass::storage) > 0));
       is_draining_queue_ = estimator.is_draining();
       capacity_limit_bps_ = std::max(estimator.get_limit_bps(now), min_capacity_bps);
     }
@@ -96,6 +100,7 @@ class Channel::Implementation {
   ChannelUsage usage_;
   double configured_capacity_bps_ = 0;
   bool is_link_degraded_ = false;
+  bool is_link_shedding_ = false;
   bool is_draining_queue_ = false;
   double capacity_limit_bps_ = HUGE_VAL;
   Ewma sent_bps_;
@@ -186,7 +191,8 @@ std::vector<OutgoingPacket> Channel::take_second_path_packets() {
   return implementation_->queue_.take_second_path_packets();
 }
 
-void Channel::set_capacity(double capacity_bps, bool is_link_degraded) {
+void Channel::set_capacity(double capacity_bps, bool is_link_degraded, bool is_link_shedding) {
+  implementation_->is_link_shedding_ = is_link_shedding;
   implementation_->is_link_degraded_ = is_link_degraded;
   implementation_->configured_capacity_bps_ = std::max(capacity_bps, min_capacity_bps);
 }
@@ -237,6 +243,7 @@ ChannelMeasurements Channel::get_measurements() const {
     measurements.base_delay = delay.get_base_delay();
     measurements.delay = delay.get_delay();
     measurements.datagram_bytes = self.session_->get_datagram_bytes();
+    measurements.padding_bps = self.session_->get_padding_bps();
     measurements.jitter = delay.get_jitter();
     const LossModel loss = self.session_->get_routing_loss();
     measurements.loss_ratio = loss.loss_ratio;

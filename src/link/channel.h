@@ -81,7 +81,9 @@ class Channel {
 
   /// Sets the pacing rate: this channel's share of the link. `is_link_degraded` says that the site
   /// has confirmed a bottleneck, and has divided the measured capacity and not the configured one.
-  void set_capacity(double capacity_bps, bool is_link_degraded = false);
+  /// While such a link sheds streams or has storage packets waiting, padding tests that capacity.
+  void set_capacity(double capacity_bps, bool is_link_degraded = false,
+                    bool is_link_shedding = false);
 
   /// Gives a new channel the link's one-way delay without queues, so that it does not take a queue
   /// for a clock offset. Too low a value makes packets look older for up to 10 minutes.

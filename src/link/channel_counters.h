@@ -16,6 +16,7 @@ struct ChannelCounters {
   uint64_t retransmitted_bytes = 0;
   uint64_t parity_bytes = 0;
   uint64_t report_bytes = 0;
+  uint64_t padding_bytes = 0;
   /// These two count the first transmission of packets, without the headers of the channel.
   uint64_t media_bytes = 0;
   uint64_t storage_bytes = 0;

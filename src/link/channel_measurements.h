@@ -41,7 +41,7 @@ struct ChannelMeasurements {
   /// Mean duration of a burst if the bursts are long, and otherwise 0; see `LossModel`.
   Duration burst_duration{};
   double burst_loss_ratio = 0;
-  /// Everything transmitted, retransmissions and parity included.
+  /// Everything transmitted, retransmissions and parity included, other than padding.
   double sent_bps = 0;
   /// Demand: control and media packets passed to `send_packet`, without replays and repair. It can
   /// exceed the capacity.
@@ -52,6 +52,8 @@ struct ChannelMeasurements {
   double report_bps = 0;
   /// Storage packets, a part of `sent_bps`. They yield to media.
   double storage_bps = 0;
+  /// See `CapacityProbe::get_delivered_bps`.
+  double padding_bps = 0;
   /// The pacing rate: the channel's share of the link, or a lower `bottleneck_bps` until the queue
   /// at the bottleneck has drained.
   double capacity_bps = 0;

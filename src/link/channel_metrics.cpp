@@ -23,6 +23,8 @@ constexpr CounterDescription counter_descriptions[] = {
     {"channel_parity_bytes_total", "IP bytes of parity.", &ChannelCounters::parity_bytes},
     {"channel_report_bytes_total", "IP bytes of reports and probes.",
      &ChannelCounters::report_bytes},
+    {"channel_padding_bytes_total", "IP bytes that test the capacity estimate of a degraded link.",
+     &ChannelCounters::padding_bytes},
     {"channel_media_bytes_total", "Bytes of media packets transmitted.",
      &ChannelCounters::media_bytes},
     {"channel_storage_bytes_total", "Bytes of storage packets transmitted.",

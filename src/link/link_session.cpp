@@ -23,6 +23,8 @@ constexpr Duration local_pause_threshold = 10ms;
 constexpr Duration max_queue_delay = 40ms;
 /// Hold time of the overload state, since the queues of a saturated host are intermittent.
 constexpr Duration overload_hold_time = 2s;
+/// The padding of an idle channel without an estimate of its own grows from this rate.
+constexpr double min_padding_base_bps = 100e3;
 
 /// Below this rate most prompt reports would acknowledge only one or two datagrams.
 constexpr double thin_channel_bps = 6e6;
@@ -54,6 +56,7 @@ LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& ide
       queue_sample_{.delay = delay_.get_queue_delay(parameters.first_sample),
                     .send_time = now - delay_.get_round_trip_time(),
                     .delayed_send_time = now - delay_.get_round_trip_time()},
+      capacity_probe_(now),
       sender_({config, identity, sink, queue, counters, delay_},
               {parameters.send_key, find_key_lifetime_bits(config, parameters)}, now),
       failure_detector_(config, now),
@@ -261,8 +264,9 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   if (get_state() != ChannelState::up) {
     history.get_path_mtu().record_suspicion();
   }
-  if (local_delay_.smoothed_delay > overload::parity_delay || neighbor_backlog_ > 0us ||
-      delay_.get_excess_delay() > max_queue_delay || capacity_.is_draining()) {
+  const bool is_host_late =
+      local_delay_.smoothed_delay > overload::parity_delay || neighbor_backlog_ > 0us;
+  if (is_host_late || delay_.get_excess_delay() > max_queue_delay || capacity_.is_draining()) {
     overload_end_ = now + overload_hold_time;
   }
   const bool is_overloaded = now < overload_end_ || measurements.queue_delay > max_queue_delay;
@@ -285,6 +289,15 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
   const Duration retransmission_delay =
       std::max(timeout, delay_.get_round_trip_time() + config_.retransmission_margin);
   sender_.send_symbols(measurements, {retransmission_delay, is_overloaded}, now);
+  capacity_probe_.update_conditions(
+      {.is_needed = is_withholding_traffic_ && get_state() == ChannelState::up && !is_host_late,
+       .has_standing_queue = capacity_.has_standing_queue(),
+       .queue_free_send_time = capacity_.get_queue_free_send_time(),
+       .base_bps = measurements.bottleneck_bps.value_or(
+           std::max(measurements.sent_bps, min_padding_base_bps)),
+       .capacity_bps = measurements.capacity_bps},
+      now);
+  sender_.send_padding(capacity_probe_, now);
   if (is_report_due && !is_report_first) {
     send_report(allows_delayed_feedback, now);
   }
@@ -294,7 +307,8 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
 }
 
 TimePoint LinkSession::get_next_wakeup() const {
-  return std::min({timer_time_, report_writer_.get_due_time(), sender_.get_next_wakeup()});
+  return std::min({timer_time_, report_writer_.get_due_time(), sender_.get_next_wakeup(),
+                   capacity_probe_.get_next_send_time()});
 }
 
 }  // namespace zephyr

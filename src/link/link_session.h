@@ -53,6 +53,9 @@ class LinkSession {
     return loss;
   }
   [[nodiscard]] CapacityEstimator& get_capacity_estimator() { return capacity_; }
+  /// Enables the `CapacityProbe`.
+  void set_withholding_traffic(bool is_withholding) { is_withholding_traffic_ = is_withholding; }
+  [[nodiscard]] double get_padding_bps() const { return capacity_probe_.get_delivered_bps(); }
   [[nodiscard]] bool is_unused_at_both_ends() const {
     return sent_flags_.is_unused && received_flags_.is_unused;
   }
@@ -77,6 +80,8 @@ class LinkSession {
   DelayEstimator delay_;
   QueueSample queue_sample_;
   CapacityEstimator capacity_;
+  CapacityProbe capacity_probe_;
+  bool is_withholding_traffic_ = false;
   SessionSender sender_;
   FailureDetector failure_detector_;
   ReportWriter report_writer_;

@@ -22,6 +22,7 @@ class Pacer {
   }
 
   void consume_tokens(size_t bytes) { tokens_ -= static_cast<double>(bytes); }
+  void refund_tokens(size_t bytes) { tokens_ += static_cast<double>(bytes); }
 
   [[nodiscard]] bool can_send() const { return tokens_ >= 0; }
 

@@ -63,6 +63,21 @@ void SessionSender::send_mtu_probe(TimePoint now) {
                 });
 }
 
+void SessionSender::send_padding(CapacityProbe& probe, TimePoint now) {
+  const size_t plaintext_size =
+      block_header_bytes + get_symbol_capacity(history_.get_path_mtu().get_datagram_bytes());
+  const size_t wire_size = get_wire_size(plaintext_size);
+  while (probe.can_send()) {
+    // Parity of block 0, like an MTU probe.
+    send_datagram(DatagramType::parity, plaintext_size, now,
+                  [&](uint8_t* output, SentDatagram&) { std::fill_n(output, plaintext_size, 0); });
+    // Padding must exceed the pacing rate, and must not delay the packets within it.
+    pacer_.refund_tokens(wire_size);
+    probe.record_padding(wire_size);
+    dependencies_.counters.padding_bytes += wire_size;
+  }
+}
+
 void SessionSender::send_symbols(const ChannelMeasurements& measurements,
                                  LinkConditionSample condition, TimePoint now) {
   dependencies_.queue.set_symbol_capacity(

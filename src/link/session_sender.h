@@ -1,5 +1,6 @@
 #pragma once
 
+#include "link/capacity_probe.h"
 #include "link/channel.h"
 #include "link/delay_estimator.h"
 #include "link/key_schedule.h"
@@ -33,6 +34,9 @@ class SessionSender {
 
   /// Sends a datagram of `max_datagram_bytes` that the neighbor only acknowledges.
   void send_mtu_probe(TimePoint now);
+
+  /// Sends as many such datagrams, of the path's size, as `probe` allows.
+  void send_padding(CapacityProbe& probe, TimePoint now);
 
   [[nodiscard]] TimePoint get_next_wakeup() const;
   [[nodiscard]] TimePoint get_next_send_time() const { return pacer_.get_next_send_time(); }

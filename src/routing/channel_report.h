@@ -25,6 +25,8 @@ struct ChannelReport {
   /// Offered IP bits per second over about the last 100 ms, with repairs and reports, and
   /// with packets that the pacer dropped. Packets on a local-repair detour do not count.
   double load_bps = 0;
+  /// Padding that the link has delivered on top of that; see `CapacityProbe`.
+  double padding_bps = 0;
   /// The pacing rate that the channel needs: all that it sends, plus its backlog.
   double demand_bps = 0;
   /// Set only while the channel has measured a bottleneck: the rate that it got through.

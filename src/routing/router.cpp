@@ -144,6 +144,12 @@ bool Router::is_link_degraded(SiteId neighbor) const {
   return components_->advertiser.find_degraded_capacity_bps(neighbor).has_value();
 }
 
+bool Router::is_link_shedding(SiteId neighbor) const {
+  const GraphEdge* const edge =
+      components_->graph.find_edge(components_->local_node.site, neighbor);
+  return edge != nullptr && edge->state.shed_level > 0;
+}
+
 double Router::get_channel_capacity_bps(NodeId peer) const {
   return components_->advertiser.get_channel_capacity_bps(peer);
 }

@@ -95,6 +95,7 @@ class Router final : public NetworkView {
   [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
   /// Whether the site advertises less than the configured capacity towards `neighbor`.
   [[nodiscard]] bool is_link_degraded(SiteId neighbor) const;
+  [[nodiscard]] bool is_link_shedding(SiteId neighbor) const;
 
   [[nodiscard]] RoutingSnapshot take_snapshot() const;
   void collect_metrics(MetricsSink& sink) const;

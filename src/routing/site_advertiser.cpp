@@ -24,18 +24,18 @@ constexpr Duration grace_period = 1s;
 constexpr double node_load_threshold = 0.15;
 
 LinkSample to_sample(const ChannelReport& report, double capacity_bps) {
-  return {
-      .is_up = report.is_up,
-      .delay = std::max(report.delay, Duration{}),
-      .min_round_trip = std::max(report.min_round_trip, Duration{}),
-      .jitter = report.jitter,
-      .loss_ratio = report.loss_ratio,
-      .burst_duration = report.burst_duration,
-      .burst_loss_ratio = report.burst_loss_ratio,
-      .load_bps = report.load_bps,
-      .delivered_bps = report.bottleneck_bps.value_or(report.load_bps * (1 - report.loss_ratio)),
-      .demand_ratio = report.demand_bps / capacity_bps,
-      .is_bottlenecked = report.bottleneck_bps.has_value()};
+  return {.is_up = report.is_up,
+          .delay = std::max(report.delay, Duration{}),
+          .min_round_trip = std::max(report.min_round_trip, Duration{}),
+          .jitter = report.jitter,
+          .loss_ratio = report.loss_ratio,
+          .burst_duration = report.burst_duration,
+          .burst_loss_ratio = report.burst_loss_ratio,
+          .load_bps = report.load_bps,
+          .delivered_bps = report.bottleneck_bps.value_or((report.load_bps + report.padding_bps) *
+                                                          (1 - report.loss_ratio)),
+          .demand_ratio = report.demand_bps / capacity_bps,
+          .is_bottlenecked = report.bottleneck_bps.has_value()};
 }
 
 /// An origination that exceeds `budget` postpones the next one by `interval` at most.

@@ -32,6 +32,7 @@ bool is_similar_sample(const LinkSample& first, const LinkSample& second) {
   constexpr Duration delay_tolerance = 2ms;
   return !first.is_bottlenecked && !second.is_bottlenecked &&
          std::abs(first.load_bps - second.load_bps) <= load_tolerance_bps &&
+         std::abs(first.delivered_bps - second.delivered_bps) <= load_tolerance_bps &&
          std::abs(first.loss_ratio - second.loss_ratio) <= loss_tolerance &&
          std::chrono::abs(first.delay - second.delay) <= delay_tolerance;
 }

@@ -1,0 +1,49 @@
+#include "link/capacity_probe.h"
+
+namespace zephyr {
+namespace {
+
+/// The base rate plus the padding grows by a factor of e in this time. The queue that builds until
+/// the first report of it is then under 100 ms at a round trip of 250 ms.
+constexpr Duration growth_time_constant = 1s;
+/// From the end of a queue to the next probe.
+constexpr Duration probe_pause = 500ms;
+/// The padding starts at this share of the base rate, which fits below the shed target's headroom.
+constexpr double initial_padding_ratio = 0.05;
+/// Enough to disprove the pacing rate without any other traffic.
+constexpr double max_padding_ratio = 2;
+
+}  // namespace
+
+void CapacityProbe::update_conditions(const Conditions& conditions, TimePoint now) {
+  if (conditions.has_standing_queue) {
+    next_start_time_ = now + probe_pause;
+  }
+  if (!conditions.is_needed || now < next_start_time_) {
+    start_time_.reset();
+    delivered_bps_ = 0;
+    return;
+  }
+  if (!start_time_) {
+    start_time_ = now;
+    base_bps_ = conditions.base_bps;
+    pacer_ = Pacer(now);
+  }
+  pacer_.refill_tokens(compute_padding_bps(now, conditions.capacity_bps), now);
+  delivered_bps_ =
+      conditions.queue_free_send_time > *start_time_
+          ? compute_padding_bps(conditions.queue_free_send_time, conditions.capacity_bps)
+          : 0;
+}
+
+TimePoint CapacityProbe::get_next_send_time() const {
+  return start_time_ ? pacer_.get_next_send_time() : never;
+}
+
+double CapacityProbe::compute_padding_bps(TimePoint send_time, double capacity_bps) const {
+  const double exponent = to_seconds(send_time - *start_time_) / to_seconds(growth_time_constant);
+  return std::min(base_bps_ * (initial_padding_ratio + std::expm1(exponent)),
+                  max_padding_ratio * capacity_bps);
+}
+
+}  // namespace zephyr
