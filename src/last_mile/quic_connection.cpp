@@ -101,6 +101,40 @@ struct QuicConnection::Callbacks {
     return 0;
   }
 
+  /// GnuTLS does not know that QUIC requires the extension (RFC 9001, section 8.2).
+  static int require_transport_parameters(gnutls_session_t session, unsigned /*type*/,
+                                          unsigned /*when*/, unsigned /*is_incoming*/,
+                                          const gnutls_datum_t* /*message*/) {
+    auto* reference = static_cast<ngtcp2_crypto_conn_ref*>(gnutls_session_get_ptr(session));
+    return ngtcp2_conn_get_negotiated_version(reference->get_conn(reference)) != 0
+               ? 0
+               : GNUTLS_E_MISSING_EXTENSION;
+  }
+
+  /// Without session tickets, no TLS message follows the handshake. GnuTLS would act on a
+  /// KeyUpdate, which QUIC forbids (RFC 9001, section 6).
+  static int receive_crypto_data(ngtcp2_conn* connection, ngtcp2_encryption_level level,
+                                 uint64_t offset, const uint8_t* data, size_t size,
+                                 void* user_data) {
+    if (ngtcp2_conn_get_handshake_completed(connection) != 0 ||
+        level == NGTCP2_ENCRYPTION_LEVEL_1RTT) {
+      ngtcp2_conn_set_tls_alert(connection, GNUTLS_A_UNEXPECTED_MESSAGE);
+      return NGTCP2_ERR_CRYPTO;
+    }
+    return ngtcp2_crypto_recv_crypto_data_cb(connection, level, offset, data, size, user_data);
+  }
+
+  /// See `receive_udp_datagram`. ngtcp2 does not report when the validation after a migration has
+  /// ended, so a new id may always interrupt it.
+  static int check_peer_id_change(ngtcp2_conn* /*connection*/,
+                                  ngtcp2_connection_id_status_type status, uint64_t /*sequence*/,
+                                  const ngtcp2_cid* /*id*/, const uint8_t* /*reset_token*/,
+                                  void* user_data) {
+    return status == NGTCP2_CONNECTION_ID_STATUS_TYPE_ACTIVATE && get_owner(user_data).has_migrated_
+               ? NGTCP2_ERR_CALLBACK_FAILURE
+               : 0;
+  }
+
   static int complete_handshake(ngtcp2_conn* /*connection*/, void* user_data) {
     get_owner(user_data).is_established_ = true;
     return 0;
@@ -159,7 +193,7 @@ struct QuicConnection::Callbacks {
   static ngtcp2_callbacks make_table() {
     return {.client_initial = ngtcp2_crypto_client_initial_cb,
             .recv_client_initial = ngtcp2_crypto_recv_client_initial_cb,
-            .recv_crypto_data = ngtcp2_crypto_recv_crypto_data_cb,
+            .recv_crypto_data = receive_crypto_data,
             .handshake_completed = complete_handshake,
             .encrypt = ngtcp2_crypto_encrypt_cb,
             .decrypt = ngtcp2_crypto_decrypt_cb,
@@ -173,6 +207,7 @@ struct QuicConnection::Callbacks {
             .remove_connection_id = remove_connection_id,
             .update_key = ngtcp2_crypto_update_key_cb,
             .path_validation = complete_validation,
+            .dcid_status = check_peer_id_change,
             .delete_crypto_aead_ctx = ngtcp2_crypto_delete_crypto_aead_ctx_cb,
             .delete_crypto_cipher_ctx = ngtcp2_crypto_delete_crypto_cipher_ctx_cb,
             .recv_datagram = receive_datagram,
@@ -261,6 +296,10 @@ void QuicConnection::create_tls_session(bool is_server,
                          : ngtcp2_crypto_gnutls_configure_client_session(tls_));
   check_status(gnutls_credentials_set(tls_, GNUTLS_CRD_CERTIFICATE, credentials_.get()));
   check_status(gnutls_alpn_set_protocols(tls_, names.data(), names.size(), GNUTLS_ALPN_MANDATORY));
+  if (is_server) {
+    gnutls_handshake_set_hook_function(tls_, GNUTLS_HANDSHAKE_CLIENT_HELLO, GNUTLS_HOOK_POST,
+                                       Callbacks::require_transport_parameters);
+  }
   gnutls_session_set_ptr(tls_, tls_reference_.get());
   ngtcp2_conn_set_tls_native_handle(connection_, tls_);
 }
@@ -269,9 +308,15 @@ void QuicConnection::receive_udp_datagram(const QuicPath& path, ByteSpan bytes, 
   if (error_ || bytes.empty()) {
     return;
   }
+  // ngtcp2 aborts the process if a migration interrupts the validation of a path with another
+  // connection id while the peer withholds the acknowledgements of 16 retired ids.
+  const ngtcp2_path library_path = to_library_path(path);
+  if (is_changing_peer_id() &&
+      ngtcp2_path_eq(ngtcp2_conn_get_path(connection_), &library_path) == 0) {
+    return;
+  }
   handshake_budget_bytes_ += amplification_factor * std::ssize(bytes);
   has_received_datagram_ = false;
-  const ngtcp2_path library_path = to_library_path(path);
   const int status = ngtcp2_conn_read_pkt(connection_, &library_path, nullptr, bytes.data(),
                                           bytes.size(), to_timestamp(update_time(now)));
   if (status != 0) {
@@ -284,11 +329,16 @@ void QuicConnection::receive_udp_datagram(const QuicPath& path, ByteSpan bytes, 
   update_path();
 }
 
+bool QuicConnection::is_changing_peer_id() const {
+  return ngtcp2_conn_get_active_dcid(connection_, nullptr) > 1;
+}
+
 void QuicConnection::update_path() {
   const ngtcp2_path known_path = to_library_path(path_);
   if (const ngtcp2_path* path = ngtcp2_conn_get_path(connection_);
       ngtcp2_path_eq(path, &known_path) == 0) {
     path_ = from_library_path(*path);
+    has_migrated_ = true;
     is_path_validated_ = path_.remote == validated_address_;
     due_time_ = now_;
   }

@@ -111,6 +111,8 @@ class QuicConnection {
   /// Calls `write` with a buffer and sends the packet. Returns its size or ngtcp2's error code.
   int64_t send_packet(const auto& write);
   void send_stream_data(int64_t stream_id, SendStream& stream);
+  /// True while the peer has more than one connection id in use or in retirement.
+  [[nodiscard]] bool is_changing_peer_id() const;
   void update_path();
   void handle_library_error(int code);
 
@@ -125,6 +127,7 @@ class QuicConnection {
   bool is_established_ = false;
   bool is_path_validated_ = true;
   bool has_received_datagram_ = false;
+  bool has_migrated_ = false;
   /// What a server may still send to an address that is not validated.
   int64_t handshake_budget_bytes_ = 0;
   std::optional<Error> error_;
