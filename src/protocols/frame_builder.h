@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/frame.h"
+#include "wire/media_codec.h"
 
 namespace zephyr {
 
@@ -22,7 +23,7 @@ class FrameBuilder {
   /// An announced track that has not started after this much of the other is withdrawn.
   static constexpr Duration track_start_timeout = 5s;
   /// A configuration record travels with every keyframe, so it has its own limit.
-  static constexpr size_t max_record_bytes = 64 << 10;
+  static constexpr size_t max_record_bytes = max_codec_record_bytes;
 
   void set_record(Track track, Codec codec, ByteSpan record);
 

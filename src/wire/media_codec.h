@@ -7,6 +7,9 @@
 /// The frame encoding that the backbone, the native protocol and segments share.
 namespace zephyr {
 
+/// The limit of each decoder configuration record that a publisher sends.
+inline constexpr size_t max_codec_record_bytes = size_t{64} << 10;
+
 void write_epoch(ByteWriter& writer, const Epoch& epoch);
 Epoch read_epoch(ByteReader& reader);
 

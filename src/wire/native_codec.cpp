@@ -46,6 +46,18 @@ Result<FrameType> add_remaining_media(FrameType frame, const ByteReader& reader,
   return frame;
 }
 
+/// `parse_media_frame` has no such limit, because it also reads segments that are already stored.
+Result<void> check_record_sizes(const MediaFrame& frame) {
+  const size_t size = frame.configuration ? std::max(frame.configuration->video_record.size(),
+                                                     frame.configuration->audio_record.size())
+                                          : 0;
+  if (size > max_codec_record_bytes) {
+    return make_error("a decoder configuration record has {} bytes; the limit is {}", size,
+                      max_codec_record_bytes);
+  }
+  return {};
+}
+
 /// Writes a count, and each frame with its length.
 void write_lower_renditions(ByteWriter& writer, std::span<const MediaFrame> frames) {
   writer.write_uint<1>(frames.size());
@@ -73,6 +85,9 @@ Result<std::vector<MediaFrame>> read_lower_renditions(ByteReader& reader, const 
         parse_media_frame(body.get_slice(body.size() - reader.get_remaining().size() - size, size));
     if (!frame) {
       return std::unexpected(frame.error());
+    }
+    if (const Result<void> result = check_record_sizes(*frame); !result) {
+      return std::unexpected(result.error());
     }
     frames.push_back(std::move(*frame));
   }
@@ -191,15 +206,20 @@ Result<PublishedFrame> parse_published_frame(const SharedBytes& body) {
         SegmentPosition{static_cast<uint32_t>(reader.read_uint<4>()),
                         (flags & first_frame_flag) != 0, (flags & last_frame_flag) != 0};
   }
-  if ((flags & has_renditions_flag) == 0) {
-    return add_remaining_media(std::move(frame), reader, body);
-  }
-  Result<std::vector<MediaFrame>> lower_frames = read_lower_renditions(reader, body);
+  Result<std::vector<MediaFrame>> lower_frames = (flags & has_renditions_flag) != 0
+                                                     ? read_lower_renditions(reader, body)
+                                                     : std::vector<MediaFrame>();
   if (!lower_frames) {
     return std::unexpected(lower_frames.error());
   }
   Result<PublishedFrame> result = add_remaining_media(std::move(frame), reader, body);
-  if (result) {
+  if (!result) {
+    return result;
+  }
+  if (const Result<void> check = check_record_sizes(result->media); !check) {
+    return std::unexpected(check.error());
+  }
+  if ((flags & has_renditions_flag) != 0) {
     result->media.lower_renditions =
         std::make_shared<const std::vector<MediaFrame>>(std::move(*lower_frames));
   }

@@ -42,7 +42,7 @@ struct NativeMessage {
 using NativeHeader = std::array<uint8_t, 9>;
 
 /// Room for the fields and the codec configuration that precede a payload.
-inline constexpr size_t max_message_prefix_bytes = size_t{128} << 10;
+inline constexpr size_t max_message_prefix_bytes = size_t{129} << 10;
 inline constexpr size_t max_frame_message_bytes =
     sizeof(NativeHeader) + max_message_prefix_bytes + max_frame_payload_bytes;
 

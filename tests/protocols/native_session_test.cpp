@@ -103,6 +103,33 @@ TEST_F(NativeSessionTest, RefusesFrameBeforeAcceptance) {
   expect_connection_error("precedes its acceptance");
 }
 
+TEST(PublishedFrameTest, LimitsEachCodecRecordOfEachRendition) {
+  const auto parse_frame = [](const MediaFrame& media) {
+    Bytes message;
+    append_published_frame(message, ChannelId{1}, {.media = media});
+    ByteSpan input = message;
+    NativeMessageReader reader(1024);
+    return parse_published_frame(SharedBytes(to_bytes(reader.read_message(input).value()->body)));
+  };
+  const auto create_frame = [](size_t video_record_bytes, size_t audio_record_bytes) {
+    return MediaFrame{
+        .configuration = std::make_shared<const CodecConfiguration>(CodecConfiguration{
+            Codec::h264, Bytes(video_record_bytes), Codec::aac, Bytes(audio_record_bytes)})};
+  };
+  MediaFrame largest = create_frame(65'536, 65'536);
+  largest.payload = SharedBytes(Bytes(max_frame_payload_bytes));
+  EXPECT_TRUE(parse_frame(largest));
+  MediaFrame with_rendition;
+  with_rendition.lower_renditions =
+      std::make_shared<const std::vector<MediaFrame>>(1, create_frame(65'537, 2));
+  for (const MediaFrame& media :
+       {create_frame(65'537, 2), create_frame(2, 65'537), with_rendition}) {
+    const Result<PublishedFrame> frame = parse_frame(media);
+    ASSERT_FALSE(frame);
+    EXPECT_THAT(frame.error().message, HasSubstr("has 65537 bytes; the limit is 65536"));
+  }
+}
+
 TEST_F(NativeSessionTest, InvalidRequestClosesOnlyItsChannel) {
   send_hello();
   send_subscribe(5, "../etc");
