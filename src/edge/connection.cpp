@@ -10,6 +10,7 @@
 
 #include "base/congestion_control.h"
 #include "base/socket_address.h"
+#include "edge/exception_guard.h"
 #include "edge/worker.h"
 
 namespace zephyr {
@@ -50,11 +51,18 @@ Connection::~Connection() {
   worker_.statistics_.connections.add(-1);
 }
 
+void Connection::call_handler(const auto& task) {
+  if (!run_client_task(task)) {
+    worker_.statistics_.protocol_errors.add();
+    close_socket();
+  }
+}
+
 void Connection::start_reading(const HandlerFactory& create_handler) {
   start_timer(worker_.config_.handshake_timeout, true);
   update_idle_index();
-  handler_ = create_handler(*this);
-  if (!worker_.poller_.add_socket(socket_.get_value(), *this)) {
+  call_handler([&] { handler_ = create_handler(*this); });
+  if (state_ != State::closed && !worker_.poller_.add_socket(socket_.get_value(), *this)) {
     worker_.statistics_.refused_connections.add();
     close_socket();
   }
@@ -159,11 +167,13 @@ bool Connection::read_input(size_t max_byte_count) {
   if (size > 0 && is_open()) {
     worker_.statistics_.received_bytes.add(size);
     const TimePoint arrival_time = compute_arrival_time(message, worker_.record_activity());
-    if (tls_) {
-      handle_ciphertext(ByteSpan(buffer).first(size), arrival_time);
-    } else {
-      handler_->handle_data(ByteSpan(buffer).first(size), arrival_time);
-    }
+    call_handler([&] {
+      if (tls_) {
+        handle_ciphertext(ByteSpan(buffer).first(size), arrival_time);
+      } else {
+        handler_->handle_data(ByteSpan(buffer).first(size), arrival_time);
+      }
+    });
   }
   const bool is_buffer_full = std::cmp_equal(size, max_byte_count);
   if (!is_buffer_full) {
@@ -410,7 +420,7 @@ void Connection::start_timer(Duration delay, bool closes_connection) {
       return;
     }
     if (!closes_connection) {
-      self->handler_->handle_timer(self->worker_.record_activity());
+      self->call_handler([&] { self->handler_->handle_timer(self->worker_.record_activity()); });
       return;
     }
     if (self->is_open()) {
@@ -447,7 +457,7 @@ void Connection::close_after_sending() {
 
 void Connection::notify_status_change(const EdgeStatus& status) {
   if (is_open()) {
-    handler_->handle_status_change(status);
+    call_handler([&] { handler_->handle_status_change(status); });
   }
 }
 

@@ -119,6 +119,8 @@ class Connection final : public WriteTarget,
   void set_throttled(bool is_throttled) override;
   /// Returns true if the read took `max_byte_count`.
   bool read_input(size_t max_byte_count = ConnectionBuffers::read_bytes);
+  /// Runs `task`, which calls the handler, and closes the socket if it throws.
+  void call_handler(const auto& task);
   void select_events();
   /// Keeps this connection in the worker's `idle_connections_` while it has no admission.
   void update_idle_index();

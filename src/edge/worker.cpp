@@ -7,6 +7,7 @@
 
 #include "base/arithmetic.h"
 #include "base/prefetch.h"
+#include "edge/exception_guard.h"
 #include "edge/pipe_signal.h"
 #include "edge/tls_addresses.h"
 
@@ -34,6 +35,14 @@ constexpr Duration input_time_resolution = 10ms;
 
 Result<void> make_cpu_limit_error() {
   return make_error("this edge is at its CPU limit; connect to another edge");
+}
+
+/// If `callback` throws, calls it again with that error, so that its client gets a reply.
+template <typename Value>
+void deliver_result(const std::function<void(Result<Value>)>& callback, Result<Value> value) {
+  if (const Result<void> result = run_client_task([&] { callback(std::move(value)); }); !result) {
+    std::ignore = run_client_task([&] { callback(std::unexpected(result.error())); });
+  }
 }
 
 }  // namespace
@@ -293,12 +302,27 @@ void Worker::handle_event(CoreEvent& event, TimePoint now) {
           notify_status_change();
         } else if constexpr (requires { content.request; }) {
           complete_request(content.request, event);
-        } else if (const auto iterator = publications_.find(content.publisher);
-                   iterator != publications_.end()) {
-          iterator->second->handle_event(event);
+        } else {
+          notify_publication(content.publisher, event);
         }
       },
       event);
+}
+
+void Worker::notify_publication(PublisherId publisher, const CoreEvent& event) {
+  const auto send_event = [&](const CoreEvent& next_event) {
+    return run_client_task([&] {
+      if (const auto iterator = publications_.find(publisher); iterator != publications_.end()) {
+        iterator->second->handle_event(next_event);
+      }
+    });
+  };
+  if (const Result<void> result = send_event(event); !result) {
+    statistics_.protocol_errors.add();
+    send_command(ClosePublisher{publisher, /*ends_stream=*/false});
+    std::ignore =
+        send_event(PublisherClosed{publisher, CloseReason::unavailable, result.error().message});
+  }
 }
 
 void Worker::handle_stream_state(LiveStream& stream, const StreamStateChanged& state,
@@ -441,7 +465,7 @@ RequestHandle Worker::list_segments(
         if (segments) {
           replay_queue_.record_listing(stream, *segments);
         }
-        callback(std::move(segments));
+        deliver_result(callback, std::move(segments));
       });
 }
 
@@ -455,7 +479,7 @@ RequestHandle Worker::fetch_segment(const StreamName& name, const SegmentId& id,
         if (bytes) {
           replay_queue_.record_segment_size(stream, bytes->size());
         }
-        callback(std::move(bytes));
+        deliver_result(callback, std::move(bytes));
       });
 }
 

@@ -110,6 +110,7 @@ class Worker {
   void send_buffered_commands();
   void process_events();
   void handle_event(CoreEvent& event, TimePoint now);
+  void notify_publication(PublisherId publisher, const CoreEvent& event);
   void complete_request(RequestId request, CoreEvent& event);
   RequestHandle add_request(RequestId request, std::function<void(CoreEvent&)> callback);
   void run_maintenance();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "edge/exception_guard.h"
+
 namespace zephyr {
 namespace {
 
@@ -128,7 +130,9 @@ bool WriteScheduler::flush_next(TimePoint now, Duration lookahead) {
     }
     WriteTarget& target = targets.front();
     targets.pop_front();
-    target.flush_output(now);
+    if (const Result<void> result = run_client_task([&] { target.flush_output(now); }); !result) {
+      target.close_target(result.error().message);
+    }
     return true;
   }
   return false;

@@ -3,6 +3,8 @@
 #include <boost/asio/post.hpp>
 #include <mutex>
 
+#include "edge/exception_guard.h"
+
 namespace zephyr {
 namespace {
 
@@ -23,7 +25,10 @@ void run_job(const std::shared_ptr<Job>& job) {
     return;
   }
   lock.unlock();
-  HttpResponse response = create_response();
+  HttpResponse response;
+  if (const Result<void> result = run_client_task([&] { response = create_response(); }); !result) {
+    response = make_text_response(HttpStatus::internal_server_error, result.error().message + "\n");
+  }
   lock.lock();
   if (job->io_context != nullptr) {
     boost::asio::post(*job->io_context, [job, response = std::move(response)] {

@@ -1,20 +1,18 @@
 #include "protocols/http_connection.h"
 
 #include <boost/beast/http/empty_body.hpp>
-#include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/write.hpp>
 #include <optional>
 #include <sstream>
 
 #include "edge/worker.h"
+#include "protocols/http_request_parser.h"
 
 namespace zephyr {
 namespace {
 
 namespace http = boost::beast::http;
 
-constexpr uint32_t max_header_bytes = 16 << 10;
-constexpr uint64_t max_body_bytes = 64 << 10;
 /// Bounds pipelined requests that wait for an earlier response.
 constexpr size_t max_unparsed_bytes = 128 << 10;
 /// A route that has not responded by then gets a 504 response.
@@ -72,21 +70,11 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
   enum class State : uint8_t { reading, responding, responded, streaming, switched };
 
   void parse_request() {
-    if (!parser_) {
-      parser_ = std::make_unique<http::request_parser<http::string_body>>();
-      parser_->eager(true);
-      parser_->header_limit(max_header_bytes);
-      parser_->body_limit(max_body_bytes);
-    }
-    boost::system::error_code error;
-    while (!error && !input_.empty() && !parser_->is_done()) {
-      input_.erase(0, parser_->put(boost::asio::buffer(input_), error));
-    }
-    if (error && error != http::error::need_more) {
-      reject_request(error);
-    } else if (parser_->is_done()) {
-      request_ = parser_->release();
-      parser_.reset();
+    Result<std::optional<HttpRequest>> request = parser_.parse_request(input_);
+    if (!request) {
+      reject_request(request.error());
+    } else if (request->has_value()) {
+      request_ = std::move(**request);
       state_ = State::responding;
       connection_.set_timer(response_timeout);
       router_->dispatch_request(*this);
@@ -98,16 +86,13 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
     }
   }
 
-  void reject_request(const boost::system::error_code& error) {
+  void reject_request(const Error& error) {
     connection_.get_worker().get_statistics().protocol_errors.add();
     request_ = {};
     request_.keep_alive(false);
     input_.clear();
     state_ = State::responding;
-    send_response(make_text_response(
-        HttpStatus::bad_request,
-        fmt::format("invalid HTTP request: {} (limits: {} header bytes, {} body bytes)\n",
-                    error.message(), max_header_bytes, max_body_bytes)));
+    send_response(make_text_response(HttpStatus::bad_request, error.message + "\n"));
   }
 
   [[nodiscard]] const HttpRequest& get_request() const override { return request_; }
@@ -183,7 +168,7 @@ class HttpConnection final : public ConnectionHandler, private HttpExchange {
   std::shared_ptr<const HttpRouter> router_;
   State state_ = State::reading;
   std::string input_;
-  std::unique_ptr<http::request_parser<http::string_body>> parser_;
+  HttpRequestParser parser_;
   HttpRequest request_;
   std::vector<std::shared_ptr<void>> retained_states_;
   std::unique_ptr<ConnectionHandler> successor_;

@@ -5,6 +5,7 @@
 #include "base/digest.h"
 #include "base/site_id_file.h"
 #include "base/thread_priority.h"
+#include "edge/exception_guard.h"
 #include "relay/backbone_address.h"
 
 namespace zephyr {
@@ -231,7 +232,11 @@ void Relay::post_admin_request(const std::string& path, AdminResponder respond) 
   const auto post_request = [this, path, respond = std::move(respond)](MetricsBuffer metrics) {
     tasks_.post_task([this, path, respond, metrics = std::move(metrics)](TimePoint now) {
       shard_metrics_ = metrics;
-      admin_api_.handle_request(path, respond, now);
+      if (const Result<void> result =
+              run_client_task([&] { admin_api_.handle_request(path, respond, now); });
+          !result) {
+        respond(make_error_response(500, result.error().message));
+      }
     });
   };
   if (path != "/metrics") {

@@ -38,12 +38,30 @@ void report_cpu_time(HttpExchange& exchange, const std::vector<std::string>& /*c
       HttpStatus::ok, std::to_string(read_thread_cpu_time(pthread_self()).count())));
 }
 
+void throw_from_route(HttpExchange& /*exchange*/, const std::vector<std::string>& /*captures*/) {
+  throw std::length_error("thrown by the route");
+}
+
+void throw_from_callback(HttpExchange& exchange, const std::vector<std::string>& /*captures*/) {
+  exchange.retain_state(exchange.get_connection().get_worker().list_segments(
+      StreamName::parse("show").value(),
+      [&exchange](const Result<std::vector<SegmentInfo>>& segments) {
+        if (segments) {
+          throw std::length_error("thrown by the callback");
+        }
+        exchange.send_response(
+            make_text_response(HttpStatus::service_unavailable, segments.error().message));
+      }));
+}
+
 class HttpConnectionTest : public testing::Test {
  protected:
   HttpConnectionTest() {
     HttpRouter router;
     router.add_route(HttpMethod::get, "/count/*.txt", count_segments);
     router.add_route(HttpMethod::get, "/cpu", report_cpu_time);
+    router.add_route(HttpMethod::get, "/throw", throw_from_route);
+    router.add_route(HttpMethod::get, "/throw-later", throw_from_callback);
     ports_ = add_client_listeners(
         core_.get_server(), {.rtmp = {"127.0.0.1:0"}, .http = {"127.0.0.1:0"}}, std::move(router));
     core_.start_threads();
@@ -131,6 +149,8 @@ TEST_F(HttpConnectionTest, AnswersEachKindOfRequestWithItsStatus) {
       {"HEAD /live/private.flv HTTP/1.0\r\nAuthorization: Bearer valid", "200"},
       {"HEAD /live/private.flv HTTP/1.0\r\nAuthorization: bearer valid", "200"},
       {"not HTTP", "400"},
+      {"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nX: " + std::string(70'000, 'a'),
+       "400"},
       {"GET /" + std::string(20'000, 'a') + " HTTP/1.0", "400"},
   };
   for (const auto& [request, status] : cases) {
@@ -138,6 +158,17 @@ TEST_F(HttpConnectionTest, AnswersEachKindOfRequestWithItsStatus) {
     EXPECT_THAT(response.substr(9), StartsWith(status)) << request.substr(0, 50);
     EXPECT_THAT(response, HasSubstr("Access-Control-Allow-Origin: *"));
   }
+}
+
+TEST_F(HttpConnectionTest, ExceptionEndsOnlyItsConnection) {
+  EXPECT_EQ(fetch_response("GET /throw HTTP/1.1\r\n\r\n"), "");
+  // The timer dispatches a pipelined request.
+  EXPECT_THAT(fetch_response("GET /count/a.txt HTTP/1.1\r\n\r\nGET /throw HTTP/1.1\r\n\r\n"),
+              testing::Not(HasSubstr("thrown")));
+  EXPECT_EQ(core_.get_metric("edge_protocol_errors_total"), 2);
+  EXPECT_THAT(fetch_response("GET /throw-later HTTP/1.0\r\n\r\n"),
+              EndsWith("internal error: thrown by the callback"));
+  EXPECT_THAT(fetch_response("GET /count/b.txt HTTP/1.0\r\n\r\n"), EndsWith("b has 2"));
 }
 
 TEST_F(HttpConnectionTest, RedirectsViewerOfDrainingEdge) {

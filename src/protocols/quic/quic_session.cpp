@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "edge/client_log.h"
+#include "edge/exception_guard.h"
 #include "wire/aead.h"
 
 namespace zephyr {
@@ -72,17 +73,21 @@ QuicSession::QuicSession(QuicEndpoint& endpoint, QuicPort& port, const QuicPath&
       }),
       native_(worker_, *this, carrier_, nullptr, this) {}
 
+void QuicSession::run_task(const auto& task) {
+  record_failure(run_client_task(task));
+}
+
 void QuicSession::receive_datagram(const QuicPath& path, ByteSpan bytes, TimePoint arrival_time) {
   if (direct_ && direct_->is_addressed(bytes)) {
     std::array<uint8_t, last_mile::max_packet_bytes> buffer;
     if (const std::optional<ByteSpan> packet = direct_->open_packet(bytes, buffer)) {
-      handle_packet(*packet, arrival_time);
+      run_task([&] { handle_packet(*packet, arrival_time); });
     }
     return;
   }
   arrival_time_ = arrival_time;
   connection_.receive_udp_datagram(path, bytes, arrival_time);
-  try_start_session();
+  run_task([&] { try_start_session(); });
 }
 
 bool QuicSession::try_start_session() {
@@ -111,24 +116,29 @@ bool QuicSession::try_start_session() {
 }
 
 void QuicSession::handle_datagram(ByteSpan payload) {
-  const std::optional<ByteSpan> packet =
-      try_start_session() ? application_->unwrap_datagram(payload) : std::nullopt;
-  if (packet && !packet->empty() && packet->front() == probe_packet.front()) {
-    has_unanswered_probe_ = true;
-    probe_time_ = worker_.get_time();
-  } else if (packet) {
-    handle_packet(*packet, arrival_time_);
-  }
+  // ngtcp2 is the caller here and in `handle_stream_data`, and no exception may cross it.
+  run_task([&] {
+    const std::optional<ByteSpan> packet =
+        try_start_session() ? application_->unwrap_datagram(payload) : std::nullopt;
+    if (packet && !packet->empty() && packet->front() == probe_packet.front()) {
+      has_unanswered_probe_ = true;
+      probe_time_ = worker_.get_time();
+    } else if (packet) {
+      handle_packet(*packet, arrival_time_);
+    }
+  });
 }
 
 void QuicSession::handle_stream_data(int64_t stream_id, ByteSpan bytes, bool is_final) {
-  if (try_start_session()) {
-    record_failure(application_->handle_stream_data(stream_id, bytes, is_final));
-  }
+  run_task([&] {
+    if (try_start_session()) {
+      record_failure(application_->handle_stream_data(stream_id, bytes, is_final));
+    }
+  });
 }
 
 void QuicSession::receive_tunneled_packet(ByteSpan packet, TimePoint arrival_time) {
-  handle_packet(packet, arrival_time);
+  run_task([&] { handle_packet(packet, arrival_time); });
   schedule_output();
 }
 
@@ -199,6 +209,11 @@ void QuicSession::flush_output(TimePoint now) {
   if (is_closed_) {
     return;
   }
+  run_task([&] { write_frames(now); });
+  send_output(now);
+}
+
+void QuicSession::write_frames(TimePoint now) {
   thread_local OutputBatch output;
   output.clear();
   last_mile::MediaSender& sender = media_->get_sender();
@@ -208,7 +223,6 @@ void QuicSession::flush_output(TimePoint now) {
       std::min(downlink.stall_duration, now - std::min(port_.backlog_time, now));
   collect_output(output, SIZE_MAX, downlink, now);
   carrier_.queue_output(output, sender, now);
-  send_output(now);
 }
 
 void QuicSession::schedule_output() {
@@ -232,7 +246,10 @@ void QuicSession::send_output(TimePoint now) {
   if (is_closed_) {
     return;
   }
-  TimePoint wakeup_time = media_ ? send_media_packets(now) : never;
+  TimePoint wakeup_time = never;
+  if (media_) {
+    run_task([&] { wakeup_time = send_media_packets(now); });
+  }
   wakeup_time =
       std::min({wakeup_time, connection_.advance_time(now), get_expiry_time(), tunnel_start_time_});
   if (const std::optional<Error> failure = find_failure(now)) {

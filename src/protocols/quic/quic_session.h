@@ -52,9 +52,12 @@ class QuicSession final : public WriteTarget,
   Result<void> handle_hello(const proto::native::Hello& hello,
                             proto::native::EdgeStatus& reply) override;
 
+  /// Runs `task`, and records its exception as the failure of the session.
+  void run_task(const auto& task);
   /// Creates what follows the handshake, once. Returns false if the session cannot take input.
   bool try_start_session();
   void handle_packet(ByteSpan packet, TimePoint arrival_time);
+  void write_frames(TimePoint now);
   void record_failure(const Result<void>& result);
   void schedule_output();
   void send_packet(ByteSpan packet, TimePoint now);

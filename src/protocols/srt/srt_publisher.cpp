@@ -5,6 +5,7 @@
 #include <array>
 
 #include "edge/client_log.h"
+#include "edge/exception_guard.h"
 
 namespace zephyr {
 namespace {
@@ -39,7 +40,18 @@ SrtPublisher::~SrtPublisher() {
   srt_close(socket_);
 }
 
+void SrtPublisher::run_task(const auto& task) {
+  if (const Result<void> result = run_client_task(task); !result) {
+    worker_.get_statistics().protocol_errors.add();
+    close_connection(result.error().message);
+  }
+}
+
 void SrtPublisher::start_publishing(const StreamAddress& address) {
+  run_task([&] { start_ingest(address); });
+}
+
+void SrtPublisher::start_ingest(const StreamAddress& address) {
   stream_name_ = address.name.get_text();
   if (get_socket_statistics(socket_).msRcvTsbPdDelay == 0) {
     close_connection("the publisher sends no timestamps (tsbpdmode is off), which deadlines need");
@@ -63,6 +75,12 @@ void SrtPublisher::confirm_start() {
 }
 
 bool SrtPublisher::read_messages() {
+  bool has_more_messages = false;
+  run_task([&] { has_more_messages = publish_due_messages(); });
+  return has_more_messages;
+}
+
+bool SrtPublisher::publish_due_messages() {
   std::array<char, SRT_LIVE_MAX_PLSIZE> buffer;
   for (int count = 0; handle_close_ && count < max_messages_per_read; ++count) {
     const TimePoint read_time = worker_.get_time();

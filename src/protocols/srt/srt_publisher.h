@@ -29,6 +29,10 @@ class SrtPublisher {
   void check_media_timeout();
 
  private:
+  /// Runs `task`, and closes the connection if it throws.
+  void run_task(const auto& task);
+  void start_ingest(const StreamAddress& address);
+  bool publish_due_messages();
   Result<void> publish_message(ByteSpan message, const SRT_MSGCTRL& control);
   Result<void> publish_frames(Result<std::vector<BuiltFrame>> frames);
   void handle_disconnection();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "edge/client_log.h"
+#include "edge/exception_guard.h"
 #include "protocols/webrtc/stun.h"
 
 namespace zephyr {
@@ -56,7 +57,20 @@ void WebrtcSession::send_answer() {
   std::exchange(request_.respond, nullptr)(response);
 }
 
+void WebrtcSession::run_task(const auto& task) {
+  if (const Result<void> result = run_client_task(task); !result) {
+    get_worker().get_statistics().protocol_errors.add();
+    close_session(result.error().message);
+  }
+}
+
 bool WebrtcSession::handle_datagram(ReceivedDatagram& datagram) {
+  bool is_valid = false;
+  run_task([&] { is_valid = dispatch_datagram(datagram); });
+  return is_valid;
+}
+
+bool WebrtcSession::dispatch_datagram(ReceivedDatagram& datagram) {
   if (is_closed()) {
     return true;
   }
@@ -184,7 +198,7 @@ void WebrtcSession::start_timer(Duration delay) {
   timer_.expires_after(delay);
   timer_.async_wait([weak_session = weak_from_this()](boost::system::error_code error) {
     if (const auto session = weak_session.lock(); session && !error) {
-      session->run_timer();
+      session->run_task([&] { session->run_timer(); });
     }
   });
 }

@@ -80,6 +80,9 @@ class WebrtcSession : public std::enable_shared_from_this<WebrtcSession> {
   [[nodiscard]] Worker& get_worker() const { return endpoint_.get_worker(); }
 
  private:
+  /// Runs `task`, and closes the session if it throws.
+  void run_task(const auto& task);
+  bool dispatch_datagram(ReceivedDatagram& datagram);
   bool handle_binding_request(const ReceivedDatagram& datagram);
   void remember_address(const SocketAddress& address);
   void handle_dtls(ByteSpan datagram);

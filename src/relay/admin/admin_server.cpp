@@ -5,12 +5,13 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 
 #include "base/digest.h"
 #include "base/time.h"
+#include "edge/exception_guard.h"
+#include "protocols/http_request_parser.h"
 
 namespace zephyr {
 namespace {
@@ -23,6 +24,7 @@ using boost::system::error_code;
 using TlsStream = asio::ssl::stream<tcp_stream>;
 
 constexpr Duration request_timeout = 10s;
+constexpr size_t max_read_bytes = size_t{4} << 10;
 /// The pause after a failed accept, such as one at the descriptor limit.
 constexpr Duration accept_retry_delay = 100ms;
 
@@ -71,18 +73,32 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
   }
 
   void read_request() {
-    http::async_read(stream_, buffer_, request_,
-                     [self = shared_from_this()](error_code error, size_t /*size*/) {
-                       if (!error) {
-                         self->handle_request();
-                       }
-                     });
+    stream_.async_read_some(asio::buffer(buffer_),
+                            [self = shared_from_this()](error_code error, size_t size) {
+                              if (!error) {
+                                // Without a pending operation, the connection is destroyed.
+                                std::ignore = run_client_task([&] { self->parse_input(size); });
+                              }
+                            });
   }
 
  private:
   using std::enable_shared_from_this<AdminConnection>::shared_from_this;
 
   void restart_timeout() { boost::beast::get_lowest_layer(stream_).expires_after(request_timeout); }
+
+  void parse_input(size_t size) {
+    input_.append(buffer_.data(), size);
+    auto request = parser_.parse_request(input_);
+    if (!request) {
+      write_response(make_error_response(400, request.error().message));
+    } else if (request->has_value()) {
+      request_ = std::move(**request);
+      handle_request();
+    } else {
+      read_request();
+    }
+  }
 
   void handle_request() {
     const AdminRequest request{request_.method() == http::verb::post,
@@ -128,8 +144,10 @@ class AdminConnection : public std::enable_shared_from_this<AdminConnection<Stre
 
   Stream stream_;
   std::shared_ptr<AdminListener> listener_;
-  boost::beast::flat_buffer buffer_;
-  http::request<http::empty_body> request_;
+  std::array<char, max_read_bytes> buffer_;
+  std::string input_;
+  HttpRequestParser parser_;
+  HttpRequestParser::Request request_;
   http::response<http::string_body> response_;
 };
 
