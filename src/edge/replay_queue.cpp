@@ -33,7 +33,8 @@ constexpr size_t max_estimated_stream_count = 16384;
 }  // namespace
 
 std::shared_ptr<void> ReplayQueue::add_request(Connection* connection, StreamId stream,
-                                               size_t segment_count, std::function<void()> start) {
+                                               size_t segment_count, std::function<void()> start,
+                                               size_t min_bytes) {
   const auto [entry, is_new] = clients_by_connection_.try_emplace(connection);
   if (is_new) {
     // The weak pointer keeps the address from being reused while the client exists.
@@ -45,7 +46,8 @@ std::shared_ptr<void> ReplayQueue::add_request(Connection* connection, StreamId 
     }
   }
   const std::shared_ptr<Request> request(
-      new Request{entry->second, stream, segment_count, std::move(start)}, [this](Request* ended) {
+      new Request{entry->second, stream, segment_count, std::move(start), min_bytes},
+      [this](Request* ended) {
         remove_request(*ended);
         delete ended;
       });
@@ -63,6 +65,17 @@ std::shared_ptr<void> ReplayQueue::add_request(Connection* connection, StreamId 
   }
   schedule_poll();
   return request;
+}
+
+bool ReplayQueue::try_grow_request(const std::shared_ptr<void>& handle, size_t size_bytes) {
+  Request& request = *static_cast<Request*>(handle.get());
+  const size_t added_bytes = size_bytes - std::min(size_bytes, request.reserved_bytes);
+  if (added_bytes > 0 && !memory_.try_reserve(added_bytes, limit_bytes_, clock_.get_time())) {
+    return false;
+  }
+  request.reserved_bytes += added_bytes;
+  request.client->reserved_bytes += added_bytes;
+  return true;
 }
 
 void ReplayQueue::record_segment_size(StreamId stream, size_t size_bytes) {
@@ -92,9 +105,10 @@ size_t ReplayQueue::estimate_size(const Request& request) const {
       sizes.segment_bytes > 0 ? sizes.segment_bytes : default_segment_bytes;
   const size_t listing_bytes =
       sizes.listing_bytes > 0 ? sizes.listing_bytes : default_listing_bytes;
-  return std::clamp(
-      request.segment_count > 0 ? request.segment_count * segment_bytes : listing_bytes,
-      min_request_bytes, Connection::max_backlog_bytes / 2);
+  return std::max(
+      request.min_bytes,
+      std::clamp(request.segment_count > 0 ? request.segment_count * segment_bytes : listing_bytes,
+                 min_request_bytes, Connection::max_backlog_bytes / 2));
 }
 
 std::optional<size_t> ReplayQueue::find_next_size(const Client& client) const {

@@ -34,10 +34,15 @@ class ReplayQueue {
 
   /// Queues a request for `segment_count` segments of `stream`; 0 stands for a listing. `start` may
   /// run during this call. The caller destroys the result once it has sent the response, or to
-  /// cancel the request. `connection` is null for a transport that buffers nothing.
+  /// cancel the request. `connection` is null for a transport that buffers nothing. The request
+  /// reserves at least `min_bytes`.
   [[nodiscard]] std::shared_ptr<void> add_request(Connection* connection, StreamId stream,
-                                                  size_t segment_count,
-                                                  std::function<void()> start);
+                                                  size_t segment_count, std::function<void()> start,
+                                                  size_t min_bytes = 0);
+
+  /// Raises the reservation of a started request, a result of `add_request`, to `size_bytes`. If
+  /// that fails, the caller frees its data and adds the request again with that `min_bytes`.
+  [[nodiscard]] bool try_grow_request(const std::shared_ptr<void>& handle, size_t size_bytes);
 
   /// These improve the size estimates of later requests.
   void record_segment_size(StreamId stream, size_t size_bytes);
@@ -68,6 +73,7 @@ class ReplayQueue {
     StreamId stream{};
     size_t segment_count = 0;
     std::function<void()> start;
+    size_t min_bytes = 0;
     size_t reserved_bytes = 0;
   };
 

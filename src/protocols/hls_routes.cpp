@@ -11,7 +11,6 @@
 #include "protocols/http_admission.h"
 #include "protocols/url_query.h"
 #include "wire/segment_format.h"
-#include "wire/segment_timeline.h"
 
 namespace zephyr {
 namespace {
@@ -52,6 +51,19 @@ class ReplayRequest {
     }
   }
 
+  /// Returns true if the request may hold `size_bytes`. Otherwise the caller frees its data, and
+  /// `restart` runs once the edge has that much memory.
+  bool try_reserve_bytes(size_t size_bytes, size_t segment_count, std::function<void()> restart) {
+    ReplayQueue& queue = worker_.get_replay_queue();
+    if (queue.try_grow_request(queue_entry_, size_bytes)) {
+      return true;
+    }
+    queue_entry_.reset();
+    queue_entry_ = queue.add_request(&exchange_.get_connection(), name_.get_id(), segment_count,
+                                     std::move(restart), size_bytes);
+    return false;
+  }
+
   void send_response(const HttpResponse& response) {
     exchange_.send_response(response);
     queue_entry_.reset();
@@ -62,6 +74,7 @@ class ReplayRequest {
   StreamName name_;
   std::string credential_;
   RequestHandle storage_request_;
+  RequestHandle background_request_;
 
  private:
   RequestHandle queue_entry_;
@@ -193,77 +206,103 @@ class PlaylistRequest final : public ReplayRequest {
 
   std::optional<uint64_t> generation_;
   std::optional<HlsPlaylistPin> pin_;
-  RequestHandle background_request_;
 };
 
-/// Fetches stored segments one after another, and responds with what `mux` makes of them.
+using Muxer = std::function<Result<Bytes>(const StoredFrames&)>;
+
+HttpResponse create_media_response(const StoredSegments& segments, const std::string& content_type,
+                                   const Muxer& mux) {
+  const Result<StoredFrames> frames = parse_stored_segments(segments);
+  Result<Bytes> body = frames ? mux(*frames) : std::unexpected(frames.error());
+  if (!body) {
+    return make_error_response(HttpStatus::unprocessable_entity, body.error());
+  }
+  return {.content_type = content_type,
+          .body = SharedBytes(std::move(*body)),
+          .headers = {{"Cache-Control", "private, max-age=3600, immutable"}}};
+}
+
+/// Fetches stored segments one after another, and responds with what `mux` makes of them on the
+/// thread of `responder`. Its reservation covers the fetched bytes, and then the response.
 class MediaRequest final : public ReplayRequest {
  public:
-  using Muxer = std::function<Result<Bytes>(const StoredFrames&)>;
-
   using ReplayRequest::ReplayRequest;
 
-  void start_request(std::vector<SegmentId> ids, std::string content_type, Muxer mux) {
+  void start_request(BackgroundResponder& responder, std::vector<SegmentId> ids,
+                     std::string content_type, Muxer mux) {
+    responder_ = &responder;
+    std::ranges::sort(ids);
+    ids.erase(std::ranges::unique(ids).begin(), ids.end());
     ids_ = std::move(ids);
     content_type_ = std::move(content_type);
     mux_ = std::move(mux);
-    enqueue_request(std::ranges::max(ids_).generation, ids_.size(), [this] { fetch_segment(); });
+    enqueue_request(ids_.back().generation, ids_.size(), [this] { fetch_first_segment(); });
   }
 
  private:
-  void fetch_segment() {
-    storage_request_ = worker_.fetch_segment(
-        name_, ids_.back(), [this](const Result<SharedBytes>& bytes) { handle_segment(bytes); });
+  void fetch_first_segment() {
+    fetched_bytes_ = 0;
+    fetch_segment(ids_.front());
   }
 
-  void handle_segment(const Result<SharedBytes>& bytes) {
+  void fetch_segment(const SegmentId& id) {
+    storage_request_ =
+        worker_.fetch_segment(name_, id, std::bind_front(&MediaRequest::handle_segment, this, id));
+  }
+
+  bool try_hold_bytes(size_t size_bytes) {
+    return try_reserve_bytes(size_bytes, ids_.size(), [this] { fetch_first_segment(); });
+  }
+
+  void handle_segment(const SegmentId& id, const Result<SharedBytes>& bytes) {
+    StoredSegments segments = std::exchange(segments_, {});
     if (!bytes) {
-      handle_failed_fetch(bytes.error());
+      handle_failed_fetch(id, bytes.error());
       return;
     }
     fetched_bytes_ += bytes->size();
-    Result<Segment> segment =
-        fetched_bytes_ <= max_fetched_bytes
-            ? parse_segment(*bytes)
-            : make_error("the requested segments exceed {} bytes", max_fetched_bytes);
-    if (!segment) {
-      send_media(std::unexpected(segment.error()));
+    if (fetched_bytes_ > max_fetched_bytes) {
+      send_response(make_error_response(
+          HttpStatus::unprocessable_entity,
+          {fmt::format("the requested segments exceed {} bytes", max_fetched_bytes)}));
       return;
     }
-    segments_[ids_.back()] = normalize_segment_frames(std::move(segment->frames));
-    std::erase_if(ids_, [this](const SegmentId& id) { return segments_.contains(id); });
-    if (ids_.empty()) {
-      send_media(mux_(segments_));
-    } else {
-      fetch_segment();
+    if (!try_hold_bytes(fetched_bytes_)) {
+      return;
     }
+    segments.emplace(id, *bytes);
+    if (segments.size() < ids_.size()) {
+      segments_ = std::move(segments);
+      fetch_segment(ids_[segments_.size()]);
+      return;
+    }
+    background_request_ = responder_->post_request(
+        worker_.get_io_context(),
+        std::bind_front(create_media_response, std::move(segments), content_type_, mux_),
+        [this](const HttpResponse& response) {
+          if (try_hold_bytes(response.body.size())) {
+            send_response(response);
+          }
+        });
   }
 
   /// Only a complete listing can tell a segment that does not exist from one that is unreachable.
-  void handle_failed_fetch(const Error& error) {
-    segments_.clear();
-    storage_request_ = worker_.list_segments(name_, [this, error](const SegmentList& segments) {
+  void handle_failed_fetch(const SegmentId& id, const Error& error) {
+    storage_request_ = worker_.list_segments(name_, [this, id, error](const SegmentList& segments) {
       const bool is_absent =
-          segments && !std::ranges::binary_search(*segments, ids_.back(), {}, &SegmentInfo::id);
+          segments && !std::ranges::binary_search(*segments, id, {}, &SegmentInfo::id);
       send_response(make_error_response(
           is_absent ? HttpStatus::not_found : HttpStatus::service_unavailable, error));
     });
   }
 
-  void send_media(Result<Bytes> body) {
-    segments_.clear();
-    send_response(
-        body ? HttpResponse{.content_type = content_type_,
-                            .body = SharedBytes(std::move(*body)),
-                            .headers = {{"Cache-Control", "private, max-age=3600, immutable"}}}
-             : make_error_response(HttpStatus::unprocessable_entity, body.error()));
-  }
-
-  /// Those that remain to be fetched.
+  BackgroundResponder* responder_ = nullptr;
+  /// In ascending order.
   std::vector<SegmentId> ids_;
   std::string content_type_;
   Muxer mux_;
-  StoredFrames segments_;
+  /// The first ones of `ids_`, while another one is being fetched.
+  StoredSegments segments_;
   size_t fetched_bytes_ = 0;
 };
 
@@ -281,7 +320,8 @@ void serve_playlist(const std::shared_ptr<BackgroundResponder>& responder, HttpE
   }
 }
 
-void serve_initialization(HttpExchange& exchange, const std::vector<std::string>& captures) {
+void serve_initialization(const std::shared_ptr<BackgroundResponder>& responder,
+                          HttpExchange& exchange, const std::vector<std::string>& captures) {
   const auto name = parse_http_stream_name(exchange, captures[0]);
   if (!name) {
     return;
@@ -316,10 +356,11 @@ void serve_initialization(HttpExchange& exchange, const std::vector<std::string>
     }
     return mux_mp4_initialization(frames);
   };
-  create_request<MediaRequest>(exchange, *name).start_request(ids, "video/mp4", mux);
+  create_request<MediaRequest>(exchange, *name).start_request(*responder, ids, "video/mp4", mux);
 }
 
-void serve_segment(bool is_mp4, HttpExchange& exchange, const std::vector<std::string>& captures) {
+void serve_segment(const std::shared_ptr<BackgroundResponder>& responder, bool is_mp4,
+                   HttpExchange& exchange, const std::vector<std::string>& captures) {
   const auto name = parse_http_stream_name(exchange, captures[0]);
   if (!name) {
     return;
@@ -340,7 +381,8 @@ void serve_segment(bool is_mp4, HttpExchange& exchange, const std::vector<std::s
                   : mux_transport_stream(interleave_for_transport_stream(*tracks));
   };
   create_request<MediaRequest>(exchange, *name)
-      .start_request(plan->list_segment_ids(), is_mp4 ? "video/mp4" : "video/mp2t", mux);
+      .start_request(*responder, plan->list_segment_ids(), is_mp4 ? "video/mp4" : "video/mp2t",
+                     mux);
 }
 
 }  // namespace
@@ -348,9 +390,14 @@ void serve_segment(bool is_mp4, HttpExchange& exchange, const std::vector<std::s
 void add_hls_routes(HttpRouter& router) {
   router.add_route(HttpMethod::get, "/replay/*/index.m3u8",
                    std::bind_front(serve_playlist, std::make_shared<BackgroundResponder>()));
-  router.add_route(HttpMethod::get, "/replay/*/init.mp4", serve_initialization);
-  router.add_route(HttpMethod::get, "/replay/*/*.m4s", std::bind_front(serve_segment, true));
-  router.add_route(HttpMethod::get, "/replay/*/*.ts", std::bind_front(serve_segment, false));
+  // Segments do not wait for long playlists.
+  const auto media_responder = std::make_shared<BackgroundResponder>();
+  router.add_route(HttpMethod::get, "/replay/*/init.mp4",
+                   std::bind_front(serve_initialization, media_responder));
+  router.add_route(HttpMethod::get, "/replay/*/*.m4s",
+                   std::bind_front(serve_segment, media_responder, true));
+  router.add_route(HttpMethod::get, "/replay/*/*.ts",
+                   std::bind_front(serve_segment, media_responder, false));
 }
 
 }  // namespace zephyr

@@ -5,6 +5,7 @@
 #include "protocols/audio_format.h"
 #include "protocols/opus_format.h"
 #include "protocols/recovery_point.h"
+#include "wire/segment_format.h"
 #include "wire/segment_timeline.h"
 
 namespace zephyr {
@@ -266,12 +267,21 @@ HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
                      bool has_fixed_audio_configuration) {
   const bool is_video = source.track == Track::video;
   std::vector<MediaFrame> frames = collect_frames(plan, segments, source);
+  // Consecutive frames share their configuration, so each record is compared once.
+  std::shared_ptr<const CodecConfiguration> compared_configuration;
+  bool has_other_record = false;
   std::erase_if(frames, [&](const MediaFrame& frame) {
     if (!is_video && !has_fixed_audio_configuration) {
       return !is_hls_codec(Track::audio, get_codec(frame));
     }
-    return get_codec(frame) != get_codec(source) ||
-           (!is_video && frame.configuration->audio_record != source.configuration->audio_record);
+    if (get_codec(frame) != get_codec(source)) {
+      return true;
+    }
+    if (!is_video && frame.configuration != compared_configuration) {
+      compared_configuration = frame.configuration;
+      has_other_record = frame.configuration->audio_record != source.configuration->audio_record;
+    }
+    return has_other_record;
   });
   if (is_video && !frames.empty()) {
     if (auto references = collect_references(plan, segments, source); !references.empty()) {
@@ -296,7 +306,45 @@ HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
   return {std::move(frames), track_plan.end_time};
 }
 
+/// Returns an upper bound of the record bytes that a muxer reads or copies: those of both tracks,
+/// at each video keyframe and each new configuration.
+size_t count_repeated_record_bytes(const TrackMap<HlsTrack>& tracks) {
+  size_t repetition_count = 0;
+  size_t record_bytes = 0;
+  for (const Track track : all_tracks) {
+    const CodecConfiguration* previous = nullptr;
+    size_t max_record_bytes = 0;
+    for (const MediaFrame& frame : tracks[track].frames) {
+      const CodecConfiguration* configuration = frame.configuration.get();
+      if (std::exchange(previous, configuration) != configuration ||
+          (track == Track::video && frame.is_keyframe)) {
+        ++repetition_count;
+        max_record_bytes =
+            std::max(max_record_bytes, track == Track::video ? configuration->video_record.size()
+                                                             : configuration->audio_record.size());
+      }
+    }
+    record_bytes += max_record_bytes;
+  }
+  return repetition_count * record_bytes;
+}
+
 }  // namespace
+
+Result<StoredFrames> parse_stored_segments(const StoredSegments& segments) {
+  StoredFrames frames;
+  size_t remaining_frame_count = max_hls_frame_count;
+  for (const auto& [id, bytes] : segments) {
+    Result<Segment> segment = parse_segment(bytes, remaining_frame_count);
+    if (!segment) {
+      return make_error("cannot convert segment {} for HLS: {}; use `zephyr replay`",
+                        format_segment_id(id), segment.error().message);
+    }
+    remaining_frame_count -= segment->frames.size();
+    frames[id] = normalize_segment_frames(std::move(segment->frames));
+  }
+  return frames;
+}
 
 Result<MediaFrame> find_source_frame(std::span<const MediaFrame> frames, Track track) {
   const MediaFrame* source = find_middle_frame(frames, track);
@@ -334,6 +382,11 @@ Result<TrackMap<HlsTrack>> build_hls_tracks(const HlsSegmentPlan& plan,
       tracks[track] =
           build_track(plan, *track_plan, segments, *source, has_fixed_audio_configuration);
     }
+  }
+  if (count_repeated_record_bytes(tracks) > max_hls_segment_bytes) {
+    return make_error(
+        "the segment's repeated decoder configuration records exceed {} bytes; use `zephyr replay`",
+        max_hls_segment_bytes);
   }
   return tracks;
 }

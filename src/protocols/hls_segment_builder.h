@@ -10,6 +10,11 @@ namespace zephyr {
 /// grow a thousandfold.
 inline constexpr size_t max_hls_segment_bytes = size_t{64} << 20;
 
+/// Of all stored segments that one HLS segment is built from. The longest one, with its references,
+/// has 200,000 at 240 Hz with 2.5 ms Opus packets.
+inline constexpr size_t max_hls_frame_count = size_t{1} << 18;
+
+using StoredSegments = std::map<SegmentId, SharedBytes>;
 /// The frames of stored segments, after `normalize_segment_frames`.
 using StoredFrames = std::map<SegmentId, std::vector<MediaFrame>>;
 
@@ -20,6 +25,9 @@ struct HlsTrack {
   /// The end of the last frame.
   Duration end_time{};
 };
+
+/// Fails if a segment is invalid, or if all together exceed `max_hls_frame_count`.
+Result<StoredFrames> parse_stored_segments(const StoredSegments& segments);
 
 /// Returns the frame of `frames` that configures `track` and fills its pauses: the first video
 /// keyframe, or the middle audio frame. Fails if there is none in a codec that HLS carries.

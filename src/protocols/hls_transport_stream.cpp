@@ -177,8 +177,13 @@ std::vector<MediaFrame> interleave_for_transport_stream(TrackMap<HlsTrack> track
       merge_configuration(tracks[track].frames.front(), configuration);
     }
   }
+  // Consecutive frames of a track share their configuration, so each record is compared once.
+  TrackMap<const CodecConfiguration*> merged;
   for (MediaFrame& frame : frames) {
-    frame.configuration = merge_configuration(frame, configuration) || &frame == frames.data()
+    const bool is_changed = std::exchange(merged[frame.track], frame.configuration.get()) !=
+                                frame.configuration.get() &&
+                            merge_configuration(frame, configuration);
+    frame.configuration = is_changed || &frame == frames.data()
                               ? std::make_shared<const CodecConfiguration>(configuration)
                               : nullptr;
   }
@@ -186,8 +191,7 @@ std::vector<MediaFrame> interleave_for_transport_stream(TrackMap<HlsTrack> track
 }
 
 Result<Bytes> mux_transport_stream(std::span<const MediaFrame> frames) {
-  // libav would write to the standard error at every request; failures reach the client instead.
-  [[maybe_unused]] static const bool is_log_disabled = (av_log_set_level(AV_LOG_QUIET), true);
+  configure_libav();
   Bytes output;
   // Transport streams concatenate, so each run of frames with one configuration gets its own muxer.
   auto first = std::ranges::find_if(
@@ -211,6 +215,7 @@ Result<Bytes> mux_transport_stream(std::span<const MediaFrame> frames) {
         "the segment has no H.264, HEVC, AAC, MP3 or Opus track, so HLS cannot carry it; "
         "use `zephyr replay`");
   }
+  output.shrink_to_fit();
   return output;
 }
 

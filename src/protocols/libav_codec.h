@@ -18,6 +18,9 @@ Pointer* check_allocation(Pointer* pointer) {
   return pointer;
 }
 
+/// Disables libav's log and limits its allocations. Call it before libav reads any media.
+void configure_libav();
+
 AVCodecID to_libav_codec(Codec codec);
 
 /// Returns a copy of `bytes` with the padding that libavcodec requires, allocated by `av_malloc`.

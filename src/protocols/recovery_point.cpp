@@ -18,11 +18,6 @@ constexpr uint64_t recovery_point_message = 6;
 constexpr size_t avc_length_size_offset = 4;
 constexpr size_t hevc_length_size_offset = 21;
 
-size_t read_length_size(Codec codec, ByteSpan record) {
-  const size_t offset = codec == Codec::hevc ? hevc_length_size_offset : avc_length_size_offset;
-  return record.size() > offset ? (record[offset] & 3) + 1 : 4;
-}
-
 Bytes remove_emulation_prevention(ByteSpan bytes) {
   Bytes output;
   output.reserve(bytes.size());
@@ -58,6 +53,11 @@ bool contains_recovery_point_message(ByteSpan sei_body) {
 }
 
 }  // namespace
+
+size_t read_length_size(Codec codec, ByteSpan record) {
+  const size_t offset = codec == Codec::hevc ? hevc_length_size_offset : avc_length_size_offset;
+  return record.size() > offset ? (record[offset] & 3) + 1 : 4;
+}
 
 bool has_recovery_point(Codec codec, ByteSpan record, ByteSpan payload) {
   if (codec != Codec::h264 && codec != Codec::hevc) {

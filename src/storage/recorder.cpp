@@ -35,7 +35,7 @@ Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now
   if (recording == recordings_.end()) {
     return {};
   }
-  const auto segment = parse_segment(upload.bytes);
+  const auto segment = parse_segment(upload.bytes, max_segment_frame_count);
   if (!segment) {
     return make_error("uploaded segment {} is invalid: {}", upload.index, segment.error().message);
   }

@@ -54,7 +54,7 @@ bool consume_number(std::string_view& text, int base, Integer& value) {
 
 bool SegmentBuilder::try_add_frame(const MediaFrame& frame) {
   const size_t size = compute_frame_size_bound(frame);
-  if (get_size_bound() + size > max_segment_bytes) {
+  if (get_size_bound() + size > max_segment_bytes || frames_.size() == max_segment_frame_count) {
     return false;
   }
   frame_bytes_bound_ += size;
@@ -116,15 +116,23 @@ Result<SegmentHeader> verify_segment(ByteSpan bytes) {
   return header;
 }
 
-Result<Segment> parse_segment(const SharedBytes& bytes) {
+Result<Segment> parse_segment(const SharedBytes& bytes, size_t max_frame_count) {
   const auto header = verify_segment(bytes.get_span());
   if (!header) {
     return std::unexpected(header.error());
+  }
+  if (header->frame_count > max_frame_count) {
+    return make_error("segment has {} frames; the limit is {}", header->frame_count,
+                      max_frame_count);
   }
   Segment segment{.header = *header};
   ByteReader reader(
       bytes.get_span().subspan(header_bytes, bytes.size() - header_bytes - checksum_bytes));
   while (!reader.get_remaining().empty()) {
+    if (segment.frames.size() == header->frame_count) {
+      return make_error("segment has more than the {} frames that it declares",
+                        header->frame_count);
+    }
     const ByteSpan encoded = reader.read_length_prefixed();
     if (!reader.is_valid()) {
       return make_error("frame {} of the segment is truncated", segment.frames.size());

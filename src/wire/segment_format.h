@@ -12,6 +12,8 @@
 namespace zephyr {
 
 inline constexpr size_t max_segment_bytes = size_t{32} << 20;
+/// Applies to new segments. 6 s of video at 240 Hz and of 2.5 ms Opus packets are 3,840 frames.
+inline constexpr size_t max_segment_frame_count = size_t{1} << 16;
 
 struct SegmentHeader {
   SegmentId id;
@@ -31,7 +33,8 @@ struct Segment {
 /// Collects frames by reference and copies their payloads once, in `encode_segment`.
 class SegmentBuilder {
  public:
-  /// Returns false and changes nothing if the segment would exceed `max_segment_bytes`.
+  /// Returns false and changes nothing if the segment would exceed `max_segment_bytes` or
+  /// `max_segment_frame_count`.
   [[nodiscard]] bool try_add_frame(const MediaFrame& frame);
 
   /// Requires at least one frame. The builder keeps its frames.
@@ -52,8 +55,8 @@ Result<SegmentHeader> verify_segment(ByteSpan bytes);
 /// Returns `SegmentHeader::checksum` of a valid segment without verifying it.
 uint32_t read_segment_checksum(ByteSpan bytes);
 
-/// Verifies the segment and decodes its frames.
-Result<Segment> parse_segment(const SharedBytes& bytes);
+/// Verifies the segment and decodes its frames. Fails at once if it has over `max_frame_count`.
+Result<Segment> parse_segment(const SharedBytes& bytes, size_t max_frame_count = SIZE_MAX);
 
 void write_segment_id(ByteWriter& writer, const SegmentId& id);
 SegmentId read_segment_id(ByteReader& reader);

@@ -73,6 +73,12 @@ class LoopbackCore {
     segments_ = std::move(segments);
   }
 
+  /// Sets the result of every fetch of `id`. A fetch of another segment gets no answer.
+  void set_segment_bytes(const SegmentId& id, SharedBytes bytes) {
+    const std::lock_guard lock(mutex_);
+    segment_bytes_[id] = std::move(bytes);
+  }
+
   /// The commands of one type so far, except frames.
   template <typename Command>
   std::vector<Command> get_commands() {
@@ -156,6 +162,12 @@ class LoopbackCore {
     server_.post_event(worker, SegmentsListed{command.request, segments_});
   }
 
+  void handle_command(WorkerIndex worker, FetchSegment& command) {
+    if (const auto entry = segment_bytes_.find(command.id); entry != segment_bytes_.end()) {
+      server_.post_event(worker, SegmentFetched{command.request, entry->second});
+    }
+  }
+
   void handle_command(WorkerIndex /*worker*/, auto& /*command*/) {}
 
   Clock clock_;
@@ -163,6 +175,7 @@ class LoopbackCore {
   std::mutex mutex_;
   bool is_paused_ = false;
   std::vector<SegmentInfo> segments_ = std::vector<SegmentInfo>(2);
+  std::map<SegmentId, SharedBytes> segment_bytes_;
   std::vector<EdgeCommand> commands_;
   std::map<StreamId, Stream> streams_;
   std::map<PublisherId, StreamId> publishers_;

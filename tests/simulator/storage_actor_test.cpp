@@ -168,6 +168,21 @@ TEST_F(StorageActorTest, InvalidUploadClosesPublisher) {
   EXPECT_FALSE(get_core().has_publishers());
 }
 
+TEST_F(StorageActorTest, UploadWithTooManyFramesClosesPublisher) {
+  start_session({.has_client_segments = true});
+  SegmentBuilder builder;
+  ASSERT_TRUE(builder.try_add_frame({}));
+  Bytes bytes = to_bytes(builder.encode_segment({}).get_span());
+  bytes.resize(bytes.size() - 4);
+  bytes[34] = 1;  // Adds 65,536 to the declared frame count.
+  ByteWriter(bytes).write_uint<4>(compute_crc32c(bytes));
+  simulation.submit_command(ingest_node, UploadSegment{publisher, 0, SharedBytes(bytes)});
+  simulation.run_for(10ms);
+  ASSERT_THAT(get_events<PublisherClosed>(), SizeIs(1));
+  EXPECT_THAT(get_events<PublisherClosed>()[0].detail,
+              HasSubstr("65537 frames; the limit is 65536"));
+}
+
 TEST_F(StorageActorTest, UnrecordedPublisherQueuesNothing) {
   start_session({.record = false});
   simulation.pause_storage(ingest_node, 20s);

@@ -63,6 +63,25 @@ TEST(SegmentFormatTest, RejectsInconsistentContentsUnderValidChecksum) {
   }
 }
 
+TEST(SegmentFormatTest, LimitsFrameCount) {
+  SegmentBuilder builder;
+  while (builder.try_add_frame({})) {
+  }
+  ASSERT_EQ(builder.get_frames().size(), max_segment_frame_count);
+  const SharedBytes bytes = builder.encode_segment(segment_id);
+  EXPECT_TRUE(parse_segment(bytes, max_segment_frame_count));
+  EXPECT_EQ(parse_segment(bytes, 10).error().message, "segment has 65536 frames; the limit is 10");
+}
+
+TEST(SegmentFormatTest, StopsAtDeclaredFrameCount) {
+  Bytes bytes = to_bytes(encode_example().get_span());
+  bytes.resize(bytes.size() - 4);
+  bytes[36] = 1;  // The last byte of the frame count.
+  ByteWriter(bytes).write_uint<4>(compute_crc32c(bytes));
+  EXPECT_EQ(parse_segment(SharedBytes(bytes)).error().message,
+            "segment has more than the 1 frames that it declares");
+}
+
 TEST(SegmentFormatTest, ParsesOnlyCanonicalIds) {
   EXPECT_EQ(format_segment_id(segment_id), "2-00000000000000ab-4");
   EXPECT_EQ(parse_segment_id(segment_id.stream, "2-00000000000000ab-4").value(), segment_id);
