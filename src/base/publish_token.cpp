@@ -137,6 +137,15 @@ Result<void> check_claims(json& claims, std::string_view scope_name, const Strea
   return check_validity_period(claims, now);
 }
 
+/// A grant without `first_gen` starts at the first broadcast.
+std::optional<GenerationRange> read_generations(json& claims) {
+  const json first = claims.value("first_gen", json(0U));
+  if (!first.is_number_unsigned() || !claims["gen"].is_number_unsigned()) {
+    return std::nullopt;
+  }
+  return GenerationRange{first.get<uint64_t>(), claims["gen"].get<uint64_t>()};
+}
+
 }  // namespace
 
 Bytes derive_token_key(ByteSpan cluster_secret) {
@@ -202,24 +211,27 @@ std::string TokenVerifier::create_grant(std::string_view credential, const Strea
     return "";
   }
   json claims = make_claims(get_grant_scope_name(grant.scope), name, grant.expiry);
-  claims["gen"] = grant.max_generation;
+  claims["gen"] = grant.generations.last;
+  if (grant.generations.first > 0) {
+    claims["first_gen"] = grant.generations.first;
+  }
   return sign_claims(*key, claims);
 }
 
-std::optional<uint64_t> TokenVerifier::find_grant_generation(std::string_view credential,
-                                                             TokenScope scope) const {
+std::optional<GenerationRange> TokenVerifier::find_grant_generations(std::string_view credential,
+                                                                     TokenScope scope) const {
   const auto policy = get_policy();
   Result<json> claims = read_signed_claims(credential, scope, {}, *policy);
   if (policy->allows_anonymous(scope) || !claims ||
-      (*claims)["scope"] != get_grant_scope_name(scope) || !(*claims)["gen"].is_number_unsigned()) {
+      (*claims)["scope"] != get_grant_scope_name(scope)) {
     return std::nullopt;
   }
-  return (*claims)["gen"].get<uint64_t>();
+  return read_generations(*claims);
 }
 
-Result<void> TokenVerifier::verify_token_or_grant(std::string_view credential, TokenScope scope,
-                                                  const StreamName& name, WallTime now,
-                                                  uint64_t generation) const {
+Result<void> TokenVerifier::verify_token_or_grant(
+    std::string_view credential, TokenScope scope, const StreamName& name, WallTime now,
+    std::optional<GenerationRange> generations) const {
   const auto policy = get_policy();
   if (policy->allows_anonymous(scope)) {
     return {};
@@ -231,10 +243,16 @@ Result<void> TokenVerifier::verify_token_or_grant(std::string_view credential, T
   if ((*claims)["scope"] != get_grant_scope_name(scope)) {
     return check_claims(*claims, get_scope_name(scope), name, *policy, now);
   }
-  if (const json& limit = (*claims)["gen"];
-      !limit.is_number_unsigned() || limit.get<uint64_t>() < generation) {
-    return make_error("the grant does not cover generation {} of stream {}", generation,
-                      name.get_text());
+  const std::optional<GenerationRange> covered = read_generations(*claims);
+  if (!covered) {
+    return make_error("the grant names no generation of stream {}", name.get_text());
+  }
+  if (generations &&
+      !(covered->contains(generations->first) && covered->contains(generations->last))) {
+    return make_error(
+        "the grant does not cover generation {} of stream {}",
+        covered->contains(generations->first) ? generations->last : generations->first,
+        name.get_text());
   }
   return check_claims(*claims, get_grant_scope_name(scope), name, *policy, now);
 }

@@ -41,13 +41,22 @@ struct TokenPolicy {
   [[nodiscard]] bool allows_anonymous(TokenScope scope) const;
 };
 
+/// The broadcasts from generation `first` to `last`, inclusive.
+struct GenerationRange {
+  uint64_t first = 0;
+  uint64_t last = UINT64_MAX;
+
+  [[nodiscard]] bool contains(uint64_t generation) const {
+    return first <= generation && generation <= last;
+  }
+};
+
 /// A credential that an edge issues to an authorized client, so that the client can continue at any
 /// edge after its token has expired. A grant is never valid as a token.
 struct Grant {
   TokenScope scope = TokenScope::replay;
   WallTime expiry;
-  /// The newest broadcast that the grant covers.
-  uint64_t max_generation = UINT64_MAX;
+  GenerationRange generations;
 };
 
 /// Thread-safe.
@@ -70,14 +79,14 @@ class TokenVerifier {
   [[nodiscard]] std::string create_grant(std::string_view credential, const StreamName& name,
                                          const Grant& grant) const;
 
-  /// Accepts what `verify_token` accepts, and a grant that covers `generation`.
-  [[nodiscard]] Result<void> verify_token_or_grant(std::string_view credential, TokenScope scope,
-                                                   const StreamName& name, WallTime now,
-                                                   uint64_t generation = 0) const;
+  /// Accepts what `verify_token` accepts, and a grant that covers `generations`, if those are set.
+  [[nodiscard]] Result<void> verify_token_or_grant(
+      std::string_view credential, TokenScope scope, const StreamName& name, WallTime now,
+      std::optional<GenerationRange> generations = std::nullopt) const;
 
-  /// Returns `Grant::max_generation` if `credential`, which the caller has verified, is a grant.
-  [[nodiscard]] std::optional<uint64_t> find_grant_generation(std::string_view credential,
-                                                              TokenScope scope) const;
+  /// Returns `Grant::generations` if `credential`, which the caller has verified, is a grant.
+  [[nodiscard]] std::optional<GenerationRange> find_grant_generations(std::string_view credential,
+                                                                      TokenScope scope) const;
 
  private:
   [[nodiscard]] std::shared_ptr<const TokenPolicy> get_policy() const;

@@ -50,12 +50,12 @@ Result<void> ViewerAuthorizer::authorize_replay(const StreamName& name, std::str
 }
 
 Result<void> ViewerAuthorizer::authorize_replay(const StreamName& name, std::string_view credential,
-                                                uint64_t generation) {
+                                                std::optional<GenerationRange> generations) {
   if (config_.token_verifier == nullptr) {
     return {};
   }
   return count_viewer_refusal(config_.token_verifier->verify_token_or_grant(
-      credential, TokenScope::replay, name, clock_.get_wall_time(), generation));
+      credential, TokenScope::replay, name, clock_.get_wall_time(), generations));
 }
 
 std::string ViewerAuthorizer::create_replay_grant(const StreamName& name,
@@ -69,14 +69,17 @@ std::string ViewerAuthorizer::create_replay_grant(const StreamName& name,
     expiry += segment.duration;
   }
   return config_.token_verifier->create_grant(
-      credential, name, {TokenScope::replay, expiry, segments.back().id.generation});
+      credential, name,
+      {TokenScope::replay,
+       expiry,
+       {segments.front().id.generation, segments.back().id.generation}});
 }
 
-std::optional<uint64_t> ViewerAuthorizer::find_replay_grant_generation(
+std::optional<GenerationRange> ViewerAuthorizer::find_replay_grant_generations(
     std::string_view credential) const {
   return config_.token_verifier == nullptr
              ? std::nullopt
-             : config_.token_verifier->find_grant_generation(credential, TokenScope::replay);
+             : config_.token_verifier->find_grant_generations(credential, TokenScope::replay);
 }
 
 }  // namespace zephyr

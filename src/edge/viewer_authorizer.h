@@ -29,14 +29,15 @@ class ViewerAuthorizer {
   /// Adapters call this before they answer with the result of `list_segments`.
   Result<void> authorize_replay(const StreamName& name, std::string_view token);
   /// Adapters call this before `fetch_segment`. `credential` is a replay token or a replay grant.
+  /// Without `generations`, the caller applies `find_replay_grant_generations`.
   Result<void> authorize_replay(const StreamName& name, std::string_view credential,
-                                uint64_t generation);
+                                std::optional<GenerationRange> generations);
   /// Returns a grant with which a client that was authorized by `credential` can fetch `segments`,
   /// and the rest of their last broadcast, after `credential` expires. Empty if none is needed.
   [[nodiscard]] std::string create_replay_grant(const StreamName& name, std::string_view credential,
                                                 std::span<const SegmentInfo> segments) const;
-  /// Returns the newest generation that an authorized `credential` covers, if it is a grant.
-  [[nodiscard]] std::optional<uint64_t> find_replay_grant_generation(
+  /// Returns the generations that an authorized `credential` covers, if it is a grant.
+  [[nodiscard]] std::optional<GenerationRange> find_replay_grant_generations(
       std::string_view credential) const;
 
  private:

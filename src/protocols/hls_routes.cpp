@@ -43,9 +43,10 @@ class ReplayRequest {
 
  protected:
   /// Runs `start` once the edge has memory for the response; see `ReplayQueue::add_request`.
-  void enqueue_request(uint64_t generation, size_t segment_count, std::function<void()> start) {
-    if (check_http_authorization(
-            exchange_, worker_.get_authorizer().authorize_replay(name_, credential_, generation))) {
+  void enqueue_request(std::optional<GenerationRange> generations, size_t segment_count,
+                       std::function<void()> start) {
+    if (check_http_authorization(exchange_, worker_.get_authorizer().authorize_replay(
+                                                name_, credential_, generations))) {
       queue_entry_ = worker_.get_replay_queue().add_request(
           &exchange_.get_connection(), name_.get_id(), segment_count, std::move(start));
     }
@@ -152,7 +153,7 @@ class PlaylistRequest final : public ReplayRequest {
         return;
       }
     }
-    enqueue_request(0, 0, [this, &responder] {
+    enqueue_request(std::nullopt, 0, [this, &responder] {
       storage_request_ = worker_.list_segments(name_, [this, &responder](SegmentList segments) {
         if (segments) {
           handle_listing(std::move(*segments), responder);
@@ -170,11 +171,11 @@ class PlaylistRequest final : public ReplayRequest {
   }
 
   void handle_listing(std::vector<SegmentInfo> segments, BackgroundResponder& responder) {
-    const std::optional<uint64_t> grant_generation =
-        worker_.get_authorizer().find_replay_grant_generation(credential_);
+    const std::optional<GenerationRange> grant_generations =
+        worker_.get_authorizer().find_replay_grant_generations(credential_);
     const uint64_t newest_generation = segments.empty() ? 0 : segments.back().id.generation;
     std::erase_if(segments, [&](const SegmentInfo& segment) {
-      return segment.id.generation > grant_generation.value_or(UINT64_MAX) ||
+      return !grant_generations.value_or(GenerationRange{}).contains(segment.id.generation) ||
              segment.id.generation != generation_.value_or(segment.id.generation);
     });
     if (segments.empty()) {
@@ -186,10 +187,10 @@ class PlaylistRequest final : public ReplayRequest {
     input.is_running =
         segments.back().is_stream_recording && segments.back().id.generation == newest_generation;
     // A grant is never renewed, or its holder could keep access for ever.
-    input.grant = grant_generation
+    input.grant = grant_generations
                       ? credential_
                       : worker_.get_authorizer().create_replay_grant(name_, credential_, segments);
-    input.is_grant_new = !grant_generation && !input.grant.empty();
+    input.is_grant_new = !grant_generations && !input.grant.empty();
     if (pin_ && std::ranges::binary_search(segments, pin_->anchor_id, {}, &SegmentInfo::id)) {
       input.pin = pin_;
     }
@@ -236,7 +237,8 @@ class MediaRequest final : public ReplayRequest {
     ids_ = std::move(ids);
     content_type_ = std::move(content_type);
     mux_ = std::move(mux);
-    enqueue_request(ids_.back().generation, ids_.size(), [this] { fetch_first_segment(); });
+    enqueue_request(GenerationRange{ids_.front().generation, ids_.back().generation}, ids_.size(),
+                    [this] { fetch_first_segment(); });
   }
 
  private:

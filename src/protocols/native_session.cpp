@@ -92,6 +92,8 @@ class NativeSession::PublisherChannel final : public PublicationListener {
   }
 
   std::unique_ptr<Publication> publication;
+  /// The token that opened the channel.
+  std::string opening_token;
 
  private:
   NativeSession& session_;
@@ -335,6 +337,8 @@ void NativeSession::renew_play_grants() {
     entry = entry == play_grants_.end() ? play_grants_.begin() : entry;
     last_checked_grant_ = entry->first;
     if (now >= entry->second.renewal_time) {
+      // A grant whose key was removed is not replaced.
+      entry->second.renewal_time = now + play_grant_renewal_interval;
       send_play_grant(
           entry->first,
           viewers_.at(entry->first)->subscription->get_stream().get_name().derive_rendition_name(0),
@@ -346,7 +350,23 @@ void NativeSession::renew_play_grants() {
 std::expected<Publication*, PublisherClosed> NativeSession::acquire_publication(
     ChannelId channel, std::string_view stream, std::string_view token, bool has_ticket) {
   if (const auto entry = publishers_.find(channel); entry != publishers_.end()) {
-    return entry->second->publication.get();
+    Publication* const publication = entry->second->publication.get();
+    // An open channel outlives its token's expiry, but starts no broadcast after the key's removal.
+    if (const TokenVerifier* verifier = worker_.get_config().token_verifier;
+        verifier != nullptr && !publication->is_accepted()) {
+      const std::string& opening_token = entry->second->opening_token;
+      const StreamName& name = publication->get_name();
+      const WallTime now = worker_.get_clock().get_wall_time();
+      const Result<void> authorization =
+          verifier->verify_token(opening_token, TokenScope::publish, name, now);
+      if (!authorization &&
+          !verifier->has_only_expired(opening_token, TokenScope::publish, name, now) &&
+          !verifier->verify_token(token, TokenScope::publish, name, now)) {
+        worker_.get_statistics().refused_publishers.add();
+        return make_refusal(CloseReason::rejected, authorization.error().message);
+      }
+    }
+    return publication;
   }
   const auto name = validate_opening(channel, stream);
   if (!name) {
@@ -358,6 +378,7 @@ std::expected<Publication*, PublisherClosed> NativeSession::acquire_publication(
     return std::unexpected(publication.error());
   }
   publisher->publication = std::move(*publication);
+  publisher->opening_token = token;
   return publishers_.emplace(channel, std::move(publisher)).first->second->publication.get();
 }
 
@@ -371,8 +392,9 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
     return std::unexpected(name.error());
   }
   const Result<void> authorization =
-      is_fetch ? worker_.get_authorizer().authorize_replay(*name, fetch.token(),
-                                                           fetch.key().generation())
+      is_fetch ? worker_.get_authorizer().authorize_replay(
+                     *name, fetch.token(),
+                     GenerationRange{fetch.key().generation(), fetch.key().generation()})
                : worker_.get_authorizer().authorize_replay(*name, listing.token());
   if (!authorization) {
     return make_refusal(CloseReason::rejected, authorization.error().message);

@@ -325,6 +325,9 @@ void Claimant::release_request(Request& request, bool ends_stream, TimePoint now
   }
   if (request.stage == Stage::accepted) {
     request.end_sequence = context_.listener.get_end_sequence(request.publisher);
+  } else if (request.is_resume_only) {
+    // Registrars merge any ended epoch, and none has confirmed that this one may run.
+    ends_stream = false;
   }
   request.stage = Stage::releasing;
   request.cell->undecided_request_ids.erase(request.id);

@@ -69,8 +69,11 @@ class NativeSessionTest : public testing::Test {
     EXPECT_THROW(read_closed(0), boost::system::system_error);
   }
 
+  const Bytes key_ = Bytes(32, 1);
+  TokenVerifier verifier_{{.keys = {key_}}};
   LoopbackCore core_{{.max_viewer_count = 1,
                       .authorize_publisher = [](auto&&...) { return Result<void>(); },
+                      .token_verifier = &verifier_,
                       .find_alternate_edge = [] { return NodeSpec{.native_address = "other:1"}; }}};
   boost::asio::io_context io_context_;
   tcp::socket socket_{io_context_};
@@ -128,6 +131,27 @@ TEST(PublishedFrameTest, LimitsEachCodecRecordOfEachRendition) {
     ASSERT_FALSE(frame);
     EXPECT_THAT(frame.error().message, HasSubstr("has 65537 bytes; the limit is 65536"));
   }
+}
+
+TEST_F(NativeSessionTest, OpenChannelOutlivesItsTokenButNotItsKey) {
+  send_hello();
+  const std::string expired_token =
+      create_token(key_, TokenScope::publish, StreamName::parse("show").value(), WallTime());
+  for (const uint32_t channel : {1, 2}) {
+    send_control(channel, [&](ClientMessage& message) {
+      message.mutable_request_ticket()->set_stream("show");
+      message.mutable_request_ticket()->set_token(expired_token);
+    });
+  }
+  const auto set_claim = [](ClientMessage& message) {
+    message.mutable_claim()->set_stream("show");
+  };
+  send_control(1, set_claim);
+  ASSERT_TRUE(wait_until([&] { return core_.get_commands<ClaimStream>().size() == 1; }));
+  verifier_.set_policy({.keys = {Bytes(32, 2)}});
+  send_control(2, set_claim);
+  EXPECT_EQ(read_closed(2).detail(), "the token's signature is invalid");
+  EXPECT_EQ(core_.get_commands<ClaimStream>().size(), 1);
 }
 
 TEST_F(NativeSessionTest, InvalidRequestClosesOnlyItsChannel) {

@@ -81,6 +81,22 @@ TEST_F(ClaimTest, RejectsANameWhoseIdCollides) {
   EXPECT_EQ(find_close_reason(publisher), CloseReason::rejected);
 }
 
+TEST_F(ClaimTest, UnacceptedResumeOnlyClaimEndsNoBroadcast) {
+  const PublisherId running_publisher = establish_session(first_edge, 0);
+  const Bytes unused_ticket = cluster_.obtain_ticket(second_edge, stream);
+  Sessions& sessions = cluster_.get_sessions(second_edge);
+  const PublisherId publisher{1000};
+  sessions.claim_stream({.publisher = publisher,
+                         .name = StreamName::parse(stream).value(),
+                         .ticket = unused_ticket,
+                         .is_resume_only = true},
+                        cluster_.get_time());
+  sessions.advance_time(cluster_.get_time());
+  sessions.close_publisher({publisher, /*ends_stream=*/true}, cluster_.get_time());
+  EXPECT_TRUE(keeps_lease_for(running_publisher, 3s));
+  EXPECT_EQ(cluster_.get_state(registrar_a, stream), StreamState::live);
+}
+
 TEST_F(ClaimTest, ResumesTheSameEpochAfterALapse) {
   const PublisherId publisher = establish_session(first_edge, 0);
   cluster_.isolate_node(first_edge);
