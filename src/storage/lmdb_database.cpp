@@ -54,6 +54,15 @@ void check_lmdb_code(int code) {
   }
 }
 
+/// LMDB reads through its memory map, so `EIO` from a write operation is a failed write or sync.
+/// It is also LMDB's code for the short write that a nearly full disk causes.
+void check_write_code(int code) {
+  if (code == EIO) {
+    throw DatabaseException("a write failed or was incomplete; the disk is full or failing", false);
+  }
+  check_lmdb_code(code);
+}
+
 MDB_val to_lmdb_value(ByteSpan bytes) {
   return {bytes.size(), const_cast<uint8_t*>(bytes.data())};
 }
@@ -158,7 +167,7 @@ DatabaseResult<> LmdbDatabase::commit_writes(std::span<const KeyValueWrite> writ
     }
     apply_write(transaction.get(),
                 {std::string(integrity_key), encode_pair(next.commit_count, next.checksum)});
-    check_lmdb_code(mdb_txn_commit(transaction.release()));
+    check_write_code(mdb_txn_commit(transaction.release()));
     integrity_ = next;
     write_commit_count();
   });
@@ -208,7 +217,7 @@ void LmdbDatabase::apply_write(MDB_txn* transaction, const KeyValueWrite& write)
   MDB_val value = write.value ? to_lmdb_value(*write.value) : MDB_val{};
   const int code = write.value ? mdb_put(transaction, database_, &key, &value, 0)
                                : mdb_del(transaction, database_, &key, nullptr);
-  check_lmdb_code(code == MDB_NOTFOUND && !write.value ? MDB_SUCCESS : code);
+  check_write_code(code == MDB_NOTFOUND && !write.value ? MDB_SUCCESS : code);
 }
 
 uint64_t LmdbDatabase::read_commit_count() const {

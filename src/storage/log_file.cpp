@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/digest.h"
@@ -42,21 +43,54 @@ Result<void> write_all(int descriptor, const std::filesystem::path& path, ByteSp
   return {};
 }
 
+/// Such an `errno` value says nothing about the file.
+bool is_resource_error(int error) {
+  return error == EMFILE || error == ENFILE || error == ENOMEM;
+}
+
+FileDescriptor open_descriptor(const std::filesystem::path& path, int flags) {
+  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, 0600));
+  // Writeback of buffered appends stalls syncs for seconds. A file system without `O_DIRECT`, such
+  // as tmpfs, refuses the flag and keeps using the page cache, which is slower but as durable.
+  if (file.is_open()) {
+    fcntl(file.get_value(), F_SETFL, O_DIRECT);
+  }
+  return file;
+}
+
 }  // namespace
 
 Result<LogFile> LogFile::open_with_flags(const std::filesystem::path& path, int flags) {
-  FileDescriptor file(open(path.c_str(), flags | O_RDWR | O_CLOEXEC, 0600));
+  FileDescriptor file = open_descriptor(path, flags);
   if (!file.is_open()) {
     return make_file_error("open", path);
   }
-  // Writeback of buffered appends stalls syncs for seconds. A file system without `O_DIRECT`, such
-  // as tmpfs, refuses the flag and keeps using the page cache, which is slower but as durable.
-  fcntl(file.get_value(), F_SETFL, O_DIRECT);
   return LogFile(path, std::move(file));
 }
 
 Result<LogFile> LogFile::open_file(const std::filesystem::path& path) {
-  return open_with_flags(path, 0);
+  return open_with_flags(path, O_RDONLY);
+}
+
+Result<LogFile> LogFile::open_file_for_erasure(const std::filesystem::path& path) {
+  return open_with_flags(path, O_WRONLY);
+}
+
+Result<SharedBytes> LogFile::read_file_bytes(const std::filesystem::path& path, uint64_t offset,
+                                             size_t size) {
+  FileDescriptor file = open_descriptor(path, O_RDONLY);
+  if (file.is_open()) {
+    return LogFile(path, std::move(file)).read_bytes(offset, size);
+  }
+  return is_resource_error(errno) ? make_file_error("open", path)
+                                  : Result<SharedBytes>(SharedBytes());
+}
+
+bool LogFile::is_at_path() const {
+  struct stat opened{};
+  struct stat named{};
+  return fstat(file_.get_value(), &opened) == 0 && stat(path_.c_str(), &named) == 0 &&
+         opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
 }
 
 std::shared_ptr<uint8_t[]> LogFile::allocate_buffers() {
@@ -65,7 +99,7 @@ std::shared_ptr<uint8_t[]> LogFile::allocate_buffers() {
 
 Result<LogFile> LogFile::create_file(const std::filesystem::path& path,
                                      std::shared_ptr<uint8_t[]> buffers) {
-  auto file = open_with_flags(path, O_CREAT | O_EXCL);
+  auto file = open_with_flags(path, O_WRONLY | O_CREAT | O_EXCL);
   if (!file) {
     return file;
   }
@@ -144,7 +178,12 @@ Result<void> LogFile::sync_records() {
   const auto result = finish_writes(0);
   // A lightly loaded log never touches the other buffers.
   buffer_index_ = 0;
-  return result ? sync_file() : result;
+  if (!result) {
+    return result;
+  }
+  const auto synced = sync_file();
+  return !synced || is_at_path() ? synced
+                                 : make_error("{} has been deleted or replaced", path_.string());
 }
 
 Result<void> LogFile::sync_file() {
@@ -158,15 +197,10 @@ Result<SharedBytes> LogFile::read_bytes(uint64_t offset, size_t size) const {
   const size_t padded_size = divide_rounding_up(size, log_block_bytes) * log_block_bytes;
   const auto buffer = allocate_block_buffer(padded_size);
   const ssize_t count = pread(file_.get_value(), buffer.get(), padded_size, offset);
-  if (count < 0 && errno != EIO) {
+  if (count < 0 && is_resource_error(errno)) {
     return make_file_error("read", path_);
   }
   return std::cmp_less(count, size) ? SharedBytes() : SharedBytes(buffer, {buffer.get(), size});
-}
-
-Result<SharedBytes> LogFile::read_segment(uint64_t offset, size_t segment_bytes) const {
-  auto bytes = read_bytes(offset, log_header_bytes + segment_bytes);
-  return !bytes || bytes->empty() ? bytes : bytes->get_slice(log_header_bytes, segment_bytes);
 }
 
 FileRange LogFile::find_data(uint64_t offset) const {

@@ -24,7 +24,14 @@ class LogFile {
   /// Creates the file and syncs its directory entry. No other file may be using `buffers`.
   static Result<LogFile> create_file(const std::filesystem::path& path,
                                      std::shared_ptr<uint8_t[]> buffers);
+  /// Opens the file for reading, which a read-only file system permits.
   static Result<LogFile> open_file(const std::filesystem::path& path);
+  static Result<LogFile> open_file_for_erasure(const std::filesystem::path& path);
+
+  /// `read_bytes` on the file that now has `path`. A file that is missing or cannot be opened gives
+  /// an empty range too.
+  static Result<SharedBytes> read_file_bytes(const std::filesystem::path& path, uint64_t offset,
+                                             size_t size);
 
   /// Removes the file and its summary. Returns false on failure.
   static bool remove_file(const std::filesystem::path& path);
@@ -38,10 +45,11 @@ class LogFile {
   /// Call it after the last sync. A failure only costs time at the next start.
   void finish_summary() { summary_.finish_summary(salt_); }
 
-  /// Follows `SegmentDisk::read_segment`.
-  [[nodiscard]] Result<SharedBytes> read_segment(uint64_t offset, size_t segment_bytes) const;
+  /// False once the file has been deleted, renamed or replaced, so that no reader can open it.
+  [[nodiscard]] bool is_at_path() const;
+
   /// Reads from a block boundary. Returns an empty range if the bytes are beyond the end or
-  /// unreadable.
+  /// unreadable, and an error only if the process lacks memory or descriptors.
   [[nodiscard]] Result<SharedBytes> read_bytes(uint64_t offset, size_t size) const;
   /// The first range of blocks at or after `offset` that is not a hole; without one, an empty range
   /// at the maximum offset. After an error, everything counts as data.

@@ -45,6 +45,13 @@ void MemorySegmentDisk::complete_operations(TimePoint now) {
   }
 }
 
+void MemorySegmentDisk::simulate_media_failure() {
+  entries_.clear();
+  pending_.emplace_back([this, end = static_cast<DiskLocation>(next_location_)](TimePoint now) {
+    failure_callback_({{.end = end}}, now);
+  });
+}
+
 bool MemorySegmentDisk::corrupt_segment(const SegmentId& id) {
   for (auto& [location, entry] : entries_) {
     if (entry.record.id == id) {

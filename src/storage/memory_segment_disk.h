@@ -16,6 +16,9 @@ class MemorySegmentDisk final : public SegmentDisk {
   using Entries = std::map<DiskLocation, Entry>;
 
   void scan_segments(const Visitor& visitor) override;
+  void set_failure_callback(FailureCallback callback) override {
+    failure_callback_ = std::move(callback);
+  }
   void write_segment(SegmentRecord record, SharedBytes bytes, WriteCallback callback) override;
   void read_segment(DiskRange range, ReadCallback callback) override;
   void report_corruption(DiskRange /*range*/) override {}
@@ -33,6 +36,9 @@ class MemorySegmentDisk final : public SegmentDisk {
   /// While full, every write fails.
   void set_full(bool is_full) { is_full_ = is_full; }
 
+  /// Loses every segment while the process runs, and reports the failure.
+  void simulate_media_failure();
+
   /// Flips one bit of the stored copy. Returns false if the disk has no copy of `id`.
   bool corrupt_segment(const SegmentId& id);
 
@@ -45,6 +51,7 @@ class MemorySegmentDisk final : public SegmentDisk {
 
  private:
   Entries entries_;
+  FailureCallback failure_callback_;
   std::vector<std::function<void(TimePoint)>> pending_;
   uint64_t next_location_ = 0;
   bool is_full_ = false;

@@ -37,17 +37,30 @@ struct DiskRange {
   uint32_t size_bytes = 0;
 };
 
+/// From `first` up to, but excluding, `end`.
+struct LocationInterval {
+  DiskLocation first{};
+  DiskLocation end{};
+};
+
 /// A node's durable segment bytes. Callbacks run on the caller's thread, after the call returns.
 class SegmentDisk {
  public:
   using Visitor = std::function<void(const SegmentRecord& record, DiskLocation location)>;
   using WriteCallback = std::function<void(const Result<DiskLocation>& location, TimePoint now)>;
   using ReadCallback = std::function<void(const Result<SharedBytes>& bytes, TimePoint now)>;
+  /// `intervals` are ascending and disjoint.
+  using FailureCallback =
+      std::function<void(const std::vector<LocationInterval>& intervals, TimePoint now)>;
 
   virtual ~SegmentDisk() = default;
 
   /// Visits the synced segments in write order. Call it once, at start-up.
   virtual void scan_segments(const Visitor& visitor) = 0;
+
+  /// `callback` gets the parts of the medium that have failed as a whole, such as deleted files.
+  /// Some of their segments may still be readable. Call it before `scan_segments`.
+  virtual void set_failure_callback(FailureCallback callback) = 0;
 
   /// Succeeds after the bytes have been synced.
   virtual void write_segment(SegmentRecord record, SharedBytes bytes, WriteCallback callback) = 0;

@@ -24,6 +24,8 @@ constexpr int block_index_bits = 28;
 constexpr uint64_t max_group_bytes = uint64_t{64} << 20;
 /// Files that start-up reads at once, to overlap the latency of the disk.
 constexpr size_t max_parallel_scans = 8;
+/// One file is checked in each interval, in turn, and all of them after a failure.
+constexpr Duration file_check_interval = 1s;
 
 DiskLocation pack_location(uint64_t file_number, uint64_t offset) {
   return static_cast<DiskLocation>(file_number << block_index_bits |
@@ -73,6 +75,10 @@ class SegmentLog final : public SegmentDisk {
     }
   }
 
+  void set_failure_callback(FailureCallback callback) override {
+    failure_callback_ = std::move(callback);
+  }
+
   void write_segment(SegmentRecord record, SharedBytes bytes, WriteCallback callback) override {
     writer_.submit_operation(Write{std::move(record), std::move(bytes), std::move(callback)});
   }
@@ -99,6 +105,10 @@ class SegmentLog final : public SegmentDisk {
   struct FileState {
     uint64_t record_count = 0;
     LogRemainder remainder = LogRemainder::none;
+    /// The offset of the last record that was intact at the scan or has been synced since; or 0.
+    uint64_t last_record_offset = 0;
+    /// The file failed its last check, and that has been reported.
+    bool has_failed = false;
   };
 
   struct Write {
@@ -130,6 +140,7 @@ class SegmentLog final : public SegmentDisk {
       scans.pop_front();
       state = {scan.records.size(), scan.remainder};
       for (auto& [record, offset] : scan.records) {
+        state.last_record_offset = record.is_suspect ? state.last_record_offset : offset;
         records.emplace_back(std::move(record), pack_location(number, offset));
       }
     }
@@ -153,7 +164,8 @@ class SegmentLog final : public SegmentDisk {
         record.name = name->second;
       } else {
         FileState& state = files_.at(get_file_number(location));
-        state = {state.record_count - 1, std::max(state.remainder, LogRemainder::damaged)};
+        --state.record_count;
+        state.remainder = std::max(state.remainder, LogRemainder::damaged);
       }
     }
     std::erase_if(records, lacks_name);
@@ -179,6 +191,52 @@ class SegmentLog final : public SegmentDisk {
     if (batch.empty() && !is_writable_) {
       update_writability(append_group({}, 0));
     }
+    check_next_file();
+  }
+
+  void check_next_file() {
+    const auto now = std::chrono::steady_clock::now();
+    if (files_.empty() || now < next_check_time_) {
+      return;
+    }
+    next_check_time_ = now + file_check_interval;
+    auto file = files_.upper_bound(checked_file_number_);
+    file = file == files_.end() ? files_.begin() : file;
+    checked_file_number_ = file->first;
+    if (is_file_readable(file->first, file->second)) {
+      file->second.has_failed = false;
+    } else if (!file->second.has_failed) {
+      report_failed_files();
+    }
+  }
+
+  [[nodiscard]] bool is_file_readable(uint64_t number, const FileState& state) const {
+    if (state.record_count == 0 || state.last_record_offset == 0) {
+      return true;
+    }
+    // The first block is never a hole, so reading it reaches the device.
+    return std::ranges::all_of(std::array{uint64_t{0}, state.last_record_offset}, [&](auto offset) {
+      const auto bytes = LogFile::read_file_bytes(get_path(number), offset, 1);
+      return !bytes || !bytes->empty();
+    });
+  }
+
+  void report_failed_files() {
+    std::vector<LocationInterval> intervals;
+    for (auto& [number, state] : files_) {
+      if (!state.has_failed && !is_file_readable(number, state)) {
+        state.has_failed = true;
+        intervals.push_back({pack_location(number, 0), pack_location(number + 1, 0)});
+        if (number == file_number_) {
+          file_.reset();
+        }
+      }
+    }
+    if (failure_callback_ && !intervals.empty()) {
+      post_([callback = failure_callback_, intervals = std::move(intervals)](TimePoint now) {
+        callback(intervals, now);
+      });
+    }
   }
 
   void commit_group(std::vector<Write> group, uint64_t group_bytes) {
@@ -197,6 +255,9 @@ class SegmentLog final : public SegmentDisk {
   Result<std::vector<DiskLocation>> append_group(const std::vector<Write>& group,
                                                  uint64_t group_bytes) {
     Result<void> result = check_free_space(group_bytes);
+    if (file_ && !file_->is_at_path()) {
+      file_.reset();
+    }
     if (result && (!file_ || file_->get_size() >= config_.max_file_bytes)) {
       result = start_file();
     }
@@ -219,7 +280,11 @@ class SegmentLog final : public SegmentDisk {
       file_.reset();
       return std::unexpected(result.error());
     }
-    files_[file_number_].record_count += group.size();
+    if (!group.empty()) {
+      FileState& state = files_[file_number_];
+      state.record_count += group.size();
+      state.last_record_offset = get_file_offset(locations.back());
+    }
     return locations;
   }
 
@@ -229,7 +294,10 @@ class SegmentLog final : public SegmentDisk {
     }
     file_.reset();
     remove_empty_files();
-    files_[++file_number_] = {};
+    // A file that has appeared since the scan is not empty, and must not enter `files_`.
+    for (std::error_code error; std::filesystem::exists(get_path(++file_number_), error);) {
+    }
+    files_[file_number_] = {};
     auto file = LogFile::create_file(get_path(file_number_), write_buffers_);
     if (!file) {
       return std::unexpected(file.error());
@@ -270,12 +338,13 @@ class SegmentLog final : public SegmentDisk {
   void erase_ranges(const std::vector<DiskRange>& ranges) {
     for (const DiskRange& range : ranges) {
       const uint64_t number = get_file_number(range.location);
-      --files_.at(number).record_count;
-      auto file = LogFile::open_file(get_path(number));
+      FileState& state = files_.at(number);
+      --state.record_count;
+      auto file = LogFile::open_file_for_erasure(get_path(number));
       const auto result =
           file ? file->erase_record(get_file_offset(range.location), range.size_bytes)
                : std::unexpected(file.error());
-      if (!result) {
+      if (!result && !state.has_failed) {
         spdlog::warn("an erased segment still occupies space: {}", result.error().message);
       }
     }
@@ -284,7 +353,7 @@ class SegmentLog final : public SegmentDisk {
 
   void remove_empty_files() {
     std::erase_if(files_, [this](const auto& entry) {
-      const auto [number, state] = entry;
+      const auto& [number, state] = entry;
       if (state.record_count != 0 || (file_ && number == file_number_) ||
           state.remainder == LogRemainder::unreadable) {
         return false;
@@ -306,20 +375,18 @@ class SegmentLog final : public SegmentDisk {
   }
 
   [[nodiscard]] Result<SharedBytes> read_range(const DiskRange& range) const {
-    const std::filesystem::path path = get_path(get_file_number(range.location));
-    const auto file = LogFile::open_file(path);
-    if (file) {
-      return file->read_segment(get_file_offset(range.location), range.size_bytes);
-    }
-    std::error_code error;
-    const bool is_deleted = !std::filesystem::exists(path, error) && !error;
-    return is_deleted ? Result<SharedBytes>(SharedBytes()) : std::unexpected(file.error());
+    auto bytes = LogFile::read_file_bytes(get_path(get_file_number(range.location)),
+                                          get_file_offset(range.location),
+                                          storage::log_header_bytes + range.size_bytes);
+    return !bytes || bytes->empty() ? bytes
+                                    : bytes->get_slice(storage::log_header_bytes, range.size_bytes);
   }
 
   const std::filesystem::path directory_;
   const SegmentLogConfig config_;
   DamageReport& damage_report_;
   const PostCompletion post_;
+  FailureCallback failure_callback_;
   std::atomic<bool> is_writable_ = true;
 
   // Owned by the writer thread once `scan_segments` has read the directory.
@@ -328,6 +395,8 @@ class SegmentLog final : public SegmentDisk {
   std::shared_ptr<uint8_t[]> write_buffers_ = LogFile::allocate_buffers();
   /// Each boot appends to a new file.
   std::optional<LogFile> file_;
+  uint64_t checked_file_number_ = 0;
+  std::chrono::steady_clock::time_point next_check_time_;
 
   BatchThread<Change> writer_;
   BatchThread<Read> reader_;

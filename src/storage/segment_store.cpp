@@ -17,6 +17,10 @@ constexpr int max_erased_extents_per_step = 256;
 constexpr Duration age_tolerance = 1s;
 /// After a failed read of a suspect copy, which can occupy a failing disk for seconds.
 constexpr Duration suspect_review_delay = 5s;
+/// Replays queue behind these reads after a disk failure.
+constexpr size_t max_verification_read_count = 16;
+/// A failed disk has millions of unreadable copies. Further ones are only counted.
+constexpr uint64_t max_logged_corruption_count = 1000;
 
 bool is_intact_copy(const SharedBytes& bytes, const SegmentId& id, uint32_t checksum) {
   const auto header = verify_segment(bytes.get_span());
@@ -32,6 +36,7 @@ SegmentStore::SegmentStore(StorageContext& context, SegmentDisk& disk, ChangeCal
       report_change_(std::move(report_change)),
       eviction_horizon_(
           load_duration(context.metadata, eviction_horizon_key).value_or(Duration::min())) {
+  disk_.set_failure_callback(std::bind_front(&SegmentStore::handle_disk_failure, this));
   scan_disk(now);
   eviction_horizon_ = std::min(eviction_horizon_, context_.uptime.get_uptime(now));
   context_.timers.schedule_timer(now + retention_interval,
@@ -58,13 +63,47 @@ void SegmentStore::scan_disk(TimePoint now) {
     if (record.recorded_uptime == unknown_uptime) {
       undated_records.emplace_back(record, location);
     } else {
-      context_.uptime.raise_uptime(record.recorded_uptime, now);
-      add_record(record, location);
+      SegmentRecord dated_record = record;
+      dated_record.recorded_uptime = context_.uptime.reconcile_uptime(record.recorded_uptime, now);
+      add_record(dated_record, location);
     }
   });
+  if (!extents_.empty()) {
+    context_.uptime.ensure_checkpoint(now);
+  }
   for (auto& [record, location] : undated_records) {
     record.recorded_uptime = context_.uptime.get_uptime(now);
     add_record(record, location);
+  }
+}
+
+void SegmentStore::handle_disk_failure(const std::vector<LocationInterval>& intervals,
+                                       TimePoint now) {
+  for (const auto& [id, extent] : extents_) {
+    for (const auto& [index, segment] : extent.segments) {
+      const DiskLocation location = segment.range.location;
+      const auto interval =
+          std::ranges::upper_bound(intervals, location, {}, &LocationInterval::end);
+      if (interval != intervals.end() && interval->first <= location) {
+        unverified_ids_.insert(id.get_segment_id(index));
+      }
+    }
+  }
+  verify_queued_segments(now);
+}
+
+void SegmentStore::verify_queued_segments(TimePoint now) {
+  while (!unverified_ids_.empty() && verification_read_count_ < max_verification_read_count) {
+    const SegmentId id = unverified_ids_.extract(unverified_ids_.begin()).value();
+    if (find_segment(id) == nullptr) {
+      continue;
+    }
+    ++verification_read_count_;
+    const auto finish_read = [this](pb::Status, const SharedBytes&, TimePoint time) {
+      --verification_read_count_;
+      verify_queued_segments(time);
+    };
+    load_segment(id, finish_read, now);
   }
 }
 
@@ -136,6 +175,7 @@ void SegmentStore::write_segment(const SegmentRecord& record, SharedBytes bytes,
     callback(pb::STATUS_UNAVAILABLE, now);
     return;
   }
+  context_.uptime.ensure_checkpoint(now);
   pending_writes_[record.id] = {record.checksum, {std::move(callback)}};
   pending_write_bytes_ += record.size_bytes;
   disk_.write_segment(record, std::move(bytes),
@@ -180,9 +220,10 @@ void SegmentStore::load_segment(const SegmentId& id, LoadCallback callback, Time
         if (const StoredSegment* current = find_segment(id);
             current != nullptr && current->range.location == expected.range.location) {
           const StreamName& name = find_extent(get_extent_id(id))->name;
-          spdlog::warn("the copy of segment {} of stream {} is corrupt or unreadable",
-                       format_segment_id(id), name.get_text());
-          ++corrupt_segment_count_;
+          if (++corrupt_segment_count_ <= max_logged_corruption_count) {
+            spdlog::warn("the copy of segment {} of stream {} is corrupt or unreadable",
+                         format_segment_id(id), name.get_text());
+          }
           suspects_[expected.range.location] = {name,
                                                 id,
                                                 expected.range.size_bytes,

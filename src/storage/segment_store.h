@@ -80,6 +80,9 @@ class SegmentStore {
   /// Removes the segment from the catalog, not from the disk.
   DiskRange remove_segment(const SegmentId& id);
   void scan_disk(TimePoint now);
+  /// Reads every segment in `intervals`, so that the unreadable ones leave the catalog.
+  void handle_disk_failure(const std::vector<LocationInterval>& intervals, TimePoint now);
+  void verify_queued_segments(TimePoint now);
   /// Rereads or erases the first suspect copy at or after `first`, then continues with the next.
   void review_suspect(DiskLocation first, TimePoint now);
   void finish_write(const SegmentRecord& record, const Result<DiskLocation>& location,
@@ -96,6 +99,9 @@ class SegmentStore {
   /// Copies that failed a read. Each may be the only one and the failure may be transient, so its
   /// bytes stay on the disk until repair has replaced it or retention has ended.
   absl::btree_map<DiskLocation, SegmentRecord> suspects_;
+  /// Segments in failed parts of the disk that have not been read since the failure.
+  absl::btree_set<SegmentId> unverified_ids_;
+  size_t verification_read_count_ = 0;
   uint64_t highest_generation_ = 0;
   absl::btree_map<SegmentId, PendingWrite> pending_writes_;
   uint64_t pending_write_bytes_ = 0;

@@ -8,22 +8,55 @@ namespace {
 /// Version 1 had no checksum, and a value that is too high would expire every recording. Without a
 /// checkpoint, the clock resumes at the newest stored segment.
 constexpr std::string_view uptime_key = "storage/2/uptime";
+/// A relay that reads only this key would otherwise resume at a stale value after a rollback, and
+/// age the newer segments by the difference.
+constexpr std::string_view version_1_uptime_key = "storage/1/uptime";
 constexpr Duration checkpoint_interval = 60s;
+
+KeyValueWrite encode_duration(std::string_view key, Duration value) {
+  Bytes bytes;
+  ByteWriter(bytes).write_signed_varint(value.count());
+  return {std::string(key), std::move(bytes)};
+}
+
+void ignore_commit_result(const Result<void>&, TimePoint) {}
 
 }  // namespace
 
 UptimeClock::UptimeClock(KeyValueStore& metadata, TimerQueue& timers, TimePoint now)
-    : metadata_(metadata),
-      timers_(timers),
-      origin_(now - load_duration(metadata, uptime_key).value_or(0s)) {
+    : metadata_(metadata), timers_(timers) {
+  const std::optional<Duration> checkpoint = load_duration(metadata, uptime_key);
+  origin_ = now - checkpoint.value_or(0s);
+  // The keys differ if another release has run since the checkpoint.
+  has_checkpoint_ = checkpoint && checkpoint == load_duration(metadata, version_1_uptime_key);
   schedule_checkpoint(now);
+}
+
+Duration UptimeClock::reconcile_uptime(Duration uptime, TimePoint now) {
+  if (!has_checkpoint_) {
+    origin_ = std::min(origin_, now - uptime);
+  }
+  return std::min(uptime, get_uptime(now));
+}
+
+void UptimeClock::ensure_checkpoint(TimePoint now) {
+  if (!has_checkpoint_) {
+    save_checkpoint(now);
+  }
 }
 
 void UptimeClock::schedule_checkpoint(TimePoint now) {
   timers_.schedule_timer(now + checkpoint_interval, [this](TimePoint time) {
-    save_duration(metadata_, uptime_key, get_uptime(time));
+    save_checkpoint(time);
     schedule_checkpoint(time);
   });
+}
+
+void UptimeClock::save_checkpoint(TimePoint now) {
+  has_checkpoint_ = true;
+  metadata_.commit_writes({encode_duration(uptime_key, get_uptime(now)),
+                           encode_duration(version_1_uptime_key, get_uptime(now))},
+                          ignore_commit_result);
 }
 
 std::optional<Duration> load_duration(const KeyValueStore& metadata, std::string_view key) {
@@ -35,10 +68,7 @@ std::optional<Duration> load_duration(const KeyValueStore& metadata, std::string
 }
 
 void save_duration(KeyValueStore& metadata, std::string_view key, Duration value) {
-  Bytes bytes;
-  ByteWriter(bytes).write_signed_varint(value.count());
-  metadata.commit_writes({{std::string(key), std::move(bytes)}},
-                         [](const Result<void>&, TimePoint) {});
+  metadata.commit_writes({encode_duration(key, value)}, ignore_commit_result);
 }
 
 }  // namespace zephyr::storage

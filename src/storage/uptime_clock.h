@@ -13,15 +13,22 @@ class UptimeClock {
 
   [[nodiscard]] Duration get_uptime(TimePoint now) const { return now - origin_; }
 
-  /// At start-up, accounts for a stored timestamp that is newer than the last checkpoint.
-  void raise_uptime(Duration uptime, TimePoint now) { origin_ = std::min(origin_, now - uptime); }
+  /// At start-up, returns the uptime from which a segment with the stored `uptime` ages. A value
+  /// beyond the checkpoint may come from another data directory's clock, so it is limited to the
+  /// checkpoint. Only a clock without a checkpoint is raised to it.
+  Duration reconcile_uptime(Duration uptime, TimePoint now);
+
+  /// Saves a checkpoint if there is none. Call it when a stored segment depends on this clock.
+  void ensure_checkpoint(TimePoint now);
 
  private:
   void schedule_checkpoint(TimePoint now);
+  void save_checkpoint(TimePoint now);
 
   KeyValueStore& metadata_;
   TimerQueue& timers_;
   TimePoint origin_;
+  bool has_checkpoint_ = false;
 };
 
 /// A single duration under `key`. A failed write keeps the previous value.

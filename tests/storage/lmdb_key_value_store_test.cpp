@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <lmdb.h>
+#include <sys/resource.h>
 
 #include <fstream>
 #include <random>
@@ -102,6 +103,26 @@ TEST_F(LmdbKeyValueStoreTest, SetsADamagedDatabaseAsideAndReportsIt) {
   const std::filesystem::path kept_file = directory / "data.mdb.1.damaged";
   EXPECT_EQ(read_file(kept_file), content);
   EXPECT_THAT(damage_report.get_descriptions(), testing::ElementsAre(testing::Key(kept_file)));
+}
+
+TEST_F(LmdbKeyValueStoreTest, KeepsDatabaseAfterShortWrite) {
+  reopen_store();
+  commit_random_writes(300);
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  // The child process inherits the limit, which cuts the write of the large value short.
+  const rlimit limit{std::filesystem::file_size(file) + 50'000, original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+  reopen_store();
+  std::optional<Result<void>> result;
+  open_store->commit_writes({{"large", Bytes(200'000)}},
+                            [&](const Result<void>& value, TimePoint) { result = value; });
+  wait_until([&] { return result.has_value(); });
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  EXPECT_FALSE(result->has_value());
+  EXPECT_THAT(damage_report.get_descriptions(), testing::IsEmpty());
+  commit_random_writes(1);
+  EXPECT_TRUE(read_entries("key/") == expected_entries);
 }
 
 TEST_F(LmdbKeyValueStoreTest, KeepsEntriesAfterCommitWithoutChecksum) {

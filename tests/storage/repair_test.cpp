@@ -1,4 +1,5 @@
 #include "storage/storage_cluster.h"
+#include "storage/uptime_clock.h"
 
 namespace zephyr {
 namespace {
@@ -102,6 +103,17 @@ TEST_F(RepairTest, ReplacesCorruptCopyFoundByScrubbing) {
   EXPECT_EQ(count_copies(), 4);
 }
 
+TEST_F(RepairTest, ReplacesEveryCopyOfFailedDiskAtOnce) {
+  start_cluster();
+  const size_t site = record_segments(100, 50);
+  cluster->run_for(60s);
+  cluster->set_full(site, true);
+  cluster->get_node(site).disk.simulate_media_failure();
+  cluster->run_for(2s);
+  EXPECT_EQ(cluster->get_metric(site, "storage_stored_segments"), 0);
+  EXPECT_EQ(count_copies(), 100);
+}
+
 TEST_F(RepairTest, ReportsCorruptCopyToHolderThatReturnsAfterReplacementDelay) {
   start_cluster({.scrub_pause = 60s});
   const size_t site = record_segments(0, 1);
@@ -163,6 +175,48 @@ TEST_F(RepairTest, RetentionCountsUptimeAcrossRestartsButNotDowntime) {
   EXPECT_EQ(count_copies(), 2);
   cluster->run_for(30s);
   EXPECT_EQ(count_copies(), 0);
+}
+
+TEST_F(RepairTest, RecordFromDiskWithHigherUptimeAgesNoOtherRecord) {
+  start_cluster({.retention_age = 40s});
+  record_segments(0, 1);
+  record_segments(128, 1);
+  cluster->kill_node(0);
+  MemorySegmentDisk& disk = cluster->get_node(0).disk;
+  MemorySegmentDisk::Entries entries = disk.get_snapshot();
+  entries.begin()->second.record.recorded_uptime = 1000h;
+  disk.restore_snapshot(entries);
+  cluster->start_node(0);
+  cluster->run_for(30s);
+  EXPECT_EQ(cluster->get_metric(0, "storage_expired_extents_total"), 0);
+  cluster->run_for(12s);
+  EXPECT_TRUE(disk.get_snapshot().empty());
+}
+
+TEST_F(RepairTest, RetentionResumesAtNewestSegmentAfterLossOfMetadata) {
+  start_cluster({.retention_age = 100s});
+  record_segments(0, 1);
+  cluster->run_for(70s);
+  record_segments(128, 1);
+  cluster->kill_node(0);
+  cluster->get_node(0).metadata.restore_snapshot({});
+  cluster->start_node(0);
+  cluster->run_for(35s);
+  EXPECT_FALSE(cluster->get_node(0).disk.has_intact_segment(ids[0]));
+  EXPECT_TRUE(cluster->get_node(0).disk.has_intact_segment(ids[1]));
+}
+
+TEST_F(RepairTest, ReplacesStaleUptimeOfVersion1AtFirstSegment) {
+  start_cluster();
+  constexpr std::string_view key = "storage/1/uptime";
+  MemoryKeyValueStore& metadata = cluster->get_node(0).metadata;
+  storage::save_duration(metadata, key, 1000h);
+  cluster->run_for(1s);
+  restart_node(0, {});
+  record_segments(0, 1);
+  EXPECT_LT(storage::load_duration(metadata, key).value(), 1s);
+  cluster->run_for(60s);
+  EXPECT_EQ(storage::load_duration(metadata, key), 60s);
 }
 
 TEST_F(RepairTest, RepairCopyKeepsItsAge) {

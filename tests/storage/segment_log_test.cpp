@@ -1,6 +1,7 @@
 #include "storage/segment_log.h"
 
 #include <gmock/gmock.h>
+#include <sys/inotify.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -8,6 +9,7 @@
 #include <map>
 #include <random>
 
+#include "base/file_descriptor.h"
 #include "base/file_io.h"
 #include "storage/disk_fixture.h"
 #include "storage/log_record.h"
@@ -29,6 +31,9 @@ class SegmentLogTest : public DiskFixture {
     ranges.clear();
     suspect_ranges.clear();
     log = open_segment_log(directory, config, damage_report, post);
+    log->set_failure_callback([this](const std::vector<LocationInterval>& intervals, TimePoint) {
+      failed_intervals.insert(failed_intervals.end(), intervals.begin(), intervals.end());
+    });
     log->scan_segments([&](const SegmentRecord& record, DiskLocation location) {
       EXPECT_EQ(record.name, name);
       EXPECT_THAT(record.recorded_uptime, testing::AnyOf(-5s, unknown_uptime));
@@ -81,6 +86,7 @@ class SegmentLogTest : public DiskFixture {
   std::unique_ptr<SegmentDisk> log;
   std::map<uint32_t, DiskRange> ranges;
   std::map<uint32_t, DiskRange> suspect_ranges;
+  std::vector<LocationInterval> failed_intervals;
 };
 
 TEST_F(SegmentLogTest, WritesASegmentLargerThanBothWriteBuffers) {
@@ -234,6 +240,62 @@ TEST_F(SegmentLogTest, ReportsDeletedFileAsLostBytes) {
   write_three_segments();
   std::filesystem::remove(first_file);
   EXPECT_TRUE(read_segment(0).empty());
+}
+
+TEST_F(SegmentLogTest, ReportsFileThatCannotBeOpenedAsLostBytes) {
+  write_three_segments();
+  std::filesystem::remove(first_file);
+  std::filesystem::create_directory(first_file);
+  EXPECT_TRUE(read_segment(0).empty());
+}
+
+TEST_F(SegmentLogTest, OpensFilesReadOnlyToScanAndRead) {
+  write_three_segments();
+  log.reset();
+  const FileDescriptor events(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  ASSERT_GE(inotify_add_watch(events.get_value(), first_file.c_str(), IN_CLOSE_WRITE), 0);
+  reopen_log();
+  EXPECT_EQ(read_segment(2), make_bytes(2));
+  inotify_event event{};
+  EXPECT_EQ(read(events.get_value(), &event, sizeof(event)), -1);
+}
+
+TEST_F(SegmentLogTest, ReportsDeletedFileWithoutAnyRead) {
+  write_three_segments();
+  reopen_log();
+  ASSERT_TRUE(write_segment(3));
+  std::filesystem::remove(first_file);
+  wait_until([&] { return !failed_intervals.empty(); });
+  ASSERT_EQ(failed_intervals.size(), 1);
+  EXPECT_LE(failed_intervals[0].first, ranges.at(0).location);
+  EXPECT_GT(failed_intervals[0].end, ranges.at(2).location);
+  EXPECT_LE(failed_intervals[0].end, ranges.at(3).location);
+}
+
+TEST_F(SegmentLogTest, WritesToNewFileAfterOpenFileIsDeletedOrReplaced) {
+  for (const bool is_replaced : {false, true}) {
+    log.reset();
+    std::filesystem::remove_all(directory);
+    write_three_segments();
+    const std::string content = read_file(first_file);
+    std::filesystem::remove(first_file);
+    if (is_replaced) {
+      write_file_atomically(first_file, content);
+    }
+    ASSERT_TRUE(write_segment(3));
+    EXPECT_TRUE(read_segment(3) == make_bytes(3));
+  }
+}
+
+TEST_F(SegmentLogTest, KeepsFileThatIsAddedUnderTheNextNumber) {
+  reopen_log({.min_free_bytes = 0, .max_file_bytes = 1});
+  ASSERT_TRUE(write_segment(0));
+  const std::filesystem::path added_file = directory / "0000000002.log";
+  std::filesystem::copy_file(first_file, added_file);
+  EXPECT_TRUE(write_segment(1));
+  wait_until([&] { return log->is_writable(); });
+  EXPECT_TRUE(write_segment(2));
+  EXPECT_TRUE(std::filesystem::exists(added_file));
 }
 
 TEST_F(SegmentLogTest, RefusesWritesButServesReadsBelowFreeSpaceReserve) {
