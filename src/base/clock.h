@@ -26,12 +26,16 @@ class Clock {
   /// For token expiry and the generation floor, never for deadlines or leases.
   [[nodiscard]] WallTime get_wall_time() const;
 
-  /// Converts an `SO_TIMESTAMPNS` receive timestamp. The result is never in the future.
+  /// Converts an `SO_TIMESTAMPNS` receive timestamp, also across a step of the wall clock. The
+  /// result is never in the future.
   [[nodiscard]] TimePoint convert_kernel_timestamp(const timespec& timestamp) const;
 
  private:
+  [[nodiscard]] TimePoint distort_reading(Duration reading) const;
+
   ClockConfig config_;
   Duration start_;
+  Duration initial_wall_offset_;
 };
 
 }  // namespace zephyr
