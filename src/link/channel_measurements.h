@@ -34,7 +34,7 @@ struct ChannelMeasurements {
   Duration delay{};
   /// Mean deviation of the one-way delay.
   Duration jitter{};
-  /// Share of datagrams lost, before repair. An outage does not count.
+  /// Share of datagrams lost, before repair. A single outage does not count.
   double loss_ratio = 0;
   /// Mean number of consecutive datagrams lost.
   double burst_length = 1;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 namespace zephyr {
 namespace {
@@ -22,6 +23,10 @@ constexpr double rise_log_likelihood_threshold = 14;
 /// A burst that is this long in both time and datagrams is an outage.
 constexpr Duration min_outage_duration = 60ms;
 constexpr uint64_t min_outage_datagrams = 16;
+/// A longer outage always takes the channel down, and routing withholds a link that flaps.
+constexpr Duration max_short_outage_duration = 350ms;
+/// Short outages that recur within this time are loss for routing.
+constexpr Duration outage_window = 5s;
 /// Keeps the first losses of a session from giving an extreme ratio.
 constexpr double min_datagram_count = 50;
 /// In datagrams: a link without history is assumed to lose 1% in short bursts.
@@ -86,6 +91,9 @@ void LossEstimator::record_datagram(bool is_received, TimePoint send_time) {
     burst_.has_batch_recovery = follows_loss_in_batch;
     finish_burst(send_time);
   }
+  while (!short_outages_.empty() && short_outages_.front().start_time < send_time - outage_window) {
+    short_outages_.erase(short_outages_.begin());
+  }
   ++history_.datagram_count;
   ++interval_.datagram_count;
   if (send_time - *interval_start_time_ >= sampling_interval) {
@@ -121,6 +129,8 @@ void LossEstimator::finish_burst(TimePoint send_time) {
     detect_loss_rise();
     previous_burst_time_ = send_time;
     received_run_length_ = 0;
+  } else if (send_time - burst_.start_time < max_short_outage_duration) {
+    short_outages_.push_back({burst_.start_time, send_time - burst_.start_time});
   }
   // The burst ended at some time before the datagram that arrived.
   const Duration end_error = std::min(send_time - burst_.end_time, sampling_interval) / 2;
@@ -188,6 +198,13 @@ LossModel LossEstimator::get_routing_estimate() const {
   if (estimate.burst_length >= long_burst_length) {
     estimate.loss_ratio *= std::min(history_.burst_count / min_conclusive_burst_count, 1.0);
   }
+  // The first outage shows no pattern.
+  Duration outage_duration{};
+  for (const Outage& outage : short_outages_ | std::views::drop(1)) {
+    outage_duration += outage.duration;
+  }
+  estimate.loss_ratio +=
+      (1 - estimate.loss_ratio) * to_seconds(outage_duration) / to_seconds(outage_window);
   return estimate;
 }
 

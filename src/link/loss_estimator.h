@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/time.h"
 #include "link/burst_duration_estimator.h"
@@ -41,7 +42,7 @@ class LossEstimator {
 
   /// Weights equal times equally, whatever was sent in them. Unlike the ratio per
   /// datagram, it is not dominated by the first burst after a rise in traffic, or by traffic that
-  /// has left.
+  /// has left. It includes recurring outages that are too short to take the channel down.
   [[nodiscard]] LossModel get_routing_estimate() const;
 
   /// Whether a burst usually takes the rest of a batch, as one does that lasts for a time and not
@@ -56,6 +57,11 @@ class LossEstimator {
     bool has_batch_recovery = false;
     TimePoint start_time;
     TimePoint end_time;
+  };
+
+  struct Outage {
+    TimePoint start_time;
+    Duration duration{};
   };
 
   struct Counts {
@@ -91,6 +97,8 @@ class LossEstimator {
   Counts interval_;
   std::optional<TimePoint> interval_start_time_;
   Burst burst_;
+  /// The recent ones, oldest first.
+  std::vector<Outage> short_outages_;
   double total_count_ = 0;
   uint64_t received_run_length_ = 0;
   TimePoint received_run_start_time_;

@@ -40,7 +40,8 @@ HistoryUpdate SendHistory::handle_report(const Report& report) {
   }
   const uint64_t previous_end = std::exchange(acknowledged_end_, report.end_sequence);
   if (report.end_sequence <= first_sequence_) {
-    return {report.end_sequence > previous_end};
+    // Without a send time there is no delay sample, and the link would keep its earlier delay.
+    return {};
   }
   const TimePoint newest_send_time =
       datagrams_[report.end_sequence - 1 - first_sequence_].send_time;

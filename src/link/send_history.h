@@ -33,9 +33,9 @@ struct SentDatagram {
 };
 
 struct HistoryUpdate {
-  /// The report acknowledges a newer datagram than any before.
+  /// The report acknowledges a newer datagram than any before, which is still in the history.
   bool is_progress = false;
-  /// Set on progress, unless that datagram has left the history.
+  /// Set on progress.
   std::optional<DeliverySample> sample;
 };
 

@@ -48,6 +48,38 @@ TEST_F(ChannelTest, NoticesSuddenLossWithinOneRoundTripAndFewBursts) {
   EXPECT_GT(get_sender().get_measurements().loss_ratio, 0.1);
 }
 
+TEST_F(ChannelTest, CountsRecurringShortOutagesAsLoss) {
+  start_link({.delay_ms = 110, .capacity_mbps = 200});
+  const auto run_outages = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      change_conditions([](LinkConditions& conditions) { conditions.loss_percent = 100; });
+      run_traffic(15, 80ms);
+      change_conditions([](LinkConditions& conditions) { conditions.loss_percent = 0; });
+      run_traffic(15, 160ms);
+    }
+  };
+  run_outages(1);
+  run_traffic(15, 1s);
+  EXPECT_EQ(get_sender().get_measurements().loss_ratio, 0);
+  run_outages(25);
+  EXPECT_NEAR(get_sender().get_measurements().loss_ratio, 0.33, 0.05);
+  run_traffic(15, 6s);
+  EXPECT_LT(get_sender().get_measurements().loss_ratio, 0.01);
+}
+
+TEST_F(ChannelTest, IsDownWhileTheRoundTripIsTooLongToMeasure) {
+  start_link({.delay_ms = 20, .capacity_mbps = 200});
+  change_conditions([](LinkConditions& conditions) { conditions.delay_ms = 3200; });
+  run_traffic(1, 1s);
+  for (int index = 0; index < 100; ++index) {
+    run_traffic(1, 100ms);
+    ASSERT_EQ(get_sender().get_state(), ChannelState::down) << index;
+  }
+  change_conditions([](LinkConditions& conditions) { conditions.delay_ms = 20; });
+  run_traffic(1, 4s);
+  EXPECT_EQ(get_sender().get_state(), ChannelState::up);
+}
+
 /// The sender is the only channel of its link, so its site confirms each bottleneck.
 class SoleChannelTest : public ChannelTest {
  protected:
