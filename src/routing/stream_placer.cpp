@@ -12,6 +12,12 @@ namespace {
 /// A stream's rate is averaged over about one keyframe interval.
 constexpr Duration rate_window = 2s;
 
+/// A new stream counts with the mean of about this many measured rates until it has its own.
+constexpr double mean_rate_sample_count = 8;
+/// Before the node has measured any rate, the first frame stands in for it. A keyframe has the size
+/// of about this much of its stream.
+constexpr Duration first_frame_duration = 250ms;
+
 /// A path is displaced if it costs this much more than the best one; less is measurement noise.
 constexpr Duration min_return_gain = 7ms;
 
@@ -21,18 +27,6 @@ constexpr double shed_move_ratio = 0.25;
 
 /// Path change counts from this value up share one histogram bucket.
 constexpr uint32_t max_counted_path_changes = 4096;
-
-void record_frame(Placement::State& state, size_t frame_bytes, TimePoint now) {
-  if (state.graph_version == 0) {
-    state.rate_window_start = now;
-  }
-  if (const Duration elapsed = now - state.rate_window_start; elapsed >= rate_window) {
-    state.rate_bps = static_cast<float>(8.0 * state.rate_window_bytes / to_seconds(elapsed));
-    state.rate_window_start = now;
-    state.rate_window_bytes = 0;
-  }
-  state.rate_window_bytes += frame_bytes;
-}
 
 TreeBuilder to_builder(SiteId root, RouteSpan tree) {
   TreeBuilder builder(root);
@@ -71,6 +65,23 @@ StreamPlacer::StreamPlacer(const RouterConfig& config, const NetworkGraph& graph
 
 double StreamPlacer::get_rate_bps(const Placement::State& state) {
   return std::max<double>(state.rate_bps, 8.0 * state.rate_window_bytes / to_seconds(rate_window));
+}
+
+void StreamPlacer::record_frame(Placement::State& state, size_t frame_bytes, TimePoint now) {
+  if (state.graph_version == 0) {
+    state.rate_window_start = now;
+    state.rate_bps = static_cast<float>(mean_rate_bps_ ? mean_rate_bps_->get_mean()
+                                                       : 8.0 * static_cast<double>(frame_bytes) /
+                                                             to_seconds(first_frame_duration));
+  }
+  if (const Duration elapsed = now - state.rate_window_start; elapsed >= rate_window) {
+    state.rate_bps = static_cast<float>(8.0 * state.rate_window_bytes / to_seconds(elapsed));
+    state.rate_window_start = now;
+    state.rate_window_bytes = 0;
+    mean_rate_bps_ = mean_rate_bps_.value_or(Ewma(state.rate_bps));
+    mean_rate_bps_->add_sample(state.rate_bps, 1 / mean_rate_sample_count);
+  }
+  state.rate_window_bytes += frame_bytes;
 }
 
 bool StreamPlacer::place_frame(Placement& placement, const StreamDemand& demand, size_t frame_bytes,

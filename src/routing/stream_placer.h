@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/ewma.h"
 #include "base/metrics.h"
 #include "routing/path_split.h"
 #include "routing/placement.h"
@@ -79,6 +80,7 @@ class StreamPlacer {
   const SitePath* select_alternate(const Review& review, const Alternates& alternates);
   void override_late_paths(const Review& review, TreeBuilder& builder) const;
 
+  void record_frame(Placement::State& state, size_t frame_bytes, TimePoint now);
   void commit_tree(const Review& review, RouteTree tree);
   bool apply_shedding(Placement& placement, const StreamDemand& demand);
 
@@ -97,6 +99,8 @@ class StreamPlacer {
   std::map<SiteId, std::vector<WeightedPath>> splits_;
   /// By edge index: load that this node has placed too recently for advertisements to show it.
   std::vector<double> pending_load_bps_;
+  /// Of the streams ingested here.
+  std::optional<Ewma> mean_rate_bps_;
   PriorityHistogram priority_histogram_;
   /// Of `pending_load_bps_` and `priority_histogram_`.
   TimePoint decay_time_;

@@ -59,6 +59,16 @@ TEST(PlacementTest, TreeCrossesEachLinkOnceAndFollowsItsDestinations) {
   EXPECT_EQ(network.get_mean_path_changes(), 0);
 }
 
+TEST(PlacementTest, SplitsStreamsThatStartTogetherBySpareCapacity) {
+  RouterNetwork network = make_triangle(50, 1000);
+  network.add_streams(15, to_node(0), {to_site(1)}, 2e6);
+  network.run_for(3s);
+  network.take_peak_utilization();
+  network.add_streams(60, to_node(0), {to_site(1)}, 2e6);
+  network.run_for(3s);
+  EXPECT_LT(network.take_peak_utilization(), 1);
+}
+
 TEST(PlacementTest, LeavesAFailedLinkAtOnceAndReturnsGradually) {
   RouterNetwork network = make_triangle();
   network.add_streams(1000, to_node(0), {to_site(1)}, 100e3);
