@@ -1,5 +1,7 @@
 #include "storage/recorder.h"
 
+#include "storage/newest_generation.h"
+
 namespace zephyr::storage {
 
 bool Recorder::start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
@@ -13,6 +15,8 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
   Segmenter::Sink sink = std::bind_front(&Recorder::schedule_encoding, this, session);
   std::unique_ptr<Segmenter> segmenter;
   if (mode.has_client_segments) {
+    // Clients count attempts from 1. An earlier attempt may have used any index.
+    session.placement->first_unused_index = epoch.attempt > 1 ? UINT64_MAX : 0;
     segmenter = std::make_unique<ClientSegmenter>(std::move(sink), discarded_count_);
   } else {
     segmenter = std::make_unique<KeyframeSegmenter>(
@@ -59,11 +63,8 @@ void Recorder::stop_recording(PublisherId publisher, TimePoint now) {
 }
 
 std::optional<uint64_t> Recorder::find_recording_generation(StreamId stream) const {
-  const auto next = open_sessions_.lower_bound({stream, UINT64_MAX});
-  if (next == open_sessions_.begin() || std::prev(next)->stream != stream) {
-    return std::nullopt;
-  }
-  return std::prev(next)->generation;
+  return std::max(find_newest_generation(open_sessions_, stream),
+                  replicator_.find_unsent_generation(stream));
 }
 
 void Recorder::schedule_encoding(const Session& session, uint32_t index,

@@ -236,7 +236,7 @@ void Repairer::query_holders(const VerificationPtr& verification, TimePoint now)
   pb::Request request = create_inventory_request(verification->id, now);
   request.mutable_get_inventory()->set_has_lost_segments(verification->has_lost_segments);
   for (const NodeId holder : state.holders) {
-    if (!context_.are_in_different_regions(holder, context_.view.get_local_node())) {
+    if (holder == context_.view.get_local_node() || !context_.find_region(holder)) {
       continue;
     }
     ++verification->pending_count;
@@ -248,37 +248,51 @@ void Repairer::query_holders(const VerificationPtr& verification, TimePoint now)
     };
     context_.rpc.start_call(holder, request, {}, {}, handle_reply, now);
   }
-  if (verification->pending_count == 0) {
+  if (std::ranges::none_of(state.holders, [&](NodeId holder) {
+        return context_.are_in_different_regions(holder, context_.view.get_local_node());
+      })) {
     // An index without a quorum is awaited like an absent holder, because it may know one.
     verification->has_unanswered_holder =
         !verification->registration.has_quorum &&
         now < state.first_due_time + context_.config.replacement_delay;
+  }
+  if (verification->pending_count == 0) {
     start_repair(verification, now);
   }
 }
 
 void Repairer::record_inventory(Verification& verification, NodeId holder, const Reply& reply,
                                 TimePoint now) const {
+  const pb::Response& inventory = reply.response;
+  const StoredExtent* extent = store_.find_extent(verification.id);
+  HolderCopies copies{holder, reply.boot_id};
+  SegmentSet equal_segments;
+  for (int position = 0; position < inventory.segment_indexes_size(); ++position) {
+    const uint32_t index = inventory.segment_indexes(position);
+    if (extent == nullptr || !extent->segments.contains(index)) {
+      continue;
+    }
+    const bool has_checksum = position < inventory.segment_checksums_size();
+    if (has_checksum &&
+        inventory.segment_checksums(position) != extent->segments.at(index).checksum) {
+      verification.conflicting_copies.emplace(
+          index, std::pair(holder, inventory.segment_checksums(position)));
+    } else {
+      copies.segments.set(get_segment_offset(index));
+      equal_segments.set(get_segment_offset(index), has_checksum);
+    }
+  }
+  if (!context_.are_in_different_regions(holder, context_.view.get_local_node())) {
+    return;
+  }
   // A store that would refuse a copy of this age still lists the copies that it has.
-  if (reply.is_ok() || reply.response.status() == pb::STATUS_EXPIRED) {
+  if (reply.is_ok() || inventory.status() == pb::STATUS_EXPIRED) {
     verification.answering_holders.push_back(holder);
     (reply.is_ok() ? verification.accepting_stores : verification.refusing_stores).insert(holder);
-    HolderCopies& copies = verification.copies.emplace_back(holder, reply.boot_id);
-    for (const uint32_t index : reply.response.segment_indexes()) {
-      verification.missing_indexes.erase(index);
-      copies.segments.set(get_segment_offset(index));
-    }
-    const StoredExtent* extent = store_.find_extent(verification.id);
-    const pb::Response& inventory = reply.response;
-    const int count =
-        std::min(inventory.segment_indexes_size(), inventory.segment_checksums_size());
-    for (int position = 0; position < count; ++position) {
-      const uint32_t index = inventory.segment_indexes(position);
-      if (extent != nullptr && extent->segments.contains(index) &&
-          extent->segments.at(index).checksum == inventory.segment_checksums(position)) {
-        verification.durable_segments.set(get_segment_offset(index));
-      }
-    }
+    verification.durable_segments |= equal_segments;
+    verification.copies.push_back(copies);
+    absl::erase_if(verification.missing_indexes,
+                   [&](uint32_t index) { return copies.segments.test(get_segment_offset(index)); });
   } else if (context_.peers.find_absence(holder, now) < context_.config.replacement_delay) {
     verification.has_unanswered_holder = true;
   } else {
@@ -337,7 +351,34 @@ void Repairer::acknowledge_adopted_segments(Verification& verification, TimePoin
   }
 }
 
+void Repairer::resolve_conflicts(Verification& verification, TimePoint now) {
+  const auto& conflicts = verification.conflicting_copies;
+  const SegmentSet marked_segments =
+      verification.registration.value.durable_segments.value_or(SegmentSet());
+  ExtentState& state = states_.at(verification.id);
+  for (const auto& [index, copy] : conflicts) {
+    const uint32_t offset = get_segment_offset(index);
+    if (verification.durable_segments.test(offset)) {
+      continue;
+    }
+    const auto [first, last] = conflicts.equal_range(index);
+    const bool is_other_content_durable = std::any_of(first, last, [&](const auto& other) {
+      return other.second.second == copy.second &&
+             context_.are_in_different_regions(other.second.first, copy.first);
+    });
+    if (is_other_content_durable && !verification.has_unanswered_holder) {
+      state.adopted_segments.reset(offset);
+      store_.discard_segment(verification.id.get_segment_id(index), now);
+    }
+    // Otherwise the local copy may be the last one of the acknowledged bytes.
+    if (!marked_segments.test(offset) || state.adopted_segments.test(offset)) {
+      verification.missing_indexes.erase(index);
+    }
+  }
+}
+
 void Repairer::start_repair(const VerificationPtr& verification, TimePoint now) {
+  resolve_conflicts(*verification, now);
   ExtentState& state = states_.at(verification->id);
   const StoredExtent* extent = store_.find_extent(verification->id);
   auto& missing_indexes = verification->missing_indexes;

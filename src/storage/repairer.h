@@ -83,6 +83,9 @@ class Repairer {
     absl::btree_set<uint32_t> missing_indexes;
     /// The local segments of which a holder in another region has reported equal bytes.
     SegmentSet durable_segments;
+    /// By index, the holders and checksums of copies that differ from the local one.
+    absl::btree_multimap<uint32_t, std::pair<NodeId, uint32_t>> conflicting_copies;
+    /// Those in other regions.
     std::vector<NodeId> answering_holders;
     CopyList copies;
     /// The stores whose retention admits the extent, and those whose retention excludes it.
@@ -118,6 +121,9 @@ class Repairer {
                         TimePoint now) const;
   void register_durable_segments(const VerificationPtr& verification, TimePoint now);
   void acknowledge_adopted_segments(Verification& verification, TimePoint now);
+  /// Discards a local copy if two regions agree on other bytes, and keeps an unacknowledged one
+  /// from being copied.
+  void resolve_conflicts(Verification& verification, TimePoint now);
   void start_repair(const VerificationPtr& verification, TimePoint now);
   void select_target(const VerificationPtr& verification, TimePoint now);
   /// Asks `stores` whether their retention admits the extent, before one is registered as a holder.

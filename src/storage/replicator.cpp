@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/publisher_log.h"
 #include "storage/index_client.h"
+#include "storage/newest_generation.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -16,6 +18,26 @@ constexpr Duration first_copy_timeout = 5s;
 /// Segments beyond `max_pending_bytes` that wait for the local disk; one group commit.
 constexpr uint64_t max_overflow_bytes = uint64_t{64} << 20;
 constexpr size_t max_remembered_extents = 4;
+/// All sessions share the queues to the stores and the index, so this bounds the delay that one
+/// session's burst causes for the others.
+constexpr size_t max_active_segments_per_session = 256;
+/// The memory of a pending segment's state, which a small segment is charged for.
+constexpr uint64_t min_segment_cost_bytes = 1024;
+
+uint64_t get_cost_bytes(const OutgoingSegment& segment) {
+  return std::max<uint64_t>(segment.bytes.size(), min_segment_cost_bytes);
+}
+
+SessionPlacement::Extent& remember_extent(SessionPlacement& placement, const ExtentId& id,
+                                          const ExtentRecord& record) {
+  auto& extents = placement.extents;
+  if (extents.size() >= max_remembered_extents && !extents.contains(id)) {
+    extents.erase(extents.begin());
+  }
+  SessionPlacement::Extent& extent = extents[id];
+  extent.record.merge_record(record);
+  return extent;
+}
 
 }  // namespace
 
@@ -30,15 +52,118 @@ void Replicator::replicate_segment(OutgoingSegment segment,
     }
     return;
   }
-  if (pending_bytes_ + segment.bytes.size() > context_.config.max_pending_bytes) {
+  if (store_.check_segment(segment.id, segment.bytes.size(),
+                           read_segment_checksum(segment.bytes.get_span())) ==
+      pb::STATUS_CONFLICT) {
+    report_conflict(segment);
+    return;
+  }
+  if (pending_bytes_ + get_cost_bytes(segment) > context_.config.max_pending_bytes) {
     write_overflow_segment(segment, std::move(placement), std::move(callback), now);
     return;
   }
-  pending_bytes_ += segment.bytes.size();
+  pending_bytes_ += get_cost_bytes(segment);
   const auto pending = std::make_shared<PendingSegment>(
       PendingSegment{std::move(segment), std::move(placement), std::move(callback), now});
   pending_[pending->segment.id] = pending;
+  unsent_ids_.insert(pending->segment.id);
+  pending->placement->queued_ids.push_back(pending->segment.id);
+  start_queued_segments(pending->placement, now);
+}
+
+void Replicator::start_queued_segments(const std::shared_ptr<SessionPlacement>& placement,
+                                       TimePoint now) {
+  while (!placement->queued_ids.empty() &&
+         placement->active_segment_count < max_active_segments_per_session) {
+    const PendingPtr pending = pending_.at(placement->queued_ids.front());
+    placement->queued_ids.pop_front();
+    ++placement->active_segment_count;
+    pending->is_active = true;
+    pending->start_time = now;
+    admit_segment(pending, now);
+  }
+}
+
+void Replicator::deactivate_segment(PendingSegment& pending, TimePoint now) {
+  if (!std::exchange(pending.is_active, false)) {
+    return;
+  }
+  --pending.placement->active_segment_count;
+  if (!pending.placement->queued_ids.empty()) {
+    context_.timers.schedule_timer(
+        now, std::bind_front(&Replicator::start_queued_segments, this, pending.placement));
+  }
+}
+
+void Replicator::admit_segment(const PendingPtr& pending, TimePoint now) {
+  SessionPlacement& placement = *pending->placement;
+  const SegmentId& id = pending->segment.id;
+  if (id.index >= placement.first_unused_index) {
+    placement.first_unused_index = uint64_t{id.index} + 1;
+    send_first_copies(pending, now);
+  } else if (const auto extent = placement.extents.find(get_extent_id(id));
+             extent != placement.extents.end()) {
+    compare_with_durable_copies(pending, extent->second.record, now);
+  } else {
+    // Without a quorum the segment is stored anyway, and the repairer resolves a conflict later.
+    const auto handle_result = [this, pending](const Registration& registration, TimePoint time) {
+      remember_extent(*pending->placement, get_extent_id(pending->segment.id), registration.value);
+      compare_with_durable_copies(pending, registration.value, time);
+    };
+    register_extent(context_, pending->segment.name, get_extent_id(id), {{}, SegmentSet()},
+                    handle_result, now);
+  }
+}
+
+void Replicator::compare_with_durable_copies(const PendingPtr& pending, const ExtentRecord& record,
+                                             TimePoint now) {
+  const SegmentId& id = pending->segment.id;
+  if (record.holders.empty() ||
+      !record.durable_segments.value_or(SegmentSet()).test(get_segment_offset(id.index))) {
+    send_first_copies(pending, now);
+    return;
+  }
+  struct Comparison {
+    size_t pending_count = 0;
+    size_t equal_count = 0;
+    size_t different_count = 0;
+  };
+  const auto comparison = std::make_shared<Comparison>(record.holders.size());
+  const auto handle_reply = [this, pending, comparison](const Reply& reply, TimePoint time) {
+    const pb::Response& inventory = reply.response;
+    const auto position =
+        std::ranges::find(inventory.segment_indexes(), pending->segment.id.index) -
+        inventory.segment_indexes().begin();
+    if (position < std::min(inventory.segment_indexes_size(), inventory.segment_checksums_size())) {
+      const bool is_equal = inventory.segment_checksums(static_cast<int>(position)) ==
+                            read_segment_checksum(pending->segment.bytes.get_span());
+      ++(is_equal ? comparison->equal_count : comparison->different_count);
+    }
+    if (--comparison->pending_count != 0 || pending->is_finished) {
+      return;
+    }
+    // One holder may have a refused copy that the repairer has not discarded yet.
+    if (comparison->different_count == 0 || comparison->equal_count > comparison->different_count) {
+      send_first_copies(pending, time);
+    } else {
+      report_conflict(pending->segment);
+      finish_segment(*pending, time);
+    }
+  };
+  pb::Request request;
+  to_proto(get_extent_id(id).first_segment, request.mutable_get_inventory()->mutable_extent());
+  for (const NodeId holder : record.holders) {
+    context_.rpc.start_call(holder, request, {}, {}, handle_reply, now);
+  }
+}
+
+void Replicator::send_first_copies(const PendingPtr& pending, TimePoint now) {
+  unsent_ids_.erase(pending->segment.id);
   advance_segment(pending, now);
+}
+
+std::optional<uint64_t> Replicator::find_unsent_generation(StreamId stream) const {
+  return find_newest_generation(unsent_ids_, stream);
 }
 
 bool Replicator::can_accept_segment() const {
@@ -49,7 +174,8 @@ void Replicator::abandon_pending_segments() {
   is_abandoned_ = true;
   while (!pending_.empty()) {
     const PendingPtr pending = pending_.begin()->second;
-    finish_segment(*pending);
+    pending->placement->queued_ids.clear();
+    finish_segment(*pending, pending->start_time);
     if (std::ranges::none_of(pending->copies, &Copy::is_synced)) {
       ++lost_count_;
       pending->callback(pending->segment.id.index, SegmentOutcome::lost);
@@ -60,17 +186,17 @@ void Replicator::abandon_pending_segments() {
 void Replicator::write_overflow_segment(const OutgoingSegment& segment,
                                         std::shared_ptr<SessionPlacement> placement,
                                         OutcomeCallback callback, TimePoint now) {
-  overflow_bytes_ += segment.bytes.size();
+  overflow_bytes_ += get_cost_bytes(segment);
   const auto handle_status = [this, segment, placement = std::move(placement),
                               callback = std::move(callback)](pb::Status status, TimePoint time) {
     if (status == pb::STATUS_UNAVAILABLE && store_.is_writable() && !is_abandoned_) {
       context_.timers.schedule_timer(time + failure_retry_delay, [=, this](TimePoint retry_time) {
-        overflow_bytes_ -= segment.bytes.size();
+        overflow_bytes_ -= get_cost_bytes(segment);
         replicate_segment(segment, placement, callback, retry_time);
       });
       return;
     }
-    overflow_bytes_ -= segment.bytes.size();
+    overflow_bytes_ -= get_cost_bytes(segment);
     if (status == pb::STATUS_OK) {
       defer_second_copy(segment.id, callback, time);
     } else if (status == pb::STATUS_CONFLICT) {
@@ -108,11 +234,11 @@ void Replicator::advance_segment(const PendingPtr& pending, TimePoint now) {
   SessionPlacement& placement = *pending->placement;
   const auto extent = placement.extents.find(get_extent_id(pending->segment.id));
   const bool has_both_copies = synced_count == pending->copies.size();
-  if (extent == placement.extents.end() || !std::ranges::includes(extent->second, stores) ||
+  if (extent == placement.extents.end() || !std::ranges::includes(extent->second.stores, stores) ||
       (has_both_copies && !pending->is_marked)) {
     start_registration(pending, stores, now);
   } else if (has_both_copies) {
-    acknowledge_segment(*pending);
+    acknowledge_segment(*pending, now);
   } else if (synced_count == stores.size()) {
     finish_single_copy(pending, *stores.begin(), now);
   }
@@ -157,6 +283,10 @@ void Replicator::start_copy(const PendingPtr& pending, size_t copy_index, NodeId
   pending->copies[copy_index] = {store, find_boot_id(store)};
   const auto handle_status = [this, pending, copy_index, store](pb::Status status, TimePoint time) {
     if (pending->is_finished) {
+      // The other store has reported a conflict, and the local write has ended later.
+      if (status == pb::STATUS_OK && store == context_.view.get_local_node()) {
+        repairer_.schedule_verification(get_extent_id(pending->segment.id), time);
+      }
       return;
     }
     if (status == pb::STATUS_OK) {
@@ -164,7 +294,9 @@ void Replicator::start_copy(const PendingPtr& pending, size_t copy_index, NodeId
       advance_segment(pending, time);
     } else if (status == pb::STATUS_CONFLICT) {
       report_conflict(pending->segment);
-      finish_segment(*pending);
+      finish_segment(*pending, time);
+      // The local store may have accepted the refused bytes.
+      repairer_.schedule_verification(get_extent_id(pending->segment.id), time);
     } else {
       selector_.record_failure(store, time);
       pending->copies[copy_index] = {};
@@ -190,36 +322,32 @@ void Replicator::start_registration(const PendingPtr& pending, const HolderSet& 
       schedule_retry(pending, selection_retry_delay, time);
       return;
     }
-    auto& extents = pending->placement->extents;
-    if (extents.size() >= max_remembered_extents && !extents.contains(id)) {
-      extents.erase(extents.begin());
-    }
     // Other holders in `registration` may be known to a minority only.
-    extents[id].insert_all(holders);
+    remember_extent(*pending->placement, id, registration.value).stores.insert_all(holders);
     pending->is_marked |= marks.any();
     advance_segment(pending, time);
   };
   register_extent(context_, pending->segment.name, id, {holders, marks}, handle_result, now);
 }
 
-void Replicator::acknowledge_segment(PendingSegment& pending) {
+void Replicator::acknowledge_segment(PendingSegment& pending, TimePoint now) {
   const SegmentId& id = pending.segment.id;
   ++durable_count_;
   repairer_.release_segment(id);
-  finish_segment(pending);
+  finish_segment(pending, now);
   pending.callback(id.index, SegmentOutcome::acknowledged);
 }
 
 void Replicator::finish_single_copy(const PendingPtr& pending, NodeId store, TimePoint now) {
   if (store == context_.view.get_local_node()) {
-    finish_segment(*pending);
+    finish_segment(*pending, now);
     defer_second_copy(pending->segment.id, pending->callback, now);
   } else if (context_.has_two_regions() &&
              pending_bytes_ <= context_.config.max_pending_bytes / 2) {
     // The repair of another store acknowledges nothing, so the segment waits while there is room.
     schedule_retry(pending, selection_retry_delay, now);
   } else {
-    finish_segment(*pending);
+    finish_segment(*pending, now);
   }
 }
 
@@ -255,6 +383,8 @@ void Replicator::set_unstored(PendingSegment& pending, bool is_unstored) {
 }
 
 void Replicator::schedule_retry(const PendingPtr& pending, Duration delay, TimePoint now) {
+  // A segment that waits for a quorum or a store must not keep later ones from the disk.
+  deactivate_segment(*pending, now);
   if (!std::exchange(pending->is_retry_scheduled, true)) {
     context_.timers.schedule_timer(now + delay, [this, pending](TimePoint time) {
       pending->is_retry_scheduled = false;
@@ -268,17 +398,20 @@ std::optional<BootId> Replicator::find_boot_id(NodeId store) const {
   return status ? std::optional(status->boot_id) : std::nullopt;
 }
 
-void Replicator::finish_segment(PendingSegment& pending) {
+void Replicator::finish_segment(PendingSegment& pending, TimePoint now) {
+  deactivate_segment(pending, now);
+  unsent_ids_.erase(pending.segment.id);
   pending.is_finished = true;
   set_unstored(pending, false);
-  pending_bytes_ -= pending.segment.bytes.size();
+  pending_bytes_ -= get_cost_bytes(pending.segment);
   pending_.erase(pending.segment.id);
 }
 
 void Replicator::report_conflict(const OutgoingSegment& segment) {
   ++conflict_count_;
-  spdlog::warn("segment {} of stream {} is not recorded: different bytes exist under this id",
-               format_segment_id(segment.id), segment.name.get_text());
+  spdlog::log(select_publisher_log_level(spdlog::level::warn),
+              "segment {} of stream {} is not recorded: different bytes exist under this id",
+              format_segment_id(segment.id), segment.name.get_text());
 }
 
 void Replicator::collect_metrics(MetricsSink& sink) const {

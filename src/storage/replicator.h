@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "storage/repairer.h"
 #include "storage/segment_transfer.h"
 #include "storage/storage.h"
@@ -9,8 +11,20 @@ namespace zephyr::storage {
 /// The stores that one session uses, which stay the same until one fails, and what it has
 /// registered for its recent extents.
 struct SessionPlacement {
+  struct Extent {
+    /// The stores that a quorum has registered for this session.
+    HolderSet stores;
+    /// The union of the index's answers.
+    ExtentRecord record;
+  };
+
   std::vector<NodeId> stores;
-  absl::btree_map<ExtentId, HolderSet> extents;
+  absl::btree_map<ExtentId, Extent> extents;
+  /// Segments below this index may exist already, from this session or from an earlier one.
+  uint64_t first_unused_index = 0;
+  /// Segments in their first attempt, and those that wait because of the limit on that number.
+  size_t active_segment_count = 0;
+  std::deque<SegmentId> queued_ids;
 };
 
 /// Makes new segments durable: two synced copies in different regions, both stores registered at a
@@ -35,6 +49,8 @@ class Replicator {
   [[nodiscard]] bool has_pending_segments() const {
     return !pending_.empty() || overflow_bytes_ != 0;
   }
+  /// The newest generation of `stream` with a segment that has not been sent to any store.
+  [[nodiscard]] std::optional<uint64_t> find_unsent_generation(StreamId stream) const;
   [[nodiscard]] bool can_accept_segment() const;
   [[nodiscard]] uint64_t get_unstored_count() const { return unstored_count_; }
   [[nodiscard]] uint64_t get_lost_count() const { return lost_count_; }
@@ -56,6 +72,8 @@ class Replicator {
     std::array<Copy, 2> copies;
     /// `SegmentOutcome::store_failed` has been reported, and no copy has been synced since.
     bool is_unstored = false;
+    /// Counted in `SessionPlacement::active_segment_count`.
+    bool is_active = false;
     bool is_registering = false;
     bool is_marked = false;
     bool is_retry_scheduled = false;
@@ -67,19 +85,27 @@ class Replicator {
   void write_overflow_segment(const OutgoingSegment& segment,
                               std::shared_ptr<SessionPlacement> placement, OutcomeCallback callback,
                               TimePoint now);
+  void start_queued_segments(const std::shared_ptr<SessionPlacement>& placement, TimePoint now);
+  /// Ends the first attempt of `pending`, so that the session's next segment can start.
+  void deactivate_segment(PendingSegment& pending, TimePoint now);
+  /// Sends `pending` to the stores, unless other bytes are durable under its id.
+  void admit_segment(const PendingPtr& pending, TimePoint now);
+  void compare_with_durable_copies(const PendingPtr& pending, const ExtentRecord& record,
+                                   TimePoint now);
+  void send_first_copies(const PendingPtr& pending, TimePoint now);
   /// Starts whichever steps are missing, or finishes the segment.
   void advance_segment(const PendingPtr& pending, TimePoint now);
   void start_missing_copies(const PendingPtr& pending, TimePoint now);
   void start_copy(const PendingPtr& pending, size_t copy_index, NodeId store, TimePoint now);
   /// Also marks the segment as durable if both of its copies are synced.
   void start_registration(const PendingPtr& pending, const HolderSet& holders, TimePoint now);
-  void acknowledge_segment(PendingSegment& pending);
+  void acknowledge_segment(PendingSegment& pending, TimePoint now);
   void finish_single_copy(const PendingPtr& pending, NodeId store, TimePoint now);
   void defer_second_copy(const SegmentId& id, OutcomeCallback callback, TimePoint now);
   void set_unstored(PendingSegment& pending, bool is_unstored);
   void schedule_retry(const PendingPtr& pending, Duration delay, TimePoint now);
   [[nodiscard]] std::optional<BootId> find_boot_id(NodeId store) const;
-  void finish_segment(PendingSegment& pending);
+  void finish_segment(PendingSegment& pending, TimePoint now);
   void report_conflict(const OutgoingSegment& segment);
 
   StorageContext& context_;
@@ -87,6 +113,8 @@ class Replicator {
   StoreSelector& selector_;
   Repairer& repairer_;
   absl::btree_map<SegmentId, PendingPtr> pending_;
+  /// The keys of `pending_` that have not reached `send_first_copies`.
+  absl::btree_set<SegmentId> unsent_ids_;
   uint64_t pending_bytes_ = 0;
   uint64_t durable_count_ = 0;
   uint64_t overflow_bytes_ = 0;

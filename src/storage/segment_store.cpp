@@ -238,6 +238,13 @@ void SegmentStore::load_segment(const SegmentId& id, LoadCallback callback, Time
       });
 }
 
+void SegmentStore::discard_segment(const SegmentId& id, TimePoint now) {
+  if (find_segment(id) != nullptr) {
+    disk_.erase_segments({remove_segment(id)});
+    report_change_(get_extent_id(id), ExtentChange::segment_lost, now);
+  }
+}
+
 void SegmentStore::set_media_info(const SegmentId& id, const MediaInfo& info) {
   if (find_segment(id) != nullptr) {
     extents_.at(get_extent_id(id)).segments.at(id.index).media_info = info;

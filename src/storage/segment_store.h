@@ -52,6 +52,9 @@ class SegmentStore {
   /// in progress. Returns false if there is none for these bytes.
   bool try_join_write(const SegmentId& id, uint32_t checksum, StatusCallback callback);
 
+  /// Deletes the copy of `id`, if there is one, because other bytes are durable under that id.
+  void discard_segment(const SegmentId& id, TimePoint now);
+
   /// Completes the catalog entry of `id`, if there is one. The record header does not change.
   void set_media_info(const SegmentId& id, const MediaInfo& info);
   /// The newest generation of `stream` with a write in progress.

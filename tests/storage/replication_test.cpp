@@ -1,4 +1,6 @@
 #include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 
 #include "storage/storage_cluster.h"
 
@@ -10,6 +12,12 @@ using testing::HasSubstr;
 /// The stream's cell is sites 6 to 8; publishing at site 0 stores at site 0 and in region r1.
 class ReplicationTest : public testing::Test {
  protected:
+  /// Makes later uploads at `site` belong to the broadcast's second attempt.
+  void resume_session(size_t site) {
+    ASSERT_TRUE(cluster.get_node(site).storage->start_recording(
+        static_cast<PublisherId>(name.get_id()), name, {1, 7, 2}, {.has_client_segments = true}));
+  }
+
   StorageCluster cluster;
   StreamName name = make_stream_name("r2.show");
 };
@@ -113,6 +121,78 @@ TEST_F(ReplicationTest, AcknowledgesIdenticalUploadAgainAndRefusesDifferentBytes
   cluster.run_for(1s);
   EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
   EXPECT_TRUE(cluster.check_replay(5, name));
+}
+
+TEST_F(ReplicationTest, ResumedSessionStoresNoOtherBytesUnderAcknowledgedId) {
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  const std::vector<size_t> holders = cluster.find_holders(id);
+  for (size_t site = 1; site < cluster.get_site_count(); ++site) {
+    resume_session(site);
+    cluster.upload_segment(site, name, 0, 150'000, /*seed=*/5);
+    for (int step = 0; step < 100; ++step) {
+      cluster.run_for(10ms);
+      ASSERT_EQ(cluster.find_holders(id), holders) << site;
+    }
+    EXPECT_EQ(cluster.get_metric(site, "storage_conflicting_segments_total"), 1);
+  }
+  EXPECT_EQ(cluster.outcomes[SegmentOutcome::acknowledged].size(), 1);
+  cluster.upload_segment(8, name, 0);
+  cluster.upload_segment(8, name, 1);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.outcomes[SegmentOutcome::acknowledged].size(), 3);
+}
+
+TEST_F(ReplicationTest, DiscardsOtherBytesThatAnIsolatedNodeStoredUnderAcknowledgedId) {
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  resume_session(1);
+  cluster.set_isolated(1, true);
+  cluster.upload_segment(1, name, 0, 150'000, /*seed=*/5);
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.get_node(1).disk.has_intact_segment(id));
+  cluster.set_isolated(1, false);
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.outcomes[SegmentOutcome::acknowledged].size(), 1);
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    EXPECT_TRUE(cluster.check_replay(site, name)) << site;
+  }
+}
+
+TEST_F(ReplicationTest, LimitsLogMessagesAboutConflicts) {
+  const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(1000);
+  spdlog::default_logger()->sinks().push_back(sink);
+  for (uint64_t seed = 0; seed <= 1000; ++seed) {
+    cluster.upload_segment(0, name, 0, 100, seed);
+  }
+  spdlog::default_logger()->sinks().pop_back();
+  EXPECT_GT(cluster.get_metric(0, "storage_conflicting_segments_total"), 900);
+  // The uploads may span two windows of the limit.
+  EXPECT_LE(sink->last_raw().size(), 2 * 51);
+}
+
+TEST_F(ReplicationTest, BurstOfOneSessionDoesNotDelayAnotherSession) {
+  constexpr uint32_t burst_count = 2000;
+  for (uint32_t index = 0; index < burst_count; ++index) {
+    cluster.upload_segment(0, name, index, 1);
+  }
+  const SegmentId id = cluster.upload_segment(0, make_stream_name("r2.other"), 0, 1);
+  while (!cluster.get_node(0).disk.has_intact_segment(id)) {
+    cluster.run_for(5ms);
+  }
+  EXPECT_LT(cluster.get_node(0).disk.get_snapshot().size(), burst_count / 4);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.acknowledged_ids.size(), burst_count + 1);
+}
+
+TEST_F(ReplicationTest, StoresEverySegmentOfBurstWhileIndexHasNoQuorum) {
+  cluster.kill_node(6);
+  cluster.kill_node(7);
+  for (uint32_t index = 0; index < 300; ++index) {
+    cluster.upload_segment(0, name, index, 1);
+  }
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_metric(0, "storage_stored_segments"), 300);
 }
 
 TEST_F(ReplicationTest, RejectsUploadOfAnotherIdOrWithWrongChecksum) {

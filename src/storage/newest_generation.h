@@ -1,0 +1,20 @@
+#pragma once
+
+#include <iterator>
+#include <optional>
+
+#include "base/ids.h"
+
+namespace zephyr::storage {
+
+/// The highest generation of `stream` in `ids`, an ordered set of `SegmentId`s.
+template <typename SegmentIds>
+std::optional<uint64_t> find_newest_generation(const SegmentIds& ids, StreamId stream) {
+  const auto next = ids.lower_bound({stream, UINT64_MAX});
+  if (next == ids.begin() || std::prev(next)->stream != stream) {
+    return std::nullopt;
+  }
+  return std::prev(next)->generation;
+}
+
+}  // namespace zephyr::storage
