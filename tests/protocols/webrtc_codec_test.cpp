@@ -1,6 +1,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include "base/thread_cpu_time.h"
 #include "protocols/flv_test_tags.h"
 #include "protocols/webrtc/h264_profile.h"
 #include "protocols/whep_client.h"
@@ -108,6 +109,51 @@ TEST(H264ProfileTest, SelectsStreamProfileOrNearestCapableOne) {
   EXPECT_EQ(select_profile(all, ""), "64001f");
   EXPECT_EQ(select_profile({"42001f", "4d001f", "f4001f"}, "0164003e"), "f40034");
   EXPECT_EQ(select_profile({"42e01f", "640c1f"}, "0164001f"), "640c1f");
+}
+
+/// `attributes` follow the `m=` line, which lists `payload_types`.
+std::string create_video_offer(const std::string& payload_types, const std::string& attributes) {
+  return fmt::format("v=0\r\na=fingerprint:sha-256 {:02X}\r\nm=video 9 UDP/TLS/RTP/SAVPF{}\r\n{}",
+                     fmt::join(Digest{}, ":"), payload_types, attributes);
+}
+
+TEST(SdpTest, KeepsRepeatedPayloadTypeOnce) {
+  const std::string text = create_video_offer(
+      " 96 96 96", "a=rtpmap:96 H264/90000\r\na=fmtp:96 packetization-mode=1\r\n");
+  EXPECT_EQ(parse_sdp_offer(text, PeerRole::viewer).value().video_formats.size(), 1);
+}
+
+TEST(SdpTest, SearchesDoNotMultiplyTheCostOfLongLists) {
+  const auto measure_parse_time = [](const std::string& text, PeerRole role) {
+    const Duration start_time = read_thread_cpu_time(pthread_self());
+    EXPECT_TRUE(parse_sdp_offer(text, role));
+    return read_thread_cpu_time(pthread_self()) - start_time;
+  };
+  std::string types;
+  std::string attributes;
+  for (int type = 0; type < 64; ++type) {
+    types += fmt::format(" {}", type);
+    attributes +=
+        fmt::format("a=rtpmap:{0} H264/90000\r\na=fmtp:{0} packetization-mode=1\r\n", type);
+  }
+  for (int line = 0; line < 800; ++line) {
+    attributes += "a=rid:unused send\r\n";
+  }
+  // Longer than a request can be, so that the lists dominate the time.
+  std::string list;
+  while (list.size() < 400'000) {
+    list += "x;";
+  }
+  const auto create_offer = [&](const std::string& offered_types, const std::string& prefix) {
+    return create_video_offer(offered_types,
+                              attributes + "a=rtpmap:96 rtx/90000\r\n" + prefix + list);
+  };
+  const Duration linear_time =
+      measure_parse_time(create_offer(" 0 96", "a=fmtp:96 "), PeerRole::viewer);
+  EXPECT_LT(measure_parse_time(create_offer(types + " 96", "a=fmtp:96 "), PeerRole::viewer),
+            20 * linear_time);
+  EXPECT_LT(measure_parse_time(create_offer(" 0", "a=simulcast:send "), PeerRole::publisher),
+            20 * linear_time);
 }
 
 TEST(SdpTest, NamesWhatOfferLacks) {

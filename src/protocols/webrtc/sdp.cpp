@@ -1,11 +1,13 @@
 #include "protocols/webrtc/sdp.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <bitset>
 #include <charconv>
 
 namespace zephyr {
@@ -15,6 +17,8 @@ constexpr size_t max_section_count = 16;
 /// Bounds the searches among a section's attributes; browsers offer about 150.
 constexpr size_t max_line_count = 1000;
 constexpr int max_payload_type = 127;
+/// Each costs a search among the attributes. Further layers of `a=simulcast` are ignored.
+constexpr size_t max_offered_layer_count = 16;
 /// The one-byte header form (RFC 8285).
 constexpr int max_extension_id = 14;
 constexpr std::string_view transport_sequence_uri =
@@ -67,10 +71,10 @@ bool permits_media(std::string_view direction, PeerRole role) {
   return direction == "sendrecv" || direction == get_offer_direction(role);
 }
 
-/// Whether an `a=fmtp` value has `parameter`, which is `name=value`.
-bool has_parameter(const std::string& parameters, const std::string& parameter) {
-  const Words words = absl::StrSplit(absl::AsciiStrToLower(parameters), absl::ByAnyChar("; "));
-  return std::ranges::count(words, parameter) > 0;
+/// Returns the `name=value` parameters of an `a=fmtp` value, in lower case.
+absl::flat_hash_set<std::string> split_parameters(const std::string& parameters) {
+  return absl::StrSplit(absl::AsciiStrToLower(parameters), absl::ByAnyChar("; "),
+                        absl::SkipEmpty());
 }
 
 /// Reads `extmap:ID[/DIRECTION] URI [ATTRIBUTES]` (RFC 8285). The id is 0 if `role` cannot use
@@ -126,14 +130,18 @@ bool is_usable_payload_type(int type) {
   return (type >= 0 && type < 64) || (type > 95 && type <= max_payload_type);
 }
 
-/// The section's formats whose `a=rtpmap` value starts with `encoding`, in the offer's order.
+/// The section's formats whose `a=rtpmap` value starts with `encoding`, in the offer's order and
+/// without repetitions.
 std::vector<RtpFormat> list_formats(const SdpBlock& section, std::string_view encoding) {
   std::vector<RtpFormat> formats;
   const Words& line = section.media_line;
+  std::bitset<max_payload_type + 1> listed_types;
   for (const std::string& word :
        std::span(line).subspan(3).first(std::min<size_t>(line.size() - 3, max_payload_type + 1))) {
     if (int type = 0; absl::SimpleAtoi(word, &type) && is_usable_payload_type(type) &&
+                      !listed_types[type] &&
                       section.find_attribute(fmt::format("rtpmap:{} {}", type, encoding))) {
+      listed_types.set(type);
       formats.push_back({static_cast<uint8_t>(type),
                          section.find_attribute(fmt::format("fmtp:{} ", type)).value_or("")});
     }
@@ -148,7 +156,9 @@ SimulcastFormat read_simulcast(const SdpBlock& session, const SdpBlock& section)
       .repaired_layer_id =
           find_extension(session, section, repaired_layer_id_uri, PeerRole::publisher)};
   const std::string list = section.find_attribute("simulcast:send ").value_or("");
-  for (const std::string& layer : Words(absl::StrSplit(list.substr(0, list.find(' ')), ';'))) {
+  const Words layers = absl::StrSplit(list.substr(0, list.find(' ')), ';');
+  for (const std::string& layer :
+       std::span(layers).first(std::min(layers.size(), max_offered_layer_count))) {
     const std::string id = layer.substr(0, layer.find(',')).substr(layer.starts_with('~') ? 1 : 0);
     if (format.layer_ids.size() < max_rendition_count &&
         section.find_attribute(fmt::format("rid:{} send", id))) {
@@ -163,7 +173,8 @@ std::vector<RtpFormat> list_usable_formats(const SdpBlock& session, const SdpBlo
   std::vector<RtpFormat> formats =
       list_formats(section, track == Track::video ? "H264/90000" : "opus/48000");
   std::erase_if(formats, [&](const RtpFormat& format) {
-    return track == Track::video && !has_parameter(format.parameters, "packetization-mode=1");
+    return track == Track::video &&
+           !split_parameters(format.parameters).contains("packetization-mode=1");
   });
   if (role == PeerRole::publisher && !formats.empty()) {
     formats.resize(1);
@@ -192,9 +203,11 @@ std::vector<RtpFormat> list_usable_formats(const SdpBlock& session, const SdpBlo
     }
     format.playout_delay = common.playout_delay;
     format.parity_payload_type = common.parity_payload_type;
-    const std::string association = fmt::format("apt={}", format.payload_type);
-    for (const RtpFormat& retransmission : retransmission_formats) {
-      if (has_parameter(retransmission.parameters, association)) {
+  }
+  for (const RtpFormat& retransmission : retransmission_formats) {
+    const auto parameters = split_parameters(retransmission.parameters);
+    for (RtpFormat& format : formats) {
+      if (parameters.contains(fmt::format("apt={}", format.payload_type))) {
         format.retransmission_payload_type = retransmission.payload_type;
       }
     }
