@@ -7,6 +7,17 @@ namespace {
 constexpr size_t message_overhead_bytes = 256;
 /// Only the first and the last chunk of a message may be smaller.
 constexpr size_t min_chunk_bytes = 256;
+/// A buffer grows by this factor, so most frames are copied once or twice.
+constexpr size_t buffer_growth_factor = 8;
+
+/// The capacity of `message` follows the bytes that have arrived, up to the declared
+/// `message_size`.
+void append_chunk(Bytes& message, ByteSpan chunk, size_t message_size) {
+  if (const size_t size = message.size() + chunk.size(); size > message.capacity()) {
+    message.reserve(std::min(buffer_growth_factor * size, message_size));
+  }
+  message.insert(message.end(), chunk.begin(), chunk.end());
+}
 
 }  // namespace
 
@@ -53,25 +64,32 @@ Result<bool> MessageAssembler::store_chunk(LaneState& lane, const ChunkHeader& h
     }
     buffered_bytes_ += cost;
     entry = lane.messages.emplace(key, PartialMessage{.size = header.message_size}).first;
-    entry->second.bytes.reserve(header.message_size);
   }
   PartialMessage& message = entry->second;
-  std::vector<uint32_t>& offsets = message.chunk_offsets;
-  const auto position = std::ranges::lower_bound(offsets, header.offset);
-  if (position != offsets.end() && *position == header.offset) {
+  std::map<size_t, Bytes>& later_chunks = message.later_chunks;
+  if (header.offset < message.bytes.size() || later_chunks.contains(header.offset)) {
     return true;
   }
-  if (header.message_size != message.size || bytes.size() > message.size - message.received_bytes ||
-      offsets.size() > message.size / min_chunk_bytes + 2) {
+  const auto make_contradiction_error = [&] {
     return make_error("the chunks of message {} contradict each other", header.message_index);
+  };
+  if (header.message_size != message.size || bytes.size() > message.size - message.received_bytes ||
+      later_chunks.size() > message.size / min_chunk_bytes + 2) {
+    return make_contradiction_error();
   }
-  offsets.insert(position, header.offset);
   message.received_bytes += bytes.size();
-  if (header.offset == message.bytes.size()) {
-    message.bytes.insert(message.bytes.end(), bytes.begin(), bytes.end());
-  } else {
-    message.bytes.resize(std::max(message.bytes.size(), header.offset + bytes.size()));
-    std::copy_n(bytes.data(), bytes.size(), message.bytes.data() + header.offset);
+  if (header.offset > message.bytes.size()) {
+    later_chunks.emplace(header.offset, to_bytes(bytes));
+    return true;
+  }
+  append_chunk(message.bytes, bytes, message.size);
+  for (auto chunk = later_chunks.begin();
+       chunk != later_chunks.end() && chunk->first <= message.bytes.size();
+       chunk = later_chunks.erase(chunk)) {
+    if (chunk->first < message.bytes.size()) {
+      return make_contradiction_error();
+    }
+    append_chunk(message.bytes, chunk->second, message.size);
   }
   return true;
 }
@@ -83,7 +101,7 @@ void MessageAssembler::deliver_complete_messages(LaneState& lane, MessageSink de
     if (entry->first.first < lane.next_index) {
       buffered_bytes_ -= message.size + message_overhead_bytes;
       entry = lane.messages.erase(entry);
-    } else if (message.received_bytes < message.size) {
+    } else if (message.bytes.size() < message.size) {
       ++entry;
     } else {
       ++lane.next_index;

@@ -34,11 +34,11 @@ class MessageAssembler {
  private:
   struct PartialMessage {
     size_t size = 0;
-    /// As long as the last byte received.
+    /// The start of the message, up to the first missing chunk.
     Bytes bytes;
+    /// The chunks after that, by offset.
+    std::map<size_t, Bytes> later_chunks;
     size_t received_bytes = 0;
-    /// Ascending.
-    std::vector<uint32_t> chunk_offsets;
   };
 
   struct LaneState {

@@ -61,22 +61,35 @@ void SendQueue::drop_message(QueuedMessage& message) {
   if (traits.kind != MessageKind::keyframe && traits.kind != MessageKind::reference_video) {
     return;
   }
-  for (uint64_t index = first_index + 1; index < live_.get_end(); ++index) {
-    const QueuedMessage& later = *live_[index];
-    if (later.content.traits.channel != traits.channel) {
-      continue;
-    }
-    if (later.content.traits.kind == MessageKind::keyframe) {
+  update_video_index();
+  for (auto later = video_index_.upper_bound({traits.channel, first_index});
+       later != video_index_.end() && later->first == traits.channel;) {
+    const uint64_t index = (later++)->second;
+    if (live_[index]->content.traits.kind == MessageKind::keyframe) {
       return;
     }
-    if (is_dependent_video(later.content.traits.kind)) {
-      replace_by_notice(index);
-    }
+    replace_by_notice(index);
   }
   if (interrupted_channels_.size() >= max_interrupted_channel_count) {
     interrupted_channels_.clear();
   }
   interrupted_channels_.insert(traits.channel);
+}
+
+void SendQueue::update_video_index() {
+  for (video_index_end_ = std::max(video_index_end_, live_.get_begin());
+       video_index_end_ < live_.get_end(); ++video_index_end_) {
+    const MessageTraits& traits = live_[video_index_end_]->content.traits;
+    if (traits.kind == MessageKind::keyframe || is_dependent_video(traits.kind)) {
+      video_index_.emplace(traits.channel, video_index_end_);
+    }
+  }
+}
+
+void SendQueue::remove_from_video_index(const QueuedMessage& message) {
+  if (message.index < video_index_end_) {
+    video_index_.erase({message.content.traits.channel, message.index});
+  }
 }
 
 void SendQueue::drop_expired_messages(TimePoint arrival_time) {
@@ -96,6 +109,7 @@ void SendQueue::replace_by_notice(uint64_t index) {
   size_t& unsent_bytes = unsent_bytes_[std::to_underlying(Lane::live)];
   unsent_bytes -= entry->content.get_size() - entry->sent_bytes;
   entry->is_finished = true;
+  remove_from_video_index(*entry);
   entry = new QueuedMessage({.head = handle_drop_(entry->content)}, index, /*is_notice=*/true);
   unsent_bytes += entry->content.get_size();
   if (index < live_cursor_) {
@@ -149,6 +163,7 @@ void SendQueue::set_delivered_count(uint64_t count) {
     prefetch_object(*live_[index]);
   }
   for (; live_.get_begin() < std::min(count, live_cursor_); live_.pop_front()) {
+    remove_from_video_index(*live_.front());
     std::exchange(live_.front(), nullptr)->is_finished = true;
   }
 }

@@ -6,6 +6,7 @@
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <functional>
+#include <set>
 #include <utility>
 
 #include "last_mile/outgoing_message.h"
@@ -79,6 +80,9 @@ class SendQueue {
  private:
   [[nodiscard]] const MessagePtr* find_next_entry(Lane lane) const;
   void replace_by_notice(uint64_t index);
+  /// Extends `video_index_` to the end of `live_`.
+  void update_video_index();
+  void remove_from_video_index(const QueuedMessage& message);
 
   DropHandler handle_drop_;
   /// By index.
@@ -89,6 +93,10 @@ class SendQueue {
   uint64_t expiry_cursor_ = 0;
   /// The unsent notices for messages below `live_cursor_`.
   std::vector<MessagePtr> late_notices_;
+  /// The channel and index of each video message of `live_` below `video_index_end_`. Only a drop
+  /// extends it, so it costs nothing while every message is on time.
+  std::set<std::pair<uint32_t, uint64_t>> video_index_;
+  uint64_t video_index_end_ = 0;
   /// Unsent.
   RingQueue<MessagePtr> bulk_;
   /// Their video is dropped up to their next keyframe.

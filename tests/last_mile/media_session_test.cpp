@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
+#include "base/thread_cpu_time.h"
 #include "last_mile/simulated_session.h"
 
 namespace zephyr::last_mile {
@@ -139,6 +141,66 @@ TEST(SendQueueTest, DropsDependentVideoOfOneChannelUpToKeyframe) {
   add_frame(MessageKind::keyframe, 1);
   add_frame(MessageKind::reference_video, 1);
   EXPECT_EQ(dropped_tags, (std::vector<uint64_t>{0, 3, 4}));
+}
+
+TEST(SendQueueTest, CostOfDropsIsIndependentOfChannelCount) {
+  const auto measure_drop_time = [](uint32_t channel_count) {
+    constexpr uint32_t message_count = 65'536;
+    uint32_t dropped_count = 0;
+    SendQueue queue([&](const OutgoingMessage& /*message*/) {
+      ++dropped_count;
+      return Bytes();
+    });
+    for (uint32_t index = 0; index < message_count; ++index) {
+      queue.add_message(
+          {.traits = {MessageKind::reference_video, index % channel_count, TimePoint(1s)}});
+    }
+    const Duration start_time = read_thread_cpu_time(pthread_self());
+    queue.drop_expired_messages(TimePoint(2s));
+    EXPECT_EQ(dropped_count, message_count);
+    return read_thread_cpu_time(pthread_self()) - start_time;
+  };
+  EXPECT_LT(measure_drop_time(4096), 20 * measure_drop_time(1));
+}
+
+class MessageAssemblerTest : public testing::Test {
+ protected:
+  static constexpr size_t max_message_bytes = size_t{8} << 20;
+
+  Result<bool> add_chunk(uint64_t index, size_t message_size, size_t offset,
+                         std::string_view text) {
+    PacketWriter writer;
+    write_chunk_header(writer, {Lane::live, false, index, message_size, offset, text.size()});
+    writer.write_bytes(to_byte_span(text));
+    return assembler_.add_symbol(writer.get_span(), [&](ByteSpan message) {
+      messages_.emplace_back(to_string_view(message));
+    });
+  }
+
+  MessageAssembler assembler_{{max_message_bytes, SIZE_MAX}};
+  std::vector<std::string> messages_;
+};
+
+TEST_F(MessageAssemblerTest, DeclaredSizeAndOffsetTakeNoMemory) {
+  const auto count_page_faults = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_minflt;
+  };
+  const int64_t initial_count = count_page_faults();
+  for (uint64_t index = 0; index < 64; ++index) {
+    EXPECT_TRUE(add_chunk(index, max_message_bytes, max_message_bytes - 1, "x").value());
+  }
+  EXPECT_LT(count_page_faults() - initial_count, 2000);
+}
+
+TEST_F(MessageAssemblerTest, JoinsReorderedChunksAndRefusesOverlaps) {
+  for (const auto& [offset, text] : {std::pair(4, "ef"), {2, "cd"}, {4, "ef"}, {0, "ab"}}) {
+    EXPECT_TRUE(add_chunk(0, 6, offset, text).value());
+  }
+  EXPECT_EQ(messages_, std::vector<std::string>{"abcdef"});
+  EXPECT_TRUE(add_chunk(1, 6, 1, "bcd").value());
+  EXPECT_FALSE(add_chunk(1, 6, 0, "abc").has_value());
 }
 
 }  // namespace
