@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 INITIAL_SALT = bytes.fromhex("38762cf7f55934b34d179ae6a4c80cadccbb7f0a")
 INITIAL, HANDSHAKE, APPLICATION = range(3)
 PING, ACK, ACK_ECN, CRYPTO, NEW_CONNECTION_ID, PATH_CHALLENGE = 1, 2, 3, 6, 0x18, 0x1A
-TRANSPORT_CLOSE, HANDSHAKE_DONE = 0x1C, 0x1E
+TRANSPORT_CLOSE, HANDSHAKE_DONE, DATAGRAM = 0x1C, 0x1E, 0x31
 TRANSPORT_PARAMETERS_EXTENSION = 57
 CONNECTION_ID_BYTES = 8
 
@@ -80,6 +80,7 @@ class QuicClient:
         self.source_id = os.urandom(CONNECTION_ID_BYTES)
         self.unused_server_ids = []
         self.frame_types = set()
+        self.datagrams = []
         self.close_code = None
         self.next_number = 0
         self.crypto_input = [b""] * 3
@@ -100,7 +101,7 @@ class QuicClient:
         extensions = {
             10: b"\0\2\0\x1d",
             13: b"\0\2\4\3",
-            16: prefix_size(2, prefix_size(1, b"zephyr/1")),
+            16: prefix_size(2, prefix_size(1, b"h3")),
             43: b"\2\3\4",
             51: prefix_size(2, b"\0\x1d" + prefix_size(2, public_key)),
             TRANSPORT_PARAMETERS_EXTENSION: b"".join(
@@ -183,6 +184,10 @@ class QuicClient:
                 offset = unpack_integers(data, offset, 2)[-1] + 1
                 self.unused_server_ids.append(data[offset:offset + CONNECTION_ID_BYTES])
                 offset += CONNECTION_ID_BYTES + 16
+            elif frame_type == DATAGRAM:
+                size, offset = unpack_integers(data, offset)
+                self.datagrams.append(data[offset:offset + size])
+                offset += size
             elif frame_type == TRANSPORT_CLOSE:
                 self.close_code = unpack_integers(data, offset)[0]
                 return

@@ -1,12 +1,20 @@
-"""QUIC input that fails an assertion of ngtcp2 ends only its own connection."""
+"""The input of a QUIC client ends at most its own connection, and takes bounded memory."""
 
 import select
+import socket
+import struct
 
 import pytest
 import quic_client as quic
+from http_tools import read_metrics
+from native_client import decode_message, encode_control, encode_field, native
 
 UNEXPECTED_MESSAGE, MISSING_EXTENSION = 0x100 + 10, 0x100 + 109
 RETIREMENT_LIMIT = 16
+WEBSOCKET_REQUEST = (
+    b"GET /v1/native HTTP/1.1\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+    b"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n"
+)
 
 
 @pytest.fixture
@@ -30,6 +38,26 @@ def change_address(client, changes_id):
 def is_answered_at_address(client):
     client.send_frames(bytes([quic.PING]))
     return select.select([client.socket], [], [], 0.05)[0]
+
+
+def send_messages(client, packet_number, first_index, messages):
+    """Send a source packet of the last mile with one chunk for each of `messages`."""
+    packet = b"\0" + struct.pack(">BII", 1, packet_number, packet_number)
+    for index, message in enumerate(messages, first_index):
+        header = (len(message) + 1, index << 2, len(message), 0)
+        # A field without its tag is a varint.
+        packet += b"".join(encode_field(1, value)[1:] for value in header) + message
+    client.send_frames(bytes([quic.DATAGRAM]) + quic.pack_integers(len(packet)) + packet)
+
+
+def open_session(address):
+    """Return the client and its session token."""
+    client = connect_client(address)
+    send_messages(client, 0, 0, [encode_control(0, native.HELLO, 1)])
+    client.receive_frame(quic.DATAGRAM)
+    # The prefix of HTTP/3, the packet header and the chunk header precede the message.
+    body = client.datagrams[0][1 + 9 + 4 + native.HEADER.size:]
+    return client, decode_message(decode_message(body).get_bytes(2)).get_bytes(4)
 
 
 def test_missing_transport_parameters_fail_the_handshake(address):
@@ -69,3 +97,29 @@ def test_migration_with_new_connection_id_is_followed(address):
     change_address(client, changes_id=True)
     client.send_frames(bytes([quic.PING]))
     client.receive_frame(quic.PATH_CHALLENGE)
+
+
+def test_unread_replies_stop_the_reading_of_a_session(start_relay):
+    relay = start_relay("edge.workers=1")
+    client, _ = open_session(relay.get_address("native"))
+    pings = [encode_control(0, native.PING)] * 60
+    for number in range(1200):
+        send_messages(client, 1 + number, 1 + number * len(pings), pings)
+        if number % 100 == 99:
+            # The handshake of another client shows that the relay has read its socket.
+            connect_client(relay.get_address("native"))
+    # A session that had queued a reply to each ping would be closed at 65,536.
+    assert read_metrics(relay.get_http_url("admin"))["quic_sessions"] == 1 + 12
+
+
+def test_unread_replies_stop_the_reading_of_a_tunnel(start_relay):
+    relay = start_relay()
+    _, token = open_session(relay.get_address("native"))
+    hello = encode_control(0, native.HELLO, 1, 0, token)
+    host, port = relay.get_address("HTTP").split(":")
+    with socket.create_connection((host, int(port)), 2) as tunnel:
+        tunnel.sendall(WEBSOCKET_REQUEST + bytes([0x82, 0x80 | len(hello)]) + bytes(4) + hello)
+        ping = b"\x89\xfd" + bytes(4 + 125)
+        with pytest.raises(TimeoutError):
+            for _ in range(10_000):
+                tunnel.sendall(ping * 100)

@@ -23,6 +23,9 @@ constexpr last_mile::ReceiverLimits publisher_limits{.max_message_bytes = max_fr
 constexpr Duration client_silence_timeout = 10s;
 /// A client with more undelivered messages does not read.
 constexpr size_t max_queued_message_count = size_t{1} << 16;
+/// Further requests are not read. The first term, a reply for each channel of a connection, has the
+/// role of a TCP socket's buffers.
+constexpr size_t max_unread_reply_count = 4096 + 256;
 /// 200 packets of requests per second, after a burst that subscribes to every channel.
 constexpr Duration request_packet_cost = 5ms;
 constexpr Duration max_request_debt = 1500 * request_packet_cost;
@@ -68,6 +71,9 @@ QuicSession::QuicSession(QuicEndpoint& endpoint, QuicPort& port, const QuicPath&
       progress_time_(open_time_),
       client_key_(compute_client_key(path.remote)),
       carrier_([this](last_mile::OutgoingMessage message) {
+        if (!accepts_media_) {
+          reply_indexes_.push_back(media_->get_sender().get_queue().get_added_count());
+        }
         media_->get_sender().add_message(std::move(message), receive_time_);
         schedule_output();
       }),
@@ -146,7 +152,8 @@ void QuicSession::handle_packet(ByteSpan packet, TimePoint arrival_time) {
   receive_time_ = std::max(receive_time_, arrival_time);
   if (!accepts_media_ && !packet.empty() &&
       packet.front() != std::to_underlying(PacketType::feedback)) {
-    if (request_budget_.get_debt(receive_time_) > max_request_debt) {
+    if (request_budget_.get_debt(receive_time_) > max_request_debt ||
+        has_too_many_unread_replies()) {
       return;
     }
     request_budget_.consume_tokens(request_packet_cost, receive_time_);
@@ -161,6 +168,14 @@ void QuicSession::handle_packet(ByteSpan packet, TimePoint arrival_time) {
     awaited_message_count_ = queue.get_added_count();
     progress_time_ = receive_time_;
   }
+}
+
+bool QuicSession::has_too_many_unread_replies() {
+  const uint64_t delivered_count = media_->get_sender().get_queue().get_delivered_count();
+  while (!reply_indexes_.empty() && reply_indexes_.front() < delivered_count) {
+    reply_indexes_.pop_front();
+  }
+  return reply_indexes_.size() >= max_unread_reply_count;
 }
 
 void QuicSession::record_failure(const Result<void>& result) {
@@ -184,6 +199,9 @@ void QuicSession::attach_tunnel(const QuicTunnel::Handle& tunnel) {
     detach_tunnel(*tunnel_);
   }
   tunnel_ = tunnel;
+  if (accepts_media_) {
+    tunnel_->allow_media_input();
+  }
   // A client that still reaches this edge over QUIC has probably met a stall of this worker. It
   // closes the tunnel at the echo of its probe.
   const TimePoint now = worker_.get_time();
@@ -375,6 +393,9 @@ void QuicSession::release_connection_id(QuicConnectionId id) {
 void QuicSession::allow_media_input() {
   accepts_media_ = true;
   media_->set_receiver_limits(publisher_limits);
+  if (tunnel_) {
+    tunnel_->allow_media_input();
+  }
   update_idle_index();
 }
 

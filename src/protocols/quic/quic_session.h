@@ -59,6 +59,7 @@ class QuicSession final : public WriteTarget,
   void handle_packet(ByteSpan packet, TimePoint arrival_time);
   void write_frames(TimePoint now);
   void record_failure(const Result<void>& result);
+  [[nodiscard]] bool has_too_many_unread_replies();
   void schedule_output();
   void send_packet(ByteSpan packet, TimePoint now);
   TimePoint send_media_packets(TimePoint now);
@@ -95,6 +96,8 @@ class QuicSession final : public WriteTarget,
   uint64_t awaited_message_count_ = 0;
   /// Limits the packets of a client that is not a publisher.
   TokenBucket request_budget_;
+  /// The index of each undelivered message that is not a frame or a gap of a subscription.
+  last_mile::RingQueue<uint64_t> reply_indexes_;
   last_mile::SenderCounters reported_counters_;
   std::optional<Error> failure_;
   std::string token_;

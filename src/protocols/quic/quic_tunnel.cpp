@@ -25,6 +25,14 @@ void QuicTunnel::Handle::send_messages(std::vector<Bytes> messages) const {
                     });
 }
 
+void QuicTunnel::Handle::allow_media_input() const {
+  boost::asio::post(worker_->get_io_context(), [owner = tunnel_] {
+    if (const std::shared_ptr<QuicTunnel> tunnel = owner.lock()) {
+      tunnel->connection_.allow_media_input();
+    }
+  });
+}
+
 void QuicTunnel::Handle::close_tunnel() const {
   boost::asio::post(worker_->get_io_context(), [owner = tunnel_] {
     if (const std::shared_ptr<QuicTunnel> tunnel = owner.lock()) {
@@ -44,7 +52,8 @@ QuicTunnel::~QuicTunnel() {
 
 void QuicTunnel::attach_to_session() {
   handle_.emplace(shared_from_this());
-  connection_.allow_media_input();
+  // The connection ends with its session, whose own admissions decide on an eviction.
+  connection_.add_admission();
   boost::asio::post(endpoint_.get_worker().get_io_context(),
                     [&endpoint = endpoint_, token = session_token_, handle = *handle_,
                      is_tls = connection_.is_tls()] {

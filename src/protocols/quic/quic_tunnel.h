@@ -19,6 +19,8 @@ class QuicTunnel : public std::enable_shared_from_this<QuicTunnel> {
 
     /// `messages` are native messages, one for each packet.
     void send_messages(std::vector<Bytes> messages) const;
+    /// For the session of an accepted publisher; see `WriteTarget::allow_media_input`.
+    void allow_media_input() const;
     void close_tunnel() const;
 
     bool operator==(const Handle& other) const {
