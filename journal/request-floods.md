@@ -51,6 +51,7 @@ Equal addresses were ordered by their value, so a flood of one socket per addres
 
 ## Not covered
 
-A client that opens `edge.max_connections` connections, each with one request, looks like an audience. Each may hold about
+A client that opens `edge.max_connections` connections, each with one request, looks like an audience; see
+`bug-one-address-holds-every-connection.md`. Each may hold about
 200 KiB of incomplete requests. An audience of fewer than 8 per worker is not safe from a flood of connections
 from its own address.

@@ -30,7 +30,21 @@ constexpr size_t max_unread_reply_count = 256;
 /// How long a closing connection waits for the peer's end of stream after its own.
 constexpr Duration linger_timeout = 3s;
 
+std::optional<SocketAddress> find_peer_address(int descriptor) {
+  sockaddr_in6 storage{};
+  socklen_t size = sizeof(storage);
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  if (getpeername(descriptor, address, &size) != 0) {
+    return std::nullopt;
+  }
+  return SocketAddress(address, size);
+}
+
 }  // namespace
+
+ClientKey read_client_key(int descriptor) {
+  return find_peer_address(descriptor).transform(compute_client_key).value_or(ClientKey{});
+}
 
 Connection::Connection(Worker& worker, int descriptor, const TlsContext& tls_context)
     : WriteTarget(worker.scheduler_),
@@ -79,11 +93,18 @@ void Connection::remove_admission() {
 }
 
 void Connection::update_idle_index() {
-  const bool is_idle = state_ != State::closed && admission_count_ == 0 && !accepts_media_;
-  if (is_idle && !IdleConnectionHook::is_linked()) {
-    worker_.idle_connections_.add_item(*this, {get_client_key(), this});
-  } else if (!is_idle && IdleConnectionHook::is_linked()) {
-    worker_.idle_connections_.remove_item(*this, {get_client_key(), this});
+  auto* index = state_ == State::closed || accepts_media_ ? nullptr
+                : admission_count_ == 0                   ? &worker_.idle_connections_
+                                                          : &worker_.viewer_connections_;
+  if (index == eviction_index_) {
+    return;
+  }
+  if (eviction_index_ != nullptr) {
+    eviction_index_->remove_item(*this, {get_client_key(), this});
+  }
+  eviction_index_ = index;
+  if (index != nullptr) {
+    index->add_item(*this, {get_client_key(), this});
   }
 }
 
@@ -461,23 +482,15 @@ void Connection::notify_status_change(const EdgeStatus& status) {
   }
 }
 
-std::optional<SocketAddress> Connection::find_peer_address() const {
-  sockaddr_in6 storage{};
-  socklen_t size = sizeof(storage);
-  auto* address = reinterpret_cast<sockaddr*>(&storage);
-  if (getpeername(socket_.get_value(), address, &size) != 0) {
-    return std::nullopt;
-  }
-  return SocketAddress(address, size);
-}
-
 std::string Connection::get_peer_address() {
-  return find_peer_address().transform(&SocketAddress::to_string).value_or("a disconnected peer");
+  return find_peer_address(socket_.get_value())
+      .transform(&SocketAddress::to_string)
+      .value_or("a disconnected peer");
 }
 
 ClientKey Connection::get_client_key() {
   if (!client_key_) {
-    client_key_ = find_peer_address().transform(compute_client_key).value_or(ClientKey{});
+    client_key_ = read_client_key(socket_.get_value());
   }
   return *client_key_;
 }

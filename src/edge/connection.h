@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/tls_session.h"
+#include "edge/fair_share_index.h"
 #include "edge/read_coalescer.h"
 #include "edge/request_scheduler.h"
 #include "edge/socket_poller.h"
@@ -38,6 +39,9 @@ class ConnectionHandler {
 
 /// Called from every worker thread.
 using HandlerFactory = std::function<std::unique_ptr<ConnectionHandler>(Connection&)>;
+
+/// Returns the key of the peer of the socket `descriptor`.
+ClientKey read_client_key(int descriptor);
 
 using IdleConnectionHook = boost::intrusive::list_base_hook<boost::intrusive::tag<Connection>>;
 
@@ -122,9 +126,9 @@ class Connection final : public WriteTarget,
   /// Runs `task`, which calls the handler, and closes the socket if it throws.
   void call_handler(const auto& task);
   void select_events();
-  /// Keeps this connection in the worker's `idle_connections_` while it has no admission.
+  /// Keeps this connection in the worker's `idle_connections_` or `viewer_connections_`, or in
+  /// neither if it is closed or has a publisher.
   void update_idle_index();
-  [[nodiscard]] std::optional<SocketAddress> find_peer_address() const;
   void handle_ciphertext(ByteSpan ciphertext, TimePoint arrival_time);
   TimePoint compute_arrival_time(const msghdr& message, TimePoint now);
   void start_timer(Duration delay, bool closes_connection);
@@ -161,6 +165,7 @@ class Connection final : public WriteTarget,
   TimePoint receive_time_;
   TimePoint congestion_control_restart_time_;
   std::optional<ClientKey> client_key_;
+  FairShareIndex<Connection, IdleConnectionHook>* eviction_index_ = nullptr;
   uint32_t admission_count_ = 0;
   bool accepts_media_ = false;
   bool is_throttled_ = false;

@@ -96,7 +96,7 @@ void Worker::post_connection(int descriptor, const HandlerFactory& create_handle
                              TlsContext tls_context) {
   boost::asio::post(
       io_context_, [this, descriptor, &create_handler, tls_context = std::move(tls_context)] {
-        if (is_stopping_ || !try_reserve_connection()) {
+        if (is_stopping_ || !try_reserve_connection(descriptor)) {
           statistics_.refused_connections.add();
           ::close(descriptor);
           return;
@@ -107,11 +107,24 @@ void Worker::post_connection(int descriptor, const HandlerFactory& create_handle
       });
 }
 
-bool Worker::try_reserve_connection() {
+Connection* Worker::find_majority_connection(ClientKey newcomer) const {
+  Connection* connection = viewer_connections_.find_largest_holder_item();
+  if (connection == nullptr || connection->get_client_key() == newcomer) {
+    return nullptr;
+  }
+  const size_t count =
+      viewer_connections_.get_share({connection->get_client_key(), connection}).address_count;
+  return count > (get_share(config_.max_connection_count) + 1) / 2 ? connection : nullptr;
+}
+
+bool Worker::try_reserve_connection(int descriptor) {
   if (connections_.size() < get_share(config_.max_connection_count)) {
     return true;
   }
   Connection* victim = idle_connections_.find_largest_holder_item();
+  if (victim == nullptr) {
+    victim = find_majority_connection(read_client_key(descriptor));
+  }
   if (victim != nullptr) {
     statistics_.evicted_connections.add();
     victim->close_socket();

@@ -100,8 +100,12 @@ class Worker {
   /// Returns false if either half has left work undone.
   bool write_output();
 
-  /// At the limit, evicts an idle connection. Returns false if there is none.
-  bool try_reserve_connection();
+  /// At the limit, evicts a connection in favor of `descriptor`. Returns false if none may be
+  /// evicted.
+  bool try_reserve_connection(int descriptor);
+  /// Returns the oldest of `viewer_connections_` of an address other than `newcomer` that holds
+  /// more than half of this worker's connections, or null.
+  [[nodiscard]] Connection* find_majority_connection(ClientKey newcomer) const;
   void run_event_loop();
   void run_handlers(TimePoint end_time);
   void read_sockets();
@@ -164,6 +168,8 @@ class Worker {
   absl::flat_hash_map<Connection*, std::shared_ptr<Connection>> connections_;
   /// The connections without a viewer, a publisher or a replay request.
   FairShareIndex<Connection, IdleConnectionHook> idle_connections_;
+  /// Those with a viewer, a replay request or a tunnel, and without a publisher.
+  FairShareIndex<Connection, IdleConnectionHook> viewer_connections_;
   std::vector<std::shared_ptr<Connection>> connections_with_messages_;
   uint64_t next_id_ = 0;
 

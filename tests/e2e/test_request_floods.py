@@ -94,6 +94,24 @@ def test_idle_connections_are_evicted_at_connection_limit(start_relay, publish_s
     assert read_metric(relay, "edge_refused_connections_total") == 0
 
 
+def test_one_address_cannot_hold_every_connection(start_relay):
+    relay = start_relay("edge.workers=1", "edge.max_connections=20")
+    flood = [open_flv_request(relay, "show") for _ in range(20)]
+    host, port = relay.get_address("HTTP").split(":")
+
+    def is_refused(source_host):
+        with socket.create_connection((host, int(port)), 30, (source_host, 0)) as connection:
+            return connection.recv(1) == b""
+
+    assert is_refused("127.0.0.1")
+    others = [open_flv_request(relay, "show", f"127.0.0.{2 + index}") for index in range(10)]
+    assert [status for status, _ in others] == [200] * 10
+    assert [connection.recv(1) for _, connection in flood[:10]] == [b""] * 10
+    # No address holds more than half now, so the full edge keeps its clients.
+    assert is_refused("127.0.0.100")
+    assert read_metric(relay, "edge_evicted_connections_total") == 10
+
+
 def test_whep_offers_that_never_connect_give_way(start_relay, publish_stream):
     relay = start_relay("edge.workers=1", "edge.max_connections=4200")
     publish_stream(relay.create_publish_url("show"))
