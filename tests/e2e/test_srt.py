@@ -6,7 +6,7 @@ import urllib.parse
 import urllib.request
 
 import pytest
-from http_tools import count_durable_segments
+from http_tools import count_durable_segments, read_metrics
 from media_tools import (
     FFMPEG,
     FRAME_RATE,
@@ -18,7 +18,8 @@ from media_tools import (
     encode_file,
     parse_checksums,
 )
-from paced_publishers import SRT_MESSAGE_BYTES, SrtPublisher
+from paced_publishers import SRT_MESSAGE_BYTES, SRTO_FC, SRTO_LATENCY, SRTO_RCVBUF, SrtPublisher
+from webhook_receiver import WebhookReceiver
 
 STREAM = "europe.show"
 TIMESTAMP_WRAP_S = 2**33 / 90_000
@@ -142,6 +143,49 @@ def test_truncated_last_pes_packet_is_reported_as_gap(start_cluster, tmp_path):
     start_offset = len(viewer.data)
     while b"onGap" not in viewer.data[start_offset:]:
         viewer.read_tag()
+
+
+def test_flow_window_is_limited(start_relay):
+    relay = start_relay()
+    stream_id = format_stream_id(relay.create_token(STREAM))
+
+    def connect_publisher(packet_count):
+        options = {SRTO_FC: packet_count, SRTO_RCVBUF: 2**31 - 1}
+        return SrtPublisher(relay.get_address("SRT"), stream_id, options)
+
+    with connect_publisher(2**18), pytest.raises(AssertionError):
+        connect_publisher(2**18 + 1)
+    assert read_metrics(relay.get_http_url("admin"))["srt_refused_handshakes_total"] >= 1
+
+
+def test_latency_holds_more_than_default_receive_buffer(start_relay, wait_until):
+    relay = start_relay()
+    stream_id = format_stream_id(relay.create_token(STREAM))
+    null_packets = (b"\x47\x1f\xff\x10" + bytes(184)) * 7 * 10_000
+    with SrtPublisher(relay.get_address("SRT"), stream_id, {SRTO_LATENCY: 4000}) as publisher:
+        publisher.send_stream(null_packets, 2)
+        wait_until(
+            lambda: read_metrics(relay.get_http_url("admin"))["edge_received_bytes_total"]
+            == len(null_packets)
+        )
+
+
+@pytest.mark.parametrize(
+    "stop_signal, expected_event",
+    [(signal.SIGKILL, "session.disconnected"), (signal.SIGINT, "session.ended")],
+)
+def test_long_latency_distinguishes_timeout_from_shutdown(
+    start_relay, start_publisher, wait_until, tmp_path, stop_signal, expected_event
+):
+    secret_path = tmp_path / "webhook.secret"
+    secret_path.write_text("s" * 32)
+    with WebhookReceiver() as receiver:
+        relay = start_relay(f"webhook.url={receiver.url}", f"webhook.secret_file={secret_path}")
+        url = f"srt://{relay.get_address('SRT')}?latency=3000000"
+        publisher = start_publisher(url, format_stream_id(relay.create_token(STREAM)))
+        wait_until(lambda: receiver.list_events("session.started"))
+        publisher.send_signal(stop_signal)
+        wait_until(lambda: receiver.list_events(expected_event))
 
 
 def test_relay_checks_token_and_passphrase(start_relay, start_publisher, clip, tmp_path):

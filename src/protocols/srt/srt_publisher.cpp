@@ -53,7 +53,8 @@ void SrtPublisher::start_publishing(const StreamAddress& address) {
 
 void SrtPublisher::start_ingest(const StreamAddress& address) {
   stream_name_ = address.name.get_text();
-  if (get_socket_statistics(socket_).msRcvTsbPdDelay == 0) {
+  latency_ = from_milliseconds(get_socket_statistics(socket_).msRcvTsbPdDelay);
+  if (latency_ == Duration::zero()) {
     close_connection("the publisher sends no timestamps (tsbpdmode is off), which deadlines need");
     return;
   }
@@ -81,6 +82,9 @@ bool SrtPublisher::read_messages() {
 }
 
 bool SrtPublisher::publish_due_messages() {
+  if (break_time_ == never && srt_getsockstate(socket_) != SRTS_CONNECTED) {
+    break_time_ = worker_.get_time();
+  }
   std::array<char, SRT_LIVE_MAX_PLSIZE> buffer;
   for (int count = 0; handle_close_ && count < max_messages_per_read; ++count) {
     const TimePoint read_time = worker_.get_time();
@@ -106,7 +110,9 @@ bool SrtPublisher::publish_due_messages() {
 
 void SrtPublisher::handle_disconnection() {
   // libsrt reports a shutdown and a timeout alike, but only a shutdown closely follows data.
-  const bool is_shutdown = worker_.get_time() - last_message_time_ < peer_idle_timeout / 2;
+  const TimePoint last_arrival_time = last_message_time_ - latency_;
+  const bool is_shutdown =
+      std::min(break_time_, worker_.get_time()) - last_arrival_time < peer_idle_timeout / 2;
   const std::string_view reason =
       is_shutdown ? "the publisher disconnected" : "the publisher timed out";
   const Result<void> result =

@@ -49,6 +49,9 @@ class SrtPublisher {
   TimePoint last_message_time_;
   TimePoint last_frame_time_;
   TimePoint empty_read_time_ = TimePoint::min();
+  /// When a read first found the connection broken. Buffered messages are delivered after that.
+  TimePoint break_time_ = never;
+  Duration latency_{};
   size_t max_message_size_ = 0;
   /// A sender fills each message, except when it flushes its output.
   bool is_last_message_short_ = false;

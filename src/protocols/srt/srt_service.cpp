@@ -1,6 +1,8 @@
 #include "protocols/srt/srt_service.h"
 
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <netinet/udp.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <srt/access_control.h>
@@ -21,6 +23,12 @@ namespace {
 constexpr size_t max_connection_count = 2000;
 constexpr int listen_backlog = 128;
 constexpr size_t max_stream_id_bytes = 512;
+/// libsrt allocates 24 bytes for each packet of a caller's flow window. Its default is 8,192.
+constexpr uint32_t max_flow_window_packets = 1 << 18;
+/// Holds the packets of one latency period. libsrt allocates the packets as they arrive.
+constexpr int32_t receive_buffer_packets = 1 << 16;
+/// The unit in which libsrt counts `SRTO_RCVBUF`: its default MSS, less the IP and UDP headers.
+constexpr int32_t receive_buffer_packet_bytes = 1472;
 constexpr int64_t poll_timeout_ms = 200;
 constexpr Duration timeout_check_interval = 1s;
 constexpr Duration broken_socket_read_interval = 5ms;
@@ -55,8 +63,28 @@ class SrtListener {
   int poller;
 };
 
+/// libsrt shows the flow window to no callback, so the kernel cuts the extensions off a handshake
+/// that exceeds `max_flow_window_packets`. `admit_handshake` refuses it for its missing stream id.
+bool attach_flow_window_filter(int descriptor) {
+  constexpr uint32_t handshake_type = 0x8000;
+  constexpr uint32_t packet_offset = sizeof(udphdr);
+  constexpr uint32_t flow_window_offset = packet_offset + 32;
+  constexpr uint32_t extensions_offset = packet_offset + 64;
+  sock_filter instructions[] = {
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, packet_offset),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, handshake_type, 0, 3),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, flow_window_offset),
+      BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, max_flow_window_packets, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, extensions_offset),
+      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
+  };
+  const sock_fprog program{std::size(instructions), instructions};
+  return setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)) == 0;
+}
+
 UdpAddressAcceptor bind_port(const std::string& address) try {
-  return UdpAddressAcceptor(get_value_or_throw(SocketAddress::resolve(address)));
+  return UdpAddressAcceptor(get_value_or_throw(SocketAddress::resolve(address)),
+                            attach_flow_window_filter);
 } catch (const std::runtime_error& error) {
   throw_error("{}; set srt.listen to another address", error.what());
 }
@@ -113,6 +141,8 @@ class SrtService final : public EdgeService {
     listener_.sockets.push_back(srt_create_socket());
     listener_.set_option(SRTO_RCVSYN, false);
     listener_.set_option(SRTO_REUSEADDR, false);
+    listener_.set_option(SRTO_FC, receive_buffer_packets);
+    listener_.set_option(SRTO_RCVBUF, receive_buffer_packets * receive_buffer_packet_bytes);
     listener_.set_option(SRTO_RCVLATENCY, static_cast<int32_t>(config_.latency / 1ms));
     listener_.set_option(SRTO_PEERIDLETIMEO,
                          static_cast<int32_t>(SrtPublisher::peer_idle_timeout / 1ms));
