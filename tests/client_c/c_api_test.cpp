@@ -116,6 +116,36 @@ TEST_F(CApiTest, DestructionWaitsForRunningCallback) {
   EXPECT_EQ(state.started_count, finished_count);
 }
 
+TEST_F(CApiTest, CallbackUsesItsHandleDuringDestruction) {
+  struct State {
+    std::promise<ZephyrPublisher*> publisher;
+    std::future<ZephyrPublisher*> created_publisher = publisher.get_future();
+    std::promise<void> start;
+    bool has_started = false;
+    bool has_used_handle = false;
+  } state;
+  const ZephyrPublisherConfig config{
+      .stream = "show", .user_data = &state, .handle_edge_change = [](void* data, const char*) {
+        State& shared = *static_cast<State*>(data);
+        if (std::exchange(shared.has_started, true)) {
+          return;
+        }
+        ZephyrPublisher* publisher = shared.created_publisher.get();
+        shared.start.set_value();
+        std::this_thread::sleep_for(50ms);
+        const ZephyrMediaFrame frame{};
+        ZephyrPublisherStatus status{};
+        shared.has_used_handle = zephyr_send_frame(publisher, &frame, nullptr) &&
+                                 zephyr_get_publisher_status(publisher, &status, nullptr);
+      }};
+  const std::future<void> start = state.start.get_future();
+  ZephyrPublisher* publisher = zephyr_create_publisher(client, edges, &config, &error);
+  state.publisher.set_value(publisher);
+  start.wait();
+  zephyr_destroy_publisher(publisher);
+  EXPECT_TRUE(state.has_used_handle);
+}
+
 TEST_F(CApiTest, CallbackDestroysTheLastHandleOfItsThread) {
   struct State {
     std::atomic<ZephyrPublisher*> handle = nullptr;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <zephyr_client.h>
 
 #include "base/stream_name.h"
@@ -104,7 +105,9 @@ class AdapterHandle {
     catch_exceptions(nullptr, [&] {
       if (handle != nullptr) {
         // After a failed allocation the adapter leaks, because only the thread may destroy it.
-        Adapter* adapter = handle->adapter_.release();
+        Adapter* adapter = handle->adapter_.get();
+        // A callback that is running may still use `handle`.
+        const absl::Cleanup releaser = [handle] { std::ignore = handle->adapter_.release(); };
         handle->thread_->run_task([&] { adapter->disable_callbacks(); });
         // The adapter may be on the call stack, so its destruction is a task of its own.
         handle->thread_->post_task([adapter](TimePoint /*now*/) { delete adapter; });
