@@ -1,5 +1,10 @@
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
 #include "cli/command_registry.h"
 #include "relay/daemon.h"
+#include "relay/non_blocking_log_sink.h"
 
 namespace zephyr {
 namespace {
@@ -16,7 +21,12 @@ void define_relay_command(CLI::App& command) {
       ->capture_default_str();
   command.add_option("--set", arguments->overrides, "Override a configuration key")
       ->type_name("KEY=VALUE");
-  command.callback([arguments] { run_daemon(*arguments); });
+  command.callback([arguments] {
+    // A write beyond `RLIMIT_FSIZE` then fails like one to a full disk.
+    std::signal(SIGXFSZ, SIG_IGN);
+    spdlog::default_logger()->sinks() = {std::make_shared<NonBlockingLogSink>(stderr)};
+    run_daemon(*arguments);
+  });
 }
 
 const CommandRegistration registration{"relay", define_relay_command};

@@ -21,7 +21,7 @@ void fault_in_block(volatile uint8_t* block) {
 }  // namespace
 
 void HeapReserve::update_reserve(double max_link_load_bps) {
-  if (page_faults_.valid() && page_faults_.wait_for(0s) != std::future_status::ready) {
+  if (page_faults_.valid() && page_faults_.wait_for(0s) == std::future_status::timeout) {
     return;
   }
   // No packet is held beyond its deadline.
@@ -30,7 +30,8 @@ void HeapReserve::update_reserve(double max_link_load_bps) {
       static_cast<size_t>(std::min<double>(held_bytes / block_bytes, max_block_count));
   if (block_count > std::max(reserved_block_count_, blocks_.size())) {
     blocks_.push_back(std::make_unique_for_overwrite<uint8_t[]>(block_bytes));
-    page_faults_ = std::async(std::launch::async, fault_in_block, blocks_.back().get());
+    // The default policy defers the call, instead of throwing, if no thread can be started.
+    page_faults_ = std::async(fault_in_block, blocks_.back().get());
   } else {
     reserved_block_count_ = std::max(reserved_block_count_, blocks_.size());
     blocks_.clear();

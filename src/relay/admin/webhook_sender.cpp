@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/digest.h"
-#include "base/http/http_request.h"
 #include "relay/admin/admin_json.h"
 
 namespace zephyr {
@@ -16,6 +15,8 @@ constexpr size_t max_batch_size = 1000;
 constexpr int max_attempt_count = 5;
 constexpr Duration first_retry_delay = 250ms;
 constexpr Duration request_timeout = 3s;
+/// glibc waits 5 s for each of up to three name servers.
+constexpr Duration lookup_timeout = 15s;
 
 constexpr std::array event_names{"session.started",      "session.ended",  "session.disconnected",
                                  "session.superseded",   "session.closed", "segment.acknowledged",
@@ -64,6 +65,10 @@ void WebhookSender::post_events(std::span<const json> events) {
   const std::string body = json{{"node", node_name_}, {"events", events}}.dump();
   for (int attempt = 0;; ++attempt) {
     const std::shared_ptr<const WebhookConfig> config = config_.get_value();
+    if (config && !is_stopping_) {
+      address_cache_.resolve_host(config->url, lookup_timeout,
+                                  [this] { return is_stopping_.load(); });
+    }
     if (!config || is_stopping_) {
       spdlog::warn("dropped {} webhook events: {}", events.size(),
                    config ? "the relay stops" : "webhook.url was removed");
@@ -74,14 +79,17 @@ void WebhookSender::post_events(std::span<const json> events) {
     const Digest signature =
         compute_hmac_sha256(config->secret, to_byte_span(fmt::format("{}.{}", time_s, body)));
     const Result<std::string> reply = send_http_request(
-        config->url,
-        {{"Content-Type: application/json",
-          fmt::format("Zephyr-Signature: t={},sha256={}", time_s, format_hex_bytes(signature))},
-         body,
-         request_timeout});
+        config->url, {.headers = {"Content-Type: application/json",
+                                  fmt::format("Zephyr-Signature: t={},sha256={}", time_s,
+                                              format_hex_bytes(signature))},
+                      .body = body,
+                      .timeout = request_timeout,
+                      .address_cache = &address_cache_});
     if (reply) {
       return;
     }
+    // The receiver may have moved.
+    address_cache_ = HttpAddressCache();
     if (attempt + 1 == max_attempt_count || is_stopping_) {
       spdlog::warn("dropped {} webhook events: {}", events.size(), reply.error().message);
       dropped_count_ += events.size();

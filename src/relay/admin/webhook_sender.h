@@ -6,6 +6,7 @@
 
 #include "base/batch_thread.h"
 #include "base/clock.h"
+#include "base/http/http_request.h"
 #include "base/metrics.h"
 #include "base/synchronized_value.h"
 #include "relay/core/core_event_sink.h"
@@ -44,6 +45,7 @@ class WebhookSender {
   std::atomic<bool> is_stopping_ = false;
   std::atomic<size_t> pending_count_ = 0;
   std::atomic<uint64_t> dropped_count_ = 0;
+  HttpAddressCache address_cache_;
   BatchThread<nlohmann::json> thread_;
 };
 

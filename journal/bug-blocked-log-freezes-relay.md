@@ -1,0 +1,10 @@
+# A full log pipe froze the relay and its watchdog
+
+Found by independent testing of dependencies. Every thread wrote to the standard error and waited, the watchdog too.
+
+`NonBlockingLogSink` polls before each write, drops the message if there is no room, and later logs the count. A writer thread was not chosen,
+because a crash would lose the last messages, which explain it.
+
+Not covered: a regular file on a hung disk, and another process that fills a shared pipe between the poll and the write.
+
+Test: `NonBlockingLogSinkTest`.

@@ -1,0 +1,78 @@
+"""A slow name server, a resource limit or the system's authorities do not break a promise."""
+
+import pathlib
+import signal
+import subprocess
+
+import pytest
+from http_tools import read_metrics
+from test_tls import write_certificate
+from webhook_receiver import WebhookReceiver
+
+pytest_plugins = ["relay_launcher"]
+
+MAX_STOP_DURATION_S = 3 + 5 + 2 + 3
+
+
+@pytest.fixture
+def start_webhook_relay(launcher, publish_stream, wait_until, tmp_path):
+    """start_webhook_relay(port, lookup_delay_s) returns a relay that has had a publisher."""
+
+    def start(port, lookup_delay_s):
+        library = tmp_path / "slow_lookups.so"
+        source = pathlib.Path(__file__).with_name("slow_lookups.c")
+        subprocess.check_call(["cc", "-shared", "-fPIC", "-o", library, source])
+        launcher.initialize_directory(tmp_path)
+        (tmp_path / "webhook.secret").write_text("s" * 32)
+        relay = launcher.launch_relay(
+            tmp_path,
+            f"--set=webhook.url=http://slow.test:{port}/",
+            f"--set=webhook.secret_file={tmp_path / 'webhook.secret'}",
+            prefix=["env", f"LD_PRELOAD={library}", f"LOOKUP_DELAY_S={lookup_delay_s}"],
+        )
+        publisher = publish_stream(relay.create_publish_url("show"))
+        wait_until(lambda: read_metrics(relay.get_http_url("admin"))["edge_published_frames_total"])
+        publisher.kill()
+        return relay
+
+    return start
+
+
+def test_webhook_survives_lookup_longer_than_its_timeout(start_webhook_relay, wait_until):
+    with WebhookReceiver() as receiver:
+        start_webhook_relay(receiver.server_port, lookup_delay_s=4)
+        wait_until(lambda: receiver.list_events("session.started"))
+
+
+def test_stop_does_not_wait_for_webhook_lookup(start_webhook_relay):
+    with WebhookReceiver() as receiver:
+        relay = start_webhook_relay(receiver.server_port, lookup_delay_s=100)
+        relay.process.send_signal(signal.SIGTERM)
+        assert relay.process.wait(timeout=MAX_STOP_DURATION_S) == 0
+
+
+def test_file_size_limit_is_a_write_error(launcher, publish_stream, wait_until, tmp_path):
+    launcher.initialize_directory(tmp_path)
+    relay = launcher.launch_relay(tmp_path)
+    subprocess.check_call(["prlimit", f"--pid={relay.process.pid}", "--core=0", "--fsize=16384"])
+    publish_stream(relay.create_publish_url("show"))
+    wait_until(lambda: "File too large" in relay.read_log() or relay.process.poll() is not None)
+    assert relay.process.poll() is None
+
+
+def test_ca_file_replaces_system_authorities(zephyr_binary, start_relay, tmp_path):
+    system_directory = tmp_path / "certs"
+    system_directory.mkdir()
+    server_path, other_path = tmp_path / "server.pem", tmp_path / "other.pem"
+    (system_directory / "ca-certificates.crt").write_text(write_certificate(server_path))
+    subprocess.check_call(["openssl", "rehash", system_directory])
+    # Authorities of the same name would hide those of the system.
+    command = "openssl req -x509 -newkey ed25519 -noenc -subj /CN=other -keyout /dev/null -out"
+    subprocess.check_call([*command.split(), other_path], stderr=subprocess.DEVNULL)
+    relay = start_relay("admin.tls_listen=127.0.0.1:0", f"tls.certificate_file={server_path}")
+    script = 'mount --bind "$0" /etc/ssl/certs; exec "$@"'
+    status = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script, system_directory]
+    status += [zephyr_binary, "status", f"--admin-url=https://{relay.get_address('admin-TLS')}"]
+    assert "local" in subprocess.check_output(status, text=True)
+    result = subprocess.run([*status, f"--ca-file={other_path}"], capture_output=True, text=True)
+    assert "certificate" in result.stderr
