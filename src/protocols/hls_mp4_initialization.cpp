@@ -64,9 +64,11 @@ Bytes convert_opus_record(ByteSpan record) {
   Bytes box = to_bytes((record.size() < default_record.size() ? ByteSpan(default_record) : record)
                            .subspan(signature_size));
   box[0] = 0;
-  for (const auto& [offset, size] : {std::pair(2, 2), {4, 4}, {8, 2}}) {
+  for (const auto& [offset, size] : {std::pair(2, 2), {8, 2}}) {
     std::reverse(box.begin() + offset, box.begin() + offset + size);
   }
+  // The input sample rate only describes the source. Chromium requires that of the sample entry.
+  std::ranges::copy(Bytes{0, 0, 48000 >> 8, 48000 & 0xff}, box.begin() + 4);
   return box;
 }
 

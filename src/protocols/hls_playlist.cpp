@@ -60,20 +60,51 @@ std::string format_sequence_tags(const HlsPlaylistPin& pin,
       std::max<int64_t>(pin.discontinuity_sequence - count_discontinuities(counted_entries), 0));
 }
 
+bool has_codec(std::span<const HlsPlaylistEntry> entries, Track track, Codec codec) {
+  return std::ranges::any_of(entries, [&](const HlsPlaylistEntry& entry) {
+    return entry.source_tracks[track].codec == codec;
+  });
+}
+
 /// hls.js cannot play MP3 from MP4, and ffmpeg reads only the first initialization segment, so it
 /// would miss a change of the AAC configuration. MPEG-TS has neither problem, but lacks AV1, and
-/// hls.js does not read Opus from it.
-bool needs_transport_stream(std::span<const HlsPlaylistEntry> entries) {
-  bool is_needed = false;
-  for (const HlsPlaylistEntry& entry : entries) {
-    const auto& [video, audio] = entry.source_tracks;
-    if (video.codec == Codec::av1 || audio.codec == Codec::opus) {
-      return false;
-    }
-    is_needed |= audio.codec == Codec::mp3 ||
-                 !has_same_configuration(audio, entries.front().source_tracks.audio);
+/// hls.js neither reads Opus from it nor follows a change of its audio codec.
+bool needs_transport_stream(std::span<const HlsPlaylistEntry> entries, const HlsPlayer& player) {
+  if (has_codec(entries, Track::video, Codec::av1)) {
+    return false;
   }
-  return is_needed;
+  if (!player.seeks_in_mp4) {
+    return true;
+  }
+  if (has_codec(entries, Track::audio, Codec::opus)) {
+    return false;
+  }
+  if (has_codec(entries, Track::audio, Codec::mp3)) {
+    return !has_codec(entries, Track::audio, Codec::aac);
+  }
+  return std::ranges::any_of(entries, [&](const HlsPlaylistEntry& entry) {
+    return !has_same_configuration(entry.source_tracks.audio, entries.front().source_tracks.audio);
+  });
+}
+
+struct PlaylistPlan {
+  std::vector<HlsPlaylistEntry> entries;
+  bool is_transport_stream = true;
+  bool omits_mp3 = false;
+};
+
+/// `segments` all have their `media_info`.
+PlaylistPlan plan_playlist(std::span<const SegmentInfo> segments,
+                           const std::optional<HlsPlaylistPin>& pin, const HlsPlayer& player) {
+  PlaylistPlan plan{plan_hls_segments(segments, pin)};
+  plan.is_transport_stream =
+      pin ? pin->is_transport_stream : needs_transport_stream(plan.entries, player);
+  plan.omits_mp3 = !plan.is_transport_stream && !player.plays_mp3_from_mp4 &&
+                   has_codec(plan.entries, Track::audio, Codec::mp3);
+  if (plan.omits_mp3) {
+    plan.entries = plan_hls_segments(segments, pin, Codec::mp3);
+  }
+  return plan;
 }
 
 void append_grant(bool has_query, const std::string& encoded_grant, std::string& text) {
@@ -125,18 +156,18 @@ void append_entries(std::span<const HlsPlaylistEntry> entries, bool is_transport
 
 Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, bool is_running,
                                         std::string_view grant,
-                                        const std::optional<HlsPlaylistPin>& pin) {
+                                        const std::optional<HlsPlaylistPin>& pin,
+                                        const HlsPlayer& player) {
   const bool is_planned = has_media_info(segments);
   const bool is_pinned = is_planned && pin;
-  std::vector<HlsPlaylistEntry> entries =
-      is_planned ? plan_hls_segments(segments, pin) : list_stored_segments(segments);
+  PlaylistPlan plan = is_planned ? plan_playlist(segments, pin, player)
+                                 : PlaylistPlan{list_stored_segments(segments)};
+  std::vector<HlsPlaylistEntry>& entries = plan.entries;
   if (entries.empty()) {
     return make_error(
         "the recording has no H.264, HEVC, AV1, AAC, MP3 or Opus track, so HLS cannot carry it; "
         "use `zephyr replay`");
   }
-  const bool is_transport_stream =
-      is_pinned ? pin->is_transport_stream : !is_planned || needs_transport_stream(entries);
   // The first remaining entry may have lost stored segments, and has lost its predecessor.
   if (is_pinned && segments.front().id > pin->first_id && entries.size() > 1) {
     entries.erase(entries.begin());
@@ -159,16 +190,23 @@ Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, b
       "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n{}{}#EXT-X-START:TIME-OFFSET=0\n",
       target_duration.count(), sequence_tags,
       is_running || pin ? "" : "#EXT-X-PLAYLIST-TYPE:VOD\n");
-  append_entries(entries, is_transport_stream, encode_url_component(grant), text);
+  append_entries(entries, plan.is_transport_stream, encode_url_component(grant), text);
+  if (plan.omits_mp3 && !is_running) {
+    text +=
+        "# The MP3 audio is omitted: the other codecs need MP4, and browsers play no MP3 from it. "
+        "Select one broadcast with generation=, or use ffmpeg.\n";
+  }
   text += is_running ? "" : "#EXT-X-ENDLIST\n";
   return text;
 }
 
-std::optional<HlsPlaylistPin> create_playlist_pin(std::span<const SegmentInfo> segments) {
+std::optional<HlsPlaylistPin> create_playlist_pin(std::span<const SegmentInfo> segments,
+                                                  const HlsPlayer& player) {
   if (!has_media_info(segments)) {
     return std::nullopt;
   }
-  const std::vector<HlsPlaylistEntry> entries = plan_hls_segments(segments);
+  const PlaylistPlan plan = plan_playlist(segments, std::nullopt, player);
+  const std::vector<HlsPlaylistEntry>& entries = plan.entries;
   if (entries.size() < 2) {
     return std::nullopt;
   }
@@ -179,7 +217,7 @@ std::optional<HlsPlaylistPin> create_playlist_pin(std::span<const SegmentInfo> s
       .anchor_time = anchor.start_times.front(),
       .media_sequence = entries.front().plan.first_id.index + std::ssize(entries) - 1,
       .discontinuity_sequence = count_discontinuities(entries),
-      .is_transport_stream = needs_transport_stream(entries),
+      .is_transport_stream = plan.is_transport_stream,
       .has_track = {anchor.tracks.video.has_value(), anchor.tracks.audio.has_value()}};
 }
 

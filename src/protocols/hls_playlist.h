@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/edge_messages.h"
+#include "protocols/hls_player.h"
 #include "protocols/hls_playlist_pin.h"
 
 namespace zephyr {
@@ -15,9 +16,11 @@ namespace zephyr {
 /// With a `pin` whose anchor is in `segments`, the result continues the pinned playlist.
 Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, bool is_running,
                                         std::string_view grant,
-                                        const std::optional<HlsPlaylistPin>& pin = std::nullopt);
+                                        const std::optional<HlsPlaylistPin>& pin = std::nullopt,
+                                        const HlsPlayer& player = {});
 
 /// Returns nothing if the running playlist of `segments` has no entry, or lists stored segments.
-std::optional<HlsPlaylistPin> create_playlist_pin(std::span<const SegmentInfo> segments);
+std::optional<HlsPlaylistPin> create_playlist_pin(std::span<const SegmentInfo> segments,
+                                                  const HlsPlayer& player = {});
 
 }  // namespace zephyr

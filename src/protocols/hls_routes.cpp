@@ -92,6 +92,7 @@ struct PlaylistInput {
   bool is_grant_new = false;
   std::optional<uint64_t> generation;
   std::optional<HlsPlaylistPin> pin;
+  HlsPlayer player;
 };
 
 /// Players reload the URL that they were redirected to, also after their token has expired.
@@ -112,12 +113,12 @@ HttpResponse make_redirect(const PlaylistInput& input, const std::optional<HlsPl
 
 HttpResponse create_playlist_response(const PlaylistInput& input) {
   if (input.is_running && !input.pin) {
-    if (const auto pin = create_playlist_pin(input.segments)) {
+    if (const auto pin = create_playlist_pin(input.segments, input.player)) {
       return make_redirect(input, pin);
     }
   }
   Result<std::string> playlist =
-      format_hls_playlist(input.segments, input.is_running, input.grant, input.pin);
+      format_hls_playlist(input.segments, input.is_running, input.grant, input.pin, input.player);
   if (!playlist) {
     return make_error_response(HttpStatus::unprocessable_entity, playlist.error());
   }
@@ -195,6 +196,8 @@ class PlaylistRequest final : public ReplayRequest {
       input.pin = pin_;
     }
     input.segments = std::move(segments);
+    input.player = parse_hls_player(
+        std::string(exchange_.get_request()[boost::beast::http::field::user_agent]));
     if (input.segments.size() <= max_inline_segment_count) {
       send_uncached(create_playlist_response(input));
       return;

@@ -252,6 +252,39 @@ void divide_video_pauses(std::vector<MediaFrame>& frames, Duration end_time) {
   }
 }
 
+/// At a discontinuity, hls.js joins the next decode time to the last presentation time of either
+/// track, and Chromium freezes for 3 s at a hole in the video. So this presents a first keyframe
+/// that is at most `max_track_skew` late at `start_time`.
+void align_first_frame(std::vector<MediaFrame>& frames, Duration start_time) {
+  if (!frames.empty() && frames.front().decode_time - start_time <= max_track_skew) {
+    set_times(frames.front(), start_time,
+              std::min(start_time, get_presentation_time(frames.front())));
+  }
+}
+
+/// Makes the presentation of `track` end at its `end_time`; see `align_first_frame`. A frame is
+/// presented for as long as its decode time lasts.
+void align_last_frames(HlsTrack& track) {
+  std::vector<MediaFrame*> frames;
+  for (MediaFrame& frame : track.frames) {
+    frames.push_back(&frame);
+  }
+  std::ranges::stable_sort(frames, {},
+                           [](const MediaFrame* frame) { return get_presentation_time(*frame); });
+  Duration bound = track.end_time;
+  for (MediaFrame* frame : std::views::reverse(frames)) {
+    const Duration duration = frame == &track.frames.back()
+                                  ? min_frame_interval
+                                  : frame[1].decode_time - frame->decode_time;
+    bound = std::min(
+        {get_presentation_time(*frame), bound - min_frame_interval, track.end_time - duration});
+    frame->composition_offset = bound - frame->decode_time;
+  }
+  if (!frames.empty()) {
+    track.end_time -= std::max<Duration>(track.frames.back().composition_offset, 0s);
+  }
+}
+
 /// Lets a browser seek in video with intra refresh.
 void mark_recovery_points(std::vector<MediaFrame>& frames) {
   for (MediaFrame& frame : frames) {
@@ -294,6 +327,9 @@ HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
   }
   mark_recovery_points(frames);
   clamp_decode_times(frames, track_plan);
+  if (is_video && plan.has_aligned_start) {
+    align_first_frame(frames, track_plan.start_time);
+  }
   if (track_plan.end_time - track_plan.start_time > max_filled_duration) {
     return {std::move(frames), track_plan.end_time};
   }
@@ -303,7 +339,11 @@ HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
   } else {
     frames = fill_audio_pauses(frames, source, track_plan);
   }
-  return {std::move(frames), track_plan.end_time};
+  HlsTrack track{std::move(frames), track_plan.end_time};
+  if (is_video && plan.has_aligned_end) {
+    align_last_frames(track);
+  }
+  return track;
 }
 
 /// Returns an upper bound of the record bytes that a muxer reads or copies: those of both tracks,

@@ -13,6 +13,8 @@ namespace zephyr {
 inline constexpr size_t max_joined_segment_count = 32;
 /// ffmpeg takes a decode time step of 10 s for a discontinuity, and shifts the track.
 inline constexpr Duration max_video_frame_interval = 9s;
+/// A track that starts within this time of the other is interleaved, not late.
+inline constexpr Duration max_track_skew = 500ms;
 
 /// True if HLS carries `codec` as `track`.
 bool is_hls_codec(Track track, Codec codec);
@@ -47,6 +49,10 @@ struct HlsSegmentPlan {
   bool continues_video = false;
   /// The stored segments of the group of pictures that the video resumes after a long pause.
   std::vector<ReferenceSegment> references;
+  /// An interruption precedes or follows the segment. Both tracks then start or end at one time,
+  /// and the video is presented from or until exactly that time.
+  bool has_aligned_start = false;
+  bool has_aligned_end = false;
 
   /// Returns the joined segments in order, then the references and any other source.
   [[nodiscard]] std::vector<SegmentId> list_segment_ids() const;

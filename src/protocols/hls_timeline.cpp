@@ -14,8 +14,6 @@ constexpr Duration max_paused_duration = 60s;
 constexpr Duration max_joined_duration = 2 * max_paused_duration;
 /// With the joined segments, this stays below `max_hls_segment_bytes`.
 constexpr size_t max_reference_bytes = size_t{24} << 20;
-/// A track that starts within this time of the other is interleaved, not late.
-constexpr Duration max_track_skew = 500ms;
 /// Separates sessions, whose composition offsets can differ.
 constexpr Duration session_spacing = 100ms;
 /// The timeline starts at the first stored timestamp, so that it does not move when retention
@@ -172,14 +170,17 @@ Duration select_first_start_time(Track track, const SegmentGroup& group) {
 Duration select_start_time(Track track, const SegmentGroup& group, Duration frames_end_time,
                            bool follows_interruption) {
   const Duration time = std::max(group.get_start_time(), frames_end_time);
+  if (follows_interruption) {
+    return time;
+  }
   // The previous picture stays until the video resumes.
-  const bool holds_picture = track == Track::video && !follows_interruption;
+  const bool holds_picture = track == Track::video;
   if (const TrackInfo& info = group.get_segments().front().info[track];
       info.has_frames() &&
       info.start_time - time <= (holds_picture ? max_video_frame_interval : max_track_skew)) {
     return info.start_time;
   }
-  return !follows_interruption && time - frames_end_time <= max_track_skew ? frames_end_time : time;
+  return time - frames_end_time <= max_track_skew ? frames_end_time : time;
 }
 
 /// Divides the timeline of `track` among the entries, without an overlap.
@@ -194,11 +195,7 @@ void plan_track(Track track, const PlacedSegment* source, std::span<const Segmen
         index == 0 ? select_first_start_time(track, group)
                    : select_start_time(track, group, frames_end_time, entry.follows_interruption);
     if (previous != nullptr) {
-      // The video's composition offset covers the spacing, in the view of a player.
-      const Duration spacing =
-          track == Track::video && entry.follows_interruption ? session_spacing : 0s;
-      previous->end_time = std::max({start_time - spacing, std::min(start_time, frames_end_time),
-                                     previous->start_time + 1ms});
+      previous->end_time = std::max(start_time, previous->start_time + 1ms);
       start_time = std::max(start_time, previous->end_time);
     }
     if (const PlacedSegment* own_source = find_source(group.get_segments(), track)) {
@@ -273,8 +270,13 @@ bool is_consecutive(const SegmentId& previous, const SegmentId& next) {
 }
 
 std::vector<HlsPlaylistEntry> plan_hls_segments(std::span<const SegmentInfo> segments,
-                                                const std::optional<HlsPlaylistPin>& pin) {
+                                                const std::optional<HlsPlaylistPin>& pin,
+                                                Codec omitted_audio_codec) {
   std::vector<PlacedSegment> placed = place_segments(segments);
+  for (PlacedSegment& segment : placed) {
+    Codec& codec = segment.info.audio.codec;
+    codec = codec == omitted_audio_codec ? Codec::none : codec;
+  }
   if (pin) {
     move_to_anchor(*pin, placed);
   }
@@ -298,6 +300,8 @@ std::vector<HlsPlaylistEntry> plan_hls_segments(std::span<const SegmentInfo> seg
       const SegmentGroup& previous = groups[index - 1];
       entry.follows_interruption =
           !is_consecutive(previous.get_segments().back().id, entry.plan.first_id);
+      entry.plan.has_aligned_start = entry.follows_interruption;
+      entries[index - 1].plan.has_aligned_end = entry.follows_interruption;
       entry.plan.continues_video =
           !entry.follows_interruption && previous.end_times.video &&
           group.starts_inside_group_of_pictures() &&

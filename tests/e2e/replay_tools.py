@@ -26,6 +26,21 @@ def list_segment_urls(url, playlist):
     return [urllib.parse.urljoin(url, line) for line in lines]
 
 
+def download_playlist(url, directory):
+    """Return a local copy of the playlist that hls.js gets, which can differ from ffmpeg's."""
+    names = []
+
+    def download_file(match):
+        names.append(f"{len(names)}.{match['extension']}")
+        (directory / names[-1]).write_bytes(fetch_url(urllib.parse.urljoin(url, match[0]))[1])
+        return names[-1]
+
+    path = directory / "index.m3u8"
+    pattern = r'[\w-]+\.(?P<extension>m4s|mp4|ts)[^"\n]*'
+    path.write_text(re.sub(pattern, download_file, fetch_playlist(url)))
+    return path
+
+
 def count_stored_segments(playlist):
     """A segment's URL has a start time for each stored segment that it joins."""
     return sum(len(times.split(",")) for times in re.findall(r"\?start=([\d,]+)", playlist))

@@ -12,6 +12,7 @@ from media_tools import FFMPEG, decode_track, decode_video, encode_clip
 from replay_tools import (
     TOLERANCE_S,
     copy_to_mp4,
+    download_playlist,
     fetch_playlist,
     list_segment_urls,
     play_with_hls_js,
@@ -113,6 +114,11 @@ CASES = {
     "new_codecs": Case(
         8, lambda encode: [encode(4), encode(4, AV1, "libopus")], suits_ffmpeg=False
     ),
+    "reconnect_without_b_frames": Case(8.2, lambda encode: [encode(4, options="-bf 0")] * 2),
+    "reconnect_adds_b_frames": Case(8.2, lambda encode: [encode(4, options="-bf 0"), encode(4)]),
+    "mp3_then_aac": Case(
+        8.2, lambda encode: [encode(4, audio="libmp3lame"), encode(4)], suits_ffmpeg=False
+    ),
     "av1_opus": Case(8, lambda encode: [remove_packets(encode(8, AV1, "libopus"), "audio", 2, 5)]),
     # Chromium decodes HEVC only in hardware.
     "hevc": Case(6, lambda encode: [encode(6, HEVC)], suits_chromium=False),
@@ -180,7 +186,8 @@ def check_replay(cluster, browser, stream, case, published, directory, wait_unti
     url = cluster.get_replay_url("fra", stream)
     wait_for_end(wait_until, url, case.duration_s)
     if case.suits_ffmpeg:
-        check_with_ffmpeg(url, case, *published, directory)
+        for source in (url, download_playlist(url, directory)):
+            check_with_ffmpeg(source, case, *published, directory)
     if case.suits_chromium:
         check_with_hls_js(browser, url, case)
         check_with_hls_js(browser, url, case, seek_time_s=0.7 * case.duration_s)
@@ -199,13 +206,29 @@ def test_broadcast_replays_whole(start_cluster, browser, wait_until, tmp_path, n
     check_replay(cluster, browser, STREAM, CASES[name], published, tmp_path, wait_until)
 
 
+@pytest.mark.parametrize("audio", ["aac", "libopus"])
+def test_ffmpeg_starts_at_any_position(start_cluster, wait_until, tmp_path, audio):
+    cluster = start_cluster("small")
+    case = Case(12, lambda encode: [encode(12, audio=audio, options="-bf 0")])
+    _, checksums = publish_case(cluster, STREAM, case, tmp_path)
+    url = cluster.get_replay_url("fra", STREAM)
+    wait_for_end(wait_until, url, 12)
+    copy = tmp_path / "copy.mkv"
+    subprocess.run(FFMPEG + ["-ss", "7", "-i", url, "-c", "copy", copy], check=True, timeout=60)
+    assert decode_video(copy)[-100:] == checksums[-100:]
+
+
+@pytest.mark.parametrize("is_downloaded", [False, True])
 @pytest.mark.parametrize("name", ["video_pause", "encoder_pause", "negative_offsets"])
-def test_mp4_copy_keeps_presentation_times(start_cluster, wait_until, tmp_path, name):
+def test_mp4_copy_keeps_presentation_times(
+    start_cluster, wait_until, tmp_path, name, is_downloaded
+):
     cluster = start_cluster("small")
     packets, _ = publish_case(cluster, STREAM, CASES[name], tmp_path)
     url = cluster.get_replay_url("fra", STREAM)
     wait_for_end(wait_until, url, CASES[name].duration_s)
-    times = copy_to_mp4(url, tmp_path / "copy.mp4")
+    playlist = download_playlist(url, tmp_path) if is_downloaded else url
+    times = copy_to_mp4(playlist, tmp_path / "copy.mp4")
     source_times = sorted(p.presentation_time_s for p in packets if p.track == "video")
     offset_s = times["video"][0] - source_times[0]
     audio_end_s = max(p.presentation_time_s for p in packets if p.track == "audio")

@@ -8,6 +8,7 @@
 #include "protocols/hls_playlist.h"
 #include "protocols/hls_timeline.h"
 #include "protocols/hls_transport_stream.h"
+#include "protocols/opus_format.h"
 #include "wire/segment_timeline.h"
 
 namespace zephyr {
@@ -169,6 +170,32 @@ TEST(HlsTimelineTest, VideoResumesInsideGroupOfPicturesAfterLongPauses) {
   }
 }
 
+TEST(HlsTimelineTest, TracksMeetAtOneTimeBetweenSessions) {
+  for (const Duration composition_offset : {0ms, 80ms, 300ms}) {
+    Recording recording;
+    for (int session = 0; session < 2; ++session) {
+      recording.add_frames(frame_interval, false, true);
+      recording.add_frames(2s, true, true);
+      recording.start_session();
+    }
+    for (auto& [id, frames] : recording.frames) {
+      for (MediaFrame& frame : frames) {
+        frame.composition_offset = frame.track == Track::video ? composition_offset : 0s;
+      }
+    }
+    const std::vector<HlsPlaylistEntry> entries = plan_hls_segments(recording.segments);
+    ASSERT_EQ(entries.size(), 2);
+    const auto first = build_hls_tracks(entries[0].plan, recording.frames, true).value();
+    const auto second = build_hls_tracks(entries[1].plan, recording.frames, true).value();
+    const Duration time = first.audio.end_time;
+    EXPECT_EQ(first.video.end_time + first.video.frames.back().composition_offset, time);
+    for (const Track track : all_tracks) {
+      EXPECT_EQ(second[track].frames.front().decode_time, time);
+      EXPECT_EQ(second[track].frames.front().composition_offset, 0s);
+    }
+  }
+}
+
 TEST(HlsTimelineTest, UrlCarriesPlan) {
   for (const HlsPlaylistEntry& entry : plan_hls_segments(create_random_recording(1).segments)) {
     std::string target;
@@ -264,6 +291,58 @@ TEST(HlsPlaylistTest, PinnedEntriesOutlastDeletionOfEarlierSegments) {
     ASSERT_FALSE(entries.empty());
     ASSERT_THAT(entries, testing::IsSubsetOf(expected)) << count;
   }
+}
+
+/// Returns one broadcast of one segment for each of `audio_codecs`.
+std::vector<SegmentInfo> list_broadcasts(Codec video_codec, std::vector<Codec> audio_codecs) {
+  std::vector<SegmentInfo> segments;
+  for (const Codec audio_codec : audio_codecs) {
+    const MediaInfo info{{{0s, 2'000'000, 0, video_codec, KeyframePosition::first},
+                          {0s, 2'000'000, 0, audio_codec}}};
+    segments.push_back({.id = {.generation = segments.size() + 1}, .media_info = info});
+  }
+  return segments;
+}
+
+std::string format_for_player(const std::vector<SegmentInfo>& segments,
+                              std::string_view user_agent) {
+  return format_hls_playlist(segments, false, "", std::nullopt, parse_hls_player(user_agent))
+      .value();
+}
+
+TEST(HlsPlaylistTest, OlderFfmpegGetsTransportStream) {
+  const auto segments = list_broadcasts(Codec::h264, {Codec::aac, Codec::aac});
+  EXPECT_THAT(format_for_player(segments, "Lavf/59.27.100"), HasSubstr(".ts?"));
+  EXPECT_TRUE(
+      create_playlist_pin(segments, parse_hls_player("Lavf/61.7.100"))->is_transport_stream);
+  for (const char* user_agent : {"Lavf/62.3.100", "Mozilla/5.0", ""}) {
+    EXPECT_THAT(format_for_player(segments, user_agent), HasSubstr(".m4s?"));
+  }
+  EXPECT_THAT(format_for_player(list_broadcasts(Codec::av1, {Codec::aac}), "Lavf/59.27.100"),
+              HasSubstr(".m4s?"));
+}
+
+TEST(HlsPlaylistTest, BrowserGetsNoMp3InMp4) {
+  for (const Codec codec : {Codec::aac, Codec::opus}) {
+    EXPECT_THAT(format_for_player(list_broadcasts(Codec::h264, {Codec::mp3, codec}), ""),
+                testing::AllOf(HasSubstr("video=1-0000000000000000-0&audio=2-0000000000000000-0"),
+                               HasSubstr("MP3 audio is omitted")));
+  }
+  const auto segments = list_broadcasts(Codec::av1, {Codec::mp3});
+  EXPECT_THAT(format_for_player(segments, ""), Not(HasSubstr("audio=")));
+  EXPECT_THAT(format_for_player(segments, "Lavf/59.27.100"), HasSubstr("audio="));
+  EXPECT_THAT(format_for_player(list_broadcasts(Codec::h264, {Codec::mp3}), ""),
+              HasSubstr("audio="));
+}
+
+TEST(HlsSegmentTest, OpusBoxHasSampleRateOfItsEntry) {
+  Bytes record = to_bytes(create_opus_record(1));
+  record[12] = 16000 & 0xff;
+  record[13] = 16000 >> 8;
+  const MediaFrame frame = make_audio_frame(Codec::opus, record);
+  const Bytes initialization = mux_mp4_initialization({&frame, 1});
+  const size_t offset = to_string_view(initialization).find("dOps");
+  EXPECT_EQ(ByteReader(ByteSpan(initialization).subspan(offset + 8)).read_uint<4>(), 48000);
 }
 
 TEST(HlsPlaylistTest, RefusesInvalidPin) {

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string_view>
+
+namespace zephyr {
+
+/// What a player can do with fragmented MP4. The defaults are those of hls.js.
+struct HlsPlayer {
+  bool seeks_in_mp4 = true;
+  bool plays_mp3_from_mp4 = false;
+};
+
+/// Recognizes libavformat, which ffmpeg and ffplay use, in the value of a `User-Agent` header.
+HlsPlayer parse_hls_player(std::string_view user_agent);
+
+}  // namespace zephyr
