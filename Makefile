@@ -15,21 +15,22 @@ package: all
 	cmake --build --preset release --target zephyr_client_c
 	cpack --config build/release/CPackConfig.cmake -B build/packages
 
-test: all build/tools/usr/bin/promtool build/released/zephyr
+test: all build/tools/usr/bin/promtool build/released/zephyr build/released/8b53ca3/zephyr
 	scripts/install-packages.sh test package
 	cd web && npm ci --silent
 	cmake --build --preset release
 	ctest --preset release --parallel $$(nproc)
 	/usr/bin/python3 -m pytest tests/audit tests/e2e --numprocesses $$(( ($$(nproc) + 3) / 4 ))
 
-# The last release, from which the upgrade tests start.
-RELEASED_COMMIT = 5e72855
-build/released/zephyr: | all
-	mkdir -p build/released/source
-	git archive $(RELEASED_COMMIT) | tar -x -C build/released/source
-	cd build/released/source && cmake --preset release && cmake --build --preset release -t zephyr
-	mv build/released/source/build/release/zephyr $@
-	rm -rf build/released/source
+# The releases 0.2.0 and 0.3.0, from which the upgrade tests start.
+build/released/zephyr: RELEASED_COMMIT = 5e72855
+build/released/8b53ca3/zephyr: RELEASED_COMMIT = 8b53ca3
+build/released/zephyr build/released/8b53ca3/zephyr: | all
+	mkdir -p $(@D)/source
+	git archive $(RELEASED_COMMIT) | tar -x -C $(@D)/source
+	cd $(@D)/source && cmake --preset release && cmake --build --preset release -t zephyr
+	mv $(@D)/source/build/release/zephyr $@
+	rm -rf $(@D)/source
 
 # Unpacked, because installing the package would start a Prometheus server.
 build/tools/usr/bin/promtool: | all

@@ -32,8 +32,14 @@ def zephyr_binary():
 
 @pytest.fixture(scope="session")
 def released_binary():
-    """The last release, which `make test` builds."""
+    """Release 0.2.0, which `make test` builds."""
     return SOURCE_DIRECTORY / "build/released/zephyr"
+
+
+@pytest.fixture(scope="session", params=["zephyr", "8b53ca3/zephyr"], ids=["0.2.0", "0.3.0"])
+def earlier_binary(request):
+    """Each earlier release."""
+    return SOURCE_DIRECTORY / "build/released" / request.param
 
 
 @pytest.fixture

@@ -14,16 +14,16 @@ def list_shared_paths(paths):
     return [path for path in paths if path.stat().st_mode & 0o077]
 
 
-def test_directories_of_the_last_release_replay_whole(
-    deployment, released_binary, tmp_path  # noqa: F811
+def test_directories_of_an_earlier_release_replay_whole(
+    deployment, earlier_binary, tmp_path  # noqa: F811
 ):
     clip = encode_short_clip(tmp_path / "clip.flv", 4)
     deployment.write_topology(REGIONS)
     # Two boots leave log files with and without summaries.
     for site in ("n1", "w2"):
         deployment.kill_relays()
-        deployment.start_relays(binary=released_binary)
-        generations = deployment.publish_clip(site, STREAMS, clip, binary=released_binary)
+        deployment.start_relays(binary=earlier_binary)
+        generations = deployment.publish_clip(site, STREAMS, clip, binary=earlier_binary)
     recordings = {stream: deployment.replay_segments("n2", stream) for stream in STREAMS}
     assert [len(segments) for segments in recordings.values()] == [4, 4, 4]
 

@@ -1,4 +1,4 @@
-"""A live upgrade from the last release, node by node."""
+"""A live upgrade from each earlier release, node by node."""
 
 import os
 
@@ -11,7 +11,7 @@ RESTART_INTERVAL_S = 5
 NODES = [("sin", 0), ("fra", 1), ("cgk", 0), ("sin", 1), ("lon", 0), ("fra", 0)]
 
 
-def test_rolling_upgrade_keeps_every_promise(run_scenario, released_binary, tmp_path):
+def test_rolling_upgrade_keeps_every_promise(run_scenario, earlier_binary, tmp_path):
     events = [
         f'at_s = {3 + RESTART_INTERVAL_S * index}\ntype = "restart_node"\nsite = "{site}"\n'
         f"node = {node}\ngraceful = true"
@@ -29,7 +29,7 @@ def test_rolling_upgrade_keeps_every_promise(run_scenario, released_binary, tmp_
         text = text.replace(f'\nname = "{site}"\n', f'\nname = "{site}"\nnodes = 2\n')
     path.write_text(text)
 
-    report = run_scenario(path, "--upgrade-from", released_binary)
+    report = run_scenario(path, "--upgrade-from", earlier_binary)
 
     assert_promises_held(report)
     assert report["edge_failover_stall_ms"] == 0, "a graceful restart must excuse nothing"
@@ -37,7 +37,7 @@ def test_rolling_upgrade_keeps_every_promise(run_scenario, released_binary, tmp_
 
 
 def test_released_clients_work_across_both_versions(
-    start_cluster, start_process, zephyr_binary, released_binary, wait_until, tmp_path
+    start_cluster, start_process, zephyr_binary, earlier_binary, released_binary, wait_until, tmp_path
 ):
     def get_executable(site):
         return os.readlink(f"/proc/{cluster.get_node(site)['pid']}/exe")
@@ -48,22 +48,25 @@ def test_released_clients_work_across_both_versions(
         except OSError:
             return False
 
-    cluster = start_cluster("small", "--upgrade-from", released_binary)
+    cluster = start_cluster("small", "--upgrade-from", earlier_binary)
     for site in ("sin", "lon"):
         cluster.apply_fault(type="restart_site", site=site)
         wait_until(lambda: is_healthy(site), description=f"{site} is healthy")
     assert get_executable("sin") == str(zephyr_binary.resolve())
-    assert get_executable("fra") == str(released_binary.resolve())
+    assert get_executable("fra") == str(earlier_binary.resolve())
 
     def start_client(command, site, *arguments):
         edge = cluster.get_node(site)["native_address"]
-        return start_process([released_binary, command, STREAM, "--edge", edge, *arguments])
+        return start_process([earlier_binary, command, STREAM, "--edge", edge, *arguments])
 
     clip = encode_clip(tmp_path / "clip.flv", "testsrc2", "160x90", 6)
     viewers = {s: start_client("watch", s, "-o", tmp_path / f"{s}.flv") for s in ("fra", "lon")}
     publisher = start_client("publish", "sin", clip, "--token", cluster.create_token(STREAM))
     assert publisher.wait(timeout=60) == 0
 
+    # Recordings have needed a token since 0.3.0.
+    replay_options = ["--token", cluster.run_command("token", "--replay", STREAM).strip()]
+    replay_options = [] if earlier_binary == released_binary else replay_options
     expected_frames = decode_video(clip)
     for site, viewer in viewers.items():
         assert viewer.wait(timeout=60) == 0
@@ -71,5 +74,6 @@ def test_released_clients_work_across_both_versions(
         assert len(live_frames) > len(expected_frames) / 3
         assert set(live_frames) <= set(expected_frames)
         replay_path = tmp_path / f"{site}-replay.flv"
-        assert start_client("replay", site, "-o", replay_path).wait(timeout=60) == 0
+        reader = start_client("replay", site, "-o", replay_path, *replay_options)
+        assert reader.wait(timeout=60) == 0
         assert decode_video(replay_path) == expected_frames
