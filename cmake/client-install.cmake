@@ -13,7 +13,7 @@ target_compile_features(zephyr_client INTERFACE cxx_std_23)
 install(DIRECTORY src/base src/wire src/last_mile src/client ${PROJECT_BINARY_DIR}/generated/wire
         DESTINATION ${include_directory} FILES_MATCHING PATTERN *.h PATTERN c_api EXCLUDE)
 install(EXPORT zephyr-targets NAMESPACE zephyr:: DESTINATION ${package_directory})
-write_basic_package_version_file(zephyr-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(zephyr-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES packaging/zephyr-config.cmake cmake/client-dependencies.cmake
               ${PROJECT_BINARY_DIR}/zephyr-config-version.cmake
         DESTINATION ${package_directory})

@@ -16,7 +16,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} sheds streams because demand exceeds every path."
       - alert: ZephyrCoreThreadSaturated
-        expr: rate(zephyr_core_busy_seconds_total[1m]) > 0.8
+        expr: rate(zephyr_control_busy_seconds_total[1m]) > 0.8
         for: 2m
         labels: {severity: warning, promise: deadline}
         annotations:

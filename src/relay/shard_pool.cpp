@@ -210,6 +210,8 @@ void ShardPool::collect_metrics(MetricsSink& sink) {
     sink.add_counter("core_busy_seconds_total", "Time the control and backbone threads worked.",
                      to_seconds(thread.loop.get_busy_time()));
   }
+  sink.add_counter("control_busy_seconds_total", "Time the control thread worked.",
+                   to_seconds(get_control_loop().get_busy_time()));
   sink.add_gauge("core_batch_interval_seconds", "The control thread's current batch interval.",
                  to_seconds(get_control_loop().get_batch_interval()));
   sink.add_gauge("backbone_threads", "Threads that run shards; 0 while the control thread does.",

@@ -4,12 +4,20 @@ import os
 import shutil
 import subprocess
 
+from scenario_tools import SOURCE_DIRECTORY
+
 
 def test_relay_executable_contains_neither_testbed_nor_simulator(zephyr_binary):
     relay_symbols = subprocess.check_output(["nm", "-C", zephyr_binary], text=True)
     testbed_symbols = subprocess.check_output(["nm", "-C", f"{zephyr_binary}-testbed"], text=True)
     for symbol in ("zephyr::LinkEmulator::", "zephyr::parse_scenario", "zephyr::Simulation::"):
         assert (symbol in relay_symbols, symbol in testbed_symbols) == (False, True), symbol
+
+
+def test_version_is_the_newest_of_the_changelog(zephyr_binary):
+    changelog = (SOURCE_DIRECTORY / "CHANGELOG.md").read_text()
+    version = changelog.partition("\n## ")[2].split()[0]
+    assert subprocess.check_output([zephyr_binary, "--version"], text=True).split()[-1] == version
 
 
 def test_up_keeps_its_process_id_and_stops_on_sigterm(start_cluster, zephyr_binary):

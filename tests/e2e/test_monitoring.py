@@ -22,14 +22,26 @@ def test_metrics_pass_promtool_and_cover_the_alert_rules(start_cluster):
     assert set(re.findall(r"zephyr_\w+", ALERT_RULES.read_text())) - names == set()
 
 
+@pytest.mark.parametrize(("control_seconds", "alert_count"), [(3, 0), (14, 1)])
+def test_control_thread_alert_ignores_backbone_threads(tmp_path, control_seconds, alert_count):
+    series = {"core_busy_seconds_total": 30, "control_busy_seconds_total": control_seconds}
+    check_alert_count(tmp_path, series, alert_count)
+
+
 @pytest.mark.parametrize(("gaps_per_interval", "alert_count"), [(5, 0), (20, 1)])
 def test_deadline_alert_fires_above_one_percent(tmp_path, gaps_per_interval, alert_count):
+    series = {"egress_frames_total": 1000, "egress_gap_frames_total": gaps_per_interval}
+    check_alert_count(tmp_path, series, alert_count)
+
+
+def check_alert_count(tmp_path, increments, alert_count):
+    """Each counter of increments rises by its value every 15 s."""
     query = 'count(ALERTS{promise="deadline", alertstate="firing"}) or vector(0)'
     case = {
         "interval": "15s",
         "input_series": [
-            {"series": "zephyr_egress_frames_total", "values": "0+1000x20"},
-            {"series": "zephyr_egress_gap_frames_total", "values": f"0+{gaps_per_interval}x20"},
+            {"series": f"zephyr_{name}", "values": f"0+{increment}x20"}
+            for name, increment in increments.items()
         ],
         "promql_expr_test": [
             {"expr": query, "eval_time": "4m", "exp_samples": [{"value": alert_count}]}

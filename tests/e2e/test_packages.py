@@ -46,6 +46,18 @@ def test_packaged_program_runs_testbed_commands(installed_prefix):
     assert output.startswith("1 of 1 seeds passed")
 
 
+def test_installation_configures_an_existing_directory(zephyr_binary, tmp_path):
+    directory = tmp_path / "etc"
+    (directory / "tls").mkdir(parents=True)
+    script = (SOURCE_DIRECTORY / "packaging/debian/postinst").read_text()
+    script = script.replace("/etc/zephyr", str(directory))
+    script = script.replace("/run/systemd", str(tmp_path / "absent"))
+    stubs = f'adduser() {{ :; }}; chown() {{ :; }}; PATH="{zephyr_binary.parent}:$PATH"\n'
+    subprocess.check_call(["sh", "-c", stubs + script, "postinst", "configure"])
+    modes = {path.name: path.stat().st_mode & 0o777 for path in directory.glob("*.*")}
+    assert modes == dict.fromkeys(["relay.toml", "cluster.secret", "token.key"], 0o640)
+
+
 def test_service_runs_unprivileged(installed_prefix):
     unit = (installed_prefix / "lib/systemd/system/zephyr.service").read_text().splitlines()
     assert {"User=zephyr", "NoNewPrivileges=yes"} <= set(unit)

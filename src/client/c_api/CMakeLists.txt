@@ -13,6 +13,6 @@ if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
 endif()
 set_target_properties(zephyr_client_c PROPERTIES
                       OUTPUT_NAME zephyr-client EXPORT_NAME client_c LINK_DEPENDS ${version_script}
-                      SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
+                      SOVERSION 0.1
                       PUBLIC_HEADER ${CMAKE_CURRENT_SOURCE_DIR}/zephyr_client.h)
 zephyr_add_tests(client_c)
