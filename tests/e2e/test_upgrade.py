@@ -37,7 +37,8 @@ def test_rolling_upgrade_keeps_every_promise(run_scenario, earlier_binary, tmp_p
 
 
 def test_released_clients_work_across_both_versions(
-    start_cluster, start_process, zephyr_binary, earlier_binary, released_binary, wait_until, tmp_path
+    start_cluster, start_process, zephyr_binary, earlier_binary, released_binary, wait_until,
+    tmp_path
 ):
     def get_executable(site):
         return os.readlink(f"/proc/{cluster.get_node(site)['pid']}/exe")
