@@ -6,6 +6,7 @@
 #include <cassert>
 
 #include "base/prefetch.h"
+#include "base/session_tag.h"
 
 namespace zephyr {
 namespace {
@@ -40,6 +41,11 @@ FramePosition get_last_position(const LiveStream::Entry& entry) {
   return {std::get<Gap>(entry).epoch, std::get<Gap>(entry).last};
 }
 
+std::string format_name_collision(const StreamName& name) {
+  return fmt::format("stream name \"{}\" has the same id as another stream; choose another name",
+                     name.get_text());
+}
+
 LiveStream::LiveStream(StreamTable& table, StreamName name)
     : table_(table), name_(std::move(name)), entries_(initial_entry_capacity) {
   while (get_rendition_id(name_.get_main_id(), rendition_) != name_.get_id()) {
@@ -47,9 +53,20 @@ LiveStream::LiveStream(StreamTable& table, StreamName name)
   }
 }
 
+bool LiveStream::try_accept_session(const Epoch& epoch) {
+  if (epoch.connection_id != accepted_connection_id_) {
+    if (has_tag_of_other_name(epoch, name_)) {
+      return false;
+    }
+    accepted_connection_id_ = epoch.connection_id;
+  }
+  return true;
+}
+
 void LiveStream::append_frame(FramePtr frame, TimePoint now) {
   // After a quick resubscription, the core's replay can overlap frames that were still queued.
-  if (newest_position_ >= FramePosition{frame->epoch, frame->sequence}) {
+  if (newest_position_ >= FramePosition{frame->epoch, frame->sequence} ||
+      !try_accept_session(frame->epoch)) {
     return;
   }
   if (frame->media.is_keyframe && !has_fast_start_request_) {
@@ -75,10 +92,15 @@ void LiveStream::append_frame(FramePtr frame, TimePoint now) {
 }
 
 void LiveStream::append_gap(const Gap& gap, TimePoint now) {
-  append_entry(gap, now, now);
+  if (try_accept_session(gap.epoch)) {
+    append_entry(gap, now, now);
+  }
 }
 
 void LiveStream::set_watermark(const ReceivedWatermark& received, TimePoint now) {
+  if (!try_accept_session(received.watermark.epoch)) {
+    return;
+  }
   flow_.record_watermark(received, now);
   update_flow(now);
 }
@@ -129,6 +151,10 @@ void LiveStream::append_entry(Entry entry, TimePoint ingest_time, TimePoint now)
 }
 
 void LiveStream::set_state(const StreamStateChanged& state, TimePoint now) {
+  has_name_collision_ = !try_accept_session(state.epoch);
+  if (has_name_collision_) {
+    return;
+  }
   if (state.epoch != state_.epoch || state.state != state_.state) {
     ++state_version_;
   }
@@ -231,6 +257,9 @@ std::span<const FramePtr> LiveStream::request_reference_frames(const Frame& fram
 }
 
 void LiveStream::set_group_of_pictures(std::span<const FramePtr> frames) {
+  if (!try_accept_session(frames.front()->epoch)) {
+    return;
+  }
   group_of_pictures_.emplace();
   for (const FramePtr& frame : frames) {
     group_of_pictures_->append_frame(frame);
@@ -281,9 +310,8 @@ Result<LiveStream*> StreamTable::open_stream(const StreamName& name) {
     stream = std::make_unique<LiveStream>(*this, name);
     statistics_.streams.add();
     mark_changed(*stream);
-  } else if (stream->get_name() != name) {
-    return make_error("stream name \"{}\" has the same id as another stream; choose another name",
-                      name.get_text());
+  } else if (stream->get_name() != name || stream->has_name_collision()) {
+    return std::unexpected(Error{format_name_collision(name)});
   }
   return stream.get();
 }

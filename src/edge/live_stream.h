@@ -30,6 +30,7 @@ class LiveStream {
 
   LiveStream(StreamTable& table, StreamName name);
 
+  /// These ignore the sessions of another name with the same `StreamId`.
   void append_frame(FramePtr frame, TimePoint now);
   void append_gap(const Gap& gap, TimePoint now);
   void set_watermark(const ReceivedWatermark& received, TimePoint now);
@@ -87,12 +88,15 @@ class LiveStream {
   [[nodiscard]] const StreamStateChanged& get_state() const { return state_; }
   /// Rises with each change of the epoch or the state; 0 before the first.
   [[nodiscard]] uint64_t get_state_version() const { return state_version_; }
+  /// The last `set_state` showed that another name is published under this stream's id.
+  [[nodiscard]] bool has_name_collision() const { return has_name_collision_; }
   [[nodiscard]] const FlowMonitor& get_flow() const { return flow_; }
   [[nodiscard]] EdgeStatistics& get_statistics() const;
 
  private:
   friend class StreamTable;
 
+  bool try_accept_session(const Epoch& epoch);
   void prefetch_entries() const;
   void prefetch_oldest_frames() const;
   void append_entry(Entry entry, TimePoint ingest_time, TimePoint now);
@@ -116,6 +120,7 @@ class LiveStream {
   bool has_resumed_viewer_ = false;
   bool is_report_pending_ = false;
   bool has_fast_start_request_ = false;
+  bool has_name_collision_ = false;
   TimePoint next_keyframe_request_time_ = TimePoint::min();
   TimePoint next_fetch_time_ = TimePoint::min();
 
@@ -125,6 +130,8 @@ class LiveStream {
   /// The earliest entry for this stream in the table's timers.
   TimePoint wakeup_ = never;
   std::optional<FramePosition> newest_position_;
+  /// Of the last session that `try_accept_session` accepted.
+  uint64_t accepted_connection_id_ = 0;
   StreamFrameBuilder frame_builder_;
   StreamRateMeter rate_meter_;
   /// Kept from the first fast start request on, or from a fetch until the next keyframe, so other
@@ -133,13 +140,14 @@ class LiveStream {
 };
 
 FramePosition get_last_position(const LiveStream::Entry& entry);
+std::string format_name_collision(const StreamName& name);
 
 /// The streams that one worker's viewers watch. Sans-I/O.
 class StreamTable {
  public:
   StreamTable(EdgeStatistics& statistics, std::function<void(EdgeCommand)> send_command);
 
-  /// Fails if another name with the same `StreamId` is in use.
+  /// Fails if another name with the same `StreamId` is in use or is published.
   Result<LiveStream*> open_stream(const StreamName& name);
   [[nodiscard]] LiveStream* find_stream(StreamId id) const;
   /// Starts loading what `LiveStream::append_frame` reads for the frames among `events`.

@@ -148,6 +148,12 @@ bool ViewerQuota::try_reserve_viewer(const WriteTarget& target) {
 }
 
 void ViewerQuota::handle_stream_start(StreamId stream) {
+  // These viewers would keep those of the published name from this worker.
+  while (audiences_.contains(stream) &&
+         audiences_.at(stream).back().get_stream().has_name_collision()) {
+    Viewer& viewer = audiences_.at(stream).back();
+    evict_viewer(viewer, format_name_collision(viewer.get_stream().get_name()));
+  }
   if (audiences_.contains(stream)) {
     update_audience(stream, [](Audience& audience) { audience.clear(); });
   }

@@ -39,7 +39,7 @@ class ViewerQuota {
   bool try_reserve_viewer(const WriteTarget& target);
   [[nodiscard]] bool has_evictable_viewer() { return find_evictable_viewer() != nullptr; }
 
-  /// The viewers of `stream` no longer wait.
+  /// The viewers of `stream` no longer wait. They are evicted if another name has started.
   void handle_stream_start(StreamId stream);
   /// True if a viewer that is not a bulk subscription waits for `stream`.
   [[nodiscard]] bool has_waiting_player(StreamId stream) const;

@@ -3,6 +3,7 @@
 #include <cassert>
 
 #include "base/prefetch.h"
+#include "base/session_tag.h"
 
 namespace zephyr {
 namespace {
@@ -50,7 +51,8 @@ void Claimant::claim_stream(const ClaimStream& command, TimePoint now) {
   } else if (Request* request = try_add_request(command.publisher, command.name, now)) {
     request->stage = Stage::claiming;
     request->is_resume_only = command.is_resume_only;
-    request->epoch = {ticket->generation, ticket->start_nonce, command.attempt, context_.random()};
+    request->epoch = {ticket->generation, ticket->start_nonce, command.attempt,
+                      create_connection_id(command.name, ticket->start_nonce, context_.random())};
     set_target_level(*request, session_proto::PHASE_CLAIMED);
   }
 }

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/session_tag.h"
 #include "edge/virtual_worker.h"
 
 namespace zephyr {
@@ -67,6 +68,30 @@ TEST_F(ViewerQuotaTest, SharesWaitingStreamsAmongAddressesAndThenConnections) {
   EXPECT_NEAR(second.subscriptions.size(), 25, 1);
   EXPECT_NEAR(other_address.subscriptions.size(), 50, 1);
   EXPECT_EQ(waiting_count_, 100);
+}
+
+TEST_F(ViewerQuotaTest, ViewerOfCollidingNameGetsNoFrameAndIsEvicted) {
+  const StreamName name = *StreamName::parse("e2cd405791ee6d82");
+  const StreamId id = name.get_id();
+  const Epoch epoch{1, 2, 0, create_connection_id(name, 2, 0x1234'5678'9abc)};
+  const auto start_broadcast = [&] {
+    LiveStream& stream = *worker_.table.find_stream(id);
+    stream.append_frame(std::make_shared<Frame>(Frame{id, epoch, {}, worker_.now, keyframe}),
+                        worker_.now);
+    stream.set_state({id, epoch, StreamState::live}, worker_.now);
+    quota_.handle_stream_start(id);
+    const uint64_t frame_count = stream.get_end_index();
+    worker_.table.report_changes();
+    return frame_count;
+  };
+  Client& client = add_client(1);
+  ASSERT_TRUE(try_subscribe(client, "ffd3356230bef6c1"));
+  EXPECT_EQ(start_broadcast(), 0);
+  ASSERT_TRUE(client.subscriptions.empty());
+  ASSERT_TRUE(try_subscribe(client, name.get_text()));
+  EXPECT_EQ(start_broadcast(), 1);
+  EXPECT_EQ(client.subscriptions.size(), 1);
+  EXPECT_FALSE(has_tag_of_other_name(epoch, name.derive_rendition_name(1)));
 }
 
 TEST_F(ViewerQuotaTest, KeepsAudienceAndOtherAddressesDuringFloodOfConnections) {

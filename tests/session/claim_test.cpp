@@ -1,3 +1,4 @@
+#include "base/session_tag.h"
 #include "session/session_fixture.h"
 
 namespace zephyr {
@@ -79,6 +80,12 @@ TEST_F(ClaimTest, RejectsANameWhoseIdCollides) {
   const PublisherId publisher = cluster_.request_ticket(first_edge, "ffd3356230bef6c1");
   cluster_.run_for(3s);
   EXPECT_EQ(find_close_reason(publisher), CloseReason::rejected);
+}
+
+TEST_F(ClaimTest, TagsEpochWithItsName) {
+  const Epoch epoch = cluster_.get_history(establish_session(first_edge, 0)).epoch.value();
+  EXPECT_FALSE(has_tag_of_other_name(epoch, StreamName::parse(stream).value()));
+  EXPECT_TRUE(has_tag_of_other_name(epoch, StreamName::parse("other").value()));
 }
 
 TEST_F(ClaimTest, UnacceptedResumeOnlyClaimEndsNoBroadcast) {

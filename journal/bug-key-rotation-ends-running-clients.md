@@ -1,0 +1,14 @@
+# The steps for key rotation ended running clients
+
+Found by independent testing of operations.
+
+**Symptom.** The old key was removed once its tokens had expired, as documented. At the next restart of their edge, a running
+publisher and a running viewer ended with "the token's signature is invalid".
+
+**Cause.** A publisher fails over with its expired token, and a viewer with a grant under its token's key. Removing the key revokes both.
+
+**Why the relay is unchanged.** An operator removes a leaked key by the same steps. A client that started with a stolen token presents
+exactly what a legitimate one does. So any credential that an edge moved to the new key, or derived from the cluster secret, would
+outlive the revocation too, and its holder could renew it for ever. Only the issuer of tokens can tell the two apart.
+
+**Fix.** Revocation stays. The steps now keep the old key until its clients have ended or have a new token.
