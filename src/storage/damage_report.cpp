@@ -48,6 +48,16 @@ void DamageReport::add_set_aside_files(const std::filesystem::path& directory) {
   }
 }
 
+void DamageReport::remove_deleted_files() {
+  for (const auto& [file, description] : get_descriptions()) {
+    if (std::error_code error; file.extension() == set_aside_extension &&
+                               !std::filesystem::exists(file, error) && !error) {
+      const std::lock_guard lock(mutex_);
+      descriptions_.erase(file);
+    }
+  }
+}
+
 DamageReport::Descriptions DamageReport::get_descriptions() const {
   const std::lock_guard lock(mutex_);
   return descriptions_;

@@ -24,6 +24,9 @@ class DamageReport {
   /// Adds the files that earlier boots have set aside in `directory`.
   void add_set_aside_files(const std::filesystem::path& directory);
 
+  /// Ends the report of each set-aside file that no longer exists. Blocks on the file system.
+  void remove_deleted_files();
+
   [[nodiscard]] Descriptions get_descriptions() const;
   void collect_metrics(MetricsSink& sink) const;
 

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "base/digest.h"
+#include "storage/log_erasures.h"
 
 namespace zephyr::storage {
 namespace {
@@ -103,7 +104,8 @@ Result<LogFile> LogFile::create_file(const std::filesystem::path& path,
   if (!file) {
     return file;
   }
-  // A deleted log file of the same number may have left its summary.
+  // A deleted log file of the same number may have left its summary and its erasure list.
+  unlink(get_erasures_path(path).c_str());
   unlink(get_summary_path(path).c_str());
   if (const auto synced = sync_directory(path.parent_path()); !synced) {
     return std::unexpected(synced.error());
@@ -118,6 +120,7 @@ Result<LogFile> LogFile::create_file(const std::filesystem::path& path,
 bool LogFile::remove_file(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::remove(get_summary_path(path), error);
+  std::filesystem::remove(get_erasures_path(path), error);
   std::filesystem::remove(path, error);
   return !error;
 }
@@ -217,6 +220,7 @@ Result<void> LogFile::erase_record(uint64_t offset, size_t segment_bytes) {
                 get_log_record_size(segment_bytes)) != 0) {
     return make_file_error("punch a hole in", path_);
   }
+  append_erasure(path_, offset, get_log_record_size(segment_bytes));
   return {};
 }
 

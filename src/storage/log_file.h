@@ -33,7 +33,7 @@ class LogFile {
   static Result<SharedBytes> read_file_bytes(const std::filesystem::path& path, uint64_t offset,
                                              size_t size);
 
-  /// Removes the file and its summary. Returns false on failure.
+  /// Removes the file, its summary and its erasure list. Returns false on failure.
   static bool remove_file(const std::filesystem::path& path);
 
   /// Buffers a record and returns its offset. After any error the caller abandons the file.

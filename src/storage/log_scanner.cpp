@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "storage/log_erasures.h"
 #include "storage/log_file.h"
 #include "wire/segment_format.h"
 
@@ -49,6 +50,19 @@ class LogScanner {
     return bytes;
   }
 
+  /// Returns the size of the erased record at `offset` whose hole has become zeros, or else 0.
+  uint64_t find_filled_hole(uint64_t offset) {
+    const auto erasure = erasures_.find(offset);
+    if (erasure == erasures_.end() || erasure->second % log_block_bytes != 0 ||
+        erasure->second > get_log_record_size(max_segment_bytes)) {
+      return 0;
+    }
+    const SharedBytes bytes = read_bytes(offset, erasure->second);
+    const bool is_zero =
+        to_string_view(bytes.get_span()).find_first_not_of('\0') == std::string_view::npos;
+    return is_zero ? bytes.size() : 0;
+  }
+
   bool try_scan_summary(uint64_t salt) {
     const std::optional<Bytes> entry_bytes = read_summary_entries(path_, salt);
     if (!entry_bytes) {
@@ -65,7 +79,7 @@ class LogScanner {
       record.is_suspect = offset + log_header_bytes + record.size_bytes > file_bytes_;
       data = offset < data.end ? data : file_.find_data(offset);
       // The summary never changes, so the holes tell which records have been erased.
-      if (offset >= data.start || offset >= file_bytes_) {
+      if ((offset >= data.start || offset >= file_bytes_) && find_filled_hole(offset) == 0) {
         scan_.records.emplace_back(std::move(record), offset);
       }
     }
@@ -76,6 +90,10 @@ class LogScanner {
     uint64_t offset = log_block_bytes;
     uint64_t last_record_end = offset;
     while ((offset = file_.find_data(offset).start) < file_bytes_) {
+      if (const uint64_t hole_bytes = find_filled_hole(offset); hole_bytes != 0) {
+        offset += hole_bytes;
+        continue;
+      }
       // A payload can imitate a record, so bytes without a valid tag count only where a record
       // must start, unless the salt that the tags need may be lost.
       auto record = read_record(offset, offset == last_record_end || !header_.is_intact);
@@ -199,6 +217,7 @@ class LogScanner {
   LogFile file_;
   const uint64_t file_bytes_;
   DamageReport& report_;
+  const std::map<uint64_t, uint64_t> erasures_ = read_erasures(path_);
   LogFileHeader header_;
   LogScan scan_;
   size_t salvaged_count_ = 0;

@@ -191,15 +191,17 @@ class SegmentLog final : public SegmentDisk {
     if (batch.empty() && !is_writable_) {
       update_writability(append_group({}, 0));
     }
-    check_next_file();
+    if (const auto now = std::chrono::steady_clock::now(); now >= next_check_time_) {
+      next_check_time_ = now + file_check_interval;
+      check_next_file();
+      damage_report_.remove_deleted_files();
+    }
   }
 
   void check_next_file() {
-    const auto now = std::chrono::steady_clock::now();
-    if (files_.empty() || now < next_check_time_) {
+    if (files_.empty()) {
       return;
     }
-    next_check_time_ = now + file_check_interval;
     auto file = files_.upper_bound(checked_file_number_);
     file = file == files_.end() ? files_.begin() : file;
     checked_file_number_ = file->first;

@@ -220,6 +220,49 @@ TEST_F(SegmentLogTest, SummaryReflectsErasuresAndIsOptional) {
   EXPECT_EQ(read_segment(1), make_bytes(1));
 }
 
+TEST_F(SegmentLogTest, ErasedRecordStaysErasedInCopyThatFillsHoles) {
+  for (const bool has_summary : {false, true}) {
+    log.reset();
+    std::filesystem::remove_all(directory);
+    write_three_segments();
+    if (has_summary) {
+      reopen_log();
+    }
+    log->erase_segments({ranges.at(1)});
+    log.reset();
+    write_file_atomically(first_file, read_file(first_file));
+    reopen_log();
+    EXPECT_THAT(ranges, ElementsAre(Key(0), Key(2)));
+    EXPECT_THAT(damage_report.get_descriptions(), testing::IsEmpty());
+  }
+}
+
+TEST_F(SegmentLogTest, ErasureListHidesNoRecordThatHasItsBytes) {
+  write_three_segments();
+  const std::string content = read_file(first_file);
+  log->erase_segments({ranges.at(1)});
+  log.reset();
+  write_file_atomically(first_file, content);
+  reopen_log();
+  EXPECT_THAT(ranges, ElementsAre(Key(0), Key(1), Key(2)));
+}
+
+TEST_F(SegmentLogTest, StopsReportingSetAsideFileOnceItIsDeleted) {
+  std::filesystem::create_directories(directory);
+  const std::filesystem::path deleted_file = directory / "0000000001.log.1.damaged";
+  const std::filesystem::path kept_file = directory / "0000000002.log.1.damaged";
+  write_file_atomically(deleted_file, "x");
+  write_file_atomically(kept_file, "x");
+  log = open_segment_log(directory, {.min_free_bytes = 0}, damage_report, post);
+  ASSERT_EQ(damage_report.get_descriptions().size(), 2);
+  std::filesystem::remove(deleted_file);
+  log->scan_segments([](const SegmentRecord&, DiskLocation) {});
+  // The writer thread checks the files after its first batch.
+  ASSERT_TRUE(write_segment(0));
+  log.reset();
+  EXPECT_THAT(damage_report.get_descriptions(), ElementsAre(Key(kept_file)));
+}
+
 TEST_F(SegmentLogTest, WritesTheOpenFilesSummaryToDiskAndIgnoresItAfterARestart) {
   constexpr uint32_t segment_count = 100;
   reopen_log();
