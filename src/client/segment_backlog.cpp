@@ -12,8 +12,7 @@ std::optional<SegmentPosition> SegmentBacklog::add_frame(const MediaFrame& frame
     return std::nullopt;
   }
   if (!open_.get_frames().empty()) {
-    const Duration elapsed =
-        std::chrono::abs(frame.decode_time - open_.get_frames().front().decode_time);
+    const Duration elapsed = std::chrono::abs(open_.get_elapsed_time(frame));
     if (elapsed >= config_.max_segment_duration ||
         (frame.is_keyframe && (cuts_at_keyframe || !open_.get_frames().front().is_keyframe ||
                                elapsed >= config_.min_segment_duration))) {

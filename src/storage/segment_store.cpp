@@ -72,8 +72,14 @@ void SegmentStore::scan_disk(TimePoint now) {
     context_.uptime.ensure_checkpoint(now);
   }
   for (auto& [record, location] : undated_records) {
-    record.recorded_uptime = context_.uptime.get_uptime(now);
-    add_record(record, location);
+    // Salvage may have read a publisher's payload, so the id proves nothing against a record that
+    // has a valid header.
+    if (check_segment(record.id, record.size_bytes, record.checksum) != pb::STATUS_CONFLICT) {
+      record.recorded_uptime = context_.uptime.get_uptime(now);
+      add_record(record, location);
+    } else {
+      disk_.erase_segments({{location, record.size_bytes}});
+    }
   }
 }
 

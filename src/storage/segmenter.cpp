@@ -68,7 +68,7 @@ void KeyframeSegmenter::finish_session(TimePoint now) {
 }
 
 bool KeyframeSegmenter::is_boundary(const MediaFrame& frame) const {
-  const Duration elapsed = frame.decode_time - builder_.get_frames().front().decode_time;
+  const Duration elapsed = builder_.get_elapsed_time(frame);
   const bool has_new_configuration =
       frame.configuration && (!configuration_ || *frame.configuration != *configuration_);
   // A segment that starts inside a group of pictures ends with it, so that a replay can start at

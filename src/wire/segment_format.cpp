@@ -59,7 +59,14 @@ bool SegmentBuilder::try_add_frame(const MediaFrame& frame) {
   }
   frame_bytes_bound_ += size;
   frames_.push_back(frame);
+  std::optional<Duration>& first_time = first_decode_times_.at(std::to_underlying(frame.track));
+  first_time = first_time.value_or(frame.decode_time);
   return true;
+}
+
+Duration SegmentBuilder::get_elapsed_time(const MediaFrame& frame) const {
+  return frame.decode_time -
+         first_decode_times_.at(std::to_underlying(frame.track)).value_or(frame.decode_time);
 }
 
 size_t SegmentBuilder::get_size_bound() const {

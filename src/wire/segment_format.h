@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <optional>
 #include <vector>
 
 #include "base/byte_codec.h"
@@ -41,12 +43,17 @@ class SegmentBuilder {
   [[nodiscard]] SharedBytes encode_segment(const SegmentId& id) const;
 
   [[nodiscard]] const std::vector<MediaFrame>& get_frames() const { return frames_; }
+  /// The decode time of `frame` since the first frame of its track, or 0 without one. The tracks'
+  /// timestamps may have any offset from each other.
+  [[nodiscard]] Duration get_elapsed_time(const MediaFrame& frame) const;
   /// An upper bound of the encoded size.
   [[nodiscard]] size_t get_size_bound() const;
 
  private:
   std::vector<MediaFrame> frames_;
   size_t frame_bytes_bound_ = 0;
+  /// By `Track`.
+  std::array<std::optional<Duration>, 2> first_decode_times_;
 };
 
 /// Checks the version and the checksum, without decoding the frames.

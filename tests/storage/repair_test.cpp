@@ -193,6 +193,22 @@ TEST_F(RepairTest, RecordFromDiskWithHigherUptimeAgesNoOtherRecord) {
   EXPECT_TRUE(disk.get_snapshot().empty());
 }
 
+TEST_F(RepairTest, SalvagedSegmentDoesNotReplaceRecordWithValidHeader) {
+  start_cluster();
+  record_segments(0, 1);
+  cluster->kill_node(0);
+  MemorySegmentDisk& disk = cluster->get_node(0).disk;
+  MemorySegmentDisk::Entry salvaged = disk.get_snapshot().begin()->second;
+  salvaged.bytes = make_segment(ids[0], 100'000, /*seed=*/5);
+  salvaged.record.checksum = read_segment_checksum(salvaged.bytes.get_span());
+  salvaged.record.recorded_uptime = unknown_uptime;
+  disk.write_segment(salvaged.record, salvaged.bytes,
+                     [](const Result<DiskLocation>&, TimePoint) {});
+  disk.complete_operations(cluster->now);
+  cluster->start_node(0);
+  EXPECT_TRUE(cluster->check_replay(0, name));
+}
+
 TEST_F(RepairTest, RetentionResumesAtNewestSegmentAfterLossOfMetadata) {
   start_cluster({.retention_age = 100s});
   record_segments(0, 1);

@@ -92,6 +92,14 @@ TEST_F(SegmenterTest, CutsAtConfigurationChangeAndBackwardTimestampJump) {
   EXPECT_THAT(segments, ElementsAre(Pair(10, 1), Pair(11, 1)));
 }
 
+TEST_F(SegmenterTest, IgnoresOffsetBetweenTracks) {
+  for (int index = 0; index < 9; ++index) {
+    add_edge_frame(100s + 500ms * index, index % 4 == 0);
+    edge_segmenter.add_frame({.media = {.track = Track::audio, .decode_time = 500ms * index}}, {});
+  }
+  EXPECT_THAT(segments, ElementsAre(Pair(10, 8), Pair(11, 8)));
+}
+
 TEST_F(SegmenterTest, CutsAtSizeLimitWhenTimestampsStandStill) {
   for (int index = 0; index < 4; ++index) {
     add_edge_frame(0s, false, max_frame_payload_bytes);

@@ -1,0 +1,14 @@
+# Salvage can take a publisher's payload for a segment
+
+**Found by** a review of the salvage code.
+
+**Symptom.** If a log file's header and one of its records are both damaged, a block-aligned segment inside that record's payload is
+accepted under the id that it names. At start-up it even replaced an intact local record with that id.
+
+**Cause.** Without the salt, nothing in the file tells a record boundary from bytes that imitate one.
+
+**Partial fix.** A salvaged segment never replaces different bytes that have a valid record header. Repair deletes it if two regions have
+other bytes under its id. A store that has no other copy of that id still serves it. Refusing every segment after the first break would
+close that case, but would lose the rest of each file whose first blocks are overwritten.
+
+**Test.** `RepairTest.SalvagedSegmentDoesNotReplaceRecordWithValidHeader`.
