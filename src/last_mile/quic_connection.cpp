@@ -54,7 +54,11 @@ ngtcp2_settings make_settings(TimePoint now) {
   settings.handshake_timeout = to_nanoseconds(handshake_timeout);
   settings.max_tx_udp_payload_size = nominal_packet_bytes;
   settings.no_tx_udp_payload_size_shaping = 1;
-  settings.no_pmtud = 1;
+  // With `no_pmtud`, ngtcp2 fails an assertion when a peer returns to its previous address. A probe
+  // that fits no buffer is never sent.
+  static constexpr uint16_t unsendable_probe_bytes = UINT16_MAX;
+  settings.pmtud_probes = &unsendable_probe_bytes;
+  settings.pmtud_probeslen = 1;
   return settings;
 }
 

@@ -60,6 +60,19 @@ TEST_F(QuicConnectionTest, ValidatesNewAddressOfClient) {
   EXPECT_TRUE(server->is_path_validated());
 }
 
+TEST_F(QuicConnectionTest, FollowsClientBackToItsFirstAddress) {
+  run_round_trips(4);
+  const SocketAddress first_address = server_path.remote;
+  for (const SocketAddress& address : {parse_address("192.0.2.3:2000"), first_address}) {
+    server_path.remote = address;
+    client.send_datagram(probe_packet, probe_padding, now);
+    deliver_to_server();
+    EXPECT_EQ(server->get_path().remote, address);
+  }
+  EXPECT_TRUE(server->is_path_validated());
+  EXPECT_FALSE(server->get_error());
+}
+
 class DirectChannelTest : public testing::Test {
  protected:
   static Bytes seal_packet(DirectChannel& channel, const Bytes& packet) {
