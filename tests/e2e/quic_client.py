@@ -6,6 +6,7 @@ It acknowledges nothing after the handshake.
 import hashlib
 import hmac
 import os
+import select
 import socket
 import struct
 
@@ -71,7 +72,7 @@ class PacketKeys:
 
 class QuicClient:
     def __init__(self, address, omitted_extension=None):
-        """Sends the Initial packet."""
+        """Sends the Initial packet, and repeats it while a busy relay declines it."""
         host, port = address.split(":")
         self.address = (host, int(port))
         self.sockets = []
@@ -89,7 +90,10 @@ class QuicClient:
         self.receive_keys = {INITIAL: PacketKeys(expand_label(secret, b"server in", 32))}
         self.private_key = x25519.X25519PrivateKey.generate()
         self.transcript = self.create_client_hello(omitted_extension)
-        self.send_frames(pack_crypto(self.transcript), INITIAL)
+        for _ in range(20):
+            self.send_frames(pack_crypto(self.transcript), INITIAL)
+            if select.select([self.socket], [], [], 1)[0]:
+                break
 
     def create_client_hello(self, omitted_extension):
         public_key = self.private_key.public_key().public_bytes(

@@ -9,6 +9,8 @@ import quic_client as quic
 from http_tools import read_metrics
 from native_client import decode_message, encode_control, encode_field, native
 
+pytest_plugins = ["relay_launcher"]
+
 UNEXPECTED_MESSAGE, MISSING_EXTENSION = 0x100 + 10, 0x100 + 109
 RETIREMENT_LIMIT = 16
 WEBSOCKET_REQUEST = (
@@ -18,9 +20,21 @@ WEBSOCKET_REQUEST = (
 
 
 @pytest.fixture
-def address(start_relay):
-    """One worker handles the datagrams of all clients in order."""
-    return start_relay("edge.workers=1").get_address("native")
+def relay(launcher, tmp_path):
+    """Its one worker handles the datagrams of all clients in order."""
+    # The kernel chooses a free TCP port, but another process may have that UDP port.
+    for attempt in range(5):
+        directory = tmp_path / str(attempt)
+        launcher.initialize_directory(directory)
+        relay = launcher.launch_relay(directory)
+        if "native clients of this port use TCP" not in relay.read_log():
+            return relay
+    pytest.fail(relay.read_log())
+
+
+@pytest.fixture
+def address(relay):
+    return relay.get_address("native")
 
 
 def connect_client(address):
@@ -99,8 +113,7 @@ def test_migration_with_new_connection_id_is_followed(address):
     client.receive_frame(quic.PATH_CHALLENGE)
 
 
-def test_unread_replies_stop_the_reading_of_a_session(start_relay):
-    relay = start_relay("edge.workers=1")
+def test_unread_replies_stop_the_reading_of_a_session(relay):
     client, _ = open_session(relay.get_address("native"))
     pings = [encode_control(0, native.PING)] * 60
     for number in range(1200):
@@ -112,8 +125,7 @@ def test_unread_replies_stop_the_reading_of_a_session(start_relay):
     assert read_metrics(relay.get_http_url("admin"))["quic_sessions"] == 1 + 12
 
 
-def test_unread_replies_stop_the_reading_of_a_tunnel(start_relay):
-    relay = start_relay()
+def test_unread_replies_stop_the_reading_of_a_tunnel(relay):
     _, token = open_session(relay.get_address("native"))
     hello = encode_control(0, native.HELLO, 1, 0, token)
     host, port = relay.get_address("HTTP").split(":")
