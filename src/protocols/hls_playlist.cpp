@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "protocols/hls_playlist_gaps.h"
 #include "protocols/hls_timeline.h"
 #include "protocols/url_query.h"
 #include "wire/segment_format.h"
@@ -218,7 +219,8 @@ std::optional<HlsPlaylistPin> create_playlist_pin(std::span<const SegmentInfo> s
       .media_sequence = entries.front().plan.first_id.index + std::ssize(entries) - 1,
       .discontinuity_sequence = count_discontinuities(entries),
       .is_transport_stream = plan.is_transport_stream,
-      .has_track = {anchor.tracks.video.has_value(), anchor.tracks.audio.has_value()}};
+      .has_track = {anchor.tracks.video.has_value(), anchor.tracks.audio.has_value()},
+      .gaps = list_pinned_gaps(segments)};
 }
 
 }  // namespace zephyr

@@ -2,10 +2,17 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/media_info.h"
 
 namespace zephyr {
+
+/// Two stored segments that are neighbors in a playlist, but not consecutive in one session.
+struct HlsPlaylistGap {
+  SegmentId previous_id;
+  SegmentId next_id;
+};
 
 /// What the first response for a running broadcast decided. The URL that players reload carries
 /// it, so that any edge continues that playlist (RFC 8216, 6.2.1) without state.
@@ -20,6 +27,8 @@ struct HlsPlaylistPin {
   int64_t discontinuity_sequence = 0;
   bool is_transport_stream = false;
   TrackMap<bool> has_track;
+  /// In a query parameter of their own, which earlier releases ignore; see `hls_playlist_gaps.h`.
+  std::vector<HlsPlaylistGap> gaps;
 };
 
 /// The result needs no percent-encoding in a query.

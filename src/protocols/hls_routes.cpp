@@ -7,6 +7,7 @@
 #include "protocols/background_responder.h"
 #include "protocols/hls_mp4.h"
 #include "protocols/hls_playlist.h"
+#include "protocols/hls_playlist_gaps.h"
 #include "protocols/hls_transport_stream.h"
 #include "protocols/http_admission.h"
 #include "protocols/url_query.h"
@@ -104,6 +105,9 @@ HttpResponse make_redirect(const PlaylistInput& input, const std::optional<HlsPl
   if (pin) {
     parameters.push_back("pin=" + format_playlist_pin(*pin));
   }
+  if (pin && !pin->gaps.empty()) {
+    parameters.push_back("gaps=" + format_playlist_gaps(pin->gaps));
+  }
   if (!input.grant.empty()) {
     parameters.push_back("token=" + encode_url_component(input.grant));
   }
@@ -138,7 +142,8 @@ class PlaylistRequest final : public ReplayRequest {
  public:
   using ReplayRequest::ReplayRequest;
 
-  void start_request(BackgroundResponder& responder) {
+  void start_request(BackgroundResponder& responder, HlsServedGaps& served_gaps) {
+    served_gaps_ = &served_gaps;
     const std::string_view target = exchange_.get_request().target();
     if (const auto text = find_query_parameter(target, "generation");
         text && !absl::SimpleAtoi(*text, &generation_.emplace())) {
@@ -148,11 +153,16 @@ class PlaylistRequest final : public ReplayRequest {
     }
     if (const auto text = find_query_parameter(target, "pin")) {
       pin_ = parse_playlist_pin(name_.get_id(), *text);
-      if (!pin_) {
-        send_response(make_error_response(HttpStatus::bad_request,
-                                          {"the query parameter \"pin\" is invalid; remove it"}));
+      const auto gaps =
+          parse_playlist_gaps(name_.get_id(), find_query_parameter(target, "gaps").value_or(""));
+      if (!pin_ || !gaps) {
+        send_response(
+            make_error_response(HttpStatus::bad_request,
+                                {fmt::format("the query parameter \"{}\" is invalid; remove it",
+                                             pin_ ? "gaps" : "pin")}));
         return;
       }
+      pin_->gaps = *gaps;
     }
     enqueue_request(std::nullopt, 0, [this, &responder] {
       storage_request_ = worker_.list_segments(name_, [this, &responder](SegmentList segments) {
@@ -194,6 +204,7 @@ class PlaylistRequest final : public ReplayRequest {
     input.is_grant_new = !grant_generations && !input.grant.empty();
     if (pin_ && std::ranges::binary_search(segments, pin_->anchor_id, {}, &SegmentInfo::id)) {
       input.pin = pin_;
+      served_gaps_->remove_late_segments(*pin_, segments);
     }
     input.segments = std::move(segments);
     input.player = parse_hls_player(
@@ -208,6 +219,7 @@ class PlaylistRequest final : public ReplayRequest {
         std::bind_front(&PlaylistRequest::send_uncached, this));
   }
 
+  HlsServedGaps* served_gaps_ = nullptr;
   std::optional<uint64_t> generation_;
   std::optional<HlsPlaylistPin> pin_;
 };
@@ -318,10 +330,11 @@ Request& create_request(HttpExchange& exchange, const StreamName& name) {
   return *request;
 }
 
-void serve_playlist(const std::shared_ptr<BackgroundResponder>& responder, HttpExchange& exchange,
+void serve_playlist(const std::shared_ptr<BackgroundResponder>& responder,
+                    const std::shared_ptr<HlsServedGaps>& served_gaps, HttpExchange& exchange,
                     const std::vector<std::string>& captures) {
   if (const auto name = parse_http_stream_name(exchange, captures[0])) {
-    create_request<PlaylistRequest>(exchange, *name).start_request(*responder);
+    create_request<PlaylistRequest>(exchange, *name).start_request(*responder, *served_gaps);
   }
 }
 
@@ -394,7 +407,8 @@ void serve_segment(const std::shared_ptr<BackgroundResponder>& responder, bool i
 
 void add_hls_routes(HttpRouter& router) {
   router.add_route(HttpMethod::get, "/replay/*/index.m3u8",
-                   std::bind_front(serve_playlist, std::make_shared<BackgroundResponder>()));
+                   std::bind_front(serve_playlist, std::make_shared<BackgroundResponder>(),
+                                   std::make_shared<HlsServedGaps>()));
   // Segments do not wait for long playlists.
   const auto media_responder = std::make_shared<BackgroundResponder>();
   router.add_route(HttpMethod::get, "/replay/*/init.mp4",

@@ -6,6 +6,7 @@
 #include "protocols/audio_format.h"
 #include "protocols/hls_mp4.h"
 #include "protocols/hls_playlist.h"
+#include "protocols/hls_playlist_gaps.h"
 #include "protocols/hls_timeline.h"
 #include "protocols/hls_transport_stream.h"
 #include "protocols/opus_format.h"
@@ -290,6 +291,37 @@ TEST(HlsPlaylistTest, PinnedEntriesOutlastDeletionOfEarlierSegments) {
         parse_entries(format_hls_playlist(segments.subspan(count), true, "", pin).value());
     ASSERT_FALSE(entries.empty());
     ASSERT_THAT(entries, testing::IsSubsetOf(expected)) << count;
+  }
+}
+
+TEST(HlsPlaylistTest, PinnedEntriesOutlastLateSegments) {
+  Recording recording;
+  for (int session = 0; session < 2; ++session) {
+    recording.add_frames(16s, true, true);
+    recording.start_session();
+  }
+  const std::vector<SegmentInfo>& all_segments = recording.segments;
+  for (size_t late_index = 0; late_index + 2 < all_segments.size(); ++late_index) {
+    std::vector<SegmentInfo> first_segments = all_segments;
+    first_segments.erase(first_segments.begin() + static_cast<ptrdiff_t>(late_index));
+    first_segments.pop_back();
+    for (const size_t pinned_count : {size_t{2}, first_segments.size()}) {
+      HlsPlaylistPin pin =
+          create_playlist_pin(std::span(first_segments).first(pinned_count)).value();
+      pin.gaps = parse_playlist_gaps({}, format_playlist_gaps(pin.gaps)).value();
+      const auto format_at_edge = [&](HlsServedGaps& edge, std::vector<SegmentInfo> segments) {
+        edge.remove_late_segments(pin, segments);
+        return format_hls_playlist(segments, true, "", pin).value();
+      };
+      HlsServedGaps first_edge;
+      HlsServedGaps second_edge;
+      const std::string first_playlist = format_at_edge(first_edge, first_segments);
+      // Another edge knows only the gaps that precede the pin.
+      const std::string later_playlist =
+          format_at_edge(late_index < pinned_count ? second_edge : first_edge, all_segments);
+      ASSERT_THAT(later_playlist, testing::StartsWith(first_playlist)) << late_index;
+      ASSERT_GT(later_playlist.size(), first_playlist.size());
+    }
   }
 }
 

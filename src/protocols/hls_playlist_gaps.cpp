@@ -1,0 +1,97 @@
+#include "protocols/hls_playlist_gaps.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "protocols/hls_timeline.h"
+#include "wire/segment_format.h"
+
+namespace zephyr {
+namespace {
+
+/// About 1 kB of a URL. An older gap is rarely filled.
+constexpr size_t max_pinned_gap_count = 16;
+constexpr size_t max_served_gap_count = 64;
+/// Beyond this, the oldest pin's gaps are forgotten.
+constexpr size_t max_pin_count = 4096;
+
+/// Newest first.
+std::vector<HlsPlaylistGap> list_gaps(std::span<const SegmentInfo> segments, size_t max_count) {
+  std::vector<HlsPlaylistGap> gaps;
+  for (size_t index = segments.size(); index-- > 1 && gaps.size() < max_count;) {
+    if (!is_consecutive(segments[index - 1].id, segments[index].id)) {
+      gaps.push_back({segments[index - 1].id, segments[index].id});
+    }
+  }
+  return gaps;
+}
+
+void erase_gap_segments(std::span<const HlsPlaylistGap> gaps, const SegmentId& anchor_id,
+                        std::vector<SegmentInfo>& segments) {
+  for (const auto& [previous_id, next_id] : gaps) {
+    // Only an edited URL has a gap that is reversed or contains the anchor.
+    if (previous_id < next_id && (anchor_id <= previous_id || anchor_id >= next_id)) {
+      segments.erase(std::ranges::upper_bound(segments, previous_id, {}, &SegmentInfo::id),
+                     std::ranges::lower_bound(segments, next_id, {}, &SegmentInfo::id));
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<HlsPlaylistGap> list_pinned_gaps(std::span<const SegmentInfo> segments) {
+  return list_gaps(segments, max_pinned_gap_count);
+}
+
+std::string format_playlist_gaps(std::span<const HlsPlaylistGap> gaps) {
+  std::string text;
+  for (const auto& [previous_id, next_id] : gaps) {
+    text += fmt::format("{}{},{}", text.empty() ? "" : ",", format_segment_id(previous_id),
+                        format_segment_id(next_id));
+  }
+  return text;
+}
+
+std::optional<std::vector<HlsPlaylistGap>> parse_playlist_gaps(StreamId stream,
+                                                               std::string_view text) {
+  const std::vector<std::string> fields = absl::StrSplit(std::string(text), ',', absl::SkipEmpty());
+  if (fields.size() % 2 != 0 || fields.size() > 2 * max_pinned_gap_count) {
+    return std::nullopt;
+  }
+  std::vector<HlsPlaylistGap> gaps;
+  for (size_t index = 0; index < fields.size(); index += 2) {
+    const Result<SegmentId> previous_id = parse_segment_id(stream, fields[index]);
+    const Result<SegmentId> next_id = parse_segment_id(stream, fields[index + 1]);
+    if (!previous_id || !next_id) {
+      return std::nullopt;
+    }
+    gaps.push_back({*previous_id, *next_id});
+  }
+  return gaps;
+}
+
+void HlsServedGaps::remove_late_segments(const HlsPlaylistPin& pin,
+                                         std::vector<SegmentInfo>& segments) {
+  segments.erase(segments.begin(),
+                 std::ranges::lower_bound(segments, std::min(pin.first_id, pin.anchor_id), {},
+                                          &SegmentInfo::id));
+  erase_gap_segments(pin.gaps, pin.anchor_id, segments);
+  const Key key{pin.anchor_id.stream, format_playlist_pin(pin) + format_playlist_gaps(pin.gaps)};
+  const std::scoped_lock lock(mutex_);
+  if (const auto entry = gaps_.find(key); entry != gaps_.end()) {
+    erase_gap_segments(entry->second, pin.anchor_id, segments);
+  }
+  std::vector<HlsPlaylistGap> gaps = list_gaps(
+      {std::ranges::lower_bound(segments, pin.anchor_id, {}, &SegmentInfo::id), segments.end()},
+      max_served_gap_count);
+  if (gaps.empty() || !gaps_.insert_or_assign(key, std::move(gaps)).second) {
+    return;
+  }
+  keys_.push_back(key);
+  if (keys_.size() > max_pin_count) {
+    gaps_.erase(keys_.front());
+    keys_.pop_front();
+  }
+}
+
+}  // namespace zephyr
