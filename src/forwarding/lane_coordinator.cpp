@@ -69,7 +69,9 @@ void LaneCoordinator::handle_report(const LaneReport& report, TimePoint now) {
 }
 
 void LaneCoordinator::review_neighbor(NodeId node, Neighbor& neighbor, TimePoint now) {
-  const ChannelReport report = combine_reports(node, neighbor);
+  const uint8_t min_lane_count = compute_min_lane_count(node, neighbor);
+  const ChannelReport report = combine_reports(
+      node, neighbor, std::max(neighbor.settings.active_lane_count, min_lane_count));
   // Of an in-site channel the router needs only the state.
   if (std::exchange(neighbor.has_new_status, false) || node.site != context_.local_node.site) {
     router_.handle_channel_report(node, report, now);
@@ -78,7 +80,7 @@ void LaneCoordinator::review_neighbor(NodeId node, Neighbor& neighbor, TimePoint
   neighbor.settings.neighbor = node;
   NeighborSettings settings = neighbor.settings;
   settings.has_queue = neighbor.queue_bypass.is_active();
-  update_lane_counts(settings, report);
+  update_lane_counts(settings, report, min_lane_count);
   if (std::exchange(neighbor.settings, settings) != settings) {
     context_.neighbors.apply_settings(settings);
     context_.outbox.post_to_all_shards(settings);
@@ -87,7 +89,20 @@ void LaneCoordinator::review_neighbor(NodeId node, Neighbor& neighbor, TimePoint
   divide_capacity(node, neighbor);
 }
 
-ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neighbor) const {
+uint8_t LaneCoordinator::compute_min_lane_count(NodeId node, const Neighbor& neighbor) const {
+  for (const auto& [index, lane] : neighbor.lanes) {
+    // When a whole link fails, its idle lanes are suspect before its active ones are down.
+    const ChannelState state = context_.neighbors.get_status({node, index}).state;
+    if (state == ChannelState::up ||
+        (state == ChannelState::suspect && index < neighbor.settings.active_lane_count)) {
+      return std::bit_ceil(static_cast<uint8_t>(index + 1));
+    }
+  }
+  return 1;
+}
+
+ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neighbor,
+                                               uint8_t active_lane_count) const {
   ChannelReport report;
   ChannelState best_state = ChannelState::down;
   double lost_bps = 0;
@@ -96,7 +111,7 @@ ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neig
   for (const auto& [index, lane] : neighbor.lanes) {
     const ChannelMeasurements& measurements = lane.report.measurements;
     // An idle lane notices a failure late.
-    const ChannelState state = index < neighbor.settings.active_lane_count
+    const ChannelState state = index < active_lane_count
                                    ? context_.neighbors.get_status({node, index}).state
                                    : ChannelState::down;
     if (index == 0 || state > best_state) {
@@ -149,16 +164,17 @@ void LaneCoordinator::update_queue_bypass(NodeId node, Neighbor& neighbor) {
   queue_bypass_count_ += neighbor.queue_bypass.is_active() && !was_active ? 1 : 0;
 }
 
-void LaneCoordinator::update_lane_counts(NeighborSettings& settings,
-                                         const ChannelReport& report) const {
+void LaneCoordinator::update_lane_counts(NeighborSettings& settings, const ChannelReport& report,
+                                         uint8_t min_lane_count) const {
   const ShardConfig& config = context_.config.shards;
   if (!report.is_up || config.shard_count == 1) {
-    settings.active_lane_count = settings.open_lane_count = 1;
+    settings.active_lane_count = settings.open_lane_count = min_lane_count;
     return;
   }
   const double load_bps = std::max(report.load_bps, report.demand_bps);
   settings.active_lane_count = std::clamp(settings.active_lane_count, count_lanes(load_bps, config),
                                           count_lanes(load_bps / lane_release_ratio, config));
+  settings.active_lane_count = std::max(settings.active_lane_count, min_lane_count);
   settings.open_lane_count = settings.active_lane_count;
   // A failure can move the load of the busiest link here in less time than a handshake takes.
   const RouteSnapshot& routes = router_.get_routes();

@@ -52,10 +52,14 @@ class LaneCoordinator {
     return std::ranges::subrange(neighbors_.lower_bound({site, 0}),
                                  neighbors_.lower_bound({site, max_nodes_per_site}));
   }
-  [[nodiscard]] ChannelReport combine_reports(NodeId node, const Neighbor& neighbor) const;
+  /// The fewest active lanes that include one which has not failed, whatever the load.
+  [[nodiscard]] uint8_t compute_min_lane_count(NodeId node, const Neighbor& neighbor) const;
+  [[nodiscard]] ChannelReport combine_reports(NodeId node, const Neighbor& neighbor,
+                                              uint8_t active_lane_count) const;
   void review_neighbor(NodeId node, Neighbor& neighbor, TimePoint now);
   void update_queue_bypass(NodeId node, Neighbor& neighbor);
-  void update_lane_counts(NeighborSettings& settings, const ChannelReport& report) const;
+  void update_lane_counts(NeighborSettings& settings, const ChannelReport& report,
+                          uint8_t min_lane_count) const;
   void divide_capacity(NodeId node, Neighbor& neighbor);
 
   Router& router_;
