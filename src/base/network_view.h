@@ -12,7 +12,7 @@ namespace zephyr {
 /// What a node tells every other node about itself, in its site's link-state advertisement.
 struct NodeStatus {
   BootId boot_id{};
-  /// The node's registrars have finished recovery, so it can be a directory root.
+  /// All of the node's registrars have finished recovery.
   bool is_registrar_recovered = false;
   /// The node's store has free space and a working disk.
   bool is_store_writable = false;
@@ -26,6 +26,9 @@ struct NodeStatus {
   float shed_level = 0;
   /// The node is about to exit.
   bool is_draining = false;
+  /// Without `is_registrar_recovered`: the `CellMap::get_cell_mask` of each cell in which the
+  /// node's registrar has recovered nevertheless.
+  uint64_t recovered_cell_mask = 0;
 
   /// The site's other nodes take over the node's streams and transit.
   [[nodiscard]] bool is_bypassed() const { return is_slow || is_draining; }

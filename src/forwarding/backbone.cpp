@@ -57,7 +57,7 @@ class Backbone::Implementation {
     const RouteSnapshot& routes = router.get_routes();
     const bool is_structural = routes.get_version() != context.routes->get_version() ||
                                routes.find_advertiser() != context.routes->find_advertiser();
-    if (is_structural ||
+    if (is_structural || &routes.get_gateways() != &context.routes->get_gateways() ||
         routes.get_graph().get_version() != context.routes->get_graph().get_version()) {
       exchange.routes.publish_routes(routes);
       context.routes.update_snapshot();
@@ -276,6 +276,11 @@ const NetworkView& Backbone::get_network_view() const {
 
 const Router& Backbone::get_router() const {
   return implementation_->router;
+}
+
+std::optional<ChannelState> Backbone::find_channel_state(NodeId node) const {
+  const std::optional<Hop> hop = implementation_->context.neighbors.select_hop(node, 0);
+  return hop && hop->status.is_open ? std::optional(hop->status.state) : std::nullopt;
 }
 
 RouteTree Backbone::get_stream_tree(StreamId stream) const {

@@ -130,6 +130,9 @@ class Backbone final : public MessageSender {
   [[nodiscard]] const NetworkView& get_network_view() const;
   [[nodiscard]] const Router& get_router() const;
 
+  /// Empty unless a channel to `node` is open.
+  [[nodiscard]] std::optional<ChannelState> find_channel_state(NodeId node) const;
+
   /// The current tree of a stream that is ingested here; otherwise empty.
   [[nodiscard]] RouteTree get_stream_tree(StreamId stream) const;
 

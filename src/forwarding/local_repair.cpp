@@ -91,6 +91,9 @@ bool PacketForwarder::try_working_channels(const std::optional<Hop>& preferred_h
       neighbors_.select_working_hop(subtree.front().site, packet.prefix.flow_id);
   // A sibling that is idle notices a failure of the whole link one round trip later.
   const LaneStatus status = preferred_hop ? preferred_hop->status : LaneStatus{};
+  if (!sibling && status.state != ChannelState::up) {
+    return try_detour_or_gateway(status, subtree, excluded_links, packet, now);
+  }
   const bool has_failed =
       status.had_session && (status.state != ChannelState::up || !status.has_neighbor_queue);
   // A channel that is up has failed by its loss, which its siblings share.
@@ -110,6 +113,83 @@ bool PacketForwarder::try_working_channels(const std::optional<Hop>& preferred_h
   copy.is_duplicate = is_detoured;
   send_subtree(*sibling, subtree, excluded_links, copy, now);
   return true;
+}
+
+bool PacketForwarder::try_detour_or_gateway(const LaneStatus& status, RouteSpan subtree,
+                                            const ExcludedLinks& excluded_links,
+                                            const Packet& packet, TimePoint now) {
+  const std::optional<Hop> gateway = select_gateway(subtree.front().site, packet);
+  // The gateway may not have noticed yet that the whole link has failed.
+  const bool is_suspect = status.state == ChannelState::suspect;
+  const bool is_detoured =
+      (!gateway || is_suspect ||
+       (status.had_session && excluded_links.empty() && try_charge_replay(packet, now))) &&
+      try_detour(subtree, excluded_links, packet, now);
+  if (!gateway || (is_detoured && is_suspect)) {
+    return is_detoured;
+  }
+  RouteTree route{{.site = local_node_.site}};
+  for (RouteEntry entry : subtree) {
+    entry.depth = entry.depth - subtree.front().depth + 1;
+    route.push_back(entry);
+  }
+  Packet copy = packet;
+  copy.is_duplicate = is_detoured;
+  ++relayed_count_;
+  send_subtree(*gateway, route, excluded_links, copy, now);
+  return true;
+}
+
+std::optional<Hop> PacketForwarder::select_gateway(SiteId site, const Packet& packet) const {
+  const auto gateways = routes_->get_gateways().find(site);
+  if (!config_.enable_local_repair || packet.is_at_gateway ||
+      gateways == routes_->get_gateways().end()) {
+    return std::nullopt;
+  }
+  NodeList candidates;
+  for (const NodeIndex index : routes_->get_live_nodes(local_node_.site)) {
+    if (gateways->second[index] && neighbors_.is_working({local_node_.site, index})) {
+      candidates.push_back(index);
+    }
+  }
+  if (!candidates.empty()) {
+    return select_hop({local_node_.site, candidates[packet.prefix.flow_id % candidates.size()]},
+                      packet);
+  }
+  // The advertiser also reaches the gateways to which this node has no channel.
+  const GraphEdge* const edge = routes_->get_graph().find_edge(local_node_.site, site);
+  return edge != nullptr && edge->is_usable && !gateways->second[local_node_.index]
+             ? select_advertiser_hop(packet)
+             : std::nullopt;
+}
+
+std::optional<Hop> PacketForwarder::select_advertiser_hop(const Packet& packet) const {
+  const std::optional<NodeIndex> advertiser = routes_->find_advertiser();
+  return advertiser && neighbors_.is_working({local_node_.site, *advertiser})
+             ? select_hop({local_node_.site, *advertiser}, packet)
+             : std::nullopt;
+}
+
+void PacketForwarder::relay_around_failed_lane(const std::optional<Hop>& hop,
+                                               const Packet& packet) {
+  if (!hop || hop->status.state == ChannelState::up || !config_.enable_local_repair ||
+      hop->lane.neighbor.site != local_node_.site || !routes_->is_node_live(hop->lane.neighbor)) {
+    return;
+  }
+  // The advertiser has a channel to every live node, unless this lane is one of its own.
+  std::optional<Hop> relay = select_advertiser_hop(packet);
+  if (!relay) {
+    relay = neighbors_.select_working_hop(local_node_.site, packet.prefix.flow_id);
+  }
+  if (relay && relay->lane.neighbor != hop->lane.neighbor) {
+    header_.clear();
+    ByteWriter writer(header_);
+    write_relay_header(writer, hop->lane.neighbor.index);
+    Packet copy = packet;
+    copy.is_duplicate = true;
+    ++relayed_count_;
+    send_with_header(relay, copy, {});
+  }
 }
 
 // A burst of lost reports also causes a suspicion, and a detour can take far longer than the link.
@@ -160,6 +240,7 @@ void PacketForwarder::replay_packet(const Hop& failed_hop, const OutgoingPacket&
   }
   if (header.mode == ForwardingMode::nodes) {
     send_to_site_nodes(header.nodes, packet);
+    relay_around_failed_lane(failed_hop, packet);
   } else if (header.mode == ForwardingMode::site_owner) {
     broadcast_in_site(packet);
   } else if (failed_hop.lane.neighbor.site == local_node_.site) {
@@ -186,7 +267,9 @@ bool PacketForwarder::try_charge_replay(const Packet& packet, TimePoint now) {
 void PacketForwarder::broadcast_in_site(const Packet& packet) {
   NodeList nodes;
   for (const NodeIndex index : routes_->get_live_nodes(local_node_.site)) {
-    if (neighbors_.is_working({local_node_.site, index})) {
+    // A node behind a failed lane gets its copy through a relay.
+    const std::optional<Hop> hop = select_hop({local_node_.site, index}, packet);
+    if (hop && (hop->status.is_working() || hop->status.state != ChannelState::up)) {
       nodes.push_back(index);
     }
   }

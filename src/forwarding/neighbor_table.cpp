@@ -43,7 +43,9 @@ std::optional<Hop> NeighborTable::select_working_hop(SiteId site, uint64_t flow_
   std::pair best_rank{true, true};
   for (size_t index = 0; index < neighbors_[std::to_underlying(site)].size(); ++index) {
     const NodeId node{site, static_cast<NodeIndex>(index)};
-    if (!is_working(node)) {
+    // A node that its site's advertisement omits may not reach the live ones.
+    if (!is_working(node) ||
+        (!routes_->is_node_live(node) && !routes_->get_live_nodes(site).empty())) {
       continue;
     }
     const std::pair rank{routes_->is_node_bypassed(node), !routes_->is_monitored(node)};

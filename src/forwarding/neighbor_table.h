@@ -19,7 +19,7 @@ class NeighborTable {
   /// A working lane to `node` if there is one; otherwise a failed or a closed one. Empty if the
   /// topology allows no channel to `node`. Packets with one `flow_hash` keep their lane.
   [[nodiscard]] std::optional<Hop> select_hop(NodeId node, uint64_t flow_hash) const;
-  /// A working lane to any node of `site`. It avoids bypassed nodes, and channels that could
+  /// A working lane to any live node of `site`. It avoids bypassed nodes, and channels that could
   /// otherwise close.
   [[nodiscard]] std::optional<Hop> select_working_hop(SiteId site, uint64_t flow_hash) const;
 

@@ -20,6 +20,8 @@ struct Packet {
   SharedBytes body;
   /// See `OutgoingPacket::is_duplicate`.
   bool is_duplicate = false;
+  /// Another node of the site has chosen this one as its gateway, so no further one is tried.
+  bool is_at_gateway = false;
 
   /// Empty if `body` is malformed.
   static std::optional<Packet> parse(TrafficClass traffic_class, TimePoint deadline,

@@ -27,7 +27,7 @@ void PacketForwarder::handle_packet(NodeId previous_hop, const ReceivedPacket& r
                                     TimePoint now) {
   ByteReader reader(received.bytes.get_span());
   const OverlayHeader header = read_overlay_header(reader);
-  const std::optional<Packet> packet = Packet::parse(
+  std::optional<Packet> packet = Packet::parse(
       received.traffic_class, received.deadline,
       received.bytes.get_slice(received.bytes.size() - reader.get_remaining().size()));
   const bool is_routed = header.mode == ForwardingMode::route;
@@ -37,6 +37,15 @@ void PacketForwarder::handle_packet(NodeId previous_hop, const ReceivedPacket& r
   }
   // An expired packet goes no farther, but a local viewer still learns of the gap from it.
   expired_count_ += received.deadline < now ? 1 : 0;
+  // The source also passes packets to its site's owner, which may need a gateway itself.
+  packet->is_at_gateway =
+      is_routed && previous_hop.site == local_node_.site && previous_hop != packet->prefix.source;
+  if (header.is_relayed) {
+    for (const NodeIndex index : header.nodes) {
+      send_to_node(select_hop({local_node_.site, index}, *packet), {}, *packet);
+    }
+    return;
+  }
   if (header.code_tag) {
     forward_coded_source(previous_hop, header.route, *header.code_tag, *packet, now);
     return;
@@ -73,17 +82,24 @@ void PacketForwarder::send_to_site_nodes(std::span<const NodeIndex> nodes, const
     const NodeId head{local_node_.site, nodes.front()};
     const bool can_forward = neighbors_.is_working(head) && !routes_->is_node_bypassed(head);
     const size_t count = can_forward ? std::min(group_size, nodes.size()) : 1;
-    ByteWriter writer = start_header(header_);
-    write_nodes_header(writer, nodes.subspan(1, count - 1));
-    send_with_header(select_hop(head, packet), packet, {});
+    const std::optional<Hop> hop = select_hop(head, packet);
+    send_to_node(hop, nodes.subspan(1, count - 1), packet);
+    relay_around_failed_lane(hop, packet);
     nodes = nodes.subspan(count);
   }
 }
 
 void PacketForwarder::send_to_neighbor(NodeId neighbor, const Packet& packet) {
+  const std::optional<Hop> hop = select_hop(neighbor, packet);
+  send_to_node(hop, {}, packet);
+  relay_around_failed_lane(hop, packet);
+}
+
+void PacketForwarder::send_to_node(const std::optional<Hop>& hop,
+                                   std::span<const NodeIndex> further_nodes, const Packet& packet) {
   ByteWriter writer = start_header(header_);
-  write_nodes_header(writer, {});
-  send_with_header(select_hop(neighbor, packet), packet, {});
+  write_nodes_header(writer, further_nodes);
+  send_with_header(hop, packet, {});
 }
 
 void PacketForwarder::flush_packets(TimePoint now) {
@@ -105,6 +121,9 @@ void PacketForwarder::collect_metrics(MetricsSink& sink) const {
                    "Times that a working channel became suspect or lossy.", local_repair_count_);
   sink.add_counter("forwarding_detoured_packets_total", "Packets sent around a failed link.",
                    detoured_count_);
+  sink.add_counter("forwarding_relayed_packets_total",
+                   "Packets passed to another node of the site for lack of a working channel.",
+                   relayed_count_);
   sink.add_counter("forwarding_replayed_packets_total",
                    "Packets of a failed or lossy channel that were offered to another one.",
                    replayed_count_);
@@ -291,8 +310,12 @@ std::optional<NodeId> PacketForwarder::find_preferred_node(SiteId site,
   if (const std::optional<Hop> hop = neighbors_.select_working_hop(site, flow_hash)) {
     return hop->lane.neighbor;
   }
-  const auto peer = std::ranges::find(monitored, site, &NodeId::site);
-  return peer == monitored.end() ? std::nullopt : std::optional(*peer);
+  // If the monitored nodes of the site are all dead, a channel opens to a live one.
+  const std::optional<NodeId> live_node = routes_->find_stream_owner(site, StreamId{flow_hash});
+  const auto peer = std::ranges::find_if(monitored, [&](NodeId node) {
+    return node.site == site && (!live_node || routes_->is_node_live(node));
+  });
+  return peer != monitored.end() ? std::optional(*peer) : live_node;
 }
 
 PacketForwarder::RouteDelays PacketForwarder::compute_route_delays(RouteSpan route,

@@ -34,7 +34,8 @@ class PacketForwarder {
   /// Sends a packet to other nodes of the local site, through a tree if they are many.
   void send_to_site_nodes(std::span<const NodeIndex> nodes, const Packet& packet);
 
-  /// Sends a packet on the channel to `neighbor`, in any state.
+  /// Sends a packet on the channel to `neighbor`, in any state. If that is a failed channel inside
+  /// the site, another node relays a copy.
   void send_to_neighbor(NodeId neighbor, const Packet& packet);
 
   /// Sends the pending packets of a lane that has stopped working another way.
@@ -79,6 +80,17 @@ class PacketForwarder {
   bool try_working_channels(const std::optional<Hop>& preferred_hop, RouteSpan subtree,
                             const ExcludedLinks& excluded_links, const Packet& packet,
                             TimePoint now);
+  /// The same for a node that has no working channel to the root of `subtree`.
+  bool try_detour_or_gateway(const LaneStatus& status, RouteSpan subtree,
+                             const ExcludedLinks& excluded_links, const Packet& packet,
+                             TimePoint now);
+  /// A working lane to a node of the local site that has a channel to `site`.
+  [[nodiscard]] std::optional<Hop> select_gateway(SiteId site, const Packet& packet) const;
+  /// If `hop` is a failed lane to a live node of the local site, sends that node a copy of `packet`
+  /// through another one.
+  void relay_around_failed_lane(const std::optional<Hop>& hop, const Packet& packet);
+  /// Empty unless the lane to the local site's advertiser works.
+  [[nodiscard]] std::optional<Hop> select_advertiser_hop(const Packet& packet) const;
   /// Within the budget for copies, a suspect channel also gets a packet that took an alternative.
   void copy_to_suspect_channel(const Hop& hop, RouteSpan subtree,
                                const ExcludedLinks& excluded_links, Packet packet, TimePoint now);
@@ -94,6 +106,9 @@ class PacketForwarder {
 
   void send_subtree(const Hop& hop, RouteSpan subtree, const ExcludedLinks& excluded_links,
                     const Packet& packet, TimePoint now, const CodeTag* tag = nullptr);
+  /// The receiver takes the packet, and passes it to `further_nodes` of its site.
+  void send_to_node(const std::optional<Hop>& hop, std::span<const NodeIndex> further_nodes,
+                    const Packet& packet);
   /// Sends `header_` and the body.
   void send_with_header(const std::optional<Hop>& hop, const Packet& packet,
                         const HopOptions& options);
@@ -126,6 +141,7 @@ class PacketForwarder {
   uint64_t expired_count_ = 0;
   uint64_t unroutable_count_ = 0;
   uint64_t detoured_count_ = 0;
+  uint64_t relayed_count_ = 0;
   uint64_t replayed_count_ = 0;
   uint64_t refused_replay_count_ = 0;
   uint64_t local_repair_count_ = 0;

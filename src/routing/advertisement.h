@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "base/network_view.h"
 #include "site/priority_histogram.h"
+#include "site/site_membership.h"
 #include "wire/link_state.pb.h"
 
 namespace zephyr {
@@ -31,6 +33,9 @@ struct AdvertisedLink {
   bool operator==(const AdvertisedLink&) const = default;
 };
 
+/// Ranks a stamp below every other one of the same sequence.
+inline constexpr BootId provisional_boot_id{};
+
 /// Orders the advertisements of one site. The boot id is the advertising node's.
 struct AdvertisementStamp {
   uint64_t sequence = 0;
@@ -52,6 +57,18 @@ struct Advertisement {
 };
 
 using AdvertisementMap = std::map<SiteId, Advertisement>;
+
+/// The live nodes of `advertisement`, which may be null, whose status satisfies `is_member`.
+template <typename Predicate>
+NodeSet collect_nodes(const Advertisement* advertisement, Predicate is_member) {
+  NodeSet nodes;
+  if (advertisement != nullptr) {
+    for (const auto& [index, status] : advertisement->nodes) {
+      nodes[index] = std::invoke(is_member, status);
+    }
+  }
+  return nodes;
+}
 
 /// True if the site's size, its live nodes or their status differ structurally.
 bool has_membership_difference(const Advertisement& first, const Advertisement& second);

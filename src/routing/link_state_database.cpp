@@ -1,5 +1,7 @@
 #include "routing/link_state_database.h"
 
+#include <algorithm>
+
 #include "wire/common_codec.h"
 
 namespace zephyr {
@@ -37,8 +39,17 @@ DatabaseChange LinkStateDatabase::store_provisional_advertisement(Advertisement 
 void LinkStateDatabase::handle_peer_state(NodeId peer, bool is_up, TimePoint now) {
   if (!is_up) {
     up_peers_.erase(peer);
+    unmonitored_up_peers_.erase(peer);
   } else if (up_peers_.insert(peer).second) {
     send_digest(peer, now);
+  }
+}
+
+void LinkStateDatabase::handle_unmonitored_peer_state(NodeId peer, bool is_up) {
+  if (is_up) {
+    unmonitored_up_peers_.insert(peer);
+  } else {
+    unmonitored_up_peers_.erase(peer);
   }
 }
 
@@ -81,6 +92,11 @@ const Advertisement* LinkStateDatabase::find_advertisement(SiteId site) const {
   return entry == advertisements_.end() ? nullptr : &entry->second;
 }
 
+bool LinkStateDatabase::is_listed(NodeId node) const {
+  const Advertisement* advertisement = find_advertisement(node.site);
+  return advertisement == nullptr || advertisement->nodes.contains(node.index);
+}
+
 void LinkStateDatabase::collect_metrics(MetricsSink& sink) const {
   sink.add_counter("link_state_originated_total", "Advertisements that this node originated.",
                    originated_count_);
@@ -98,7 +114,7 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
     const auto pending = pending_floods_.find(site);
     if (advertisement.stamp == stored.stamp && pending != pending_floods_.end() &&
         source.site != local_node_.site) {
-      pending->second.insert(source.site);
+      pending->second.erase(source.site);
     }
     return DatabaseChange::none;
   }
@@ -106,8 +122,18 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
   const auto source_status = advertisement.nodes.find(source.index);
   const bool is_source_slow = site == source.site && source_status != advertisement.nodes.end() &&
                               source_status->second.is_slow;
+  SiteSet targets;
   if (source.site != local_node_.site || source == local_node_ || is_source_slow) {
-    pending_floods_[site] = source.site == local_node_.site ? SiteSet{} : SiteSet{source.site};
+    static const SiteSet all_sites = SiteSet::decode(Bytes(sizeof(SiteSet), 0xff));
+    targets = source.site == local_node_.site ? all_sites : all_sites - SiteSet{source.site};
+  } else {
+    targets = collect_delegated_sites(source.index);
+  }
+  const bool omits_peer = std::any_of(
+      up_peers_.lower_bound({site, 0}), up_peers_.lower_bound({site, max_nodes_per_site}),
+      [&](NodeId peer) { return !advertisement.nodes.contains(peer.index); });
+  if (!targets.empty() || omits_peer) {
+    pending_floods_[site] |= targets;
     const bool is_immediate = source == local_node_ || is_urgent_change(stored, advertisement);
     flood_time_ = std::min(flood_time_, is_immediate ? now : now + flood_batch_delay);
   }
@@ -123,17 +149,55 @@ DatabaseChange LinkStateDatabase::store_advertisement(Advertisement advertisemen
   return is_structural ? DatabaseChange::structure : DatabaseChange::measurements;
 }
 
-void LinkStateDatabase::flood_pending(TimePoint now) {
-  SiteSet served_sites;
-  for (const NodeId peer : up_peers_) {
-    if (peer.site != local_node_.site && served_sites.contains(peer.site)) {
-      continue;
+SiteSet LinkStateDatabase::collect_delegated_sites(NodeIndex source) const {
+  SiteSet sites;
+  for (const auto& [site, nodes] : gateways_) {
+    const bool has_lower_gateway = (nodes << (nodes.size() - local_node_.index)).any();
+    if (!nodes[source] && nodes[local_node_.index] && !has_lower_gateway) {
+      sites.insert(site);
     }
+  }
+  return sites;
+}
+
+std::vector<NodeId> LinkStateDatabase::select_flood_peers() const {
+  std::vector<NodeId> peers;
+  SiteSet served_sites;
+  const auto try_serve_site = [&](NodeId peer) {
+    const bool is_first = !served_sites.contains(peer.site);
     served_sites.insert(peer.site);
+    return is_first;
+  };
+  for (const NodeId peer : up_peers_) {
+    if (peer.site == local_node_.site || !is_listed(peer) || try_serve_site(peer)) {
+      peers.push_back(peer);
+    }
+  }
+  for (const NodeId peer : unmonitored_up_peers_) {
+    if (is_listed(peer) && try_serve_site(peer)) {
+      peers.push_back(peer);
+    }
+  }
+  // Another node of the site relays the messages to a live node without a channel.
+  if (const Advertisement* local = find_advertisement(local_node_.site)) {
+    for (const auto& [index, status] : local->nodes) {
+      if (const NodeId peer{local_node_.site, index};
+          peer != local_node_ && !up_peers_.contains(peer)) {
+        peers.push_back(peer);
+      }
+    }
+  }
+  return peers;
+}
+
+void LinkStateDatabase::flood_pending(TimePoint now) {
+  for (const NodeId peer : select_flood_peers()) {
     proto::link_state::Update update;
-    for (const auto& [site, holders] : pending_floods_) {
-      if (!holders.contains(peer.site)) {
-        to_proto(advertisements_.at(site), update.add_advertisements());
+    for (const auto& [site, targets] : pending_floods_) {
+      const Advertisement& advertisement = advertisements_.at(site);
+      if (advertisement.stamp.boot_id != provisional_boot_id &&
+          (targets.contains(peer.site) || (site == peer.site && !is_listed(peer)))) {
+        to_proto(advertisement, update.add_advertisements());
       }
       if (update.advertisements_size() == max_advertisements_per_message) {
         send_update(peer, update, now);
@@ -157,7 +221,8 @@ void LinkStateDatabase::answer_digest(NodeId source, const proto::link_state::Di
   }
   proto::link_state::Update update;
   for (const auto& [site, advertisement] : advertisements_) {
-    if (peer_stamps[site] < advertisement.stamp) {
+    if (peer_stamps[site] < advertisement.stamp &&
+        advertisement.stamp.boot_id != provisional_boot_id) {
       to_proto(advertisement, update.add_advertisements());
     }
     if (update.advertisements_size() == max_advertisements_per_message) {

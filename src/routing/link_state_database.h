@@ -11,15 +11,14 @@
 
 namespace zephyr {
 
-/// Ranks a stamp below every other one of the same sequence.
-inline constexpr BootId provisional_boot_id{};
-
 /// How the database changed, in increasing order of consequence.
 enum class DatabaseChange : uint8_t { none, measurements, structure };
 
 /// Holds the newest advertisement of each site and floods it. The node that originates an
 /// advertisement, or receives it from another site, passes it to the rest of its own site and to
-/// one node of every other linked site. Periodic digests repair what flooding loses.
+/// one live node of every other linked site; a gateway serves each site to which it has no channel.
+/// A node that its site's advertisement omits gets its own copy. Periodic digests repair what
+/// flooding loses.
 class LinkStateDatabase {
  public:
   LinkStateDatabase(const RouterConfig& config, NodeId local_node, MessageSender& sender,
@@ -33,6 +32,9 @@ class LinkStateDatabase {
 
   /// For monitored peers. A peer that comes up is sent a digest.
   void handle_peer_state(NodeId peer, bool is_up, TimePoint now);
+  /// For the other peers, which are flooded to only if no monitored one of their site is up.
+  void handle_unmonitored_peer_state(NodeId peer, bool is_up);
+  void set_gateways(GatewayMap gateways) { gateways_ = std::move(gateways); }
 
   DatabaseChange handle_message(NodeId source, ByteSpan payload, TimePoint now);
   void advance_time(TimePoint now);
@@ -40,6 +42,8 @@ class LinkStateDatabase {
 
   [[nodiscard]] const AdvertisementMap& get_advertisements() const { return advertisements_; }
   [[nodiscard]] const Advertisement* find_advertisement(SiteId site) const;
+  /// The advertisement of the site of `node` names it as live, or there is none yet.
+  [[nodiscard]] bool is_listed(NodeId node) const;
   /// The sum over all advertisements. Changes in place.
   [[nodiscard]] const PriorityHistogram& get_priority_histogram() const {
     return priority_histogram_;
@@ -47,10 +51,14 @@ class LinkStateDatabase {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  /// Stores an advertisement if it is newer and, unless `source` is another node of the local site,
-  /// queues it for flooding.
+  /// Stores an advertisement if it is newer, and queues it for the peers that `source` has not
+  /// sent it to.
   DatabaseChange install_advertisement(Advertisement advertisement, NodeId source, TimePoint now);
   DatabaseChange store_advertisement(Advertisement advertisement);
+  /// The linked sites to which `source`, of the local site, has no channel, and whose first gateway
+  /// is the local node.
+  [[nodiscard]] SiteSet collect_delegated_sites(NodeIndex source) const;
+  [[nodiscard]] std::vector<NodeId> select_flood_peers() const;
   void flood_pending(TimePoint now);
   void answer_digest(NodeId source, const proto::link_state::Digest& digest, TimePoint now);
   void send_digest(NodeId peer, TimePoint now);
@@ -63,7 +71,9 @@ class LinkStateDatabase {
   AdvertisementMap advertisements_;
   PriorityHistogram priority_histogram_;
   std::set<NodeId> up_peers_;
-  /// For each advertisement that waits to be flooded, the sites known to hold it.
+  std::set<NodeId> unmonitored_up_peers_;
+  GatewayMap gateways_;
+  /// For each advertisement that waits to be flooded, the sites that need it.
   std::map<SiteId, SiteSet> pending_floods_;
   TimePoint flood_time_ = never;
   TimePoint digest_time_;

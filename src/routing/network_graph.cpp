@@ -55,8 +55,10 @@ void NetworkGraph::set_topology(const Topology& topology) {
 
 void NetworkGraph::copy_advertised_links(const Advertisement& advertisement) {
   const size_t slot = std::to_underlying(advertisement.site);
+  // Provisional advertisements with different contents have the same stamp.
   if (slot >= slot_count_ ||
-      std::exchange(applied_stamps_[slot], advertisement.stamp) == advertisement.stamp) {
+      (std::exchange(applied_stamps_[slot], advertisement.stamp) == advertisement.stamp &&
+       advertisement.stamp.boot_id != provisional_boot_id)) {
     return;
   }
   saturated_sites_.erase(advertisement.site);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <vector>
@@ -22,6 +23,9 @@ class RouteSnapshot {
   void apply_advertisements(const AdvertisementMap& advertisements, bool is_structural,
                             TimePoint now);
   void set_advertiser(std::optional<NodeIndex> advertiser) { advertiser_ = advertiser; }
+  void set_gateways(GatewayMap gateways) {
+    gateways_ = std::make_shared<const GatewayMap>(std::move(gateways));
+  }
 
   /// See the functions of `NetworkView`.
   [[nodiscard]] NodeId get_local_node() const { return local_node_; }
@@ -29,6 +33,9 @@ class RouteSnapshot {
   [[nodiscard]] uint64_t get_version() const { return version_; }
   [[nodiscard]] std::span<const NodeIndex> get_live_nodes(SiteId site) const {
     return get_site(site).live_nodes;
+  }
+  [[nodiscard]] bool is_node_live(NodeId node) const {
+    return std::ranges::binary_search(get_live_nodes(node.site), node.index);
   }
   [[nodiscard]] std::optional<NodeId> find_stream_owner(SiteId site, StreamId stream) const;
   [[nodiscard]] std::optional<Duration> find_path_delay(SiteId site) const;
@@ -49,8 +56,11 @@ class RouteSnapshot {
   /// The topology allows a channel to `node`.
   [[nodiscard]] bool is_neighbor(NodeId node) const;
 
-  /// The node that monitors and advertises the local site; empty until this node has joined it.
+  /// The node that advertises the local site, and has a channel to each of its live nodes. Empty
+  /// until this node has joined the site, and while the role changes hands.
   [[nodiscard]] std::optional<NodeIndex> find_advertiser() const { return advertiser_; }
+  /// Copies of the snapshot share the map until `set_gateways`.
+  [[nodiscard]] const GatewayMap& get_gateways() const { return *gateways_; }
   /// The stream's owner in the local site has just failed or been bypassed, so its successor may
   /// not yet know the receivers.
   [[nodiscard]] bool is_owner_failing_over(StreamId stream, TimePoint now) const;
@@ -89,6 +99,7 @@ class RouteSnapshot {
   NetworkGraph graph_;
   double max_link_load_bps_ = 0;
   std::optional<NodeIndex> advertiser_;
+  std::shared_ptr<const GatewayMap> gateways_ = std::make_shared<GatewayMap>();
   /// Of the local site.
   std::vector<NodeIndex> owners_before_failure_;
   TimePoint owner_failover_end_ = TimePoint::min();

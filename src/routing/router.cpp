@@ -23,10 +23,22 @@ struct Router::Components {
         detours(graph) {}
 
   void apply_change(DatabaseChange change, TimePoint now) {
-    if (change != DatabaseChange::none) {
+    if (std::exchange(is_excluded, advertiser.is_excluded()) != advertiser.is_excluded()) {
+      change = DatabaseChange::structure;
+    }
+    if (change == DatabaseChange::none) {
+      return;
+    }
+    if (!is_excluded) {
       routes.apply_advertisements(database.get_advertisements(),
                                   change == DatabaseChange::structure, now);
+      return;
     }
+    // The network takes an excluded node for dead, so its own view is that of an isolated one.
+    const Advertisement isolated{.site = local_node.site,
+                                 .nodes = {{local_node.index, advertiser.get_local_status()}}};
+    routes.apply_advertisements({{local_node.site, isolated}}, change == DatabaseChange::structure,
+                                now);
   }
 
   RouterConfig config;
@@ -38,6 +50,8 @@ struct Router::Components {
   StreamPlacer placer;
   KeyframePacer keyframe_pacer;
   DetourPlanner detours;
+  /// As applied to `routes`.
+  bool is_excluded = false;
 };
 
 Router::Router(RouterConfig config, Topology topology, NodeId local_node, BootId boot_id,
@@ -84,6 +98,8 @@ void Router::handle_channel_report(NodeId peer, const ChannelReport& report, Tim
   const bool is_monitored = self.routes.is_monitored(peer);
   if (is_monitored) {
     self.database.handle_peer_state(peer, report.is_up, now);
+  } else if (peer.site != self.local_node.site) {
+    self.database.handle_unmonitored_peer_state(peer, report.is_up);
   }
   if (is_monitored || peer.site != self.local_node.site) {
     self.advertiser.handle_channel_report(peer, report, now);
@@ -105,7 +121,8 @@ void Router::handle_message(NodeId source, Service service, ByteSpan payload, Ti
   };
   const AdvertisementStamp previous_stamp = get_local_stamp();
   const DatabaseChange change = self.database.handle_message(source, payload, now);
-  if (get_local_stamp().boot_id != previous_stamp.boot_id) {
+  if (get_local_stamp().boot_id != previous_stamp.boot_id ||
+      (change == DatabaseChange::structure && self.advertiser.find_advertiser() == std::nullopt)) {
     self.advertiser.schedule_update(now);
   }
   self.apply_change(change, now);
@@ -118,6 +135,10 @@ void Router::advance_time(TimePoint now) {
   }
   self.apply_change(self.advertiser.advance_time(now), now);
   self.routes.set_advertiser(self.advertiser.find_advertiser());
+  if (self.advertiser.get_gateways() != self.routes.get_gateways()) {
+    self.routes.set_gateways(self.advertiser.get_gateways());
+    self.database.set_gateways(self.advertiser.get_gateways());
+  }
   self.database.advance_time(now);
 }
 
@@ -227,8 +248,9 @@ std::optional<NodeStatus> Router::find_node_status(NodeId node) const {
     return std::nullopt;
   }
   const Advertisement* advertisement = components_->database.find_advertisement(node.site);
-  return advertisement != nullptr ? advertisement->nodes.at(node.index)
-                                  : components_->advertiser.get_local_status();
+  return advertisement != nullptr && !components_->is_excluded
+             ? advertisement->nodes.at(node.index)
+             : components_->advertiser.get_local_status();
 }
 
 std::span<const NodeIndex> Router::get_live_nodes(SiteId site) const {

@@ -1,7 +1,6 @@
 #include "routing/site_advertiser.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "routing/capacity_share.h"
 
@@ -19,6 +18,12 @@ constexpr int burst_count = 20;
 /// Updates this far apart mean that the process was paused and the site may have dropped it.
 constexpr Duration pause_threshold = 400ms;
 constexpr Duration grace_period = 1s;
+
+/// A channel with more delay than this above its minimum passes a queue.
+constexpr Duration max_responsive_queue_delay = 80ms;
+/// Added to a link's round trip: within that time a failure of the local host's network makes the
+/// link's channel suspect, and the advertisement of a majority that is alive arrives.
+constexpr Duration minority_confirmation_margin = 200ms;
 
 /// Smaller changes of a node's edge load and `PriorityHistogram` are not advertised.
 constexpr double node_load_threshold = 0.15;
@@ -44,17 +49,6 @@ void charge_origination(TokenBucket& budget, Duration interval, TimePoint now) {
   budget.consume_tokens(interval, now);
 }
 
-template <typename Predicate>
-NodeSet collect_nodes(const Advertisement* advertisement, Predicate is_member) {
-  NodeSet nodes;
-  if (advertisement != nullptr) {
-    for (const auto& [index, status] : advertisement->nodes) {
-      nodes[index] = std::invoke(is_member, status);
-    }
-  }
-  return nodes;
-}
-
 }  // namespace
 
 SiteAdvertiser::SiteAdvertiser(const RouterConfig& config, NodeId local_node, BootId boot_id,
@@ -63,6 +57,7 @@ SiteAdvertiser::SiteAdvertiser(const RouterConfig& config, NodeId local_node, Bo
       local_node_(local_node),
       database_(database),
       membership_(local_node, sender),
+      election_(config, local_node, boot_id, membership_, database.get_advertisements()),
       local_status_{.boot_id = boot_id},
       update_time_(now),
       last_update_(now),
@@ -139,6 +134,7 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     is_joined_ = false;
     advertiser_.reset();
     membership_.withdraw_report();
+    election_.reset_timers();
   }
   // A node joins once it can carry traffic, since streams move to it as soon as it is live.
   NodeReport report = build_report();
@@ -148,34 +144,41 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   if (!is_joined_) {
     return DatabaseChange::none;
   }
-  const Advertisement* previous = database_.find_advertisement(local_node_.site);
-  if (previous != nullptr && previous->stamp.boot_id != provisional_boot_id) {
-    incumbent_ = previous->stamp.boot_id;
-  }
-  const NodeSet bypassed_nodes = collect_nodes(previous, &NodeStatus::is_bypassed);
-  membership_.publish_report(
-      std::move(report),
-      membership_.select_advertiser(incumbent_, bypassed_nodes).value_or(local_node_.index), now);
-  advertiser_ = membership_.select_advertiser(incumbent_, bypassed_nodes);
+  const bool was_omitted = report.is_omitted;
+  membership_.publish_report(std::move(report), advertiser_.value_or(local_node_.index), now);
+  gateways_ = membership_.collect_gateways();
+  const std::optional<NodeIndex> previous_advertiser =
+      std::exchange(advertiser_, election_.elect_advertiser(now));
+  // The next report tells the site of an omission, and goes to the new advertiser.
+  schedule_update(advertiser_ != previous_advertiser || election_.is_omitted() != was_omitted
+                      ? now
+                      : election_.get_next_wakeup(now));
   // Every node runs the monitors, so that a successor inherits their damping and capacity state.
   Advertisement next{.site = local_node_.site,
                      .stamp{.boot_id = local_status_.boot_id},
                      .links = update_links(now),
                      .configured_node_count = site_node_count_};
-  if (advertiser_ != local_node_.index) {
+  const Advertisement* previous = database_.find_advertisement(local_node_.site);
+  const bool is_alone = advertiser_ && is_cut_off();
+  if (is_alone && !has_working_link(membership_.get_reports().at(local_node_.index))) {
+    // When the network returns, the rest of the site has a newer advertisement.
+    grace_end_ = now + grace_period;
+  }
+  if (!is_alone && advertiser_ != local_node_.index) {
     slow_node_selector_ = {};
     return DatabaseChange::none;
   }
-  if (now < grace_end_ && membership_.get_reports().size() < site_node_count_) {
+  if (!is_alone && now < grace_end_ && membership_.get_reports().size() < site_node_count_ &&
+      !is_site_restarting(previous)) {
     return DatabaseChange::none;
   }
   next.nodes = update_nodes(collect_nodes(previous, &NodeStatus::is_slow), now);
   for (const auto& [node, node_report] : membership_.get_reports()) {
     next.priority_histogram.add_histogram(node_report.priority_histogram);
   }
-  // If the cause is a queue in this host's network, the advertisement would arrive late and replace
-  // that of the majority.
-  if (membership_.has_lost_majority(now)) {
+  // If the cause is in this host's network, the advertisement would arrive late and replace that of
+  // the majority.
+  if (is_alone || is_unconfirmed_minority(now)) {
     return database_.store_provisional_advertisement(std::move(next));
   }
   if (const TimePoint due_time = get_origination_time(previous, next); now < due_time) {
@@ -184,6 +187,67 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   }
   record_origination(previous, next, now);
   return database_.originate_advertisement(std::move(next), now);
+}
+
+std::optional<NodeIndex> SiteAdvertiser::find_advertiser() const {
+  const Advertisement* current = database_.find_advertisement(local_node_.site);
+  if (!advertiser_ || current == nullptr) {
+    return std::nullopt;
+  }
+  const auto status = current->nodes.find(*advertiser_);
+  return status != current->nodes.end() && status->second.boot_id == current->stamp.boot_id
+             ? advertiser_
+             : std::nullopt;
+}
+
+std::optional<Duration> SiteAdvertiser::find_responsive_round_trip() const {
+  std::optional<Duration> round_trip;
+  for (const auto& [peer, channel] : channels_) {
+    if (peer.site != local_node_.site && channel.is_up && !channel.is_suspect &&
+        channel.delay < channel.min_round_trip / 2 + max_responsive_queue_delay) {
+      round_trip = std::min(round_trip.value_or(Duration::max()), channel.min_round_trip);
+    }
+  }
+  return round_trip;
+}
+
+bool SiteAdvertiser::has_remote_gateway() const {
+  return std::ranges::any_of(membership_.get_reports(), [&](const auto& entry) {
+    return entry.first != local_node_.index && has_working_link(entry.second);
+  });
+}
+
+bool SiteAdvertiser::is_cut_off() const {
+  return !links_.empty() && 2 * membership_.get_reports().size() <= site_node_count_ &&
+         !has_remote_gateway() && std::ranges::none_of(channels_, [&](const auto& entry) {
+           return entry.first.site != local_node_.site && entry.second.is_up &&
+                  !entry.second.is_suspect;
+         });
+}
+
+bool SiteAdvertiser::is_unconfirmed_minority(TimePoint now) const {
+  const std::optional<TimePoint> loss_time = membership_.find_majority_loss_time(now);
+  if (!loss_time) {
+    return false;
+  }
+  const std::optional<Duration> round_trip = find_responsive_round_trip();
+  return !round_trip || now < *loss_time + *round_trip + minority_confirmation_margin;
+}
+
+bool SiteAdvertiser::is_site_restarting(const Advertisement* previous) const {
+  const auto is_local_boot = [&](const NodeStatus& status) {
+    return status.boot_id == local_status_.boot_id;
+  };
+  const auto is_link_returning = [&](SiteId neighbor) {
+    const Advertisement* advertisement = database_.find_advertisement(neighbor);
+    if (advertisement == nullptr || !advertisement->links.contains(local_node_.site)) {
+      return false;
+    }
+    const AdvertisedLink& link = advertisement->links.at(local_node_.site);
+    return !link.is_up || link.is_withheld;
+  };
+  return previous != nullptr && collect_nodes(previous, is_local_boot).none() &&
+         std::ranges::all_of(links_ | std::views::keys, is_link_returning);
 }
 
 TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
@@ -284,15 +348,26 @@ void SiteAdvertiser::collect_metrics(MetricsSink& sink) const {
 }
 
 NodeReport SiteAdvertiser::build_report() const {
-  NodeReport report{
-      .status = local_status_, .health = local_health_, .priority_histogram = local_histogram_};
+  NodeReport report{.status = local_status_,
+                    .health = local_health_,
+                    .priority_histogram = local_histogram_,
+                    .is_omitted = election_.is_omitted()};
   std::vector<LinkSample> samples;
+  bool has_failed_channel = false;
   for (const auto& [neighbor, link] : links_) {
     samples.clear();
     for (const auto& [peer, channel] : list_channels(neighbor)) {
-      samples.push_back(to_sample(channel, link.configured_capacity_bps));
+      LinkSample& sample = samples.emplace_back(to_sample(channel, link.configured_capacity_bps));
+      // A node that its site's advertisement omits may not reach the nodes that it names.
+      const bool is_listed = database_.is_listed(peer);
+      sample.is_up &= is_listed;
+      has_failed_channel |= is_listed && !channel.is_up;
     }
     report.links[neighbor] = combine_samples(samples);
+  }
+  // Every packet of this node passes a gateway, which can serve new clients more directly.
+  if (has_failed_channel && !has_working_link(report) && has_remote_gateway()) {
+    report.status.is_accepting_clients = false;
   }
   return report;
 }

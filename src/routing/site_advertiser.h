@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/token_bucket.h"
+#include "routing/advertiser_election.h"
 #include "routing/channel_report.h"
 #include "routing/link_monitor.h"
 #include "routing/link_state_database.h"
@@ -35,8 +36,11 @@ class SiteAdvertiser {
   [[nodiscard]] TimePoint get_next_wakeup() const { return update_time_; }
 
   [[nodiscard]] const NodeStatus& get_local_status() const { return local_status_; }
-  /// Empty until the node has joined its site.
-  [[nodiscard]] std::optional<NodeIndex> find_advertiser() const { return advertiser_; }
+  /// See `RouteSnapshot::find_advertiser`.
+  [[nodiscard]] std::optional<NodeIndex> find_advertiser() const;
+  /// See `AdvertiserElection::is_excluded`; as of the last `advance_time`.
+  [[nodiscard]] bool is_excluded() const { return election_.is_excluded(last_update_); }
+  [[nodiscard]] const GatewayMap& get_gateways() const { return gateways_; }
   /// See `Router::get_channel_capacity_bps`.
   [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
   /// The advertised capacity towards `neighbor`, if it is below the configured one.
@@ -55,6 +59,17 @@ class SiteAdvertiser {
                                  channels_.lower_bound({site, max_nodes_per_site}));
   }
   [[nodiscard]] NodeReport build_report() const;
+  /// The shortest round trip of a channel to another site that is neither suspect nor queued.
+  [[nodiscard]] std::optional<Duration> find_responsive_round_trip() const;
+  /// Another node of the site reports a working link.
+  [[nodiscard]] bool has_remote_gateway() const;
+  /// The node reaches no other site and at most half of its own.
+  [[nodiscard]] bool is_cut_off() const;
+  /// The node has lost most of its site, and the cause may be its own network.
+  [[nodiscard]] bool is_unconfirmed_minority(TimePoint now) const;
+  /// The neighbors have just advertised every link to this site as down, and `previous` is from
+  /// before this node's boot.
+  [[nodiscard]] bool is_site_restarting(const Advertisement* previous) const;
   std::map<SiteId, AdvertisedLink> update_links(TimePoint now);
   std::map<NodeIndex, NodeStatus> update_nodes(const NodeSet& advertised_slow_nodes, TimePoint now);
   /// When `next` may replace the site's advertisement `previous`, which is null before the first.
@@ -72,10 +87,10 @@ class SiteAdvertiser {
   NodeId local_node_;
   LinkStateDatabase& database_;
   SiteMembership membership_;
+  AdvertiserElection election_;
   SlowNodeSelector slow_node_selector_;
   std::optional<NodeIndex> advertiser_;
-  /// The writer of the site's newest flooded advertisement.
-  std::optional<BootId> incumbent_;
+  GatewayMap gateways_;
   NodeStatus local_status_;
   NodeHealth local_health_;
   PriorityHistogram local_histogram_;

@@ -51,6 +51,10 @@ LinkSample combine_samples(std::span<const LinkSample> samples) {
   return result;
 }
 
+bool has_working_link(const NodeReport& report) {
+  return std::ranges::any_of(report.links, [](const auto& link) { return link.second.is_up; });
+}
+
 void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_boot_id(std::to_underlying(status.boot_id));
   output->set_is_registrar_recovered(status.is_registrar_recovered);
@@ -60,6 +64,7 @@ void to_proto(const NodeStatus& status, proto::site::NodeStatus* output) {
   output->set_is_slow(status.is_slow);
   output->set_is_draining(status.is_draining);
   output->set_shed_level(status.shed_level);
+  output->set_recovered_cell_mask(status.recovered_cell_mask);
 }
 
 NodeStatus from_proto(const proto::site::NodeStatus& status) {
@@ -70,11 +75,13 @@ NodeStatus from_proto(const proto::site::NodeStatus& status) {
           .edge_load_percent = clamp_percent(status.edge_load_percent()),
           .is_slow = status.is_slow(),
           .shed_level = is_valid_measurement(status.shed_level()) ? status.shed_level() : 0,
-          .is_draining = status.is_draining()};
+          .is_draining = status.is_draining(),
+          .recovered_cell_mask = status.recovered_cell_mask()};
 }
 
 void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
   to_proto(report.status, output->mutable_status());
+  output->set_is_omitted(report.is_omitted);
   output->set_lag_percent(report.health.lag_percent);
   output->set_core_load_percent(report.health.core_load_percent);
   report.priority_histogram.encode(output->mutable_load_by_priority_kbps());
@@ -101,7 +108,8 @@ std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
   NodeReport result{
       .status = from_proto(report.status()),
       .health = {clamp_percent(report.lag_percent()), clamp_percent(report.core_load_percent())},
-      .priority_histogram = PriorityHistogram::decode(report.load_by_priority_kbps())};
+      .priority_histogram = PriorityHistogram::decode(report.load_by_priority_kbps()),
+      .is_omitted = report.is_omitted()};
   for (const proto::site::LinkSample& link : report.links()) {
     if (link.neighbor() > max_site_count || !is_valid_measurement(link.loss_ratio()) ||
         !is_valid_measurement(link.load_bps()) || !is_valid_measurement(link.delivered_bps()) ||

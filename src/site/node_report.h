@@ -40,7 +40,12 @@ struct NodeReport {
   NodeHealth health;
   /// Of the streams that the node ingests.
   PriorityHistogram priority_histogram;
+  /// See `AdvertiserElection::is_omitted`.
+  bool is_omitted = false;
 };
+
+/// The node has a channel to a live node of at least one linked site.
+bool has_working_link(const NodeReport& report);
 
 void to_proto(const NodeStatus& status, proto::site::NodeStatus* output);
 NodeStatus from_proto(const proto::site::NodeStatus& status);

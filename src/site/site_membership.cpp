@@ -20,6 +20,7 @@ constexpr Duration majority_confirmation_delay = 200ms;
 
 bool has_structural_difference(const NodeReport& first, const NodeReport& second) {
   return has_structural_difference(first.status, second.status) ||
+         first.is_omitted != second.is_omitted ||
          !std::ranges::equal(first.links, second.links, [](const auto& left, const auto& right) {
            return left.first == right.first && left.second.is_up == right.second.is_up;
          });
@@ -145,12 +146,20 @@ std::optional<NodeIndex> SiteMembership::select_advertiser(std::optional<BootId>
       return node;
     }
   }
+  const auto best = std::ranges::min_element(reports_, {}, [&](const auto& entry) {
+    return std::pair(entry.second.is_omitted, bypassed_nodes[entry.first]);
+  });
+  return best == reports_.end() ? std::nullopt : std::optional(best->first);
+}
+
+GatewayMap SiteMembership::collect_gateways() const {
+  GatewayMap gateways;
   for (const auto& [node, report] : reports_) {
-    if (!bypassed_nodes[node]) {
-      return node;
+    for (const auto& [neighbor, sample] : report.links) {
+      gateways[neighbor][node] = sample.is_up;
     }
   }
-  return reports_.empty() ? std::nullopt : std::optional(reports_.begin()->first);
+  return gateways;
 }
 
 void SiteMembership::update_majority(TimePoint now) {
@@ -162,6 +171,7 @@ void SiteMembership::update_majority(TimePoint now) {
   const size_t responsive_count = std::ranges::count_if(
       reports_ | std::views::keys, [&](NodeIndex node) { return !suspect_nodes_[node]; });
   if (2 * responsive_count < peak_node_count_) {
+    minority_start_time_ = find_majority_loss_time(now).value_or(now);
     minority_end_time_ = now + majority_confirmation_delay;
   }
 }

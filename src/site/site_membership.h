@@ -11,6 +11,9 @@ namespace zephyr {
 /// By node index.
 using NodeSet = std::bitset<max_nodes_per_site>;
 
+/// For each linked site, the nodes of the local site that have a channel to one of its live nodes.
+using GatewayMap = std::map<SiteId, NodeSet>;
+
 /// Tracks the live nodes of the local site and exchanges their reports. Another node is live while
 /// the channel to it is up and it has sent a report since.
 class SiteMembership {
@@ -32,14 +35,20 @@ class SiteMembership {
   /// The reports of the live nodes, the local one included.
   [[nodiscard]] const std::map<NodeIndex, NodeReport>& get_reports() const { return reports_; }
 
+  [[nodiscard]] GatewayMap collect_gateways() const;
+
+  [[nodiscard]] bool is_channel_suspect(NodeIndex node) const { return suspect_nodes_[node]; }
   void set_channel_suspect(NodeIndex node, bool is_suspect) { suspect_nodes_[node] = is_suspect; }
-  /// At a recent `publish_report` a node had left, and fewer than half of the nodes of the last 2 s
-  /// responded.
-  [[nodiscard]] bool has_lost_majority(TimePoint now) const { return now < minority_end_time_; }
+  /// Set if, at a recent `publish_report`, a node had left and fewer than half of the nodes of the
+  /// last 2 s responded: since when that has been so.
+  [[nodiscard]] std::optional<TimePoint> find_majority_loss_time(TimePoint now) const {
+    return now < minority_end_time_ ? std::optional(minority_start_time_) : std::nullopt;
+  }
 
   /// Returns the node that advertises the site: the one with boot id `incumbent` while it is live,
   /// so that a restart elsewhere changes nothing, and otherwise the lowest live index. The other
-  /// nodes displace an incumbent that is one of `bypassed_nodes`.
+  /// nodes displace an incumbent that is one of `bypassed_nodes`. An omitted node is the last
+  /// choice.
   [[nodiscard]] std::optional<NodeIndex> select_advertiser(
       std::optional<BootId> incumbent, const NodeSet& bypassed_nodes = {}) const;
 
@@ -67,6 +76,7 @@ class SiteMembership {
   /// The recipient of `published_report_`.
   NodeIndex advertiser_ = 0;
   NodeSet suspect_nodes_;
+  TimePoint minority_start_time_;
   TimePoint minority_end_time_ = TimePoint::min();
   size_t peak_node_count_ = 0;
   TimePoint peak_expiry_time_ = TimePoint::min();

@@ -50,6 +50,11 @@ void write_nodes_header(ByteWriter& writer, std::span<const NodeIndex> nodes) {
   writer.write_length_prefixed(nodes);
 }
 
+void write_relay_header(ByteWriter& writer, NodeIndex node) {
+  write_first_byte(writer, ForwardingMode::nodes, 1);
+  writer.write_length_prefixed(ByteSpan(&node, 1));
+}
+
 OverlayHeader read_overlay_header(ByteReader& reader) {
   const uint64_t first_byte = reader.read_uint<1>();
   const uint64_t excluded_link_count = first_byte & 3;
@@ -69,6 +74,7 @@ OverlayHeader read_overlay_header(ByteReader& reader) {
   } else if (header.mode == ForwardingMode::nodes) {
     const ByteSpan nodes = reader.read_length_prefixed();
     header.nodes.assign(nodes.begin(), nodes.end());
+    header.is_relayed = excluded_link_count > 0;
     if (nodes.size() > max_nodes_per_site) {
       reader.invalidate();
     }

@@ -47,6 +47,8 @@ struct OverlayHeader {
   /// The links that the packet was detoured around.
   ExcludedLinks excluded_links;
   NodeList nodes;
+  /// In mode `nodes`: the receiver only passes the packet on, and through no further relay.
+  bool is_relayed = false;
   /// Present if the mode on the wire was `coded_route`, for which `mode` is `route`.
   std::optional<CodeTag> code_tag;
 };
@@ -55,6 +57,8 @@ void write_route_header(ByteWriter& writer, RouteSpan route, const ExcludedLinks
 void write_coded_route_header(ByteWriter& writer, RouteSpan route, const CodeTag& tag);
 void write_site_owner_header(ByteWriter& writer);
 void write_nodes_header(ByteWriter& writer, std::span<const NodeIndex> nodes);
+/// Mode `nodes` with `is_relayed`. An older receiver also takes the packet, and discards it.
+void write_relay_header(ByteWriter& writer, NodeIndex node);
 
 /// Invalidates `reader` for another version or a malformed header.
 OverlayHeader read_overlay_header(ByteReader& reader);

@@ -1,0 +1,12 @@
+# The first node of a dead site revives the others for 1 s
+
+Found by independent testing of the overlay. `/v1/edges` offered nodes that had been dead for 10 s, for 1 s after
+another node of their site started.
+
+**Cause.** The old advertisement applies again once a link is up, and the node waited 1 s for the others before it
+replaced it.
+
+**Fix.** It does not wait if every neighbor advertises the link as down or just recovered. The old advertisement still
+applies for about one round trip, and for the whole second if a linked site is down.
+
+**Tests.** `PartialFailureTest.FirstNodeOfADeadSiteRevivesNoOtherNode`.

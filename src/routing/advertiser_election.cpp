@@ -1,0 +1,144 @@
+#include "routing/advertiser_election.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/site_set.h"
+
+namespace zephyr {
+namespace {
+
+/// Within this time the channel to a node that has died is suspect.
+constexpr Duration takeover_delay = 100ms;
+/// Times the node index, so that one of several qualified nodes takes over first.
+constexpr Duration takeover_delay_per_index = 1ms;
+/// Exceeds the takeover delay of every node.
+constexpr Duration exclusion_delay = 250ms;
+/// Added to the refresh interval of advertisements for the time that flooding takes.
+constexpr Duration refresh_margin = 5s;
+
+bool is_link_advertised(const AdvertisementMap& advertisements, SiteId from, SiteId to) {
+  const auto advertisement = advertisements.find(from);
+  if (advertisement == advertisements.end()) {
+    return false;
+  }
+  const auto link = advertisement->second.links.find(to);
+  return link != advertisement->second.links.end() && link->second.is_up;
+}
+
+/// Starts a timer that is not running if `is_running`, and otherwise stops it.
+void update_timer(TimePoint& timer, bool is_running, TimePoint expiry_time) {
+  timer = is_running ? std::min(timer, expiry_time) : never;
+}
+
+}  // namespace
+
+AdvertiserElection::AdvertiserElection(const RouterConfig& config, NodeId local_node,
+                                       BootId boot_id, const SiteMembership& membership,
+                                       const AdvertisementMap& advertisements)
+    : config_(config),
+      local_node_(local_node),
+      boot_id_(boot_id),
+      membership_(membership),
+      advertisements_(advertisements) {}
+
+std::optional<NodeIndex> AdvertiserElection::elect_advertiser(TimePoint now) {
+  const auto entry = advertisements_.find(local_node_.site);
+  const Advertisement* current = entry != advertisements_.end() ? &entry->second : nullptr;
+  const bool is_flooded = current != nullptr && current->stamp.boot_id != provisional_boot_id;
+  if (is_flooded && std::exchange(stamp_, current->stamp) != current->stamp) {
+    stamp_time_ = now;
+  }
+  const std::optional<BootId> incumbent =
+      stamp_.transform([](const AdvertisementStamp& stamp) { return stamp.boot_id; });
+  NodeSet avoided_nodes = collect_nodes(current, &NodeStatus::is_bypassed);
+  const bool has_rival = is_flooded && !current->nodes.contains(local_node_.index) &&
+                         std::ranges::none_of(membership_.get_reports(), [&](const auto& report) {
+                           return report.second.status.boot_id == incumbent;
+                         });
+  const bool replaces_rival = has_rival && should_replace(*current, now);
+  const bool can_take_over =
+      replaces_rival || (is_flooded && incumbent != boot_id_ && !avoided_nodes[local_node_.index] &&
+                         reaches_more_nodes(*current));
+  update_timer(takeover_time_, can_take_over,
+               now + takeover_delay + local_node_.index * takeover_delay_per_index);
+  update_timer(exclusion_time_, has_rival && !replaces_rival, now + exclusion_delay);
+  if (is_omitted()) {
+    return std::nullopt;
+  }
+  if (now >= takeover_time_) {
+    return local_node_.index;
+  }
+  if (replaces_rival) {
+    // The nodes of the rival's advertisement follow the rival.
+    avoided_nodes = collect_nodes(current, [](const NodeStatus& /*status*/) { return true; });
+  }
+  return membership_.select_advertiser(incumbent, avoided_nodes);
+}
+
+void AdvertiserElection::reset_timers() {
+  takeover_time_ = exclusion_time_ = never;
+}
+
+TimePoint AdvertiserElection::get_next_wakeup(TimePoint now) const {
+  return std::min(takeover_time_ > now ? takeover_time_ : never,
+                  exclusion_time_ > now ? exclusion_time_ : never);
+}
+
+bool AdvertiserElection::should_replace(const Advertisement& current, TimePoint now) const {
+  const bool shares_node = std::ranges::any_of(
+      current.nodes, [&](const auto& node) { return has_report(node.first, node.second); });
+  // The advertisement may be that of nodes which have all died since.
+  if (!shares_node &&
+      (now > stamp_time_ + config_.advertisement_refresh_interval + refresh_margin ||
+       !is_confirmed_by_neighbors())) {
+    return true;
+  }
+  const std::map<NodeIndex, NodeReport>& reports = membership_.get_reports();
+  const auto order =
+      std::pair(std::ranges::any_of(reports | std::views::values, has_working_link),
+                reports.size()) <=>
+      std::pair(std::ranges::any_of(current.links | std::views::values, &AdvertisedLink::is_up),
+                current.nodes.size());
+  // Of two equal halves, the one with node 0 has the site's default registrar.
+  return order > 0 ||
+         (order == 0 && !shares_node && reports.begin()->first < current.nodes.begin()->first);
+}
+
+bool AdvertiserElection::reaches_more_nodes(const Advertisement& current) const {
+  return std::ranges::any_of(membership_.get_reports(),
+                             [&](const auto& report) {
+                               return report.second.is_omitted &&
+                                      report.first != local_node_.index &&
+                                      !current.nodes.contains(report.first) &&
+                                      !membership_.is_channel_suspect(report.first);
+                             }) &&
+         std::ranges::all_of(current.nodes,
+                             [&](const auto& node) { return has_report(node.first, node.second); });
+}
+
+bool AdvertiserElection::is_confirmed_by_neighbors() const {
+  SiteSet reached_sites{local_node_.site};
+  for (std::vector<SiteId> pending_sites{local_node_.site}; !pending_sites.empty();) {
+    const SiteId site = pending_sites.back();
+    pending_sites.pop_back();
+    for (const auto& [neighbor, link] : advertisements_.at(site).links) {
+      if (link.is_up && !reached_sites.contains(neighbor) &&
+          is_link_advertised(advertisements_, neighbor, site)) {
+        reached_sites.insert(neighbor);
+        pending_sites.push_back(neighbor);
+      }
+    }
+  }
+  return std::ranges::any_of(membership_.collect_gateways(), [&](const auto& entry) {
+    return entry.second.any() && reached_sites.contains(entry.first);
+  });
+}
+
+bool AdvertiserElection::has_report(NodeIndex node, const NodeStatus& status) const {
+  const auto report = membership_.get_reports().find(node);
+  return report != membership_.get_reports().end() &&
+         report->second.status.boot_id == status.boot_id;
+}
+
+}  // namespace zephyr
