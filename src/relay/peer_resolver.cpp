@@ -12,7 +12,11 @@ namespace {
 /// Long enough for a link to come up over the address that is being tried.
 constexpr Duration lookup_interval = 2s;
 
-bool is_peer_connected(const NetworkView& view, NodeId peer) {
+/// Bounds the threads that wait for a name server.
+constexpr size_t name_groups_per_site = 8;
+
+/// For a peer to which no channel is open.
+bool is_peer_reachable(const NetworkView& view, NodeId peer) {
   const SiteId local_site = view.get_local_node().site;
   return view.find_node_status(peer) &&
          (peer.site == local_site || view.find_base_link_delay(local_site, peer.site));
@@ -39,58 +43,80 @@ void PeerResolver::set_topology(const Topology& topology) {
     const Peer& previous = previous_peers[node];
     peers_[node] = {topology.find_node(node)->backbone_address, previous.address, previous.error};
   }
-  batch_.reset();
-  next_lookup_time_ = TimePoint::min();
+  groups_.clear();
+  for (const auto& [node, peer] : peers_) {
+    // A numeric address must not wait for the timeouts of a name server.
+    const size_t index =
+        has_numeric_host(peer.host_port) ? name_groups_per_site : node.index % name_groups_per_site;
+    groups_[{node.site, index}].nodes.push_back(node);
+  }
 }
 
-bool PeerResolver::update_addresses(const NetworkView& view, TimePoint now) {
-  if (!batch_) {
-    if (now >= next_lookup_time_) {
-      next_lookup_time_ = now + lookup_interval;
-      start_lookups(view);
-    }
-    return false;
-  }
-  std::vector<Lookup> lookups;
-  batch_->results.pop_all(lookups);
+bool PeerResolver::update_addresses(const NetworkView& view,
+                                    ChannelStateFunction find_channel_state, TimePoint now) {
+  const auto is_connected = [&](NodeId node) {
+    const std::optional<ChannelState> state = find_channel_state(node);
+    return state ? state != ChannelState::down : is_peer_reachable(view, node);
+  };
   bool has_changed = false;
-  for (const Lookup& lookup : lookups) {
-    has_changed |= apply_lookup(lookup, view.get_topology(), is_peer_connected(view, lookup.node));
-  }
-  batch_->pending_count -= lookups.size();
-  if (batch_->pending_count == 0) {
-    batch_.reset();
-    next_lookup_time_ = now + lookup_interval;
+  for (auto& [key, group] : groups_) {
+    std::vector<Lookup> lookups;
+    if (group.batch) {
+      group.batch->results.pop_all(lookups);
+      for (const Lookup& lookup : lookups) {
+        has_changed |= apply_lookup(lookup, view.get_topology(), is_connected(lookup.node));
+      }
+      group.batch->pending_count -= lookups.size();
+      if (group.batch->pending_count == 0) {
+        group.batch.reset();
+        group.next_lookup_time = now + lookup_interval;
+      }
+    } else if (now >= group.next_lookup_time) {
+      group.next_lookup_time = now + lookup_interval;
+      for (const NodeId node : group.nodes) {
+        const Peer& peer = peers_.at(node);
+        if (peer.is_stale || !peer.error.empty() || !is_connected(node)) {
+          lookups.push_back({node, peer.host_port});
+        }
+      }
+      group.batch = start_lookups(std::move(lookups));
+    }
   }
   return has_changed;
 }
 
-void PeerResolver::start_lookups(const NetworkView& view) {
-  std::vector<Lookup> lookups;
-  for (const auto& [node, peer] : peers_) {
-    if (peer.is_stale || !peer.error.empty() || !is_peer_connected(view, node)) {
-      lookups.push_back({node, peer.host_port});
-    }
-  }
+std::shared_ptr<PeerResolver::LookupBatch> PeerResolver::start_lookups(
+    std::vector<Lookup> lookups) const {
   if (lookups.empty()) {
-    return;
+    return nullptr;
   }
-  // A numeric address must not wait for the timeouts of a name server.
-  std::ranges::partition(lookups,
-                         [](const Lookup& lookup) { return has_numeric_host(lookup.host_port); });
-  batch_ = std::make_shared<LookupBatch>();
-  batch_->pending_count = lookups.size();
-  std::thread([weak_batch = std::weak_ptr(batch_), lookups, listen_address = listen_address_] {
+  auto batch = std::make_shared<LookupBatch>();
+  batch->pending_count = lookups.size();
+  const auto run_lookups = [weak_batch = std::weak_ptr(batch), lookups,
+                            listen_address = listen_address_] {
     for (const Lookup& lookup : lookups) {
       std::vector results{lookup};
       run_lookup(results.front(), listen_address);
-      const std::shared_ptr<LookupBatch> batch = weak_batch.lock();
-      if (!batch) {
+      const std::shared_ptr<LookupBatch> current_batch = weak_batch.lock();
+      if (!current_batch) {
         return;
       }
-      batch->results.push_all(results);
+      current_batch->results.push_all(results);
     }
-  }).detach();
+  };
+  if (has_numeric_host(lookups.front().host_port)) {
+    run_lookups();
+    return batch;
+  }
+  try {
+    std::thread(run_lookups).detach();
+  } catch (const std::system_error& error) {
+    for (Lookup& lookup : lookups) {
+      lookup.error = fmt::format("cannot start a thread for the lookup: {}", error.what());
+    }
+    batch->results.push_all(lookups);
+  }
+  return batch;
 }
 
 void PeerResolver::run_lookup(Lookup& lookup, const SocketAddress& listen_address) {

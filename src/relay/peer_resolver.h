@@ -1,10 +1,13 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 
 #include "base/batch_queue.h"
 #include "base/network_view.h"
+#include "link/channel_measurements.h"
 #include "relay/backbone_socket.h"
 
 namespace zephyr {
@@ -14,13 +17,17 @@ namespace zephyr {
 /// never removes an address. Call every function from the control thread.
 class PeerResolver {
  public:
+  /// The state of the channel to a peer; empty if none is open.
+  using ChannelStateFunction = absl::FunctionRef<std::optional<ChannelState>(NodeId)>;
+
   /// Host names are resolved by `update_addresses`. `listen_address` is that of the backbone
   /// socket.
   PeerResolver(const Topology& topology, NodeId local_node, const SocketAddress& listen_address);
 
   void set_topology(const Topology& topology);
   /// Starts and collects lookups without blocking. Returns true if `get_addresses` has changed.
-  bool update_addresses(const NetworkView& view, TimePoint now);
+  bool update_addresses(const NetworkView& view, ChannelStateFunction find_channel_state,
+                        TimePoint now);
 
   [[nodiscard]] PeerAddresses get_addresses() const;
   /// Why the last lookup gave no address that this host can send to, by peer.
@@ -51,16 +58,25 @@ class PeerResolver {
     size_t pending_count = 0;
   };
 
+  /// Peers whose lookups run one after the other. The names of a site tend to time out together, so
+  /// each site has its own groups.
+  struct LookupGroup {
+    std::vector<NodeId> nodes;
+    /// Null between two rounds.
+    std::shared_ptr<LookupBatch> batch;
+    TimePoint next_lookup_time = TimePoint::min();
+  };
+
   static void run_lookup(Lookup& lookup, const SocketAddress& listen_address);
-  void start_lookups(const NetworkView& view);
+  /// Returns null if there are no `lookups`.
+  [[nodiscard]] std::shared_ptr<LookupBatch> start_lookups(std::vector<Lookup> lookups) const;
   /// Returns true if the peer's address changed.
   bool apply_lookup(const Lookup& lookup, const Topology& topology, bool is_connected);
 
   NodeId local_node_;
   SocketAddress listen_address_;
   std::map<NodeId, Peer> peers_;
-  std::shared_ptr<LookupBatch> batch_;
-  TimePoint next_lookup_time_;
+  std::map<std::pair<SiteId, size_t>, LookupGroup> groups_;
 };
 
 }  // namespace zephyr

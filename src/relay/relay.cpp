@@ -184,7 +184,9 @@ void Relay::update_status(TimePoint now) {
   next_status_time_ = get_next_multiple(now, status_interval);
   const NetworkView& view = core_.get_backbone().get_network_view();
   link_logger_.log_changes(view, now);
-  if (peer_resolver_.update_addresses(view, now)) {
+  const auto find_channel_state =
+      std::bind_front(&Backbone::find_channel_state, &core_.get_backbone());
+  if (peer_resolver_.update_addresses(view, find_channel_state, now)) {
     shards_.set_peer_addresses(peer_resolver_.get_addresses());
   }
   site_id_exchange_.poll_peers(core_.is_healthy());

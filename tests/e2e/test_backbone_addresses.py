@@ -1,5 +1,6 @@
 """Host names and address families of the backbone, in a network namespace without any uplink."""
 
+import itertools
 import json
 import subprocess
 import sys
@@ -31,12 +32,16 @@ class IsolatedDeployment(SiteDeployment):
     def start_sites(self, sin_address, fra_address, **settings):
         sites = {"sin": ("asia", [sin_address]), "fra": ("asia", [fra_address])}
         self.write_topology(format_topology(sites, [sites]))
+        self.start_nodes(sites, **settings)
+
+    def start_nodes(self, names, **settings):
         script = 'for name in nsswitch host resolv; do mount -B "$0/$name.conf" /etc/$name.conf;'
         script += ' done; mount -B "$0/$1.hosts" /etc/hosts; shift; exec "$@"'
-        for site in sites:
+        for name in names:
+            site = name.split("/")[0]
             (self.directory / f"{site}.hosts").touch()
             prefix = [*self.prefix, "unshare", "--mount", "sh", "-ec", script, self.directory, site]
-            self.start_node(site, *settings.get(site, ()), prefix=prefix)
+            self.start_node(name, *settings.get(name, ()), prefix=prefix)
 
     def read_status(self, site, *options):
         command = [*self.prefix, self.launcher.binary, "status", *options]
@@ -142,7 +147,30 @@ def test_name_that_resolves_after_the_start_needs_no_reload(deployment):
     deployment.check_playback()
 
 
-def test_silent_name_server_delays_neither_start_nor_stop(deployment, start_process):
+def test_peer_is_resolved_again_while_another_node_of_its_site_is_connected(deployment, wait_until):
+    sites = {"sin": ("asia", ["10.0.0.1:7400"]), "fra": ("asia", ["10.0.0.2:7410", "b.test:7420"])}
+    deployment.write_topology(format_topology(sites, [sites]))
+    deployment.write_hosts("sin", "10.0.0.1 b.test\n")
+    deployment.write_hosts("fra", "10.0.0.2 b.test\n")
+    deployment.start_nodes(["fra"])
+    deployment.start_nodes(["fra/1"], **{"fra/1": ["backbone.listen=10.0.0.2:7420"]})
+    deployment.start_nodes(["sin"])
+    url = f"{deployment.relays['sin'].get_http_url('admin')}/metrics"
+    script = "import sys, urllib.request as r; print(r.build_opener(r.ProxyHandler({}))"
+    script += ".open(sys.argv[1]).read().decode())"
+
+    def has_metric(line):
+        command = [*deployment.prefix, sys.executable, "-c", script, url]
+        return line in subprocess.check_output(command, text=True).splitlines()
+
+    wait_until(lambda: json.loads(deployment.read_status("sin", "--json"))["healthy"])
+    assert has_metric('zephyr_channel_up{neighbor="fra/1"} 0')
+    deployment.write_hosts("sin", "10.0.0.2 b.test\n")
+    wait_until(lambda: has_metric('zephyr_channel_up{neighbor="fra/1"} 1'))
+
+
+def start_silent_name_server(deployment, start_process):
+    """Return a process that prints a line at its first query, and answers none."""
     script = "import socket, sys; s = socket.socket(type=socket.SOCK_DGRAM); s.bind(('', 53));"
     script += " print(flush=True); s.recv(512); print(flush=True); sys.stdin.read()"
     name_server = start_process(
@@ -151,6 +179,23 @@ def test_silent_name_server_delays_neither_start_nor_stop(deployment, start_proc
         stdout=subprocess.PIPE,
     )
     assert name_server.stdout.readline()
+    return name_server
+
+
+def test_names_that_time_out_delay_no_other_site(deployment, start_process, wait_until):
+    start_silent_name_server(deployment, start_process)
+    (deployment.directory / "nsswitch.conf").write_text("hosts: files dns\n")
+    addresses = {"ams": "ams.test:7420", "fra": "fra.test:7410", "sin": "sin.test:7400"}
+    sites = {name: ("asia", [address]) for name, address in addresses.items()}
+    deployment.write_topology(format_topology(sites, itertools.combinations(sites, 2)))
+    for site in ("sin", "fra"):
+        deployment.write_hosts(site, "10.0.0.1 sin.test\n10.0.0.2 fra.test\n")
+    deployment.start_nodes(["sin", "fra"])
+    wait_until(lambda: "the link to fra is up" in deployment.relays["sin"].read_log())
+
+
+def test_silent_name_server_delays_neither_start_nor_stop(deployment, start_process):
+    name_server = start_silent_name_server(deployment, start_process)
     (deployment.directory / "nsswitch.conf").write_text("hosts: dns\n")
     deployment.start_sites("10.0.0.1:7400", "fra.test:7410")
     assert name_server.stdout.readline()
