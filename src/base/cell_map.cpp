@@ -124,10 +124,28 @@ const CellSpec& CellMap::get_home_cell(const StreamName& name) const {
   return cells_[highest - region_hashes_.begin()];
 }
 
+uint64_t CellMap::get_cell_mask(const CellSpec& cell) const {
+  const auto index = std::ranges::find(cells_, cell.region, &CellSpec::region) - cells_.begin();
+  return uint64_t{1} << index % 64;
+}
+
+bool CellMap::is_member_recovered(const CellSpec& cell, NodeId member,
+                                  const NetworkView& view) const {
+  const std::optional<NodeStatus> status = view.find_node_status(member);
+  return status && (status->is_registrar_recovered ||
+                    (status->recovered_cell_mask & get_cell_mask(cell)) != 0);
+}
+
+bool CellMap::has_quorum(const CellSpec& cell, const NetworkView& view) const {
+  const auto is_recovered = [&](NodeId member) { return is_member_recovered(cell, member, view); };
+  return std::cmp_greater_equal(std::ranges::count_if(cell.members, is_recovered),
+                                get_quorum_size(cell));
+}
+
 std::optional<NodeId> CellMap::find_root(const StreamName& name, const NetworkView& view) const {
-  for (const NodeId member : rank_cell_members(get_home_cell(name), name.get_main_id())) {
-    const std::optional<NodeStatus> status = view.find_node_status(member);
-    if (status && status->is_registrar_recovered) {
+  const CellSpec& cell = get_home_cell(name);
+  for (const NodeId member : rank_cell_members(cell, name.get_main_id())) {
+    if (is_member_recovered(cell, member, view)) {
       return member;
     }
   }

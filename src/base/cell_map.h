@@ -38,6 +38,14 @@ class CellMap {
   /// `<region>.<id>` is homed in that region's cell; any other name hashes to a cell.
   [[nodiscard]] const CellSpec& get_home_cell(const StreamName& name) const;
 
+  /// The bit of `cell` in `NodeStatus::recovered_cell_mask`. Cells beyond the 64th share bits.
+  [[nodiscard]] uint64_t get_cell_mask(const CellSpec& cell) const;
+  /// `member` is live in `view`, and its registrar of `cell` has recovered.
+  [[nodiscard]] bool is_member_recovered(const CellSpec& cell, NodeId member,
+                                         const NetworkView& view) const;
+  /// A quorum of the members is live and recovered in `view`.
+  [[nodiscard]] bool has_quorum(const CellSpec& cell, const NetworkView& view) const;
+
   /// The highest-ranked member of the home cell that is live and recovered in `view`.
   [[nodiscard]] std::optional<NodeId> find_root(const StreamName& name,
                                                 const NetworkView& view) const;

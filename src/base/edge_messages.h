@@ -142,6 +142,8 @@ struct StreamStateChanged {
   StreamState state = StreamState::unknown;
   /// See `StreamRecord`. It can overtake the last frames.
   FrameSequence end_sequence;
+  /// False while the node reaches no quorum of the stream's cell, so a later session may exist.
+  bool is_current = true;
 };
 
 struct TicketIssued {

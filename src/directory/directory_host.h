@@ -20,6 +20,9 @@ class DirectoryHost {
   /// At a node with viewers.
   virtual void set_receiving(StreamId stream, bool is_receiving, TimePoint now) = 0;
   virtual void handle_stream_record(StreamId stream, const StreamRecord& record) = 0;
+  /// Without a quorum of the stream's home cell, a session may have started that no record names.
+  /// A stream has a quorum until the first call.
+  virtual void handle_home_quorum_change(StreamId stream, bool has_quorum) = 0;
 
   /// At the stream's owner in a site.
   virtual void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) = 0;

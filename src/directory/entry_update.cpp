@@ -170,6 +170,11 @@ proto::directory::Watch& Directory::copy_interest(const WatchEntry& entry, const
 }
 
 void Directory::update_parent(WatchEntry& entry, TimePoint now) {
+  if (entry.level == WatchLevel::node &&
+      entry.has_home_quorum != parent_selector_.has_home_quorum(entry.name)) {
+    entry.has_home_quorum = !entry.has_home_quorum;
+    host_.handle_home_quorum_change(entry.name.get_id(), entry.has_home_quorum);
+  }
   const std::optional<ParentChoice> choice = parent_selector_.select_parent(entry);
   const auto parent = choice.transform([](const ParentChoice& value) { return value.address; });
   if (choice) {

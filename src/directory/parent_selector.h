@@ -30,6 +30,9 @@ class ParentSelector {
 
   /// The two highest-ranked live registrars of the stream; fewer if fewer are live.
   [[nodiscard]] std::vector<NodeId> select_two_registrars(const StreamName& name) const;
+  [[nodiscard]] bool has_home_quorum(const StreamName& name) const {
+    return cell_map_.has_quorum(cell_map_.get_home_cell(name), view_);
+  }
   [[nodiscard]] bool is_root_site(const StreamName& name) const;
 
  private:

@@ -88,6 +88,8 @@ struct WatchEntry {
   /// Node level: the local viewers, and how long the watch outlives the last one.
   uint32_t viewer_count = 0;
   TimePoint linger_end;
+  /// As last passed to `DirectoryHost::handle_home_quorum_change`.
+  bool has_home_quorum = true;
 
   /// Site level: the nodes that the owner feeds, and the sites that it feeds through grafts.
   absl::InlinedVector<NodeIndex, 8> receivers;

@@ -51,6 +51,7 @@ void FlowMonitor::record_stream_state(const StreamStateChanged& state, TimePoint
     }
     newest_epoch_ = state.epoch;
   }
+  is_state_current_ = state.is_current;
   if (state.end_sequence.value > 0) {
     close_session({{state.epoch, state.end_sequence}, now + relay_frame_deadline});
   }
@@ -86,7 +87,7 @@ bool FlowMonitor::may_lack_frames() const {
   const bool awaits_last_frames = pending_expiry_time_ != never &&
                                   delivered_end_ != FramePosition{} && closed_session_ &&
                                   delivered_end_ < closed_session_->end;
-  return newest_epoch_ > finished_epoch_ || awaits_last_frames;
+  return newest_epoch_ > finished_epoch_ || awaits_last_frames || !is_state_current_;
 }
 
 }  // namespace zephyr

@@ -74,6 +74,8 @@ class FlowMonitor {
   std::optional<Silence> silence_;
   /// No frame follows in this session or an older one.
   std::optional<Epoch> finished_epoch_;
+  /// See `StreamStateChanged::is_current`.
+  bool is_state_current_ = true;
   std::optional<ClosedSession> closed_session_;
   /// Of `closed_session_`, until `update_state` has passed it; then `never`.
   TimePoint pending_expiry_time_ = never;

@@ -8,6 +8,12 @@
 #include "session/registrar.h"
 
 namespace zephyr {
+namespace {
+
+/// The registrars of a cell that boots as a whole recover within this time after their silence.
+constexpr Duration boot_recovery_time = 1s;
+
+}  // namespace
 
 Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster_secret,
                    const NetworkView& view, MessageSender& sender, KeyValueStore& store,
@@ -19,7 +25,8 @@ Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster
       claimant_(std::make_unique<Claimant>(*context_, derive_key(cluster_secret, "ticket"))),
       floor_(std::make_unique<GenerationFloor>(*context_, store)),
       last_advance_(now),
-      first_isolation_check_(now + config.boot_silence) {
+      first_isolation_check_(now + config.boot_silence),
+      boot_recovery_end_(first_isolation_check_ + boot_recovery_time) {
   for (const CellSpec& cell : cell_map_.get_cells()) {
     registrars_.push_back(std::make_unique<Registrar>(*context_, store, *floor_, cell, now));
   }
@@ -58,6 +65,18 @@ std::optional<StreamRecord> Sessions::find_record(StreamId stream) const {
 
 bool Sessions::is_recovered() const {
   return std::ranges::all_of(registrars_, &Registrar::is_recovered);
+}
+
+uint64_t Sessions::get_recovered_cell_mask() const {
+  uint64_t recovered_mask = 0;
+  uint64_t recovering_mask = 0;
+  for (const auto& registrar : registrars_) {
+    if (registrar->is_member()) {
+      (registrar->is_recovered() ? recovered_mask : recovering_mask) |=
+          cell_map_.get_cell_mask(registrar->get_cell());
+    }
+  }
+  return recovered_mask & ~recovering_mask;
 }
 
 bool Sessions::is_ready() const {
@@ -117,6 +136,9 @@ void Sessions::handle_network_change(TimePoint now) {
     }
     floor_->handle_topology_change();
   }
+  if (first_isolation_check_ == boot_recovery_end_ && can_reach_quorum()) {
+    first_isolation_check_ = never;
+  }
   if (first_isolation_check_ == never) {
     update_isolation(now);
   }
@@ -124,7 +146,7 @@ void Sessions::handle_network_change(TimePoint now) {
 
 bool Sessions::can_reach_quorum() const {
   return std::ranges::any_of(registrars_, [&](const auto& registrar) {
-    return context_->can_reach_quorum(registrar->get_cell());
+    return cell_map_.has_quorum(registrar->get_cell(), context_->view);
   });
 }
 
@@ -138,8 +160,16 @@ void Sessions::update_isolation(TimePoint now) {
 void Sessions::advance_time(TimePoint now) {
   last_advance_ = now;
   if (first_isolation_check_ <= now) {
-    first_isolation_check_ = never;
-    update_isolation(now);
+    const bool awaits_recovery = now < boot_recovery_end_ && !can_reach_quorum() &&
+                                 std::ranges::any_of(
+                                     registrars_,
+                                     [&](const auto& registrar) {
+                                       return context_->can_reach_quorum(registrar->get_cell());
+                                     });
+    first_isolation_check_ = awaits_recovery ? boot_recovery_end_ : never;
+    if (!awaits_recovery) {
+      update_isolation(now);
+    }
   }
   claimant_->advance_time(now);
   for (const auto& registrar : registrars_) {

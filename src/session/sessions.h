@@ -48,6 +48,8 @@ class Sessions {
 
   /// Every local registrar votes; true on a node without one. For `NodeStatus`; poll it.
   [[nodiscard]] bool is_recovered() const;
+  /// See `NodeStatus::recovered_cell_mask`.
+  [[nodiscard]] uint64_t get_recovered_cell_mask() const;
 
   /// Recovered, and edges have claimed their current epochs here again. For `/healthz`.
   [[nodiscard]] bool is_ready() const;
@@ -82,6 +84,8 @@ class Sessions {
   TimePoint last_advance_;
   /// Isolation is not evaluated before this time, while the links come up; then `never`.
   TimePoint first_isolation_check_;
+  /// Until this time the first check waits for a quorum that is live to recover.
+  TimePoint boot_recovery_end_;
   bool is_isolated_ = false;
 };
 

@@ -47,6 +47,7 @@ class DirectoryNode final : NetworkView, MessageSender, DirectoryHost {
   Directory directory;
   bool is_receiving = false;
   StreamState state = StreamState::unknown;
+  bool has_home_quorum = true;
   std::vector<NodeIndex> receivers;
   SiteSet grafts;
   SiteSet destinations;
@@ -105,6 +106,9 @@ class DirectoryNode final : NetworkView, MessageSender, DirectoryHost {
   }
   void handle_stream_record(StreamId /*stream*/, const StreamRecord& value) override {
     state = value.state;
+  }
+  void handle_home_quorum_change(StreamId /*stream*/, bool has_quorum) override {
+    has_home_quorum = has_quorum;
   }
   void set_site_receivers(StreamId /*stream*/, std::span<const NodeIndex> nodes) override {
     receivers.assign(nodes.begin(), nodes.end());

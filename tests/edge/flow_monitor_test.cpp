@@ -55,6 +55,15 @@ TEST_F(FlowMonitorTest, SilentPublisherIsIdleUntilItsWatermarksStop) {
   EXPECT_THAT(viewer.events, IsEmpty());
 }
 
+TEST_F(FlowMonitorTest, StreamOfUnknownStateIsNotIdle) {
+  worker.get_stream().set_state({.stream = worker.name.get_id(), .is_current = false}, worker.now);
+  worker.advance_time(2s);
+  EXPECT_THAT(viewer.flow_states, ElementsAre(FlowState::overdue));
+  worker.deliver_state(0, StreamState::unknown);
+  worker.advance_time(100ms);
+  EXPECT_THAT(viewer.flow_states, ElementsAre(FlowState::overdue, FlowState::idle));
+}
+
 TEST_F(FlowMonitorTest, JoinDuringSilenceIsNotLate) {
   stay_silent(5s, 900);
   worker.deliver_frame(1, 900, keyframe);

@@ -30,7 +30,7 @@ class SessionCluster::Node final : public NetworkView,
     const size_t other = std::to_underlying(node.site);
     const bool is_reachable =
         cluster_.is_running(other) && !cluster_.failed_links_.contains({index_, other});
-    return is_reachable ? std::optional(NodeStatus{}) : std::nullopt;
+    return is_reachable ? std::optional(NodeStatus{.is_registrar_recovered = true}) : std::nullopt;
   }
   std::span<const NodeIndex> get_live_nodes(SiteId) const override { return {}; }
   std::optional<NodeId> find_stream_owner(SiteId, StreamId) const override { return {}; }

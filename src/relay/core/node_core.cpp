@@ -32,6 +32,8 @@ void NodeCore::advance_time(TimePoint now) {
 
   status_.shed_level = backbone_.get_overload().get_shed_level();
   status_.is_registrar_recovered = sessions_.is_recovered();
+  status_.recovered_cell_mask =
+      status_.is_registrar_recovered ? 0 : sessions_.get_recovered_cell_mask();
   status_.is_store_writable = storage_.get_status().is_store_writable;
   if (status_ != advertised_status_) {
     advertised_status_ = status_;
@@ -127,6 +129,10 @@ void NodeCore::set_receiving(StreamId stream, bool is_receiving, TimePoint now) 
 
 void NodeCore::handle_stream_record(StreamId stream, const StreamRecord& record) {
   fan_out_.deliver_state({stream, record.epoch, record.state, record.end_sequence});
+}
+
+void NodeCore::handle_home_quorum_change(StreamId stream, bool has_quorum) {
+  fan_out_.set_state_current(stream, has_quorum);
 }
 
 void NodeCore::set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) {

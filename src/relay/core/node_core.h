@@ -172,6 +172,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   [[nodiscard]] std::optional<StreamRecord> find_registrar_record(StreamId stream) const override;
   void set_receiving(StreamId stream, bool is_receiving, TimePoint now) override;
   void handle_stream_record(StreamId stream, const StreamRecord& record) override;
+  void handle_home_quorum_change(StreamId stream, bool has_quorum) override;
   void set_site_receivers(StreamId stream, std::span<const NodeIndex> nodes) override;
   bool try_add_graft(StreamId stream, SiteId site, TimePoint now) override;
   void remove_graft(StreamId stream, SiteId site) override;

@@ -87,8 +87,18 @@ void WorkerFanOut::deliver_reference_frames(std::vector<FramePtr> frames) {
   }
 }
 
-void WorkerFanOut::deliver_state(const StreamStateChanged& state) {
+void WorkerFanOut::deliver_state(StreamStateChanged state) {
   if (const auto position = streams_.find(state.stream); position != streams_.end()) {
+    state.is_current = position->second.state.value_or(state).is_current;
+    position->second.state = state;
+    post_to_workers(position->second, state);
+  }
+}
+
+void WorkerFanOut::set_state_current(StreamId stream, bool is_current) {
+  if (const auto position = streams_.find(stream); position != streams_.end()) {
+    StreamStateChanged state = position->second.state.value_or(StreamStateChanged{stream});
+    state.is_current = is_current;
     position->second.state = state;
     post_to_workers(position->second, state);
   }

@@ -38,7 +38,9 @@ class WorkerFanOut {
   void deliver_watermark(const ReceivedWatermark& received);
   /// See `ReferenceFramesFetched`.
   void deliver_reference_frames(std::vector<FramePtr> frames);
-  void deliver_state(const StreamStateChanged& state);
+  /// Keeps the stream's `is_current`, which `set_state_current` changes.
+  void deliver_state(StreamStateChanged state);
+  void set_state_current(StreamId stream, bool is_current);
 
   [[nodiscard]] std::optional<DeliveryStatistics> find_statistics(StreamId stream) const;
 
