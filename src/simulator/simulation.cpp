@@ -90,6 +90,7 @@ class Simulation::Node final : public DatagramSink, public ShardHost, public Cor
   DiskSnapshot newer_snapshot;
   SimulatedClock clock;
   bool is_isolated = false;
+  std::set<NodeId> unreachable_nodes;
   Duration send_delay{};
   Duration receive_delay{};
   double loss_ratio = 0;
@@ -241,6 +242,18 @@ void Simulation::pause_storage(NodeId node_id, Duration duration) {
 
 void Simulation::set_node_isolated(NodeId node, bool is_isolated) {
   get_node(node).is_isolated = is_isolated;
+}
+
+void Simulation::set_accepting_clients(NodeId node, bool is_accepting) {
+  get_node(node).core->set_edge_status(is_accepting, 0);
+}
+
+void Simulation::set_path_failed(NodeId source, NodeId destination, bool is_failed) {
+  if (is_failed) {
+    get_node(source).unreachable_nodes.insert(destination);
+  } else {
+    get_node(source).unreachable_nodes.erase(destination);
+  }
 }
 
 void Simulation::set_node_loss(NodeId node, double loss_ratio) {
@@ -509,7 +522,7 @@ MutableByteSpan Simulation::transmit_datagram(const Node& source, NodeId destina
       loss_ratio > 0 && to_unit_interval(random_()) < loss_ratio) {
     arrival_time.reset();
   }
-  if (!arrival_time ||
+  if (!arrival_time || source.unreachable_nodes.contains(destination) ||
       (time_ < target.resume_time && target.inbox.size() >= max_paused_inbox_size)) {
     discard_buffer_.resize(size);
     return discard_buffer_;

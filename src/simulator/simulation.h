@@ -63,6 +63,9 @@ class Simulation {
   /// The command waits while the node is paused, and is lost if the node is or gets killed.
   void submit_command(NodeId node, EdgeCommand command);
 
+  /// Sets what the running node advertises of its edge, until its next boot.
+  void set_accepting_clients(NodeId node, bool is_accepting);
+
   /// The node's own clock, as for `PublishFrame::ingest_time`.
   [[nodiscard]] TimePoint get_node_time(NodeId node) const;
   [[nodiscard]] SimulatedClock& get_clock(NodeId node);
@@ -81,6 +84,8 @@ class Simulation {
   void pause_storage(NodeId node, Duration duration);
   /// While set, every datagram from and to the node is lost, also within its site.
   void set_node_isolated(NodeId node, bool is_isolated);
+  /// While set, every datagram from `source` to `destination` is lost.
+  void set_path_failed(NodeId source, NodeId destination, bool is_failed);
   /// Delays every later datagram from and to the node, like a queue in its host's network.
   void set_node_delay(NodeId node, Duration send_delay, Duration receive_delay);
   void set_node_delay(NodeId node, Duration delay) { set_node_delay(node, delay, delay); }

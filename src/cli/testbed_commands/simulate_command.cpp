@@ -7,7 +7,7 @@
 #include "base/core_count.h"
 #include "cli/command_registry.h"
 #include "cli/testbed_commands/descriptions.h"
-#include "simulator/fault_campaign.h"
+#include "simulator/path_fault_campaign.h"
 
 namespace zephyr {
 namespace {
@@ -17,6 +17,19 @@ struct SimulateOptions {
   uint64_t seed_count = 1;
   unsigned job_count = count_usable_cores();
 };
+
+/// The campaign of overlapping faults, and then that of one long path fault.
+CampaignResult run_campaigns(uint64_t seed) {
+  CampaignResult result = run_fault_campaign(seed);
+  if (result.violation.empty()) {
+    const CampaignResult path_result =
+        run_path_fault_campaign(seed, all_path_faults[seed % all_path_faults.size()]);
+    result.violation = path_result.violation;
+    result.counters += path_result.counters;
+    result.trace_hash ^= path_result.trace_hash;
+  }
+  return result;
+}
 
 void run_seeds(const SimulateOptions& options) {
   if (options.seed_count > 1) {
@@ -30,7 +43,7 @@ void run_seeds(const SimulateOptions& options) {
   const auto run_job = [&] {
     for (uint64_t index = next_index++; index < options.seed_count; index = next_index++) {
       const uint64_t seed = options.first_seed + index;
-      const CampaignResult result = run_fault_campaign(seed);
+      const CampaignResult result = run_campaigns(seed);
       const std::lock_guard lock(mutex);
       totals += result.counters;
       trace_hash ^= result.trace_hash;

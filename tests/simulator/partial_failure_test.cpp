@@ -1,0 +1,224 @@
+// What a node tells its clients and its peers when only a part of its site or its cell works.
+
+#include <gmock/gmock.h>
+
+#include "base/metrics_buffer.h"
+#include "simulator/simulation.h"
+
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// The cell is node 0 of the first three sites.
+constexpr std::string_view one_region = R"(
+name = "one-region"
+duration_s = 60
+sites = [
+  {name = "a", region = "r", latitude = 0, longitude = 0},
+  {name = "b", region = "r", latitude = 0, longitude = 1},
+  {name = "c", region = "r", latitude = 0, longitude = 2, nodes = 2},
+  {name = "d", region = "r", latitude = 60, longitude = 1, nodes = 6},
+]
+links = [
+  {sites = ["a", "b"], delay_ms = 10, capacity_mbps = 1000},
+  {sites = ["a", "c"], delay_ms = 5, capacity_mbps = 1000},
+  {sites = ["b", "c"], delay_ms = 5, capacity_mbps = 1000},
+  {sites = ["a", "d"], delay_ms = 110, capacity_mbps = 1000},
+  {sites = ["b", "d"], delay_ms = 125, capacity_mbps = 1000},
+]
+)";
+
+/// Every node is a member of three cells; that of `ra` lacks only `d`.
+constexpr std::string_view four_regions = R"(
+name = "four-regions"
+duration_s = 60
+sites = [
+  {name = "a", region = "ra", latitude = 0, longitude = 0},
+  {name = "b", region = "rb", latitude = 0, longitude = 20},
+  {name = "c", region = "rc", latitude = 20, longitude = 0},
+  {name = "d", region = "rd", latitude = 20, longitude = 20},
+]
+links = [
+  {sites = ["a", "b"], delay_ms = 5, capacity_mbps = 1000},
+  {sites = ["a", "c"], delay_ms = 5, capacity_mbps = 1000},
+  {sites = ["b", "c"], delay_ms = 5, capacity_mbps = 1000},
+  {sites = ["c", "d"], delay_ms = 5, capacity_mbps = 1000},
+]
+)";
+
+constexpr NodeId make_node(char site, int index = 0) {
+  return {static_cast<SiteId>(site - 'a'), static_cast<NodeIndex>(index)};
+}
+
+class PartialFailureTest : public testing::Test, public SimulationListener {
+ protected:
+  explicit PartialFailureTest(std::string_view text = one_region)
+      : scenario_(parse_scenario(text, "scenario")) {}
+
+  void handle_core_event(NodeId node, const CoreEvent& event) override {
+    if (const auto* change = std::get_if<ConnectivityChanged>(&event);
+        change != nullptr && change->is_isolated) {
+      isolated_nodes_.insert(node);
+    } else if (const auto* state = std::get_if<StreamStateChanged>(&event)) {
+      current_flags_.push_back(state->is_current);
+    }
+  }
+
+  [[nodiscard]] const NetworkView& get_view(NodeId node) const {
+    return simulation_.find_core(node)->get_backbone().get_network_view();
+  }
+
+  [[nodiscard]] std::vector<NodeIndex> list_live_nodes(char site) const {
+    const auto nodes = get_view(make_node('a')).get_live_nodes(make_node(site).site);
+    return {nodes.begin(), nodes.end()};
+  }
+
+  void set_pair_failed(NodeId first, NodeId second, bool is_failed) {
+    simulation_.set_path_failed(first, second, is_failed);
+    simulation_.set_path_failed(second, first, is_failed);
+  }
+
+  [[nodiscard]] double count_advertisements(NodeId node) const {
+    MetricsBuffer metrics;
+    simulation_.collect_metrics(node, metrics);
+    return metrics.sum_values("link_state_originated_total");
+  }
+
+  Scenario scenario_;
+  Simulation simulation_{{.step_interval = 1ms}, scenario_, 1, *this};
+  /// The nodes that have told their clients to move.
+  std::set<NodeId> isolated_nodes_;
+  /// `is_current` of each `StreamStateChanged`.
+  std::vector<bool> current_flags_;
+};
+
+TEST_F(PartialFailureTest, CutOffNodeOfALargeSiteIsUnhealthyAndItsReturnDisturbsNoOther) {
+  simulation_.run_until(4s);
+  for (int index = 0; index < 6; ++index) {
+    const NodeId node = make_node('d', index);
+    simulation_.set_node_isolated(node, true);
+    simulation_.run_for(1500ms);
+    EXPECT_FALSE(simulation_.find_core(node)->is_healthy());
+    simulation_.run_for(2500ms);
+    simulation_.set_node_isolated(node, false);
+    simulation_.run_for(2500ms);
+    EXPECT_TRUE(simulation_.find_core(node)->is_healthy());
+    EXPECT_THAT(std::exchange(isolated_nodes_, {}), ElementsAre(node));
+  }
+}
+
+TEST_F(PartialFailureTest, NodeWithoutLinksServesItsClientsButGetsNoNewOnes) {
+  const NodeId node = make_node('c', 1);
+  simulation_.set_accepting_clients(node, true);
+  simulation_.run_until(4s);
+  for (const bool is_failed : {true, false}) {
+    set_pair_failed(node, make_node('a'), is_failed);
+    set_pair_failed(node, make_node('b'), is_failed);
+    simulation_.run_for(1s);
+    EXPECT_EQ(get_view(make_node('a')).find_node_status(node)->is_accepting_clients, !is_failed);
+  }
+  EXPECT_THAT(isolated_nodes_, IsEmpty());
+}
+
+TEST_F(PartialFailureTest, SplitSiteSettlesOnTheHalfWithNodeZeroUntilThatDies) {
+  simulation_.run_until(4s);
+  set_pair_failed(make_node('c', 0), make_node('c', 1), true);
+  simulation_.run_for(1500ms);
+  const auto count_site_advertisements = [&] {
+    return count_advertisements(make_node('c', 0)) + count_advertisements(make_node('c', 1));
+  };
+  const double start_count = count_site_advertisements();
+  for (int step = 0; step < 400; ++step) {
+    simulation_.run_for(100ms);
+    ASSERT_THAT(list_live_nodes('c'), ElementsAre(0));
+  }
+  EXPECT_LT(count_site_advertisements() - start_count, 40);
+  EXPECT_THAT(isolated_nodes_, ElementsAre(make_node('c', 1)));
+
+  simulation_.kill_node(make_node('c', 0));
+  simulation_.run_for(1s);
+  EXPECT_THAT(list_live_nodes('c'), ElementsAre(1));
+  EXPECT_TRUE(simulation_.find_core(make_node('c', 1))->is_healthy());
+}
+
+TEST_F(PartialFailureTest, NodeThatReachesBothEndsOfAFailedPairAdvertisesTheSite) {
+  simulation_.run_until(4s);
+  const NodeIndex advertiser = simulation_.find_core(make_node('d'))
+                                   ->get_backbone()
+                                   .get_router()
+                                   .get_routes()
+                                   .find_advertiser()
+                                   .value();
+  set_pair_failed(make_node('d', advertiser), make_node('d', (advertiser + 3) % 6), true);
+  simulation_.run_for(1500ms);
+  EXPECT_THAT(list_live_nodes('d'), testing::SizeIs(6));
+  EXPECT_THAT(isolated_nodes_, IsEmpty());
+}
+
+TEST_F(PartialFailureTest, MinorityAdvertisesTheDeathOfTheOtherNodesPromptly) {
+  simulation_.run_until(4s);
+  for (int index = 0; index < 5; ++index) {
+    simulation_.kill_node(make_node('d', index));
+  }
+  // An idle site takes up to 0.7 s to notice a failure, and its link has a round trip of 220 ms.
+  simulation_.run_for(1500ms);
+  EXPECT_THAT(list_live_nodes('d'), ElementsAre(5));
+}
+
+TEST_F(PartialFailureTest, NodeThatAnOldAdvertisementOmitsRestartsItsDeadSite) {
+  simulation_.run_until(4s);
+  simulation_.kill_node(make_node('d', 0));
+  simulation_.run_for(2s);
+  for (int index = 1; index < 6; ++index) {
+    simulation_.kill_node(make_node('d', index));
+  }
+  simulation_.run_for(2s);
+  simulation_.restart_node(make_node('d', 0));
+  simulation_.run_for(2500ms);
+  EXPECT_THAT(list_live_nodes('d'), ElementsAre(0));
+}
+
+TEST_F(PartialFailureTest, FirstNodeOfADeadSiteRevivesNoOtherNode) {
+  simulation_.run_until(4s);
+  simulation_.kill_node(make_node('c', 0));
+  simulation_.kill_node(make_node('c', 1));
+  simulation_.run_for(10s);
+  simulation_.restart_node(make_node('c', 1));
+  simulation_.run_for(200ms);
+  EXPECT_THAT(list_live_nodes('c'), ElementsAre(1));
+}
+
+TEST_F(PartialFailureTest, RegistrarThatCannotRecoverDoesNotCountTowardsAQuorum) {
+  simulation_.run_until(4s);
+  simulation_.submit_command(make_node('d'), SetViewerCount{*StreamName::parse("r.absent"), 1});
+  simulation_.kill_node(make_node('b'));
+  simulation_.restart_node(make_node('c'));
+  simulation_.run_for(5s);
+  EXPECT_FALSE(simulation_.find_core(make_node('a'))->is_healthy());
+  EXPECT_TRUE(simulation_.find_core(make_node('d'))->get_sessions().is_isolated());
+  EXPECT_THAT(current_flags_, ElementsAre(false));
+
+  simulation_.restart_node(make_node('b'));
+  simulation_.run_for(5s);
+  EXPECT_TRUE(simulation_.find_core(make_node('a'))->is_healthy());
+  EXPECT_TRUE(current_flags_.back());
+}
+
+class OverlappingCellTest : public PartialFailureTest {
+ protected:
+  OverlappingCellTest() : PartialFailureTest(four_regions) {}
+};
+
+TEST_F(OverlappingCellTest, CompleteCellHasARootWhileTheOthersCannotRecover) {
+  simulation_.kill_node(make_node('d'));
+  simulation_.run_until(5s);
+  const CellMap cell_map(scenario_.make_topology());
+  const NetworkView& view = get_view(make_node('b'));
+  EXPECT_NE(cell_map.find_root(*StreamName::parse("ra.stream"), view), std::nullopt);
+  EXPECT_EQ(cell_map.find_root(*StreamName::parse("rd.stream"), view), std::nullopt);
+}
+
+}  // namespace
+}  // namespace zephyr
