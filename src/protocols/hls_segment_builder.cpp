@@ -266,6 +266,7 @@ void align_first_frame(std::vector<MediaFrame>& frames, Duration start_time) {
 /// presented for as long as its decode time lasts.
 void align_last_frames(HlsTrack& track) {
   std::vector<MediaFrame*> frames;
+  frames.reserve(track.frames.size());
   for (MediaFrame& frame : track.frames) {
     frames.push_back(&frame);
   }

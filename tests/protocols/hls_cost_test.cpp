@@ -109,8 +109,10 @@ TEST_F(HlsRequestCostTest, CountsFillerAgainstMemoryLimit) {
   const std::string target = segment_path + ".m4s?start=0&video=0,60000000";
   const std::string expected = read_response(send_request(target));
   ASSERT_GT(expected.size(), max_replay_bytes / 3);
+  constexpr size_t request_count = 4;
   std::vector<tcp::socket> sockets;
-  for (int count = 0; count < 4; ++count) {
+  sockets.reserve(request_count);
+  while (sockets.size() < request_count) {
     sockets.push_back(send_request(target));
   }
   const auto has_response = [](const tcp::socket& socket) { return socket.available() > 0; };

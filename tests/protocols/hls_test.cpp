@@ -326,7 +326,8 @@ TEST(HlsPlaylistTest, PinnedEntriesOutlastLateSegments) {
 }
 
 /// Returns one broadcast of one segment for each of `audio_codecs`.
-std::vector<SegmentInfo> list_broadcasts(Codec video_codec, std::vector<Codec> audio_codecs) {
+std::vector<SegmentInfo> list_broadcasts(Codec video_codec,
+                                         const std::vector<Codec>& audio_codecs) {
   std::vector<SegmentInfo> segments;
   for (const Codec audio_codec : audio_codecs) {
     const MediaInfo info{{{0s, 2'000'000, 0, video_codec, KeyframePosition::first},
