@@ -1,0 +1,11 @@
+# Chromium's own HLS player stops at a new AAC sample rate
+
+Found by testing before this round's fixes. **Open.**
+
+**Symptom.** With `video.src`, a replay stalls where the AAC sample rate changes inside a group of pictures. Its buffer has a hole
+from there to the next keyframe. A change at a keyframe or between sessions plays, and hls.js and ffmpeg play all of them.
+
+**Cause.** Probably the player treats the new audio configuration in MPEG-TS as a new initialization, after which it needs a video keyframe.
+
+**Tried.** Writing the rest of the group of pictures before the new audio left the hole. Silence until the next keyframe would avoid the
+change, but takes up to one group of pictures of audio from the players that work now.
