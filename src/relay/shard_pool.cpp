@@ -125,6 +125,18 @@ void ShardPool::check_thread(size_t index, ThreadWatchdog& watchdog, Duration us
 }
 
 void ShardPool::set_thread_count(size_t count) {
+  try {
+    for (size_t index = 1; index <= count; ++index) {
+      if (Thread& thread = threads_[index]; !thread.thread.joinable()) {
+        // It inherits the priority of the control thread.
+        thread.thread = std::thread(&ShardPool::run_thread, this, index);
+      }
+    }
+  } catch (const std::system_error& error) {
+    // The shards stay where they are, and the next sample tries again.
+    spdlog::debug("cannot start {} backbone threads: {}", count, error.what());
+    return;
+  }
   const size_t previous_count = thread_count_.exchange(count);
   if (count == previous_count) {
     return;
@@ -132,10 +144,6 @@ void ShardPool::set_thread_count(size_t count) {
   spdlog::debug("the backbone runs on {} threads beside the control thread", count);
   get_control_loop().set_runners(list_runners(0, count));
   for (size_t index = 1; index <= std::max(count, previous_count); ++index) {
-    if (Thread& thread = threads_[index]; !thread.thread.joinable()) {
-      // It inherits the priority of the control thread.
-      thread.thread = std::thread(&ShardPool::run_thread, this, index);
-    }
     wake_thread(index);
   }
 }

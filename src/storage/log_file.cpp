@@ -160,8 +160,9 @@ uint8_t* LogFile::get_current_buffer() const {
 
 void LogFile::start_write(std::launch policy) {
   const ByteSpan bytes(get_current_buffer(), std::exchange(buffered_bytes_, 0));
-  pending_writes_.push_back(
-      std::async(policy, write_all, file_.get_value(), path_, bytes, written_bytes_));
+  // Without `deferred`, the call throws if no thread can be started.
+  pending_writes_.push_back(std::async(policy | std::launch::deferred, write_all, file_.get_value(),
+                                       path_, bytes, written_bytes_));
   written_bytes_ += bytes.size();
   buffer_index_ = (buffer_index_ + 1) % buffer_count;
 }

@@ -2,6 +2,7 @@
 
 import pathlib
 import signal
+import socket
 import subprocess
 
 import pytest
@@ -14,14 +15,19 @@ pytest_plugins = ["relay_launcher"]
 MAX_STOP_DURATION_S = 3 + 5 + 2 + 3
 
 
+def compile_library(name, output_directory):
+    library = output_directory / f"{name}.so"
+    source = pathlib.Path(__file__).with_name(f"{name}.c")
+    subprocess.check_call(["cc", "-shared", "-fPIC", "-o", library, source])
+    return library
+
+
 @pytest.fixture
 def start_webhook_relay(launcher, publish_stream, wait_until, tmp_path):
     """start_webhook_relay(port, lookup_delay_s) returns a relay that has had a publisher."""
 
     def start(port, lookup_delay_s):
-        library = tmp_path / "slow_lookups.so"
-        source = pathlib.Path(__file__).with_name("slow_lookups.c")
-        subprocess.check_call(["cc", "-shared", "-fPIC", "-o", library, source])
+        library = compile_library("slow_lookups", tmp_path)
         launcher.initialize_directory(tmp_path)
         (tmp_path / "webhook.secret").write_text("s" * 32)
         relay = launcher.launch_relay(
@@ -58,6 +64,25 @@ def test_file_size_limit_is_a_write_error(launcher, publish_stream, wait_until, 
     publish_stream(relay.create_publish_url("show"))
     wait_until(lambda: "File too large" in relay.read_log() or relay.process.poll() is not None)
     assert relay.process.poll() is None
+
+
+@pytest.mark.parametrize("is_dedicated", ["true", "false"])
+def test_task_limit_does_not_end_relay(
+    launcher, publish_stream, wait_until, tmp_path, is_dedicated
+):
+    """The threads of the shards and of SRT start after the relay."""
+    launcher.initialize_directory(tmp_path)
+    prefix = ["env", f"LD_PRELOAD={compile_library('failing_threads', tmp_path)}"]
+    options = ["--set=backbone.threads=2", f"--set=backbone.dedicated_threads={is_dedicated}"]
+    relay = launcher.launch_relay(tmp_path, *options, prefix=prefix)
+    wait_until(lambda: "has recovered" in relay.read_log())
+    host, port = relay.get_address("SRT").split(":")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as caller:
+        caller.sendto(bytes(64), (host, int(port)))
+    wait_until(lambda: "cannot accept SRT callers" in relay.read_log())
+    publish_stream(relay.create_publish_url("show"))
+    admin_url = relay.get_http_url("admin")
+    wait_until(lambda: read_metrics(admin_url)["edge_published_frames_total"] >= 15)
 
 
 def test_ca_file_replaces_system_authorities(zephyr_binary, start_relay, tmp_path):

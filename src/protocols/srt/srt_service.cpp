@@ -167,9 +167,13 @@ class SrtService final : public EdgeService {
       for (const FileDescriptor& udp_socket : acceptor_.accept_addresses(poll_timeout_ms * 1ms)) {
         start_listening(listener_.sockets.back(), udp_socket);
         create_listening_socket();
-        if (!poll_thread.joinable()) {
+      }
+      try {
+        if (!poll_thread.joinable() && listener_.sockets.size() > 1) {
           poll_thread = std::jthread([this, stop] { poll_sockets(stop); });
         }
+      } catch (const std::system_error& error) {
+        spdlog::debug("cannot start the thread that polls SRT sockets: {}", error.what());
       }
     }
   }
