@@ -1,8 +1,12 @@
 """The watch and publish pages show LIVE only while video moves, and otherwise name the cause."""
 
 import signal
+import subprocess
+import time
 
 import pytest
+from scenario_tools import SOURCE_DIRECTORY
+from selenium.webdriver.support.select import Select
 
 STREAM = "southeast-asia.host"
 SECOND_STREAM = "europe.guest"
@@ -23,6 +27,41 @@ VideoDecoder.prototype.decode = {
   fail: () => { throw new Error("simulated failure"); },
   work: originalDecode,
 }[arguments[0]];
+"""
+
+BLOCK_UDP_SCRIPT = """
+const setDescription = RTCPeerConnection.prototype.setRemoteDescription;
+RTCPeerConnection.prototype.setRemoteDescription = function ({ type, sdp }) {
+  return setDescription.call(this, { type, sdp: sdp.replace(/a=candidate.*\\r\\n/g, "") });
+};
+"""
+
+# The first requests for the edge list fail, as at an edge that is cut off.
+FAIL_DISCOVERY_SCRIPT = """
+const originalFetch = fetch;
+window.failsDiscovery = true;
+window.discoveryCount = 0;
+window.fetch = async (url, options) => {
+  const isDiscovery = String(url).includes("/v1/edges");
+  if (isDiscovery && failsDiscovery) {
+    return new Response("no quorum", { status: 503 });
+  }
+  const response = await originalFetch(url, options);
+  discoveryCount += isDiscovery;
+  return response;
+};
+"""
+
+# A restarted edge has forgotten the session, and sends no packet that would close it.
+FORGET_SESSION_SCRIPT = """
+const originalFetch = fetch;
+window.offerCount = 0;
+window.fetch = (url, options) => {
+  offerCount += options?.method === "POST";
+  const isSessionRequest = String(url).includes("/whep/") && offerCount === 0;
+  return isSessionRequest ? Promise.resolve(new Response("", { status: 404 }))
+                          : originalFetch(url, options);
+};
 """
 
 
@@ -151,3 +190,112 @@ def test_publish_page_is_not_live_while_its_edge_hangs(start_relay, browser, wai
     relay.process.send_signal(signal.SIGSTOP)
     wait_for_states("Not live: the edge confirms no media")
     relay.process.kill()
+
+
+def add_page_script(browser, source):
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": source})
+
+
+def sample_panel(browser, duration_s):
+    """Return each state and hint that the only panel shows within duration_s."""
+    texts = set()
+    end_time = time.monotonic() + duration_s
+    while time.monotonic() < end_time:
+        texts.update(browser.execute_script(READ_STATES_SCRIPT), browser.read_texts(".hint"))
+        time.sleep(0.1)
+    return texts
+
+
+def test_refused_whep_player_shows_the_reason_and_is_never_live(
+    start_relay, browser, wait_for_states
+):
+    relay = start_relay("auth.anonymous_play=false")
+    browser.get(f"{relay.get_http_url()}/live/{STREAM}?transport=whep")
+    assert not any("LIVE" in text for text in sample_panel(browser, 3))
+    wait_for_states(f"stream {STREAM} needs a")
+
+
+def test_whep_player_without_udp_does_not_deny_the_broadcast(
+    start_relay, browser, publish_stream, wait_for_states
+):
+    relay = start_relay()
+    publish_stream(relay.create_publish_url(STREAM))
+    add_page_script(browser, BLOCK_UDP_SCRIPT)
+    browser.get(f"{relay.get_http_url()}/live/{STREAM}?transport=whep")
+    assert not any("Nobody" in text for text in sample_panel(browser, 5))
+    wait_for_states("Connecting")
+
+
+def test_whep_player_replaces_a_session_that_its_edge_has_forgotten(
+    start_relay, browser, publish_stream, wait_for_states, wait_until
+):
+    relay = start_relay()
+    publisher = publish_stream(relay.create_publish_url(STREAM))
+    browser.get(f"{relay.get_http_url()}/live/{STREAM}?transport=whep")
+    wait_for_states("LIVE")
+    browser.execute_script(FORGET_SESSION_SCRIPT)
+    publisher.send_signal(signal.SIGSTOP)
+    wait_until(lambda: browser.execute_script("return offerCount") > 0, timeout_s=15)
+
+
+@pytest.mark.parametrize("fault", [{"type": "kill_site"}, {"type": "pause_site", "duration_s": 60}])
+def test_new_player_knows_the_edges_that_the_page_has_discovered(
+    start_cluster, browser, publish_stream, wait_for_states, wait_until, fault
+):
+    cluster = start_cluster("small")
+    publish_stream(cluster.create_publish_url("cgk", STREAM))
+    browser.get(f"{cluster.get_node('lon')['http_url']}/live/{STREAM}")
+    wait_for_states("LIVE")
+    # The change must precede the running player's own failover.
+    browser.execute_script("dispatchEvent(new Event('pagehide'))")
+    cluster.apply_fault(site="lon", **fault)
+    browser.select_element("#toggle-settings").click()
+    Select(browser.select_element("#transport")).select_by_value("whep")
+    wait_until(lambda: browser.select_element(".other-edge").text.startswith("Moved to edge"))
+    wait_for_states("LIVE")
+
+
+def test_player_repeats_a_failed_discovery(
+    start_cluster, browser, publish_stream, wait_for_states, wait_until
+):
+    cluster = start_cluster("small")
+    publish_stream(cluster.create_publish_url("cgk", STREAM))
+    add_page_script(browser, FAIL_DISCOVERY_SCRIPT)
+    browser.get(f"{cluster.get_node('lon')['http_url']}/live/{STREAM}")
+    wait_for_states("LIVE")
+    browser.execute_script("failsDiscovery = false")
+    wait_until(lambda: browser.execute_script("return discoveryCount") > 0, timeout_s=10)
+    cluster.apply_fault(type="kill_site", site="lon")
+    wait_until(lambda: browser.select_element(".other-edge").text.startswith("Moved to edge"))
+
+
+def test_publish_page_gives_up_an_edge_that_does_not_answer(start_relay, browser, wait_for_states):
+    relay = start_relay()
+    browser.get(f"{relay.get_http_url()}/live/{STREAM}/publish?token={relay.create_token(STREAM)}")
+    relay.process.send_signal(signal.SIGSTOP)
+    browser.select_element("#toggle").click()
+    wait_for_states("Not live: the edge has not answered")
+    assert browser.select_element("#toggle").is_enabled()
+
+
+def test_notice_of_an_invalid_delay_ends_with_a_new_delay(start_relay, browser):
+    browser.get(f"{start_relay().get_http_url()}/live/{STREAM}?delay=abc")
+    assert "Using 400 ms" in browser.read_texts("#notice")[0]
+    browser.execute_script("document.querySelector('#delay').dispatchEvent(new Event('input'))")
+    assert browser.read_texts("#notice") == [""]
+
+
+def test_pictures_do_not_wait_past_their_deadline_for_late_audio(browser):
+    source = SOURCE_DIRECTORY / "web/player/playout_clock.ts"
+    module = subprocess.check_output(["esbuild", "--bundle", "--global-name=player", source])
+    script = """
+    const clock = new player.PlayoutClock();
+    const epoch = [1n, 0n, 0n, 0n];
+    const mapFrame = (track, decodeTimeMs) =>
+      clock.mapFrame({ epoch, track, decodeTimeMs, ingestTimeMs: 5000 });
+    mapFrame("video", 2000);
+    return [mapFrame("audio", 500), mapFrame("video", 2000)];
+    """
+    audio_time_ms, video_time_ms = browser.execute_script(module.decode() + script)
+    assert 4900 <= audio_time_ms <= 5000
+    assert 5000 <= video_time_ms < 5100

@@ -5,6 +5,7 @@ import { TransportSelector } from "./transport_selector";
 
 /** After a lost connection, other edges are tried too if the next one is silent for this long. */
 const PROBE_DELAY_MS = 80;
+const DISCOVERY_RETRY_DELAY_MS = 1000;
 
 export interface EdgeConnectorListener {
   handleOpen(connection: EdgeConnection): void;
@@ -70,7 +71,7 @@ export class EdgeConnector {
       handleOpen: (connection) => {
         this.closeOtherConnections(selector);
         if (connection.transport === "websocket") {
-          void this.edges.discoverEdges(edgeUrl);
+          void this.discoverEdges(selector);
         }
         this.listener.handleOpen(connection);
       },
@@ -84,6 +85,16 @@ export class EdgeConnector {
       },
     });
     this.connections.add(selector);
+  }
+
+  /** An edge offers no list while it is cut off. */
+  private async discoverEdges(connection: TransportSelector): Promise<void> {
+    while (
+      this.connections.has(connection) &&
+      !(await this.edges.discoverEdges(connection.edgeUrl))
+    ) {
+      await new Promise((resolve) => setTimeout(resolve, DISCOVERY_RETRY_DELAY_MS));
+    }
   }
 
   /** Returns false for a message that does not concern the choice of the edge. */

@@ -2,6 +2,22 @@
 const RETRY_DELAY_MS = 1000;
 const DISCOVERY_TIMEOUT_MS = 5000;
 
+/** Resolves to the edges that `edgeUrl` offers for `stream`, or to nothing if the request fails. */
+export async function fetchEdgeUrls(
+  edgeUrl: string,
+  stream: string,
+): Promise<string[] | undefined> {
+  const reply = await fetch(`${edgeUrl}/v1/edges?stream=${encodeURIComponent(stream)}`, {
+    signal: AbortSignal.timeout(DISCOVERY_TIMEOUT_MS),
+  })
+    .then((response) => response.json() as Promise<{ edges?: { http_url: string }[] }>)
+    .catch(() => undefined);
+  // A plain edge would reveal the token, and an HTTPS page cannot open a plain WebSocket.
+  const needsTls = location.protocol === "https:" || new URL(edgeUrl).protocol === "https:";
+  const scheme = needsTls ? "https:" : "http";
+  return reply?.edges?.map((edge) => edge.http_url).filter((url) => url.startsWith(scheme));
+}
+
 /** The edges that a viewer may use: the configured ones, then those that /v1/edges ranks. */
 export class EdgeList {
   /** Each edge's last failure, in order of preference. */
@@ -19,19 +35,11 @@ export class EdgeList {
 
   /** Replaces the discovered edges by the ones that `edgeUrl` offers. False if it offers none. */
   async discoverEdges(edgeUrl: string): Promise<boolean> {
-    const reply = await fetch(`${edgeUrl}/v1/edges?stream=${encodeURIComponent(this.stream)}`, {
-      signal: AbortSignal.timeout(DISCOVERY_TIMEOUT_MS),
-    })
-      .then((response) => response.json() as Promise<{ edges: { http_url: string }[] }>)
-      .catch(() => undefined);
-    if (reply) {
-      const urls = reply.edges.map((edge) => edge.http_url);
-      // A plain edge would reveal the token, and an HTTPS page cannot open a plain WebSocket.
-      const needsTls = location.protocol === "https:" || new URL(edgeUrl).protocol === "https:";
-      const scheme = needsTls ? "https:" : "http";
-      this.setDiscoveredUrls(urls.filter((url) => url.startsWith(scheme)));
+    const urls = await fetchEdgeUrls(edgeUrl, this.stream);
+    if (urls) {
+      this.setDiscoveredUrls(urls);
     }
-    return reply !== undefined;
+    return urls !== undefined;
   }
 
   recordFailure(edgeUrl: string, nowMs: number): void {

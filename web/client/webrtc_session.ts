@@ -1,6 +1,8 @@
 /** WHIP (RFC 9725) and WHEP signaling. Edges are ICE-lite, so no candidates are trickled. */
 
 const NOTICE_TIMEOUT_MS = 3000;
+/** A viewer has other edges to try, and a publisher has only this one. */
+const ANSWER_TIMEOUTS_MS = { whep: 3000, whip: 8000 };
 
 export interface WebRtcOptions {
   edgeUrl: string;
@@ -14,6 +16,8 @@ export interface WebRtcSession {
   peerConnection: RTCPeerConnection;
   /** Resolves to why a track is not played or why the edge closed the session, if it says. */
   fetchNotice: () => Promise<string>;
+  /** Resolves to true if the edge answers that it has no such session, as after its restart. */
+  detectLostSession: () => Promise<boolean>;
   /** Closes the peer connection and ends the session at the edge. */
   close: () => void;
 }
@@ -37,6 +41,7 @@ async function negotiateSession(
       method: "POST",
       headers: { "Content-Type": "application/sdp" },
       body: peerConnection.localDescription?.sdp,
+      signal: AbortSignal.timeout(ANSWER_TIMEOUTS_MS[protocol]),
     });
     const body = await response.text();
     if (!response.ok) {
@@ -51,13 +56,26 @@ async function negotiateSession(
       );
       peerConnection.close();
     };
+    const fetchResource = () =>
+      fetch(resourceUrl, {
+        headers: authorization,
+        signal: AbortSignal.timeout(NOTICE_TIMEOUT_MS),
+      });
     const fetchNotice = () =>
-      fetch(resourceUrl, { headers: authorization, signal: AbortSignal.timeout(NOTICE_TIMEOUT_MS) })
+      fetchResource()
         .then((reply) => (reply.ok ? reply.text() : ""))
         .catch(() => "");
-    return { peerConnection, fetchNotice, close };
+    const detectLostSession = () =>
+      fetchResource()
+        .then((reply) => reply.status === 404)
+        .catch(() => false);
+    return { peerConnection, fetchNotice, detectLostSession, close };
   } catch (error) {
     peerConnection.close();
+    if (error instanceof DOMException && error.name === "TimeoutError") {
+      const timeoutSeconds = ANSWER_TIMEOUTS_MS[protocol] / 1000;
+      throw new Error(`the edge has not answered within ${timeoutSeconds} s`, { cause: error });
+    }
     throw error;
   }
 }

@@ -1,7 +1,7 @@
 import type { Site } from "./admin_client";
 import type { LinkSummary } from "./link_summary";
 
-const WITHHELD_MEANING = "works again, but failed repeatedly; routes avoid it for a while";
+const WITHHELD_MEANING = "works again, but has just failed; routes avoid it for a while";
 
 export function countAliveNodes({ nodes }: Site): number {
   return nodes.filter((node) => node.alive).length;

@@ -41,7 +41,9 @@ async function startBroadcast(): Promise<void> {
   });
   preview.srcObject = media;
   const token = tokenInput.value.trim();
+  setStatus("Connecting");
   session = await publishWhip(media, { edgeUrl: location.origin, stream, token });
+  // The button now ends the broadcast.
   setStatus("Connecting");
   const { peerConnection, fetchNotice } = session;
   monitor = new BroadcastMonitor(peerConnection, setStatus);

@@ -66,7 +66,7 @@ export abstract class StreamPanel {
   /** Without `edgeUrl`, the panel has no edge. */
   protected showEdge(edgeUrl?: string): void {
     if (edgeUrl) {
-      recordWorkingEdge(edgeUrl);
+      recordWorkingEdge(edgeUrl, this.stream);
     }
     const host = edgeUrl && new URL(edgeUrl).host;
     setText(

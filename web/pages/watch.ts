@@ -82,7 +82,10 @@ for (const control of [transportSelect, battleInput, delayInput]) {
 }
 transportSelect.addEventListener("change", openPanels);
 battleInput.addEventListener("change", openPanels);
-delayInput.addEventListener("input", applyControls);
+delayInput.addEventListener("input", () => {
+  setText("#notice", "");
+  applyControls();
+});
 soundInput.addEventListener("change", applyControls);
 addEventListener("pageshow", openPanels);
 addEventListener("pagehide", closePanels);

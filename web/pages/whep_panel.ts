@@ -76,6 +76,9 @@ export class WhepPanel extends StreamPanel {
     if (this.session.peerConnection.connectionState === "disconnected") {
       return "The edge does not answer";
     }
+    if (!this.isConnected()) {
+      return "Connecting to the edge over UDP";
+    }
     if (this.hasEnded) {
       return ENDED_STATUS;
     }
@@ -88,9 +91,16 @@ export class WhepPanel extends StreamPanel {
     return this.previousReport.bytesReceived ? "Waiting for video" : WAITING_STATUS;
   }
 
+  private isConnected(): boolean {
+    return this.session?.peerConnection.connectionState === "connected";
+  }
+
   private observePictures(): void {
     this.video.requestVideoFrameCallback(() => {
-      this.recordPicture(this.video.videoWidth, this.video.videoHeight);
+      // Closing a peer connection presents a black picture.
+      if (this.isConnected()) {
+        this.recordPicture(this.video.videoWidth, this.video.videoHeight);
+      }
       this.observePictures();
     });
   }
@@ -111,7 +121,13 @@ export class WhepPanel extends StreamPanel {
       }
       if (!this.presentation.isActive) {
         void this.showNotice(session);
-        if (!(await this.edges.discoverEdges(this.edgeUrl)) && session === this.session) {
+        const [hasEdgeList, isSessionLost] = await Promise.all([
+          this.edges.discoverEdges(this.edgeUrl),
+          session.detectLostSession(),
+        ]);
+        if (session === this.session && isSessionLost) {
+          this.retrySession("Reconnecting: the edge has lost the session");
+        } else if (session === this.session && !hasEdgeList) {
           this.leaveFailedEdge();
         }
       }

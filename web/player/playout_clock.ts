@@ -4,6 +4,8 @@ import { type Epoch, type Frame, compareEpochs } from "../client/messages";
 const WINDOW_MS = 2000;
 /** Audio that reaches the ingest edge later than its video by more than this delays both. */
 const MAX_AUDIO_LAG_MS = 100;
+/** Video waits no longer for such audio, since pictures have a deadline. */
+const MAX_VIDEO_DELAY_MS = 80;
 
 class WindowedMinimum {
   private previous = Infinity;
@@ -47,6 +49,7 @@ export class PlayoutClock {
     const videoOffsetMs = this.offsets.video.getMinimum(timeMs);
     const toleratedLagMs = Number.isFinite(videoOffsetMs) ? MAX_AUDIO_LAG_MS : 0;
     const audioOffsetMs = this.offsets.audio.getMinimum(timeMs) - toleratedLagMs;
-    return frame.decodeTimeMs + Math.max(videoOffsetMs, audioOffsetMs);
+    const maxOffsetMs = frame.track === "video" ? videoOffsetMs + MAX_VIDEO_DELAY_MS : Infinity;
+    return frame.decodeTimeMs + Math.min(Math.max(videoOffsetMs, audioOffsetMs), maxOffsetMs);
   }
 }
