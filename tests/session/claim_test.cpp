@@ -91,15 +91,14 @@ TEST_F(ClaimTest, TagsEpochWithItsName) {
 TEST_F(ClaimTest, UnacceptedResumeOnlyClaimEndsNoBroadcast) {
   const PublisherId running_publisher = establish_session(first_edge, 0);
   const Bytes unused_ticket = cluster_.obtain_ticket(second_edge, stream);
-  Sessions& sessions = cluster_.get_sessions(second_edge);
-  const PublisherId publisher{1000};
-  sessions.claim_stream({.publisher = publisher,
-                         .name = StreamName::parse(stream).value(),
-                         .ticket = unused_ticket,
-                         .is_resume_only = true},
-                        cluster_.get_time());
-  sessions.advance_time(cluster_.get_time());
-  sessions.close_publisher({publisher, /*ends_stream=*/true}, cluster_.get_time());
+  const PublisherId publisher =
+      cluster_.claim_stream(second_edge, stream, unused_ticket, 1, /*is_resume_only=*/true);
+  // The claim is sent, and the close precedes its refusal.
+  for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
+    cluster_.pause_node(registrar, 50ms);
+  }
+  cluster_.run_for(40ms);
+  cluster_.close_publisher(publisher, /*ends_stream=*/true);
   EXPECT_TRUE(keeps_lease_for(running_publisher, 3s));
   EXPECT_EQ(cluster_.get_state(registrar_a, stream), StreamState::live);
 }

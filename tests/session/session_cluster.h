@@ -66,7 +66,8 @@ class SessionCluster {
   void set_duplicate_percent(uint64_t percent) { duplicate_percent_ = percent; }
 
   PublisherId request_ticket(size_t node, std::string_view name);
-  PublisherId claim_stream(size_t node, std::string_view name, Bytes ticket, uint32_t attempt);
+  PublisherId claim_stream(size_t node, std::string_view name, Bytes ticket, uint32_t attempt,
+                           bool is_resume_only = false);
   /// Runs until the ticket is issued; throws if it is not.
   Bytes obtain_ticket(size_t node, std::string_view name);
   void close_publisher(PublisherId publisher, bool ends_stream);
