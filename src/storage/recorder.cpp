@@ -7,20 +7,23 @@ namespace zephyr::storage {
 bool Recorder::start_recording(PublisherId publisher, const StreamName& name, const Epoch& epoch,
                                const PublishOptions& options) {
   const RecordingMode mode =
-      select_recording_mode(context_.config, context_.view.get_topology(), epoch, options);
+      select_recording_mode(context_.config, context_.view.get_topology(), options);
   if (!mode.is_recorded) {
     return false;
   }
   const Session session{publisher, name, epoch, std::make_shared<SessionPlacement>()};
-  Segmenter::Sink sink = std::bind_front(&Recorder::schedule_encoding, this, session);
   std::unique_ptr<Segmenter> segmenter;
   if (mode.has_client_segments) {
     // Clients count attempts from 1. An earlier attempt may have used any index.
     session.placement->first_unused_index = epoch.attempt > 1 ? UINT64_MAX : 0;
-    segmenter = std::make_unique<ClientSegmenter>(std::move(sink), discarded_count_);
+    segmenter = std::make_unique<ClientSegmenter>(
+        std::bind_front(&Recorder::schedule_encoding, this, session), discarded_count_);
   } else {
+    Session edge_session = session;
+    edge_session.epoch.start_nonce += epoch.attempt / attempts_per_nonce;
     segmenter = std::make_unique<KeyframeSegmenter>(
-        context_.config, epoch.attempt * indexes_per_attempt, std::move(sink));
+        context_.config, epoch.attempt % attempts_per_nonce * indexes_per_attempt,
+        std::bind_front(&Recorder::schedule_encoding, this, edge_session));
   }
   if (recordings_.try_emplace(publisher, Recording{session, std::move(segmenter)}).second) {
     open_sessions_.insert(session.get_segment_id(0));

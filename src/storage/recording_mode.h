@@ -19,6 +19,8 @@ namespace storage {
 /// Where the edge chooses the indexes, each attempt of a start gets a range of this size (48 days
 /// of segments), because a new edge does not know how far the previous one got.
 inline constexpr uint32_t indexes_per_attempt = uint32_t{1} << 21;
+/// Later attempts reuse the ranges under the next start nonce, which keeps the ids in order.
+inline constexpr uint32_t attempts_per_nonce = UINT32_MAX / indexes_per_attempt + 1;
 
 inline bool has_two_regions(const Topology& topology) {
   return std::ranges::any_of(topology.sites, [&](const SiteSpec& site) {
@@ -27,16 +29,13 @@ inline bool has_two_regions(const Topology& topology) {
 }
 
 inline RecordingMode select_recording_mode(const StorageConfig& config, const Topology& topology,
-                                           const Epoch& epoch, const PublishOptions& options) {
+                                           const PublishOptions& options) {
   if (!options.record || !config.is_recording_enabled) {
     return {};
   }
   // A client keeps the segments that it chooses until they are acknowledged.
   const bool is_acknowledged = has_two_regions(topology);
   const bool has_client_segments = options.has_client_segments && is_acknowledged;
-  if (!has_client_segments && epoch.attempt > UINT32_MAX / indexes_per_attempt) {
-    return {};
-  }
   return {true, is_acknowledged, has_client_segments};
 }
 

@@ -221,6 +221,20 @@ TEST_F(ReplicationTest, FlushesEdgeChosenSegmentsOfEachAttemptUnderDistinctIds) 
   EXPECT_EQ(cluster.list_segments(5, name)->size(), 4);
 }
 
+TEST_F(ReplicationTest, RecordsEdgeChosenSegmentsOfAnyAttemptInOrder) {
+  const std::array<uint32_t, 5> attempts{1, 2047, 2048, 2049, UINT32_MAX};
+  Storage& storage = *cluster.get_node(0).storage;
+  for (size_t index = 0; index < attempts.size(); ++index) {
+    ASSERT_TRUE(storage.start_recording({}, name, {1, 1, attempts.at(index)}, {}));
+    storage.record_frame({.media = make_keyframe(0s, 100 * index, 0)}, cluster.now);
+    storage.stop_recording({}, cluster.now);
+  }
+  cluster.run_for(1s);
+  const std::vector<SegmentInfo> segments = cluster.list_segments(5, name).value();
+  EXPECT_EQ(segments.size(), attempts.size());
+  EXPECT_TRUE(std::ranges::is_sorted(segments, {}, &SegmentInfo::size_bytes));
+}
+
 TEST_F(ReplicationTest, StoresSegmentsThatEndTogether) {
   constexpr uint32_t publisher_count = 40;
   constexpr size_t payload_bytes = 500'000;

@@ -31,7 +31,7 @@ StorageClient::StorageClient(const StorageConfig& config, BootId boot_id, const 
 RecordingMode StorageClient::start_recording(PublisherId publisher, const StreamName& name,
                                              const Epoch& epoch, const PublishOptions& options) {
   const RecordingMode mode =
-      storage::select_recording_mode(config_, router_.get_topology(), epoch, options);
+      storage::select_recording_mode(config_, router_.get_topology(), options);
   if (mode.is_recorded) {
     // The actor must select the mode from the same topology.
     handle_network_change();
