@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <sstream>
 
 #include "base/cell_map.h"
@@ -132,14 +133,18 @@ std::vector<SiteId> assign_default_ids(std::vector<TomlTable>& tables, const Sit
   const auto is_taken = [&](size_t id) {
     return !known_ids.empty() && std::ranges::count(fixed_ids, static_cast<SiteId>(id)) > 0;
   };
+  std::set<SiteId> reserved_ids;
+  for (const auto& [name, id] : known_ids) {
+    reserved_ids.insert(id);
+  }
   std::vector<SiteId> ids;
   for (size_t position = 0; position < tables.size(); ++position) {
     if (!fixed_ids[position]) {
-      size_t id = is_taken(position) ? 0 : position;
-      while (id < max_site_count && is_taken(id)) {
-        ++id;
-      }
-      fixed_ids[position] = static_cast<SiteId>(id);
+      fixed_ids[position] = static_cast<SiteId>(
+          std::ranges::min(std::views::iota(size_t{0}, size_t{max_site_count}), {}, [&](size_t id) {
+            return std::tuple(is_taken(id), reserved_ids.contains(static_cast<SiteId>(id)),
+                              id != position);
+          }));
     }
     ids.push_back(*fixed_ids[position]);
   }

@@ -17,7 +17,7 @@ SiteIds collect_site_ids(const Topology& topology);
 
 /// A site keeps its id in `known_ids`, and its `id` key must not give another one. A new site
 /// without that key gets its position in the file, or the lowest free id if a known site has that
-/// one.
+/// one. The id of a known site that is not in the file is free only if no other id is.
 Topology read_topology_file(const std::filesystem::path& path, const SiteIds& known_ids = {});
 std::string format_topology(const Topology& topology);
 

@@ -71,7 +71,7 @@ void ConfigReloader::reload_config() {
   try {
     // The defaults must not replace a file that has been deleted.
     arguments_.config_file = previous_.config_file;
-    arguments_.site_ids = collect_site_ids(previous_.topology);
+    arguments_.site_ids = {.ids = relay_.copy_known_site_ids()};
     const RelayConfig next = load_relay_config(arguments_);
     validate_config(next);
     relay_.post_reload(next, [this, next](const Result<void>& result) {

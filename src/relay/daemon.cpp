@@ -49,12 +49,12 @@ void handle_signals(stream_descriptor& signals, std::function<void(uint32_t)> ha
 }
 
 /// Returns site ids if the relay must start again with these.
-std::optional<SiteIds> run_relay(const RelayArguments& arguments,
-                                 const FileDescriptor& signal_descriptor) {
+std::optional<SiteIdRecord> run_relay(const RelayArguments& arguments,
+                                      const FileDescriptor& signal_descriptor) {
   const RelayConfig config = load_relay_config(arguments);
   record_token_key_source(arguments.data_directory, config.token_key_source);
   if (arguments.site_ids) {
-    write_site_id_file(arguments.data_directory, collect_site_ids(config.topology));
+    write_site_id_file(arguments.data_directory, *arguments.site_ids);
   }
 
   // Signals and admin connections have their own thread, so that neither can block the core.
@@ -97,7 +97,7 @@ std::optional<SiteIds> run_relay(const RelayArguments& arguments,
       "relay {} listens on ports native {}, RTMP {}, HTTP {}, SRT {}, WebRTC {}; admin http://{}",
       config.topology.format_node(config.node), ports.native.plain, ports.rtmp.plain,
       ports.http.plain, ports.srt, ports.webrtc, admin_address.to_string());
-  const std::optional<SiteIds> site_ids = relay.run_until_stopped();
+  const std::optional<SiteIdRecord> site_ids = relay.run_until_stopped();
   control_context.stop();
   control_thread.join();
   return is_stop_requested ? std::nullopt : site_ids;

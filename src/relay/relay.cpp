@@ -84,7 +84,8 @@ EdgeConfig Relay::create_edge_config() {
 }
 
 SiteIdExchange::Config Relay::create_exchange_config(const std::filesystem::path& data_directory) {
-  const auto store_ids = [this, data_directory](const SiteIds& ids) {
+  const auto store_ids = [this, data_directory](const SiteIdRecord& ids) {
+    publish_known_site_ids();
     // The control thread must not wait for a sync, except to keep two writes in order.
     site_id_write_ = {};
     site_id_write_ = std::async(std::launch::async, [data_directory, ids] {
@@ -98,16 +99,32 @@ SiteIdExchange::Config Relay::create_exchange_config(const std::filesystem::path
   return {.local_node = config_.node,
           .cluster_secret = config_.cluster_secret,
           .nonce = generate_random_uint64(),
-          .is_confirmed = config_.has_known_site_ids,
+          .stored_record = config_.known_site_ids,
           .store_ids = store_ids,
-          .adopt_ids = [this](const SiteIds& ids) { adopted_site_ids_ = ids; }};
+          .adopt_ids = [this](const SiteIdRecord& ids) { adopted_site_ids_ = ids; },
+          .report_conflicts = [this] { publish_peer_addresses(); }};
+}
+
+void Relay::publish_known_site_ids() {
+  const std::scoped_lock lock(known_site_ids_mutex_);
+  known_site_ids_ = site_id_exchange_.collect_known_ids();
+}
+
+SiteIds Relay::copy_known_site_ids() const {
+  const std::scoped_lock lock(known_site_ids_mutex_);
+  return known_site_ids_;
+}
+
+void Relay::publish_peer_addresses() {
+  shards_.set_peer_addresses(peer_resolver_.get_addresses(),
+                             site_id_exchange_.get_conflicting_peers());
 }
 
 PostCompletion Relay::create_completion_poster(CoreTaskQueue& tasks) {
   return [&tasks](CoreTaskQueue::Task task) { tasks.post_task(std::move(task)); };
 }
 
-std::optional<SiteIds> Relay::run_until_stopped() {
+std::optional<SiteIdRecord> Relay::run_until_stopped() {
   edge_.start_workers();
   storage_thread_.start_thread(core_.get_storage().get_actor());
   // A delayed worker only writes larger batches; a delayed control thread is taken for failed.
@@ -187,9 +204,12 @@ void Relay::update_status(TimePoint now) {
   const auto find_channel_state =
       std::bind_front(&Backbone::find_channel_state, &core_.get_backbone());
   if (peer_resolver_.update_addresses(view, find_channel_state, now)) {
-    shards_.set_peer_addresses(peer_resolver_.get_addresses());
+    publish_peer_addresses();
   }
-  site_id_exchange_.poll_peers(core_.is_healthy());
+  const bool reaches_every_site = std::ranges::none_of(
+      view.get_topology().sites,
+      [&](const SiteSpec& site) { return view.get_live_nodes(site.id).empty(); });
+  site_id_exchange_.poll_peers({core_.is_healthy(), reaches_every_site});
   heap_reserve_.update_reserve(
       core_.get_backbone().get_router().get_routes().get_max_link_load_bps());
   const bool is_draining = stop_sequence_.get_phase() != StopPhase::running;
@@ -267,6 +287,7 @@ Result<void> Relay::apply_config(const RelayConfig& config, TimePoint now) {
   }
   peer_resolver_.set_topology(config.topology);
   site_id_exchange_.set_topology(config.topology);
+  publish_known_site_ids();
   edge_selection_.set_local_site(*config.topology.find_site(config_.node.site));
   token_verifier_.set_policy(config.token_policy);
   if (config.edge.tls_context) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <future>
+#include <mutex>
 
 #include "base/clock.h"
 #include "base/metrics_buffer.h"
@@ -30,7 +31,9 @@ class Relay final : CoreEventSink {
   ~Relay() override;
 
   /// Returns site ids if the relay has stopped because its deployment uses these instead.
-  std::optional<SiteIds> run_until_stopped();
+  std::optional<SiteIdRecord> run_until_stopped();
+  /// For a reload, on any thread; see `SiteIdExchange::collect_known_ids`.
+  [[nodiscard]] SiteIds copy_known_site_ids() const;
 
   void post_admin_request(const std::string& path, AdminResponder respond);
   /// Applies the topology, the token policy, the certificate, the webhook and the drain timeout of
@@ -43,6 +46,8 @@ class Relay final : CoreEventSink {
 
  private:
   Result<void> apply_config(const RelayConfig& config, TimePoint now);
+  void publish_known_site_ids();
+  void publish_peer_addresses();
   void run_iteration();
   void select_worker_threads();
   void advance_control(TimePoint now);
@@ -83,7 +88,9 @@ class Relay final : CoreEventSink {
   HeapReserve heap_reserve_;
 
   std::future<void> site_id_write_;
-  std::optional<SiteIds> adopted_site_ids_;
+  std::optional<SiteIdRecord> adopted_site_ids_;
+  mutable std::mutex known_site_ids_mutex_;
+  SiteIds known_site_ids_ = site_id_exchange_.collect_known_ids();
   InlineController inline_controller_;
   /// See `InlineController::Usage`; renewed with the status.
   double worker_utilization_ = 0;

@@ -121,10 +121,9 @@ void read_webrtc(TomlTable table, ClientListenerConfig& listeners) {
 }
 
 void read_topology(const path& file, const RelayArguments& arguments, RelayConfig& config) {
-  const SiteIds known_ids =
+  config.known_site_ids =
       arguments.site_ids ? *arguments.site_ids : read_site_id_file(arguments.data_directory);
-  config.topology = read_topology_file(file, known_ids);
-  config.has_known_site_ids = std::ranges::includes(known_ids, collect_site_ids(config.topology));
+  config.topology = read_topology_file(file, config.known_site_ids.ids);
 }
 
 void read_node(TomlTable table, const RelayArguments& arguments, RelayConfig& config) {

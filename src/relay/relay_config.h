@@ -6,8 +6,8 @@
 
 #include "base/clock.h"
 #include "base/publish_token.h"
+#include "base/site_id_file.h"
 #include "base/socket_address.h"
-#include "base/topology_file.h"
 #include "edge/edge_config.h"
 #include "protocols/client_listeners.h"
 #include "relay/admin/webhook_sender.h"
@@ -30,7 +30,7 @@ struct RelayArguments {
   /// Each has the form `KEY=VALUE`.
   std::vector<std::string> overrides;
   /// If set, the ids that the deployment uses, in place of those stored in `data_directory`.
-  std::optional<SiteIds> site_ids;
+  std::optional<SiteIdRecord> site_ids;
 };
 
 /// Everything that docs/configuration.md describes, validated, with the files it names read.
@@ -43,8 +43,8 @@ struct RelayConfig {
   Settings overridden_settings;
 
   Topology topology;
-  /// The id of every site was stored or given, not derived from the topology file.
-  bool has_known_site_ids = false;
+  /// The ids that were stored or given. Those of other sites derive from the topology file.
+  SiteIdRecord known_site_ids;
   NodeId node;
   Bytes cluster_secret;
   TokenPolicy token_policy;

@@ -65,8 +65,9 @@ void ShardPool::stop_threads() {
   }
 }
 
-void ShardPool::set_peer_addresses(const PeerAddresses& peers) {
+void ShardPool::set_peer_addresses(PeerAddresses peers, const std::set<NodeId>& unlinked_peers) {
   control_socket_->set_peer_addresses(peers);
+  absl::erase_if(peers, [&](const auto& peer) { return unlinked_peers.contains(peer.first); });
   for (ShardRunner& runner : runners_) {
     runner.post_peer_addresses(peers);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <thread>
 
 #include "forwarding/backbone.h"
@@ -30,7 +31,8 @@ class ShardPool final : public ShardHost {
   void attach_backbone(const Backbone& backbone);
   void stop_threads();
 
-  void set_peer_addresses(const PeerAddresses& peers);
+  /// Only the control socket sends to `unlinked_peers`, so their channels stay down.
+  void set_peer_addresses(PeerAddresses peers, const std::set<NodeId>& unlinked_peers = {});
 
   /// For the datagrams of the `SiteIdExchange`, which belong to no shard.
   std::vector<Bytes> take_control_datagrams();

@@ -2,31 +2,42 @@
 
 #include <functional>
 
+#include "base/byte_codec.h"
 #include "base/digest.h"
-#include "base/topology_file.h"
+#include "relay/site_id_merge.h"
 #include "wire/datagram.h"
 
 namespace zephyr {
 
-/// Tells a node without stored site ids those of its deployment. Once a site has been removed from
-/// a topology without `id` keys, the ids no longer follow from the file. The datagrams identify
-/// sites by name, and are authenticated with the cluster secret and the set of site names.
-/// Sans-I/O.
+/// Keeps the stored site ids of a deployment's nodes equal, whichever topology files each has seen.
+/// Links depend on the ids, so the datagrams identify nodes and sites by name, and are
+/// authenticated with the cluster secret. Sans-I/O.
 ///
-///     query: 0xF0, nonce (8 bytes), the sender's label such as "sin/0", HMAC
-///     reply: 0xF1, the query's nonce, one id for each site in the order of their names, HMAC
+///     datagram: 0xF0, kind, nonce (8 bytes), the sender's label such as "sin/0", the digest of its
+///               record, content, HMAC
+///     query:    no content
+///     notice:   no content; the sender's record has changed
+///     reply:    the query's nonce; no content if the digests are equal, and otherwise the part's
+///               index, the part count, whether the record is provisional, and for each site of the
+///               part its name, its id and whether it is in the sender's topology
 class SiteIdExchange {
  public:
   struct Config {
     NodeId local_node;
     Bytes cluster_secret;
     uint64_t nonce = 0;
-    /// The ids were stored or learned, not derived from positions in the file.
-    bool is_confirmed = false;
-    /// Called when the ids are confirmed, and when the confirmed ids change.
-    std::function<void(const SiteIds&)> store_ids;
-    /// Called if the deployment has other ids. The node must start again with them.
-    std::function<void(const SiteIds&)> adopt_ids;
+    SiteIdRecord stored_record;
+    /// Called when the record changes.
+    std::function<void(const SiteIdRecord&)> store_ids;
+    /// Called instead if the record gives the topology other ids. The node must start again.
+    std::function<void(const SiteIdRecord&)> adopt_ids;
+    /// Called when `get_conflicting_peers` changes.
+    std::function<void()> report_conflicts;
+  };
+
+  struct NodeState {
+    bool is_healthy = false;
+    bool reaches_every_site = false;
   };
 
   /// `sink` outlives the exchange.
@@ -34,31 +45,55 @@ class SiteIdExchange {
 
   /// A relay without the exchange ignores these datagrams, as of an unknown version.
   [[nodiscard]] static bool is_exchange_datagram(ByteSpan datagram) {
-    return !datagram.empty() && (datagram[0] == query_type || datagram[0] == reply_type);
+    return !datagram.empty() && datagram[0] == datagram_type;
   }
 
   void handle_datagram(ByteSpan datagram);
   void set_topology(const Topology& topology);
-  /// Call it periodically. Until the ids are confirmed, it asks the next few peers. A node that
-  /// `is_healthy` has reached a quorum under its ids, which confirms them too.
-  void poll_peers(bool is_healthy);
+  /// Call it every 100 ms. It asks the next peers for their ids, and stores those of new sites once
+  /// the peers have had time to contradict them.
+  void poll_peers(NodeState state);
+
+  /// The stored ids and those of the topology, from which a reload assigns those of new sites.
+  [[nodiscard]] SiteIds collect_known_ids() const;
+  /// The peers whose stored ids contradict this node's. No link may be used with them.
+  [[nodiscard]] const std::set<NodeId>& get_conflicting_peers() const { return conflicting_peers_; }
 
  private:
-  static constexpr uint8_t query_type = 0xF0;
-  static constexpr uint8_t reply_type = 0xF1;
+  static constexpr uint8_t datagram_type = 0xF0;
 
-  void handle_query(uint64_t nonce, std::string_view sender_label);
-  void handle_reply(ByteSpan id_bytes);
-  void confirm_ids();
-  void send_datagram(NodeId destination, uint8_t type, uint64_t nonce, ByteSpan payload);
+  enum class Kind : uint8_t { query, notice, reply };
+
+  struct PartialReply {
+    Digest digest{};
+    NodeSiteIds site_ids;
+    std::set<size_t> part_indexes;
+  };
+
+  void send_reply(NodeId destination, uint64_t nonce, const Digest& query_digest);
+  void handle_reply_part(NodeId sender, const Digest& digest, ByteReader& reader);
+  void merge_peer_ids(NodeId sender, const NodeSiteIds& peer);
+  void store_topology_ids();
+  void store_record(const SiteIdRecord& record);
+  void clear_conflict(NodeId peer);
+  void send_datagram(NodeId destination, Kind kind, uint64_t nonce, ByteSpan content = {});
+  [[nodiscard]] bool has_stored_topology_ids() const;
 
   Config config_;
   DatagramSink& sink_;
+  Digest key_;
   Topology topology_;
-  SiteIds ids_;
-  Digest key_{};
+  SiteIds topology_ids_;
+  SiteIdRecord record_;
+  Digest record_digest_;
   std::vector<NodeId> peers_;
-  size_t next_peer_index_ = 0;
+  size_t next_peer_index_;
+  size_t poll_count_ = 0;
+  /// Consecutive polls.
+  size_t healthy_poll_count_ = 0;
+  bool has_adopted_ids_ = false;
+  std::map<NodeId, PartialReply> partial_replies_;
+  std::set<NodeId> conflicting_peers_;
 };
 
 }  // namespace zephyr

@@ -69,7 +69,16 @@ TEST(TopologyFileTest, SitesKeepTheirIds) {
   EXPECT_EQ(assign_ids("dca", create_ids("a-cd")), create_ids("a-cd"));
   EXPECT_EQ(assign_ids("acdef", create_ids("a-cd")), create_ids("aecdf"));
   EXPECT_EQ(assign_ids("eab", create_ids("ab")), create_ids("abe"));
-  EXPECT_EQ(assign_ids("axc", create_ids("abc")), create_ids("axc"));
+  EXPECT_EQ(assign_ids("axc", create_ids("abc")), create_ids("a-cx"));
+  EXPECT_EQ(assign_ids("acb", create_ids("abc")), create_ids("abc"));
+}
+
+TEST(TopologyFileTest, ReusesTheIdOfARemovedSiteOnlyIfNoOtherIsFree) {
+  SiteIds known_ids{{"a", SiteId{0}}};
+  for (size_t id = 1; id < max_site_count; ++id) {
+    known_ids[fmt::format("removed{}", id)] = static_cast<SiteId>(id);
+  }
+  EXPECT_EQ(assign_ids("xa", known_ids).at("x"), SiteId{1});
 }
 
 TEST(TopologyFileTest, AcceptsByteOrderMark) {

@@ -6,7 +6,7 @@ import tomllib
 import urllib.request
 
 import pytest
-from http_tools import count_durable_segments
+from http_tools import count_durable_segments, read_metrics
 from media_tools import decode_video
 from site_deployment import SiteDeployment, find_free_backbone_address, format_topology
 
@@ -115,7 +115,7 @@ def test_damaged_site_ids_are_replaced_by_those_of_the_peers(deployment, write_m
     write_mesh("sin", "fra", "lon")
     deployment.reload_nodes()
     path = deployment.get_data_directory("lon") / "site-ids.toml"
-    wait_until(lambda: b"cgk" not in path.read_bytes())
+    wait_until(lambda: path.exists() and b"is_provisional = false" in path.read_bytes())
     content = path.read_bytes()
     for damaged_content in (content.replace(b"id = 3", b"id = 7"), bytes(len(content))):
         deployment.stop_node("lon")
@@ -123,6 +123,34 @@ def test_damaged_site_ids_are_replaced_by_those_of_the_peers(deployment, write_m
         start_nodes(deployment, "lon")
         assert f"{path} is damaged" in deployment.relays["lon"].read_log()
         wait_until(lambda: path.read_bytes() == content)
+
+
+def test_node_with_contradicting_site_ids_gets_no_link(deployment, write_mesh, wait_until):
+    def store_ids(*names):
+        write_mesh(*names)
+        start_nodes(deployment, *names)
+        path = deployment.get_data_directory("lon") / "site-ids.toml"
+        wait_until(lambda: path.exists() and b"is_provisional = false" in path.read_bytes())
+        content = path.read_bytes()
+        for name in names:
+            deployment.stop_node(name)
+            shutil.rmtree(deployment.get_data_directory(name))
+        return content
+
+    swapped_ids = store_ids("sin", "fra", "lon", "mad", "cgk")
+    names = ("sin", "fra", "lon", "cgk", "mad")
+    write_mesh(*names)
+    start_nodes(deployment, *names)
+    path = deployment.get_data_directory("lon") / "site-ids.toml"
+    wait_until(lambda: path.exists() and b"is_provisional = false" in path.read_bytes())
+    deployment.stop_node("lon")
+    path.write_bytes(swapped_ids)
+    relay = deployment.start_node("lon")
+    wait_until(lambda: relay.read_log().count("refuses to link") == 4)
+    assert 'site "cgk" has id 3 there and id 4 here' in relay.read_log()
+    admin_url = relay.get_http_url("admin")
+    wait_until(lambda: read_metrics(admin_url)["routing_reachable_sites"] == 1)
+    assert path.read_bytes() == swapped_ids
 
 
 def test_node_of_a_deployment_does_not_start_alone_or_under_another_id(deployment, launcher):
