@@ -131,7 +131,7 @@ std::vector<SiteId> assign_default_ids(std::vector<TomlTable>& tables, const Sit
     }
   }
   const auto is_taken = [&](size_t id) {
-    return !known_ids.empty() && std::ranges::count(fixed_ids, static_cast<SiteId>(id)) > 0;
+    return std::ranges::count(fixed_ids, static_cast<SiteId>(id)) > 0;
   };
   std::set<SiteId> reserved_ids;
   for (const auto& [name, id] : known_ids) {

@@ -73,6 +73,13 @@ TEST(TopologyFileTest, SitesKeepTheirIds) {
   EXPECT_EQ(assign_ids("acb", create_ids("abc")), create_ids("abc"));
 }
 
+TEST(TopologyFileTest, SiteWithoutIdKeyAvoidsTheIdKeysOfOthers) {
+  const std::string second_site = absl::StrReplaceAll(one_site, {{"sin", "fra"}, {"a:1", "b:1"}});
+  const Topology topology = read_topology_text(
+      absl::StrReplaceAll(one_site, {{"region", "id = 1\nregion"}}) + second_site);
+  EXPECT_EQ(topology.find_site("fra")->id, SiteId{0});
+}
+
 TEST(TopologyFileTest, ReusesTheIdOfARemovedSiteOnlyIfNoOtherIsFree) {
   SiteIds known_ids{{"a", SiteId{0}}};
   for (size_t id = 1; id < max_site_count; ++id) {
