@@ -1,5 +1,7 @@
 #include "storage/rpc_endpoint.h"
 
+#include <numeric>
+
 #include "base/byte_codec.h"
 #include "wire/common_codec.h"
 
@@ -13,6 +15,9 @@ constexpr size_t initial_window_bytes = size_t{8} << 20;
 constexpr size_t max_window_bytes = size_t{64} << 20;
 /// Replay and repair start no chunk above this, so new segments never queue far behind them.
 constexpr size_t background_window_bytes = size_t{4} << 20;
+/// Each of them may always have a quarter of the window in flight, up to this, because recording
+/// alone can exceed that limit for as long as its streams run.
+constexpr size_t max_reserved_bytes = size_t{2} << 20;
 
 /// A window's unfinished bytes are spread over this time. A segment sent at once would delay live
 /// packets in each link's buffer and in each shard of its path.
@@ -77,7 +82,8 @@ void RpcEndpoint::cancel_call(CallId id, TimePoint now) {
     return;
   }
   Window& window = get_window(call.destination);
-  window.in_flight_bytes -= call.deadline ? call.options.transfer_bytes : 0;
+  window.in_flight_bytes[std::to_underlying(call.options.priority)] -=
+      call.deadline ? call.options.transfer_bytes : 0;
   window.unfinished_bytes -= call.options.transfer_bytes;
   schedule_fill(call.destination, now);
 }
@@ -124,7 +130,8 @@ void RpcEndpoint::handle_message(NodeId source, ByteSpan payload, TimePoint now)
     return;
   }
   if (const size_t bytes = call->second.options.transfer_bytes; bytes != 0) {
-    if (Window& window = get_window(source); window.in_flight_bytes * 2 > window.limit_bytes) {
+    if (Window& window = get_window(source);
+        window.sum_in_flight_bytes() * 2 > window.limit_bytes) {
       window.limit_bytes = std::min(window.limit_bytes + bytes / 4, max_window_bytes);
     }
   }
@@ -165,28 +172,46 @@ void RpcEndpoint::schedule_fill(NodeId destination, TimePoint now) {
   }
 }
 
+std::deque<CallId>* RpcEndpoint::Window::select_queue() {
+  const size_t reserved_bytes = std::min(limit_bytes / 4, max_reserved_bytes);
+  for (const TransferPriority priority : {TransferPriority::replay, TransferPriority::repair}) {
+    const size_t index = std::to_underlying(priority);
+    if (!queues[index].empty() && in_flight_bytes[index] < reserved_bytes) {
+      return &queues[index];
+    }
+  }
+  size_t priority_limit_bytes = limit_bytes;
+  for (std::deque<CallId>& queue : queues) {
+    if (!queue.empty() && sum_in_flight_bytes() < priority_limit_bytes) {
+      return &queue;
+    }
+    priority_limit_bytes = std::min(limit_bytes, background_window_bytes);
+  }
+  return nullptr;
+}
+
+size_t RpcEndpoint::Window::sum_in_flight_bytes() const {
+  return std::reduce(in_flight_bytes.begin(), in_flight_bytes.end());
+}
+
 void RpcEndpoint::fill_window(NodeId destination, TimePoint now) {
   Window& window = get_window(destination);
-  size_t limit_bytes = window.limit_bytes;
-  for (std::deque<CallId>& queue : window.queues) {
-    while (!queue.empty() && window.in_flight_bytes < limit_bytes) {
-      if (window.next_send_time > now) {
-        schedule_fill(destination, now);
-        return;
-      }
-      const auto call = calls_.find(queue.front());
-      queue.pop_front();
-      if (call != calls_.end()) {
-        const size_t bytes = call->second.options.transfer_bytes;
-        window.in_flight_bytes += bytes;
-        window.next_send_time =
-            std::max(window.next_send_time, now - max_pacing_credit) +
-            pacing_duration * bytes / std::max(window.unfinished_bytes, min_paced_bytes);
-        call->second.deadline = now + call->second.options.timeout;
-        transmit_request(call->first, now);
-      }
+  while (std::deque<CallId>* const queue = window.select_queue()) {
+    if (window.next_send_time > now) {
+      schedule_fill(destination, now);
+      return;
     }
-    limit_bytes = std::min(limit_bytes, background_window_bytes);
+    const auto call = calls_.find(queue->front());
+    queue->pop_front();
+    if (call != calls_.end()) {
+      const CallOptions& options = call->second.options;
+      window.in_flight_bytes[std::to_underlying(options.priority)] += options.transfer_bytes;
+      window.next_send_time = std::max(window.next_send_time, now - max_pacing_credit) +
+                              pacing_duration * options.transfer_bytes /
+                                  std::max(window.unfinished_bytes, min_paced_bytes);
+      call->second.deadline = now + options.timeout;
+      transmit_request(call->first, now);
+    }
   }
 }
 

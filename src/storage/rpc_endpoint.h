@@ -82,8 +82,13 @@ class RpcEndpoint {
   };
 
   struct Window {
+    /// The queue whose first call may start, if any.
+    std::deque<CallId>* select_queue();
+    [[nodiscard]] size_t sum_in_flight_bytes() const;
+
     size_t limit_bytes;
-    size_t in_flight_bytes = 0;
+    /// Indexed by `TransferPriority`.
+    std::array<size_t, 3> in_flight_bytes{};
     /// In flight or queued.
     size_t unfinished_bytes = 0;
     TimePoint next_send_time = TimePoint::min();
