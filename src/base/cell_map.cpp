@@ -110,6 +110,14 @@ CellMap::CellMap(const Topology& topology) {
   }
 }
 
+std::optional<CellSpec> CellMap::adopt_cell(const CellSpec& cell) {
+  const auto current = std::ranges::find(cells_, cell.region, &CellSpec::region);
+  if (current == cells_.end() || cell.version <= current->version) {
+    return std::nullopt;
+  }
+  return std::exchange(*current, cell);
+}
+
 const CellSpec& CellMap::get_home_cell(const StreamName& name) const {
   const std::string_view text = name.get_text();
   if (const size_t dot = text.find('.'); dot != std::string_view::npos) {

@@ -35,6 +35,9 @@ class CellMap {
   /// One cell per region, ordered by region name.
   [[nodiscard]] std::span<const CellSpec> get_cells() const { return cells_; }
 
+  /// If `cell` has a higher version than its region's cell, replaces that one and returns it.
+  std::optional<CellSpec> adopt_cell(const CellSpec& cell);
+
   /// `<region>.<id>` is homed in that region's cell; any other name hashes to a cell.
   [[nodiscard]] const CellSpec& get_home_cell(const StreamName& name) const;
 

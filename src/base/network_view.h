@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -36,6 +37,13 @@ struct NodeStatus {
   bool operator==(const NodeStatus&) const = default;
 };
 
+/// A link that is up in both directions; see `NetworkView::find_base_link_delay`.
+struct WorkingLink {
+  SiteId first{};
+  SiteId second{};
+  Duration base_delay{};
+};
+
 /// One node's current knowledge of the overlay. It may be stale: use it for liveness and for
 /// speed, never for safety.
 class NetworkView {
@@ -66,6 +74,18 @@ class NetworkView {
   /// Nodes that hold the same advertisements get the same value.
   [[nodiscard]] virtual std::optional<Duration> find_base_link_delay(SiteId first,
                                                                      SiteId second) const = 0;
+
+  /// A view with advertisements also lists the links that its own topology lacks, so that nodes
+  /// agree on the result while their topology files differ.
+  [[nodiscard]] virtual std::vector<WorkingLink> list_working_links() const {
+    std::vector<WorkingLink> links;
+    for (const LinkSpec& link : get_topology().links) {
+      if (const std::optional<Duration> delay = find_base_link_delay(link.first, link.second)) {
+        links.push_back({link.first, link.second, *delay});
+      }
+    }
+    return links;
+  }
 };
 
 }  // namespace zephyr

@@ -12,15 +12,7 @@ constexpr Duration in_site_report_interval = 50ms;
 }  // namespace
 
 ParentSelector::ParentSelector(const NetworkView& view)
-    : view_(view), topology_(view.get_topology()), cell_map_(topology_) {}
-
-void ParentSelector::handle_network_change() {
-  trees_.clear();
-  if (topology_ != view_.get_topology()) {
-    topology_ = view_.get_topology();
-    cell_map_ = CellMap(topology_);
-  }
-}
+    : view_(view), cell_map_(view.get_topology()) {}
 
 std::optional<ParentChoice> ParentSelector::select_parent(const WatchEntry& entry) {
   switch (entry.level) {
@@ -74,8 +66,12 @@ std::optional<ParentChoice> ParentSelector::select_site_parent(const StreamName&
     return choose_node(root, WatchLevel::root, {});
   }
   const WatchTree& tree = trees_.try_emplace(root->site, view_, root->site).first->second;
-  // A site that reaches the root only over one-way links is in no tree and reports directly.
-  const SiteId parent = tree.find_parent(local_site).value_or(root->site);
+  // A site that reaches the root only over one-way links is in no tree and reports directly. So
+  // does one whose topology lacks its parent.
+  SiteId parent = tree.find_parent(local_site).value_or(root->site);
+  if (view_.get_topology().find_site(parent) == nullptr) {
+    parent = root->site;
+  }
   std::optional<ParentChoice> choice =
       choose_node(view_.find_stream_owner(parent, name.get_id()), WatchLevel::site,
                   site_report_interval * std::max<int>(tree.get_child_count(parent), 1));

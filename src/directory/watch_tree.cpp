@@ -10,12 +10,9 @@
 namespace zephyr {
 
 WatchTree::WatchTree(const NetworkView& view, SiteId root) {
-  std::map<SiteId, std::vector<std::pair<SiteId, Duration>>> neighbors;
-  for (const LinkSpec& link : view.get_topology().links) {
-    if (const std::optional<Duration> delay = view.find_base_link_delay(link.first, link.second)) {
-      neighbors[link.first].emplace_back(link.second, *delay);
-      neighbors[link.second].emplace_back(link.first, *delay);
-    }
+  std::map<SiteId, std::map<SiteId, Duration>> neighbors;
+  for (const WorkingLink& link : view.list_working_links()) {
+    neighbors[link.first][link.second] = neighbors[link.second][link.first] = link.base_delay;
   }
 
   // Dijkstra's algorithm over (delay to the root, site, proposed parent).
@@ -47,7 +44,8 @@ WatchTree::WatchTree(const NetworkView& view, SiteId root) {
     }
     vertices_[std::to_underlying(site)].parent = parent;
     ++vertices_[std::to_underlying(parent)].child_count;
-    children[parent].emplace_back(site, view.find_base_link_delay(parent, site).value_or(distance));
+    const auto link = neighbors[parent].find(site);
+    children[parent].emplace_back(site, link != neighbors[parent].end() ? link->second : distance);
     attach_site(site, distance);
   }
 }

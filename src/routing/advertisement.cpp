@@ -37,6 +37,23 @@ bool has_similar_cost(const AdvertisedLink& first, const AdvertisedLink& second)
 
 }  // namespace
 
+std::vector<WorkingLink> collect_working_links(const AdvertisementMap& advertisements) {
+  std::vector<WorkingLink> links;
+  for (const auto& [site, advertisement] : advertisements) {
+    for (const auto& [neighbor, link] : advertisement.links) {
+      const auto other_end = advertisements.find(neighbor);
+      if (neighbor < site || !link.is_up || other_end == advertisements.end()) {
+        continue;
+      }
+      const auto reverse = other_end->second.links.find(site);
+      if (reverse != other_end->second.links.end() && reverse->second.is_up) {
+        links.push_back({site, neighbor, (link.base_delay + reverse->second.base_delay) / 2});
+      }
+    }
+  }
+  return links;
+}
+
 bool has_membership_difference(const Advertisement& first, const Advertisement& second) {
   return first.configured_node_count != second.configured_node_count ||
          !is_equivalent_map(first.nodes, second.nodes,

@@ -70,6 +70,9 @@ NodeSet collect_nodes(const Advertisement* advertisement, Predicate is_member) {
   return nodes;
 }
 
+/// The links that both ends advertise as up, each once.
+std::vector<WorkingLink> collect_working_links(const AdvertisementMap& advertisements);
+
 /// True if the site's size, its live nodes or their status differ structurally.
 bool has_membership_difference(const Advertisement& first, const Advertisement& second);
 

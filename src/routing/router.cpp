@@ -269,4 +269,8 @@ std::optional<Duration> Router::find_base_link_delay(SiteId first, SiteId second
   return get_routes().find_base_link_delay(first, second);
 }
 
+std::vector<WorkingLink> Router::list_working_links() const {
+  return collect_working_links(components_->database.get_advertisements());
+}
+
 }  // namespace zephyr

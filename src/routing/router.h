@@ -110,6 +110,7 @@ class Router final : public NetworkView {
   [[nodiscard]] std::optional<Duration> find_path_delay(SiteId site) const override;
   [[nodiscard]] std::optional<Duration> find_base_link_delay(SiteId first,
                                                              SiteId second) const override;
+  [[nodiscard]] std::vector<WorkingLink> list_working_links() const override;
 
  private:
   struct Components;

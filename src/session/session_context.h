@@ -7,6 +7,7 @@
 #include "base/network_view.h"
 #include "session/session_config.h"
 #include "session/session_listener.h"
+#include "wire/cell_codec.h"
 #include "wire/common_codec.h"
 #include "wire/session.pb.h"
 
@@ -61,9 +62,6 @@ struct SessionContext {
   void send_message(NodeId destination, const CellSpec& cell, session_proto::Message& message,
                     TimePoint now) const;
 };
-
-/// Returns nothing if the number of members is invalid.
-std::optional<CellSpec> parse_cell(const session_proto::Cell& cell);
 
 inline bool is_same_grant(const session_proto::Grant& left, const session_proto::Grant& right) {
   return left.registrar_boot_id() == right.registrar_boot_id() && left.number() == right.number();

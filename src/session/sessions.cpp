@@ -98,8 +98,15 @@ bool Sessions::adopt_membership(Registrar& registrar, const CellSpec& cell, Time
     spdlog::info("the cell of region \"{}\" changes to version {}", cell.region, cell.version);
     registrar.set_membership(cell, now);
     claimant_->set_membership(cell);
+    adopted_cells_.push_back(cell);
   }
   return true;
+}
+
+void Sessions::adopt_cell(const CellSpec& cell, TimePoint now) {
+  if (Registrar* registrar = find_registrar(cell.region)) {
+    adopt_membership(*registrar, cell, now);
+  }
 }
 
 void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {

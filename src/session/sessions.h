@@ -48,6 +48,10 @@ class Sessions {
 
   /// Every local registrar votes; true on a node without one. For `NodeStatus`; poll it.
   [[nodiscard]] bool is_recovered() const;
+  /// Has no effect unless `cell` has a higher version than the one in use.
+  void adopt_cell(const CellSpec& cell, TimePoint now);
+  /// The cells whose version has risen since the last call.
+  std::vector<CellSpec> take_adopted_cells() { return std::exchange(adopted_cells_, {}); }
   /// See `NodeStatus::recovered_cell_mask`.
   [[nodiscard]] uint64_t get_recovered_cell_mask() const;
 
@@ -87,6 +91,7 @@ class Sessions {
   /// Until this time the first check waits for a quorum that is live to recover.
   TimePoint boot_recovery_end_;
   bool is_isolated_ = false;
+  std::vector<CellSpec> adopted_cells_;
 };
 
 }  // namespace zephyr

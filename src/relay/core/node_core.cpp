@@ -26,6 +26,13 @@ void NodeCore::advance_time(TimePoint now) {
   sessions_.advance_time(now);
   resume_held_publishers(now);
   complete_pending_closes(now);
+  // Either module can hear of a replaced registrar before this node's topology is reloaded.
+  for (const CellSpec& cell : sessions_.take_adopted_cells()) {
+    directory_.adopt_cell(cell, now);
+  }
+  for (const CellSpec& cell : directory_.take_adopted_cells()) {
+    sessions_.adopt_cell(cell, now);
+  }
   directory_.advance_time(now);
   storage_.advance_time(now);
   reference_frame_repair_.advance_time(now);

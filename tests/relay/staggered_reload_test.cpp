@@ -1,0 +1,88 @@
+// Streams continue while the nodes' topology files differ for longer than a watch lives.
+
+#include <gtest/gtest.h>
+
+#include "relay/simulated_workload.h"
+
+namespace zephyr {
+namespace {
+
+/// A ring, in which the link from `g` to `a` turns the shortest paths of `e` and `f` around.
+constexpr std::string_view network = R"(
+name = "ring"
+duration_s = 60
+sites = [
+  {name = "a", region = "r", latitude = 0, longitude = 0},
+  {name = "b", region = "r", latitude = 0, longitude = 1},
+  {name = "c", region = "r", latitude = 0, longitude = 2},
+  {name = "d", region = "r", latitude = 0, longitude = 3},
+  {name = "e", region = "r", latitude = 0, longitude = 4},
+  {name = "f", region = "r", latitude = 50, longitude = 2},
+  {name = "g", region = "r", latitude = -50, longitude = 2},
+]
+links = [
+  {sites = ["a", "b"], delay_ms = 5, capacity_mbps = 1000},
+  {sites = ["b", "c"], delay_ms = 5, capacity_mbps = 1000},
+  {sites = ["a", "c"], delay_ms = 5, capacity_mbps = 1000},
+  {sites = ["c", "d"], delay_ms = 40, capacity_mbps = 1000},
+  {sites = ["d", "e"], delay_ms = 20, capacity_mbps = 1000},
+  {sites = ["e", "f"], delay_ms = 5, capacity_mbps = 1000},
+  {sites = ["f", "g"], delay_ms = 5, capacity_mbps = 1000},
+  {sites = ["g", "b"], delay_ms = 80, capacity_mbps = 1000},
+  {sites = ["g", "a"], delay_ms = 5, capacity_mbps = 1000},
+]
+publishers = [{group = "s", count = 20, sites = ["a"], bitrate_kbps = 50, ramp_s = 0.2, record = false}]
+viewers = [{group = "s", count = 80, sites = ["e", "f"], start_s = 0.5, ramp_s = 0.2}]
+)";
+
+class StaggeredReloadTest : public testing::Test {
+ protected:
+  [[nodiscard]] NodeId get_node(char site) const {
+    return {workload_.get_scenario().find_site(std::string(1, site)).value(), 0};
+  }
+
+  /// `sites` has one character for each site.
+  void reload_sites(std::string_view sites, const Topology& topology) {
+    for (const char site : sites) {
+      ASSERT_TRUE(workload_.get_simulation().set_topology(get_node(site), topology));
+    }
+  }
+
+  void expect_every_frame() {
+    workload_.run_until(30s);
+    EXPECT_GT(workload_.get_counts().on_time_count, 10'000);
+    EXPECT_EQ(workload_.get_counts().missed_count, 0);
+    EXPECT_LE(workload_.get_max_stall(), 400ms);
+  }
+
+  SimulatedWorkload workload_{{.step_interval = 2ms}, parse_scenario(network, "ring")};
+  Topology topology_ = workload_.get_scenario().make_topology();
+};
+
+TEST_F(StaggeredReloadTest, AddsALinkThatOneNodeDoesNotKnow) {
+  Topology initial = topology_;
+  initial.links.pop_back();
+  reload_sites("abcdefg", initial);
+  workload_.run_until(3s);
+  reload_sites("abcdeg", topology_);
+  expect_every_frame();
+}
+
+class RegistrarReloadTest : public StaggeredReloadTest,
+                            public testing::WithParamInterface<const char*> {};
+
+TEST_P(RegistrarReloadTest, ReplacesARegistrarAtSomeNodesOnly) {
+  CellSpec cell = CellMap(topology_).get_cells().front();
+  ASSERT_TRUE(is_cell_member(cell, get_node('c')));
+  std::ranges::replace(cell.members, get_node('c'), get_node('g'));
+  ++cell.version;
+  topology_.cells = {cell};
+  workload_.run_until(3s);
+  reload_sites(GetParam(), topology_);
+  expect_every_frame();
+}
+
+INSTANTIATE_TEST_SUITE_P(ReloadedSites, RegistrarReloadTest, testing::Values("a", "f", "abd"));
+
+}  // namespace
+}  // namespace zephyr
