@@ -70,9 +70,9 @@ TEST_F(LaneTest, KeepsThePathWhenOneLaneFails) {
 TEST_F(LaneTest, KeepsALinkUpWhoseFirstLaneFailsAtTheEndWithoutLoad) {
   overlay.fail_lane(0);
   overlay.run_for(5s);
-  const NetworkView& view = overlay.get_backbone(make_node(0)).get_network_view();
-  EXPECT_NE(view.find_base_link_delay(make_node(0).site, make_node(1).site), std::nullopt);
-  EXPECT_NE(view.find_base_link_delay(make_node(1).site, make_node(3).site), std::nullopt);
+  for (const int site : {0, 3}) {
+    EXPECT_EQ(overlay.read_metric(make_node(site), "routing_link_up"), 2);
+  }
   expect_every_frame();
 }
 

@@ -198,7 +198,7 @@ TEST_F(PartialFailureTest, RegistrarThatCannotRecoverDoesNotCountTowardsAQuorum)
   simulation_.run_for(5s);
   EXPECT_FALSE(simulation_.find_core(make_node('a'))->is_healthy());
   EXPECT_TRUE(simulation_.find_core(make_node('d'))->get_sessions().is_isolated());
-  EXPECT_THAT(current_flags_, ElementsAre(false));
+  ASSERT_THAT(current_flags_, ElementsAre(false));
 
   simulation_.restart_node(make_node('b'));
   simulation_.run_for(5s);
