@@ -53,6 +53,9 @@ class PublishCommand final : private PublisherListener {
     input_.read_frame();
     context_.run();
     get_value_or_throw(result_);
+    if (frame_count_ == 0) {
+      throw_error("stopped before an edge accepted the stream");
+    }
     spdlog::info("published {} frames; {} segments acknowledged", frame_count_,
                  acknowledged_indexes_.size());
     if (const PublisherStatus status = publisher_.get_status();
@@ -75,6 +78,13 @@ class PublishCommand final : private PublisherListener {
             throw_error("{} within {} s", problem, timeout_.count());
           }
         });
+  }
+
+  /// Restarted at each progress: the backlog of a slow uplink may need longer than `timeout_`.
+  void start_end_timeout() {
+    if (is_ending_) {
+      start_timeout("the last segments were not acknowledged");
+    }
   }
 
   /// The claim waits for the first frame, so that invalid input cannot supersede a live session.
@@ -113,7 +123,7 @@ class PublishCommand final : private PublisherListener {
       throw_error("read no frame of a supported codec; encode with `-c:v libx264 -c:a aac`");
     }
     if (!std::exchange(is_ending_, true)) {
-      start_timeout("the last segments were not acknowledged");
+      start_end_timeout();
       publisher_.end_broadcast(tcp_client_.get_time());
       if (const size_t count = publisher_.get_status().unacknowledged_segment_count; count > 2) {
         spdlog::info("completing the recording: {} segments remain", count);
@@ -173,11 +183,12 @@ class PublishCommand final : private PublisherListener {
 
   void handle_segment_acknowledged(Attempt /*attempt*/, const SegmentId& id,
                                    TimePoint /*now*/) override {
-    // The backlog of a slow uplink may need longer than the timeout, which only detects a halt.
-    if (acknowledged_indexes_.insert(id.index).second && is_ending_) {
-      start_timeout("the last segments were not acknowledged");
+    if (acknowledged_indexes_.insert(id.index).second) {
+      start_end_timeout();
     }
   }
+
+  void handle_upload_progress() override { start_end_timeout(); }
 
   void handle_segment_discarded(uint32_t /*index*/) override { ++discarded_segment_count_; }
 
@@ -223,8 +234,9 @@ void define_publish_command(CLI::App& command) {
       ->allow_extra_args(false);
   command.add_flag("!--no-record", options->record, "Do not record the stream");
   command
-      .add_option("--timeout-s", options->timeout_s,
-                  "Seconds to wait for the first edge, and for each last acknowledgement")
+      .add_option(
+          "--timeout-s", options->timeout_s,
+          "Seconds to wait for the first edge, and at the end for the recording to progress")
       ->check(CLI::Range(1U, UINT32_MAX))
       ->capture_default_str();
   command.callback([options] { PublishCommand(*options).run_broadcast(); });

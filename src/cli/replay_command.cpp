@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include <cstring>
+
 #include "base/timeline_normalizer.h"
 #include "cli/client_options.h"
 #include "cli/command_registry.h"
@@ -27,6 +29,9 @@ class ReplayCommand final : private ReplayListener {
   void run_replay() {
     reader_.start_replay(tcp_client_.get_time());
     context_.run();
+    if (options_.output_path.empty() && std::fflush(stdout) != 0) {
+      throw_error("cannot write to the standard output: {}", std::strerror(errno));
+    }
     if (segment_count_ == 0) {
       throw_error("{} has no recorded segment", options_.client.stream_name);
     }

@@ -58,11 +58,7 @@ class WatchCommand final : private ViewerListener {
     if (output_ && (is_decodable || frame.media.track == Track::audio)) {
       output_->write_frame(frame);
     }
-    if (epoch_ != frame.epoch) {
-      epoch_ = frame.epoch;
-      end_timer_.cancel_expiry();
-      update_end_timer();
-    }
+    record_epoch(frame.epoch);
     ++frame_count_;
     retry_log_.clear_errors();
     interval_bytes_ += frame.media.payload.size();
@@ -129,6 +125,16 @@ class WatchCommand final : private ViewerListener {
     if (state == StreamState::ended) {
       ended_epoch_ = epoch;
       update_end_timer();
+    } else if (state == StreamState::live) {
+      record_epoch(epoch);
+    }
+  }
+
+  void record_epoch(const Epoch& epoch) {
+    if (epoch > epoch_) {
+      epoch_ = epoch;
+      end_timer_.cancel_expiry();
+      update_end_timer();
     }
   }
 
@@ -155,7 +161,7 @@ class WatchCommand final : private ViewerListener {
   std::optional<FlvOutput> output_;
   RetryLog retry_log_;
   std::string edge_address_;
-  /// Of the latest frame.
+  /// The latest one that had a frame or was reported live.
   std::optional<Epoch> epoch_;
   std::optional<Epoch> ended_epoch_;
   /// Of the latest decodable frame.

@@ -10,8 +10,6 @@ namespace {
 constexpr Duration source_time_constant = 4s;
 /// Keeps the first keyframe from counting as a high bitrate.
 constexpr double min_source_seconds = 1;
-/// The rest of the uplink's rate drains the queue after a keyframe, and carries backfill.
-constexpr double target_utilization = 0.75;
 /// Enough for audio and a small picture.
 constexpr double min_target_bitrate_bps = 150'000;
 /// Smaller changes of the target are noise.

@@ -11,6 +11,9 @@ namespace zephyr {
 /// probe for a higher rate.
 class BitrateController {
  public:
+  /// The rest of the uplink's rate drains the queue after a keyframe, and carries backfill.
+  static constexpr double target_utilization = 0.75;
+
   /// `max_bitrate_bps` is 0 for an encoder that takes no target.
   explicit BitrateController(uint64_t max_bitrate_bps)
       : max_bitrate_bps_(max_bitrate_bps), target_bitrate_bps_(max_bitrate_bps) {}

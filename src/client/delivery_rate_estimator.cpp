@@ -30,6 +30,7 @@ DeliveryRateEstimator::DeliveryRateEstimator() : bytes_per_second_(initial_bytes
 
 void DeliveryRateEstimator::record_progress(uint64_t sent_bytes, uint64_t delivered_bytes,
                                             Duration min_round_trip_time, TimePoint now) {
+  min_round_trip_time_ = min_round_trip_time;
   if (history_.empty()) {
     round_trip_time_ = min_round_trip_time;
     confirmation_time_ = now;
@@ -42,7 +43,8 @@ void DeliveryRateEstimator::record_progress(uint64_t sent_bytes, uint64_t delive
     const auto send =
         std::ranges::lower_bound(history_, delivered_bytes, {}, &Progress::sent_bytes);
     const TimePoint send_time = send == history_.end() ? now : send->time;
-    add_round_trip_sample(std::max(now - send_time, min_round_trip_time), now);
+    add_round_trip_sample(std::max(now - send_time, min_round_trip_time),
+                          send == history_.end() || send->is_drained, now);
   }
   const TimePoint due_time = now - round_trip_time_ - overdue_margin;
   const Duration sample_duration = std::max(min_sample_duration, round_trip_time_);
@@ -62,7 +64,9 @@ void DeliveryRateEstimator::record_progress(uint64_t sent_bytes, uint64_t delive
   std::ranges::sort(sorted);
   bytes_per_second_ = sorted[sorted.size() / 2];
 
-  history_.push_back({now, sent_bytes, delivered_bytes});
+  const bool is_drained = static_cast<double>(previous.sent_bytes) <=
+                          static_cast<double>(delivered_bytes) + compute_drain_window();
+  history_.push_back({now, sent_bytes, delivered_bytes, is_drained});
   while (history_[1].time <= std::min(due_time, now - sample_duration) &&
          history_.front().sent_bytes <= delivered_bytes) {
     history_.pop_front();
@@ -75,6 +79,11 @@ bool DeliveryRateEstimator::needs_drain(TimePoint now) const {
          history_.back().sent_bytes > history_.back().delivered_bytes;
 }
 
+double DeliveryRateEstimator::compute_drain_window() const {
+  return std::max(min_window_bytes, bytes_per_second_ * to_seconds(std::max(min_round_trip_time_,
+                                                                            round_trip_time_ / 2)));
+}
+
 bool DeliveryRateEstimator::is_rate_limited(TimePoint now) const {
   return last_sample_time_ >= now - sample_lifetime;
 }
@@ -84,9 +93,12 @@ const DeliveryRateEstimator::Progress& DeliveryRateEstimator::find_progress(Time
   return later == history_.begin() ? *later : *std::prev(later);
 }
 
-void DeliveryRateEstimator::add_round_trip_sample(Duration sample, TimePoint now) {
-  least_unconfirming_sample_ = std::min(least_unconfirming_sample_, sample);
-  if (now - confirmation_time_ >= round_trip_lifetime) {
+void DeliveryRateEstimator::add_round_trip_sample(Duration sample, bool is_drained, TimePoint now) {
+  // Any other sample includes the stream's own queue, which a higher estimate would lengthen.
+  if (is_drained) {
+    least_unconfirming_sample_ = std::min(least_unconfirming_sample_, sample);
+  }
+  if (is_drained && now - confirmation_time_ >= round_trip_lifetime) {
     round_trip_time_ = sample = least_unconfirming_sample_;
   }
   if (sample <= round_trip_time_ + round_trip_margin) {

@@ -15,6 +15,9 @@ namespace zephyr {
 /// lower it. At other times the delivery rate is a lower bound, which raises every sample.
 class DeliveryRateEstimator {
  public:
+  /// Keeps a window open on a very slow path.
+  static constexpr double min_window_bytes = 6000;
+
   DeliveryRateEstimator();
 
   /// Call this every few milliseconds. `min_round_trip_time` is that of the empty path.
@@ -25,6 +28,9 @@ class DeliveryRateEstimator {
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   /// True if a higher round trip is about to be adopted, so the stream's own queue should drain.
   [[nodiscard]] bool needs_drain(TimePoint now) const;
+  /// The undelivered bytes to allow during a drain. They cover half of `get_round_trip_time`, so an
+  /// estimate that includes the stream's own queue falls.
+  [[nodiscard]] double compute_drain_window() const;
   [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
   /// False if the estimate is only a lower bound.
   [[nodiscard]] bool is_rate_limited(TimePoint now) const;
@@ -34,11 +40,13 @@ class DeliveryRateEstimator {
     TimePoint time;
     uint64_t sent_bytes = 0;
     uint64_t delivered_bytes = 0;
+    /// The first byte since the previous entry had at most the drain window ahead of it.
+    bool is_drained = false;
   };
 
   /// Returns the newest entry at or before `time`, or else the oldest one.
   [[nodiscard]] const Progress& find_progress(TimePoint time) const;
-  void add_round_trip_sample(Duration sample, TimePoint now);
+  void add_round_trip_sample(Duration sample, bool is_drained, TimePoint now);
   void add_busy_interval(uint64_t delivered_bytes, Duration duration, TimePoint now);
 
   /// Oldest first. Covers the undelivered bytes and at least one sample duration.
@@ -49,7 +57,8 @@ class DeliveryRateEstimator {
   TimePoint last_sample_time_ = TimePoint::min();
 
   Duration round_trip_time_{};
-  /// When a sample last confirmed `round_trip_time_`, and the least sample since.
+  Duration min_round_trip_time_{};
+  /// When a sample last confirmed `round_trip_time_`, and the least drained sample since.
   TimePoint confirmation_time_;
   Duration least_unconfirming_sample_ = Duration::max();
 

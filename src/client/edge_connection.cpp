@@ -51,6 +51,7 @@ ChannelId EdgeConnection::add_channel(ChannelListener& listener) {
 
 void EdgeConnection::remove_channel(ChannelId channel) {
   channels_.erase(channel);
+  uplink_allocator_.remove_channel(channel);
   if (uplink_) {
     uplink_->remove_channel(channel);
   }
@@ -191,10 +192,17 @@ void EdgeConnection::handle_bytes(ByteSpan bytes, TimePoint now) {
     const Result<std::optional<NativeMessage>> message = reader_.read_message(bytes);
     if (!message) {
       handle_disconnect(message.error(), now);
-    } else if (message->has_value()) {
+      return;
+    }
+    if (!message->has_value() || (*message)->type != NativeMessageType::control) {
+      last_transfer_time_ = now;
+    }
+    if (message->has_value()) {
       if (const Result<void> result = dispatch_message(**message, now); !result) {
         handle_disconnect(result.error(), now);
       }
+      // A listener may have blocked, and the next frame's deadline needs the current time.
+      now = stream_->refresh_time(now);
     }
   }
 }

@@ -5,6 +5,7 @@
 #include "client/access_monitor.h"
 #include "client/edge_clock.h"
 #include "client/uplink.h"
+#include "client/uplink_allocator.h"
 
 namespace zephyr {
 
@@ -80,6 +81,9 @@ class EdgeConnection final : private ByteStreamListener {
   /// Requires a message from the edge, which settles the transport.
   [[nodiscard]] Uplink& get_uplink(TimePoint now);
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
+  /// When bytes of media or of an incomplete message last arrived. Pongs do not count.
+  [[nodiscard]] TimePoint get_last_transfer_time() const { return last_transfer_time_; }
+  [[nodiscard]] UplinkAllocator& get_uplink_allocator() { return uplink_allocator_; }
   [[nodiscard]] const EdgeClock& get_clock() const { return clock_; }
   [[nodiscard]] size_t get_channel_count() const { return channels_.size(); }
   [[nodiscard]] ConnectionUse get_use() const { return use_; }
@@ -121,6 +125,7 @@ class EdgeConnection final : private ByteStreamListener {
   EdgeClock clock_;
   /// Null until a publisher needs it.
   std::unique_ptr<Uplink> uplink_;
+  UplinkAllocator uplink_allocator_;
   proto::native::EdgeStatus edge_status_;
   absl::flat_hash_map<ChannelId, ChannelListener*> channels_;
   uint32_t last_channel_id_ = 0;
@@ -129,6 +134,7 @@ class EdgeConnection final : private ByteStreamListener {
   TimePoint open_time_;
   TimePoint last_use_time_;
   TimePoint last_receive_time_;
+  TimePoint last_transfer_time_ = TimePoint::min();
   TimePoint last_ping_time_;
   /// The first ping since `last_receive_time_`.
   std::optional<TimePoint> unanswered_ping_time_;

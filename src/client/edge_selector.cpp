@@ -6,7 +6,7 @@ EdgeSelector::EdgeSelector(Client& client, EdgeList edges, ConnectCallback conne
     : client_(client),
       edges_(std::move(edges)),
       connect_(std::move(connect)),
-      retry_timer_(client, [this](TimePoint now) { start_attempt(now, now); }),
+      retry_timer_(client, std::bind_front(&EdgeSelector::retry_attempt, this)),
       probe_timer_(client, std::bind_front(&EdgeSelector::check_replies, this)) {}
 
 void EdgeSelector::connect_best_edge(TimePoint now) {
@@ -34,6 +34,7 @@ void EdgeSelector::connect_next_edge(TimePoint now) {
     const bool has_just_failed = health.failure_time == now;
     start_attempt(has_just_failed ? health.probe_start_time.value_or(now) : now, now);
   } else {
+    requires_reply_ = has_connection_failed;
     retry_timer_.set_expiry(now + client_.get_config().retry_delay);
   }
 }
@@ -51,6 +52,19 @@ void EdgeSelector::start_attempt(TimePoint probe_time, TimePoint now) {
   probe_timer_.set_expiry(probe_time +
                           (requires_reply_ ? config.probe_delay : config.handshake_probe_delay));
   connect_current_edge(now);
+}
+
+void EdgeSelector::retry_attempt(TimePoint now) {
+  start_attempt(now, now);
+  if (!requires_reply_) {
+    return;
+  }
+  // The turn in the list says nothing about an edge's distance, so the better ranks compete.
+  for (size_t rank = 1; rank <= index_; rank *= 2) {
+    probed_indexes_.push_back(rank - 1);
+    client_.probe_edge((*edges_)[rank - 1], now);
+  }
+  probe_timer_.set_expiry(now + Duration(1));
 }
 
 void EdgeSelector::connect_current_edge(TimePoint now) {

@@ -9,7 +9,8 @@ namespace zephyr {
 ///
 /// The next edges of the list may have failed together with the current one, as the nodes of a site
 /// do. If the next edge is silent, or any edge's handshake is slow, the selector probes others and
-/// moves to the first that replies.
+/// moves to the first that replies. After every connection has failed, as without a network, each
+/// retry probes at once, so the nearest edge wins when the network returns.
 class EdgeSelector {
  public:
   static constexpr size_t max_edge_count = 32;
@@ -36,11 +37,13 @@ class EdgeSelector {
   void set_edges(EdgeList edges);
   void cancel_retry();
 
+  [[nodiscard]] const EdgeList& get_edges() const { return edges_; }
   [[nodiscard]] bool has_healthy_alternative(TimePoint now) const;
 
  private:
   /// `probe_time` is when the current edge was first asked for a reply.
   void start_attempt(TimePoint probe_time, TimePoint now);
+  void retry_attempt(TimePoint now);
   void connect_current_edge(TimePoint now);
   /// Runs at each tick from `probe_delay` on, until the current edge or a probed one has replied.
   void check_replies(TimePoint now);

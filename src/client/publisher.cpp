@@ -22,9 +22,10 @@ struct FrameTag {
   uint64_t segment_index : 32;
   uint64_t has_segment : 1;
   uint64_t starts_segment : 1;
-  uint64_t keyframe_count : 30;
+  uint64_t has_configuration : 1;
+  uint64_t keyframe_count : 29;
 };
-constexpr uint32_t keyframe_count_modulus = 1 << 30;
+constexpr uint32_t keyframe_count_modulus = 1 << 29;
 
 MediaFrame remove_lower_renditions(MediaFrame frame) {
   frame.lower_renditions.reset();
@@ -72,6 +73,7 @@ struct Publisher::Session final : ChannelListener {
   /// The open segment, if this session has carried every frame of it.
   std::optional<uint32_t> live_segment;
   TimePoint last_frame_time;
+  std::optional<Upload> upload;
 
   /// The uplink drops all video until the next keyframe.
   bool is_video_suspended = false;
@@ -112,6 +114,7 @@ void Publisher::switch_edge(EdgeList edges, HandoverMode mode, TimePoint now) {
 
 void Publisher::end_broadcast(TimePoint now) {
   is_ending_ = true;
+  upload_position_ = {};
   backlog_.close_segment();
   advance_backfill(now);
 }
@@ -159,6 +162,11 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
     }
   } else if (message.has_segment_acknowledged() && session.epoch) {
     const uint32_t index = message.segment_acknowledged().index();
+    if (backlog_.find_segment(index) != nullptr) {
+      next_repetition_time_ = TimePoint::min();
+      upload_position_ = {};
+      backfill_timer_.set_expiry(now);
+    }
     backlog_.remove_segment(index);
     listener_.handle_segment_acknowledged(session.attempt, session.get_segment_id(index), now);
     if (is_ending_) {
@@ -185,12 +193,15 @@ void Publisher::handle_accepted(Session& session, const proto::native::Accepted&
   session.supports_dropped_frames = accepted.supports_dropped_frames();
   session.accepts_renditions = accepted.accepts_renditions();
   was_accepted_ = true;
+  is_configuration_due_ = true;
   is_recording_ = is_recording_ || accepted.is_recording();
   listener_.handle_accept(*session.epoch, accepted.is_recording(), now);
   update_state(now);
   if (&session == current_) {
     accept_timer_.cancel_expiry();
     selector_.record_success();
+  }
+  if (&session == find_sending_session()) {
     backlog_.reset_upload_times();
     // On the next tick, so that the session's first keyframe does not wait behind backfill.
     backfill_timer_.set_expiry(now + Client::tick_interval);
@@ -233,9 +244,9 @@ void Publisher::retire_current_session(HandoverMode mode) {
   }
   std::exchange(current_, nullptr)->is_abandoned = mode == HandoverMode::abandon;
   accept_timer_.cancel_expiry();
-  upload_.reset();
   if (sessions_.size() > max_retired_session_count) {
-    remove_session(*sessions_.front(), {"too many newer sessions"});
+    const size_t index = sessions_.front().get() == find_sending_session() ? 1 : 0;
+    remove_session(*sessions_[index], {"too many newer sessions"});
   }
 }
 
@@ -243,7 +254,6 @@ void Publisher::remove_session(Session& session, const Error& cause) {
   if (&session == current_) {
     current_ = nullptr;
     accept_timer_.cancel_expiry();
-    upload_.reset();
   }
   listener_.handle_attempt_end(session.attempt, cause);
   std::erase_if(sessions_, [&](const auto& entry) { return entry.get() == &session; });
@@ -274,10 +284,13 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
     return {};
   }
   timeline_.normalize_frame(frame, now);
+  // Before the backlog, because a segment's live frames must equal its upload.
+  attach_configuration(frame);
+  Session* const sending_session = find_sending_session();
   std::optional<SegmentPosition> position;
   if (is_recording_) {
     // A session that missed part of the open segment starts a new one as early as possible.
-    const bool needs_cut = current_ != nullptr && current_->epoch && !current_->live_segment;
+    const bool needs_cut = sending_session != nullptr && !sending_session->live_segment;
     position = backlog_.add_frame(remove_lower_renditions(frame), needs_cut);
   }
   if (position && is_last_frame) {
@@ -288,7 +301,6 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
   if (get_message_kind(frame) == MessageKind::keyframe) {
     keyframe_count_ = (keyframe_count_ + 1) % keyframe_count_modulus;
   }
-  Session* const sending_session = find_sending_session();
   if (was_accepted_) {
     TrackCounters& counters = frame.track == Track::audio ? status_.audio : status_.video;
     ++counters.frame_count;
@@ -312,6 +324,16 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
   return {};
 }
 
+void Publisher::attach_configuration(MediaFrame& frame) {
+  if (frame.configuration) {
+    is_configuration_due_ |= !configuration_ || *configuration_ != *frame.configuration;
+    configuration_ = frame.configuration;
+  }
+  if (frame.track == Track::audio && std::exchange(is_configuration_due_, false)) {
+    frame.configuration = configuration_;
+  }
+}
+
 void Publisher::send_live_frame(Session& session, const MediaFrame& frame,
                                 std::optional<SegmentPosition> position, TimePoint now) {
   if (position && position->is_first_frame) {
@@ -327,6 +349,7 @@ void Publisher::send_live_frame(Session& session, const MediaFrame& frame,
       std::bit_cast<uint64_t>(FrameTag{.segment_index = position ? position->index : 0,
                                        .has_segment = position.has_value(),
                                        .starts_segment = position && position->is_first_frame,
+                                       .has_configuration = frame.configuration != nullptr,
                                        .keyframe_count = keyframe_count_});
   PublishedFrame content{
       session.channel.get_clock().estimate_arrival_time(now) + config_.uplink_allowance,
@@ -346,7 +369,8 @@ void Publisher::handle_frame_drop(Session& session, const MessageTraits& traits,
   if (tag.has_segment && session.live_segment == index) {
     session.live_segment.reset();
   }
-  if (tag.has_segment && &session == current_) {
+  is_configuration_due_ |= tag.has_configuration && traits.kind == MessageKind::audio;
+  if (tag.has_segment && &session == find_sending_session()) {
     backlog_.reset_upload_time(index);
     // The edge completes a segment at the first frame of the next one.
     if (tag.starts_segment) {
@@ -368,11 +392,19 @@ void Publisher::handle_frame_drop(Session& session, const MessageTraits& traits,
 void Publisher::adapt_to_uplink(Session& session, TimePoint now) {
   Uplink& uplink = session.get_uplink(now);
   const PathEstimate& path = status_.uplink = uplink.estimate_path(now);
-  if (const std::optional<uint64_t> target_bps = policy_.update_target(path, now)) {
+  UplinkAllocator& allocator = session.channel.get_connection().get_uplink_allocator();
+  allocator.record_demand(session.channel.get_id(),
+                          {config_.max_bitrate_bps, policy_.get_source_bitrate_bps(), now});
+  const double share = allocator.compute_share(
+      session.channel.get_id(), BitrateController::target_utilization * path.bits_per_second, now);
+  PathEstimate allocated_path = path;
+  allocated_path.bits_per_second *= share;
+  if (const std::optional<uint64_t> target_bps = policy_.update_target(allocated_path, now)) {
     listener_.handle_target_bitrate(*target_bps);
   }
-  if (const auto probe_bps = policy_.schedule_probe(path, session.is_video_suspended, now)) {
-    uplink.probe_rate(*probe_bps, now);
+  if (const auto probe_bps =
+          policy_.schedule_probe(allocated_path, session.is_video_suspended, now)) {
+    uplink.probe_rate(*probe_bps / share, now);
   }
   if (session.is_video_suspended && now >= session.next_keyframe_request_time &&
       !session.channel.get_connection().is_suspected() && policy_.has_room_for_keyframe(path) &&
@@ -417,7 +449,7 @@ Publisher::Session* Publisher::find_sending_session() const {
 void Publisher::complete_live_segment(Session& session, TimePoint now) {
   const std::optional<uint32_t> index = std::exchange(session.live_segment, std::nullopt);
   if (SegmentBacklog::Entry* entry = index ? backlog_.find_segment(*index) : nullptr) {
-    if (&session == current_) {
+    if (&session == find_sending_session()) {
       entry->upload_time = now + config_.acknowledgement_timeout;
     }
     listener_.handle_segment_sent(session.attempt, session.get_segment_id(*index), entry->frames,
@@ -426,48 +458,77 @@ void Publisher::complete_live_segment(Session& session, TimePoint now) {
 }
 
 void Publisher::advance_backfill(TimePoint now) {
-  const bool is_accepted = current_ != nullptr && current_->epoch;
   if (is_ending_ && !is_finished_ && backlog_.get_segment_count() == 0) {
-    if (!is_accepted) {
-      finish_broadcast({});
-    } else if (current_->get_uplink(now).has_queued_frames(current_->channel.get_id())) {
-      backfill_timer_.set_expiry(now + Duration(1));
-    } else if (!std::exchange(current_->has_sent_end, true)) {
-      proto::native::ClientMessage message;
-      message.mutable_close()->set_ends_stream(true);
-      current_->channel.send_control(message);
-    }
-  } else if (is_accepted) {
-    send_backfill_chunk(*current_, now);
+    end_stream(now);
+  } else if (Session* const session = find_sending_session()) {
+    send_backfill_chunk(*session, now);
     backfill_timer_.set_expiry(
-        std::max(now + Duration(1), upload_ ? now : backlog_.get_next_upload_time()));
+        std::max(now + Duration(1), session->upload ? now : get_next_upload_time()));
   }
 }
 
-void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
-  if (policy_.is_backfill_paused(now)) {
+void Publisher::end_stream(TimePoint now) {
+  end_deadline_ = std::min(end_deadline_, now + config_.accept_timeout);
+  Session* const session = find_sending_session();
+  if (!was_accepted_ || (session == nullptr && now >= end_deadline_)) {
+    finish_broadcast(!was_accepted_ || is_recording_
+                         ? Result<void>()
+                         : make_error("the broadcast of {} ended while no edge was connected",
+                                      name_.get_text()));
     return;
   }
-  if (!upload_) {
-    const std::optional<uint32_t> index = backlog_.find_due_segment(now);
-    if (!index) {
-      return;
+  // A pending claim may yet supersede `session`, and would then restart the broadcast.
+  const bool has_pending_claim = current_ != nullptr && current_ != session && now < end_deadline_;
+  if (session == nullptr || has_pending_claim ||
+      session->get_uplink(now).has_queued_frames(session->channel.get_id())) {
+    backfill_timer_.set_expiry(now + Duration(1));
+  } else if (!std::exchange(session->has_sent_end, true)) {
+    if (current_ != session) {
+      retire_current_session(HandoverMode::close);
     }
-    upload_ = Upload{*index, backlog_.find_segment(*index)->frames.encode_segment(
-                                 session.get_segment_id(*index))};
+    selector_.cancel_retry();
+    proto::native::ClientMessage message;
+    message.mutable_close()->set_ends_stream(true);
+    session->channel.send_control(message);
+  }
+}
+
+TimePoint Publisher::get_next_upload_time() const {
+  const TimePoint time = backlog_.get_next_upload_time();
+  return time == TimePoint::min() ? time : std::max(time, next_repetition_time_);
+}
+
+void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
+  std::optional<Upload>& upload = session.upload;
+  if (policy_.is_backfill_paused(now) || (!upload && now < get_next_upload_time())) {
+    return;
+  }
+  if (!upload) {
+    const TimePoint due_time = backlog_.get_next_upload_time();
+    if (due_time != TimePoint::min()) {
+      next_repetition_time_ = now + config_.acknowledgement_timeout;
+    }
+    const uint32_t index = *backlog_.find_due_segment(due_time);
+    upload = Upload{
+        index, backlog_.find_segment(index)->frames.encode_segment(session.get_segment_id(index))};
   }
   const size_t allowance = session.get_uplink(now).request_backfill_allowance(now);
   if (allowance < min_backfill_chunk_bytes) {
     return;
   }
-  const size_t size = std::min({allowance, max_backfill_chunk_bytes, upload_->remaining.size()});
-  const SegmentChunk chunk{upload_->index, size == upload_->remaining.size(),
-                           upload_->remaining.get_span().first(size)};
+  const size_t size = std::min({allowance, max_backfill_chunk_bytes, upload->remaining.size()});
+  const SegmentChunk chunk{upload->index, size == upload->remaining.size(),
+                           upload->remaining.get_span().first(size)};
   append_segment_chunk(session.channel.get_stream().prepare_output(), session.channel.get_id(),
                        chunk);
-  upload_->remaining = upload_->remaining.get_slice(size);
+  upload->remaining = upload->remaining.get_slice(size);
+  upload->sent_bytes += size;
+  if (const std::pair position(upload->index, upload->sent_bytes); position > upload_position_) {
+    upload_position_ = position;
+    listener_.handle_upload_progress();
+  }
   if (chunk.is_last) {
-    upload_.reset();
+    upload.reset();
     if (SegmentBacklog::Entry* entry = backlog_.find_segment(chunk.index)) {
       entry->upload_time = now + config_.acknowledgement_timeout;
       listener_.handle_segment_sent(session.attempt, session.get_segment_id(chunk.index),

@@ -23,9 +23,11 @@ struct PublisherConfig {
   /// Video that would wait longer in the uplink's queues, beyond `uplink_allowance`, is recorded
   /// but not sent live. The limit is lower while the source exceeds the uplink's rate.
   Duration max_send_backlog = 425ms;
-  /// For an edge to accept an attempt, including the wait for the previous holder's lease.
+  /// For an edge to accept an attempt, including the wait for the previous holder's lease. Also the
+  /// longest wait for a session that would only end the stream.
   Duration accept_timeout = 3s;
-  /// A segment that stays unacknowledged for this long is uploaded again.
+  /// A segment that stays unacknowledged for this long is uploaded again. While no acknowledgement
+  /// arrives, only one segment is repeated in this time.
   Duration acknowledgement_timeout = 8s;
   SegmentBacklogConfig segments;
 };
@@ -52,6 +54,8 @@ class PublisherListener {
   virtual void handle_segment_acknowledged(Attempt, const SegmentId&, TimePoint /*now*/) {}
   /// The backlog overflowed, and the segment may be missing from the recording.
   virtual void handle_segment_discarded(uint32_t /*index*/) {}
+  /// The backfill has advanced. Repeated uploads count only after an acknowledgement.
+  virtual void handle_upload_progress() {}
 
   /// The remaining calls are for logs and histories.
   virtual void handle_attempt_start(Attempt, const std::string& /*address*/, TimePoint /*now*/) {}
@@ -91,7 +95,8 @@ class Publisher {
   /// Starts a session at the best of `edges`, as after a change of network.
   void switch_edge(EdgeList edges, HandoverMode mode, TimePoint now);
 
-  /// Waits for the outstanding acknowledgements, ends the stream and calls `handle_finish`.
+  /// Waits for the outstanding acknowledgements, ends the stream and calls `handle_finish`. The
+  /// result is an error if the broadcast has neither an acknowledged recording nor an edge.
   void end_broadcast(TimePoint now);
 
   /// For later attempts. Without it, an expired token resumes the broadcast only until the
@@ -106,6 +111,7 @@ class Publisher {
   struct Upload {
     uint32_t index = 0;
     SharedBytes remaining;
+    size_t sent_bytes = 0;
   };
 
   void start_session(const std::string& address, TimePoint now);
@@ -119,6 +125,8 @@ class Publisher {
   void remove_session(Session& session, const Error& cause);
   void finish_broadcast(const Result<void>& result);
 
+  /// Adds the configuration to the first audio frame after the edge may have missed it.
+  void attach_configuration(MediaFrame& frame);
   void send_live_frame(Session& session, const MediaFrame& frame,
                        std::optional<SegmentPosition> position, TimePoint now);
   void handle_frame_drop(Session& session, const MessageTraits& traits, TimePoint now);
@@ -130,6 +138,9 @@ class Publisher {
   void complete_live_segment(Session& session, TimePoint now);
   /// Sends a chunk of backfill if one is due, or ends the stream if nothing is outstanding.
   void advance_backfill(TimePoint now);
+  void end_stream(TimePoint now);
+  /// When the next upload may start.
+  [[nodiscard]] TimePoint get_next_upload_time() const;
   void send_backfill_chunk(Session& session, TimePoint now);
 
   Client& client_;
@@ -146,6 +157,9 @@ class Publisher {
   TimePoint last_drop_time_ = TimePoint::min();
   /// Counts the video keyframes, and so numbers the groups of pictures.
   uint32_t keyframe_count_ = 0;
+  /// The latest one of any frame.
+  std::shared_ptr<const CodecConfiguration> configuration_;
+  bool is_configuration_due_ = false;
 
   std::string ticket_;
   Attempt last_attempt_ = 0;
@@ -153,7 +167,12 @@ class Publisher {
   std::vector<std::unique_ptr<Session>> sessions_;
   /// The newest session; null while waiting to retry.
   Session* current_ = nullptr;
-  std::optional<Upload> upload_;
+  /// The earliest start of an upload that follows `acknowledgement_timeout`.
+  TimePoint next_repetition_time_ = TimePoint::min();
+  /// The highest segment index and byte offset uploaded since the last acknowledgement.
+  std::pair<uint32_t, size_t> upload_position_;
+  /// Until when `end_stream` waits for a session.
+  TimePoint end_deadline_ = never;
   bool was_accepted_ = false;
   bool is_recording_ = false;
   bool is_ending_ = false;

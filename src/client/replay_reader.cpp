@@ -9,10 +9,7 @@ ReplayReader::ReplayReader(Client& client, StreamName name, EdgeList edges,
       listener_(listener),
       config_(std::move(config)),
       selector_(client, std::move(edges), std::bind_front(&ReplayReader::send_request, this)),
-      request_timer_(client, [this](TimePoint now) {
-        handle_edge_failure(
-            {fmt::format("no answer within {:.0f} s", to_seconds(config_.request_timeout))}, now);
-      }) {}
+      request_timer_(client, std::bind_front(&ReplayReader::check_progress, this)) {}
 
 void ReplayReader::start_replay(TimePoint now) {
   selector_.connect_best_edge(now);
@@ -22,6 +19,7 @@ void ReplayReader::send_request(const std::string& address, TimePoint now) {
   channel_.emplace(client_, address, static_cast<ChannelListener&>(*this), now,
                    ConnectionUse::replay);
   request_timer_.set_expiry(now + config_.request_timeout);
+  tried_addresses_.insert(address);
   proto::native::ClientMessage message;
   if (segments_) {
     message.mutable_fetch_segment()->set_stream(name_.get_text());
@@ -81,10 +79,34 @@ Result<void> ReplayReader::handle_data(const NativeMessage& message, TimePoint n
   return {};
 }
 
+void ReplayReader::check_progress(TimePoint now) {
+  const TimePoint deadline =
+      channel_->get_connection().get_last_transfer_time() + config_.request_timeout;
+  if (now < deadline) {
+    request_timer_.set_expiry(deadline);
+  } else {
+    handle_edge_failure(
+        {fmt::format("no answer within {:.0f} s", to_seconds(config_.request_timeout))}, now);
+  }
+}
+
+void ReplayReader::handle_edge_unavailable(const std::string& alternate_address, TimePoint now) {
+  selector_.add_alternate_edge(alternate_address);
+  if (has_untried_edge(now)) {
+    handle_edge_failure({"the edge is isolated or draining"}, now);
+  }
+}
+
+bool ReplayReader::has_untried_edge(TimePoint now) const {
+  return std::ranges::any_of(*selector_.get_edges(), [&](const std::string& address) {
+    return !tried_addresses_.contains(address) && client_.is_edge_healthy(address, now);
+  });
+}
+
 void ReplayReader::handle_edge_failure(const Error& error, TimePoint now) {
   close_request();
   first_failure_time_ = first_failure_time_.value_or(now);
-  if (now - *first_failure_time_ < config_.retry_period) {
+  if (now - *first_failure_time_ < config_.retry_period || has_untried_edge(now)) {
     selector_.connect_next_edge(now);
   } else if (segments_) {
     listener_.handle_segment((*segments_)[next_index_++], std::unexpected(error));
@@ -98,6 +120,7 @@ void ReplayReader::handle_edge_failure(const Error& error, TimePoint now) {
 void ReplayReader::start_next_request(TimePoint now) {
   close_request();
   first_failure_time_.reset();
+  tried_addresses_.clear();
   selector_.record_success();
   if (next_index_ < segments_->size()) {
     selector_.connect_best_edge(now);

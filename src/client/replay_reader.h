@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "client/edge_selector.h"
 #include "wire/segment_format.h"
 
@@ -8,9 +10,10 @@ namespace zephyr {
 struct ReplayConfig {
   /// A replay token. It must be valid until the segments are listed.
   std::string token;
-  /// For one request at one edge.
+  /// For one request at one edge, since its start or its last received bytes.
   Duration request_timeout = 15s;
-  /// A listing or a segment is given up once its attempts have failed for this long.
+  /// A listing or a segment is given up once its attempts have failed for this long, and every
+  /// healthy edge has been tried.
   Duration retry_period = 10s;
 };
 
@@ -37,7 +40,10 @@ class ReplayReader final : private ChannelListener {
   void handle_control(const proto::native::EdgeMessage& message, TimePoint now) override;
   Result<void> handle_data(const NativeMessage& message, TimePoint now) override;
   void handle_edge_failure(const Error& error, TimePoint now) override;
+  void handle_edge_unavailable(const std::string& alternate_address, TimePoint now) override;
 
+  void check_progress(TimePoint now);
+  [[nodiscard]] bool has_untried_edge(TimePoint now) const;
   void send_request(const std::string& address, TimePoint now);
   void start_next_request(TimePoint now);
   void close_request();
@@ -54,6 +60,8 @@ class ReplayReader final : private ChannelListener {
   size_t next_index_ = 0;
   Bytes received_;
   std::optional<TimePoint> first_failure_time_;
+  /// The edges that were asked for the current listing or segment.
+  std::set<std::string> tried_addresses_;
 };
 
 }  // namespace zephyr

@@ -247,6 +247,10 @@ class TcpStream final : public ByteStream {
     state_->schedule_read();
   }
 
+  [[nodiscard]] TimePoint refresh_time(TimePoint /*event_time*/) const override {
+    return state_->clock.get_time();
+  }
+
  private:
   std::shared_ptr<TcpSocket> state_;
 };

@@ -8,8 +8,6 @@ namespace {
 constexpr Duration max_frame_queue_delay = 80ms;
 /// The same for backfill and padding, which delay a later frame by up to this time.
 constexpr Duration max_filler_queue_delay = 50ms;
-/// Keeps the window open on a very slow path.
-constexpr double min_window_bytes = 6000;
 /// Every 10 s, BBR sends almost nothing for 200 ms to measure the round trip, and on a busy uplink
 /// the backlog makes a keyframe late. A restart precedes that; the window here bounds the queue.
 constexpr Duration congestion_control_restart_interval = 8s;
@@ -21,7 +19,7 @@ constexpr size_t max_padding_bytes = 16'000;
 
 void TcpUplink::send_frame(UplinkFrame frame, TimePoint now) {
   const size_t size_bytes = frame.content.media.count_payload_bytes();
-  if (get_free_window(max_frame_queue_delay) == 0) {
+  if (get_free_window(max_frame_queue_delay, now) == 0) {
     delivered_bytes_ = stream_.get_delivered_bytes();
   }
   queued_bytes_ += size_bytes;
@@ -36,8 +34,9 @@ size_t TcpUplink::request_backfill_allowance(TimePoint now) {
 }
 
 size_t TcpUplink::get_filler_allowance(TimePoint now) const {
-  return queue_.empty() && !estimator_.needs_drain(now) ? get_free_window(max_filler_queue_delay)
-                                                        : 0;
+  return queue_.empty() && !estimator_.needs_drain(now)
+             ? get_free_window(max_filler_queue_delay, now)
+             : 0;
 }
 
 PathEstimate TcpUplink::estimate_path(TimePoint now) const {
@@ -89,7 +88,7 @@ void TcpUplink::advance_time(TimePoint now) {
 void TcpUplink::flush_queue(TimePoint now) {
   for (; !queue_.empty(); queue_.pop_front()) {
     Entry& entry = queue_.front();
-    const bool is_window_open = get_free_window(max_frame_queue_delay) > 0;
+    const bool is_window_open = get_free_window(max_frame_queue_delay, now) > 0;
     if (must_drop(entry, is_window_open, now)) {
       drop_frame(entry.frame);
     } else if (is_window_open) {
@@ -157,10 +156,13 @@ uint64_t TcpUplink::get_undelivered_bytes() const {
   return appended_bytes - std::min(appended_bytes, delivered_bytes_);
 }
 
-size_t TcpUplink::get_free_window(Duration queue_delay) const {
+size_t TcpUplink::get_free_window(Duration queue_delay, TimePoint now) const {
   const double window_bytes =
-      std::max(min_window_bytes, estimator_.get_bytes_per_second() *
-                                     to_seconds(estimator_.get_round_trip_time() + queue_delay));
+      estimator_.needs_drain(now)
+          ? estimator_.compute_drain_window()
+          : std::max(DeliveryRateEstimator::min_window_bytes,
+                     estimator_.get_bytes_per_second() *
+                         to_seconds(estimator_.get_round_trip_time() + queue_delay));
   return static_cast<size_t>(
       std::max(0.0, window_bytes - static_cast<double>(get_undelivered_bytes())));
 }

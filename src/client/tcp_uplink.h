@@ -46,8 +46,9 @@ class TcpUplink final : public Uplink {
   /// For backfill or padding.
   [[nodiscard]] size_t get_filler_allowance(TimePoint now) const;
   [[nodiscard]] uint64_t get_undelivered_bytes() const;
-  /// The bytes that may be written before the network's queue reaches `queue_delay`.
-  [[nodiscard]] size_t get_free_window(Duration queue_delay) const;
+  /// The bytes that may be written before the network's queue reaches `queue_delay`, or fewer
+  /// during a drain.
+  [[nodiscard]] size_t get_free_window(Duration queue_delay, TimePoint now) const;
   /// As `estimate_path`, for a message that has `queued_bytes` of `queue_` ahead of it.
   [[nodiscard]] PathEstimate estimate_path_behind(size_t queued_bytes, TimePoint now) const;
 

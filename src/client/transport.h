@@ -80,6 +80,9 @@ class ByteStream {
   [[nodiscard]] virtual bool has_pending_input() = 0;
 
   virtual void set_reading_paused(bool is_paused) = 0;
+
+  /// Returns the current time during a listener's call that began at `event_time`.
+  [[nodiscard]] virtual TimePoint refresh_time(TimePoint event_time) const { return event_time; }
 };
 
 /// The client library's only access to the network.

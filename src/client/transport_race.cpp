@@ -91,6 +91,10 @@ class RacingTransport::Stream final : public ByteStream {
     }
   }
 
+  [[nodiscard]] TimePoint refresh_time(TimePoint /*event_time*/) const override {
+    return transport_.clock_.get_time();
+  }
+
  private:
   struct Attempt final : ByteStreamListener {
     explicit Attempt(Stream& owner) : race(owner) {}

@@ -239,7 +239,7 @@ void Subscription::write_states(OutputBatch& output) {
     state_version_ = stream_->get_state_version();
     const StreamStateChanged& state = stream_->get_state();
     if (state.state == StreamState::ended && next_ && next_->epoch <= state.epoch) {
-      finish_session(output);
+      finish_session(state.epoch, output);
     }
     encoder_.write_stream_state(state.epoch, state.state, output);
   }
@@ -457,14 +457,18 @@ bool Subscription::awaits_closed_session() const {
   return session && next_ && *next_ < session->end;
 }
 
-void Subscription::finish_session(OutputBatch& output) {
+void Subscription::finish_session(const Epoch& next_epoch, OutputBatch& output) {
   const auto& session = stream_->get_flow().get_closed_session();
   const bool is_end_known = session && session->end.epoch == next_->epoch;
   if (is_end_known) {
     skip_until(session->end.sequence, skip_reason_, output);
   }
   write_pending_gap(output);
-  if (!is_end_known && !std::exchange(has_unknown_end_, true)) {
+  // No edge numbers the frames that a publisher produces between two sessions of one broadcast.
+  const bool is_resumed = next_epoch != next_->epoch &&
+                          next_epoch.generation == next_->epoch.generation &&
+                          next_epoch.start_nonce == next_->epoch.start_nonce;
+  if ((!is_end_known || is_resumed) && !std::exchange(has_unknown_end_, true)) {
     encoder_.write_unknown_gap(
         {stream_->get_name().get_main_id(), next_->epoch, GapReason::failover}, output);
   }
@@ -475,7 +479,7 @@ bool Subscription::try_enter_session(const FramePosition& position, OutputBatch&
     return false;
   }
   if (position.epoch != next_->epoch) {
-    finish_session(output);
+    finish_session(position.epoch, output);
     has_unknown_end_ = false;
     next_ = {position.epoch, FrameSequence{}};
     awaited_frame_ = AwaitedFrame::session_start;

@@ -135,8 +135,9 @@ class Subscription : public boost::intrusive::list_base_hook<
   void skip_missing_frames(OutputBatch& output, TimePoint now);
   /// True if the viewer has started, and lacks frames or gaps of the stream's closed session.
   [[nodiscard]] bool awaits_closed_session() const;
-  /// Reports the rest of the viewer's session, as an `UnknownGap` if its end is unknown.
-  void finish_session(OutputBatch& output);
+  /// Reports the rest of the viewer's session. That is an `UnknownGap` if its end is unknown, or if
+  /// `next_epoch` resumes its broadcast.
+  void finish_session(const Epoch& next_epoch, OutputBatch& output);
   /// After the last entry: writes the changes of the flow state and the stream state.
   void write_states(OutputBatch& output);
   /// Returns false if the viewer is already past `position`. Otherwise enters its session.

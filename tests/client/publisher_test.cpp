@@ -35,7 +35,7 @@ class PublisherTest : public ScriptedEdgeTest, private PublisherListener {
     EXPECT_EQ(claim.ticket(), "ticket");
     send_control(address, [&](auto& message) {
       to_proto(Epoch{1, 7, claim.attempt()}, message.mutable_accepted()->mutable_epoch());
-      message.mutable_accepted()->set_is_recording(true);
+      message.mutable_accepted()->set_is_recording(is_recording);
     });
   }
 
@@ -56,6 +56,18 @@ class PublisherTest : public ScriptedEdgeTest, private PublisherListener {
     }
   }
 
+  void send_configured_keyframe() {
+    ASSERT_TRUE(publisher->send_frame({.is_keyframe = true, .configuration = configuration}, now));
+  }
+
+  void send_audio_frames(size_t count) {
+    for (; count > 0; --count) {
+      ASSERT_TRUE(
+          publisher->send_frame({.track = Track::audio, .payload = SharedBytes(Bytes(100))}, now));
+      advance_time(20ms);
+    }
+  }
+
   Bytes encode_expected_segment(uint32_t index) {
     SegmentBuilder builder;
     for (size_t offset = 0; offset < frames_per_segment; ++offset) {
@@ -69,10 +81,15 @@ class PublisherTest : public ScriptedEdgeTest, private PublisherListener {
   std::optional<Result<void>> result;
   std::vector<uint32_t> discarded_indexes;
   size_t keyframe_request_count = 0;
+  size_t upload_progress_count = 0;
+  bool is_recording = true;
+  const std::shared_ptr<const CodecConfiguration> configuration =
+      std::make_shared<const CodecConfiguration>(Codec::h264, Bytes{1}, Codec::aac, Bytes{2});
 
  private:
   void handle_accept(const Epoch& /*epoch*/, bool /*is_recording*/, TimePoint /*now*/) override {}
   void handle_keyframe_request() override { ++keyframe_request_count; }
+  void handle_upload_progress() override { ++upload_progress_count; }
   void handle_finish(const Result<void>& outcome) override { result = outcome; }
   void handle_segment_discarded(uint32_t index) override { discarded_indexes.push_back(index); }
 };
@@ -207,6 +224,135 @@ TEST_F(PublisherTest, RefusesOversizedFrame) {
       publisher->send_frame({.payload = SharedBytes(Bytes(max_frame_payload_bytes + 1))}, now);
   EXPECT_THAT(outcome.error().message, HasSubstr("the limit is 8388608"));
 }
+
+TEST_F(PublisherTest, FirstAudioFrameOfEachSessionCarriesConfiguration) {
+  start_live_publisher();
+  send_configured_keyframe();
+  send_audio_frames(2);
+  reset_connection("a");
+  accept_claim("b");
+  send_audio_frames(2);
+  ASSERT_TRUE(edges["a"].frames.at(1).media.configuration);
+  ASSERT_TRUE(edges["b"].frames.at(0).media.configuration);
+  EXPECT_EQ(*edges["b"].frames.at(0).media.configuration, *configuration);
+  EXPECT_FALSE(edges["b"].frames.at(1).media.configuration);
+}
+
+TEST_F(PublisherTest, RepeatsConfigurationOfDroppedFrames) {
+  start_live_publisher();
+  edges["a"].is_paused = edges["b"].is_paused = true;
+  // This frame closes the window, so the following ones expire in the uplink's queue.
+  ASSERT_TRUE(publisher->send_frame({.payload = SharedBytes(Bytes(200'000))}, now));
+  send_configured_keyframe();
+  send_audio_frames(50);
+  edges["a"].is_paused = edges["b"].is_paused = false;
+  send_audio_frames(10);
+  ASSERT_GT(publisher->get_status().audio.dropped_frame_count, 0);
+  EXPECT_TRUE(std::ranges::any_of(edges["a"].frames, [](const PublishedFrame& frame) {
+    return frame.media.track == Track::audio && frame.media.configuration;
+  }));
+}
+
+TEST_F(PublisherTest, RepeatedSwitchesKeepAcceptedSession) {
+  start_live_publisher();
+  for (int count = 0; count < 10; ++count) {
+    publisher->switch_edge(make_edge_list({"b"}), HandoverMode::keep_sending, now);
+    send_frames(1);
+  }
+  EXPECT_EQ(edges["a"].frames.size(), 10);
+}
+
+TEST_F(PublisherTest, EndsOnAcceptedSessionAfterSwitchToUnreachableEdge) {
+  start_live_publisher();
+  edges["c"].is_paused = true;
+  publisher->switch_edge(make_edge_list({"c"}), HandoverMode::keep_sending, now);
+  send_frames(5);
+  publisher->end_broadcast(now);
+  advance_time(1s);
+  ASSERT_THAT(edges["a"].segments, ElementsAre(Key(0)));
+  acknowledge_segment("a", 0);
+  advance_time(3s);
+  EXPECT_TRUE(edges["a"].requests.back().close().ends_stream());
+  send_closed("a", CloseReason::unavailable);
+  EXPECT_TRUE(result.value());
+}
+
+TEST_F(PublisherTest, EndsUnrecordedStreamAtNextEdgeDuringFailover) {
+  is_recording = false;
+  start_live_publisher();
+  reset_connection("a");
+  publisher->end_broadcast(now);
+  advance_time(200ms);
+  ASSERT_FALSE(result);
+  accept_claim("b");
+  advance_time(20ms);
+  EXPECT_TRUE(edges["b"].requests.back().close().ends_stream());
+}
+
+TEST_F(PublisherTest, FailsIfUnrecordedBroadcastEndsWithoutEdge) {
+  is_recording = false;
+  start_live_publisher({}, {"a"});
+  edges["a"].is_paused = true;
+  reset_connection("a");
+  send_frames(5);
+  publisher->end_broadcast(now);
+  advance_time(4s);
+  ASSERT_FALSE(result.value());
+  EXPECT_THAT(result->error().message, HasSubstr("no edge was connected"));
+}
+
+TEST_F(PublisherTest, RepeatsOneSegmentPerTimeoutUntilAcknowledgementsResume) {
+  start_live_publisher();
+  send_frames(10 * frames_per_segment);
+  publisher->end_broadcast(now);
+  advance_time(9s);
+  edges["a"].segments.clear();
+  advance_time(16s);
+  ASSERT_EQ(edges["a"].segments.size(), 2);
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_FALSE(edges["a"].segments.empty());
+    acknowledge_segment("a", edges["a"].segments.extract(edges["a"].segments.begin()).key());
+    advance_time(1s);
+  }
+  EXPECT_TRUE(edges["a"].requests.back().close().ends_stream());
+}
+
+TEST_F(PublisherTest, ReportsProgressOfSlowUploadButNotOfItsRepetition) {
+  start_live_publisher();
+  send_frames(frames_per_segment);
+  edges["a"].max_read_bytes = 50;
+  publisher->end_broadcast(now);
+  advance_time(1s);
+  const size_t early_count = upload_progress_count;
+  advance_time(8s);
+  ASSERT_THAT(std::exchange(edges["a"].segments, {}), ElementsAre(Key(0)));
+  EXPECT_GT(std::exchange(upload_progress_count, 0), early_count);
+  advance_time(20s);
+  ASSERT_THAT(edges["a"].segments, ElementsAre(Key(0)));
+  EXPECT_EQ(upload_progress_count, 0);
+}
+
+class NetworkOutageTest : public PublisherTest, public testing::WithParamInterface<int> {};
+
+TEST_P(NetworkOutageTest, ReturnsToNearestEdge) {
+  edges["a"].handshake_duration = 20ms;
+  edges["b"].handshake_duration = 180ms;
+  edges["c"].handshake_duration = 300ms;
+  const auto set_unreachable = [&](bool is_unreachable) {
+    for (auto& [address, edge] : edges) {
+      edge.is_unreachable = is_unreachable;
+    }
+  };
+  set_unreachable(true);
+  start_publisher({"a", "b", "c"});
+  advance_time(GetParam() * 1ms);
+  set_unreachable(false);
+  advance_time(1s);
+  ASSERT_FALSE(edges["a"].requests.empty());
+  EXPECT_TRUE(edges["a"].requests.back().has_request_ticket());
+}
+
+INSTANTIATE_TEST_SUITE_P(DurationsInMs, NetworkOutageTest, testing::Values(300, 500, 700, 4100));
 
 }  // namespace
 }  // namespace zephyr

@@ -12,9 +12,12 @@ using testing::IsEmpty;
 class ReplayReaderTest : public ScriptedEdgeTest, private ReplayListener {
  protected:
   ReplayReaderTest() {
-    reader.start_replay(now);
+    reader.emplace(client, name, make_edge_list({"a", "b"}), get_listener(), config);
+    reader->start_replay(now);
     advance_time();
   }
+
+  ReplayListener& get_listener() { return *this; }
 
   void send_list(uint32_t segment_count) {
     send_control("a", [&](auto& message) {
@@ -25,20 +28,24 @@ class ReplayReaderTest : public ScriptedEdgeTest, private ReplayListener {
     advance_time();
   }
 
-  void send_segment(const std::string& address, uint32_t index, bool is_corrupt = false) {
+  Bytes encode_reply(const std::string& address, uint32_t index, bool is_corrupt = false) {
     SegmentBuilder builder;
-    ASSERT_TRUE(builder.try_add_frame({.is_keyframe = true, .payload = SharedBytes(Bytes(100))}));
+    EXPECT_TRUE(builder.try_add_frame({.is_keyframe = true, .payload = SharedBytes(Bytes(100))}));
     Bytes segment = to_bytes(builder.encode_segment({name.get_id(), 0, 0, index}).get_span());
     segment[segment.size() / 2] ^= is_corrupt ? 1 : 0;
     Bytes message;
     append_segment_chunk(message, edges[address].channel, {index, true, segment});
-    send_bytes(address, message);
+    return message;
+  }
+
+  void send_segment(const std::string& address, uint32_t index, bool is_corrupt = false) {
+    send_bytes(address, encode_reply(address, index, is_corrupt));
     advance_time();
   }
 
   std::vector<std::string> events;
-  ReplayReader reader{
-      client, name, make_edge_list({"a", "b"}), *this, {.request_timeout = 1s, .retry_period = 1s}};
+  const ReplayConfig config{.request_timeout = 1s, .retry_period = 1s};
+  std::optional<ReplayReader> reader;
 
  private:
   void handle_segment(const SegmentInfo& info, const Result<SharedBytes>& bytes) override {
@@ -69,6 +76,38 @@ TEST_F(ReplayReaderTest, StopsAfterRejection) {
   send_closed("a", CloseReason::rejected);
   EXPECT_THAT(events, ElementsAre(HasSubstr("rejected: scripted cause")));
   EXPECT_EQ(edges["b"].connection_count, 0);
+}
+
+TEST_F(ReplayReaderTest, DownloadMayExceedTimeoutWhileBytesArrive) {
+  send_list(1);
+  advance_time(300ms);
+  // A pong cannot interrupt a message.
+  edges["a"].is_paused = true;
+  for (const uint8_t byte : encode_reply("a", 0)) {
+    send_bytes("a", {byte});
+    advance_time(30ms);
+  }
+  EXPECT_THAT(events, ElementsAre("0", "finished"));
+}
+
+TEST_F(ReplayReaderTest, TriesEveryEdgeBeforeSkippingSegment) {
+  reader.emplace(client, name, make_edge_list({"a", "b", "c"}), get_listener(), config);
+  reader->start_replay(now);
+  advance_time();
+  send_list(1);
+  advance_time(2500ms);
+  ASSERT_THAT(events, IsEmpty());
+  send_segment("c", 0);
+  EXPECT_THAT(events, ElementsAre("0", "finished"));
+}
+
+TEST_F(ReplayReaderTest, LeavesUnavailableEdgeAtOnce) {
+  send_list(2);
+  start_draining("a");
+  ASSERT_THAT(edges["b"].requests, testing::SizeIs(1));
+  send_segment("b", 0);
+  send_segment("b", 1);
+  EXPECT_THAT(events, ElementsAre("0", "1", "finished"));
 }
 
 }  // namespace

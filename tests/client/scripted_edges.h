@@ -25,6 +25,10 @@ struct ScriptedEdge {
   size_t ping_count = 0;
   /// The edge neither reads nor writes.
   bool is_paused = false;
+  /// Each connection fails at once.
+  bool is_unreachable = false;
+  /// A new connection completes after this time.
+  Duration handshake_duration{};
   /// The edge reads this much in each half tick, and sends heartbeats if that leaves a queue.
   size_t max_read_bytes = SIZE_MAX;
 
@@ -34,6 +38,7 @@ struct ScriptedEdge {
   Bytes partial_segment;
   uint64_t read_bytes = 0;
   bool is_connected = false;
+  TimePoint open_time;
 };
 
 /// A `Client` in virtual time whose connections end at scripted edges, one per address.
@@ -97,7 +102,8 @@ class ScriptedEdgeTest : public testing::Test, private Transport {
  private:
   class Stream final : public ByteStream {
    public:
-    Stream(ScriptedEdge& edge, ByteStreamListener& listener) : edge_(edge), listener_(listener) {}
+    Stream(ScriptedEdge& edge, ByteStreamListener& listener, const TimePoint& now)
+        : edge_(edge), listener_(listener), now_(now) {}
     ~Stream() override {
       if (edge_.listener == &listener_) {
         edge_.listener = nullptr;
@@ -112,10 +118,12 @@ class ScriptedEdgeTest : public testing::Test, private Transport {
     [[nodiscard]] uint64_t get_written_bytes() const override { return edge_.read_bytes; }
     [[nodiscard]] bool has_pending_input() override { return false; }
     void set_reading_paused(bool /*is_paused*/) override {}
+    [[nodiscard]] TimePoint refresh_time(TimePoint /*event_time*/) const override { return now_; }
 
    private:
     ScriptedEdge& edge_;
     ByteStreamListener& listener_;
+    const TimePoint& now_;
     Bytes discarded_;
   };
 
@@ -126,13 +134,18 @@ class ScriptedEdgeTest : public testing::Test, private Transport {
     edge.input.clear();
     edge.reader = NativeMessageReader(SIZE_MAX);
     edge.is_connected = false;
+    edge.open_time = now;
     ++edge.connection_count;
-    return std::make_unique<Stream>(edge, listener);
+    return std::make_unique<Stream>(edge, listener, now);
   }
 
   void serve_edges() {
     for (auto& [address, edge] : edges) {
-      if (edge.listener == nullptr || edge.is_paused) {
+      if (edge.listener != nullptr && edge.is_unreachable) {
+        std::exchange(edge.listener, nullptr)->handle_disconnect({"unreachable"}, now);
+      }
+      if (edge.listener == nullptr || edge.is_paused ||
+          now < edge.open_time + edge.handshake_duration) {
         continue;
       }
       if (!std::exchange(edge.is_connected, true)) {

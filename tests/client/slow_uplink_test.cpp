@@ -126,6 +126,8 @@ class SlowUplinkTest : public ScriptedEdgeTest, private PublisherListener {
     return std::ranges::count_if(edge.requests, &proto::native::ClientMessage::has_dropped_frame);
   }
 
+  PublisherListener& get_listener() { return *this; }
+
   ScriptedEdge& edge = edges["a"];
   std::optional<Publisher> publisher;
   TimePoint start_time;
@@ -268,6 +270,23 @@ TEST_F(SlowUplinkTest, LeavesEdgeThatStaysSilentAfterRadioStall) {
   publish_media(80ms);
   EXPECT_TRUE(edges["b"].requests.at(0).has_claim());
   EXPECT_EQ(states.back(), PublisherState::connecting);
+}
+
+TEST_F(SlowUplinkTest, PublishersOfOneConnectionShareTheTarget) {
+  set_uplink_rate(3);
+  const PublisherConfig config{.record = false, .max_bitrate_bps = source_bitrate_bps};
+  start_publisher(config);
+  Publisher second(client, *StreamName::parse("second"), make_edge_list({"a"}), get_listener(),
+                   config);
+  second.start_broadcast(now);
+  advance_time();
+  send_control("a", [](auto& message) { message.mutable_accepted(); });
+  for (int count = 0; count < 400; ++count) {
+    const MediaFrame frame{.is_keyframe = true, .payload = SharedBytes(Bytes(bitrate_bps / 200))};
+    ASSERT_TRUE(second.send_frame(frame, now));
+    publish_media(frame_interval);
+  }
+  EXPECT_NEAR(2 * bitrate_bps, 0.75 * 3e6, 0.3e6);
 }
 
 }  // namespace
