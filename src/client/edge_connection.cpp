@@ -90,6 +90,7 @@ void EdgeConnection::advance_time(TimePoint now) {
   }
   if (!handshake_duration_) {
     if (now - open_time_ >= config_.connect_timeout && !stream_->has_pending_input()) {
+      stream_->report_silence();
       handle_disconnect(
           {fmt::format("no connection after {:.0f} ms", to_milliseconds(now - open_time_))}, now);
     }
@@ -129,6 +130,7 @@ bool EdgeConnection::check_silence(Duration ping_delay, TimePoint now) {
   }
   if (!suspicion_) {
     suspicion_ = {.start_time = now, .next_probe_time = now};
+    stream_->report_silence();
     // If the last packet in either direction was lost, a later one starts its retransmission.
     send_ping(now);
   }

@@ -37,7 +37,10 @@ MediaFrame remove_lower_renditions(MediaFrame frame) {
 /// One attempt at one edge.
 struct Publisher::Session final : ChannelListener {
   Session(Publisher& owner, Attempt number, const std::string& address, TimePoint now)
-      : publisher(owner), attempt(number), channel(owner.client_, address, *this, now) {}
+      : publisher(owner),
+        attempt(number),
+        edge_address(address),
+        channel(owner.client_, address, *this, now) {}
 
   void handle_control(const proto::native::EdgeMessage& message, TimePoint now) override {
     publisher.handle_control(*this, message, now);
@@ -62,6 +65,7 @@ struct Publisher::Session final : ChannelListener {
 
   Publisher& publisher;
   Attempt attempt;
+  std::string edge_address;
   EdgeChannel channel;
   /// Set once accepted.
   std::optional<Epoch> epoch;
@@ -105,11 +109,18 @@ void Publisher::start_broadcast(TimePoint now) {
 }
 
 void Publisher::switch_edge(EdgeList edges, HandoverMode mode, TimePoint now) {
-  if (!is_finished_) {
-    retire_current_session(mode);
-    selector_.set_edges(std::move(edges));
-    selector_.connect_best_edge(now);
+  if (is_finished_) {
+    return;
   }
+  // One network change has several notifications, and another claim would use the same connection.
+  const bool is_repeated =
+      mode == HandoverMode::keep_sending &&
+      is_claiming_at((*edges)[client_.find_healthy_edge(edges, 0, now).value_or(0)]);
+  if (!is_repeated) {
+    retire_current_session(mode);
+  }
+  selector_.set_edges(std::move(edges));
+  selector_.connect_best_edge(now);
 }
 
 void Publisher::end_broadcast(TimePoint now) {
@@ -119,7 +130,15 @@ void Publisher::end_broadcast(TimePoint now) {
   advance_backfill(now);
 }
 
+bool Publisher::is_claiming_at(const std::string& address) const {
+  return current_ != nullptr && !current_->epoch && current_->edge_address == address &&
+         !current_->channel.get_connection().is_suspected();
+}
+
 void Publisher::start_session(const std::string& address, TimePoint now) {
+  if (is_claiming_at(address)) {
+    return;
+  }
   retire_current_session(HandoverMode::close);
   current_ =
       sessions_.emplace_back(std::make_unique<Session>(*this, ++last_attempt_, address, now)).get();

@@ -115,6 +115,8 @@ class Publisher {
   };
 
   void start_session(const std::string& address, TimePoint now);
+  /// True if the current attempt waits for its acceptance on a working connection to `address`.
+  [[nodiscard]] bool is_claiming_at(const std::string& address) const;
   void send_claim(Session& session);
   void handle_control(Session& session, const proto::native::EdgeMessage& message, TimePoint now);
   void handle_accepted(Session& session, const proto::native::Accepted& accepted, TimePoint now);

@@ -51,8 +51,8 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
   }
 
   /// `tls_context` is null for plain TCP.
-  void start_connecting(std::string_view host_port, const TlsContext& tls_context) {
-    Result<std::vector<SocketAddress>> resolved = SocketAddress::resolve_all(host_port);
+  void start_connecting(std::string_view host_port, Result<std::vector<SocketAddress>> resolved,
+                        const TlsContext& tls_context) {
     if (!resolved) {
       post_callback([this, error = resolved.error()] { report_error(error); });
       return;
@@ -198,7 +198,8 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
 
 class TcpStream final : public ByteStream {
  public:
-  explicit TcpStream(std::shared_ptr<TcpSocket> state) : state_(std::move(state)) {}
+  TcpStream(std::shared_ptr<TcpSocket> state, AddressRanking& ranking)
+      : state_(std::move(state)), ranking_(ranking) {}
   TcpStream(const TcpStream&) = delete;
   TcpStream& operator=(const TcpStream&) = delete;
   ~TcpStream() override {
@@ -230,6 +231,13 @@ class TcpStream final : public ByteStream {
     restart_tcp_congestion_control(state_->socket.native_handle());
   }
 
+  void report_silence() override {
+    error_code error;
+    if (const tcp::endpoint peer = state_->socket.remote_endpoint(error); !error) {
+      ranking_.record_silence({peer.data(), static_cast<socklen_t>(peer.size())});
+    }
+  }
+
   [[nodiscard]] bool is_repairing_loss(Duration max_silence) override {
     return is_tcp_repairing_loss(state_->socket.native_handle(), max_silence);
   }
@@ -253,6 +261,7 @@ class TcpStream final : public ByteStream {
 
  private:
   std::shared_ptr<TcpSocket> state_;
+  AddressRanking& ranking_;
 };
 
 }  // namespace
@@ -265,13 +274,33 @@ TcpTransport::TcpTransport(asio::io_context& context, const Clock& clock, TlsCon
 
 std::unique_ptr<ByteStream> TcpTransport::open_stream(const std::string& address,
                                                       ByteStreamListener& listener) {
+  return open_stream(address, listener, std::nullopt);
+}
+
+std::unique_ptr<ByteStream> TcpTransport::open_stream(
+    const std::string& address, ByteStreamListener& listener,
+    const std::optional<SocketAddress>& first_peer) {
   auto state = std::make_shared<TcpSocket>(context_, clock_, read_buffer_, listener);
   const bool is_tls = address.starts_with(tls_address_prefix);
   if (is_tls && !tls_context_) {
     tls_context_ = get_value_or_throw(load_tls_client_context({}));
   }
-  state->start_connecting(remove_tls_prefix(address), is_tls ? tls_context_ : nullptr);
-  return std::make_unique<TcpStream>(std::move(state));
+  Result<std::vector<SocketAddress>> peers = resolve_peers(address);
+  if (peers && first_peer) {
+    std::erase(*peers, *first_peer);
+    peers->insert(peers->begin(), *first_peer);
+  }
+  state->start_connecting(remove_tls_prefix(address), std::move(peers),
+                          is_tls ? tls_context_ : nullptr);
+  return std::make_unique<TcpStream>(std::move(state), ranking_);
+}
+
+Result<std::vector<SocketAddress>> TcpTransport::resolve_peers(std::string_view address) const {
+  Result<std::vector<SocketAddress>> peers = SocketAddress::resolve_all(remove_tls_prefix(address));
+  if (peers) {
+    ranking_.sort_addresses(*peers);
+  }
+  return peers;
 }
 
 TcpClient::TcpClient(asio::io_context& context, ClientConfig config, TlsContext tls_context)

@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "base/tls_session.h"
+#include "client/address_ranking.h"
 #include "client/client.h"
 #include "client/transport_race.h"
 
@@ -17,11 +18,19 @@ class TcpTransport final : public Transport {
 
   std::unique_ptr<ByteStream> open_stream(const std::string& address,
                                           ByteStreamListener& listener) override;
+  /// The same; `first_peer`, if set, is tried before the host's other addresses.
+  std::unique_ptr<ByteStream> open_stream(const std::string& address, ByteStreamListener& listener,
+                                          const std::optional<SocketAddress>& first_peer);
+
+  /// The peers of `address`, best first.
+  [[nodiscard]] Result<std::vector<SocketAddress>> resolve_peers(std::string_view address) const;
+  [[nodiscard]] AddressRanking& get_ranking() { return ranking_; }
 
  private:
   boost::asio::io_context& context_;
   const Clock& clock_;
   TlsContext tls_context_;
+  AddressRanking ranking_;
   /// Shared by all streams, so it stays in the processor's cache.
   Bytes read_buffer_;
 };

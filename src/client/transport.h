@@ -74,6 +74,9 @@ class ByteStream {
   /// Makes the congestion control forget its measurements.
   virtual void restart_congestion_control() {}
 
+  /// The peer's reply is overdue, so later streams should prefer another path to the same address.
+  virtual void report_silence() {}
+
   /// True if a lost packet blocks the stream, and the peer's host was heard within `max_silence`.
   [[nodiscard]] virtual bool is_repairing_loss(Duration /*max_silence*/) { return false; }
   /// True if an event is pending for the listener, as after this process was descheduled.

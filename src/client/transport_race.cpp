@@ -4,6 +4,7 @@
 #include <list>
 
 #include "client/quic_stream.h"
+#include "client/tcp_client.h"
 #include "wire/common_codec.h"
 #include "wire/native_codec.h"
 
@@ -14,6 +15,8 @@ namespace {
 /// or the second time once a datagram has shown that UDP works.
 constexpr Duration silent_grace_period = 50ms;
 constexpr Duration responsive_grace_period = 500ms;
+/// Covers a failover through all edges. A connection that starts in this time stays TCP.
+constexpr Duration quic_hold_down = 10s;
 constexpr size_t max_status_bytes = size_t{16} << 10;
 
 }  // namespace
@@ -73,6 +76,15 @@ class RacingTransport::Stream final : public ByteStream {
     }
   }
 
+  void report_silence() override {
+    if (quic_peer_) {
+      transport_.tcp_transport_.get_ranking().record_silence(*quic_peer_);
+      hold_down_unusable_quic();
+    } else if (ByteStream* tcp = winner_ ? winner_.get() : attempts_.front().stream.get()) {
+      tcp->report_silence();
+    }
+  }
+
   [[nodiscard]] bool is_repairing_loss(Duration max_silence) override {
     return winner_ && winner_->is_repairing_loss(max_silence);
   }
@@ -96,8 +108,14 @@ class RacingTransport::Stream final : public ByteStream {
   }
 
  private:
-  struct Attempt final : ByteStreamListener {
+  /// As a `Transport`, it opens the tunnels of its QUIC session, which only `peer` knows.
+  struct Attempt final : ByteStreamListener, Transport {
     explicit Attempt(Stream& owner) : race(owner) {}
+
+    std::unique_ptr<ByteStream> open_stream(const std::string& address,
+                                            ByteStreamListener& listener) override {
+      return race.transport_.tcp_transport_.open_stream(address, listener, peer);
+    }
 
     void handle_connect(TimePoint now) override {
       is_connected = true;
@@ -106,6 +124,9 @@ class RacingTransport::Stream final : public ByteStream {
 
     void handle_bytes(ByteSpan bytes, TimePoint now) override {
       if (race.winner_) {
+        if (peer && !std::exchange(race.has_quic_message_, true)) {
+          race.transport_.quic_hold_down_end_ = TimePoint::min();
+        }
         race.listener_.handle_bytes(bytes, now);
       } else {
         race.handle_tcp_bytes(bytes, now);
@@ -114,6 +135,7 @@ class RacingTransport::Stream final : public ByteStream {
 
     void handle_disconnect(const Error& error, TimePoint now) override {
       if (race.winner_ || quic == nullptr) {
+        race.hold_down_unusable_quic();
         race.report_failure(error, now);
       } else {
         stream.reset();
@@ -132,22 +154,32 @@ class RacingTransport::Stream final : public ByteStream {
     std::unique_ptr<ByteStream> stream;
     /// `stream`, unless the attempt is TCP.
     QuicStream* quic = nullptr;
+    /// Empty for TCP.
+    std::optional<SocketAddress> peer;
     bool is_connected = false;
   };
+
+  /// A session cannot move to a tunnel before its first message, which has the token.
+  void hold_down_unusable_quic() {
+    if (quic_peer_ && !has_quic_message_ && transport_.choice_ == TransportChoice::automatic) {
+      transport_.quic_hold_down_end_ = transport_.clock_.get_time() + quic_hold_down;
+    }
+  }
 
   /// Starts one for the first address of each family.
   void start_quic_attempts(const std::string& address) {
     std::vector<int> families;
-    for (const SocketAddress& edge : SocketAddress::resolve_all(remove_tls_prefix(address))
-                                         .value_or(std::vector<SocketAddress>())) {
+    for (const SocketAddress& edge :
+         transport_.tcp_transport_.resolve_peers(address).value_or(std::vector<SocketAddress>())) {
       if (std::ranges::count(families, edge.get_family()) > 0) {
         continue;
       }
       families.push_back(edge.get_family());
       Attempt& attempt = attempts_.emplace_back(*this);
+      attempt.peer = edge;
       try {
-        auto stream = open_quic_stream(transport_.context_, transport_.clock_, edge,
-                                       transport_.tcp_transport_, address, attempt);
+        auto stream = open_quic_stream(transport_.context_, transport_.clock_, edge, attempt,
+                                       address, attempt);
         attempt.quic = stream.get();
         attempt.stream = std::move(stream);
       } catch (const std::runtime_error&) {
@@ -219,6 +251,7 @@ class RacingTransport::Stream final : public ByteStream {
 
   void select_winner(Attempt& attempt, TimePoint now) {
     winner_ = std::move(attempt.stream);
+    quic_peer_ = attempt.peer;
     end_race();
     Bytes& output = winner_->prepare_output();
     output.insert(output.end(), pending_.begin(), pending_.end());
@@ -251,6 +284,9 @@ class RacingTransport::Stream final : public ByteStream {
   /// TCP first.
   std::list<Attempt> attempts_;
   std::unique_ptr<ByteStream> winner_;
+  /// Set if `winner_` is QUIC.
+  std::optional<SocketAddress> quic_peer_;
+  bool has_quic_message_ = false;
   Bytes pending_;
   Bytes tcp_input_;
   /// When the edge replied over TCP. `offered_hash_` is empty if it has no QUIC.
@@ -261,10 +297,15 @@ class RacingTransport::Stream final : public ByteStream {
 
 std::unique_ptr<ByteStream> RacingTransport::open_stream(const std::string& address,
                                                          ByteStreamListener& listener) {
-  if (choice_ == TransportChoice::tcp) {
+  if (choice_ == TransportChoice::tcp || clock_.get_time() < quic_hold_down_end_) {
     return open_tcp_stream(address, listener);
   }
   return std::make_unique<Stream>(*this, address, listener);
+}
+
+std::unique_ptr<ByteStream> RacingTransport::open_tcp_stream(const std::string& address,
+                                                             ByteStreamListener& listener) {
+  return tcp_transport_.open_stream(address, listener);
 }
 
 }  // namespace zephyr

@@ -7,28 +7,30 @@
 
 namespace zephyr {
 
+class TcpTransport;
+
 /// Opens each stream over both TCP and QUIC, and keeps QUIC if it works.
 class RacingTransport final : public Transport {
  public:
   /// `clock` and `tcp_transport` outlive the streams.
-  RacingTransport(boost::asio::io_context& context, const Clock& clock, Transport& tcp_transport,
+  RacingTransport(boost::asio::io_context& context, const Clock& clock, TcpTransport& tcp_transport,
                   TransportChoice choice)
       : context_(context), clock_(clock), tcp_transport_(tcp_transport), choice_(choice) {}
 
   std::unique_ptr<ByteStream> open_stream(const std::string& address,
                                           ByteStreamListener& listener) override;
   std::unique_ptr<ByteStream> open_tcp_stream(const std::string& address,
-                                              ByteStreamListener& listener) override {
-    return tcp_transport_.open_stream(address, listener);
-  }
+                                              ByteStreamListener& listener) override;
 
  private:
   class Stream;
 
   boost::asio::io_context& context_;
   const Clock& clock_;
-  Transport& tcp_transport_;
+  TcpTransport& tcp_transport_;
   TransportChoice choice_;
+  /// New streams use TCP until then, because a QUIC session was silent after its handshake.
+  TimePoint quic_hold_down_end_ = TimePoint::min();
 };
 
 }  // namespace zephyr

@@ -15,6 +15,8 @@ constexpr int rate_error_divisor = 6;
 /// share of the bitrate from which its rate may be sufficient.
 constexpr int max_rate_error_divisor = 3;
 constexpr double min_doubtful_rate_share = 0.85;
+/// Leaves half of a frame's deadline to the backbone and the path.
+constexpr Duration max_burst_delay = DownlinkBudget::max_arrival_age / 2;
 
 }  // namespace
 
@@ -84,8 +86,22 @@ bool DownlinkBudget::admits_video(const Frame& frame, bool is_disposable, const 
 }
 
 bool DownlinkBudget::can_sustain(const StreamRate& rate, double headroom) const {
-  return estimate_.bytes_per_second > rate.bytes_per_second * headroom &&
+  const double available_rate =
+      estimate_.bytes_per_second / headroom - competing_load_.fixed_bytes_per_second;
+  const double allocated_rate =
+      std::max(available_rate - competing_load_.reducible_bytes_per_second,
+               available_rate / (competing_load_.reducible_count + 1));
+  return estimate_.bytes_per_second > 0 && allocated_rate > rate.bytes_per_second &&
          compute_keyframe_slack(rate.scale_by(headroom)) >= Duration::zero();
+}
+
+bool DownlinkBudget::admits_burst(size_t byte_count, bool is_shared) const {
+  const bool needs_proof = is_shared && estimate_.min_round_trip >= min_radio_round_trip;
+  if (estimate_.bytes_per_second <= 0 || !(has_capacity() || needs_proof)) {
+    return true;
+  }
+  return compute_queue_delay() + compute_transmission_time(static_cast<double>(byte_count)) <=
+         max_burst_delay;
 }
 
 bool DownlinkBudget::can_deliver_keyframe(const StreamRate& rate) const {

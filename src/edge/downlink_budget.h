@@ -5,12 +5,30 @@
 
 namespace zephyr {
 
+/// What the subscriptions of one transport demand of its downlink.
+struct DownlinkLoad {
+  /// Of the subscriptions that have no lower rendition to move to.
+  double fixed_bytes_per_second = 0;
+  /// Of the others, and their number.
+  double reducible_bytes_per_second = 0;
+  int reducible_count = 0;
+
+  /// `sign` is 1 to add `other`, and -1 to remove it.
+  void add_load(const DownlinkLoad& other, int sign) {
+    fixed_bytes_per_second += sign * other.fixed_bytes_per_second;
+    reducible_bytes_per_second += sign * other.reducible_bytes_per_second;
+    reducible_count += sign * other.reducible_count;
+  }
+};
+
 /// Decides which frames a downlink can deliver in time, during one write. All subscriptions of a
 /// transport share it.
 class DownlinkBudget {
  public:
   /// The client library discards an older frame.
   static constexpr Duration max_arrival_age = frame_deadline - 10ms;
+  /// A shorter path is no radio link.
+  static constexpr Duration min_radio_round_trip = 10ms;
   /// Of TCP and QUIC.
   static constexpr double initial_window_bytes = 14'600;
 
@@ -18,6 +36,10 @@ class DownlinkBudget {
       : estimate_(estimate), now_(now), queued_bytes_(estimate.unacknowledged_bytes) {}
 
   void add_bytes(size_t byte_count) { queued_bytes_ += byte_count; }
+
+  /// The load of the subscriptions other than the one that is being written.
+  void set_competing_load(const DownlinkLoad& load) { competing_load_ = load; }
+  [[nodiscard]] const DownlinkLoad& get_competing_load() const { return competing_load_; }
 
   /// True if the estimate states a capacity, and not only a lower bound.
   [[nodiscard]] bool has_capacity() const {
@@ -56,8 +78,12 @@ class DownlinkBudget {
   [[nodiscard]] bool admits_video(const Frame& frame, bool is_disposable, const StreamRate& rate,
                                   const StreamRate& next_rate) const;
   /// True if the estimated rate, divided by `headroom`, sustains a stream of `rate` and delivers
-  /// its keyframes in time.
+  /// its keyframes in time. The stream gets what the competing load leaves, or an equal share with
+  /// its reducible streams if that is more.
   [[nodiscard]] bool can_sustain(const StreamRate& rate, double headroom) const;
+  /// True if `byte_count` bytes without a deadline leave time for the frames behind them. On a
+  /// path that `is_shared` with other streams, a lower bound of the rate must prove that.
+  [[nodiscard]] bool admits_burst(size_t byte_count, bool is_shared) const;
   /// True if a keyframe of `rate` would be admitted on an idle path.
   [[nodiscard]] bool can_deliver_keyframe(const StreamRate& rate) const;
 
@@ -77,6 +103,7 @@ class DownlinkBudget {
   DownlinkEstimate estimate_;
   TimePoint now_;
   size_t queued_bytes_;
+  DownlinkLoad competing_load_;
 };
 
 }  // namespace zephyr

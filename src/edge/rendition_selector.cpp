@@ -39,8 +39,9 @@ RenditionIndex RenditionSelector::select_first_rendition(const DownlinkBudget& b
     estimate.bytes_per_second = DownlinkBudget::initial_window_bytes /
                                 to_seconds(std::max(estimate.min_round_trip, Duration(1)));
   }
-  return find_best_rendition({estimate, budget.get_time()}, current, rendition_count, rate,
-                             stay_headroom);
+  return find_best_rendition(
+      budget.has_capacity() ? budget : DownlinkBudget(estimate, budget.get_time()), current,
+      rendition_count, rate, stay_headroom);
 }
 
 RenditionIndex RenditionSelector::select_rendition(const DownlinkBudget& budget,

@@ -55,6 +55,10 @@ void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudg
 }
 
 void RenditionSwitcher::measure_ratios(const LiveStream& current) {
+  // A wrong ratio would stay for as long as this worker does not carry the other rendition.
+  if (!current.get_rate_meter().is_settled()) {
+    return;
+  }
   const double current_rate = current.get_rate_meter().compute_rate().bytes_per_second;
   for (RenditionIndex index = 0; index < current.get_rendition_count(); ++index) {
     const LiveStream* const stream = current.find_rendition(index);
@@ -88,6 +92,19 @@ StreamRate RenditionSwitcher::estimate_next_rate(const LiveStream& current) cons
   return selector_.estimate_rate(
       candidate_ == nullptr ? index : std::max(index, candidate_->get_rendition()), index,
       current.get_rate_meter().compute_rate());
+}
+
+DownlinkLoad RenditionSwitcher::estimate_load(const LiveStream& current) const {
+  const RenditionIndex index = current.get_rendition();
+  const RenditionIndex highest =
+      candidate_ == nullptr ? index : std::min(index, candidate_->get_rendition());
+  const double rate =
+      selector_.estimate_rate(highest, index, current.get_rate_meter().compute_rate())
+          .bytes_per_second;
+  if (highest + 1 < current.get_rendition_count()) {
+    return {.reducible_bytes_per_second = rate, .reducible_count = 1};
+  }
+  return {.fixed_bytes_per_second = rate};
 }
 
 std::optional<uint64_t> RenditionSwitcher::find_keyframe(const FramePosition& first,

@@ -28,6 +28,9 @@ class RenditionSwitcher : public boost::intrusive::list_base_hook<
   /// The rate of the rendition whose keyframe is expected to be the viewer's next one.
   [[nodiscard]] StreamRate estimate_next_rate(const LiveStream& current) const;
 
+  /// The load of the current rendition, or of the candidate if that is higher.
+  [[nodiscard]] DownlinkLoad estimate_load(const LiveStream& current) const;
+
   // The remaining functions need a candidate.
 
   /// Returns the index of the candidate's keyframe from `first` to `last`, if it has one.

@@ -39,13 +39,20 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
   } else if (options.uses_fast_start && try_fast_start(now)) {
     awaited_frame_ = AwaitedFrame::none;
     has_picture_ = true;
-  } else if (const auto start_index = stream_->find_start_index(now)) {
+    is_fast_start_pending_ = true;
+  } else {
+    start_at_keyframe(now);
+  }
+  target_.add_ready_subscription(*this, now);
+}
+
+void Subscription::start_at_keyframe(TimePoint now) {
+  if (const auto start_index = stream_->find_start_index(now)) {
     cursor_ = *start_index;
   } else {
     cursor_ = stream_->get_end_index();
     stream_->request_keyframe(now);
   }
-  target_.add_ready_subscription(*this, now);
 }
 
 bool Subscription::try_fast_start(TimePoint now) {
@@ -57,6 +64,32 @@ bool Subscription::try_fast_start(TimePoint now) {
   cursor_ = stream_->get_end_index() - 1;
   decode_only_frames_.pop_back();
   return true;
+}
+
+void Subscription::check_fast_start(const DownlinkBudget& budget) {
+  size_t byte_count = 0;
+  for (const FramePtr& frame : decode_only_frames_) {
+    byte_count += frame->media.payload.size();
+  }
+  if (budget.admits_burst(byte_count, target_.subscription_count > 1)) {
+    return;
+  }
+  stream_->get_statistics().fast_start_misses.add();
+  decode_only_frames_ = std::vector<FramePtr>();
+  next_.reset();
+  awaited_frame_ = AwaitedFrame::first_keyframe;
+  has_picture_ = false;
+  start_at_keyframe(budget.get_time());
+}
+
+void Subscription::update_load(DownlinkBudget& budget) {
+  target_.load.add_load(std::exchange(load_, {}), -1);
+  budget.set_competing_load(target_.load);
+  if (target_.subscription_count > 1 && stream_->get_flow().get_state() == FlowState::flowing) {
+    load_ = switcher_ ? switcher_->estimate_load(*stream_)
+                      : DownlinkLoad{stream_->get_rate_meter().compute_rate().bytes_per_second};
+    target_.load.add_load(load_, 1);
+  }
 }
 
 bool Subscription::try_queue_reference_frames(const Frame& frame, TimePoint now) {
@@ -82,6 +115,7 @@ bool Subscription::try_queue_reference_frames(const Frame& frame, TimePoint now)
 }
 
 Subscription::~Subscription() {
+  target_.load.add_load(load_, -1);
   stream_->get_statistics().viewers.add(-1);
   stream_->remove_viewer();
 }
@@ -111,15 +145,21 @@ void Subscription::wake_if_idle(TimePoint ingest_time, TimePoint now) {
 bool Subscription::write_pending(OutputBatch& output, size_t max_byte_count,
                                  DownlinkBudget& budget) {
   const TimePoint now = budget.get_time();
+  if (std::exchange(is_fast_start_pending_, false)) {
+    check_fast_start(budget);
+  }
   if (!decode_only_frames_.empty() && !write_decode_only_frames(output, max_byte_count, budget)) {
     return false;
   }
   if (stream_->get_rendition_count() > 1 && is_adaptive_ && !switcher_) {
     switcher_ = std::make_unique<RenditionSwitcher>(*this);
   }
+  update_load(budget);
   if (switcher_) {
     switcher_->update_candidate(*stream_, budget, has_picture_);
     fall_back_to_main_stream(now);
+    // The other subscriptions must not count on the rate that a new candidate will take.
+    update_load(budget);
   }
   if (cursor_ < stream_->get_begin_index()) {
     cursor_ = stream_->get_begin_index();

@@ -101,6 +101,12 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// Returns false if `entry` is skipped. Otherwise updates `awaited_frame_`.
   bool try_resume_track(const StreamFrame& entry);
   bool try_fast_start(TimePoint now);
+  /// Before its first frame: turns a fast start that `budget` cannot carry into an ordinary join.
+  void check_fast_start(const DownlinkBudget& budget);
+  /// Moves the cursor to a recent keyframe, or else requests one.
+  void start_at_keyframe(TimePoint now);
+  /// Updates this subscription's part of the target's load, and gives the rest to `budget`.
+  void update_load(DownlinkBudget& budget);
   /// If `frame` is the newest video of a session whose keyframe the viewer lost, and the frames
   /// that it depends on are available, queues them as decode-only frames and returns true.
   bool try_queue_reference_frames(const Frame& frame, TimePoint now);
@@ -175,6 +181,7 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// The subscription is in its stream's list of idle ones.
   bool is_idle_ = false;
   bool has_picture_ = false;
+  bool is_fast_start_pending_ = false;
   /// Video waits for a keyframe because of the downlink.
   bool is_video_withheld_ = false;
   /// A frame that carried the codec configuration may have been withheld.
@@ -182,6 +189,8 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// Null until the stream has had several renditions.
   std::unique_ptr<RenditionSwitcher> switcher_;
   BandwidthProber prober_;
+  /// Included in `WriteTarget::load`.
+  DownlinkLoad load_;
 };
 
 using SubscriptionList =

@@ -15,6 +15,9 @@ namespace {
 /// Between samples of a path without a queue: before its capacity is known, and afterward.
 constexpr Duration idle_sample_interval = 150ms;
 constexpr Duration busy_sample_interval = 15ms;
+/// A write that takes this long at the estimated rate can raise it, but only in a shorter interval
+/// than `idle_sample_interval`.
+constexpr Duration min_burst_duration = 100ms;
 
 /// Write marks are at least this far apart, and cover a round trip several times.
 constexpr Duration min_mark_interval = 15ms;
@@ -34,7 +37,10 @@ constexpr Duration rate_time_constant = 400ms;
 /// A path that has been full for this long is not just repairing a loss: its rate in that time
 /// replaces the estimate.
 constexpr Duration sustained_duration = 200ms;
-constexpr uint64_t bunched_bytes = 3000;
+/// A bunch of acknowledgements covers two packets, but on a slow path only what arrives while one
+/// acknowledgement is delayed.
+constexpr double max_bunched_bytes = 3000;
+constexpr double min_bunched_bytes = 1500;
 /// The weight of the previous estimate, however old it is.
 constexpr Duration min_rate_weight = 80ms;
 /// After this long without a full path, the rate is only a lower bound. It exceeds the interval
@@ -63,6 +69,13 @@ TcpSample read_tcp_sample(int descriptor) {
 }
 
 void TcpDownlinkMeter::record_write(uint64_t total_bytes, TimePoint now) {
+  if (estimate_.bytes_per_second > 0 && total_bytes - written_bytes_ >= min_queued_bytes &&
+      static_cast<double>(total_bytes - written_bytes_) >=
+          estimate_.bytes_per_second * to_seconds(min_burst_duration)) {
+    burst_end_bytes_ = total_bytes;
+    next_sample_time_ =
+        std::min(next_sample_time_, now + estimate_.min_round_trip - min_rate_interval);
+  }
   if (std::exchange(written_bytes_, total_bytes) != total_bytes && now >= next_mark_time_) {
     marks_[next_mark_index_] = {now, total_bytes};
     next_mark_index_ = (next_mark_index_ + 1) % marks_.size();
@@ -102,7 +115,9 @@ void TcpDownlinkMeter::record_sample(const TcpSample& sample, TimePoint now) {
         now - std::max(due_time, progress_time_) - acknowledgement_allowance, Duration::zero());
   }
   // A queue can drain at any moment, and an outdated one would withhold the next keyframe.
-  const Duration interval = estimate_.is_lower_bound ? idle_sample_interval : busy_sample_interval;
+  const Duration interval = estimate_.is_lower_bound && delivered_bytes_ >= burst_end_bytes_
+                                ? idle_sample_interval
+                                : busy_sample_interval;
   next_sample_time_ = has_queue ? now : now + interval;
 }
 
@@ -131,7 +146,10 @@ void TcpDownlinkMeter::update_rate(const TcpSample& sample, TimePoint now) {
   full_duration_ = {};
   full_bytes_ = 0;
   // Acknowledgements arrive in bunches, which would otherwise raise the estimate step by step.
-  const double rate = static_cast<double>(byte_count - std::min(byte_count, bunched_bytes)) /
+  const double bunched_bytes =
+      std::clamp(estimate_.bytes_per_second * to_seconds(acknowledgement_allowance) / 2,
+                 min_bunched_bytes, max_bunched_bytes);
+  const double rate = std::max(static_cast<double>(byte_count) - bunched_bytes, 0.0) /
                       to_seconds(elapsed + jitter_allowance / 2);
   if (now >= capacity_expiry_) {
     estimate_.bytes_per_second = std::max(estimate_.bytes_per_second, rate);

@@ -43,6 +43,8 @@ class WriteTarget : public boost::intrusive::list_base_hook<
 
   /// Maintained by `ViewerQuota`.
   size_t subscription_count = 0;
+  /// The sum over the subscriptions, which maintain it.
+  DownlinkLoad load;
 
  protected:
   /// Encodes the ready subscriptions' frames that `downlink` can deliver in time, round-robin,

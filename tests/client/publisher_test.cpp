@@ -256,10 +256,20 @@ TEST_F(PublisherTest, RepeatsConfigurationOfDroppedFrames) {
 TEST_F(PublisherTest, RepeatedSwitchesKeepAcceptedSession) {
   start_live_publisher();
   for (int count = 0; count < 10; ++count) {
-    publisher->switch_edge(make_edge_list({"b"}), HandoverMode::keep_sending, now);
+    publisher->switch_edge(make_edge_list({count % 2 == 0 ? "b" : "c"}), HandoverMode::keep_sending,
+                           now);
     send_frames(1);
   }
   EXPECT_EQ(edges["a"].frames.size(), 10);
+}
+
+TEST_F(PublisherTest, RepeatedSwitchesToOneEdgeMakeOneClaim) {
+  start_live_publisher();
+  for (int count = 0; count < 4; ++count) {
+    publisher->switch_edge(make_edge_list({"b"}), HandoverMode::keep_sending, now);
+    advance_time();
+  }
+  EXPECT_EQ(edges["b"].requests.size(), 1);
 }
 
 TEST_F(PublisherTest, EndsOnAcceptedSessionAfterSwitchToUnreachableEdge) {

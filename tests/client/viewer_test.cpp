@@ -31,6 +31,10 @@ class ViewerTest : public ScriptedEdgeTest, private ViewerListener {
   }
 
   void send_frame(const std::string& address, const ScriptedFrame& script) {
+    send_bytes(address, encode_frame(address, script));
+  }
+
+  Bytes encode_frame(const std::string& address, const ScriptedFrame& script) {
     Bytes body;
     append_delivered_frame_prefix(
         body, {.epoch = {script.generation},
@@ -40,7 +44,7 @@ class ViewerTest : public ScriptedEdgeTest, private ViewerListener {
     body.push_back(static_cast<uint8_t>(script.sequence));
     Bytes bytes = to_bytes(encode_native_header(script.type, edges[address].channel, body.size()));
     bytes.insert(bytes.end(), body.begin(), body.end());
-    send_bytes(address, bytes);
+    return bytes;
   }
 
   void send_gap(const std::string& address, uint64_t first, uint64_t last,
@@ -78,10 +82,12 @@ class ViewerTest : public ScriptedEdgeTest, private ViewerListener {
   std::vector<std::string> events;
   std::vector<FlowState> flow_states;
   Duration last_frame_age{};
+  Duration frame_handling_duration{};
 
  private:
   void handle_frame(const Frame& frame, bool is_decodable, TimePoint time) override {
     EXPECT_THAT(to_bytes(frame.media.payload.get_span()), ElementsAre(frame.sequence.value));
+    now += frame_handling_duration;
     last_frame_age = time - frame.ingest_time;
     events.push_back(fmt::format("{}:{}{}", frame.epoch.generation, frame.sequence.value,
                                  is_decodable ? "" : " undecodable"));
@@ -485,6 +491,17 @@ TEST_F(ViewerTest, LateFrameEndsTheIdleState) {
   send_frame("a", {.sequence = 1, .age = 1s});
   advance_time(20ms);
   EXPECT_EQ(flow_states.back(), FlowState::overdue);
+}
+
+TEST_F(ViewerTest, ChecksDeadlineAfterListenerHasBlocked) {
+  start_viewer({"a"});
+  frame_handling_duration = 300ms;
+  Bytes bytes;
+  for (uint64_t sequence = 0; sequence < 3; ++sequence) {
+    std::ranges::copy(encode_frame("a", {sequence, true}), std::back_inserter(bytes));
+  }
+  send_bytes("a", bytes);
+  EXPECT_THAT(events, ElementsAre("1:0", "1:1", "1:2-2"));
 }
 
 }  // namespace

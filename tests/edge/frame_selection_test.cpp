@@ -102,5 +102,43 @@ TEST_F(FrameSelectionTest, AudioCarriesConfigurationOfWithheldKeyframe) {
   EXPECT_EQ(viewer.count_on_time(Track::video, {}), 0);
 }
 
+TEST(FastStartTest, IsRefusedIfItWouldDelayAnotherStream) {
+  for (const auto delay : {1800ms, 80ms}) {
+    SCOPED_TRACE(delay.count());
+    SimulatedBroadcast broadcast;
+    ShapedViewer& viewer = broadcast.add_viewer(8, {.uses_fast_start = true});
+    broadcast.run_for(6s + delay);
+    const SecondChannel second(viewer, broadcast.worker, {.uses_fast_start = true});
+    broadcast.run_for(4s);
+    EXPECT_EQ(second.decode_only_count > 0, delay < 1s);
+    EXPECT_TRUE(second.rendition);
+    EXPECT_THAT(viewer.gaps, testing::IsEmpty());
+    EXPECT_EQ(viewer.count_late({}), 0);
+  }
+}
+
+/// The stream's keyframe interval is 2 s of that time.
+TEST(FrameSelectionPropertyTest, VideoReturnsWithin5SecondsAfterAnyHistory) {
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    SimulatedBroadcast broadcast;
+    ShapedViewer& viewer = broadcast.add_viewer(10);
+    broadcast.run_random_history(viewer, random);
+    viewer.rate_mbps = 15;
+    while (broadcast.worker.now < viewer.get_idle_time()) {
+      broadcast.run_for(10ms);
+    }
+    const TimePoint start_time = broadcast.worker.now;
+    TimePoint last_gap_time = start_time;
+    while (broadcast.worker.now < start_time + 20s) {
+      viewer.gaps.clear();
+      broadcast.run_for(100ms);
+      last_gap_time = viewer.gaps.empty() ? last_gap_time : broadcast.worker.now;
+    }
+    EXPECT_LE(to_seconds(last_gap_time - start_time), 5);
+  }
+}
+
 }  // namespace
 }  // namespace zephyr

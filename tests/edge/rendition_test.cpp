@@ -120,6 +120,27 @@ TEST_F(RenditionTest, FollowsNewSessionWithOrWithoutRenditions) {
   expect_rising_decode_times(viewer);
 }
 
+TEST_F(RenditionTest, StreamsOfOneConnectionTakeRenditionsThatFitTogether) {
+  ShapedViewer& viewer = broadcast_.add_viewer(20);
+  std::optional<SecondChannel> second(std::in_place, viewer, broadcast_.worker);
+  for (const auto& [rate_mbps, rendition_sum] :
+       {std::pair{20.0, 0}, {4.5, 2}, {1.5, 4}, {6.4, 1}}) {
+    SCOPED_TRACE(rate_mbps);
+    viewer.rate_mbps = rate_mbps;
+    broadcast_.run_for(30s);
+    viewer.gaps.clear();
+    second->gap_count = 0;
+    broadcast_.run_for(20s);
+    EXPECT_EQ(viewer.get_rendition() + second->rendition.value(), rendition_sum);
+    EXPECT_EQ(viewer.gaps.size() + second->gap_count, 0);
+  }
+  viewer.rate_mbps = 4.5;
+  broadcast_.run_for(20s);
+  second.reset();
+  broadcast_.run_for(20s);
+  EXPECT_EQ(viewer.get_rendition(), 0);
+}
+
 /// `ShapedViewer` checks the order, the gaps and the decodability.
 TEST(RenditionPropertyTest, HoldsOrderUnderRandomRatesOutagesAndSessions) {
   int64_t switch_count = 0;
@@ -151,6 +172,20 @@ TEST(RenditionPropertyTest, HoldsOrderUnderRandomRatesOutagesAndSessions) {
     }
   }
   EXPECT_GT(switch_count, 200);
+}
+
+TEST(RenditionPropertyTest, ReturnsToTopRenditionWithin45SecondsAfterAnyHistory) {
+  for (uint32_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    SimulatedBroadcast broadcast;
+    broadcast.rendition_count = 3;
+    ShapedViewer& viewer = broadcast.add_viewer(10);
+    broadcast.run_random_history(viewer, random);
+    viewer.rate_mbps = 15;
+    broadcast.run_for(45s);
+    EXPECT_EQ(viewer.get_rendition(), 0);
+  }
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <random>
 
 #include "edge/tcp_downlink_meter.h"
 #include "edge/virtual_worker.h"
@@ -81,6 +82,9 @@ class ShapedViewer final : public WriteTarget, public ViewerEncoder {
     return arrivals.back().entry.frame->media.rendition;
   }
 
+  /// When the path has sent what was written.
+  [[nodiscard]] TimePoint get_idle_time() const { return idle_time_; }
+
   double rate_mbps = 100;
   Duration round_trip = 60ms;
   TcpDownlinkMeter meter;
@@ -121,6 +125,39 @@ class ShapedViewer final : public WriteTarget, public ViewerEncoder {
   bool has_backbone_gap_ = false;
 };
 
+/// A further subscription on the path of a `ShapedViewer`.
+class SecondChannel final : public ViewerEncoder {
+ public:
+  SecondChannel(ShapedViewer& viewer, VirtualWorker& worker,
+                const SubscriptionOptions& options = {})
+      : viewer_(viewer),
+        subscription_(**worker.table.open_stream(worker.name), viewer, *this, options, worker.now) {
+    viewer.subscription_count = 2;
+  }
+
+  void write_frame(const StreamFrame& entry, OutputBatch& output) override {
+    write_padding(entry.frame->media.payload.size(), output);
+    rendition = entry.frame->media.rendition;
+  }
+  void write_decode_only_frame(const StreamFrame& entry, OutputBatch& output) override {
+    write_padding(entry.frame->media.payload.size(), output);
+    ++decode_only_count;
+  }
+  void write_gap(const Gap& /*gap*/, OutputBatch& /*output*/) override { ++gap_count; }
+  void write_padding(size_t byte_count, OutputBatch& output) override {
+    viewer_.write_padding(byte_count, output);
+  }
+
+  /// Of the latest frame.
+  std::optional<RenditionIndex> rendition;
+  size_t decode_only_count = 0;
+  size_t gap_count = 0;
+
+ private:
+  ShapedViewer& viewer_;
+  Subscription subscription_;
+};
+
 /// A broadcast of 3 Mbit/s with audio, and the core that passes its watched renditions to a worker.
 class SimulatedBroadcast {
  public:
@@ -154,6 +191,15 @@ class SimulatedBroadcast {
       }
       worker.advance_time(step);
       time_ += step;
+    }
+  }
+
+  /// Gives `viewer` a random round trip, and rates from 0.1 to 12.8 Mbit/s for up to 8 s each.
+  void run_random_history(ShapedViewer& viewer, std::mt19937& random) {
+    viewer.round_trip = (5 + random() % 100) * 1ms;
+    for (int step = 0; step < 6; ++step) {
+      viewer.rate_mbps = 0.1 * (1 << random() % 8);
+      run_for(random() % 800 * 10ms);
     }
   }
 

@@ -434,5 +434,18 @@ TEST(SubscriptionTest, CoversEverySequenceOnceUnderRandomLossAndCongestion) {
   }));
 }
 
+TEST(SubscriptionTest, ReportsUnknownGapBetweenSessionsOfOneBroadcast) {
+  VirtualWorker worker;
+  const RecordingViewer& viewer = worker.add_viewer();
+  worker.deliver_frame(1, 0, keyframe);
+  worker.deliver_watermark(1, 1, SessionState::closed);
+  const Epoch next_attempt{.generation = 1, .attempt = 1};
+  worker.get_stream().append_frame(
+      std::make_shared<Frame>(Frame{worker.name.get_id(), next_attempt, {}, worker.now, keyframe}),
+      worker.now);
+  worker.advance_time(100ms);
+  EXPECT_THAT(viewer.events, ElementsAre("1:0", "1:unknown failover", "1:0"));
+}
+
 }  // namespace
 }  // namespace zephyr
