@@ -68,7 +68,7 @@ def test_watch_ends_without_a_frame_and_replay_reports_a_full_output(
     network, start_lone_relay, start_command, wait_until, tmp_path
 ):
     host = network.add_host()
-    start_lone_relay(host)
+    start_lone_relay(host, "auth.anonymous_replay=true")
     clip = encode_file(
         tmp_path / "clip.flv",
         "-f lavfi -i testsrc=size=160x90:rate=25 -t 60 -pix_fmt yuv420p -c:v libx264"
