@@ -30,11 +30,23 @@ ClientThread::~ClientThread() {
 }
 
 void ClientThread::run_task(const std::function<void()>& task) {
-  std::packaged_task<void()> packaged_task(task);
+  // The calling thread holds the last reference, because ThreadSanitizer does not see the reference
+  // count of an exception.
+  std::exception_ptr exception;
+  std::packaged_task<void()> packaged_task([&] {
+    try {
+      task();
+    } catch (...) {
+      exception = std::current_exception();
+    }
+  });
   std::future<void> result = packaged_task.get_future();
   boost::asio::dispatch(loop_->context,
                         [pending = std::move(packaged_task)]() mutable { pending(); });
   result.get();
+  if (exception) {
+    std::rethrow_exception(exception);
+  }
 }
 
 }  // namespace zephyr
