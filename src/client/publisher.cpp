@@ -214,6 +214,9 @@ void Publisher::handle_accepted(Session& session, const proto::native::Accepted&
   was_accepted_ = true;
   is_configuration_due_ = true;
   is_recording_ = is_recording_ || accepted.is_recording();
+  if (!is_recording_) {
+    backlog_.skip_edge_segments(session.attempt);
+  }
   listener_.handle_accept(*session.epoch, accepted.is_recording(), now);
   update_state(now);
   if (&session == current_) {
@@ -310,7 +313,9 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
   if (is_recording_) {
     // A session that missed part of the open segment starts a new one as early as possible.
     const bool needs_cut = sending_session != nullptr && !sending_session->live_segment;
-    position = backlog_.add_frame(remove_lower_renditions(frame), needs_cut);
+    MediaFrame recorded_frame = remove_lower_renditions(frame);
+    position = backlog_.add_frame(recorded_frame, needs_cut);
+    frame.configuration = recorded_frame.configuration;
   }
   if (position && is_last_frame) {
     position->is_last_frame = true;

@@ -4,8 +4,7 @@
 
 namespace zephyr {
 
-std::optional<SegmentPosition> SegmentBacklog::add_frame(const MediaFrame& frame,
-                                                         bool cuts_at_keyframe) {
+std::optional<SegmentPosition> SegmentBacklog::add_frame(MediaFrame& frame, bool cuts_at_keyframe) {
   has_started_ =
       has_started_ || frame.is_keyframe || (frame.track == Track::audio && frame.configuration);
   if (!has_started_) {
@@ -19,8 +18,12 @@ std::optional<SegmentPosition> SegmentBacklog::add_frame(const MediaFrame& frame
       close_segment();
     }
   }
-  if (!open_.try_add_frame(frame)) {
+  if (frame.configuration) {
+    configuration_ = frame.configuration;
+  }
+  if (open_.get_frames().empty() || !open_.try_add_frame(frame)) {
     close_segment();
+    frame.configuration = configuration_;
     const bool is_added = open_.try_add_frame(frame);
     assert(is_added);
   }
@@ -32,6 +35,15 @@ void SegmentBacklog::close_segment() {
     closed_bytes_ += open_.get_size_bound();
     closed_.emplace(open_index_++, Entry{std::exchange(open_, {})});
   }
+}
+
+void SegmentBacklog::skip_edge_segments(uint32_t attempt) {
+  close_segment();
+  has_started_ = false;
+  // The last range has no successor, so its upper half serves as one.
+  const uint64_t next_index = std::min<uint64_t>((uint64_t{attempt} + 1) * indexes_per_attempt,
+                                                 UINT32_MAX - indexes_per_attempt / 2);
+  open_index_ = std::max(open_index_, static_cast<uint32_t>(next_index));
 }
 
 std::optional<uint32_t> SegmentBacklog::evict_segment() {

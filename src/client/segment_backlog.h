@@ -31,9 +31,12 @@ class SegmentBacklog {
 
   /// Returns the frame's position; empty before the first keyframe or audio frame with a
   /// configuration. A first frame closes the previous segment. `cuts_at_keyframe` waives
-  /// `min_segment_duration`.
-  std::optional<SegmentPosition> add_frame(const MediaFrame& frame, bool cuts_at_keyframe);
+  /// `min_segment_duration`. Sets the configuration of a first frame, so that each segment plays
+  /// without the earlier ones; the live frame must carry it too.
+  std::optional<SegmentPosition> add_frame(MediaFrame& frame, bool cuts_at_keyframe);
   void close_segment();
+  /// Closes the open segment, and numbers later ones after those that an edge cuts in `attempt`.
+  void skip_edge_segments(uint32_t attempt);
 
   /// Returns the index of a segment that had to be discarded, if `max_bytes` is exceeded.
   std::optional<uint32_t> evict_segment();
@@ -54,6 +57,7 @@ class SegmentBacklog {
   SegmentBacklogConfig config_;
   SegmentBuilder open_;
   uint32_t open_index_ = 0;
+  std::shared_ptr<const CodecConfiguration> configuration_;
   bool has_started_ = false;
   std::map<uint32_t, Entry> closed_;
   size_t closed_bytes_ = 0;

@@ -3,6 +3,7 @@
 #include "base/edge_messages.h"
 #include "base/topology.h"
 #include "storage/storage_config.h"
+#include "wire/segment_format.h"
 
 namespace zephyr {
 
@@ -16,10 +17,7 @@ struct RecordingMode {
 
 namespace storage {
 
-/// Where the edge chooses the indexes, each attempt of a start gets a range of this size (48 days
-/// of segments), because a new edge does not know how far the previous one got.
-inline constexpr uint32_t indexes_per_attempt = uint32_t{1} << 21;
-/// Later attempts reuse the ranges under the next start nonce, which keeps the ids in order.
+/// Later attempts reuse the index ranges under the next start nonce, which keeps the ids in order.
 inline constexpr uint32_t attempts_per_nonce = UINT32_MAX / indexes_per_attempt + 1;
 
 inline bool has_two_regions(const Topology& topology) {

@@ -16,6 +16,9 @@ namespace zephyr {
 inline constexpr size_t max_segment_bytes = size_t{32} << 20;
 /// Applies to new segments. 6 s of video at 240 Hz and of 2.5 ms Opus packets are 3,840 frames.
 inline constexpr size_t max_segment_frame_count = size_t{1} << 16;
+/// Where the edge chooses the indexes, each attempt of a start gets a range of this size (48 days
+/// of segments), because a new edge does not know how far the previous one got.
+inline constexpr uint32_t indexes_per_attempt = uint32_t{1} << 21;
 
 struct SegmentHeader {
   SegmentId id;

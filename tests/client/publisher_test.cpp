@@ -218,6 +218,44 @@ TEST_F(PublisherTest, ReportsSegmentsThatOverflowBacklog) {
   EXPECT_THAT(discarded_indexes, ElementsAre(0, 1));
 }
 
+TEST_F(PublisherTest, StartsEverySegmentWithConfigurationWhileVideoIsPaused) {
+  start_live_publisher({.segments = {.max_segment_duration = 1s}});
+  const auto configuration = std::make_shared<const CodecConfiguration>(Codec::opaque);
+  ASSERT_TRUE(publisher->send_frame({.is_keyframe = true, .configuration = configuration}, now));
+  for (int index = 0; index < 35; ++index) {
+    ASSERT_TRUE(
+        publisher->send_frame({.track = Track::audio, .decode_time = frame_interval * index}, now));
+    advance_time(frame_interval);
+  }
+  size_t segment_count = 0;
+  for (const PublishedFrame& frame : edges["a"].frames) {
+    if (frame.segment.value().is_first_frame) {
+      ++segment_count;
+      EXPECT_THAT(frame.media.configuration, testing::Pointee(*configuration));
+    }
+  }
+  EXPECT_EQ(segment_count, 4);
+  reset_connection("a");
+  accept_claim("b");
+  advance_time(1s);
+  const Segment uploaded = parse_segment(SharedBytes(edges["b"].segments.at(2))).value();
+  EXPECT_THAT(uploaded.frames.at(0).configuration, testing::Pointee(*configuration));
+}
+
+TEST_F(PublisherTest, NumbersSegmentsAfterThoseThatAnEdgeHasCut) {
+  start_publisher({"a", "b"});
+  send_control("a", [](auto& message) { message.mutable_ticket()->set_ticket("ticket"); });
+  advance_time();
+  send_control("a", [](auto& message) {
+    to_proto(Epoch{1, 7, 1}, message.mutable_accepted()->mutable_epoch());
+  });
+  send_frames(frames_per_segment);
+  reset_connection("a");
+  accept_claim("b");
+  send_frames(1);
+  EXPECT_EQ(edges["b"].frames.at(0).segment.value().index, 2 * indexes_per_attempt);
+}
+
 TEST_F(PublisherTest, RefusesOversizedFrame) {
   start_live_publisher();
   const auto outcome =
