@@ -104,6 +104,8 @@ struct ClosePublisher {
 struct ListSegments {
   RequestId request{};
   StreamName name;
+  /// The requester has memory for this many; see `SegmentsListed::required_segment_count`.
+  size_t max_segment_count = SIZE_MAX;
 };
 
 /// Answered by `SegmentFetched`.
@@ -113,9 +115,14 @@ struct FetchSegment {
   SegmentId id;
 };
 
+/// Ends the work for a `ListSegments` or `FetchSegment`. Its answer may already be on its way.
+struct CancelRequest {
+  RequestId request{};
+};
+
 using EdgeCommand = std::variant<SetViewerCount, RequestKeyframe, FetchReferenceFrames,
                                  RequestTicket, ClaimStream, PublishFrame, DropFrame, UploadSegment,
-                                 ClosePublisher, ListSegments, FetchSegment>;
+                                 ClosePublisher, ListSegments, FetchSegment, CancelRequest>;
 
 /// Frames and gaps of one stream arrive in `(epoch, sequence)` order without duplicates.
 struct FrameDelivered {
@@ -191,8 +198,10 @@ struct SegmentInfo {
   uint32_t size_bytes = 0;
   /// Stores in two regions reported a copy.
   bool is_durable = false;
-  /// A holder is recording this generation or a later one, so more segments will follow.
+  /// This generation or a later one is being recorded, so more segments will follow.
   bool is_stream_recording = false;
+  /// No more segments of this generation will follow.
+  bool is_generation_finished = false;
   /// Empty if no holder has reported it.
   std::optional<MediaInfo> media_info;
 };
@@ -201,6 +210,15 @@ struct SegmentsListed {
   RequestId request{};
   /// In id order.
   Result<std::vector<SegmentInfo>> segments;
+  /// Unexpired segments that were durable and that no store has listed, in id order. They are part
+  /// of the recording, so every response states them or fails.
+  std::vector<SegmentId> missing_segments;
+  /// Set while a store that may have one of `missing_segments` is expected to answer again.
+  std::optional<Error> unavailability;
+  /// If not 0, `segments` exceeded `max_segment_count`, and this is the value for a new request.
+  size_t required_segment_count = 0;
+  /// If false, the index may not have named every segment whose copy a disk has lost.
+  bool has_index_quorum = false;
 };
 
 struct SegmentFetched {

@@ -256,7 +256,9 @@ void Connection::send_bytes(SharedBytes bytes) {
   if (!is_open() || bytes.empty()) {
     return;
   }
-  if (get_backlog_bytes() + bytes.size() > max_backlog_bytes ||
+  // The list of a long recording exceeds the limit by itself; `ReplayQueue` has reserved its
+  // memory.
+  if (get_backlog_bytes() + std::min(bytes.size(), max_backlog_bytes / 2) > max_backlog_bytes ||
       messages_.size() >= max_backlog_count) {
     worker_.statistics_.backlog_overflows.add();
     close_socket();

@@ -23,7 +23,9 @@ constexpr size_t min_overtaking_ratio = 8;
 
 /// The estimates for a stream that this worker has not served yet.
 constexpr size_t default_segment_bytes = size_t{16} << 20;
-constexpr size_t default_listing_bytes = size_t{1} << 20;
+constexpr size_t default_listing_capacity = 2048;
+/// A recording can grow by this many segments before its listing has to be repeated.
+constexpr size_t spare_listing_capacity = 128;
 /// A listed segment in memory, and in a playlist with a grant.
 constexpr size_t listed_segment_bytes = 512;
 constexpr size_t min_request_bytes = size_t{64} << 10;
@@ -83,12 +85,24 @@ void ReplayQueue::record_segment_size(StreamId stream, size_t size_bytes) {
   estimate = std::max(estimate, size_bytes);
 }
 
-void ReplayQueue::record_listing(StreamId stream, std::span<const SegmentInfo> segments) {
-  StreamSizes& sizes = get_sizes(stream);
-  sizes.listing_bytes = (segments.size() + 1) * listed_segment_bytes;
-  for (const SegmentInfo& segment : segments) {
-    sizes.segment_bytes = std::max<size_t>(sizes.segment_bytes, segment.size_bytes);
+void ReplayQueue::record_listing(StreamId stream, const SegmentsListed& listing) {
+  if (listing.required_segment_count > 0) {
+    get_sizes(stream).listing_capacity = listing.required_segment_count;
+  } else if (listing.segments) {
+    StreamSizes& sizes = get_sizes(stream);
+    sizes.listing_capacity =
+        listing.segments->size() + listing.missing_segments.size() + spare_listing_capacity;
+    for (const SegmentInfo& segment : *listing.segments) {
+      sizes.segment_bytes = std::max<size_t>(sizes.segment_bytes, segment.size_bytes);
+    }
   }
+}
+
+size_t ReplayQueue::get_listing_capacity(StreamId stream) const {
+  const auto entry = sizes_.find(stream);
+  return entry != sizes_.end() && entry->second.listing_capacity > 0
+             ? entry->second.listing_capacity
+             : default_listing_capacity;
 }
 
 ReplayQueue::StreamSizes& ReplayQueue::get_sizes(StreamId stream) {
@@ -103,8 +117,7 @@ size_t ReplayQueue::estimate_size(const Request& request) const {
   const StreamSizes sizes = entry == sizes_.end() ? StreamSizes() : entry->second;
   const size_t segment_bytes =
       sizes.segment_bytes > 0 ? sizes.segment_bytes : default_segment_bytes;
-  const size_t listing_bytes =
-      sizes.listing_bytes > 0 ? sizes.listing_bytes : default_listing_bytes;
+  const size_t listing_bytes = get_listing_capacity(request.stream) * listed_segment_bytes;
   return std::max(
       request.min_bytes,
       std::clamp(request.segment_count > 0 ? request.segment_count * segment_bytes : listing_bytes,
@@ -135,8 +148,14 @@ bool ReplayQueue::start_requests(Client& client, TimePoint now, size_t preferred
     }
     client.wait_time = now;
     client.waiting_requests.pop_front();
-    client.reserved_bytes += size;
     request.reserved_bytes = size;
+    // A listing counts in full. Its estimate is capped so that small requests cannot starve it.
+    if (request.segment_count == 0) {
+      memory_.resize_share(
+          request.reserved_bytes,
+          std::max(size, get_listing_capacity(request.stream) * listed_segment_bytes));
+    }
+    client.reserved_bytes += request.reserved_bytes;
     request.start();
     has_started = true;
   }

@@ -46,7 +46,9 @@ class ReplayQueue {
 
   /// These improve the size estimates of later requests.
   void record_segment_size(StreamId stream, size_t size_bytes);
-  void record_listing(StreamId stream, std::span<const SegmentInfo> segments);
+  void record_listing(StreamId stream, const SegmentsListed& listing);
+  /// The segments for which a listing of `stream` that starts now has memory.
+  [[nodiscard]] size_t get_listing_capacity(StreamId stream) const;
 
  private:
   struct Request;
@@ -77,10 +79,10 @@ class ReplayQueue {
     size_t reserved_bytes = 0;
   };
 
-  /// The largest seen; 0 if unknown.
+  /// The largest segment, and the latest listing; 0 if unknown.
   struct StreamSizes {
     size_t segment_bytes = 0;
-    size_t listing_bytes = 0;
+    size_t listing_capacity = 0;
   };
 
   StreamSizes& get_sizes(StreamId stream);

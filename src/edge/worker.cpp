@@ -468,17 +468,45 @@ NodeSpec Worker::find_stream_edge(StreamId stream, bool is_tls) const {
   return is_tls ? select_tls_addresses(addresses) : addresses;
 }
 
-RequestHandle Worker::list_segments(
-    const StreamName& name, std::function<void(Result<std::vector<SegmentInfo>>)> callback) {
-  const RequestId request{allocate_id()};
-  send_command(ListSegments{request, name});
-  return add_request(
-      request, [this, stream = name.get_id(), callback = std::move(callback)](CoreEvent& event) {
-        auto& segments = std::get<SegmentsListed>(event).segments;
-        if (segments) {
-          replay_queue_.record_listing(stream, *segments);
-        }
-        deliver_result(callback, std::move(segments));
+struct Worker::Listing {
+  Connection* connection = nullptr;
+  StreamName name;
+  std::function<void(SegmentsListed)> callback;
+  RequestHandle queue_entry;
+  RequestHandle storage_request;
+};
+
+RequestHandle Worker::list_segments(Connection* connection, const StreamName& name,
+                                    std::function<void(SegmentsListed)> callback) {
+  const auto listing = std::make_shared<Listing>(connection, name, std::move(callback));
+  enqueue_listing(*listing);
+  return listing;
+}
+
+void Worker::enqueue_listing(Listing& listing) {
+  const StreamId stream = listing.name.get_id();
+  const auto handle_answer = [this, &listing, stream](CoreEvent& event) {
+    auto& listed = std::get<SegmentsListed>(event);
+    replay_queue_.record_listing(stream, listed);
+    if (listed.required_segment_count == 0) {
+      const auto callback = std::exchange(listing.callback, nullptr);
+      deliver_result<SegmentsListed>(
+          [&](Result<SegmentsListed> result) {
+            callback(result ? std::move(*result)
+                            : SegmentsListed{.segments = std::unexpected(result.error())});
+          },
+          std::move(listed));
+    } else {
+      listing.queue_entry.reset();
+      enqueue_listing(listing);
+    }
+  };
+  listing.queue_entry = replay_queue_.add_request(
+      listing.connection, stream, 0, [this, &listing, stream, handle_answer] {
+        const RequestId request{allocate_id()};
+        send_command(
+            ListSegments{request, listing.name, replay_queue_.get_listing_capacity(stream)});
+        listing.storage_request = add_request(request, handle_answer);
       });
 }
 
@@ -498,7 +526,11 @@ RequestHandle Worker::fetch_segment(const StreamName& name, const SegmentId& id,
 
 RequestHandle Worker::add_request(RequestId request, std::function<void(CoreEvent&)> callback) {
   requests_[request] = std::move(callback);
-  return {this, [request](Worker* worker) { worker->requests_.erase(request); }};
+  return {this, [request](Worker* worker) {
+            if (worker->requests_.erase(request) > 0) {
+              worker->send_command(CancelRequest{request});
+            }
+          }};
 }
 
 void Worker::complete_request(RequestId request, CoreEvent& event) {

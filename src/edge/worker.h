@@ -25,7 +25,7 @@
 
 namespace zephyr {
 
-/// Destroying the last copy cancels the request's callback.
+/// Destroying the last copy cancels the request's work and its callback.
 using RequestHandle = std::shared_ptr<void>;
 
 /// One thread that serves clients, and the services that protocol adapters use on that thread.
@@ -55,10 +55,13 @@ class Worker {
       const StreamName& name, std::string_view token, PublicationListener& listener,
       bool has_ticket = false);
 
-  /// Adapters call these from a request that `get_replay_queue` has started.
-  /// `callback` runs once, in a later event loop iteration, and may destroy the handle.
-  [[nodiscard]] RequestHandle list_segments(
-      const StreamName& name, std::function<void(Result<std::vector<SegmentInfo>>)> callback);
+  /// Waits in `get_replay_queue` for the memory of the listing and its response, which the handle
+  /// holds; see `ReplayQueue::add_request`. `callback` runs once, in a later event loop iteration,
+  /// and may destroy the handle.
+  [[nodiscard]] RequestHandle list_segments(Connection* connection, const StreamName& name,
+                                            std::function<void(SegmentsListed)> callback);
+  /// Adapters call this from a request that `get_replay_queue` has started. `callback` runs as
+  /// above.
   [[nodiscard]] RequestHandle fetch_segment(const StreamName& name, const SegmentId& id,
                                             std::function<void(Result<SharedBytes>)> callback);
 
@@ -115,6 +118,8 @@ class Worker {
   void process_events();
   void handle_event(CoreEvent& event, TimePoint now);
   void notify_publication(PublisherId publisher, const CoreEvent& event);
+  struct Listing;
+  void enqueue_listing(Listing& listing);
   void complete_request(RequestId request, CoreEvent& event);
   RequestHandle add_request(RequestId request, std::function<void(CoreEvent&)> callback);
   void run_maintenance();

@@ -16,8 +16,6 @@
 namespace zephyr {
 namespace {
 
-using SegmentList = Result<std::vector<SegmentInfo>>;
-
 /// The joined segments, the references, and a source for each track.
 constexpr size_t max_fetched_bytes = 4 * max_segment_bytes;
 
@@ -43,14 +41,25 @@ class ReplayRequest {
         credential_(get_credential(exchange.get_request())) {}
 
  protected:
+  /// Responds and returns false if the credential does not cover `generations`.
+  bool check_authorization(std::optional<GenerationRange> generations) {
+    return check_http_authorization(
+        exchange_, worker_.get_authorizer().authorize_replay(name_, credential_, generations));
+  }
+
   /// Runs `start` once the edge has memory for the response; see `ReplayQueue::add_request`.
   void enqueue_request(std::optional<GenerationRange> generations, size_t segment_count,
                        std::function<void()> start) {
-    if (check_http_authorization(exchange_, worker_.get_authorizer().authorize_replay(
-                                                name_, credential_, generations))) {
+    if (check_authorization(generations)) {
       queue_entry_ = worker_.get_replay_queue().add_request(
           &exchange_.get_connection(), name_.get_id(), segment_count, std::move(start));
     }
+  }
+
+  /// Replaces any reservation by that of the listing.
+  void list_segments(std::function<void(SegmentsListed)> callback) {
+    queue_entry_.reset();
+    queue_entry_ = worker_.list_segments(&exchange_.get_connection(), name_, std::move(callback));
   }
 
   /// Returns true if the request may hold `size_bytes`. Otherwise the caller frees its data, and
@@ -164,39 +173,59 @@ class PlaylistRequest final : public ReplayRequest {
       }
       pin_->gaps = *gaps;
     }
-    enqueue_request(std::nullopt, 0, [this, &responder] {
-      storage_request_ = worker_.list_segments(name_, [this, &responder](SegmentList segments) {
-        if (segments) {
-          handle_listing(std::move(*segments), responder);
+    if (check_authorization(std::nullopt)) {
+      list_segments([this, &responder](SegmentsListed listing) {
+        if (listing.segments) {
+          handle_listing(std::move(listing), responder);
         } else {
-          send_uncached(make_error_response(HttpStatus::service_unavailable, segments.error()));
+          send_uncached(
+              make_error_response(HttpStatus::service_unavailable, listing.segments.error()));
         }
       });
-    });
+    }
   }
 
  private:
   void send_uncached(HttpResponse response) {
     response.headers.emplace_back("Cache-Control", "no-cache");
+    if (lost_segment_count_ > 0) {
+      response.headers.emplace_back("Zephyr-Lost-Segments", std::to_string(lost_segment_count_));
+    }
     send_response(response);
   }
 
-  void handle_listing(std::vector<SegmentInfo> segments, BackgroundResponder& responder) {
+  void handle_listing(SegmentsListed listing, BackgroundResponder& responder) {
+    std::vector<SegmentInfo>& segments = *listing.segments;
     const std::optional<GenerationRange> grant_generations =
         worker_.get_authorizer().find_replay_grant_generations(credential_);
     const uint64_t newest_generation = segments.empty() ? 0 : segments.back().id.generation;
-    std::erase_if(segments, [&](const SegmentInfo& segment) {
-      return !grant_generations.value_or(GenerationRange{}).contains(segment.id.generation) ||
-             segment.id.generation != generation_.value_or(segment.id.generation);
-    });
+    const auto is_selected = [&](const SegmentId& id) {
+      return grant_generations.value_or(GenerationRange{}).contains(id.generation) &&
+             id.generation == generation_.value_or(id.generation);
+    };
+    std::erase_if(segments, [&](const SegmentInfo& segment) { return !is_selected(segment.id); });
+    const size_t missing_count = std::ranges::count_if(listing.missing_segments, is_selected);
+    if (missing_count > 0 && listing.unavailability) {
+      send_uncached(make_error_response(HttpStatus::service_unavailable, *listing.unavailability));
+      return;
+    }
+    lost_segment_count_ = missing_count;
+    if (segments.empty() && lost_segment_count_ > 0) {
+      send_uncached(make_error_response(
+          HttpStatus::gone,
+          {fmt::format("the recording of stream {} has been lost", name_.get_text())}));
+      return;
+    }
     if (segments.empty()) {
       send_uncached(make_error_response(
           HttpStatus::not_found, {fmt::format("stream {} has no recording", name_.get_text())}));
       return;
     }
     PlaylistInput input{.stream_name = std::string(name_.get_text()), .generation = generation_};
-    input.is_running =
-        segments.back().is_stream_recording && segments.back().id.generation == newest_generation;
+    // Only a playlist that selects no generations continues with a later broadcast.
+    const SegmentInfo& last = segments.back();
+    input.is_running = last.is_stream_recording && last.id.generation == newest_generation &&
+                       !(last.is_generation_finished && (generation_ || grant_generations));
     // A grant is never renewed, or its holder could keep access for ever.
     input.grant = grant_generations
                       ? credential_
@@ -222,6 +251,7 @@ class PlaylistRequest final : public ReplayRequest {
   HlsServedGaps* served_gaps_ = nullptr;
   std::optional<uint64_t> generation_;
   std::optional<HlsPlaylistPin> pin_;
+  size_t lost_segment_count_ = 0;
 };
 
 using Muxer = std::function<Result<Bytes>(const StoredFrames&)>;
@@ -305,11 +335,15 @@ class MediaRequest final : public ReplayRequest {
 
   /// Only a complete listing can tell a segment that does not exist from one that is unreachable.
   void handle_failed_fetch(const SegmentId& id, const Error& error) {
-    storage_request_ = worker_.list_segments(name_, [this, id, error](const SegmentList& segments) {
-      const bool is_absent =
-          segments && !std::ranges::binary_search(*segments, id, {}, &SegmentInfo::id);
-      send_response(make_error_response(
-          is_absent ? HttpStatus::not_found : HttpStatus::service_unavailable, error));
+    list_segments([this, id, error](const SegmentsListed& listing) {
+      HttpStatus status = HttpStatus::service_unavailable;
+      if (std::ranges::binary_search(listing.missing_segments, id)) {
+        status = listing.unavailability ? status : HttpStatus::gone;
+      } else if (listing.segments &&
+                 !std::ranges::binary_search(*listing.segments, id, {}, &SegmentInfo::id)) {
+        status = HttpStatus::not_found;
+      }
+      send_response(make_error_response(status, error));
     });
   }
 

@@ -407,52 +407,55 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
         CloseReason::unavailable,
         fmt::format("the connection has its limit of {} replay requests", max_request_count));
   }
-  // Wraps `send_reply` with the handling that both requests share.
-  const auto make_callback = [&](const auto& send_reply) {
-    return [this, channel, send_reply](const auto& result) {
-      if (result) {
-        send_reply(*result);
-        remove_channel(channel);
-      } else {
-        send_closed(channel, CloseReason::unavailable, result.error().message);
-      }
-    };
-  };
-  const auto enqueue_request = [&](size_t segment_count, const auto& start) {
-    RequestHandle entry = worker_.get_replay_queue().add_request(
-        connection_, name->get_id(), segment_count,
-        [this, channel, start] { requests_[channel].storage_request = start(); });
-    requests_[channel].queue_entry = std::move(entry);
-  };
-  if (is_fetch) {
-    const SegmentId id = from_proto(name->get_id(), fetch.key());
-    enqueue_request(1,
-                    std::bind_front(&Worker::fetch_segment, &worker_, *name, id,
-                                    make_callback([this, channel, id](const SharedBytes& segment) {
-                                      Bytes reply;
-                                      append_segment_chunk(reply, channel,
-                                                           {id.index, true, segment.get_span()});
-                                      carrier_.send_message(std::move(reply));
-                                    })));
+  if (!is_fetch) {
+    requests_[channel].queue_entry = worker_.list_segments(
+        connection_, *name,
+        std::bind_front(&NativeSession::send_listing, this, channel, *name, listing.token()));
     return {};
   }
-  enqueue_request(
-      0, std::bind_front(
-             &Worker::list_segments, &worker_, *name,
-             make_callback([this, channel, name = *name,
-                            token = listing.token()](const std::vector<SegmentInfo>& segments) {
-               EdgeMessage reply;
-               proto::native::SegmentList& list = *reply.mutable_segment_list();
-               list.set_grant(worker_.get_authorizer().create_replay_grant(name, token, segments));
-               for (const SegmentInfo& info : segments) {
-                 proto::native::SegmentList::Entry& entry = *list.add_entries();
-                 to_proto(info.id, entry.mutable_key());
-                 entry.set_duration_us(info.duration.count());
-                 entry.set_size_bytes(info.size_bytes);
-               }
-               send_control(channel, reply);
-             })));
+  const SegmentId id = from_proto(name->get_id(), fetch.key());
+  const auto send_segment = [this, channel, id](const Result<SharedBytes>& segment) {
+    if (!segment) {
+      send_closed(channel, CloseReason::unavailable, segment.error().message);
+      return;
+    }
+    Bytes reply;
+    append_segment_chunk(reply, channel, {id.index, true, segment->get_span()});
+    carrier_.send_message(std::move(reply));
+    remove_channel(channel);
+  };
+  RequestHandle entry = worker_.get_replay_queue().add_request(
+      connection_, name->get_id(), 1, [this, channel, name = *name, id, send_segment] {
+        requests_[channel].storage_request = worker_.fetch_segment(name, id, send_segment);
+      });
+  requests_[channel].queue_entry = std::move(entry);
   return {};
+}
+
+void NativeSession::send_listing(ChannelId channel, const StreamName& name, std::string_view token,
+                                 SegmentsListed listing) {
+  if (!listing.segments) {
+    send_closed(channel, CloseReason::unavailable, listing.segments.error().message);
+    return;
+  }
+  std::vector<SegmentInfo>& segments = *listing.segments;
+  for (const SegmentId& id : listing.missing_segments) {
+    segments.push_back({id});
+  }
+  std::ranges::inplace_merge(segments, segments.end() - std::ssize(listing.missing_segments), {},
+                             &SegmentInfo::id);
+  EdgeMessage reply;
+  proto::native::SegmentList& list = *reply.mutable_segment_list();
+  list.set_grant(worker_.get_authorizer().create_replay_grant(name, token, segments));
+  for (const SegmentInfo& info : segments) {
+    proto::native::SegmentList::Entry& entry = *list.add_entries();
+    to_proto(info.id, entry.mutable_key());
+    entry.set_duration_us(info.duration.count());
+    entry.set_size_bytes(info.size_bytes);
+    entry.set_is_missing(std::ranges::binary_search(listing.missing_segments, info.id));
+  }
+  send_control(channel, reply);
+  remove_channel(channel);
 }
 
 void NativeSession::send_control(ChannelId channel, const EdgeMessage& message) {

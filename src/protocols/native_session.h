@@ -77,6 +77,8 @@ class NativeSession {
   std::expected<StreamName, PublisherClosed> validate_opening(ChannelId channel,
                                                               std::string_view stream);
 
+  void send_listing(ChannelId channel, const StreamName& name, std::string_view token,
+                    SegmentsListed listing);
   void send_control(ChannelId channel, const proto::native::EdgeMessage& message);
   void send_status(proto::native::EdgeStatus status = {});
   [[nodiscard]] bool is_edge_unavailable() const;

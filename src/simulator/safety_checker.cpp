@@ -121,10 +121,12 @@ void SafetyChecker::check_acknowledgement(const SegmentId& id, const SharedBytes
 }
 
 void SafetyChecker::check_listing(StreamId stream, std::span<const SegmentInfo> segments,
-                                  Duration request_time) const {
+                                  Duration request_time,
+                                  std::span<const SegmentId> missing_segments) const {
   for (const auto& [id, acknowledgement] : acknowledgements_) {
     if (id.stream == stream && acknowledgement.time < request_time &&
-        !std::ranges::binary_search(segments, id, {}, &SegmentInfo::id)) {
+        !std::ranges::binary_search(segments, id, {}, &SegmentInfo::id) &&
+        !std::ranges::binary_search(missing_segments, id)) {
       throw_error("durability: a listing requested at {} s lacks segment {}, acknowledged at {} s",
                   to_seconds(request_time), format_segment_id(id),
                   to_seconds(acknowledgement.time));

@@ -37,9 +37,10 @@ class SafetyChecker {
 
   /// `bytes` is empty if the edge chose the segment's boundaries.
   void check_acknowledgement(const SegmentId& id, const SharedBytes& bytes, Duration time);
-  /// `segments` must include every segment of `stream` acknowledged before `request_time`.
-  void check_listing(StreamId stream, std::span<const SegmentInfo> segments,
-                     Duration request_time) const;
+  /// `segments` or `missing_segments` must include every segment of `stream` acknowledged before
+  /// `request_time`.
+  void check_listing(StreamId stream, std::span<const SegmentInfo> segments, Duration request_time,
+                     std::span<const SegmentId> missing_segments = {}) const;
   /// The segment must consist of admissible frames, and equal what was acknowledged under `id`.
   void check_segment(const SegmentId& id, const SharedBytes& bytes) const;
 

@@ -81,8 +81,14 @@ void SimulatedViewers::handle_listing(const SegmentsListed& event) {
     }
     return;
   }
-  if (!request.may_be_incomplete) {
-    checker_.check_listing(request.name.get_id(), *event.segments, request.start_time);
+  if (event.has_index_quorum || !request.may_be_incomplete) {
+    checker_.check_listing(request.name.get_id(), *event.segments, request.start_time,
+                           event.missing_segments);
+  }
+  for (const SegmentId& id : event.missing_segments) {
+    if (request.is_required && checker_.get_acknowledgements().contains(id)) {
+      throw_error("durability: no store lists segment {}", format_segment_id(id));
+    }
   }
   const size_t fetch_count = event.segments->size() * request.fetch_percent / 100;
   for (const SegmentInfo& segment : std::span(*event.segments).last(fetch_count)) {

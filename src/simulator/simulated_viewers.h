@@ -20,8 +20,9 @@ class SimulatedViewers {
   /// Lists the stream's segments and fetches the last `fetch_percent` percent of them. If
   /// `is_required`, a failed request is a violation. No effect on a dead node.
   void start_replay(NodeId node, const StreamName& name, size_t fetch_percent, bool is_required);
-  /// Call it when a disk loses data. A listing that is in progress may then lack the segments whose
-  /// other holder is unreachable, which is a second fault.
+  /// Call it when a disk loses data. A listing that is in progress and gets no index quorum may
+  /// then lack the segments whose other holder is unreachable: no node that it reaches knows of
+  /// them.
   void allow_incomplete_listings();
   [[nodiscard]] size_t get_pending_request_count() const { return requests_.size(); }
 

@@ -10,9 +10,12 @@ constexpr Duration retry_interval = 1s;
 
 }  // namespace
 
-CatalogCollector::CatalogCollector(StorageContext& context, std::string region,
-                                   PageHandler handle_page)
-    : context_(context), region_(std::move(region)), handle_page_(std::move(handle_page)) {
+CatalogCollector::CatalogCollector(StorageContext& context, const RepairReports& reports,
+                                   std::string region, PageHandler handle_page)
+    : context_(context),
+      reports_(reports),
+      region_(std::move(region)),
+      handle_page_(std::move(handle_page)) {
   const std::vector<NodeId> nodes = context.view.get_topology().list_nodes();
   unread_nodes_.insert(nodes.begin(), nodes.end());
 }
@@ -29,18 +32,22 @@ void CatalogCollector::start_collection(TimePoint now) {
   });
 }
 
-bool CatalogCollector::is_complete() const {
-  return std::ranges::none_of(unread_nodes_, [this](NodeId node) { return is_reachable(node); });
-}
-
-bool CatalogCollector::has_unread_store_pair() const {
-  std::set<std::string_view> regions;
+bool CatalogCollector::is_complete(bool includes_unseen_stores) const {
+  HolderSet unread_stores;
   for (const NodeId node : unread_nodes_) {
-    if (const auto region = context_.find_region(node)) {
-      regions.insert(*region);
+    if (is_reachable(node)) {
+      return false;
+    }
+    if (includes_unseen_stores || departed_nodes_.contains(node) ||
+        context_.peers.has_seen_node(node)) {
+      unread_stores.insert(node);
     }
   }
-  return regions.size() > 1;
+  return find_store_pair(context_, unread_stores,
+                         [this](NodeId first, NodeId second) {
+                           return !reports_.is_pair_repaired(first, second);
+                         })
+      .empty();
 }
 
 bool CatalogCollector::is_reachable(NodeId node) const {
@@ -65,6 +72,9 @@ void CatalogCollector::request_page(NodeId node, const pb::SegmentId& first, Tim
       return;
     }
     handle_page_(reply.response, time);
+    for (const uint32_t departed_node : reply.response.departed_nodes()) {
+      departed_nodes_.insert(unpack_node_id(departed_node));
+    }
     if (reply.response.has_next()) {
       request_page(node, reply.response.next(), time);
       return;
@@ -83,7 +93,7 @@ void CatalogCollector::request_page(NodeId node, const pb::SegmentId& first, Tim
 }
 
 pb::Response read_catalog_page(const StorageContext& context, const SegmentStore& store,
-                               const pb::ScanCatalog& request) {
+                               const RepairReports& reports, const pb::ScanCatalog& request) {
   pb::Response response;
   response.set_status(pb::STATUS_OK);
   const auto& extents = store.get_extents();
@@ -95,6 +105,10 @@ pb::Response read_catalog_page(const StorageContext& context, const SegmentStore
   }
   if (extent != extents.end()) {
     to_proto(extent->first.first_segment, response.mutable_next());
+  } else {
+    for (const NodeId node : reports.list_departed_nodes()) {
+      response.add_departed_nodes(pack_node_id(node));
+    }
   }
   return response;
 }

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "storage/repair_reports.h"
 #include "storage/segment_store.h"
 
 namespace zephyr::storage {
@@ -13,15 +14,16 @@ class CatalogCollector : public std::enable_shared_from_this<CatalogCollector> {
  public:
   using PageHandler = std::function<void(const pb::Response& page, TimePoint now)>;
 
-  CatalogCollector(StorageContext& context, std::string region, PageHandler handle_page);
+  CatalogCollector(StorageContext& context, const RepairReports& reports, std::string region,
+                   PageHandler handle_page);
 
   /// Continues until every store has answered, including those that are unreachable now.
   void start_collection(TimePoint now);
 
-  /// Every reachable store has answered.
-  [[nodiscard]] bool is_complete() const;
-  /// Stores in two regions have not answered, and could hold both copies of a durable segment.
-  [[nodiscard]] bool has_unread_store_pair() const;
+  /// Every reachable store has answered, and no two of the others could hold both copies of a
+  /// durable segment. A store that no answering node has ever seen counts only if
+  /// `includes_unseen_stores`: a deployment may run without some nodes of its topology.
+  [[nodiscard]] bool is_complete(bool includes_unseen_stores) const;
 
  private:
   [[nodiscard]] bool is_reachable(NodeId node) const;
@@ -29,15 +31,18 @@ class CatalogCollector : public std::enable_shared_from_this<CatalogCollector> {
   void request_page(NodeId node, const pb::SegmentId& first, TimePoint now);
 
   StorageContext& context_;
+  const RepairReports& reports_;
   std::string region_;
   PageHandler handle_page_;
   std::set<NodeId> unread_nodes_;
   /// A subset of `unread_nodes_`.
   std::set<NodeId> active_nodes_;
+  /// The absent nodes that an answering store has seen.
+  HolderSet departed_nodes_;
 };
 
 /// The store's answer to a collector.
 pb::Response read_catalog_page(const StorageContext& context, const SegmentStore& store,
-                               const pb::ScanCatalog& request);
+                               const RepairReports& reports, const pb::ScanCatalog& request);
 
 }  // namespace zephyr::storage

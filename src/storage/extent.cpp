@@ -6,7 +6,20 @@ namespace {
 constexpr size_t word_bits = 64;
 static_assert(segments_per_extent == 2 * word_bits, "pb::SegmentSet has two words");
 
+void to_proto(const SegmentSet& segments, pb::SegmentSet* output) {
+  output->set_low_bits((segments & SegmentSet(UINT64_MAX)).to_ullong());
+  output->set_high_bits((segments >> word_bits).to_ullong());
+}
+
+SegmentSet from_proto(const pb::SegmentSet& segments) {
+  return SegmentSet(segments.high_bits()) << word_bits | SegmentSet(segments.low_bits());
+}
+
 }  // namespace
+
+SegmentSet ExtentRecord::get_expected_segments() const {
+  return durable_segments.value_or(SegmentSet()) & (is_expired ? retained_segments : ~SegmentSet());
+}
 
 bool ExtentRecord::merge_record(const ExtentRecord& other) {
   const ExtentRecord previous = *this;
@@ -15,6 +28,13 @@ bool ExtentRecord::merge_record(const ExtentRecord& other) {
     durable_segments = durable_segments.value_or(SegmentSet()) | *other.durable_segments;
   }
   is_expired |= other.is_expired;
+  if (other.expiry_count > expiry_count) {
+    expiry_count = other.expiry_count;
+    retained_segments = other.retained_segments;
+  } else if (other.expiry_count == expiry_count) {
+    retained_segments |= other.retained_segments;
+  }
+  retention_age = std::max(retention_age, other.retention_age);
   return *this != previous;
 }
 
@@ -24,21 +44,26 @@ void to_proto(const ExtentId& id, const ExtentRecord& record, pb::Extent* output
     output->add_holders(pack_node_id(node));
   }
   if (const auto& segments = record.durable_segments) {
-    output->mutable_durable_segments()->set_low_bits(
-        (*segments & SegmentSet(UINT64_MAX)).to_ullong());
-    output->mutable_durable_segments()->set_high_bits((*segments >> word_bits).to_ullong());
+    to_proto(*segments, output->mutable_durable_segments());
   }
   output->set_is_expired(record.is_expired);
+  output->set_expiry_count(record.expiry_count);
+  if (record.retained_segments.any()) {
+    to_proto(record.retained_segments, output->mutable_retained_segments());
+  }
+  output->set_retention_age_us(record.retention_age.count());
 }
 
 ExtentRecord from_proto(const pb::Extent& extent) {
-  ExtentRecord record{.is_expired = extent.is_expired()};
+  ExtentRecord record{.is_expired = extent.is_expired(),
+                      .expiry_count = extent.expiry_count(),
+                      .retained_segments = from_proto(extent.retained_segments()),
+                      .retention_age = Duration(extent.retention_age_us())};
   for (const uint32_t packed : extent.holders()) {
     record.holders.insert(unpack_node_id(packed));
   }
   if (extent.has_durable_segments()) {
-    record.durable_segments = SegmentSet(extent.durable_segments().high_bits()) << word_bits |
-                              SegmentSet(extent.durable_segments().low_bits());
+    record.durable_segments = from_proto(extent.durable_segments());
   }
   return record;
 }

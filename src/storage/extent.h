@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "wire/storage.pb.h"
 
 namespace zephyr::storage {
@@ -73,7 +74,8 @@ inline uint32_t get_segment_offset(uint32_t segment_index) {
   return segment_index % segments_per_extent;
 }
 
-/// What the index knows about an extent. Every field only grows, so merges commute.
+/// What the index knows about an extent. Every field only grows, `retained_segments` within one
+/// `expiry_count`, so merges commute.
 struct ExtentRecord {
   HolderSet holders;
   /// Segments that have been seen in two regions. Empty in an entry of an older relay, for which
@@ -81,6 +83,17 @@ struct ExtentRecord {
   std::optional<SegmentSet> durable_segments;
   /// A holder's retention has deleted the extent.
   bool is_expired = false;
+  /// The deletions that holders have reported while `retained_segments` was not empty.
+  uint32_t expiry_count = 0;
+  /// The segments that holders have reported since the last deletion.
+  SegmentSet retained_segments;
+  /// The longest `retention_age` of the nodes that have registered the extent.
+  Duration retention_age{};
+
+  /// False if retention may have deleted every copy.
+  [[nodiscard]] bool is_retained() const { return !is_expired || retained_segments.any(); }
+  /// The durable segments that retention has not deleted.
+  [[nodiscard]] SegmentSet get_expected_segments() const;
 
   /// Returns whether this record changed.
   bool merge_record(const ExtentRecord& other);

@@ -13,7 +13,7 @@ constexpr Duration recovery_silence = registration_timeout + 500ms;
 constexpr Duration recovery_retry_interval = 1s;
 
 constexpr int page_entry_count = 1024;
-/// About 6 GB of memory. Beyond it new extents are refused, which withholds acknowledgements.
+/// About 8 GB of memory. Beyond it new extents are refused, which withholds acknowledgements.
 constexpr size_t max_entry_count = 50'000'000;
 
 constexpr Duration expiry_interval = 1s;
@@ -24,11 +24,13 @@ Duration get_refresh_interval(const StorageConfig& config) {
   return std::min(config.retention_age, default_retention_age) / 4;
 }
 
-/// The holders' retention may differ from this node's, so a short one applies only after a holder
-/// has reported the expiry, and a long one only until then.
-Duration get_entry_lifetime(const StorageConfig& config, const ExtentRecord& record) {
+/// The longest retention of this node and the holders applies. Older holders do not report theirs,
+/// so a short one applies only after a holder has reported the expiry, and a long one only until
+/// then.
+Duration get_entry_lifetime(StorageConfig config, const ExtentRecord& record) {
+  config.retention_age = std::max(config.retention_age, record.retention_age);
   const auto [shorter_age, longer_age] = std::minmax(config.retention_age, default_retention_age);
-  return (record.is_expired ? shorter_age : longer_age) + get_refresh_interval(config) +
+  return (record.is_retained() ? longer_age : shorter_age) + get_refresh_interval(config) +
          2 * config.get_verification_interval();
 }
 
@@ -59,8 +61,10 @@ void ignore_commit_result(const Result<void>&, TimePoint) {}
 
 }  // namespace
 
-ExtentIndex::ExtentIndex(StorageContext& context, CellSpec cell, TimePoint now)
+ExtentIndex::ExtentIndex(StorageContext& context, const RepairReports& reports, CellSpec cell,
+                         TimePoint now)
     : context_(context),
+      reports_(reports),
       cell_(std::move(cell)),
       holders_key_prefix_(format_key_prefix("extent", cell_)),
       marks_key_prefix_(format_key_prefix("extent_marks", cell_)) {
@@ -94,9 +98,12 @@ void ExtentIndex::start_replica(TimePoint now) {
 }
 
 void ExtentIndex::change_cell(CellSpec cell, TimePoint now) {
+  // One member changes at a time, so a quorum of the members that stay intersects every old quorum.
+  is_recovered_ &= cell_.members.size() >= min_trusted_cell_size;
   cell_ = std::move(cell);
-  is_recovered_ = false;
-  schedule_recovery(now + recovery_silence);
+  if (!is_recovered_) {
+    schedule_recovery(now + recovery_silence);
+  }
 }
 
 void ExtentIndex::handle_register(const Caller& caller, const pb::RegisterExtent& request,
@@ -154,10 +161,10 @@ void ExtentIndex::handle_scan(const Caller& caller, const pb::ScanExtents& reque
     extent->set_age_us((context_.uptime.get_uptime(now) - entry->second.registered_uptime).count());
   }
   // A lookup that finds no complete quorum asks every store.
-  const bool is_complete = !request.is_single_stream() || !collector_ ||
-                           (collector_->is_complete() &&
-                            (response.extents_size() > 0 || !collector_->has_unread_store_pair()));
-  response.set_is_recovered(is_recovered_ && is_complete);
+  const bool is_complete = !collector_ || collector_->is_complete(request.is_single_stream() &&
+                                                                  response.extents().empty());
+  response.set_is_recovered(is_recovered_ && (is_complete || !request.is_single_stream()));
+  response.set_is_rebuilding(!is_complete);
   context_.rpc.send_response(caller, std::move(response), {}, now);
 }
 
@@ -202,8 +209,9 @@ void ExtentIndex::run_recovery_round(TimePoint now) {
   const size_t peer_count = cell_.members.size() - 1;
   is_recovered_ = peer_count == 0;
   const auto results = std::make_shared<std::vector<ScanResult>>();
-  const auto record_result = [this, results, peer_count, round = recovery_round_](ScanResult result,
-                                                                                  TimePoint time) {
+  const auto has_rebuilding_peer = std::make_shared<bool>(false);
+  const auto record_result = [this, results, has_rebuilding_peer, peer_count,
+                              round = recovery_round_](ScanResult result, TimePoint time) {
     if (round != recovery_round_ || is_recovered_) {
       return;
     }
@@ -215,19 +223,22 @@ void ExtentIndex::run_recovery_round(TimePoint now) {
                     (is_round_over && std::ranges::count(*results, ScanResult::failed) == 0);
     if (is_round_over && !is_recovered_) {
       schedule_recovery(time + recovery_retry_interval);
-    } else if (is_recovered_ && recovered_count < get_quorum_size(cell_)) {
+    } else if (is_recovered_ &&
+               (recovered_count < get_quorum_size(cell_) || *has_rebuilding_peer)) {
       collector_ = std::make_shared<CatalogCollector>(
-          context_, cell_.region, std::bind_front(&ExtentIndex::merge_page, this));
+          context_, reports_, cell_.region, std::bind_front(&ExtentIndex::merge_page, this));
       collector_->start_collection(time);
     }
   };
   for (const NodeId member : cell_.members) {
     if (member != context_.view.get_local_node()) {
-      scan_member_extents(context_, cell_, member, std::nullopt,
-                          guard_callback([this](const pb::Response& page, TimePoint time) {
-                            merge_page(page, time);
-                          }),
-                          guard_callback(record_result), now);
+      scan_member_extents(
+          context_, cell_, member, std::nullopt,
+          guard_callback([this, has_rebuilding_peer](const pb::Response& page, TimePoint time) {
+            *has_rebuilding_peer |= page.is_rebuilding();
+            merge_page(page, time);
+          }),
+          guard_callback(record_result), now);
     }
   }
 }

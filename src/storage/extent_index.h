@@ -4,19 +4,18 @@
 
 namespace zephyr::storage {
 
-/// This node's replica of one cell's index from extents to holders. After every boot and every
-/// change of the cell its disk may be stale, so the replica merges its peers' entries before it
-/// votes.
+/// This node's replica of one cell's index from extents to holders. After every boot its disk may
+/// be stale, so the replica merges its peers' entries before it votes.
 class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
  public:
   /// Loads the replica from the disk.
-  ExtentIndex(StorageContext& context, CellSpec cell, TimePoint now);
+  ExtentIndex(StorageContext& context, const RepairReports& reports, CellSpec cell, TimePoint now);
 
   /// Starts the recovery and the expiry. Callbacks hold weak references, so the owner may drop the
   /// replica at any time.
   void start_replica(TimePoint now);
 
-  /// Adopts a new membership and recovers again.
+  /// Adopts a new membership. A recovered member of a cell of three or more keeps voting.
   void change_cell(CellSpec cell, TimePoint now);
 
   void handle_register(const Caller& caller, const pb::RegisterExtent& request, TimePoint now);
@@ -62,6 +61,7 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   }
 
   StorageContext& context_;
+  const RepairReports& reports_;
   CellSpec cell_;
   /// An entry is stored under two keys: its uptime and holders by id, and the other fields of its
   /// record by serial number. Every segment rewrites the second, so the growing extents are
@@ -71,7 +71,7 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   uint64_t last_serial_number_ = 0;
   absl::btree_map<ExtentId, Entry> entries_;
   bool is_recovered_ = false;
-  /// Set by a recovery without a quorum of recovered members.
+  /// Set by a recovery without a quorum of recovered members, or from a member that is rebuilding.
   std::shared_ptr<CatalogCollector> collector_;
   /// Rises with each scheduled recovery round; answers to earlier rounds are ignored.
   uint64_t recovery_round_ = 0;

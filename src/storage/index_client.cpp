@@ -5,8 +5,6 @@
 namespace zephyr::storage {
 namespace {
 
-/// Below this size, one lost disk can hold a quorum's only copy of an entry.
-constexpr size_t min_trusted_cell_size = 3;
 /// About 1 MB of pages in flight from one member.
 constexpr size_t max_parallel_ranges = 16;
 
@@ -27,13 +25,16 @@ class QuorumRound {
         callback_(std::move(callback)) {}
 
   Value& get_value() { return answer_.value; }
-  void raise_live_generation(uint64_t generation) {
+  void raise_live_generation(uint64_t generation, bool is_voter) {
     answer_.live_generation = std::max(answer_.live_generation, generation);
+    voted_generation_ = std::max(voted_generation_, is_voter ? generation : 0);
   }
 
   void record_answer(bool is_vote, TimePoint now) {
     answer_.has_quorum = is_vote && --missing_vote_count_ == 0;
     if (callback_ && (answer_.has_quorum || --missing_answer_count_ == 0)) {
+      // A member that has just booted may have missed the end of a broadcast.
+      answer_.live_generation = answer_.has_quorum ? voted_generation_ : answer_.live_generation;
       std::exchange(callback_, {})(answer_, now);
     }
   }
@@ -41,6 +42,7 @@ class QuorumRound {
  private:
   size_t missing_vote_count_;
   size_t missing_answer_count_;
+  uint64_t voted_generation_ = 0;
   Callback callback_;
   IndexAnswer<Value> answer_;
 };
@@ -91,11 +93,10 @@ void request_page(StorageContext& context, const std::shared_ptr<MemberScan>& sc
   context.rpc.start_call(scan->member, scan->request, {}, {}, handle_reply, now);
 }
 
-}  // namespace
-
-void register_extent(StorageContext& context, const StreamName& name, const ExtentId& id,
-                     const ExtentRecord& record,
-                     std::function<void(const Registration&, TimePoint)> callback, TimePoint now) {
+void send_registration(StorageContext& context, const StreamName& name, const ExtentId& id,
+                       const ExtentRecord& record,
+                       std::function<void(const Registration&, TimePoint)> callback,
+                       TimePoint now) {
   const CellSpec& cell = context.cells.get_home_cell(name);
   pb::Request request;
   to_proto(cell, request.mutable_register_extent()->mutable_cell());
@@ -118,6 +119,35 @@ void register_extent(StorageContext& context, const StreamName& name, const Exte
   }
 }
 
+}  // namespace
+
+void register_extent(StorageContext& context, const StreamName& name, const ExtentId& id,
+                     ExtentRecord record,
+                     std::function<void(const Registration&, TimePoint)> callback, TimePoint now) {
+  record.retention_age = context.config.retention_age;
+  const SegmentSet held_segments =
+      std::exchange(record.retained_segments, {}) | record.durable_segments.value_or(SegmentSet());
+  // `retained_segments` is not monotonic, so it is read before it is written.
+  auto update_retention = [&context, name, id, record, held_segments,
+                           callback = std::move(callback)](const Registration& registration,
+                                                           TimePoint time) {
+    const ExtentRecord& indexed = registration.value;
+    const bool is_outdated =
+        record.is_expired
+            ? indexed.retained_segments.any()
+            : indexed.is_expired && (held_segments & ~indexed.retained_segments).any();
+    if (!is_outdated || !registration.has_quorum) {
+      callback(registration, time);
+      return;
+    }
+    ExtentRecord update = record;
+    update.expiry_count = indexed.expiry_count + (record.is_expired ? 1 : 0);
+    update.retained_segments = held_segments;
+    send_registration(context, name, id, update, callback, time);
+  };
+  send_registration(context, name, id, record, std::move(update_retention), now);
+}
+
 void look_up_extents(StorageContext& context, const StreamName& name,
                      std::function<void(const ExtentLookup&, TimePoint)> callback, TimePoint now) {
   const CellSpec& cell = context.cells.get_home_cell(name);
@@ -126,7 +156,7 @@ void look_up_extents(StorageContext& context, const StreamName& name,
   const auto round = std::make_shared<QuorumRound<decltype(ExtentLookup::value)>>(
       cell, quorum_size, std::move(callback));
   const auto merge_page = [round](const pb::Response& page, TimePoint) {
-    round->raise_live_generation(page.live_generation());
+    round->raise_live_generation(page.live_generation(), page.is_recovered());
     for (const pb::Extent& extent : page.extents()) {
       round->get_value()[get_extent_id(from_proto(extent.id()))].merge_record(from_proto(extent));
     }

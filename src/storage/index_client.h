@@ -8,6 +8,9 @@ namespace zephyr::storage {
 /// A registration counts only the votes that arrive within this time of its start.
 inline constexpr Duration registration_timeout = 1500ms;
 
+/// Below this size, one lost disk can hold a quorum's only copy of an entry.
+inline constexpr size_t min_trusted_cell_size = 3;
+
 /// The union of the answers of a cell's members.
 template <typename Value>
 struct IndexAnswer {
@@ -23,9 +26,10 @@ using Registration = IndexAnswer<ExtentRecord>;
 using ExtentLookup = IndexAnswer<absl::btree_map<ExtentId, ExtentRecord>>;
 
 /// Merges `record` into the extent's entry at the members of the name's cell. A record with
-/// `is_expired` does not prolong the entry's life.
+/// `is_expired` does not prolong the entry's life. The `retained_segments` and `durable_segments`
+/// of any other record take a second round if another holder has reported the extent's deletion.
 void register_extent(StorageContext& context, const StreamName& name, const ExtentId& id,
-                     const ExtentRecord& record,
+                     ExtentRecord record,
                      std::function<void(const Registration&, TimePoint)> callback, TimePoint now);
 
 /// Reads the stream's extents. Only recovered members count for the quorum, and a cell that is too

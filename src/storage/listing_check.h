@@ -1,6 +1,7 @@
 #pragma once
 
 #include "storage/index_client.h"
+#include "storage/repair_reports.h"
 
 namespace zephyr::storage {
 
@@ -9,18 +10,22 @@ struct StoreAnswers {
   absl::btree_map<ExtentId, SegmentSet> listed_segments;
   /// The stores that were asked and did not answer.
   HolderSet silent_stores;
-  /// The union of the answering stores' results of `find_departed_pair`.
-  HolderSet departed_stores;
+  /// Without a quorum: the absent nodes that an answering store has ever seen.
+  HolderSet departed_nodes;
 };
 
-/// Returns two absent stores in different regions that left this node's view together, or an empty
-/// set. A node that has started since then learns of a partition from this.
-[[nodiscard]] HolderSet find_departed_pair(const StorageContext& context, TimePoint now);
+struct ListingCheck {
+  /// If not empty, the listing fails, because these silent stores may have segments that it lacks.
+  HolderSet hiding_stores;
+  /// The unexpired segments that the index marks as durable and no store has listed, in id order.
+  std::vector<SegmentId> missing_segments;
+  /// The silent holders of `missing_segments` that have not been absent for `replacement_delay`.
+  HolderSet awaited_stores;
+};
 
-/// Returns silent stores that may hide segments which `answers` lacks, or an empty set if the
-/// listing can be served. Stores whose copies repair has replaced hide nothing.
-[[nodiscard]] HolderSet find_hiding_stores(const StorageContext& context,
-                                           const ExtentLookup& lookup, const StoreAnswers& answers,
-                                           TimePoint now);
+/// Compares `answers` with the marks of `lookup` and, if that has no quorum, with `reports`.
+[[nodiscard]] ListingCheck check_listing(const StorageContext& context,
+                                         const RepairReports& reports, const ExtentLookup& lookup,
+                                         const StoreAnswers& answers, TimePoint now);
 
 }  // namespace zephyr::storage

@@ -10,8 +10,11 @@ PeerTracker::Changes PeerTracker::update_peers(TimePoint now) {
   Changes changes;
   for (const NodeId node : view_.get_topology().list_nodes()) {
     if (const auto status = view_.find_node_status(node)) {
-      Peer& peer = peers_.try_emplace(node, Peer{.boot_id = status->boot_id}).first->second;
-      has_seen_other_site_ |= node.site != view_.get_local_node().site;
+      const auto [entry, is_new] = peers_.try_emplace(node, Peer{.boot_id = status->boot_id});
+      Peer& peer = entry->second;
+      if (is_new || peer.departure_time || peer.boot_id != status->boot_id) {
+        changes.arrived_nodes.insert(node);
+      }
       changes.has_returned_store |= std::exchange(peer.departure_time, std::nullopt).has_value();
       changes.has_returned_store |= status->is_store_writable && !peer.is_store_writable;
       peer.is_store_writable = status->is_store_writable;
@@ -36,15 +39,6 @@ std::optional<Duration> PeerTracker::find_absence(NodeId node, TimePoint now) co
   }
   const auto peer = peers_.find(node);
   return now - (peer == peers_.end() ? start_time_ : peer->second.departure_time.value_or(now));
-}
-
-bool PeerTracker::have_departed_together(NodeId first, NodeId second, Duration interval,
-                                         TimePoint now) const {
-  if (!peers_.contains(first) || !peers_.contains(second)) {
-    return !has_seen_other_site_;
-  }
-  return std::chrono::abs(find_absence(first, now).value_or(0s) -
-                          find_absence(second, now).value_or(0s)) <= interval;
 }
 
 TimePoint PeerTracker::get_restart_time(NodeId node) const {

@@ -13,6 +13,8 @@ class PeerTracker {
   struct Changes {
     /// Nodes with a new boot id: their disks may be empty or stale.
     HolderSet restarted_nodes;
+    /// Nodes that became reachable or have a new boot id.
+    HolderSet arrived_nodes;
     /// Nodes that became unreachable.
     HolderSet departed_nodes;
     /// A node became reachable, or its store became writable.
@@ -29,11 +31,6 @@ class PeerTracker {
   /// Empty for a reachable node. A node that was never seen counts from this node's start.
   [[nodiscard]] std::optional<Duration> find_absence(NodeId node, TimePoint now) const;
 
-  /// True if the two nodes, which do not answer, left the view at most `interval` apart. Of nodes
-  /// that were never seen, this is assumed only while no other site has been seen at all.
-  [[nodiscard]] bool have_departed_together(NodeId first, NodeId second, Duration interval,
-                                            TimePoint now) const;
-
   /// `TimePoint::min()` if no restart was seen.
   [[nodiscard]] TimePoint get_restart_time(NodeId node) const;
 
@@ -47,7 +44,6 @@ class PeerTracker {
 
   const NetworkView& view_;
   TimePoint start_time_;
-  bool has_seen_other_site_ = false;
   absl::btree_map<NodeId, Peer> peers_;
 };
 

@@ -206,6 +206,7 @@ void Repairer::start_verification(const ExtentId& id, TimePoint now) {
   ExtentRecord record;
   if (const StoredExtent* extent = store_.find_extent(id)) {
     record.holders.insert(context_.view.get_local_node());
+    record.retained_segments = get_local_segments(id);
     for (const auto& [index, segment] : extent->segments) {
       verification->missing_indexes.insert(index);
     }

@@ -1,81 +1,72 @@
 #pragma once
 
-#include "storage/listing_check.h"
 #include "storage/segment_cache.h"
-#include "storage/storage.h"
+#include "storage/segment_lister.h"
 
 namespace zephyr::storage {
 
 /// Lists and fetches a stream's segments for this node's clients, wherever they are stored.
 class Replayer {
  public:
-  Replayer(StorageContext& context, StorageListener& listener);
+  Replayer(StorageContext& context, const RepairReports& reports, StorageListener& listener);
 
-  void list_segments(const ListSegments& request, TimePoint now);
+  void list_segments(const ListSegments& request, TimePoint now) {
+    lister_.list_segments(request, now);
+  }
   void fetch_segment(const FetchSegment& request, TimePoint now);
+  /// Does nothing if `request` has been answered.
+  void cancel_request(RequestId request);
   void collect_metrics(MetricsSink& sink) const;
 
  private:
-  /// Without a quorum, any node may be a holder.
-  using Locations = std::shared_ptr<const ExtentLookup>;
-
-  struct ListedSegment {
-    SegmentInfo info;
-    NodeId first_holder;
-  };
-
-  struct Listing {
-    ListSegments request;
-    Locations locations;
-    absl::btree_map<SegmentId, ListedSegment> segments;
-    StoreAnswers answers;
-    size_t pending_count = 0;
-    std::optional<uint64_t> recording_generation;
-    /// The holders, and any ingest node that they named.
-    HolderSet asked_nodes;
-  };
-
+  /// The requests for one segment share a fetch, which runs in rounds over the holders.
   struct Fetch {
     StreamName name;
     SegmentId id;
-    /// Requests that join later may be newer than the segment, so they do not share a failure.
-    size_t initial_request_count = 0;
-    TimePoint deadline;
+    std::vector<RequestId> requests;
+    /// Requests that join after the first round has started may be newer than the segment, so they
+    /// do not share a failure.
+    std::vector<RequestId> late_requests;
+    /// Empty until the first round starts.
+    std::optional<TimePoint> deadline;
+    /// The key in `waiting_fetches_`, if the fetch is there.
+    uint64_t queue_position = 0;
     /// The holders that this round has not tried yet; the nearest is last.
     std::vector<NodeId> holders;
+    bool is_round_active = false;
     /// This round's holders come from a new lookup, and all that were tried said "not found".
     bool is_proof_of_absence = false;
+    /// The index marks the segment as durable and unexpired.
+    bool is_expected = false;
+
+    [[nodiscard]] bool has_requests() const { return !requests.empty() || !late_requests.empty(); }
   };
+  using FetchPtr = std::shared_ptr<Fetch>;
 
-  void look_up_locations(const StreamName& name,
-                         std::function<void(const Locations&, TimePoint)> callback, TimePoint now);
-  void query_holders(const std::shared_ptr<Listing>& listing, TimePoint now);
-  void request_page(const std::shared_ptr<Listing>& listing, NodeId holder, const SegmentId& first,
-                    TimePoint now);
-  void finish_listing(const Listing& listing, TimePoint now);
-
+  void enqueue_fetch(const FetchPtr& fetch);
   void start_waiting_fetches(TimePoint now);
-  void start_round_with_lookup(const std::shared_ptr<Fetch>& fetch, TimePoint now);
-  void start_round(const std::shared_ptr<Fetch>& fetch, const Locations& locations, TimePoint now);
-  void try_next_holder(const std::shared_ptr<Fetch>& fetch, TimePoint now);
-  void finish_fetch(const Fetch& fetch, const Result<SharedBytes>& bytes, TimePoint now);
+  void start_round(const FetchPtr& fetch, const Locations& locations, TimePoint now);
+  void try_next_holder(const FetchPtr& fetch, TimePoint now);
+  /// Without `result`, another round follows after a delay.
+  void finish_round(const FetchPtr& fetch, const std::optional<Result<SharedBytes>>& result,
+                    TimePoint now);
+  void answer_requests(std::span<const RequestId> requests, const Result<SharedBytes>& bytes);
 
   StorageContext& context_;
   StorageListener& listener_;
-  /// Recent lookups; a fetch that misses with these looks the stream up again.
-  absl::btree_map<StreamId, Locations> location_cache_;
-  size_t active_listing_count_ = 0;
-  size_t active_fetch_count_ = 0;
+  ExtentLocator locator_;
+  SegmentLister lister_;
   /// Downloaded segments. A holder confirms each before it is served again.
   SegmentCache segment_cache_;
-  /// The requests for one segment share a fetch, which is active or waiting.
-  absl::btree_map<SegmentId, std::vector<RequestId>> fetch_requests_;
-  size_t fetch_request_count_ = 0;
-  std::deque<Fetch> waiting_fetches_;
+  absl::btree_map<SegmentId, FetchPtr> fetches_;
+  absl::btree_multimap<RequestId, SegmentId> requested_ids_;
+  /// The fetches whose next round is due, in the order of their turns.
+  absl::btree_map<uint64_t, FetchPtr> waiting_fetches_;
+  uint64_t last_queue_position_ = 0;
+  size_t active_round_count_ = 0;
   uint64_t fetched_count_ = 0;
   uint64_t failed_count_ = 0;
   uint64_t overflow_count_ = 0;
-  uint64_t missing_quorum_count_ = 0;
 };
 
 }  // namespace zephyr::storage

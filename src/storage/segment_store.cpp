@@ -257,12 +257,12 @@ void SegmentStore::set_media_info(const SegmentId& id, const MediaInfo& info) {
   }
 }
 
-std::optional<uint64_t> SegmentStore::find_pending_generation(StreamId stream) const {
+std::optional<SegmentId> SegmentStore::find_pending_segment(StreamId stream) const {
   const auto next = pending_writes_.lower_bound({stream, UINT64_MAX});
   if (next == pending_writes_.begin() || std::prev(next)->first.stream != stream) {
     return std::nullopt;
   }
-  return std::prev(next)->first.generation;
+  return std::prev(next)->first;
 }
 
 bool SegmentStore::is_expired(Duration age, TimePoint now) const {

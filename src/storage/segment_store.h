@@ -57,8 +57,8 @@ class SegmentStore {
 
   /// Completes the catalog entry of `id`, if there is one. The record header does not change.
   void set_media_info(const SegmentId& id, const MediaInfo& info);
-  /// The newest generation of `stream` with a write in progress.
-  [[nodiscard]] std::optional<uint64_t> find_pending_generation(StreamId stream) const;
+  /// The newest segment of `stream` with a write in progress.
+  [[nodiscard]] std::optional<SegmentId> find_pending_segment(StreamId stream) const;
 
   /// True if retention deletes an extent whose newest segment has this age.
   [[nodiscard]] bool is_expired(Duration age, TimePoint now) const;

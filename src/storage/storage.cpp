@@ -2,6 +2,7 @@
 
 #include "storage/extent_index.h"
 #include "storage/media_info_loader.h"
+#include "storage/page_scheduler.h"
 #include "storage/recorder.h"
 #include "storage/repairer.h"
 #include "storage/replayer.h"
@@ -25,10 +26,13 @@ struct Storage::Components {
         scrubber(context, store, now),
         service(context, store),
         media_info_loader(context, store),
+        page_scheduler(context, store, std::bind_front(&Components::handle_list, this)),
         repairer(context, store, selector, now),
+        reports(
+            context, [this] { return repairer.get_single_region_count() == 0; }, now),
         replicator(context, store, selector, repairer),
         recorder(context, replicator, listener),
-        replayer(context, listener) {
+        replayer(context, reports, listener) {
     update_indexes(now);
   }
 
@@ -39,7 +43,7 @@ struct Storage::Components {
       if (!is_cell_member(cell, context.view.get_local_node())) {
         indexes.erase(cell.region);
       } else if (index == indexes.end()) {
-        indexes.emplace(cell.region, std::make_shared<ExtentIndex>(context, cell, now))
+        indexes.emplace(cell.region, std::make_shared<ExtentIndex>(context, reports, cell, now))
             .first->second->start_replica(now);
       } else if (index->second->get_cell() != cell) {
         index->second->change_cell(cell, now);
@@ -53,11 +57,50 @@ struct Storage::Components {
       return next != nullptr && next->region != site.region;
     });
     topology = context.view.get_topology();
-    const CellMap previous = std::exchange(context.cells, CellMap(topology));
+    update_cells(has_moved_site, now);
+  }
+
+  /// Takes the newest version of each cell from `topology` and `announced_cells`.
+  void update_cells(bool has_moved_site, TimePoint now) {
+    Topology merged = topology;
+    const CellMap configured(topology);
+    merged.cells.assign(configured.get_cells().begin(), configured.get_cells().end());
+    for (CellSpec& cell : merged.cells) {
+      if (const auto announced = announced_cells.find(cell.region);
+          announced != announced_cells.end() && announced->second.version > cell.version) {
+        cell = announced->second;
+      }
+    }
+    const CellMap previous = std::exchange(context.cells, CellMap(merged));
     if (has_moved_site || !std::ranges::equal(previous.get_cells(), context.cells.get_cells())) {
       update_indexes(now);
       repairer.schedule_all_verifications(now);
     }
+  }
+
+  /// Adopts `other` if it is a newer membership, and otherwise tells `node` of a different one, so
+  /// that a node which has missed a reload follows its cell as its sessions do.
+  void reconcile_cell(NodeId node, const pb::Cell& other, TimePoint now) {
+    const std::span<const CellSpec> cells = context.cells.get_cells();
+    const auto cell = std::ranges::find(cells, other.region(), &CellSpec::region);
+    if (cell == cells.end() || cell->version == other.version()) {
+      return;
+    }
+    if (other.version() > cell->version && !other.members().empty()) {
+      CellSpec& announced = announced_cells[other.region()] = {other.region(), other.version()};
+      std::ranges::transform(other.members(), std::back_inserter(announced.members),
+                             unpack_node_id);
+      update_cells(false, now);
+      return;
+    }
+    pb::Request request;
+    pb::Cell& announcement = *request.mutable_announce_cell();
+    announcement.set_region(cell->region);
+    announcement.set_version(cell->version);
+    for (const NodeId member : cell->members) {
+      announcement.add_members(pack_node_id(member));
+    }
+    context.rpc.start_call(node, std::move(request), {}, {}, [](const Reply&, TimePoint) {}, now);
   }
 
   /// Quorums of two memberships need not intersect, so a replica serves only its own version.
@@ -71,7 +114,9 @@ struct Storage::Components {
   void handle_list(const Caller& caller, const pb::ListSegments& request, TimePoint now) {
     const SegmentId first = from_proto(request.first());
     const auto respond = [this, caller, request, stream = first.stream](TimePoint time) {
-      service.handle_list(caller, request, recorder.find_recording_generation(stream), time);
+      service.handle_list(
+          caller, request, recorder.find_recording_generation(stream),
+          request.requests_departed_nodes() ? reports.list_departed_nodes() : HolderSet(), time);
     };
     // Only the first page waits, so that the wait does not grow with the recording.
     if (first == SegmentId{first.stream}) {
@@ -88,6 +133,7 @@ struct Storage::Components {
         if (ExtentIndex* index = find_index(request.register_extent().cell())) {
           return index->handle_register(caller, request.register_extent(), now);
         }
+        reconcile_cell(caller.node, request.register_extent().cell(), now);
         break;
       case pb::Request::kScanExtents:
         if (const ExtentIndex* index = find_index(request.scan_extents().cell())) {
@@ -96,16 +142,22 @@ struct Storage::Components {
               listener.find_live_generation(from_proto(request.scan_extents().first()).stream),
               now);
         }
+        reconcile_cell(caller.node, request.scan_extents().cell(), now);
         break;
+      case pb::Request::kAnnounceCell:
+        reconcile_cell(caller.node, request.announce_cell(), now);
+        return context.rpc.send_status(caller, pb::STATUS_OK, now);
       case pb::Request::kScanCatalog:
         return context.rpc.send_response(
-            caller, read_catalog_page(context, store, request.scan_catalog()), {}, now);
+            caller, read_catalog_page(context, store, reports, request.scan_catalog()), {}, now);
       case pb::Request::kWriteChunk:
         return service.handle_write(caller, request.write_chunk(), attachment, now);
       case pb::Request::kReadChunk:
         return service.handle_read(caller, request.read_chunk(), now);
       case pb::Request::kListSegments:
-        return handle_list(caller, request.list_segments(), now);
+        return page_scheduler.add_request(caller, request.list_segments(), now);
+      case pb::Request::kRepairReports:
+        return reports.handle_reports(caller, request.repair_reports(), now);
       case pb::Request::kGetInventory:
         repairer.handle_inventory_request(request.get_inventory(), caller.node, now);
         return service.handle_inventory(caller, request.get_inventory(), now);
@@ -118,13 +170,17 @@ struct Storage::Components {
   StorageListener& listener;
   /// The topology that `context.cells` was built from.
   Topology topology;
+  /// By region: the memberships that other nodes have announced.
+  std::map<std::string, CellSpec> announced_cells;
   StorageContext context;
   StoreSelector selector;
   SegmentStore store;
   Scrubber scrubber;
   StoreService service;
   MediaInfoLoader media_info_loader;
+  PageScheduler page_scheduler;
   Repairer repairer;
+  RepairReports reports;
   Replicator replicator;
   Recorder recorder;
   Replayer replayer;
@@ -177,6 +233,10 @@ void Storage::fetch_segment(const FetchSegment& request, TimePoint now) {
   components_->replayer.fetch_segment(request, now);
 }
 
+void Storage::cancel_request(RequestId request) {
+  components_->replayer.cancel_request(request);
+}
+
 void Storage::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
   components_->context.rpc.handle_message(source, payload, now);
 }
@@ -189,10 +249,12 @@ void Storage::handle_network_change(TimePoint now) {
   const PeerTracker::Changes changes = context.peers.update_peers(now);
   context.rpc.handle_departures(changes.departed_nodes, now);
   components_->repairer.handle_peer_changes(changes, now);
+  components_->reports.handle_peer_changes(changes, now);
 }
 
 void Storage::advance_time(TimePoint now) {
   components_->context.timers.advance_time(now);
+  components_->reports.report_finished_repair(now);
 }
 
 TimePoint Storage::get_next_wakeup() const {

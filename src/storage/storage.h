@@ -42,7 +42,7 @@ class StorageListener {
   /// Also called after `stop_recording`.
   virtual void handle_segment_outcome(const StreamName& name, const Epoch& epoch,
                                       uint32_t segment_index, SegmentOutcome outcome) = 0;
-  /// Each request gets exactly one of these.
+  /// Each request that is not cancelled gets exactly one of these.
   virtual void handle_segments_listed(SegmentsListed event) = 0;
   virtual void handle_segment_fetched(SegmentFetched event) = 0;
   /// The generation of the session that a local registrar knows to be running.
@@ -88,6 +88,8 @@ class Storage {
 
   void list_segments(const ListSegments& request, TimePoint now);
   void fetch_segment(const FetchSegment& request, TimePoint now);
+  /// Ends the work for `request`, which then gets no answer, unless it has had one.
+  void cancel_request(RequestId request);
 
   /// Receives `Service::storage`.
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);

@@ -1,6 +1,5 @@
 #include "storage/store_service.h"
 
-#include "storage/listing_check.h"
 #include "wire/segment_format.h"
 #include "wire/segment_timeline.h"
 
@@ -160,22 +159,23 @@ void StoreService::send_chunk(const Reader& reader, const SharedBytes& bytes, Ti
 }
 
 void StoreService::handle_list(const Caller& caller, const pb::ListSegments& request,
-                               std::optional<uint64_t> recording_generation, TimePoint now) const {
+                               std::optional<uint64_t> recording_generation,
+                               const HolderSet& departed_nodes, TimePoint now) const {
   const SegmentId first = from_proto(request.first());
   const auto& extents = store_.get_extents();
   pb::Response response;
   response.set_status(pb::STATUS_OK);
-  if (const auto generation =
-          std::max(recording_generation, store_.find_pending_generation(first.stream))) {
-    response.set_recording_generation(*generation);
+  if (recording_generation) {
+    response.set_recording_generation(*recording_generation);
+  }
+  if (const std::optional<SegmentId> pending = store_.find_pending_segment(first.stream)) {
+    to_proto(*pending, response.mutable_pending_segment());
   }
   if (const auto ingest = ingest_nodes_.find(first.stream); ingest != ingest_nodes_.end()) {
     response.set_ingest_node(pack_node_id(ingest->second.node));
   }
-  if (request.requests_departed_pair()) {
-    for (const NodeId node : find_departed_pair(context_, now)) {
-      response.add_departed_pair(pack_node_id(node));
-    }
+  for (const NodeId node : departed_nodes) {
+    response.add_departed_nodes(pack_node_id(node));
   }
   for (auto extent = extents.lower_bound(get_extent_id(first));
        extent != extents.end() && extent->first.first_segment.stream == first.stream; ++extent) {

@@ -15,7 +15,8 @@ class StoreService {
                     TimePoint now);
   void handle_read(const Caller& caller, const pb::ReadChunk& request, TimePoint now);
   void handle_list(const Caller& caller, const pb::ListSegments& request,
-                   std::optional<uint64_t> recording_generation, TimePoint now) const;
+                   std::optional<uint64_t> recording_generation, const HolderSet& departed_nodes,
+                   TimePoint now) const;
   void handle_inventory(const Caller& caller, const pb::GetInventory& request, TimePoint now) const;
   void collect_metrics(MetricsSink& sink) const;
 

@@ -167,6 +167,18 @@ TEST_F(ConnectionTest, SharedPagesKeepTheirBytesUntilEachClientReadsThem) {
   core_.reset();
 }
 
+TEST_F(ConnectionTest, SendsOneReplyThatExceedsTheBacklogLimit) {
+  constexpr size_t reply_bytes = Connection::max_backlog_bytes + 1;
+  start_server({}, [](Connection& connection, ByteSpan, TimePoint) {
+    connection.send_bytes(SharedBytes(Bytes(reply_bytes, 7)));
+  });
+  tcp::socket client = connect_client();
+  boost::asio::write(client, boost::asio::buffer("x", 1));
+  uint8_t first_byte = 0;
+  boost::asio::read(client, boost::asio::buffer(&first_byte, 1));
+  EXPECT_EQ(first_byte, 7);
+}
+
 TEST_F(ConnectionTest, ClosesClientThatReadsNoReplies) {
   start_server({}, [](Connection& connection, ByteSpan, TimePoint) {
     const SharedBytes reply(Bytes(1 << 20));

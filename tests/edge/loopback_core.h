@@ -68,9 +68,12 @@ class LoopbackCore {
   }
 
   /// Sets the result of every listing.
-  void set_segments(std::vector<SegmentInfo> segments) {
+  void set_listing(SegmentsListed listing) {
     const std::lock_guard lock(mutex_);
-    segments_ = std::move(segments);
+    listing_ = std::move(listing);
+  }
+  void set_segments(std::vector<SegmentInfo> segments) {
+    set_listing({.segments = std::move(segments)});
   }
 
   /// Sets the result of every fetch of `id`. A fetch of another segment gets no answer.
@@ -159,7 +162,13 @@ class LoopbackCore {
   }
 
   void handle_command(WorkerIndex worker, ListSegments& command) {
-    server_.post_event(worker, SegmentsListed{command.request, segments_});
+    const size_t count = listing_.segments->size();
+    SegmentsListed event =
+        count <= command.max_segment_count
+            ? listing_
+            : SegmentsListed{.segments = make_error("too long"), .required_segment_count = count};
+    event.request = command.request;
+    server_.post_event(worker, std::move(event));
   }
 
   void handle_command(WorkerIndex worker, FetchSegment& command) {
@@ -174,7 +183,7 @@ class LoopbackCore {
   EdgeServer server_;
   std::mutex mutex_;
   bool is_paused_ = false;
-  std::vector<SegmentInfo> segments_ = std::vector<SegmentInfo>(2);
+  SegmentsListed listing_{.segments = std::vector<SegmentInfo>(2)};
   std::map<SegmentId, SharedBytes> segment_bytes_;
   std::vector<EdgeCommand> commands_;
   std::map<StreamId, Stream> streams_;

@@ -26,10 +26,10 @@ using testing::StartsWith;
 
 void count_segments(HttpExchange& exchange, const std::vector<std::string>& captures) {
   exchange.retain_state(exchange.get_connection().get_worker().list_segments(
-      StreamName::parse(captures[0]).value(),
-      [&exchange, name = captures[0]](const Result<std::vector<SegmentInfo>>& segments) {
-        exchange.send_response(
-            make_text_response(HttpStatus::ok, fmt::format("{} has {}", name, segments->size())));
+      &exchange.get_connection(), StreamName::parse(captures[0]).value(),
+      [&exchange, name = captures[0]](const SegmentsListed& listing) {
+        exchange.send_response(make_text_response(
+            HttpStatus::ok, fmt::format("{} has {}", name, listing.segments->size())));
       }));
 }
 
@@ -44,13 +44,13 @@ void throw_from_route(HttpExchange& /*exchange*/, const std::vector<std::string>
 
 void throw_from_callback(HttpExchange& exchange, const std::vector<std::string>& /*captures*/) {
   exchange.retain_state(exchange.get_connection().get_worker().list_segments(
-      StreamName::parse("show").value(),
-      [&exchange](const Result<std::vector<SegmentInfo>>& segments) {
-        if (segments) {
+      &exchange.get_connection(), StreamName::parse("show").value(),
+      [&exchange](const SegmentsListed& listing) {
+        if (listing.segments) {
           throw std::length_error("thrown by the callback");
         }
         exchange.send_response(
-            make_text_response(HttpStatus::service_unavailable, segments.error().message));
+            make_text_response(HttpStatus::service_unavailable, listing.segments.error().message));
       }));
 }
 
@@ -136,6 +136,9 @@ TEST_F(HttpConnectionTest, CancelsRequestOfClosedConnection) {
   ASSERT_TRUE(wait_until([&] { return core_.get_server().get_connection_count() == 0; }));
   core_.set_paused(false);
   EXPECT_THAT(fetch_response("GET /count/b.txt HTTP/1.0\r\n\r\n"), EndsWith("b has 2"));
+  ASSERT_EQ(core_.get_commands<CancelRequest>().size(), 1);
+  EXPECT_EQ(core_.get_commands<CancelRequest>().front().request,
+            core_.get_commands<ListSegments>().front().request);
 }
 
 TEST_F(HttpConnectionTest, AnswersEachKindOfRequestWithItsStatus) {

@@ -97,6 +97,7 @@ TEST_F(SafetyCheckerTest, RejectsAMissingOrDifferentSegment) {
   checker_.check_acknowledgement(segment_id, encode_segment(send_frame(old_epoch, 0)), 1s);
   EXPECT_NO_THROW(checker_.check_listing(stream, {}, 1s));
   EXPECT_THAT([&] { checker_.check_listing(stream, {}, 2s); }, violates_promise("durability"));
+  EXPECT_NO_THROW(checker_.check_listing(stream, {}, 2s, std::array{segment_id}));
   EXPECT_THAT([&] { checker_.check_segment(segment_id, encode_segment(send_frame(old_epoch, 1))); },
               violates_promise("durability"));
 }

@@ -23,14 +23,14 @@ constexpr uint64_t max_queued_bytes = 100 * frame_bytes;
 
 class StorageActorTest : public testing::Test, public SimulationListener {
  protected:
-  void start_session(const PublishOptions& options = {}) {
+  void start_session(const PublishOptions& options = {}, uint32_t attempt = 0) {
     simulation.run_until(4s);
     simulation.submit_command(viewer_node, SetViewerCount{name, 1});
     simulation.submit_command(ingest_node, RequestTicket{publisher, name});
     simulation.run_for(1s);
     simulation.submit_command(
         ingest_node,
-        ClaimStream{publisher, name, get_events<TicketIssued>().at(0).ticket, 0, options});
+        ClaimStream{publisher, name, get_events<TicketIssued>().at(0).ticket, attempt, options});
     simulation.run_for(1s);
     ASSERT_THAT(get_events<ClaimAccepted>(), SizeIs(1));
   }
@@ -157,6 +157,45 @@ TEST_F(StorageActorTest, SendsNoEventAfterPublisherHasClosed) {
   EXPECT_THAT(get_events<PublisherClosed>(), SizeIs(0));
   EXPECT_THAT(get_events<SegmentAcknowledged>(), SizeIs(acknowledged_count));
   EXPECT_EQ(count_replayed_frames(), 20);
+}
+
+TEST_F(StorageActorTest, ResumableBroadcastStillRunsAfterItsRegistrarsRestart) {
+  start_session({}, /*attempt=*/1);
+  send_frames(50);
+  for (const NodeId node : scenario.list_nodes()) {
+    simulation.restart_node(node);
+  }
+  simulation.run_for(5s);
+  simulation.submit_command(viewer_node, ListSegments{RequestId{0}, name});
+  simulation.run_for(2s);
+  EXPECT_TRUE(get_events<SegmentsListed>().at(0).segments.value().at(0).is_stream_recording);
+}
+
+TEST_F(StorageActorTest, ListingTellsOfLaterBroadcastThatHasNoSegmentYet) {
+  start_session();
+  send_frames(50);
+  simulation.submit_command(viewer_node, RequestTicket{PublisherId{2}, name});
+  simulation.run_for(1s);
+  simulation.submit_command(
+      viewer_node,
+      ClaimStream{
+          PublisherId{2}, name, get_events<TicketIssued>().at(1).ticket, 0, {.record = false}});
+  simulation.run_for(3s);
+  simulation.submit_command(viewer_node, ListSegments{RequestId{0}, name});
+  simulation.run_for(2s);
+  const SegmentInfo last = get_events<SegmentsListed>().at(0).segments.value().back();
+  EXPECT_TRUE(last.is_stream_recording);
+  EXPECT_TRUE(last.is_generation_finished);
+}
+
+TEST_F(StorageActorTest, CancelledRequestGetsNoAnswer) {
+  start_session();
+  simulation.submit_command(viewer_node, ListSegments{RequestId{1}, name});
+  simulation.submit_command(viewer_node, ListSegments{RequestId{2}, name});
+  simulation.submit_command(viewer_node, CancelRequest{RequestId{1}});
+  simulation.run_for(2s);
+  ASSERT_THAT(get_events<SegmentsListed>(), SizeIs(1));
+  EXPECT_EQ(get_events<SegmentsListed>().front().request, RequestId{2});
 }
 
 TEST_F(StorageActorTest, InvalidUploadClosesPublisher) {

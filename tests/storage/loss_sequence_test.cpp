@@ -280,6 +280,11 @@ TEST_F(LossSequenceTest, FailsListingWhileRebuiltIndexHasNotReadEitherHolder) {
   expect_incomplete_listing(8);
   cluster.start_node(holders.front());
   cluster.run_for(10s);
+  // Sites 1 and 3 could share another extent of the stream.
+  expect_incomplete_listing(8);
+  cluster.start_node(1);
+  cluster.start_node(2);
+  cluster.run_for(10s);
   EXPECT_TRUE(cluster.check_replay(8, name));
 }
 

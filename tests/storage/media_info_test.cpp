@@ -51,6 +51,23 @@ TEST_F(MediaInfoTest, ListingTellsWhetherIngestNodeWithoutCopyStillRecords) {
   EXPECT_FALSE(cluster.list_segments(8, name).value().at(0).is_stream_recording);
 }
 
+TEST_F(MediaInfoTest, PendingWriteKeepsStreamRecordingOnlyUntilAnotherStoreHasTheSegment) {
+  cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.get_node(site).is_disk_stalled = true;
+  }
+  cluster.upload_segment(0, name, 1);
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.run_for(100ms);
+  EXPECT_TRUE(cluster.list_segments(8, name).value().at(0).is_stream_recording);
+  for (size_t site = 1; site < cluster.get_site_count(); ++site) {
+    cluster.get_node(site).is_disk_stalled = false;
+  }
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.list_segments(8, name).value().at(1).is_stream_recording);
+}
+
 TEST(LogHeaderTest, HoldsMediaInfoBesideLongestName) {
   SegmentRecord record{.name = make_stream_name(std::string(StreamName::max_length, 'a'))};
   for (const auto& info : {std::optional(compute_media_info({make_keyframe(-1s, 10, 0)})), {}}) {

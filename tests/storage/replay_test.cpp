@@ -187,6 +187,43 @@ TEST_F(ReplayTest, KeepsIndexWhileEveryMemberIsReplacedInTurn) {
   EXPECT_EQ(cluster.get_metric(8, "storage_lookups_without_quorum_total"), 0);
 }
 
+TEST_F(ReplayTest, AcknowledgesAfterReplacementOfMemberWhileAnotherIsDown) {
+  const auto set_members = [&](uint32_t version, std::initializer_list<size_t> sites) {
+    cluster.topology.cells = {{"r2", version, {}}};
+    for (const size_t site : sites) {
+      cluster.topology.cells.front().members.push_back(StorageCluster::get_node_id(site));
+    }
+    cluster.announce_change();
+    cluster.run_for(3s);
+  };
+  set_members(1, {2, 6, 7, 8});
+  set_members(2, {1, 2, 6, 7, 8});
+  record_segment(0);
+  cluster.kill_node(8);
+  set_members(3, {1, 2, 5, 7, 8});
+  EXPECT_TRUE(cluster.get_node(5).storage->is_recovered());
+  record_segment(128);
+  EXPECT_TRUE(cluster.check_replay(1, name));
+  EXPECT_EQ(cluster.get_metric(1, "storage_lookups_without_quorum_total"), 0);
+}
+
+TEST_F(ReplayTest, FollowsCellAtIngestNodeAndMemberThatMissedTheReload) {
+  record_segment(0);
+  for (const size_t site : {0, 7}) {
+    cluster.get_node(site).own_topology = cluster.topology;
+  }
+  cluster.topology.cells = {{"r2", 1, {}}};
+  for (const size_t site : {2, 7, 8}) {
+    cluster.topology.cells.front().members.push_back(StorageCluster::get_node_id(site));
+  }
+  cluster.announce_change();
+  const SegmentId id = cluster.upload_segment(0, name, 128);
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
+  EXPECT_TRUE(cluster.get_node(2).storage->is_recovered());
+  EXPECT_TRUE(cluster.check_replay(0, name));
+}
+
 TEST(TwoSiteReplayTest, SurvivesLossOfOnlyRegistrar) {
   for (size_t site = 0; site < 2; ++site) {
     StorageCluster cluster({}, 2, 1);

@@ -154,12 +154,20 @@ SegmentId StorageCluster::upload_segment(size_t site, const StreamName& name, ui
   return id;
 }
 
-Result<std::vector<SegmentInfo>> StorageCluster::list_segments(size_t site,
-                                                               const StreamName& name) {
+SegmentsListed StorageCluster::request_listing(size_t site, const ListSegments& request) {
   Node& node = get_node(site);
-  node.storage->list_segments({.name = name}, now);
+  node.storage->list_segments(request, now);
   run_until([&] { return node.listing.has_value(); });
   return std::exchange(node.listing, {}).value();
+}
+
+Result<std::vector<SegmentInfo>> StorageCluster::list_segments(size_t site,
+                                                               const StreamName& name) {
+  SegmentsListed event = request_listing(site, {.name = name});
+  if (!event.missing_segments.empty()) {
+    return make_error("{} segments are missing", event.missing_segments.size());
+  }
+  return std::move(event.segments);
 }
 
 Result<SharedBytes> StorageCluster::fetch_segment(size_t site, const StreamName& name,

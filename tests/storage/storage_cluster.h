@@ -19,7 +19,9 @@ class StorageCluster {
     Node(StorageCluster& owner, size_t site_index) : cluster(owner), site(site_index) {}
 
     [[nodiscard]] NodeId get_local_node() const override { return get_node_id(site); }
-    [[nodiscard]] const Topology& get_topology() const override { return cluster.topology; }
+    [[nodiscard]] const Topology& get_topology() const override {
+      return own_topology ? *own_topology : cluster.topology;
+    }
     [[nodiscard]] uint64_t get_version() const override { return 0; }
     [[nodiscard]] std::optional<NodeStatus> find_node_status(NodeId node) const override;
     [[nodiscard]] std::span<const NodeIndex> get_live_nodes(SiteId id) const override;
@@ -39,9 +41,7 @@ class StorageCluster {
                                 SegmentOutcome outcome) override {
       cluster.outcomes[outcome].push_back(segment_index);
     }
-    void handle_segments_listed(SegmentsListed event) override {
-      listing = std::move(event.segments);
-    }
+    void handle_segments_listed(SegmentsListed event) override { listing = std::move(event); }
     void handle_segment_fetched(SegmentFetched event) override {
       fetched.push_back(std::move(event.bytes));
     }
@@ -51,6 +51,8 @@ class StorageCluster {
     BootId boot_id{};
     /// Replaces the cluster's configuration at the node's next start.
     std::optional<StorageConfig> config;
+    /// Of a node that has missed a reload.
+    std::optional<Topology> own_topology;
     bool is_isolated = false;
     /// Runs no timer and sees no change of the view; set it while `is_isolated`.
     bool is_paused = false;
@@ -58,7 +60,7 @@ class StorageCluster {
     MemoryKeyValueStore metadata;
     MemorySegmentDisk disk;
     std::unique_ptr<Storage> storage;
-    std::optional<Result<std::vector<SegmentInfo>>> listing;
+    std::optional<SegmentsListed> listing;
     std::vector<Result<SharedBytes>> fetched;
   };
 
@@ -84,6 +86,8 @@ class StorageCluster {
   /// Uploads a segment of `name` through `site`, and remembers its bytes.
   SegmentId upload_segment(size_t site, const StreamName& name, uint32_t index,
                            size_t payload_bytes = 150'000, uint64_t seed = 0);
+  SegmentsListed request_listing(size_t site, const ListSegments& request);
+  /// Also fails if the listing has missing segments.
   Result<std::vector<SegmentInfo>> list_segments(size_t site, const StreamName& name);
   Result<SharedBytes> fetch_segment(size_t site, const StreamName& name, const SegmentId& id);
 

@@ -52,22 +52,13 @@ void AdminApi::handle_stream_request(std::string_view path, const AdminResponder
         },
         now);
   } else if (resource == "/segments") {
-    const RequestId request{next_request_++};
-    segment_requests_.emplace(request, respond);
-    core_.handle_command(worker_index, ListSegments{request, *name}, now);
+    segment_lists_.handle_request(*name, respond, now);
   } else if (!resource.empty()) {
     respond(make_error_response(404, "unknown path"));
   } else if (const json stream = describe_stream(core_, *name); !stream.empty()) {
     respond(make_json_response(stream));
   } else {
     respond(make_error_response(404, "this node holds nothing about " + name->get_text()));
-  }
-}
-
-void AdminApi::handle_segments_listed(const SegmentsListed& event) {
-  if (const auto request = segment_requests_.extract(event.request)) {
-    request.mapped()(event.segments ? make_json_response(describe_segments(*event.segments))
-                                    : make_error_response(503, event.segments.error().message));
   }
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "relay/admin/admin_server.h"
+#include "relay/admin/segment_list_responder.h"
 #include "relay/admin/stream_tracer.h"
 #include "relay/core/node_core.h"
 #include "relay/peer_resolver.h"
@@ -25,7 +24,10 @@ class AdminApi {
         collect_metrics_(std::move(collect_metrics)) {}
 
   void handle_request(std::string_view path, const AdminResponder& respond, TimePoint now);
-  void handle_segments_listed(const SegmentsListed& event);
+  /// Moves from `event`.
+  void handle_segments_listed(SegmentsListed& event) {
+    segment_lists_.handle_listing(std::move(event));
+  }
 
   StreamTracer& get_tracer() { return tracer_; }
 
@@ -37,8 +39,10 @@ class AdminApi {
   const DamageReport& damage_report_;
   StreamTracer tracer_;
   std::function<void(MetricsSink&)> collect_metrics_;
-  absl::flat_hash_map<RequestId, AdminResponder> segment_requests_;
-  uint64_t next_request_ = uint64_t{worker_index} << 48;
+  SegmentListResponder segment_lists_{RequestId{uint64_t{worker_index} << 48},
+                                      [this](const ListSegments& command, TimePoint now) {
+                                        core_.handle_command(worker_index, command, now);
+                                      }};
 };
 
 }  // namespace zephyr

@@ -193,17 +193,4 @@ json describe_stream(const NodeCore& core, const StreamName& name) {
   return stream;
 }
 
-json describe_segments(const std::vector<SegmentInfo>& segments) {
-  json lists = {{"segments", json::array()}, {"single_region_segments", json::array()}};
-  for (const SegmentInfo& segment : segments) {
-    lists[segment.is_durable ? "segments" : "single_region_segments"].push_back(
-        {{"generation", segment.id.generation},
-         {"start_nonce", format_hex(segment.id.start_nonce)},
-         {"index", segment.id.index},
-         {"duration_ms", to_milliseconds(segment.duration)},
-         {"size_bytes", segment.size_bytes}});
-  }
-  return lists;
-}
-
 }  // namespace zephyr

@@ -13,6 +13,5 @@ nlohmann::json describe_stream_statistics(const NodeCore& core, TimePoint now);
 /// Empty if the node holds nothing about the stream.
 nlohmann::json describe_stream(const NodeCore& core, const StreamName& name);
 /// Lists the durable ones only.
-nlohmann::json describe_segments(const std::vector<SegmentInfo>& segments);
 
 }  // namespace zephyr

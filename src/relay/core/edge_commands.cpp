@@ -265,6 +265,13 @@ void NodeCore::execute_command(WorkerIndex worker, const FetchSegment& command, 
   storage_.fetch_segment(command);
 }
 
+void NodeCore::execute_command(WorkerIndex /*worker*/, const CancelRequest& command,
+                               TimePoint /*now*/) {
+  if (request_workers_.erase(command.request) > 0) {
+    storage_.cancel_request(command);
+  }
+}
+
 void NodeCore::handle_ticket_issued(TicketIssued event, TimePoint /*now*/) {
   const PublisherId publisher = event.publisher;
   post_publisher_event(publisher, std::move(event));

@@ -138,6 +138,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   void execute_command(WorkerIndex worker, const ClosePublisher& command, TimePoint now);
   void execute_command(WorkerIndex worker, const ListSegments& command, TimePoint now);
   void execute_command(WorkerIndex worker, const FetchSegment& command, TimePoint now);
+  void execute_command(WorkerIndex worker, const CancelRequest& command, TimePoint now);
 
   void prefetch_publishers(std::span<const EdgeCommand> commands) const;
   void hold_frame(PublishFrame&& frame);

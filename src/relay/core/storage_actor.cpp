@@ -1,6 +1,7 @@
 #include "relay/core/storage_actor.h"
 
 #include "forwarding/storage_port.h"
+#include "session/entry_table.h"
 
 namespace zephyr {
 namespace {
@@ -27,6 +28,22 @@ StorageActor::StorageActor(const StorageConfig& config, BootId boot_id, NetworkS
       storage_(config, boot_id, view_, port, *this, disk, *this, now),
       state_(read_state()) {
   exchange_.highest_generation = storage_.get_highest_generation();
+  load_open_sessions(now);
+}
+
+void StorageActor::load_open_sessions(TimePoint now) {
+  const auto load_record = [&](std::string_view key, ByteSpan value) {
+    if (const auto entry = parse_stored_entry(key, value);
+        entry && entry->record.state != StreamState::unknown) {
+      execute_command(SessionRecordChanged{entry->name.get_id(), entry->record}, now);
+    }
+  };
+  const CellMap cells(view_.get_topology());
+  for (const CellSpec& cell : cells.get_cells()) {
+    if (is_cell_member(cell, view_.get_local_node())) {
+      metadata_.scan_prefix(format_entry_key_prefix(cell.region), load_record);
+    }
+  }
 }
 
 void StorageActor::run_iteration(ReadClock read_clock) {
@@ -121,6 +138,10 @@ void StorageActor::execute_command(const ListSegments& command, TimePoint now) {
 
 void StorageActor::execute_command(const FetchSegment& command, TimePoint now) {
   storage_.fetch_segment(command, now);
+}
+
+void StorageActor::execute_command(const CancelRequest& command, TimePoint /*now*/) {
+  storage_.cancel_request(command.request);
 }
 
 void StorageActor::execute_command(const ReceivedMessage& command, TimePoint now) {

@@ -34,6 +34,8 @@ class StorageActor final : StorageListener, KeyValueStore {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  /// Reads the records that the local registrars have stored; they report only later changes.
+  void load_open_sessions(TimePoint now);
   void receive_command(StorageCommand& command, ReadClock read_clock);
   /// Also encodes and submits the segment that the command completes.
   void execute_recording_command(ReadClock read_clock);
@@ -46,6 +48,7 @@ class StorageActor final : StorageListener, KeyValueStore {
   void execute_command(const AbandonSegments& command, TimePoint now);
   void execute_command(const ListSegments& command, TimePoint now);
   void execute_command(const FetchSegment& command, TimePoint now);
+  void execute_command(const CancelRequest& command, TimePoint now);
   void execute_command(const ReceivedMessage& command, TimePoint now);
   void execute_command(NetworkSnapshot& command, TimePoint now);
   void execute_command(const MetadataCompletion& command, TimePoint now);

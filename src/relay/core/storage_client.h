@@ -47,6 +47,7 @@ class StorageClient {
 
   void list_segments(const ListSegments& request);
   void fetch_segment(const FetchSegment& request);
+  void cancel_request(const CancelRequest& request) { queue_command(request); }
   void handle_message(NodeId source, ByteSpan payload);
   void handle_network_change();
   /// Passes on a local registrar's record, from which listings tell whether a broadcast runs.

@@ -39,8 +39,8 @@ struct SessionRecordChanged {
 
 using StorageCommand =
     std::variant<StartRecording, PublishFrame, UploadSegment, StopRecording, AbandonSegments,
-                 ListSegments, FetchSegment, ReceivedMessage, NetworkSnapshot, MetadataCompletion,
-                 QueuePosition, SessionRecordChanged>;
+                 ListSegments, FetchSegment, CancelRequest, ReceivedMessage, NetworkSnapshot,
+                 MetadataCompletion, QueuePosition, SessionRecordChanged>;
 
 struct SegmentOutcomeReported {
   StreamName name;

@@ -1,0 +1,25 @@
+# Without an index quorum, a listing assumed that repair had run
+
+Known from [repaired-losses.md](repaired-losses.md), and reproduced by independent testing of client histories.
+
+**Symptom.** With the cell down and two holders stopped 25 s apart, a successful listing omitted 3 of 6 acknowledged segments.
+
+**Cause.** Four rules guessed from departure times whether repair had run. It starts after 30 s, and may find no target.
+
+**Fix.** The rules are gone. Each store reports when its segments no longer depend on an absent store, and a pair of silent stores
+needs such a report. Reports and sightings travel as ages, so a node that was down cannot revive a report about a store that has
+returned since. Reports are kept on disk, so a restart of all survivors does not end replay.
+
+**Cost.** A new request, `RepairReports`, to every node once for each departure that lasts `replacement_delay`, and the metadata key
+`storage/1/repair_reports`. Older relays send no reports, so without a quorum the loss of one of them and of a store in another region
+fails listings.
+
+**Failed attempts.** Reports that left within 500 ms were too late for `test_replay_survives_permanent_loss_of_one_holder_after_another`;
+they now leave when the count of single-region segments reaches 0. That test took the target's stored count for the end of the repair,
+which is one verification earlier, and now also waits for the documented count. Requiring a report for every pair would end replay
+after an upgrade from a release without reports, so a store that no node remembers needs none.
+
+**Not fixed.** Stores that leave one by one, return beyond a partition and record there look like permanent losses from this side.
+
+**Tests.** `ListingCheckTest.FailsWithoutQuorum*`, `KeepsEvidenceOfRepairWhenEverySurvivorRestarts` and
+`DiscardsEvidenceOfRepairOfStoreThatReturnedWhileEdgeWasDown`; `RandomLossSequenceTest` shows that repaired losses still replay.

@@ -1,0 +1,91 @@
+#include "relay/admin/segment_list_responder.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/post.hpp>
+
+namespace zephyr {
+namespace {
+
+/// Listings of up to this many segments, about an hour, run in parallel.
+constexpr size_t max_short_segment_count = 2048;
+/// Further requests fail at once.
+constexpr size_t max_waiting_long_requests = 256;
+
+void append_id(std::string& list, const SegmentId& id) {
+  fmt::format_to(std::back_inserter(list),
+                 R"({}{{"generation":{},"start_nonce":"{:016x}","index":{})",
+                 list.empty() ? "" : ",", id.generation, id.start_nonce, id.index);
+}
+
+/// Writes the text directly, because a JSON tree takes ten times the memory and the time.
+AdminResponse create_response(const SegmentsListed& event) {
+  if (!event.segments || event.unavailability) {
+    return make_error_response(
+        503, event.segments ? event.unavailability->message : event.segments.error().message);
+  }
+  std::string durable_list;
+  std::string single_region_list;
+  for (const SegmentInfo& segment : *event.segments) {
+    std::string& list = segment.is_durable ? durable_list : single_region_list;
+    append_id(list, segment.id);
+    fmt::format_to(std::back_inserter(list), R"(,"duration_ms":{},"size_bytes":{}}})",
+                   nlohmann::json(to_milliseconds(segment.duration)).dump(), segment.size_bytes);
+  }
+  std::string lost_list;
+  for (const SegmentId& id : event.missing_segments) {
+    append_id(lost_list, id);
+    lost_list += '}';
+  }
+  return {.body = fmt::format(
+              R"({{"segments":[{}],"single_region_segments":[{}]{}}})"
+              "\n",
+              durable_list, single_region_list,
+              lost_list.empty() ? "" : fmt::format(R"(,"lost_segments":[{}])", lost_list))};
+}
+
+}  // namespace
+
+void SegmentListResponder::handle_request(const StreamName& name, AdminResponder respond,
+                                          TimePoint now) {
+  start_listing({name, std::move(respond), now});
+}
+
+void SegmentListResponder::handle_listing(SegmentsListed event) {
+  Request request = std::move(active_requests_.extract(event.request).mapped());
+  if (request.is_long) {
+    is_long_listing_active_ = false;
+  }
+  if (event.required_segment_count == 0) {
+    boost::asio::post(thread_, [respond = std::move(request.respond), event = std::move(event)] {
+      respond(create_response(event));
+    });
+  } else if (waiting_long_requests_.size() < max_waiting_long_requests) {
+    request.is_long = true;
+    waiting_long_requests_.push_back(std::move(request));
+  } else {
+    request.respond(make_error_response(
+        503,
+        fmt::format("this node has its limit of {} waiting lists of over {} segments; retry later",
+                    max_waiting_long_requests, max_short_segment_count)));
+  }
+  start_long_listing();
+}
+
+void SegmentListResponder::start_listing(Request request) {
+  const ListSegments command{RequestId{next_request_++}, request.name,
+                             request.is_long ? SIZE_MAX : max_short_segment_count};
+  const TimePoint time = request.arrival_time;
+  active_requests_.emplace(command.request, std::move(request));
+  send_command_(command, time);
+}
+
+void SegmentListResponder::start_long_listing() {
+  if (!waiting_long_requests_.empty() && !std::exchange(is_long_listing_active_, true)) {
+    Request request = std::move(waiting_long_requests_.front());
+    waiting_long_requests_.pop_front();
+    start_listing(std::move(request));
+  }
+}
+
+}  // namespace zephyr

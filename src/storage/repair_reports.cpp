@@ -1,0 +1,251 @@
+#include "storage/repair_reports.h"
+
+#include "wire/common_codec.h"
+
+namespace zephyr::storage {
+namespace {
+
+constexpr std::string_view state_key = "storage/1/repair_reports";
+/// Batches messages and disk writes. An arriving node has the reports before its calls to absent
+/// stores time out.
+constexpr Duration update_interval = 500ms;
+/// The age of a report from the disk, so that every sighting makes it void.
+constexpr Duration unknown_age = std::chrono::years(10);
+/// At most about 80 KiB.
+constexpr int max_reports_per_message = 2048;
+
+}  // namespace
+
+HolderSet find_store_pair(const StorageContext& context, const HolderSet& stores,
+                          const std::function<bool(NodeId, NodeId)>& is_match) {
+  for (const NodeId first : stores) {
+    for (const NodeId second : stores) {
+      if (context.are_in_different_regions(first, second) && is_match(first, second)) {
+        return {first, second};
+      }
+    }
+  }
+  return {};
+}
+
+RepairReports::RepairReports(StorageContext& context, std::function<bool()> is_repaired,
+                             TimePoint now)
+    : context_(context), is_repaired_(std::move(is_repaired)) {
+  load_state(now);
+  PeerTracker::Changes changes;
+  for (const NodeId node : context.view.get_topology().list_nodes()) {
+    (is_reachable(node) ? changes.arrived_nodes : changes.departed_nodes).insert(node);
+  }
+  handle_peer_changes(changes, now);
+}
+
+void RepairReports::handle_peer_changes(const PeerTracker::Changes& changes, TimePoint now) {
+  for (const NodeId node : changes.arrived_nodes) {
+    has_unsaved_changes_ |= !seen_nodes_.contains(node);
+    seen_nodes_.insert(node);
+    uninformed_nodes_.insert(node);
+    erase_void_reports(node, now);
+  }
+  if (!changes.arrived_nodes.empty() || !changes.departed_nodes.empty()) {
+    schedule_update(now);
+  }
+}
+
+void RepairReports::handle_reports(const Caller& caller, const pb::RepairReports& request,
+                                   TimePoint now) {
+  merge_message(request, now);
+  HolderSet replaced_nodes;
+  for (const pb::RepairReports::Report& report : request.reports()) {
+    replaced_nodes.insert(unpack_node_id(report.replaced_store()));
+  }
+  pb::Response response;
+  response.set_status(pb::STATUS_OK);
+  for (const NodeId node : replaced_nodes) {
+    add_sighting(node, *response.mutable_repair_reports(), now);
+  }
+  context_.rpc.send_response(caller, std::move(response), {}, now);
+}
+
+void RepairReports::report_finished_repair(TimePoint now) {
+  if (is_awaiting_repair_ && is_repaired_()) {
+    report_repairs(now);
+    send_reports(now);
+  }
+}
+
+HolderSet RepairReports::list_departed_nodes() const {
+  HolderSet nodes;
+  for (const NodeId node : seen_nodes_) {
+    if (!is_reachable(node) && context_.find_region(node)) {
+      nodes.insert(node);
+    }
+  }
+  return nodes;
+}
+
+bool RepairReports::is_reachable(NodeId node) const {
+  return node == context_.view.get_local_node() || context_.view.find_node_status(node);
+}
+
+std::optional<TimePoint> RepairReports::find_sighting(NodeId node, TimePoint now) const {
+  std::optional<TimePoint> time;
+  if (is_reachable(node) || context_.peers.has_seen_node(node)) {
+    time = now - context_.peers.find_absence(node, now).value_or(0s);
+  }
+  const auto sighting = sightings_.find(node);
+  return sighting == sightings_.end() ? time : std::max(time, std::optional(sighting->second));
+}
+
+void RepairReports::add_sighting(NodeId node, pb::RepairReports& message, TimePoint now) const {
+  if (const std::optional<TimePoint> time = find_sighting(node, now)) {
+    pb::RepairReports::Sighting& sighting = *message.add_sightings();
+    sighting.set_store(pack_node_id(node));
+    sighting.set_age_us((now - *time).count());
+  }
+}
+
+void RepairReports::merge_message(const pb::RepairReports& message, TimePoint now) {
+  for (const pb::RepairReports::Sighting& sighting : message.sightings()) {
+    const NodeId node = unpack_node_id(sighting.store());
+    TimePoint& time = sightings_.try_emplace(node, TimePoint::min()).first->second;
+    time = std::max(time, now - Duration(sighting.age_us()));
+    erase_void_reports(node, time);
+  }
+  for (const pb::RepairReports::Report& report : message.reports()) {
+    const ReportKey key{unpack_node_id(report.replaced_store()), unpack_node_id(report.reporter())};
+    if (const TimePoint time = now - Duration(report.age_us());
+        find_sighting(key.first, now) < time) {
+      const auto [entry, is_new] = reports_.try_emplace(key, time);
+      entry->second = std::max(entry->second, time);
+      has_unsaved_changes_ |= is_new;
+    }
+  }
+  if (has_unsaved_changes_) {
+    schedule_update(now);
+  }
+}
+
+void RepairReports::erase_void_reports(NodeId node, TimePoint sighting_time) {
+  auto report = reports_.lower_bound({node, {}});
+  while (report != reports_.end() && report->first.first == node) {
+    const bool is_void = report->second <= sighting_time;
+    has_unsaved_changes_ |= is_void;
+    report = is_void ? reports_.erase(report) : std::next(report);
+  }
+}
+
+void RepairReports::schedule_update(TimePoint now) {
+  if (!context_.has_two_regions() || std::exchange(is_update_scheduled_, true)) {
+    return;
+  }
+  context_.timers.schedule_timer(now + update_interval, [this](TimePoint time) {
+    is_update_scheduled_ = false;
+    if (report_repairs(time)) {
+      schedule_update(time);
+    }
+    send_reports(time);
+    if (std::exchange(has_unsaved_changes_, false)) {
+      save_state();
+    }
+  });
+}
+
+bool RepairReports::report_repairs(TimePoint now) {
+  const NodeId local_node = context_.view.get_local_node();
+  const std::vector<NodeId> nodes = context_.view.get_topology().list_nodes();
+  bool has_new_report = false;
+  bool has_unreported_store = false;
+  for (const NodeId node : nodes) {
+    if (is_reachable(node) || reports_.contains({node, local_node}) ||
+        !context_.are_in_different_regions(node, local_node)) {
+      continue;
+    }
+    // Until then, an ingest node with an older view may complete a segment on both stores.
+    const Duration delay = context_.config.replacement_delay;
+    if (context_.peers.find_absence(node, now) >= delay &&
+        find_sighting(node, now) < now - delay / 2 && is_repaired_()) {
+      reports_[{node, local_node}] = now;
+      has_new_report = true;
+    } else {
+      has_unreported_store = true;
+    }
+  }
+  if (has_new_report) {
+    has_unsaved_changes_ = true;
+    uninformed_nodes_.insert(nodes.begin(), nodes.end());
+  }
+  is_awaiting_repair_ = has_unreported_store && !is_repaired_();
+  return has_unreported_store;
+}
+
+void RepairReports::send_reports(TimePoint now) {
+  const NodeId local_node = context_.view.get_local_node();
+  const absl::btree_set<NodeId> nodes = std::exchange(uninformed_nodes_, {});
+  if (nodes.empty()) {
+    return;
+  }
+  std::vector<pb::Request> requests;
+  for (const auto& [key, time] : reports_) {
+    const auto [replaced_store, reporter] = key;
+    if (reporter != local_node && is_reachable(reporter)) {
+      continue;
+    }
+    if (requests.empty() ||
+        requests.back().repair_reports().reports_size() == max_reports_per_message) {
+      requests.emplace_back();
+    }
+    pb::RepairReports::Report& report = *requests.back().mutable_repair_reports()->add_reports();
+    report.set_replaced_store(pack_node_id(replaced_store));
+    report.set_reporter(pack_node_id(reporter));
+    report.set_age_us((now - time).count());
+  }
+  for (const NodeId node : nodes) {
+    if (node != local_node && is_reachable(node)) {
+      for (const pb::Request& request : requests) {
+        send_message(node, request, now);
+      }
+    }
+  }
+}
+
+void RepairReports::send_message(NodeId node, const pb::Request& request, TimePoint now) {
+  const auto handle_reply = [this, node](const Reply& reply, TimePoint time) {
+    merge_message(reply.response.repair_reports(), time);
+    // A relay that does not know this request refuses it, which is final; a timeout is not.
+    if (reply.boot_id == BootId{} && !reply.is_ok()) {
+      uninformed_nodes_.insert(node);
+      schedule_update(time);
+    }
+  };
+  context_.rpc.start_call(node, request, {}, {}, handle_reply, now);
+}
+
+void RepairReports::load_state(TimePoint now) {
+  context_.metadata.scan_prefix(state_key, [&](std::string_view, ByteSpan value) {
+    const auto state = parse_message<pb::RepairReports>(value).value_or(pb::RepairReports());
+    for (const pb::RepairReports::Sighting& sighting : state.sightings()) {
+      seen_nodes_.insert(unpack_node_id(sighting.store()));
+    }
+    for (const pb::RepairReports::Report& report : state.reports()) {
+      reports_[{unpack_node_id(report.replaced_store()), unpack_node_id(report.reporter())}] =
+          now - unknown_age;
+    }
+  });
+}
+
+void RepairReports::save_state() {
+  pb::RepairReports state;
+  for (const NodeId node : seen_nodes_) {
+    state.add_sightings()->set_store(pack_node_id(node));
+  }
+  for (const auto& [key, time] : reports_) {
+    pb::RepairReports::Report& report = *state.add_reports();
+    report.set_replaced_store(pack_node_id(key.first));
+    report.set_reporter(pack_node_id(key.second));
+  }
+  context_.metadata.commit_writes(
+      {{std::string(state_key), serialize_message(state)}},
+      [this](const Result<void>& result, TimePoint /*now*/) { has_unsaved_changes_ |= !result; });
+}
+
+}  // namespace zephyr::storage

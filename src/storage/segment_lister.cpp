@@ -1,0 +1,211 @@
+#include "storage/segment_lister.h"
+
+#include <fmt/format.h>
+
+#include "wire/segment_timeline.h"
+
+namespace zephyr::storage {
+namespace {
+
+/// Further requests fail at once.
+constexpr size_t max_active_listings = 1024;
+/// A holder is read in one more parallel range for each such one-way delay, so the rate of pages
+/// does not fall with the distance.
+constexpr Duration delay_per_range = 20ms;
+constexpr size_t max_ranges_per_holder = 8;
+/// One page of full extents.
+constexpr size_t min_range_extent_count = 16;
+
+}  // namespace
+
+void SegmentLister::list_segments(const ListSegments& request, TimePoint now) {
+  if (listings_.size() >= max_active_listings) {
+    ++overflow_count_;
+    listener_.handle_segments_listed(
+        {request.request,
+         make_error("this edge is serving its limit of {} segment listings; retry later",
+                    max_active_listings)});
+    return;
+  }
+  const std::weak_ptr weak = listings_[request.request] = std::make_shared<Listing>(request);
+  locator_.look_up_locations(
+      request.name,
+      [this, weak](const Locations& locations, TimePoint time) {
+        if (const ListingPtr listing = weak.lock()) {
+          listing->locations = locations;
+          query_holders(listing, time);
+        }
+      },
+      now);
+}
+
+void SegmentLister::query_holders(const ListingPtr& listing, TimePoint now) {
+  HolderSet holders;
+  for (const auto& [id, record] : listing->locations->value) {
+    holders.insert_all(record.holders);
+  }
+  if (!listing->locations->has_quorum) {
+    holders.insert_all(context_.view.get_topology().list_nodes());
+  }
+  for (const NodeId holder : holders) {
+    start_range(listing, {holder, {.stream = listing->request.name.get_id()}}, now);
+  }
+  if (holders.empty()) {
+    finish_listing(*listing, now);
+  }
+}
+
+void SegmentLister::start_range(const ListingPtr& listing, const Range& range, TimePoint now) {
+  ++listing->range_counts[range.holder];
+  ++listing->total_range_count;
+  request_page(listing, range, now);
+}
+
+void SegmentLister::continue_range(const ListingPtr& listing, Range range, TimePoint now) {
+  const Duration delay = context_.view.find_path_delay(range.holder.site).value_or(0ms);
+  const size_t max_count = std::min<size_t>(1 + delay / delay_per_range, max_ranges_per_holder);
+  const auto& extents = listing->locations->value;
+  auto boundary = range.end ? extents.lower_bound({*range.end}) : extents.end();
+  const size_t extent_count = std::distance(extents.lower_bound({range.first}), boundary);
+  const size_t part_count =
+      std::min(1 + max_count - std::min(max_count, listing->range_counts.at(range.holder)),
+               extent_count / min_range_extent_count);
+  for (size_t part = 1; part < part_count; ++part) {
+    boundary = std::prev(boundary, static_cast<ptrdiff_t>(extent_count / part_count));
+    const SegmentId& first = boundary->first.first_segment;
+    start_range(listing, {range.holder, first, std::exchange(range.end, first)}, now);
+  }
+  request_page(listing, range, now);
+}
+
+void SegmentLister::request_page(const ListingPtr& listing, const Range& range, TimePoint now) {
+  pb::Request request;
+  to_proto(range.first, request.mutable_list_segments()->mutable_first());
+  request.mutable_list_segments()->set_requests_departed_nodes(!listing->locations->has_quorum);
+  context_.rpc.start_call(
+      range.holder, std::move(request), {}, {},
+      [this, weak = std::weak_ptr(listing), range](const Reply& reply, TimePoint time) {
+        if (const ListingPtr current = weak.lock()) {
+          handle_page(current, range, reply, time);
+        }
+      },
+      now);
+}
+
+void SegmentLister::handle_page(const ListingPtr& listing, const Range& range, const Reply& reply,
+                                TimePoint now) {
+  const pb::Response& page = reply.response;
+  merge_page(*listing, range.holder, page);
+  if (try_refuse_size(*listing, listing->segments.size())) {
+    return;
+  }
+  if (const NodeId node = unpack_node_id(page.ingest_node());
+      page.has_ingest_node() && !listing->range_counts.contains(node)) {
+    start_range(listing, {node, {.stream = listing->request.name.get_id()}}, now);
+  }
+  if (const SegmentId next = from_proto(page.next());
+      page.has_next() && (!range.end || next < *range.end)) {
+    continue_range(listing, {range.holder, next, range.end}, now);
+    return;
+  }
+  if (!reply.is_ok()) {
+    listing->answers.silent_stores.insert(range.holder);
+  }
+  --listing->range_counts.at(range.holder);
+  if (--listing->total_range_count == 0) {
+    finish_listing(*listing, now);
+  }
+}
+
+void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Response& page) const {
+  for (const pb::ListedSegment& segment : page.segments()) {
+    const SegmentInfo info{from_proto(segment.id()), Duration(segment.duration_us()),
+                           segment.size_bytes()};
+    ListedSegment& listed =
+        listing.segments.try_emplace(info.id, ListedSegment{info, holder}).first->second;
+    listed.info.is_durable |= context_.are_in_different_regions(holder, listed.first_holder);
+    listing.answers.listed_segments[get_extent_id(info.id)].set(get_segment_offset(info.id.index));
+    if (const auto media_info = parse_media_info(to_byte_span(segment.media_info()))) {
+      listed.info.media_info = media_info;
+      listed.info.duration = correct_segment_duration(info.duration, *media_info);
+    }
+  }
+  for (const uint32_t node : page.departed_nodes()) {
+    listing.answers.departed_nodes.insert(unpack_node_id(node));
+  }
+  if (page.has_recording_generation()) {
+    listing.recording_generations.insert(page.recording_generation());
+  }
+  if (page.has_pending_segment()) {
+    listing.pending_segments.insert(from_proto(page.pending_segment()));
+  }
+}
+
+bool SegmentLister::try_refuse_size(const Listing& listing, size_t segment_count) {
+  if (segment_count <= listing.request.max_segment_count) {
+    return false;
+  }
+  // Doubling bounds the number of attempts if the lookup lacks extents.
+  const size_t estimate =
+      std::max(listing.locations->value.size() * segments_per_extent, 2 * segment_count);
+  send_result(
+      {.request = listing.request.request,
+       .segments = make_error("stream {} has more than {} segments",
+                              listing.request.name.get_text(), listing.request.max_segment_count),
+       .required_segment_count = estimate});
+  return true;
+}
+
+void SegmentLister::finish_listing(const Listing& listing, TimePoint now) {
+  ListingCheck check = check_listing(context_, reports_, *listing.locations, listing.answers, now);
+  if (!check.hiding_stores.empty()) {
+    ++failed_count_;
+    send_result({listing.request.request,
+                 std::unexpected(describe_hiding_stores(listing, check.hiding_stores))});
+    return;
+  }
+  if (try_refuse_size(listing, listing.segments.size() + check.missing_segments.size())) {
+    return;
+  }
+  absl::btree_set<uint64_t> generations = listing.recording_generations;
+  if (listing.locations->live_generation != 0) {
+    generations.insert(listing.locations->live_generation);
+  }
+  for (const SegmentId& id : listing.pending_segments) {
+    // A hung disk never finishes its copy of a segment that other stores have.
+    if (!listing.segments.contains(id)) {
+      generations.insert(id.generation);
+    }
+  }
+  SegmentsListed event{.request = listing.request.request,
+                       .missing_segments = std::move(check.missing_segments),
+                       .has_index_quorum = listing.locations->has_quorum};
+  if (!check.awaited_stores.empty()) {
+    event.unavailability = describe_hiding_stores(listing, check.awaited_stores);
+  }
+  event.segments->reserve(listing.segments.size());
+  for (const auto& [id, listed] : listing.segments) {
+    SegmentInfo& info = event.segments->emplace_back(listed.info);
+    const auto generation = generations.lower_bound(id.generation);
+    info.is_stream_recording = generation != generations.end();
+    info.is_generation_finished = !info.is_stream_recording || *generation != id.generation;
+  }
+  send_result(std::move(event));
+}
+
+Error SegmentLister::describe_hiding_stores(const Listing& listing, const HolderSet& stores) const {
+  std::vector<std::string> names;
+  for (const NodeId store : stores) {
+    names.push_back(context_.view.get_topology().format_node(store));
+  }
+  return {fmt::format(
+      "the segment list of stream {} could be incomplete because {} did not answer; retry later",
+      listing.request.name.get_text(), fmt::join(names, " and "))};
+}
+
+void SegmentLister::send_result(SegmentsListed event) {
+  listings_.erase(event.request);
+  listener_.handle_segments_listed(std::move(event));
+}
+
+}  // namespace zephyr::storage

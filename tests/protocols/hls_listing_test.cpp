@@ -1,0 +1,94 @@
+#include <gmock/gmock.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+
+#include "edge/loopback_core.h"
+#include "protocols/client_listeners.h"
+
+// How a playlist request uses a listing.
+namespace zephyr {
+namespace {
+
+using boost::asio::ip::tcp;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+const StreamId stream = StreamName::parse("show")->get_id();
+
+std::vector<SegmentInfo> make_segments(uint32_t count) {
+  std::vector<SegmentInfo> segments;
+  for (uint32_t index = 0; index < count; ++index) {
+    const TrackInfo video{2s * index, 2'000'000, 0, Codec::h264, KeyframePosition::first};
+    segments.push_back({.id = {stream, 1, 2, index}, .media_info = MediaInfo{{.video = video}}});
+  }
+  return segments;
+}
+
+class HlsListingTest : public testing::Test {
+ protected:
+  HlsListingTest() {
+    port_ = add_client_listeners(core_.get_server(), {.http = {"127.0.0.1:0"}}, {}).http.plain;
+    core_.start_threads();
+  }
+
+  tcp::socket request_playlist(const std::string& query = "") {
+    tcp::socket socket(io_context_);
+    socket.connect({boost::asio::ip::address_v4::loopback(), port_});
+    boost::asio::write(
+        socket, boost::asio::buffer("GET /replay/show/index.m3u8" + query + " HTTP/1.0\r\n\r\n"));
+    return socket;
+  }
+
+  static std::string read_response(tcp::socket socket) {
+    std::string response;
+    boost::system::error_code error;
+    boost::asio::read(socket, boost::asio::dynamic_buffer(response), error);
+    return response;
+  }
+
+  boost::asio::io_context io_context_;
+  LoopbackCore core_{{.max_replay_bytes = size_t{8} << 20}};
+  uint16_t port_ = 0;
+};
+
+TEST_F(HlsListingTest, RepeatsLongListingWithMemoryForItsSize) {
+  core_.set_segments(make_segments(10'000));
+  EXPECT_THAT(read_response(request_playlist()), StartsWith("HTTP/1.0 200"));
+  const std::vector<ListSegments> commands = core_.get_commands<ListSegments>();
+  ASSERT_EQ(commands.size(), 2);
+  EXPECT_LT(commands[0].max_segment_count, 10'000);
+  EXPECT_EQ(commands[1].max_segment_count, 10'000);
+}
+
+TEST_F(HlsListingTest, FailsWhileSegmentIsUnavailableAndStatesItsLossAfterward) {
+  SegmentsListed listing{.segments = make_segments(3),
+                         .missing_segments = {{stream, 2, 2, 0}},
+                         .unavailability = Error{"a store did not answer"}};
+  core_.set_listing(listing);
+  EXPECT_THAT(read_response(request_playlist()), StartsWith("HTTP/1.0 503"));
+  EXPECT_THAT(read_response(request_playlist("?generation=1")),
+              AllOf(StartsWith("HTTP/1.0 200"), Not(HasSubstr("Lost"))));
+  listing.unavailability.reset();
+  core_.set_listing(listing);
+  EXPECT_THAT(read_response(request_playlist()),
+              AllOf(StartsWith("HTTP/1.0 200"), HasSubstr("Zephyr-Lost-Segments: 1\r\n")));
+  EXPECT_THAT(read_response(request_playlist("?generation=2")), StartsWith("HTTP/1.0 410"));
+}
+
+TEST_F(HlsListingTest, LaterBroadcastKeepsOnlyPlaylistOfAllGenerationsOpen) {
+  std::vector<SegmentInfo> segments = make_segments(3);
+  for (SegmentInfo& segment : segments) {
+    segment.is_stream_recording = true;
+    segment.is_generation_finished = true;
+  }
+  core_.set_segments(segments);
+  EXPECT_THAT(read_response(request_playlist()), HasSubstr("index.m3u8?pin="));
+  EXPECT_THAT(read_response(request_playlist("?generation=1")), HasSubstr("#EXT-X-ENDLIST"));
+}
+
+}  // namespace
+}  // namespace zephyr

@@ -1,0 +1,258 @@
+#include <gmock/gmock.h>
+
+#include "storage/storage_cluster.h"
+
+// An incomplete listing is never presented as complete.
+namespace zephyr {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::array<size_t, 3> member_sites = {6, 7, 8};
+
+/// The stream's cell is `member_sites`; publishing at site 0 stores at site 0 and in region r1.
+class ListingCheckTest : public testing::Test {
+ protected:
+  SegmentId record_segment(size_t site, uint32_t index) {
+    const SegmentId id = cluster.upload_segment(site, name, index, 100);
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
+    return id;
+  }
+
+  /// Records a segment that only site 0 and `remote_site` hold, and one that neither holds.
+  SegmentId record_on_two_pairs() {
+    const SegmentId id = record_segment(0, 0);
+    remote_site = cluster.find_holders(id).back();
+    cluster.set_full(remote_site, true);
+    cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()),
+                                                cluster.now);
+    record_segment(1, 128);
+    cluster.set_full(remote_site, false);
+    cluster.run_for(20s);
+    return id;
+  }
+
+  void restart_node(size_t site, const StorageConfig& config = {}) {
+    cluster.kill_node(site);
+    cluster.get_node(site).config = config;
+    cluster.start_node(site);
+  }
+
+  /// Each loss is repaired before the next.
+  void lose_sites(std::span<const size_t> sites) {
+    for (const size_t site : sites) {
+      cluster.kill_node(site);
+      cluster.run_for(40s);
+    }
+  }
+
+  void expect_failed_listing(size_t site) {
+    const SegmentsListed event = cluster.request_listing(site, {.name = name});
+    ASSERT_FALSE(event.segments);
+    EXPECT_THAT(event.segments.error().message, HasSubstr("could be incomplete"));
+  }
+
+  StorageCluster cluster;
+  StreamName name = make_stream_name("r2.show");
+  size_t remote_site = 0;
+};
+
+TEST_F(ListingCheckTest, FailsWhenOneHolderIsEmptyAndTheOtherIsDown) {
+  const SegmentId id = record_segment(0, 0);
+  cluster.kill_node(cluster.find_holders(id).back());
+  cluster.wipe_node(0);
+  expect_failed_listing(2);
+}
+
+TEST_F(ListingCheckTest, StatesSegmentAsUnavailableAndThenAsLostUntilItsHolderReturns) {
+  const SegmentId id = record_on_two_pairs();
+  cluster.kill_node(remote_site);
+  cluster.wipe_node(0);
+  const SegmentsListed early = cluster.request_listing(2, {.name = name});
+  EXPECT_THAT(early.missing_segments, ElementsAre(id));
+  EXPECT_TRUE(early.unavailability);
+  cluster.run_for(30s);
+  const SegmentsListed late = cluster.request_listing(2, {.name = name});
+  EXPECT_EQ(late.segments->size(), 1);
+  EXPECT_THAT(late.missing_segments, ElementsAre(id));
+  EXPECT_FALSE(late.unavailability);
+  cluster.start_node(remote_site);
+  EXPECT_TRUE(cluster.check_replay(2, name));
+}
+
+TEST_F(ListingCheckTest, StatesLossOfBothCopies) {
+  const SegmentId id = record_on_two_pairs();
+  cluster.wipe_node(remote_site);
+  cluster.wipe_node(0);
+  const SegmentsListed event = cluster.request_listing(2, {.name = name});
+  EXPECT_EQ(event.segments->size(), 1);
+  EXPECT_THAT(event.missing_segments, ElementsAre(id));
+  EXPECT_FALSE(event.unavailability);
+  EXPECT_THAT(cluster.fetch_segment(2, name, id).error().message, HasSubstr("has been lost"));
+}
+
+TEST_F(ListingCheckTest, FailsWhenHoldersAreNotInTheTopology) {
+  const SegmentId id = record_segment(0, 0);
+  for (const size_t site : cluster.find_holders(id)) {
+    cluster.kill_node(site);
+    cluster.topology.sites[site].nodes.clear();
+  }
+  cluster.announce_change();
+  expect_failed_listing(2);
+  EXPECT_THAT(cluster.fetch_segment(2, name, id).error().message, HasSubstr("no reachable store"));
+}
+
+TEST_F(ListingCheckTest, FailsWithoutQuorumWhenSecondHolderDepartsJustBeforeRepair) {
+  record_on_two_pairs();
+  lose_sites(member_sites);
+  cluster.kill_node(0);
+  cluster.run_for(29s);
+  cluster.kill_node(remote_site);
+  expect_failed_listing(2);
+}
+
+TEST_F(ListingCheckTest, FailsWithoutQuorumWhenRepairHadNoTarget) {
+  record_on_two_pairs();
+  lose_sites(member_sites);
+  for (const size_t site : {1, 2}) {
+    cluster.set_full(site, true);
+  }
+  lose_sites(std::array<size_t, 2>{0, remote_site});
+  expect_failed_listing(2);
+}
+
+TEST_F(ListingCheckTest, KeepsEvidenceOfRepairWhenEverySurvivorRestarts) {
+  record_on_two_pairs();
+  lose_sites(member_sites);
+  lose_sites(std::array<size_t, 2>{0, remote_site});
+  std::vector<size_t> survivors = {1, 2, 3, 4, 5};
+  std::erase(survivors, remote_site);
+  for (const size_t site : survivors) {
+    cluster.kill_node(site);
+  }
+  for (const size_t site : survivors) {
+    cluster.start_node(site);
+  }
+  EXPECT_TRUE(cluster.check_replay(2, name));
+}
+
+TEST_F(ListingCheckTest, ListsWithoutQuorumWhenSecondHolderIsLostAsRepairEnds) {
+  record_on_two_pairs();
+  lose_sites(member_sites);
+  cluster.kill_node(remote_site);
+  while (cluster.get_node(0).storage->get_status().single_region_segment_count > 0) {
+    cluster.run_for(5ms);
+  }
+  cluster.kill_node(0);
+  EXPECT_TRUE(cluster.check_replay(2, name));
+}
+
+TEST_F(ListingCheckTest, ListsWithoutQuorumAfterLossesThatNoNodeRemembers) {
+  record_on_two_pairs();
+  lose_sites(member_sites);
+  lose_sites(std::array<size_t, 2>{0, remote_site});
+  std::vector<size_t> survivors = {1, 2, 3, 4, 5};
+  std::erase(survivors, remote_site);
+  for (const size_t site : survivors) {
+    cluster.kill_node(site);
+    cluster.get_node(site).metadata.restore_snapshot({});
+  }
+  for (const size_t site : survivors) {
+    cluster.start_node(site);
+  }
+  expect_failed_listing(2);
+  cluster.run_for(30s);
+  EXPECT_TRUE(cluster.check_replay(2, name));
+}
+
+TEST_F(ListingCheckTest, DiscardsEvidenceOfRepairOfStoreThatReturnedWhileEdgeWasDown) {
+  remote_site = cluster.find_holders(record_segment(0, 0)).back();
+  lose_sites(std::array<size_t, 2>{remote_site, 2});
+  cluster.start_node(remote_site);
+  cluster.run_for(5s);
+  ASSERT_THAT(cluster.find_holders(record_segment(0, 128)), ElementsAre(0, remote_site));
+  lose_sites(member_sites);
+  cluster.kill_node(0);
+  cluster.kill_node(remote_site);
+  cluster.start_node(2);
+  expect_failed_listing(2);
+}
+
+TEST_F(ListingCheckTest, FailsWhileRebuiltIndexLacksOneExtentOfStream) {
+  record_on_two_pairs();
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.kill_node(site);
+  }
+  for (const size_t site : member_sites) {
+    cluster.get_node(site).metadata.restore_snapshot({});
+  }
+  for (size_t site = 1; site < cluster.get_site_count(); ++site) {
+    if (site != remote_site) {
+      cluster.start_node(site);
+    }
+  }
+  cluster.run_for(10s);
+  expect_failed_listing(2);
+  for (const size_t site : member_sites) {
+    restart_node(site);
+    cluster.run_for(5s);
+  }
+  expect_failed_listing(2);
+  cluster.start_node(remote_site);
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.check_replay(2, name));
+}
+
+TEST_F(ListingCheckTest, ListsInNewDeploymentOfWhichTwoNodesHaveNeverRun) {
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    cluster.kill_node(site);
+    cluster.get_node(site).metadata.restore_snapshot({});
+  }
+  for (const size_t site : {0, 1, 3, 4, 6, 7, 8}) {
+    cluster.start_node(site);
+  }
+  cluster.run_for(5s);
+  record_segment(0, 0);
+  EXPECT_TRUE(cluster.check_replay(1, name));
+}
+
+TEST_F(ListingCheckTest, ExpectsSegmentThatOneHolderRetainsAfterAnotherHasDeletedIt) {
+  restart_node(0, {.retention_age = 10s});
+  const SegmentId id = record_segment(0, 0);
+  cluster.run_for(40s);
+  ASSERT_FALSE(cluster.get_node(0).disk.has_intact_segment(id));
+  for (const size_t site : cluster.find_holders(id)) {
+    cluster.kill_node(site);
+  }
+  expect_failed_listing(0);
+}
+
+TEST_F(ListingCheckTest, StatesNoLossAfterEveryHoldersRetention) {
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    restart_node(site, {.retention_age = site == 0 ? 10s : 60s});
+    cluster.run_for(3s);
+  }
+  const SegmentId id = record_segment(0, 0);
+  cluster.run_for(65s);
+  ASSERT_THAT(cluster.find_holders(id), IsEmpty());
+  EXPECT_THAT(cluster.list_segments(1, name).value(), IsEmpty());
+  const SegmentId next = record_segment(1, 1);
+  EXPECT_THAT(cluster.list_segments(1, name).value(),
+              ElementsAre(testing::Field(&SegmentInfo::id, next)));
+}
+
+TEST_F(ListingCheckTest, KeepsEntryForHolderWithLongerRetentionThanTheMembers) {
+  for (const size_t site : {0, 6, 7, 8}) {
+    restart_node(site, {.retention_age = 5s});
+    cluster.run_for(3s);
+  }
+  remote_site = cluster.find_holders(record_segment(0, 0)).back();
+  cluster.run_for(300s);
+  EXPECT_TRUE(cluster.check_replay(remote_site, name));
+}
+
+}  // namespace
+}  // namespace zephyr
