@@ -6,8 +6,8 @@
 namespace zephyr {
 namespace {
 
-/// A list of about 500,000 segments.
-constexpr size_t max_control_bytes = size_t{16} << 20;
+/// A list of over 15 million segments, a year of recording.
+constexpr size_t max_control_bytes = size_t{512} << 20;
 /// Exceeds `connect_timeout`, so that an abandoned attempt still marks its edge as failed.
 constexpr Duration unused_connection_timeout = 3s;
 /// The first samples are taken quickly, since the very first one queues behind the join.

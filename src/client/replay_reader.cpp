@@ -47,6 +47,7 @@ void ReplayReader::handle_control(const proto::native::EdgeMessage& message, Tim
     for (const auto& entry : message.segment_list().entries()) {
       segments_->push_back({from_proto(name_.get_id(), entry.key()), Duration(entry.duration_us()),
                             entry.size_bytes()});
+      is_missing_.push_back(entry.is_missing());
     }
     start_next_request(now);
   }
@@ -122,6 +123,10 @@ void ReplayReader::start_next_request(TimePoint now) {
   first_failure_time_.reset();
   tried_addresses_.clear();
   selector_.record_success();
+  for (; next_index_ < segments_->size() && is_missing_[next_index_]; ++next_index_) {
+    listener_.handle_segment((*segments_)[next_index_],
+                             make_error("no reachable store has a copy of the segment"));
+  }
   if (next_index_ < segments_->size()) {
     selector_.connect_best_edge(now);
   } else {

@@ -57,6 +57,8 @@ class ReplayReader final : private ChannelListener {
   std::optional<EdgeChannel> channel_;
   /// Empty until listed.
   std::optional<std::vector<SegmentInfo>> segments_;
+  /// Parallel to `segments_`.
+  std::vector<bool> is_missing_;
   size_t next_index_ = 0;
   Bytes received_;
   std::optional<TimePoint> first_failure_time_;

@@ -72,6 +72,28 @@ TEST_F(ReplayReaderTest, ReportsSegmentThatNoEdgeDelivers) {
   EXPECT_THAT(events, ElementsAre("no answer within 1 s", "finished"));
 }
 
+TEST_F(ReplayReaderTest, ReportsMissingSegmentsAtOnceAndFetchesTheRest) {
+  send_control("a", [&](auto& message) {
+    for (uint32_t index = 0; index < 3; ++index) {
+      auto& entry = *message.mutable_segment_list()->add_entries();
+      entry.mutable_key()->set_index(index);
+      entry.set_is_missing(index != 1);
+    }
+  });
+  advance_time();
+  send_segment("a", 1);
+  EXPECT_THAT(events, ElementsAre(HasSubstr("no reachable store"), "1",
+                                  HasSubstr("no reachable store"), "finished"));
+}
+
+TEST_F(ReplayReaderTest, AcceptsListOfOver16MiB) {
+  send_control("a", [&](auto& message) {
+    message.mutable_segment_list()->set_grant(std::string(size_t{17} << 20, 'g'));
+  });
+  advance_time();
+  EXPECT_THAT(events, ElementsAre("finished"));
+}
+
 TEST_F(ReplayReaderTest, StopsAfterRejection) {
   send_closed("a", CloseReason::rejected);
   EXPECT_THAT(events, ElementsAre(HasSubstr("rejected: scripted cause")));
