@@ -6,7 +6,7 @@ another node of their site started.
 **Cause.** The old advertisement applies again once a link is up, and the node waited 1 s for the others before it
 replaced it.
 
-**Fix.** It does not wait if every neighbor advertises the link as down or just recovered. The old advertisement still
-applies for about one round trip, and for the whole second if a linked site is down.
+**Fix.** It does not wait if every live neighbor advertises the link as down or just recovered. The old advertisement still
+applies for about one round trip.
 
 **Tests.** `PartialFailureTest.FirstNodeOfADeadSiteRevivesNoOtherNode`.

@@ -138,8 +138,9 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   }
   // A node joins once it can carry traffic, since streams move to it as soon as it is live.
   NodeReport report = build_report();
+  const bool is_in_grace = now < grace_end_ && !is_site_restarting(report);
   is_joined_ =
-      is_joined_ || site_node_count_ == 1 || now >= grace_end_ ||
+      is_joined_ || site_node_count_ == 1 || !is_in_grace ||
       std::ranges::all_of(report.links, [](const auto& link) { return link.second.is_up; });
   if (!is_joined_) {
     return DatabaseChange::none;
@@ -168,8 +169,7 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     slow_node_selector_ = {};
     return DatabaseChange::none;
   }
-  if (!is_alone && now < grace_end_ && membership_.get_reports().size() < site_node_count_ &&
-      !is_site_restarting(previous)) {
+  if (!is_alone && is_in_grace && membership_.get_reports().size() < site_node_count_) {
     return DatabaseChange::none;
   }
   next.nodes = update_nodes(collect_nodes(previous, &NodeStatus::is_slow), now);
@@ -234,20 +234,34 @@ bool SiteAdvertiser::is_unconfirmed_minority(TimePoint now) const {
   return !round_trip || now < *loss_time + *round_trip + minority_confirmation_margin;
 }
 
-bool SiteAdvertiser::is_site_restarting(const Advertisement* previous) const {
+bool SiteAdvertiser::is_site_restarting(const NodeReport& report) const {
+  const Advertisement* previous = database_.find_advertisement(local_node_.site);
   const auto is_local_boot = [&](const NodeStatus& status) {
     return status.boot_id == local_status_.boot_id;
   };
-  const auto is_link_returning = [&](SiteId neighbor) {
+  if (previous == nullptr || !has_working_link(report) ||
+      collect_nodes(previous, is_local_boot).any()) {
+    return false;
+  }
+  SiteSet connected_sites;
+  for (const WorkingLink& link : collect_working_links(database_.get_advertisements())) {
+    if (link.first != local_node_.site && link.second != local_node_.site) {
+      connected_sites |= {link.first, link.second};
+    }
+  }
+  return std::ranges::all_of(report.links, [&](const auto& entry) {
+    const auto& [neighbor, sample] = entry;
+    // The advertisement of a neighbor that is dead itself proves nothing.
+    if (!sample.is_up && !connected_sites.contains(neighbor)) {
+      return true;
+    }
     const Advertisement* advertisement = database_.find_advertisement(neighbor);
     if (advertisement == nullptr || !advertisement->links.contains(local_node_.site)) {
       return false;
     }
     const AdvertisedLink& link = advertisement->links.at(local_node_.site);
     return !link.is_up || link.is_withheld;
-  };
-  return previous != nullptr && collect_nodes(previous, is_local_boot).none() &&
-         std::ranges::all_of(links_ | std::views::keys, is_link_returning);
+  });
 }
 
 TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,

@@ -67,9 +67,9 @@ class SiteAdvertiser {
   [[nodiscard]] bool is_cut_off() const;
   /// The node has lost most of its site, and the cause may be its own network.
   [[nodiscard]] bool is_unconfirmed_minority(TimePoint now) const;
-  /// The neighbors have just advertised every link to this site as down, and `previous` is from
-  /// before this node's boot.
-  [[nodiscard]] bool is_site_restarting(const Advertisement* previous) const;
+  /// The neighbors have just advertised every link to this site as down, and the site's
+  /// advertisement is from before this node's boot. `report` is the local one.
+  [[nodiscard]] bool is_site_restarting(const NodeReport& report) const;
   std::map<SiteId, AdvertisedLink> update_links(TimePoint now);
   std::map<NodeIndex, NodeStatus> update_nodes(const NodeSet& advertised_slow_nodes, TimePoint now);
   /// When `next` may replace the site's advertisement `previous`, which is null before the first.

@@ -190,6 +190,17 @@ TEST_F(PartialFailureTest, FirstNodeOfADeadSiteRevivesNoOtherNode) {
   EXPECT_THAT(list_live_nodes('c'), ElementsAre(1));
 }
 
+TEST_F(PartialFailureTest, FirstNodeOfADeadSiteDoesNotWaitForADeadNeighbor) {
+  simulation_.run_until(4s);
+  for (const NodeId node : {make_node('b'), make_node('c', 0), make_node('c', 1)}) {
+    simulation_.kill_node(node);
+  }
+  simulation_.run_for(10s);
+  simulation_.restart_node(make_node('c', 1));
+  simulation_.run_for(200ms);
+  EXPECT_THAT(list_live_nodes('c'), ElementsAre(1));
+}
+
 TEST_F(PartialFailureTest, RegistrarThatCannotRecoverDoesNotCountTowardsAQuorum) {
   simulation_.run_until(4s);
   simulation_.submit_command(make_node('d'), SetViewerCount{*StreamName::parse("r.absent"), 1});
