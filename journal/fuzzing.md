@@ -28,7 +28,10 @@ also builds segments from parsed frames, which reaches the HLS muxer.
 In its second run, that target's memory jumped from 232 MB to 1.9 GB, just under libFuzzer's limit, so the input
 was not saved. Reading the code showed that the HLS muxer's output had no bound: it repeats the parameter sets at
 every keyframe. It now stops at 64 MiB, and a test builds such a segment. We could not confirm that the unsaved
-input took this path.
+input took this path. A later run met the same jump and saved its input: see `bug-truncated-hevc-record-amplifies.md`.
+
+`path_code`, `last_mile` and `whep_feedback` later ran for 10 minutes each without a failure: 1.0, 1.5 and 0.7 million executions.
+So did `sdp` and `native` after their fixes, with 1.2 and 1.4 million.
 
 Weak points: `link` runs only 140-250 inputs a second; and the targets stop at the parsers, so the RTMP
 command dispatch and the handlers of authenticated cluster messages are not fuzzed. The two defects listed in

@@ -5,6 +5,7 @@
 
 #include "protocols/libav_codec.h"
 #include "protocols/opus_format.h"
+#include "protocols/parameter_sets.h"
 
 extern "C" {
 #include <libavformat/avformat.h>
@@ -98,8 +99,10 @@ class TransportStreamMuxer {
     AVCodecParameters& parameters = *stream->codecpar;
     parameters.codec_type = type;
     parameters.codec_id = codec_id;
-    parameters.extradata = copy_to_libav_buffer(record);
-    parameters.extradata_size = static_cast<int>(record.size());
+    // libavcodec allocates a start code for each unit that an hvcC declares, even beyond its end.
+    const Bytes extradata = remove_truncated_hevc_arrays(codec, record);
+    parameters.extradata = copy_to_libav_buffer(extradata);
+    parameters.extradata_size = static_cast<int>(extradata.size());
     if (track == Track::audio) {
       parameters.sample_rate = nominal_sample_rate;
       parameters.frame_size = nominal_samples_per_frame;

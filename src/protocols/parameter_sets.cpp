@@ -91,6 +91,21 @@ bool contains_all(const std::vector<ByteSpan>& known, const std::vector<ByteSpan
 
 }  // namespace
 
+Bytes remove_truncated_hevc_arrays(Codec codec, ByteSpan record) {
+  if (codec != Codec::hevc || record.size() <= hevc_header_size) {
+    return to_bytes(record);
+  }
+  ByteReader reader(record.subspan(hevc_header_size));
+  read_parameter_sets(codec, reader);
+  if (reader.is_valid()) {
+    return to_bytes(record);
+  }
+  Bytes header = to_bytes(record.first(hevc_header_size));
+  // The count of arrays.
+  header.push_back(0);
+  return header;
+}
+
 Bytes encode_missing_parameter_sets(const MediaFrame& frame) {
   const Codec codec = frame.configuration ? frame.configuration->video_codec : Codec::none;
   if (frame.track != Track::video || !frame.is_keyframe ||

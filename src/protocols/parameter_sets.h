@@ -12,6 +12,9 @@ namespace zephyr {
 /// decodes it although the encoder sent the parameter sets only once. An empty record is created.
 std::optional<Bytes> update_decoder_record(Codec codec, ByteSpan record, ByteSpan keyframe);
 
+/// Returns `record`, without its parameter sets if it is an hvcC that ends before the last of them.
+Bytes remove_truncated_hevc_arrays(Codec codec, ByteSpan record);
+
 /// If `frame` is an H.264 or HEVC keyframe without parameter sets, returns those of its
 /// configuration in the sample format. Otherwise returns no bytes.
 Bytes encode_missing_parameter_sets(const MediaFrame& frame);

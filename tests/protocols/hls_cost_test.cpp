@@ -174,6 +174,15 @@ MediaFrame make_repetitive_keyframe(Codec codec, const Bytes& record, const Byte
 
 const Bytes empty_avc_record = {1, 0x42, 0, 0x1f, 0xff, 0xe0, 0};
 
+TEST(HevcRecordTest, DeclaredUnitCountDoesNotEnlargeTransportStream) {
+  // One array that declares 65,535 video parameter sets, and ends.
+  Bytes record(26, 1);
+  std::ranges::copy(std::array<uint8_t, 5>{3, 1, 32, 0xff, 0xff}, record.begin() + 21);
+  const MediaFrame keyframe =
+      make_repetitive_keyframe(Codec::hevc, record, {0, 0, 0, 3, 0x26, 1, 0x80}, 1);
+  EXPECT_LT(mux_transport_stream({&keyframe, 1}).value().size(), 2000);
+}
+
 TEST(LibavCodecTest, LogsNothingForInvalidParameterSets) {
   testing::internal::CaptureStderr();
   parse_picture_size(
