@@ -43,7 +43,8 @@ class PublishCommand final : private PublisherListener {
                    options.client.resolve_edges(), *this,
                    {.token = options.client.token,
                     .record = options.record,
-                    .accepts_keyframe_requests = false}) {}
+                    .accepts_keyframe_requests = false,
+                    .changes_edge_at_keyframe = true}) {}
 
   void run_broadcast() {
     signals_.async_wait([this](const boost::system::error_code& /*error*/, int /*signal*/) {

@@ -83,6 +83,10 @@ class EdgeConnection final : private ByteStreamListener {
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   /// When bytes of media or of an incomplete message last arrived. Pongs do not count.
   [[nodiscard]] TimePoint get_last_transfer_time() const { return last_transfer_time_; }
+  /// As of the edge's last status; not positive unless the edge is draining.
+  [[nodiscard]] Duration get_remaining_drain_time() const {
+    return Duration(edge_status_.remaining_drain_us());
+  }
   [[nodiscard]] UplinkAllocator& get_uplink_allocator() { return uplink_allocator_; }
   [[nodiscard]] const EdgeClock& get_clock() const { return clock_; }
   [[nodiscard]] size_t get_channel_count() const { return channels_.size(); }

@@ -120,6 +120,12 @@ void EdgeSelector::add_alternate_edge(const std::string& address) {
   probed_indexes_.clear();
 }
 
+void EdgeSelector::prepare_next_edge(TimePoint now) {
+  if (const std::optional<size_t> index = client_.find_healthy_edge(edges_, 0, now)) {
+    client_.probe_edge((*edges_)[*index], now);
+  }
+}
+
 void EdgeSelector::set_edges(EdgeList edges) {
   cancel_retry();
   edges_ = std::move(edges);

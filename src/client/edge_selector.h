@@ -34,6 +34,9 @@ class EdgeSelector {
   /// entry.
   void add_alternate_edge(const std::string& address);
 
+  /// Connects to the edge that `connect_next_edge` would choose, without starting an attempt.
+  void prepare_next_edge(TimePoint now);
+
   void set_edges(EdgeList edges);
   void cancel_retry();
 

@@ -46,6 +46,7 @@ class FrameSequencer {
   [[nodiscard]] bool would_skip_frames(const Frame& frame) const;
   /// Empty before the first frame or gap.
   [[nodiscard]] const std::optional<Position>& get_position() const { return position_; }
+  [[nodiscard]] RenditionIndex get_rendition() const { return rendition_; }
   [[nodiscard]] bool is_decodable() const { return is_decodable_; }
   /// True until a keyframe or a video frame of the current session has been delivered.
   [[nodiscard]] bool lacks_first_keyframe() const { return lacks_first_keyframe_; }

@@ -16,6 +16,12 @@ constexpr size_t min_backfill_chunk_bytes = 1200;
 constexpr Duration degraded_hold_time = 3s;
 constexpr Duration min_reported_stall = 500ms;
 constexpr Duration min_keyframe_request_interval = 1s;
+/// A handover starts this long before the end of a drain at the latest, which covers a claim.
+constexpr Duration drain_end_margin = 500ms;
+/// The longest usual keyframe interval.
+constexpr Duration max_keyframe_wait = 10s;
+/// After this time, held frames go to the old session while they are still within their deadline.
+constexpr Duration max_hold_duration = 400ms;
 
 /// Identifies a dropped frame; the `MessageTraits::tag`.
 struct FrameTag {
@@ -73,6 +79,9 @@ struct Publisher::Session final : ChannelListener {
   bool accepts_renditions = false;
   bool is_abandoned = false;
   bool has_sent_end = false;
+  bool has_sent_video = false;
+  /// Set while the edge is draining: when the handover starts even without a keyframe.
+  std::optional<TimePoint> handover_time;
 
   /// The open segment, if this session has carried every frame of it.
   std::optional<uint32_t> live_segment;
@@ -99,6 +108,8 @@ Publisher::Publisher(Client& client, StreamName name, EdgeList edges, PublisherL
                                              now);
                     }),
       backfill_timer_(client, std::bind_front(&Publisher::advance_backfill, this)),
+      handover_timer_(client, std::bind_front(&Publisher::start_handover, this)),
+      hold_timer_(client, std::bind_front(&Publisher::release_held_frames, this)),
       backlog_(config_.segments),
       policy_({config_.max_bitrate_bps, config_.uplink_allowance, config_.max_send_backlog}) {}
 
@@ -124,6 +135,7 @@ void Publisher::switch_edge(EdgeList edges, HandoverMode mode, TimePoint now) {
 }
 
 void Publisher::end_broadcast(TimePoint now) {
+  release_held_frames(now);
   is_ending_ = true;
   upload_position_ = {};
   backlog_.close_segment();
@@ -227,6 +239,7 @@ void Publisher::handle_accepted(Session& session, const proto::native::Accepted&
     backlog_.reset_upload_times();
     // On the next tick, so that the session's first keyframe does not wait behind backfill.
     backfill_timer_.set_expiry(now + Client::tick_interval);
+    release_held_frames(now);
   }
 }
 
@@ -249,9 +262,31 @@ void Publisher::handle_edge_unavailable(Session& session, const std::string& alt
     return;
   }
   selector_.add_alternate_edge(alternate_address);
-  if (selector_.has_healthy_alternative(now)) {
+  const Duration keyframe_wait =
+      std::clamp(session.channel.get_connection().get_remaining_drain_time(), Duration::zero(),
+                 max_keyframe_wait) -
+      drain_end_margin;
+  session.handover_time = std::min(session.handover_time.value_or(never), now + keyframe_wait);
+  if (config_.changes_edge_at_keyframe && session.has_sent_video && now < session.handover_time) {
+    selector_.prepare_next_edge(now);
+    handover_timer_.set_expiry(*session.handover_time);
+  } else {
+    start_handover(now);
+  }
+}
+
+void Publisher::start_handover(TimePoint now) {
+  if (current_ != nullptr && current_->handover_time && !current_->has_sent_end &&
+      selector_.has_healthy_alternative(now)) {
     retire_current_session(HandoverMode::keep_sending);
     selector_.connect_next_edge(now);
+  }
+}
+
+void Publisher::release_held_frames(TimePoint now) {
+  hold_timer_.cancel_expiry();
+  for (InputFrame& input : std::exchange(held_frames_, {})) {
+    process_frame(std::move(input), now);
   }
 }
 
@@ -289,6 +324,7 @@ void Publisher::finish_broadcast(const Result<void>& result) {
   selector_.cancel_retry();
   accept_timer_.cancel_expiry();
   backfill_timer_.cancel_expiry();
+  hold_timer_.cancel_expiry();
   listener_.handle_finish(result);
 }
 
@@ -306,6 +342,25 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
     return {};
   }
   timeline_.normalize_frame(frame, now);
+  const bool starts_handover = config_.changes_edge_at_keyframe && current_ != nullptr &&
+                               current_->handover_time && held_frames_.empty() &&
+                               get_message_kind(frame) == MessageKind::keyframe &&
+                               selector_.has_healthy_alternative(now);
+  if (starts_handover) {
+    start_handover(now);
+    hold_timer_.set_expiry(now + max_hold_duration);
+  }
+  InputFrame input{std::move(frame), now, is_last_frame};
+  if (starts_handover || !held_frames_.empty()) {
+    held_frames_.push_back(std::move(input));
+  } else {
+    process_frame(std::move(input), now);
+  }
+  return {};
+}
+
+void Publisher::process_frame(InputFrame input, TimePoint now) {
+  MediaFrame& frame = input.media;
   // Before the backlog, because a segment's live frames must equal its upload.
   attach_configuration(frame);
   Session* const sending_session = find_sending_session();
@@ -317,7 +372,7 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
     position = backlog_.add_frame(recorded_frame, needs_cut);
     frame.configuration = recorded_frame.configuration;
   }
-  if (position && is_last_frame) {
+  if (position && input.is_last) {
     position->is_last_frame = true;
     backlog_.close_segment();
   }
@@ -332,7 +387,7 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
   }
   for (const auto& session : sessions_) {
     if (session->epoch && !session->is_abandoned) {
-      send_live_frame(*session, frame, position, now);
+      send_live_frame(*session, input, position, now);
     }
   }
   if (position && (position->is_first_frame || position->is_last_frame)) {
@@ -345,7 +400,6 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
     adapt_to_uplink(*sending_session, now);
   }
   update_state(now);
-  return {};
 }
 
 void Publisher::attach_configuration(MediaFrame& frame) {
@@ -358,8 +412,10 @@ void Publisher::attach_configuration(MediaFrame& frame) {
   }
 }
 
-void Publisher::send_live_frame(Session& session, const MediaFrame& frame,
+void Publisher::send_live_frame(Session& session, const InputFrame& input,
                                 std::optional<SegmentPosition> position, TimePoint now) {
+  const MediaFrame& frame = input.media;
+  session.has_sent_video |= frame.track == Track::video;
   if (position && position->is_first_frame) {
     complete_live_segment(session, now);
     session.live_segment = position->index;
@@ -376,7 +432,7 @@ void Publisher::send_live_frame(Session& session, const MediaFrame& frame,
                                        .has_configuration = frame.configuration != nullptr,
                                        .keyframe_count = keyframe_count_});
   PublishedFrame content{
-      session.channel.get_clock().estimate_arrival_time(now) + config_.uplink_allowance,
+      session.channel.get_clock().estimate_arrival_time(input.time) + config_.uplink_allowance,
       session.live_segment ? position : std::nullopt,
       session.accepts_renditions ? frame : remove_lower_renditions(frame)};
   uplink.send_frame({std::move(content), traits, session.supports_dropped_frames}, now);

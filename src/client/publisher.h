@@ -12,6 +12,10 @@ struct PublisherConfig {
   std::string token;
   bool record = true;
   bool accepts_keyframe_requests = true;
+  /// For a source that cannot produce a keyframe at `handle_accept`: the publisher leaves a
+  /// draining edge at the next keyframe if the drain lasts that long, and starts the new session
+  /// with it.
+  bool changes_edge_at_keyframe = false;
   /// A co-host feed: links prefer parity to retransmission.
   bool prefers_low_delay = false;
   /// The encoder's highest bitrate, over all tracks. If not 0, the listener gets targets up to it.
@@ -60,7 +64,8 @@ class PublisherListener {
   /// The remaining calls are for logs and histories.
   virtual void handle_attempt_start(Attempt, const std::string& /*address*/, TimePoint /*now*/) {}
   virtual void handle_attempt_end(Attempt, const Error& /*cause*/) {}
-  /// The frame of the running `send_frame` has a sequence number, even if it is dropped later.
+  /// The frame of the running `send_frame` has a sequence number, even if it is dropped later. With
+  /// `changes_edge_at_keyframe`, the call may follow the `send_frame`.
   virtual void handle_frame_sent(Attempt) {}
   /// `send_time` is that of the segment's last frame or last backfill chunk.
   virtual void handle_segment_sent(Attempt, const SegmentId&, const SegmentBuilder&,
@@ -114,6 +119,13 @@ class Publisher {
     size_t sent_bytes = 0;
   };
 
+  struct InputFrame {
+    MediaFrame media;
+    /// Of its `send_frame`.
+    TimePoint time;
+    bool is_last = false;
+  };
+
   void start_session(const std::string& address, TimePoint now);
   /// True if the current attempt waits for its acceptance on a working connection to `address`.
   [[nodiscard]] bool is_claiming_at(const std::string& address) const;
@@ -123,13 +135,17 @@ class Publisher {
   void handle_session_failure(Session& session, const Error& error, TimePoint now);
   void handle_edge_unavailable(Session& session, const std::string& alternate_address,
                                TimePoint now);
+  /// Leaves the current edge, make before break, if another one is healthy.
+  void start_handover(TimePoint now);
+  void release_held_frames(TimePoint now);
   void retire_current_session(HandoverMode mode);
   void remove_session(Session& session, const Error& cause);
   void finish_broadcast(const Result<void>& result);
 
   /// Adds the configuration to the first audio frame after the edge may have missed it.
   void attach_configuration(MediaFrame& frame);
-  void send_live_frame(Session& session, const MediaFrame& frame,
+  void process_frame(InputFrame input, TimePoint now);
+  void send_live_frame(Session& session, const InputFrame& input,
                        std::optional<SegmentPosition> position, TimePoint now);
   void handle_frame_drop(Session& session, const MessageTraits& traits, TimePoint now);
   /// Derives the target bitrate, probes and keyframe requests from the uplink's estimate.
@@ -152,6 +168,12 @@ class Publisher {
   EdgeSelector selector_;
   ClientTimer accept_timer_;
   ClientTimer backfill_timer_;
+  /// Ends the wait for a keyframe at a draining edge.
+  ClientTimer handover_timer_;
+  ClientTimer hold_timer_;
+  /// The keyframe that started a handover and the frames after it, until the new session's
+  /// acceptance.
+  std::vector<InputFrame> held_frames_;
   SegmentBacklog backlog_;
   TimelineNormalizer timeline_;
   SendPolicy policy_;

@@ -106,6 +106,7 @@ void Viewer::subscribe_at_edge(const std::string& address, TimePoint now) {
   if (const auto& position = sequencer_.get_position()) {
     to_proto(position->epoch, subscribe.mutable_resume_epoch());
     subscribe.set_resume_sequence((position->sequence - 1).value);
+    subscribe.set_resume_rendition(sequencer_.get_rendition());
     subscribe.set_lacks_first_keyframe(subscribe.accepts_decode_only_frames() &&
                                        sequencer_.lacks_first_keyframe());
   } else {

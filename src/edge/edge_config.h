@@ -62,6 +62,8 @@ struct EdgeStatus {
   bool is_draining = false;
   /// The relay cannot reach the rest of the deployment.
   bool is_isolated = false;
+  /// With `is_draining`: when the remaining clients are disconnected.
+  TimePoint drain_end_time;
 };
 
 }  // namespace zephyr

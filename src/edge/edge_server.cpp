@@ -84,9 +84,9 @@ void EdgeServer::stop_workers() {
   services_.clear();
 }
 
-void EdgeServer::start_drain() {
+void EdgeServer::start_drain(Duration timeout) {
   for (const auto& worker : workers_) {
-    worker->post_drain();
+    worker->post_drain(timeout);
   }
 }
 

@@ -58,8 +58,9 @@ class EdgeServer {
   void start_workers();
   /// Joins the worker threads and closes every connection. Idempotent.
   void stop_workers();
-  /// Refuses new viewers and publishers, and asks clients that can change edges to do so.
-  void start_drain();
+  /// Refuses new viewers and publishers, and asks clients that can change edges to do so
+  /// within `timeout`.
+  void start_drain(Duration timeout = {});
   /// While set, new viewers and publishers are refused.
   void set_core_saturated(bool is_saturated);
   /// While set, new publishers are refused, and so are viewers if another edge accepts them.

@@ -1,5 +1,6 @@
 #include "edge/rendition_switcher.h"
 
+#include "base/late_join.h"
 #include "edge/live_stream.h"
 
 namespace zephyr {
@@ -12,12 +13,13 @@ constexpr Duration scheduled_keyframe_timeout = 3s;
 constexpr Duration max_candidate_lag = 120ms;
 constexpr Duration min_hold_slack = 100ms;
 
-/// True if the directory names a session of which `stream` has had no frame, or its frames are
-/// overdue. The session may lack the rendition, or a relay on its path may not know renditions.
+/// True if `stream` has had no frame at all or of the session that the directory names, or its
+/// frames are overdue. The session may lack the rendition, or a relay on its path may not know
+/// renditions.
 bool may_have_ceased(const LiveStream& stream) {
   const std::optional<FramePosition>& newest = stream.get_newest_position();
-  return stream.get_flow().get_state() == FlowState::overdue ||
-         (newest && stream.get_state().epoch > newest->epoch);
+  return stream.get_flow().get_state() == FlowState::overdue || !newest ||
+         stream.get_state().epoch > newest->epoch;
 }
 
 }  // namespace
@@ -27,6 +29,8 @@ void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudg
   const TimePoint now = budget.get_time();
   const RenditionIndex index = current.get_rendition();
   is_fallback_ = index > 0 && may_have_ceased(current);
+  first_frame_deadline_ = std::min(first_frame_deadline_, now + max_join_delay);
+  is_first_frame_overdue_ = !current.get_newest_position() && now >= first_frame_deadline_;
   if (is_fallback_) {
     set_candidate(current.open_rendition(0), now);
     return;
@@ -145,7 +149,7 @@ bool RenditionSwitcher::should_hold(const LiveStream& current, const Frame& fram
 std::optional<uint64_t> RenditionSwitcher::find_fallback(const LiveStream& current,
                                                          const FramePosition& next) const {
   if (!is_fallback_ || candidate_->get_newest_position() < next ||
-      (current.get_flow().get_state() != FlowState::overdue &&
+      (current.get_flow().get_state() != FlowState::overdue && !is_first_frame_overdue_ &&
        candidate_->get_rendition_count() > current.get_rendition())) {
     return std::nullopt;
   }

@@ -61,6 +61,10 @@ class RenditionSwitcher : public boost::intrusive::list_base_hook<
   TimePoint keyframe_request_time_ = never;
   /// The candidate is the main stream, and is watched only because the current one may have ceased.
   bool is_fallback_ = false;
+  /// For a viewer that resumes in a lower rendition, of which the directory may never report a
+  /// session.
+  TimePoint first_frame_deadline_ = never;
+  bool is_first_frame_overdue_ = false;
 };
 
 using RenditionSwitcherList =

@@ -24,6 +24,13 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
       prefers_low_delay_(options.prefers_low_delay),
       accepts_decode_only_frames_(options.accepts_decode_only_frames),
       is_adaptive_(options.is_adaptive) {
+  if (LiveStream* const rendition = options.resume_rendition > 0
+                                        ? stream.open_rendition(options.resume_rendition)
+                                        : nullptr) {
+    stream_ = rendition;
+    switcher_ = std::make_unique<RenditionSwitcher>(*this);
+    has_picture_ = true;
+  }
   stream_->get_statistics().viewers.add();
   stream_->add_viewer(options.resume_after.has_value(), now);
   if (options.resume_after) {

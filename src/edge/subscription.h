@@ -42,6 +42,8 @@ struct SubscriptionOptions {
   std::optional<FramePosition> resume_after;
   /// The viewer has had no keyframe of the session of `resume_after`, so its video waits for one.
   bool lacks_first_keyframe = false;
+  /// With `resume_after`: the rendition that the viewer was decoding, in which delivery continues.
+  RenditionIndex resume_rendition = 0;
   /// Exempts the viewer from write coalescing, as for a co-host feed.
   bool prefers_low_delay = false;
   /// If possible, delivery starts at the newest frame, preceded by the rest of its group of

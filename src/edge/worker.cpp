@@ -142,9 +142,11 @@ void Worker::post_events(std::vector<CoreEvent>& events) {
   }
 }
 
-void Worker::post_drain() {
-  boost::asio::post(io_context_, [this] {
-    status_.is_draining = true;
+void Worker::post_drain(Duration timeout) {
+  boost::asio::post(io_context_, [this, timeout] {
+    // A repeated request ends the drain.
+    const bool is_repeated = std::exchange(status_.is_draining, true);
+    status_.drain_end_time = get_clock().get_time() + (is_repeated ? Duration::zero() : timeout);
     notify_status_change();
   });
 }

@@ -93,7 +93,7 @@ class Worker {
   void post_connection(int descriptor, const HandlerFactory& create_handler,
                        TlsContext tls_context);
   void post_events(std::vector<CoreEvent>& events);
-  void post_drain();
+  void post_drain(Duration timeout);
   /// See `EdgeServer::set_inline`.
   void set_inline(bool is_inline);
 

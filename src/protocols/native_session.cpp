@@ -303,6 +303,9 @@ std::expected<void, PublisherClosed> NativeSession::open_viewer(
   if (request.has_resume_epoch()) {
     options.resume_after = {from_proto(request.resume_epoch()), {request.resume_sequence()}};
     options.lacks_first_keyframe = request.lacks_first_keyframe();
+    if (request.is_adaptive() && request.resume_rendition() < max_rendition_count) {
+      options.resume_rendition = static_cast<RenditionIndex>(request.resume_rendition());
+    }
   }
   auto viewer = std::make_unique<NativeViewerChannel>(carrier_, channel);
   auto subscription = worker_.open_subscription(
@@ -483,6 +486,9 @@ void NativeSession::send_status(proto::native::EdgeStatus status) {
   if (has_reported_unavailability_) {
     status.set_is_unavailable(true);
     status.set_alternate_address(find_alternate_address());
+    if (const EdgeStatus& edge = worker_.get_status(); !edge.is_isolated) {
+      status.set_remaining_drain_us((edge.drain_end_time - worker_.get_time()).count());
+    }
   }
   EdgeMessage message;
   *message.mutable_edge_status() = std::move(status);

@@ -304,7 +304,7 @@ void Relay::post_stop() {
     stop_sequence_.request_stop(drain_timeout_, view.get_live_nodes(config_.node.site).size() > 1,
                                 now);
     next_status_time_ = now;
-    edge_.start_drain();
+    edge_.start_drain(drain_timeout_);
     core_.start_drain();
   });
 }

@@ -402,5 +402,45 @@ TEST_P(NetworkOutageTest, ReturnsToNearestEdge) {
 
 INSTANTIATE_TEST_SUITE_P(DurationsInMs, NetworkOutageTest, testing::Values(300, 500, 700, 4100));
 
+TEST_F(PublisherTest, LeavesDrainingEdgeAtKeyframeWithoutLosingFrames) {
+  start_live_publisher({.changes_edge_at_keyframe = true});
+  send_frames(5);
+  start_draining("a", "", 3s);
+  send_frames(frames_per_segment - 5);
+  EXPECT_THAT(edges["b"].requests, IsEmpty());
+  send_frames(2);
+  send_closed("a", CloseReason::superseded);
+  accept_claim("b");
+  send_frames(1);
+  EXPECT_EQ(edges["a"].frames.size(), frames_per_segment);
+  ASSERT_EQ(edges["b"].frames.size(), 3);
+  EXPECT_TRUE(edges["b"].frames.front().media.is_keyframe);
+  EXPECT_EQ(edges["b"].segments[0], encode_expected_segment(0));
+}
+
+TEST_F(PublisherTest, LeavesDrainingEdgeBeforeItsEndWithoutKeyframe) {
+  start_live_publisher({.changes_edge_at_keyframe = true});
+  send_frames(1);
+  start_draining("a", "", 1s);
+  send_frames(6);
+  EXPECT_TRUE(edges["b"].requests.at(0).has_claim());
+  EXPECT_EQ(edges["a"].frames.size(), 7);
+}
+
+TEST_F(PublisherTest, LeavesIsolatedEdgeWithoutWaitingForKeyframe) {
+  start_live_publisher({.changes_edge_at_keyframe = true});
+  send_frames(1);
+  start_draining("a");
+  EXPECT_TRUE(edges["b"].requests.at(0).has_claim());
+}
+
+TEST_F(PublisherTest, SendsHeldFramesToDrainingEdgeIfClaimIsSlow) {
+  start_live_publisher({.changes_edge_at_keyframe = true});
+  send_frames(frames_per_segment - 1);
+  start_draining("a", "", 3s);
+  send_frames(7);
+  EXPECT_EQ(edges["a"].frames.size(), sent_frames.size());
+}
+
 }  // namespace
 }  // namespace zephyr

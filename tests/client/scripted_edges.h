@@ -78,11 +78,13 @@ class ScriptedEdgeTest : public testing::Test, private Transport {
     advance_time();
   }
 
-  void start_draining(const std::string& address, const std::string& alternate_address = "") {
+  void start_draining(const std::string& address, const std::string& alternate_address = "",
+                      Duration remaining_time = {}) {
     send_control(
         address,
         [&](auto& message) {
           message.mutable_edge_status()->set_is_unavailable(true);
+          message.mutable_edge_status()->set_remaining_drain_us(remaining_time.count());
           message.mutable_edge_status()->set_alternate_address(alternate_address);
         },
         connection_channel);

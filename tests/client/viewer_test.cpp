@@ -18,6 +18,7 @@ struct ScriptedFrame {
   Duration age{};
   NativeMessageType type = NativeMessageType::frame;
   Track track = Track::video;
+  RenditionIndex rendition = 0;
 };
 
 /// Records a frame as `GENERATION:SEQUENCE` and a gap as `GENERATION:FIRST-LAST`.
@@ -36,11 +37,14 @@ class ViewerTest : public ScriptedEdgeTest, private ViewerListener {
 
   Bytes encode_frame(const std::string& address, const ScriptedFrame& script) {
     Bytes body;
-    append_delivered_frame_prefix(
-        body, {.epoch = {script.generation},
-               .sequence = {script.sequence},
-               .ingest_time = now + ScriptedEdge::clock_offset - script.age,
-               .media = {.track = script.track, .is_keyframe = script.is_keyframe}});
+    append_delivered_frame_prefix(body,
+                                  {.epoch = {script.generation},
+                                   .sequence = {script.sequence},
+                                   .ingest_time = now + ScriptedEdge::clock_offset - script.age,
+                                   .media = {.track = script.track,
+                                             .is_keyframe = script.is_keyframe,
+                                             .rendition = script.rendition,
+                                             .rendition_count = max_rendition_count}});
     body.push_back(static_cast<uint8_t>(script.sequence));
     Bytes bytes = to_bytes(encode_native_header(script.type, edges[address].channel, body.size()));
     bytes.insert(bytes.end(), body.begin(), body.end());
@@ -502,6 +506,13 @@ TEST_F(ViewerTest, ChecksDeadlineAfterListenerHasBlocked) {
   }
   send_bytes("a", bytes);
   EXPECT_THAT(events, ElementsAre("1:0", "1:1", "1:2-2"));
+}
+
+TEST_F(ViewerTest, ResumesWithItsRendition) {
+  start_viewer({"a", "b"});
+  send_frame("a", {.is_keyframe = true, .rendition = 2});
+  reset_connection("a");
+  EXPECT_EQ(edges["b"].requests.at(0).subscribe().resume_rendition(), 2);
 }
 
 }  // namespace

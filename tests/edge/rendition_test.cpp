@@ -141,6 +141,37 @@ TEST_F(RenditionTest, StreamsOfOneConnectionTakeRenditionsThatFitTogether) {
   EXPECT_EQ(viewer.get_rendition(), 0);
 }
 
+TEST_F(RenditionTest, ResumesInTheViewersRendition) {
+  broadcast_.run_for(1990ms);
+  ShapedViewer& viewer =
+      broadcast_.add_viewer(0.9, {.resume_after = FramePosition{{1}, {99}}, .resume_rendition = 2});
+  broadcast_.run_for(10s);
+  EXPECT_EQ(viewer.arrivals.front().entry.frame->media.rendition, 2);
+  EXPECT_THAT(viewer.gaps, testing::IsEmpty());
+  EXPECT_EQ(viewer.count_late({}), 0);
+  EXPECT_THAT(list_watched_renditions(), testing::ElementsAre(2));
+}
+
+TEST_F(RenditionTest, ResumesInMainStreamIfTheViewersRenditionHasCeased) {
+  broadcast_.rendition_count = 1;
+  broadcast_.run_for(1990ms);
+  ShapedViewer& viewer =
+      broadcast_.add_viewer(20, {.resume_after = FramePosition{{1}, {99}}, .resume_rendition = 2});
+  broadcast_.run_for(100ms);
+  ASSERT_THAT(viewer.arrivals, testing::Not(testing::IsEmpty()));
+  EXPECT_THAT(list_watched_renditions(), testing::ElementsAre(0));
+}
+
+TEST_F(RenditionTest, ResumesInMainStreamIfTheViewersRenditionNeverArrives) {
+  broadcast_.delays = {20ms, std::nullopt, std::nullopt};
+  broadcast_.run_for(1990ms);
+  ShapedViewer& viewer =
+      broadcast_.add_viewer(20, {.resume_after = FramePosition{{1}, {99}}, .resume_rendition = 2});
+  broadcast_.run_for(1100ms);
+  ASSERT_THAT(viewer.arrivals, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(viewer.get_rendition(), 0);
+}
+
 /// `ShapedViewer` checks the order, the gaps and the decodability.
 TEST(RenditionPropertyTest, HoldsOrderUnderRandomRatesOutagesAndSessions) {
   int64_t switch_count = 0;

@@ -1,0 +1,14 @@
+# A viewer of a lower rendition stalled for seconds at a failover
+
+**Found by** independent testing of the clients.
+
+**Symptom.** On about 1 Mbit/s, 15 of 24 viewers got no frame for 1 to 10 s after their edge was killed.
+
+**Cause.** The new edge resumed in the top rendition, which filled the downlink with video that the client discarded.
+
+**Fix.** The subscription names the viewer's rendition, and the edge resumes in its stream.
+
+**Cost.** The new field `Subscribe.resume_rendition`, which earlier edges ignore. The edge also watches the main stream until the rendition's
+first frame, in case the session lacks it. If a relay on the path does not know renditions, the viewer waits 1 s for the main stream.
+
+**Tests.** `ViewerTest.ResumesWithItsRendition`, `RenditionTest.ResumesInTheViewersRendition` and the two tests after it.
