@@ -49,6 +49,16 @@ class ListingCheckTest : public testing::Test {
     }
   }
 
+  /// Records segments, and loses the index and two holders in turn. Returns the remaining sites.
+  std::vector<size_t> lose_members_and_holders() {
+    record_on_two_pairs();
+    lose_sites(member_sites);
+    lose_sites(std::array<size_t, 2>{0, remote_site});
+    std::vector<size_t> survivors = {1, 2, 3, 4, 5};
+    std::erase(survivors, remote_site);
+    return survivors;
+  }
+
   void expect_failed_listing(size_t site) {
     const SegmentsListed event = cluster.request_listing(site, {.name = name});
     ASSERT_FALSE(event.segments);
@@ -125,11 +135,7 @@ TEST_F(ListingCheckTest, FailsWithoutQuorumWhenRepairHadNoTarget) {
 }
 
 TEST_F(ListingCheckTest, KeepsEvidenceOfRepairWhenEverySurvivorRestarts) {
-  record_on_two_pairs();
-  lose_sites(member_sites);
-  lose_sites(std::array<size_t, 2>{0, remote_site});
-  std::vector<size_t> survivors = {1, 2, 3, 4, 5};
-  std::erase(survivors, remote_site);
+  const std::vector<size_t> survivors = lose_members_and_holders();
   for (const size_t site : survivors) {
     cluster.kill_node(site);
   }
@@ -151,11 +157,7 @@ TEST_F(ListingCheckTest, ListsWithoutQuorumWhenSecondHolderIsLostAsRepairEnds) {
 }
 
 TEST_F(ListingCheckTest, ListsWithoutQuorumAfterLossesThatNoNodeRemembers) {
-  record_on_two_pairs();
-  lose_sites(member_sites);
-  lose_sites(std::array<size_t, 2>{0, remote_site});
-  std::vector<size_t> survivors = {1, 2, 3, 4, 5};
-  std::erase(survivors, remote_site);
+  const std::vector<size_t> survivors = lose_members_and_holders();
   for (const size_t site : survivors) {
     cluster.kill_node(site);
     cluster.get_node(site).metadata.restore_snapshot({});

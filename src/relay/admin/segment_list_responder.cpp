@@ -72,7 +72,7 @@ void SegmentListResponder::handle_listing(SegmentsListed event) {
   start_long_listing();
 }
 
-void SegmentListResponder::start_listing(Request request) {
+void SegmentListResponder::start_listing(Request&& request) {
   const ListSegments command{RequestId{next_request_++}, request.name,
                              request.is_long ? SIZE_MAX : max_short_segment_count};
   const TimePoint time = request.arrival_time;

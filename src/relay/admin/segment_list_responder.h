@@ -31,7 +31,7 @@ class SegmentListResponder {
     bool is_long = false;
   };
 
-  void start_listing(Request request);
+  void start_listing(Request&& request);
   void start_long_listing();
 
   CommandSender send_command_;
