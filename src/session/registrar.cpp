@@ -15,6 +15,11 @@ Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFl
                                              TimePoint time) { remove_edge(edge, time); }}),
       orphans_(context.config.orphan_timeout) {
   set_membership(cell, now);
+  for (const auto& [stream, entry] : table_.get_entries()) {
+    floor.get_handover().add_stored_entry(cell.region, entry);
+  }
+  floor.get_handover().set_receiver(
+      cell.region, [this](const auto& entry, TimePoint time) { merge_entry(entry, time); });
 }
 
 void Registrar::set_membership(const CellSpec& cell, TimePoint now) {
@@ -127,6 +132,10 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
       merge_record(entry, {epoch, StreamState::live, ingest_node, end_sequence}, now);
     }
     leases_.add_answer(requester.edge, requester.request_id, claim.phase());
+    return;
+  }
+  // The ticket is from the name's former home, whose entry may still arrive. The edge asks again.
+  if (epoch.generation > entry.get_generation() && floor_.is_receiving_entries()) {
     return;
   }
   if (epoch < entry.record.epoch) {
@@ -328,6 +337,7 @@ std::optional<StreamRecord> Registrar::find_record(StreamId stream) const {
 }
 
 void Registrar::advance_time(TimePoint now) {
+  floor_.record_registrar_boots();
   if (recovery_) {
     recovery_->advance_time(now);
     if (recovery_->is_complete() && table_.is_fully_synced()) {

@@ -7,7 +7,8 @@ constexpr uint64_t wall_time_ms = 1'800'000'000'000;
 
 class GenerationFloorTest : public SessionFixture {
  protected:
-  GenerationFloorTest() : SessionFixture({.boot_wall_time_ms = wall_time_ms}) {}
+  explicit GenerationFloorTest(uint64_t boot_wall_time_ms = wall_time_ms)
+      : SessionFixture({.boot_wall_time_ms = boot_wall_time_ms}) {}
 
   uint64_t start_broadcast(std::string_view name) {
     const PublisherId publisher =
@@ -36,7 +37,12 @@ TEST_F(GenerationFloorTest, StaysWhenOneMemberRecoversFromTheOthers) {
   EXPECT_EQ(start_broadcast("other"), 1);
 }
 
-TEST_F(GenerationFloorTest, RisesToTheHighestGenerationWhenTheCellRestarts) {
+class UnsetWallClockTest : public GenerationFloorTest {
+ protected:
+  UnsetWallClockTest() : GenerationFloorTest(0) {}
+};
+
+TEST_F(UnsetWallClockTest, FloorRisesToTheHighestGenerationWhenTheCellRestarts) {
   EXPECT_EQ(start_broadcast(stream), 2);
   restart_registrars({registrar_a, registrar_b, registrar_c});
   EXPECT_EQ(start_broadcast("other"), 3);
@@ -60,6 +66,66 @@ TEST_F(GenerationFloorTest, OutlastsTheMemberThatRaisedIt) {
     restart_registrars({registrar});
   }
   EXPECT_EQ(start_broadcast("other"), wall_time_ms + 1);
+}
+
+TEST_F(GenerationFloorTest, RisesToTheWallClockIfEveryMemberReturnsWithAnEmptyDisk) {
+  EXPECT_EQ(start_broadcast(stream), 2);
+  for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
+    cluster_.stop_node(registrar);
+    cluster_.get_disk(registrar).restore_snapshot({});
+  }
+  restart_registrars({registrar_a, registrar_b, registrar_c});
+  EXPECT_EQ(start_broadcast(stream), wall_time_ms + 1);
+}
+
+TEST_F(GenerationFloorTest, RisesToTheWallClockIfEveryNodeIsRestoredFromABackup) {
+  std::vector<MemoryKeyValueStore::Entries> backups;
+  for (size_t node = 0; node <= third_edge; ++node) {
+    backups.push_back(cluster_.get_disk(node).get_snapshot());
+  }
+  EXPECT_EQ(start_broadcast(stream), 2);
+  for (size_t node = 0; node <= third_edge; ++node) {
+    cluster_.stop_node(node);
+    cluster_.get_disk(node).restore_snapshot(backups[node]);
+  }
+  restart_registrars({0, 1, 2, 3, 4, 5});
+  EXPECT_EQ(start_broadcast(stream), wall_time_ms + 1);
+}
+
+/// The cell moves from the registrars to the edges during a stop.
+class CellMoveTest : public GenerationFloorTest {
+ protected:
+  void move_cell() {
+    for (size_t node = 0; node <= third_edge; ++node) {
+      cluster_.stop_node(node);
+      cluster_.reload_members(node, 1, {first_edge, second_edge, third_edge});
+    }
+    restart_registrars({0, 1, 2, 3, 4, 5});
+  }
+};
+
+TEST_F(CellMoveTest, ResumesTheNewestTicket) {
+  establish_session(first_edge, 1);
+  move_cell();
+  establish_session(second_edge, 2);
+}
+
+TEST_F(CellMoveTest, RefusesATicketThatALaterBroadcastHasSuperseded) {
+  establish_session(first_edge, 1);
+  // Several pages, which take longer than the silence after the boot.
+  for (int index = 0; index < 12000; ++index) {
+    cluster_.request_ticket(first_edge, fmt::format("home.{:0100}", index));
+  }
+  cluster_.run_for(1s);
+  EXPECT_EQ(start_broadcast(stream), 2);
+  cluster_.set_delay_function([](size_t, size_t, const session_proto::Message& message) {
+    return message.has_survey_reply() ? 1500ms : 10ms;
+  });
+  move_cell();
+  EXPECT_FALSE(cluster_.run_until_accepted(start_claim(second_edge, 2), 30s));
+  const PublisherId publisher = start_claim(second_edge, 3);
+  EXPECT_FALSE(cluster_.run_until_accepted(publisher));
+  EXPECT_EQ(find_close_reason(publisher), CloseReason::superseded);
 }
 
 }  // namespace

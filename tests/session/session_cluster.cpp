@@ -25,12 +25,14 @@ class SessionCluster::Node final : public NetworkView,
 
   NodeId get_local_node() const override { return to_node_id(index_); }
   const Topology& get_topology() const override { return topology; }
-  uint64_t get_version() const override { return 0; }
+  uint64_t get_version() const override { return view_version; }
   std::optional<NodeStatus> find_node_status(NodeId node) const override {
     const size_t other = std::to_underlying(node.site);
     const bool is_reachable =
         cluster_.is_running(other) && !cluster_.failed_links_.contains({index_, other});
-    return is_reachable ? std::optional(NodeStatus{.is_registrar_recovered = true}) : std::nullopt;
+    return is_reachable ? std::optional(NodeStatus{.boot_id = cluster_.nodes_[other]->boot_id,
+                                                   .is_registrar_recovered = true})
+                        : std::nullopt;
   }
   std::span<const NodeIndex> get_live_nodes(SiteId) const override { return {}; }
   std::optional<NodeId> find_stream_owner(SiteId, StreamId) const override { return {}; }
@@ -94,6 +96,8 @@ class SessionCluster::Node final : public NetworkView,
   void handle_isolation_change(bool, TimePoint) override {}
 
   Topology topology;
+  uint64_t view_version = 0;
+  BootId boot_id{};
   MemoryKeyValueStore disk;
   std::optional<Sessions> sessions;
   TimePoint clock;
@@ -208,8 +212,9 @@ void SessionCluster::restart_node(size_t node) {
   stop_node(node);
   Node& state = *nodes_[node];
   state.clock = TimePoint(Duration(random_() % 1'000'000'000'000));
-  state.sessions.emplace(config_, BootId{random_()}, to_byte_span("secret"), state, state,
-                         state.disk, state, state.clock);
+  state.boot_id = BootId{random_()};
+  state.sessions.emplace(config_, state.boot_id, to_byte_span("secret"), state, state, state.disk,
+                         state, state.clock);
   notify_network_change();
 }
 
@@ -233,6 +238,7 @@ void SessionCluster::reload_members(size_t node, uint32_t version,
 void SessionCluster::notify_network_change() {
   for (const auto& node : nodes_) {
     if (node->sessions) {
+      ++node->view_version;
       node->sessions->handle_network_change(node->clock);
     }
   }
