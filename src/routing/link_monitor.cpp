@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/overload_thresholds.h"
+
 namespace zephyr {
 namespace {
 
@@ -53,12 +55,19 @@ const AdvertisedLink& LinkMonitor::update_link(const LinkSample& sample,
   if (config_.placement_policy == PlacementPolicy::full) {
     damper_.record_health(link_.is_up && !link_.is_lossy, now);
     link_.is_withheld = damper_.is_withheld(now);
-    shed_controller_.record_demand({.demand_ratio = load_bps_.get_mean() / link_.capacity_bps,
+    shed_controller_.record_demand({.demand_ratio = estimate_demand_ratio(elapsed),
                                     .target_ratio = config_.target_utilization},
                                    histogram_, now);
     link_.shed_level = static_cast<float>(shed_controller_.get_level());
   }
   return link_;
+}
+
+double LinkMonitor::estimate_demand_ratio(Duration elapsed) {
+  const double load_ratio = load_bps_.get_mean() / link_.capacity_bps;
+  backlog_s_ = std::clamp(backlog_s_ + (load_ratio - 1) * to_seconds(elapsed), 0.0,
+                          to_seconds(relay_frame_deadline));
+  return load_ratio + backlog_s_ / to_seconds(overload::drain_time);
 }
 
 void LinkMonitor::update_capacity(const LinkSample& sample, double configured_capacity_bps,

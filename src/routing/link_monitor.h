@@ -20,6 +20,7 @@ class LinkMonitor {
 
  private:
   void update_capacity(const LinkSample& sample, double configured_capacity_bps, Duration elapsed);
+  double estimate_demand_ratio(Duration elapsed);
   void update_measurements(const LinkSample& sample);
 
   const RouterConfig& config_;
@@ -29,6 +30,8 @@ class LinkMonitor {
   ShedController shed_controller_;
   std::optional<TimePoint> last_update_;
   Ewma load_bps_;
+  /// The time that the link needs for the load which has exceeded its capacity and not expired.
+  double backlog_s_ = 0;
   /// Empty while the link is believed to have its configured capacity. It outlasts the estimates of
   /// the channels, which end one by one as streams move between them.
   std::optional<double> degraded_capacity_bps_;
