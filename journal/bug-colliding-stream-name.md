@@ -11,6 +11,9 @@ authorized viewers were refused on that worker.
 ignores sessions with another name's tag, and evicts the viewers that wait under the wrong name. A name in the directory's records
 was rejected, because frames can overtake a record.
 
+**Fix, replay.** A read or a listing names its stream, and a store, which has each extent's name, omits those of another name. An
+edge shares a fetch only among requests with the same name. A store or an edge of an earlier release does not compare names.
+
 **Cost.** The `connection_id` has 24 random bits, not 64; they only order two claims with the same ticket and attempt. A colliding name
 matches one session in 65,536. Sessions at an ingest node of an earlier release have no tag and no protection, and one in
 16 million of them looks tagged, so upgraded edges refuse its viewers.
@@ -18,4 +21,5 @@ matches one session in 65,536. Sessions at an ingest node of an earlier release 
 **Still open.** A colliding name can delay or disturb the other's delivery: it can hold a worker's entry until the broadcast starts, and
 one with another home cell can misdirect a node's watch, or be published itself.
 
-**Tests.** `ViewerQuotaTest.ViewerOfCollidingNameGetsNoFrameAndIsEvicted`, `ClaimTest.TagsEpochWithItsName`.
+**Tests.** `ViewerQuotaTest.ViewerOfCollidingNameGetsNoFrameAndIsEvicted`, `ClaimTest.TagsEpochWithItsName`,
+`ReplayTest.HidesRecordingFromOtherNameWithSameId`.

@@ -35,8 +35,9 @@ void Replayer::fetch_segment(const FetchSegment& request, TimePoint now) {
   SegmentId id = request.id;
   // The name decides which stream a client may read.
   id.stream = request.name.get_id();
-  requested_ids_.emplace(request.request, id);
-  FetchPtr& fetch = fetches_[id];
+  const FetchKey key{id, request.name.get_text()};
+  requested_ids_.emplace(request.request, key);
+  FetchPtr& fetch = fetches_[key];
   if (!fetch) {
     fetch = std::make_shared<Fetch>(request.name, id);
     enqueue_fetch(fetch);
@@ -129,9 +130,9 @@ void Replayer::try_next_holder(const FetchPtr& fetch, TimePoint now) {
       try_next_holder(fetch, time);
     };
     if (const SharedBytes* cached = segment_cache_.find_segment(fetch->id)) {
-      revalidate_segment(context_, holder, fetch->id, *cached, handle_result, now);
+      revalidate_segment(context_, holder, fetch->name, fetch->id, *cached, handle_result, now);
     } else {
-      download_segment(context_, holder, fetch->id, handle_result, now);
+      download_segment(context_, holder, fetch->name, fetch->id, handle_result, now);
     }
   } else if (fetch->is_proof_of_absence) {
     finish_round(fetch,
@@ -163,7 +164,7 @@ void Replayer::finish_round(const FetchPtr& fetch, const std::optional<Result<Sh
     fetch->deadline.reset();
   }
   if (!fetch->has_requests()) {
-    fetches_.erase(fetch->id);
+    fetches_.erase(fetch->get_key());
   } else if (result) {
     enqueue_fetch(fetch);
   } else {

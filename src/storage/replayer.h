@@ -19,6 +19,9 @@ class Replayer {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  /// Includes the name, because two names can have the same `StreamId`.
+  using FetchKey = std::pair<SegmentId, std::string>;
+
   /// The requests for one segment share a fetch, which runs in rounds over the holders.
   struct Fetch {
     StreamName name;
@@ -39,6 +42,7 @@ class Replayer {
     /// The index marks the segment as durable and unexpired.
     bool is_expected = false;
 
+    [[nodiscard]] FetchKey get_key() const { return {id, name.get_text()}; }
     [[nodiscard]] bool has_requests() const { return !requests.empty() || !late_requests.empty(); }
   };
   using FetchPtr = std::shared_ptr<Fetch>;
@@ -58,8 +62,8 @@ class Replayer {
   SegmentLister lister_;
   /// Downloaded segments. A holder confirms each before it is served again.
   SegmentCache segment_cache_;
-  absl::btree_map<SegmentId, FetchPtr> fetches_;
-  absl::btree_multimap<RequestId, SegmentId> requested_ids_;
+  absl::btree_map<FetchKey, FetchPtr> fetches_;
+  absl::btree_multimap<RequestId, FetchKey> requested_ids_;
   /// The fetches whose next round is due, in the order of their turns.
   absl::btree_map<uint64_t, FetchPtr> waiting_fetches_;
   uint64_t last_queue_position_ = 0;

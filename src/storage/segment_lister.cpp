@@ -81,6 +81,7 @@ void SegmentLister::continue_range(const ListingPtr& listing, Range range, TimeP
 void SegmentLister::request_page(const ListingPtr& listing, const Range& range, TimePoint now) {
   pb::Request request;
   to_proto(range.first, request.mutable_list_segments()->mutable_first());
+  request.mutable_list_segments()->set_stream_name(listing->request.name.get_text());
   request.mutable_list_segments()->set_requests_departed_nodes(!listing->locations->has_quorum);
   context_.rpc.start_call(
       range.holder, std::move(request), {}, {},
@@ -133,6 +134,7 @@ void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Respon
   for (const uint32_t node : page.departed_nodes()) {
     listing.answers.departed_nodes.insert(unpack_node_id(node));
   }
+  listing.has_other_name |= page.has_other_name();
   if (page.has_recording_generation()) {
     listing.recording_generations.insert(page.recording_generation());
   }
@@ -157,6 +159,12 @@ bool SegmentLister::try_refuse_size(const Listing& listing, size_t segment_count
 }
 
 void SegmentLister::finish_listing(const Listing& listing, TimePoint now) {
+  // The index then describes the other name's recording, of which nothing is missing.
+  if (listing.has_other_name && listing.segments.empty()) {
+    send_result(
+        {.request = listing.request.request, .has_index_quorum = listing.locations->has_quorum});
+    return;
+  }
   ListingCheck check = check_listing(context_, reports_, *listing.locations, listing.answers, now);
   if (!check.hiding_stores.empty()) {
     ++failed_count_;

@@ -36,6 +36,8 @@ class SegmentLister {
     /// The unfinished ranges of each holder, and of any ingest node that a holder has named.
     absl::btree_map<NodeId, size_t> range_counts;
     size_t total_range_count = 0;
+    /// A holder has extents of another name with the same stream id.
+    bool has_other_name = false;
     absl::btree_set<uint64_t> recording_generations;
     /// The newest segment that each store is writing.
     absl::btree_set<SegmentId> pending_segments;

@@ -25,13 +25,19 @@ class Download : public std::enable_shared_from_this<Download> {
  public:
   using Callback = std::function<void(pb::Status, const SharedBytes&, TimePoint)>;
 
-  Download(StorageContext& context, NodeId store, const SegmentId& id, Callback callback)
-      : context_(context), store_(store), id_(id), callback_(std::move(callback)) {}
+  Download(StorageContext& context, NodeId store, StreamName name, const SegmentId& id,
+           Callback callback)
+      : context_(context),
+        store_(store),
+        name_(std::move(name)),
+        id_(id),
+        callback_(std::move(callback)) {}
 
   void request_chunk(size_t offset, TimePoint now) {
     pb::Request request;
     pb::ReadChunk& chunk = *request.mutable_read_chunk();
     to_proto(id_, chunk.mutable_id());
+    chunk.set_stream_name(name_.get_text());
     chunk.set_offset(offset);
     calls_.ids.push_back(context_.rpc.start_call(
         store_, std::move(request), {}, {chunk_timeout, chunk_bytes, TransferPriority::replay},
@@ -71,6 +77,7 @@ class Download : public std::enable_shared_from_this<Download> {
 
   StorageContext& context_;
   NodeId store_;
+  StreamName name_;
   SegmentId id_;
   Callback callback_;
   ChunkCalls calls_;
@@ -130,19 +137,21 @@ void send_segment(StorageContext& context, NodeId store, const OutgoingSegment& 
   }
 }
 
-void download_segment(StorageContext& context, NodeId store, const SegmentId& id,
+void download_segment(StorageContext& context, NodeId store, const StreamName& name,
+                      const SegmentId& id,
                       std::function<void(pb::Status, const SharedBytes&, TimePoint)> callback,
                       TimePoint now) {
-  std::make_shared<Download>(context, store, id, std::move(callback))->request_chunk(0, now);
+  std::make_shared<Download>(context, store, name, id, std::move(callback))->request_chunk(0, now);
 }
 
-void revalidate_segment(StorageContext& context, NodeId store, const SegmentId& id,
-                        const SharedBytes& bytes,
+void revalidate_segment(StorageContext& context, NodeId store, const StreamName& name,
+                        const SegmentId& id, const SharedBytes& bytes,
                         std::function<void(pb::Status, const SharedBytes&, TimePoint)> callback,
                         TimePoint now) {
   const ByteSpan checksum = bytes.get_span().last(sizeof(SegmentHeader::checksum));
   pb::Request request;
   to_proto(id, request.mutable_read_chunk()->mutable_id());
+  request.mutable_read_chunk()->set_stream_name(name.get_text());
   request.mutable_read_chunk()->set_offset(bytes.size() - checksum.size());
   const auto handle_reply = [bytes, checksum, callback = std::move(callback)](const Reply& reply,
                                                                               TimePoint time) {

@@ -42,14 +42,15 @@ void send_segment(StorageContext& context, NodeId store, const OutgoingSegment& 
                   TimePoint now);
 
 /// Reports `STATUS_OK` with bytes whose checksum and id have been verified.
-void download_segment(StorageContext& context, NodeId store, const SegmentId& id,
+void download_segment(StorageContext& context, NodeId store, const StreamName& name,
+                      const SegmentId& id,
                       std::function<void(pb::Status, const SharedBytes&, TimePoint)> callback,
                       TimePoint now);
 
 /// Reports `STATUS_OK` and `bytes` if `store` still has these bytes under `id`. Transfers only the
 /// checksum.
-void revalidate_segment(StorageContext& context, NodeId store, const SegmentId& id,
-                        const SharedBytes& bytes,
+void revalidate_segment(StorageContext& context, NodeId store, const StreamName& name,
+                        const SegmentId& id, const SharedBytes& bytes,
                         std::function<void(pb::Status, const SharedBytes&, TimePoint)> callback,
                         TimePoint now);
 

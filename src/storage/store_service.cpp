@@ -16,6 +16,11 @@ constexpr Duration cache_lifetime = 3s;
 constexpr Duration ingest_node_lifetime = 2min;
 constexpr int page_segment_count = 2048;
 
+/// Two names can have the same `StreamId`, and a token is valid for only one of them.
+bool has_other_name(const StoredExtent& extent, const std::string& requested_name) {
+  return !requested_name.empty() && extent.name.get_text() != requested_name;
+}
+
 }  // namespace
 
 StoreService::StoreService(StorageContext& context, SegmentStore& store)
@@ -113,7 +118,10 @@ void StoreService::erase_upload(const UploadKey& key) {
 
 void StoreService::handle_read(const Caller& caller, const pb::ReadChunk& request, TimePoint now) {
   const SegmentId id = from_proto(request.id());
-  if (const SharedBytes* cached = cache_.find_segment(id)) {
+  if (const StoredExtent* extent = store_.find_extent(get_extent_id(id));
+      extent != nullptr && has_other_name(*extent, request.stream_name())) {
+    context_.rpc.send_status(caller, pb::STATUS_NOT_FOUND, now);
+  } else if (const SharedBytes* cached = cache_.find_segment(id)) {
     send_chunk({caller, request}, *cached, now);
   } else if (const auto load = loads_.find(id); load != loads_.end()) {
     load->second.emplace_back(caller, request);
@@ -182,6 +190,10 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
     if (response.segments_size() >= page_segment_count) {
       to_proto(extent->first.first_segment, response.mutable_next());
       break;
+    }
+    if (has_other_name(extent->second, request.stream_name())) {
+      response.set_has_other_name(true);
+      continue;
     }
     for (const auto& [index, segment] : extent->second.segments) {
       pb::ListedSegment& listed = *response.add_segments();

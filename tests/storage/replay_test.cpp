@@ -54,6 +54,20 @@ TEST_F(ReplayTest, FailsInsteadOfListingTooLittleWhenBothHoldersAreDown) {
   EXPECT_THAT(cluster.fetch_segment(1, name, id).error().message, HasSubstr("no reachable store"));
 }
 
+TEST_F(ReplayTest, HidesRecordingFromOtherNameWithSameId) {
+  name = make_stream_name("e2cd405791ee6d82");
+  const StreamName other_name = make_stream_name("ffd3356230bef6c1");
+  ASSERT_EQ(other_name.get_id(), name.get_id());
+  const SegmentId id = record_segment(0);
+  for (const size_t site : {0, 1}) {
+    // The first fetch fills the caches.
+    EXPECT_TRUE(cluster.fetch_segment(site, name, id));
+    EXPECT_FALSE(cluster.fetch_segment(site, other_name, id));
+    EXPECT_THAT(cluster.list_segments(site, other_name).value(), testing::IsEmpty());
+    EXPECT_TRUE(cluster.check_replay(site, name));
+  }
+}
+
 TEST_F(ReplayTest, ReportsUnknownStreamAndSegment) {
   SegmentId id = record_segment(0);
   EXPECT_TRUE(cluster.list_segments(1, make_stream_name("other"))->empty());
