@@ -113,7 +113,9 @@ void Replayer::start_round(const FetchPtr& fetch, const Locations& locations, Ti
 void Replayer::try_next_holder(const FetchPtr& fetch, TimePoint now) {
   if (!fetch->has_requests()) {
     finish_round(fetch, std::nullopt, now);
-  } else if (!fetch->holders.empty()) {
+    return;
+  }
+  if (!fetch->holders.empty()) {
     const NodeId holder = fetch->holders.back();
     fetch->holders.pop_back();
     const auto handle_result = [this, fetch, holder](pb::Status status, const SharedBytes& bytes,
