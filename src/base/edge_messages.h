@@ -164,6 +164,8 @@ struct ClaimAccepted {
   Epoch epoch;
   /// False if no acknowledgement will come: recording is disabled, or there is only one region.
   bool is_recording = false;
+  /// The frames are recorded in segments whose boundaries and indexes the edge chooses.
+  bool has_edge_segments = false;
 };
 
 enum class CloseReason : uint8_t {

@@ -77,6 +77,7 @@ struct Publisher::Session final : ChannelListener {
   std::optional<Epoch> epoch;
   bool supports_dropped_frames = false;
   bool accepts_renditions = false;
+  bool has_edge_segments = false;
   bool is_abandoned = false;
   bool has_sent_end = false;
   bool has_sent_video = false;
@@ -225,7 +226,9 @@ void Publisher::handle_accepted(Session& session, const proto::native::Accepted&
   session.accepts_renditions = accepted.accepts_renditions();
   was_accepted_ = true;
   is_configuration_due_ = true;
-  is_recording_ = is_recording_ || accepted.is_recording();
+  session.has_edge_segments = accepted.has_edge_segments();
+  // Segments are kept across an edge that does not record, but not across one that cuts its own.
+  is_recording_ = !session.has_edge_segments && (is_recording_ || accepted.is_recording());
   if (!is_recording_) {
     backlog_.skip_edge_segments(session.attempt);
   }
@@ -542,8 +545,9 @@ void Publisher::advance_backfill(TimePoint now) {
     end_stream(now);
   } else if (Session* const session = find_sending_session()) {
     send_backfill_chunk(*session, now);
+    const bool has_work = session->upload || (is_ending_ && backlog_.get_segment_count() == 0);
     backfill_timer_.set_expiry(
-        std::max(now + Duration(1), session->upload ? now : get_next_upload_time()));
+        std::max(now + Duration(1), has_work ? now : get_next_upload_time()));
   }
 }
 
@@ -613,6 +617,9 @@ void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
       entry->upload_time = now + config_.acknowledgement_timeout;
       listener_.handle_segment_sent(session.attempt, session.get_segment_id(chunk.index),
                                     entry->frames, now);
+    }
+    if (session.has_edge_segments) {
+      backlog_.remove_segment(chunk.index);
     }
   }
 }

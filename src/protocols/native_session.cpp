@@ -70,6 +70,7 @@ class NativeSession::PublisherChannel final : public PublicationListener {
     EdgeMessage message;
     to_proto(event.epoch, message.mutable_accepted()->mutable_epoch());
     message.mutable_accepted()->set_is_recording(event.is_recording);
+    message.mutable_accepted()->set_has_edge_segments(event.has_edge_segments);
     message.mutable_accepted()->set_accepts_renditions(true);
     message.mutable_accepted()->set_supports_dropped_frames(true);
     session_.send_control(channel_, message);

@@ -256,6 +256,22 @@ TEST_F(PublisherTest, NumbersSegmentsAfterThoseThatAnEdgeHasCut) {
   EXPECT_EQ(edges["b"].frames.at(0).segment.value().index, 2 * indexes_per_attempt);
 }
 
+TEST_F(PublisherTest, UploadsOnlyEarlierFramesOnceToEdgeThatCutsSegments) {
+  start_live_publisher();
+  send_frames(frames_per_segment);
+  reset_connection("a");
+  send_control("b", [](auto& message) {
+    to_proto(Epoch{1, 7, 2}, message.mutable_accepted()->mutable_epoch());
+    message.mutable_accepted()->set_has_edge_segments(true);
+  });
+  send_frames(2 * frames_per_segment + 1);
+  publisher->end_broadcast(now);
+  advance_time(1s);
+  ASSERT_THAT(edges["b"].segments, ElementsAre(Key(0)));
+  EXPECT_EQ(edges["b"].segments[0], encode_expected_segment(0));
+  EXPECT_TRUE(edges["b"].requests.back().close().ends_stream());
+}
+
 TEST_F(PublisherTest, RefusesOversizedFrame) {
   start_live_publisher();
   const auto outcome =

@@ -288,7 +288,9 @@ void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoi
   publisher.options.record = mode.is_recorded;
   // A client that gets no acknowledgements marks no segments.
   publisher.options.has_client_segments = mode.has_client_segments;
-  events_.post_event(publisher.worker, ClaimAccepted{id, epoch, mode.is_acknowledged});
+  events_.post_event(publisher.worker,
+                     ClaimAccepted{id, epoch, mode.is_acknowledged,
+                                   mode.is_recorded && !mode.has_client_segments});
   events_.handle_publication_event({PublicationEventType::started, publisher.name, epoch});
 }
 
