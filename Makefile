@@ -21,6 +21,7 @@ test: all build/tools/usr/bin/promtool build/released/zephyr build/released/8b53
 	cmake --build --preset release
 	ctest --preset release --parallel $$(nproc)
 	/usr/bin/python3 -m pytest tests/audit tests/e2e --numprocesses $$(( ($$(nproc) + 3) / 4 ))
+	/usr/bin/python3 -m pytest tests/known_issues -rsxX --numprocesses $$(( ($$(nproc) + 3) / 4 ))
 
 # The releases 0.2.0 and 0.3.0, from which the upgrade tests start.
 build/released/zephyr: RELEASED_COMMIT = 5e72855

@@ -14,7 +14,7 @@ declare -A groups=(
   [demo]="ffmpeg"
   [bench]="ethtool iperf3 iproute2"
   [test]="ffmpeg git openssl python3-pytest python3-pytest-xdist python3-selenium chromium
-    curl iproute2 nftables python3-aiortc python3-cryptography
+    curl e2fsprogs mount iproute2 nftables python3-aiortc python3-cryptography
     chromium-driver firefox-esr npm"
   [thread]="clang-19 libclang-rt-19-dev llvm-19"
   [fuzz]="clang-19 libclang-rt-19-dev ffmpeg"

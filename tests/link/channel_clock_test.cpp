@@ -1,5 +1,6 @@
 // Translation of deadlines between the clocks of a channel's ends.
 
+#include "known_issue.h"
 #include "link/channel_fixture.h"
 
 namespace zephyr {
@@ -146,6 +147,14 @@ TEST_F(DeadlineTranslationTest, IsExactAfterPauseBeyondTheRangeOfTruncatedDeadli
   start_link({.delay_ms = 20});
   link->ends[1].resume_time = link->get_time() + 600s;
   EXPECT_NEAR(measure_error_ms(601s), 0, 2);
+}
+
+TEST_F(DeadlineTranslationTest, KnownIssueIsExactDuringForwardQueueOfOverTenMinutes) {
+  start_link({.delay_ms = 20});
+  set_delays(220, 20);
+  link->run_for(700s);
+  const double error_ms = measure_error_ms();
+  expect_known_issue([&] { EXPECT_LT(error_ms, 10); });
 }
 
 }  // namespace

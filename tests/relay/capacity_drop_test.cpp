@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -70,6 +71,15 @@ TEST_P(CapacityDropTest, DeliversTheKeptStreamsWhileTheCapacityStaysLow) {
   const DeliveryCounts counts = count_frames(15s, 40s);
   EXPECT_GT(counts.get_on_time_ratio(), 0.4);
   EXPECT_LT(counts.missed_count - counts.shed_count, counts.on_time_count / 50);
+}
+
+TEST_P(CapacityDropTest, KnownIssueLosesOnlyShedFramesWhenTheCapacityDrops) {
+  workload.run_until(5s);
+  set_capacity(8);
+  const DeliveryCounts counts = count_frames(5s, 10s);
+  ASSERT_GT(counts.shed_count, 0);
+  expect_known_issue(
+      [&] { EXPECT_LT(counts.missed_count - counts.shed_count, counts.on_time_count / 100); });
 }
 
 INSTANTIATE_TEST_SUITE_P(Links, CapacityDropTest,

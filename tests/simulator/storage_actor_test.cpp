@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "metric_sum.h"
 #include "simulator/simulation.h"
 #include "wire/segment_format.h"
@@ -111,6 +112,15 @@ TEST_F(StorageActorTest, PausedActorsDelayNoFrameAndLoseNone) {
   simulation.run_for(3s);
   EXPECT_FALSE(get_core().has_pending_segments());
   EXPECT_EQ(count_replayed_frames(), 50);
+}
+
+TEST_F(StorageActorTest, KnownIssueStarvedActorInterruptsNoLiveStream) {
+  constexpr size_t sent_count = 3 * max_queued_bytes / frame_bytes / 2;
+  start_session();
+  simulation.pause_storage(ingest_node, sent_count * frame_interval);
+  send_frames(sent_count);
+  simulation.run_for(1s);
+  expect_known_issue([&] { EXPECT_EQ(get_events<PublisherClosed>().size(), 0); });
 }
 
 TEST_F(StorageActorTest, SlowThreadStartsOneSegmentOfItsBacklogPerIteration) {

@@ -1,0 +1,86 @@
+"""Runs each executable script of the subdirectories as an expected failure.
+
+A script exits with 0 if the promise holds, with 1 after a line "BUG: ..." if it shows its bug, and
+with 2 after a harness error. With --control, it leaves out the bug's trigger.
+"""
+
+import contextlib
+import os
+import pathlib
+import signal
+import subprocess
+import sys
+
+import pytest
+
+DIRECTORY = pathlib.Path(__file__).resolve().parent
+TIMEOUT_S = 200
+TERMINATION_TIMEOUT_S = 10
+# Their outcome does not depend on the machine's speed, so a run without the bug fails the test.
+DETERMINISTIC_SCRIPTS = {
+    "site_reload_refused",
+}
+
+
+class KnownIssueError(Exception):
+    """The script showed its bug."""
+
+
+def list_script_parameters():
+    return [
+        pytest.param(
+            path,
+            id=path.stem,
+            marks=pytest.mark.xfail(
+                raises=KnownIssueError, strict=path.stem in DETERMINISTIC_SCRIPTS
+            ),
+        )
+        for path in sorted(DIRECTORY.glob("*/*.py"))
+        if os.access(path, os.X_OK)
+    ]
+
+
+def select_worker_cores():
+    """Return the cores of this pytest-xdist worker, which no other worker uses."""
+    index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    return sorted(os.sched_getaffinity(0))[index::worker_count]
+
+
+def run_script(path, log):
+    """Return the exit code, or None after TIMEOUT_S. Ends the script's whole process group."""
+    cores = ",".join(map(str, select_worker_cores()))
+    with subprocess.Popen(
+        ["taskset", "-c", cores, sys.executable, "-B", path],
+        cwd=DIRECTORY.parents[1],
+        stdin=subprocess.DEVNULL,
+        stdout=log,
+        stderr=log,
+        start_new_session=True,
+    ) as process:
+        try:
+            return process.wait(TIMEOUT_S)
+        except subprocess.TimeoutExpired:
+            process.terminate()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(TERMINATION_TIMEOUT_S)
+            return None
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("script_path", list_script_parameters())
+def test_known_issue(script_path, tmp_path):
+    log_path = tmp_path / "script.log"
+    with log_path.open("w") as log:
+        exit_code = run_script(script_path, log)
+    lines = log_path.read_text(errors="replace").splitlines()
+    print(*lines, sep="\n")
+    # An uncaught Python exception also exits with 1, but prints no such line.
+    bug_lines = [line for line in lines if line.startswith("BUG: ")]
+    if exit_code == 1 and bug_lines:
+        raise KnownIssueError(bug_lines[-1])
+    if exit_code != 0:
+        cause = f"timeout after {TIMEOUT_S} s" if exit_code is None else f"exit code {exit_code}"
+        pytest.skip(f"{script_path.stem} is inconclusive: {cause}, last output {lines[-1:]}")

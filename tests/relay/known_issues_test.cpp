@@ -1,0 +1,55 @@
+// Open bugs of routing and shedding, as expected failures in the simulator.
+
+#include <fmt/format.h>
+
+#include "known_issue.h"
+#include "relay/simulated_workload.h"
+
+namespace zephyr {
+namespace {
+
+/// 40 streams of 500 kbit/s cross `hub`. The next path has `detour_mbps`, and the third is idle.
+Scenario create_transit_scenario(int detour_mbps) {
+  return parse_scenario(fmt::format(R"(
+name = "transit"
+duration_s = 20
+sites = [
+  {{name = "src", region = "r", latitude = 0, longitude = 0}},
+  {{name = "alt", region = "r", latitude = 0, longitude = 1}},
+  {{name = "far", region = "r", latitude = 1, longitude = 0}},
+  {{name = "hub", region = "r", latitude = 50, longitude = 0}},
+  {{name = "dst", region = "r", latitude = 60, longitude = 0}},
+]
+links = [
+  {{sites = ["src", "hub"], delay_ms = 40, capacity_mbps = 1000}},
+  {{sites = ["hub", "dst"], delay_ms = 20, capacity_mbps = 1000}},
+  {{sites = ["src", "alt"], delay_ms = 5, capacity_mbps = 1000}},
+  {{sites = ["alt", "dst"], delay_ms = 70, capacity_mbps = {}}},
+  {{sites = ["src", "far"], delay_ms = 5, capacity_mbps = 1000}},
+  {{sites = ["far", "dst"], delay_ms = 90, capacity_mbps = 1000}},
+]
+publishers = [{{group = "s", count = 40, sites = ["src"], bitrate_kbps = 500, ramp_s = 2, record = false}}]
+viewers = [{{group = "s", count = 400, sites = ["dst"], zipf_exponent = 0, start_s = 2, ramp_s = 0.2}}]
+)",
+                                    detour_mbps),
+                        "transit");
+}
+
+uint64_t count_frames_missed_at_transit_failure(int detour_mbps) {
+  SimulatedWorkload workload({.step_interval = 1ms}, create_transit_scenario(detour_mbps));
+  workload.run_until(6s);
+  const uint64_t initial_count = workload.get_counts().missed_count;
+  workload.apply_event(
+      parse_json_event(R"({"type": "kill_site", "site": "hub"})", workload.get_scenario()));
+  workload.run_until(9s);
+  return workload.get_counts().missed_count - initial_count;
+}
+
+TEST(RoutingKnownIssueTest, TransitFailureLosesNoFrameBesideAnIdlePath) {
+  ASSERT_EQ(count_frames_missed_at_transit_failure(1000), 0);
+  const uint64_t missed_count = count_frames_missed_at_transit_failure(5);
+  expect_known_issue([&] { EXPECT_EQ(missed_count, 0); });
+}
+
+}  // namespace
+}  // namespace zephyr
