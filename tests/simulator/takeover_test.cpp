@@ -186,6 +186,37 @@ TEST_F(TakeoverTest, ReportsTheLastFramesOfASessionThatClosesWithoutLeases) {
   EXPECT_EQ(first_session_gap_end_.value, sessions_[PublisherId{0}].next_sequence.value);
 }
 
+/// The parameter says whether the publisher leaves during the lapse.
+class LongLapseTest : public TakeoverTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LongLapseTest, AdmitsEveryHeldFrameWhenTheLeasesResume) {
+  const NodeId edge = get_node("sin");
+  start_watched_sessions("sin", "sin");
+  simulation_.set_node_isolated(edge, true);
+  send_frames_for(1s);
+  if (GetParam()) {
+    simulation_.submit_command(edge, ClosePublisher{PublisherId{0}, true});
+  } else {
+    // 100 frames of 24 Mbit/s, and as many audio frames as 6 s have.
+    const SharedBytes large_payload(Bytes(100'000));
+    Session& session = sessions_[PublisherId{0}];
+    for (int index = 0; index < 400; ++index) {
+      simulation_.submit_command(
+          edge, PublishFrame{PublisherId{0},
+                             std::exchange(session.next_sequence, session.next_sequence + 1),
+                             simulation_.get_node_time(edge),
+                             index < 100 ? MediaFrame{.payload = large_payload} : media_});
+    }
+  }
+  simulation_.run_for(2500ms);
+  simulation_.set_node_isolated(edge, false);
+  simulation_.run_for(10s);
+  EXPECT_GT(sum_metric(*simulation_.find_core(edge), "session_failed_lease_checks_total"), 0);
+  EXPECT_EQ(sum_metric(*simulation_.find_core(edge), "unleased_frames_total"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Publishers, LongLapseTest, testing::Bool());
+
 TEST_F(TakeoverTest, WaitsForNoLongerLeaseIfTheOldSiteStopsReceiving) {
   start_watched_sessions("cgk", "bkk");
   send_frames_for(1s);

@@ -6,10 +6,13 @@
 namespace zephyr {
 namespace {
 
-/// For each publisher; about 3 s of video and audio. Further frames are dropped.
-constexpr size_t max_held_frame_count = 256;
+/// For each publisher; about 3 s of video and audio.
 constexpr size_t max_held_bytes = size_t{2} << 20;
-/// How long a closed publisher's held frames wait for the leases, which take a few round trips.
+/// For a publisher that cannot send its frames again: 100 Mbit/s for the longest lapse that a
+/// session survives, while all publishers together hold less than `max_total_held_bytes`.
+constexpr size_t max_recording_held_bytes = size_t{256} << 20;
+constexpr size_t max_total_held_bytes = size_t{1} << 30;
+/// How long a closed publisher's viewers wait for the leases, which take a few round trips.
 constexpr Duration max_close_delay = 2s;
 /// Limits the cost of checking the leases of every publisher that has held frames.
 constexpr Duration lease_check_interval = 25ms;
@@ -98,7 +101,7 @@ void NodeCore::admit_held_frames(Publisher& publisher, TimePoint now) {
   for (PublishFrame& frame : std::exchange(publisher.held_frames, {})) {
     admit_frame(publisher, frame, now);
   }
-  publisher.held_bytes = 0;
+  total_held_bytes_ -= std::exchange(publisher.held_bytes, 0);
 }
 
 void NodeCore::resume_held_publishers(TimePoint now) {
@@ -121,9 +124,11 @@ void NodeCore::hold_frame(PublishFrame&& frame) {
     Publisher& publisher = entry->second;
     held_publishers_.insert(frame.publisher);
     record_unsent_frame(publisher, frame.sequence);
-    const size_t size = frame.media.count_payload_bytes();
-    if (publisher.held_frames.size() < max_held_frame_count &&
-        publisher.held_bytes + size <= max_held_bytes) {
+    const size_t size = sizeof(frame) + frame.media.count_payload_bytes();
+    const bool is_extended =
+        publisher.needs_held_frames() && total_held_bytes_ + size <= max_total_held_bytes;
+    if (publisher.held_bytes + size <= (is_extended ? max_recording_held_bytes : max_held_bytes)) {
+      total_held_bytes_ += size;
       publisher.held_bytes += size;
       publisher.held_frames.push_back(std::move(frame));
       return;
@@ -231,6 +236,11 @@ void NodeCore::close_all_publishers(TimePoint now) {
       workers.emplace(id, publisher.worker);
     }
   }
+  for (auto entry = pending_closes_.begin(); entry != pending_closes_.end();) {
+    if (const auto [command, deadline] = (entry++)->second; deadline == never) {
+      close_publisher(command, now);
+    }
+  }
   for (const auto& [id, worker] : workers) {
     post_publisher_event(id, PublisherClosed{id, CloseReason::unavailable,
                                              "this edge is stopping; connect to another edge"});
@@ -242,8 +252,15 @@ void NodeCore::complete_pending_closes(TimePoint now) {
   for (auto entry = pending_closes_.begin(); entry != pending_closes_.end();) {
     // Closing erases the entry.
     const auto [command, deadline] = (entry++)->second;
-    if (publishers_.at(command.publisher).held_frames.empty() || now >= deadline) {
+    const Publisher& publisher = publishers_.at(command.publisher);
+    if (publisher.held_frames.empty() || (now >= deadline && !publisher.needs_held_frames())) {
       close_publisher(command, now);
+    } else if (now >= deadline) {
+      // The frames have expired for viewers. They are recorded if the session resumes.
+      pending_closes_.at(command.publisher).deadline = never;
+      for (const StreamId stream : publisher.list_streams()) {
+        backbone_.finish_sending(stream, {*publisher.epoch, publisher.end_sequence, true}, now);
+      }
     }
   }
 }
@@ -320,6 +337,7 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
     return;
   }
   unleased_frame_count_ += entry.mapped().held_frames.size();
+  total_held_bytes_ -= entry.mapped().held_bytes;
   events_.handle_publication_event({cause, entry.mapped().name, *entry.mapped().epoch});
   if (entry.mapped().options.record) {
     storage_.stop_recording(id);

@@ -103,7 +103,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     PublishOptions options;
     /// Set once the claim is accepted.
     std::optional<Epoch> epoch;
-    /// Frames that arrived while the leases had lapsed, and their payload bytes.
+    /// Frames that arrived while the leases had lapsed, and their memory in bytes.
     std::vector<PublishFrame> held_frames;
     size_t held_bytes = 0;
     /// After the last frame, whether it was admitted, held or dropped.
@@ -112,6 +112,11 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
     ConfigurationRepeater configuration_repeater;
     /// Null until a frame has had lower renditions.
     std::unique_ptr<RenditionSplitter> splitter;
+
+    /// False if the publisher uploads its segments again, or has no recording.
+    [[nodiscard]] bool needs_held_frames() const {
+      return options.record && !options.has_client_segments;
+    }
 
     /// The streams of the session's renditions; the first is the published one.
     [[nodiscard]] auto list_streams() const {
@@ -124,6 +129,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   /// The close of a publisher whose held frames still wait for the leases.
   struct PendingClose {
     ClosePublisher command;
+    /// `never` once the viewers know the session's end, and only the recording waits.
     TimePoint deadline;
   };
 
@@ -209,6 +215,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   absl::flat_hash_map<StreamId, PublisherId> accepted_publishers_;
   /// Subsets of `publishers_`; ordered, so that simulations are deterministic.
   std::set<PublisherId> held_publishers_;
+  /// The sum of `Publisher::held_bytes`.
+  size_t total_held_bytes_ = 0;
   std::map<PublisherId, PendingClose> pending_closes_;
   TimePoint next_lease_check_time_ = TimePoint::min();
   absl::flat_hash_map<RequestId, WorkerIndex> request_workers_;
