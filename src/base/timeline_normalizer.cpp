@@ -34,7 +34,13 @@ void TimelineNormalizer::normalize_frame(MediaFrame& frame, TimePoint arrival_ti
   std::optional<TrackState>& track = tracks_[std::to_underlying(frame.track)];
   const std::optional<TrackState>& other = tracks_[1 - std::to_underlying(frame.track)];
   if (track) {
-    track->offset = select_offset(*track, (other ? other : track)->offset, input_time, elapsed);
+    const Duration offset =
+        select_offset(*track, (other ? other : track)->offset, input_time, elapsed);
+    if (std::exchange(track->offset, offset) != offset) {
+      track->step_origin.reset();
+    } else if (input_time > track->input_time + max_backward_step) {
+      track->step_origin = {track->input_time, *last_arrival_time_};
+    }
     frame.decode_time = input_time + track->offset;
     if (frame.decode_time <= track->output_time) {
       frame.decode_time = track->output_time + min_frame_interval;
@@ -63,8 +69,9 @@ Duration TimelineNormalizer::select_offset(const TrackState& track, Duration oth
                                            Duration input_time, Duration elapsed) const {
   const Duration max_time = clock_time_ + lead_ + max_forward_step_;
   const Duration own_time = input_time + track.offset;
-  const bool is_continuous =
-      input_time >= track.input_time - max_backward_step && own_time <= max_time;
+  const bool is_continuous = (input_time >= track.input_time - max_backward_step ||
+                              reverts_forward_step(track, input_time)) &&
+                             own_time <= max_time;
 
   // The tracks cross a jump one after the other, and a paused track may show no sign of it.
   const Duration shared_time = input_time + other_offset;
@@ -75,6 +82,16 @@ Duration TimelineNormalizer::select_offset(const TrackState& track, Duration oth
   }
   return is_continuous ? track.offset
                        : compute_new_offset(input_time, std::max(elapsed, track.frame_interval));
+}
+
+bool TimelineNormalizer::reverts_forward_step(const TrackState& track, Duration input_time) const {
+  if (!track.step_origin) {
+    return false;
+  }
+  const auto [origin_time, arrival_time] = *track.step_origin;
+  const Duration elapsed = *last_arrival_time_ - arrival_time;
+  return elapsed <= max_backward_step && input_time >= origin_time &&
+         input_time <= origin_time + elapsed + max_backward_step;
 }
 
 bool TimelineNormalizer::is_within_track_skew(Duration time) const {

@@ -30,11 +30,15 @@ class TimelineNormalizer {
     Duration frame_interval{};
     /// How far the last frame was behind `newest_time_`.
     Duration lag{};
+    /// The input time before the last long forward step, and when that step arrived.
+    std::optional<std::pair<Duration, TimePoint>> step_origin;
   };
 
   /// Returns the offset for a frame of `track`, which has started.
   [[nodiscard]] Duration select_offset(const TrackState& track, Duration other_offset,
                                        Duration input_time, Duration elapsed) const;
+  /// True if `input_time` continues the times from before the last forward step of `track`.
+  [[nodiscard]] bool reverts_forward_step(const TrackState& track, Duration input_time) const;
   /// True if the first frame after a track's start or change of offset can have `time`.
   [[nodiscard]] bool is_within_track_skew(Duration time) const;
   /// Returns the offset that places `input_time` after every earlier frame.

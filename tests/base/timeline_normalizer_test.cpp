@@ -121,6 +121,17 @@ TEST_F(TimelineNormalizerTest, ClampsJitterAndSingleWrongTimestampWithoutLasting
   publish_range(3s + frame_interval, 4s, 0s);
 }
 
+TEST_F(TimelineNormalizerTest, LeavesNoOffsetAfterTimestampThatIsTooHighButNoJump) {
+  publish_range(0s, 2s, 0s);
+  EXPECT_EQ(publish_frame(Track::audio, 2900ms), 2900ms);
+  for (Duration time = 2s + frame_interval; time < 3s; time += frame_interval) {
+    now_ += frame_interval;
+    EXPECT_LT(publish_frame(Track::audio, time), 3s);
+    EXPECT_EQ(publish_frame(Track::video, time), time);
+  }
+  publish_range(3s, 4s, 0s);
+}
+
 TEST(TimelineNormalizerPropertyTest, EachTrackRisesForAnyInput) {
   EXPECT_TRUE(rc::check([] {
     TimelineNormalizer normalizer;
