@@ -41,7 +41,7 @@ inline constexpr uint8_t rtmp_version = 3;
 inline constexpr size_t rtmp_handshake_size = 1536;
 /// The size of the chunks that this module writes. Its peer needs `set_chunk_size` first.
 inline constexpr size_t rtmp_output_chunk_size = 65536;
-/// The acknowledgement window until the peer sets one.
+/// The acknowledgement window that the edge asks of its peers.
 inline constexpr uint32_t rtmp_default_window_bytes = 2'500'000;
 
 /// The first chunk's header always has the full form, so it does not depend on earlier messages
@@ -67,7 +67,9 @@ class RtmpChunkReader {
   /// after which the reader is unusable.
   Result<void> read_messages(ByteSpan data, const MessageHandler& handle_message);
 
-  /// Returns the received byte count modulo 2^32 if the peer is due an acknowledgement.
+  /// Returns the received byte count modulo 2^32 if the peer is due an acknowledgement. A peer
+  /// that has set no window gets none: data for a closed socket would reset the connection, and
+  /// destroy the media that an encoder has left in its send queue.
   std::optional<uint32_t> take_acknowledgement();
 
  private:
@@ -99,7 +101,7 @@ class RtmpChunkReader {
   size_t remaining_chunk_bytes_ = 0;
   size_t buffered_bytes_ = 0;
 
-  uint32_t window_bytes_ = rtmp_default_window_bytes;
+  uint64_t window_bytes_ = UINT64_MAX;
   uint64_t received_bytes_ = 1 + 2 * rtmp_handshake_size;
   uint64_t acknowledged_bytes_ = 0;
 };

@@ -252,7 +252,8 @@ class RtmpConnection final : public ConnectionHandler {
     const AmfObject server = {{"fmsVer", "FMS/3,0,1,123"}, {"capabilities", 31.0}};
     connection_.send_bytes(
         serialize_rtmp_control(RtmpMessageType::window_size, rtmp_default_window_bytes));
-    connection_.send_bytes(serialize_rtmp_peer_bandwidth(rtmp_default_window_bytes));
+    // Some clients make this their acknowledgement window; ffmpeg reads it as a signed number.
+    connection_.send_bytes(serialize_rtmp_peer_bandwidth(INT32_MAX));
     connection_.send_bytes(
         serialize_rtmp_control(RtmpMessageType::set_chunk_size, rtmp_output_chunk_size));
     connection_.send_bytes(serialize_rtmp_command(0, {"_result", transaction_id, server, status}));

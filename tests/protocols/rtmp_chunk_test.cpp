@@ -95,8 +95,9 @@ TEST(RtmpChunkTest, AllocatesAsBytesArriveNotAsDeclared) {
 TEST(RtmpChunkTest, AcknowledgesModulo4GiB) {
   RtmpChunkReader reader(1 << 20);
   const auto ignore_message = [](const RtmpMessage&) -> Result<void> { return {}; };
-  const Bytes preamble =
-      serialize_rtmp_control(RtmpMessageType::set_chunk_size, rtmp_output_chunk_size);
+  Bytes preamble = serialize_rtmp_control(RtmpMessageType::set_chunk_size, rtmp_output_chunk_size);
+  ByteWriter(preamble).write_bytes(
+      serialize_rtmp_control(RtmpMessageType::window_size, rtmp_default_window_bytes));
   ASSERT_TRUE(reader.read_messages(preamble, ignore_message));
   const Bytes message = serialize_rtmp_message({RtmpMessageType::video}, Bytes(60'000));
   uint64_t sent_bytes = 3073 + preamble.size();

@@ -293,5 +293,12 @@ TEST_F(RtmpConnectionTest, ReconnectRequestNamesAlternateEdgeOnlyIfItServesRtmp)
   }
 }
 
+TEST_F(RtmpConnectionTest, SendsNoAcknowledgementToPublisherThatSetsNoWindow) {
+  RtmpClient publisher = start_publisher();
+  publisher.send_media(video, 0, make_avc_tag(true, 2 * rtmp_default_window_bytes));
+  publisher.send_bytes(serialize_rtmp_user_event(RtmpUserEvent::ping_request, 1));
+  EXPECT_EQ(read_next(publisher).header.type, RtmpMessageType::user_control);
+}
+
 }  // namespace
 }  // namespace zephyr
