@@ -9,6 +9,10 @@ namespace {
 constexpr Duration min_blocking_read_delay = 300ms;
 /// The sender has caught up once a frame is at most this late.
 constexpr Duration max_arrival_jitter = 100ms;
+/// A sender is catching up while its least delay falls by `min_catch_up_step` per
+/// `catch_up_timeout`, which exceeds the usual keyframe interval.
+constexpr Duration min_catch_up_step = 10ms;
+constexpr Duration catch_up_timeout = 3s;
 
 }  // namespace
 
@@ -16,12 +20,19 @@ TimePoint IngestTimeEstimator::estimate_ingest_time(TimePoint arrival_time, Dura
                                                     TimePoint now) {
   TimePoint ingest_time = arrival_time;
   if (const Duration age = now - arrival_time; age >= min_blocking_read_delay) {
-    // An encoder whose clock stops while it is blocked never catches up, so the backlog may last
-    // only as long as the pause did.
+    // An encoder whose clock stops while it is blocked never catches up, so without progress
+    // the backlog lasts only as long as the pause did.
+    min_backlog_delay_.reset();
     backlog_end_time_ = std::max(backlog_end_time_, now + age);
   } else if (origin_time_ && now < backlog_end_time_ &&
              arrival_time - (*origin_time_ + decode_time) > max_arrival_jitter) {
     ingest_time = *origin_time_ + decode_time;
+    const Duration delay = arrival_time - ingest_time;
+    min_backlog_delay_ = min_backlog_delay_.value_or(delay);
+    if (delay <= *min_backlog_delay_ - min_catch_up_step) {
+      min_backlog_delay_ = delay;
+      backlog_end_time_ = std::max(backlog_end_time_, now + catch_up_timeout);
+    }
   } else {
     origin_time_ = arrival_time - decode_time;
     backlog_end_time_ = TimePoint::min();

@@ -20,6 +20,8 @@ class IngestTimeEstimator {
   /// When a frame with decode time 0 would have arrived, by the last frame that did not wait.
   std::optional<TimePoint> origin_time_;
   TimePoint backlog_end_time_ = TimePoint::min();
+  /// The least delay in the current backlog of a frame that waited at the sender.
+  std::optional<Duration> min_backlog_delay_;
   TimePoint last_ingest_time_ = TimePoint::min();
 };
 

@@ -44,5 +44,15 @@ TEST_F(IngestTimeEstimatorTest, ResumesEncoderWhoseClockStopped) {
   EXPECT_EQ(estimate_time(11s, 7s, 11s), 11s);
 }
 
+TEST_F(IngestTimeEstimatorTest, DatesBacklogThatTakesLongerThanThePauseToClear) {
+  pause_edge();
+  // The uplink carries 1.25 times the bitrate, and the first frame is 4 s late.
+  for (Duration time{}; time < 15s; time += 1s) {
+    const Duration decode_time = 2s + time * 5 / 4;
+    EXPECT_EQ(estimate_time(6s + time, decode_time, 6s + time), decode_time);
+  }
+  EXPECT_EQ(estimate_time(22s, 21950ms, 22s), 22s);
+}
+
 }  // namespace
 }  // namespace zephyr
