@@ -54,13 +54,22 @@ Duration StreamFrameBuilder::rebase_decode_time(const Frame& frame) {
         frame.ingest_time - last_ingest_time_, min_session_time_step, max_session_time_step));
     decode_time_offset_ = max_decode_time_ + step - frame.media.decode_time;
     configuration_ = nullptr;
+    is_track_behind_.fill(true);
   }
   epoch_ = frame.epoch;
   last_ingest_time_ = frame.ingest_time;
   // The modulus keeps sums from overflowing, and is a multiple of FLV's 2^32 ms.
   constexpr Duration modulus = std::chrono::milliseconds(int64_t{1} << 48);
-  const Duration decode_time =
+  Duration decode_time =
       std::max(frame.media.decode_time + decode_time_offset_, Duration::zero()) % modulus;
+  // A track that starts far behind the session's first frame catches up in steps of 1 ms.
+  std::optional<Duration>& last_time = last_decode_times_[std::to_underlying(frame.media.track)];
+  bool& is_behind = is_track_behind_[std::to_underlying(frame.media.track)];
+  is_behind = is_behind && last_time && decode_time < *last_time + 1ms;
+  if (is_behind) {
+    decode_time = *last_time + 1ms;
+  }
+  last_time = decode_time;
   max_decode_time_ = std::max(max_decode_time_, decode_time);
   return decode_time;
 }

@@ -56,6 +56,9 @@ class StreamFrameBuilder {
   std::shared_ptr<const CodecConfiguration> configuration_;
   Duration decode_time_offset_{};
   Duration max_decode_time_{};
+  /// By track: the last decode time, and whether the current session has yet to pass it.
+  std::array<std::optional<Duration>, 2> last_decode_times_;
+  std::array<bool, 2> is_track_behind_{};
   TimePoint last_ingest_time_;
 };
 

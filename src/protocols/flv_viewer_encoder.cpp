@@ -39,7 +39,17 @@ void FlvViewerEncoder::write_frame(const StreamFrame& frame, OutputBatch& output
   if (frame.configuration != configuration_ || frame.frame->epoch != epoch_) {
     write_configuration(frame, output);
   }
-  if (frame.frame->media.track == Track::video ? tracks_.has_video : tracks_.has_audio) {
+  const MediaFrame& media = frame.frame->media;
+  if (media.is_keyframe) {
+    interruption_reason_.reset();
+  }
+  if (media.track == Track::video && interruption_reason_) {
+    write_gap({.epoch = epoch_,
+               .first = frame.frame->sequence,
+               .last = frame.frame->sequence,
+               .reason = *interruption_reason_},
+              output);
+  } else if (media.track == Track::video ? tracks_.has_video : tracks_.has_audio) {
     write_media_tag(frame, timestamp_ms_, output);
   }
 }
@@ -82,6 +92,9 @@ void FlvViewerEncoder::write_configuration(const StreamFrame& frame, OutputBatch
 }
 
 void FlvViewerEncoder::write_gap(const Gap& gap, OutputBatch& output) {
+  if (!gap.is_disposable) {
+    interruption_reason_ = gap.reason;
+  }
   if (!configuration_) {
     return;
   }
@@ -123,8 +136,9 @@ void FlvViewerEncoder::write_flow_state(FlowState state, OutputBatch& output) {
 
 void FlvViewerEncoder::write_stream_state(const Epoch& epoch, StreamState state,
                                           OutputBatch& output) {
+  has_seen_broadcast_ |= configuration_ || state == StreamState::live;
   // A viewer that arrives after one broadcast waits for the next.
-  if (!configuration_ || connection_ == nullptr || epoch < epoch_) {
+  if (!has_seen_broadcast_ || connection_ == nullptr || epoch < epoch_) {
     return;
   }
   if (state != StreamState::ended) {

@@ -56,6 +56,9 @@ class FlvViewerEncoder : public ViewerEncoder {
   bool carries_video_ = false;
   bool carries_audio_ = false;
   bool is_overdue_ = false;
+  bool has_seen_broadcast_ = false;
+  /// Set from a gap to the next keyframe. Players would decode the video between them with errors.
+  std::optional<GapReason> interruption_reason_;
   FlvTracks tracks_;
 };
 

@@ -12,6 +12,8 @@ namespace {
 
 /// From the ingest of a session's first frame. It leaves the held frames within their deadline.
 constexpr Duration second_track_timeout = 350ms;
+/// Held output is released this long before the connection's own timer closes it.
+constexpr Duration close_margin = 10ms;
 
 /// The FLV header fixes a browser player's tracks, and a publisher need not announce one that
 /// starts late. If a viewer starts with a session that has one track, its output waits for the
@@ -42,21 +44,37 @@ class HttpFlvViewer final : public FlvFileEncoder,
   void write_start(const Frame& first_frame, OutputBatch& output) override {
     Worker& worker = get_connection().get_worker();
     const Duration timeout = first_frame.ingest_time + second_track_timeout - worker.get_time();
+    has_started_ = true;
+    held_.reset();
     if (has_both_tracks() || first_frame.sequence.value > 0 || timeout <= Duration::zero()) {
       FlvFileEncoder::write_start(first_frame, output);
-      return;
+    } else {
+      hold_output(timeout);
     }
+  }
+
+  void hold_output(Duration timeout) {
+    Worker& worker = get_connection().get_worker();
     held_ =
         std::make_unique<HeldOutput>(boost::asio::steady_timer(worker.get_io_context(), timeout));
-    held_->timer.async_wait([weak_self = weak_from_this()](const auto& /*error*/) {
-      if (const auto self = weak_self.lock(); self && self->held_) {
-        self->get_connection().send_bytes(self->release_output());
+    held_->timer.async_wait([weak_self = weak_from_this()](const auto& error) {
+      const auto self = weak_self.lock();
+      if (error || !self || !self->held_) {
+        return;
+      }
+      self->get_connection().send_bytes(self->release_output());
+      if (!self->has_started_) {
+        self->get_connection().close_after_sending();
       }
     });
   }
 
   void write_tag(FlvTagType type, uint32_t timestamp_ms, ByteSpan body,
                  OutputBatch& output) override {
+    // Only a broadcast's end precedes the first frame. The header waits for a republish's tracks.
+    if (!has_started_) {
+      hold_output(republish_timeout - close_margin);
+    }
     write_or_hold(output, [&](OutputBatch& batch) {
       FlvFileEncoder::write_tag(type, timestamp_ms, body, batch);
     });
@@ -64,9 +82,39 @@ class HttpFlvViewer final : public FlvFileEncoder,
 
   void write_media_tag(const StreamFrame& frame, uint32_t timestamp_ms,
                        OutputBatch& output) override {
+    const MediaFrame& media = frame.frame->media;
+    const uint32_t tag_time_ms =
+        media.track == Track::video ? select_video_timestamp(frame, timestamp_ms) : timestamp_ms;
+    if (tag_time_ms != timestamp_ms) {
+      // The tag header that all viewers share has `timestamp_ms`.
+      Bytes body = serialize_media_header(frame);
+      ByteWriter(body).write_bytes(create_payload_prefix(frame));
+      ByteWriter(body).write_bytes(media.payload.get_span());
+      write_tag(FlvTagType::video, tag_time_ms, body, output);
+      return;
+    }
     write_or_hold(output, [&](OutputBatch& batch) {
       FlvFileEncoder::write_media_tag(frame, timestamp_ms, batch);
     });
+  }
+
+  /// mpegts.js bridges an interval by extending the picture before it, but loses that picture at a
+  /// new record, and then stalls at the hole. So the first picture of a new record starts one frame
+  /// interval after the last one, and covers the interval itself.
+  uint32_t select_video_timestamp(const StreamFrame& frame, uint32_t timestamp_ms) {
+    if (video_configuration_) {
+      const uint32_t step_ms = timestamp_ms - video_timestamp_ms_;
+      if (frame.configuration == video_configuration_ ||
+          frame.configuration->video_record == video_configuration_->video_record) {
+        video_interval_ms_ = std::max(step_ms, 1U);
+      } else {
+        timestamp_ms = video_timestamp_ms_ + std::min(step_ms, video_interval_ms_);
+      }
+    }
+    if (frame.configuration != video_configuration_) {
+      video_configuration_ = frame.configuration;
+    }
+    return video_timestamp_ms_ = timestamp_ms;
   }
 
   /// Lets mpegts.js start in video with intra refresh.
@@ -98,6 +146,11 @@ class HttpFlvViewer final : public FlvFileEncoder,
 
   std::unique_ptr<Subscription> subscription_;
   std::unique_ptr<HeldOutput> held_;
+  bool has_started_ = false;
+  /// These describe the last video frame.
+  std::shared_ptr<const CodecConfiguration> video_configuration_;
+  uint32_t video_timestamp_ms_ = 0;
+  uint32_t video_interval_ms_ = 1;
 };
 
 void start_playback(HttpExchange& exchange, const std::vector<std::string>& captures) {
