@@ -2,24 +2,16 @@
 
 #include <array>
 
+#include "protocols/bit_reader.h"
 #include "protocols/opus_format.h"
 
 namespace zephyr {
 namespace {
 
 /// Reads an AudioSpecificConfig (ISO/IEC 14496-3, 1.6.2.1). Bits past its end are 0.
-class AacRecordReader {
+class AacRecordReader : public BitReader {
  public:
-  explicit AacRecordReader(ByteSpan record) : record_(record) {}
-
-  uint32_t read_bits(int count) {
-    uint32_t value = 0;
-    for (; count > 0; --count, ++position_) {
-      const uint8_t byte = position_ / 8 < record_.size() ? record_[position_ / 8] : 0;
-      value = value << 1 | (byte >> (7 - position_ % 8) & 1);
-    }
-    return value;
-  }
+  using BitReader::BitReader;
 
   /// Returns 0 for a reserved index.
   uint32_t read_sample_rate() {
@@ -28,10 +20,6 @@ class AacRecordReader {
     const uint32_t index = read_bits(4);
     return index < rates.size() ? rates[index] : read_bits(24);
   }
-
- private:
-  ByteSpan record_;
-  size_t position_ = 0;
 };
 
 /// Returns a raw data block (ISO/IEC 14496-3, 4.4.2.1) whose channels have no scale factor band.

@@ -8,31 +8,56 @@
 namespace zephyr {
 
 void FrameBuilder::announce_track(Track track, Codec codec) {
-  if (Announcement& announcement = announcements_[std::to_underlying(track)];
-      announcement == Announcement::none) {
+  if (tracks_[std::to_underlying(track)].announcement == Announcement::none) {
     set_record(track, codec, {});
-    announcement = Announcement::pending;
   }
 }
 
 void FrameBuilder::update_announcements(const MediaFrame& frame) {
-  announcements_[std::to_underlying(frame.track)] = Announcement::settled;
-  first_frame_time_ = first_frame_time_.value_or(frame.decode_time);
-  const Track other_track = frame.track == Track::video ? Track::audio : Track::video;
-  if (announcements_[std::to_underlying(other_track)] == Announcement::pending &&
-      std::chrono::abs(frame.decode_time - *first_frame_time_) >= track_start_timeout) {
-    set_record(other_track, Codec::none, {});
+  tracks_[std::to_underlying(frame.track)].announcement = Announcement::settled;
+  const bool is_video = frame.track == Track::video;
+  const Track other_track = is_video ? Track::audio : Track::video;
+  TrackState& other = tracks_[std::to_underlying(other_track)];
+  if (other.announcement != Announcement::pending) {
+    return;
+  }
+  other.announcement_time = other.announcement_time.value_or(frame.decode_time);
+  if (std::chrono::abs(frame.decode_time - *other.announcement_time) >= track_start_timeout) {
+    other = {
+        .announcement = Announcement::withdrawn,
+        .withdrawn_codec = is_video ? configuration_->audio_codec : configuration_->video_codec,
+        .withdrawn_record = is_video ? configuration_->audio_record : configuration_->video_record};
+    update_configuration(other_track, Codec::none, {});
+  }
+}
+
+void FrameBuilder::restore_withdrawn_track(Track track) {
+  if (TrackState& state = tracks_[std::to_underlying(track)];
+      state.announcement == Announcement::withdrawn) {
+    update_configuration(track, state.withdrawn_codec, state.withdrawn_record);
+    state = {.announcement = Announcement::pending};
   }
 }
 
 void FrameBuilder::interrupt_video() {
-  if (std::exchange(has_video_started_, false)) {
-    was_video_interrupted_ = true;
+  if (has_video_started_ || !was_video_interrupted_) {
     record_lost_frame();
   }
+  has_video_started_ = false;
+  was_video_interrupted_ = true;
+}
+
+ByteSpan FrameBuilder::get_video_record(Codec codec) const {
+  return codec == configuration_->video_codec ? ByteSpan(configuration_->video_record) : ByteSpan();
 }
 
 std::optional<BuiltFrame> FrameBuilder::build_frame(Codec codec, MediaFrame frame) {
+  restore_withdrawn_track(frame.track);
+  if (frame.track == Track::video &&
+      !unit_carrier_.complete_picture(codec, read_length_size(codec, get_video_record(codec)),
+                                      frame.payload)) {
+    return std::nullopt;
+  }
   if (!(frame.track == Track::video ? prepare_video_frame(codec, frame)
                                     : prepare_audio_frame(codec))) {
     if (frame.track == Track::video && was_video_interrupted_) {
@@ -54,8 +79,7 @@ std::optional<BuiltFrame> FrameBuilder::build_frame(Codec codec, MediaFrame fram
 }
 
 bool FrameBuilder::prepare_video_frame(Codec codec, MediaFrame& frame) {
-  const ByteSpan record =
-      codec == configuration_->video_codec ? ByteSpan(configuration_->video_record) : ByteSpan();
+  const ByteSpan record = get_video_record(codec);
   // An encoder with intra refresh or open groups of pictures may send only one IDR picture.
   frame.is_keyframe =
       frame.is_keyframe || has_recovery_point(codec, record, frame.payload.get_span());
@@ -84,7 +108,19 @@ bool FrameBuilder::prepare_audio_frame(Codec codec) {
 }
 
 void FrameBuilder::set_record(Track track, Codec codec, ByteSpan record) {
-  announcements_[std::to_underlying(track)] = Announcement::settled;
+  TrackState& state = tracks_[std::to_underlying(track)];
+  if (state.announcement == Announcement::withdrawn) {
+    state.withdrawn_codec = codec;
+    state.withdrawn_record = to_bytes(record);
+    return;
+  }
+  if (state.announcement == Announcement::none) {
+    state.announcement = Announcement::pending;
+  }
+  update_configuration(track, codec, record);
+}
+
+void FrameBuilder::update_configuration(Track track, Codec codec, ByteSpan record) {
   const bool is_video = track == Track::video;
   if (codec == (is_video ? configuration_->video_codec : configuration_->audio_codec) &&
       std::ranges::equal(record,

@@ -2,8 +2,10 @@
 
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "base/frame.h"
+#include "protocols/nal_units.h"
 #include "wire/media_codec.h"
 
 namespace zephyr {
@@ -25,26 +27,43 @@ class FrameBuilder {
   /// A configuration record travels with every keyframe, so it has its own limit.
   static constexpr size_t max_record_bytes = max_codec_record_bytes;
 
+  /// Also announces the track. The record of a withdrawn track waits for the track's first frame.
   void set_record(Track track, Codec codec, ByteSpan record);
 
   /// Puts a track that the container declares into the configuration, with an empty record until
   /// the real one arrives, so that viewers prepare for it. Only a track's first call has an effect.
   void announce_track(Track track, Codec codec);
-  /// Skips video until the next keyframe, after a loss. Once video has started, the loss and each
-  /// skipped frame count as lost frames.
+  /// Skips video until the next keyframe, after a loss. The loss and each skipped frame count as
+  /// lost frames.
   void interrupt_video();
 
   void record_lost_frame() { ++lost_frame_count_; }
+  void add_lost_frames(uint64_t frame_count) { lost_frame_count_ += frame_count; }
+  uint64_t take_lost_frame_count() { return std::exchange(lost_frame_count_, 0); }
   /// The losses that no built frame has reported yet.
   [[nodiscard]] uint64_t get_lost_frame_count() const { return lost_frame_count_; }
 
   [[nodiscard]] bool has_video_started() const { return has_video_started_; }
 
-  /// Returns nothing if `frame` cannot be decoded because nothing configures or starts its track.
+  /// Returns nothing if `frame` cannot be decoded because nothing configures or starts its track,
+  /// or if it is video without a picture, whose NAL units then join the next picture.
   std::optional<BuiltFrame> build_frame(Codec codec, MediaFrame frame);
 
  private:
-  enum class Announcement : uint8_t { none, pending, settled };
+  enum class Announcement : uint8_t { none, pending, withdrawn, settled };
+
+  struct TrackState {
+    Announcement announcement = Announcement::none;
+    /// Of the other track's first frame after the announcement.
+    std::optional<Duration> announcement_time;
+    /// What a withdrawn track gets back at its first frame.
+    Codec withdrawn_codec = Codec::none;
+    Bytes withdrawn_record;
+  };
+
+  void update_configuration(Track track, Codec codec, ByteSpan record);
+  void restore_withdrawn_track(Track track);
+  [[nodiscard]] ByteSpan get_video_record(Codec codec) const;
 
   bool prepare_video_frame(Codec codec, MediaFrame& frame);
   bool prepare_audio_frame(Codec codec);
@@ -53,11 +72,11 @@ class FrameBuilder {
 
   std::shared_ptr<const CodecConfiguration> configuration_ = std::make_shared<CodecConfiguration>();
   bool is_configuration_changed_ = false;
-  std::array<Announcement, 2> announcements_{};
+  std::array<TrackState, 2> tracks_;
+  NalUnitCarrier unit_carrier_;
   bool has_video_started_ = false;
   bool was_video_interrupted_ = false;
   uint64_t lost_frame_count_ = 0;
-  std::optional<Duration> first_frame_time_;
   std::optional<Duration> audio_keyframe_time_;
 };
 

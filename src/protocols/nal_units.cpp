@@ -22,6 +22,27 @@ size_t find_start_code(ByteSpan stream) {
   return match == nullptr ? stream.size() : static_cast<const uint8_t*>(match) - stream.data();
 }
 
+/// True for parameter sets, SEI messages, delimiters, end markers and filler data.
+bool is_non_picture_type(Codec codec, uint8_t type) {
+  return codec == Codec::hevc ? type >= 32 && type <= 40 : type >= 6 && type <= 12;
+}
+
+/// True for parameter sets and the SEI messages that describe the next picture.
+bool is_picture_prefix_type(Codec codec, uint8_t type) {
+  return codec == Codec::hevc ? (type >= 32 && type <= 34) || type == 39 : type >= 6 && type <= 8;
+}
+
+/// True if `payload` is well-formed and has only units of non-picture types.
+bool lacks_picture(Codec codec, size_t length_size, ByteSpan payload) {
+  for (ByteReader reader(payload); !reader.get_remaining().empty();) {
+    const ByteSpan unit = read_length_prefixed_unit(reader, length_size);
+    if (unit.empty() || !is_non_picture_type(codec, get_nal_unit_type(codec, unit[0]))) {
+      return false;
+    }
+  }
+  return !payload.empty();
+}
+
 }  // namespace
 
 uint8_t get_nal_unit_type(Codec codec, uint8_t first_byte) {
@@ -85,6 +106,35 @@ MediaFrame AccessUnitBuilder::take_frame() {
   return {.track = Track::video,
           .is_keyframe = std::exchange(is_keyframe_, false),
           .payload = SharedBytes(std::exchange(payload_, {}))};
+}
+
+bool NalUnitCarrier::complete_picture(Codec codec, size_t length_size, SharedBytes& payload) {
+  if (codec != Codec::h264 && codec != Codec::hevc) {
+    return true;
+  }
+  const ByteSpan bytes = payload.get_span();
+  if (lacks_picture(codec, length_size, bytes)) {
+    for (const ByteSpan unit : split_length_prefixed_units(bytes, length_size)) {
+      if (is_picture_prefix_type(codec, get_nal_unit_type(codec, unit[0])) &&
+          units_.size() + length_size + unit.size() <= max_carried_bytes) {
+        units_.insert(units_.end(), unit.data() - length_size, unit.data() + unit.size());
+      }
+    }
+    return false;
+  }
+  if (Bytes units = std::exchange(units_, {});
+      !units.empty() && units.size() + bytes.size() <= max_frame_payload_bytes) {
+    ByteReader reader(bytes);
+    const ByteSpan first_unit = read_length_prefixed_unit(reader, length_size);
+    const bool has_delimiter =
+        !first_unit.empty() && get_nal_unit_type(codec, first_unit[0]) ==
+                                   (codec == Codec::hevc ? hevc_delimiter : h264_delimiter);
+    const ByteSpan delimiter = bytes.first(has_delimiter ? length_size + first_unit.size() : 0);
+    units.insert(units.begin(), delimiter.begin(), delimiter.end());
+    ByteWriter(units).write_bytes(bytes.subspan(delimiter.size()));
+    payload = SharedBytes(std::move(units));
+  }
+  return true;
 }
 
 }  // namespace zephyr

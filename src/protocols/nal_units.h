@@ -38,4 +38,17 @@ class AccessUnitBuilder {
   bool is_keyframe_ = false;
 };
 
+/// Moves the parameter sets and SEI messages that an encoder sends without a slice into its next
+/// picture. Decoders fail at a sample without a picture.
+class NalUnitCarrier {
+ public:
+  static constexpr size_t max_carried_bytes = 256 << 10;
+
+  /// Returns false if `payload` has no picture. Otherwise inserts the carried units into it.
+  bool complete_picture(Codec codec, size_t length_size, SharedBytes& payload);
+
+ private:
+  Bytes units_;
+};
+
 }  // namespace zephyr

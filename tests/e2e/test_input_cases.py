@@ -2,9 +2,12 @@
 
 import asyncio
 import os
+import signal
 import struct
 import subprocess
+import time
 import urllib.parse
+import urllib.request
 
 import pytest
 from http_tools import count_durable_segments, read_metrics
@@ -154,6 +157,32 @@ def test_ffmpeg_publishes_over_whip(start_cluster, start_process, wait_until, tm
     assert publisher.wait(timeout=30) == 0
     admin_url = cluster.get_node("lon")["admin_url"]
     wait_until(lambda: read_metrics(admin_url)["edge_publishers"] == 0, timeout_s=10)
+
+
+@needs_recent_ffmpeg
+def test_whip_delete_follows_media_that_waits_in_paused_relay(
+    start_relay, start_process, wait_until, tmp_path
+):
+    # Small slices make more datagrams than the relay reads at once.
+    source = encode_file(
+        tmp_path / "source.mkv",
+        f"{VIDEO_INPUT} -t 3 {H264} -bf 0 -g 25 -x264-params slice-max-size=200",
+    )
+    relay = start_relay("auth.anonymous_replay=true")
+    url = relay.get_http_url()
+    with urllib.request.urlopen(f"{url}/live/show.flv", timeout=30) as viewer:
+        start_process(
+            [RECENT_FFMPEG, *FFMPEG[1:], "-re", "-i", source, "-c", "copy", "-f", "whip"]
+            + ["-authorization", relay.create_token("show"), f"{url}/live/show/whip"],
+        )
+        viewer.read(1)
+        time.sleep(1)
+        relay.process.send_signal(signal.SIGSTOP)
+        time.sleep(2.5)
+        relay.process.send_signal(signal.SIGCONT)
+        assert b"onBroadcastEnd" in viewer.read()
+    expected_checksums = decode_video(source)
+    wait_until(lambda: decode_video(f"{url}/replay/show/index.m3u8") == expected_checksums)
 
 
 def encode_rtmp_message(message_type, body):

@@ -1,7 +1,9 @@
 """Publishes MPEG-TS over SRT with ffmpeg against running relays."""
 
 import signal
+import socket
 import subprocess
+import time
 import urllib.parse
 import urllib.request
 
@@ -18,7 +20,17 @@ from media_tools import (
     encode_file,
     parse_checksums,
 )
-from paced_publishers import SRT_MESSAGE_BYTES, SRTO_FC, SRTO_LATENCY, SRTO_RCVBUF, SrtPublisher
+from paced_publishers import (
+    FLV_HEADER_BYTES,
+    SRT_MESSAGE_BYTES,
+    SRTO_FC,
+    SRTO_LATENCY,
+    SRTO_RCVBUF,
+    VIDEO,
+    SrtPublisher,
+    list_frame_times_ms,
+    read_tags,
+)
 from webhook_receiver import WebhookReceiver
 
 STREAM = "europe.show"
@@ -106,6 +118,44 @@ def test_backlog_of_paused_edge_is_reported_as_gap(start_cluster, start_publishe
     timestamps_ms = viewer.video_timestamps_ms
     assert max(b - a for a, b in zip(timestamps_ms, timestamps_ms[1:])) >= 1300
     assert b"onGap" in viewer.data
+
+
+def test_backlog_is_not_played_if_caller_closes_during_pause(start_relay, start_publisher):
+    relay = start_relay()
+    with urllib.request.urlopen(f"{relay.get_http_url()}/live/{STREAM}.flv", timeout=30) as viewer:
+        stream_id = format_stream_id(relay.create_token(STREAM))
+        publisher = start_publisher(f"srt://{relay.get_address('SRT')}", stream_id, "-t", "4")
+        viewer.read(FLV_HEADER_BYTES)
+        tags = read_tags(viewer)
+        start_ms = next(tag for tag in tags if tag.kind == VIDEO).time_ms
+        relay.process.send_signal(signal.SIGSTOP)
+        publisher.wait(timeout=30)
+        time.sleep(1)
+        relay.process.send_signal(signal.SIGCONT)
+        times_ms = list_frame_times_ms(tags, VIDEO)
+    assert [time_ms for time_ms in times_ms if time_ms - start_ms > 3000] == []
+
+
+def test_caller_with_delayed_handshake_is_closed(start_relay, start_publisher):
+    relay = start_relay()
+    host, _, port = relay.get_address("SRT").rpartition(":")
+    with socket.socket(type=socket.SOCK_DGRAM) as proxy:
+        proxy.bind(("127.0.0.1", 0))
+        proxy.settimeout(10)
+        stream_id = format_stream_id(relay.create_token(STREAM))
+        start_publisher(f"srt://127.0.0.1:{proxy.getsockname()[1]}", stream_id)
+        relay_address, caller_address, is_delayed = (host, int(port)), None, False
+        while "the handshake was delayed" not in relay.read_log():
+            data, source = proxy.recvfrom(2000)
+            if source == relay_address:
+                proxy.sendto(data, caller_address)
+                continue
+            caller_address = source
+            is_conclusion = data[:2] == b"\x80\0" and data[36:40] == b"\xff" * 4
+            if is_conclusion and not is_delayed:
+                is_delayed = True
+                time.sleep(1.5)
+            proxy.sendto(data, relay_address)
 
 
 def test_unrepaired_uplink_loss_is_reported_as_gap(

@@ -228,5 +228,31 @@ TEST(FlvTagTest, KeepsPayloadWithinCorruptedTags) {
   }));
 }
 
+TEST_F(FlvDemuxerTest, JoinsMessageWithoutSliceToNextPicture) {
+  parse_video(avc_header_tag);
+  parse_video(make_avc_tag(true));
+  const std::string parameter_sets = "00000005 674d0028cc 00000002 68dd";
+  EXPECT_FALSE(parse_video(parse_hex("27 01 000000" + parameter_sets)));
+  EXPECT_FALSE(parse_video(parse_hex("27 01 000000 00000002 0910 00000002 0680 00000001 0a")));
+  const MediaFrame frame = parse_video(parse_hex("17 01 000000 00000002 0910 00000001 65")).value();
+  EXPECT_EQ(to_bytes(frame.payload.get_span()),
+            parse_hex("00000002 0910" + parameter_sets + "00000002 0680 00000001 65"));
+  EXPECT_EQ(frame.configuration->video_record,
+            parse_hex("01 4d0028 ff e1 0005 674d0028cc 01 0002 68dd"));
+  EXPECT_EQ(parse_video(make_avc_tag(false))->payload.size(), 104);
+}
+
+TEST_F(FlvDemuxerTest, WithdrawsTrackThatHasOnlyItsRecordUntilItStarts) {
+  parse_video(avc_header_tag);
+  parse_audio(aac_header_tag);
+  parse_video(make_avc_tag(true));
+  EXPECT_EQ(parse_video(make_avc_tag(true), 5000)->configuration->audio_codec, Codec::none);
+  parse_audio(aac_header_tag);
+  EXPECT_EQ(parse_video(make_avc_tag(true), 6000)->configuration->audio_codec, Codec::none);
+  const MediaFrame frame = parse_audio(aac_frame_tag, 6000).value();
+  ASSERT_NE(frame.configuration, nullptr);
+  EXPECT_EQ(frame.configuration->audio_record, parse_hex("1210"));
+}
+
 }  // namespace
 }  // namespace zephyr

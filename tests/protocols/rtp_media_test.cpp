@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocols/flv_test_tags.h"
 #include "protocols/opus_format.h"
 #include "protocols/test_media.h"
 #include "protocols/webrtc/rtp_receiver.h"
@@ -49,6 +50,19 @@ class RtpMediaTest : public testing::Test {
     }
   }
 
+  /// Receives the next audio packet, whose RTP timestamp is `time`.
+  void receive_audio(Duration time) {
+    Bytes packet(rtp_header_size + 1);
+    write_rtp_packet({false, 111, audio_sequence_++, to_rtp_timestamp(Track::audio, time), 9},
+                     {to_byte_span("a")}, packet);
+    receive_packets({packet});
+  }
+
+  /// The decode time of the last frame minus that of the frame before it.
+  [[nodiscard]] Duration get_last_time_step() const {
+    return frames_.back().decode_time - frames_[frames_.size() - 2].decode_time;
+  }
+
   void record_packet(const RtpHeader& header, const RtpPayload& payload) {
     write_rtp_packet(header, payload,
                      packets_.emplace_back(header.get_size() + payload.get_size()));
@@ -65,6 +79,7 @@ class RtpMediaTest : public testing::Test {
   Duration media_time_ = 47'721'700ms;
   Duration frame_age_{};
   Epoch epoch_{1};
+  uint16_t audio_sequence_ = 0;
   StreamFrameBuilder frame_builder_;
   std::vector<Bytes> packets_;
   RtpTransmitter transmitter_{{RtpFormat{102}, RtpFormat{111}},
@@ -282,6 +297,132 @@ TEST_F(RtpMediaTest, AlignsVideoWithAudioBySenderReports) {
   receive_packets({make_audio_packet(1, 80ms + 98 * frame_interval)});
   ASSERT_EQ(frames_.size(), 103);
   EXPECT_LT(std::chrono::abs(frames_[102].decode_time - frames_[101].decode_time), 1ms);
+}
+
+TEST_F(RtpMediaTest, PublishesFirstKeyframeThatStartsWithSei) {
+  MediaFrame frame = make_h264_frame(true, 1, 0);
+  frame.payload =
+      SharedBytes(parse_hex("00000003 060580 00000004 6742e01f 00000002 68ce 00000002 6588"));
+  receive_packets(send_frame(frame));
+  EXPECT_EQ(frames_.at(0).payload, frame.payload);
+  EXPECT_THAT(lost_frame_counts_, ElementsAre(0));
+}
+
+TEST_F(RtpMediaTest, CountsLossOfFirstKeyframe) {
+  std::vector<Bytes> packets = send_video(true);
+  packets.erase(packets.begin());
+  receive_packets(packets);
+  receive_packets(send_video(false));
+  receive_packets(send_video(true));
+  EXPECT_THAT(lost_frame_counts_, ElementsAre(2));
+}
+
+TEST_F(RtpMediaTest, CountsLostAudioAtNextKeyframe) {
+  receive_packets(send_video(true));
+  receive_audio(0ms);
+  ++audio_sequence_;
+  receive_audio(40ms);
+  receive_packets(send_video(false));
+  receive_packets(send_video(false));
+  EXPECT_EQ(receiver_.count_unpublished_frames(), 1);
+  receive_packets(send_video(true));
+  EXPECT_THAT(lost_frame_counts_, ElementsAre(0, 0, 0, 0, 0, 1));
+}
+
+TEST_F(RtpMediaTest, WithdrawsOfferedAudioUntilItStarts) {
+  for (Duration time{}; time <= FrameBuilder::track_start_timeout; time += frame_interval) {
+    receive_packets(send_video(true));
+  }
+  EXPECT_EQ(frames_.back().configuration->audio_codec, Codec::none);
+  receive_audio(0ms);
+  ASSERT_NE(frames_.back().configuration, nullptr);
+  EXPECT_EQ(frames_.back().configuration->audio_record, to_bytes(create_opus_record(2)));
+}
+
+TEST_F(RtpMediaTest, KeepsLengthOfPauseInWhichAudioClockStopped) {
+  receive_packets(send_video(true));
+  receive_audio(0ms);
+  for (int index = 0; index < 125; ++index) {
+    receive_packets(send_video(false));
+  }
+  receive_audio(20ms);
+  EXPECT_LE(std::chrono::abs(get_last_time_step()), frame_interval);
+}
+
+TEST_F(RtpMediaTest, KeepsAudioTimesAcrossUplinkStall) {
+  receive_packets(send_video(true));
+  receive_audio(0ms);
+  now_ += 3s;
+  receive_packets(send_video(false));
+  receive_audio(frame_interval);
+  EXPECT_EQ(get_last_time_step(), 0ms);
+}
+
+TEST_F(RtpMediaTest, RealignsAudioBySenderReportsAfterBothTracksPaused) {
+  receive_packets(send_video(true));
+  receive_audio(0ms);
+  now_ += 5s;
+  media_time_ += 5s;
+  receive_audio(20ms);
+  receiver_.handle_sender_report({9, to_ntp_time(9s), to_rtp_timestamp(Track::audio, 20ms)}, now_);
+  receiver_.handle_sender_report(
+      {get_local_ssrc(Track::video), to_ntp_time(9s), to_rtp_timestamp(Track::video, media_time_)},
+      now_);
+  receive_packets(send_video(false));
+  receive_audio(20ms + frame_interval);
+  EXPECT_LT(std::chrono::abs(get_last_time_step()), 1ms);
+}
+
+TEST_F(RtpMediaTest, SplitsOpusPacketThatExceedsOneDatagram) {
+  const auto send_audio = [&](const std::string& header_hex, size_t size) {
+    Bytes payload = parse_hex(header_hex);
+    payload.resize(payload.size() + size, 7);
+    frames_.clear();
+    receive_packets(send_frame(
+        {.track = Track::audio,
+         .configuration = std::make_shared<CodecConfiguration>(Codec::none, Bytes(), Codec::opus),
+         .payload = SharedBytes(std::move(payload))}));
+    std::vector<size_t> sizes;
+    for (const MediaFrame& frame : frames_) {
+      EXPECT_EQ(frame.payload.data()[0], 0xfc);
+      EXPECT_EQ(frame.decode_time - frames_[0].decode_time, sizes.size() * 20ms);
+      sizes.push_back(frame.payload.size() - 1);
+    }
+    return sizes;
+  };
+  EXPECT_THAT(send_audio("ff 03", 1440), ElementsAre(480, 480, 480));
+  EXPECT_THAT(send_audio("fd", 1440), ElementsAre(720, 720));
+  EXPECT_THAT(send_audio("fe fc64", 1440), ElementsAre(652, 788));
+  // Variable sizes, and 255 bytes of padding.
+  EXPECT_THAT(send_audio("ff c3 ff01 64 fd64", 1855), ElementsAre(100, 653, 847));
+  EXPECT_THAT(send_audio("ff 00", 1440), IsEmpty());
+}
+
+TEST_F(RtpMediaTest, CountsLossOfSimulcastLayerAtNextKeyframe) {
+  constexpr uint8_t extension_id = 4;
+  RtpFormats simulcast_formats = formats;
+  simulcast_formats[0]->simulcast.layer_ids = {"a", "b"};
+  simulcast_formats[0]->simulcast.layer_id.id = extension_id;
+  RtpReceiver receiver(simulcast_formats, {[&](const BuiltFrame& frame, TimePoint) {
+                                             lost_frame_counts_.push_back(frame.lost_frame_count);
+                                             return Result<void>();
+                                           },
+                                           [](const Bytes&) {}});
+  const auto receive_layer_frame = [&](std::vector<Bytes> packets) {
+    for (Bytes& packet : packets) {
+      packet[0] |= 0x10;
+      packet.insert(packet.begin() + rtp_header_size,
+                    {0xbe, 0xde, 0, 1, extension_id << 4, 'a', 0, 0});
+      ASSERT_TRUE(receiver.handle_rtp(packet, now_));
+    }
+  };
+  receive_layer_frame(send_video(true));
+  send_video(false);
+  receive_layer_frame(send_video(false));
+  ASSERT_TRUE(receiver.handle_timer(now_ += RtpReceiver::max_video_wait));
+  EXPECT_EQ(receiver.count_unpublished_frames(), 1);
+  receive_layer_frame(send_video(true));
+  EXPECT_THAT(lost_frame_counts_, ElementsAre(0, 1));
 }
 
 }  // namespace

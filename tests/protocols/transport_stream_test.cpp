@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
+#include "protocols/flv_test_tags.h"
 #include "protocols/hls_transport_stream.h"
 #include "protocols/opus_format.h"
 #include "protocols/srt/audio_units.h"
+#include "protocols/srt/program_map.h"
 #include "protocols/srt/srt_stream_id.h"
 #include "protocols/srt/transport_stream_demuxer.h"
 #include "protocols/test_media.h"
@@ -72,7 +74,7 @@ TEST(TransportStreamTest, SkipsFromLostPacketToNextKeyframeAndIgnoresDuplicate) 
   EXPECT_EQ(demux_frames(with_duplicate).at(1).payload, demux_frames(stream).at(1).payload);
 }
 
-TEST(TransportStreamTest, CountsLostAndSkippedFramesAtNextKeyframeButNotAtFirst) {
+TEST(TransportStreamTest, CountsLostAndSkippedFramesAtNextKeyframe) {
   const Bytes stream = mux_video_frames(7, 0s, 20 * packet_size);
   const auto list_lost_frame_counts = [&](size_t lost_packet_index) {
     Bytes with_loss = stream;
@@ -84,7 +86,7 @@ TEST(TransportStreamTest, CountsLostAndSkippedFramesAtNextKeyframeButNotAtFirst)
     return counts;
   };
   EXPECT_THAT(list_lost_frame_counts(35), testing::ElementsAre(0, keyframe_period - 1, 0));
-  EXPECT_THAT(list_lost_frame_counts(10), testing::ElementsAre(0, 0));
+  EXPECT_THAT(list_lost_frame_counts(10), testing::ElementsAre(keyframe_period, 0));
 }
 
 TEST(TransportStreamTest, CountsLostAndIncompleteFramesAfterTheLastReturnedOne) {
@@ -174,6 +176,40 @@ TEST(AudioUnitsTest, LeavesIncompleteUnitAndConsumesInvalidHeader) {
   stream = bytes;
   EXPECT_TRUE(read_audio_units(Codec::aac, stream).empty());
   EXPECT_TRUE(stream.empty());
+}
+
+TEST(TransportStreamTest, MovesProgramConfigElementIntoAacRecord) {
+  // ffmpeg's 5.1(side), with a comment of two bytes.
+  const CodecConfiguration configuration{
+      .audio_codec = Codec::aac, .audio_record = parse_hex("1180 04c848002000c440 02 6869")};
+  std::vector<MediaFrame> source(3);
+  for (int index = 0; index < std::ssize(source); ++index) {
+    source[index] = {.track = Track::audio,
+                     .decode_time = index * 21ms,
+                     .configuration = std::make_shared<CodecConfiguration>(configuration),
+                     .payload = SharedBytes(Bytes(240, 0x21))};
+  }
+  const std::vector<MediaFrame> frames = demux_frames(*mux_transport_stream(source));
+  ASSERT_EQ(frames.size(), source.size());
+  EXPECT_EQ(*frames[0].configuration, configuration);
+  for (size_t index = 0; index < frames.size(); ++index) {
+    EXPECT_EQ(frames[index].payload, source[index].payload);
+    EXPECT_EQ(frames[index].configuration != nullptr, index == 0);
+  }
+}
+
+TEST(ProgramMapTest, NamesUnsupportedAudio) {
+  for (const auto& [entry, name] : {std::pair{"06 e101 f006 0504 42535344", "SMPTE 302M"},
+                                    {"06 e101 f006 0504 44545332", "DTS"},
+                                    {"06 e101 f002 7b00", "DTS"},
+                                    {"82 e101 f000", "DTS"},
+                                    {"83 e101 f000", "TrueHD"}}) {
+    const Bytes body = parse_hex(std::string("e100 f000 1b e100 f000") + entry);
+    ByteReader reader(body);
+    const Result<ProgramTracks> tracks = parse_program_map(reader);
+    ASSERT_FALSE(tracks) << entry;
+    EXPECT_THAT(tracks.error().message, HasSubstr(name));
+  }
 }
 
 TEST(SrtStreamIdTest, AcceptsEveryClientForm) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/byte_codec.h"
+#include "protocols/bit_reader.h"
 #include "protocols/counter_unwrapping.h"
 #include "protocols/opus_format.h"
 
@@ -15,6 +16,45 @@ constexpr std::array<int, 13> aac_sample_rates = {96000, 88200, 64000, 48000, 44
 constexpr int aac_samples_per_unit = 1024;
 constexpr size_t adts_header_size = 7;
 constexpr size_t adts_checksum_size = 2;
+
+/// Moves a program config element (ISO/IEC 14496-3, section 4.4.1.1) from the start of
+/// `unit.payload` to the end of `unit.record`. Returns false if there is no complete one.
+bool move_program_config(AudioUnit& unit) {
+  constexpr uint32_t element_id = 5;
+  constexpr size_t element_id_bit_count = 3;
+  BitReader reader(unit.payload);
+  if (reader.read_bits(element_id_bit_count) != element_id) {
+    return false;
+  }
+  // The instance tag, the object type and the sample rate index.
+  reader.read_bits(10);
+  // Each pair is the width of an element count, and the width of one such element.
+  size_t element_bit_count = 0;
+  for (const auto& [count_width, element_width] :
+       {std::pair{4, size_t{5}}, {4, 5}, {4, 5}, {2, 4}, {3, 4}, {4, 5}}) {
+    element_bit_count += reader.read_bits(count_width) * element_width;
+  }
+  for (const int mixdown_width : {4, 4, 3}) {
+    reader.read_bits(reader.read_bits(1) == 1 ? mixdown_width : 0);
+  }
+  // A comment with a length byte follows at a byte boundary, which differs in the record.
+  const size_t end_position = reader.get_position() + element_bit_count;
+  const size_t comment_offset = (end_position + 7) / 8;
+  if (comment_offset >= unit.payload.size() ||
+      comment_offset + 1 + unit.payload[comment_offset] >= unit.payload.size()) {
+    return false;
+  }
+  BitReader fields(unit.payload);
+  fields.read_bits(element_id_bit_count);
+  while (fields.get_position() < end_position) {
+    const auto width = static_cast<int>(std::min<size_t>(end_position - fields.get_position(), 8));
+    unit.record.push_back(static_cast<uint8_t>(fields.read_bits(width) << (8 - width)));
+  }
+  const ByteSpan comment = unit.payload.subspan(comment_offset, 1 + unit.payload[comment_offset]);
+  ByteWriter(unit.record).write_bytes(comment);
+  unit.payload = unit.payload.subspan(comment_offset + comment.size());
+  return true;
+}
 
 /// ISO/IEC 14496-3, section 1.A.2.2.
 std::optional<AudioUnit> read_adts_unit(ByteReader& reader) {
@@ -34,6 +74,9 @@ std::optional<AudioUnit> read_adts_unit(ByteReader& reader) {
                  convert_ticks(aac_samples_per_unit, aac_sample_rates[rate_index])};
   ByteWriter(unit.record)
       .write_uint<2>(object_type << 11 | rate_index << 7 | channel_configuration << 3);
+  if (channel_configuration == 0 && !move_program_config(unit)) {
+    unit.record.clear();
+  }
   return unit;
 }
 

@@ -10,7 +10,8 @@ namespace zephyr {
 struct AudioUnit {
   ByteSpan payload;
   Duration duration{};
-  /// For AAC, the AudioSpecificConfig that the unit's ADTS header implies.
+  /// For AAC, the AudioSpecificConfig that the unit's ADTS header implies. Empty if that needs a
+  /// program config element and the unit has none; encoders send it only in some units.
   Bytes record;
 };
 

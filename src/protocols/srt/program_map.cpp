@@ -9,6 +9,7 @@ constexpr uint8_t private_data_type = 0x06;
 constexpr uint8_t registration_tag = 0x05;
 constexpr uint8_t ac3_tag = 0x6a;
 constexpr uint8_t enhanced_ac3_tag = 0x7a;
+constexpr uint8_t dts_tag = 0x7b;
 constexpr uint8_t extension_tag = 0x7f;
 constexpr uint8_t opus_extension_tag = 0x80;
 
@@ -35,6 +36,29 @@ constexpr StreamKind stream_kinds[] = {
     {0x11, Track::audio, Codec::none, "AAC in LATM"},
     {0x81, Track::audio, Codec::none, "AC-3"},
     {0x87, Track::audio, Codec::none, "E-AC-3"},
+    {0x1c, Track::audio, Codec::none, "AAC without ADTS"},
+    {0x2d, Track::audio, Codec::none, "MPEG-H"},
+    {0x82, Track::audio, Codec::none, "DTS"},
+    {0x83, Track::audio, Codec::none, "TrueHD"},
+    {0x21, Track::video, Codec::none, "JPEG 2000"},
+    {0x32, Track::video, Codec::none, "JPEG XS"},
+    {0x42, Track::video, Codec::none, "AVS"},
+    {0xd1, Track::video, Codec::none, "Dirac"},
+    {0xd2, Track::video, Codec::none, "AVS2"},
+    {0xd4, Track::video, Codec::none, "AVS3"},
+};
+
+/// An unsupported codec in a private stream, by the prefix of its registered format identifier.
+struct PrivateFormat {
+  std::string_view prefix;
+  Track track;
+  std::string_view name;
+};
+
+constexpr PrivateFormat private_formats[] = {
+    {"AV01", Track::video, "AV1"},  {"BSSD", Track::audio, "PCM (SMPTE 302M)"},
+    {"DTS", Track::audio, "DTS"},   {"AC-3", Track::audio, "AC-3"},
+    {"AC-4", Track::audio, "AC-4"}, {"EAC3", Track::audio, "E-AC-3"},
 };
 
 std::optional<StreamKind> identify_private_stream(ByteSpan descriptors) {
@@ -46,14 +70,18 @@ std::optional<StreamKind> identify_private_stream(ByteSpan descriptors) {
     if (tag == ac3_tag || tag == enhanced_ac3_tag) {
       return StreamKind{private_data_type, Track::audio, Codec::none, "AC-3"};
     }
-    if (tag == registration_tag) {
+    if (tag == dts_tag) {
+      format = "DTS";
+    } else if (tag == registration_tag) {
       format = to_string_view(body).substr(0, 4);
     } else if (tag == extension_tag && body.size() >= 2 && body[0] == opus_extension_tag) {
       channel_count = body[1];
     }
   }
-  if (format == "AV01") {
-    return StreamKind{private_data_type, Track::video, Codec::none, "AV1"};
+  for (const PrivateFormat& entry : private_formats) {
+    if (format.starts_with(entry.prefix)) {
+      return StreamKind{private_data_type, entry.track, Codec::none, entry.name};
+    }
   }
   if (format != "Opus") {
     return std::nullopt;

@@ -11,6 +11,8 @@ namespace zephyr {
 namespace {
 
 constexpr int max_messages_per_read = 256;
+/// Most of a frame's deadline, without which distant viewers would get nothing but gaps.
+constexpr Duration max_schedule_error = 300ms;
 constexpr int32_t max_sequence_number = 0x7fffffff;
 /// Message numbers have 26 bits, and restart at 1.
 constexpr int32_t max_message_number = 0x3ffffff;
@@ -25,6 +27,17 @@ bool has_buffered_messages(SRTSOCKET socket) {
   int32_t packet_count = 0;
   int size = sizeof(packet_count);
   return srt_getsockflag(socket, SRTO_RCVDATA, &packet_count, &size) == 0 && packet_count > 0;
+}
+
+/// libsrt fixes its delivery schedule when it reads the handshake, so a delay of that packet delays
+/// every message. Returns how much longer than `latency` the newest buffered packet will wait.
+/// `due_time_us` is the delivery time of the message that was just read.
+Duration measure_schedule_error(SRTSOCKET socket, int64_t due_time_us, Duration latency) {
+  SRT_TRACEBSTATS statistics{};
+  srt_bistats(socket, &statistics, /*clear=*/0, /*instantaneous=*/1);
+  const Duration wait_time =
+      Duration(due_time_us - srt_time_now()) + from_milliseconds(statistics.msRcvBuf);
+  return std::max(wait_time - latency, Duration::zero());
 }
 
 }  // namespace
@@ -93,7 +106,8 @@ bool SrtPublisher::publish_due_messages() {
     // After a shutdown, libsrt reports a lost connection whenever no buffered message is due.
     if (size == SRT_ERROR &&
         (srt_getlasterror(nullptr) == SRT_EASYNCRCV || has_buffered_messages(socket_))) {
-      empty_read_time_ = read_time;
+      // Before the break, libsrt's thread may have yet to read old packets from the UDP socket.
+      empty_read_time_ = break_time_ == never ? TimePoint::min() : read_time;
       return false;
     }
     if (size <= 0) {
@@ -109,10 +123,11 @@ bool SrtPublisher::publish_due_messages() {
 }
 
 void SrtPublisher::handle_disconnection() {
-  // libsrt reports a shutdown and a timeout alike, but only a shutdown closely follows data.
+  // libsrt reports a shutdown and a timeout alike, but only a shutdown follows data sooner than
+  // `peer_idle_timeout`. The margin covers the error of `last_arrival_time`.
   const TimePoint last_arrival_time = last_message_time_ - latency_;
   const bool is_shutdown =
-      std::min(break_time_, worker_.get_time()) - last_arrival_time < peer_idle_timeout / 2;
+      std::min(break_time_, worker_.get_time()) - last_arrival_time < peer_idle_timeout - 500ms;
   const std::string_view reason =
       is_shutdown ? "the publisher disconnected" : "the publisher timed out";
   const Result<void> result =
@@ -124,6 +139,14 @@ Result<void> SrtPublisher::publish_message(ByteSpan message, const SRT_MSGCTRL& 
   // `srctime` is the scheduled delivery time, so a backlog from a pause of the relay keeps its age.
   // It is 0 once the connection is broken; the message then became due after the last empty read.
   if (control.srctime != 0) {
+    if (!expected_sequence_) {
+      schedule_error_ = measure_schedule_error(socket_, control.srctime, latency_);
+    }
+    if (schedule_error_ > max_schedule_error) {
+      return make_error(
+          "the handshake was delayed by {} ms, which libsrt adds to every frame; connect again",
+          schedule_error_ / 1ms);
+    }
     const Duration age(std::max<int64_t>(srt_time_now() - control.srctime, 0));
     last_message_time_ = std::max(last_message_time_, worker_.get_time() - age);
   } else {
@@ -133,8 +156,7 @@ Result<void> SrtPublisher::publish_message(ByteSpan message, const SRT_MSGCTRL& 
   is_last_message_short_ = message.size() < max_message_size_;
   // Packet numbers skip if a small MSS splits messages, and a packet that libsrt's FEC filter has
   // rebuilt lacks its message number. Only a loss interrupts both.
-  if (control.pktseq != expected_sequence_.value_or(control.pktseq) &&
-      control.msgno != expected_message_number_) {
+  if (control.pktseq != expected_sequence_ && control.msgno != expected_message_number_) {
     demuxer_.handle_loss();
   }
   expected_sequence_ = control.pktseq == max_sequence_number ? 0 : control.pktseq + 1;
@@ -152,7 +174,9 @@ Result<void> SrtPublisher::publish_frames(Result<std::vector<BuiltFrame>> frames
   }
   for (BuiltFrame& frame : *frames) {
     last_frame_time_ = last_message_time_;
-    if (auto result = ingest_->publish_frame(std::move(frame), last_message_time_); !result) {
+    if (auto result =
+            ingest_->publish_frame(std::move(frame), last_message_time_ - schedule_error_);
+        !result) {
       return result;
     }
   }

@@ -45,13 +45,15 @@ class SrtPublisher {
   std::shared_ptr<IngestSession> ingest_;
   TransportStreamDemuxer demuxer_;
   std::optional<int32_t> expected_sequence_;
-  int32_t expected_message_number_ = 0;
+  int32_t expected_message_number_ = 1;
   TimePoint last_message_time_;
   TimePoint last_frame_time_;
   TimePoint empty_read_time_ = TimePoint::min();
   /// When a read first found the connection broken. Buffered messages are delivered after that.
   TimePoint break_time_ = never;
   Duration latency_{};
+  /// How much later than `latency_` after their arrival libsrt delivers messages.
+  Duration schedule_error_{};
   size_t max_message_size_ = 0;
   /// A sender fills each message, except when it flushes its output.
   bool is_last_message_short_ = false;

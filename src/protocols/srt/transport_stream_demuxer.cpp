@@ -94,10 +94,11 @@ Result<std::vector<BuiltFrame>> TransportStreamDemuxer::finish_stream(bool is_fl
 
 void TransportStreamDemuxer::handle_loss() {
   partial_packet_.clear();
-  discard_packet(Track::video);
   discard_packet(Track::audio);
   if (get_stream(Track::video).pid == null_pid && get_stream(Track::audio).pid != null_pid) {
     builder_.record_lost_frame();
+  } else {
+    discard_packet(Track::video);
   }
 }
 
@@ -194,7 +195,9 @@ Result<void> TransportStreamDemuxer::assign_tracks(ByteReader& program_map) {
     }
     if (ElementaryStream& stream = get_stream(track);
         stream.pid != entry->pid || stream.codec != entry->codec) {
-      discard_packet(track);
+      if (stream.pid != null_pid) {
+        discard_packet(track);
+      }
       stream = {entry->pid, entry->codec};
     }
     builder_.announce_track(track, entry->codec);
@@ -323,7 +326,7 @@ void TransportStreamDemuxer::add_audio_frames(ByteSpan payload, Duration present
     next_audio_time_ = presentation_time;
   }
   for (const AudioUnit& unit : read_audio_units(codec, remaining)) {
-    if (codec == Codec::aac) {
+    if (!unit.record.empty()) {
       builder_.set_record(Track::audio, codec, unit.record);
     }
     add_frame(codec, {.track = Track::audio,

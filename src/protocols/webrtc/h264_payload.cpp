@@ -9,6 +9,7 @@ namespace zephyr {
 namespace {
 
 constexpr uint8_t type_mask = 0x1f;
+constexpr uint8_t sei_type = 6;
 constexpr uint8_t sequence_parameter_set_type = 7;
 constexpr uint8_t aggregation_type = 24;
 constexpr uint8_t fragment_type = 28;
@@ -97,12 +98,13 @@ std::optional<MediaFrame> H264Depacketizer::take_frame() {
 }
 
 bool starts_with_parameter_sets(ByteSpan payload) {
-  ByteReader reader(payload);
-  uint64_t type = reader.read_uint<1>() & type_mask;
-  if (type == aggregation_type) {
-    type = reader.read_uint<aggregation_length_size + 1>() & type_mask;
+  constexpr size_t length_size = 4;
+  for (const ByteSpan unit : split_length_prefixed_units(payload, length_size)) {
+    if (const uint8_t type = unit[0] & type_mask; type != sei_type) {
+      return type == sequence_parameter_set_type;
+    }
   }
-  return type == sequence_parameter_set_type;
+  return false;
 }
 
 }  // namespace zephyr

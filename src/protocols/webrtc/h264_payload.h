@@ -34,7 +34,8 @@ class H264Depacketizer {
   bool is_malformed_ = false;
 };
 
-/// True if `payload` starts with a sequence parameter set, which precedes every slice of a frame.
+/// True if a depacketized frame's `payload` starts with a sequence parameter set, after any SEI
+/// messages. Such a frame has lost no slice before its first packet.
 bool starts_with_parameter_sets(ByteSpan payload);
 
 }  // namespace zephyr

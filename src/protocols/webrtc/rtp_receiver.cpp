@@ -9,6 +9,8 @@ namespace {
 constexpr Duration report_interval = 1s;
 /// Per video frame; small enough to keep the decode times rising.
 constexpr Duration max_alignment_step = 1ms;
+/// Exceeds the jitter between the tracks. The sender reports correct a shorter pause.
+constexpr Duration min_audio_pause = 500ms;
 /// RTP's Opus is always declared as stereo (RFC 7587), which also decodes mono packets.
 constexpr uint8_t opus_channel_count = 2;
 constexpr size_t original_sequence_size = 2;
@@ -75,7 +77,7 @@ bool RtpReceiver::insert_packet(Track track, RtpPacket packet, TimePoint arrival
     state.source.emplace(track, header, arrival_time - *start_time_);
     // The first packets may be lost, which the sequence numbers cannot show.
     if (layer != nullptr) {
-      layer->is_loss_unassigned = true;
+      layer->is_next_start_uncertain = true;
     }
   }
   if (!state.source || header.ssrc != state.source->get_ssrc()) {
@@ -144,16 +146,16 @@ void RtpReceiver::request_keyframe(TimePoint now) {
 }
 
 uint64_t RtpReceiver::count_unpublished_frames() const {
-  // The losses of a simulcast layer take no sequence numbers.
-  if (merger_) {
-    return 0;
+  uint64_t video_frame_count = 0;
+  for (const VideoLayer& layer : layers_) {
+    std::set<uint32_t> timestamps = layer.buffer.collect_timestamps();
+    if (layer.pending_timestamp) {
+      timestamps.insert(*layer.pending_timestamp);
+    }
+    video_frame_count =
+        std::max(video_frame_count, layer.builder.get_lost_frame_count() + timestamps.size());
   }
-  const VideoLayer& layer = layers_.front();
-  std::set<uint32_t> timestamps = layer.buffer.collect_timestamps();
-  if (layer.pending_timestamp) {
-    timestamps.insert(*layer.pending_timestamp);
-  }
-  return builder_.get_lost_frame_count() + timestamps.size();
+  return builder_.get_lost_frame_count() + video_frame_count + lost_audio_count_;
 }
 
 Result<void> RtpReceiver::release_packets(TimePoint now) {
@@ -167,17 +169,35 @@ Result<void> RtpReceiver::release_packets(TimePoint now) {
   }
   while (std::optional<OrderedPacket> packet = audio_.buffer.pop_packet(now)) {
     ingest_time_ = std::max(ingest_time_, packet->arrival_time);
+    lost_audio_count_ += packet->follows_loss ? 1 : 0;
     if (packet->payload.empty()) {
       continue;
     }
     MediaFrame frame{.track = Track::audio,
-                     .decode_time = audio_.source->convert_timestamp(packet->header.timestamp),
+                     .decode_time = convert_audio_timestamp(*packet),
                      .payload = SharedBytes(std::move(packet->payload))};
     if (Result<void> result = publish_frame(Codec::opus, std::move(frame)); !result) {
       return result;
     }
   }
   return {};
+}
+
+Duration RtpReceiver::convert_audio_timestamp(const OrderedPacket& packet) {
+  Duration time = audio_.source->convert_timestamp(packet.header.timestamp);
+  if (last_audio_ && last_audio_->video_time && video_time_) {
+    // Chromium's audio clock stops while its sender has no track. An uplink stall also delays the
+    // packets, but no video passes it.
+    const Duration elapsed = std::min(packet.arrival_time - last_audio_->arrival_time,
+                                      *video_time_ - *last_audio_->video_time);
+    if (const Duration pause = elapsed - (time - last_audio_->decode_time);
+        pause >= min_audio_pause) {
+      audio_.source->skip_pause(pause);
+      time += pause;
+    }
+  }
+  last_audio_ = {packet.arrival_time, time, video_time_};
+  return time;
 }
 
 Result<void> RtpReceiver::append_video_packet(VideoLayer& layer, const OrderedPacket& packet) {
@@ -193,7 +213,9 @@ Result<void> RtpReceiver::append_video_packet(VideoLayer& layer, const OrderedPa
       return result;
     }
     layer.pending_timestamp = packet.header.timestamp;
-    layer.is_pending_frame_damaged = follows_loss && !starts_with_parameter_sets(packet.payload);
+    layer.is_pending_frame_damaged = false;
+    layer.is_pending_start_uncertain =
+        std::exchange(layer.is_next_start_uncertain, false) || follows_loss;
   }
   if (follows_loss) {
     get_builder(layer).interrupt_video();
@@ -209,7 +231,9 @@ Result<void> RtpReceiver::complete_video_frame(VideoLayer& layer) {
   }
   std::optional<MediaFrame> frame = layer.depacketizer.take_frame();
   Result<void> result;
-  if (!frame || layer.is_pending_frame_damaged) {
+  if (!frame || layer.is_pending_frame_damaged ||
+      (layer.is_pending_start_uncertain &&
+       !starts_with_parameter_sets(frame->payload.get_span()))) {
     ++skipped_count_;
     get_builder(layer).interrupt_video();
   } else {
@@ -236,6 +260,7 @@ Result<void> RtpReceiver::publish_video_frame(VideoLayer& layer, MediaFrame fram
         "turn B-frames off in the encoder, or publish over RTMP or SRT");
   }
   frame.decode_time = layer.source->convert_timestamp(timestamp);
+  video_time_ = frame.decode_time;
   return merger_ ? merge_layer_frame(layer, std::move(frame))
                  : publish_frame(Codec::h264, std::move(frame));
 }
@@ -245,6 +270,14 @@ Result<void> RtpReceiver::merge_layer_frame(VideoLayer& layer, MediaFrame frame)
   if (!built) {
     ++skipped_count_;
     return {};
+  }
+  if (built->media.is_keyframe) {
+    // The renditions share their sequence numbers, so one gap covers the losses of all layers.
+    uint64_t lost_frame_count = built->lost_frame_count;
+    for (VideoLayer& entry : layers_) {
+      lost_frame_count = std::max(lost_frame_count, entry.builder.take_lost_frame_count());
+    }
+    builder_.add_lost_frames(lost_frame_count);
   }
   if (built->media.is_keyframe && built->media.configuration != layer.configuration) {
     layer.configuration = built->media.configuration;
@@ -273,6 +306,9 @@ Result<void> RtpReceiver::publish_frame(Codec codec, MediaFrame frame) {
   if (!built) {
     ++skipped_count_;
     return {};
+  }
+  if (built->media.is_keyframe) {
+    built->lost_frame_count += std::exchange(lost_audio_count_, 0);
   }
   return callbacks_.publish_frame(std::move(*built), ingest_time_);
 }

@@ -39,13 +39,23 @@ class RtpReceiver {
   /// Asks the publisher until a keyframe arrives.
   void request_keyframe(TimePoint now);
 
-  /// The lost, incomplete and waiting video frames after the last published frame; a lower bound.
+  /// Publishes the frames that wait for lost packets, at the end of the session.
+  Result<void> finish_stream() { return release_packets(never); }
+
+  /// The lost, incomplete and waiting frames that no published frame has reported; a lower bound.
   [[nodiscard]] uint64_t count_unpublished_frames() const;
 
   /// Returns the number of packets and frames skipped since the last call.
   size_t take_skipped_count() { return std::exchange(skipped_count_, 0); }
 
  private:
+  struct AudioPosition {
+    TimePoint arrival_time;
+    Duration decode_time;
+    /// The value of `video_time_` at the packet.
+    std::optional<Duration> video_time;
+  };
+
   struct TrackState {
     RtpReorderBuffer buffer;
     std::optional<RtpSource> source;
@@ -64,6 +74,9 @@ class RtpReceiver {
     /// Of the frame in progress.
     std::optional<uint32_t> pending_timestamp;
     bool is_pending_frame_damaged = false;
+    /// Packets before the first one of the frame in progress may be lost.
+    bool is_pending_start_uncertain = false;
+    bool is_next_start_uncertain = false;
     bool is_loss_unassigned = false;
     TimePoint keyframe_due_time = never;
     TimePoint last_packet_time = TimePoint::min();
@@ -79,6 +92,8 @@ class RtpReceiver {
   /// Returns null if `packet` belongs to no known layer.
   VideoLayer* find_layer(const RtpPacket& packet, bool is_retransmission);
   Result<void> release_packets(TimePoint now);
+  /// Returns the decode time of an audio `packet`, after restoring a pause that precedes it.
+  Duration convert_audio_timestamp(const OrderedPacket& packet);
   Result<void> append_video_packet(VideoLayer& layer, const OrderedPacket& packet);
   Result<void> complete_video_frame(VideoLayer& layer);
   Result<void> publish_video_frame(VideoLayer& layer, MediaFrame frame, uint32_t timestamp);
@@ -103,6 +118,12 @@ class RtpReceiver {
   /// The source of the last packet in `arrivals_`.
   uint32_t last_ssrc_ = 0;
   FrameBuilder builder_;
+
+  std::optional<AudioPosition> last_audio_;
+  /// The decode time of the last video frame.
+  std::optional<Duration> video_time_;
+  /// Reported with the next keyframe, because viewers skip the video between a gap and a keyframe.
+  uint64_t lost_audio_count_ = 0;
 
   std::optional<TimePoint> start_time_;
   /// The latest arrival among the released packets.

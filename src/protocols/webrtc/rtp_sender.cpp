@@ -1,8 +1,10 @@
 #include "protocols/webrtc/rtp_sender.h"
 
 #include "protocols/counter_unwrapping.h"
+#include "protocols/opus_format.h"
 #include "protocols/parameter_sets.h"
 #include "protocols/webrtc/h264_payload.h"
+#include "protocols/webrtc/opus_payload.h"
 #include "protocols/webrtc/rtcp_packet.h"
 
 namespace zephyr {
@@ -10,8 +12,6 @@ namespace {
 
 /// From 1900 to 1970.
 constexpr Duration unix_epoch_ntp_time = 2'208'988'800s;
-/// Opus has no fragmentation; this fills a 1,500-byte IPv6 packet.
-constexpr size_t max_opus_payload_size = 1416;
 /// Each unit of a frame costs every viewer a packet; no encoder produces this many slices.
 constexpr size_t max_unit_count = 1024;
 
@@ -32,9 +32,15 @@ void RtpSender::write_frame(const StreamFrame& frame, OutputBatch& /*output*/) {
       to_rtp_timestamp(media.track, frame.continuous_decode_time + media.composition_offset);
   if (media.track == Track::video) {
     write_video_frame(std::move(packets));
-  } else if (media.payload.size() <= max_opus_payload_size) {
-    packets.payloads = {{media.payload.get_span()}};
-    transmitter_.add_frame(std::move(packets), write_time_);
+    return;
+  }
+  const std::vector<RtpPayload> payloads = packetize_opus_packet(media.payload.get_span());
+  for (const RtpPayload& payload : payloads) {
+    RtpFrame packet = packets;
+    packet.payloads = {payload};
+    transmitter_.add_frame(std::move(packet), write_time_);
+    packets.header.timestamp += to_rtp_timestamp(
+        Track::audio, get_opus_packet_duration(media.payload.get_span()) / std::ssize(payloads));
   }
 }
 

@@ -20,6 +20,8 @@ RtpSource::RtpSource(Track track, const RtpHeader& header, Duration start_time)
 
 void RtpSource::record_packet(const RtpHeader& header, TimePoint arrival_time) {
   ++received_count_;
+  last_timestamp_ = header.timestamp;
+  last_arrival_time_ = arrival_time;
   highest_sequence_ =
       std::max(highest_sequence_, unwrap_counter<16>(header.sequence, highest_sequence_));
   // RFC 3550, section 6.4.1.
@@ -65,7 +67,20 @@ void RtpSource::align_timeline(RtpSource& reference, Duration max_step) {
   const Duration error = reference.get_wall_clock_offset() - get_wall_clock_offset();
   if (std::chrono::abs(error) <= max_alignment_error) {
     time_offset_ += std::clamp(error, -max_step, max_step);
+  } else if (const Duration arrival_error = reference.get_arrival_offset() - get_arrival_offset();
+             std::chrono::abs(error - arrival_error) <= max_alignment_error / 2) {
+    (error > Duration::zero() ? *this : reference).skip_pause(std::chrono::abs(error));
   }
+}
+
+void RtpSource::skip_pause(Duration duration) {
+  time_offset_ += duration;
+  // The report may date from before the pause.
+  sender_report_.reset();
+}
+
+Duration RtpSource::get_arrival_offset() {
+  return convert_timestamp(last_timestamp_) - last_arrival_time_.time_since_epoch();
 }
 
 Duration RtpSource::get_wall_clock_offset() {

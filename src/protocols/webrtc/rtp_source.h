@@ -22,8 +22,12 @@ class RtpSource {
   /// Maps an RTP timestamp to the stream's timeline.
   Duration convert_timestamp(uint32_t timestamp);
   /// Moves the timeline by `max_step` at most, so that samples which the publisher's reports date
-  /// alike get the same stream time here and in `reference`.
+  /// alike get the same stream time here and in `reference`. A large error that the arrival times
+  /// confirm is a pause of one source's clock, which that source skips at once.
   void align_timeline(RtpSource& reference, Duration max_step);
+
+  /// Adds `duration`, for which the source's clock has stopped, to the later stream times.
+  void skip_pause(Duration duration);
 
   [[nodiscard]] uint32_t get_ssrc() const { return ssrc_; }
 
@@ -31,12 +35,18 @@ class RtpSource {
   /// The stream time minus the publisher's wall time. Requires a sender report.
   Duration get_wall_clock_offset();
 
+  /// The stream time minus the arrival time of the last packet.
+  Duration get_arrival_offset();
+
   Track track_;
   uint32_t ssrc_;
   TimestampUnwrapper<32> timestamps_;
   Duration time_offset_;
   std::optional<SenderReport> sender_report_;
   TimePoint sender_report_arrival_time_;
+
+  uint32_t last_timestamp_ = 0;
+  TimePoint last_arrival_time_;
 
   int64_t first_sequence_;
   int64_t highest_sequence_;

@@ -95,7 +95,8 @@ HttpResponse inspect_session(WebrtcSession* session, std::string_view resource_n
 }
 
 /// The session may belong to another worker than the request's connection.
-void handle_session_request(WebrtcEndpoints endpoints, bool closes_session, HttpExchange& exchange,
+void handle_session_request(WebrtcEndpoints endpoints, const DatagramBarrier& barrier,
+                            bool closes_session, HttpExchange& exchange,
                             const std::vector<std::string>& captures) {
   const std::optional<WebrtcSessionId> id = parse_session_id(captures[1]);
   if (!id || get_worker_index(*id) >= endpoints.size()) {
@@ -103,27 +104,34 @@ void handle_session_request(WebrtcEndpoints endpoints, bool closes_session, Http
     return;
   }
   WebrtcEndpoint& endpoint = *endpoints[get_worker_index(*id)];
-  boost::asio::post(endpoint.get_worker().get_io_context(),
-                    [&endpoint, id = *id, resource_name = captures[1], closes_session,
-                     &request_context = exchange.get_connection().get_worker().get_io_context(),
-                     respond = create_http_responder(exchange)] {
-                      boost::asio::post(
-                          request_context,
-                          std::bind_front(respond, inspect_session(endpoint.find_session(id),
-                                                                   resource_name, closes_session)));
-                    });
+  auto post_request = [&endpoint, id = *id, resource_name = captures[1], closes_session,
+                       &request_context = exchange.get_connection().get_worker().get_io_context(),
+                       respond = create_http_responder(exchange)] {
+    boost::asio::post(endpoint.get_worker().get_io_context(), [=, &endpoint, &request_context] {
+      boost::asio::post(request_context,
+                        std::bind_front(respond, inspect_session(endpoint.find_session(id),
+                                                                 resource_name, closes_session)));
+    });
+  };
+  // A DELETE must not overtake the media that the peer sent before it.
+  if (closes_session) {
+    barrier(std::move(post_request));
+  } else {
+    post_request();
+  }
 }
 
 }  // namespace
 
-void add_webrtc_routes(HttpRouter& router, WebrtcEndpoints endpoints) {
+void add_webrtc_routes(HttpRouter& router, WebrtcEndpoints endpoints,
+                       const DatagramBarrier& barrier) {
   for (const PeerRole role : {PeerRole::publisher, PeerRole::viewer}) {
     const std::string path = fmt::format("/live/*/{}", get_protocol_name(role));
     router.add_route(HttpMethod::post, path, std::bind_front(handle_offer, endpoints, role));
     router.add_route(HttpMethod::get, path + "/*",
-                     std::bind_front(handle_session_request, endpoints, false));
+                     std::bind_front(handle_session_request, endpoints, barrier, false));
     router.add_route(HttpMethod::delete_, path + "/*",
-                     std::bind_front(handle_session_request, endpoints, true));
+                     std::bind_front(handle_session_request, endpoints, barrier, true));
   }
 }
 

@@ -1,5 +1,7 @@
 #include "protocols/webrtc/webrtc_service.h"
 
+#include <boost/asio/post.hpp>
+
 #include "protocols/webrtc/stun.h"
 #include "protocols/webrtc/webrtc_routes.h"
 
@@ -59,6 +61,16 @@ class WebrtcService final : public EdgeService {
   [[nodiscard]] uint16_t get_port() const { return socket_.get_local_address().get_port(); }
   [[nodiscard]] WebrtcEndpoints get_endpoints() const { return endpoints_; }
 
+  /// See `DatagramBarrier`.
+  void run_after_datagrams(std::function<void()> task) {
+    boost::asio::post(worker_.get_io_context(),
+                      [this, time = worker_.get_time(), task = std::move(task)] {
+                        while (receive_datagrams() < time) {
+                        }
+                        task();
+                      });
+  }
+
   void collect_metrics(MetricsSink& sink) const override {
     const auto sum_statistic = [&](Statistic WebrtcStatistics::* member) {
       int64_t sum = 0;
@@ -88,9 +100,11 @@ class WebrtcService final : public EdgeService {
                        });
   }
 
-  void receive_datagrams() {
-    const auto route_train = [this](const DatagramTrain& train) {
-      const TimePoint time = worker_.get_clock().convert_kernel_timestamp(train.kernel_timestamp);
+  /// Returns the arrival time of the last datagram, or `never` if there was none.
+  TimePoint receive_datagrams() {
+    TimePoint time = never;
+    const auto route_train = [&](const DatagramTrain& train) {
+      time = worker_.get_clock().convert_kernel_timestamp(train.kernel_timestamp);
       train.for_each_datagram([&](ByteSpan bytes) { route_datagram(train, time, bytes); });
     };
     for (int count = 0;
@@ -104,6 +118,7 @@ class WebrtcService final : public EdgeService {
     }
     dropped_datagrams_.set(
         static_cast<int64_t>(queue_drop_count_ + socket_.get_counters().receive_buffer_drops));
+    return time;
   }
 
   void route_datagram(const DatagramTrain& train, TimePoint arrival_time, ByteSpan bytes) {
@@ -136,7 +151,8 @@ class WebrtcService final : public EdgeService {
 uint16_t add_webrtc_service(EdgeServer& server, const WebrtcConfig& config, HttpRouter& router) {
   auto service = std::make_unique<WebrtcService>(server, config);
   const uint16_t port = service->get_port();
-  add_webrtc_routes(router, service->get_endpoints());
+  add_webrtc_routes(router, service->get_endpoints(),
+                    std::bind_front(&WebrtcService::run_after_datagrams, service.get()));
   server.add_service(std::move(service));
   return port;
 }

@@ -27,6 +27,9 @@ class WhipSession final : public WebrtcSession {
 
  private:
   void close_by_peer() override {
+    if (!is_closed() && receiver_) {
+      check_result(receiver_->finish_stream());
+    }
     if (!is_closed()) {
       close_ingest(/*ends_stream=*/true);
     }
