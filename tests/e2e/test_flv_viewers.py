@@ -1,9 +1,10 @@
-"""HTTP-FLV viewers at the boundaries of a broadcast's sessions."""
+"""HTTP-FLV viewers at the discontinuities of a broadcast."""
 
 import dataclasses
 import time
 import urllib.request
 
+import pytest
 from media_tools import encode_file
 from paced_publishers import (
     FLV_HEADER_BYTES,
@@ -57,3 +58,20 @@ def test_viewer_that_joins_after_last_keyframe_gets_end_of_broadcast(start_relay
     with viewer:
         data = viewer.read()
     assert data.startswith(b"FLV") and b"onBroadcastEnd" in data
+
+
+@pytest.mark.xfail(strict=True, reason="reordered frames keep the jump in their composition offset")
+def test_timestamp_jump_is_removed_from_presentation_times_of_b_frames(start_relay, tmp_path):
+    options = (
+        "-t 2 -f lavfi -i testsrc2=s=160x90:r=25 -vf setpts=PTS+trunc(T)*10/TB"
+        " -fps_mode passthrough -c:v libx264"
+    )
+    tags = load_tags(encode_file(tmp_path / "source.flv", options))
+    relay = start_relay()
+    with open_viewer(relay) as viewer:
+        with open_publisher(relay) as publisher:
+            publisher.send_tags([tag for tag in tags if tag.time_ms < 10_000])
+            publisher.send_tags([tag for tag in tags if tag.time_ms >= 10_000])
+        viewer.read(FLV_HEADER_BYTES)
+        frames = [tag for tag in read_tags(viewer) if tag.kind == VIDEO and tag.is_frame()]
+    assert max(tag.time_ms + int.from_bytes(tag.body[2:5], "big") for tag in frames) < 5000
