@@ -6,9 +6,11 @@
 
 **Cause.** The new edge resumed in the top rendition, which filled the downlink with video that the client discarded.
 
-**Fix.** The subscription names the viewer's rendition, and the edge resumes in its stream.
+**Fix.** The subscription names the viewer's rendition, and the edge resumes in its stream. That alone still left QUIC viewers, which need 350 ms to notice the
+failure, without frames for up to 1 s. Postponing the first probe did not help. The edge now skips a backlog of over 200 ms of such video, and
+requests a keyframe.
 
 **Cost.** The new field `Subscribe.resume_rendition`, which earlier edges ignore. The edge also watches the main stream until the rendition's
 first frame, in case the session lacks it. If a relay on the path does not know renditions, the viewer waits 1 s for the main stream.
 
-**Tests.** `ViewerTest.ResumesWithItsRendition`, `RenditionTest.ResumesInTheViewersRendition` and the two tests after it.
+**Tests.** `ViewerTest.ResumesWithItsRendition`, `RenditionTest.ResumesInTheViewersRendition` and the three tests after it.

@@ -12,6 +12,9 @@ constexpr Duration max_first_frame_delay = max_join_delay - max_connect_delay;
 /// Withheld video requests a keyframe once the scheduled one is this late: some publishers send
 /// keyframes only on request.
 constexpr Duration scheduled_keyframe_allowance = 1s;
+/// The downlink of a lower rendition has little spare rate, so more missed video than this would
+/// keep all frames near their deadline, and the next keyframe would make them late.
+constexpr Duration max_slow_resume_backlog = 200ms;
 
 }  // namespace
 
@@ -30,6 +33,7 @@ Subscription::Subscription(LiveStream& stream, WriteTarget& target, ViewerEncode
     stream_ = rendition;
     switcher_ = std::make_unique<RenditionSwitcher>(*this);
     has_picture_ = true;
+    video_start_time_ = now - max_slow_resume_backlog;
   }
   stream_->get_statistics().viewers.add();
   stream_->add_viewer(options.resume_after.has_value(), now);
@@ -333,6 +337,12 @@ bool Subscription::write_frame(const StreamFrame& entry, OutputBatch& output,
     return true;
   }
   skip_until(frame.sequence, skip_reason_, output);
+  if (frame.ingest_time < video_start_time_ && frame.media.track == Track::video) {
+    awaited_frame_ = AwaitedFrame::video_keyframe;
+    lacks_configuration_ |= frame.media.configuration != nullptr;
+    skip_until(frame.sequence + 1, GapReason::failover, output);
+    return true;
+  }
   if (awaited_frame_ != AwaitedFrame::none && !try_resume_track(entry) &&
       !try_queue_reference_frames(frame, now)) {
     stream_->get_statistics().withheld_video_frames.add(is_video_withheld_ ? 1 : 0);

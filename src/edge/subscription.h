@@ -167,6 +167,8 @@ class Subscription : public boost::intrusive::list_base_hook<
   /// loss.
   std::optional<FramePosition> next_;
   TimePoint join_time_;
+  /// Video that was ingested earlier is skipped.
+  TimePoint video_start_time_ = TimePoint::min();
   std::optional<Gap> pending_gap_;
   /// The reason for frames that are absent from the stream's entries or skipped to a keyframe.
   GapReason skip_reason_ = GapReason::expired;

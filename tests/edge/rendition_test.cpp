@@ -152,6 +152,23 @@ TEST_F(RenditionTest, ResumesInTheViewersRendition) {
   EXPECT_THAT(list_watched_renditions(), testing::ElementsAre(2));
 }
 
+TEST_F(RenditionTest, ResumeInLowerRenditionSkipsLongBacklogOfVideoButNotOfAudio) {
+  broadcast_.add_viewer(0.9);
+  broadcast_.run_for(9s);
+  const TimePoint resume_time = broadcast_.worker.now;
+  // 25 frames per track and second, so the viewer has missed 320 ms.
+  ShapedViewer& viewer = broadcast_.add_viewer(
+      0.9, {.resume_after = FramePosition{{1}, {449 - 16}}, .resume_rendition = 2});
+  broadcast_.worker.commands.clear();
+  broadcast_.run_for(200ms);
+  EXPECT_EQ(viewer.count_on_time(Track::video, {}), 0);
+  EXPECT_EQ(
+      viewer.count_on_time(Track::audio, {}) - viewer.count_on_time(Track::audio, resume_time), 8);
+  EXPECT_EQ(broadcast_.worker.count_keyframe_requests(), 1);
+  broadcast_.run_for(1s);
+  EXPECT_GT(viewer.count_on_time(Track::video, {}), 0);
+}
+
 TEST_F(RenditionTest, ResumesInMainStreamIfTheViewersRenditionHasCeased) {
   broadcast_.rendition_count = 1;
   broadcast_.run_for(1990ms);
