@@ -168,6 +168,10 @@ void Viewer::handle_frame(Source& source, ReceivedFrame received, TimePoint now)
   const bool is_first_frame = !std::exchange(source.last_frame_time, now);
   if (&source == source_.get()) {
     flow_.record_edge_frame();
+    // The downlink of a lower rendition cannot carry the frames of two edges.
+    if (draining_source_ && sequencer_.get_rendition() > 0) {
+      complete_handover(now);
+    }
   }
   if (!draining_source_) {
     selector_.record_success();

@@ -515,5 +515,15 @@ TEST_F(ViewerTest, ResumesWithItsRendition) {
   EXPECT_EQ(edges["b"].requests.at(0).subscribe().resume_rendition(), 2);
 }
 
+TEST_F(ViewerTest, HandoverInLowerRenditionEndsAtFirstFrameOfNewEdge) {
+  start_viewer({"a", "b"});
+  send_frame("a", {.is_keyframe = true, .rendition = 2});
+  start_draining("a");
+  send_frame("b", {.sequence = 1, .rendition = 2});
+  advance_time();
+  EXPECT_TRUE(edges["a"].requests.back().has_close());
+  EXPECT_THAT(events, ElementsAre("1:0", "1:1"));
+}
+
 }  // namespace
 }  // namespace zephyr
