@@ -106,8 +106,11 @@ void ConfigReloader::complete_reload(const RelayConfig& next, const Result<void>
   if (next.edge.tls_context) {
     admin_credentials_.tls_context = next.edge.tls_context;
   }
-  record_token_key_source(arguments_.data_directory, next.token_key_source);
-  log_summary(summarize_reload(initial_, previous_, next));
+  relay_.post_file_write([directory = arguments_.data_directory, source = next.token_key_source,
+                          summary = summarize_reload(initial_, previous_, next)] {
+    record_token_key_source(directory, source);
+    log_summary(summary);
+  });
   previous_ = next;
 }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/post.hpp>
+
 #include "base/digest.h"
 #include "base/site_id_file.h"
 #include "base/thread_priority.h"
@@ -86,9 +88,7 @@ EdgeConfig Relay::create_edge_config() {
 SiteIdExchange::Config Relay::create_exchange_config(const std::filesystem::path& data_directory) {
   const auto store_ids = [this, data_directory](const SiteIdRecord& ids) {
     publish_known_site_ids();
-    // The control thread must not wait for a sync, except to keep two writes in order.
-    site_id_write_ = {};
-    site_id_write_ = std::async(std::launch::async, [data_directory, ids] {
+    post_file_write([data_directory, ids] {
       try {
         write_site_id_file(data_directory, ids);
       } catch (const std::runtime_error& error) {
@@ -132,6 +132,7 @@ std::optional<SiteIdRecord> Relay::run_until_stopped() {
   while (stop_sequence_.get_phase() != StopPhase::stopped && !adopted_site_ids_) {
     run_iteration();
   }
+  file_writer_.join();
   return adopted_site_ids_;
 }
 
@@ -296,6 +297,10 @@ Result<void> Relay::apply_config(const RelayConfig& config, TimePoint now) {
   webhooks_.set_config(config.webhook);
   drain_timeout_ = config.drain_timeout;
   return {};
+}
+
+void Relay::post_file_write(std::function<void()> write_file) {
+  boost::asio::post(file_writer_, std::move(write_file));
 }
 
 void Relay::post_stop() {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <future>
+#include <boost/asio/thread_pool.hpp>
 #include <mutex>
 
 #include "base/clock.h"
@@ -39,6 +39,8 @@ class Relay final : CoreEventSink {
   /// Applies the topology, the token policy, the certificate, the webhook and the drain timeout of
   /// `config`, or none of them, and then calls `report_result` on the control thread.
   void post_reload(RelayConfig config, std::function<void(const Result<void>&)> report_result);
+  /// Runs `write_file` after the earlier ones, on a thread that nothing waits for before the stop.
+  void post_file_write(std::function<void()> write_file);
   /// See `StopSequence::request_stop`.
   void post_stop();
 
@@ -87,7 +89,7 @@ class Relay final : CoreEventSink {
   LinkLogger link_logger_;
   HeapReserve heap_reserve_;
 
-  std::future<void> site_id_write_;
+  boost::asio::thread_pool file_writer_{1};
   std::optional<SiteIdRecord> adopted_site_ids_;
   mutable std::mutex known_site_ids_mutex_;
   SiteIds known_site_ids_ = site_id_exchange_.collect_known_ids();

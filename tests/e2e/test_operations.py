@@ -4,6 +4,7 @@ import hashlib
 import hmac
 import http.server
 import json
+import os
 import pathlib
 import re
 import signal
@@ -154,6 +155,22 @@ def test_token_key_rotates_without_restart(start_relay, publish_stream, wait_unt
         relay.process.send_signal(signal.SIGHUP)
         wait_until(lambda: list_valid_keys() == names, description=f"the valid keys are {names}")
     assert publisher.poll() is None
+
+
+def test_reload_on_a_hung_disk_leaves_the_admin_api_running(start_relay, wait_until, tmp_path):
+    relay = start_relay()
+    admin_url = relay.get_http_url("admin")
+    # Opening a FIFO without a reader blocks like a write to a hung disk.
+    os.mkfifo(tmp_path / f"data/token-key-source.{relay.process.pid}.tmp")
+    relay.process.send_signal(signal.SIGHUP)
+
+    def is_write_blocked():
+        tasks = pathlib.Path(f"/proc/{relay.process.pid}/task").iterdir()
+        return {(task / "wchan").read_text() for task in tasks} & {"wait_for_partner", "fifo_open"}
+
+    wait_until(is_write_blocked)
+    with urllib.request.urlopen(f"{admin_url}/metrics", timeout=10) as response:
+        assert response.status == 200
 
 
 def test_relay_requests_huge_pages_for_its_heap(start_cluster):
