@@ -3,6 +3,7 @@
 #include <random>
 #include <sstream>
 
+#include "known_issue.h"
 #include "protocols/audio_format.h"
 #include "protocols/hls_mp4.h"
 #include "protocols/hls_playlist.h"
@@ -323,6 +324,22 @@ TEST(HlsPlaylistTest, PinnedEntriesOutlastLateSegments) {
       ASSERT_GT(later_playlist.size(), first_playlist.size());
     }
   }
+}
+
+TEST(HlsPlaylistTest, KnownIssuePinnedTargetDurationOutlastsALongerSegment) {
+  Recording recording;
+  recording.add_frames(10s, true, true);
+  const HlsPlaylistPin pin = create_playlist_pin(recording.segments).value();
+  const auto get_target_duration_tag = [&] {
+    const std::string playlist = format_hls_playlist(recording.segments, true, "", pin).value();
+    const std::string rest = playlist.substr(playlist.find("#EXT-X-TARGETDURATION:"));
+    return rest.substr(0, rest.find('\n'));
+  };
+  const std::string first_tag = get_target_duration_tag();
+  // The keyframe interval rises from 2 s to 5 s.
+  recording.add_frames(15s, true, true, 125);
+  const std::string later_tag = get_target_duration_tag();
+  expect_known_issue([&] { EXPECT_EQ(later_tag, first_tag); });
 }
 
 /// Returns one broadcast of one segment for each of `audio_codecs`.

@@ -1,3 +1,4 @@
+#include "known_issue.h"
 #include "session/session_fixture.h"
 
 namespace zephyr {
@@ -95,12 +96,12 @@ TEST_F(GenerationFloorTest, RisesToTheWallClockIfEveryNodeIsRestoredFromABackup)
 /// The cell moves from the registrars to the edges during a stop.
 class CellMoveTest : public GenerationFloorTest {
  protected:
-  void move_cell() {
+  void move_cell(std::initializer_list<size_t> restarted_nodes = {0, 1, 2, 3, 4, 5}) {
     for (size_t node = 0; node <= third_edge; ++node) {
       cluster_.stop_node(node);
       cluster_.reload_members(node, 1, {first_edge, second_edge, third_edge});
     }
-    restart_registrars({0, 1, 2, 3, 4, 5});
+    restart_registrars(restarted_nodes);
   }
 };
 
@@ -126,6 +127,22 @@ TEST_F(CellMoveTest, RefusesATicketThatALaterBroadcastHasSuperseded) {
   const PublisherId publisher = start_claim(second_edge, 3);
   EXPECT_FALSE(cluster_.run_until_accepted(publisher));
   EXPECT_EQ(find_close_reason(publisher), CloseReason::superseded);
+}
+
+class CellMoveKnownIssueTest : public CellMoveTest {
+ protected:
+  /// The cluster reports the lease of the superseded session.
+  void TearDown() override {
+    expect_known_issue([&] { EXPECT_THAT(cluster_.get_violations(), testing::IsEmpty()); });
+  }
+};
+
+TEST_F(CellMoveKnownIssueTest, RefusesASupersededTicketWhileEveryFormerMemberIsDown) {
+  establish_session(first_edge, 1);
+  ASSERT_EQ(start_broadcast(stream), 2);
+  move_cell({first_edge, second_edge, third_edge});
+  const bool is_accepted = cluster_.run_until_accepted(start_claim(second_edge, 2), 30s);
+  expect_known_issue([&] { EXPECT_FALSE(is_accepted); });
 }
 
 }  // namespace

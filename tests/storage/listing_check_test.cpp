@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "storage/storage_cluster.h"
 
 // An incomplete listing is never presented as complete.
@@ -132,6 +133,19 @@ TEST_F(ListingCheckTest, FailsWithoutQuorumWhenRepairHadNoTarget) {
   }
   lose_sites(std::array<size_t, 2>{0, remote_site});
   expect_failed_listing(2);
+}
+
+TEST_F(ListingCheckTest, KnownIssueOmitsNoSegmentOfAnEmptyAndADownHolderWithoutQuorum) {
+  const SegmentId id = record_on_two_pairs();
+  lose_sites(member_sites);
+  cluster.kill_node(remote_site);
+  cluster.wipe_node(0);
+  const SegmentsListed event = cluster.request_listing(2, {.name = name});
+  ASSERT_FALSE(event.has_index_quorum);
+  const bool is_omitted = event.segments &&
+                          std::ranges::count(*event.segments, id, &SegmentInfo::id) == 0 &&
+                          std::ranges::count(event.missing_segments, id) == 0;
+  expect_known_issue([&] { EXPECT_FALSE(is_omitted); });
 }
 
 TEST_F(ListingCheckTest, KeepsEvidenceOfRepairWhenEverySurvivorRestarts) {

@@ -11,6 +11,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/file_io.h"
+#include "known_issue.h"
 #include "storage/disk_fixture.h"
 #include "storage/log_record.h"
 #include "storage/test_segments.h"
@@ -47,7 +48,10 @@ class SegmentLogTest : public DiskFixture {
   }
 
   Result<DiskLocation> write_segment(uint32_t index, size_t size = payload_bytes) {
-    const SharedBytes bytes = make_bytes(index, size);
+    return write_segment(index, make_bytes(index, size));
+  }
+
+  Result<DiskLocation> write_segment(uint32_t index, const SharedBytes& bytes) {
     const auto size_bytes = static_cast<uint32_t>(bytes.size());
     std::optional<Result<DiskLocation>> result;
     log->write_segment({name, {name.get_id(), 1, 2, index}, size_bytes, 0, 2s, -5s}, bytes,
@@ -151,6 +155,47 @@ TEST_F(SegmentLogTest, SalvagesSegmentsOfEveryAlignmentWithoutTheSalt) {
   for (uint32_t index = 0; index < segment_count; ++index) {
     EXPECT_EQ(read_segment(index), make_bytes(index, first_size + index));
   }
+}
+
+TEST_F(SegmentLogTest, KnownIssueSalvagesNoSegmentFromAPayload) {
+  constexpr uint32_t forged_index = 7;
+  const auto encode_outer_segment = [&](const std::string& payload) {
+    MediaFrame frame = make_keyframe(0s, 0, 0);
+    frame.payload = SharedBytes(to_bytes(to_byte_span(payload)));
+    SegmentBuilder builder;
+    EXPECT_TRUE(builder.try_add_frame(frame));
+    return builder.encode_segment({name.get_id(), 1, 2, 0});
+  };
+  const SharedBytes forged_bytes = make_bytes(forged_index, 100);
+  const std::string_view forged_segment = to_string_view(forged_bytes.get_span());
+  std::string payload = std::string(forged_segment).append(payload_bytes, '\0');
+  const size_t payload_offset =
+      to_string_view(encode_outer_segment(payload).get_span()).find(forged_segment);
+  ASSERT_LT(payload_offset, storage::log_block_bytes);
+  // In its block, the forged segment gets the same offset as the outer one.
+  std::ranges::rotate(
+      payload, payload.end() - static_cast<ptrdiff_t>(storage::log_block_bytes - payload_offset));
+  reopen_log();
+  ASSERT_TRUE(write_segment(0, encode_outer_segment(payload)));
+  ASSERT_TRUE(write_segment(1));
+  overwrite_bytes(storage::log_block_bytes, std::string(1000, 'x'));
+  reopen_log();
+  ASSERT_THAT(ranges, ElementsAre(Key(1)));
+
+  overwrite_bytes(0, std::string(storage::log_block_bytes, '\0'));
+  reopen_log();
+  ASSERT_TRUE(ranges.contains(1));
+  expect_known_issue([&] { EXPECT_FALSE(ranges.contains(forged_index)); });
+}
+
+TEST_F(SegmentLogTest, KnownIssueReportsNewestFileThatIsCutAtARecordBoundary) {
+  write_three_segments();
+  log.reset();
+  std::filesystem::resize_file(first_file, storage::log_block_bytes + 2 * record_bytes);
+  reopen_log();
+  ASSERT_THAT(ranges, ElementsAre(Key(0), Key(1)));
+  expect_known_issue(
+      [&] { EXPECT_THAT(damage_report.get_descriptions(), ElementsAre(Key(first_file))); });
 }
 
 TEST_F(SegmentLogTest, SetsAFileWithUnassignedBytesAsideInsteadOfRemovingIt) {
