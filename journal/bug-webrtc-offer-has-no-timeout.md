@@ -4,6 +4,6 @@
 
 **Cause.** The request with the offer had no timeout.
 
-**Fix.** It ends after 3 s for a viewer and 8 s for a publisher, with that reason.
+**Fix.** It ends after 5 s for a viewer and 8 s for a publisher, with that reason.
 
 **Test.** `test_publish_page_gives_up_an_edge_that_does_not_answer`, in Chromium.

@@ -2,7 +2,7 @@
 
 const NOTICE_TIMEOUT_MS = 3000;
 /** A viewer has other edges to try, and a publisher has only this one. */
-const ANSWER_TIMEOUTS_MS = { whep: 3000, whip: 8000 };
+const ANSWER_TIMEOUTS_MS = { whep: 5000, whip: 8000 };
 
 export interface WebRtcOptions {
   edgeUrl: string;
