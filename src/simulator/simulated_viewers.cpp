@@ -81,7 +81,9 @@ void SimulatedViewers::handle_listing(const SegmentsListed& event) {
     }
     return;
   }
-  if (event.has_index_quorum || !request.may_be_incomplete) {
+  if (!request.may_be_incomplete) {
+    checker_.check_listing(request.name.get_id(), *event.segments, request.start_time);
+  } else if (event.has_index_quorum) {
     checker_.check_listing(request.name.get_id(), *event.segments, request.start_time,
                            event.missing_segments);
   }
