@@ -8,19 +8,75 @@
 namespace zephyr {
 namespace {
 
-/// Reads an AudioSpecificConfig (ISO/IEC 14496-3, 1.6.2.1). Bits past its end are 0.
-class AacRecordReader : public BitReader {
- public:
-  using BitReader::BitReader;
+constexpr std::array<uint32_t, 13> aac_sample_rates = {
+    96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350};
 
-  /// Returns 0 for a reserved index.
-  uint32_t read_sample_rate() {
-    static constexpr std::array<uint32_t, 15> rates = {
-        96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350};
-    const uint32_t index = read_bits(4);
-    return index < rates.size() ? rates[index] : read_bits(24);
-  }
+/// The core codec of an AudioSpecificConfig (ISO/IEC 14496-3, 1.6.2.1).
+struct AacConfiguration {
+  uint32_t object_type = 0;
+  uint32_t sample_rate_index = 0;
+  uint32_t sample_rate = 0;
+  uint32_t layout_index = 0;
+  bool has_short_frames = false;
+  /// `dependsOnCoreCoder` or `extensionFlag`.
+  bool has_extension = false;
 };
+
+/// Reads the explicit rate that follows the escape value of `index`. A reserved index gives 0.
+uint32_t read_aac_sample_rate(BitReader& reader, uint32_t index) {
+  constexpr uint32_t escape_index = 15;
+  if (index == escape_index) {
+    return reader.read_bits(24);
+  }
+  return index < aac_sample_rates.size() ? aac_sample_rates[index] : 0;
+}
+
+/// Bits past the end of `record` are 0.
+AacConfiguration parse_aac_configuration(ByteSpan record) {
+  constexpr uint32_t high_efficiency = 5;
+  constexpr uint32_t high_efficiency_v2 = 29;
+  BitReader reader(record);
+  AacConfiguration configuration{.object_type = reader.read_bits(5),
+                                 .sample_rate_index = reader.read_bits(4)};
+  configuration.sample_rate = read_aac_sample_rate(reader, configuration.sample_rate_index);
+  configuration.layout_index = reader.read_bits(4);
+  if (configuration.object_type == high_efficiency ||
+      configuration.object_type == high_efficiency_v2) {
+    read_aac_sample_rate(reader, reader.read_bits(4));
+    configuration.object_type = reader.read_bits(5);
+  }
+  configuration.has_short_frames = reader.read_bits(1) == 1;
+  configuration.has_extension = reader.read_bits(2) != 0;
+  return configuration;
+}
+
+/// An ADTS header has 2 bits for the object type and 3 for the layout, and no further options.
+bool has_adts_header(const AacConfiguration& configuration) {
+  return configuration.object_type >= 1 && configuration.object_type <= 4 &&
+         configuration.sample_rate_index < aac_sample_rates.size() &&
+         configuration.layout_index < 8 && !configuration.has_short_frames &&
+         !configuration.has_extension;
+}
+
+/// libavformat reads only the channel count from MPEG-TS, and assumes libopus's mapping for it.
+bool has_default_opus_mapping(ByteSpan record) {
+  constexpr size_t family_offset = 18;
+  // By channel count: the family, the stream count, the coupled count and each channel's index.
+  static const std::array<Bytes, 8> mappings = {{{1, 1, 0, 0},
+                                                 {1, 1, 1, 0, 1},
+                                                 {1, 2, 1, 0, 2, 1},
+                                                 {1, 2, 2, 0, 1, 2, 3},
+                                                 {1, 3, 2, 0, 4, 1, 2, 3},
+                                                 {1, 4, 2, 0, 4, 1, 2, 3, 5},
+                                                 {1, 4, 3, 0, 4, 1, 2, 3, 5, 6},
+                                                 {1, 5, 3, 0, 6, 1, 2, 3, 4, 5, 7}}};
+  const size_t channel_count = get_opus_channel_count(record);
+  if (record.size() <= family_offset || record[family_offset] == 0) {
+    return channel_count <= 2;
+  }
+  return channel_count >= 1 && channel_count <= mappings.size() &&
+         std::ranges::equal(record.subspan(family_offset), mappings[channel_count - 1]);
+}
 
 /// Returns a raw data block (ISO/IEC 14496-3, 4.4.2.1) whose channels have no scale factor band.
 /// `elements` has a letter for each single channel, channel pair and low-frequency element.
@@ -49,27 +105,18 @@ Bytes create_silent_aac_frame(std::string_view elements) {
 
 AudioFormat parse_aac_format(ByteSpan record) {
   constexpr uint32_t low_complexity = 2;
-  constexpr uint32_t high_efficiency = 5;
-  constexpr uint32_t high_efficiency_v2 = 29;
   static constexpr std::array<std::string_view, 8> layouts = {"",    "S",   "P",    "SP",
                                                               "SPS", "SPP", "SPPL", "SPPPL"};
-  AacRecordReader reader(record);
-  uint32_t object_type = reader.read_bits(5);
-  const uint32_t sample_rate = reader.read_sample_rate();
-  const uint32_t layout_index = reader.read_bits(4);
-  if (object_type == high_efficiency || object_type == high_efficiency_v2) {
-    reader.read_sample_rate();
-    object_type = reader.read_bits(5);
-  }
-  if (object_type != low_complexity || sample_rate < 7350 || sample_rate > 96000 ||
-      layout_index == 0 || layout_index >= layouts.size()) {
+  const AacConfiguration configuration = parse_aac_configuration(record);
+  if (configuration.object_type != low_complexity || configuration.sample_rate < 7350 || configuration.sample_rate > 96000 ||
+      configuration.layout_index == 0 || configuration.layout_index >= layouts.size()) {
     return {};
   }
-  const std::string_view layout = layouts[layout_index];
-  return {.sample_rate = sample_rate,
+  const std::string_view layout = layouts[configuration.layout_index];
+  return {.sample_rate = configuration.sample_rate,
           .channel_count = static_cast<uint8_t>(layout.size() + std::ranges::count(layout, 'P')),
           .silent_frame = create_silent_aac_frame(layout),
-          .frame_sample_count = reader.read_bits(1) == 1 ? 960U : 1024U};
+          .frame_sample_count = configuration.has_short_frames ? 960U : 1024U};
 }
 
 /// A Layer III frame whose side information is zero is silent (ISO/IEC 11172-3, 2.4.1).
@@ -116,6 +163,17 @@ AudioFormat parse_audio_format(const MediaFrame& frame) {
       return parse_mp3_format(frame.payload.get_span());
     default:
       return parse_opus_format(configuration.audio_record);
+  }
+}
+
+bool can_transport_stream_carry_audio(const CodecConfiguration& configuration) {
+  switch (configuration.audio_codec) {
+    case Codec::aac:
+      return has_adts_header(parse_aac_configuration(configuration.audio_record));
+    case Codec::opus:
+      return has_default_opus_mapping(configuration.audio_record);
+    default:
+      return true;
   }
 }
 

@@ -21,4 +21,7 @@ struct AudioFormat {
 /// `frame` is an AAC, MP3 or Opus frame with its configuration.
 AudioFormat parse_audio_format(const MediaFrame& frame);
 
+/// False if the audio's configuration record has no equivalent in MPEG-TS.
+bool can_transport_stream_carry_audio(const CodecConfiguration& configuration);
+
 }  // namespace zephyr

@@ -1,9 +1,13 @@
 #include "protocols/hls_routes.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "edge/worker.h"
+#include "protocols/audio_format.h"
 #include "protocols/background_responder.h"
 #include "protocols/hls_mp4.h"
 #include "protocols/hls_playlist.h"
@@ -21,6 +25,9 @@ constexpr size_t max_fetched_bytes = 4 * max_segment_bytes;
 
 /// A worker formats this many in half a millisecond, so they need not queue behind long playlists.
 constexpr size_t max_inline_segment_count = 1000;
+
+/// Each costs a playlist request one fetch.
+constexpr size_t max_probed_configuration_count = 16;
 
 HttpResponse make_error_response(HttpStatus status, const Error& error) {
   return make_text_response(status, error.message + "\n");
@@ -51,6 +58,7 @@ class ReplayRequest {
   void enqueue_request(std::optional<GenerationRange> generations, size_t segment_count,
                        std::function<void()> start) {
     if (check_authorization(generations)) {
+      queue_entry_.reset();
       queue_entry_ = worker_.get_replay_queue().add_request(
           &exchange_.get_connection(), name_.get_id(), segment_count, std::move(start));
     }
@@ -147,11 +155,20 @@ HttpResponse create_playlist_response(const PlaylistInput& input) {
   return {.content_type = "application/vnd.apple.mpegurl", .body = {text, to_byte_span(*text)}};
 }
 
+/// False also if `bytes` is invalid.
+bool has_audio_that_needs_mp4(const SegmentId& id, const SharedBytes& bytes) {
+  const Result<StoredFrames> frames = parse_stored_segments({{id, bytes}});
+  const Result<MediaFrame> frame =
+      frames ? find_source_frame(frames->at(id), Track::audio) : std::unexpected(frames.error());
+  return frame && !can_transport_stream_carry_audio(*frame->configuration);
+}
+
 class PlaylistRequest final : public ReplayRequest {
  public:
   using ReplayRequest::ReplayRequest;
 
   void start_request(BackgroundResponder& responder, HlsServedGaps& served_gaps) {
+    responder_ = &responder;
     served_gaps_ = &served_gaps;
     const std::string_view target = exchange_.get_request().target();
     if (const auto text = find_query_parameter(target, "generation");
@@ -174,18 +191,63 @@ class PlaylistRequest final : public ReplayRequest {
       pin_->gaps = *gaps;
     }
     if (check_authorization(std::nullopt)) {
-      list_segments([this, &responder](SegmentsListed listing) {
-        if (listing.segments) {
-          handle_listing(std::move(listing), responder);
-        } else {
-          send_uncached(
-              make_error_response(HttpStatus::service_unavailable, listing.segments.error()));
-        }
-      });
+      request_listing();
     }
   }
 
  private:
+  void request_listing() {
+    list_segments([this](SegmentsListed listing) {
+      if (listing.segments) {
+        handle_listing(std::move(listing));
+      } else {
+        send_uncached(
+            make_error_response(HttpStatus::service_unavailable, listing.segments.error()));
+      }
+    });
+  }
+
+  /// Selects the newest segment of each audio configuration, since a listing has only checksums.
+  void select_probed_segments(std::span<const SegmentInfo> segments) {
+    absl::flat_hash_set<std::pair<Codec, uint16_t>> configurations;
+    for (const SegmentInfo& segment : std::views::reverse(segments)) {
+      const TrackInfo audio = segment.media_info ? segment.media_info->audio : TrackInfo{};
+      if ((audio.codec == Codec::aac || audio.codec == Codec::opus) &&
+          configurations.size() < max_probed_configuration_count &&
+          configurations.emplace(audio.codec, audio.record_checksum).second) {
+        unprobed_ids_.push_back(segment.id);
+      }
+    }
+  }
+
+  /// Lists again after the last one, because a request must not wait for memory while it holds any.
+  void probe_next_segment() {
+    if (unprobed_ids_.empty() || needs_mp4_) {
+      has_probed_audio_ = true;
+      request_listing();
+      return;
+    }
+    const SegmentId id = unprobed_ids_.back();
+    unprobed_ids_.pop_back();
+    enqueue_request(GenerationRange{id.generation, id.generation}, 1, [this, id] {
+      storage_request_ = worker_.fetch_segment(
+          name_, id, std::bind_front(&PlaylistRequest::probe_segment, this, id));
+    });
+  }
+
+  void probe_segment(const SegmentId& id, const Result<SharedBytes>& bytes) {
+    background_request_ = responder_->post_request(
+        worker_.get_io_context(),
+        [id, bytes] {
+          const bool needs_mp4 = bytes && has_audio_that_needs_mp4(id, *bytes);
+          return HttpResponse{.status = needs_mp4 ? HttpStatus::unprocessable_entity : HttpStatus::ok};
+        },
+        [this](const HttpResponse& response) {
+          needs_mp4_ = response.status == HttpStatus::unprocessable_entity;
+          probe_next_segment();
+        });
+  }
+
   void send_uncached(HttpResponse response) {
     response.headers.emplace_back("Cache-Control", "no-cache");
     if (lost_segment_count_ > 0) {
@@ -194,7 +256,7 @@ class PlaylistRequest final : public ReplayRequest {
     send_response(response);
   }
 
-  void handle_listing(SegmentsListed listing, BackgroundResponder& responder) {
+  void handle_listing(SegmentsListed listing) {
     std::vector<SegmentInfo>& segments = *listing.segments;
     const std::optional<GenerationRange> grant_generations =
         worker_.get_authorizer().find_replay_grant_generations(credential_);
@@ -238,17 +300,31 @@ class PlaylistRequest final : public ReplayRequest {
     input.segments = std::move(segments);
     input.player = parse_hls_player(
         std::string(exchange_.get_request()[boost::beast::http::field::user_agent]));
+    if (!input.player.seeks_in_mp4 && !input.pin && !has_probed_audio_) {
+      select_probed_segments(input.segments);
+      if (!unprobed_ids_.empty()) {
+        probe_next_segment();
+        return;
+      }
+    }
+    // Playing without seeking is better than not playing.
+    input.player.seeks_in_mp4 |= needs_mp4_;
     if (input.segments.size() <= max_inline_segment_count) {
       send_uncached(create_playlist_response(input));
       return;
     }
-    background_request_ = responder.post_request(
+    background_request_ = responder_->post_request(
         worker_.get_io_context(),
         [input = std::move(input)] { return create_playlist_response(input); },
         std::bind_front(&PlaylistRequest::send_uncached, this));
   }
 
+  BackgroundResponder* responder_ = nullptr;
   HlsServedGaps* served_gaps_ = nullptr;
+  std::vector<SegmentId> unprobed_ids_;
+  bool has_probed_audio_ = false;
+  /// MPEG-TS cannot carry the audio of a probed segment.
+  bool needs_mp4_ = false;
   std::optional<uint64_t> generation_;
   std::optional<HlsPlaylistPin> pin_;
   size_t lost_segment_count_ = 0;

@@ -1,5 +1,6 @@
 """Replays of broadcasts that pause, jump, start their tracks apart or change their codecs."""
 
+import collections
 import concurrent.futures
 import dataclasses
 import signal
@@ -216,6 +217,31 @@ def test_ffmpeg_starts_at_any_position(start_cluster, wait_until, tmp_path, audi
     copy = tmp_path / "copy.mkv"
     subprocess.run(FFMPEG + ["-ss", "7", "-i", url, "-c", "copy", copy], check=True, timeout=60)
     assert decode_video(copy)[-100:] == checksums[-100:]
+
+
+@pytest.mark.parametrize(
+    "audio, record",
+    [
+        ("libopus -ac 4 -mapping_family 255", None),
+        ("libopus -ac 2 -mapping_family 255", None),
+        # AAC-LC, mono, with the extension flag, which an ADTS header lacks.
+        ("aac", bytes.fromhex("118900")),
+    ],
+    ids=["opus_4_channels", "opus_2_streams", "aac_extension"],
+)
+def test_ffmpeg_plays_audio_that_needs_mp4(start_cluster, wait_until, tmp_path, audio, record):
+    cluster = start_cluster("small")
+    packets = [
+        dataclasses.replace(packet, record=record) if record and packet.track == "audio" else packet
+        for packet in encode_packets(tmp_path / "source.mp4", 4, audio=audio)
+    ]
+    with ScriptedPublisher(cluster, "lon", STREAM) as publisher:
+        publisher.send_packets(packets)
+    url = cluster.get_replay_url("fra", STREAM)
+    wait_for_end(wait_until, url, 4)
+    streams = probe_media(url, "-count_frames", "-show_streams")["streams"]
+    counts = {stream["codec_type"]: int(stream.get("nb_read_frames", 0)) for stream in streams}
+    assert counts == collections.Counter(packet.track for packet in packets)
 
 
 @pytest.mark.parametrize("is_downloaded", [False, True])
