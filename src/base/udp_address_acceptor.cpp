@@ -14,8 +14,7 @@ void share_port(int descriptor) {
 }
 
 /// Returns a closed descriptor if the train's local address cannot be bound.
-FileDescriptor bind_local_address(const DatagramTrain& train, uint16_t port,
-                                  const UdpAddressAcceptor::SocketConfigurator& configure_socket) {
+FileDescriptor bind_local_address(const DatagramTrain& train, uint16_t port) {
   const ByteSpan host = get_unmapped_host_bytes(train.local_address);
   const bool is_ipv4 = host.size() == sizeof(in_addr);
   sockaddr_in ipv4{.sin_family = AF_INET, .sin_port = htons(port)};
@@ -30,23 +29,15 @@ FileDescriptor bind_local_address(const DatagramTrain& train, uint16_t port,
               : SocketAddress(reinterpret_cast<const sockaddr*>(&ipv6), sizeof(ipv6));
   FileDescriptor descriptor(socket(address.get_family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
   share_port(descriptor.get_value());
-  return configure_socket(descriptor.get_value()) &&
-                 bind(descriptor.get_value(), address.data(), address.size()) == 0
-             ? std::move(descriptor)
-             : FileDescriptor();
+  return bind(descriptor.get_value(), address.data(), address.size()) == 0 ? std::move(descriptor)
+                                                                           : FileDescriptor();
 }
 
 }  // namespace
 
-UdpAddressAcceptor::UdpAddressAcceptor(const SocketAddress& address,
-                                       SocketConfigurator configure_socket)
-    : configure_socket_(std::move(configure_socket)),
-      specific_socket_(bind_udp_socket(address)),
+UdpAddressAcceptor::UdpAddressAcceptor(const SocketAddress& address)
+    : specific_socket_(bind_udp_socket(address)),
       port_(SocketAddress::from_socket(specific_socket_.get_value()).get_port()) {
-  if (!configure_socket_(specific_socket_.get_value())) {
-    throw_error("cannot configure the UDP socket of {}: {}", address.to_string(),
-                std::strerror(errno));
-  }
   if (is_wildcard_address(address)) {
     // Only after the bind, which must fail if another relay uses the port.
     share_port(specific_socket_.get_value());
@@ -71,8 +62,7 @@ std::vector<FileDescriptor> UdpAddressAcceptor::accept_addresses(Duration timeou
         accepted_addresses_.contains(train.local_address)) {
       return;
     }
-    if (FileDescriptor socket = bind_local_address(train, port_, configure_socket_);
-        socket.is_open()) {
+    if (FileDescriptor socket = bind_local_address(train, port_); socket.is_open()) {
       accepted_addresses_.insert(train.local_address);
       sockets.push_back(std::move(socket));
     }

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <functional>
 #include <optional>
 
 #include "base/time.h"
@@ -17,11 +16,8 @@ class UdpAddressAcceptor {
   /// Datagrams to further addresses are discarded.
   static constexpr size_t max_address_count = 256;
 
-  /// Sets the options of a socket before it receives datagrams. Returns false on a failure.
-  using SocketConfigurator = std::function<bool(int descriptor)>;
-
-  /// Throws if `address` cannot be bound or its socket cannot be configured.
-  UdpAddressAcceptor(const SocketAddress& address, SocketConfigurator configure_socket);
+  /// Throws if `address` cannot be bound.
+  explicit UdpAddressAcceptor(const SocketAddress& address);
 
   /// Waits up to `timeout`, and returns sockets for the addresses that have received their first
   /// datagram. With a wildcard `address` that datagram is discarded, so the peer must repeat it.
@@ -30,7 +26,6 @@ class UdpAddressAcceptor {
   [[nodiscard]] uint16_t get_port() const { return port_; }
 
  private:
-  SocketConfigurator configure_socket_;
   /// Open until it is returned, if `address` is not a wildcard.
   FileDescriptor specific_socket_;
   std::optional<UdpSocket> wildcard_socket_;

@@ -108,8 +108,9 @@ AudioFormat parse_aac_format(ByteSpan record) {
   static constexpr std::array<std::string_view, 8> layouts = {"",    "S",   "P",    "SP",
                                                               "SPS", "SPP", "SPPL", "SPPPL"};
   const AacConfiguration configuration = parse_aac_configuration(record);
-  if (configuration.object_type != low_complexity || configuration.sample_rate < 7350 || configuration.sample_rate > 96000 ||
-      configuration.layout_index == 0 || configuration.layout_index >= layouts.size()) {
+  if (configuration.object_type != low_complexity || configuration.sample_rate < 7350 ||
+      configuration.sample_rate > 96000 || configuration.layout_index == 0 ||
+      configuration.layout_index >= layouts.size()) {
     return {};
   }
   const std::string_view layout = layouts[configuration.layout_index];

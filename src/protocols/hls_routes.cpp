@@ -240,7 +240,8 @@ class PlaylistRequest final : public ReplayRequest {
         worker_.get_io_context(),
         [id, bytes] {
           const bool needs_mp4 = bytes && has_audio_that_needs_mp4(id, *bytes);
-          return HttpResponse{.status = needs_mp4 ? HttpStatus::unprocessable_entity : HttpStatus::ok};
+          return HttpResponse{.status =
+                                  needs_mp4 ? HttpStatus::unprocessable_entity : HttpStatus::ok};
         },
         [this](const HttpResponse& response) {
           needs_mp4_ = response.status == HttpStatus::unprocessable_entity;

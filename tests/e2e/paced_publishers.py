@@ -12,7 +12,7 @@ AUDIO, VIDEO, SCRIPT = 8, 9, 18
 SET_CHUNK_SIZE, USER_CONTROL, COMMAND = 1, 4, 20
 PING_REQUEST, PING_RESPONSE = b"\x04\0\0\0\0\0\x06", b"\0\x07"
 FLV_HEADER_BYTES, TAG_HEADER_BYTES = 13, 11
-SRTO_FC, SRTO_RCVBUF, SRTO_LATENCY, SRTO_STREAMID = 4, 6, 23, 46
+SRTO_FC, SRTO_RCVBUF, SRTO_LATENCY, SRTO_STREAMID, SRTO_PACKETFILTER = 4, 6, 23, 46, 60
 SRT_MESSAGE_BYTES = 7 * 188
 
 
@@ -114,13 +114,14 @@ class SrtPublisher:
     """One SRT connection, which its context closes."""
 
     def __init__(self, address, stream_id, options=None):
-        """`options` maps socket options to integers."""
+        """`options` maps socket options to integers or bytes."""
         self.libsrt = ctypes.CDLL("libsrt-gnutls.so.1.5")
         self.libsrt.srt_startup()
         self.handle = self.libsrt.srt_create_socket()
         self.libsrt.srt_setsockflag(self.handle, SRTO_STREAMID, stream_id.encode(), len(stream_id))
         for option, value in (options or {}).items():
-            assert self.libsrt.srt_setsockflag(self.handle, option, struct.pack("i", value), 4) == 0
+            data = value if isinstance(value, bytes) else struct.pack("i", value)
+            assert self.libsrt.srt_setsockflag(self.handle, option, data, len(data)) == 0
         host, _, port = address.rpartition(":")
         packed = struct.pack("H", socket.AF_INET) + struct.pack(">H", int(port))
         packed += socket.inet_aton(host) + bytes(8)

@@ -1,8 +1,14 @@
 """Publishes MPEG-TS over SRT with ffmpeg against running relays."""
 
+import concurrent.futures
+import contextlib
+import mmap
+import pathlib
+import select
 import signal
 import socket
 import subprocess
+import threading
 import time
 import urllib.parse
 import urllib.request
@@ -25,6 +31,7 @@ from paced_publishers import (
     SRT_MESSAGE_BYTES,
     SRTO_FC,
     SRTO_LATENCY,
+    SRTO_PACKETFILTER,
     SRTO_RCVBUF,
     VIDEO,
     SrtPublisher,
@@ -35,11 +42,22 @@ from webhook_receiver import WebhookReceiver
 
 STREAM = "europe.show"
 TIMESTAMP_WRAP_S = 2**33 / 90_000
+SHORT_STREAM_S = 3
+NULL_PACKET = b"\x47\x1f\xff\x10" + bytes(184)
 
 
 @pytest.fixture(scope="module")
 def clip(tmp_path_factory):
     return encode_clip(tmp_path_factory.mktemp("srt") / "clip.flv", "testsrc2", "320x180")
+
+
+@pytest.fixture(scope="module")
+def short_stream(tmp_path_factory):
+    return encode_file(
+        tmp_path_factory.mktemp("srt") / "short.ts",
+        f"-f lavfi -i testsrc2=size=320x180:rate={FRAME_RATE} -t {SHORT_STREAM_S}"
+        f" -c:v libx264 -preset ultrafast -g {FRAME_RATE}",
+    ).read_bytes()
 
 
 @pytest.fixture
@@ -136,16 +154,17 @@ def test_backlog_is_not_played_if_caller_closes_during_pause(start_relay, start_
     assert [time_ms for time_ms in times_ms if time_ms - start_ms > 3000] == []
 
 
-def test_caller_with_delayed_handshake_is_closed(start_relay, start_publisher):
-    relay = start_relay()
-    host, _, port = relay.get_address("SRT").rpartition(":")
-    with socket.socket(type=socket.SOCK_DGRAM) as proxy:
-        proxy.bind(("127.0.0.1", 0))
-        proxy.settimeout(10)
-        stream_id = format_stream_id(relay.create_token(STREAM))
-        start_publisher(f"srt://127.0.0.1:{proxy.getsockname()[1]}", stream_id)
-        relay_address, caller_address, is_delayed = (host, int(port)), None, False
-        while "the handshake was delayed" not in relay.read_log():
+@contextlib.contextmanager
+def delay_handshake(address, delay_s):
+    """Yield the port of a proxy that delays the first conclusion and drops 1 of 37 data packets."""
+    host, _, port = address.rpartition(":")
+    relay_address, stop_event = (host, int(port)), threading.Event()
+
+    def forward_packets():
+        caller_address, is_delayed, data_count = None, False, 0
+        while not stop_event.is_set():
+            if not select.select([proxy], [], [], 0.1)[0]:
+                continue
             data, source = proxy.recvfrom(2000)
             if source == relay_address:
                 proxy.sendto(data, caller_address)
@@ -154,8 +173,47 @@ def test_caller_with_delayed_handshake_is_closed(start_relay, start_publisher):
             is_conclusion = data[:2] == b"\x80\0" and data[36:40] == b"\xff" * 4
             if is_conclusion and not is_delayed:
                 is_delayed = True
-                time.sleep(1.5)
-            proxy.sendto(data, relay_address)
+                time.sleep(delay_s)
+            is_data = data[0] < 0x80
+            data_count += is_data
+            if not is_data or data_count % 37 != 0:
+                proxy.sendto(data, relay_address)
+
+    with socket.socket(type=socket.SOCK_DGRAM) as proxy:
+        proxy.bind(("127.0.0.1", 0))
+        thread = threading.Thread(target=forward_packets)
+        thread.start()
+        try:
+            yield proxy.getsockname()[1]
+        finally:
+            stop_event.set()
+            thread.join()
+
+
+@pytest.mark.parametrize("options", [{}, {SRTO_PACKETFILTER: b"fec,cols:5"}], ids=["arq", "fec"])
+def test_delayed_handshake_delays_no_frame(start_relay, short_stream, options):
+    relay = start_relay()
+    stream_id = format_stream_id(relay.create_token(STREAM))
+
+    def read_all_frames(viewer):
+        viewer.read(FLV_HEADER_BYTES)
+        frames = (tag for tag in read_tags(viewer) if tag.is_frame())
+        for _ in range(SHORT_STREAM_S * FRAME_RATE):
+            assert next(frames, None), "a frame is missing"
+        return time.monotonic()
+
+    with (
+        urllib.request.urlopen(f"{relay.get_http_url()}/live/{STREAM}.flv", timeout=30) as viewer,
+        delay_handshake(relay.get_address("SRT"), delay_s=2) as port,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+        last_frame_time = executor.submit(read_all_frames, viewer)
+        with SrtPublisher(f"127.0.0.1:{port}", stream_id, options) as publisher:
+            publisher.send_stream(short_stream, SHORT_STREAM_S)
+            # Lets the last losses be detected and repaired.
+            publisher.send_stream(NULL_PACKET * 7 * 20 + NULL_PACKET, 0.2)
+            end_time = time.monotonic()
+        assert last_frame_time.result() - end_time < 1.2
 
 
 def test_unrepaired_uplink_loss_is_reported_as_gap(
@@ -195,23 +253,39 @@ def test_truncated_last_pes_packet_is_reported_as_gap(start_cluster, tmp_path):
         viewer.read_tag()
 
 
-def test_flow_window_is_limited(start_relay):
+def test_large_flow_window_is_accepted_without_allocation(start_relay, wait_until):
     relay = start_relay()
     stream_id = format_stream_id(relay.create_token(STREAM))
 
-    def connect_publisher(packet_count):
-        options = {SRTO_FC: packet_count, SRTO_RCVBUF: 2**31 - 1}
-        return SrtPublisher(relay.get_address("SRT"), stream_id, options)
+    def read_resident_bytes():
+        fields = pathlib.Path(f"/proc/{relay.process.pid}/statm").read_text().split()
+        return int(fields[1]) * mmap.PAGESIZE
 
-    with connect_publisher(2**18), pytest.raises(AssertionError):
-        connect_publisher(2**18 + 1)
-    assert read_metrics(relay.get_http_url("admin"))["srt_refused_handshakes_total"] >= 1
+    with SrtPublisher(relay.get_address("SRT"), stream_id):
+        resident_bytes = read_resident_bytes()
+    # libsrt would allocate 34 MB for this window.
+    options = {SRTO_FC: 1_400_000, SRTO_RCVBUF: 2**31 - 1}
+    with SrtPublisher(relay.get_address("SRT"), stream_id, options) as publisher:
+        publisher.send_stream(NULL_PACKET, 0)
+        wait_until(lambda: read_metrics(relay.get_http_url("admin"))["edge_received_bytes_total"])
+        assert read_resident_bytes() - resident_bytes < 25e6
+
+
+@pytest.mark.parametrize("latency_ms, silence_s", [(400, 6), (6000, 0)])
+def test_shutdown_ends_broadcast(start_relay, short_stream, latency_ms, silence_s, wait_until):
+    relay = start_relay()
+    stream_id = format_stream_id(relay.create_token(STREAM))
+    with SrtPublisher(relay.get_address("SRT"), stream_id, {SRTO_LATENCY: latency_ms}) as publisher:
+        publisher.send_stream(short_stream, 0.5)
+        time.sleep(silence_s)
+    wait_until(lambda: "closing the SRT connection" in relay.read_log())
+    assert "the publisher disconnected" in relay.read_log()
 
 
 def test_latency_holds_more_than_default_receive_buffer(start_relay, wait_until):
     relay = start_relay()
     stream_id = format_stream_id(relay.create_token(STREAM))
-    null_packets = (b"\x47\x1f\xff\x10" + bytes(184)) * 7 * 10_000
+    null_packets = NULL_PACKET * 7 * 10_000
     with SrtPublisher(relay.get_address("SRT"), stream_id, {SRTO_LATENCY: 4000}) as publisher:
         publisher.send_stream(null_packets, 2)
         wait_until(

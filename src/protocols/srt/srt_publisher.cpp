@@ -11,8 +11,6 @@ namespace zephyr {
 namespace {
 
 constexpr int max_messages_per_read = 256;
-/// Most of a frame's deadline, without which distant viewers would get nothing but gaps.
-constexpr Duration max_schedule_error = 300ms;
 constexpr int32_t max_sequence_number = 0x7fffffff;
 /// Message numbers have 26 bits, and restart at 1.
 constexpr int32_t max_message_number = 0x3ffffff;
@@ -29,22 +27,14 @@ bool has_buffered_messages(SRTSOCKET socket) {
   return srt_getsockflag(socket, SRTO_RCVDATA, &packet_count, &size) == 0 && packet_count > 0;
 }
 
-/// libsrt fixes its delivery schedule when it reads the handshake, so a delay of that packet delays
-/// every message. Returns how much longer than `latency` the newest buffered packet will wait.
-/// `due_time_us` is the delivery time of the message that was just read.
-Duration measure_schedule_error(SRTSOCKET socket, int64_t due_time_us, Duration latency) {
-  SRT_TRACEBSTATS statistics{};
-  srt_bistats(socket, &statistics, /*clear=*/0, /*instantaneous=*/1);
-  const Duration wait_time =
-      Duration(due_time_us - srt_time_now()) + from_milliseconds(statistics.msRcvBuf);
-  return std::max(wait_time - latency, Duration::zero());
-}
-
 }  // namespace
 
-SrtPublisher::SrtPublisher(Worker& worker, SRTSOCKET socket, std::function<void()> handle_close)
+SrtPublisher::SrtPublisher(Worker& worker, SRTSOCKET socket,
+                           std::shared_ptr<const SrtCaller> caller,
+                           std::function<void()> handle_close)
     : worker_(worker),
       socket_(socket),
+      caller_(std::move(caller)),
       handle_close_(std::move(handle_close)),
       last_message_time_(worker.get_time()),
       last_frame_time_(last_message_time_) {}
@@ -66,8 +56,7 @@ void SrtPublisher::start_publishing(const StreamAddress& address) {
 
 void SrtPublisher::start_ingest(const StreamAddress& address) {
   stream_name_ = address.name.get_text();
-  latency_ = from_milliseconds(get_socket_statistics(socket_).msRcvTsbPdDelay);
-  if (latency_ == Duration::zero()) {
+  if (get_socket_statistics(socket_).msRcvTsbPdDelay == 0) {
     close_connection("the publisher sends no timestamps (tsbpdmode is off), which deadlines need");
     return;
   }
@@ -95,9 +84,7 @@ bool SrtPublisher::read_messages() {
 }
 
 bool SrtPublisher::publish_due_messages() {
-  if (break_time_ == never && srt_getsockstate(socket_) != SRTS_CONNECTED) {
-    break_time_ = worker_.get_time();
-  }
+  const bool is_connected = srt_getsockstate(socket_) == SRTS_CONNECTED;
   std::array<char, SRT_LIVE_MAX_PLSIZE> buffer;
   for (int count = 0; handle_close_ && count < max_messages_per_read; ++count) {
     const TimePoint read_time = worker_.get_time();
@@ -107,7 +94,7 @@ bool SrtPublisher::publish_due_messages() {
     if (size == SRT_ERROR &&
         (srt_getlasterror(nullptr) == SRT_EASYNCRCV || has_buffered_messages(socket_))) {
       // Before the break, libsrt's thread may have yet to read old packets from the UDP socket.
-      empty_read_time_ = break_time_ == never ? TimePoint::min() : read_time;
+      empty_read_time_ = is_connected ? TimePoint::min() : read_time;
       return false;
     }
     if (size <= 0) {
@@ -123,11 +110,7 @@ bool SrtPublisher::publish_due_messages() {
 }
 
 void SrtPublisher::handle_disconnection() {
-  // libsrt reports a shutdown and a timeout alike, but only a shutdown follows data sooner than
-  // `peer_idle_timeout`. The margin covers the error of `last_arrival_time`.
-  const TimePoint last_arrival_time = last_message_time_ - latency_;
-  const bool is_shutdown =
-      std::min(break_time_, worker_.get_time()) - last_arrival_time < peer_idle_timeout - 500ms;
+  const bool is_shutdown = caller_->has_shut_down;
   const std::string_view reason =
       is_shutdown ? "the publisher disconnected" : "the publisher timed out";
   const Result<void> result =
@@ -139,14 +122,6 @@ Result<void> SrtPublisher::publish_message(ByteSpan message, const SRT_MSGCTRL& 
   // `srctime` is the scheduled delivery time, so a backlog from a pause of the relay keeps its age.
   // It is 0 once the connection is broken; the message then became due after the last empty read.
   if (control.srctime != 0) {
-    if (!expected_sequence_) {
-      schedule_error_ = measure_schedule_error(socket_, control.srctime, latency_);
-    }
-    if (schedule_error_ > max_schedule_error) {
-      return make_error(
-          "the handshake was delayed by {} ms, which libsrt adds to every frame; connect again",
-          schedule_error_ / 1ms);
-    }
     const Duration age(std::max<int64_t>(srt_time_now() - control.srctime, 0));
     last_message_time_ = std::max(last_message_time_, worker_.get_time() - age);
   } else {
@@ -174,9 +149,7 @@ Result<void> SrtPublisher::publish_frames(Result<std::vector<BuiltFrame>> frames
   }
   for (BuiltFrame& frame : *frames) {
     last_frame_time_ = last_message_time_;
-    if (auto result =
-            ingest_->publish_frame(std::move(frame), last_message_time_ - schedule_error_);
-        !result) {
+    if (auto result = ingest_->publish_frame(std::move(frame), last_message_time_); !result) {
       return result;
     }
   }

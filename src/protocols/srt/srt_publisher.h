@@ -3,6 +3,7 @@
 #include <srt/srt.h>
 
 #include "protocols/ingest_session.h"
+#include "protocols/srt/srt_packet_filter.h"
 #include "protocols/srt/transport_stream_demuxer.h"
 #include "protocols/stream_address.h"
 
@@ -11,11 +12,9 @@ namespace zephyr {
 /// One SRT connection, on its worker's thread. Destruction closes the socket.
 class SrtPublisher {
  public:
-  /// libsrt reports a peer as lost after this much silence.
-  static constexpr Duration peer_idle_timeout = 5s;
-
   /// `handle_close` runs once and must not destroy this object.
-  SrtPublisher(Worker& worker, SRTSOCKET socket, std::function<void()> handle_close);
+  SrtPublisher(Worker& worker, SRTSOCKET socket, std::shared_ptr<const SrtCaller> caller,
+               std::function<void()> handle_close);
   ~SrtPublisher();
   SrtPublisher(const SrtPublisher&) = delete;
   SrtPublisher& operator=(const SrtPublisher&) = delete;
@@ -41,6 +40,7 @@ class SrtPublisher {
 
   Worker& worker_;
   SRTSOCKET socket_;
+  std::shared_ptr<const SrtCaller> caller_;
   std::function<void()> handle_close_;
   std::shared_ptr<IngestSession> ingest_;
   TransportStreamDemuxer demuxer_;
@@ -49,11 +49,6 @@ class SrtPublisher {
   TimePoint last_message_time_;
   TimePoint last_frame_time_;
   TimePoint empty_read_time_ = TimePoint::min();
-  /// When a read first found the connection broken. Buffered messages are delivered after that.
-  TimePoint break_time_ = never;
-  Duration latency_{};
-  /// How much later than `latency_` after their arrival libsrt delivers messages.
-  Duration schedule_error_{};
   size_t max_message_size_ = 0;
   /// A sender fills each message, except when it flushes its output.
   bool is_last_message_short_ = false;

@@ -1,8 +1,6 @@
 #include "protocols/srt/srt_service.h"
 
 #include <fcntl.h>
-#include <linux/filter.h>
-#include <netinet/udp.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <srt/access_control.h>
@@ -23,12 +21,12 @@ namespace {
 constexpr size_t max_connection_count = 2000;
 constexpr int listen_backlog = 128;
 constexpr size_t max_stream_id_bytes = 512;
-/// libsrt allocates 24 bytes for each packet of a caller's flow window. Its default is 8,192.
-constexpr uint32_t max_flow_window_packets = 1 << 18;
 /// Holds the packets of one latency period. libsrt allocates the packets as they arrive.
 constexpr int32_t receive_buffer_packets = 1 << 16;
 /// The unit in which libsrt counts `SRTO_RCVBUF`: its default MSS, less the IP and UDP headers.
 constexpr int32_t receive_buffer_packet_bytes = 1472;
+/// libsrt reports a peer as lost after this much silence.
+constexpr Duration peer_idle_timeout = 5s;
 constexpr int64_t poll_timeout_ms = 200;
 constexpr Duration timeout_check_interval = 1s;
 constexpr Duration broken_socket_read_interval = 5ms;
@@ -48,6 +46,9 @@ class SrtListener {
   ~SrtListener() {
     srt_epoll_release(poller);
     std::ranges::for_each(sockets, srt_close);
+    for (const int descriptor : descriptors) {
+      SrtPacketFilter::get_instance().remove_descriptor(descriptor);
+    }
     srt_cleanup();
   }
 
@@ -60,31 +61,13 @@ class SrtListener {
   /// One for each local address, since libsrt replies from the address that its socket is bound to.
   /// The last one awaits the next address.
   std::vector<SRTSOCKET> sockets;
+  /// The UDP sockets of `sockets`, which libsrt closes.
+  std::vector<int> descriptors;
   int poller;
 };
 
-/// libsrt shows the flow window to no callback, so the kernel cuts the extensions off a handshake
-/// that exceeds `max_flow_window_packets`. `admit_handshake` refuses it for its missing stream id.
-bool attach_flow_window_filter(int descriptor) {
-  constexpr uint32_t handshake_type = 0x8000;
-  constexpr uint32_t packet_offset = sizeof(udphdr);
-  constexpr uint32_t flow_window_offset = packet_offset + 32;
-  constexpr uint32_t extensions_offset = packet_offset + 64;
-  sock_filter instructions[] = {
-      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, packet_offset),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, handshake_type, 0, 3),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, flow_window_offset),
-      BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, max_flow_window_packets, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, extensions_offset),
-      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
-  };
-  const sock_fprog program{std::size(instructions), instructions};
-  return setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)) == 0;
-}
-
 UdpAddressAcceptor bind_port(const std::string& address) try {
-  return UdpAddressAcceptor(get_value_or_throw(SocketAddress::resolve(address)),
-                            attach_flow_window_filter);
+  return UdpAddressAcceptor(get_value_or_throw(SocketAddress::resolve(address)));
 } catch (const std::runtime_error& error) {
   throw_error("{}; set srt.listen to another address", error.what());
 }
@@ -134,6 +117,7 @@ class SrtService final : public EdgeService {
     if (connection_count_ >= max_connection_count || server_.is_full()) {
       return refuse(SRT_REJX_OVERLOAD, "this edge is full or draining");
     }
+    packet_filter_.add_caller(socket);
     return true;
   }
 
@@ -144,8 +128,7 @@ class SrtService final : public EdgeService {
     listener_.set_option(SRTO_FC, receive_buffer_packets);
     listener_.set_option(SRTO_RCVBUF, receive_buffer_packets * receive_buffer_packet_bytes);
     listener_.set_option(SRTO_RCVLATENCY, static_cast<int32_t>(config_.latency / 1ms));
-    listener_.set_option(SRTO_PEERIDLETIMEO,
-                         static_cast<int32_t>(SrtPublisher::peer_idle_timeout / 1ms));
+    listener_.set_option(SRTO_PEERIDLETIMEO, static_cast<int32_t>(peer_idle_timeout / 1ms));
     if (srt_setsockflag(listener_.sockets.back(), SRTO_PASSPHRASE, config_.passphrase.data(),
                         static_cast<int>(config_.passphrase.size())) == SRT_ERROR) {
       throw_error("srt.passphrase_file holds {} characters; the limit is 79",
@@ -178,10 +161,12 @@ class SrtService final : public EdgeService {
     }
   }
 
-  void start_listening(SRTSOCKET socket, const FileDescriptor& udp_socket) const {
+  void start_listening(SRTSOCKET socket, const FileDescriptor& udp_socket) {
     const int events = SRT_EPOLL_IN;
-    // libsrt closes the descriptor that it acquires.
-    if (srt_bind_acquire(socket, fcntl(udp_socket.get_value(), F_DUPFD_CLOEXEC, 0)) == SRT_ERROR ||
+    const int descriptor = fcntl(udp_socket.get_value(), F_DUPFD_CLOEXEC, 0);
+    listener_.descriptors.push_back(descriptor);
+    packet_filter_.add_descriptor(descriptor);
+    if (srt_bind_acquire(socket, descriptor) == SRT_ERROR ||
         srt_listen(socket, listen_backlog) == SRT_ERROR ||
         srt_epoll_add_usock(listener_.poller, socket, &events) == SRT_ERROR) {
       spdlog::error("cannot accept SRT callers: {}", srt_getlasterror_str());
@@ -204,9 +189,12 @@ class SrtService final : public EdgeService {
           post_read(event.fd);
         }
       }
-      if (connection_count_ > 0 && clock.get_time() >= next_check_time) {
+      if (clock.get_time() >= next_check_time) {
         next_check_time = clock.get_time() + timeout_check_interval;
-        post_timeout_checks();
+        packet_filter_.remove_unused_callers();
+        if (connection_count_ > 0) {
+          post_timeout_checks();
+        }
       }
     }
   }
@@ -225,9 +213,10 @@ class SrtService final : public EdgeService {
       return;
     }
     ++connection_count_;
-    post_task(socket, [this, socket, address](Worker& worker, PublisherTable& table) {
-      table[socket] =
-          std::make_unique<SrtPublisher>(worker, socket, [this, socket] { post_removal(socket); });
+    const auto caller = packet_filter_.retain_caller(socket);
+    post_task(socket, [this, socket, address, caller](Worker& worker, PublisherTable& table) {
+      table[socket] = std::make_unique<SrtPublisher>(worker, socket, caller,
+                                                     [this, socket] { post_removal(socket); });
       table[socket]->start_publishing(*address);
       post_read(socket);
     });
@@ -286,6 +275,7 @@ class SrtService final : public EdgeService {
 
   EdgeServer& server_;
   SrtConfig config_;
+  SrtPacketFilter& packet_filter_ = SrtPacketFilter::get_instance();
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<uint64_t> refused_handshake_count_ = 0;
   UdpAddressAcceptor acceptor_;

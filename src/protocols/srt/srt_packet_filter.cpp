@@ -1,0 +1,129 @@
+#include "protocols/srt/srt_packet_filter.h"
+
+#include <dlfcn.h>
+
+#include <boost/endian/conversion.hpp>
+
+namespace zephyr {
+namespace {
+
+/// The fields of a header (draft-sharabayko-srt, section 3).
+enum HeaderIndex : uint8_t { type_index, message_index, timestamp_index, socket_index };
+constexpr uint32_t control_flag = 0x8000;
+constexpr uint32_t handshake_type = control_flag;
+constexpr uint32_t shutdown_type = control_flag | 5;
+constexpr uint32_t message_number_mask = 0x3ffffff;
+constexpr size_t flow_window_offset = 16;
+
+/// libsrt's default. The window limits only the data that the relay sends, which is none, but
+/// libsrt allocates 24 bytes for each of its packets.
+constexpr uint32_t max_flow_window_packets = 8192;
+/// A smaller delay is the jitter of the path.
+constexpr Duration min_handshake_delay = 50ms;
+constexpr Duration accept_timeout = 10s;
+
+void limit_flow_window(std::span<uint8_t> handshake) {
+  if (handshake.size() >= flow_window_offset + sizeof(uint32_t)) {
+    uint8_t* field = &handshake[flow_window_offset];
+    boost::endian::store_big_u32(
+        field, std::min(boost::endian::load_big_u32(field), max_flow_window_packets));
+  }
+}
+
+}  // namespace
+
+thread_local SrtPacketFilter::PacketTiming SrtPacketFilter::last_packet_;
+
+SrtPacketFilter& SrtPacketFilter::get_instance() {
+  // Never destroyed, because libsrt's threads can outlive static objects.
+  static auto* const instance = new SrtPacketFilter;
+  return *instance;
+}
+
+void SrtPacketFilter::add_descriptor(int descriptor) {
+  const std::scoped_lock lock(mutex_);
+  descriptors_.insert(descriptor);
+}
+
+void SrtPacketFilter::remove_descriptor(int descriptor) {
+  const std::scoped_lock lock(mutex_);
+  descriptors_.erase(descriptor);
+}
+
+void SrtPacketFilter::add_caller(SRTSOCKET socket) {
+  const std::scoped_lock lock(mutex_);
+  callers_[socket] = {.handshake = last_packet_};
+}
+
+std::shared_ptr<const SrtCaller> SrtPacketFilter::retain_caller(SRTSOCKET socket) {
+  const std::scoped_lock lock(mutex_);
+  return callers_[socket].caller;
+}
+
+void SrtPacketFilter::remove_unused_callers() {
+  const int64_t now_us = srt_time_now();
+  const std::scoped_lock lock(mutex_);
+  absl::erase_if(callers_, [now_us](const auto& entry) {
+    return entry.second.caller.use_count() == 1 &&
+           Duration(now_us - entry.second.handshake.read_time_us) > accept_timeout;
+  });
+}
+
+bool SrtPacketFilter::filter_packet(int descriptor, const SocketAddress& source, Header& header,
+                                    std::span<uint8_t> body) {
+  const std::scoped_lock lock(mutex_);
+  if (!descriptors_.contains(descriptor)) {
+    return true;
+  }
+  last_packet_ = {source, ntohl(header[timestamp_index]), srt_time_now()};
+  const uint32_t type = ntohl(header[type_index]) >> 16;
+  if (type == handshake_type) {
+    limit_flow_window(body);
+    return true;
+  }
+  const auto iterator = callers_.find(static_cast<SRTSOCKET>(ntohl(header[socket_index])));
+  if (iterator == callers_.end() || iterator->second.handshake.source != source) {
+    return true;
+  }
+  CallerEntry& entry = iterator->second;
+  if (type == shutdown_type) {
+    entry.caller->has_shut_down = true;
+  }
+  const bool is_data = (type & control_flag) == 0;
+  const bool is_parity = is_data && (ntohl(header[message_index]) & message_number_mask) == 0;
+  if (is_data && !is_parity && !entry.handshake_delay_us) {
+    const Duration delay(int64_t{last_packet_.timestamp_us} - entry.handshake.timestamp_us -
+                         (last_packet_.read_time_us - entry.handshake.read_time_us));
+    entry.handshake_delay_us = delay < min_handshake_delay ? 0 : delay.count();
+  }
+  const uint32_t delay_us = entry.handshake_delay_us.value_or(0);
+  header[timestamp_index] = htonl(last_packet_.timestamp_us - delay_us);
+  // Parity covers the original timestamps, so a rebuilt packet would get an arbitrary one.
+  return !is_parity || delay_us == 0;
+}
+
+}  // namespace zephyr
+
+/// Replaces the function of the C library, also for the shared libraries of the program.
+extern "C" ssize_t recvmsg(int descriptor, msghdr* message, int flags) {
+  using zephyr::SrtPacketFilter;
+  static const auto receive_message = [] {
+    // A sanitizer's own replacement is in the same executable, where `RTLD_NEXT` does not look.
+    void* interceptor = dlsym(RTLD_DEFAULT, "__interceptor_recvmsg");
+    return reinterpret_cast<decltype(&recvmsg)>(
+        interceptor != nullptr ? interceptor : dlsym(RTLD_NEXT, "recvmsg"));
+  }();
+  const ssize_t size = receive_message(descriptor, message, flags);
+  // libsrt reads the header and the body into separate buffers.
+  constexpr size_t header_bytes = sizeof(SrtPacketFilter::Header);
+  if (std::cmp_less(size, header_bytes) || message->msg_name == nullptr ||
+      message->msg_iovlen != 2 || message->msg_iov[0].iov_len != header_bytes ||
+      SrtPacketFilter::get_instance().filter_packet(
+          descriptor, {static_cast<const sockaddr*>(message->msg_name), message->msg_namelen},
+          *static_cast<SrtPacketFilter::Header*>(message->msg_iov[0].iov_base),
+          {static_cast<uint8_t*>(message->msg_iov[1].iov_base), size - header_bytes})) {
+    return size;
+  }
+  errno = EAGAIN;
+  return -1;
+}

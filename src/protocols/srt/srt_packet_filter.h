@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <srt/srt.h>
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "base/socket_address.h"
+#include "base/time.h"
+
+namespace zephyr {
+
+/// What the packets of one caller show and libsrt does not report.
+struct SrtCaller {
+  /// libsrt reports a shutdown and a timeout alike.
+  std::atomic<bool> has_shut_down = false;
+};
+
+/// Inspects and corrects each packet before libsrt parses it. libsrt has no hook for that, so the
+/// program defines `recvmsg`, which libsrt then calls. Thread-safe.
+///
+/// - It caps the flow window of a handshake, by which libsrt allocates memory.
+/// - libsrt schedules delivery by the arrival of the handshake, so a delay of that packet would
+///   delay every message. The filter subtracts the delay from the caller's later timestamps.
+/// - It records a shutdown.
+class SrtPacketFilter {
+ public:
+  /// In network byte order.
+  using Header = std::array<uint32_t, 4>;
+
+  /// One for the process, as are descriptors and libsrt's socket ids.
+  static SrtPacketFilter& get_instance();
+
+  /// Only the packets of these UDP sockets are filtered.
+  void add_descriptor(int descriptor);
+  void remove_descriptor(int descriptor);
+
+  /// Must run in libsrt's listen callback, whose thread has just read the handshake of `socket`.
+  void add_caller(SRTSOCKET socket);
+  /// Never null. The caller is filtered for as long as the result exists.
+  std::shared_ptr<const SrtCaller> retain_caller(SRTSOCKET socket);
+  /// Removes the callers that were released or never accepted.
+  void remove_unused_callers();
+
+  /// Returns false if libsrt must not get the packet.
+  bool filter_packet(int descriptor, const SocketAddress& source, Header& header,
+                     std::span<uint8_t> body);
+
+ private:
+  /// When a packet was sent and read, by the caller's clock and by that of libsrt.
+  struct PacketTiming {
+    SocketAddress source;
+    uint32_t timestamp_us = 0;
+    int64_t read_time_us = 0;
+  };
+
+  struct CallerEntry {
+    PacketTiming handshake;
+    /// Measured at the first data packet.
+    std::optional<uint32_t> handshake_delay_us;
+    std::shared_ptr<SrtCaller> caller = std::make_shared<SrtCaller>();
+  };
+
+  static thread_local PacketTiming last_packet_;
+
+  std::mutex mutex_;
+  absl::flat_hash_set<int> descriptors_;
+  absl::flat_hash_map<SRTSOCKET, CallerEntry> callers_;
+};
+
+}  // namespace zephyr
