@@ -181,6 +181,22 @@ TEST_F(StorageActorTest, ResumableBroadcastStillRunsAfterItsRegistrarsRestart) {
   EXPECT_TRUE(get_events<SegmentsListed>().at(0).segments.value().at(0).is_stream_recording);
 }
 
+TEST_F(StorageActorTest, BroadcastWithoutTicketEndsWithTheBootOfItsIngestNode) {
+  start_session();
+  send_frames(50);
+  for (const std::vector<NodeId>& nodes : {std::vector{ingest_node}, scenario.list_nodes()}) {
+    for (const NodeId node : nodes) {
+      simulation.restart_node(node);
+    }
+    simulation.run_for(4s);
+    simulation.submit_command(viewer_node, ListSegments{RequestId{nodes.size()}, name});
+    simulation.run_for(1s);
+    const SegmentsListed listing = get_events<SegmentsListed>().back();
+    ASSERT_EQ(listing.request, RequestId{nodes.size()});
+    EXPECT_FALSE(listing.segments.value().at(0).is_stream_recording) << nodes.size();
+  }
+}
+
 TEST_F(StorageActorTest, ListingTellsOfLaterBroadcastThatHasNoSegmentYet) {
   start_session();
   send_frames(50);

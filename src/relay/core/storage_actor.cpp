@@ -28,14 +28,14 @@ StorageActor::StorageActor(const StorageConfig& config, BootId boot_id, NetworkS
       storage_(config, boot_id, view_, port, *this, disk, *this, now),
       state_(read_state()) {
   exchange_.highest_generation = storage_.get_highest_generation();
-  load_open_sessions(now);
+  load_open_sessions();
 }
 
-void StorageActor::load_open_sessions(TimePoint now) {
+void StorageActor::load_open_sessions() {
   const auto load_record = [&](std::string_view key, ByteSpan value) {
     if (const auto entry = parse_stored_entry(key, value);
         entry && entry->record.state != StreamState::unknown) {
-      execute_command(SessionRecordChanged{entry->name.get_id(), entry->record}, now);
+      merge_session(entry->name.get_id(), {entry->record});
     }
   };
   const CellMap cells(view_.get_topology());
@@ -162,11 +162,22 @@ void StorageActor::execute_command(const QueuePosition& command, TimePoint /*now
 }
 
 void StorageActor::execute_command(const SessionRecordChanged& command, TimePoint /*now*/) {
-  StreamRecord& record = open_sessions_[command.stream];
-  record = std::max(record, command.record);
-  if (record.state == StreamState::ended) {
-    open_sessions_.erase(command.stream);
+  merge_session(command.stream, {command.record, find_boot_id(command.record.ingest_node)});
+}
+
+void StorageActor::merge_session(StreamId stream, const OpenSession& update) {
+  OpenSession& session = open_sessions_[stream];
+  if (update.record >= session.record) {
+    session = update;
   }
+  if (session.record.state == StreamState::ended) {
+    open_sessions_.erase(stream);
+  }
+}
+
+std::optional<BootId> StorageActor::find_boot_id(NodeId node) const {
+  return view_.find_node_status(node).transform(
+      [](const NodeStatus& status) { return status.boot_id; });
 }
 
 std::optional<uint64_t> StorageActor::find_live_generation(StreamId stream) const {
@@ -174,10 +185,12 @@ std::optional<uint64_t> StorageActor::find_live_generation(StreamId stream) cons
   if (entry == open_sessions_.end()) {
     return std::nullopt;
   }
-  const StreamRecord& record = entry->second;
+  const StreamRecord& record = entry->second.record;
   // Only a publisher that keeps its ticket counts its attempts; an edge claims with attempt 0.
   const bool is_resumable = record.epoch.attempt > 0;
-  const bool is_held = record.end_sequence.value == 0 && view_.find_node_status(record.ingest_node);
+  const std::optional<BootId> boot_id = find_boot_id(record.ingest_node);
+  const bool is_held =
+      record.end_sequence.value == 0 && boot_id && boot_id == entry->second.ingest_boot_id;
   return is_resumable || is_held ? std::optional(record.epoch.generation) : std::nullopt;
 }
 

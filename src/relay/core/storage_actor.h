@@ -34,8 +34,16 @@ class StorageActor final : StorageListener, KeyValueStore {
   void collect_metrics(MetricsSink& sink) const;
 
  private:
+  struct OpenSession {
+    StreamRecord record;
+    /// Of the ingest node when a registrar last changed `record`. Empty for a stored record.
+    std::optional<BootId> ingest_boot_id;
+  };
+
   /// Reads the records that the local registrars have stored; they report only later changes.
-  void load_open_sessions(TimePoint now);
+  void load_open_sessions();
+  void merge_session(StreamId stream, const OpenSession& update);
+  [[nodiscard]] std::optional<BootId> find_boot_id(NodeId node) const;
   void receive_command(StorageCommand& command, ReadClock read_clock);
   /// Also encodes and submits the segment that the command completes.
   void execute_recording_command(ReadClock read_clock);
@@ -82,7 +90,7 @@ class StorageActor final : StorageListener, KeyValueStore {
   uint64_t received_position_ = 0;
   uint64_t queue_position_ = 0;
   /// The records of the local registrars that have not ended.
-  absl::flat_hash_map<StreamId, StreamRecord> open_sessions_;
+  absl::flat_hash_map<StreamId, OpenSession> open_sessions_;
   Storage storage_;
   StorageState state_;
 };
