@@ -53,7 +53,7 @@ void RepairReports::handle_peer_changes(const PeerTracker::Changes& changes, Tim
 
 void RepairReports::handle_reports(const Caller& caller, const pb::RepairReports& request,
                                    TimePoint now) {
-  merge_message(request, now);
+  merge_reports(request, now);
   HolderSet replaced_nodes;
   for (const pb::RepairReports::Report& report : request.reports()) {
     replaced_nodes.insert(unpack_node_id(report.replaced_store()));
@@ -87,30 +87,40 @@ bool RepairReports::is_reachable(NodeId node) const {
   return node == context_.view.get_local_node() || context_.view.find_node_status(node);
 }
 
-std::optional<TimePoint> RepairReports::find_sighting(NodeId node, TimePoint now) const {
+std::optional<TimePoint> RepairReports::find_sighting(NodeId node, TimePoint now,
+                                                      TimePoint Sighting::* bound) const {
   std::optional<TimePoint> time;
   if (is_reachable(node) || context_.peers.has_seen_node(node)) {
     time = now - context_.peers.find_absence(node, now).value_or(0s);
   }
   const auto sighting = sightings_.find(node);
-  return sighting == sightings_.end() ? time : std::max(time, std::optional(sighting->second));
+  return sighting == sightings_.end() ? time
+                                      : std::max(time, std::optional(sighting->second.*bound));
 }
 
 void RepairReports::add_sighting(NodeId node, pb::RepairReports& message, TimePoint now) const {
-  if (const std::optional<TimePoint> time = find_sighting(node, now)) {
+  if (const std::optional<TimePoint> time = find_sighting(node, now, &Sighting::earliest_time)) {
     pb::RepairReports::Sighting& sighting = *message.add_sightings();
     sighting.set_store(pack_node_id(node));
     sighting.set_age_us((now - *time).count());
   }
 }
 
-void RepairReports::merge_message(const pb::RepairReports& message, TimePoint now) {
-  for (const pb::RepairReports::Sighting& sighting : message.sightings()) {
+void RepairReports::merge_sightings(const pb::RepairReports& response, TimePoint call_time,
+                                    TimePoint now) {
+  for (const pb::RepairReports::Sighting& sighting : response.sightings()) {
     const NodeId node = unpack_node_id(sighting.store());
-    TimePoint& time = sightings_.try_emplace(node, TimePoint::min()).first->second;
-    time = std::max(time, now - Duration(sighting.age_us()));
-    erase_void_reports(node, time);
+    Sighting& stored = sightings_[node];
+    stored.earliest_time = std::max(stored.earliest_time, call_time - Duration(sighting.age_us()));
+    stored.latest_time = std::max(stored.latest_time, now - Duration(sighting.age_us()));
+    erase_void_reports(node, stored.latest_time);
   }
+  if (has_unsaved_changes_) {
+    schedule_update(now);
+  }
+}
+
+void RepairReports::merge_reports(const pb::RepairReports& message, TimePoint now) {
   for (const pb::RepairReports::Report& report : message.reports()) {
     const ReportKey key{unpack_node_id(report.replaced_store()), unpack_node_id(report.reporter())};
     if (const TimePoint time = now - Duration(report.age_us());
@@ -209,8 +219,8 @@ void RepairReports::send_reports(TimePoint now) {
 }
 
 void RepairReports::send_message(NodeId node, const pb::Request& request, TimePoint now) {
-  const auto handle_reply = [this, node](const Reply& reply, TimePoint time) {
-    merge_message(reply.response.repair_reports(), time);
+  const auto handle_reply = [this, node, now](const Reply& reply, TimePoint time) {
+    merge_sightings(reply.response.repair_reports(), now, time);
     // A relay that does not know this request refuses it, which is final; a timeout is not.
     if (reply.boot_id == BootId{} && !reply.is_ok()) {
       uninformed_nodes_.insert(node);

@@ -36,11 +36,20 @@ class RepairReports {
   /// The replaced store, and the reporter.
   using ReportKey = std::pair<NodeId, NodeId>;
 
+  /// From another node, whose response took an unknown part of the call's duration.
+  struct Sighting {
+    /// Passed on to other nodes, so that no chain of messages makes a sighting newer.
+    TimePoint earliest_time = TimePoint::min();
+    TimePoint latest_time = TimePoint::min();
+  };
+
   [[nodiscard]] bool is_reachable(NodeId node) const;
   /// The latest time at which this node, or one that has told it, saw `node`.
-  [[nodiscard]] std::optional<TimePoint> find_sighting(NodeId node, TimePoint now) const;
+  [[nodiscard]] std::optional<TimePoint> find_sighting(
+      NodeId node, TimePoint now, TimePoint Sighting::* bound = &Sighting::latest_time) const;
   void add_sighting(NodeId node, pb::RepairReports& message, TimePoint now) const;
-  void merge_message(const pb::RepairReports& message, TimePoint now);
+  void merge_sightings(const pb::RepairReports& response, TimePoint call_time, TimePoint now);
+  void merge_reports(const pb::RepairReports& message, TimePoint now);
   /// Erases the reports that `node` was replaced which are no newer than `sighting_time`.
   void erase_void_reports(NodeId node, TimePoint sighting_time);
 
@@ -56,8 +65,7 @@ class RepairReports {
   std::function<bool()> is_repaired_;
   /// The time of each report that is not void.
   absl::btree_map<ReportKey, TimePoint> reports_;
-  /// From other nodes.
-  absl::btree_map<NodeId, TimePoint> sightings_;
+  absl::btree_map<NodeId, Sighting> sightings_;
   HolderSet seen_nodes_;
   /// The nodes that get the reports in the next update.
   absl::btree_set<NodeId> uninformed_nodes_;

@@ -383,6 +383,8 @@ TEST_P(RandomLossSequenceTest, ReplaysEveryAcknowledgedSegment) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomLossSequenceTest, testing::Range<uint64_t>(0, 12));
+// These pass the sighting of an early loss through many nodes.
+INSTANTIATE_TEST_SUITE_P(OldSightings, RandomLossSequenceTest, testing::Values(71, 239));
 
 }  // namespace
 }  // namespace zephyr
