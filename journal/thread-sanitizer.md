@@ -19,7 +19,7 @@ thread, so no test could see a missing lock.
 | Report | Verdict |
 | --- | --- |
 | `EdgeSelection::set_candidates` against `/v1/edges`; `WebhookSender::set_config` against the sender's thread | A race in the language's model: `std::atomic<std::shared_ptr>::load` of libstdc++ 12 releases its lock bit with relaxed order. x86 does not reorder those accesses. Both, and the edge's TLS context, now use `SynchronizedValue`. |
-| `~CUDT` destroys a mutex; a lock order cycle | Both stacks are inside libsrt, which is not instrumented. Suppressed by library name, which also hides a race in our handshake callback, since libsrt calls it. |
+| `~CUDT` destroys a mutex; a lock order cycle | Both stacks are inside libsrt, which is not instrumented. `race:` and `deadlock:` by library name would also hide a race in our handshake callback, since libsrt calls it. `called_from_lib:` removes both reports and leaves the callback checked; nothing is reported in it. |
 | 72 SIGBUS and SIGSEGV | The storage tests crash a child process on damaged databases on purpose. The sanitizer no longer handles those signals. |
 
 It reported nothing in the shards, the mailboxes or the inline workers.
