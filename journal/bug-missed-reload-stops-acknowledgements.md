@@ -6,8 +6,7 @@ Found by independent testing of operations.
 
 **Cause.** Sessions adopt a newer membership from messages; the index used only the file's.
 
-**Fix.** A node that gets an index request for another version announces its membership to the caller, and the older side adopts the newer.
+**Fix.** The index uses the cells of the session protocol. It first had announcements of its own, but those
+[spread refused cells](bug-restart-applies-refused-cell.md).
 
-**Cost.** A new request, which older relays refuse.
-
-**Test.** `ReplayTest.FollowsCellAtIngestNodeAndMemberThatMissedTheReload`.
+**Test.** `StaggeredReloadTest.AcknowledgesAtAnIngestNodeAndMembersThatMissedTheReload`.

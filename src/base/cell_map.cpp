@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cassert>
 #include <cmath>
+#include <numeric>
 #include <set>
 
 #include "base/byte_codec.h"
@@ -54,32 +55,40 @@ CellSpec derive_cell(const Topology& topology, const std::string& region) {
   return cell;
 }
 
-Result<void> validate_cell_change(const CellSpec& current, const CellSpec& next,
-                                  const Topology& topology) {
+}  // namespace
+
+std::string format_cell(const CellSpec& cell, const Topology& topology) {
+  std::vector<std::string> labels;
+  labels.reserve(cell.members.size());
+  for (const NodeId member : cell.members) {
+    labels.push_back(topology.format_node(member));
+  }
+  return fmt::format("version {} and members {}", cell.version, fmt::join(labels, ", "));
+}
+
+bool is_single_step(const CellSpec& current, const CellSpec& next) {
   const auto retained_count = static_cast<size_t>(std::ranges::count_if(
       current.members, [&](NodeId member) { return is_cell_member(next, member); }));
   const size_t removed_count = current.members.size() - retained_count;
   const size_t added_count = next.members.size() - retained_count;
   const bool is_unchanged =
       removed_count == 0 && added_count == 0 && next.version >= current.version;
-  const bool is_single_step = added_count == 1 && removed_count <= 1 && retained_count > 0 &&
-                              next.version > current.version;
-  if ((is_unchanged || is_single_step) && next.members.size() <= max_cell_size) {
-    return {};
-  }
-  std::vector<std::string> labels;
-  labels.reserve(current.members.size());
-  for (const NodeId member : current.members) {
-    labels.push_back(topology.format_node(member));
-  }
-  return make_error(
-      "the cell of region \"{}\" has version {} and members {}; list those members in the "
-      "topology's cells, or raise the version and add or replace exactly one member (a cell has "
-      "at most {} members, and a sole member cannot be replaced)",
-      current.region, current.version, fmt::join(labels, ", "), max_cell_size);
+  const bool has_one_new_member = added_count == 1 && removed_count <= 1 && retained_count > 0 &&
+                                  next.version > current.version;
+  return (is_unchanged || has_one_new_member) && next.members.size() <= max_cell_size;
 }
 
-}  // namespace
+Result<void> validate_cell_change(const CellSpec& current, const CellSpec& next,
+                                  const Topology& topology) {
+  if (is_single_step(current, next)) {
+    return {};
+  }
+  return make_error(
+      "the cell of region \"{}\" has {}; list those members in the "
+      "topology's cells, or raise the version and add or replace exactly one member (a cell has "
+      "at most {} members, and a sole member cannot be replaced)",
+      current.region, format_cell(current, topology), max_cell_size);
+}
 
 bool is_cell_member(const CellSpec& cell, NodeId node) {
   return std::ranges::find(cell.members, node) != cell.members.end();
@@ -110,12 +119,12 @@ CellMap::CellMap(const Topology& topology) {
   }
 }
 
-std::optional<CellSpec> CellMap::adopt_cell(const CellSpec& cell) {
-  const auto current = std::ranges::find(cells_, cell.region, &CellSpec::region);
-  if (current == cells_.end() || cell.version <= current->version) {
-    return std::nullopt;
-  }
-  return std::exchange(*current, cell);
+void CellMap::set_cell(const CellSpec& cell) {
+  *std::ranges::find(cells_, cell.region, &CellSpec::region) = cell;
+}
+
+uint64_t CellMap::get_region_digest() const {
+  return std::accumulate(region_hashes_.begin(), region_hashes_.end(), uint64_t{0});
 }
 
 const CellSpec& CellMap::get_home_cell(const StreamName& name) const {
@@ -160,19 +169,37 @@ std::optional<NodeId> CellMap::find_root(const StreamName& name, const NetworkVi
   return std::nullopt;
 }
 
-Result<void> CellMap::validate_change(const Topology& next) const {
-  const CellMap next_map(next);
-  if (region_hashes_ != next_map.region_hashes_) {
+Result<void> CellMap::validate_regions(const CellMap& next) const {
+  if (region_hashes_ != next.region_hashes_) {
     return make_error(
         "the set of regions changed, which moves stream names between cells; stop every relay "
         "before adding or removing a region");
   }
-  for (size_t index = 0; index < cells_.size(); ++index) {
-    if (auto result = validate_cell_change(cells_[index], next_map.cells_[index], next); !result) {
-      return result;
+  return {};
+}
+
+Result<void> CellMap::validate_live_members(const CellSpec& next, const NetworkView& view) const {
+  const CellSpec& current = *std::ranges::find(cells_, next.region, &CellSpec::region);
+  size_t recovered_count = 0;
+  std::vector<std::string> unavailable_labels;
+  for (const NodeId member : next.members) {
+    const bool is_retained = is_cell_member(current, member);
+    if (is_retained && is_member_recovered(current, member, view)) {
+      ++recovered_count;
+    } else if (is_retained || !view.find_node_status(member)) {
+      unavailable_labels.push_back(is_retained ? view.get_topology().format_node(member)
+                                               : "the new member");
     }
   }
-  return {};
+  if (std::ranges::is_permutation(current.members, next.members) ||
+      (recovered_count >= get_recovery_quorum_size(next) &&
+       next.members.size() - unavailable_labels.size() >= get_quorum_size(next))) {
+    return {};
+  }
+  return make_error(
+      "version {} of the cell of region \"{}\" would have no quorum, because these members are "
+      "down or have not recovered: {}; start them first, or replace a member that is down",
+      next.version, next.region, fmt::join(unavailable_labels, ", "));
 }
 
 }  // namespace zephyr

@@ -18,7 +18,22 @@ inline size_t get_quorum_size(const CellSpec& cell) {
   return cell.members.size() / 2 + 1;
 }
 
+/// The fewest members that intersect every quorum.
+inline size_t get_recovery_quorum_size(const CellSpec& cell) {
+  return cell.members.size() - get_quorum_size(cell) + 1;
+}
+
 bool is_cell_member(const CellSpec& cell, NodeId node);
+
+/// Such as "version 2 and members sin/0, cgk/0".
+std::string format_cell(const CellSpec& cell, const Topology& topology);
+
+/// Whether `next` has the members of `current`, or a higher version and exactly one member added or
+/// replaced. Only such a change keeps quorums intersecting.
+bool is_single_step(const CellSpec& current, const CellSpec& next);
+/// Fails with instructions unless `is_single_step`.
+Result<void> validate_cell_change(const CellSpec& current, const CellSpec& next,
+                                  const Topology& topology);
 
 /// Orders the members by rendezvous hashing, highest rank first; identical on every node.
 std::vector<NodeId> rank_cell_members(const CellSpec& cell, StreamId stream);
@@ -35,8 +50,11 @@ class CellMap {
   /// One cell per region, ordered by region name.
   [[nodiscard]] std::span<const CellSpec> get_cells() const { return cells_; }
 
-  /// If `cell` has a higher version than its region's cell, replaces that one and returns it.
-  std::optional<CellSpec> adopt_cell(const CellSpec& cell);
+  /// Replaces the cell of `cell.region`, which must exist.
+  void set_cell(const CellSpec& cell);
+
+  /// Identifies the set of regions.
+  [[nodiscard]] uint64_t get_region_digest() const;
 
   /// `<region>.<id>` is homed in that region's cell; any other name hashes to a cell.
   [[nodiscard]] const CellSpec& get_home_cell(const StreamName& name) const;
@@ -53,10 +71,12 @@ class CellMap {
   [[nodiscard]] std::optional<NodeId> find_root(const StreamName& name,
                                                 const NetworkView& view) const;
 
-  /// Checks that a running deployment can move to `next` without breaking quorum intersection:
-  /// the regions stay the same, and a changed cell has a higher version and adds or replaces
-  /// exactly one member. Call it before applying a reloaded topology.
-  [[nodiscard]] Result<void> validate_change(const Topology& next) const;
+  /// Fails unless `next` has the same regions.
+  [[nodiscard]] Result<void> validate_regions(const CellMap& next) const;
+  /// Fails if `next` has a new member that could not recover from the members that are live in
+  /// `view`, or if those would be no quorum of `next`.
+  [[nodiscard]] Result<void> validate_live_members(const CellSpec& next,
+                                                   const NetworkView& view) const;
 
  private:
   std::vector<CellSpec> cells_;

@@ -1,7 +1,6 @@
 #include "directory/directory.h"
 
 #include "directory/watch_timing.h"
-#include "wire/cell_codec.h"
 #include "wire/common_codec.h"
 
 // This file handles the directory's inputs; entry_update.cpp derives the outputs.
@@ -25,9 +24,7 @@ Directory::Directory(BootId boot_id, const NetworkView& view, MessageSender& sen
       host_(host),
       outbox_(boot_id, view, sender),
       parent_selector_(view),
-      home_load_(logs_home_arrivals) {
-  outbox_.set_cells(parent_selector_.get_cells());
-}
+      home_load_(logs_home_arrivals) {}
 
 void Directory::set_viewer_count(const StreamName& name, uint32_t viewer_count, TimePoint now) {
   WatchEntry* entry = viewer_count > 0 ? ensure_entry(name, WatchLevel::node, now)
@@ -77,34 +74,11 @@ void Directory::handle_registrar_record(StreamId stream, const StreamRecord& rec
   }
 }
 
-void Directory::adopt_cell(const CellSpec& cell, TimePoint now) {
-  const std::optional<CellSpec> previous = parent_selector_.adopt_cell(cell);
-  if (!previous) {
-    return;
-  }
-  adopted_cells_.push_back(cell);
-  outbox_.set_cells(parent_selector_.get_cells());
-  // Every watch leads to one of these members, and learns of the change from it at the latest.
-  for (const CellSpec* version : {&*previous, &cell}) {
-    for (const NodeId member : version->members) {
-      outbox_.announce_cells(member, now);
-    }
-  }
-  handle_network_change();
-}
-
 void Directory::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
   const auto batch = parse_message<proto::directory::Batch>(payload);
   if (!batch) {
     ++invalid_message_count_;
     return;
-  }
-  for (const proto::session::Cell& encoded : batch->cells()) {
-    if (const std::optional<CellSpec> cell = parse_cell(encoded)) {
-      adopt_cell(*cell, now);
-    } else {
-      ++invalid_message_count_;
-    }
   }
   outbox_.handle_batch(source, *batch, now);
   for (const proto::directory::Watch& watch : batch->watches()) {

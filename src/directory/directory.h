@@ -36,12 +36,6 @@ class Directory {
   /// Reports a change at a local registrar.
   void handle_registrar_record(StreamId stream, const StreamRecord& record, TimePoint now);
 
-  /// Has no effect unless `cell` has a higher version than the one in use. Nodes must agree on a
-  /// stream's root while their topology files differ, so they pass newer cells to each other.
-  void adopt_cell(const CellSpec& cell, TimePoint now);
-  /// The cells whose version has risen since the last call.
-  std::vector<CellSpec> take_adopted_cells() { return std::exchange(adopted_cells_, {}); }
-
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);
   void handle_network_change();
   void advance_time(TimePoint now);
@@ -111,7 +105,6 @@ class Directory {
   /// Entries whose parent has not been checked since the last network change, last one first.
   std::vector<EntryKey> unchecked_entries_;
   std::deque<DelayedUnwatch> delayed_unwatches_;
-  std::vector<CellSpec> adopted_cells_;
   uint64_t next_generation_ = 1;
 
   uint64_t received_entry_count_ = 0;

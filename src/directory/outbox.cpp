@@ -1,6 +1,5 @@
 #include "directory/outbox.h"
 
-#include "wire/cell_codec.h"
 #include "wire/common_codec.h"
 
 namespace zephyr {
@@ -38,33 +37,13 @@ void DirectoryOutbox::expedite_batch(NodeId destination) {
   open_batches_.at(destination).is_expedited = true;
 }
 
-void DirectoryOutbox::set_cells(std::span<const CellSpec> cells) {
-  cells_.Clear();
-  cell_digest_ = 0;
-  for (size_t index = 0; index < cells.size(); ++index) {
-    if (cells[index].version > 0) {
-      to_proto(cells[index], cells_.Add());
-      cell_digest_ ^= mix_bits(uint64_t{index} << 32 | cells[index].version);
-    }
-  }
-}
-
-void DirectoryOutbox::announce_cells(NodeId destination, TimePoint now) {
-  *get_open_batch(destination, now).mutable_cells() = cells_;
-  open_batches_.at(destination).is_announcement = true;
-}
-
 void DirectoryOutbox::handle_batch(NodeId source, const proto::directory::Batch& batch,
                                    TimePoint now) {
   for (const uint64_t batch_id : batch.acknowledged_batch_ids()) {
     sent_batches_.erase(batch_id);
   }
   if (batch.batch_id() != 0) {
-    proto::directory::Batch& reply = get_open_batch(source, now);
-    reply.add_acknowledged_batch_ids(batch.batch_id());
-    if (batch.cell_digest() != cell_digest_) {
-      *reply.mutable_cells() = cells_;
-    }
+    get_open_batch(source, now).add_acknowledged_batch_ids(batch.batch_id());
   }
 }
 
@@ -81,9 +60,7 @@ proto::directory::Batch& DirectoryOutbox::get_open_batch(NodeId destination, Tim
 void DirectoryOutbox::send_batch(NodeId destination, OpenBatch& open_batch, TimePoint now) {
   proto::directory::Batch& batch = open_batch.message;
   batch.set_boot_id(std::to_underlying(boot_id_));
-  batch.set_cell_digest(cell_digest_);
-  if (destination == view_.get_local_node() ||
-      (batch.watches_size() + batch.records_size() == 0 && !open_batch.is_announcement)) {
+  if (destination == view_.get_local_node() || batch.watches_size() + batch.records_size() == 0) {
     sender_.send_message(destination, Service::directory, serialize_message(batch), {}, now);
     return;
   }

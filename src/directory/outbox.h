@@ -22,13 +22,7 @@ class DirectoryOutbox {
   /// round trip. For the entries of a failover, whose best path may cross the failed site.
   void expedite_batch(NodeId destination);
 
-  /// Every later batch carries a digest of the versions of `cells`.
-  void set_cells(std::span<const CellSpec> cells);
-  /// Sends the cells of `set_cells` until `destination` acknowledges them.
-  void announce_cells(NodeId destination, TimePoint now);
-
-  /// Processes the acknowledgements in a received batch, and acknowledges it; with the local cells
-  /// if the sender has other versions.
+  /// Processes the acknowledgements in a received batch, and acknowledges it.
   void handle_batch(NodeId source, const proto::directory::Batch& batch, TimePoint now);
 
   void advance_time(TimePoint now);
@@ -39,7 +33,6 @@ class DirectoryOutbox {
   struct OpenBatch {
     proto::directory::Batch message;
     bool is_expedited = false;
-    bool is_announcement = false;
   };
 
   struct SentBatch {
@@ -57,8 +50,6 @@ class DirectoryOutbox {
   BootId boot_id_;
   const NetworkView& view_;
   MessageSender& sender_;
-  google::protobuf::RepeatedPtrField<proto::session::Cell> cells_;
-  uint64_t cell_digest_ = 0;
   std::map<NodeId, OpenBatch> open_batches_;
   std::map<uint64_t, SentBatch> sent_batches_;
   uint64_t next_batch_id_;

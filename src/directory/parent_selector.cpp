@@ -12,7 +12,15 @@ constexpr Duration in_site_report_interval = 50ms;
 }  // namespace
 
 ParentSelector::ParentSelector(const NetworkView& view)
-    : view_(view), cell_map_(view.get_topology()) {}
+    : view_(view), topology_(view.get_topology()), cell_map_(topology_) {}
+
+void ParentSelector::handle_network_change() {
+  trees_.clear();
+  if (topology_ != view_.get_topology()) {
+    topology_ = view_.get_topology();
+    cell_map_ = CellMap(topology_);
+  }
+}
 
 std::optional<ParentChoice> ParentSelector::select_parent(const WatchEntry& entry) {
   switch (entry.level) {

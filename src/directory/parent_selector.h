@@ -21,11 +21,7 @@ class ParentSelector {
  public:
   explicit ParentSelector(const NetworkView& view);
 
-  /// The cells of a new topology are left to `adopt_cell`.
-  void handle_network_change() { trees_.clear(); }
-  /// See `CellMap::adopt_cell`.
-  std::optional<CellSpec> adopt_cell(const CellSpec& cell) { return cell_map_.adopt_cell(cell); }
-  [[nodiscard]] std::span<const CellSpec> get_cells() const { return cell_map_.get_cells(); }
+  void handle_network_change();
 
   /// Empty at the ingest and standby levels, and while the parent is unknown or unreachable.
   std::optional<ParentChoice> select_parent(const WatchEntry& entry);
@@ -46,6 +42,7 @@ class ParentSelector {
                                                         Duration remote_interval) const;
 
   const NetworkView& view_;
+  Topology topology_;
   CellMap cell_map_;
   /// By root site; computed on demand.
   std::map<SiteId, WatchTree> trees_;

@@ -32,7 +32,7 @@ std::pair<CloseReason, const char*> describe_refusal(session_proto::RefusalReaso
 Claimant::Claimant(SessionContext& context, const Digest& ticket_key)
     : context_(context), ticket_key_(ticket_key) {
   for (const CellSpec& spec : context.cell_map.get_cells()) {
-    set_membership(spec);
+    set_membership(spec, /*is_single_step=*/false);
   }
 }
 
@@ -154,7 +154,7 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
   }
 }
 
-void Claimant::set_membership(const CellSpec& spec) {
+void Claimant::set_membership(const CellSpec& spec, bool is_single_step) {
   assert(!spec.members.empty() && spec.members.size() <= max_cell_size);
   Cell& cell = cells_[spec.region];
   std::vector<RegistrarChannel> channels;
@@ -172,7 +172,8 @@ void Claimant::set_membership(const CellSpec& spec) {
     Request& request = requests_.at(id);
     const auto old_levels = std::exchange(request.levels, {});
     for (size_t index = 0; index < old_indexes.size(); ++index) {
-      request.levels[index] = old_indexes[index] ? old_levels[*old_indexes[index]] : 0;
+      request.levels[index] =
+          is_single_step && old_indexes[index] ? old_levels[*old_indexes[index]] : 0;
     }
     set_target_level(request, request.target_level);
   }

@@ -23,8 +23,8 @@ class Claimant {
   [[nodiscard]] std::optional<Epoch> find_leased_epoch(PublisherId publisher, TimePoint now) const;
   void prefetch_publisher(PublisherId publisher) const;
 
-  /// Keeps the votes and leases of the members that stay.
-  void set_membership(const CellSpec& spec);
+  /// If `is_single_step`, keeps the votes of the members that stay.
+  void set_membership(const CellSpec& spec, bool is_single_step);
   void handle_renewal(const std::string& region, NodeId source,
                       const session_proto::Renewal& renewal, TimePoint now);
 

@@ -22,9 +22,16 @@ GenerationFloor::GenerationFloor(SessionContext& context, KeyValueStore& store)
   may_lack_entries_ = has_loss_key_ || !state_.registrars().empty();
   context_.generation_floor = state_.floor();
   scan_entries();
-  const Topology& topology = context.view.get_topology();
-  for (const NodeId node : topology.list_nodes()) {
-    if (node != context.view.get_local_node()) {
+  start_survey();
+}
+
+void GenerationFloor::start_survey() {
+  is_surveying_ = true;
+  has_surveyed_self_ = false;
+  next_poll_ = immediately;
+  next_requests_.clear();
+  for (const NodeId node : context_.view.get_topology().list_nodes()) {
+    if (node != context_.view.get_local_node()) {
       next_requests_.try_emplace(node);
     }
   }

@@ -21,9 +21,11 @@ class GenerationFloor {
   void raise_floor(uint64_t floor);
   /// Raises the floor to what the survey has found so far.
   void apply_survey();
+  void start_survey();
   void finish_survey();
   [[nodiscard]] bool is_surveying() const { return is_surveying_; }
   [[nodiscard]] bool has_all_answers() const { return next_requests_.empty(); }
+  [[nodiscard]] bool awaits_answer(NodeId node) const { return next_requests_.contains(node); }
   /// A reachable node has sent only some of its moved entries.
   [[nodiscard]] bool is_receiving_entries() const;
   [[nodiscard]] EntryHandover& get_handover() { return handover_; }

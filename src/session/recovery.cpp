@@ -42,17 +42,22 @@ bool Recovery::accept_reply(NodeId source, const session_proto::StateReply& repl
   return true;
 }
 
-bool Recovery::is_complete() const {
+bool Recovery::has_recovered_quorum() const {
   const auto recovered_count = std::ranges::count_if(peers_, &Peer::has_sent_recovered_state);
-  return has_started_ && (std::cmp_greater_equal(recovered_count, get_quorum_size(cell_)) ||
-                          std::ranges::all_of(peers_, &Peer::has_sent_state));
+  return std::cmp_greater_equal(recovered_count, get_recovery_quorum_size(cell_));
+}
+
+bool Recovery::is_complete() const {
+  return has_started_ &&
+         (has_recovered_quorum() || std::ranges::all_of(peers_, &Peer::has_sent_state));
 }
 
 bool Recovery::has_inherited_floor() const {
   const auto has_floor = [](const Peer& peer) {
     return peer.has_sent_recovered_state && !peer.is_surveying;
   };
-  return std::cmp_greater_equal(std::ranges::count_if(peers_, has_floor), get_quorum_size(cell_));
+  return std::cmp_greater_equal(std::ranges::count_if(peers_, has_floor),
+                                get_recovery_quorum_size(cell_));
 }
 
 void Recovery::advance_time(TimePoint now) {

@@ -13,8 +13,9 @@ class Recovery {
   /// Returns true if `reply` is the page that `source` was asked for; the caller merges it.
   bool accept_reply(NodeId source, const session_proto::StateReply& reply, TimePoint now);
 
-  /// The silence is over, and every page has arrived from a quorum of recovered other members, or
-  /// from all other members.
+  /// Every page has arrived from enough recovered other members to intersect every quorum.
+  [[nodiscard]] bool has_recovered_quorum() const;
+  /// The silence is over, and every page has arrived from those, or from all other members.
   [[nodiscard]] bool is_complete() const;
 
   /// A quorum of other members has kept the cell's entries and its generation floor.

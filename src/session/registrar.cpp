@@ -5,33 +5,50 @@
 namespace zephyr {
 
 Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFloor& floor,
-                     const CellSpec& cell, TimePoint now)
+                     const CellAgreement& agreement, const CellSpec& cell, TimePoint now)
     : context_(context),
       floor_(floor),
+      agreement_(agreement),
       table_(context, store, cell.region, [this](StreamId stream) { answer_requests(stream); }),
       leases_(context,
               {.handle_unblocked_stream = [this](StreamId stream) { answer_requests(stream); },
                .handle_edge_removal = [this](const EdgeId& edge,
                                              TimePoint time) { remove_edge(edge, time); }}),
       orphans_(context.config.orphan_timeout) {
-  set_membership(cell, now);
-  for (const auto& [stream, entry] : table_.get_entries()) {
-    floor.get_handover().add_stored_entry(cell.region, entry);
-  }
+  set_membership(cell, /*is_single_step=*/false, now);
   floor.get_handover().set_receiver(
       cell.region, [this](const auto& entry, TimePoint time) { merge_entry(entry, time); });
 }
 
-void Registrar::set_membership(const CellSpec& cell, TimePoint now) {
-  const bool was_voting = is_voting();
+void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePoint now) {
+  const bool keeps_voting = is_single_step && is_voting();
+  const bool is_addition = is_single_step && cell.members.size() > cell_.members.size();
   cell_ = cell;
   is_member_ = is_cell_member(cell, context_.view.get_local_node());
-  silence_end_ = now + context_.config.boot_silence;
-  if (is_member_ && !was_voting) {
+  const TimePoint previous_lease_end =
+      std::exchange(former_lease_end_, now + context_.config.boot_silence);
+  // Every quorum before an addition intersects every quorum after it.
+  silence_end_ = is_addition ? previous_lease_end : former_lease_end_;
+  if (!is_single_step) {
+    for (const auto& [stream, entry] : table_.get_entries()) {
+      floor_.get_handover().add_stored_entry(cell.region, entry);
+    }
+  }
+  if (is_member_ && !keeps_voting) {
     recovery_.emplace(context_, cell_, silence_end_);
   } else {
     recovery_.reset();
   }
+}
+
+bool Registrar::is_cell_exclusive() const {
+  return !agreement_.is_provisional(cell_.region) && !agreement_.has_former_cell(cell_.region);
+}
+
+bool Registrar::can_finish_recovery() const {
+  return recovery_ && recovery_->is_complete() && table_.is_fully_synced() &&
+         (recovery_->has_recovered_quorum() ? !agreement_.is_provisional(cell_.region)
+                                            : is_cell_exclusive());
 }
 
 void Registrar::handle_message(NodeId source, const session_proto::Message& message,
@@ -49,7 +66,8 @@ void Registrar::handle_message(NodeId source, const session_proto::Message& mess
     context_.send_message(source, cell_, announcement, now);
   } else if (!is_member_ || !is_cell_member(cell_, source)) {
     return;
-  } else if (message.has_state_request() && now >= silence_end_) {
+  } else if (message.has_state_request() && now >= silence_end_ &&
+             (is_recovered() || is_cell_exclusive())) {
     send_state(source, message.state_request(), now);
   } else if (message.has_state_reply() && recovery_ &&
              recovery_->accept_reply(source, message.state_reply(), now)) {
@@ -340,7 +358,7 @@ void Registrar::advance_time(TimePoint now) {
   floor_.record_registrar_boots();
   if (recovery_) {
     recovery_->advance_time(now);
-    if (recovery_->is_complete() && table_.is_fully_synced()) {
+    if (can_finish_recovery()) {
       finish_recovery(now);
     }
   }
@@ -360,8 +378,7 @@ TimePoint Registrar::get_next_wakeup() const {
   TimePoint wakeup =
       std::min({table_.get_next_wakeup(), leases_.get_next_wakeup(), next_readiness_check_});
   if (recovery_) {
-    const bool can_finish = recovery_->is_complete() && table_.is_fully_synced();
-    wakeup = std::min(wakeup, can_finish ? immediately : recovery_->get_next_wakeup());
+    wakeup = std::min(wakeup, can_finish_recovery() ? immediately : recovery_->get_next_wakeup());
   } else if (is_member_) {
     wakeup = std::min(wakeup, orphans_.get_next_wakeup());
   }

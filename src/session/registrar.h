@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "session/cell_agreement.h"
 #include "session/entry_table.h"
 #include "session/generation_floor.h"
 #include "session/lease_table.h"
@@ -30,12 +31,13 @@ struct SessionHolder {
 class Registrar {
  public:
   Registrar(SessionContext& context, KeyValueStore& store, GenerationFloor& floor,
-            const CellSpec& cell, TimePoint now);
+            const CellAgreement& agreement, const CellSpec& cell, TimePoint now);
   Registrar(const Registrar&) = delete;
   Registrar& operator=(const Registrar&) = delete;
 
   [[nodiscard]] const CellSpec& get_cell() const { return cell_; }
-  void set_membership(const CellSpec& cell, TimePoint now);
+  /// Unless `is_single_step`, the registrar starts over as after a boot.
+  void set_membership(const CellSpec& cell, bool is_single_step, TimePoint now);
 
   /// Handles every message of the cell but renewals.
   void handle_message(NodeId source, const session_proto::Message& message, TimePoint now);
@@ -55,6 +57,9 @@ class Registrar {
 
  private:
   [[nodiscard]] bool is_voting() const { return is_member_ && !recovery_; }
+  /// No other cell can vote for the names of this one, or has entries that this member lacks.
+  [[nodiscard]] bool is_cell_exclusive() const;
+  [[nodiscard]] bool can_finish_recovery() const;
 
   void handle_request(const EdgeId& edge, const session_proto::Request& request, TimePoint now);
   void handle_reservation(const Requester& requester, RegistrarEntry& entry,
@@ -79,10 +84,13 @@ class Registrar {
 
   SessionContext& context_;
   GenerationFloor& floor_;
+  const CellAgreement& agreement_;
   bool has_inherited_floor_ = false;
   CellSpec cell_;
   bool is_member_ = false;
   /// Until this time, leases from an earlier boot or membership may still be valid.
+  TimePoint former_lease_end_;
+  /// The same, but for leases whose quorum need not intersect one of `cell_`.
   TimePoint silence_end_;
   std::optional<Recovery> recovery_;
   TimePoint next_readiness_check_ = never;

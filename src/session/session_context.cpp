@@ -15,6 +15,7 @@ void SessionContext::send_message(NodeId destination, const CellSpec& cell,
   message.set_protocol_version(session_protocol_version);
   message.set_generation_floor(generation_floor);
   to_proto(cell, message.mutable_cell());
+  to_proto(cell_states.at(cell.region), message.mutable_cell_status());
   const SendOptions options{.lifetime = config.max_lease,
                             .use_two_paths = message.has_heartbeat() || message.has_renewal()};
   sender.send_message(destination, Service::session, serialize_message(message), options, now);

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <map>
 #include <random>
 
 #include "base/cell_map.h"
 #include "base/message_sender.h"
 #include "base/network_view.h"
+#include "session/cell_state.h"
 #include "session/session_config.h"
 #include "session/session_listener.h"
 #include "wire/cell_codec.h"
@@ -44,8 +46,10 @@ struct SessionContext {
   const NetworkView& view;
   MessageSender& sender;
   SessionListener& listener;
-  /// From the local topology. Maps names to regions; a cell's membership may be newer.
+  /// The cells in use, which can differ from those of the topology file.
   const CellMap& cell_map;
+  /// The same cells by region; see `CellAgreement`.
+  std::map<std::string, CellState> cell_states;
   std::mt19937_64 random{std::to_underlying(boot_id)};
   /// Numbers the grants of this boot.
   uint64_t grant_count = 0;

@@ -24,11 +24,14 @@ Sessions::Sessions(const SessionConfig& config, BootId boot_id, ByteSpan cluster
           SessionContext{config, boot_id, view, sender, listener, cell_map_})),
       claimant_(std::make_unique<Claimant>(*context_, derive_key(cluster_secret, "ticket"))),
       floor_(std::make_unique<GenerationFloor>(*context_, store)),
+      agreement_(std::make_unique<CellAgreement>(
+          *context_, store, *floor_, std::bind_front(&Sessions::handle_cell_change, this), now)),
       last_advance_(now),
       first_isolation_check_(now + config.boot_silence),
       boot_recovery_end_(first_isolation_check_ + boot_recovery_time) {
   for (const CellSpec& cell : cell_map_.get_cells()) {
-    registrars_.push_back(std::make_unique<Registrar>(*context_, store, *floor_, cell, now));
+    registrars_.push_back(
+        std::make_unique<Registrar>(*context_, store, *floor_, *agreement_, cell, now));
   }
 }
 
@@ -89,44 +92,40 @@ Registrar* Sessions::find_registrar(std::string_view region) {
   return found == registrars_.end() ? nullptr : found->get();
 }
 
-bool Sessions::adopt_membership(Registrar& registrar, const CellSpec& cell, TimePoint now) {
-  const CellSpec& current = registrar.get_cell();
-  if (cell.version == current.version) {
-    return std::ranges::is_permutation(cell.members, current.members);
+void Sessions::handle_cell_change(const CellSpec& cell, bool is_single_step, TimePoint now) {
+  cell_map_.set_cell(cell);
+  find_registrar(cell.region)->set_membership(cell, is_single_step, now);
+  claimant_->set_membership(cell, is_single_step);
+  if (!is_single_step) {
+    floor_->start_survey();
   }
-  if (cell.version > current.version) {
-    spdlog::info("the cell of region \"{}\" changes to version {}", cell.region, cell.version);
-    registrar.set_membership(cell, now);
-    claimant_->set_membership(cell);
-    adopted_cells_.push_back(cell);
-  }
-  return true;
+  has_cell_change_ = true;
 }
 
-void Sessions::adopt_cell(const CellSpec& cell, TimePoint now) {
-  if (Registrar* registrar = find_registrar(cell.region)) {
-    adopt_membership(*registrar, cell, now);
-  }
+Result<void> Sessions::reload_cells(const Topology& topology, TimePoint now) {
+  return agreement_->reload_cells(topology, now);
 }
 
 void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
   const auto message = parse_message<session_proto::Message>(payload);
   const bool is_supported = message && message->protocol_version() == session_protocol_version;
-  const std::optional<CellSpec> cell = is_supported ? parse_cell(message->cell()) : std::nullopt;
-  Registrar* registrar = cell ? find_registrar(cell->region) : nullptr;
-  if (registrar == nullptr || !adopt_membership(*registrar, *cell, now)) {
+  if (!is_supported || !agreement_->handle_message(source, *message, now)) {
     if (std::has_single_bit(++context_->counters.invalid_messages)) {
       spdlog::warn("ignoring a session message from {}: {}", topology_.format_node(source),
-                   cell ? "its topology has different registrar cells"
-                        : "it is malformed or has another protocol version");
+                   is_supported ? "its topology has different registrar cells"
+                                : "it is malformed or has another protocol version");
     }
     return;
   }
   floor_->raise_floor(message->generation_floor());
+  if (message->has_cell_report()) {
+    return;
+  }
+  Registrar* registrar = find_registrar(message->cell().region());
   if (message->has_survey_request() || message->has_survey_reply()) {
     floor_->handle_message(source, registrar->get_cell(), *message, now);
   } else if (message->has_renewal()) {
-    claimant_->handle_renewal(cell->region, source, message->renewal(), now);
+    claimant_->handle_renewal(message->cell().region(), source, message->renewal(), now);
   } else {
     registrar->handle_message(source, *message, now);
   }
@@ -135,14 +134,9 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
 void Sessions::handle_network_change(TimePoint now) {
   if (topology_ != context_->view.get_topology()) {
     topology_ = context_->view.get_topology();
-    cell_map_ = CellMap(topology_);
-    for (const CellSpec& cell : cell_map_.get_cells()) {
-      Registrar* registrar = find_registrar(cell.region);
-      assert(registrar != nullptr);
-      adopt_membership(*registrar, cell, now);
-    }
     floor_->handle_topology_change();
   }
+  agreement_->handle_network_change();
   if (first_isolation_check_ == boot_recovery_end_ && can_reach_quorum()) {
     first_isolation_check_ = never;
   }
@@ -153,7 +147,8 @@ void Sessions::handle_network_change(TimePoint now) {
 
 bool Sessions::can_reach_quorum() const {
   return std::ranges::any_of(registrars_, [&](const auto& registrar) {
-    return cell_map_.has_quorum(registrar->get_cell(), context_->view);
+    return !agreement_->is_provisional(registrar->get_cell().region) &&
+           cell_map_.has_quorum(registrar->get_cell(), context_->view);
   });
 }
 
@@ -166,6 +161,10 @@ void Sessions::update_isolation(TimePoint now) {
 
 void Sessions::advance_time(TimePoint now) {
   last_advance_ = now;
+  agreement_->advance_time(now);
+  if (is_isolated_) {
+    update_isolation(now);  // A cell can be established without a change of the view.
+  }
   if (first_isolation_check_ <= now) {
     const bool awaits_recovery = now < boot_recovery_end_ && !can_reach_quorum() &&
                                  std::ranges::any_of(
@@ -181,6 +180,9 @@ void Sessions::advance_time(TimePoint now) {
   claimant_->advance_time(now);
   for (const auto& registrar : registrars_) {
     registrar->advance_time(now);
+    if (registrar->is_recovered()) {
+      agreement_->handle_recovered_registrar(registrar->get_cell().region, now);
+    }
   }
   if (floor_->is_surveying()) {
     advance_survey(now);
@@ -202,8 +204,8 @@ void Sessions::advance_survey(TimePoint now) {
 }
 
 TimePoint Sessions::get_next_wakeup() const {
-  TimePoint wakeup =
-      std::min({first_isolation_check_, claimant_->get_next_wakeup(), floor_->get_next_wakeup()});
+  TimePoint wakeup = std::min({first_isolation_check_, claimant_->get_next_wakeup(),
+                               floor_->get_next_wakeup(), agreement_->get_next_wakeup()});
   for (const auto& registrar : registrars_) {
     wakeup = std::min(wakeup, registrar->get_next_wakeup());
   }

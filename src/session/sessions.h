@@ -13,6 +13,7 @@
 
 namespace zephyr {
 
+class CellAgreement;
 class Claimant;
 class GenerationFloor;
 class Registrar;
@@ -48,10 +49,13 @@ class Sessions {
 
   /// Every local registrar votes; true on a node without one. For `NodeStatus`; poll it.
   [[nodiscard]] bool is_recovered() const;
-  /// Has no effect unless `cell` has a higher version than the one in use.
-  void adopt_cell(const CellSpec& cell, TimePoint now);
-  /// The cells whose version has risen since the last call.
-  std::vector<CellSpec> take_adopted_cells() { return std::exchange(adopted_cells_, {}); }
+  /// Applies the cells of a reloaded topology file, or changes nothing and returns the reason.
+  /// Call it before `topology` is in the view.
+  Result<void> reload_cells(const Topology& topology, TimePoint now);
+  /// The cells in use, which can differ from those of the topology file.
+  [[nodiscard]] std::span<const CellSpec> get_cells() const { return cell_map_.get_cells(); }
+  /// Whether `get_cells` has changed since the last call.
+  bool take_cell_change() { return std::exchange(has_cell_change_, false); }
   /// See `NodeStatus::recovered_cell_mask`.
   [[nodiscard]] uint64_t get_recovered_cell_mask() const;
 
@@ -64,7 +68,6 @@ class Sessions {
 
   /// Handles a `Service::session` message.
   void handle_message(NodeId source, ByteSpan payload, TimePoint now);
-  /// A changed topology has passed `CellMap::validate_change`.
   void handle_network_change(TimePoint now);
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
@@ -72,8 +75,7 @@ class Sessions {
 
  private:
   Registrar* find_registrar(std::string_view region);
-  /// Switches to `cell` if its version is higher. Returns false if it contradicts the current one.
-  bool adopt_membership(Registrar& registrar, const CellSpec& cell, TimePoint now);
+  void handle_cell_change(const CellSpec& cell, bool is_single_step, TimePoint now);
   void update_isolation(TimePoint now);
   void advance_survey(TimePoint now);
 
@@ -82,6 +84,7 @@ class Sessions {
   std::unique_ptr<SessionContext> context_;
   std::unique_ptr<Claimant> claimant_;
   std::unique_ptr<GenerationFloor> floor_;
+  std::unique_ptr<CellAgreement> agreement_;
   /// One per cell, whether or not this node is a member.
   std::vector<std::unique_ptr<Registrar>> registrars_;
   /// The time of the last `advance_time`; `get_next_wakeup` returns it when output is waiting.
@@ -91,7 +94,7 @@ class Sessions {
   /// Until this time the first check waits for a quorum that is live to recover.
   TimePoint boot_recovery_end_;
   bool is_isolated_ = false;
-  std::vector<CellSpec> adopted_cells_;
+  bool has_cell_change_ = false;
 };
 
 }  // namespace zephyr

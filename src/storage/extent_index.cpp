@@ -99,7 +99,7 @@ void ExtentIndex::start_replica(TimePoint now) {
 
 void ExtentIndex::change_cell(CellSpec cell, TimePoint now) {
   // One member changes at a time, so a quorum of the members that stay intersects every old quorum.
-  is_recovered_ &= cell_.members.size() >= min_trusted_cell_size;
+  is_recovered_ &= cell_.members.size() >= min_trusted_cell_size && is_single_step(cell_, cell);
   cell_ = std::move(cell);
   if (!is_recovered_) {
     schedule_recovery(now + recovery_silence);
@@ -219,7 +219,7 @@ void ExtentIndex::run_recovery_round(TimePoint now) {
     const bool is_round_over = results->size() == peer_count;
     const size_t recovered_count = std::ranges::count(*results, ScanResult::recovered);
     // The second rule ends a restart of the whole cell, in which no member is recovered yet.
-    is_recovered_ = recovered_count >= get_quorum_size(cell_) ||
+    is_recovered_ = recovered_count >= get_recovery_quorum_size(cell_) ||
                     (is_round_over && std::ranges::count(*results, ScanResult::failed) == 0);
     if (is_round_over && !is_recovered_) {
       schedule_recovery(time + recovery_retry_interval);

@@ -57,50 +57,11 @@ struct Storage::Components {
       return next != nullptr && next->region != site.region;
     });
     topology = context.view.get_topology();
-    update_cells(has_moved_site, now);
-  }
-
-  /// Takes the newest version of each cell from `topology` and `announced_cells`.
-  void update_cells(bool has_moved_site, TimePoint now) {
-    Topology merged = topology;
-    const CellMap configured(topology);
-    merged.cells.assign(configured.get_cells().begin(), configured.get_cells().end());
-    for (CellSpec& cell : merged.cells) {
-      if (const auto announced = announced_cells.find(cell.region);
-          announced != announced_cells.end() && announced->second.version > cell.version) {
-        cell = announced->second;
-      }
-    }
-    const CellMap previous = std::exchange(context.cells, CellMap(merged));
+    const CellMap previous = std::exchange(context.cells, CellMap(topology));
     if (has_moved_site || !std::ranges::equal(previous.get_cells(), context.cells.get_cells())) {
       update_indexes(now);
       repairer.schedule_all_verifications(now);
     }
-  }
-
-  /// Adopts `other` if it is a newer membership, and otherwise tells `node` of a different one, so
-  /// that a node which has missed a reload follows its cell as its sessions do.
-  void reconcile_cell(NodeId node, const pb::Cell& other, TimePoint now) {
-    const std::span<const CellSpec> cells = context.cells.get_cells();
-    const auto cell = std::ranges::find(cells, other.region(), &CellSpec::region);
-    if (cell == cells.end() || cell->version == other.version()) {
-      return;
-    }
-    if (other.version() > cell->version && !other.members().empty()) {
-      CellSpec& announced = announced_cells[other.region()] = {other.region(), other.version()};
-      std::ranges::transform(other.members(), std::back_inserter(announced.members),
-                             unpack_node_id);
-      update_cells(false, now);
-      return;
-    }
-    pb::Request request;
-    pb::Cell& announcement = *request.mutable_announce_cell();
-    announcement.set_region(cell->region);
-    announcement.set_version(cell->version);
-    for (const NodeId member : cell->members) {
-      announcement.add_members(pack_node_id(member));
-    }
-    context.rpc.start_call(node, std::move(request), {}, {}, [](const Reply&, TimePoint) {}, now);
   }
 
   /// Quorums of two memberships need not intersect, so a replica serves only its own version.
@@ -133,7 +94,6 @@ struct Storage::Components {
         if (ExtentIndex* index = find_index(request.register_extent().cell())) {
           return index->handle_register(caller, request.register_extent(), now);
         }
-        reconcile_cell(caller.node, request.register_extent().cell(), now);
         break;
       case pb::Request::kScanExtents:
         if (const ExtentIndex* index = find_index(request.scan_extents().cell())) {
@@ -142,11 +102,7 @@ struct Storage::Components {
               listener.find_live_generation(from_proto(request.scan_extents().first()).stream),
               now);
         }
-        reconcile_cell(caller.node, request.scan_extents().cell(), now);
         break;
-      case pb::Request::kAnnounceCell:
-        reconcile_cell(caller.node, request.announce_cell(), now);
-        return context.rpc.send_status(caller, pb::STATUS_OK, now);
       case pb::Request::kScanCatalog:
         return context.rpc.send_response(
             caller, read_catalog_page(context, store, reports, request.scan_catalog()), {}, now);
@@ -170,8 +126,6 @@ struct Storage::Components {
   StorageListener& listener;
   /// The topology that `context.cells` was built from.
   Topology topology;
-  /// By region: the memberships that other nodes have announced.
-  std::map<std::string, CellSpec> announced_cells;
   StorageContext context;
   StoreSelector selector;
   SegmentStore store;

@@ -71,7 +71,7 @@ TEST(CellMapTest, AllowsOnlySingleVersionedMembershipChanges) {
     Topology next = topology;
     next.cells = {{.region = "east", .version = version}};
     std::ranges::transform(sites, std::back_inserter(next.cells[0].members), make_node);
-    return map.validate_change(next).has_value();
+    return validate_cell_change(map.get_cells()[0], next.cells[0], next).has_value();
   };
   EXPECT_TRUE(is_allowed(1, {2, 1, 0}));
   EXPECT_TRUE(is_allowed(1, {0, 1, 3}));
@@ -81,10 +81,12 @@ TEST(CellMapTest, AllowsOnlySingleVersionedMembershipChanges) {
   EXPECT_FALSE(is_allowed(1, {0, 3}));
 
   topology.sites.push_back({SiteId{4}, "site4", "east", 0, 3, {{}}});
-  EXPECT_THAT(map.validate_change(topology).error().message,
+  EXPECT_THAT(validate_cell_change(map.get_cells()[0], CellMap(topology).get_cells()[0], topology)
+                  .error()
+                  .message,
               HasSubstr("members site0/0, site1/0, site2/0"));
   topology.sites.back().region = "west";
-  EXPECT_THAT(map.validate_change(topology).error().message, HasSubstr("set of regions"));
+  EXPECT_THAT(map.validate_regions(CellMap(topology)).error().message, HasSubstr("set of regions"));
 }
 
 }  // namespace

@@ -68,6 +68,37 @@ TEST_F(StaggeredReloadTest, AddsALinkThatOneNodeDoesNotKnow) {
   expect_every_frame();
 }
 
+TEST_F(StaggeredReloadTest, KeepsADefaultCellThatAnAddedSiteWouldChange) {
+  topology_.sites.push_back({SiteId{7}, "h", "r", 0, 2, {{}}});
+  ASSERT_TRUE(is_cell_member(CellMap(topology_).get_cells().front(), {SiteId{7}, 0}));
+  workload_.run_until(3s);
+  reload_sites("abcdefg", topology_);
+  expect_every_frame();
+}
+
+TEST_F(StaggeredReloadTest, AcknowledgesAtAnIngestNodeAndMembersThatMissedTheReload) {
+  Scenario scenario = workload_.get_scenario();
+  scenario.publishers.front().record = true;
+  // An acknowledgement needs a second region.
+  scenario.sites[std::to_underlying(get_node('f').site)].region = "s";
+  topology_ = scenario.make_topology();
+  SimulatedWorkload workload({.step_interval = 2ms}, scenario);
+  CellSpec cell = CellMap(topology_).get_cells().front();
+  std::ranges::replace(cell.members, get_node('a'), get_node('g'));
+  ++cell.version;
+  topology_.cells = {cell};
+  workload.run_until(3s);
+  for (const char site : {'b', 'c', 'd', 'g'}) {
+    ASSERT_TRUE(workload.get_simulation().set_topology(get_node(site), topology_));
+  }
+  workload.run_until(4s);
+  constexpr std::string_view metric = "storage_durable_segments_total";
+  const double previous_count = workload.get_metric(get_node('a'), metric);
+  workload.run_until(9s);
+  // Two segments of each stream.
+  EXPECT_GE(workload.get_metric(get_node('a'), metric), previous_count + 40);
+}
+
 class RegistrarReloadTest : public StaggeredReloadTest,
                             public testing::WithParamInterface<const char*> {};
 

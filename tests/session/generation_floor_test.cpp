@@ -1,4 +1,3 @@
-#include "known_issue.h"
 #include "session/session_fixture.h"
 
 namespace zephyr {
@@ -101,7 +100,9 @@ class CellMoveTest : public GenerationFloorTest {
       cluster_.stop_node(node);
       cluster_.reload_members(node, 1, {first_edge, second_edge, third_edge});
     }
-    restart_registrars(restarted_nodes);
+    for (const size_t node : restarted_nodes) {
+      cluster_.restart_node(node);
+    }
   }
 };
 
@@ -129,20 +130,16 @@ TEST_F(CellMoveTest, RefusesATicketThatALaterBroadcastHasSuperseded) {
   EXPECT_EQ(find_close_reason(publisher), CloseReason::superseded);
 }
 
-class CellMoveKnownIssueTest : public CellMoveTest {
- protected:
-  /// The cluster reports the lease of the superseded session.
-  void TearDown() override {
-    expect_known_issue([&] { EXPECT_THAT(cluster_.get_violations(), testing::IsEmpty()); });
-  }
-};
-
-TEST_F(CellMoveKnownIssueTest, RefusesASupersededTicketWhileEveryFormerMemberIsDown) {
+TEST_F(CellMoveTest, RefusesASupersededTicketWhileEveryFormerMemberIsDown) {
   establish_session(first_edge, 1);
   ASSERT_EQ(start_broadcast(stream), 2);
   move_cell({first_edge, second_edge, third_edge});
-  const bool is_accepted = cluster_.run_until_accepted(start_claim(second_edge, 2), 30s);
-  expect_known_issue([&] { EXPECT_FALSE(is_accepted); });
+  EXPECT_FALSE(cluster_.run_until_accepted(start_claim(second_edge, 2), 30s));
+  restart_registrars({registrar_a, registrar_b});
+  ASSERT_TRUE(cluster_.run_until_ready());
+  const PublisherId publisher = start_claim(second_edge, 3);
+  EXPECT_FALSE(cluster_.run_until_accepted(publisher));
+  EXPECT_EQ(find_close_reason(publisher), CloseReason::superseded);
 }
 
 }  // namespace

@@ -226,13 +226,21 @@ void SessionCluster::set_clock_rate(size_t node, double rate) {
   nodes_[node]->clock_rate = rate;
 }
 
-void SessionCluster::reload_members(size_t node, uint32_t version,
+bool SessionCluster::reload_members(size_t node, uint32_t version,
                                     const std::vector<size_t>& members) {
   CellSpec& cell = nodes_[node]->topology.cells[0];
   cell.version = version;
   cell.members.clear();
   std::ranges::transform(members, std::back_inserter(cell.members), to_node_id);
+  Node& state = *nodes_[node];
+  const bool is_applied =
+      !state.sessions || state.sessions->reload_cells(state.topology, state.clock);
   notify_network_change();
+  return is_applied;
+}
+
+Topology& SessionCluster::get_topology(size_t node) {
+  return nodes_[node]->topology;
 }
 
 void SessionCluster::notify_network_change() {

@@ -55,7 +55,10 @@ class SessionCluster {
   void pause_node(size_t node, Duration duration);
   void set_clock_rate(size_t node, double rate);
   /// Reloads the topology of one node with a new membership of the cell "home".
-  void reload_members(size_t node, uint32_t version, const std::vector<size_t>& members);
+  /// Returns false if the node runs and refuses it; its next boot reads it all the same.
+  bool reload_members(size_t node, uint32_t version, const std::vector<size_t>& members);
+  /// The topology file that the next boot of `node` reads.
+  [[nodiscard]] Topology& get_topology(size_t node);
 
   void set_link(size_t source, size_t destination, bool is_up);
   /// Cuts both directions between `node` and each of `others`.

@@ -221,23 +221,6 @@ TEST_F(ReplayTest, AcknowledgesAfterReplacementOfMemberWhileAnotherIsDown) {
   EXPECT_EQ(cluster.get_metric(1, "storage_lookups_without_quorum_total"), 0);
 }
 
-TEST_F(ReplayTest, FollowsCellAtIngestNodeAndMemberThatMissedTheReload) {
-  record_segment(0);
-  for (const size_t site : {0, 7}) {
-    cluster.get_node(site).own_topology = cluster.topology;
-  }
-  cluster.topology.cells = {{"r2", 1, {}}};
-  for (const size_t site : {2, 7, 8}) {
-    cluster.topology.cells.front().members.push_back(StorageCluster::get_node_id(site));
-  }
-  cluster.announce_change();
-  const SegmentId id = cluster.upload_segment(0, name, 128);
-  cluster.run_for(5s);
-  EXPECT_TRUE(cluster.acknowledged_ids.contains(id));
-  EXPECT_TRUE(cluster.get_node(2).storage->is_recovered());
-  EXPECT_TRUE(cluster.check_replay(0, name));
-}
-
 TEST(TwoSiteReplayTest, SurvivesLossOfOnlyRegistrar) {
   for (size_t site = 0; site < 2; ++site) {
     StorageCluster cluster({}, 2, 1);

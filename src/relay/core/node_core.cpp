@@ -26,12 +26,8 @@ void NodeCore::advance_time(TimePoint now) {
   sessions_.advance_time(now);
   resume_held_publishers(now);
   complete_pending_closes(now);
-  // Either module can hear of a replaced registrar before this node's topology is reloaded.
-  for (const CellSpec& cell : sessions_.take_adopted_cells()) {
-    directory_.adopt_cell(cell, now);
-  }
-  for (const CellSpec& cell : directory_.take_adopted_cells()) {
-    sessions_.adopt_cell(cell, now);
+  if (sessions_.take_cell_change()) {
+    apply_topology(backbone_.get_network_view().get_topology(), now);
   }
   directory_.advance_time(now);
   storage_.advance_time(now);
@@ -62,11 +58,17 @@ Result<void> NodeCore::set_topology(Topology topology, TimePoint now) {
     return make_error("the new topology lacks this node, {}",
                       view.get_topology().format_node(view.get_local_node()));
   }
-  Result<void> validation = CellMap(view.get_topology()).validate_change(topology);
+  Result<void> validation = sessions_.reload_cells(topology, now);
   if (validation) {
-    backbone_.set_topology(std::move(topology), now);
+    sessions_.take_cell_change();
+    apply_topology(std::move(topology), now);
   }
   return validation;
+}
+
+void NodeCore::apply_topology(Topology topology, TimePoint now) {
+  topology.cells.assign(sessions_.get_cells().begin(), sessions_.get_cells().end());
+  backbone_.set_topology(std::move(topology), now);
 }
 
 void NodeCore::set_edge_status(bool is_accepting_clients, uint8_t load_percent) {

@@ -208,6 +208,8 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
                               SegmentOutcome outcome) override;
   void handle_segments_listed(SegmentsListed event) override;
   void handle_segment_fetched(SegmentFetched event) override;
+  /// The other modules read the cells that `sessions_` uses from the topology in the view.
+  void apply_topology(Topology topology, TimePoint now);
 
   CoreEventSink& events_;
   WorkerFanOut fan_out_;

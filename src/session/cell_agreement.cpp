@@ -1,0 +1,396 @@
+#include "session/cell_agreement.h"
+
+#include <spdlog/spdlog.h>
+
+namespace zephyr {
+namespace {
+
+constexpr std::string_view cells_key = "session/cells/1";
+constexpr Duration commit_retry_delay = 1s;
+
+bool has_cell(const CellReport& report, const CellState& cell) {
+  return std::ranges::any_of(report.cells,
+                             [&](const CellState& other) { return other.is_same_cell(cell); });
+}
+
+/// Whether the sender of `report` has stored a successor of `former`, so that it cannot return.
+bool has_left_cell(const CellReport& report, const CellState& former) {
+  return report.is_stored && std::ranges::any_of(report.cells, [&](const CellState& cell) {
+           return !cell.is_provisional && cell.shares_names_with(former) &&
+                  !cell.is_same_cell(former) && !former.is_newer_than(cell);
+         });
+}
+
+}  // namespace
+
+CellAgreement::CellAgreement(SessionContext& context, KeyValueStore& store,
+                             const GenerationFloor& floor, ChangeCallback handle_change,
+                             TimePoint now)
+    : context_(context),
+      store_(store),
+      floor_(floor),
+      handle_change_(std::move(handle_change)),
+      exchange_(context),
+      silence_end_(now + context.config.boot_silence),
+      next_check_(silence_end_) {
+  for (const CellSpec& cell : context.cell_map.get_cells()) {
+    context.cell_states[cell.region] = {.spec = cell,
+                                        .region_digest = context.cell_map.get_region_digest(),
+                                        .is_provisional = true};
+    configured_cells_[cell.region] = cell;
+    unchecked_regions_.insert(cell.region);
+  }
+  store.scan_prefix(cells_key, [this](std::string_view, ByteSpan value) {
+    stored_value_.assign(value.begin(), value.end());
+  });
+  if (const auto stored = parse_message<session_proto::StoredCells>(stored_value_)) {
+    for (const CellState& cell : parse_cell_states(stored->cells())) {
+      add_former_cell(cell);
+    }
+  }
+  publish_report();
+}
+
+Result<CellSpec> CellAgreement::resolve_cell(const CellSpec& configured,
+                                             const Topology& topology) const {
+  const CellState& current = context_.cell_states.at(configured.region);
+  if (current.is_provisional) {
+    return configured;
+  }
+  // A default cell does not follow the sites, and a file can lag behind other nodes' reloads.
+  if (configured.version >= configured_cells_.at(configured.region).version &&
+      (configured.version == 0 || configured.version < current.spec.version) &&
+      std::ranges::none_of(current.spec.members, [&](NodeId member) {
+        return context_.view.get_topology().find_node(member) && !topology.find_node(member);
+      })) {
+    return current.spec;
+  }
+  Result<void> result =
+      validate_cell_change(current.spec, configured, context_.view.get_topology());
+  if (result) {
+    result = context_.cell_map.validate_live_members(configured, context_.view);
+  }
+  if (!result) {
+    return std::unexpected(result.error());
+  }
+  return configured;
+}
+
+Result<void> CellAgreement::reload_cells(const Topology& topology, TimePoint now) {
+  const CellMap configured(topology);
+  if (Result<void> result = context_.cell_map.validate_regions(configured); !result) {
+    return result;
+  }
+  std::vector<CellState> next_cells;
+  for (const CellSpec& cell : configured.get_cells()) {
+    const Result<CellSpec> resolved = resolve_cell(cell, topology);
+    if (!resolved) {
+      return std::unexpected(resolved.error());
+    }
+    next_cells.emplace_back(context_.cell_states.at(cell.region)).spec = *resolved;
+  }
+  for (const CellState& cell : next_cells) {
+    set_cell(cell, now);
+  }
+  for (const CellSpec& cell : configured.get_cells()) {
+    configured_cells_[cell.region] = cell;
+    unchecked_regions_.insert(cell.region);
+  }
+  return {};
+}
+
+void CellAgreement::handle_recovered_registrar(const std::string& region, TimePoint now) {
+  if (!unchecked_regions_.contains(region) || now < silence_end_ || is_provisional(region)) {
+    return;
+  }
+  unchecked_regions_.erase(region);
+  const Topology& topology = context_.view.get_topology();
+  const CellSpec& configured = configured_cells_.at(region);
+  CellState cell = context_.cell_states.at(region);
+  const Result<CellSpec> resolved = resolve_cell(configured, topology);
+  if (!resolved) {
+    spdlog::error("a cell of the topology file is refused; the running cell stays: {}",
+                  resolved.error().message);
+  } else if (*resolved != configured) {
+    spdlog::warn("the cell of region \"{}\" keeps {}, although the topology file gives {}", region,
+                 format_cell(cell.spec, topology), format_cell(configured, topology));
+  } else {
+    cell.spec = configured;
+    set_cell(cell, now);
+  }
+}
+
+bool CellAgreement::handle_message(NodeId source, const session_proto::Message& message,
+                                   TimePoint now) {
+  if (message.has_cell_report()) {
+    if (const CellReport* report = exchange_.handle_report(source, message.cell_report(), now)) {
+      merge_report(source, *report, now);
+    }
+    return true;
+  }
+  std::optional<CellState> remote = parse_cell_state(message.cell(), message.cell_status());
+  const auto found = context_.cell_states.find(message.cell().region());
+  if (!remote || found == context_.cell_states.end()) {
+    return false;
+  }
+  const CellState& local = found->second;
+  // Releases up to 0.3.0 send no reports. Otherwise a provisional cell waits for one, because only
+  // a report has the former cells.
+  if (!message.has_cell_status()) {
+    remote->region_digest = local.region_digest;
+  }
+  if (!message.has_cell_status() || !local.is_provisional) {
+    merge_cell(*remote, now);
+  }
+  return local.is_same_cell(*remote) ||
+         (!local.is_provisional && !remote->is_provisional && local.term == remote->term &&
+          local.region_digest == remote->region_digest && local.is_newer_than(*remote));
+}
+
+bool CellAgreement::precedes_provisional_cell(const CellState& former) const {
+  return std::ranges::any_of(context_.cell_states, [&](const auto& item) {
+    return item.second.is_provisional && item.second.shares_names_with(former);
+  });
+}
+
+void CellAgreement::merge_report(NodeId source, const CellReport& report, TimePoint now) {
+  for (const CellState& cell : report.former_cells) {
+    if (precedes_provisional_cell(cell)) {
+      add_former_cell(cell);
+    }
+  }
+  for (const CellState& cell : report.cells) {
+    if (cell.region_digest == context_.cell_map.get_region_digest()) {
+      merge_cell(cell, now);
+    } else if (!cell.is_provisional) {
+      if (precedes_provisional_cell(cell)) {
+        add_former_cell(cell);
+      }
+      if (!std::exchange(has_logged_other_regions_, true)) {
+        spdlog::error(
+            "{} runs with another set of regions, and shares no session with this node; stop "
+            "every relay before adding or removing a region",
+            context_.view.get_topology().format_node(source));
+      }
+    }
+  }
+}
+
+void CellAgreement::merge_cell(const CellState& remote, TimePoint now) {
+  const auto found = context_.cell_states.find(remote.spec.region);
+  if (found == context_.cell_states.end() || found->second.region_digest != remote.region_digest) {
+    return;
+  }
+  const CellState& local = found->second;
+  if (local.is_provisional && !remote.is_provisional) {
+    const CellState* stored = find_newest_former_cell(local);
+    const CellState& newest = stored && stored->is_newer_than(remote) ? *stored : remote;
+    if (newest.region_digest == local.region_digest) {
+      set_cell(newest, now);
+    }
+  } else if (local.is_provisional == remote.is_provisional && remote.is_newer_than(local)) {
+    set_cell(remote, now);
+  }
+}
+
+void CellAgreement::set_cell(CellState next, TimePoint now) {
+  CellState& cell = context_.cell_states.at(next.spec.region);
+  const CellState previous = std::exchange(cell, std::move(next));
+  if (!cell.is_same_cell(previous)) {
+    spdlog::info("the cell of region \"{}\" changes to {}", cell.spec.region,
+                 format_cell(cell.spec, context_.view.get_topology()));
+    if (!previous.is_provisional) {
+      add_former_cell(previous);
+    }
+    handle_change_(cell.spec,
+                   !previous.is_provisional && previous.term == cell.term &&
+                       is_single_step(previous.spec, cell.spec),
+                   now);
+  } else if (cell.term == previous.term && cell.is_provisional == previous.is_provisional) {
+    return;
+  }
+  if (!cell.is_provisional) {
+    std::erase_if(former_cells_,
+                  [&](const FormerCell& former) { return former.state.is_same_cell(cell); });
+    save_cells();
+  }
+  next_check_ = std::min(next_check_, std::max(now, silence_end_));
+  publish_report();
+}
+
+void CellAgreement::add_former_cell(const CellState& state) {
+  for (FormerCell& former : former_cells_) {
+    if (former.state.is_same_cell(state)) {
+      if (state.term > former.state.term) {
+        former = {state};
+      }
+      return;
+    }
+  }
+  former_cells_.push_back({state});
+  if (std::ranges::any_of(context_.cell_states, [&](const auto& item) {
+        const CellState& cell = item.second;
+        return cell.is_provisional && cell.shares_names_with(state) && !cell.is_same_cell(state);
+      })) {
+    spdlog::info(
+        "region \"{}\" had a cell with {}; the topology file replaces it only once at least half "
+        "of those have restarted with that file or left the topology",
+        state.spec.region, format_cell(state.spec, context_.view.get_topology()));
+  }
+}
+
+const CellState* CellAgreement::find_newest_former_cell(const CellState& cell) const {
+  const CellState* newest = nullptr;
+  for (const FormerCell& former : former_cells_) {
+    if (former.state.shares_names_with(cell) && (!newest || former.state.is_newer_than(*newest))) {
+      newest = &former.state;
+    }
+  }
+  return newest;
+}
+
+bool CellAgreement::intersects_every_quorum(
+    const CellSpec& cell, const std::function<bool(NodeId, const CellReport&)>& predicate) const {
+  const auto is_counted = [&](NodeId member) {
+    const CellReport* report = exchange_.find_report(member);
+    return !context_.view.get_topology().find_node(member) ||
+           (report && predicate(member, *report));
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(cell.members, is_counted),
+                                get_recovery_quorum_size(cell));
+}
+
+void CellAgreement::try_establish_cell(const CellState& cell, TimePoint now) {
+  const auto has_booted_with_cell = [&](NodeId node) {
+    const CellReport* report = exchange_.find_report(node);
+    return report && has_cell(*report, cell);
+  };
+  if (!std::ranges::all_of(cell.spec.members, has_booted_with_cell)) {
+    return;
+  }
+  CellState established{.spec = cell.spec, .region_digest = cell.region_digest};
+  for (const auto& [former, expiry] : former_cells_) {
+    if (!former.shares_names_with(cell)) {
+      continue;
+    }
+    if (!intersects_every_quorum(former.spec, [&](NodeId, const CellReport& report) {
+          return has_cell(report, cell);
+        })) {
+      return;
+    }
+    established.term =
+        std::max(established.term, former.term + (former.is_same_cell(cell) ? 0 : 1));
+  }
+  set_cell(established, now);
+}
+
+void CellAgreement::expire_former_cells(TimePoint now) {
+  const SessionConfig& config = context_.config;
+  for (FormerCell& former : former_cells_) {
+    // The answer to the survey has the member's entries.
+    const auto has_handed_over = [&](NodeId member, const CellReport& report) {
+      return has_left_cell(report, former.state) && !floor_.awaits_answer(member);
+    };
+    if (former.expiry == never && intersects_every_quorum(former.state.spec, has_handed_over)) {
+      former.expiry =
+          now + std::chrono::ceil<Duration>(config.max_lease * config.lease_wait_factor);
+    }
+  }
+  // A provisional cell still takes its term from its former cells.
+  const auto is_obsolete = [&](const FormerCell& former) {
+    return former.expiry <= now && !precedes_provisional_cell(former.state);
+  };
+  if (std::erase_if(former_cells_, is_obsolete) > 0) {
+    save_cells();
+  }
+}
+
+bool CellAgreement::is_provisional(const std::string& region) const {
+  return context_.cell_states.at(region).is_provisional;
+}
+
+bool CellAgreement::has_former_cell(const std::string& region) const {
+  return std::ranges::any_of(former_cells_, [&](const FormerCell& former) {
+    return former.expiry > last_check_ &&
+           former.state.shares_names_with(context_.cell_states.at(region));
+  });
+}
+
+void CellAgreement::publish_report() {
+  CellReport report{.is_stored = is_stored_};
+  for (const auto& [region, cell] : context_.cell_states) {
+    report.cells.push_back(cell);
+  }
+  for (const FormerCell& former : former_cells_) {
+    report.former_cells.push_back(former.state);
+  }
+  exchange_.set_local_report(std::move(report));
+}
+
+void CellAgreement::save_cells() {
+  // Sorted, so that a boot which establishes the stored cells again writes nothing.
+  std::map<Bytes, session_proto::CellState> cells;
+  const auto add_cell = [&](const CellState& cell) {
+    session_proto::CellState encoded;
+    to_proto(cell, &encoded);
+    cells.emplace(serialize_message(encoded), encoded);
+  };
+  for (const auto& [region, cell] : context_.cell_states) {
+    if (!cell.is_provisional) {
+      add_cell(cell);
+    }
+  }
+  for (const FormerCell& former : former_cells_) {
+    add_cell(former.state);
+  }
+  session_proto::StoredCells stored;
+  for (const auto& [key, cell] : cells) {
+    *stored.add_cells() = cell;
+  }
+  const Bytes value = serialize_message(stored);
+  is_stored_ = !is_committing_ && value == stored_value_;
+  if (is_stored_ || std::exchange(is_committing_, true)) {
+    return;
+  }
+  store_.commit_writes({{std::string(cells_key), value}},
+                       [this, value](const Result<void>& result, TimePoint now) {
+                         is_committing_ = false;
+                         stored_value_ = result ? value : Bytes();
+                         next_commit_ = result ? now : now + commit_retry_delay;
+                       });
+}
+
+void CellAgreement::handle_network_change() {
+  exchange_.handle_network_change();
+}
+
+void CellAgreement::advance_time(TimePoint now) {
+  if (next_commit_ <= now) {
+    next_commit_ = never;
+    save_cells();
+    if (is_stored_) {
+      publish_report();
+    }
+  }
+  if (next_check_ <= now) {
+    last_check_ = now;
+    bool has_provisional_cell = false;
+    for (const auto& [region, cell] : context_.cell_states) {
+      if (cell.is_provisional) {
+        try_establish_cell(cell, now);
+      }
+      has_provisional_cell |= cell.is_provisional;
+    }
+    expire_former_cells(now);
+    next_check_ = has_provisional_cell || !former_cells_.empty()
+                      ? now + context_.config.heartbeat_interval
+                      : never;
+  }
+  exchange_.advance_time(now);
+}
+
+TimePoint CellAgreement::get_next_wakeup() const {
+  return std::min({next_check_, next_commit_, exchange_.get_next_wakeup()});
+}
+
+}  // namespace zephyr

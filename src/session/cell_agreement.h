@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "base/key_value_store.h"
+#include "session/cell_report_exchange.h"
+#include "session/generation_floor.h"
+
+namespace zephyr {
+
+/// Decides which cells this node uses, whatever its topology file says; see docs/sessions.md.
+///
+/// The file's cells are provisional after a boot. A cell is established by a node that already
+/// uses it, or once its members and enough members of the former cells have booted with it.
+class CellAgreement {
+ public:
+  /// `is_single_step` is false unless the quorums of `cell` intersect those of its predecessor.
+  using ChangeCallback =
+      std::function<void(const CellSpec& cell, bool is_single_step, TimePoint now)>;
+
+  CellAgreement(SessionContext& context, KeyValueStore& store, const GenerationFloor& floor,
+                ChangeCallback handle_change, TimePoint now);
+
+  /// Applies the cells of a reloaded topology file, or changes nothing and returns the reason.
+  Result<void> reload_cells(const Topology& topology, TimePoint now);
+  /// Adopts what `message` tells of newer cells. Returns false if its body must be ignored.
+  bool handle_message(NodeId source, const session_proto::Message& message, TimePoint now);
+  /// Treats the file of this boot as a reload, if the deployment uses another cell for `region`.
+  void handle_recovered_registrar(const std::string& region, TimePoint now);
+  void handle_network_change();
+
+  [[nodiscard]] bool is_provisional(const std::string& region) const;
+  /// A former cell may still have a quorum, or the only copy of an entry, for names of `region`.
+  [[nodiscard]] bool has_former_cell(const std::string& region) const;
+
+  void advance_time(TimePoint now);
+  [[nodiscard]] TimePoint get_next_wakeup() const;
+
+ private:
+  struct FormerCell {
+    CellState state;
+    /// When its last lease has expired; `never` while a quorum may still grant one.
+    TimePoint expiry = never;
+  };
+
+  /// Returns the cell to use if the file has `configured`.
+  [[nodiscard]] Result<CellSpec> resolve_cell(const CellSpec& configured,
+                                              const Topology& topology) const;
+  [[nodiscard]] bool precedes_provisional_cell(const CellState& former) const;
+  void merge_report(NodeId source, const CellReport& report, TimePoint now);
+  void merge_cell(const CellState& remote, TimePoint now);
+  void set_cell(CellState next, TimePoint now);
+  void add_former_cell(const CellState& state);
+  [[nodiscard]] const CellState* find_newest_former_cell(const CellState& cell) const;
+  void try_establish_cell(const CellState& cell, TimePoint now);
+  void expire_former_cells(TimePoint now);
+  /// Whether every quorum of `cell` has a member that has left the topology or passes `predicate`.
+  [[nodiscard]] bool intersects_every_quorum(
+      const CellSpec& cell, const std::function<bool(NodeId, const CellReport&)>& predicate) const;
+  void publish_report();
+  void save_cells();
+
+  SessionContext& context_;
+  KeyValueStore& store_;
+  const GenerationFloor& floor_;
+  ChangeCallback handle_change_;
+  CellReportExchange exchange_;
+  /// By region: the cells of the last topology file.
+  std::map<std::string, CellSpec> configured_cells_;
+  /// The regions for which `handle_recovered_registrar` has not run since that file was read.
+  std::set<std::string> unchecked_regions_;
+  /// Includes the stored cell of a region while that region's cell is provisional.
+  std::vector<FormerCell> former_cells_;
+  /// Until then the running nodes have time to report their cells.
+  TimePoint silence_end_;
+  TimePoint next_check_;
+  TimePoint last_check_ = TimePoint::min();
+  TimePoint next_commit_ = never;
+  Bytes stored_value_;
+  bool is_stored_ = true;
+  bool is_committing_ = false;
+  bool has_logged_other_regions_ = false;
+};
+
+}  // namespace zephyr

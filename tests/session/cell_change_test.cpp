@@ -1,0 +1,202 @@
+// The session rules hold while the nodes' topology files have different cells.
+
+#include "session/session_fixture.h"
+
+namespace zephyr {
+namespace {
+
+class CellChangeTest : public SessionFixture {
+ protected:
+  void restart_with_members(const std::vector<size_t>& nodes, uint32_t version,
+                            const std::vector<size_t>& members) {
+    for (const size_t node : nodes) {
+      cluster_.stop_node(node);
+      cluster_.reload_members(node, version, members);
+      cluster_.restart_node(node);
+    }
+  }
+
+  void expect_version(double version) {
+    for (const size_t node : all_nodes_) {
+      EXPECT_EQ(cluster_.get_metric(node, "registrar_cell_version"), version) << "node " << node;
+    }
+  }
+
+  /// A new broadcast at `edge` is accepted; the fixture checks its generation and the leases.
+  void expect_takeover(size_t edge) {
+    ticket_ = cluster_.obtain_ticket(edge, stream);
+    establish_session(edge, 0);
+  }
+
+  const std::vector<size_t> registrars_{registrar_a, registrar_b, registrar_c};
+  const std::vector<size_t> edges_{first_edge, second_edge, third_edge};
+  const std::vector<size_t> all_nodes_{0, 1, 2, 3, 4, 5};
+};
+
+TEST_F(CellChangeTest, NodesThatRestartWithARefusedCellUseTheRunningOne) {
+  // Version 1 is that of the running cell, as when a default cell has changed with the sites.
+  for (const uint32_t version : {2, 1}) {
+    const PublisherId publisher = establish_session(registrar_a, 1);
+    restart_with_members(edges_, version, edges_);
+    EXPECT_TRUE(keeps_lease_for(publisher, 6s));
+    expect_version(1);
+    expect_takeover(second_edge);
+  }
+}
+
+TEST_F(CellChangeTest, APartitionedNewCellAcceptsNoSession) {
+  const PublisherId publisher = establish_session(registrar_a, 0);
+  for (const size_t edge : edges_) {
+    cluster_.disconnect_node(edge, registrars_);
+  }
+  restart_with_members(edges_, 2, edges_);
+  cluster_.run_for(5s);
+  EXPECT_FALSE(cluster_.run_until_accepted(start_claim(second_edge, 1)));
+  cluster_.restore_links();
+  EXPECT_TRUE(keeps_lease_for(publisher, 1s));
+  expect_version(1);
+}
+
+TEST_F(CellChangeTest, AnAddedRegionAcceptsNoSessionBesideTheRunningCell) {
+  constexpr std::string_view name = "away.phone";
+  const Bytes ticket = cluster_.obtain_ticket(first_edge, name);
+  ASSERT_TRUE(cluster_.run_until_accepted(cluster_.claim_stream(first_edge, name, ticket, 0)));
+  for (const size_t node : all_nodes_) {
+    cluster_.get_topology(node).cells.push_back({"away", 1, {{SiteId{third_edge}, 0}}});
+  }
+  cluster_.stop_node(third_edge);
+  cluster_.get_disk(third_edge).restore_snapshot({});
+  cluster_.restart_node(third_edge);
+  cluster_.run_for(5s);
+  EXPECT_FALSE(cluster_.run_until_accepted(cluster_.claim_stream(third_edge, name, ticket, 1)));
+
+  restart_with_members(all_nodes_, 1, registrars_);
+  ASSERT_TRUE(cluster_.run_until_ready());
+  EXPECT_TRUE(cluster_.run_until_accepted(cluster_.claim_stream(third_edge, name, ticket, 2)));
+}
+
+TEST_F(CellChangeTest, ANodeThatMissedAStopFollowsACellWithALowerVersion) {
+  cluster_.isolate_node(registrar_c);
+  restart_with_members({registrar_a, registrar_b, first_edge, second_edge, third_edge}, 0, edges_);
+  ASSERT_TRUE(cluster_.run_until_ready());
+  const PublisherId publisher = establish_session(first_edge, 0);
+  cluster_.restore_links();
+  EXPECT_TRUE(keeps_lease_for(publisher, 5s));
+  expect_version(0);
+  expect_takeover(registrar_c);
+}
+
+TEST_F(CellChangeTest, FormerMembersThatRestartWithTheirOldFileAcceptNoSession) {
+  restart_with_members(all_nodes_, 2, edges_);
+  ASSERT_TRUE(cluster_.run_until_ready());
+  establish_session(first_edge, 0);
+  for (const size_t edge : edges_) {
+    cluster_.disconnect_node(edge, registrars_);
+  }
+  restart_with_members(registrars_, 1, registrars_);
+  cluster_.run_for(5s);
+  EXPECT_FALSE(cluster_.run_until_accepted(start_claim(registrar_a, 1)));
+}
+
+TEST_F(CellChangeTest, ARestartAppliesASingleStep) {
+  const PublisherId publisher = establish_session(first_edge, 0);
+  restart_with_members({third_edge}, 2, {registrar_a, registrar_b, third_edge});
+  EXPECT_TRUE(keeps_lease_for(publisher, 6s));
+  expect_version(2);
+}
+
+TEST_F(CellChangeTest, AddsAMemberWhileAnotherIsDown) {
+  const PublisherId publisher = establish_session(first_edge, 0);
+  cluster_.stop_node(registrar_c);
+  ASSERT_TRUE(
+      cluster_.reload_members(first_edge, 2, {registrar_a, registrar_b, registrar_c, third_edge}));
+  cluster_.run_for(500ms);
+  EXPECT_TRUE(keeps_lease_for(publisher, 6s));
+  expect_takeover(second_edge);
+}
+
+TEST_F(CellChangeTest, RefusesAReloadThatLeavesNoQuorum) {
+  const PublisherId publisher = establish_session(first_edge, 0);
+  cluster_.stop_node(registrar_c);
+  EXPECT_FALSE(cluster_.reload_members(first_edge, 2, {registrar_a, third_edge, registrar_c}));
+  cluster_.stop_node(third_edge);
+  EXPECT_FALSE(
+      cluster_.reload_members(first_edge, 2, {registrar_a, registrar_b, registrar_c, third_edge}));
+  EXPECT_TRUE(cluster_.reload_members(first_edge, 2, {registrar_a, registrar_b, third_edge}));
+  EXPECT_TRUE(keeps_lease_for(publisher, 3s));
+}
+
+TEST(RandomCellChangeTest, KeepsTheRulesForAnySequenceOfFilesReloadsAndRestarts) {
+  constexpr size_t node_count = 6;
+  constexpr std::string_view stream = "home.phone";
+  constexpr uint64_t seed_count = 20;
+  const uint64_t batch =
+      GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+  for (uint64_t seed = batch * seed_count; seed < (batch + 1) * seed_count; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    std::mt19937_64 random(seed);
+    SessionCluster cluster(node_count, 3);
+    ASSERT_TRUE(cluster.run_until_ready());
+    std::vector<PublisherId> ticket_requests{cluster.request_ticket(0, stream)};
+    cluster.run_for(1s);
+    std::vector<size_t> nodes{0, 1, 2, 3, 4, 5};
+    std::vector<size_t> members{0, 1, 2};
+    uint32_t version = 1;
+    for (uint32_t step = 0; step < 40; ++step) {
+      const uint64_t action = random() % 8;
+      if (action == 0) {
+        std::ranges::shuffle(nodes, random);
+        members = nodes;
+        members.resize(1 + random() % 3);
+        version = random() % 4;
+      } else if (const size_t node = random() % node_count;
+                 action <= 2 && std::ranges::count(members, node) == 0) {
+        (action == 1 ? members.emplace_back() : members[random() % members.size()]) = node;
+        ++version;
+      } else if (action == 3) {
+        std::ranges::shuffle(nodes, random);
+        for (size_t index = 0; index < 3; ++index) {
+          cluster.disconnect_node(nodes[index], {nodes[3], nodes[4], nodes[5]});
+        }
+      } else if (action <= 5) {
+        cluster.restore_links();
+      }
+      const uint64_t restart_percent = random() % 3 == 0 ? random() % 150 : 0;
+      for (size_t node = 0; node < node_count; ++node) {
+        if (random() % 4 != 0) {
+          cluster.reload_members(node, version, members);
+        }
+        if (random() % 100 < restart_percent) {
+          cluster.restart_node(node);
+        }
+      }
+      cluster.run_for(random() % 2 == 0 ? 4s : 1ms * (random() % 100));
+      const Bytes ticket =
+          cluster.get_history(ticket_requests[step - random() % std::min(step + 1, 3U)]).ticket;
+      if (!ticket.empty()) {
+        cluster.claim_stream(random() % node_count, stream, ticket, step);
+      }
+      ticket_requests.push_back(cluster.request_ticket(random() % node_count, stream));
+      cluster.run_for(1ms * (random() % 200));
+    }
+
+    cluster.restore_links();
+    for (size_t node = 0; node < node_count; ++node) {
+      cluster.stop_node(node);
+      cluster.reload_members(node, version, members);
+    }
+    cluster.run_for(1s);
+    for (const size_t node : nodes) {
+      cluster.restart_node(node);
+      cluster.run_for(1ms * (random() % 3000));
+    }
+    ASSERT_TRUE(cluster.run_until_ready());
+    EXPECT_TRUE(cluster.run_until_accepted(
+        cluster.claim_stream(0, stream, cluster.obtain_ticket(0, stream), 0)));
+    EXPECT_EQ(cluster.get_metric(0, "registrar_cell_version"), version);
+    ASSERT_THAT(cluster.get_violations(), testing::IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace zephyr
