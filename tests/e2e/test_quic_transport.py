@@ -80,6 +80,23 @@ def test_session_moves_to_a_tunnel_and_back(
     assert_uninterrupted(viewer)
 
 
+def test_session_leaves_a_tunnel_whose_close_is_lost(
+    zephyr_binary, host, start_lone_relay, noise_clip, read_metric, wait_for_delivery, wait_until
+):
+    start_lone_relay(host)
+    publish_clip(host, noise_clip)
+    viewer = start_viewer(host, zephyr_binary)
+    wait_for_delivery()
+    host.filter_packets("input", DROP_UPLINK, DROP_DOWNLINK)
+    wait_until(lambda: read_metric("quic_tunnels_total") >= 1)
+    host.filter_packets("output", "tcp dport 7401 tcp flags & (fin | rst) != 0 drop")
+    host.run_command(["nft", "flush", "chain", "inet", "test", "on_input"])
+    log = viewer.communicate(timeout=60)[1]
+    assert "edge 127.0.0.1:7401:" not in log, log
+    frame_count = int(re.search(r"received (\d+) frames", log)[1])
+    assert frame_count > read_metric("edge_published_frames_total") / 2, log
+
+
 def test_sessions_survive_address_changes_at_several_workers(
     zephyr_binary, network, start_lone_relay, noise_clip
 ):

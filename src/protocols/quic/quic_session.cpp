@@ -87,7 +87,7 @@ void QuicSession::receive_datagram(const QuicPath& path, ByteSpan bytes, TimePoi
   if (direct_ && direct_->is_addressed(bytes)) {
     std::array<uint8_t, last_mile::max_packet_bytes> buffer;
     if (const std::optional<ByteSpan> packet = direct_->open_packet(bytes, buffer)) {
-      run_task([&] { handle_packet(*packet, arrival_time); });
+      run_task([&] { handle_udp_packet(*packet, arrival_time); });
     }
     return;
   }
@@ -130,7 +130,7 @@ void QuicSession::handle_datagram(ByteSpan payload) {
       has_unanswered_probe_ = true;
       probe_time_ = worker_.get_time();
     } else if (packet) {
-      handle_packet(*packet, arrival_time_);
+      handle_udp_packet(*packet, arrival_time_);
     }
   });
 }
@@ -144,8 +144,22 @@ void QuicSession::handle_stream_data(int64_t stream_id, ByteSpan bytes, bool is_
 }
 
 void QuicSession::receive_tunneled_packet(ByteSpan packet, TimePoint arrival_time) {
+  tunnel_use_time_ = std::max(tunnel_use_time_, arrival_time);
+  if (tunnel_ && !is_tunneled_) {
+    tunnel_start_time_ = std::min(tunnel_start_time_, arrival_time);
+  }
   run_task([&] { handle_packet(packet, arrival_time); });
   schedule_output();
+}
+
+void QuicSession::handle_udp_packet(ByteSpan packet, TimePoint arrival_time) {
+  // A client sends on one path at a time, and its close of a failed tunnel never arrives.
+  if (is_tunneled_ &&
+      arrival_time > tunnel_use_time_ + connection_.get_round_trip() + echo_allowance) {
+    is_tunneled_ = false;
+    media_->get_sender().reset_path(/*is_reliable=*/false);
+  }
+  handle_packet(packet, arrival_time);
 }
 
 void QuicSession::handle_packet(ByteSpan packet, TimePoint arrival_time) {
@@ -292,6 +306,7 @@ TimePoint QuicSession::send_media_packets(TimePoint now) {
   } else if (now >= tunnel_start_time_) {
     tunnel_start_time_ = never;
     is_tunneled_ = true;
+    tunnel_use_time_ = now;
     endpoint_.get_statistics().tunnels.add();
     media_->get_sender().reset_path(/*is_reliable=*/true);
     // The client changes to the tunnel at its first packet.

@@ -56,6 +56,7 @@ class QuicSession final : public WriteTarget,
   void run_task(const auto& task);
   /// Creates what follows the handshake, once. Returns false if the session cannot take input.
   bool try_start_session();
+  void handle_udp_packet(ByteSpan packet, TimePoint arrival_time);
   void handle_packet(ByteSpan packet, TimePoint arrival_time);
   void write_frames(TimePoint now);
   void record_failure(const Result<void>& result);
@@ -103,6 +104,8 @@ class QuicSession final : public WriteTarget,
   std::string token_;
   ClientKey client_key_;
   uint32_t admission_count_ = 0;
+  /// The start of `is_tunneled_`, or the latest arrival through the tunnel.
+  TimePoint tunnel_use_time_;
   bool accepts_media_ = false;
   bool has_queued_datagrams_ = false;
   bool has_unanswered_probe_ = false;
