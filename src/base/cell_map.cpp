@@ -159,6 +159,15 @@ bool CellMap::has_quorum(const CellSpec& cell, const NetworkView& view) const {
                                 get_quorum_size(cell));
 }
 
+bool CellMap::may_have_unreachable_quorum(const CellSpec& cell, const NetworkView& view) const {
+  const auto may_vote = [&](NodeId member) {
+    return !view.find_node_status(member) || is_member_recovered(cell, member, view);
+  };
+  return !has_quorum(cell, view) &&
+         std::cmp_greater_equal(std::ranges::count_if(cell.members, may_vote),
+                                get_quorum_size(cell));
+}
+
 std::optional<NodeId> CellMap::find_root(const StreamName& name, const NetworkView& view) const {
   const CellSpec& cell = get_home_cell(name);
   for (const NodeId member : rank_cell_members(cell, name.get_main_id())) {

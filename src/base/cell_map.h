@@ -66,6 +66,9 @@ class CellMap {
                                          const NetworkView& view) const;
   /// A quorum of the members is live and recovered in `view`.
   [[nodiscard]] bool has_quorum(const CellSpec& cell, const NetworkView& view) const;
+  /// `has_quorum` is false, but could be true with the members that `view` does not reach.
+  [[nodiscard]] bool may_have_unreachable_quorum(const CellSpec& cell,
+                                                 const NetworkView& view) const;
 
   /// The highest-ranked member of the home cell that is live and recovered in `view`.
   [[nodiscard]] std::optional<NodeId> find_root(const StreamName& name,

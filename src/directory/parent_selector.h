@@ -30,8 +30,9 @@ class ParentSelector {
 
   /// The two highest-ranked live registrars of the stream; fewer if fewer are live.
   [[nodiscard]] std::vector<NodeId> select_two_registrars(const StreamName& name) const;
+  /// Also true while so many live members are recovering that no node has a quorum.
   [[nodiscard]] bool has_home_quorum(const StreamName& name) const {
-    return cell_map_.has_quorum(cell_map_.get_home_cell(name), view_);
+    return !cell_map_.may_have_unreachable_quorum(cell_map_.get_home_cell(name), view_);
   }
   [[nodiscard]] bool is_root_site(const StreamName& name) const;
 

@@ -217,6 +217,18 @@ TEST_F(PartialFailureTest, RegistrarThatCannotRecoverDoesNotCountTowardsAQuorum)
   EXPECT_TRUE(current_flags_.back());
 }
 
+TEST_F(PartialFailureTest, StreamStateIsKnownWhileAllRegistrarsAreLiveAndRecovering) {
+  simulation_.run_until(4s);
+  for (const char site : {'a', 'b', 'c'}) {
+    simulation_.restart_node(make_node(site));
+  }
+  simulation_.run_for(1500ms);
+  ASSERT_TRUE(simulation_.find_core(make_node('d'))->get_sessions().is_isolated());
+  simulation_.submit_command(make_node('d'), SetViewerCount{*StreamName::parse("r.absent"), 1});
+  simulation_.run_for(3s);
+  EXPECT_THAT(current_flags_, testing::Not(testing::Contains(false)));
+}
+
 class OverlappingCellTest : public PartialFailureTest {
  protected:
   OverlappingCellTest() : PartialFailureTest(four_regions) {}
