@@ -37,3 +37,9 @@ Weak points: `link` runs only 140-250 inputs a second; and the targets stop at t
 command dispatch and the handlers of authenticated cluster messages are not fuzzed. The two defects listed in
 [webrtc-sessions.md](webrtc-sessions.md#found-in-review) were found by reading, and no target would have
 found them.
+
+## All targets at e9ac035
+
+`make fuzz` ran the 15 targets for 10 minutes each, `path_code`, `last_mile` and `whep_feedback` among them, with no finding. They
+executed from 0.2 million (`link`) to 58 million (`websocket`) inputs, and none used over 630 MB. The `segment` input that once took
+1.9 GB did not recur in 1.1 million inputs.
