@@ -12,3 +12,7 @@ exactly what a legitimate one does. So any credential that an edge moved to the 
 outlive the revocation too, and its holder could renew it for ever. Only the issuer of tokens can tell the two apart.
 
 **Fix.** Revocation stays. The steps now keep the old key until its clients have ended or have a new token.
+
+A second look found no way out. Keeping a removed key for expired tokens only would let whoever has the key sign expired tokens, and
+grants for viewers. Keeping it for the clients connected at the removal keeps the thief's too.
+`tests/known_issues/operations/key_removal_ends_running_clients.py` shows what remains.

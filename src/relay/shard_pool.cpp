@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <condition_variable>
 
 #include "base/thread_cpu_time.h"
 #include "relay/shard_sockets.h"
@@ -39,6 +40,8 @@ ShardPool::ShardPool(const Config& config, const Clock& clock)
   while (threads_.size() <= config.shard_count) {
     threads_.emplace_back(config.batch_interval, clock);
   }
+  threads_.front().id = gettid();
+  control_watchdog_ = std::jthread([this](const std::stop_token& token) { watch_control_thread(token); });
 }
 
 ShardPool::~ShardPool() {
@@ -50,13 +53,13 @@ void ShardPool::attach_backbone(const Backbone& backbone) {
     runners_[index].attach_shard(backbone.get_shard(index));
   }
   current_loop = &get_control_loop();
-  threads_.front().id = gettid();
   restart_sample(clock_.get_time());
   get_control_loop().set_runners(list_runners(0, 0));
 }
 
 void ShardPool::stop_threads() {
   is_stopping_ = true;
+  control_watchdog_.request_stop();
   for (Thread& thread : threads_) {
     if (thread.thread.joinable()) {
       thread.loop.get_waker().wake_loop();
@@ -100,7 +103,7 @@ void ShardPool::supervise_threads(TimePoint now) {
         read_thread_cpu_time(index == 0 ? control_thread_ : thread.thread.native_handle());
     const Duration used_time = cpu_time - std::exchange(thread.cpu_time, cpu_time);
     utilizations.push_back(to_seconds(used_time) / elapsed_s);
-    check_thread(index, thread.watchdog, used_time);
+    check_thread(index, thread.watchdog, used_time, sample_interval);
     has_stalled_thread |= index > 0 && thread.watchdog.is_stalled();
   }
   // A thread that took over the shards of a stalled one would wait for it.
@@ -115,13 +118,27 @@ void ShardPool::restart_sample(TimePoint now) {
   threads_.front().cpu_time = read_thread_cpu_time(control_thread_);
 }
 
-void ShardPool::check_thread(size_t index, ThreadWatchdog& watchdog, Duration used_time) const {
+void ShardPool::check_thread(size_t index, ThreadWatchdog& watchdog, Duration used_time, Duration interval) const {
   const Thread& thread = threads_[index];
-  watchdog.check_thread(thread.id, thread.loop.get_progress(), used_time, sample_interval);
+  watchdog.check_thread(thread.id, thread.loop.get_progress(), used_time, interval);
   if (watchdog.is_hung()) {
     spdlog::critical("backbone thread {} has made no progress for {} s; aborting", index,
                      ThreadWatchdog::hang_timeout / 1s);
     std::abort();
+  }
+}
+
+void ShardPool::watch_control_thread(const std::stop_token& stop_token) const {
+  constexpr Duration check_interval = 250ms;
+  pthread_setname_np(pthread_self(), "watchdog");
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any condition;
+  ThreadWatchdog watchdog;
+  Duration previous_cpu_time{};
+  while (!condition.wait_for(lock, stop_token, check_interval, [&] { return stop_token.stop_requested(); })) {
+    const Duration cpu_time = read_thread_cpu_time(control_thread_);
+    check_thread(0, watchdog, cpu_time - std::exchange(previous_cpu_time, cpu_time), check_interval);
   }
 }
 
@@ -154,11 +171,6 @@ void ShardPool::run_thread(size_t index) {
   threads_[index].id = gettid();
   ShardLoop& loop = threads_[index].loop;
   current_loop = &loop;
-  // The first thread watches the control thread, without which the shards would keep a dead node's
-  // links up.
-  ThreadWatchdog control_watchdog;
-  Duration control_cpu_time{};
-  TimePoint next_check_time = TimePoint::min();
   for (size_t thread_count = 0;;) {
     loop.start_iteration();
     if (is_stopping_) {
@@ -169,15 +181,9 @@ void ShardPool::run_thread(size_t index) {
     }
     loop.run_shards([](TimePoint /*now*/) {});
     const TimePoint now = clock_.get_time();
-    const bool watches_control = index == 1 && thread_count > 0;
-    if (watches_control && now >= next_check_time) {
-      next_check_time = now + sample_interval;
-      const Duration cpu_time = read_thread_cpu_time(control_thread_);
-      check_thread(0, control_watchdog, cpu_time - std::exchange(control_cpu_time, cpu_time));
-    }
     // The sample of a thread that is in use must not become stale.
     const Duration wait_time = index <= thread_count ? LoopMonitor::sample_interval : max_wait_time;
-    loop.wait_for_work(watches_control ? next_check_time : now + wait_time);
+    loop.wait_for_work(now + wait_time);
   }
 }
 

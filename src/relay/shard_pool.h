@@ -77,7 +77,8 @@ class ShardPool final : public ShardHost {
   void run_thread(size_t index);
   void wake_thread(size_t index);
   /// Aborts the process if thread `index` hangs.
-  void check_thread(size_t index, ThreadWatchdog& watchdog, Duration used_time) const;
+  void check_thread(size_t index, ThreadWatchdog& watchdog, Duration used_time, Duration interval) const;
+  void watch_control_thread(const std::stop_token& stop_token) const;
   void set_thread_count(size_t count);
   [[nodiscard]] std::vector<ShardRunner*> list_runners(size_t index, size_t thread_count);
 
@@ -96,6 +97,8 @@ class ShardPool final : public ShardHost {
   std::atomic<bool> is_stopping_ = false;
   ThreadCountController controller_;
   TimePoint sample_time_;
+  /// The control thread watches the shards' threads, and this one watches the control thread.
+  std::jthread control_watchdog_;
 };
 
 }  // namespace zephyr

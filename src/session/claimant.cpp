@@ -21,6 +21,7 @@ std::pair<CloseReason, const char*> describe_refusal(session_proto::RefusalReaso
     case session_proto::REFUSAL_WRONG_CELL:
       return {CloseReason::unavailable, "the edge and a registrar have different sets of regions"};
     case session_proto::REFUSAL_NOT_RESUMABLE:
+    case session_proto::REFUSAL_UNKNOWN_BROADCAST:
       return {CloseReason::rejected, "the token has expired, and the broadcast is not running"};
     default:
       return {CloseReason::unavailable, "a registrar refused the request"};
@@ -151,6 +152,7 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
     output.mutable_claim()->set_end_sequence(request.end_sequence.value);
     output.mutable_claim()->set_is_resume_only(request.is_resume_only &&
                                                request.stage == Stage::claiming);
+    output.mutable_claim()->set_has_other_vote(output.claim().is_resume_only() && std::ranges::max(request.levels) > 0);
   }
 }
 
@@ -170,6 +172,7 @@ void Claimant::set_membership(const CellSpec& spec, bool is_single_step) {
   cell.channels = std::move(channels);
   for (const uint64_t id : cell.request_ids) {
     Request& request = requests_.at(id);
+    request.abstaining_members.reset();
     const auto old_levels = std::exchange(request.levels, {});
     for (size_t index = 0; index < old_indexes.size(); ++index) {
       request.levels[index] =
@@ -245,6 +248,7 @@ void Claimant::handle_answer(Cell& cell, size_t member_index, const session_prot
       erase_request(request);
     }
   } else if (request.stage != Stage::accepted) {
+    retry_abstaining_members(request);
     try_decide_request(request, now);
   }
 }
@@ -277,10 +281,30 @@ void Claimant::try_decide_request(Request& request, TimePoint now) {
   }
 }
 
+void Claimant::retry_abstaining_members(Request& request) {
+  if (request.abstaining_members.none() || std::ranges::max(request.levels) == 0) {
+    return;
+  }
+  for (size_t index = 0; index < request.cell->channels.size(); ++index) {
+    if (request.abstaining_members[index]) {
+      request.cell->channels[index].enqueue_request(request.id);
+    }
+  }
+  request.abstaining_members.reset();
+}
+
 void Claimant::handle_refusal(Cell& cell, size_t member_index,
                               const session_proto::Refusal& refusal, TimePoint now) {
   const auto found = requests_.find(refusal.request_id());
   if (found != requests_.end() && found->second.stage != Stage::releasing) {
+    if (refusal.reason() == session_proto::REFUSAL_UNKNOWN_BROADCAST) {
+      found->second.abstaining_members.set(member_index);
+      retry_abstaining_members(found->second);
+      // A quorum knows every broadcast that has been accepted.
+      if (found->second.abstaining_members.count() < get_recovery_quorum_size(cell.spec)) {
+        return;
+      }
+    }
     const auto [reason, detail] = describe_refusal(refusal.reason());
     const PublisherId publisher = found->second.publisher;
     release_request(found->second, false, now);

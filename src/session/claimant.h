@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <bitset>
 #include <map>
 
 #include "base/timer_queue.h"
@@ -68,6 +69,8 @@ class Claimant {
     bool was_sent = false;
     /// See `ClaimStream`.
     bool is_resume_only = false;
+    /// The members that have answered `REFUSAL_UNKNOWN_BROADCAST` and wait for another one's vote.
+    std::bitset<max_cell_size> abstaining_members;
 
     [[nodiscard]] bool is_confirmed_by(size_t member_index) const {
       return levels[member_index] >= std::max<uint64_t>(target_level, 1);
@@ -86,6 +89,7 @@ class Claimant {
                      TimePoint now);
   void handle_refusal(Cell& cell, size_t member_index, const session_proto::Refusal& refusal,
                       TimePoint now);
+  static void retry_abstaining_members(Request& request);
   void handle_deadline(Request& request, TimePoint now);
   void try_decide_request(Request& request, TimePoint now);
   void release_request(Request& request, bool ends_stream, TimePoint now);

@@ -160,9 +160,13 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
     leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_SUPERSEDED);
     return;
   }
-  if (claim.is_resume_only() && (entry.record.state == StreamState::ended ||
-                                 epoch.generation != entry.record.epoch.generation ||
-                                 epoch.start_nonce != entry.record.epoch.start_nonce)) {
+  const bool knows_broadcast = epoch.generation == entry.record.epoch.generation &&
+                               epoch.start_nonce == entry.record.epoch.start_nonce;
+  if (claim.is_resume_only() && !knows_broadcast && !claim.has_other_vote()) {
+    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_UNKNOWN_BROADCAST);
+    return;
+  }
+  if (claim.is_resume_only() && knows_broadcast && entry.record.state == StreamState::ended) {
     leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_NOT_RESUMABLE);
     return;
   }

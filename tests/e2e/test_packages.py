@@ -63,6 +63,11 @@ def test_service_runs_unprivileged(installed_prefix):
     assert {"User=zephyr", "NoNewPrivileges=yes"} <= set(unit)
 
 
+def test_service_restarts_without_a_start_limit(installed_prefix):
+    unit = (installed_prefix / "lib/systemd/system/zephyr.service").read_text().splitlines()
+    assert "StartLimitIntervalSec=0" in unit[: unit.index("[Service]")]
+
+
 def test_package_provides_bbr_without_changing_the_default(installed_prefix):
     modules = (installed_prefix / "lib/modules-load.d/zephyr.conf").read_text().splitlines()
     settings = (installed_prefix / "lib/sysctl.d/60-zephyr.conf").read_text()

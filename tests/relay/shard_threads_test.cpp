@@ -8,6 +8,7 @@
 
 #include "base/udp_socket.h"
 #include "forwarding/lane.h"
+#include "relay/shard_pool.h"
 #include "relay/shard_sockets.h"
 #include "relay/thread_count_controller.h"
 #include "relay/thread_watchdog.h"
@@ -37,6 +38,17 @@ TEST(ShardSocketsTest, RefusesThePortOfAnotherRelay) {
   const auto sockets = bind_shard_sockets(*SocketAddress::resolve("127.0.0.1:0"), 4);
   EXPECT_THROW(bind_shard_sockets(SocketAddress::from_socket(sockets[0].get_value()), 4),
                std::runtime_error);
+}
+
+TEST(ShardPoolDeathTest, AbortsIfTheControlThreadHangsWithoutShardThreads) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto block_control_thread = [] {
+    const Clock clock;
+    ShardPool pool({.address = *SocketAddress::resolve("127.0.0.1:0")}, clock);
+    pool.get_control_loop().start_iteration();
+    std::this_thread::sleep_for(4 * ThreadWatchdog::hang_timeout);
+  };
+  EXPECT_EXIT(block_control_thread(), testing::KilledBySignal(SIGABRT), "");
 }
 
 /// Spreads `cores` of shard work evenly over the controller's threads for 10 s.

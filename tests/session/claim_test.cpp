@@ -235,5 +235,21 @@ TEST_F(SmallLimitTest, ReportsFullTables) {
   EXPECT_THAT(cluster_.get_history(publishers[30]).closure->detail, HasSubstr("max_request_count"));
 }
 
+using ExpiredTokenFailoverTest = SessionFixture;
+
+TEST_F(ExpiredTokenFailoverTest, FailsOverThroughARegistrarThatMissedTheBroadcast) {
+  cluster_.isolate_node(registrar_c);
+  ticket_ = cluster_.obtain_ticket(first_edge, stream);
+  establish_session(first_edge, 0);
+  cluster_.stop_node(first_edge);
+  cluster_.stop_node(registrar_a);
+  cluster_.restore_links();
+  const PublisherId publisher =
+      cluster_.claim_stream(second_edge, stream, ticket_, 1, /*is_resume_only=*/true);
+  const bool is_accepted = cluster_.run_until_accepted(publisher, 2s);
+  const std::optional<PublisherClosed>& closure = cluster_.get_history(publisher).closure;
+  EXPECT_TRUE(is_accepted) << (closure ? closure->detail : "");
+}
+
 }  // namespace
 }  // namespace zephyr

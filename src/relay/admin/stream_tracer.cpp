@@ -13,6 +13,16 @@ constexpr Duration query_timeout = 2s;
 /// Beyond this many open queries a new trace is refused.
 constexpr size_t max_query_count = 4096;
 
+/// Orders the records of `describe_stream` like `StreamRecord`; a missing one is the lowest.
+json get_record_order(json record) {
+  if (!record.is_object()) {
+    return json::array();
+  }
+  json& epoch = record["epoch"];
+  return json::array({epoch["generation"], epoch["start_nonce"], epoch["attempt"],
+          epoch["connection_id"], record["state"] == "ended", record["state"] == "live"});
+}
+
 }  // namespace
 
 struct StreamTracer::Trace {
@@ -20,11 +30,14 @@ struct StreamTracer::Trace {
   Callback callback;
   json document;
   int open_destination_count = 0;
+  size_t open_registrar_count = 0;
+  size_t record_count = 0;
 };
 
 void StreamTracer::trace_stream(const StreamName& name, Callback callback, TimePoint now) {
   const Topology& topology = get_view().get_topology();
-  const std::optional<NodeId> root = CellMap(topology).find_root(name, get_view());
+  const CellMap cells(topology);
+  const std::optional<NodeId> root = cells.find_root(name, get_view());
   if (!root || queries_.size() >= max_query_count) {
     callback(root ? make_error("{} queries are open; retry later", queries_.size())
                   : make_error("no registrar of stream {} is reachable", name.get_text()));
@@ -36,12 +49,27 @@ void StreamTracer::trace_stream(const StreamName& name, Callback callback, TimeP
                      {"record", nullptr},
                      {"hops", json::array()},
                      {"deliveries", json::object()}};
-  const auto handle_reply = [this, trace](json reply, TimePoint reply_time) {
-    if (reply.is_null()) {
+  // The root may have missed a broadcast, but every quorum has the newest record.
+  const CellSpec& cell = cells.get_home_cell(name);
+  const auto handle_reply = [this, trace, quorum_size = get_quorum_size(cell)](json reply, TimePoint reply_time) {
+    --trace->open_registrar_count;
+    if (trace->record_count == quorum_size) {
+      return;
+    }
+    json& record = trace->document["record"];
+    if (!reply.is_null()) {
+      ++trace->record_count;
+      if (get_record_order(record) < get_record_order(reply["registrar"])) {
+        record = reply["registrar"];
+      }
+    }
+    if (trace->record_count < quorum_size && trace->open_registrar_count > 0) {
+      return;
+    }
+    if (trace->record_count == 0) {
       trace->callback(make_error("root {} did not answer", trace->document["root"].dump()));
       return;
     }
-    const json record = trace->document["record"] = reply["registrar"];
     const Result<NodeId> ingest_node = get_view().get_topology().parse_node(
         record.is_object() && record["state"] != "ended" ? record.value("ingest_node", "") : "");
     if (ingest_node) {
@@ -50,7 +78,12 @@ void StreamTracer::trace_stream(const StreamName& name, Callback callback, TimeP
       trace->callback(trace->document);
     }
   };
-  query_node(*root, name, handle_reply, now);
+  std::vector<NodeId> registrars = cell.members;
+  std::erase_if(registrars, [&](NodeId member) { return !cells.is_member_recovered(cell, member, get_view()); });
+  trace->open_registrar_count = registrars.size();
+  for (const NodeId registrar : registrars) {
+    query_node(registrar, name, handle_reply, now);
+  }
 }
 
 void StreamTracer::query_ingest(const TracePtr& trace, NodeId ingest_node, TimePoint now) {
