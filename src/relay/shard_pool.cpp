@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+
 #include <condition_variable>
 
 #include "base/thread_cpu_time.h"
@@ -41,7 +42,8 @@ ShardPool::ShardPool(const Config& config, const Clock& clock)
     threads_.emplace_back(config.batch_interval, clock);
   }
   threads_.front().id = gettid();
-  control_watchdog_ = std::jthread([this](const std::stop_token& token) { watch_control_thread(token); });
+  control_watchdog_ =
+      std::jthread([this](const std::stop_token& token) { watch_control_thread(token); });
 }
 
 ShardPool::~ShardPool() {
@@ -118,7 +120,8 @@ void ShardPool::restart_sample(TimePoint now) {
   threads_.front().cpu_time = read_thread_cpu_time(control_thread_);
 }
 
-void ShardPool::check_thread(size_t index, ThreadWatchdog& watchdog, Duration used_time, Duration interval) const {
+void ShardPool::check_thread(size_t index, ThreadWatchdog& watchdog, Duration used_time,
+                             Duration interval) const {
   const Thread& thread = threads_[index];
   watchdog.check_thread(thread.id, thread.loop.get_progress(), used_time, interval);
   if (watchdog.is_hung()) {
@@ -136,9 +139,11 @@ void ShardPool::watch_control_thread(const std::stop_token& stop_token) const {
   std::condition_variable_any condition;
   ThreadWatchdog watchdog;
   Duration previous_cpu_time{};
-  while (!condition.wait_for(lock, stop_token, check_interval, [&] { return stop_token.stop_requested(); })) {
+  while (!condition.wait_for(lock, stop_token, check_interval,
+                             [&] { return stop_token.stop_requested(); })) {
     const Duration cpu_time = read_thread_cpu_time(control_thread_);
-    check_thread(0, watchdog, cpu_time - std::exchange(previous_cpu_time, cpu_time), check_interval);
+    check_thread(0, watchdog, cpu_time - std::exchange(previous_cpu_time, cpu_time),
+                 check_interval);
   }
 }
 

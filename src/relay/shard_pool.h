@@ -77,7 +77,8 @@ class ShardPool final : public ShardHost {
   void run_thread(size_t index);
   void wake_thread(size_t index);
   /// Aborts the process if thread `index` hangs.
-  void check_thread(size_t index, ThreadWatchdog& watchdog, Duration used_time, Duration interval) const;
+  void check_thread(size_t index, ThreadWatchdog& watchdog, Duration used_time,
+                    Duration interval) const;
   void watch_control_thread(const std::stop_token& stop_token) const;
   void set_thread_count(size_t count);
   [[nodiscard]] std::vector<ShardRunner*> list_runners(size_t index, size_t thread_count);

@@ -152,7 +152,8 @@ void Claimant::write_request(uint64_t request_id, session_proto::Request& output
     output.mutable_claim()->set_end_sequence(request.end_sequence.value);
     output.mutable_claim()->set_is_resume_only(request.is_resume_only &&
                                                request.stage == Stage::claiming);
-    output.mutable_claim()->set_has_other_vote(output.claim().is_resume_only() && std::ranges::max(request.levels) > 0);
+    output.mutable_claim()->set_has_other_vote(output.claim().is_resume_only() &&
+                                               std::ranges::max(request.levels) > 0);
   }
 }
 

@@ -163,7 +163,8 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
   const bool knows_broadcast = epoch.generation == entry.record.epoch.generation &&
                                epoch.start_nonce == entry.record.epoch.start_nonce;
   if (claim.is_resume_only() && !knows_broadcast && !claim.has_other_vote()) {
-    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_UNKNOWN_BROADCAST);
+    leases_.add_refusal(requester.edge, requester.request_id,
+                        session_proto::REFUSAL_UNKNOWN_BROADCAST);
     return;
   }
   if (claim.is_resume_only() && knows_broadcast && entry.record.state == StreamState::ended) {

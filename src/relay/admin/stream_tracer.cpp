@@ -20,7 +20,8 @@ json get_record_order(json record) {
   }
   json& epoch = record["epoch"];
   return json::array({epoch["generation"], epoch["start_nonce"], epoch["attempt"],
-          epoch["connection_id"], record["state"] == "ended", record["state"] == "live"});
+                      epoch["connection_id"], record["state"] == "ended",
+                      record["state"] == "live"});
 }
 
 }  // namespace
@@ -51,7 +52,8 @@ void StreamTracer::trace_stream(const StreamName& name, Callback callback, TimeP
                      {"deliveries", json::object()}};
   // The root may have missed a broadcast, but every quorum has the newest record.
   const CellSpec& cell = cells.get_home_cell(name);
-  const auto handle_reply = [this, trace, quorum_size = get_quorum_size(cell)](json reply, TimePoint reply_time) {
+  const auto handle_reply = [this, trace, quorum_size = get_quorum_size(cell)](
+                                json reply, TimePoint reply_time) {
     --trace->open_registrar_count;
     if (trace->record_count == quorum_size) {
       return;
@@ -79,7 +81,9 @@ void StreamTracer::trace_stream(const StreamName& name, Callback callback, TimeP
     }
   };
   std::vector<NodeId> registrars = cell.members;
-  std::erase_if(registrars, [&](NodeId member) { return !cells.is_member_recovered(cell, member, get_view()); });
+  std::erase_if(registrars, [&](NodeId member) {
+    return !cells.is_member_recovered(cell, member, get_view());
+  });
   trace->open_registrar_count = registrars.size();
   for (const NodeId registrar : registrars) {
     query_node(registrar, name, handle_reply, now);

@@ -1,0 +1,12 @@
+# Session bugs that remain open
+
+Each has an expected failure. These are analyses; no fix was built.
+
+| Test | Cause | What a fix needs |
+| --- | --- | --- |
+| `GenerationRisesWhileTheWallClockIsBehind` | Every disk and node that knew the generation is lost or down, and the clock is behind it. | No reachable state differs from that of a deployment without the broadcast. Only waiting for every node could help, which one dead edge would block for ever. |
+| `EndedStreamsLeaveRoomForANewName` | A name's last epoch is all that refuses its old tickets, which never expire. | A stored lower bound for tickets of unknown names that rises with each deletion, and is merged in recovery and handover. |
+| `lease_lapses_on_longer_path` | The edge asks for a longer lease only after a renewal, so the lease resumes after two of the new round trips. | Evidence that the edge still receives. Asking at once delays the takeover from an edge that does not. |
+| `srt_first_keyframe_expires` | The first frame starts the claim, and its deadline runs meanwhile. | A claim before the first frame, without superseding a broadcast for a caller that sends nothing. |
+| `DistantNextEdgeStallsViewersForUnderOneSecond` | The stall is the client's 500 ms, a round trip to the quorum, and the longer path to the viewers. | A quorum nearer to the edge; no session can be accepted in less than that round trip. |
+| `lookup_blocks_client` | `TcpTransport::resolve_peers` calls `getaddrinfo` on the library's thread. | A lookup thread for the TCP and QUIC attempts, and a cache, since a lookup can outlast the attempt that started it. |
