@@ -10,6 +10,13 @@ groups:
         labels: {severity: critical, promise: deadline}
         annotations:
           summary: Over 1% of the frames for {{ $labels.instance }} do not arrive in time.
+      # Gaps are counted only when a later packet arrives, so a total loss needs its own rule.
+      - alert: ZephyrStreamsOverdue
+        expr: zephyr_edge_overdue_streams / zephyr_edge_streams > 0.01
+        for: 1m
+        labels: {severity: critical, promise: deadline}
+        annotations:
+          summary: Over 1% of the streams that are watched at {{ $labels.instance }} get no frames.
       - alert: ZephyrStreamsShed
         expr: rate(zephyr_ingest_shed_frames_total[1m]) > 0
         labels: {severity: critical, promise: deadline}

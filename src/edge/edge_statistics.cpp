@@ -22,6 +22,8 @@ constexpr Description summed_statistics[] = {
     {&S::streams, "edge_streams", "Streams with viewers, counted once per worker."},
     {&S::waiting_streams, "edge_waiting_streams",
      "Streams with viewers and no known publisher, counted once per worker."},
+    {&S::overdue_streams, "edge_overdue_streams",
+     "Streams with viewers whose frames are overdue, counted once per worker."},
     {&S::received_bytes, "edge_received_bytes_total", "Bytes read from clients."},
     {&S::sent_bytes, "edge_sent_bytes_total", "Bytes written to clients."},
     {&S::socket_writes, "edge_socket_writes_total", "Write system calls on client sockets."},

@@ -27,6 +27,7 @@ struct EdgeStatistics {
   Statistic publishers;
   Statistic streams;
   Statistic waiting_streams;
+  Statistic overdue_streams;
   Statistic utilization_permille;
   Statistic write_delay_us;
   Statistic read_interval_us;

@@ -105,8 +105,15 @@ void LiveStream::set_watermark(const ReceivedWatermark& received, TimePoint now)
   update_flow(now);
 }
 
+LiveStream::~LiveStream() {
+  get_statistics().overdue_streams.add(flow_.get_state() == FlowState::overdue ? -1 : 0);
+}
+
 void LiveStream::update_flow(TimePoint now) {
+  const bool was_overdue = flow_.get_state() == FlowState::overdue;
   if (flow_.update_state(now)) {
+    const bool is_overdue = flow_.get_state() == FlowState::overdue;
+    get_statistics().overdue_streams.add(int{is_overdue} - int{was_overdue});
     // The report is as urgent as a frame at its deadline, so its write is not coalesced.
     wake_idle_subscriptions(now - relay_frame_deadline, now);
   }

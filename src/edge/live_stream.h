@@ -29,6 +29,7 @@ class LiveStream {
   static constexpr size_t max_entry_count = 4096;
 
   LiveStream(StreamTable& table, StreamName name);
+  ~LiveStream();
 
   /// These ignore the sessions of another name with the same `StreamId`.
   void append_frame(FramePtr frame, TimePoint now);

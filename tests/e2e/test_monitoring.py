@@ -34,6 +34,12 @@ def test_deadline_alert_fires_above_one_percent(tmp_path, gaps_per_interval, ale
     check_alert_count(tmp_path, series, alert_count)
 
 
+@pytest.mark.parametrize(("overdue_per_thousand", "alert_count"), [(5, 0), (1000, 1)])
+def test_alert_fires_for_overdue_streams_without_gaps(tmp_path, overdue_per_thousand, alert_count):
+    series = {"edge_streams": 1000, "edge_overdue_streams": overdue_per_thousand}
+    check_alert_count(tmp_path, series, alert_count)
+
+
 def check_alert_count(tmp_path, increments, alert_count):
     """Each counter of increments rises by its value every 15 s."""
     query = 'count(ALERTS{promise="deadline", alertstate="firing"}) or vector(0)'

@@ -44,6 +44,16 @@ TEST_F(FlowMonitorTest, ReportsOverdueFramesAtTheDeadlineWithoutALaterPacket) {
   EXPECT_THAT(viewer.flow_states, ElementsAre(FlowState::overdue, FlowState::overdue));
 }
 
+TEST_F(FlowMonitorTest, CountsAStreamAsOverdueUntilAFrameArrives) {
+  start_session();
+  EXPECT_EQ(worker.statistics.overdue_streams.get(), 0);
+  worker.advance_time(10s);
+  EXPECT_EQ(worker.statistics.overdue_streams.get(), 1);
+  worker.deliver_gap(1, 1, 299, GapReason::expired);
+  worker.deliver_frame(1, 300);
+  EXPECT_EQ(worker.statistics.overdue_streams.get(), 0);
+}
+
 TEST_F(FlowMonitorTest, SilentPublisherIsIdleUntilItsWatermarksStop) {
   start_session();
   stay_silent(10s);
