@@ -309,6 +309,13 @@ bool CellAgreement::is_provisional(const std::string& region) const {
   return context_.cell_states.at(region).is_provisional;
 }
 
+bool CellAgreement::awaits_agreement(const std::string& region) const {
+  const CellState& cell = context_.cell_states.at(region);
+  return cell.is_provisional && std::ranges::any_of(cell.spec.members, [&](NodeId member) {
+           return exchange_.find_report(member) != nullptr;
+         });
+}
+
 bool CellAgreement::has_former_cell(const std::string& region) const {
   return std::ranges::any_of(former_cells_, [&](const FormerCell& former) {
     return former.expiry > last_check_ &&

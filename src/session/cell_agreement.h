@@ -32,6 +32,9 @@ class CellAgreement {
   void handle_network_change();
 
   [[nodiscard]] bool is_provisional(const std::string& region) const;
+  /// The cell is provisional although a member has sent a report. Members of releases up to 0.3.0
+  /// send none, and confirm the cell with their first answer to a request.
+  [[nodiscard]] bool awaits_agreement(const std::string& region) const;
   /// A former cell may still have a quorum, or the only copy of an entry, for names of `region`.
   [[nodiscard]] bool has_former_cell(const std::string& region) const;
 

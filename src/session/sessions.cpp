@@ -147,7 +147,7 @@ void Sessions::handle_network_change(TimePoint now) {
 
 bool Sessions::can_reach_quorum() const {
   return std::ranges::any_of(registrars_, [&](const auto& registrar) {
-    return !agreement_->is_provisional(registrar->get_cell().region) &&
+    return !agreement_->awaits_agreement(registrar->get_cell().region) &&
            cell_map_.has_quorum(registrar->get_cell(), context_->view);
   });
 }
