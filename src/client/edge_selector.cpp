@@ -126,6 +126,11 @@ void EdgeSelector::prepare_next_edge(TimePoint now) {
   }
 }
 
+bool EdgeSelector::has_next_edge_answered(TimePoint start_time, TimePoint now) const {
+  const std::optional<size_t> index = client_.find_healthy_edge(edges_, 0, now);
+  return index && client_.get_edge_health((*edges_)[*index]).last_receive_time >= start_time;
+}
+
 void EdgeSelector::set_edges(EdgeList edges) {
   cancel_retry();
   edges_ = std::move(edges);

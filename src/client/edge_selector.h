@@ -36,6 +36,8 @@ class EdgeSelector {
 
   /// Connects to the edge that `connect_next_edge` would choose, without starting an attempt.
   void prepare_next_edge(TimePoint now);
+  /// That edge has sent something since `start_time`.
+  [[nodiscard]] bool has_next_edge_answered(TimePoint start_time, TimePoint now) const;
 
   void set_edges(EdgeList edges);
   void cancel_retry();

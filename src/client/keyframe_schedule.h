@@ -20,6 +20,8 @@ class KeyframeSchedule {
     return now - last_interval_ / 20 > next_time_ ? never : next_time_;
   }
 
+  [[nodiscard]] Duration get_last_interval() const { return last_interval_; }
+
   [[nodiscard]] bool has_keyframe_since(TimePoint time) const {
     return last_time_ != never && last_time_ >= time;
   }

@@ -83,6 +83,7 @@ struct Publisher::Session final : ChannelListener {
   bool has_sent_video = false;
   /// Set while the edge is draining: when the handover starts even without a keyframe.
   std::optional<TimePoint> handover_time;
+  TimePoint drain_start_time = never;
 
   /// The open segment, if this session has carried every frame of it.
   std::optional<uint32_t> live_segment;
@@ -269,6 +270,7 @@ void Publisher::handle_edge_unavailable(Session& session, const std::string& alt
       std::clamp(session.channel.get_connection().get_remaining_drain_time(), Duration::zero(),
                  max_keyframe_wait) -
       drain_end_margin;
+  session.drain_start_time = std::min(session.drain_start_time, now);
   session.handover_time = std::min(session.handover_time.value_or(never), now + keyframe_wait);
   if (config_.changes_edge_at_keyframe && session.has_sent_video && now < session.handover_time) {
     selector_.prepare_next_edge(now);
@@ -276,6 +278,12 @@ void Publisher::handle_edge_unavailable(Session& session, const std::string& alt
   } else {
     start_handover(now);
   }
+}
+
+bool Publisher::awaits_next_edge(TimePoint now) const {
+  const Duration interval = policy_.get_keyframe_interval();
+  return !selector_.has_next_edge_answered(current_->drain_start_time, now) && interval > 0s &&
+         now + interval < current_->handover_time;
 }
 
 void Publisher::start_handover(TimePoint now) {
@@ -348,7 +356,7 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
   const bool starts_handover = config_.changes_edge_at_keyframe && current_ != nullptr &&
                                current_->handover_time && held_frames_.empty() &&
                                get_message_kind(frame) == MessageKind::keyframe &&
-                               selector_.has_healthy_alternative(now);
+                               selector_.has_healthy_alternative(now) && !awaits_next_edge(now);
   if (starts_handover) {
     start_handover(now);
     hold_timer_.set_expiry(now + max_hold_duration);

@@ -137,6 +137,8 @@ class Publisher {
                                TimePoint now);
   /// Leaves the current edge, make before break, if another one is healthy.
   void start_handover(TimePoint now);
+  /// The next edge is still connecting, and the drain leaves time for another keyframe.
+  [[nodiscard]] bool awaits_next_edge(TimePoint now) const;
   void release_held_frames(TimePoint now);
   void retire_current_session(HandoverMode mode);
   void remove_session(Session& session, const Error& cause);

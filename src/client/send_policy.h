@@ -30,6 +30,9 @@ class SendPolicy {
   [[nodiscard]] MessageTraits create_traits(MessageKind kind, const PathEstimate& path,
                                             TimePoint now) const;
 
+  [[nodiscard]] Duration get_keyframe_interval() const {
+    return keyframe_schedule_.get_last_interval();
+  }
   [[nodiscard]] bool is_backfill_paused(TimePoint now) const;
   /// True if a keyframe like the last one would arrive in time.
   [[nodiscard]] bool has_room_for_keyframe(const PathEstimate& path) const;

@@ -434,6 +434,22 @@ TEST_F(PublisherTest, LeavesDrainingEdgeAtKeyframeWithoutLosingFrames) {
   EXPECT_EQ(edges["b"].segments[0], encode_expected_segment(0));
 }
 
+TEST_F(PublisherTest, LeavesDrainingEdgeAtALaterKeyframeWhileTheNextEdgeIsConnecting) {
+  start_live_publisher({.changes_edge_at_keyframe = true});
+  edges["b"].handshake_duration = 350ms;
+  send_frames(3 * frames_per_segment - 1);
+  start_draining("a", "", 3s);
+  send_frames(frames_per_segment + 1);
+  EXPECT_THAT(edges["b"].requests, IsEmpty());
+  send_frames(2);
+  send_closed("a", CloseReason::superseded);
+  accept_claim("b");
+  send_frames(1);
+  EXPECT_EQ(edges["a"].frames.size(), 4 * frames_per_segment);
+  ASSERT_EQ(edges["b"].frames.size(), 3);
+  EXPECT_TRUE(edges["b"].frames.front().media.is_keyframe);
+}
+
 TEST_F(PublisherTest, LeavesDrainingEdgeBeforeItsEndWithoutKeyframe) {
   start_live_publisher({.changes_edge_at_keyframe = true});
   send_frames(1);
