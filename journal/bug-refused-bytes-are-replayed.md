@@ -15,7 +15,8 @@ agree on other bytes.
 **Cost.** One more round trip to the cell for the first segment of each extent of a resumed session.
 
 **Limit.** The index has no checksums. An edge that reaches neither the index nor a holder stores the other bytes, and replays them
-until it reaches the holders again.
+until it reaches the holders again (`KnownIssueIsolatedNodeReplaysNoOtherBytesUnderAcknowledgedId`). It cannot tell them from a new
+segment; withholding every unverified copy has not been tried.
 
 **Tests.** `ReplicationTest.ResumedSessionStoresNoOtherBytesUnderAcknowledgedId` and
 `DiscardsOtherBytesThatAnIsolatedNodeStoredUnderAcknowledgedId`.

@@ -12,3 +12,6 @@ other bytes under its id. A store that has no other copy of that id still serves
 close that case, but would lose the rest of each file whose first blocks are overwritten.
 
 **Test.** `RepairTest.SalvagedSegmentDoesNotReplaceRecordWithValidHeader`.
+
+**Further fix.** The newest file's summary now has every synced record, and salvage skips the blocks inside them. The bug remains only
+if the summary is lost too. `SegmentLogTest.SalvagesNoSegmentFromAPayload` shows both cases.

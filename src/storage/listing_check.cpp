@@ -16,6 +16,14 @@ void check_extent(const StorageContext& context, const ExtentId& id, const Exten
       silent_holders.insert(holder);
     }
   }
+  if (!record.is_retained()) {
+    // A holder that was down at another's deletion could not report that it retains its copy.
+    check.hiding_stores = answers.listed_segments.empty() ? silent_holders : HolderSet();
+    return;
+  }
+  if (silent_holders.empty() && answers.deleted_extents.contains(id)) {
+    return;
+  }
   // Not even a segment with one copy may be reported as "no recording".
   if (answers.listed_segments.empty() &&
       (missing_segments.any() || silent_holders == record.holders)) {
@@ -60,7 +68,7 @@ ListingCheck check_listing(const StorageContext& context, const RepairReports& r
         });
   }
   for (const auto& [id, record] : lookup.value) {
-    if (check.hiding_stores.empty() && record.is_retained()) {
+    if (check.hiding_stores.empty()) {
       check_extent(context, id, record, answers, now, check);
     }
   }

@@ -8,6 +8,8 @@ namespace zephyr::storage {
 /// What the stores answered to the listing of one stream.
 struct StoreAnswers {
   absl::btree_map<ExtentId, SegmentSet> listed_segments;
+  /// The extents for which a store has a tombstone.
+  absl::btree_set<ExtentId> deleted_extents;
   /// The stores that were asked and did not answer.
   HolderSet silent_stores;
   /// Without a quorum: the absent nodes that an answering store has ever seen.

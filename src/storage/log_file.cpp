@@ -186,8 +186,11 @@ Result<void> LogFile::sync_records() {
     return result;
   }
   const auto synced = sync_file();
-  return !synced || is_at_path() ? synced
-                                 : make_error("{} has been deleted or replaced", path_.string());
+  if (synced && is_at_path()) {
+    summary_.record_synced_size(written_bytes_);
+    return {};
+  }
+  return !synced ? synced : make_error("{} has been deleted or replaced", path_.string());
 }
 
 Result<void> LogFile::sync_file() {

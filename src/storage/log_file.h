@@ -58,6 +58,8 @@ class LogFile {
   Result<void> erase_record(uint64_t offset, size_t segment_bytes);
   Result<void> truncate_file(uint64_t size_bytes);
 
+  /// Of a file from `create_file`.
+  [[nodiscard]] uint64_t get_salt() const { return salt_; }
   /// Includes the buffered records.
   [[nodiscard]] uint64_t get_size() const { return written_bytes_ + buffered_bytes_; }
 

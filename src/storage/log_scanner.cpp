@@ -27,6 +27,7 @@ class LogScanner {
       throw_error("{} has format version {}; this build reads version {}", path_.string(),
                   header_.version, log_version);
     }
+    scan_.salt = header_.is_intact ? std::optional(header_.salt) : std::nullopt;
     if (!summary_salt || !try_scan_summary(header_.is_intact ? header_.salt : *summary_salt)) {
       if (summary_salt) {
         report_.add_file(get_summary_path(path_), "its log file is read in full instead");
@@ -89,6 +90,15 @@ class LogScanner {
   void scan_blocks() {
     uint64_t offset = log_block_bytes;
     uint64_t last_record_end = offset;
+    const std::map<uint64_t, uint64_t> synced_ranges = read_synced_ranges(path_);
+    const auto is_inside_record = [&](uint64_t position) {
+      const auto next = synced_ranges.lower_bound(position);
+      return next != synced_ranges.begin() && position < std::prev(next)->second;
+    };
+    missing_count_ = std::distance(synced_ranges.lower_bound(file_bytes_), synced_ranges.end());
+    if (missing_count_ != 0) {
+      scan_.remainder = std::max(scan_.remainder, LogRemainder::damaged);
+    }
     while ((offset = file_.find_data(offset).start) < file_bytes_) {
       if (const uint64_t hole_bytes = find_filled_hole(offset); hole_bytes != 0) {
         offset += hole_bytes;
@@ -96,7 +106,8 @@ class LogScanner {
       }
       // A payload can imitate a record, so bytes without a valid tag count only where a record
       // must start, unless the salt that the tags need may be lost.
-      auto record = read_record(offset, offset == last_record_end || !header_.is_intact);
+      auto record = read_record(
+          offset, offset == last_record_end || (!header_.is_intact && !is_inside_record(offset)));
       if (record) {
         last_record_end = offset + get_log_record_size(record->size_bytes);
         scan_.records.emplace_back(std::move(*record), std::exchange(offset, last_record_end));
@@ -201,6 +212,7 @@ class LogScanner {
     }
     const size_t suspect_count = count_suspects();
     for (const auto& [label, count] : {std::pair{"salvaged records", salvaged_count_},
+                                       {"records beyond the end of the file", missing_count_},
                                        {"torn or corrupt records", suspect_count},
                                        {"blocks outside any record", unassigned_block_count_}}) {
       if (count != 0) {
@@ -221,6 +233,7 @@ class LogScanner {
   LogFileHeader header_;
   LogScan scan_;
   size_t salvaged_count_ = 0;
+  size_t missing_count_ = 0;
   size_t unassigned_block_count_ = 0;
 };
 

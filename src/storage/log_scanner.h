@@ -20,6 +20,8 @@ struct LogScan {
   /// With their offsets, ascending. A record whose header is damaged may have an empty name.
   std::vector<std::pair<SegmentRecord, uint64_t>> records;
   LogRemainder remainder = LogRemainder::none;
+  /// Empty if the file header is damaged.
+  std::optional<uint64_t> salt;
 };
 
 /// Lists a log file's records from its summary. Without a valid summary it verifies and syncs the

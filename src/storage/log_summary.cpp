@@ -8,6 +8,7 @@
 
 #include "base/byte_codec.h"
 #include "base/file_descriptor.h"
+#include "storage/log_record.h"
 #include "wire/segment_format.h"
 
 namespace zephyr::storage {
@@ -30,6 +31,13 @@ Bytes encode_summary_header(uint64_t salt, uint32_t crc, uint64_t entry_bytes) {
   return header;
 }
 
+/// A read error gives a short content, which is invalid.
+std::string read_summary_file(const std::filesystem::path& log_path) {
+  std::ostringstream stream;
+  stream << std::ifstream(get_summary_path(log_path), std::ios::binary).rdbuf();
+  return std::move(stream).str();
+}
+
 }  // namespace
 
 std::filesystem::path get_summary_path(std::filesystem::path log_path) {
@@ -45,10 +53,7 @@ std::optional<uint64_t> read_summary_salt(const std::filesystem::path& log_path)
 }
 
 std::optional<Bytes> read_summary_entries(const std::filesystem::path& log_path, uint64_t salt) {
-  // A read error gives a short content, which is invalid.
-  std::ostringstream stream;
-  stream << std::ifstream(get_summary_path(log_path), std::ios::binary).rdbuf();
-  const std::string content = std::move(stream).str();
+  const std::string content = read_summary_file(log_path);
   ByteReader reader(to_byte_span(content));
   const uint64_t stored_salt = reader.read_uint<8>();
   const uint64_t stored_crc = reader.read_uint<4>();
@@ -57,6 +62,37 @@ std::optional<Bytes> read_summary_entries(const std::filesystem::path& log_path,
     return std::nullopt;
   }
   return Bytes(entries.begin(), entries.end());
+}
+
+std::map<uint64_t, uint64_t> read_synced_ranges(const std::filesystem::path& log_path) {
+  const std::string content = read_summary_file(log_path);
+  ByteReader reader(to_byte_span(content));
+  const uint64_t salt = reader.read_uint<8>();
+  const uint64_t block_count = reader.read_uint<4>();
+  std::ignore = reader.read_bytes(size_varint_bytes);
+  std::map<uint64_t, uint64_t> ranges;
+  if (!reader.is_valid() || salt != UINT64_MAX || block_count == UINT32_MAX) {
+    return ranges;
+  }
+  // The entries have no checksum yet, so each must start where the previous one ends.
+  uint64_t offset = log_block_bytes;
+  while (reader.get_remaining().size() >= sizeof(uint64_t) + log_header_bytes) {
+    if (reader.read_uint<8>() != offset) {
+      return {};
+    }
+    const SegmentRecord record = parse_unverified_log_header(reader.read_bytes(log_header_bytes));
+    const uint64_t end = offset + get_log_record_size(record.size_bytes);
+    if (end > block_count * log_block_bytes) {
+      break;
+    }
+    ranges.emplace(std::exchange(offset, end), end);
+  }
+  return ranges;
+}
+
+void LogSummaryWriter::record_synced_size(uint64_t size_bytes) {
+  flush_entries();
+  write_bytes(0, encode_summary_header(UINT64_MAX, size_bytes / log_block_bytes, UINT64_MAX));
 }
 
 void LogSummaryWriter::add_entry(uint64_t offset, ByteSpan header) {

@@ -1,13 +1,15 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 
 #include "base/bytes.h"
 
-// A log file's summary is a copy of its record headers, which only speeds up the scan. It holds the
+// A log file's summary is a copy of its record headers, which speeds up the scan. It holds the
 // log file's salt, the CRC32C of the entries, their size as a varint, and the entries. Each entry
-// is a record's offset in 8 bytes and its header.
+// is a record's offset in 8 bytes and its header. An unfinished summary has no salt, and the
+// number of synced blocks instead of the CRC32C.
 namespace zephyr::storage {
 
 std::filesystem::path get_summary_path(std::filesystem::path log_path);
@@ -18,6 +20,9 @@ std::optional<uint64_t> read_summary_salt(const std::filesystem::path& log_path)
 /// Returns the entries, unless the summary is missing, unfinished, damaged or for another `salt`.
 std::optional<Bytes> read_summary_entries(const std::filesystem::path& log_path, uint64_t salt);
 
+/// Returns the end of each synced record by its offset, as far as an unfinished summary tells.
+std::map<uint64_t, uint64_t> read_synced_ranges(const std::filesystem::path& log_path);
+
 /// Writes a summary incrementally, in constant memory. Write errors are ignored: they leave an
 /// invalid summary, which only costs time at the next start.
 class LogSummaryWriter {
@@ -26,6 +31,9 @@ class LogSummaryWriter {
       : path_(get_summary_path(log_path)) {}
 
   void add_entry(uint64_t offset, ByteSpan header);
+
+  /// Call it after each sync of the log file, with its size.
+  void record_synced_size(uint64_t size_bytes);
 
   /// Makes the summary valid. Call it after the log file's last sync.
   void finish_summary(uint64_t salt);

@@ -27,6 +27,14 @@ constexpr Duration min_repair_age = 2s;
 Repairer::Repairer(StorageContext& context, SegmentStore& store, StoreSelector& selector,
                    TimePoint now)
     : context_(context), store_(store), selector_(selector) {
+  for (const auto& [id, tombstone] : store.get_tombstones().get_entries()) {
+    ExtentState& state = states_[id];
+    state.name = tombstone.name;
+    state.first_due_time = now + startup_delay;
+    state.newest_uptime = tombstone.newest_uptime;
+    state.has_lost_segments = true;
+    enqueue_extent(id, state, state.first_due_time);
+  }
   schedule_all_verifications(now + startup_delay);
   for (auto& [id, state] : states_) {
     state.counted_segments = get_local_segments(id);
@@ -543,6 +551,7 @@ void Repairer::finish_verification(const Verification& verification, TimePoint n
   if (store_.find_extent(verification.id) == nullptr &&
       (is_expiry_reported || state.blocked_count >= max_expiry_report_count)) {
     states_.erase(verification.id);
+    store_.get_tombstones().release_tombstone(verification.id, now);
   } else {
     enqueue_extent(verification.id, state, now + delay);
   }

@@ -13,6 +13,8 @@ constexpr size_t max_active_rounds = 128;
 constexpr Duration segment_cache_lifetime = 2min;
 constexpr Duration fetch_timeout = 10s;
 constexpr Duration fetch_retry_delay = 250ms;
+/// Far above the timeout of a download, which each further attempt at a hung disk costs.
+constexpr Duration avoidance_duration = 1min;
 
 }  // namespace
 
@@ -104,7 +106,9 @@ void Replayer::start_round(const FetchPtr& fetch, const Locations& locations, Ti
     fetch->holders = view.get_topology().list_nodes();
   }
   std::ranges::sort(fetch->holders, std::greater(), [&](NodeId node) {
-    return std::tuple(node != view.get_local_node(),
+    const auto end_time = avoidance_end_times_.find(node);
+    return std::tuple(end_time != avoidance_end_times_.end() && now < end_time->second,
+                      node != view.get_local_node(),
                       view.find_path_delay(node.site).value_or(Duration::max()), node);
   });
   try_next_holder(fetch, now);
@@ -127,6 +131,9 @@ void Replayer::try_next_holder(const FetchPtr& fetch, TimePoint now) {
         }
         finish_round(fetch, bytes, time);
         return;
+      }
+      if (status == pb::STATUS_UNAVAILABLE) {
+        avoidance_end_times_[holder] = time + avoidance_duration;
       }
       fetch->is_proof_of_absence &= status == pb::STATUS_NOT_FOUND;
       try_next_holder(fetch, time);

@@ -66,6 +66,8 @@ class Replayer {
   absl::btree_multimap<RequestId, FetchKey> requested_ids_;
   /// The fetches whose next round is due, in the order of their turns.
   absl::btree_map<uint64_t, FetchPtr> waiting_fetches_;
+  /// Until then, a holder whose download has failed is tried after the others.
+  absl::btree_map<NodeId, TimePoint> avoidance_end_times_;
   uint64_t last_queue_position_ = 0;
   size_t active_round_count_ = 0;
   uint64_t fetched_count_ = 0;

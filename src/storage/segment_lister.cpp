@@ -131,6 +131,9 @@ void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Respon
       listed.info.duration = correct_segment_duration(info.duration, *media_info);
     }
   }
+  for (const pb::Extent& extent : page.extents()) {
+    listing.answers.deleted_extents.insert(get_extent_id(from_proto(extent.id())));
+  }
   for (const uint32_t node : page.departed_nodes()) {
     listing.answers.departed_nodes.insert(unpack_node_id(node));
   }

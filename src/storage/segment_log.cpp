@@ -10,6 +10,7 @@
 
 #include "base/batch_thread.h"
 #include "storage/log_file.h"
+#include "storage/log_manifest.h"
 #include "storage/log_scanner.h"
 
 namespace zephyr {
@@ -130,6 +131,8 @@ class SegmentLog final : public SegmentDisk {
   Records scan_files() {
     Records records;
     std::deque<std::future<storage::LogScan>> scans;
+    const auto manifest = storage::read_manifest(directory_);
+    std::set<uint64_t> adopted_salts;
     auto next_file = files_.begin();
     for (auto& [number, state] : files_) {
       for (; next_file != files_.end() && scans.size() < max_parallel_scans; ++next_file) {
@@ -139,11 +142,17 @@ class SegmentLog final : public SegmentDisk {
       storage::LogScan scan = scans.front().get();
       scans.pop_front();
       state = {scan.records.size(), scan.remainder};
+      if (!manifest && scan.salt) {
+        adopted_salts.insert(*scan.salt);
+      }
+      const bool is_foreign = manifest && scan.salt && !manifest->contains(*scan.salt);
       for (auto& [record, offset] : scan.records) {
+        record.recorded_uptime = is_foreign ? unknown_uptime : record.recorded_uptime;
         state.last_record_offset = record.is_suspect ? state.last_record_offset : offset;
         records.emplace_back(std::move(record), pack_location(number, offset));
       }
     }
+    storage::append_to_manifest(directory_, adopted_salts);
     return records;
   }
 
@@ -193,6 +202,9 @@ class SegmentLog final : public SegmentDisk {
     }
     if (const auto now = std::chrono::steady_clock::now(); now >= next_check_time_) {
       next_check_time_ = now + file_check_interval;
+      if (is_writable_) {
+        update_writability(check_free_space(0));
+      }
       check_next_file();
       damage_report_.remove_deleted_files();
     }
@@ -207,8 +219,11 @@ class SegmentLog final : public SegmentDisk {
     checked_file_number_ = file->first;
     if (is_file_readable(file->first, file->second)) {
       file->second.has_failed = false;
-    } else if (!file->second.has_failed) {
-      report_failed_files();
+    } else if (file->second.has_failed) {
+      // The store may have restored its segments while the file was readable between two checks.
+      report_failed_files({file, std::next(file)});
+    } else {
+      report_failed_files(files_);
     }
   }
 
@@ -223,10 +238,10 @@ class SegmentLog final : public SegmentDisk {
     });
   }
 
-  void report_failed_files() {
+  void report_failed_files(std::ranges::subrange<std::map<uint64_t, FileState>::iterator> files) {
     std::vector<LocationInterval> intervals;
-    for (auto& [number, state] : files_) {
-      if (!state.has_failed && !is_file_readable(number, state)) {
+    for (auto& [number, state] : files) {
+      if (!is_file_readable(number, state)) {
         state.has_failed = true;
         intervals.push_back({pack_location(number, 0), pack_location(number + 1, 0)});
         if (number == file_number_) {
@@ -304,6 +319,7 @@ class SegmentLog final : public SegmentDisk {
     if (!file) {
       return std::unexpected(file.error());
     }
+    storage::append_to_manifest(directory_, {file->get_salt()});
     file_ = std::move(*file);
     return {};
   }

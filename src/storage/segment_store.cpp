@@ -340,6 +340,7 @@ void SegmentStore::apply_retention(TimePoint now) {
       stored_bytes_ -= segment.range.size_bytes;
       --stored_segment_count_;
     }
+    tombstones_.add_tombstone(id, {extents_.at(id).name, newest_uptime});
     extents_.erase(id);
     extents_by_age_.erase(extents_by_age_.begin());
     ++expired_extent_count_;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "storage/extent_tombstones.h"
 #include "storage/segment_disk.h"
 #include "storage/storage_context.h"
 
@@ -68,6 +69,7 @@ class SegmentStore {
     return extents_;
   }
   [[nodiscard]] const StoredExtent* find_extent(const ExtentId& id) const;
+  [[nodiscard]] ExtentTombstones& get_tombstones() { return tombstones_; }
   /// Of all segments that this boot has seen.
   [[nodiscard]] uint64_t get_highest_generation() const { return highest_generation_; }
   void collect_metrics(MetricsSink& sink) const;
@@ -95,6 +97,7 @@ class SegmentStore {
   StorageContext& context_;
   SegmentDisk& disk_;
   ChangeCallback report_change_;
+  ExtentTombstones tombstones_{context_};
   absl::btree_map<ExtentId, StoredExtent> extents_;
   absl::btree_set<std::pair<Duration, ExtentId>> extents_by_age_;
   /// The newest uptime of the last extent that the size limit deleted.

@@ -208,6 +208,13 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
       }
     }
   }
+  const auto& tombstones = store_.get_tombstones().get_entries();
+  for (auto entry = tombstones.lower_bound(get_extent_id(first));
+       entry != tombstones.end() && entry->first.first_segment.stream == first.stream &&
+       response.extents_size() < page_segment_count;
+       ++entry) {
+    to_proto(entry->first, {.is_expired = true}, response.add_extents());
+  }
   context_.rpc.send_response(caller, std::move(response), {}, now);
 }
 

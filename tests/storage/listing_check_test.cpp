@@ -260,6 +260,69 @@ TEST_F(ListingCheckTest, StatesNoLossAfterEveryHoldersRetention) {
               ElementsAre(testing::Field(&SegmentInfo::id, next)));
 }
 
+TEST_F(ListingCheckTest, FailsWhenOneHolderDeletesItsCopyWhileTheOtherIsDown) {
+  restart_node(0, {.retention_age = 10s});
+  cluster.kill_node(cluster.find_holders(record_segment(0, 0)).back());
+  cluster.run_for(15s);
+  expect_failed_listing(1);
+}
+
+TEST_F(ListingCheckTest, KnownIssueStatesSegmentThatOnlyADownHolderRetains) {
+  restart_node(0, {.retention_age = 10s});
+  const SegmentId id = record_segment(0, 0);
+  cluster.kill_node(cluster.find_holders(id).back());
+  record_segment(1, 128);
+  cluster.run_for(15s);
+  const SegmentsListed event = cluster.request_listing(2, {.name = name});
+  expect_known_issue([&] { EXPECT_THAT(event.missing_segments, ElementsAre(id)); });
+}
+
+TEST_F(ListingCheckTest, HolderWithHungDiskDelaysOnlyOneFetch) {
+  const std::array ids{record_segment(0, 0), record_segment(0, 1)};
+  cluster.get_node(0).is_disk_stalled = true;
+  ASSERT_TRUE(cluster.fetch_segment(0, name, ids[0]));
+  const TimePoint start_time = cluster.now;
+  ASSERT_TRUE(cluster.fetch_segment(0, name, ids[1]));
+  EXPECT_LT(cluster.now - start_time, 1s);
+}
+
+TEST(ExpiryReportTest, StatesNoLossWhileTheReportIsInFlight) {
+  StorageCluster cluster({.retention_age = 10s});
+  const StreamName name = make_stream_name("r2.show");
+  const SegmentId id = cluster.upload_segment(0, name, 0, 100);
+  cluster.run_for(8s);
+  cluster.filter = [](size_t source, size_t destination) -> std::optional<Duration> {
+    return source != 1 && destination >= member_sites[0] ? 500ms : 0ms;
+  };
+  for (const TimePoint end_time = cluster.now + 5s; cluster.now < end_time;) {
+    ASSERT_THAT(cluster.request_listing(1, {.name = name}).missing_segments, IsEmpty());
+  }
+  EXPECT_THAT(cluster.find_holders(id), IsEmpty());
+}
+
+TEST(ExpiryReportTest, ReportOutlastsARestartWithoutQuorum) {
+  StorageCluster cluster({.retention_age = 10s});
+  const StreamName name = make_stream_name("r2.show");
+  const SegmentId id = cluster.upload_segment(0, name, 0, 100);
+  cluster.run_for(1s);
+  const std::vector<size_t> holders = cluster.find_holders(id);
+  for (const size_t site : member_sites) {
+    cluster.set_isolated(site, true);
+  }
+  cluster.run_for(15s);
+  for (const size_t site : holders) {
+    cluster.kill_node(site);
+    cluster.start_node(site);
+  }
+  for (const size_t site : member_sites) {
+    cluster.set_isolated(site, false);
+  }
+  cluster.run_for(60s);
+  const SegmentsListed event = cluster.request_listing(1, {.name = name});
+  EXPECT_THAT(event.segments.value(), IsEmpty());
+  EXPECT_THAT(event.missing_segments, IsEmpty());
+}
+
 TEST_F(ListingCheckTest, KeepsEntryForHolderWithLongerRetentionThanTheMembers) {
   for (const size_t site : {0, 6, 7, 8}) {
     restart_node(site, {.retention_age = 5s});

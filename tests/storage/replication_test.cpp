@@ -2,6 +2,7 @@
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "known_issue.h"
 #include "storage/storage_cluster.h"
 
 namespace zephyr {
@@ -157,6 +158,18 @@ TEST_F(ReplicationTest, DiscardsOtherBytesThatAnIsolatedNodeStoredUnderAcknowled
   for (size_t site = 0; site < cluster.get_site_count(); ++site) {
     EXPECT_TRUE(cluster.check_replay(site, name)) << site;
   }
+}
+
+TEST_F(ReplicationTest, KnownIssueIsolatedNodeReplaysNoOtherBytesUnderAcknowledgedId) {
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  const SharedBytes expected = cluster.fetch_segment(0, name, id).value();
+  resume_session(1);
+  cluster.set_isolated(1, true);
+  cluster.upload_segment(1, name, 0, 150'000, /*seed=*/5);
+  cluster.run_for(5s);
+  const bool has_other_bytes = cluster.fetch_segment(1, name, id).value_or(expected) != expected;
+  expect_known_issue([&] { EXPECT_FALSE(has_other_bytes); });
 }
 
 TEST_F(ReplicationTest, LimitsLogMessagesAboutConflicts) {

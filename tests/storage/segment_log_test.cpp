@@ -37,6 +37,7 @@ class SegmentLogTest : public DiskFixture {
     });
     log->scan_segments([&](const SegmentRecord& record, DiskLocation location) {
       EXPECT_EQ(record.name, name);
+      uptimes[record.id.index] = record.recorded_uptime;
       EXPECT_THAT(record.recorded_uptime, testing::AnyOf(-5s, unknown_uptime));
       (record.is_suspect ? suspect_ranges : ranges)[record.id.index] = {location,
                                                                         record.size_bytes};
@@ -90,6 +91,7 @@ class SegmentLogTest : public DiskFixture {
   std::unique_ptr<SegmentDisk> log;
   std::map<uint32_t, DiskRange> ranges;
   std::map<uint32_t, DiskRange> suspect_ranges;
+  std::map<uint32_t, Duration> uptimes;
   std::vector<LocationInterval> failed_intervals;
 };
 
@@ -157,7 +159,7 @@ TEST_F(SegmentLogTest, SalvagesSegmentsOfEveryAlignmentWithoutTheSalt) {
   }
 }
 
-TEST_F(SegmentLogTest, KnownIssueSalvagesNoSegmentFromAPayload) {
+TEST_F(SegmentLogTest, SalvagesNoSegmentFromAPayload) {
   constexpr uint32_t forged_index = 7;
   const auto encode_outer_segment = [&](const std::string& payload) {
     MediaFrame frame = make_keyframe(0s, 0, 0);
@@ -185,17 +187,58 @@ TEST_F(SegmentLogTest, KnownIssueSalvagesNoSegmentFromAPayload) {
   overwrite_bytes(0, std::string(storage::log_block_bytes, '\0'));
   reopen_log();
   ASSERT_TRUE(ranges.contains(1));
+  EXPECT_FALSE(ranges.contains(forged_index));
+
+  // Known issue: without the summary, nothing tells where the records start.
+  std::filesystem::remove(summary_file);
+  reopen_log();
   expect_known_issue([&] { EXPECT_FALSE(ranges.contains(forged_index)); });
 }
 
-TEST_F(SegmentLogTest, KnownIssueReportsNewestFileThatIsCutAtARecordBoundary) {
+TEST_F(SegmentLogTest, ReportsNewestFileThatIsCutAtARecordBoundary) {
   write_three_segments();
   log.reset();
   std::filesystem::resize_file(first_file, storage::log_block_bytes + 2 * record_bytes);
   reopen_log();
   ASSERT_THAT(ranges, ElementsAre(Key(0), Key(1)));
-  expect_known_issue(
-      [&] { EXPECT_THAT(damage_report.get_descriptions(), ElementsAre(Key(first_file))); });
+  EXPECT_THAT(damage_report.get_descriptions(), ElementsAre(Key(first_file)));
+}
+
+TEST_F(SegmentLogTest, IgnoresUptimesInAFileFromAnotherDirectory) {
+  reopen_log();
+  ASSERT_TRUE(write_segment(0));
+  log.reset();
+  const std::string foreign_content = read_file(first_file);
+  std::filesystem::remove_all(directory);
+  reopen_log();
+  ASSERT_TRUE(write_segment(1));
+  std::ofstream(directory / "0000000100.log") << foreign_content;
+  for (int boot = 0; boot < 2; ++boot) {
+    reopen_log();
+    EXPECT_EQ(uptimes.at(0), unknown_uptime);
+    EXPECT_EQ(uptimes.at(1), -5s);
+  }
+}
+
+TEST_F(SegmentLogTest, ReportsAFileThatFailsAgainBeforeItsNextCheck) {
+  write_three_segments();
+  const std::filesystem::path moved_file = directory / "moved";
+  std::filesystem::rename(first_file, moved_file);
+  wait_until([&] { return !failed_intervals.empty(); });
+  std::filesystem::rename(moved_file, first_file);
+  EXPECT_EQ(read_segment(0), make_bytes(0));
+  failed_intervals.clear();
+  std::filesystem::rename(first_file, moved_file);
+  wait_until([&] { return !failed_intervals.empty(); });
+  EXPECT_LT(ranges.at(0).location, failed_intervals.at(0).end);
+}
+
+TEST_F(SegmentLogTest, ChecksTheFreeSpaceWithoutAWrite) {
+  reopen_log();
+  ASSERT_TRUE(log->is_writable());
+  std::filesystem::remove_all(directory);
+  wait_until([&] { return !log->is_writable(); });
+  EXPECT_FALSE(log->is_writable());
 }
 
 TEST_F(SegmentLogTest, SetsAFileWithUnassignedBytesAsideInsteadOfRemovingIt) {
@@ -247,7 +290,9 @@ TEST_F(SegmentLogTest, ErasesRecordsAndRemovesEmptyFiles) {
   EXPECT_THAT(ranges, ElementsAre(Key(0), Key(2)));
   log->erase_segments({ranges.at(0), ranges.at(2)});
   log.reset();
-  EXPECT_TRUE(std::filesystem::is_empty(directory));
+  EXPECT_THAT(
+      std::vector<std::filesystem::path>(std::filesystem::directory_iterator(directory), {}),
+      ElementsAre(directory / "manifest"));
 }
 
 TEST_F(SegmentLogTest, SummaryReflectsErasuresAndIsOptional) {

@@ -40,7 +40,7 @@ def run_scenario(deployment):
     log_message(message)
     is_writable = deployment.get_metric("sin/0", "storage_disk_writable")
     return (
-        exit_code != 0 or elapsed_s > DURATION_S,
+        exit_code != 0 or elapsed_s > DURATION_S or is_writable == 1,
         (
             f"{len(segments)} segments of 2 s took {elapsed_s:.1f} s, exit code {exit_code}; "
             f"storage_disk_writable {is_writable}; health {deployment.get_health(['sin/0'])}"

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "storage/storage_context.h"
+
+namespace zephyr::storage {
+
+/// The extents that local retention has deleted, and which the index may still expect. Listings
+/// need them to tell a deletion from a loss. They are on disk until the index has been told.
+class ExtentTombstones {
+ public:
+  struct Tombstone {
+    StreamName name;
+    Duration newest_uptime{};
+    TimePoint removal_time = never;
+  };
+
+  explicit ExtentTombstones(StorageContext& context);
+
+  void add_tombstone(const ExtentId& id, const Tombstone& tombstone);
+  /// Call it when the deletion needs no further report. Ignores an unknown `id`.
+  void release_tombstone(const ExtentId& id, TimePoint now);
+
+  [[nodiscard]] const absl::btree_map<ExtentId, Tombstone>& get_entries() const { return entries_; }
+
+ private:
+  void commit_entry(const ExtentId& id, std::optional<Bytes> value);
+
+  StorageContext& context_;
+  absl::btree_map<ExtentId, Tombstone> entries_;
+};
+
+}  // namespace zephyr::storage

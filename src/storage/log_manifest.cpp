@@ -1,0 +1,42 @@
+#include "storage/log_manifest.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <fstream>
+
+#include "base/byte_codec.h"
+#include "base/file_descriptor.h"
+
+namespace zephyr::storage {
+namespace {
+
+constexpr std::string_view manifest_name = "manifest";
+constexpr off_t salt_bytes = sizeof(uint64_t);
+
+}  // namespace
+
+std::optional<std::set<uint64_t>> read_manifest(const std::filesystem::path& directory) {
+  std::ifstream file(directory / manifest_name, std::ios::binary);
+  std::set<uint64_t> salts;
+  for (std::array<char, salt_bytes> entry{}; file.read(entry.data(), entry.size());) {
+    salts.insert(ByteReader(to_byte_span({entry.data(), entry.size()})).read_uint<8>());
+  }
+  return file.is_open() ? std::optional(salts) : std::nullopt;
+}
+
+void append_to_manifest(const std::filesystem::path& directory, const std::set<uint64_t>& salts) {
+  Bytes entries;
+  ByteWriter writer(entries);
+  for (const uint64_t salt : salts) {
+    writer.write_uint<8>(salt);
+  }
+  const FileDescriptor file(
+      open((directory / manifest_name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  // Overwrites an incomplete last entry.
+  const off_t size = lseek(file.get_value(), 0, SEEK_END);
+  std::ignore = pwrite(file.get_value(), entries.data(), entries.size(), size - size % salt_bytes);
+}
+
+}  // namespace zephyr::storage
