@@ -5,8 +5,10 @@ import subprocess
 import time
 
 import pytest
+from http_tools import fetch_status
 from scenario_tools import SOURCE_DIRECTORY
 from selenium.webdriver.support.select import Select
+from test_token_validity import sign_token
 
 STREAM = "southeast-asia.host"
 SECOND_STREAM = "europe.guest"
@@ -62,6 +64,12 @@ window.fetch = (url, options) => {
   return isSessionRequest ? Promise.resolve(new Response("", { status: 404 }))
                           : originalFetch(url, options);
 };
+"""
+
+SHORTEN_RENEWAL_SCRIPT = """
+const originalSetInterval = setInterval;
+window.setInterval = (callback, delayMs) =>
+  originalSetInterval(callback, delayMs > 10000 ? 200 : delayMs);
 """
 
 
@@ -222,7 +230,7 @@ def test_whep_player_without_udp_does_not_deny_the_broadcast(
     publish_stream(relay.create_publish_url(STREAM))
     add_page_script(browser, BLOCK_UDP_SCRIPT)
     browser.get(f"{relay.get_http_url()}/live/{STREAM}?transport=whep")
-    assert not any("Nobody" in text for text in sample_panel(browser, 5))
+    assert not any("No broadcast" in text for text in sample_panel(browser, 5))
     wait_for_states("Connecting")
 
 
@@ -253,6 +261,54 @@ def test_new_player_knows_the_edges_that_the_page_has_discovered(
     Select(browser.select_element("#transport")).select_by_value("whep")
     wait_until(lambda: browser.select_element(".other-edge").text.startswith("Moved to edge"))
     wait_for_states("LIVE")
+
+
+def test_whep_player_reconnects_after_its_token_has_expired(
+    start_relay, browser, publish_stream, wait_for_states, wait_until, tmp_path
+):
+    (offset_path := tmp_path / "offset").write_text("0")
+    relay = start_relay("auth.anonymous_play=false", f"clock.wall_offset_file={offset_path}")
+    publisher = publish_stream(relay.create_publish_url(STREAM))
+    claims = {"sub": STREAM, "scope": "play", "exp": time.time() + 60}
+    token = sign_token((tmp_path / "token.key").read_bytes().strip(), claims)
+    add_page_script(browser, SHORTEN_RENEWAL_SCRIPT)
+    browser.get(f"{relay.get_http_url()}/live/{STREAM}?transport=whep&token={token}")
+    wait_for_states("LIVE")
+    # The first grant expires too, after 180 s.
+    for offset_ms in (120_000, 240_000):
+        offset_path.write_text(str(offset_ms))
+        time.sleep(1.5)
+    browser.execute_script(FORGET_SESSION_SCRIPT)
+    publisher.send_signal(signal.SIGSTOP)
+    wait_until(lambda: browser.execute_script("return offerCount") > 0, timeout_s=15)
+    publisher.send_signal(signal.SIGCONT)
+    wait_for_states("LIVE")
+    offer_url = f"{relay.get_http_url()}/live/{STREAM}/whep?token={token}&grant={token}"
+    assert fetch_status(offer_url, "POST") == 403
+
+
+def test_partitioned_player_does_not_deny_the_broadcast(
+    start_cluster, browser, publish_stream, wait_until
+):
+    cluster = start_cluster("small")
+    publish_stream(cluster.create_publish_url("cgk", STREAM))
+    cluster.apply_fault(type="partition", sides=[["cgk", "sin"], ["fra", "lon"]])
+    browser.get(f"{cluster.get_node('lon')['http_url']}/live/{STREAM}")
+    assert "unreachable" in wait_until(lambda: "".join(browser.read_texts(".hint")))
+
+
+def test_player_names_a_delay_that_is_too_short_for_sound(
+    start_relay, browser, start_process, wait_for_states, wait_until
+):
+    relay = start_relay()
+    command = "ffmpeg -v quiet -nostdin -re -f lavfi -i sine -c:a aac -f flv"
+    start_process([*command.split(), relay.create_publish_url(STREAM)])
+    browser.get(f"{relay.get_http_url()}/live/{STREAM}?delay=0")
+    wait_for_states(AUDIO_ONLY_STATUS)
+    browser.select_element("label:has(#sound)").click()
+    wait_until(lambda: "raise the delay" in browser.read_texts(".warning")[0], timeout_s=10)
+    browser.execute_script("delay.value = 500; delay.dispatchEvent(new Event('input'))")
+    wait_until(lambda: browser.read_texts(".warning") == [""])
 
 
 def test_player_repeats_a_failed_discovery(

@@ -2,6 +2,8 @@
 
 import struct
 
+import pytest
+
 # Replaces the WebSocket and the clock, feeds the messages to a viewer, and returns its events.
 RUN_VIEWER_SCRIPT = """
 const [messages, done] = arguments;
@@ -62,6 +64,40 @@ import("/web/zephyr.js").then(({ Viewer }) => new Viewer({
   onUnknownGap: ({ reason }) => events.push(`unknown gap ${reason}`),
   onError: () => events.push("error"),
 }));
+"""
+# A WebSocket opens in 100 ms (near) or 300 ms (far), and each message gets a pong. From 1.5 s on,
+# the edges in `silentNames` do neither for `outageMs`. Returns the viewer's edges with their times.
+RUN_OUTAGE_SCRIPT = """
+const [silentNames, outageMs, done] = arguments;
+const outageTimeMs = performance.now() + 1500;
+const changes = [];
+window.fetch = () => Promise.reject(new Error("no discovery"));
+const encodeVarint = (value) =>
+  value < 128 ? [value] : [(value % 128) + 128, ...encodeVarint(Math.floor(value / 128))];
+window.WebSocket = class {
+  constructor(url) {
+    this.isAffected = silentNames.some((name) => url.includes(name));
+    this.runAfterOutage(() => setTimeout(() => this.onopen?.(), url.includes("near") ? 100 : 300));
+  }
+  runAfterOutage(callback) {
+    const elapsedMs = performance.now() - outageTimeMs;
+    setTimeout(callback, this.isAffected && elapsedMs > 0 ? outageMs - elapsedMs : 0);
+  }
+  send() {
+    const time = encodeVarint(2 * Math.round(1000 * performance.now()));
+    const pong = [8, ...time, 16, ...time];
+    const message = [1, 0, 0, 0, 1, 0, 0, 0, pong.length + 2, 10, pong.length, ...pong];
+    this.runAfterOutage(() => this.onmessage?.({ data: new Uint8Array(message).buffer }));
+  }
+  close() {}
+};
+import("/web/zephyr.js").then(({ Viewer }) => new Viewer({
+  edgeUrls: ["near", "far"].map((name) => `${location.origin}/${name}`),
+  stream: "show",
+  onEdgeChange: (url) => changes.push([url.split("/").at(-1), performance.now() - outageTimeMs]),
+  onError: () => changes.push(["error", performance.now() - outageTimeMs]),
+}));
+setTimeout(() => done(changes), 2200 + outageMs);
 """
 CLIENT_TIME_MS = 1000
 EDGE_TIME_MS = 5000
@@ -155,3 +191,17 @@ def test_viewer_reports_frames_missed_before_its_first_edge_failed(start_relay, 
 def test_viewer_passes_silent_edges_without_waiting_for_their_timeouts(start_relay, browser):
     browser.get(start_relay().get_http_url())
     assert run_failover(browser, wait_ms=300, silent_count=5) == ["error", "frame 5000"]
+
+
+def test_viewer_connects_to_next_edge_before_it_leaves_a_silent_one(start_relay, browser):
+    browser.get(start_relay().get_http_url())
+    names, times_ms = zip(*browser.execute_async_script(RUN_OUTAGE_SCRIPT, ["near"], 2000))
+    assert names == ("near", "error", "far")
+    assert times_ms[2] - times_ms[1] < 150
+
+
+@pytest.mark.parametrize("outage_ms", [800, 4000])
+def test_viewer_keeps_its_edge_after_an_outage_of_its_own_network(start_relay, browser, outage_ms):
+    browser.get(start_relay().get_http_url())
+    changes = browser.execute_async_script(RUN_OUTAGE_SCRIPT, ["near", "far"], outage_ms)
+    assert changes[-1][0] == "near"

@@ -1,10 +1,20 @@
 """Uses the dashboard in headless Chromium, and checks the admin port's browser guards."""
 
 import re
+import socket
+import time
 
 from http_tools import fetch_status
 
 FAULT_PATH = "/v1/faults/fail_link/sin/fra"
+FAIL_FIRST_LOAD_SCRIPT = """
+const frame = document.querySelector("#player");
+window.loadCount = 0;
+Object.defineProperty(frame, "src", {
+  get: () => frame.getAttribute("src"),
+  set: (url) => frame.setAttribute("src", loadCount++ ? url : `http://127.0.0.1:${arguments[0]}`),
+});
+"""
 
 
 def test_demo_video_continues_when_link_is_cut(start_cluster, browser, wait_until):
@@ -42,6 +52,34 @@ def test_demo_video_continues_when_link_is_cut(start_cluster, browser, wait_unti
     assert fetch_status(admin_url + FAULT_PATH) == 404
     assert fetch_status(admin_url + "/v1/faults/kill_site/sin/fra", "POST") == 405
     assert fetch_status(admin_url + "/v1/faults/fail_link/sin/absent", "POST") == 400
+
+
+def test_player_is_reloaded_after_its_page_failed_to_load(start_relay, browser, wait_until):
+    relay = start_relay()
+    browser.get(relay.get_http_url("admin"))
+    wait_until(lambda: browser.read_texts("#site option"))
+    with socket.socket() as unused_socket:
+        # A bound socket that does not listen refuses connections, as the port of a dead edge does.
+        unused_socket.bind(("127.0.0.1", 0))
+        browser.execute_script(FAIL_FIRST_LOAD_SCRIPT, unused_socket.getsockname()[1])
+        browser.select_element("#stream").send_keys("show\n")
+        wait_until(lambda: browser.execute_script("return loadCount") == 2, timeout_s=10)
+    browser.switch_to.frame("player")
+    wait_until(lambda: browser.read_texts(".status") == ["Waiting for the stream"])
+    browser.switch_to.default_content()
+    time.sleep(2)
+    assert browser.execute_script("return loadCount") == 2
+
+
+def test_restore_names_the_dead_site_of_a_link(start_cluster, browser, wait_until):
+    cluster = start_cluster("small", "--demo")
+    browser.get(cluster.get_node("fra")["admin_url"])
+    cluster.apply_fault(type="kill_site", site="sin")
+    wait_until(lambda: "Unreachable sites: sin" in browser.read_texts("#problems")[0])
+    selector = "tr[data-link='fra/sin'] button"
+    wait_until(lambda: browser.read_texts(selector) == ["Restore"])
+    browser.execute_script("arguments[0].click()", browser.select_element(selector))
+    wait_until(lambda: "unreachable): fra–sin" in browser.read_texts("#problems")[0], timeout_s=10)
 
 
 def test_admin_port_has_safe_defaults(start_relay):

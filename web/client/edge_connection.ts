@@ -11,9 +11,10 @@ import {
 import { SleepDetector } from "./sleep_detector";
 
 const TICK_INTERVAL_MS = 50;
-/** The edge has failed when nothing arrives for this long after a ping, plus the round trip. */
+/** The edge is overdue, then silent, when nothing arrives for a round trip plus these times. */
+const PONG_OVERDUE_MS = 50;
 const PONG_TIMEOUT_MS = 300;
-/** Covers the TCP, TLS and WebSocket handshakes and the first pong. */
+/** Covers the TCP, TLS and WebSocket handshakes and the first pong, and ends any later silence. */
 const CONNECT_TIMEOUT_MS = 3000;
 /** Longer than a loaded edge's write interval, since each pong costs the edge a write. */
 const IDLE_PING_DELAY_MS = 150;
@@ -23,7 +24,10 @@ const INITIAL_PING_COUNT = 5;
 
 export type Transport = "websocket" | "webtransport";
 
+export type Liveness = "responsive" | "overdue" | "silent";
+
 export interface EdgeConnectionListener {
+  handleLiveness(liveness: Liveness): void;
   handleOpen(): void;
   handleMessage(message: EdgeMessage, nowMs: number): void;
   /** The connection is closed; no other call follows. */
@@ -45,6 +49,7 @@ export class EdgeConnection {
   /** Counted in ticks, not read from the clock, so that a blocked page does not blame the edge. */
   private silenceMs = 0;
   private isAwaitingReply = true;
+  private liveness: Liveness = "responsive";
 
   /** Uses WebTransport if it has `quicOffer`. */
   constructor(
@@ -82,6 +87,14 @@ export class EdgeConnection {
     this.lastReceiveTimeMs = performance.now();
     this.isAwaitingReply = false;
     this.silenceMs = 0;
+    this.setLiveness("responsive");
+  }
+
+  private setLiveness(liveness: Liveness): void {
+    if (liveness !== this.liveness) {
+      this.liveness = liveness;
+      this.listener.handleLiveness(liveness);
+    }
   }
 
   private receiveMessage(bytes: Uint8Array): void {
@@ -110,9 +123,11 @@ export class EdgeConnection {
 
   private checkLiveness(): void {
     this.silenceMs += this.isAwaitingReply ? TICK_INTERVAL_MS : 0;
-    const timeoutMs = Math.min(PONG_TIMEOUT_MS + this.clock.getRoundTripMs(), CONNECT_TIMEOUT_MS);
-    if (this.silenceMs > timeoutMs) {
+    const overdueMs = this.silenceMs - Math.max(this.clock.getRoundTripMs(), 0);
+    if (this.silenceMs > CONNECT_TIMEOUT_MS) {
       this.failConnection(`no reply for ${this.silenceMs} ms`);
+    } else if (overdueMs > PONG_OVERDUE_MS) {
+      this.setLiveness(overdueMs > PONG_TIMEOUT_MS ? "silent" : "overdue");
     } else if (!this.isAwaitingReply) {
       this.sendPingIfDue(performance.now());
     }

@@ -1,10 +1,12 @@
-import type { EdgeConnection } from "./edge_connection";
+import type { EdgeConnection, Liveness } from "./edge_connection";
 import { EdgeList } from "./edge_list";
 import type { EdgeMessage } from "./messages";
 import { TransportSelector } from "./transport_selector";
 
 /** After a lost connection, other edges are tried too if the next one is silent for this long. */
 const PROBE_DELAY_MS = 80;
+/** An edge whose connection was lost sooner is not preferred, since it may fail each one. */
+const MIN_STABLE_DURATION_MS = 1000;
 const DISCOVERY_RETRY_DELAY_MS = 1000;
 
 export interface EdgeConnectorListener {
@@ -17,11 +19,23 @@ export interface EdgeConnectorListener {
 /**
  * Keeps one connection to a working edge. The next edges of the list may have failed together with
  * the current one, as the nodes of a site do, so it tries several and keeps the first that opens.
+ * A silence may also be an outage of the viewer's own network, so it leaves a silent edge only for
+ * a connection that has opened, and that edge is among those that it tries.
  */
 export class EdgeConnector {
   private readonly edges: EdgeList;
-  /** Any number that are connecting, or one that is open. */
+  /** The active connection and the probes. */
   private readonly connections = new Set<TransportSelector>();
+  private active?: {
+    selector: TransportSelector;
+    startTimeMs: number;
+    liveness: Liveness;
+    hasMessage?: boolean;
+  };
+  /** The first probe that has opened. It replaces `active` once that is silent. */
+  private standby?: { selector: TransportSelector; connection: EdgeConnection };
+  /** The edge of a stable connection that was lost. */
+  private lostEdgeUrl?: string;
   private timer?: number;
 
   constructor(
@@ -46,38 +60,68 @@ export class EdgeConnector {
     clearTimeout(this.timer);
     for (const connection of this.connections) {
       if (connection !== keptConnection) {
-        connection.close();
-        this.connections.delete(connection);
+        this.closeConnection(connection);
       }
     }
+  }
+
+  private closeConnection(connection: TransportSelector): void {
+    connection.close();
+    this.connections.delete(connection);
+    this.active = this.active?.selector === connection ? undefined : this.active;
+    this.standby = this.standby?.selector === connection ? undefined : this.standby;
   }
 
   private connectNextEdge(probesOtherEdges: boolean): void {
     const { edgeUrl, delayMs } = this.edges.selectEdge(performance.now());
     this.timer = setTimeout(() => {
-      this.openConnection(edgeUrl);
-      if (probesOtherEdges) {
-        this.timer = setTimeout(() => {
-          for (const url of this.edges.selectProbeUrls(edgeUrl, performance.now())) {
+      this.openConnections([this.lostEdgeUrl ?? edgeUrl, edgeUrl], probesOtherEdges);
+    }, delayMs);
+  }
+
+  /** Opens the previous and the next edge, which may be the same. */
+  private openConnections(urls: [string, string], probesOtherEdges: boolean): void {
+    for (const url of new Set(urls)) {
+      this.openConnection(url);
+    }
+    if (probesOtherEdges) {
+      this.timer = setTimeout(() => {
+        for (const url of this.edges.selectProbeUrls(urls[1], performance.now())) {
+          if (url !== urls[0]) {
             this.openConnection(url);
           }
-        }, PROBE_DELAY_MS);
-      }
-    }, delayMs);
+        }
+      }, PROBE_DELAY_MS);
+    }
   }
 
   private openConnection(edgeUrl: string): void {
     const selector = new TransportSelector(edgeUrl, this.usesWebTransport, {
       handleOpen: (connection) => {
-        this.closeOtherConnections(selector);
-        if (connection.transport === "websocket") {
-          void this.discoverEdges(selector);
+        if (selector === this.active?.selector) {
+          this.handleLiveness("responsive");
+          this.listener.handleOpen(connection);
+        } else if (selector === (this.standby?.selector ?? selector)) {
+          this.standby = { selector, connection };
+          this.activateStandbyIfDue();
+        } else {
+          this.closeConnection(selector);
         }
-        this.listener.handleOpen(connection);
       },
       handleMessage: (connection, message, nowMs) => {
-        if (!this.handleEdgeMessage(selector, message, nowMs)) {
+        if (
+          !this.handleEdgeMessage(selector, message, nowMs) &&
+          selector === this.active?.selector
+        ) {
+          this.active.hasMessage = true;
           this.listener.handleMessage(connection, message, nowMs);
+        }
+      },
+      handleLiveness: (liveness) => {
+        if (selector === this.active?.selector) {
+          this.handleLiveness(liveness);
+        } else if (selector === this.standby?.selector && liveness !== "responsive") {
+          this.closeConnection(selector);
         }
       },
       handleFailure: (detail) => {
@@ -85,6 +129,40 @@ export class EdgeConnector {
       },
     });
     this.connections.add(selector);
+  }
+
+  private handleLiveness(liveness: Liveness): void {
+    if (!this.active) {
+      return;
+    }
+    const { selector } = this.active;
+    this.active.liveness = liveness;
+    if (liveness === "responsive") {
+      this.closeOtherConnections(selector);
+    } else if (this.connections.size === 1) {
+      const { edgeUrl } = selector;
+      const [nextUrl = edgeUrl] = this.edges.selectOtherUrls(edgeUrl, performance.now());
+      clearTimeout(this.timer);
+      this.openConnections([edgeUrl, nextUrl], true);
+    }
+    this.activateStandbyIfDue();
+  }
+
+  private activateStandbyIfDue(): void {
+    const { active, standby } = this;
+    if (!standby || (active && active.liveness !== "silent")) {
+      return;
+    }
+    if (active) {
+      this.leaveEdge(active.selector, "it does not reply", true);
+      return;
+    }
+    const { selector, connection } = standby;
+    this.standby = this.lostEdgeUrl = undefined;
+    this.active = { selector, startTimeMs: performance.now(), liveness: "responsive" };
+    this.closeOtherConnections(selector);
+    void this.discoverEdges(selector);
+    this.listener.handleOpen(connection);
   }
 
   /** An edge offers no list while it is cut off. */
@@ -122,13 +200,21 @@ export class EdgeConnector {
     detail: string,
     isConnectionLost: boolean,
   ): void {
-    connection.close();
-    this.connections.delete(connection);
-    this.edges.recordFailure(connection.edgeUrl, performance.now());
+    const nowMs = performance.now();
+    if (connection === this.active?.selector) {
+      const isStable =
+        this.active.hasMessage && nowMs - this.active.startTimeMs >= MIN_STABLE_DURATION_MS;
+      this.lostEdgeUrl = isConnectionLost && isStable ? connection.edgeUrl : undefined;
+    }
+    this.closeConnection(connection);
+    this.edges.recordFailure(connection.edgeUrl, nowMs);
     if (this.connections.size === 0) {
       clearTimeout(this.timer);
       this.connectNextEdge(isConnectionLost);
     }
-    this.listener.handleError(`edge ${connection.edgeUrl}: ${detail}`);
+    if (!this.active) {
+      this.listener.handleError(`edge ${connection.edgeUrl}: ${detail}`);
+      this.activateStandbyIfDue();
+    }
   }
 }

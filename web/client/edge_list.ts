@@ -54,14 +54,18 @@ export class EdgeList {
     return { edgeUrl, delayMs: Math.max(0, failureTimeMs + RETRY_DELAY_MS - nowMs) };
   }
 
-  /** Ranks 1, 2, 4, 8 and so on, and the last, pass a run of failed edges of any length. */
-  selectProbeUrls(currentUrl: string, nowMs: number): string[] {
+  /** Returns the edges other than `currentUrl` that may be tried, best first. */
+  selectOtherUrls(currentUrl: string, nowMs: number): string[] {
     return [...this.failureTimesMs]
       .filter(([url, timeMs]) => url !== currentUrl && timeMs + RETRY_DELAY_MS <= nowMs)
-      .map(([url]) => url)
-      .filter(
-        (_, index, urls) => Number.isInteger(Math.log2(index + 1)) || index + 1 === urls.length,
-      );
+      .map(([url]) => url);
+  }
+
+  /** Ranks 1, 2, 4, 8 and so on, and the last, pass a run of failed edges of any length. */
+  selectProbeUrls(currentUrl: string, nowMs: number): string[] {
+    return this.selectOtherUrls(currentUrl, nowMs).filter(
+      (_, index, urls) => Number.isInteger(Math.log2(index + 1)) || index + 1 === urls.length,
+    );
   }
 
   private setDiscoveredUrls(urls: string[]): void {

@@ -1,4 +1,4 @@
-import { EdgeConnection, type EdgeConnectionListener } from "./edge_connection";
+import { EdgeConnection, type EdgeConnectionListener, type Liveness } from "./edge_connection";
 import { acquireWorker } from "./last_mile/worker_carrier";
 import type { EdgeMessage, QuicOffer } from "./messages";
 
@@ -6,6 +6,7 @@ export interface TransportSelectorListener {
   /** Subscribe on `connection`. It is called again when a better transport replaces that one. */
   handleOpen(connection: EdgeConnection): void;
   handleMessage(connection: EdgeConnection, message: EdgeMessage, nowMs: number): void;
+  handleLiveness(liveness: Liveness): void;
   /** The connections are closed; no other call follows. */
   handleFailure(detail: string): void;
 }
@@ -41,6 +42,11 @@ export class TransportSelector {
       },
       handleMessage: (message, nowMs) => {
         this.handleMessage(connection, message, nowMs);
+      },
+      handleLiveness: (liveness) => {
+        if (connection === this.current) {
+          this.listener.handleLiveness(liveness);
+        }
       },
       handleFailure: (detail) => {
         if (connection === this.current) {

@@ -1,6 +1,8 @@
 /** WHIP (RFC 9725) and WHEP signaling. Edges are ICE-lite, so no candidates are trickled. */
 
 const NOTICE_TIMEOUT_MS = 3000;
+/** A grant lasts 3 minutes. */
+const GRANT_RENEWAL_INTERVAL_MS = 30_000;
 /** A viewer has other edges to try, and a publisher has only this one. */
 const ANSWER_TIMEOUTS_MS = { whep: 5000, whip: 8000 };
 
@@ -10,6 +12,8 @@ export interface WebRtcOptions {
   token?: string;
   /** For a co-host's feed: `playWhep` presents each picture as soon as it is decoded. */
   prefersLowDelay?: boolean;
+  /** From `getGrant` of an earlier session. It admits a viewer whose `token` has expired. */
+  grant?: string;
 }
 
 export interface WebRtcSession {
@@ -18,6 +22,8 @@ export interface WebRtcSession {
   fetchNotice: () => Promise<string>;
   /** Resolves to true if the edge answers that it has no such session, as after its restart. */
   detectLostSession: () => Promise<boolean>;
+  /** Returns the latest grant, if the viewer needed a token. */
+  getGrant: () => string | undefined;
   /** Closes the peer connection and ends the session at the edge. */
   close: () => void;
 }
@@ -26,7 +32,7 @@ export interface WebRtcSession {
 async function negotiateSession(
   peerConnection: RTCPeerConnection,
   protocol: "whip" | "whep",
-  { edgeUrl, stream, token, prefersLowDelay }: WebRtcOptions,
+  { edgeUrl, stream, token, prefersLowDelay, grant }: WebRtcOptions,
 ): Promise<WebRtcSession> {
   const authorization: Record<string, string> = token ? { Authorization: `Bearer ${token}` } : {};
   try {
@@ -34,6 +40,9 @@ async function negotiateSession(
     const url = new URL(`/live/${encodeURIComponent(stream)}/${protocol}`, edgeUrl);
     // A full edge redirects to another origin, and browsers drop the Authorization header there.
     url.searchParams.set("token", token ?? "");
+    if (grant) {
+      url.searchParams.set("grant", grant);
+    }
     if (prefersLowDelay) {
       url.searchParams.set("low_delay", "true");
     }
@@ -49,6 +58,22 @@ async function negotiateSession(
     }
     await peerConnection.setRemoteDescription({ type: "answer", sdp: body });
     const resourceUrl = new URL(response.headers.get("Location") ?? "", response.url);
+    let latestGrant = response.headers.get("Zephyr-Grant") ?? undefined;
+    const fetchResource = async () => {
+      const reply = await fetch(resourceUrl, {
+        headers: authorization,
+        signal: AbortSignal.timeout(NOTICE_TIMEOUT_MS),
+      });
+      latestGrant = reply.headers.get("Zephyr-Grant") ?? latestGrant;
+      return reply;
+    };
+    const renewalTimer = setInterval(() => {
+      if (latestGrant && peerConnection.signalingState !== "closed") {
+        void fetchNotice();
+      } else {
+        clearInterval(renewalTimer);
+      }
+    }, GRANT_RENEWAL_INTERVAL_MS);
     const close = () => {
       // If the request fails, the edge's timeout ends the session.
       void fetch(resourceUrl, { method: "DELETE", headers: authorization, keepalive: true }).catch(
@@ -56,11 +81,6 @@ async function negotiateSession(
       );
       peerConnection.close();
     };
-    const fetchResource = () =>
-      fetch(resourceUrl, {
-        headers: authorization,
-        signal: AbortSignal.timeout(NOTICE_TIMEOUT_MS),
-      });
     const fetchNotice = () =>
       fetchResource()
         .then((reply) => (reply.ok ? reply.text() : ""))
@@ -69,7 +89,7 @@ async function negotiateSession(
       fetchResource()
         .then((reply) => reply.status === 404)
         .catch(() => false);
-    return { peerConnection, fetchNotice, detectLostSession, close };
+    return { peerConnection, fetchNotice, detectLostSession, getGrant: () => latestGrant, close };
   } catch (error) {
     peerConnection.close();
     if (error instanceof DOMException && error.name === "TimeoutError") {

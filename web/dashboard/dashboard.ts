@@ -27,6 +27,8 @@ const POLL_INTERVAL_MS = 500;
 const NETWORK_LIFETIME_MS = 2000;
 /** A trace waits 2 s for a node that does not answer. */
 const TRACE_LIFETIME_MS = 3500;
+/** A frame also fires `load` for the error page of the browser, which posts no message. */
+const PLAYER_MESSAGE_TIMEOUT_MS = 1500;
 
 const streamInput = getElement("#stream", HTMLInputElement);
 const siteSelect = getElement("#site", HTMLSelectElement);
@@ -48,14 +50,20 @@ let links: LinkSummary[] = [];
 /** The last trace, or the error that replaces it. */
 let traceReply: Trace | string = "";
 let canApplyFaults: boolean | undefined;
+let hasPlayerMessage = false;
+let playerReloadTimer: number | undefined;
+/** The links that this page has restored, until they work. */
+const restoredKeys = new Set<string>();
 
 function toggleLink(key: string): void {
   const link = links.find((candidate) => candidate.key === key);
   if (link && link.state !== "unknown" && canApplyFaults) {
     const type = link.isUsable ? "fail_link" : "restore_link";
-    requestJson(`/v1/faults/${type}/${key}`, "POST").catch((error: unknown) => {
-      alert(describeError(error));
-    });
+    requestJson(`/v1/faults/${type}/${key}`, "POST")
+      .then(() => type === "restore_link" && restoredKeys.add(key))
+      .catch((error: unknown) => {
+        alert(describeError(error));
+      });
   }
 }
 
@@ -96,11 +104,14 @@ function drawPage(): void {
   }
   const isStale = !networkReplies.isActive;
   links = summarizeLinks(network.links.map((link) => ({ ...link, known: link.known && !isStale })));
+  for (const link of links.filter(({ state }) => state !== "down")) {
+    restoredKeys.delete(link.key);
+  }
   const trace = getCurrentTrace();
   const tree = typeof trace === "string" ? undefined : removeBrokenBranches(trace);
   document.body.classList.toggle("stale", isStale);
   setText("#summary", describeNetwork(network));
-  setText("#problems", isStale ? "" : describeProblems(network.sites, links));
+  setText("#problems", isStale ? "" : describeProblems(network.sites, links, restoredKeys));
   setText("#tree", typeof trace === "string" ? trace : describeTree(trace));
   worldMap.drawNetwork(network.sites, links, isStale, tree);
   linkTable.drawLinks(links, tree?.hops ?? [], canApplyFaults === true);
@@ -115,6 +126,8 @@ function updatePlayer(): void {
   const lacksEdge = stream && siteSelect.value && !edgeUrl;
   setText("#player-notice", lacksEdge ? `Site ${siteSelect.value} has no edge to watch at.` : "");
   playerFrame.hidden = !url;
+  hasPlayerMessage = false;
+  clearTimeout(playerReloadTimer);
   if (url || playerFrame.src !== "about:blank") {
     playerFrame.src = url || "about:blank";
   }
@@ -188,7 +201,15 @@ tokenInput.addEventListener("change", () => {
 });
 addEventListener("message", ({ source, data }: MessageEvent<{ zephyrEdgeUrl?: string }>) => {
   if (source === playerFrame.contentWindow) {
+    hasPlayerMessage = true;
+    clearTimeout(playerReloadTimer);
     showPlayerSite(data.zephyrEdgeUrl);
+  }
+});
+playerFrame.addEventListener("load", () => {
+  clearTimeout(playerReloadTimer);
+  if (!hasPlayerMessage && !playerFrame.hidden) {
+    playerReloadTimer = setTimeout(updatePlayer, PLAYER_MESSAGE_TIMEOUT_MS);
   }
 });
 void pollForever(refreshNetwork);

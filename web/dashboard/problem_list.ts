@@ -8,7 +8,11 @@ export function countAliveNodes({ nodes }: Site): number {
 }
 
 /** Returns one line for each kind of fault, worst first. */
-export function describeProblems(sites: Site[], links: LinkSummary[]): string {
+export function describeProblems(
+  sites: Site[],
+  links: LinkSummary[],
+  restoredKeys: Set<string>,
+): string {
   const deadNames = sites.filter((site) => countAliveNodes(site) === 0).map(({ name }) => name);
   const degradedSites = sites.filter(
     (site) => countAliveNodes(site) > 0 && countAliveNodes(site) < site.nodes.length,
@@ -20,6 +24,9 @@ export function describeProblems(sites: Site[], links: LinkSummary[]): string {
         (link) => link.state === state && !link.sites.some((name) => deadNames.includes(name)),
       )
       .map((link) => link.sites.join("–"));
+  const restoredLinks = links.filter(
+    (link) => restoredKeys.has(link.key) && link.sites.some((name) => deadNames.includes(name)),
+  );
   const groups: [string, string[]][] = [
     ["Unreachable sites", deadNames],
     [
@@ -27,6 +34,10 @@ export function describeProblems(sites: Site[], links: LinkSummary[]): string {
       degradedSites.map(
         (site) => `${site.name} (${countAliveNodes(site)} of ${site.nodes.length} alive)`,
       ),
+    ],
+    [
+      "Links restored (each still down, and its site unreachable)",
+      restoredLinks.map((link) => link.sites.join("–")),
     ],
     ["Links down", listLinks("down")],
     [`Links withheld (each ${WITHHELD_MEANING})`, listLinks("withheld")],

@@ -9,10 +9,14 @@ export function getKnownEdges(): string[] {
   return [...new Set([...edgeUrls, ...discoveredUrls])];
 }
 
-/** Also tells an embedding page, such as the dashboard, where the player is. */
+/** Tells an embedding page, such as the dashboard, where the player is. */
+export function announceEdge(edgeUrl: string): void {
+  parent.postMessage({ zephyrEdgeUrl: edgeUrl }, "*");
+}
+
 export function recordWorkingEdge(edgeUrl: string, stream: string): void {
   edgeUrls = [...new Set([edgeUrl, ...edgeUrls])];
-  parent.postMessage({ zephyrEdgeUrl: edgeUrl }, "*");
+  announceEdge(edgeUrl);
   void fetchEdgeUrls(edgeUrl, stream).then((urls) => {
     discoveredUrls = urls ?? discoveredUrls;
   });

@@ -48,7 +48,9 @@ export abstract class StreamPanel {
     const status = this.presentation.isActive ? "" : this.describeInterruption();
     const needsHint =
       status === WAITING_STATUS && performance.now() - this.startTimeMs > HINT_DELAY_MS;
-    const hint = `Nobody is broadcasting “${this.stream}”. Check its spelling, case and region prefix.`;
+    const hint =
+      `No broadcast of “${this.stream}” has reached this edge. Either it has not started, or its ` +
+      "region is unreachable. Check its spelling, case and region prefix.";
     setText(".status", status, this.root);
     setText(".hint", needsHint ? hint : "", this.root);
     this.root.classList.toggle("playing", this.presentation.isActive);

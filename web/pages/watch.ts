@@ -2,6 +2,7 @@
 import { FRAME_DEADLINE_MS } from "../client/viewer";
 import { DEFAULT_PLAYOUT_DELAY_MS } from "../player/websocket_player";
 import { getElement, getPageStream, getQueryParameter, setQueryParameter, setText } from "./dom";
+import { announceEdge } from "./known_edges";
 import type { StreamPanel } from "./stream_panel";
 import { WebSocketPanel } from "./websocket_panel";
 import { WhepPanel } from "./whep_panel";
@@ -55,6 +56,7 @@ function openPanels(): void {
 
 // A shared link must not pin its viewers to this node.
 setQueryParameter("affinity", "");
+announceEdge(location.origin);
 document.title = `${stream} · Zephyr`;
 document.body.classList.toggle("embedded", getQueryParameter("embed") !== undefined);
 getElement("#publish", HTMLAnchorElement).href = `/live/${encodeURIComponent(stream)}/publish`;

@@ -29,6 +29,7 @@ export class WhepPanel extends StreamPanel {
   private retryTimer?: number;
   private readonly edges: EdgeList;
   private edgeUrl = "";
+  private grant?: string;
   private hasEnded = false;
 
   constructor(private readonly options: PanelOptions) {
@@ -152,7 +153,8 @@ export class WhepPanel extends StreamPanel {
 
   private async openSession(): Promise<void> {
     try {
-      const session = await playWhep(this.video, { ...this.options, edgeUrl: this.edgeUrl });
+      const { edgeUrl, grant } = this;
+      const session = await playWhep(this.video, { ...this.options, edgeUrl, grant });
       if (!this.root.isConnected) {
         session.close();
         return;
@@ -185,6 +187,7 @@ export class WhepPanel extends StreamPanel {
     this.setRates(0, 0, 1);
     this.setDuration("jitter-buffer", NaN);
     setText(".warning", "", this.root);
+    this.grant = this.session?.getGrant() ?? this.grant;
     this.session?.close();
     this.session = undefined;
     this.showEdge();

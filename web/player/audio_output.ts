@@ -4,6 +4,8 @@ import { TrackDecoder } from "./track_decoder";
 
 /** Buffers play back to back until they are this far from their due time, which avoids clicks. */
 const MAX_SYNC_ERROR_S = 0.03;
+/** Audio that is dropped for this long is reported. */
+const MAX_LATE_DURATION_S = 1;
 
 /** Decodes audio frames and schedules each at its due time. Starts muted. */
 export class AudioOutput {
@@ -12,9 +14,10 @@ export class AudioOutput {
   private readonly decoder: TrackDecoder<AudioDecoder>;
   private context?: AudioContext;
   private nextStartTimeS = 0;
+  private lateDurationS = 0;
   private isMuted = true;
 
-  constructor(onError: (detail: string) => void) {
+  constructor(private readonly onError: (detail: string) => void) {
     this.decoder = new TrackDecoder({
       createDecoder: (track, error) => {
         const config = createAudioDecoderConfig(track);
@@ -88,6 +91,9 @@ export class AudioOutput {
       const source = new AudioBufferSourceNode(context, { buffer });
       source.connect(context.destination);
       source.start(this.nextStartTimeS);
+      this.lateDurationS = 0;
+    } else if ((this.lateDurationS += buffer.duration) > MAX_LATE_DURATION_S) {
+      this.onError("no sound, because the audio arrives after its playout time; raise the delay");
     }
     this.nextStartTimeS += buffer.duration;
   }

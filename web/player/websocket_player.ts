@@ -15,7 +15,10 @@ export interface PlayerOptions extends Omit<ViewerOptions, "onDecodeOnlyFrame"> 
   playoutDelayMs?: number;
   /** The canvas shows the frame that reached the ingest edge at `ingestTimeMs`. */
   onPicture?: (ingestTimeMs: number) => void;
-  /** The other track continues, and this one is tried again at its next keyframe. */
+  /**
+   * The other track continues, and this one is tried again at its next keyframe. Also reports audio
+   * that keeps arriving too late for `playoutDelayMs`.
+   */
   onDecodeError?: (detail: string, track: Frame["track"]) => void;
 }
 

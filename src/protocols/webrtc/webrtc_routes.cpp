@@ -18,7 +18,7 @@ std::string_view get_protocol_name(PeerRole role) {
 
 /// Returns the response that refuses the offer, if any.
 std::optional<HttpResponse> start_session(WebrtcEndpoint& endpoint, PeerRole role,
-                                          HttpExchange& exchange, const StreamName& name) {
+                                          HttpExchange& exchange, const StreamName& name, std::string_view viewer_credential) {
   const auto refuse = [](HttpStatus status, const std::string& reason) {
     return make_text_response(status, reason + "\n");
   };
@@ -42,7 +42,8 @@ std::optional<HttpResponse> start_session(WebrtcEndpoint& endpoint, PeerRole rol
           std::string(http_request[boost::beast::http::field::host])),
       create_http_responder(exchange),
       exchange.get_connection().get_client_key(),
-      find_query_parameter(std::string(http_request.target()), "low_delay") == "true"};
+      find_query_parameter(std::string(http_request.target()), "low_delay") == "true",
+ std::string(viewer_credential)};
   if (role == PeerRole::viewer) {
     const Result<void> result = start_whep_session(endpoint, std::move(request));
     return result ? std::nullopt
@@ -63,14 +64,20 @@ std::optional<HttpResponse> start_session(WebrtcEndpoint& endpoint, PeerRole rol
 
 void handle_offer(WebrtcEndpoints endpoints, PeerRole role, HttpExchange& exchange,
                   const std::vector<std::string>& captures) {
-  const std::optional<StreamName> name = role == PeerRole::viewer
-                                             ? authorize_http_viewer(exchange, captures[0])
-                                             : parse_http_stream_name(exchange, captures[0]);
+  const std::optional<StreamName> name = parse_http_stream_name(exchange, captures[0]);
   if (!name) {
     return;
   }
-  WebrtcEndpoint& endpoint = *endpoints[exchange.get_connection().get_worker().get_index()];
-  if (const std::optional<HttpResponse> refusal = start_session(endpoint, role, exchange, *name)) {
+  Worker& worker = exchange.get_connection().get_worker();
+  const std::string token = get_request_token(exchange.get_request());
+  const std::string grant = find_query_parameter(exchange.get_request().target(), "grant").value_or("");
+  const Result<std::string_view> credential = role == PeerRole::viewer ? worker.get_authorizer().authorize_viewer(*name, token, grant) : std::string_view();
+  if (!credential) {
+    check_http_authorization(exchange, std::unexpected(credential.error()));
+    return;
+  }
+  WebrtcEndpoint& endpoint = *endpoints[worker.get_index()];
+  if (const auto refusal = start_session(endpoint, role, exchange, *name, *credential)) {
     endpoint.get_statistics().refused_offers.add();
     exchange.send_response(*refusal);
   }
@@ -91,6 +98,7 @@ HttpResponse inspect_session(WebrtcSession* session, std::string_view resource_n
   }
   HttpResponse response = make_text_response(HttpStatus::ok, session->describe_status());
   response.headers = {{"Cache-Control", "no-store"}};
+  session->add_grant_header(response);
   return response;
 }
 

@@ -41,6 +41,16 @@ void WebrtcSession::start_session() {
   start_timer(Duration::zero());
 }
 
+void WebrtcSession::add_grant_header(HttpResponse& response) {
+  response.headers.emplace_back("Access-Control-Expose-Headers", "Location, Zephyr-Grant");
+  const std::string grant =
+      get_worker().get_authorizer().create_play_grant(request_.name, request_.viewer_credential);
+  if (!is_closed() && !grant.empty()) {
+    request_.viewer_credential = grant;
+    response.headers.emplace_back("Zephyr-Grant", grant);
+  }
+}
+
 void WebrtcSession::send_answer() {
   if (is_answered()) {
     return;
@@ -51,8 +61,8 @@ void WebrtcSession::send_answer() {
       create_sdp_answer(request_.offer, {format_session_id(id_), ice_password_,
                                          context.dtls.get_fingerprint(), request_.candidates}),
       "application/sdp");
-  response.headers = {{"Location", request_.path + "/" + resource_name_},
-                      {"Access-Control-Expose-Headers", "Location"}};
+  response.headers = {{"Location", request_.path + "/" + resource_name_}};
+  add_grant_header(response);
   expiry_time_ = get_worker().get_time() + get_worker().get_config().handshake_timeout;
   std::exchange(request_.respond, nullptr)(response);
 }

@@ -20,6 +20,8 @@ struct WebrtcRequest {
   ClientKey client_key{};
   /// A co-host's feed: the edge does not coalesce its writes, and asks for no jitter buffer.
   bool prefers_low_delay = false;
+  /// The token or grant that admitted a viewer; empty for a publisher.
+  std::string viewer_credential;
 };
 
 /// The ICE-lite, DTLS and SRTP state of one WHIP or WHEP peer, on its worker's thread.
@@ -51,6 +53,9 @@ class WebrtcSession : public std::enable_shared_from_this<WebrtcSession> {
   [[nodiscard]] bool has_resource_name(std::string_view name) const;
   /// Why the session was closed, or else `describe_media_problems`.
   [[nodiscard]] std::string describe_status() const;
+
+  /// Adds a renewed play grant to `response`, if the session is open and its viewer needs one.
+  void add_grant_header(HttpResponse& response);
 
  protected:
   /// These are called only while the session is open.
