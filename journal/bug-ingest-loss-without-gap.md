@@ -9,5 +9,8 @@ losses never.
 **Fix.** All three take sequence numbers. Audio and simulcast losses are reported before the next keyframe, where a gap
 interrupts no decoder. Frames after the last packet that arrived remain unknown to the edge.
 
+**Still open.** Without audio, the gap waits for the next keyframe, because only a published frame carries it. Publishing a placeholder for each skipped
+frame might serve; it was not tried. `KnownIssueReportsLossOfVideoWithoutAudioBeforeNextKeyframe` shows it.
+
 **Test.** `RtpMediaTest.CountsLossOfSimulcastLayerAtNextKeyframe`, `CountsLossOfFirstKeyframe`,
 `CountsLostAudioAtNextKeyframe`, `TransportStreamTest.CountsLostAndSkippedFramesAtNextKeyframe`.

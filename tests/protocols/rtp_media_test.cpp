@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "known_issue.h"
 #include "protocols/flv_test_tags.h"
 #include "protocols/opus_format.h"
 #include "protocols/test_media.h"
@@ -356,6 +357,29 @@ TEST_F(RtpMediaTest, KeepsAudioTimesAcrossUplinkStall) {
   receive_packets(send_video(false));
   receive_audio(frame_interval);
   EXPECT_EQ(get_last_time_step(), 0ms);
+}
+
+TEST_F(RtpMediaTest, KeepsAudioTimesIfVideoBacklogOfStallIsReleasedFirst) {
+  constexpr int backlog_frame_count = 25;
+  receive_packets(send_video(true));
+  receive_audio(0ms);
+  const Duration start_time = frames_.back().decode_time;
+  std::vector<Bytes> backlog;
+  for (int index = 0; index < backlog_frame_count; ++index) {
+    std::ranges::move(send_video(false), std::back_inserter(backlog));
+  }
+  receive_packets(backlog);
+  receive_audio(20ms);
+  EXPECT_EQ(frames_.back().decode_time - start_time, 20ms);
+}
+
+TEST_F(RtpMediaTest, KnownIssueReportsLossOfVideoWithoutAudioBeforeNextKeyframe) {
+  receive_packets(send_video(true));
+  send_video(false);
+  for (Duration time{}; time < 1s; time += frame_interval) {
+    receive_packets(send_video(false));
+  }
+  expect_known_issue([&] { EXPECT_GT(lost_frame_counts_.back(), 0U); });
 }
 
 TEST_F(RtpMediaTest, RealignsAudioBySenderReportsAfterBothTracksPaused) {

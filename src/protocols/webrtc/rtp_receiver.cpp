@@ -11,6 +11,8 @@ constexpr Duration report_interval = 1s;
 constexpr Duration max_alignment_step = 1ms;
 /// Exceeds the jitter between the tracks. The sender reports correct a shorter pause.
 constexpr Duration min_audio_pause = 500ms;
+/// Video that arrives this close to audio may be in the same burst.
+constexpr Duration max_burst_duration = 200ms;
 /// RTP's Opus is always declared as stereo (RFC 7587), which also decodes mono packets.
 constexpr uint8_t opus_channel_count = 2;
 constexpr size_t original_sequence_size = 2;
@@ -185,9 +187,10 @@ Result<void> RtpReceiver::release_packets(TimePoint now) {
 
 Duration RtpReceiver::convert_audio_timestamp(const OrderedPacket& packet) {
   Duration time = audio_.source->convert_timestamp(packet.header.timestamp);
-  if (last_audio_ && last_audio_->video_time && video_time_) {
+  if (last_audio_ && last_audio_->video_time && video_time_ &&
+ last_audio_->next_video_arrival_time <= packet.arrival_time - max_burst_duration) {
     // Chromium's audio clock stops while its sender has no track. An uplink stall also delays the
-    // packets, but no video passes it.
+    // packets, but no video arrives in its middle.
     const Duration elapsed = std::min(packet.arrival_time - last_audio_->arrival_time,
                                       *video_time_ - *last_audio_->video_time);
     if (const Duration pause = elapsed - (time - last_audio_->decode_time);
@@ -261,6 +264,9 @@ Result<void> RtpReceiver::publish_video_frame(VideoLayer& layer, MediaFrame fram
   }
   frame.decode_time = layer.source->convert_timestamp(timestamp);
   video_time_ = frame.decode_time;
+  if (last_audio_ && ingest_time_ >= last_audio_->arrival_time + max_burst_duration) {
+    last_audio_->next_video_arrival_time = std::min(last_audio_->next_video_arrival_time, ingest_time_);
+  }
   return merger_ ? merge_layer_frame(layer, std::move(frame))
                  : publish_frame(Codec::h264, std::move(frame));
 }

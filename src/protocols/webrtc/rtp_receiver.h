@@ -54,6 +54,8 @@ class RtpReceiver {
     Duration decode_time;
     /// The value of `video_time_` at the packet.
     std::optional<Duration> video_time;
+    /// The arrival of the first video frame that clearly followed the packet.
+    TimePoint next_video_arrival_time = never;
   };
 
   struct TrackState {
