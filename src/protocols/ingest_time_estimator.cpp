@@ -10,8 +10,9 @@ constexpr Duration min_blocking_read_delay = 300ms;
 /// The sender has caught up once a frame is at most this late.
 constexpr Duration max_arrival_jitter = 100ms;
 /// A sender is catching up while its least delay falls by `min_catch_up_step` per
-/// `catch_up_timeout`, which exceeds the usual keyframe interval.
-constexpr Duration min_catch_up_step = 10ms;
+/// `catch_up_timeout`, which exceeds the usual keyframe interval. The 5% by which ffmpeg speeds up
+/// its input after a block are no backlog, and would take 20 times the pause.
+constexpr Duration min_catch_up_step = 300ms;
 constexpr Duration catch_up_timeout = 3s;
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
+
 namespace zephyr {
 namespace {
 
@@ -52,6 +54,25 @@ TEST_F(IngestTimeEstimatorTest, DatesBacklogThatTakesLongerThanThePauseToClear) 
     EXPECT_EQ(estimate_time(6s + time, decode_time, 6s + time), decode_time);
   }
   EXPECT_EQ(estimate_time(22s, 21950ms, 22s), 22s);
+}
+
+TEST_F(IngestTimeEstimatorTest, ResumesEncoderThatPacesItselfSlightlyFaster) {
+  pause_edge();
+  // ffmpeg 8 reads its input at 1.05 times real time until it has caught up.
+  for (Duration time{}; time < 20s; time += 100ms) {
+    const Duration decode_time = 2s + time * 21 / 20;
+    ASSERT_EQ(estimate_time(6s + time, decode_time, 6s + time), time < 5s ? decode_time : 6s + time);
+  }
+}
+
+TEST_F(IngestTimeEstimatorTest, KnownIssueDatesBacklogOfNearlyFullUplink) {
+  pause_edge();
+  Duration error{};
+  for (Duration time{}; time < 20s; time += 100ms) {
+    const Duration decode_time = 2s + time * 27 / 25;
+    error = estimate_time(6s + time, decode_time, 6s + time) - decode_time;
+  }
+  expect_known_issue([&] { EXPECT_EQ(error, 0s); });
 }
 
 }  // namespace
