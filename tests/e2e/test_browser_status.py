@@ -292,7 +292,7 @@ def test_partitioned_player_does_not_deny_the_broadcast(
 ):
     cluster = start_cluster("small")
     publish_stream(cluster.create_publish_url("cgk", STREAM))
-    cluster.apply_fault(type="partition", sides=[["cgk", "sin"], ["fra", "lon"]])
+    cluster.apply_fault(type="partition", sides=[["cgk"], ["sin", "fra", "lon"]])
     browser.get(f"{cluster.get_node('lon')['http_url']}/live/{STREAM}")
     assert "unreachable" in wait_until(lambda: "".join(browser.read_texts(".hint")))
 

@@ -5,6 +5,7 @@ import socket
 import time
 
 from http_tools import fetch_status
+from selenium.webdriver.support.select import Select
 
 FAULT_PATH = "/v1/faults/fail_link/sin/fra"
 FAIL_FIRST_LOAD_SCRIPT = """
@@ -54,15 +55,15 @@ def test_demo_video_continues_when_link_is_cut(start_cluster, browser, wait_unti
     assert fetch_status(admin_url + "/v1/faults/fail_link/sin/absent", "POST") == 400
 
 
-def test_player_is_reloaded_after_its_page_failed_to_load(start_relay, browser, wait_until):
-    relay = start_relay()
-    browser.get(relay.get_http_url("admin"))
-    wait_until(lambda: browser.read_texts("#site option"))
+def test_player_is_reloaded_after_its_page_failed_to_load(start_cluster, browser, wait_until):
+    browser.get(start_cluster("small").get_node("fra")["admin_url"])
+    wait_until(lambda: "lon" in browser.read_texts("#site option"))
     with socket.socket() as unused_socket:
         # A bound socket that does not listen refuses connections, as the port of a dead edge does.
         unused_socket.bind(("127.0.0.1", 0))
         browser.execute_script(FAIL_FIRST_LOAD_SCRIPT, unused_socket.getsockname()[1])
         browser.select_element("#stream").send_keys("show\n")
+        Select(browser.select_element("#site")).select_by_value("lon")
         wait_until(lambda: browser.execute_script("return loadCount") == 2, timeout_s=10)
     browser.switch_to.frame("player")
     wait_until(lambda: browser.read_texts(".status") == ["Waiting for the stream"])

@@ -10,9 +10,9 @@ import {
 } from "./messages";
 import { SleepDetector } from "./sleep_detector";
 
-const TICK_INTERVAL_MS = 50;
+const TICK_INTERVAL_MS = 20;
 /** The edge is overdue, then silent, when nothing arrives for a round trip plus these times. */
-const PONG_OVERDUE_MS = 50;
+const PONG_OVERDUE_MS = 30;
 const PONG_TIMEOUT_MS = 300;
 /** Covers the TCP, TLS and WebSocket handshakes and the first pong, and ends any later silence. */
 const CONNECT_TIMEOUT_MS = 3000;
@@ -21,6 +21,7 @@ const IDLE_PING_DELAY_MS = 150;
 const CLOCK_PING_INTERVAL_MS = 1000;
 /** The first samples are taken quickly, since page loading delays the very first one. */
 const INITIAL_PING_COUNT = 5;
+const INITIAL_PING_INTERVAL_MS = 50;
 
 export type Transport = "websocket" | "webtransport";
 
@@ -135,7 +136,7 @@ export class EdgeConnection {
 
   private sendPingIfDue(nowMs: number): void {
     const intervalMs =
-      this.pingCount < INITIAL_PING_COUNT ? TICK_INTERVAL_MS : CLOCK_PING_INTERVAL_MS;
+      this.pingCount < INITIAL_PING_COUNT ? INITIAL_PING_INTERVAL_MS : CLOCK_PING_INTERVAL_MS;
     if (
       nowMs - this.lastPingTimeMs >= intervalMs ||
       nowMs - this.lastReceiveTimeMs >= IDLE_PING_DELAY_MS
