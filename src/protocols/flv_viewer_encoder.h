@@ -17,8 +17,8 @@ class FlvViewerEncoder : public ViewerEncoder {
   static constexpr Duration republish_timeout = 5s;
 
   /// If `connection` is set, its timer expires after `republish_timeout`; its handler then closes
-  /// it.
-  explicit FlvViewerEncoder(Connection* connection = nullptr) : connection_(connection) {}
+  /// it. Without `plays_opus`, Opus audio is omitted.
+  explicit FlvViewerEncoder(Connection* connection = nullptr, bool plays_opus = true) : connection_(connection), plays_opus_(plays_opus) {}
 
   void write_frame(const StreamFrame& frame, OutputBatch& output) final;
   void write_gap(const Gap& gap, OutputBatch& output) final;
@@ -49,6 +49,7 @@ class FlvViewerEncoder : public ViewerEncoder {
   void write_cue_point(const std::string& name, size_t padding_bytes, OutputBatch& output);
 
   Connection* connection_;
+  bool plays_opus_;
   std::shared_ptr<const CodecConfiguration> configuration_;
   Epoch epoch_;
   Epoch ended_epoch_;

@@ -6,6 +6,7 @@
 #include "protocols/flv_file_encoder.h"
 #include "protocols/http_admission.h"
 #include "protocols/recovery_point.h"
+#include "protocols/user_agent.h"
 
 namespace zephyr {
 namespace {
@@ -153,12 +154,22 @@ class HttpFlvViewer final : public FlvFileEncoder,
   uint32_t video_interval_ms_ = 1;
 };
 
+/// False for the versions of ffmpeg and GStreamer that fail on the video of a stream with Opus.
+bool can_play_opus(std::string_view user_agent) {
+  // That of ffmpeg 7.1.
+  constexpr ProductVersion last_libavformat_version{61, 7};
+  constexpr ProductVersion last_gstreamer_version{1, 26};
+  const auto libavformat = parse_user_agent_version(user_agent, "Lavf/");
+  const auto gstreamer = parse_user_agent_version(user_agent, "GStreamer souphttpsrc ");
+  return (!libavformat || *libavformat > last_libavformat_version) && (!gstreamer || *gstreamer > last_gstreamer_version);
+}
+
 void start_playback(HttpExchange& exchange, const std::vector<std::string>& captures) {
   const std::optional<StreamName> name = authorize_http_viewer(exchange, captures[0]);
   if (!name || try_redirect_to_stream_edge(exchange, *name)) {
     return;
   }
-  const auto viewer = std::make_shared<HttpFlvViewer>(&exchange.get_connection());
+  const auto viewer = std::make_shared<HttpFlvViewer>(&exchange.get_connection(), can_play_opus(exchange.get_request()[boost::beast::http::field::user_agent]));
   if (const auto result = viewer->subscribe_to_stream(*name); !result) {
     exchange.send_response(make_unavailable_response(exchange, result.error().message));
     return;

@@ -59,13 +59,13 @@ Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_tim
   const FrameSequence sequence = next_sequence_ + frame.lost_frame_count;
   next_sequence_ = sequence + 1;
   if (publication_->is_accepted()) {
-    publication_->publish_frame(sequence, ingest_time, std::move(media));
+    filter_frame({sequence, std::move(media), ingest_time});
     return {};
   }
   if (ingest_time >= confirmation_time_) {
     claim_stream();
   }
-  pending_bytes_ += sizeof(PendingFrame) + media.payload.size();
+  pending_bytes_ += sizeof(IngestedFrame) + media.payload.size();
   if (media.configuration) {
     pending_bytes_ +=
         media.configuration->video_record.size() + media.configuration->audio_record.size();
@@ -79,12 +79,31 @@ Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_tim
   return {};
 }
 
+void IngestSession::filter_frame(IngestedFrame frame) {
+  forward_frames(jump_filter_.filter_frame(std::move(frame)));
+  if (jump_filter_.get_held_frame_count() == 1) {
+    hold_timer_.expires_after(ReorderedJumpFilter::max_hold_time);
+    hold_timer_.async_wait([weak_self = weak_from_this()](const auto& error) {
+      if (const auto self = weak_self.lock(); self && !error) {
+        self->forward_frames(self->jump_filter_.release_frames());
+      }
+    });
+  }
+}
+
+void IngestSession::forward_frames(std::vector<IngestedFrame> frames) {
+  for (IngestedFrame& frame : frames) {
+    publication_->publish_frame(frame.sequence, frame.ingest_time, std::move(frame.media));
+  }
+}
+
 void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count) {
   if (std::exchange(is_claiming_, false) && ends_stream && !pending_frames_.empty()) {
     pending_end_ = {shared_from_this(), lost_frame_count};
   } else if (!pending_end_) {
     // Without the round trip, a claim could take the stream from a newer publisher.
     discard_pending_frames("the publisher left before its claim was accepted");
+    forward_frames(jump_filter_.release_frames());
     publication_->close_publisher(ends_stream, lost_frame_count);
   }
 }
@@ -99,6 +118,7 @@ void IngestSession::discard_pending_frames(std::string_view reason) {
 
 void IngestSession::handle_closed(const PublisherClosed& event) {
   is_claiming_ = false;
+  jump_filter_ = {};
   if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
     discard_pending_frames(event.detail);
   } else {
@@ -108,10 +128,11 @@ void IngestSession::handle_closed(const PublisherClosed& event) {
 
 void IngestSession::handle_claim_accepted(const ClaimAccepted& /*event*/) {
   is_claiming_ = false;
-  for (PendingFrame& frame : std::exchange(pending_frames_, {})) {
-    publication_->publish_frame(frame.sequence, frame.ingest_time, std::move(frame.media));
+  for (IngestedFrame& frame : std::exchange(pending_frames_, {})) {
+    filter_frame(std::move(frame));
   }
   if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
+    forward_frames(jump_filter_.release_frames());
     publication_->close_publisher(/*ends_stream=*/true, end->lost_frame_count);
   } else if (ping_state_ == PingState::answered) {
     callbacks_.confirm_start();

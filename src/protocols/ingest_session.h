@@ -1,10 +1,12 @@
 #pragma once
 
+#include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <vector>
 
 #include "edge/worker.h"
 #include "protocols/frame_builder.h"
+#include "protocols/reordered_jump_filter.h"
 
 namespace zephyr {
 
@@ -36,7 +38,7 @@ class IngestSession final : private PublicationListener,
       Worker& worker, const StreamName& name, std::string_view token, Callbacks callbacks);
 
   IngestSession(Worker& worker, Callbacks callbacks)
-      : worker_(worker), callbacks_(std::move(callbacks)) {}
+      : worker_(worker), callbacks_(std::move(callbacks)), hold_timer_(worker.get_io_context()) {}
 
   /// Called from `confirm_start` for a client that sends without being told to: only a frame that
   /// arrives `delay` later can have been sent after the ticket was read.
@@ -55,12 +57,6 @@ class IngestSession final : private PublicationListener,
   [[nodiscard]] const StreamName& get_name() const { return publication_->get_name(); }
 
  private:
-  struct PendingFrame {
-    FrameSequence sequence;
-    MediaFrame media;
-    TimePoint ingest_time;
-  };
-
   struct PendingEnd {
     std::shared_ptr<IngestSession> self;
     uint64_t lost_frame_count = 0;
@@ -70,6 +66,9 @@ class IngestSession final : private PublicationListener,
 
   void start_before_claim();
   void claim_stream();
+  /// These require an accepted claim.
+  void filter_frame(IngestedFrame frame);
+  void forward_frames(std::vector<IngestedFrame> frames);
   void discard_pending_frames(std::string_view reason);
 
   void handle_ticket(const TicketIssued& event) override;
@@ -81,10 +80,12 @@ class IngestSession final : private PublicationListener,
   Callbacks callbacks_;
   std::unique_ptr<Publication> publication_;
   Bytes ticket_;
+  ReorderedJumpFilter jump_filter_;
+  boost::asio::steady_timer hold_timer_;
   PingState ping_state_ = PingState::unused;
   /// When the client was told to start; `never` before that and after the claim.
   TimePoint confirmation_time_ = never;
-  std::vector<PendingFrame> pending_frames_;
+  std::vector<IngestedFrame> pending_frames_;
   size_t pending_bytes_ = 0;
   FrameSequence next_sequence_;
   /// From the claim until its answer or `close_session`.

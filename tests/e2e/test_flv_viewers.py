@@ -1,12 +1,15 @@
 """HTTP-FLV viewers at the discontinuities of a broadcast."""
 
 import dataclasses
+import itertools
+import subprocess
 import time
 import urllib.request
 
 import pytest
-from media_tools import encode_file
+from media_tools import FFMPEG, encode_file
 from paced_publishers import (
+    AUDIO,
     FLV_HEADER_BYTES,
     VIDEO,
     RtmpPublisher,
@@ -60,8 +63,13 @@ def test_viewer_that_joins_after_last_keyframe_gets_end_of_broadcast(start_relay
     assert data.startswith(b"FLV") and b"onBroadcastEnd" in data
 
 
-@pytest.mark.xfail(strict=True, reason="reordered frames keep the jump in their composition offset")
-def test_timestamp_jump_is_removed_from_presentation_times_of_b_frames(start_relay, tmp_path):
+@pytest.mark.parametrize(
+    "delay_s",
+    [0, pytest.param(0.5, marks=pytest.mark.xfail(strict=True, reason="exceeds max_hold_time"))],
+)
+def test_timestamp_jump_is_removed_from_presentation_times_of_b_frames(
+    start_relay, tmp_path, delay_s
+):
     options = (
         "-t 2 -f lavfi -i testsrc2=s=160x90:r=25 -vf setpts=PTS+trunc(T)*10/TB"
         " -fps_mode passthrough -c:v libx264"
@@ -71,7 +79,47 @@ def test_timestamp_jump_is_removed_from_presentation_times_of_b_frames(start_rel
     with open_viewer(relay) as viewer:
         with open_publisher(relay) as publisher:
             publisher.send_tags([tag for tag in tags if tag.time_ms < 10_000])
+            time.sleep(delay_s)
             publisher.send_tags([tag for tag in tags if tag.time_ms >= 10_000])
         viewer.read(FLV_HEADER_BYTES)
         frames = [tag for tag in read_tags(viewer) if tag.kind == VIDEO and tag.is_frame()]
     assert max(tag.time_ms + int.from_bytes(tag.body[2:5], "big") for tag in frames) < 5000
+
+
+@pytest.fixture
+def opus_relay(start_relay, start_process):
+    """Return a relay at which H.264 and Opus are published."""
+    relay = start_relay()
+    options = (
+        "-re -f lavfi -i testsrc2=s=160x90:r=25 -re -f lavfi -i sine -c:v libx264 -g 10"
+        " -tune zerolatency -c:a libopus -pes_payload_size 0 -f mpegts -srt_streamid"
+        f" live/show?token={relay.create_token('show')} srt://{relay.get_address('SRT')}"
+    )
+    start_process(FFMPEG + options.split())
+    return relay
+
+
+@pytest.mark.parametrize(
+    "protocol",
+    ["http", pytest.param("rtmp", marks=pytest.mark.xfail(strict=True, reason="no User-Agent"))],
+)
+def test_older_ffmpeg_plays_video_beside_opus(opus_relay, protocol):
+    url = {
+        "http": f"{opus_relay.get_http_url()}/live/show.flv",
+        "rtmp": f"rtmp://{opus_relay.get_address('RTMP')}/live/show",
+    }[protocol]
+    command = FFMPEG + ["-i", url, "-an", "-frames", "10", "-f", "framecrc", "-"]
+    assert subprocess.check_output(command, timeout=15).count(b"\n0,") == 10
+
+
+@pytest.mark.parametrize(
+    "user_agent, expects_audio",
+    [("GStreamer souphttpsrc 1.22.0 libsoup/3.2.2", False), ("Lavf/62.3.100", True)],
+)
+def test_opus_is_omitted_only_for_players_without_it(opus_relay, user_agent, expects_audio):
+    url = f"{opus_relay.get_http_url()}/live/show.flv"
+    request = urllib.request.Request(url, headers={"User-Agent": user_agent})
+    with urllib.request.urlopen(request, timeout=20) as viewer:
+        assert viewer.read(FLV_HEADER_BYTES)[4] == (5 if expects_audio else 1)
+        kinds = {tag.kind for tag in itertools.islice(read_tags(viewer), 20)}
+    assert VIDEO in kinds and (AUDIO in kinds) == expects_audio

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <utility>
+
+namespace zephyr {
+
+/// The major and the minor number.
+using ProductVersion = std::pair<int, int>;
+
+/// Returns the version that follows `prefix`, if the value of a `User-Agent` header starts with it.
+std::optional<ProductVersion> parse_user_agent_version(std::string_view user_agent, std::string_view prefix);
+
+}  // namespace zephyr
