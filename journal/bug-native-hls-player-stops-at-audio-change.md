@@ -9,3 +9,5 @@ from there to the next keyframe. A change at a keyframe or between sessions play
 
 **Tried.** Writing the rest of the group of pictures before the new audio left the hole. Silence until the next keyframe would avoid the
 change, but takes up to one group of pictures of audio from the players that work now.
+
+**Test.** `test_native_player_follows_new_sample_rate`, whose second case is expected to fail.

@@ -244,6 +244,33 @@ def test_ffmpeg_plays_audio_that_needs_mp4(start_cluster, wait_until, tmp_path, 
     assert counts == collections.Counter(packet.track for packet in packets)
 
 
+@pytest.mark.parametrize(
+    "change_s",
+    [4, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="no keyframe at the change"))],
+)
+def test_native_player_follows_new_sample_rate(
+    start_cluster, browser, wait_until, tmp_path, change_s
+):
+    cluster = start_cluster("small")
+    first, second = (
+        encode_packets(tmp_path / f"{rate}.mp4", 10, options=f"-bf 0 -ar {rate}")
+        for rate in (44100, 16000)
+    )
+    packets = remove_packets(first, "audio", change_s, 11)
+    packets += [p for p in second if p.track == "audio" and p.decode_time_s > change_s + 0.03]
+    with ScriptedPublisher(cluster, "lon", STREAM) as publisher:
+        publisher.send_packets(sorted(packets, key=lambda packet: packet.decode_time_s))
+    url = cluster.get_replay_url("fra", STREAM)
+    wait_for_end(wait_until, url, 10)
+    browser.get(f"{cluster.get_node('fra')['http_url']}/no-page")
+    script = """
+    window.video = document.body.appendChild(document.createElement("video"));
+    Object.assign(video, { muted: true, src: arguments[0], playbackRate: 4 }).play();
+    """
+    browser.execute_script(script, url)
+    wait_until(lambda: browser.execute_script("return video.currentTime") > 8, timeout_s=12)
+
+
 @pytest.mark.parametrize("is_downloaded", [False, True])
 @pytest.mark.parametrize("name", ["video_pause", "encoder_pause", "negative_offsets"])
 def test_mp4_copy_keeps_presentation_times(
