@@ -57,7 +57,8 @@ void FlvViewerEncoder::write_frame(const StreamFrame& frame, OutputBatch& output
 void FlvViewerEncoder::write_configuration(const StreamFrame& frame, OutputBatch& output) {
   const CodecConfiguration& current = *frame.configuration;
   tracks_.has_video = is_flv_codec(Track::video, current.video_codec);
-  tracks_.has_audio = is_flv_codec(Track::audio, current.audio_codec) && (plays_opus_ || current.audio_codec != Codec::opus);
+  tracks_.has_audio = is_flv_codec(Track::audio, current.audio_codec) &&
+                      (plays_opus_ || current.audio_codec != Codec::opus);
   if (!configuration_) {
     write_start(*frame.frame, output);
     AmfObject metadata;

@@ -18,7 +18,8 @@ class FlvViewerEncoder : public ViewerEncoder {
 
   /// If `connection` is set, its timer expires after `republish_timeout`; its handler then closes
   /// it. Without `plays_opus`, Opus audio is omitted.
-  explicit FlvViewerEncoder(Connection* connection = nullptr, bool plays_opus = true) : connection_(connection), plays_opus_(plays_opus) {}
+  explicit FlvViewerEncoder(Connection* connection = nullptr, bool plays_opus = true)
+      : connection_(connection), plays_opus_(plays_opus) {}
 
   void write_frame(const StreamFrame& frame, OutputBatch& output) final;
   void write_gap(const Gap& gap, OutputBatch& output) final;

@@ -161,7 +161,8 @@ bool can_play_opus(std::string_view user_agent) {
   constexpr ProductVersion last_gstreamer_version{1, 26};
   const auto libavformat = parse_user_agent_version(user_agent, "Lavf/");
   const auto gstreamer = parse_user_agent_version(user_agent, "GStreamer souphttpsrc ");
-  return (!libavformat || *libavformat > last_libavformat_version) && (!gstreamer || *gstreamer > last_gstreamer_version);
+  return (!libavformat || *libavformat > last_libavformat_version) &&
+         (!gstreamer || *gstreamer > last_gstreamer_version);
 }
 
 void start_playback(HttpExchange& exchange, const std::vector<std::string>& captures) {
@@ -169,7 +170,9 @@ void start_playback(HttpExchange& exchange, const std::vector<std::string>& capt
   if (!name || try_redirect_to_stream_edge(exchange, *name)) {
     return;
   }
-  const auto viewer = std::make_shared<HttpFlvViewer>(&exchange.get_connection(), can_play_opus(exchange.get_request()[boost::beast::http::field::user_agent]));
+  const auto viewer = std::make_shared<HttpFlvViewer>(
+      &exchange.get_connection(),
+      can_play_opus(exchange.get_request()[boost::beast::http::field::user_agent]));
   if (const auto result = viewer->subscribe_to_stream(*name); !result) {
     exchange.send_response(make_unavailable_response(exchange, result.error().message));
     return;

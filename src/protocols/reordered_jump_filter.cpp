@@ -36,8 +36,9 @@ std::vector<IngestedFrame> ReorderedJumpFilter::filter_frame(IngestedFrame frame
 }
 
 bool ReorderedJumpFilter::has_presentation_jump(const IngestedFrame& frame) const {
-  if (video_interval_ <= 0s || frame.media.composition_offset <=
-                                   std::max(min_jump, max_reordered_frame_count * video_interval_)) {
+  if (video_interval_ <= 0s ||
+      frame.media.composition_offset <=
+          std::max(min_jump, max_reordered_frame_count * video_interval_)) {
     return false;
   }
   const Duration time = frame.media.decode_time + frame.media.composition_offset;

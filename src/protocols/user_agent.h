@@ -10,6 +10,7 @@ namespace zephyr {
 using ProductVersion = std::pair<int, int>;
 
 /// Returns the version that follows `prefix`, if the value of a `User-Agent` header starts with it.
-std::optional<ProductVersion> parse_user_agent_version(std::string_view user_agent, std::string_view prefix);
+std::optional<ProductVersion> parse_user_agent_version(std::string_view user_agent,
+                                                       std::string_view prefix);
 
 }  // namespace zephyr

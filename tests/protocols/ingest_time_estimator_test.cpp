@@ -61,7 +61,8 @@ TEST_F(IngestTimeEstimatorTest, ResumesEncoderThatPacesItselfSlightlyFaster) {
   // ffmpeg 8 reads its input at 1.05 times real time until it has caught up.
   for (Duration time{}; time < 20s; time += 100ms) {
     const Duration decode_time = 2s + time * 21 / 20;
-    ASSERT_EQ(estimate_time(6s + time, decode_time, 6s + time), time < 5s ? decode_time : 6s + time);
+    ASSERT_EQ(estimate_time(6s + time, decode_time, 6s + time),
+              time < 5s ? decode_time : 6s + time);
   }
 }
 

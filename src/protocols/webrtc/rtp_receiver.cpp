@@ -188,7 +188,7 @@ Result<void> RtpReceiver::release_packets(TimePoint now) {
 Duration RtpReceiver::convert_audio_timestamp(const OrderedPacket& packet) {
   Duration time = audio_.source->convert_timestamp(packet.header.timestamp);
   if (last_audio_ && last_audio_->video_time && video_time_ &&
- last_audio_->next_video_arrival_time <= packet.arrival_time - max_burst_duration) {
+      last_audio_->next_video_arrival_time <= packet.arrival_time - max_burst_duration) {
     // Chromium's audio clock stops while its sender has no track. An uplink stall also delays the
     // packets, but no video arrives in its middle.
     const Duration elapsed = std::min(packet.arrival_time - last_audio_->arrival_time,
@@ -265,7 +265,8 @@ Result<void> RtpReceiver::publish_video_frame(VideoLayer& layer, MediaFrame fram
   frame.decode_time = layer.source->convert_timestamp(timestamp);
   video_time_ = frame.decode_time;
   if (last_audio_ && ingest_time_ >= last_audio_->arrival_time + max_burst_duration) {
-    last_audio_->next_video_arrival_time = std::min(last_audio_->next_video_arrival_time, ingest_time_);
+    last_audio_->next_video_arrival_time =
+        std::min(last_audio_->next_video_arrival_time, ingest_time_);
   }
   return merger_ ? merge_layer_frame(layer, std::move(frame))
                  : publish_frame(Codec::h264, std::move(frame));

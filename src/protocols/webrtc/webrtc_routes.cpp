@@ -18,7 +18,8 @@ std::string_view get_protocol_name(PeerRole role) {
 
 /// Returns the response that refuses the offer, if any.
 std::optional<HttpResponse> start_session(WebrtcEndpoint& endpoint, PeerRole role,
-                                          HttpExchange& exchange, const StreamName& name, std::string_view viewer_credential) {
+                                          HttpExchange& exchange, const StreamName& name,
+                                          std::string_view viewer_credential) {
   const auto refuse = [](HttpStatus status, const std::string& reason) {
     return make_text_response(status, reason + "\n");
   };
@@ -43,7 +44,7 @@ std::optional<HttpResponse> start_session(WebrtcEndpoint& endpoint, PeerRole rol
       create_http_responder(exchange),
       exchange.get_connection().get_client_key(),
       find_query_parameter(std::string(http_request.target()), "low_delay") == "true",
- std::string(viewer_credential)};
+      std::string(viewer_credential)};
   if (role == PeerRole::viewer) {
     const Result<void> result = start_whep_session(endpoint, std::move(request));
     return result ? std::nullopt
@@ -70,8 +71,11 @@ void handle_offer(WebrtcEndpoints endpoints, PeerRole role, HttpExchange& exchan
   }
   Worker& worker = exchange.get_connection().get_worker();
   const std::string token = get_request_token(exchange.get_request());
-  const std::string grant = find_query_parameter(exchange.get_request().target(), "grant").value_or("");
-  const Result<std::string_view> credential = role == PeerRole::viewer ? worker.get_authorizer().authorize_viewer(*name, token, grant) : std::string_view();
+  const std::string grant =
+      find_query_parameter(exchange.get_request().target(), "grant").value_or("");
+  const Result<std::string_view> credential =
+      role == PeerRole::viewer ? worker.get_authorizer().authorize_viewer(*name, token, grant)
+                               : std::string_view();
   if (!credential) {
     check_http_authorization(exchange, std::unexpected(credential.error()));
     return;

@@ -13,52 +13,6 @@ from connector_harness import FlvViewer, list_frames  # noqa: F401
 from harness import start_process, wait_until
 
 RECENT_FFMPEG = os.environ.get("ZEPHYR_RECENT_FFMPEG", "ffmpeg")
-CHROMIUM_ARGUMENTS = """--headless --disable-gpu --disable-dev-shm-usage --no-sandbox
-    --disable-background-networking --disable-component-update --allow-loopback-in-peer-connection
-    --disable-features=WebRtcHideLocalIpsWithMdns --use-fake-device-for-media-stream
-    --use-fake-ui-for-media-stream --autoplay-policy=no-user-gesture-required""".split()
-
-
-def open_chromium():
-    from selenium import webdriver
-    from selenium.webdriver.chrome.service import Service
-
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    options.accept_insecure_certs = True
-    for argument in CHROMIUM_ARGUMENTS:
-        options.add_argument(argument)
-    return webdriver.Chrome(options=options, service=Service(shutil.which("chromedriver")))
-
-
-def read_page_status(browser):
-    """Return (is_live, status text, other edge) of the page's first panel."""
-    return tuple(
-        browser.execute_script(
-            """
-        const panel = document.querySelector('.panel');
-        const getText = (selector) => panel?.querySelector(selector)?.textContent ?? '';
-        return [!!panel?.classList.contains('playing'), getText('.status'), getText('.other-edge')];
-    """
-        )
-    )
-
-
-def record_page_statuses(browser, duration_s, stop_predicate=lambda history: False):
-    """Return (seconds, is_live, status text, other edge) for each change."""
-    start_time, history = time.monotonic(), []
-    while (elapsed_s := time.monotonic() - start_time) < duration_s:
-        status = read_page_status(browser)
-        if not history or history[-1][1:] != status:
-            history.append((round(elapsed_s, 1), *status))
-        if stop_predicate(history):
-            break
-        time.sleep(0.1)
-    return history
-
-
-def wait_for_live_page(browser):
-    wait_until(lambda: read_page_status(browser)[0], "the page shows LIVE")
 
 
 def create_source(path, duration_s, audio="aac", keyframe_interval=30, video_options=""):
@@ -124,35 +78,3 @@ def enter_namespace(link):
     with open(f"/proc/{link.prefix[2]}/ns/net") as namespace:
         if ctypes.CDLL(None).setns(namespace.fileno(), 0) != 0:
             raise OSError("setns failed")
-
-
-def start_module_viewer(browser, http_url, stream):
-    """Log the callbacks of /web/zephyr.js's Viewer in the page's global `events`."""
-    browser.get(f"{http_url}/")
-    browser.execute_async_script(
-        """
-        const [stream, resolve] = arguments;
-        window.events = [];
-        const log = (kind, fields) => events.push({kind, time: performance.now(), ...fields});
-        import("/web/zephyr.js").then(({Viewer}) => {
-          new Viewer({edgeUrls: [location.origin], stream,
-            onFrame: ({epoch, sequence, track, isKeyframe, ingestTimeMs}, isDecodable) => log(
-              "frame", {epoch, sequence, track, isKeyframe, ingestTimeMs, isDecodable}),
-            onDecodeOnlyFrame: ({epoch, sequence}) => log("decode_only", {epoch, sequence}),
-            onGap: (gap) => log("gap", gap),
-            onUnknownGap: (gap) => log("unknown_gap", gap),
-            onStreamState: (state) => log("state", {state}),
-            onEdgeChange: (edgeUrl, transport) => log("edge", {edgeUrl, transport}),
-            onError: (detail, isFinal) => log("error", {detail, isFinal})});
-          resolve();
-        });""",
-        stream,
-    )
-
-
-def read_module_events(browser):
-    return json.loads(
-        browser.execute_script(
-            "return JSON.stringify(events, (_, v) => typeof v === 'bigint' ? Number(v):v)"
-        )
-    )
