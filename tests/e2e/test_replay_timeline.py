@@ -269,6 +269,7 @@ def test_native_player_follows_new_sample_rate(
     """
     browser.execute_script(script, url)
     wait_until(lambda: browser.execute_script("return video.currentTime") > 8, timeout_s=12)
+    assert browser.execute_script("return video.buffered.length") == 1
 
 
 @pytest.mark.parametrize("is_downloaded", [False, True])

@@ -1,16 +1,13 @@
-"""Browsers, ffmpeg publishers and viewers for the deployments of harness.py."""
+"""ffmpeg publishers and viewers for the deployments of harness.py."""
 
 import ctypes
-import json
 import os
 import shlex
-import shutil
 import subprocess
 import threading
-import time
 
 from connector_harness import FlvViewer, list_frames  # noqa: F401
-from harness import start_process, wait_until
+from harness import start_process
 
 RECENT_FFMPEG = os.environ.get("ZEPHYR_RECENT_FFMPEG", "ffmpeg")
 
