@@ -15,13 +15,16 @@ package: all
 	cmake --build --preset release --target zephyr_client_c
 	cpack --config build/release/CPackConfig.cmake -B build/packages
 
-test: all build/tools/usr/bin/promtool build/released/zephyr build/released/8b53ca3/zephyr
+PYTEST = /usr/bin/python3 -m pytest -ra --numprocesses $$(( ($$(nproc) + 3) / 4 ))
+test: all build/tools/usr/bin/promtool build/ffmpeg/bin/ffmpeg build/released/zephyr \
+  build/released/8b53ca3/zephyr
 	scripts/install-packages.sh test package
 	cd web && npm ci --silent
 	cmake --build --preset release
 	ctest --preset release --parallel $$(nproc)
-	/usr/bin/python3 -m pytest tests/audit tests/e2e --numprocesses $$(( ($$(nproc) + 3) / 4 ))
-	/usr/bin/python3 -m pytest tests/known_issues -rsxX --numprocesses $$(( ($$(nproc) + 3) / 4 ))
+	$(PYTEST) tests/audit tests/e2e -m 'not timing'
+	$(PYTEST) tests/e2e -m timing
+	$(PYTEST) tests/known_issues
 
 # The releases 0.2.0 and 0.3.0, from which the upgrade tests start.
 build/released/zephyr: RELEASED_COMMIT = 5e72855
@@ -37,6 +40,10 @@ build/released/zephyr build/released/8b53ca3/zephyr: | all
 build/tools/usr/bin/promtool: | all
 	mkdir -p build/tools
 	cd build/tools && apt-get download prometheus && dpkg-deb -x prometheus_*.deb .
+
+# Debian 12's ffmpeg lacks Enhanced RTMP and WHIP. Without micromamba, their tests are skipped.
+build/ffmpeg/bin/ffmpeg:
+	-micromamba create --quiet --yes --prefix $(CURDIR)/build/ffmpeg --channel conda-forge ffmpeg=9.0
 
 test-sanitize:
 	scripts/install-packages.sh build test

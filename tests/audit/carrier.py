@@ -2,12 +2,17 @@
 
 import asyncio
 import contextlib
+import re
 import ssl
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from typing import Any
 
 from .deployment import CERTIFICATE_NAME, HTTP_PORT, TLS_PORTS, Node
+
+
+class RedirectError(ConnectionError):
+    """A response with status 307. The argument is its Location."""
 
 
 @dataclass(frozen=True)
@@ -50,6 +55,8 @@ class Carrier:
             # An HTTP/1.0 response has no chunked coding.
             writer.write(f"{method} {path} HTTP/1.0\r\n{fields}\r\n{sdp}".encode())
             header = (await reader.readuntil(b"\r\n\r\n")).decode()
+            if location := re.match(r"\S+ 307 .*\nLocation: (\S+)", header, re.DOTALL | re.I):
+                raise RedirectError(location[1])
             if not header.split()[1].startswith(("2", "302")):
                 raise ConnectionError(header.splitlines()[0])
             yield header, reader

@@ -29,6 +29,11 @@ MAX_RECONNECT_S = 2.0
 # A joining viewer may wait for a keyframe of a publisher that takes no requests.
 KEYFRAME_INTERVAL_S = 2.0
 PROTOCOLS_WITHOUT_FAILOVER = ("flv", "rtmp")
+# Violations that the README lists as known issues. One beyond an issue's extent has another rule.
+KNOWN_ISSUE_RULES = (
+    "deadline/late_frame_after_outage", "deadline/late_srt_frame", "stall/missed_keyframe",
+    "single_publisher/missed_keyframe",
+)
 
 
 @dataclass
@@ -42,7 +47,7 @@ class Measurements:
 
 def is_flv_edge_failed(viewer: Viewer, faults: list[Fault]) -> bool:
     has_failover = viewer.protocol not in PROTOCOLS_WITHOUT_FAILOVER
-    return not has_failover and has_edge_failed(faults, viewer.get_edge(viewer.start_time))
+    return not has_failover and any(has_edge_failed(faults, c["edge"]) for c in viewer.connections)
 
 
 def is_other_node_failed(faults: list[Fault], edges: list[str]) -> bool:
@@ -89,6 +94,7 @@ class TimingChecker:
     def check_deadline(self, viewer: Viewer, frames: list[Event]) -> Iterator[Violation]:
         """Measure from the publisher's send, which precedes ingest. Applies under every fault."""
         max_age_s = 0.0
+        has_late_srt_frame = False
         for frame in frames:
             session = self.history.sessions[frame["session"]]
             send_time = session.send_times[frame["index"]]
@@ -103,9 +109,15 @@ class TimingChecker:
                 ):
                     self.measurements.counts["frames_delayed_in_last_mile"] += 1
                     self.measurements.update_maximum("frame_age_s/last_mile_outage", age_s)
+                    detail = f"{age_s:.3f} s for {viewer.protocol} viewer {viewer.id}"
+                    yield Violation("deadline", "late_frame_after_outage", frame["time"], detail)
                     continue
                 detail = f"{age_s:.3f} s, {session.protocol} at {session.edge} to {frame}"
                 yield Violation("deadline", "late_frame", frame["time"], detail)
+            elif age_s + delay_s > DEADLINE_S and not has_late_srt_frame:
+                has_late_srt_frame = True
+                detail = f"{age_s + delay_s:.3f} s for {viewer.protocol} viewer {viewer.id}"
+                yield Violation("deadline", "late_srt_frame", frame["time"], detail)
             max_age_s = max(max_age_s, age_s)
         self.measurements.update_maximum("frame_age_s", max_age_s)
 
@@ -166,6 +178,8 @@ class TimingChecker:
                         yield Violation(TARGET, "other_node_stall", start_time, f"{detail} {edges}")
             if stall_s > bound_s:
                 yield Violation(promise, rule, start_time, detail)
+            elif rule == "keyframe_wait" and stall_s > bound_s - KEYFRAME_INTERVAL_S:
+                yield Violation(promise, "missed_keyframe", start_time, detail)
 
     def check_reconnects(self, viewer: Viewer, frames: list[Event]) -> Iterator[Violation]:
         """From a publisher's connection to the first frame of its session or of a later one."""

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import urllib.parse
+from collections.abc import Callable
 
-from .carrier import Carrier
+from .carrier import Carrier, RedirectError
 from .child_process import run_child_process
-from .deployment import Node
+from .deployment import HTTP_PORT, Node
 from .flv import AUDIO, SCRIPT, VIDEO, Tags, read_tags
 from .library_command import build_library_command
 from .media import FrameType, identify_payload
@@ -18,8 +20,10 @@ VIDEO_HEADER_BYTES, AUDIO_HEADER_BYTES = 5, 2
 KEYFRAME_TYPE, MEDIA_PACKET = 1, 1
 
 
-async def receive_http_tags(stream: StreamContext, edge: Node, carrier: Carrier) -> Tags:
-    target = f"/live/{stream.name}.flv?affinity=0"
+async def receive_http_tags(
+    stream: StreamContext, edge: Node, carrier: Carrier, query: str = ""
+) -> Tags:
+    target = f"/live/{stream.name}.flv{query}"
     async with carrier.open_response(edge, "GET", target) as (_, reader):
         async for tag in read_tags(reader):
             yield tag
@@ -39,19 +43,33 @@ async def receive_library_tags(stream: StreamContext, edge: Node, carrier: Carri
             yield tag
 
 
-TAG_SOURCES = {"flv": receive_http_tags, "rtmp": receive_rtmp_tags, "library": receive_library_tags}
+TAG_SOURCES: dict[str, Callable[[StreamContext, Node, Carrier], Tags]] = {
+    "flv": receive_http_tags, "rtmp": receive_rtmp_tags, "library": receive_library_tags,
+}
 
 
 async def watch_tags(stream: StreamContext, viewer_id: int, protocol: str) -> None:
-    edge, carrier = EdgeSelector(stream).choose_edge(), stream.choose_carrier(protocol)
-    stream.recorder.write_event(
-        "viewer_connect", viewer=viewer_id, edge=edge.name, carrier=carrier.get_name()
-    )
-    try:
-        async with contextlib.aclosing(TAG_SOURCES[protocol](stream, edge, carrier)) as tags:
+    first_edge, carrier = EdgeSelector(stream).choose_edge(), stream.choose_carrier(protocol)
+
+    async def record_tags(edge: Node, tags: Tags) -> None:
+        stream.recorder.write_event(
+            "viewer_connect", viewer=viewer_id, edge=edge.name, carrier=carrier.get_name()
+        )
+        async with contextlib.aclosing(tags):
             while True:
                 async with asyncio.timeout(None if protocol == "library" else READ_TIMEOUT_S):
                     record_tag(stream, viewer_id, *await anext(tags))
+
+    try:
+        try:
+            await record_tags(first_edge, TAG_SOURCES[protocol](stream, first_edge, carrier))
+        except RedirectError as redirect:
+            url = urllib.parse.urlsplit(str(redirect))
+            (edge,) = (
+                node for node in stream.deployment.nodes
+                if (node.host, node.base_port + HTTP_PORT) == (url.hostname, url.port)
+            )
+            await record_tags(edge, receive_http_tags(stream, edge, carrier, f"?{url.query}"))
     except (OSError, EOFError) as error:
         reason = str(error) or type(error).__name__
         stream.recorder.write_event("viewer_disconnect", viewer=viewer_id, reason=reason)

@@ -191,6 +191,13 @@ VIOLATIONS: dict[str, list[Mutation]] = {
         LIBRARY_VIEWER, update_events({"kind": "session_start"}, protocol="rtmp"),
         *(remove_frame(FLV_VIEWER, index) for index in range(50, 130)),
     ],
+    "stall/missed_keyframe": [
+        LIBRARY_VIEWER, update_events({"kind": "session_start"}, protocol="rtmp"),
+        *(remove_frame(FLV_VIEWER, index) for index in range(50, 80)),
+    ],
+    "deadline/late_srt_frame": [
+        LATE_FRAME, update_events({"kind": "session_start"}, protocol="srt"),
+    ],
     "target/gap/no_fault": [GAP],
     "target/gap/before_first_frame": [
         update_events(select_frame(NATIVE_VIEWER, 0), kind="gap", first=0, last=0),
@@ -330,7 +337,8 @@ def test_unscheduled_outage_excuses_late_frames_only_at_its_edge(tmp_path: Path)
         recorder.write_event("outage", start_time=16, time=16.4)
         recorder.flush_events()
         outages = tuple(load_unscheduled_outages(tmp_path, []))
-        assert ("deadline/late_frame" not in find_rules(LATE_FRAME, faults=outages)) == is_excused
+        rule = "deadline/late_frame_after_outage" if is_excused else "deadline/late_frame"
+        assert find_rules(LATE_FRAME, faults=outages) == {rule}
     for kind, expected_count in (("site_outage", 0), ("power_loss", 0), ("kill", 2)):
         scheduled_fault = Fault(kind, 16, 1, ["other", "egress"], [])
         assert len(load_unscheduled_outages(tmp_path, [scheduled_fault])) == expected_count

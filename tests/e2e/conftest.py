@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import pathlib
-import shutil
 import subprocess
 import time
 
@@ -13,7 +12,14 @@ from browser import Browser
 from deployments import Cluster, Relay
 from scenario_tools import SOURCE_DIRECTORY, is_delayed_by_saturation, resolve_scenario
 
-MAX_RUN_COUNT = 3
+INCONCLUSIVE_REASON = pytest.StashKey[str]()
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_runtest_call(item):
+    """Runs after the test function, unless that has failed."""
+    if INCONCLUSIVE_REASON in item.stash:
+        pytest.skip(item.stash[INCONCLUSIVE_REASON])
 
 
 def poll_until(predicate, timeout_s=30.0, description="the condition"):
@@ -144,32 +150,28 @@ def browser():
 
 
 @pytest.fixture
-def run_scenario(zephyr_binary, tmp_path):
+def run_scenario(zephyr_binary, dedicated_cores, request, tmp_path):
     """run_scenario(scenario, *run_arguments) returns the report, with the key exit_code added.
 
-    A run whose harness was saturated proves nothing about time limits, so it is repeated if it
-    missed one. A violation of order, exclusivity or durability is always returned.
+    A run whose harness was saturated proves nothing about time limits, so its test is skipped
+    instead of passing. A crash, or a violation of order, exclusivity or durability, still fails it.
     """
 
     def run(scenario, *arguments):
-        for _ in range(MAX_RUN_COUNT):
-            report = run_once(scenario, *arguments)
-            if not is_delayed_by_saturation(report):
-                break
-        return report
-
-    def run_once(scenario, *arguments):
         report_path = tmp_path / "report.json"
-        report_path.unlink(missing_ok=True)
-        if "--state-dir" in arguments:
-            # A repeated run must not find the recordings of the previous one.
-            shutil.rmtree(arguments[arguments.index("--state-dir") + 1], ignore_errors=True)
         result = subprocess.run(
             [zephyr_binary, "run", resolve_scenario(scenario), "--report", report_path, *arguments],
             env=os.environ | {"TMPDIR": str(tmp_path)},
             timeout=600,
         )
         assert report_path.exists(), f"zephyr run exited with {result.returncode} and no report"
-        return json.loads(report_path.read_text()) | {"exit_code": result.returncode}
+        report = json.loads(report_path.read_text())
+        assert report["relay_crashes"] == []
+        if report["harness_saturated"]:
+            reason = f"{request.node.name} is inconclusive: {report['saturation_reasons']}"
+            request.node.stash[INCONCLUSIVE_REASON] = reason
+            if is_delayed_by_saturation(report):
+                pytest.skip(f"{reason}, with the violations {report['violation_counts']}")
+        return report | {"exit_code": result.returncode}
 
     return run

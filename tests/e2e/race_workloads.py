@@ -208,8 +208,10 @@ def test_message_rate_rises_and_falls(
         time.sleep(1)  # The mode changes after 0.5 s.
         expected_count = read_metric("edge_delivered_frames_total") + 10_000
         wait_until(lambda: deliver_frames() > expected_count)
-    print("inline iterations:", read_metric("edge_inline_iterations_total"))
+    inline_iteration_count = read_metric("edge_inline_iterations_total")
     stop_nodes(cluster, wait_until)
+    if inline_iteration_count == 0:
+        pytest.skip("inconclusive: the workers never moved to the control thread")
 
 
 def test_clients_of_every_protocol(

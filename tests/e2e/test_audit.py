@@ -1,8 +1,10 @@
-"""The audit of tests/audit on one machine: safety and progress under seeded faults, no timing."""
+"""The audit of tests/audit on one machine: every promise under seeded faults."""
 
 import asyncio
 import pathlib
 import sys
+
+import pytest
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[1]))
 
@@ -10,11 +12,12 @@ from audit import check_timing, local_audit, local_cluster, missed_keyframe, rep
 
 SEED = 8
 DURATION_S = 70
+MAX_CLIENT_LAG_S = 0.05 * DURATION_S
 FAILED_SITE = "sea"
 STREAM_NUMBERS = [0, 2, 4, 6, 8]
 
 
-def test_promises_hold_under_random_faults(zephyr_binary, tmp_path):
+def test_promises_hold_under_random_faults(zephyr_binary, dedicated_cores, tmp_path):
     with local_cluster.run_local_cluster(zephyr_binary, tmp_path, SEED) as relays:
         local_audit.run_local_audit(relays, tmp_path, SEED, STREAM_NUMBERS, DURATION_S, FAILED_SITE)
 
@@ -32,8 +35,19 @@ def test_promises_hold_under_random_faults(zephyr_binary, tmp_path):
         assert counts[name] > 0, f"the run has no {name}: {counts}"
     assert counts["confirmed_segments"] > counts["acknowledged_segments"]
 
+    result = report.check_directory(tmp_path, checks_timing=True, is_complete=True)
+    lag_s = result.measurements.maxima["client_lag_s"]
+    if lag_s > MAX_CLIENT_LAG_S:
+        pytest.skip(f"the audit's timing is inconclusive: its clients lagged for {lag_s} s")
+    violations = {r: v for r, v in result.violations.items() if not r.startswith("target/")}
+    assert set(violations) <= set(check_timing.KNOWN_ISSUE_RULES), violations
+    if violations:
+        pytest.xfail(f"known issues: {sorted(violations)}")
 
-def test_viewers_follow_a_takeover_after_missing_its_first_keyframe(zephyr_binary, tmp_path):
+
+def test_viewers_follow_a_takeover_after_missing_its_first_keyframe(
+    zephyr_binary, dedicated_cores, tmp_path
+):
     with local_cluster.run_local_cluster(zephyr_binary, tmp_path, SEED) as relays:
         history = asyncio.run(missed_keyframe.run_missed_keyframe(relays[0], relays[-1], tmp_path))
 
@@ -42,3 +56,14 @@ def test_viewers_follow_a_takeover_after_missing_its_first_keyframe(zephyr_binar
     assert list(violations) == []
     viewers = history.viewers.values()
     assert [viewer.protocol for viewer in viewers if viewer.decode_only_frames] == ["native"]
+
+    checker = check_timing.TimingChecker(history, measurements)
+    late_protocols = []
+    for viewer in viewers:
+        frames = [frame for frame in history.list_valid_frames(viewer) if frame["is_presented"]]
+        assert list(checker.check_deadline(viewer, frames)) == []
+        if list(checker.check_reconnects(viewer, frames)):
+            late_protocols.append(viewer.protocol)
+    assert "native" not in late_protocols
+    if late_protocols:
+        pytest.xfail(f"known issue: the viewers {late_protocols} follow after more than 2 s")

@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import struct
+import shutil
 import subprocess
 import time
 import urllib.parse
@@ -21,8 +22,11 @@ from media_tools import (
     encode_file,
     parse_checksums,
 )
+from scenario_tools import SOURCE_DIRECTORY
 
-RECENT_FFMPEG = os.environ.get("ZEPHYR_RECENT_FFMPEG")
+RECENT_FFMPEG = os.environ.get("ZEPHYR_RECENT_FFMPEG") or shutil.which(
+    SOURCE_DIRECTORY / "build/ffmpeg/bin/ffmpeg"
+)
 needs_recent_ffmpeg = pytest.mark.skipif(
     not RECENT_FFMPEG, reason="set ZEPHYR_RECENT_FFMPEG to the path of ffmpeg 8 or later"
 )

@@ -1,16 +1,14 @@
 """Live playback of broadcasts that jump, reset, pause, start their tracks apart, or end."""
 
 import concurrent.futures
-import contextlib
 import dataclasses
 import io
-import itertools
 import subprocess
 import time
 import urllib.request
 
 import pytest
-from http_tools import read_metrics
+from http_tools import count_durable_segments, fetch_json, fetch_status, read_metrics
 from media_tools import FFMPEG, FRAME_RATE, decode_track, encode_file
 from mpegts_player import open_mpegts_player
 from paced_publishers import (
@@ -56,11 +54,11 @@ def get_flv_url(relay):
 
 
 def read_broadcast(response):
-    """Return the tags of an HTTP-FLV response, up to a broadcast's end or a silence."""
-    tags = []
-    with response, contextlib.suppress(TimeoutError):
+    """Return the tags of an HTTP-FLV response that the edge ends after one broadcast."""
+    with response:
         response.read(FLV_HEADER_BYTES)
-        tags.extend(itertools.takewhile(lambda tag: not is_end_tag(tag), read_tags(response)))
+        tags = list(read_tags(response))
+    assert sum(map(is_end_tag, tags)) == 1
     return tags
 
 
@@ -83,11 +81,11 @@ def read_frames(response, kind, frame_count):
 
 
 @pytest.fixture
-def relay(start_relay):
-    """A relay that accepts claims, so that an SRT publisher's first keyframe does not expire."""
+def relay(start_relay, wait_until):
+    """A relay that has just become healthy, and has had no publisher."""
     instance = start_relay()
-    with RtmpPublisher(instance.create_publish_url("first")):
-        return instance
+    wait_until(lambda: fetch_status(f"{instance.get_http_url('admin')}/healthz") == 200)
+    return instance
 
 
 @pytest.fixture
@@ -259,6 +257,10 @@ def test_broadcast_that_ends_during_its_claim_is_recorded(start_cluster, wait_un
 
     expected_checksums = decode_track(tmp_path / "clip.flv", "v")
     wait_until(is_recorded_whole, timeout_s=15, description="every frame is recorded")
+    node = cluster.get_node("cgk")
+    url = f"{node['admin_url']}/v1/streams/{stream}/segments"
+    wait_until(lambda: not fetch_json(url)["single_region_segments"], timeout_s=15)
+    assert count_durable_segments(node, stream) > 0
 
 
 def test_truncated_messages_do_not_close_publisher(relay, executor, tmp_path):

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from http_tools import fetch_json
+from http_tools import fetch_json, read_metrics
 from media_tools import FFMPEG, decode_video, encode_clip, encode_file
 from scenario_tools import assert_promises_held, write_small_scenario
 
@@ -74,8 +74,13 @@ def test_recording_is_complete_after_publisher_edge_dies(
 
 
 def test_isolated_edge_reports_last_frames_as_gap(start_cluster, start_client, wait_until, clip):
-    cluster = start_cluster("small")
+    """The other edges are full, so the viewer cannot avoid the loss by a failover."""
+    cluster = start_cluster("small", "--set", "edge.workers=1", "--set", "edge.max_viewers=2")
     sides = [["cgk"], ["sin", "fra", "lon"]]
+    for node in map(cluster.get_node, sides[1]):
+        for _ in range(2):
+            start_client("watch", "--follow", "--edge", node["native_address"])
+        wait_until(lambda: read_metrics(node["admin_url"])["edge_viewers"] == 2)
     viewer = start_client("watch", "--edge", cluster.get_node("cgk")["native_address"])
     edge = cluster.get_node("lon")["native_address"]
     token = cluster.create_token(STREAM)
@@ -86,10 +91,7 @@ def test_isolated_edge_reports_last_frames_as_gap(start_cluster, start_client, w
     time.sleep(END_WATERMARK_DURATION_S)
     cluster.apply_fault(type="heal", sides=sides)
     assert_exit_code(viewer, 0)
-    published_count = re.search(r"published (\d+) frames", publisher.read_log())[1]
-    # The viewer misses no frame if the edge names an alternate edge as it becomes isolated.
-    expected_summary = rf"frames; [1-9]\d* in gaps|received {published_count} frames; 0 in gaps"
-    assert re.search(expected_summary, viewer.read_log())
+    assert re.search(r"frames; [1-9]\d* in gaps", viewer.read_log()), viewer.read_log()
 
 
 def test_full_edge_redirects_new_viewer(start_cluster, start_client, publish_stream, wait_until):

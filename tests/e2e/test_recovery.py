@@ -8,6 +8,8 @@ from scenario_tools import write_small_scenario
 STREAM = "europe.show"
 RESTART_TIME_S = 5
 DURATION_S = 16
+REGISTRAR_BOOT_SILENCE_MS = 2000
+MAX_RECONNECT_MS = 2000
 
 
 @pytest.mark.parametrize(
@@ -26,6 +28,12 @@ def test_simultaneous_restart_recovers_by_itself(run_scenario, tmp_path, disks):
     ]
     report = run_scenario(write_small_scenario(tmp_path, DURATION_S, events))
     assert report["promises"]["order"] and report["promises"]["durability"], report["violations"]
+    # The reconnect bound applies from when a quorum exists. The rest of the promise has no limit.
+    for violation in report["violations"]:
+        if violation["promise"] == "single_publisher":
+            assert violation["detail"].startswith("no frame of the reconnected publisher arrived")
+    assert report["reconnect_ms"]["max"] < REGISTRAR_BOOT_SILENCE_MS + MAX_RECONNECT_MS
+    assert report["frames"]["late"] == 0
     # Six streams of 2 s segments cannot reach this count before the restart.
     assert report["segments"]["acknowledged"] > 6 * (RESTART_TIME_S + 4) / 2
     assert report["segments"]["replayed"] > 0

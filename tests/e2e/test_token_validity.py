@@ -28,6 +28,22 @@ const onFrame = () => (sockets.at(-1).hasFrame = true);
 const options = { edgeUrls: [location.origin], stream, token, onFrame, usesWebTransport: false };
 import("/web/zephyr.js").then(({ Viewer }) => new Viewer(options));
 """
+# Collects the viewer's subscriptions, and the ports of its WebTransport sessions.
+WEBTRANSPORT_WATCH_SCRIPT = """
+const [stream, token] = arguments;
+window.ports = [];
+window.subscriptions = [];
+window.MessageChannel = class extends MessageChannel {
+  constructor() {
+    super();
+    ports.push(this.port1);
+  }
+};
+const onEdgeChange = (url, transport) => subscriptions.push({ transport });
+const onFrame = () => (subscriptions.at(-1).hasFrame = true);
+const options = { edgeUrls: [location.origin], stream, token, onFrame, onEdgeChange };
+import("/web/zephyr.js").then(({ Viewer }) => new Viewer(options));
+"""
 
 
 def sign_token(key, claims):
@@ -151,8 +167,9 @@ def test_publisher_and_viewer_fail_over_with_expired_tokens(
     assert "the token expired" in result.stderr
 
 
+@pytest.mark.parametrize("transport", ["websocket", "webtransport"])
 def test_browser_viewer_reconnects_with_expired_token(
-    start_relay, publish_stream, wait_until, browser, tmp_path
+    start_relay, publish_stream, wait_until, browser, tmp_path, transport
 ):
     (offset_path := tmp_path / "offset").write_text("0")
     relay = start_relay("auth.anonymous_play=false", f"clock.wall_offset_file={offset_path}")
@@ -160,9 +177,17 @@ def test_browser_viewer_reconnects_with_expired_token(
     claims = {"sub": STREAM, "scope": "play", "exp": time.time() + 60}
     token = sign_token((tmp_path / "token.key").read_bytes().strip(), claims)
     browser.get(relay.get_http_url())
-    browser.execute_script(WATCH_SCRIPT, STREAM, token)
-    wait_until(lambda: browser.execute_script("return window.sockets?.at(-1)?.hasFrame"))
+    if transport == "websocket":
+        browser.execute_script(WATCH_SCRIPT, STREAM, token)
+        wait_until(lambda: browser.execute_script("return window.sockets?.at(-1)?.hasFrame"))
+        list_name, close_script = "sockets", "sockets.at(-1).close()"
+    else:
+        browser.execute_script(WEBTRANSPORT_WATCH_SCRIPT, STREAM, token)
+        expected_state = {"transport": transport, "hasFrame": True}
+        wait_until(lambda: browser.execute_script("return subscriptions.at(-1)") == expected_state)
+        list_name = "subscriptions"
+        close_script = "ports.at(-1).onmessage({ data: { type: 'close', detail: 'reset' } })"
     offset_path.write_text("90000")
-    socket_count = browser.execute_script("sockets.at(-1).close(); return sockets.length")
-    script = f"return sockets.length > {socket_count} && sockets.at(-1).hasFrame"
+    count = browser.execute_script(f"const n = {list_name}.length; {close_script}; return n")
+    script = f"return {list_name}.length > {count} && {list_name}.at(-1).hasFrame"
     wait_until(lambda: browser.execute_script(script))

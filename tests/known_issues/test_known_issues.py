@@ -40,18 +40,10 @@ def list_script_parameters():
     ]
 
 
-def select_worker_cores():
-    """Return the cores of this pytest-xdist worker, which no other worker uses."""
-    index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
-    return sorted(os.sched_getaffinity(0))[index::worker_count]
-
-
 def run_script(path, log):
     """Return the exit code, or None after TIMEOUT_S. Ends the script's whole process group."""
-    cores = ",".join(map(str, select_worker_cores()))
     with subprocess.Popen(
-        ["taskset", "-c", cores, sys.executable, "-B", path],
+        [sys.executable, "-B", path],
         cwd=DIRECTORY.parents[1],
         stdin=subprocess.DEVNULL,
         stdout=log,
@@ -71,7 +63,7 @@ def run_script(path, log):
 
 
 @pytest.mark.parametrize("script_path", list_script_parameters())
-def test_known_issue(script_path, tmp_path):
+def test_known_issue(script_path, dedicated_cores, tmp_path):
     log_path = tmp_path / "script.log"
     with log_path.open("w") as log:
         exit_code = run_script(script_path, log)

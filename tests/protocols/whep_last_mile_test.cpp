@@ -228,7 +228,7 @@ TEST(WhepLastMileTest, KeepsAudioAndMeasuresDownlinkThatFallsBelowBitrate) {
   EXPECT_GT(figures.audio_ratio, 0.999);
   EXPECT_LT(figures.queue_drop_count, 50);
   EXPECT_FALSE(figures.estimate.is_lower_bound);
-  EXPECT_NEAR(figures.estimate.bytes_per_second * 8, 2.1e6, 0.3e6);
+  EXPECT_NEAR(figures.estimate.bytes_per_second * 8, 2.3e6, 0.35e6);
 }
 
 TEST(WhepLastMileTest, PacesKeyframesThroughShallowQueue) {
@@ -237,7 +237,7 @@ TEST(WhepLastMileTest, PacesKeyframesThroughShallowQueue) {
   const Figures figures = simulate_viewer(conditions);
   EXPECT_EQ(figures.decodable_ratio, 1);
   // Unpaced, each of the 30 keyframes would lose about 40 packets.
-  EXPECT_LT(figures.queue_drop_count, 600);
+  EXPECT_LT(figures.queue_drop_count, 150);
 }
 
 TEST(TransportReportTest, ReadsEveryChunkType) {

@@ -1,0 +1,29 @@
+# Tests that had been weakened
+
+Found by a review of the tests' history. Each was made strict again, with this result:
+
+| Test | Weakness | Now |
+| --- | --- | --- |
+| `run_scenario` | Repeated a saturated run, and passed an inconclusive one | One run on its own cores; an inconclusive one is a skip |
+| `test_audit.py` | No timing, last-frame or edge-list rules | All rules, unless its clients lag for over 5% of the run |
+| The audit's checker | Excused frames after an outage, 400 ms of SRT and 2 s of keyframe wait | Reports each under its own rule; the SRT one occurs in every run |
+| The audit's HTTP-FLV viewers, `node-faults`, `slow-node` | No stream affinity | With it; `test_default_clients.py` adds QUIC and publishers without keyframe requests |
+| The browser's expired token | No WebTransport | Both transports |
+| The isolated edge | Accepted a run without a gap | The other edges are full, so it requires the gap |
+| `WhepLastMileTest` | 600 queue drops, a lower estimate | The first bounds, which hold again |
+| `test_live_timeline.py` | An earlier publisher, an ignored timeout, no durability | Waits only for `/healthz`, requires the response's end and durable segments |
+| A whole cell's restart | No `single_publisher` | Requires exclusivity, and a reconnect within 2 s of the registrars' 2 s of boot silence; it took 2.3 and 2.4 s in all |
+| Enhanced RTMP, ffmpeg's WHIP | Always skipped | Run with conda-forge's ffmpeg |
+| Inline workers under ThreadSanitizer | Printed their count | A count of 0 is a skip |
+| Intra refresh | No B-frames | Plays from its start, but Chromium cannot seek in it: an expected failure |
+| Slow viewers of renditions | No `deadline` | No late frame, 99% for the fast viewer; the slow viewers' ratio is an expected failure |
+
+**Not fixed: slow viewers.** Behind 1.2 Mbit/s of TCP, viewers that join a stream of 1.5 and 0.45 Mbit/s lost frames for their
+first 3 to 6 s, and one got no frame for 3.8 s. They lost none afterward. No fix was attempted.
+
+**Freezes.** `max_picture_freeze_ms` is what a viewer sees. Without keyframe requests it equals `max_freeze_ms`: a light `slow-node`
+lost 7 of 32,499 frames, had a longest stall of 295 ms, and froze a picture for 1,568 ms. The testbed's `stall` still counts
+undecodable frames as progress, and so does the audit's for publishers without keyframe requests. Neither figure includes a
+freeze during an edge's failure.
+
+**Cost.** One more phase of `make test`, whose longest test takes 80 s.
