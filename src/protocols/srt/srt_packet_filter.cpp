@@ -32,7 +32,7 @@ void limit_flow_window(std::span<uint8_t> handshake) {
 
 }  // namespace
 
-thread_local SrtPacketFilter::PacketTiming SrtPacketFilter::last_packet_;
+thread_local SrtPacketFilter::PacketTiming SrtPacketFilter::last_packet;
 
 SrtPacketFilter& SrtPacketFilter::get_instance() {
   // Never destroyed, because libsrt's threads can outlive static objects.
@@ -52,7 +52,7 @@ void SrtPacketFilter::remove_descriptor(int descriptor) {
 
 void SrtPacketFilter::add_caller(SRTSOCKET socket) {
   const std::scoped_lock lock(mutex_);
-  callers_[socket] = {.handshake = last_packet_};
+  callers_[socket] = {.handshake = last_packet};
 }
 
 std::shared_ptr<const SrtCaller> SrtPacketFilter::retain_caller(SRTSOCKET socket) {
@@ -75,7 +75,7 @@ bool SrtPacketFilter::filter_packet(int descriptor, const SocketAddress& source,
   if (!descriptors_.contains(descriptor)) {
     return true;
   }
-  last_packet_ = {source, ntohl(header[timestamp_index]), srt_time_now()};
+  last_packet = {source, ntohl(header[timestamp_index]), srt_time_now()};
   const uint32_t type = ntohl(header[type_index]) >> 16;
   if (type == handshake_type) {
     limit_flow_window(body);
@@ -92,12 +92,12 @@ bool SrtPacketFilter::filter_packet(int descriptor, const SocketAddress& source,
   const bool is_data = (type & control_flag) == 0;
   const bool is_parity = is_data && (ntohl(header[message_index]) & message_number_mask) == 0;
   if (is_data && !is_parity && !entry.handshake_delay_us) {
-    const Duration delay(int64_t{last_packet_.timestamp_us} - entry.handshake.timestamp_us -
-                         (last_packet_.read_time_us - entry.handshake.read_time_us));
+    const Duration delay(int64_t{last_packet.timestamp_us} - entry.handshake.timestamp_us -
+                         (last_packet.read_time_us - entry.handshake.read_time_us));
     entry.handshake_delay_us = delay < min_handshake_delay ? 0 : delay.count();
   }
   const uint32_t delay_us = entry.handshake_delay_us.value_or(0);
-  header[timestamp_index] = htonl(last_packet_.timestamp_us - delay_us);
+  header[timestamp_index] = htonl(last_packet.timestamp_us - delay_us);
   // Parity covers the original timestamps, so a rebuilt packet would get an arbitrary one.
   return !is_parity || delay_us == 0;
 }

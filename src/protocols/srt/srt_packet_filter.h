@@ -67,7 +67,7 @@ class SrtPacketFilter {
     std::shared_ptr<SrtCaller> caller = std::make_shared<SrtCaller>();
   };
 
-  static thread_local PacketTiming last_packet_;
+  static thread_local PacketTiming last_packet;
 
   std::mutex mutex_;
   absl::flat_hash_set<int> descriptors_;
