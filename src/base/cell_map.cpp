@@ -200,7 +200,10 @@ Result<void> CellMap::validate_live_members(const CellSpec& next, const NetworkV
                                                : "the new member");
     }
   }
-  if (std::ranges::is_permutation(current.members, next.members) ||
+  // Recovery also completes from all other members, recovered or not.
+  const bool are_all_live = std::ranges::all_of(
+      next.members, [&](NodeId member) { return view.find_node_status(member).has_value(); });
+  if (std::ranges::is_permutation(current.members, next.members) || are_all_live ||
       (recovered_count >= get_recovery_quorum_size(next) &&
        next.members.size() - unavailable_labels.size() >= get_quorum_size(next))) {
     return {};

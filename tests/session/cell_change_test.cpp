@@ -126,6 +126,15 @@ TEST_F(CellChangeTest, RefusesAReloadThatLeavesNoQuorum) {
   EXPECT_TRUE(keeps_lease_for(publisher, 3s));
 }
 
+TEST_F(CellChangeTest, ReplacesADeadMemberWithoutWhichAnotherCannotRecover) {
+  cluster_.stop_node(registrar_c);
+  cluster_.restart_node(registrar_b);
+  cluster_.run_for(5s);
+  ASSERT_TRUE(cluster_.reload_members(registrar_a, 2, {registrar_a, registrar_b, third_edge}));
+  cluster_.run_for(5s);
+  expect_takeover(second_edge);
+}
+
 TEST(RandomCellChangeTest, KeepsTheRulesForAnySequenceOfFilesReloadsAndRestarts) {
   constexpr size_t node_count = 6;
   constexpr std::string_view stream = "home.phone";
