@@ -85,5 +85,18 @@ TEST_P(CapacityDropTest, KnownIssueLosesOnlyShedFramesWhenTheCapacityDrops) {
 INSTANTIATE_TEST_SUITE_P(Links, CapacityDropTest,
                          testing::Values(LinkShape{1, 20}, LinkShape{1, 125}, LinkShape{2, 40}));
 
+using LongDelayCapacityDropTest = CapacityDropTest;
+
+TEST_P(LongDelayCapacityDropTest, KnownIssuePaddingDoesNotReduceDelivery) {
+  workload.run_until(5s);
+  set_capacity(12);
+  const DeliveryCounts counts = count_frames(15s, 40s);
+  ASSERT_GT(counts.shed_count, 0);
+  // Without padding, about 182,000 viewer-frames are on time.
+  expect_known_issue([&] { EXPECT_GT(counts.on_time_count, 175'000); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, LongDelayCapacityDropTest, testing::Values(LinkShape{1, 125}));
+
 }  // namespace
 }  // namespace zephyr
