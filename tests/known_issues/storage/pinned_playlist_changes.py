@@ -1,0 +1,62 @@
+#!/usr/bin/python3
+"""A late segment changes earlier entries of a pinned playlist at another or a restarted edge.
+
+A player pins the playlist at site b. Segment 6 is stored after segments 7 to 10 have been listed.
+The player then reloads the same URL at site c, or with --restart at the restarted site b.
+--control stores the segments in order.
+"""
+
+import signal
+
+from storage_harness import (
+    Cluster,
+    encode_media,
+    encode_segment,
+    get_http,
+    get_playlist,
+    record_long_broadcast,
+    run_reproduction,
+    wait_until,
+)
+
+STREAM = "show"
+
+
+def run_test(directory, arguments):
+    cluster = Cluster(directory).start_relays()
+    connection, session = record_long_broadcast(cluster, "a", STREAM, 5, ends_broadcast=False)
+
+    def upload_segments(*indexes):
+        for index in indexes:
+            start_us = index * 2_000_000
+            frames = [encode_media(start_us, b"k", True),
+                      encode_media(start_us, b"a", is_audio=True),
+                      encode_media(start_us + 1_000_000, b"d"),
+                      encode_media(start_us + 1_600_000, b"a", is_audio=True)]
+            connection.upload_segment(index, encode_segment(STREAM, (*session, index), frames,
+                                                            2_000_000))
+            wait_until(lambda: (*session, index) in connection.acknowledged_keys, 20,
+                       f"segment {index} is acknowledged")
+
+    location = get_playlist(cluster, "b", STREAM)[2]
+    assert "pin=" in location
+
+    def list_entries(site):
+        status, body, _ = get_http(cluster[site].http_port, f"/replay/{STREAM}/{location}")
+        assert status == 200 and b"MEDIA-SEQUENCE:0\n" in body, (status, body)
+        return [line.split(".m4s")[0].rsplit("-", 1)[1] for line in body.decode().splitlines()
+                if ".m4s" in line]
+
+    upload_segments(5, *([6] if arguments.control else []), 7, 8, 9, 10)
+    first_entries = list_entries("b")
+    upload_segments(6, 11)
+    if arguments.restart:
+        cluster["b"].stop_relay(signal.SIGTERM)
+        cluster["b"].start_relay()
+        wait_until(cluster["b"].is_healthy, 30, "site b is healthy")
+    second_entries = list_entries("b" if arguments.restart else "c")
+    return (second_entries[:len(first_entries)] != first_entries,
+            f"one pinned URL: {' '.join(first_entries)}, then {' '.join(second_entries)}")
+
+
+run_reproduction(run_test, lambda parser: parser.add_argument("--restart", action="store_true"))
