@@ -3,6 +3,7 @@
 import os
 import pathlib
 import random
+import re
 import shutil
 import subprocess
 
@@ -39,6 +40,9 @@ def damage_randomly(path, kind, generator):
     size = path.stat().st_size
     if kind == "truncate":
         os.truncate(path, generator.randrange(size))
+    elif kind == "keys":
+        for match in re.finditer(b"session/", path.read_bytes()):
+            overwrite_bytes(path, match.start(), b"t")
     elif kind == "scatter":
         for _ in range(100):
             overwrite_bytes(path, generator.randrange(size), generator.randbytes(1))
@@ -146,7 +150,8 @@ def test_one_node_survives_metadata_damage(deployment, short_clip, is_running): 
         assert [stream for stream in STREAMS if generations[stream] <= earlier[stream]] == []
 
     deployment.start_relays()
-    for kind in ("scatter", "truncate", "range", "scatter"):
+    # Random damage can miss every entry, so the last round hits them.
+    for kind in ("scatter", "truncate", "range", "scatter", "keys"):
         publish_streams()
         if not is_running:
             deployment.kill_relays()
