@@ -132,7 +132,8 @@ def test_fast_start_presents_no_old_frame_and_needs_no_keyframe(
 ):
     path = tmp_path / "clip.flv"
     encode_marked_clip(path, 9, 192, 108, "-g 1000 -profile:v baseline")
-    relay = start_relay()
+    # Only a worker that already carries the stream has the frames for a fast start.
+    relay = start_relay("edge.workers=1")
     browser.get(f"{relay.get_http_url()}/live/{STREAM}")
     first_probe = DisplayProbe(browser)
     with publish_clip(path, relay.create_publish_url(STREAM)):

@@ -55,8 +55,8 @@ void NodeCore::prefetch_publishers(std::span<const EdgeCommand> commands) const 
 }
 
 void NodeCore::execute_command(WorkerIndex worker, const SetViewerCount& command, TimePoint now) {
-  const uint32_t total =
-      fan_out_.set_viewer_count(command.name.get_id(), worker, command.viewer_count, now);
+  const uint32_t total = fan_out_.set_viewer_count(
+      command.name.get_id(), worker, command.viewer_count, command.has_resumed_viewer, now);
   directory_.set_viewer_count(command.name, total, now);
   if (command.has_resumed_viewer) {
     directory_.expedite_watch(command.name.get_id(), now);

@@ -1,13 +1,15 @@
 #include "relay/core/worker_fan_out.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/prefetch.h"
 
 namespace zephyr {
 
 uint32_t WorkerFanOut::set_viewer_count(StreamId stream_id, WorkerIndex worker,
-                                        uint32_t viewer_count, TimePoint now) {
+                                        uint32_t viewer_count, bool has_resumed_viewer,
+                                        TimePoint now) {
   if (viewer_count == 0 && !streams_.contains(stream_id)) {
     return 0;
   }
@@ -24,10 +26,14 @@ uint32_t WorkerFanOut::set_viewer_count(StreamId stream_id, WorkerIndex worker,
     if (stream.state) {
       sink_.post_event(worker, *stream.state);
     }
-    if (now < stream.keyframe_deadline) {
-      for (const FramePtr& frame : stream.recent_frames) {
-        sink_.post_event(worker, FrameDelivered{frame});
-      }
+    stream.discard_expired_frames(now);
+    const std::deque<FramePtr>& recent = stream.recent_frames;
+    auto first = has_resumed_viewer ? recent.begin() : recent.end();
+    for (auto frame = recent.begin(); frame != recent.end() && !has_resumed_viewer; ++frame) {
+      first = (*frame)->media.is_keyframe ? frame : first;
+    }
+    for (const FramePtr& frame : std::ranges::subrange(first, recent.end())) {
+      sink_.post_event(worker, FrameDelivered{frame});
     }
   }
   uint32_t total = 0;
@@ -50,17 +56,8 @@ void WorkerFanOut::deliver_frame(const FramePtr& frame, TimePoint now) {
   }
   ++position->second.statistics.frame_count;
   position->second.statistics.frame_age = now - frame->ingest_time;
-  std::vector<FramePtr>& recent = position->second.recent_frames;
-  if (frame->media.is_keyframe) {
-    position->second.keyframe_deadline = frame->ingest_time + relay_frame_deadline;
-  }
-  if (frame->media.is_keyframe || now >= position->second.keyframe_deadline ||
-      recent.size() == max_recent_frame_count) {
-    recent.clear();
-  }
-  if (frame->media.is_keyframe || !recent.empty()) {
-    recent.push_back(frame);
-  }
+  position->second.recent_frames.push_back(frame);
+  position->second.discard_expired_frames(now);
   post_to_workers(position->second, FrameDelivered{frame});
 }
 
@@ -107,6 +104,14 @@ void WorkerFanOut::set_state_current(StreamId stream, bool is_current) {
 std::optional<DeliveryStatistics> WorkerFanOut::find_statistics(StreamId stream) const {
   const auto position = streams_.find(stream);
   return position == streams_.end() ? std::nullopt : std::optional(position->second.statistics);
+}
+
+void WorkerFanOut::Stream::discard_expired_frames(TimePoint now) {
+  while (!recent_frames.empty() &&
+         (recent_frames.size() > max_recent_frame_count ||
+          now - recent_frames.front()->ingest_time >= relay_frame_deadline)) {
+    recent_frames.pop_front();
+  }
 }
 
 void WorkerFanOut::post_to_workers(const Stream& stream, const CoreEvent& event) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -25,9 +26,10 @@ class WorkerFanOut {
   explicit WorkerFanOut(CoreEventSink& sink) : sink_(sink) {}
 
   /// A worker's first viewer gets the state, and the frames since a keyframe that is still within
-  /// the deadline. Returns the node's number of viewers of the stream.
+  /// the deadline; with `has_resumed_viewer`, all frames within it. Returns the node's number of
+  /// viewers of the stream.
   uint32_t set_viewer_count(StreamId stream, WorkerIndex worker, uint32_t viewer_count,
-                            TimePoint now);
+                            bool has_resumed_viewer, TimePoint now);
 
   /// The events of a stream are kept from `set_viewer_count` until this call.
   void release_stream(StreamId stream) { streams_.erase(stream); }
@@ -57,10 +59,10 @@ class WorkerFanOut {
     absl::InlinedVector<WorkerViewers, 2> workers;
     std::optional<StreamStateChanged> state;
     DeliveryStatistics statistics;
-    /// Empty, or a keyframe and every frame after it.
-    std::vector<FramePtr> recent_frames;
-    /// When the first of `recent_frames` expires.
-    TimePoint keyframe_deadline = TimePoint::min();
+    /// The newest frames since the last gap.
+    std::deque<FramePtr> recent_frames;
+
+    void discard_expired_frames(TimePoint now);
   };
 
   void post_to_workers(const Stream& stream, const CoreEvent& event);
