@@ -1,26 +1,27 @@
-# Padding damages the streams of a link that stays slow (open)
+# Padding damaged the streams of a link that stays slow
 
 **Found by** independent testing of [the capacity probe](bug-capacity-estimate-cannot-be-disproved.md).
 
-**Cause.** The padding rises until a report shows a queue. At a round trip of 250 ms even a queue of 100 ms has overflowed by then, about every 2 s,
-and retransmissions come too late. A smaller cause is the backlog term of `LinkMonitor::estimate_demand_ratio`: the drop saturates it, so a sufficient step of shedding is repeated.
+**Cause.** The padding rose until a report showed a queue. At a round trip of 250 ms even a queue of 100 ms has overflowed by then, about every 2 s,
+and retransmissions come too late. The estimate's own growth made the same mistake about every 9 s, as in 0.3.0: it rose to 35% above the capacity,
+although standing queues showed that the link was full.
 
-Real processes, 16 Mbit/s in 20 streams on 10 Mbit/s with 125 ms of delay, for 36 s. Each cell has the delivered frames, and the 6 s windows in which a stream was complete.
+**Fix.** Padding starts only after a `PacketTrain`, which fits into the queue, has arrived much faster than the estimate. A standing queue takes back the estimate's growth.
 
-| Build | Runs | Queue of 100 ms | Queue of 20 ms |
-| --- | --- | --- | --- |
-| 0.3.0 | 2 | 7,510 to 7,575; 28 to 29 | 5,063 to 5,081; 18 to 21 |
-| Padding and backlog term | 1 | 6,613; 3 | 3,695; 5 |
-| No backlog term | 1 | 6,941; 0 | 4,675; 10 |
-| No padding | 1 | 7,184; 22 | 4,773; 12 |
-| Neither | 1 | 7,698; 37 | 4,987; 16 |
-| Packet train | 3 | 7,034 to 7,192; 20 to 26 | 4,817 to 5,455; 13 to 18 |
-| Packet train, no backlog term | 3 | 7,535 to 7,657; 13 to 29 | 5,068 to 5,235; 18 to 21 |
+Real processes, 16 Mbit/s in 20 streams on 10 Mbit/s with 125 ms of delay, for 36 s, one run each. Each cell has the delivered frames, those lost without being shed,
+the 6 s windows in which a stream was complete, and the time from the capacity's return to the last gap.
 
-**Attempts.** Doubling the pause between probes up to 8 s gave 6,917; 12 and 4,514; 8, and broke two cases of `CapacityDropTest`.
+| Build | Queue of 100 ms | Queue of 20 ms |
+| --- | --- | --- |
+| 0.3.0 | 9,336; 221; 28; over 9 s | 4,823; 2,842; 6; over 9 s |
+| Padding alone | 8,818; 225; 2; 4.0 s | 5,046; 350; 2; 5.5 s |
+| Fixed | 9,412; 0; 57; 3.7 s | 6,565; 9; 31; 3.7 s |
 
-In the second attempt, padding started only after a packet train, of 10 ms at the site's estimate, had arrived at 1.3 times that estimate. Trains used 2% of a channel's rate,
-media waited 10 ms after each, and their loss was not counted. With the backlog term disabled on degraded links, it passed the test below, but failed
-`RestoresEveryStreamSoonAfterTheCapacityReturns` with two nodes per site and `DeliversTheKeptStreamsWhileTheCapacityStaysLow` at 125 ms. Those failures are not analyzed.
+Rejected: doubling the pause between probes delayed the recovery, and trains alone left the overflows of the growth.
 
-**Test.** `LongDelayCapacityDropTest.KnownIssuePaddingDoesNotReduceDelivery`, an expected failure.
+**Cost.** 3% of a degraded link, and 10 ms of delay for the packets behind a train. Where jitter hides a train's rate, the recovery starts after 10 s.
+
+**Limit.** The sum of many channels' estimates is noisy. In the simulator, with 20 Mbit/s on 12 and 125 ms, sites of four nodes lost 9,898 viewer-frames without
+shedding them, and delivered 129,667 (before: 30,866 and 88,954). Sites of two lost 4,611 and delivered 127,670 (before: 5,870 and 151,992); that varies by 20% with any change.
+
+**Tests.** `LongDelayCapacityDropTest.PaddingDoesNotReduceDelivery` had 157,731 viewer-frames on time, and has 185,520. `SheddingChannelTest` covers one channel.

@@ -55,7 +55,7 @@ struct LaneCapacity {
   LaneId lane;
   double capacity_bps = 0;
   /// See `Channel::set_capacity`.
-  bool is_link_degraded = false;
+  std::optional<double> degraded_link_bps;
   bool is_link_shedding = false;
 
   bool operator==(const LaneCapacity&) const = default;

@@ -1,6 +1,7 @@
 #include "link/capacity_estimator.h"
 
 #include <cmath>
+#include <utility>
 
 namespace zephyr {
 namespace {
@@ -22,6 +23,9 @@ constexpr double disproof_factor = 1.2;
 constexpr double drain_factor = 0.93;
 constexpr Duration limit_hold_time = 2s;
 constexpr double limit_growth_per_second = 1.05;
+/// A standing queue takes back the growth at this multiple of its rate, before the queue overflows.
+/// So the limit still rises on a link that has one for under a sixth of the time.
+constexpr int growth_reversal_factor = 5;
 
 }  // namespace
 
@@ -33,11 +37,16 @@ bool CapacityEstimator::add_sample(const DeliverySample& sample, Duration schedu
     base_delay_.emplace(base_delay_period, delay, now);
   }
   base_delay_->add_sample(delay, now);
-  if (delay - base_delay_->get_minimum() - scheduling_margin <= standing_queue_delay) {
+  queue_delay_ = delay - base_delay_->get_minimum();
+  if (queue_delay_ - scheduling_margin <= standing_queue_delay) {
     queue_free_send_time_ = sample.send_time;
     is_draining_ = is_draining_ && sample.send_time < reduction_time_;
   }
   has_standing_queue_ = sample.send_time - queue_free_send_time_ > min_standing_queue_duration;
+  const Duration elapsed = sample.send_time - std::exchange(last_send_time_, sample.send_time);
+  if (has_standing_queue_ && growth_start_time_ < now) {
+    growth_start_time_ = std::min(growth_start_time_ + (1 + growth_reversal_factor) * elapsed, now);
+  }
   if (!is_draining_ && !is_confirmed_) {
     discard_limit();
   }
@@ -105,6 +114,7 @@ bool CapacityEstimator::reduce_limit(const Interval& interval, TimePoint now) {
   }
   limit_bps_ = drain_factor * interval.delivered_bps / base_delivery_ratio_.get_mean();
   reduction_time_ = now;
+  growth_start_time_ = now + limit_hold_time;
   is_draining_ = true;
   unverified_reduction_ = interval;
   return true;
@@ -116,11 +126,10 @@ void CapacityEstimator::discard_limit() {
 }
 
 double CapacityEstimator::get_limit_bps(TimePoint now) const {
-  if (std::isinf(limit_bps_) || now < reduction_time_ + limit_hold_time) {
+  if (std::isinf(limit_bps_) || now < growth_start_time_) {
     return limit_bps_;
   }
-  return limit_bps_ *
-         std::pow(limit_growth_per_second, to_seconds(now - reduction_time_ - limit_hold_time));
+  return limit_bps_ * std::pow(limit_growth_per_second, to_seconds(now - growth_start_time_));
 }
 
 }  // namespace zephyr

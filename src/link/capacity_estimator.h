@@ -29,6 +29,8 @@ class CapacityEstimator {
   [[nodiscard]] double get_limit_bps(TimePoint now) const;
   /// True from a reduction until the queue that caused it is gone.
   [[nodiscard]] bool is_draining() const { return is_draining_; }
+  /// How long the newest acknowledged datagram waited on the link.
+  [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
   /// The send time of the newest acknowledged datagram that met no queue.
   [[nodiscard]] TimePoint get_queue_free_send_time() const { return queue_free_send_time_; }
   /// The later ones have met a queue for longer than jitter explains.
@@ -61,9 +63,13 @@ class CapacityEstimator {
   double limit_bps_ = std::numeric_limits<double>::infinity();
   bool is_confirmed_ = false;
   bool is_draining_ = false;
+  Duration queue_delay_{};
   TimePoint queue_free_send_time_;
   bool has_standing_queue_ = false;
   TimePoint reduction_time_ = TimePoint::min();
+  /// The limit has grown since this time.
+  TimePoint growth_start_time_;
+  TimePoint last_send_time_;
   /// The cause of the last reduction, while no uncongested interval has confirmed its effect.
   std::optional<Interval> unverified_reduction_;
 };

@@ -6,8 +6,9 @@ namespace {
 /// The base rate plus the padding grows by a factor of e in this time. The queue that builds until
 /// the first report of it is then under 100 ms at a round trip of 250 ms.
 constexpr Duration growth_time_constant = 1s;
-/// From the end of a queue to the next probe.
-constexpr Duration probe_pause = 500ms;
+/// From the end of a queue to padding without a fast train, which jitter or a slow interface can
+/// prevent. On a link that is still slow, the growth of the estimate causes a queue before that.
+constexpr Duration probe_pause = 10s;
 /// The padding starts at this share of the base rate, which fits below the shed target's headroom.
 constexpr double initial_padding_ratio = 0.05;
 /// Enough to disprove the pacing rate without any other traffic.
@@ -15,10 +16,23 @@ constexpr double max_padding_ratio = 2;
 
 }  // namespace
 
+CapacityProbe::CapacityProbe(double train_phase, TimePoint now)
+    : train_(train_phase, now), pacer_(now), next_start_time_(now + probe_pause) {}
+
+void CapacityProbe::add_sample(const DeliverySample& sample, uint64_t end_sequence,
+                               Duration queue_delay, TimePoint now) {
+  if (train_.add_sample(sample, end_sequence, queue_delay)) {
+    next_start_time_ = now;
+  }
+}
+
 void CapacityProbe::update_conditions(const Conditions& conditions, TimePoint now) {
   if (conditions.has_standing_queue) {
     next_start_time_ = now + probe_pause;
   }
+  const bool sends_trains =
+      conditions.is_needed && !conditions.has_standing_queue && now < next_start_time_;
+  train_.update_rates(sends_trains ? conditions.channel_bps : 0, conditions.link_bps, now);
   if (!conditions.is_needed || now < next_start_time_) {
     start_time_.reset();
     delivered_bps_ = 0;
@@ -26,7 +40,7 @@ void CapacityProbe::update_conditions(const Conditions& conditions, TimePoint no
   }
   if (!start_time_) {
     start_time_ = now;
-    base_bps_ = conditions.base_bps;
+    base_bps_ = conditions.link_bps;
     pacer_ = Pacer(now);
   }
   pacer_.refill_tokens(compute_padding_bps(now, conditions.capacity_bps), now);

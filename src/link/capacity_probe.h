@@ -3,12 +3,15 @@
 #include <optional>
 
 #include "link/pacer.h"
+#include "link/packet_train.h"
 
 namespace zephyr {
 
 /// Supplies the load that can disprove a capacity estimate, which shedding and pacing otherwise
-/// keep the traffic below. Padding rises until a queue appears on the link, and starts again from
-/// zero after a pause. All channels of a link see that queue, so their padding ends together.
+/// keep the traffic below. Padding rises until a queue appears on the link. All channels of a link
+/// see that queue, so their padding ends together. On a long link it has overflowed by then, so
+/// padding starts only with evidence against the estimate: a `PacketTrain`, or a long time without
+/// a queue.
 class CapacityProbe {
  public:
   struct Conditions {
@@ -18,15 +21,23 @@ class CapacityProbe {
     bool has_standing_queue = false;
     /// See `CapacityEstimator::get_queue_free_send_time`.
     TimePoint queue_free_send_time;
-    /// The rate from which the padding grows.
-    double base_bps = 0;
+    /// The site's estimate of the link's capacity.
+    double link_bps = 0;
+    /// This channel's part of that estimate.
+    double channel_bps = 0;
     /// The channel's pacing rate.
     double capacity_bps = 0;
   };
 
-  explicit CapacityProbe(TimePoint now) : pacer_(now) {}
+  /// See `PacketTrain` for `train_phase`.
+  CapacityProbe(double train_phase, TimePoint now);
 
   void update_conditions(const Conditions& conditions, TimePoint now);
+  /// See `PacketTrain::add_sample`.
+  void add_sample(const DeliverySample& sample, uint64_t end_sequence, Duration queue_delay,
+                  TimePoint now);
+
+  [[nodiscard]] PacketTrain& get_train() { return train_; }
 
   [[nodiscard]] bool can_send() const { return start_time_ && pacer_.can_send(); }
   void record_padding(size_t wire_bytes) { pacer_.consume_tokens(wire_bytes); }
@@ -38,9 +49,10 @@ class CapacityProbe {
  private:
   [[nodiscard]] double compute_padding_bps(TimePoint send_time, double capacity_bps) const;
 
+  PacketTrain train_;
   Pacer pacer_;
   std::optional<TimePoint> start_time_;
-  TimePoint next_start_time_ = TimePoint::min();
+  TimePoint next_start_time_;
   double base_bps_ = 0;
   double delivered_bps_ = 0;
 };

@@ -80,10 +80,10 @@ class Channel::Implementation {
     capacity_limit_bps_ = HUGE_VAL;
     if (session_) {
       CapacityEstimator& estimator = session_->get_capacity_estimator();
-      estimator.set_confirmed(is_link_degraded_);
-      session_->set_withholding_traffic(
-          is_link_degraded_ &&
-          (is_link_shedding_ || queue_.get_queued_bytes(TrafficClass::storage) > 0));
+      estimator.set_confirmed(degraded_link_bps_.has_value());
+      const bool is_withholding_traffic =
+          is_link_shedding_ || queue_.get_queued_bytes(TrafficClass::storage) > 0;
+      session_->set_probed_capacity(is_withholding_traffic ? degraded_link_bps_.value_or(0) : 0);
       is_draining_queue_ = estimator.is_draining();
       capacity_limit_bps_ = std::max(estimator.get_limit_bps(now), min_capacity_bps);
     }
@@ -99,7 +99,7 @@ class Channel::Implementation {
   std::optional<BootId> neighbor_boot_id_;
   ChannelUsage usage_;
   double configured_capacity_bps_ = 0;
-  bool is_link_degraded_ = false;
+  std::optional<double> degraded_link_bps_;
   bool is_link_shedding_ = false;
   bool is_draining_queue_ = false;
   double capacity_limit_bps_ = HUGE_VAL;
@@ -191,9 +191,10 @@ std::vector<OutgoingPacket> Channel::take_second_path_packets() {
   return implementation_->queue_.take_second_path_packets();
 }
 
-void Channel::set_capacity(double capacity_bps, bool is_link_degraded, bool is_link_shedding) {
+void Channel::set_capacity(double capacity_bps, std::optional<double> degraded_link_bps,
+                           bool is_link_shedding) {
   implementation_->is_link_shedding_ = is_link_shedding;
-  implementation_->is_link_degraded_ = is_link_degraded;
+  implementation_->degraded_link_bps_ = degraded_link_bps;
   implementation_->configured_capacity_bps_ = std::max(capacity_bps, min_capacity_bps);
 }
 
@@ -256,7 +257,7 @@ ChannelMeasurements Channel::get_measurements() const {
     measurements.capacity_bps = std::min(measurements.capacity_bps, self.capacity_limit_bps_);
   }
   if (self.capacity_limit_bps_ <
-      (self.is_link_degraded_ ? HUGE_VAL : self.configured_capacity_bps_)) {
+      (self.degraded_link_bps_ ? HUGE_VAL : self.configured_capacity_bps_)) {
     measurements.bottleneck_bps = self.capacity_limit_bps_;
   }
   measurements.spare_capacity_bps =

@@ -79,10 +79,10 @@ class Channel {
   /// packet is returned once.
   std::vector<OutgoingPacket> take_second_path_packets();
 
-  /// Sets the pacing rate: this channel's share of the link. `is_link_degraded` says that the site
-  /// has confirmed a bottleneck, and has divided the measured capacity and not the configured one.
+  /// Sets the pacing rate: this channel's share of the link. `degraded_link_bps` is the capacity
+  /// of a bottleneck that the site has confirmed, and has divided in place of the configured one.
   /// While such a link sheds streams or has storage packets waiting, padding tests that capacity.
-  void set_capacity(double capacity_bps, bool is_link_degraded = false,
+  void set_capacity(double capacity_bps, std::optional<double> degraded_link_bps = std::nullopt,
                     bool is_link_shedding = false);
 
   /// Gives a new channel the link's one-way delay without queues, so that it does not take a queue

@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/overload_thresholds.h"
+#include "base/unit_interval.h"
 
 namespace zephyr {
 namespace {
@@ -23,8 +24,8 @@ constexpr Duration local_pause_threshold = 10ms;
 constexpr Duration max_queue_delay = 40ms;
 /// Hold time of the overload state, since the queues of a saturated host are intermittent.
 constexpr Duration overload_hold_time = 2s;
-/// The padding of an idle channel without an estimate of its own grows from this rate.
-constexpr double min_padding_base_bps = 100e3;
+/// An idle channel without an estimate of its own sends packet trains as if it had this rate.
+constexpr double min_probing_channel_bps = 100e3;
 
 /// Below this rate most prompt reports would acknowledge only one or two datagrams.
 constexpr double thin_channel_bps = 6e6;
@@ -35,6 +36,11 @@ constexpr Duration urgency_duration = 1s;
 std::optional<int> find_key_lifetime_bits(const ChannelConfig& config,
                                           const SessionParameters& parameters) {
   return parameters.rotates_keys ? std::optional(config.key_lifetime_bits) : std::nullopt;
+}
+
+double compute_train_phase(const ChannelIdentity& identity) {
+  return to_unit_interval(uint64_t{pack_node_id(identity.local_node)} << 32 |
+                          uint64_t{pack_node_id(identity.neighbor)} << 8 | identity.lane);
 }
 
 Duration get_report_interval(const ChannelConfig& config, ProbeMode mode) {
@@ -56,7 +62,7 @@ LinkSession::LinkSession(const ChannelConfig& config, const ChannelIdentity& ide
       queue_sample_{.delay = delay_.get_queue_delay(parameters.first_sample),
                     .send_time = now - delay_.get_round_trip_time(),
                     .delayed_send_time = now - delay_.get_round_trip_time()},
-      capacity_probe_(now),
+      capacity_probe_(compute_train_phase(identity), now),
       sender_({config, identity, sink, queue, counters, delay_},
               {parameters.send_key, find_key_lifetime_bits(config, parameters)}, now),
       failure_detector_(config, now),
@@ -123,6 +129,7 @@ void LinkSession::handle_report(const Report& report, TimePoint arrival_time, Ti
                      .delayed_send_time = arrival_time - delays.get_round_trip_time()};
     counters_.capacity_reductions +=
         capacity_.add_sample(*sample, get_scheduling_margin(), now) ? 1 : 0;
+    capacity_probe_.add_sample(*sample, report.end_sequence, capacity_.get_queue_delay(), now);
   }
 }
 
@@ -270,7 +277,7 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
     overload_end_ = now + overload_hold_time;
   }
   const bool is_overloaded = now < overload_end_ || measurements.queue_delay > max_queue_delay;
-  const bool allows_delayed_feedback = now >= urgency_end_ &&
+  const bool allows_delayed_feedback = now >= urgency_end_ && probed_capacity_bps_ == 0 &&
                                        measurements.sent_bps < thin_channel_bps &&
                                        measurements.loss_ratio <= elevated_loss_ratio;
   const bool is_report_due = now >= get_report_time() || has_new_usage ||
@@ -290,11 +297,12 @@ void LinkSession::advance_time(const ChannelMeasurements& measurements, ChannelU
       std::max(timeout, delay_.get_round_trip_time() + config_.retransmission_margin);
   sender_.send_symbols(measurements, {retransmission_delay, is_overloaded}, now);
   capacity_probe_.update_conditions(
-      {.is_needed = is_withholding_traffic_ && get_state() == ChannelState::up && !is_host_late,
+      {.is_needed = probed_capacity_bps_ > 0 && get_state() == ChannelState::up && !is_host_late,
        .has_standing_queue = capacity_.has_standing_queue(),
        .queue_free_send_time = capacity_.get_queue_free_send_time(),
-       .base_bps = measurements.bottleneck_bps.value_or(
-           std::max(measurements.sent_bps, min_padding_base_bps)),
+       .link_bps = probed_capacity_bps_,
+       .channel_bps = measurements.bottleneck_bps.value_or(
+           std::max(measurements.sent_bps, min_probing_channel_bps)),
        .capacity_bps = measurements.capacity_bps},
       now);
   sender_.send_padding(capacity_probe_, now);

@@ -53,8 +53,8 @@ class LinkSession {
     return loss;
   }
   [[nodiscard]] CapacityEstimator& get_capacity_estimator() { return capacity_; }
-  /// Enables the `CapacityProbe`.
-  void set_withholding_traffic(bool is_withholding) { is_withholding_traffic_ = is_withholding; }
+  /// Makes the `CapacityProbe` test the site's estimate `link_bps`; 0 disables it.
+  void set_probed_capacity(double link_bps) { probed_capacity_bps_ = link_bps; }
   [[nodiscard]] double get_padding_bps() const { return capacity_probe_.get_delivered_bps(); }
   [[nodiscard]] bool is_unused_at_both_ends() const {
     return sent_flags_.is_unused && received_flags_.is_unused;
@@ -81,7 +81,7 @@ class LinkSession {
   QueueSample queue_sample_;
   CapacityEstimator capacity_;
   CapacityProbe capacity_probe_;
-  bool is_withholding_traffic_ = false;
+  double probed_capacity_bps_ = 0;
   SessionSender sender_;
   FailureDetector failure_detector_;
   ReportWriter report_writer_;

@@ -23,6 +23,10 @@ class Pacer {
 
   void consume_tokens(size_t bytes) { tokens_ -= static_cast<double>(bytes); }
   void refund_tokens(size_t bytes) { tokens_ += static_cast<double>(bytes); }
+  /// Nothing leaves for `duration` after the last refill.
+  void pause_sending(Duration duration) {
+    tokens_ = std::min(tokens_, 0.0) - bytes_per_second_ * to_seconds(duration);
+  }
 
   [[nodiscard]] bool can_send() const { return tokens_ >= 0; }
 

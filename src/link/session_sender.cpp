@@ -67,14 +67,26 @@ void SessionSender::send_padding(CapacityProbe& probe, TimePoint now) {
   const size_t plaintext_size =
       block_header_bytes + get_symbol_capacity(history_.get_path_mtu().get_datagram_bytes());
   const size_t wire_size = get_wire_size(plaintext_size);
-  while (probe.can_send()) {
+  const auto send_padding_datagram = [&] {
     // Parity of block 0, like an MTU probe.
     send_datagram(DatagramType::parity, plaintext_size, now,
                   [&](uint8_t* output, SentDatagram&) { std::fill_n(output, plaintext_size, 0); });
     // Padding must exceed the pacing rate, and must not delay the packets within it.
     pacer_.refund_tokens(wire_size);
-    probe.record_padding(wire_size);
     dependencies_.counters.padding_bytes += wire_size;
+  };
+  while (probe.can_send()) {
+    send_padding_datagram();
+    probe.record_padding(wire_size);
+  }
+  if (const size_t due_bytes = probe.get_train().get_due_bytes(); due_bytes > 0) {
+    size_t sent_bytes = 0;
+    for (; sent_bytes < due_bytes; sent_bytes += wire_size) {
+      send_padding_datagram();
+    }
+    probe.get_train().record_train(sent_bytes, history_.get_next_sequence(), now);
+    // A report dates only the newest datagram, which must be the train's last.
+    pacer_.pause_sending(PacketTrain::duration);
   }
 }
 

@@ -161,8 +161,8 @@ DetourPlanner& Router::get_planner() {
   return components_->detours;
 }
 
-bool Router::is_link_degraded(SiteId neighbor) const {
-  return components_->advertiser.find_degraded_capacity_bps(neighbor).has_value();
+std::optional<double> Router::find_degraded_capacity_bps(SiteId neighbor) const {
+  return components_->advertiser.find_degraded_capacity_bps(neighbor);
 }
 
 bool Router::is_link_shedding(SiteId neighbor) const {

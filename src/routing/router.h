@@ -93,8 +93,8 @@ class Router final : public NetworkView {
   /// The pacing limit of the channel to `peer` in a linked site: the link's configured capacity,
   /// divided by demand among the site's nodes and then among this node's channels.
   [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
-  /// Whether the site advertises less than the configured capacity towards `neighbor`.
-  [[nodiscard]] bool is_link_degraded(SiteId neighbor) const;
+  /// The capacity that the site advertises towards `neighbor`, if it is below the configured one.
+  [[nodiscard]] std::optional<double> find_degraded_capacity_bps(SiteId neighbor) const;
   [[nodiscard]] bool is_link_shedding(SiteId neighbor) const;
 
   [[nodiscard]] RoutingSnapshot take_snapshot() const;

@@ -87,7 +87,8 @@ class SoleChannelTest : public ChannelTest {
     for (Duration elapsed{}; elapsed < duration; elapsed += 50ms) {
       rate_mbps > 0 ? run_traffic(rate_mbps, 50ms) : link->run_for(50ms);
       const double estimate_bps = get_sender().get_measurements().bottleneck_bps.value_or(200e6);
-      get_sender().set_capacity(std::min(estimate_bps, 200e6), estimate_bps < 200e6);
+      get_sender().set_capacity(std::min(estimate_bps, 200e6),
+                                estimate_bps < 200e6 ? std::optional(estimate_bps) : std::nullopt);
     }
   }
 };
@@ -117,6 +118,53 @@ TEST_F(SoleChannelTest, LiftsTheCapacityLimitOnceTheLinkDeliversMore) {
   EXPECT_FALSE(get_sender().get_measurements().bottleneck_bps);
 }
 
+class SheddingChannelTest : public ChannelTest {
+ protected:
+  void confirm_bottleneck(double jitter_ms) {
+    start_link({.delay_ms = 125, .jitter_ms = jitter_ms, .capacity_mbps = 200});
+    run_traffic(40, 1s);
+    change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 20; });
+    run_traffic(40, 700ms);
+    ASSERT_TRUE(get_sender().get_measurements().bottleneck_bps);
+    run_shed_traffic(2s);
+  }
+
+  /// Offers 90% of the estimate, as a site that sheds does. Returns when the estimate has ended.
+  void run_shed_traffic(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 50ms) {
+      const std::optional<double> estimate_bps = get_sender().get_measurements().bottleneck_bps;
+      if (!estimate_bps) {
+        return;
+      }
+      get_sender().set_capacity(*estimate_bps, estimate_bps, true);
+      run_traffic(0.9 * *estimate_bps / 1.1e6, 50ms);
+    }
+  }
+};
+
+TEST_F(SheddingChannelTest, OverflowsNoQueueOfALinkThatStaysSlow) {
+  confirm_bottleneck(2);
+  const LinkCounters& counters = link->ends[0].outgoing_model.get_counters();
+  const uint64_t initial_drop_count = counters.queue_drop_count;
+  run_shed_traffic(4s);
+  EXPECT_GT(get_sender().get_counters().padding_bytes, 0);
+  EXPECT_EQ(counters.queue_drop_count, initial_drop_count);
+}
+
+TEST_F(SheddingChannelTest, DisprovesTheEstimateSoonAfterTheCapacityReturns) {
+  confirm_bottleneck(2);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 200; });
+  run_shed_traffic(2s);
+  EXPECT_FALSE(get_sender().get_measurements().bottleneck_bps);
+}
+
+TEST_F(SheddingChannelTest, DisprovesTheEstimateAlthoughJitterHidesTheRateOfPacketTrains) {
+  confirm_bottleneck(13);
+  change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 200; });
+  run_shed_traffic(12s);
+  EXPECT_FALSE(get_sender().get_measurements().bottleneck_bps);
+}
+
 TEST_F(ChannelTest, EndsAnUnconfirmedCapacityLimitWithItsQueue) {
   start_link({.delay_ms = 40, .capacity_mbps = 200});
   run_traffic(40, 1s);
@@ -133,7 +181,7 @@ TEST_F(ChannelTest, PacesAtItsShareOfAConfirmedBottleneck) {
   run_traffic(40, 1s);
   change_conditions([](LinkConditions& conditions) { conditions.capacity_mbps = 20; });
   run_traffic(40, 500ms);
-  get_sender().set_capacity(22e6, true);
+  get_sender().set_capacity(22e6, 22e6);
   link->run_for(1s);
   EXPECT_THAT(get_sender().get_measurements().bottleneck_bps, testing::Optional(testing::Lt(20e6)));
   EXPECT_EQ(get_sender().get_measurements().capacity_bps, 22e6);

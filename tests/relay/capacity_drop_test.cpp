@@ -87,13 +87,14 @@ INSTANTIATE_TEST_SUITE_P(Links, CapacityDropTest,
 
 using LongDelayCapacityDropTest = CapacityDropTest;
 
-TEST_P(LongDelayCapacityDropTest, KnownIssuePaddingDoesNotReduceDelivery) {
+TEST_P(LongDelayCapacityDropTest, PaddingDoesNotReduceDelivery) {
   workload.run_until(5s);
   set_capacity(12);
   const DeliveryCounts counts = count_frames(15s, 40s);
   ASSERT_GT(counts.shed_count, 0);
   // Without padding, about 182,000 viewer-frames are on time.
-  expect_known_issue([&] { EXPECT_GT(counts.on_time_count, 175'000); });
+  EXPECT_GT(counts.on_time_count, 175'000);
+  EXPECT_LT(counts.missed_count - counts.shed_count, counts.on_time_count / 1000);
 }
 
 INSTANTIATE_TEST_SUITE_P(Links, LongDelayCapacityDropTest, testing::Values(LinkShape{1, 125}));

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "link/capacity_estimator.h"
+
+namespace zephyr {
+
+/// Tests a link's capacity estimate with short bursts of padding. A burst fits into the queue of a
+/// link that has only the estimated capacity, so the test causes no loss there.
+class PacketTrain {
+ public:
+  /// A train's transmission time at the estimated capacity.
+  static constexpr Duration duration = 10ms;
+
+  /// `phase`, in [0, 1), separates the trains of the channels that share a link.
+  PacketTrain(double phase, TimePoint now);
+
+  /// `channel_bps` is this channel's part of the estimate `link_bps`; 0 sends no trains.
+  void update_rates(double channel_bps, double link_bps, TimePoint now);
+
+  /// The wire bytes of the train that is due, or 0.
+  [[nodiscard]] size_t get_due_bytes() const;
+  /// `end_sequence` follows the train's last datagram.
+  void record_train(size_t wire_bytes, uint64_t end_sequence, TimePoint now);
+
+  /// `sample` describes the datagram before `end_sequence`, which waited `queue_delay` on the link.
+  /// Returns true if it shows that the last train arrived much faster than the estimate allows.
+  bool add_sample(const DeliverySample& sample, uint64_t end_sequence, Duration queue_delay);
+
+ private:
+  struct SentTrain {
+    size_t wire_bytes = 0;
+    uint64_t end_sequence = 0;
+    TimePoint send_time;
+  };
+
+  double link_bps_ = 0;
+  /// The part of the interval between two trains that has elapsed.
+  double phase_;
+  bool is_enabled_ = false;
+  TimePoint update_time_;
+  std::optional<SentTrain> unacknowledged_train_;
+  /// The cumulative loss before that train.
+  int64_t previous_lost_bytes_ = 0;
+};
+
+}  // namespace zephyr
