@@ -8,6 +8,4 @@
 
 **Cost.** After a brief failure, replay uses a more distant holder for that minute.
 
-**Still open.** The hung disk is not reported (`hung_disk_unreported`); no fix has been tried.
-
 **Test.** `ListingCheckTest.HolderWithHungDiskDelaysOnlyOneFetch`.

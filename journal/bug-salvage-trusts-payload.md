@@ -13,5 +13,9 @@ close that case, but would lose the rest of each file whose first blocks are ove
 
 **Test.** `RepairTest.SalvagedSegmentDoesNotReplaceRecordWithValidHeader`.
 
-**Further fix.** The newest file's summary now has every synced record, and salvage skips the blocks inside them. The bug remains only
-if the summary is lost too. `SegmentLogTest.SalvagesNoSegmentFromAPayload` shows both cases.
+**Further fix.** The newest file's summary now has every synced record, and salvage skips the blocks inside them. The manifest has each
+file's number beside its salt, so the tags still find the records behind a damaged file header (`SegmentLogTest.SalvagesNoSegmentFromAPayload`).
+
+**Still open** if the header, the summary and the manifest's entry are all lost, and the record with the crafted payload is damaged too. The
+bytes then equal those of a file with a short damaged record before an intact one, which 0.3.0 salvages, so no rule can serve
+both (`KnownIssueSalvagesNoSegmentFromAPayloadWithoutAnyCopyOfTheSalt`).

@@ -8,6 +8,7 @@
 
 **Cost.** Two small buffered writes for each group commit. They are not synced, so after a power failure the size is a lower bound.
 
-**Not fixable.** A 5e72855 metadata database has no checksum, so a damaged value that still parses equals a valid database.
+**Not fixable.** A 5e72855 metadata database has no checksum, so a damaged value that still parses equals a valid database
+(`KnownIssueReportsDamagedValueInDatabaseWithoutChecksum`). Discarding every such database would lose the generations of a lone relay.
 
 **Test.** `SegmentLogTest.ReportsNewestFileThatIsCutAtARecordBoundary`.

@@ -87,11 +87,12 @@ Result<SharedBytes> LogFile::read_file_bytes(const std::filesystem::path& path, 
                                   : Result<SharedBytes>(SharedBytes());
 }
 
-bool LogFile::is_at_path() const {
+bool LogFile::is_unchanged() const {
   struct stat opened{};
   struct stat named{};
   return fstat(file_.get_value(), &opened) == 0 && stat(path_.c_str(), &named) == 0 &&
-         opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
+         opened.st_dev == named.st_dev && opened.st_ino == named.st_ino &&
+         std::cmp_greater_equal(opened.st_size, written_bytes_);
 }
 
 std::shared_ptr<uint8_t[]> LogFile::allocate_buffers() {
@@ -186,11 +187,12 @@ Result<void> LogFile::sync_records() {
     return result;
   }
   const auto synced = sync_file();
-  if (synced && is_at_path()) {
+  if (synced && is_unchanged()) {
     summary_.record_synced_size(written_bytes_);
     return {};
   }
-  return !synced ? synced : make_error("{} has been deleted or replaced", path_.string());
+  return !synced ? synced
+                 : make_error("{} has been deleted, replaced or truncated", path_.string());
 }
 
 Result<void> LogFile::sync_file() {

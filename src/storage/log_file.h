@@ -45,8 +45,9 @@ class LogFile {
   /// Call it after the last sync. A failure only costs time at the next start.
   void finish_summary() { summary_.finish_summary(salt_); }
 
-  /// False once the file has been deleted, renamed or replaced, so that no reader can open it.
-  [[nodiscard]] bool is_at_path() const;
+  /// False once another process has deleted, renamed, replaced or truncated the file. No write may
+  /// be in progress.
+  [[nodiscard]] bool is_unchanged() const;
 
   /// Reads from a block boundary. Returns an empty range if the bytes are beyond the end or
   /// unreadable, and an error only if the process lacks memory or descriptors.

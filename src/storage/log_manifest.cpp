@@ -13,30 +13,33 @@ namespace zephyr::storage {
 namespace {
 
 constexpr std::string_view manifest_name = "manifest";
-constexpr off_t salt_bytes = sizeof(uint64_t);
+constexpr off_t entry_bytes = 2 * sizeof(uint64_t);
 
 }  // namespace
 
-std::optional<std::set<uint64_t>> read_manifest(const std::filesystem::path& directory) {
+std::optional<Manifest> read_manifest(const std::filesystem::path& directory) {
   std::ifstream file(directory / manifest_name, std::ios::binary);
-  std::set<uint64_t> salts;
-  for (std::array<char, salt_bytes> entry{}; file.read(entry.data(), entry.size());) {
-    salts.insert(ByteReader(to_byte_span({entry.data(), entry.size()})).read_uint<8>());
+  Manifest salts;
+  for (std::array<char, entry_bytes> entry{}; file.read(entry.data(), entry.size());) {
+    ByteReader reader(to_byte_span({entry.data(), entry.size()}));
+    const uint64_t number = reader.read_uint<8>();
+    salts[number] = reader.read_uint<8>();
   }
   return file.is_open() ? std::optional(salts) : std::nullopt;
 }
 
-void append_to_manifest(const std::filesystem::path& directory, const std::set<uint64_t>& salts) {
+void append_to_manifest(const std::filesystem::path& directory, const Manifest& salts) {
   Bytes entries;
   ByteWriter writer(entries);
-  for (const uint64_t salt : salts) {
+  for (const auto& [number, salt] : salts) {
+    writer.write_uint<8>(number);
     writer.write_uint<8>(salt);
   }
   const FileDescriptor file(
       open((directory / manifest_name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   // Overwrites an incomplete last entry.
   const off_t size = lseek(file.get_value(), 0, SEEK_END);
-  std::ignore = pwrite(file.get_value(), entries.data(), entries.size(), size - size % salt_bytes);
+  std::ignore = pwrite(file.get_value(), entries.data(), entries.size(), size - size % entry_bytes);
 }
 
 }  // namespace zephyr::storage

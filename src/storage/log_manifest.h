@@ -1,17 +1,20 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
-#include <set>
 
 // The uptimes in a log file mean nothing in another data directory. A directory's manifest lists
-// the salts of the files that were written there, in 8 bytes each.
+// the numbers and salts of the files that were written there, in 8 bytes each.
 namespace zephyr::storage {
 
+/// The salts by file number. The last entry of a number applies.
+using Manifest = std::map<uint64_t, uint64_t>;
+
 /// Empty if `directory` has no manifest.
-std::optional<std::set<uint64_t>> read_manifest(const std::filesystem::path& directory);
+std::optional<Manifest> read_manifest(const std::filesystem::path& directory);
 
 /// Errors are ignored, because a missing salt only delays the deletion of its file.
-void append_to_manifest(const std::filesystem::path& directory, const std::set<uint64_t>& salts);
+void append_to_manifest(const std::filesystem::path& directory, const Manifest& salts);
 
 }  // namespace zephyr::storage

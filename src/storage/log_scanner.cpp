@@ -16,7 +16,7 @@ class LogScanner {
   LogScanner(std::filesystem::path path, LogFile file, uint64_t file_bytes, DamageReport& report)
       : path_(std::move(path)), file_(std::move(file)), file_bytes_(file_bytes), report_(report) {}
 
-  LogScan scan_file() && {
+  LogScan scan_file(std::optional<uint64_t> manifest_salt) && {
     const std::optional<uint64_t> summary_salt = read_summary_salt(path_);
     // A crash can leave a new file before its first write.
     if (file_bytes_ == 0 && !summary_salt) {
@@ -32,6 +32,9 @@ class LogScanner {
       if (summary_salt) {
         report_.add_file(get_summary_path(path_), "its log file is read in full instead");
       }
+      is_salt_known_ = header_.is_intact || manifest_salt;
+      is_salt_replaced_ = !header_.is_intact && manifest_salt && manifest_salt != header_.salt;
+      header_.salt = is_salt_replaced_ ? *manifest_salt : header_.salt;
       scan_blocks();
     }
     if (file_bytes_ < log_block_bytes) {
@@ -107,7 +110,7 @@ class LogScanner {
       // A payload can imitate a record, so bytes without a valid tag count only where a record
       // must start, unless the salt that the tags need may be lost.
       auto record = read_record(
-          offset, offset == last_record_end || (!header_.is_intact && !is_inside_record(offset)));
+          offset, offset == last_record_end || (!is_salt_known_ && !is_inside_record(offset)));
       if (record) {
         last_record_end = offset + get_log_record_size(record->size_bytes);
         scan_.records.emplace_back(std::move(*record), std::exchange(offset, last_record_end));
@@ -119,7 +122,8 @@ class LogScanner {
     }
     if (const auto synced = file_.sync_file(); !synced) {
       report_.add_file(path_, synced.error().message);
-    } else if (scan_.remainder == LogRemainder::none && salvaged_count_ + count_suspects() == 0) {
+    } else if (scan_.remainder == LogRemainder::none && !is_salt_replaced_ &&
+               salvaged_count_ + count_suspects() == 0) {
       write_summary();
     }
   }
@@ -231,6 +235,8 @@ class LogScanner {
   DamageReport& report_;
   const std::map<uint64_t, uint64_t> erasures_ = read_erasures(path_);
   LogFileHeader header_;
+  bool is_salt_known_ = false;
+  bool is_salt_replaced_ = false;
   LogScan scan_;
   size_t salvaged_count_ = 0;
   size_t missing_count_ = 0;
@@ -239,7 +245,8 @@ class LogScanner {
 
 }  // namespace
 
-LogScan scan_log_file(const std::filesystem::path& path, DamageReport& damage_report) {
+LogScan scan_log_file(const std::filesystem::path& path, std::optional<uint64_t> manifest_salt,
+                      DamageReport& damage_report) {
   auto file = LogFile::open_file(path);
   std::error_code error;
   const uint64_t file_bytes = std::filesystem::file_size(path, error);
@@ -247,7 +254,7 @@ LogScan scan_log_file(const std::filesystem::path& path, DamageReport& damage_re
     damage_report.add_file(path, file ? error.message() : file.error().message);
     return {.remainder = LogRemainder::unreadable};
   }
-  return LogScanner(path, std::move(*file), file_bytes, damage_report).scan_file();
+  return LogScanner(path, std::move(*file), file_bytes, damage_report).scan_file(manifest_salt);
 }
 
 }  // namespace zephyr::storage

@@ -27,6 +27,8 @@ struct LogScan {
 /// Lists a log file's records from its summary. Without a valid summary it verifies and syncs the
 /// whole file, salvages the intact segments behind damaged headers, and writes the summary of an
 /// undamaged file. Never modifies the log file. Throws only for another format version.
-LogScan scan_log_file(const std::filesystem::path& path, DamageReport& damage_report);
+/// `manifest_salt` replaces the salt of a damaged file header.
+LogScan scan_log_file(const std::filesystem::path& path, std::optional<uint64_t> manifest_salt,
+                      DamageReport& damage_report);
 
 }  // namespace zephyr::storage

@@ -75,7 +75,7 @@ class SegmentDisk {
   /// Frees the space. A crash may undo it.
   virtual void erase_segments(std::vector<DiskRange> ranges) = 0;
 
-  /// False while the disk is full or failing.
+  /// False while the disk is full, failing or hung.
   [[nodiscard]] virtual bool is_writable() const = 0;
 };
 

@@ -27,6 +27,11 @@ constexpr uint64_t max_group_bytes = uint64_t{64} << 20;
 constexpr size_t max_parallel_scans = 8;
 /// One file is checked in each interval, in turn, and all of them after a failure.
 constexpr Duration file_check_interval = 1s;
+/// The disk counts as hung while one group commit, erasure or check has taken longer. By then the
+/// senders have chosen other stores.
+constexpr Duration max_operation_duration = 5s;
+
+using SteadyTime = std::chrono::steady_clock::time_point;
 
 DiskLocation pack_location(uint64_t file_number, uint64_t offset) {
   return static_cast<DiskLocation>(file_number << block_index_bits |
@@ -98,7 +103,14 @@ class SegmentLog final : public SegmentDisk {
     writer_.submit_operation(std::move(ranges));
   }
 
-  [[nodiscard]] bool is_writable() const override { return is_writable_; }
+  [[nodiscard]] bool is_writable() const override {
+    const bool is_hung = std::chrono::steady_clock::now() > operation_deadline_.load();
+    if (is_hung_.exchange(is_hung) != is_hung) {
+      spdlog::log(is_hung ? spdlog::level::err : spdlog::level::info, "the disk of {} {}",
+                  directory_.string(), is_hung ? "does not answer" : "answers again");
+    }
+    return is_writable_ && !is_hung;
+  }
 
  private:
   using Records = std::deque<std::pair<SegmentRecord, DiskLocation>>;
@@ -108,6 +120,13 @@ class SegmentLog final : public SegmentDisk {
     LogRemainder remainder = LogRemainder::none;
     /// The offset of the last record that was intact at the scan or has been synced since; or 0.
     uint64_t last_record_offset = 0;
+    uint64_t last_record_size_bytes = 0;
+    /// Empty if the file header was damaged at the scan.
+    std::optional<uint64_t> salt;
+    /// The results of the last check. Only a change to false is a failure, because the segments
+    /// behind a damaged header stay usable. An erased record is not valid.
+    bool is_header_valid = true;
+    bool is_last_record_valid = true;
     /// The file failed its last check, and that has been reported.
     bool has_failed = false;
   };
@@ -132,23 +151,31 @@ class SegmentLog final : public SegmentDisk {
     Records records;
     std::deque<std::future<storage::LogScan>> scans;
     const auto manifest = storage::read_manifest(directory_);
-    std::set<uint64_t> adopted_salts;
+    storage::Manifest adopted_salts;
+    const auto find_salt = [&](uint64_t number) {
+      return manifest && manifest->contains(number) ? std::optional(manifest->at(number))
+                                                    : std::nullopt;
+    };
     auto next_file = files_.begin();
     for (auto& [number, state] : files_) {
       for (; next_file != files_.end() && scans.size() < max_parallel_scans; ++next_file) {
         scans.push_back(std::async(std::launch::async, storage::scan_log_file,
-                                   get_path(next_file->first), std::ref(damage_report_)));
+                                   get_path(next_file->first), find_salt(next_file->first),
+                                   std::ref(damage_report_)));
       }
       storage::LogScan scan = scans.front().get();
       scans.pop_front();
-      state = {scan.records.size(), scan.remainder};
+      state = {.record_count = scan.records.size(), .remainder = scan.remainder, .salt = scan.salt};
       if (!manifest && scan.salt) {
-        adopted_salts.insert(*scan.salt);
+        adopted_salts[number] = *scan.salt;
       }
-      const bool is_foreign = manifest && scan.salt && !manifest->contains(*scan.salt);
+      const bool is_foreign = manifest && scan.salt && scan.salt != find_salt(number);
       for (auto& [record, offset] : scan.records) {
         record.recorded_uptime = is_foreign ? unknown_uptime : record.recorded_uptime;
-        state.last_record_offset = record.is_suspect ? state.last_record_offset : offset;
+        if (!record.is_suspect) {
+          state.last_record_offset = offset;
+          state.last_record_size_bytes = storage::log_header_bytes + record.size_bytes;
+        }
         records.emplace_back(std::move(record), pack_location(number, offset));
       }
     }
@@ -180,7 +207,12 @@ class SegmentLog final : public SegmentDisk {
     std::erase_if(records, lacks_name);
   }
 
+  void extend_operation_deadline() {
+    operation_deadline_ = std::chrono::steady_clock::now() + max_operation_duration;
+  }
+
   void apply_changes(std::vector<Change>& batch) {
+    extend_operation_deadline();
     std::vector<Write> group;
     uint64_t group_bytes = 0;
     for (Change& change : batch) {
@@ -208,6 +240,7 @@ class SegmentLog final : public SegmentDisk {
       check_next_file();
       damage_report_.remove_deleted_files();
     }
+    operation_deadline_ = SteadyTime::max();
   }
 
   void check_next_file() {
@@ -217,7 +250,9 @@ class SegmentLog final : public SegmentDisk {
     auto file = files_.upper_bound(checked_file_number_);
     file = file == files_.end() ? files_.begin() : file;
     checked_file_number_ = file->first;
-    if (is_file_readable(file->first, file->second)) {
+    // The copy lets `report_failed_files` see the same change.
+    if (FileState state = file->second; check_file(file->first, state)) {
+      file->second = state;
       file->second.has_failed = false;
     } else if (file->second.has_failed) {
       // The store may have restored its segments while the file was readable between two checks.
@@ -227,21 +262,42 @@ class SegmentLog final : public SegmentDisk {
     }
   }
 
-  [[nodiscard]] bool is_file_readable(uint64_t number, const FileState& state) const {
+  /// Returns false if the file is unreadable, or if its header or its last record has become
+  /// invalid, as after a truncation that a later write has filled with zeros.
+  [[nodiscard]] bool check_file(uint64_t number, FileState& state) {
     if (state.record_count == 0 || state.last_record_offset == 0) {
       return true;
     }
+    extend_operation_deadline();
+    const std::filesystem::path path = get_path(number);
     // The first block is never a hole, so reading it reaches the device.
-    return std::ranges::all_of(std::array{uint64_t{0}, state.last_record_offset}, [&](auto offset) {
-      const auto bytes = LogFile::read_file_bytes(get_path(number), offset, 1);
-      return !bytes || !bytes->empty();
-    });
+    const auto header = LogFile::read_file_bytes(path, 0, storage::log_header_bytes);
+    const auto record =
+        LogFile::read_file_bytes(path, state.last_record_offset, storage::log_header_bytes);
+    if (!header || !record) {
+      return true;
+    }
+    if (header->empty() || record->empty()) {
+      return false;
+    }
+    std::error_code error;
+    const bool is_header_valid = storage::parse_file_header(header->get_span()).is_intact;
+    const bool is_last_record_valid =
+        std::filesystem::file_size(path, error) >=
+            state.last_record_offset + state.last_record_size_bytes &&
+        (!state.salt ||
+         storage::parse_log_header(record->get_span(), *state.salt + state.last_record_offset));
+    const bool was_header_valid = std::exchange(state.is_header_valid, is_header_valid);
+    const bool was_last_record_valid =
+        std::exchange(state.is_last_record_valid, is_last_record_valid);
+    return (is_header_valid || !was_header_valid) &&
+           (is_last_record_valid || !was_last_record_valid);
   }
 
   void report_failed_files(std::ranges::subrange<std::map<uint64_t, FileState>::iterator> files) {
     std::vector<LocationInterval> intervals;
     for (auto& [number, state] : files) {
-      if (!is_file_readable(number, state)) {
+      if (!check_file(number, state)) {
         state.has_failed = true;
         intervals.push_back({pack_location(number, 0), pack_location(number + 1, 0)});
         if (number == file_number_) {
@@ -258,6 +314,7 @@ class SegmentLog final : public SegmentDisk {
 
   void commit_group(std::vector<Write> group, uint64_t group_bytes) {
     auto locations = append_group(group, group_bytes);
+    extend_operation_deadline();
     update_writability(locations);
     post_([writes = std::move(group), locations = std::move(locations)](TimePoint now) {
       for (size_t index = 0; index < writes.size(); ++index) {
@@ -272,7 +329,7 @@ class SegmentLog final : public SegmentDisk {
   Result<std::vector<DiskLocation>> append_group(const std::vector<Write>& group,
                                                  uint64_t group_bytes) {
     Result<void> result = check_free_space(group_bytes);
-    if (file_ && !file_->is_at_path()) {
+    if (file_ && !file_->is_unchanged()) {
       file_.reset();
     }
     if (result && (!file_ || file_->get_size() >= config_.max_file_bytes)) {
@@ -301,6 +358,8 @@ class SegmentLog final : public SegmentDisk {
       FileState& state = files_[file_number_];
       state.record_count += group.size();
       state.last_record_offset = get_file_offset(locations.back());
+      state.last_record_size_bytes = storage::log_header_bytes + group.back().bytes.size();
+      state.is_last_record_valid = true;
     }
     return locations;
   }
@@ -319,7 +378,8 @@ class SegmentLog final : public SegmentDisk {
     if (!file) {
       return std::unexpected(file.error());
     }
-    storage::append_to_manifest(directory_, {file->get_salt()});
+    files_[file_number_].salt = file->get_salt();
+    storage::append_to_manifest(directory_, {{file_number_, file->get_salt()}});
     file_ = std::move(*file);
     return {};
   }
@@ -358,6 +418,8 @@ class SegmentLog final : public SegmentDisk {
       const uint64_t number = get_file_number(range.location);
       FileState& state = files_.at(number);
       --state.record_count;
+      state.is_last_record_valid &= get_file_offset(range.location) != state.last_record_offset;
+      extend_operation_deadline();
       auto file = LogFile::open_file_for_erasure(get_path(number));
       const auto result =
           file ? file->erase_record(get_file_offset(range.location), range.size_bytes)
@@ -406,6 +468,10 @@ class SegmentLog final : public SegmentDisk {
   const PostCompletion post_;
   FailureCallback failure_callback_;
   std::atomic<bool> is_writable_ = true;
+  /// Of the writer thread's current operation.
+  std::atomic<SteadyTime> operation_deadline_ = SteadyTime::max();
+  /// The last logged state.
+  mutable std::atomic<bool> is_hung_ = false;
 
   // Owned by the writer thread once `scan_segments` has read the directory.
   std::map<uint64_t, FileState> files_;
@@ -414,7 +480,7 @@ class SegmentLog final : public SegmentDisk {
   /// Each boot appends to a new file.
   std::optional<LogFile> file_;
   uint64_t checked_file_number_ = 0;
-  std::chrono::steady_clock::time_point next_check_time_;
+  SteadyTime next_check_time_;
 
   BatchThread<Change> writer_;
   BatchThread<Read> reader_;

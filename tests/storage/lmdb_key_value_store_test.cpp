@@ -8,6 +8,7 @@
 #include <random>
 
 #include "base/file_io.h"
+#include "known_issue.h"
 #include "storage/disk_fixture.h"
 
 namespace zephyr {
@@ -44,6 +45,21 @@ class LmdbKeyValueStoreTest : public DiskFixture {
       entries.emplace(key, to_bytes(value));
     });
     return entries;
+  }
+
+  /// Writes `text` as a key and as its value, as release 0.2.0 does.
+  void commit_without_checksum(std::string text) {
+    MDB_env* environment = nullptr;
+    MDB_txn* transaction = nullptr;
+    MDB_dbi database = 0;
+    MDB_val value{text.size(), text.data()};
+    ASSERT_EQ(mdb_env_create(&environment), 0);
+    ASSERT_EQ(mdb_env_open(environment, directory.c_str(), 0, 0600), 0);
+    ASSERT_EQ(mdb_txn_begin(environment, nullptr, 0, &transaction), 0);
+    ASSERT_EQ(mdb_dbi_open(transaction, nullptr, 0, &database), 0);
+    ASSERT_EQ(mdb_put(transaction, database, &value, &value, 0), 0);
+    ASSERT_EQ(mdb_txn_commit(transaction), 0);
+    mdb_env_close(environment);
   }
 
   void damage_file(int kind) {
@@ -129,18 +145,8 @@ TEST_F(LmdbKeyValueStoreTest, KeepsEntriesAfterCommitWithoutChecksum) {
   reopen_store();
   commit_random_writes(10);
   open_store.reset();
-  MDB_env* environment = nullptr;
-  MDB_txn* transaction = nullptr;
-  MDB_dbi database = 0;
-  std::string text = "key/version 1";
-  MDB_val value{text.size(), text.data()};
-  ASSERT_EQ(mdb_env_create(&environment), 0);
-  ASSERT_EQ(mdb_env_open(environment, directory.c_str(), 0, 0600), 0);
-  ASSERT_EQ(mdb_txn_begin(environment, nullptr, 0, &transaction), 0);
-  ASSERT_EQ(mdb_dbi_open(transaction, nullptr, 0, &database), 0);
-  ASSERT_EQ(mdb_put(transaction, database, &value, &value, 0), 0);
-  ASSERT_EQ(mdb_txn_commit(transaction), 0);
-  mdb_env_close(environment);
+  const std::string text = "key/version 1";
+  commit_without_checksum(text);
   expected_entries[text] = Bytes(text.begin(), text.end());
   for (int round = 0; round < 2; ++round) {
     reopen_store();
@@ -148,6 +154,18 @@ TEST_F(LmdbKeyValueStoreTest, KeepsEntriesAfterCommitWithoutChecksum) {
     EXPECT_EQ(read_entries("key/"), expected_entries);
     commit_random_writes(10);
   }
+}
+
+TEST_F(LmdbKeyValueStoreTest, KnownIssueReportsDamagedValueInDatabaseWithoutChecksum) {
+  const std::string text = "key/version 1";
+  std::filesystem::create_directories(directory);
+  commit_without_checksum(text);
+  std::string content = read_file(file);
+  content.at(content.rfind(text)) ^= 1;
+  write_file_atomically(file, content);
+  reopen_store();
+  ASSERT_NE(read_entries("key/")[text], Bytes(text.begin(), text.end()));
+  expect_known_issue([&] { EXPECT_EQ(damage_report.get_descriptions().size(), 1); });
 }
 
 TEST_F(LmdbKeyValueStoreTest, GivesExactEntriesOrDeclaresTheLossAfterRandomDamage) {

@@ -1,8 +1,10 @@
 #include "storage/segment_log.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/inotify.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <fstream>
@@ -23,6 +25,7 @@ using testing::ElementsAre;
 using testing::Key;
 
 constexpr size_t payload_bytes = 10'000;
+constexpr uint32_t forged_index = 7;
 constexpr size_t record_bytes = storage::get_log_record_size(payload_bytes);
 
 class SegmentLogTest : public DiskFixture {
@@ -83,6 +86,30 @@ class SegmentLogTest : public DiskFixture {
                        const std::filesystem::path& file = {}) {
     std::fstream(file.empty() ? first_file : file, std::ios::in | std::ios::out).seekp(offset)
         << bytes;
+  }
+
+  /// Writes segment 0, whose payload has the segment `forged_index`, and segment 1.
+  void write_damaged_record_with_forged_segment() {
+    const auto encode_outer_segment = [&](const std::string& payload) {
+      MediaFrame frame = make_keyframe(0s, 0, 0);
+      frame.payload = SharedBytes(to_bytes(to_byte_span(payload)));
+      SegmentBuilder builder;
+      EXPECT_TRUE(builder.try_add_frame(frame));
+      return builder.encode_segment({name.get_id(), 1, 2, 0});
+    };
+    const SharedBytes forged_bytes = make_bytes(forged_index, 100);
+    const std::string_view forged_segment = to_string_view(forged_bytes.get_span());
+    std::string payload = std::string(forged_segment).append(payload_bytes, '\0');
+    const size_t payload_offset =
+        to_string_view(encode_outer_segment(payload).get_span()).find(forged_segment);
+    ASSERT_LT(payload_offset, storage::log_block_bytes);
+    // In its block, the forged segment gets the same offset as the outer one.
+    std::ranges::rotate(
+        payload, payload.end() - static_cast<ptrdiff_t>(storage::log_block_bytes - payload_offset));
+    reopen_log();
+    ASSERT_TRUE(write_segment(0, encode_outer_segment(payload)));
+    ASSERT_TRUE(write_segment(1));
+    overwrite_bytes(storage::log_block_bytes, std::string(1000, 'x'));
   }
 
   const StreamName name = make_stream_name(std::string(StreamName::max_length, 'n'));
@@ -160,27 +187,7 @@ TEST_F(SegmentLogTest, SalvagesSegmentsOfEveryAlignmentWithoutTheSalt) {
 }
 
 TEST_F(SegmentLogTest, SalvagesNoSegmentFromAPayload) {
-  constexpr uint32_t forged_index = 7;
-  const auto encode_outer_segment = [&](const std::string& payload) {
-    MediaFrame frame = make_keyframe(0s, 0, 0);
-    frame.payload = SharedBytes(to_bytes(to_byte_span(payload)));
-    SegmentBuilder builder;
-    EXPECT_TRUE(builder.try_add_frame(frame));
-    return builder.encode_segment({name.get_id(), 1, 2, 0});
-  };
-  const SharedBytes forged_bytes = make_bytes(forged_index, 100);
-  const std::string_view forged_segment = to_string_view(forged_bytes.get_span());
-  std::string payload = std::string(forged_segment).append(payload_bytes, '\0');
-  const size_t payload_offset =
-      to_string_view(encode_outer_segment(payload).get_span()).find(forged_segment);
-  ASSERT_LT(payload_offset, storage::log_block_bytes);
-  // In its block, the forged segment gets the same offset as the outer one.
-  std::ranges::rotate(
-      payload, payload.end() - static_cast<ptrdiff_t>(storage::log_block_bytes - payload_offset));
-  reopen_log();
-  ASSERT_TRUE(write_segment(0, encode_outer_segment(payload)));
-  ASSERT_TRUE(write_segment(1));
-  overwrite_bytes(storage::log_block_bytes, std::string(1000, 'x'));
+  write_damaged_record_with_forged_segment();
   reopen_log();
   ASSERT_THAT(ranges, ElementsAre(Key(1)));
 
@@ -189,9 +196,18 @@ TEST_F(SegmentLogTest, SalvagesNoSegmentFromAPayload) {
   ASSERT_TRUE(ranges.contains(1));
   EXPECT_FALSE(ranges.contains(forged_index));
 
-  // Known issue: without the summary, nothing tells where the records start.
   std::filesystem::remove(summary_file);
   reopen_log();
+  EXPECT_THAT(ranges, ElementsAre(Key(1)));
+}
+
+TEST_F(SegmentLogTest, KnownIssueSalvagesNoSegmentFromAPayloadWithoutAnyCopyOfTheSalt) {
+  write_damaged_record_with_forged_segment();
+  overwrite_bytes(0, std::string(storage::log_block_bytes, '\0'));
+  std::filesystem::remove(summary_file);
+  std::filesystem::remove(directory / "manifest");
+  reopen_log();
+  ASSERT_TRUE(ranges.contains(1));
   expect_known_issue([&] { EXPECT_FALSE(ranges.contains(forged_index)); });
 }
 
@@ -231,6 +247,61 @@ TEST_F(SegmentLogTest, ReportsAFileThatFailsAgainBeforeItsNextCheck) {
   std::filesystem::rename(first_file, moved_file);
   wait_until([&] { return !failed_intervals.empty(); });
   EXPECT_LT(ranges.at(0).location, failed_intervals.at(0).end);
+}
+
+/// The parameter is the size to which the open file is truncated.
+class TruncatedLogTest : public SegmentLogTest, public testing::WithParamInterface<size_t> {
+ protected:
+  void expect_failure_report() {
+    const auto deadline = std::chrono::steady_clock::now() + 20s;
+    while (failed_intervals.empty() && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(50ms);
+      // Runs the completions.
+      read_segment(0);
+    }
+    ASSERT_FALSE(failed_intervals.empty());
+    EXPECT_LE(failed_intervals[0].first, ranges.at(0).location);
+    EXPECT_GT(failed_intervals[0].end, ranges.at(2).location);
+  }
+};
+
+TEST_P(TruncatedLogTest, ReportsFileBeforeWhoseCheckAnotherSegmentIsWritten) {
+  write_three_segments();
+  std::filesystem::resize_file(first_file, GetParam());
+  ASSERT_TRUE(write_segment(3));
+  expect_failure_report();
+  reopen_log();
+  EXPECT_EQ(read_segment(3), make_bytes(3));
+}
+
+TEST_P(TruncatedLogTest, ReportsFileThatIsExtendedWithZeros) {
+  write_three_segments();
+  std::filesystem::resize_file(first_file, GetParam());
+  std::filesystem::resize_file(first_file, storage::log_block_bytes + 3 * record_bytes);
+  expect_failure_report();
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, TruncatedLogTest,
+                         testing::Values(0, storage::log_block_bytes + record_bytes));
+
+TEST_F(SegmentLogTest, IsNotWritableWhileAWriteHangs) {
+  write_three_segments();
+  // Opening a FIFO blocks the writer thread until it has a reader.
+  std::filesystem::remove(summary_file);
+  ASSERT_EQ(mkfifo(summary_file.c_str(), 0600), 0);
+  bool is_written = false;
+  const SharedBytes bytes = make_bytes(3);
+  log->write_segment({name, {name.get_id(), 1, 2, 3}, static_cast<uint32_t>(bytes.size())}, bytes,
+                     [&](const Result<DiskLocation>&, TimePoint) { is_written = true; });
+  const auto deadline = std::chrono::steady_clock::now() + 20s;
+  while (log->is_writable() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(50ms);
+  }
+  EXPECT_FALSE(log->is_writable());
+  const FileDescriptor reader(open(summary_file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  wait_until([&] { return is_written; });
+  EXPECT_TRUE(log->is_writable());
+  log.reset();
 }
 
 TEST_F(SegmentLogTest, ChecksTheFreeSpaceWithoutAWrite) {
