@@ -163,6 +163,16 @@ std::optional<Hop> PacketForwarder::select_gateway(SiteId site, const Packet& pa
              : std::nullopt;
 }
 
+bool PacketForwarder::is_relay_to_gateway(NodeIndex sender, RouteSpan route) const {
+  if (route.size() < 2 || routes_->find_advertiser() != local_node_.index) {
+    return false;
+  }
+  // A packet that a gateway returns is not relayed again, so it cannot loop.
+  const auto gateways = routes_->get_gateways().find(route[1].site);
+  return gateways != routes_->get_gateways().end() && !gateways->second[sender] &&
+         !gateways->second[local_node_.index];
+}
+
 std::optional<Hop> PacketForwarder::select_advertiser_hop(const Packet& packet) const {
   const std::optional<NodeIndex> advertiser = routes_->find_advertiser();
   return advertiser && neighbors_.is_working({local_node_.site, *advertiser})

@@ -38,8 +38,9 @@ void PacketForwarder::handle_packet(NodeId previous_hop, const ReceivedPacket& r
   // An expired packet goes no farther, but a local viewer still learns of the gap from it.
   expired_count_ += received.deadline < now ? 1 : 0;
   // The source also passes packets to its site's owner, which may need a gateway itself.
-  packet->is_at_gateway =
-      is_routed && previous_hop.site == local_node_.site && previous_hop != packet->prefix.source;
+  packet->is_at_gateway = is_routed && previous_hop.site == local_node_.site &&
+                          previous_hop != packet->prefix.source &&
+                          !is_relay_to_gateway(previous_hop.index, header.route);
   if (header.is_relayed) {
     for (const NodeIndex index : header.nodes) {
       send_to_node(select_hop({local_node_.site, index}, *packet), {}, *packet);

@@ -86,6 +86,8 @@ class PacketForwarder {
                              TimePoint now);
   /// A working lane to a node of the local site that has a channel to `site`.
   [[nodiscard]] std::optional<Hop> select_gateway(SiteId site, const Packet& packet) const;
+  /// The local node is the advertiser, and neither it nor `sender` is a gateway to the next site.
+  [[nodiscard]] bool is_relay_to_gateway(NodeIndex sender, RouteSpan route) const;
   /// If `hop` is a failed lane to a live node of the local site, sends that node a copy of `packet`
   /// through another one.
   void relay_around_failed_lane(const std::optional<Hop>& hop, const Packet& packet);

@@ -35,17 +35,16 @@ void update_timer(TimePoint& timer, bool is_running, TimePoint expiry_time) {
 
 AdvertiserElection::AdvertiserElection(const RouterConfig& config, NodeId local_node,
                                        BootId boot_id, const SiteMembership& membership,
-                                       const AdvertisementMap& advertisements)
+                                       const LinkStateDatabase& database)
     : config_(config),
       local_node_(local_node),
       boot_id_(boot_id),
       membership_(membership),
-      advertisements_(advertisements) {}
+      database_(database) {}
 
 std::optional<NodeIndex> AdvertiserElection::elect_advertiser(TimePoint now) {
-  const auto entry = advertisements_.find(local_node_.site);
-  const Advertisement* current = entry != advertisements_.end() ? &entry->second : nullptr;
-  const bool is_flooded = current != nullptr && current->stamp.boot_id != provisional_boot_id;
+  const Advertisement* current = database_.find_flooded_advertisement();
+  const bool is_flooded = current != nullptr;
   if (is_flooded && std::exchange(stamp_, current->stamp) != current->stamp) {
     stamp_time_ = now;
   }
@@ -91,13 +90,13 @@ bool AdvertiserElection::should_replace(const Advertisement& current, TimePoint 
   // The advertisement may be that of nodes which have all died since.
   if (!shares_node &&
       (now > stamp_time_ + config_.advertisement_refresh_interval + refresh_margin ||
-       !is_confirmed_by_neighbors())) {
+       !is_confirmed_by_neighbors(current))) {
     return true;
   }
   const std::map<NodeIndex, NodeReport>& reports = membership_.get_reports();
   const auto order =
       std::pair(std::ranges::any_of(reports | std::views::values, has_working_link),
-                reports.size()) <=>
+                membership_.count_responsive_nodes()) <=>
       std::pair(std::ranges::any_of(current.links | std::views::values, &AdvertisedLink::is_up),
                 current.nodes.size());
   // Of two equal halves, the one with node 0 has the site's default registrar.
@@ -117,14 +116,16 @@ bool AdvertiserElection::reaches_more_nodes(const Advertisement& current) const 
                              [&](const auto& node) { return has_report(node.first, node.second); });
 }
 
-bool AdvertiserElection::is_confirmed_by_neighbors() const {
+bool AdvertiserElection::is_confirmed_by_neighbors(const Advertisement& current) const {
+  const AdvertisementMap& advertisements = database_.get_advertisements();
   SiteSet reached_sites{local_node_.site};
   for (std::vector<SiteId> pending_sites{local_node_.site}; !pending_sites.empty();) {
     const SiteId site = pending_sites.back();
     pending_sites.pop_back();
-    for (const auto& [neighbor, link] : advertisements_.at(site).links) {
+    const Advertisement& advertisement = site == current.site ? current : advertisements.at(site);
+    for (const auto& [neighbor, link] : advertisement.links) {
       if (link.is_up && !reached_sites.contains(neighbor) &&
-          is_link_advertised(advertisements_, neighbor, site)) {
+          is_link_advertised(advertisements, neighbor, site)) {
         reached_sites.insert(neighbor);
         pending_sites.push_back(neighbor);
       }

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "routing/advertisement.h"
+#include "routing/link_state_database.h"
 #include "routing/router_config.h"
 #include "site/site_membership.h"
 
@@ -10,12 +10,13 @@ namespace zephyr {
 
 /// Decides which node advertises the local site, also while some of its nodes cannot reach each
 /// other. The result is one advertiser with a channel to every live node; a node that this
-/// advertiser does not reach is excluded. docs/sites.md has the rules.
+/// advertiser does not reach is excluded. It ignores provisional advertisements, which differ
+/// between the nodes. docs/sites.md has the rules.
 class AdvertiserElection {
  public:
   /// The references must outlive the election.
   AdvertiserElection(const RouterConfig& config, NodeId local_node, BootId boot_id,
-                     const SiteMembership& membership, const AdvertisementMap& advertisements);
+                     const SiteMembership& membership, const LinkStateDatabase& database);
 
   /// Returns the node that should advertise the site; empty while `is_omitted`. The membership
   /// must hold the local report.
@@ -37,14 +38,14 @@ class AdvertiserElection {
   /// The local node reaches every node of `current`, and one that its writer does not reach.
   [[nodiscard]] bool reaches_more_nodes(const Advertisement& current) const;
   /// Links that both ends advertise as up join the local site to one that a reporting node reaches.
-  [[nodiscard]] bool is_confirmed_by_neighbors() const;
+  [[nodiscard]] bool is_confirmed_by_neighbors(const Advertisement& current) const;
   [[nodiscard]] bool has_report(NodeIndex node, const NodeStatus& status) const;
 
   const RouterConfig& config_;
   NodeId local_node_;
   BootId boot_id_;
   const SiteMembership& membership_;
-  const AdvertisementMap& advertisements_;
+  const LinkStateDatabase& database_;
   /// Of the site's newest flooded advertisement, and when it was first seen.
   std::optional<AdvertisementStamp> stamp_;
   TimePoint stamp_time_;

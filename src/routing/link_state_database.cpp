@@ -31,6 +31,9 @@ DatabaseChange LinkStateDatabase::originate_advertisement(Advertisement advertis
 
 DatabaseChange LinkStateDatabase::store_provisional_advertisement(Advertisement advertisement) {
   const Advertisement* previous = find_advertisement(advertisement.site);
+  if (previous != nullptr && previous->stamp.boot_id != provisional_boot_id) {
+    replaced_advertisement_ = *previous;
+  }
   advertisement.stamp = {.sequence = previous == nullptr ? 0 : previous->stamp.sequence,
                          .boot_id = provisional_boot_id};
   return store_advertisement(std::move(advertisement));
@@ -90,6 +93,14 @@ void LinkStateDatabase::advance_time(TimePoint now) {
 const Advertisement* LinkStateDatabase::find_advertisement(SiteId site) const {
   const auto entry = advertisements_.find(site);
   return entry == advertisements_.end() ? nullptr : &entry->second;
+}
+
+const Advertisement* LinkStateDatabase::find_flooded_advertisement() const {
+  const Advertisement* stored = find_advertisement(local_node_.site);
+  if (stored != nullptr && stored->stamp.boot_id != provisional_boot_id) {
+    return stored;
+  }
+  return replaced_advertisement_ ? &*replaced_advertisement_ : nullptr;
 }
 
 bool LinkStateDatabase::is_listed(NodeId node) const {
@@ -221,9 +232,11 @@ void LinkStateDatabase::answer_digest(NodeId source, const proto::link_state::Di
   }
   proto::link_state::Update update;
   for (const auto& [site, advertisement] : advertisements_) {
-    if (peer_stamps[site] < advertisement.stamp &&
-        advertisement.stamp.boot_id != provisional_boot_id) {
-      to_proto(advertisement, update.add_advertisements());
+    const Advertisement* flooded =
+        site == local_node_.site ? find_flooded_advertisement() : &advertisement;
+    // The stored stamp is compared, so that two provisional advertisements cause no exchange.
+    if (flooded != nullptr && peer_stamps[site] < advertisement.stamp) {
+      to_proto(*flooded, update.add_advertisements());
     }
     if (update.advertisements_size() == max_advertisements_per_message) {
       send_update(source, update, now);

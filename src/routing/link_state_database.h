@@ -42,6 +42,8 @@ class LinkStateDatabase {
 
   [[nodiscard]] const AdvertisementMap& get_advertisements() const { return advertisements_; }
   [[nodiscard]] const Advertisement* find_advertisement(SiteId site) const;
+  /// The newest flooded advertisement of the local site, also while a provisional one replaces it.
+  [[nodiscard]] const Advertisement* find_flooded_advertisement() const;
   /// The advertisement of the site of `node` names it as live, or there is none yet.
   [[nodiscard]] bool is_listed(NodeId node) const;
   /// The sum over all advertisements. Changes in place.
@@ -69,6 +71,8 @@ class LinkStateDatabase {
   NodeId local_node_;
   MessageSender& sender_;
   AdvertisementMap advertisements_;
+  /// The last flooded advertisement that a provisional one replaced.
+  std::optional<Advertisement> replaced_advertisement_;
   PriorityHistogram priority_histogram_;
   std::set<NodeId> up_peers_;
   std::set<NodeId> unmonitored_up_peers_;

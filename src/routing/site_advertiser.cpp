@@ -57,7 +57,7 @@ SiteAdvertiser::SiteAdvertiser(const RouterConfig& config, NodeId local_node, Bo
       local_node_(local_node),
       database_(database),
       membership_(local_node, sender),
-      election_(config, local_node, boot_id, membership_, database.get_advertisements()),
+      election_(config, local_node, boot_id, membership_, database),
       local_status_{.boot_id = boot_id},
       update_time_(now),
       last_update_(now),
@@ -217,9 +217,17 @@ bool SiteAdvertiser::has_remote_gateway() const {
   });
 }
 
+bool SiteAdvertiser::can_reach_gateway() const {
+  return has_remote_gateway() ||
+         std::ranges::any_of(membership_.get_reports(), [&](const auto& entry) {
+           return entry.first != local_node_.index && entry.first == advertiser_ &&
+                  entry.second.has_gateway;
+         });
+}
+
 bool SiteAdvertiser::is_cut_off() const {
   return !links_.empty() && 2 * membership_.get_reports().size() <= site_node_count_ &&
-         !has_remote_gateway() && std::ranges::none_of(channels_, [&](const auto& entry) {
+         !can_reach_gateway() && std::ranges::none_of(channels_, [&](const auto& entry) {
            return entry.first.site != local_node_.site && entry.second.is_up &&
                   !entry.second.is_suspect;
          });
@@ -379,8 +387,9 @@ NodeReport SiteAdvertiser::build_report() const {
     }
     report.links[neighbor] = combine_samples(samples);
   }
+  report.has_gateway = !has_working_link(report) && has_remote_gateway();
   // Every packet of this node passes a gateway, which can serve new clients more directly.
-  if (has_failed_channel && !has_working_link(report) && has_remote_gateway()) {
+  if (has_failed_channel && !has_working_link(report) && can_reach_gateway()) {
     report.status.is_accepting_clients = false;
   }
   return report;

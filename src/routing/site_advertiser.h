@@ -63,6 +63,8 @@ class SiteAdvertiser {
   [[nodiscard]] std::optional<Duration> find_responsive_round_trip() const;
   /// Another node of the site reports a working link.
   [[nodiscard]] bool has_remote_gateway() const;
+  /// A gateway is reachable, directly or through the advertiser.
+  [[nodiscard]] bool can_reach_gateway() const;
   /// The node reaches no other site and at most half of its own.
   [[nodiscard]] bool is_cut_off() const;
   /// The node has lost most of its site, and the cause may be its own network.

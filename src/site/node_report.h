@@ -42,6 +42,8 @@ struct NodeReport {
   PriorityHistogram priority_histogram;
   /// See `AdvertiserElection::is_omitted`.
   bool is_omitted = false;
+  /// The node has no working link, but has a channel to a node of its site that has one.
+  bool has_gateway = false;
 };
 
 /// The node has a channel to a live node of at least one linked site.

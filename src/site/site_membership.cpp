@@ -20,7 +20,7 @@ constexpr Duration majority_confirmation_delay = 200ms;
 
 bool has_structural_difference(const NodeReport& first, const NodeReport& second) {
   return has_structural_difference(first.status, second.status) ||
-         first.is_omitted != second.is_omitted ||
+         first.is_omitted != second.is_omitted || first.has_gateway != second.has_gateway ||
          !std::ranges::equal(first.links, second.links, [](const auto& left, const auto& right) {
            return left.first == right.first && left.second.is_up == right.second.is_up;
          });
@@ -162,15 +162,18 @@ GatewayMap SiteMembership::collect_gateways() const {
   return gateways;
 }
 
+size_t SiteMembership::count_responsive_nodes() const {
+  return std::ranges::count_if(reports_ | std::views::keys,
+                               [&](NodeIndex node) { return !suspect_nodes_[node]; });
+}
+
 void SiteMembership::update_majority(TimePoint now) {
   if (reports_.size() >= peak_node_count_ || now >= peak_expiry_time_) {
     peak_node_count_ = reports_.size();
     peak_expiry_time_ = now + peak_node_count_lifetime;
     return;
   }
-  const size_t responsive_count = std::ranges::count_if(
-      reports_ | std::views::keys, [&](NodeIndex node) { return !suspect_nodes_[node]; });
-  if (2 * responsive_count < peak_node_count_) {
+  if (2 * count_responsive_nodes() < peak_node_count_) {
     minority_start_time_ = find_majority_loss_time(now).value_or(now);
     minority_end_time_ = now + majority_confirmation_delay;
   }

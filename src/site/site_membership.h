@@ -39,6 +39,8 @@ class SiteMembership {
 
   [[nodiscard]] bool is_channel_suspect(NodeIndex node) const { return suspect_nodes_[node]; }
   void set_channel_suspect(NodeIndex node, bool is_suspect) { suspect_nodes_[node] = is_suspect; }
+  /// The live nodes whose channels are not suspect, the local one included.
+  [[nodiscard]] size_t count_responsive_nodes() const;
   /// Set if, at a recent `publish_report`, a node had left and fewer than half of the nodes of the
   /// last 2 s responded: since when that has been so.
   [[nodiscard]] std::optional<TimePoint> find_majority_loss_time(TimePoint now) const {

@@ -50,6 +50,21 @@ TEST(LinkStateTest, FailureMakesSitesUnreachableUntilRestored) {
   EXPECT_EQ(network.get_router(to_node(0)).find_path_delay(to_site(2)), 60ms);
 }
 
+TEST(LinkStateTest, SiteIsAdvertisedWhenOnlyABypassedNodeOutlivesAllOthers) {
+  RouterNetwork network({2, 1}, {{0, 1}});
+  network.get_router(to_node(0)).set_local_status({.is_draining = true}, network.now);
+  network.run_for(1s);
+  network.kill_node(to_node(0, 1));
+  network.kill_node(to_node(1));
+  network.run_for(3s);
+  network.start_node(to_node(0, 1));
+  network.start_node(to_node(1));
+  network.run_for(2s);
+  for (const NodeId node : {to_node(0), to_node(0, 1), to_node(1)}) {
+    EXPECT_THAT(list_live_nodes(network, node, 0), ElementsAre(0, 1));
+  }
+}
+
 TEST(LinkStateTest, SuccessorAdvertisesWhenAnyNodeDies) {
   for (int index = 0; index < 3; ++index) {
     RouterNetwork network = make_chain();

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/metrics_buffer.h"
-#include "simulator/simulation.h"
+#include "simulator/simulated_publisher.h"
 
 namespace zephyr {
 namespace {
@@ -58,8 +58,13 @@ class PartialFailureTest : public testing::Test, public SimulationListener {
       : scenario_(parse_scenario(text, "scenario")) {}
 
   void handle_core_event(NodeId node, const CoreEvent& event) override {
-    if (const auto* change = std::get_if<ConnectivityChanged>(&event);
-        change != nullptr && change->is_isolated) {
+    for (SimulatedPublisher& publisher : publishers_) {
+      publisher.handle_core_event(event);
+    }
+    if (const auto* delivered = std::get_if<FrameDelivered>(&event)) {
+      delivered_streams_.insert(delivered->frame->stream);
+    } else if (const auto* change = std::get_if<ConnectivityChanged>(&event);
+               change != nullptr && change->is_isolated) {
       isolated_nodes_.insert(node);
     } else if (const auto* state = std::get_if<StreamStateChanged>(&event)) {
       current_flags_.push_back(state->is_current);
@@ -86,8 +91,32 @@ class PartialFailureTest : public testing::Test, public SimulationListener {
     return metrics.sum_values("link_state_originated_total");
   }
 
+  /// Each stream has a viewer at `viewer`.
+  void add_streams(size_t stream_count, NodeId edge, NodeId viewer) {
+    for (size_t index = publishers_.size(); stream_count > 0; --stream_count, ++index) {
+      const StreamName name = *StreamName::parse("r.stream" + std::to_string(index));
+      publishers_.emplace_back(name, PublisherId{index << 32}, std::vector{edge}, simulation_,
+                               checker_, random_);
+      simulation_.submit_command(viewer, SetViewerCount{name, 1});
+    }
+  }
+
+  /// Returns the number of streams of which a viewer got a frame.
+  size_t publish_frames_for(Duration duration) {
+    delivered_streams_.clear();
+    for (Duration time{}; time < duration; time += SimulatedPublisher::frame_interval) {
+      std::ranges::for_each(publishers_, &SimulatedPublisher::send_frames);
+      simulation_.run_for(SimulatedPublisher::frame_interval);
+    }
+    return delivered_streams_.size();
+  }
+
   Scenario scenario_;
   Simulation simulation_{{.step_interval = 1ms}, scenario_, 1, *this};
+  SafetyChecker checker_;
+  RandomSource random_{1};
+  std::deque<SimulatedPublisher> publishers_;
+  std::set<StreamId> delivered_streams_;
   /// The nodes that have told their clients to move.
   std::set<NodeId> isolated_nodes_;
   /// `is_current` of each `StreamStateChanged`.
@@ -153,6 +182,24 @@ TEST_F(PartialFailureTest, NodeThatReachesBothEndsOfAFailedPairAdvertisesTheSite
                                    .value();
   set_pair_failed(make_node('d', advertiser), make_node('d', (advertiser + 3) % 6), true);
   simulation_.run_for(1500ms);
+  EXPECT_THAT(list_live_nodes('d'), testing::SizeIs(6));
+  EXPECT_THAT(isolated_nodes_, IsEmpty());
+}
+
+TEST_F(PartialFailureTest, NodeThatReachesOnlyAnAdvertiserWithoutLinksForwardsItsStreams) {
+  constexpr size_t stream_count = 24;
+  add_streams(stream_count, make_node('d', 0), make_node('a'));
+  ASSERT_EQ(publish_frames_for(8s), stream_count);
+  for (const char site : {'a', 'b'}) {
+    set_pair_failed(make_node('d', 0), make_node(site), true);
+    set_pair_failed(make_node('d', 1), make_node(site), true);
+  }
+  for (int index = 2; index < 6; ++index) {
+    set_pair_failed(make_node('d', 1), make_node('d', index), true);
+  }
+  // Covers a probe of each standby channel.
+  publish_frames_for(10s);
+  EXPECT_EQ(publish_frames_for(500ms), stream_count);
   EXPECT_THAT(list_live_nodes('d'), testing::SizeIs(6));
   EXPECT_THAT(isolated_nodes_, IsEmpty());
 }

@@ -21,6 +21,9 @@ TEST_P(PathFaultCampaignTest, StallsNoViewerOfAnAvailableNode) {
 INSTANTIATE_TEST_SUITE_P(EachFault, PathFaultCampaignTest,
                          testing::Combine(testing::ValuesIn(all_path_faults),
                                           testing::Range<uint64_t>(1, 4)));
+INSTANTIATE_TEST_SUITE_P(RegressionSeeds, PathFaultCampaignTest,
+                         testing::Values(std::tuple(PathFault::random_paths, uint64_t{287}),
+                                         std::tuple(PathFault::split_site, uint64_t{974})));
 
 }  // namespace
 }  // namespace zephyr
