@@ -9,4 +9,3 @@ Each has an expected failure. These are analyses; no fix was built.
 | `lease_lapses_on_longer_path` | The edge asks for a longer lease only after a renewal, so the lease resumes after two of the new round trips. | Evidence that the edge still receives. Asking at once delays the takeover from an edge that does not. |
 | `srt_first_keyframe_expires` | The first frame starts the claim, and its deadline runs meanwhile. | A claim before the first frame, without superseding a broadcast for a caller that sends nothing. |
 | `DistantNextEdgeStallsViewersForUnderOneSecond` | The stall is the client's 500 ms, a round trip to the quorum, and the longer path to the viewers. | A quorum nearer to the edge; no session can be accepted in less than that round trip. |
-| `lookup_blocks_client` | `TcpTransport::resolve_peers` calls `getaddrinfo` on the library's thread. | A lookup thread for the TCP and QUIC attempts, and a cache, since a lookup can outlast the attempt that started it. |

@@ -1,6 +1,7 @@
 #include "base/socket_address.h"
 
 #include <absl/strings/numbers.h>
+#include <arpa/inet.h>
 #include <netdb.h>
 
 #include <array>
@@ -22,6 +23,14 @@ Result<HostPort> parse_host_port(std::string_view text) {
     host = host.substr(1, host.size() - 2);
   }
   return HostPort{std::string(host), static_cast<uint16_t>(port)};
+}
+
+bool has_numeric_host(std::string_view host_port) {
+  const std::string host = parse_host_port(host_port).value_or(HostPort{}).host;
+  const std::string host_without_scope = host.substr(0, host.find('%'));
+  in6_addr address{};
+  return inet_pton(AF_INET, host.c_str(), &address) == 1 ||
+         inet_pton(AF_INET6, host_without_scope.c_str(), &address) == 1;
 }
 
 SocketAddress::SocketAddress(const sockaddr* address, socklen_t size) : size_(size) {

@@ -21,6 +21,9 @@ struct HostPort {
 /// Splits `host:port` or `[ipv6]:port`.
 Result<HostPort> parse_host_port(std::string_view text);
 
+/// True if the host of `host_port` is an IP address, whose resolution asks no name server.
+[[nodiscard]] bool has_numeric_host(std::string_view host_port);
+
 /// An IPv4 or IPv6 address with a port.
 class SocketAddress {
  public:

@@ -198,8 +198,9 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
 
 class TcpStream final : public ByteStream {
  public:
-  TcpStream(std::shared_ptr<TcpSocket> state, AddressRanking& ranking)
-      : state_(std::move(state)), ranking_(ranking) {}
+  TcpStream(std::shared_ptr<TcpSocket> state, AddressRanking& ranking,
+            HostResolver::Request lookup = nullptr)
+      : state_(std::move(state)), ranking_(ranking), lookup_(std::move(lookup)) {}
   TcpStream(const TcpStream&) = delete;
   TcpStream& operator=(const TcpStream&) = delete;
   ~TcpStream() override {
@@ -262,6 +263,7 @@ class TcpStream final : public ByteStream {
  private:
   std::shared_ptr<TcpSocket> state_;
   AddressRanking& ranking_;
+  HostResolver::Request lookup_;
 };
 
 }  // namespace
@@ -270,37 +272,54 @@ TcpTransport::TcpTransport(asio::io_context& context, const Clock& clock, TlsCon
     : context_(context),
       clock_(clock),
       tls_context_(std::move(tls_context)),
+      resolver_(context, clock),
       read_buffer_(read_buffer_bytes) {}
 
 std::unique_ptr<ByteStream> TcpTransport::open_stream(const std::string& address,
                                                       ByteStreamListener& listener) {
-  return open_stream(address, listener, std::nullopt);
+  return open_stream(address, listener, [](const std::vector<SocketAddress>& /*peers*/) {});
 }
 
-std::unique_ptr<ByteStream> TcpTransport::open_stream(
-    const std::string& address, ByteStreamListener& listener,
-    const std::optional<SocketAddress>& first_peer) {
+std::unique_ptr<ByteStream> TcpTransport::open_stream(const std::string& address,
+                                                      ByteStreamListener& listener,
+                                                      PeerHandler handle_peers) {
   auto state = std::make_shared<TcpSocket>(context_, clock_, read_buffer_, listener);
-  const bool is_tls = address.starts_with(tls_address_prefix);
-  if (is_tls && !tls_context_) {
-    tls_context_ = get_value_or_throw(load_tls_client_context({}));
-  }
-  Result<std::vector<SocketAddress>> peers = resolve_peers(address);
-  if (peers && first_peer) {
-    std::erase(*peers, *first_peer);
-    peers->insert(peers->begin(), *first_peer);
-  }
-  state->start_connecting(remove_tls_prefix(address), std::move(peers),
-                          is_tls ? tls_context_ : nullptr);
+  const std::string host_port(remove_tls_prefix(address));
+  HostResolver::Request lookup = resolver_.resolve_host(
+      host_port, [this, state, host_port, tls_context = select_tls_context(address),
+                  handle_peers = std::move(handle_peers)](HostResolver::Addresses peers) {
+        if (peers) {
+          ranking_.sort_addresses(*peers);
+        }
+        state->start_connecting(host_port, peers, tls_context);
+        if (peers) {
+          handle_peers(*peers);
+        }
+      });
+  return std::make_unique<TcpStream>(std::move(state), ranking_, std::move(lookup));
+}
+
+std::unique_ptr<ByteStream> TcpTransport::open_stream(const std::string& address,
+                                                      ByteStreamListener& listener,
+                                                      const SocketAddress& first_peer) {
+  auto state = std::make_shared<TcpSocket>(context_, clock_, read_buffer_, listener);
+  const std::string host_port(remove_tls_prefix(address));
+  std::vector<SocketAddress> peers = resolver_.get_last_addresses(host_port);
+  ranking_.sort_addresses(peers);
+  std::erase(peers, first_peer);
+  peers.insert(peers.begin(), first_peer);
+  state->start_connecting(host_port, std::move(peers), select_tls_context(address));
   return std::make_unique<TcpStream>(std::move(state), ranking_);
 }
 
-Result<std::vector<SocketAddress>> TcpTransport::resolve_peers(std::string_view address) const {
-  Result<std::vector<SocketAddress>> peers = SocketAddress::resolve_all(remove_tls_prefix(address));
-  if (peers) {
-    ranking_.sort_addresses(*peers);
+TlsContext TcpTransport::select_tls_context(std::string_view address) {
+  if (!address.starts_with(tls_address_prefix)) {
+    return nullptr;
   }
-  return peers;
+  if (!tls_context_) {
+    tls_context_ = get_value_or_throw(load_tls_client_context({}));
+  }
+  return tls_context_;
 }
 
 TcpClient::TcpClient(asio::io_context& context, ClientConfig config, TlsContext tls_context)

@@ -7,6 +7,7 @@
 #include "base/tls_session.h"
 #include "client/address_ranking.h"
 #include "client/client.h"
+#include "client/host_resolver.h"
 #include "client/transport_race.h"
 
 namespace zephyr {
@@ -14,22 +15,30 @@ namespace zephyr {
 /// TCP and TLS streams on an event loop that one thread runs.
 class TcpTransport final : public Transport {
  public:
+  using PeerHandler = std::function<void(const std::vector<SocketAddress>& peers)>;
+
   TcpTransport(boost::asio::io_context& context, const Clock& clock, TlsContext tls_context);
 
   std::unique_ptr<ByteStream> open_stream(const std::string& address,
                                           ByteStreamListener& listener) override;
-  /// The same; `first_peer`, if set, is tried before the host's other addresses.
+  /// The same; `handle_peers` gets the host's addresses, best first, once they are resolved. That
+  /// is before this function returns or before the first event, and only while the stream exists.
   std::unique_ptr<ByteStream> open_stream(const std::string& address, ByteStreamListener& listener,
-                                          const std::optional<SocketAddress>& first_peer);
+                                          PeerHandler handle_peers);
+  /// The same without a lookup: `first_peer` is tried before the host's other known addresses.
+  std::unique_ptr<ByteStream> open_stream(const std::string& address, ByteStreamListener& listener,
+                                          const SocketAddress& first_peer);
 
-  /// The peers of `address`, best first.
-  [[nodiscard]] Result<std::vector<SocketAddress>> resolve_peers(std::string_view address) const;
   [[nodiscard]] AddressRanking& get_ranking() { return ranking_; }
 
  private:
+  /// Null for a plain `address`.
+  TlsContext select_tls_context(std::string_view address);
+
   boost::asio::io_context& context_;
   const Clock& clock_;
   TlsContext tls_context_;
+  HostResolver resolver_;
   AddressRanking ranking_;
   /// Shared by all streams, so it stays in the processor's cache.
   Bytes read_buffer_;

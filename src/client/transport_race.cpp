@@ -30,12 +30,12 @@ class RacingTransport::Stream final : public ByteStream {
         requires_offer_(address.starts_with(tls_address_prefix)),
         timer_(transport.context_) {
     Attempt& tcp = attempts_.emplace_back(*this);
-    tcp.stream = transport.tcp_transport_.open_stream(address, tcp);
+    tcp.stream = transport.tcp_transport_.open_stream(
+        address, tcp, std::bind_front(&Stream::start_quic_attempts, this, address));
     proto::native::ClientMessage message;
     message.mutable_hello()->set_version(native_protocol_version);
     message.mutable_hello()->set_requests_quic_offer(true);
     append_control_message(tcp.stream->prepare_output(), connection_channel, message);
-    start_quic_attempts(address);
   }
 
   Bytes& prepare_output() override { return winner_ ? winner_->prepare_output() : pending_; }
@@ -114,7 +114,7 @@ class RacingTransport::Stream final : public ByteStream {
 
     std::unique_ptr<ByteStream> open_stream(const std::string& address,
                                             ByteStreamListener& listener) override {
-      return race.transport_.tcp_transport_.open_stream(address, listener, peer);
+      return race.transport_.tcp_transport_.open_stream(address, listener, *peer);
     }
 
     void handle_connect(TimePoint now) override {
@@ -167,10 +167,9 @@ class RacingTransport::Stream final : public ByteStream {
   }
 
   /// Starts one for the first address of each family.
-  void start_quic_attempts(const std::string& address) {
+  void start_quic_attempts(const std::string& address, const std::vector<SocketAddress>& peers) {
     std::vector<int> families;
-    for (const SocketAddress& edge :
-         transport_.tcp_transport_.resolve_peers(address).value_or(std::vector<SocketAddress>())) {
+    for (const SocketAddress& edge : peers) {
       if (std::ranges::count(families, edge.get_family()) > 0) {
         continue;
       }

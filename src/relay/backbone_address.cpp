@@ -1,6 +1,5 @@
 #include "relay/backbone_address.h"
 
-#include <boost/asio/ip/address.hpp>
 #include <map>
 #include <system_error>
 
@@ -37,12 +36,6 @@ std::vector<NodeId> list_peer_nodes(const Topology& topology, NodeId local_node)
     }
   }
   return nodes;
-}
-
-bool has_numeric_host(std::string_view host_port) {
-  boost::system::error_code error;
-  boost::asio::ip::make_address(parse_host_port(host_port).value_or(HostPort{}).host, error);
-  return !error;
 }
 
 SocketAddress select_backbone_address(const Topology& topology, NodeId local_node) {

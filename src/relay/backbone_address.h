@@ -9,8 +9,6 @@ namespace zephyr {
 /// The other nodes of the local site, and the nodes of its linked sites.
 std::vector<NodeId> list_peer_nodes(const Topology& topology, NodeId local_node);
 
-[[nodiscard]] bool has_numeric_host(std::string_view host_port);
-
 /// The default of `backbone.listen`: all interfaces of both families, or the node's own address if
 /// every node of `topology` has an explicit loopback address of one family. Asks no name server.
 SocketAddress select_backbone_address(const Topology& topology, NodeId local_node);

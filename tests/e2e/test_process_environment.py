@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from http_tools import read_metrics
+from media_tools import encode_clip
 from test_tls import write_certificate
 from webhook_receiver import WebhookReceiver
 
@@ -101,3 +102,30 @@ def test_ca_file_replaces_system_authorities(zephyr_binary, start_relay, tmp_pat
     assert "local" in subprocess.check_output(status, text=True)
     result = subprocess.run([*status, f"--ca-file={other_path}"], capture_output=True, text=True)
     assert "certificate" in result.stderr
+
+
+@pytest.fixture
+def publish_after_slow_lookup(zephyr_binary, start_relay, start_process, wait_until, tmp_path):
+    """publish_after_slow_lookup(hosts, lookup_delay_s) returns once a frame has been published."""
+
+    def publish(hosts, lookup_delay_s):
+        relay = start_relay()
+        port = relay.get_address("native").rpartition(":")[2]
+        library = compile_library("slow_lookups", tmp_path)
+        clip = encode_clip(tmp_path / "clip.flv", "testsrc2", "160x90", 10)
+        start_process(
+            ["env", f"LD_PRELOAD={library}", f"LOOKUP_DELAY_S={lookup_delay_s}", zephyr_binary]
+            + ["publish", "show", clip, "--token", relay.create_token("show")]
+            + [f"--edge={host}:{port}" for host in hosts]
+        )
+        wait_until(lambda: read_metrics(relay.get_http_url("admin"))["edge_published_frames_total"])
+
+    return publish
+
+
+def test_slow_lookup_delays_no_other_edge(publish_after_slow_lookup):
+    publish_after_slow_lookup(["slow.test", "127.0.0.1"], lookup_delay_s=100)
+
+
+def test_client_connects_after_lookup_longer_than_its_timeout(publish_after_slow_lookup):
+    publish_after_slow_lookup(["slow.test"], lookup_delay_s=4)

@@ -5,8 +5,9 @@ add_library(zephyr_client_c SHARED ${sources})
 add_library(zephyr::client_c ALIAS zephyr_client_c)
 target_link_libraries(zephyr_client_c PRIVATE zephyr_client)
 target_include_directories(zephyr_client_c PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}>)
+# nodelete: a host lookup's thread can outlive its client, so dlclose must not unmap its code.
 target_link_options(zephyr_client_c PRIVATE LINKER:--version-script=${version_script}
-                                            LINKER:--as-needed)
+                                            LINKER:--as-needed LINKER:-z,nodelete)
 # A sanitizer's runtime is resolved only in the executable.
 if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize")
   target_link_options(zephyr_client_c PRIVATE LINKER:--no-undefined)
