@@ -9,8 +9,12 @@ losses never.
 **Fix.** All three take sequence numbers. Audio and simulcast losses are reported before the next keyframe, where a gap
 interrupts no decoder. Frames after the last packet that arrived remain unknown to the edge.
 
-**Still open.** Without audio, the gap waits for the next keyframe, because only a published frame carries it. Publishing a placeholder for each skipped
-frame might serve; it was not tried. `KnownIssueReportsLossOfVideoWithoutAudioBeforeNextKeyframe` shows it.
+**Second fix.** Without audio, the gap waited for the next keyframe, because only a published frame carried it; so did the frames that a native
+publisher dropped. The ingest node now skips them in its next watermark, within 400 ms. The cost is that watermark.
+`test_loss_without_audio_is_reported_before_next_keyframe` and `WatermarkTest.ReportsSkippedFramesWithoutALaterFrame` show it.
+
+**Still open.** A WHIP session whose last packets are lost sends the edge the same packets as one that ended earlier: `DELETE` names no sequence
+number, and a sender report covers only the packets before it. `KnownIssueCountsFramesAfterLastReceivedPacket` shows it.
 
 **Test.** `RtpMediaTest.CountsLossOfSimulcastLayerAtNextKeyframe`, `CountsLossOfFirstKeyframe`,
 `CountsLostAudioAtNextKeyframe`, `TransportStreamTest.CountsLostAndSkippedFramesAtNextKeyframe`.

@@ -78,7 +78,7 @@ struct PublishFrame {
   std::optional<SegmentPosition> segment;
 };
 
-/// The publisher has used `sequence` for a frame that it could not send, so it is not idle.
+/// The frames up to `sequence` that were not published are lost; viewers get them as a gap.
 struct DropFrame {
   PublisherId publisher{};
   FrameSequence sequence;

@@ -219,6 +219,10 @@ void Backbone::record_held_frame(StreamId stream, const Epoch& epoch) {
   implementation_->ingest.record_held_frame(stream, epoch);
 }
 
+void Backbone::skip_frames(StreamId stream, const Epoch& epoch, FrameSequence end, TimePoint now) {
+  implementation_->ingest.skip_frames(stream, epoch, end, now);
+}
+
 void Backbone::set_input_delayed(bool is_delayed) {
   implementation_->ingest.set_input_delayed(is_delayed);
 }

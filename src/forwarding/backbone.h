@@ -90,6 +90,8 @@ class Backbone final : public MessageSender {
   void start_sending(StreamId stream, const Epoch& epoch, TimePoint now);
   /// The session has ingested a frame that may not be sent yet, so it is not idle.
   void record_held_frame(StreamId stream, const Epoch& epoch);
+  /// The frames before `end` that `send_frame` has not had are lost; the next watermark skips them.
+  void skip_frames(StreamId stream, const Epoch& epoch, FrameSequence end, TimePoint now);
   /// While `is_delayed`, any session may have frames that have not been passed in, so none is idle.
   void set_input_delayed(bool is_delayed);
 

@@ -52,6 +52,14 @@ void MediaIngest::record_held_frame(StreamId stream, const Epoch& epoch) {
   }
 }
 
+void MediaIngest::skip_frames(StreamId stream, const Epoch& epoch, FrameSequence end,
+                              TimePoint now) {
+  if (Session& session = *open_session(stream, epoch, now).session; session.epoch == epoch) {
+    session.seen_end = std::max(session.seen_end, end);
+    session.last_input_time = now;
+  }
+}
+
 void MediaIngest::send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now) {
   Stream& stream = open_session(frame->stream, frame->epoch, now);
   Session& session = *stream.session;

@@ -23,6 +23,7 @@ class MediaIngest {
 
   void start_sending(StreamId stream, const Epoch& epoch, TimePoint now);
   void record_held_frame(StreamId stream, const Epoch& epoch);
+  void skip_frames(StreamId stream, const Epoch& epoch, FrameSequence end, TimePoint now);
   void set_input_delayed(bool is_delayed) { is_input_delayed_ = is_delayed; }
   void send_frame(const FramePtr& frame, bool prefers_low_delay, TimePoint now);
   void prefetch_ingest_streams(std::span<const StreamId> streams) const;
@@ -50,7 +51,7 @@ class MediaIngest {
     bool prefers_low_delay = false;
     /// Each earlier frame has been sent, or skipped by a watermark.
     FrameSequence sent_end;
-    /// After the last frame passed in, which may have been too old to send.
+    /// After the last frame passed in, which may have been lost or too old to send.
     FrameSequence seen_end;
     /// When that frame was ingested and when it was passed in; at first, the session's start.
     TimePoint last_ingest_time;

@@ -56,7 +56,8 @@ void IngestSession::claim_stream() {
 
 Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_time) {
   MediaFrame& media = frame.media;
-  const FrameSequence sequence = next_sequence_ + frame.lost_frame_count;
+  const FrameSequence sequence =
+      next_sequence_ + frame.lost_frame_count + std::exchange(unreported_frame_count_, 0);
   next_sequence_ = sequence + 1;
   if (publication_->is_accepted()) {
     filter_frame({sequence, std::move(media), ingest_time});
@@ -79,6 +80,15 @@ Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_tim
   return {};
 }
 
+void IngestSession::skip_frames(uint64_t frame_count) {
+  unreported_frame_count_ += frame_count;
+  if (unreported_frame_count_ > 0 && publication_->is_accepted() &&
+      jump_filter_.get_held_frame_count() == 0) {
+    next_sequence_ = next_sequence_ + std::exchange(unreported_frame_count_, 0);
+    publication_->drop_frame(next_sequence_ - 1);
+  }
+}
+
 void IngestSession::filter_frame(IngestedFrame frame) {
   forward_frames(jump_filter_.filter_frame(std::move(frame)));
   if (jump_filter_.get_held_frame_count() == 1) {
@@ -98,6 +108,7 @@ void IngestSession::forward_frames(std::vector<IngestedFrame> frames) {
 }
 
 void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count) {
+  lost_frame_count += std::exchange(unreported_frame_count_, 0);
   if (std::exchange(is_claiming_, false) && ends_stream && !pending_frames_.empty()) {
     pending_end_ = {shared_from_this(), lost_frame_count};
   } else if (!pending_end_) {

@@ -50,6 +50,8 @@ class IngestSession final : private PublicationListener,
 
   /// Viewers get `frame.lost_frame_count` frames as a gap before it.
   Result<void> publish_frame(BuiltFrame frame, TimePoint ingest_time);
+  /// Viewers get `frame_count` lost frames as a gap, without waiting for the next frame.
+  void skip_frames(uint64_t frame_count);
   /// See `ClosePublisher`. Only the first call has an effect, and no callback follows. If a
   /// broadcast ends during its claim, the session outlives its owner to publish the waiting frames.
   void close_session(bool ends_stream, uint64_t lost_frame_count = 0);
@@ -88,6 +90,8 @@ class IngestSession final : private PublicationListener,
   std::vector<IngestedFrame> pending_frames_;
   size_t pending_bytes_ = 0;
   FrameSequence next_sequence_;
+  /// Skipped frames that follow pending or held ones, and have no sequence numbers yet.
+  uint64_t unreported_frame_count_ = 0;
   /// From the claim until its answer or `close_session`.
   bool is_claiming_ = false;
   std::optional<PendingEnd> pending_end_;

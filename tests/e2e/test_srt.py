@@ -233,6 +233,28 @@ def test_unrepaired_uplink_loss_is_reported_as_gap(
         wait_until(has_received_gap, description="the viewer receives onGap")
 
 
+def test_loss_without_audio_is_reported_before_next_keyframe(start_relay, tmp_path):
+    data = encode_file(
+        tmp_path / "source.ts",
+        f"-f lavfi -i testsrc2=size=320x180:rate={FRAME_RATE} -t 6"
+        " -c:v libx264 -preset ultrafast -g 1000",
+    ).read_bytes()
+    loss_offset = len(data) // SRT_MESSAGE_BYTES // 2 * SRT_MESSAGE_BYTES
+    relay = start_relay()
+    with (
+        urllib.request.urlopen(f"{relay.get_http_url()}/live/{STREAM}.flv", timeout=10) as viewer,
+        SrtPublisher(
+            relay.get_address("SRT"), format_stream_id(relay.create_token(STREAM))
+        ) as publisher,
+    ):
+        publisher.send_stream(data[:loss_offset] + data[loss_offset + SRT_MESSAGE_BYTES:], 3)
+        received = b""
+        while b"onGap" not in received:
+            received += (chunk := viewer.read1())
+            assert chunk
+        assert "closing the SRT connection" not in relay.read_log()
+
+
 def test_truncated_last_pes_packet_is_reported_as_gap(start_cluster, tmp_path):
     # Each frame of noise spans dozens of SRT messages.
     source = encode_file(

@@ -71,6 +71,16 @@ TEST_F(WatermarkTest, ClaimsNoSilenceWhileAFrameIsHeld) {
   EXPECT_THAT(get_watermarks(), IsEmpty());
 }
 
+TEST_F(WatermarkTest, ReportsSkippedFramesWithoutALaterFrame) {
+  ingest.skip_frames(test_stream, first_epoch, {overlay.get_sent_frame_count() + 3},
+                     overlay.get_node_time(ingest_node));
+  overlay.run_for(500ms);
+  const auto& gaps = overlay.get_log(egress_node).gaps;
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_EQ(gaps[0].first.value, overlay.get_sent_frame_count());
+  EXPECT_EQ(gaps[0].last.value, overlay.get_sent_frame_count() + 2);
+}
+
 TEST_F(WatermarkTest, ProvesSilenceOfASessionWithoutFrames) {
   ingest.start_sending(test_stream, second_epoch, overlay.get_node_time(ingest_node));
   overlay.run_for(450ms);

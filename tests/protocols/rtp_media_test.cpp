@@ -373,13 +373,23 @@ TEST_F(RtpMediaTest, KeepsAudioTimesIfVideoBacklogOfStallIsReleasedFirst) {
   EXPECT_EQ(frames_.back().decode_time - start_time, 20ms);
 }
 
-TEST_F(RtpMediaTest, KnownIssueReportsLossOfVideoWithoutAudioBeforeNextKeyframe) {
+TEST_F(RtpMediaTest, ReportsLossOfVideoWithoutAudioBeforeNextKeyframe) {
   receive_packets(send_video(true));
   send_video(false);
   for (Duration time{}; time < 1s; time += frame_interval) {
     receive_packets(send_video(false));
   }
-  expect_known_issue([&] { EXPECT_GT(lost_frame_counts_.back(), 0U); });
+  // A lower bound: the lost packets may be the start of the first of the 25 skipped frames.
+  EXPECT_EQ(receiver_.take_lost_frame_count(), 25U);
+  receive_packets(send_video(true));
+  EXPECT_THAT(lost_frame_counts_, ElementsAre(0, 0));
+}
+
+TEST_F(RtpMediaTest, KnownIssueCountsFramesAfterLastReceivedPacket) {
+  receive_packets(send_video(true));
+  send_video(false);
+  ASSERT_TRUE(receiver_.finish_stream());
+  expect_known_issue([&] { EXPECT_EQ(receiver_.count_unpublished_frames(), 1U); });
 }
 
 TEST_F(RtpMediaTest, RealignsAudioBySenderReportsAfterBothTracksPaused) {

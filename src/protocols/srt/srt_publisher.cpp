@@ -153,6 +153,7 @@ Result<void> SrtPublisher::publish_frames(Result<std::vector<BuiltFrame>> frames
       return result;
     }
   }
+  ingest_->skip_frames(demuxer_.take_lost_frame_count());
   return {};
 }
 

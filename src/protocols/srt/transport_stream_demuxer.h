@@ -30,6 +30,9 @@ class TransportStreamDemuxer {
   /// Discards incomplete frames, and video up to the next keyframe.
   void handle_loss();
 
+  /// Returns the frames lost after the last returned one, which the next one then does not count.
+  uint64_t take_lost_frame_count() { return builder_.take_lost_frame_count(); }
+
   /// The lost and incomplete frames after the last returned one; a lower bound.
   [[nodiscard]] uint64_t count_unpublished_frames() const;
 

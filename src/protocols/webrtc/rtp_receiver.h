@@ -42,6 +42,9 @@ class RtpReceiver {
   /// Publishes the frames that wait for lost packets, at the end of the session.
   Result<void> finish_stream() { return release_packets(never); }
 
+  /// Returns the frames lost after the last published one, which the next one then does not count.
+  uint64_t take_lost_frame_count() { return builder_.take_lost_frame_count(); }
+
   /// The lost, incomplete and waiting frames that no published frame has reported; a lower bound.
   [[nodiscard]] uint64_t count_unpublished_frames() const;
 

@@ -82,6 +82,7 @@ class WhipSession final : public WebrtcSession {
   void check_result(const Result<void>& result) {
     EdgeStatistics& statistics = get_worker().get_statistics();
     statistics.skipped_messages.add(static_cast<int64_t>(receiver_->take_skipped_count()));
+    ingest_->skip_frames(receiver_->take_lost_frame_count());
     if (!result) {
       statistics.protocol_errors.add();
       close_session(result.error().message);

@@ -184,11 +184,20 @@ void NodeCore::send_frame(const Publisher& publisher, StreamId stream, const Pub
   backbone_.send_frame(admitted_frame, publisher.options.prefers_low_delay, now);
 }
 
-void NodeCore::execute_command(WorkerIndex /*worker*/, const DropFrame& command,
-                               TimePoint /*now*/) {
-  if (const auto entry = publishers_.find(command.publisher);
-      entry != publishers_.end() && entry->second.epoch) {
-    record_unsent_frame(entry->second, command.sequence);
+void NodeCore::execute_command(WorkerIndex /*worker*/, const DropFrame& command, TimePoint now) {
+  const auto entry = publishers_.find(command.publisher);
+  if (entry == publishers_.end() || !entry->second.epoch) {
+    return;
+  }
+  Publisher& publisher = entry->second;
+  // A watermark must not skip the earlier frames that wait for the lease.
+  if (!publisher.held_frames.empty() || !sessions_.find_leased_epoch(command.publisher, now)) {
+    record_unsent_frame(publisher, command.sequence);
+    return;
+  }
+  publisher.end_sequence = command.sequence + 1;
+  for (const StreamId stream : publisher.list_streams()) {
+    backbone_.skip_frames(stream, *publisher.epoch, publisher.end_sequence, now);
   }
 }
 
