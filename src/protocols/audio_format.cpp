@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "protocols/bit_reader.h"
+#include "protocols/aac_program_config.h"
 #include "protocols/opus_format.h"
 
 namespace zephyr {
@@ -20,6 +20,8 @@ struct AacConfiguration {
   bool has_short_frames = false;
   /// `dependsOnCoreCoder` or `extensionFlag`.
   bool has_extension = false;
+  /// Those of the program config element, which follows if `layout_index` is 0.
+  std::vector<AacElement> program_elements;
 };
 
 /// Reads the explicit rate that follows the escape value of `index`. A reserved index gives 0.
@@ -47,6 +49,9 @@ AacConfiguration parse_aac_configuration(ByteSpan record) {
   }
   configuration.has_short_frames = reader.read_bits(1) == 1;
   configuration.has_extension = reader.read_bits(2) != 0;
+  if (configuration.layout_index == 0 && !configuration.has_extension) {
+    configuration.program_elements = read_aac_program_config(reader);
+  }
   return configuration;
 }
 
@@ -79,8 +84,7 @@ bool has_default_opus_mapping(ByteSpan record) {
 }
 
 /// Returns a raw data block (ISO/IEC 14496-3, 4.4.2.1) whose channels have no scale factor band.
-/// `elements` has a letter for each single channel, channel pair and low-frequency element.
-Bytes create_silent_aac_frame(std::string_view elements) {
+Bytes create_silent_aac_frame(const std::vector<AacElement>& elements) {
   // Gain (8 bits), window (4), band count (6) and the four flags of the optional tools.
   constexpr int channel_bit_count = 22;
   constexpr uint32_t end_element = 7;
@@ -92,31 +96,47 @@ Bytes create_silent_aac_frame(std::string_view elements) {
       frame.back() |= (value >> --count & 1) << (7 - position % 8);
     }
   };
-  for (size_t index = 0; index < elements.size(); ++index) {
-    const char element = elements[index];
-    write_bits(3, std::string_view("SP L").find(element));
-    write_bits(4, std::ranges::count(elements.substr(0, index), element));
+  for (const AacElement& element : elements) {
+    write_bits(3, std::to_underlying(element.type));
+    write_bits(4, element.instance_tag);
     // A pair has a flag for a common window, and two channels.
-    write_bits(element == 'P' ? 1 + 2 * channel_bit_count : channel_bit_count, 0);
+    write_bits(element.type == AacElementType::channel_pair ? 1 + 2 * channel_bit_count
+                                                            : channel_bit_count,
+               0);
   }
   write_bits(3, end_element);
   return frame;
 }
 
-AudioFormat parse_aac_format(ByteSpan record) {
-  constexpr uint32_t low_complexity = 2;
+/// Empty for a reserved layout.
+std::vector<AacElement> list_aac_elements(const AacConfiguration& configuration) {
+  // A letter for each single channel, channel pair and low-frequency element.
   static constexpr std::array<std::string_view, 8> layouts = {"",    "S",   "P",    "SP",
                                                               "SPS", "SPP", "SPPL", "SPPPL"};
+  std::vector<AacElement> elements = configuration.program_elements;
+  const std::string_view layout =
+      configuration.layout_index < layouts.size() ? layouts[configuration.layout_index] : "";
+  for (const char letter : layout) {
+    const auto type = static_cast<AacElementType>(std::string_view("SP L").find(letter));
+    elements.push_back(
+        {type, static_cast<uint8_t>(std::ranges::count(elements, type, &AacElement::type))});
+  }
+  return elements;
+}
+
+AudioFormat parse_aac_format(ByteSpan record) {
+  constexpr uint32_t low_complexity = 2;
   const AacConfiguration configuration = parse_aac_configuration(record);
+  const std::vector<AacElement> elements = list_aac_elements(configuration);
   if (configuration.object_type != low_complexity || configuration.sample_rate < 7350 ||
-      configuration.sample_rate > 96000 || configuration.layout_index == 0 ||
-      configuration.layout_index >= layouts.size()) {
+      configuration.sample_rate > 96000 || elements.empty()) {
     return {};
   }
-  const std::string_view layout = layouts[configuration.layout_index];
+  const size_t pair_count =
+      std::ranges::count(elements, AacElementType::channel_pair, &AacElement::type);
   return {.sample_rate = configuration.sample_rate,
-          .channel_count = static_cast<uint8_t>(layout.size() + std::ranges::count(layout, 'P')),
-          .silent_frame = create_silent_aac_frame(layout),
+          .channel_count = static_cast<uint8_t>(elements.size() + pair_count),
+          .silent_frame = create_silent_aac_frame(elements),
           .frame_sample_count = configuration.has_short_frames ? 960U : 1024U};
 }
 

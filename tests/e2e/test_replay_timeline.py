@@ -244,6 +244,19 @@ def test_ffmpeg_plays_audio_that_needs_mp4(start_cluster, wait_until, tmp_path, 
     assert counts == collections.Counter(packet.track for packet in packets)
 
 
+@pytest.mark.parametrize("layout", ["5.1(side)", "2.1", "hexagonal"])
+def test_silence_fills_absent_aac_with_program_config(start_cluster, wait_until, tmp_path, layout):
+    cluster = start_cluster("small")
+    packets = encode_packets(tmp_path / "source.mp4", 4, audio=f"aac -channel_layout {layout}")
+    for session in ([packet for packet in packets if packet.track == "video"], packets):
+        with ScriptedPublisher(cluster, "lon", STREAM) as publisher:
+            publisher.send_packets(session)
+    url = cluster.get_replay_url("fra", STREAM)
+    wait_for_end(wait_until, url, 8)
+    (audio,) = probe_media(url, "-count_frames", "-show_streams", "-select_streams", "a")["streams"]
+    assert int(audio["nb_read_frames"]) * 1024 / int(audio["sample_rate"]) > 7.9
+
+
 @pytest.mark.parametrize(
     "change_s",
     [4, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="no keyframe at the change"))],

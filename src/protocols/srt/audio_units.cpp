@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/byte_codec.h"
-#include "protocols/bit_reader.h"
+#include "protocols/aac_program_config.h"
 #include "protocols/counter_unwrapping.h"
 #include "protocols/opus_format.h"
 
@@ -26,19 +26,9 @@ bool move_program_config(AudioUnit& unit) {
   if (reader.read_bits(element_id_bit_count) != element_id) {
     return false;
   }
-  // The instance tag, the object type and the sample rate index.
-  reader.read_bits(10);
-  // Each pair is the width of an element count, and the width of one such element.
-  size_t element_bit_count = 0;
-  for (const auto& [count_width, element_width] :
-       {std::pair{4, size_t{5}}, {4, 5}, {4, 5}, {2, 4}, {3, 4}, {4, 5}}) {
-    element_bit_count += reader.read_bits(count_width) * element_width;
-  }
-  for (const int mixdown_width : {4, 4, 3}) {
-    reader.read_bits(reader.read_bits(1) == 1 ? mixdown_width : 0);
-  }
+  read_aac_program_config(reader);
   // A comment with a length byte follows at a byte boundary, which differs in the record.
-  const size_t end_position = reader.get_position() + element_bit_count;
+  const size_t end_position = reader.get_position();
   const size_t comment_offset = (end_position + 7) / 8;
   if (comment_offset >= unit.payload.size() ||
       comment_offset + 1 + unit.payload[comment_offset] >= unit.payload.size()) {
