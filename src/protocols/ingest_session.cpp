@@ -5,6 +5,13 @@
 #include "edge/client_log.h"
 
 namespace zephyr {
+namespace {
+
+constexpr Duration progress_poll_interval = 10ms;
+/// A shorter claim waits for a valid frame, so that unusable media supersedes no broadcast.
+constexpr Duration min_anticipated_claim_duration = 100ms;
+
+}  // namespace
 
 std::expected<std::shared_ptr<IngestSession>, PublisherClosed> IngestSession::start_session(
     Worker& worker, const StreamName& name, std::string_view token, Callbacks callbacks) {
@@ -44,7 +51,41 @@ void IngestSession::handle_ping_timeout() {
 
 void IngestSession::start_before_claim() {
   confirmation_time_ = worker_.get_time();
-  callbacks_.confirm_start();
+  if (callbacks_.read_sender_progress) {
+    poll_sender_progress();
+  } else {
+    callbacks_.confirm_start();
+  }
+}
+
+void IngestSession::poll_sender_progress() {
+  check_sender_progress();
+  if (confirmation_time_ == never) {
+    return;
+  }
+  progress_timer_.expires_after(progress_poll_interval);
+  progress_timer_.async_wait([weak_self = weak_from_this()](const auto& error) {
+    if (const auto self = weak_self.lock(); self && !error) {
+      self->poll_sender_progress();
+    }
+  });
+}
+
+void IngestSession::check_sender_progress() {
+  if (confirmation_time_ == never || !callbacks_.read_sender_progress) {
+    return;
+  }
+  const std::optional<SenderProgress> progress = callbacks_.read_sender_progress();
+  if (!progress || progress->last_send_time < confirmation_time_) {
+    return;
+  }
+  // The first keyframe's deadline runs from its release, so a slow claim starts before that.
+  const Duration claim_duration = confirmation_time_ - ticket_request_time_;
+  const Duration time_to_release = progress->first_release_time - worker_.get_time();
+  if (!pending_frames_.empty() || (claim_duration >= min_anticipated_claim_duration &&
+                                   time_to_release > 0s && time_to_release <= claim_duration)) {
+    claim_stream();
+  }
 }
 
 void IngestSession::claim_stream() {
@@ -63,7 +104,7 @@ Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_tim
     filter_frame({sequence, std::move(media), ingest_time});
     return {};
   }
-  if (ingest_time >= confirmation_time_) {
+  if (!callbacks_.read_sender_progress && ingest_time >= confirmation_time_) {
     claim_stream();
   }
   pending_bytes_ += sizeof(IngestedFrame) + media.payload.size();
@@ -77,6 +118,7 @@ Result<void> IngestSession::publish_frame(BuiltFrame frame, TimePoint ingest_tim
         max_pending_bytes);
   }
   pending_frames_.push_back({sequence, std::move(media), ingest_time});
+  check_sender_progress();
   return {};
 }
 
@@ -109,6 +151,10 @@ void IngestSession::forward_frames(std::vector<IngestedFrame> frames) {
 
 void IngestSession::close_session(bool ends_stream, uint64_t lost_frame_count) {
   lost_frame_count += std::exchange(unreported_frame_count_, 0);
+  if (ends_stream && !pending_frames_.empty()) {
+    check_sender_progress();
+  }
+  confirmation_time_ = never;
   if (std::exchange(is_claiming_, false) && ends_stream && !pending_frames_.empty()) {
     pending_end_ = {shared_from_this(), lost_frame_count};
   } else if (!pending_end_) {
@@ -129,6 +175,7 @@ void IngestSession::discard_pending_frames(std::string_view reason) {
 
 void IngestSession::handle_closed(const PublisherClosed& event) {
   is_claiming_ = false;
+  confirmation_time_ = never;
   jump_filter_ = {};
   if (const std::optional<PendingEnd> end = std::exchange(pending_end_, std::nullopt)) {
     discard_pending_frames(event.detail);

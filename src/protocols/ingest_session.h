@@ -16,15 +16,23 @@ namespace zephyr {
 /// after the ticket was read, so an edge that resumes from a pause cannot take a stream back for an
 /// abandoned connection. The round trip is a ping where the protocol has one: the client is then
 /// told to start only once the claim is accepted, and its first keyframe cannot expire during the
-/// claim. Otherwise it is the first frame that arrives after the client was told to start.
+/// claim. Otherwise it is the first frame that arrives after the client was told to start, or, for
+/// a client that is never told, any packet that it sent after the ticket was read.
 class IngestSession final : private PublicationListener,
                             public std::enable_shared_from_this<IngestSession> {
  public:
   /// The limit on frames that wait for the claim; a publisher that exceeds it is closed.
   static constexpr size_t max_pending_bytes = size_t{64} << 20;
 
+  struct SenderProgress {
+    /// The client has sent a packet at this time or later.
+    TimePoint last_send_time;
+    /// When its first media leaves the protocol's receive buffer.
+    TimePoint first_release_time;
+  };
+
   struct Callbacks {
-    /// Tells the client to send media.
+    /// Tells the client to send media. Unset with `read_sender_progress`.
     std::function<void()> confirm_start;
     /// Closes the client's connection. No call follows.
     std::function<void(const PublisherClosed&)> close;
@@ -32,17 +40,18 @@ class IngestSession final : private PublicationListener,
     std::function<void()> request_keyframe;
     /// Unset if the protocol has no ping. `handle_ping_reply` or `handle_ping_timeout` follows.
     std::function<void()> send_ping;
+    /// Set if the client sends without being told to. The result is empty until it has sent media.
+    std::function<std::optional<SenderProgress>()> read_sender_progress;
   };
 
   static std::expected<std::shared_ptr<IngestSession>, PublisherClosed> start_session(
       Worker& worker, const StreamName& name, std::string_view token, Callbacks callbacks);
 
   IngestSession(Worker& worker, Callbacks callbacks)
-      : worker_(worker), callbacks_(std::move(callbacks)), hold_timer_(worker.get_io_context()) {}
-
-  /// Called from `confirm_start` for a client that sends without being told to: only a frame that
-  /// arrives `delay` later can have been sent after the ticket was read.
-  void delay_claim(Duration delay) { confirmation_time_ += delay; }
+      : worker_(worker),
+        callbacks_(std::move(callbacks)),
+        hold_timer_(worker.get_io_context()),
+        progress_timer_(worker.get_io_context()) {}
 
   /// These are ignored unless a ping is outstanding.
   void handle_ping_reply();
@@ -67,6 +76,9 @@ class IngestSession final : private PublicationListener,
   enum class PingState : uint8_t { unused, outstanding, answered };
 
   void start_before_claim();
+  void poll_sender_progress();
+  /// Claims the stream if `read_sender_progress` shows the round trip, and media waits or is due.
+  void check_sender_progress();
   void claim_stream();
   /// These require an accepted claim.
   void filter_frame(IngestedFrame frame);
@@ -84,8 +96,11 @@ class IngestSession final : private PublicationListener,
   Bytes ticket_;
   ReorderedJumpFilter jump_filter_;
   boost::asio::steady_timer hold_timer_;
+  boost::asio::steady_timer progress_timer_;
+  /// The ticket's round trip to the quorum predicts that of the claim.
+  TimePoint ticket_request_time_ = worker_.get_time();
   PingState ping_state_ = PingState::unused;
-  /// When the client was told to start; `never` before that and after the claim.
+  /// When the client was told to start; `never` before that, and after the claim or the close.
   TimePoint confirmation_time_ = never;
   std::vector<IngestedFrame> pending_frames_;
   size_t pending_bytes_ = 0;

@@ -233,25 +233,27 @@ def test_unrepaired_uplink_loss_is_reported_as_gap(
         wait_until(has_received_gap, description="the viewer receives onGap")
 
 
-def test_loss_without_audio_is_reported_before_next_keyframe(start_relay, tmp_path):
+def test_loss_without_audio_is_reported_before_next_keyframe(start_relay, wait_until, tmp_path):
+    # Only the first half has keyframes.
     data = encode_file(
         tmp_path / "source.ts",
         f"-f lavfi -i testsrc2=size=320x180:rate={FRAME_RATE} -t 6"
-        " -c:v libx264 -preset ultrafast -g 1000",
+        " -c:v libx264 -preset ultrafast -g 1000 -force_key_frames 0,0.5,1,1.5,2,2.5",
     ).read_bytes()
-    loss_offset = len(data) // SRT_MESSAGE_BYTES // 2 * SRT_MESSAGE_BYTES
+    loss_offset = len(data) // SRT_MESSAGE_BYTES * 3 // 4 * SRT_MESSAGE_BYTES
     relay = start_relay()
+    wait_until(lambda: "has recovered" in relay.read_log(), description="the relay accepts claims")
     with (
         urllib.request.urlopen(f"{relay.get_http_url()}/live/{STREAM}.flv", timeout=10) as viewer,
         SrtPublisher(
             relay.get_address("SRT"), format_stream_id(relay.create_token(STREAM))
         ) as publisher,
+        concurrent.futures.ThreadPoolExecutor() as executor,
     ):
-        publisher.send_stream(data[:loss_offset] + data[loss_offset + SRT_MESSAGE_BYTES:], 3)
-        received = b""
-        while b"onGap" not in received:
-            received += (chunk := viewer.read1())
-            assert chunk
+        damaged_data = data[:loss_offset] + data[loss_offset + SRT_MESSAGE_BYTES:]
+        executor.submit(publisher.send_stream, damaged_data, 6)
+        viewer.read(FLV_HEADER_BYTES)
+        assert any(b"onGap" in tag.body for tag in read_tags(viewer))
         assert "closing the SRT connection" not in relay.read_log()
 
 

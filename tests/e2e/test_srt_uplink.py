@@ -1,12 +1,34 @@
 """An SRT publisher loses no frames at a close, and few on a phone's uplink."""
 
 import subprocess
+import time
+import urllib.request
 
 import pytest
 from media_tools import FFMPEG, FRAME_RATE, encode_file
-from paced_publishers import AUDIO, VIDEO, SrtPublisher, list_frame_times_ms, load_tags
+from paced_publishers import (
+    AUDIO,
+    FLV_HEADER_BYTES,
+    VIDEO,
+    SrtPublisher,
+    list_frame_times_ms,
+    load_tags,
+    read_tags,
+)
 
 STREAM = "europe.show"
+# The site "far" has a round trip of 300 ms to every other one, and so to any quorum.
+DISTANT_QUORUM_SCENARIO = (
+    'name = "distant"\nseed = 1\nduration_s = 10\n'
+    + "".join(
+        f'[[sites]]\nname = "{name}"\nregion = "europe"\nlatitude = 0.0\nlongitude = 0.0\n'
+        for name in ("a", "b", "far")
+    )
+    + "".join(
+        f'[[links]]\nsites = ["a", "{name}"]\ndelay_ms = {delay_ms}\ncapacity_mbps = 400\n'
+        for name, delay_ms in (("b", 5.0), ("far", 150.0))
+    )
+)
 
 
 def encode_clip(path, duration_s, options=""):
@@ -67,6 +89,45 @@ def test_cut_audio_packet_keeps_its_complete_frames(start_relay, wait_until, tmp
         return result.returncode == 0 and count_frames(path)[1] >= count_frames(clip)[1] - 2
 
     wait_until(is_recorded_to_the_cut, timeout_s=15, description="the complete frames are recorded")
+
+
+def test_file_that_is_sent_at_once_is_recorded(start_relay, wait_until, tmp_path):
+    clip = encode_clip(tmp_path / "clip.flv", 2)
+    stream = encode_file(tmp_path / "clip.ts", f"-i {clip} -c copy")
+    relay = start_relay("auth.anonymous_replay=true", "srt.latency_ms=2000")
+    wait_until(lambda: "has recovered" in relay.read_log(), description="the relay accepts claims")
+    stream_id = f"live/{STREAM}?token={relay.create_token(STREAM)}"
+    with SrtPublisher(relay.get_address("SRT"), stream_id) as publisher:
+        publisher.send_stream(stream.read_bytes(), 0)
+        # As long as ffmpeg lingers.
+        time.sleep(1)
+    path = tmp_path / "replay.flv"
+    command = [relay.binary, "replay", "--edge", relay.get_address("native"), STREAM, "-o", path]
+
+    def is_recorded_whole():
+        result = subprocess.run(command, timeout=30)
+        return result.returncode == 0 and count_frames(path) == count_frames(clip)
+
+    wait_until(is_recorded_whole, timeout_s=15, description="every frame is recorded")
+
+
+def test_first_keyframe_outlasts_claim_at_distant_quorum(start_cluster, tmp_path):
+    scenario = tmp_path / "distant.toml"
+    scenario.write_text(DISTANT_QUORUM_SCENARIO)
+    cluster = start_cluster(scenario, "--set", "srt.latency_ms=2000")
+    clip = encode_clip(tmp_path / "clip.flv", 3)
+    stream = encode_file(tmp_path / "clip.ts", f"-i {clip} -c copy")
+    node = cluster.get_node("far")
+    stream_id = f"live/{STREAM}?token={cluster.create_token(STREAM)}"
+    with urllib.request.urlopen(f"{node['http_url']}/live/{STREAM}.flv", timeout=30) as viewer:
+        with SrtPublisher(node["srt_url"].removeprefix("srt://"), stream_id) as publisher:
+            publisher.send_stream(stream.read_bytes(), 3)
+        viewer.read(FLV_HEADER_BYTES)
+        live_tag, source_tag = (
+            next(tag for tag in tags if tag.kind == VIDEO and tag.is_frame())
+            for tags in (read_tags(viewer), load_tags(clip))
+        )
+    assert live_tag.body[-100:] == source_tag.body[-100:]
 
 
 def test_default_latency_repairs_loss_on_phone_uplink(

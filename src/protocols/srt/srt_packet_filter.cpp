@@ -30,6 +30,13 @@ void limit_flow_window(std::span<uint8_t> handshake) {
   }
 }
 
+void record_packet_time(SrtCaller& caller, int64_t time_us) {
+  if (caller.first_data_time_us == 0) {
+    caller.first_data_time_us = time_us;
+  }
+  caller.last_packet_time_us = std::max(caller.last_packet_time_us.load(), time_us);
+}
+
 }  // namespace
 
 thread_local SrtPacketFilter::PacketTiming SrtPacketFilter::last_packet;
@@ -52,7 +59,8 @@ void SrtPacketFilter::remove_descriptor(int descriptor) {
 
 void SrtPacketFilter::add_caller(SRTSOCKET socket) {
   const std::scoped_lock lock(mutex_);
-  callers_[socket] = {.handshake = last_packet};
+  CallerEntry& entry = callers_[socket] = {.handshake = last_packet};
+  entry.caller->handshake_time_us = last_packet.read_time_us;
 }
 
 std::shared_ptr<const SrtCaller> SrtPacketFilter::retain_caller(SRTSOCKET socket) {
@@ -98,6 +106,12 @@ bool SrtPacketFilter::filter_packet(int descriptor, const SocketAddress& source,
   }
   const uint32_t delay_us = entry.handshake_delay_us.value_or(0);
   header[timestamp_index] = htonl(last_packet.timestamp_us - delay_us);
+  if (entry.handshake_delay_us && !is_parity) {
+    const auto elapsed_us =
+        static_cast<int32_t>(last_packet.timestamp_us - delay_us - entry.handshake.timestamp_us);
+    record_packet_time(*entry.caller, std::min(entry.handshake.read_time_us + elapsed_us,
+                                               last_packet.read_time_us));
+  }
   // Parity covers the original timestamps, so a rebuilt packet would get an arbitrary one.
   return !is_parity || delay_us == 0;
 }

@@ -20,6 +20,12 @@ namespace zephyr {
 struct SrtCaller {
   /// libsrt reports a shutdown and a timeout alike.
   std::atomic<bool> has_shut_down = false;
+  /// On libsrt's clock.
+  std::atomic<int64_t> handshake_time_us = 0;
+  /// When the first data packet, and the newest packet of any type since then, would have arrived
+  /// without a queue. On libsrt's clock; 0 before the first data packet.
+  std::atomic<int64_t> first_data_time_us = 0;
+  std::atomic<int64_t> last_packet_time_us = 0;
 };
 
 /// Inspects and corrects each packet before libsrt parses it. libsrt has no hook for that, so the
@@ -28,7 +34,7 @@ struct SrtCaller {
 /// - It caps the flow window of a handshake, by which libsrt allocates memory.
 /// - libsrt schedules delivery by the arrival of the handshake, so a delay of that packet would
 ///   delay every message. The filter subtracts the delay from the caller's later timestamps.
-/// - It records a shutdown.
+/// - It records a shutdown, and the times of packets that the receive buffer still holds.
 class SrtPacketFilter {
  public:
   /// In network byte order.

@@ -56,14 +56,15 @@ void SrtPublisher::start_publishing(const StreamAddress& address) {
 
 void SrtPublisher::start_ingest(const StreamAddress& address) {
   stream_name_ = address.name.get_text();
-  if (get_socket_statistics(socket_).msRcvTsbPdDelay == 0) {
+  latency_ = std::chrono::milliseconds(get_socket_statistics(socket_).msRcvTsbPdDelay);
+  if (latency_ == 0s) {
     close_connection("the publisher sends no timestamps (tsbpdmode is off), which deadlines need");
     return;
   }
   auto ingest = IngestSession::start_session(
       worker_, address.name, address.token,
-      {.confirm_start = [this] { confirm_start(); },
-       .close = [this](const PublisherClosed& event) { close_connection(event.detail); }});
+      {.close = [this](const PublisherClosed& event) { close_connection(event.detail); },
+       .read_sender_progress = [this] { return read_sender_progress(); }});
   if (ingest) {
     ingest_ = std::move(*ingest);
   } else {
@@ -71,10 +72,24 @@ void SrtPublisher::start_ingest(const StreamAddress& address) {
   }
 }
 
-void SrtPublisher::confirm_start() {
-  // A message is delivered the receive latency and one path delay after it was sent.
-  const SRT_TRACEBSTATS statistics = get_socket_statistics(socket_);
-  ingest_->delay_claim(from_milliseconds(statistics.msRcvTsbPdDelay + statistics.msRTT));
+std::optional<IngestSession::SenderProgress> SrtPublisher::read_sender_progress() {
+  const Duration last_packet_time(caller_->last_packet_time_us.load());
+  if (last_packet_time == 0s) {
+    return std::nullopt;
+  }
+  if (const SRT_TRACEBSTATS statistics = get_socket_statistics(socket_); statistics.msRTT > 0) {
+    round_trip_time_ = from_milliseconds(statistics.msRTT);
+  }
+  // The first data packet answers the reply to the handshake, so it also bounds the round trip.
+  const Duration first_data_time(caller_->first_data_time_us.load());
+  const Duration max_path_delay =
+      std::min(first_data_time - Duration(caller_->handshake_time_us.load()),
+               round_trip_time_.value_or(Duration::max()));
+  const TimePoint now = worker_.get_time();
+  const TimePoint srt_origin = now - Duration(srt_time_now());
+  return IngestSession::SenderProgress{
+      .last_send_time = srt_origin + last_packet_time - max_path_delay,
+      .first_release_time = srt_origin + first_data_time + latency_};
 }
 
 bool SrtPublisher::read_messages() {

@@ -35,7 +35,7 @@ class SrtPublisher {
   Result<void> publish_message(ByteSpan message, const SRT_MSGCTRL& control);
   Result<void> publish_frames(Result<std::vector<BuiltFrame>> frames);
   void handle_disconnection();
-  void confirm_start();
+  [[nodiscard]] std::optional<IngestSession::SenderProgress> read_sender_progress();
   void close_connection(std::string_view reason, bool ends_stream = false);
 
   Worker& worker_;
@@ -46,6 +46,9 @@ class SrtPublisher {
   TransportStreamDemuxer demuxer_;
   std::optional<int32_t> expected_sequence_;
   int32_t expected_message_number_ = 1;
+  /// libsrt has no statistics of a broken socket, so these keep the last values.
+  Duration latency_{};
+  std::optional<Duration> round_trip_time_;
   TimePoint last_message_time_;
   TimePoint last_frame_time_;
   TimePoint empty_read_time_ = TimePoint::min();

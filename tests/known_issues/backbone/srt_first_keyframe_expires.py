@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The first keyframe of an SRT publisher expires during its claim, if the quorum is distant.
 
-The round trip to the registrars is 340 ms. With --control, it is 20 ms.
+The round trip to the registrars is 440 ms. With --control, it is 20 ms.
 """
 
 import asyncio
@@ -25,7 +25,7 @@ FFMPEG_COMMAND = (
 
 
 async def check_first_frame(directory):
-    delay_ms = 10 if IS_CONTROL else 170
+    delay_ms = 10 if IS_CONTROL else 220
     links = {("a", "b"): 5, ("a", "c"): 5, ("b", "c"): 5, ("a", "p"): delay_ms}
     sites = [Site(name) for name in "abcp"]
     with Cluster(directory, sites, links, uses_proxy=True, topology_suffix=CELL) as cluster:
