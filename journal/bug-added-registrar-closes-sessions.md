@@ -7,6 +7,6 @@ Found by independent testing of operations.
 **Fix.** Recovery needs only a member of every quorum, which is two of four; so does the index. Quorums before and after an addition
 intersect, so it needs no silence beyond that of the previous change. A step that leaves no live quorum is refused with the reason.
 
-**Cost.** A node that reaches too few members refuses the reload, and a cell's second member must run before it is added.
+**Cost.** A node that reaches too few members refuses the reload.
 
 **Tests.** `CellChangeTest.AddsAMemberWhileAnotherIsDown` and `RefusesAReloadThatLeavesNoQuorum`.

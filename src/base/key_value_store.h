@@ -15,6 +15,9 @@ namespace zephyr {
 /// Present after a store has lost its entries to damage, until `GenerationFloor` has made up for
 /// it.
 inline constexpr std::string_view metadata_loss_key = "metadata/2/loss";
+/// Present after a release up to 0.3.0 has written to a store, until `CellAgreement` has discarded
+/// the stored cells, which those releases do not update.
+inline constexpr std::string_view older_release_key = "metadata/2/older_release";
 
 struct KeyValueWrite {
   std::string key;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 namespace zephyr {
 namespace {
 
@@ -40,21 +42,53 @@ CellAgreement::CellAgreement(SessionContext& context, KeyValueStore& store,
     configured_cells_[cell.region] = cell;
     unchecked_regions_.insert(cell.region);
   }
-  store.scan_prefix(cells_key, [this](std::string_view, ByteSpan value) {
+  Topology topology = context.view.get_topology();
+  topology.cells.clear();
+  const CellMap default_cells(topology);
+  for (const CellSpec& cell : default_cells.get_cells()) {
+    context.default_cells[cell.region] = cell;
+  }
+  load_cells();
+  publish_report();
+}
+
+void CellAgreement::load_cells() {
+  store_.scan_prefix(cells_key, [this](std::string_view, ByteSpan value) {
     stored_value_.assign(value.begin(), value.end());
   });
-  if (const auto stored = parse_message<session_proto::StoredCells>(stored_value_)) {
-    for (const CellState& cell : parse_cell_states(stored->cells())) {
+  store_.scan_prefix(older_release_key,
+                     [this](std::string_view, ByteSpan) { has_older_release_key_ = true; });
+  const auto stored = parse_message<session_proto::StoredCells>(stored_value_);
+  if (!stored) {
+    return;
+  }
+  for (const CellState& cell : parse_cell_states(stored->cells())) {
+    // An older release has used the cells of the file since.
+    const auto configured = context_.cell_states.find(cell.spec.region);
+    if (has_older_release_key_ &&
+        (configured == context_.cell_states.end() || !configured->second.is_same_cell(cell))) {
+      obsolete_cells_.push_back(cell);
+    } else {
       add_former_cell(cell);
     }
   }
-  publish_report();
+  if (!has_older_release_key_) {
+    for (const CellState& cell : parse_cell_states(stored->activated_cells())) {
+      activated_cells_[{cell.region_digest, cell.spec.region}] = cell;
+    }
+  }
+}
+
+bool CellAgreement::has_member_without_report(const CellSpec& cell) const {
+  return std::ranges::any_of(cell.members,
+                             [&](NodeId member) { return exchange_.is_report_missing(member); });
 }
 
 Result<CellSpec> CellAgreement::resolve_cell(const CellSpec& configured,
                                              const Topology& topology) const {
   const CellState& current = context_.cell_states.at(configured.region);
-  if (current.is_provisional) {
+  // Members of releases up to 0.3.0 may be using a cell that is still provisional here.
+  if (awaits_agreement(configured.region) && !has_member_without_report(current.spec)) {
     return configured;
   }
   // A default cell does not follow the sites, and a file can lag behind other nodes' reloads.
@@ -67,8 +101,14 @@ Result<CellSpec> CellAgreement::resolve_cell(const CellSpec& configured,
   }
   Result<void> result =
       validate_cell_change(current.spec, configured, context_.view.get_topology());
-  if (result) {
+  if (result && !current.is_provisional) {
     result = context_.cell_map.validate_live_members(configured, context_.view);
+    // A node that this file adds cannot be live yet. It applies the step when it boots.
+    if (!result && std::ranges::any_of(configured.members, [&](NodeId member) {
+          return !context_.view.get_topology().find_node(member);
+        })) {
+      return current.spec;
+    }
   }
   if (!result) {
     return std::unexpected(result.error());
@@ -95,25 +135,42 @@ Result<void> CellAgreement::reload_cells(const Topology& topology, TimePoint now
   for (const CellSpec& cell : configured.get_cells()) {
     configured_cells_[cell.region] = cell;
     unchecked_regions_.insert(cell.region);
+    if (!is_provisional(cell.region) && context_.cell_states.at(cell.region).spec != cell) {
+      keep_cell(cell, topology);
+    }
   }
   return {};
 }
 
+void CellAgreement::keep_cell(const CellSpec& configured, const Topology& topology) {
+  unchecked_regions_.erase(configured.region);
+  kept_regions_.insert(configured.region);
+  spdlog::warn("the cell of region \"{}\" keeps {}, although the topology file gives {}",
+               configured.region,
+               format_cell(context_.cell_states.at(configured.region).spec, topology),
+               format_cell(configured, topology));
+}
+
 void CellAgreement::handle_recovered_registrar(const std::string& region, TimePoint now) {
-  if (!unchecked_regions_.contains(region) || now < silence_end_ || is_provisional(region)) {
+  const CellState& current = context_.cell_states.at(region);
+  if (current.is_provisional || now < silence_end_) {
     return;
   }
-  unchecked_regions_.erase(region);
+  if (is_cell_member(current.spec, context_.view.get_local_node()) && !has_former_cell(region)) {
+    add_activated_cell(current);
+  }
+  if (unchecked_regions_.erase(region) == 0) {
+    return;
+  }
   const Topology& topology = context_.view.get_topology();
   const CellSpec& configured = configured_cells_.at(region);
-  CellState cell = context_.cell_states.at(region);
+  CellState cell = current;
   const Result<CellSpec> resolved = resolve_cell(configured, topology);
   if (!resolved) {
     spdlog::error("a cell of the topology file is refused; the running cell stays: {}",
                   resolved.error().message);
   } else if (*resolved != configured) {
-    spdlog::warn("the cell of region \"{}\" keeps {}, although the topology file gives {}", region,
-                 format_cell(cell.spec, topology), format_cell(configured, topology));
+    keep_cell(configured, topology);
   } else {
     cell.spec = configured;
     set_cell(cell, now);
@@ -137,9 +194,8 @@ bool CellAgreement::handle_message(NodeId source, const session_proto::Message& 
   // Releases up to 0.3.0 send no reports. Otherwise a provisional cell waits for one, because only
   // a report has the former cells.
   if (!message.has_cell_status()) {
-    remote->region_digest = local.region_digest;
-  }
-  if (!message.has_cell_status() || !local.is_provisional) {
+    merge_older_release_cell(source, *remote, now);
+  } else if (!local.is_provisional) {
     merge_cell(*remote, now);
   }
   return local.is_same_cell(*remote) ||
@@ -161,6 +217,12 @@ void CellAgreement::merge_report(NodeId source, const CellReport& report, TimePo
   }
   for (const CellState& cell : report.cells) {
     if (cell.region_digest == context_.cell_map.get_region_digest()) {
+      if (rivals_kept_cell(cell)) {
+        // New nodes have established it before they reached this deployment.
+        CellState kept = context_.cell_states.at(cell.spec.region);
+        ++kept.term;
+        set_cell(kept, now);
+      }
       merge_cell(cell, now);
     } else if (!cell.is_provisional) {
       if (precedes_provisional_cell(cell)) {
@@ -174,6 +236,82 @@ void CellAgreement::merge_report(NodeId source, const CellReport& report, TimePo
       }
     }
   }
+  for (const CellState& cell : report.activated_cells) {
+    // Only together with a cell that is as new, which `merge_cell` can choose in place of those
+    // that `cell` retires.
+    const auto local = context_.cell_states.find(cell.spec.region);
+    if (precedes_provisional_cell(cell) ||
+        (local != context_.cell_states.end() && local->second.region_digest == cell.region_digest &&
+         !cell.is_newer_than(local->second))) {
+      add_activated_cell(cell);
+    }
+  }
+}
+
+void CellAgreement::merge_older_release_cell(NodeId source, CellState& remote, TimePoint now) {
+  const CellState& local = context_.cell_states.at(remote.spec.region);
+  remote.region_digest = local.region_digest;
+  // Those releases order cells by version alone.
+  const CellState* newest = local.is_provisional ? find_newest_former_cell(local) : &local;
+  remote.term = newest ? newest->term : 0;
+  exchange_.handle_older_release_cell(source, remote);
+  // The sender derives its default cell from the file and adopts no other of version 0, so the
+  // kept cell yields, provided that enough of its members will follow.
+  if (rivals_kept_cell(remote) &&
+      intersects_every_quorum(local.spec, [&](NodeId member, const CellReport&) {
+        return member == source || !exchange_.is_report_missing(member);
+      })) {
+    ++remote.term;
+  }
+  merge_cell(remote, now);
+}
+
+bool CellAgreement::rivals_kept_cell(const CellState& remote) const {
+  const std::string& region = remote.spec.region;
+  if (!kept_regions_.contains(region)) {
+    return false;
+  }
+  const CellState& local = context_.cell_states.at(region);
+  return !remote.is_provisional && remote.term == local.term &&
+         remote.spec.version == local.spec.version && !remote.is_same_cell(local) &&
+         remote.is_same_cell({configured_cells_.at(region), local.region_digest});
+}
+
+CellState CellAgreement::supersede_obsolete_cells(CellState cell) const {
+  // Nodes that were down during the rollback still have them. Another cell than the file's may
+  // come from a node that lags behind, and must not outrank the running one.
+  const bool is_configured =
+      cell.is_same_cell({configured_cells_.at(cell.spec.region), cell.region_digest});
+  for (const CellState& obsolete : obsolete_cells_) {
+    if (obsolete.is_same_cell(cell)) {
+      cell.term = std::max(cell.term, obsolete.term);
+    } else if (is_configured && obsolete.shares_names_with(cell) && !cell.is_newer_than(obsolete)) {
+      cell.term = obsolete.term + 1;
+    }
+  }
+  return cell;
+}
+
+void CellAgreement::add_activated_cell(const CellState& cell) {
+  const std::pair key(cell.region_digest, cell.spec.region);
+  const auto known = activated_cells_.find(key);
+  if (!cell.is_newer_than(known != activated_cells_.end() ? known->second
+                                                          : CellState{.spec = {.version = 0}})) {
+    return;
+  }
+  activated_cells_[key] = cell;
+  std::erase_if(former_cells_, [&](const FormerCell& former) { return is_retired(former.state); });
+  save_cells();
+}
+
+bool CellAgreement::is_retired(const CellState& former) const {
+  const auto has_successor = [&](const CellState& cell) {
+    const auto activated = activated_cells_.find({cell.region_digest, cell.spec.region});
+    return activated != activated_cells_.end() && activated->second.is_newer_than(former);
+  };
+  return has_successor(former) ||
+         (former.region_digest != context_.cell_map.get_region_digest() &&
+          std::ranges::all_of(context_.cell_states | std::views::values, has_successor));
 }
 
 void CellAgreement::merge_cell(const CellState& remote, TimePoint now) {
@@ -195,8 +333,12 @@ void CellAgreement::merge_cell(const CellState& remote, TimePoint now) {
 
 void CellAgreement::set_cell(CellState next, TimePoint now) {
   CellState& cell = context_.cell_states.at(next.spec.region);
+  if (cell.is_provisional && !next.is_provisional) {
+    next = supersede_obsolete_cells(std::move(next));
+  }
   const CellState previous = std::exchange(cell, std::move(next));
   if (!cell.is_same_cell(previous)) {
+    kept_regions_.erase(cell.spec.region);
     spdlog::info("the cell of region \"{}\" changes to {}", cell.spec.region,
                  format_cell(cell.spec, context_.view.get_topology()));
     if (!previous.is_provisional) {
@@ -219,6 +361,9 @@ void CellAgreement::set_cell(CellState next, TimePoint now) {
 }
 
 void CellAgreement::add_former_cell(const CellState& state) {
+  if (is_retired(state)) {
+    return;
+  }
   for (FormerCell& former : former_cells_) {
     if (former.state.is_same_cell(state)) {
       if (state.term > former.state.term) {
@@ -289,7 +434,8 @@ void CellAgreement::expire_former_cells(TimePoint now) {
   for (FormerCell& former : former_cells_) {
     // The answer to the survey has the member's entries.
     const auto has_handed_over = [&](NodeId member, const CellReport& report) {
-      return has_left_cell(report, former.state) && !floor_.awaits_answer(member);
+      return has_left_cell(report, former.state) &&
+             (report.is_from_older_release || !floor_.awaits_answer(member));
     };
     if (former.expiry == never && intersects_every_quorum(former.state.spec, has_handed_over)) {
       former.expiry =
@@ -312,8 +458,21 @@ bool CellAgreement::is_provisional(const std::string& region) const {
 bool CellAgreement::awaits_agreement(const std::string& region) const {
   const CellState& cell = context_.cell_states.at(region);
   return cell.is_provisional && std::ranges::any_of(cell.spec.members, [&](NodeId member) {
-           return exchange_.find_report(member) != nullptr;
+           const CellReport* report = exchange_.find_report(member);
+           return report && !report->is_from_older_release;
          });
+}
+
+bool CellAgreement::has_lost_quorum_to_other_regions(const CellSpec& cell) const {
+  const auto has_other_regions = [&](NodeId member) {
+    const CellReport* report = exchange_.find_report(member);
+    return report && !exchange_.is_report_missing(member) &&
+           std::ranges::any_of(report->cells, [&](const CellState& other) {
+             return other.region_digest != context_.cell_map.get_region_digest();
+           });
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(cell.members, has_other_regions),
+                                get_recovery_quorum_size(cell));
 }
 
 bool CellAgreement::has_former_cell(const std::string& region) const {
@@ -330,6 +489,9 @@ void CellAgreement::publish_report() {
   }
   for (const FormerCell& former : former_cells_) {
     report.former_cells.push_back(former.state);
+  }
+  for (const auto& [key, cell] : activated_cells_) {
+    report.activated_cells.push_back(cell);
   }
   exchange_.set_local_report(std::move(report));
 }
@@ -354,17 +516,22 @@ void CellAgreement::save_cells() {
   for (const auto& [key, cell] : cells) {
     *stored.add_cells() = cell;
   }
+  for (const auto& [key, cell] : activated_cells_) {
+    to_proto(cell, stored.add_activated_cells());
+  }
   const Bytes value = serialize_message(stored);
-  is_stored_ = !is_committing_ && value == stored_value_;
+  is_stored_ = !is_committing_ && value == stored_value_ && !has_older_release_key_;
   if (is_stored_ || std::exchange(is_committing_, true)) {
     return;
   }
-  store_.commit_writes({{std::string(cells_key), value}},
-                       [this, value](const Result<void>& result, TimePoint now) {
-                         is_committing_ = false;
-                         stored_value_ = result ? value : Bytes();
-                         next_commit_ = result ? now : now + commit_retry_delay;
-                       });
+  store_.commit_writes(
+      {{std::string(cells_key), value}, {std::string(older_release_key), std::nullopt}},
+      [this, value](const Result<void>& result, TimePoint now) {
+        is_committing_ = false;
+        has_older_release_key_ &= !result;
+        stored_value_ = result ? value : Bytes();
+        next_commit_ = result ? now : now + commit_retry_delay;
+      });
 }
 
 void CellAgreement::handle_network_change() {
@@ -387,6 +554,9 @@ void CellAgreement::advance_time(TimePoint now) {
         try_establish_cell(cell, now);
       }
       has_provisional_cell |= cell.is_provisional;
+      if (cell.is_provisional && has_member_without_report(cell.spec)) {
+        unconfirmed_regions_.push_back(region);
+      }
     }
     expire_former_cells(now);
     next_check_ = has_provisional_cell || !former_cells_.empty()

@@ -30,11 +30,18 @@ class CellAgreement {
   /// Treats the file of this boot as a reload, if the deployment uses another cell for `region`.
   void handle_recovered_registrar(const std::string& region, TimePoint now);
   void handle_network_change();
+  /// Returns the regions whose provisional cell only an answer from a member of a release up to
+  /// 0.3.0 can confirm, once per `heartbeat_interval`.
+  std::vector<std::string> take_unconfirmed_regions() {
+    return std::exchange(unconfirmed_regions_, {});
+  }
 
   [[nodiscard]] bool is_provisional(const std::string& region) const;
   /// The cell is provisional although a member has sent a report. Members of releases up to 0.3.0
   /// send none, and confirm the cell with their first answer to a request.
   [[nodiscard]] bool awaits_agreement(const std::string& region) const;
+  /// Every quorum of `cell` has a member that runs with another set of regions.
+  [[nodiscard]] bool has_lost_quorum_to_other_regions(const CellSpec& cell) const;
   /// A former cell may still have a quorum, or the only copy of an entry, for names of `region`.
   [[nodiscard]] bool has_former_cell(const std::string& region) const;
 
@@ -48,12 +55,23 @@ class CellAgreement {
     TimePoint expiry = never;
   };
 
+  void load_cells();
+  [[nodiscard]] bool has_member_without_report(const CellSpec& cell) const;
   /// Returns the cell to use if the file has `configured`.
   [[nodiscard]] Result<CellSpec> resolve_cell(const CellSpec& configured,
                                               const Topology& topology) const;
+  void keep_cell(const CellSpec& configured, const Topology& topology);
   [[nodiscard]] bool precedes_provisional_cell(const CellState& former) const;
   void merge_report(NodeId source, const CellReport& report, TimePoint now);
+  void merge_older_release_cell(NodeId source, CellState& remote, TimePoint now);
   void merge_cell(const CellState& remote, TimePoint now);
+  /// Whether `remote` is the file's default cell, and this node has kept another one in its place.
+  [[nodiscard]] bool rivals_kept_cell(const CellState& remote) const;
+  /// Returns `cell` with a term above those of the obsolete cells that it has replaced.
+  [[nodiscard]] CellState supersede_obsolete_cells(CellState cell) const;
+  void add_activated_cell(const CellState& cell);
+  /// Successors of `former` have voted for all of its names.
+  [[nodiscard]] bool is_retired(const CellState& former) const;
   void set_cell(CellState next, TimePoint now);
   void add_former_cell(const CellState& state);
   [[nodiscard]] const CellState* find_newest_former_cell(const CellState& cell) const;
@@ -76,12 +94,20 @@ class CellAgreement {
   std::set<std::string> unchecked_regions_;
   /// Includes the stored cell of a region while that region's cell is provisional.
   std::vector<FormerCell> former_cells_;
+  /// The stored cells that a release up to 0.3.0 may have replaced. Only their terms matter.
+  std::vector<CellState> obsolete_cells_;
+  /// By region digest and region; see `session_proto::CellReport`.
+  std::map<std::pair<uint64_t, std::string>, CellState> activated_cells_;
+  /// The regions whose cell has stayed although the last topology file gives another one.
+  std::set<std::string> kept_regions_;
+  std::vector<std::string> unconfirmed_regions_;
   /// Until then the running nodes have time to report their cells.
   TimePoint silence_end_;
   TimePoint next_check_;
   TimePoint last_check_ = TimePoint::min();
   TimePoint next_commit_ = never;
   Bytes stored_value_;
+  bool has_older_release_key_ = false;
   bool is_stored_ = true;
   bool is_committing_ = false;
   bool has_logged_other_regions_ = false;

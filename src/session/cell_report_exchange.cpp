@@ -17,11 +17,21 @@ void to_proto(const CellReport& report, session_proto::CellReport* output) {
   for (const CellState& cell : report.former_cells) {
     to_proto(cell, output->add_former_cells());
   }
+  for (const CellState& cell : report.activated_cells) {
+    to_proto(cell, output->add_activated_cells());
+  }
   output->set_is_stored(report.is_stored);
 }
 
 void CellReportExchange::set_local_report(CellReport report) {
+  // Only a node that boots needs the activated cells, and it gets the latest report anyway.
+  const bool has_changed = report.cells != local_report_.cells ||
+                           report.former_cells != local_report_.former_cells ||
+                           report.is_stored != local_report_.is_stored;
   local_report_ = std::move(report);
+  if (!has_changed) {
+    return;
+  }
   ++sequence_;
   for (auto& [node, peer] : peers_) {
     peer.next_send = immediately;
@@ -50,8 +60,29 @@ const CellReport* CellReportExchange::handle_report(NodeId source,
   }
   peer.sequence = input.sequence();
   return &peer.report.emplace(CellReport{parse_cell_states(input.cells()),
-                                         parse_cell_states(input.former_cells()),
-                                         input.is_stored()});
+                                         parse_cell_states(input.former_cells()), input.is_stored(),
+                                         parse_cell_states(input.activated_cells())});
+}
+
+void CellReportExchange::handle_older_release_cell(NodeId source, const CellState& cell) {
+  // Otherwise the message may be from before the sender's upgrade.
+  if (!is_report_missing(source)) {
+    return;
+  }
+  std::optional<CellReport>& report = peers_[source].report;
+  if (!report || !report->is_from_older_release) {
+    report = CellReport{.is_stored = true, .is_from_older_release = true};
+  }
+  std::erase_if(report->cells,
+                [&](const CellState& other) { return other.spec.region == cell.spec.region; });
+  report->cells.push_back(cell);
+}
+
+bool CellReportExchange::is_report_missing(NodeId node) const {
+  const std::optional<NodeStatus> status = context_.view.find_node_status(node);
+  const auto peer = peers_.find(node);
+  return node != context_.view.get_local_node() && status &&
+         (peer == peers_.end() || peer->second.boot_id != status->boot_id);
 }
 
 const CellReport* CellReportExchange::find_report(NodeId node) const {

@@ -11,6 +11,9 @@ struct CellReport {
   std::vector<CellState> cells;
   std::vector<CellState> former_cells;
   bool is_stored = false;
+  std::vector<CellState> activated_cells;
+  /// The sender takes no part in the agreement, and `cells` are those of its messages.
+  bool is_from_older_release = false;
 };
 
 void to_proto(const CellReport& report, session_proto::CellReport* output);
@@ -25,8 +28,12 @@ class CellReportExchange {
   /// Returns the report in `input`, or null if a later one has overtaken it.
   const CellReport* handle_report(NodeId source, const session_proto::CellReport& input,
                                   TimePoint now);
+  /// Records the cell of a message from a release up to 0.3.0 as that node's report.
+  void handle_older_release_cell(NodeId source, const CellState& cell);
   /// The latest report of `node`, which may be this one.
   [[nodiscard]] const CellReport* find_report(NodeId node) const;
+  /// `node` is live, and its current boot has sent no report: it may run a release up to 0.3.0.
+  [[nodiscard]] bool is_report_missing(NodeId node) const;
   void handle_network_change() { needs_poll_ = true; }
 
   void advance_time(TimePoint now);

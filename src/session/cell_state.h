@@ -12,6 +12,8 @@ struct CellState {
   uint32_t term = 0;
   bool is_provisional = false;
 
+  bool operator==(const CellState&) const = default;
+
   [[nodiscard]] bool is_same_cell(const CellState& other) const;
   [[nodiscard]] bool is_newer_than(const CellState& other) const {
     return std::pair(term, spec.version) > std::pair(other.term, other.spec.version);

@@ -372,6 +372,18 @@ void Claimant::report_closure(PublisherClosed event, TimePoint now) {
   context_.listener.handle_publisher_closed(std::move(event), now);
 }
 
+void Claimant::flush_heartbeats(Cell& cell, bool is_heartbeat_due, TimePoint now) {
+  for (RegistrarChannel& channel : cell.channels) {
+    channel.flush_heartbeats(
+        cell.spec, is_heartbeat_due,
+        [this](uint64_t id, session_proto::Request& output) { write_request(id, output); }, now);
+  }
+}
+
+void Claimant::send_heartbeats(const std::string& region, TimePoint now) {
+  flush_heartbeats(cells_.at(region), /*is_heartbeat_due=*/true, now);
+}
+
 void Claimant::advance_time(TimePoint now) {
   while (deadlines_.get_next_wakeup() <= now) {
     handle_deadline(requests_.at(deadlines_.get_timers().begin()->key), now);
@@ -385,12 +397,7 @@ void Claimant::advance_time(TimePoint now) {
       cell.next_heartbeat = now + context_.config.heartbeat_interval;
     }
     if (std::exchange(cell.needs_flush, false) || is_heartbeat_due) {
-      for (RegistrarChannel& channel : cell.channels) {
-        channel.flush_heartbeats(
-            cell.spec, is_heartbeat_due,
-            [this](uint64_t id, session_proto::Request& output) { write_request(id, output); },
-            now);
-      }
+      flush_heartbeats(cell, is_heartbeat_due, now);
     }
   }
 }

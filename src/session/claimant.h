@@ -28,6 +28,8 @@ class Claimant {
   void set_membership(const CellSpec& spec, bool is_single_step);
   void handle_renewal(const std::string& region, NodeId source,
                       const session_proto::Renewal& renewal, TimePoint now);
+  /// Sends one to each member, even without a request. A renewal has the member's cell.
+  void send_heartbeats(const std::string& region, TimePoint now);
 
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
@@ -82,6 +84,7 @@ class Claimant {
   void set_target_level(Request& request, uint64_t level);
   void set_deadline(Request& request, TimePoint deadline);
   void write_request(uint64_t request_id, session_proto::Request& output);
+  void flush_heartbeats(Cell& cell, bool is_heartbeat_due, TimePoint now);
 
   /// When the leases of the last quorum that confirmed `level` expire.
   static TimePoint compute_quorum_expiry(const Request& request, uint64_t level);

@@ -14,8 +14,17 @@ void SessionContext::send_message(NodeId destination, const CellSpec& cell,
                                   session_proto::Message& message, TimePoint now) const {
   message.set_protocol_version(session_protocol_version);
   message.set_generation_floor(generation_floor);
-  to_proto(cell, message.mutable_cell());
-  to_proto(cell_states.at(cell.region), message.mutable_cell_status());
+  const CellState& state = cell_states.at(cell.region);
+  to_proto(state, message.mutable_cell_status());
+  if (state.is_provisional && cell.version > 0) {
+    to_proto(cell, message.mutable_provisional_cell());
+    const auto default_cell = default_cells.find(cell.region);
+    to_proto(default_cell == default_cells.end() ? cell : default_cell->second,
+             message.mutable_cell());
+    message.mutable_cell()->set_version(0);
+  } else {
+    to_proto(cell, message.mutable_cell());
+  }
   const SendOptions options{.lifetime = config.max_lease,
                             .use_two_paths = message.has_heartbeat() || message.has_renewal()};
   sender.send_message(destination, Service::session, serialize_message(message), options, now);

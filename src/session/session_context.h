@@ -50,6 +50,8 @@ struct SessionContext {
   const CellMap& cell_map;
   /// The same cells by region; see `CellAgreement`.
   std::map<std::string, CellState> cell_states;
+  /// By region: the cells of a topology without `cells`; see `Message::provisional_cell`.
+  std::map<std::string, CellSpec> default_cells;
   std::mt19937_64 random{std::to_underlying(boot_id)};
   /// Numbers the grants of this boot.
   uint64_t grant_count = 0;

@@ -107,7 +107,10 @@ Result<void> Sessions::reload_cells(const Topology& topology, TimePoint now) {
 }
 
 void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
-  const auto message = parse_message<session_proto::Message>(payload);
+  auto message = parse_message<session_proto::Message>(payload);
+  if (message && message->has_provisional_cell()) {
+    *message->mutable_cell() = message->provisional_cell();
+  }
   const bool is_supported = message && message->protocol_version() == session_protocol_version;
   if (!is_supported || !agreement_->handle_message(source, *message, now)) {
     if (std::has_single_bit(++context_->counters.invalid_messages)) {
@@ -119,6 +122,9 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
   }
   floor_->raise_floor(message->generation_floor());
   if (message->has_cell_report()) {
+    if (first_isolation_check_ == never) {
+      update_isolation(now);
+    }
     return;
   }
   Registrar* registrar = find_registrar(message->cell().region());
@@ -148,6 +154,7 @@ void Sessions::handle_network_change(TimePoint now) {
 bool Sessions::can_reach_quorum() const {
   return std::ranges::any_of(registrars_, [&](const auto& registrar) {
     return !agreement_->awaits_agreement(registrar->get_cell().region) &&
+           !agreement_->has_lost_quorum_to_other_regions(registrar->get_cell()) &&
            cell_map_.has_quorum(registrar->get_cell(), context_->view);
   });
 }
@@ -176,6 +183,9 @@ void Sessions::advance_time(TimePoint now) {
     if (!awaits_recovery) {
       update_isolation(now);
     }
+  }
+  for (const std::string& region : agreement_->take_unconfirmed_regions()) {
+    claimant_->send_heartbeats(region, now);
   }
   claimant_->advance_time(now);
   for (const auto& registrar : registrars_) {

@@ -88,6 +88,7 @@ void CatalogCollector::request_page(NodeId node, const pb::SegmentId& first, Tim
   };
   pb::Request request;
   request.mutable_scan_catalog()->set_region(region_);
+  request.mutable_scan_catalog()->set_region_digest(context_.cells.get_region_digest());
   *request.mutable_scan_catalog()->mutable_first() = first;
   context_.rpc.start_call(node, std::move(request), {}, {}, handle_reply, now);
 }
@@ -99,7 +100,8 @@ pb::Response read_catalog_page(const StorageContext& context, const SegmentStore
   const auto& extents = store.get_extents();
   auto extent = extents.lower_bound({from_proto(request.first())});
   for (size_t count = 0; count < page_extent_count && extent != extents.end(); ++count, ++extent) {
-    if (context.cells.get_home_cell(extent->second.name).region == request.region()) {
+    if (context.cells.has_other_regions(request.region_digest()) ||
+        context.cells.get_home_cell(extent->second.name).region == request.region()) {
       to_proto(extent->first, {.holders = {context.view.get_local_node()}}, response.add_extents());
     }
   }

@@ -8,9 +8,10 @@ namespace {
 /// About 1 MB of pages in flight from one member.
 constexpr size_t max_parallel_ranges = 16;
 
-void to_proto(const CellSpec& cell, pb::Cell* output) {
+void to_proto(const CellMap& cells, const CellSpec& cell, pb::Cell* output) {
   output->set_region(cell.region);
   output->set_version(cell.version);
+  output->set_region_digest(cells.get_region_digest());
 }
 
 /// Collects one answer from each member of a cell, until `quorum_size` have voted or all answered.
@@ -99,7 +100,7 @@ void send_registration(StorageContext& context, const StreamName& name, const Ex
                        TimePoint now) {
   const CellSpec& cell = context.cells.get_home_cell(name);
   pb::Request request;
-  to_proto(cell, request.mutable_register_extent()->mutable_cell());
+  to_proto(context.cells, cell, request.mutable_register_extent()->mutable_cell());
   pb::Extent* registered = request.mutable_register_extent()->mutable_extent();
   storage::to_proto(id, record, registered);
   registered->set_age_us(record.is_expired ? context.config.retention_age.count() : 0);
@@ -176,7 +177,7 @@ void scan_member_extents(StorageContext& context, const CellSpec& cell, NodeId m
   const auto scan = std::make_shared<MemberScan>(MemberScan{
       .member = member, .handle_page = std::move(handle_page), .callback = std::move(callback)});
   pb::ScanExtents& request = *scan->request.mutable_scan_extents();
-  to_proto(cell, request.mutable_cell());
+  to_proto(context.cells, cell, request.mutable_cell());
   request.set_is_single_stream(stream.has_value());
   request_page(context, scan, {.stream = stream.value_or(StreamId{})},
                stream.value_or(StreamId{UINT64_MAX}), now);

@@ -18,6 +18,8 @@ namespace {
 /// Reserves address space only; the file grows with its contents.
 constexpr size_t max_database_bytes = size_t{32} << 30;
 constexpr std::string_view integrity_key = "metadata/2/integrity";
+/// Follows the two numbers of that entry. Release 0.3.0 ignores it, and its commits remove it.
+constexpr uint8_t release_marker = 1;
 constexpr std::string_view commit_count_file_name = "commit-count";
 /// The errors that no content of the file can cause.
 constexpr std::array environment_errors{ENOSPC, EDQUOT, EROFS, EACCES, EPERM, EMFILE, ENFILE};
@@ -87,6 +89,7 @@ Bytes encode_pair(uint64_t first, uint64_t second) {
 
 DatabaseResult<> LmdbDatabase::open_database(const std::filesystem::path& directory) {
   return catch_errors([&] {
+    lock_file_ = directory / "lock.mdb";
     commit_count_file_ = FileDescriptor(
         open((directory / commit_count_file_name).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
     // This lock replaces LMDB's lock file, which could be damaged too.
@@ -116,6 +119,7 @@ DatabaseResult<> LmdbDatabase::verify_database() {
       throw DatabaseException(fmt::format("the database has the flags {:#x}", flags));
     }
     std::optional<Integrity> stored;
+    bool has_release_marker = false;
     uint64_t entry_count = 0;
     visit_entries(transaction.get(), "", [&](std::string_view key, ByteSpan value) {
       // A walk over the leaves does not read the keys of the branch pages; a search does.
@@ -126,6 +130,7 @@ DatabaseResult<> LmdbDatabase::verify_database() {
       if (key == integrity_key) {
         ByteReader reader(value);
         stored = Integrity{reader.read_uint<8>(), reader.read_uint<8>()};
+        has_release_marker = !reader.get_remaining().empty();
       } else {
         integrity_.checksum += hash_entry(key, value);
       }
@@ -141,6 +146,9 @@ DatabaseResult<> LmdbDatabase::verify_database() {
         stored->checksum != integrity_.checksum) {
       throw DatabaseException("the entries do not match their checksum");
     }
+    std::error_code error;
+    was_used_by_older_release_ =
+        std::filesystem::exists(lock_file_, error) || (stored && !has_release_marker);
     integrity_.commit_count = stored.value_or(Integrity{}).commit_count;
     if (const uint64_t expected = read_commit_count(); integrity_.commit_count < expected) {
       throw DatabaseException(
@@ -151,6 +159,10 @@ DatabaseResult<> LmdbDatabase::verify_database() {
 
 DatabaseResult<> LmdbDatabase::scan_prefix(std::string_view prefix,
                                            const KeyValueStore::Visitor& visitor) {
+  if (was_used_by_older_release_ && prefix == older_release_key) {
+    visitor(older_release_key, {});
+    return {};
+  }
   return catch_errors([&] { visit_entries(begin_transaction(MDB_RDONLY).get(), prefix, visitor); });
 }
 
@@ -158,17 +170,25 @@ DatabaseResult<> LmdbDatabase::commit_writes(std::span<const KeyValueWrite> writ
   return catch_errors([&] {
     Transaction transaction = begin_transaction(0);
     Integrity next{mdb_txn_id(transaction.get()), integrity_.checksum};
-    for (const KeyValueWrite& write : writes) {
+    const auto add_write = [&](const KeyValueWrite& write) {
       if (const auto previous = find_value(transaction.get(), write.key)) {
         next.checksum -= hash_entry(write.key, *previous);
       }
       next.checksum += write.value ? hash_entry(write.key, *write.value) : 0;
       apply_write(transaction.get(), write);
+    };
+    if (was_used_by_older_release_) {
+      add_write({std::string(older_release_key), Bytes()});
     }
-    apply_write(transaction.get(),
-                {std::string(integrity_key), encode_pair(next.commit_count, next.checksum)});
+    std::ranges::for_each(writes, add_write);
+    Bytes integrity_value = encode_pair(next.commit_count, next.checksum);
+    integrity_value.push_back(release_marker);
+    apply_write(transaction.get(), {std::string(integrity_key), std::move(integrity_value)});
     check_write_code(mdb_txn_commit(transaction.release()));
     integrity_ = next;
+    if (std::error_code error; std::exchange(was_used_by_older_release_, false)) {
+      std::filesystem::remove(lock_file_, error);
+    }
     write_commit_count();
   });
 }

@@ -56,9 +56,14 @@ class LmdbDatabase {
   void write_commit_count() const;
 
   FileDescriptor commit_count_file_;
+  /// Only release 0.2.0 creates it, even if it commits nothing.
+  std::filesystem::path lock_file_;
   std::shared_ptr<MDB_env> environment_;
   unsigned int database_ = 0;
   Integrity integrity_;
+  /// A release up to 0.3.0 has used the database since the last commit of a later one.
+  /// `older_release_key` then reads as present, and the next commit stores it.
+  bool was_used_by_older_release_ = false;
 };
 
 }  // namespace zephyr::storage

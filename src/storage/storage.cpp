@@ -67,8 +67,9 @@ struct Storage::Components {
   /// Quorums of two memberships need not intersect, so a replica serves only its own version.
   ExtentIndex* find_index(const pb::Cell& cell) {
     const auto index = indexes.find(cell.region());
-    const bool is_match =
-        index != indexes.end() && index->second->get_cell().version == cell.version();
+    const bool is_match = index != indexes.end() &&
+                          index->second->get_cell().version == cell.version() &&
+                          !context.cells.has_other_regions(cell.region_digest());
     return is_match ? index->second.get() : nullptr;
   }
 

@@ -1,5 +1,6 @@
 // The session rules hold while the nodes' topology files have different cells.
 
+#include "known_issue.h"
 #include "session/session_fixture.h"
 
 namespace zephyr {
@@ -75,6 +76,18 @@ TEST_F(CellChangeTest, AnAddedRegionAcceptsNoSessionBesideTheRunningCell) {
   EXPECT_TRUE(cluster_.run_until_accepted(cluster_.claim_stream(third_edge, name, ticket, 2)));
 }
 
+TEST_F(CellChangeTest, AnEdgeThatMissedAChangeOfRegionsIsIsolated) {
+  const std::vector<size_t> nodes{registrar_a, registrar_b, registrar_c, first_edge, second_edge};
+  for (const size_t node : nodes) {
+    cluster_.get_topology(node).cells.push_back({"away", 1, {{SiteId{first_edge}, 0}}});
+  }
+  restart_with_members(nodes, 1, registrars_);
+  cluster_.run_for(6s);
+  ASSERT_TRUE(cluster_.get_sessions(second_edge).can_reach_quorum());
+  EXPECT_FALSE(cluster_.get_sessions(third_edge).can_reach_quorum());
+  EXPECT_TRUE(cluster_.get_sessions(third_edge).is_isolated());
+}
+
 TEST_F(CellChangeTest, ANodeThatMissedAStopFollowsACellWithALowerVersion) {
   cluster_.isolate_node(registrar_c);
   restart_with_members({registrar_a, registrar_b, first_edge, second_edge, third_edge}, 0, edges_);
@@ -133,6 +146,196 @@ TEST_F(CellChangeTest, ReplacesADeadMemberWithoutWhichAnotherCannotRecover) {
   ASSERT_TRUE(cluster_.reload_members(registrar_a, 2, {registrar_a, registrar_b, third_edge}));
   cluster_.run_for(5s);
   expect_takeover(second_edge);
+}
+
+TEST_F(CellChangeTest, RestartIgnoresACellThatTwoReplacementsHaveSuperseded) {
+  cluster_.stop_node(third_edge);
+  cluster_.stop_node(registrar_a);
+  ASSERT_TRUE(cluster_.reload_members(registrar_c, 2, {first_edge, registrar_b, registrar_c}));
+  cluster_.run_for(6s);
+  cluster_.stop_node(registrar_b);
+  const std::vector<size_t> members{first_edge, second_edge, registrar_c};
+  ASSERT_TRUE(cluster_.reload_members(registrar_c, 3, members));
+  cluster_.run_for(6s);
+  // A member with an empty disk has no evidence of its own against the edge's cell.
+  cluster_.stop_node(second_edge);
+  cluster_.get_disk(second_edge).restore_snapshot({});
+  restart_with_members({third_edge, second_edge, first_edge, registrar_c}, 3, members);
+  ASSERT_TRUE(cluster_.run_until_ready());
+  expect_takeover(third_edge);
+}
+
+TEST_F(CellChangeTest, AddsANewSiteAsTheSecondMemberOnceItRuns) {
+  restart_with_members(all_nodes_, 2, {registrar_a});
+  const PublisherId publisher = establish_session(first_edge, 0);
+  cluster_.stop_node(third_edge);
+  Topology topology = cluster_.get_topology(registrar_a);
+  cluster_.get_topology(registrar_a).sites.pop_back();
+  topology.cells[0] = {"home", 3, {{SiteId{registrar_a}, 0}, {SiteId{third_edge}, 0}}};
+  ASSERT_TRUE(cluster_.get_sessions(registrar_a).reload_cells(topology, {}));
+  cluster_.get_topology(registrar_a) = topology;
+  EXPECT_TRUE(keeps_lease_for(publisher, 6s));
+  restart_with_members({third_edge}, 3, {registrar_a, third_edge});
+  cluster_.run_for(6s);
+  expect_version(3);
+  EXPECT_TRUE(cluster_.has_lease(publisher));
+}
+
+/// Some nodes run a release without the cell agreement.
+class MixedReleaseTest : public CellChangeTest {
+ protected:
+  void roll_back_nodes(const std::vector<size_t>& nodes, uint32_t version,
+                       const std::vector<size_t>& members) {
+    for (const size_t node : nodes) {
+      cluster_.stop_node(node);
+      cluster_.reload_members(node, version, members);
+      cluster_.start_older_release(node);
+    }
+  }
+
+  void expect_cell(const CellSpec& expected) {
+    for (const size_t node : all_nodes_) {
+      const Topology& topology = cluster_.get_topology(node);
+      EXPECT_EQ(format_cell(cluster_.get_cell(node), topology), format_cell(expected, topology))
+          << "node " << node;
+    }
+  }
+};
+
+TEST_F(MixedReleaseTest, SecondUpgradeDiscardsTheCellStoredBeforeARollback) {
+  for (const uint32_t version : {3, 2, 0}) {
+    SCOPED_TRACE(testing::Message() << "version " << version);
+    restart_with_members(all_nodes_, 2, {registrar_a});
+    ASSERT_TRUE(cluster_.run_until_ready());
+    cluster_.run_for(2s);
+    cluster_.stop_node(registrar_b);  // It keeps the stored cell, and never runs 0.3.0.
+    roll_back_nodes({registrar_a, registrar_c, first_edge, second_edge, third_edge}, version,
+                    edges_);
+    const CellSpec expected = cluster_.get_cell(first_edge);
+    // A node without stored cells is upgraded first, and passes the running cell on.
+    cluster_.get_disk(third_edge).restore_snapshot({});
+    for (const size_t node : {third_edge, registrar_a, registrar_b}) {
+      restart_with_members({node}, version, edges_);
+      cluster_.run_for(4s);
+    }
+    expect_cell(expected);
+  }
+}
+
+TEST_F(MixedReleaseTest, FollowsAHigherVersionFromAnOlderReleaseInALaterTerm) {
+  restart_with_members(all_nodes_, 2, edges_);
+  ASSERT_TRUE(cluster_.run_until_ready());
+  roll_back_nodes({registrar_a}, 3, {registrar_a, second_edge, third_edge});
+  const CellSpec expected = cluster_.get_cell(registrar_a);
+  cluster_.announce_cell(registrar_a, second_edge);
+  cluster_.run_for(1s);
+  expect_cell(expected);
+}
+
+TEST_F(MixedReleaseTest, UpgradedEdgeRefusesAnInvalidReload) {
+  roll_back_nodes({0, 1, 2, 4, 5}, 0, registrars_);
+  const CellSpec expected = cluster_.get_cell(registrar_a);
+  cluster_.get_disk(first_edge).restore_snapshot({});
+  restart_with_members({first_edge}, 0, registrars_);
+  for (const Duration delay : {100ms, 5000ms}) {
+    cluster_.run_for(delay);
+    EXPECT_FALSE(cluster_.reload_members(first_edge, 2, edges_));
+  }
+  cluster_.run_for(5s);
+  expect_cell(expected);
+
+  // The edge has learned that its cell is in use, so it passes a valid step on.
+  ASSERT_TRUE(cluster_.reload_members(first_edge, 2, {registrar_a, registrar_b, second_edge}));
+  cluster_.run_for(1s);
+  EXPECT_EQ(cluster_.get_cell(registrar_a).version, 2);
+}
+
+TEST_F(MixedReleaseTest, UpgradedNodeThatRestartsWithAnInvalidCellUsesTheRunningOne) {
+  for (const size_t node : {registrar_a, first_edge}) {
+    roll_back_nodes(all_nodes_, 1, registrars_);
+    const CellSpec expected = cluster_.get_cell(registrar_b);
+    restart_with_members({node}, 2, edges_);
+    cluster_.run_for(5s);
+    expect_cell(expected);
+  }
+}
+
+TEST_F(MixedReleaseTest, FormerCellExpiresWithMembersOfAnOlderRelease) {
+  roll_back_nodes({registrar_b, registrar_c}, 1, registrars_);
+  const std::vector<size_t> members{registrar_a, registrar_b, third_edge};
+  ASSERT_TRUE(cluster_.reload_members(registrar_a, 2, members));
+  cluster_.run_for(5s);
+  // After a restart of the whole cell, the older member needs the state of both others.
+  std::set<size_t> replying_nodes;
+  restart_with_members({registrar_a, third_edge}, 2, members);
+  cluster_.set_delay_function([&](size_t source, size_t, const session_proto::Message& message) {
+    if (message.has_state_reply()) {
+      replying_nodes.insert(source);
+    }
+    return 10ms;
+  });
+  cluster_.run_for(6s);
+  EXPECT_THAT(replying_nodes, testing::ElementsAre(registrar_a, third_edge));
+}
+
+TEST_F(MixedReleaseTest, KeptDefaultCellYieldsToANodeThatWasRolledBack) {
+  restart_with_members(all_nodes_, 0, {registrar_a});
+  establish_session(first_edge, 0);
+  for (const size_t node : all_nodes_) {
+    ASSERT_TRUE(cluster_.reload_members(node, 0, registrars_));
+  }
+  cluster_.run_for(1s);
+  ASSERT_EQ(cluster_.get_cell(registrar_a).members.size(), 1);
+  cluster_.start_older_release(registrar_b);
+  const CellSpec expected = cluster_.get_cell(registrar_b);
+  cluster_.announce_cell(registrar_b, registrar_c);
+  cluster_.run_for(1s);
+  expect_cell(expected);
+}
+
+/// The edges start for the first time, cut off from the registrars, as the file's default cell.
+class NewCellTest : public CellChangeTest {
+ protected:
+  void SetUp() override {
+    CellChangeTest::SetUp();
+    for (const size_t node : all_nodes_) {
+      cluster_.stop_node(node);
+      cluster_.get_disk(node).restore_snapshot({});
+    }
+    restart_with_members(all_nodes_, 0, registrars_);
+    old_publisher_ = establish_session(registrar_a, 0);
+    for (const size_t edge : edges_) {
+      cluster_.stop_node(edge);
+      cluster_.get_disk(edge).restore_snapshot({});
+      cluster_.disconnect_node(edge, registrars_);
+    }
+    restart_with_members(edges_, 0, edges_);
+    cluster_.run_for(5s);
+    new_publisher_ = start_claim(first_edge, 1);
+    cluster_.run_for(1s);
+  }
+
+  /// Two leases at once are what the tests examine.
+  void TearDown() override {}
+
+  PublisherId old_publisher_{};
+  PublisherId new_publisher_{};
+};
+
+TEST_F(NewCellTest, KnownIssueAcceptsNoSessionBeforeItReachesAnOlderNode) {
+  ASSERT_TRUE(cluster_.has_lease(old_publisher_));
+  expect_known_issue([&] { EXPECT_FALSE(cluster_.has_lease(new_publisher_)); });
+}
+
+TEST_F(NewCellTest, YieldsOnceItReachesTheRunningCell) {
+  for (const size_t registrar : registrars_) {
+    ASSERT_TRUE(cluster_.reload_members(registrar, 0, edges_));
+  }
+  cluster_.restore_links();
+  cluster_.run_for(2s);
+  EXPECT_EQ(cluster_.get_cell(first_edge), cluster_.get_cell(registrar_a));
+  EXPECT_EQ(find_close_reason(old_publisher_), CloseReason::superseded);
+  EXPECT_TRUE(cluster_.has_lease(new_publisher_));
 }
 
 TEST(RandomCellChangeTest, KeepsTheRulesForAnySequenceOfFilesReloadsAndRestarts) {

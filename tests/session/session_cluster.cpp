@@ -30,8 +30,9 @@ class SessionCluster::Node final : public NetworkView,
     const size_t other = std::to_underlying(node.site);
     const bool is_reachable =
         cluster_.is_running(other) && !cluster_.failed_links_.contains({index_, other});
-    return is_reachable ? std::optional(NodeStatus{.boot_id = cluster_.nodes_[other]->boot_id,
-                                                   .is_registrar_recovered = true})
+    const Node& state = *cluster_.nodes_[other];
+    return is_reachable ? std::optional(NodeStatus{.boot_id = state.boot_id,
+                                                   .is_registrar_recovered = state.is_recovered()})
                         : std::nullopt;
   }
   std::span<const NodeIndex> get_live_nodes(SiteId) const override { return {}; }
@@ -95,6 +96,23 @@ class SessionCluster::Node final : public NetworkView,
   }
   void handle_isolation_change(bool, TimePoint) override {}
 
+  [[nodiscard]] bool is_recovered() const { return !sessions || sessions->is_recovered(); }
+
+  /// The rules of 0.3.0 for the cell of a message. Requests get replies without a body.
+  void handle_as_older_release(const Message& input) {
+    const auto message = *parse_message<session_proto::Message>(input.payload);
+    const CellSpec cell = *parse_cell(message.cell());
+    if (cell.version > older_release_cell->version) {
+      older_release_cell = cell;
+    }
+    const bool is_request = message.has_heartbeat() || message.has_survey_request();
+    if (cell.version < older_release_cell->version || (cell == older_release_cell && is_request)) {
+      cluster_.announce_cell(index_, input.source);
+    }
+  }
+
+  /// Set instead of `sessions` while the node runs 0.3.0.
+  std::optional<CellSpec> older_release_cell;
   Topology topology;
   uint64_t view_version = 0;
   BootId boot_id{};
@@ -147,6 +165,11 @@ void SessionCluster::run_step() {
     node->clock += std::chrono::round<Duration>(step_duration * node->clock_rate);
   }
   for (const auto& node : nodes_) {
+    if (node->older_release_cell) {
+      for (const Message& message : std::exchange(node->inbox, {})) {
+        node->handle_as_older_release(message);
+      }
+    }
     if (!node->sessions || node->pause_end > now_) {
       continue;
     }
@@ -200,6 +223,7 @@ bool SessionCluster::run_until_accepted(PublisherId publisher, Duration timeout)
 void SessionCluster::stop_node(size_t node) {
   nodes_[node]->disk.simulate_crash();
   nodes_[node]->sessions.reset();
+  nodes_[node]->older_release_cell.reset();
   nodes_[node]->inbox.clear();
   nodes_[node]->pause_end = now_;
   for (PublisherHistory& history : histories_) {
@@ -216,6 +240,30 @@ void SessionCluster::restart_node(size_t node) {
   state.sessions.emplace(config_, state.boot_id, to_byte_span("secret"), state, state, state.disk,
                          state, state.clock);
   notify_network_change();
+}
+
+void SessionCluster::start_older_release(size_t node) {
+  stop_node(node);
+  Node& state = *nodes_[node];
+  state.boot_id = BootId{random_()};
+  state.older_release_cell = state.topology.cells[0];
+  MemoryKeyValueStore::Entries entries = state.disk.get_snapshot();
+  entries[std::string(older_release_key)] = {};
+  state.disk.restore_snapshot(entries);
+  notify_network_change();
+}
+
+void SessionCluster::announce_cell(size_t source, size_t destination) {
+  session_proto::Message message;
+  message.set_protocol_version(session_protocol_version);
+  to_proto(get_cell(source), message.mutable_cell());
+  nodes_[source]->send_message(to_node_id(destination), Service::session,
+                               serialize_message(message), {}, now_);
+}
+
+CellSpec SessionCluster::get_cell(size_t node) const {
+  const Node& state = *nodes_[node];
+  return state.sessions ? state.sessions->get_cells().front() : state.older_release_cell.value();
 }
 
 void SessionCluster::pause_node(size_t node, Duration duration) {
@@ -318,7 +366,7 @@ void SessionCluster::close_publisher(PublisherId publisher, bool ends_stream) {
 }
 
 bool SessionCluster::is_running(size_t node) const {
-  return nodes_[node]->sessions.has_value();
+  return nodes_[node]->sessions || nodes_[node]->older_release_cell;
 }
 
 bool SessionCluster::has_lease(PublisherId publisher) const {

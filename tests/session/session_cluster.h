@@ -52,6 +52,11 @@ class SessionCluster {
   void stop_node(size_t node);
   /// Starts a new boot; stops the node first if it is running.
   void restart_node(size_t node);
+  /// Starts a model of 0.3.0, which uses the cell of its file or any higher version that it sees,
+  /// and neither votes nor recovers.
+  void start_older_release(size_t node);
+  /// Sends a message without a body from a node that runs 0.3.0.
+  void announce_cell(size_t source, size_t destination);
   void pause_node(size_t node, Duration duration);
   void set_clock_rate(size_t node, double rate);
   /// Reloads the topology of one node with a new membership of the cell "home".
@@ -76,6 +81,8 @@ class SessionCluster {
   void close_publisher(PublisherId publisher, bool ends_stream);
 
   [[nodiscard]] bool is_running(size_t node) const;
+  /// The first cell that the running `node` uses.
+  [[nodiscard]] CellSpec get_cell(size_t node) const;
   [[nodiscard]] bool has_lease(PublisherId publisher) const;
   [[nodiscard]] const PublisherHistory& get_history(PublisherId publisher) const;
   [[nodiscard]] Sessions& get_sessions(size_t node);

@@ -48,16 +48,21 @@ class LmdbKeyValueStoreTest : public DiskFixture {
   }
 
   /// Writes `text` as a key and as its value, as release 0.2.0 does.
-  void commit_without_checksum(std::string text) {
+  void commit_without_checksum(const std::string& text) {
+    commit_entry(text, to_bytes(to_byte_span(text)), 0);
+  }
+
+  void commit_entry(std::string key_text, Bytes bytes, unsigned int open_flags) {
     MDB_env* environment = nullptr;
     MDB_txn* transaction = nullptr;
     MDB_dbi database = 0;
-    MDB_val value{text.size(), text.data()};
+    MDB_val key{key_text.size(), key_text.data()};
+    MDB_val value{bytes.size(), bytes.data()};
     ASSERT_EQ(mdb_env_create(&environment), 0);
-    ASSERT_EQ(mdb_env_open(environment, directory.c_str(), 0, 0600), 0);
+    ASSERT_EQ(mdb_env_open(environment, directory.c_str(), open_flags, 0600), 0);
     ASSERT_EQ(mdb_txn_begin(environment, nullptr, 0, &transaction), 0);
     ASSERT_EQ(mdb_dbi_open(transaction, nullptr, 0, &database), 0);
-    ASSERT_EQ(mdb_put(transaction, database, &value, &value, 0), 0);
+    ASSERT_EQ(mdb_put(transaction, database, &key, &value, 0), 0);
     ASSERT_EQ(mdb_txn_commit(transaction), 0);
     mdb_env_close(environment);
   }
@@ -139,6 +144,29 @@ TEST_F(LmdbKeyValueStoreTest, KeepsDatabaseAfterShortWrite) {
   EXPECT_THAT(damage_report.get_descriptions(), testing::IsEmpty());
   commit_random_writes(1);
   EXPECT_TRUE(read_entries("key/") == expected_entries);
+}
+
+TEST_F(LmdbKeyValueStoreTest, ReportsUseByAnOlderReleaseUntilTheKeyIsErased) {
+  const std::string integrity_key = "metadata/2/integrity";
+  for (const bool is_version_1 : {true, false}) {
+    reopen_store();
+    open_store->commit_writes({{std::string(older_release_key), std::nullopt}},
+                              [](const Result<void>&, TimePoint) {});
+    commit_random_writes(10);
+    reopen_store();
+    EXPECT_THAT(read_entries(older_release_key), testing::IsEmpty());
+    Bytes integrity = read_entries(integrity_key).at(integrity_key);
+    open_store.reset();
+    // Release 0.2.0 uses LMDB's lock file, and 0.3.0 writes only the entry's two numbers.
+    integrity.resize(is_version_1 ? integrity.size() : 2 * sizeof(uint64_t));
+    commit_entry(integrity_key, integrity, is_version_1 ? 0 : MDB_NOLOCK);
+    for (int round = 0; round < 2; ++round) {
+      reopen_store();
+      EXPECT_EQ(read_entries(older_release_key).size(), 1);
+      commit_random_writes(10);
+    }
+  }
+  EXPECT_THAT(damage_report.get_descriptions(), testing::IsEmpty());
 }
 
 TEST_F(LmdbKeyValueStoreTest, KeepsEntriesAfterCommitWithoutChecksum) {

@@ -386,6 +386,24 @@ TEST_F(RepairTest, RepairsAfterHoldersSiteMovesIntoOtherHoldersRegion) {
   EXPECT_EQ(get_single_region_count(), 0);
 }
 
+TEST(RegionChangeTest, NodeThatMissedTheChangeListsNoRecordingAsEmpty) {
+  constexpr size_t outdated_site = 8;
+  StorageCluster cluster;
+  cluster.get_node(outdated_site).topology = cluster.topology;
+  cluster.topology.cells.push_back({"added", 1, {cluster.get_node_id(0)}});
+  for (size_t site = 0; site < outdated_site; ++site) {
+    cluster.kill_node(site);
+    cluster.start_node(site);
+  }
+  cluster.run_for(10s);
+  const StreamName name = *StreamName::parse("added.show");
+  cluster.upload_segment(0, name, 0);
+  cluster.run_for(2s);
+  ASSERT_EQ(cluster.acknowledged_ids.size(), 1);
+  const auto segments = cluster.list_segments(outdated_site, name);
+  EXPECT_TRUE(!segments || segments->size() == 1);
+}
+
 /// One random fault at a time, with continuous uploads over a lossy network.
 class RandomFaultTest : public testing::TestWithParam<uint64_t> {};
 

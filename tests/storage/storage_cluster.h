@@ -19,7 +19,9 @@ class StorageCluster {
     Node(StorageCluster& owner, size_t site_index) : cluster(owner), site(site_index) {}
 
     [[nodiscard]] NodeId get_local_node() const override { return get_node_id(site); }
-    [[nodiscard]] const Topology& get_topology() const override { return cluster.topology; }
+    [[nodiscard]] const Topology& get_topology() const override {
+      return topology ? *topology : cluster.topology;
+    }
     [[nodiscard]] uint64_t get_version() const override { return 0; }
     [[nodiscard]] std::optional<NodeStatus> find_node_status(NodeId node) const override;
     [[nodiscard]] std::span<const NodeIndex> get_live_nodes(SiteId id) const override;
@@ -49,6 +51,8 @@ class StorageCluster {
     BootId boot_id{};
     /// Replaces the cluster's configuration at the node's next start.
     std::optional<StorageConfig> config;
+    /// Replaces the cluster's topology.
+    std::optional<Topology> topology;
     bool is_isolated = false;
     /// Runs no timer and sees no change of the view; set it while `is_isolated`.
     bool is_paused = false;
