@@ -16,6 +16,9 @@ Found by a review of the tests' history. Each was made strict again, with this r
 | Enhanced RTMP, ffmpeg's WHIP | Always skipped | Run with conda-forge's ffmpeg |
 | Inline workers under ThreadSanitizer | Printed their count | A count of 0 is a skip |
 | Intra refresh | No B-frames | Plays from its start, but Chromium cannot seek in it: an expected failure |
+| `SessionCluster` | Every node appeared recovered, so the test of a dead member's replacement passed without its fix | The view has each node's state |
+| `SiteIdExchangeTest` | Did not count writes and restarts, or check who gets a reply | Does both, and parses no datagram as a link's |
+| An ingest node that missed a cell's reload | Only counted acknowledgements | Also a new extent, the recovery of every index replica, and a replay |
 | Slow viewers of renditions | No `deadline` | No late frame, 99% for the fast viewer; the slow viewers' ratio is an expected failure |
 
 **Not fixed: slow viewers.** Behind 1.2 Mbit/s of TCP, viewers that join a stream of 1.5 and 0.45 Mbit/s lost frames for their

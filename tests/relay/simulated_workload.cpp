@@ -158,6 +158,9 @@ void SimulatedWorkload::publish_frame(StreamIndex index) {
 }
 
 void SimulatedWorkload::handle_core_event(NodeId node, const CoreEvent& event) {
+  if (event_observer_) {
+    event_observer_(event);
+  }
   const Duration now = simulation_.get_time();
   if (const auto* delivery = std::get_if<FrameDelivered>(&event)) {
     handle_frame(node, *delivery->frame);

@@ -45,10 +45,18 @@ class SimulatedWorkload final : SimulationListener {
   /// Takes the clients of `node` out of the statistics, as a kill does.
   void exclude_node(NodeId node) { failed_nodes_.insert(node); }
 
+  /// `observer` gets every event of every node, before the workload handles it.
+  void set_event_observer(std::function<void(const CoreEvent&)> observer) {
+    event_observer_ = std::move(observer);
+  }
+
   [[nodiscard]] Simulation& get_simulation() { return simulation_; }
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
   [[nodiscard]] StreamId get_stream_id(StreamIndex stream) const {
     return streams_[stream].name.get_id();
+  }
+  [[nodiscard]] const StreamName& get_stream_name(StreamIndex stream) const {
+    return streams_[stream].name;
   }
   [[nodiscard]] NodeId get_ingest_node(StreamIndex stream) const { return streams_[stream].node; }
 
@@ -122,6 +130,7 @@ class SimulatedWorkload final : SimulationListener {
   absl::flat_hash_map<std::pair<NodeId, StreamIndex>, Subscription> subscriptions_;
   std::set<NodeId> failed_nodes_;
   DeliveryCounts counts_;
+  std::function<void(const CoreEvent&)> event_observer_;
   RequiredBytes required_bytes_;
   PairLatencies latency_by_pair_;
   std::vector<Duration> join_times_;

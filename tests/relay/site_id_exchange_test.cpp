@@ -30,6 +30,7 @@ class SiteIdExchangeTest : public testing::Test {
     std::optional<SiteIdExchange> exchange;
     bool needs_restart = false;
     int restart_count = 0;
+    int store_count = 0;
     std::deque<std::pair<std::string, Bytes>> outgoing;
   };
 
@@ -60,20 +61,22 @@ class SiteIdExchangeTest : public testing::Test {
     Node& node = nodes[name];
     node.site_names = site_names;
     node.topology = read_topology(site_names, node.record.ids);
-    node.exchange.emplace(
-        SiteIdExchange::Config{
-            .local_node = *node.topology.parse_node(name),
-            .cluster_secret = Bytes(32, node.secret),
-            .nonce = ++boot_count,
-            .stored_record = node.record,
-            .store_ids = [&node](const SiteIdRecord& record) { node.record = record; },
-            .adopt_ids =
-                [&node](const SiteIdRecord& record) {
-                  node.record = record;
-                  node.needs_restart = true;
-                },
-            .report_conflicts = [] {}},
-        node.topology, node);
+    node.exchange.emplace(SiteIdExchange::Config{.local_node = *node.topology.parse_node(name),
+                                                 .cluster_secret = Bytes(32, node.secret),
+                                                 .nonce = ++boot_count,
+                                                 .stored_record = node.record,
+                                                 .store_ids =
+                                                     [&node](const SiteIdRecord& record) {
+                                                       node.record = record;
+                                                       ++node.store_count;
+                                                     },
+                                                 .adopt_ids =
+                                                     [&node](const SiteIdRecord& record) {
+                                                       node.record = record;
+                                                       node.needs_restart = true;
+                                                     },
+                                                 .report_conflicts = [] {}},
+                          node.topology, node);
   }
 
   void start_deployment(const std::string& site_names) {
@@ -110,6 +113,7 @@ class SiteIdExchangeTest : public testing::Test {
       for (auto& [name, node] : nodes) {
         for (const auto& [destination, datagram] : std::exchange(node.outgoing, {})) {
           EXPECT_LE(datagram.size(), 1200);
+          EXPECT_FALSE(parse_datagram_header(datagram));
           if (const auto peer = nodes.find(destination);
               peer != nodes.end() && peer->second.exchange) {
             peer->second.exchange->handle_datagram(datagram);
@@ -145,6 +149,44 @@ TEST_F(SiteIdExchangeTest, NodeWithAnEmptyDirectoryAdoptsTheIdsOfItsPeers) {
   run_polls(5);
   expect_ids({{"sin", 0}, {"fra", 2}});
   EXPECT_EQ(nodes.at("fra").record, nodes.at("sin").record);
+}
+
+TEST_F(SiteIdExchangeTest, StoresEqualIdsOnceAndRestartsOnlyForOthers) {
+  for (const uint8_t id : {1, 2}) {
+    nodes.clear();
+    const SiteIdRecord record{{{"sin", SiteId{0}}, {"fra", SiteId{id}}}, /*is_provisional=*/false};
+    nodes["sin"].record = record;
+    start_node("sin", "sin fra");
+    start_unhealthy_node("fra", "sin fra");
+    run_polls(10);
+    const Node& node = nodes.at("fra");
+    EXPECT_EQ(node.record, record);
+    EXPECT_EQ(node.store_count, id == 1 ? 1 : 0);
+    EXPECT_EQ(node.restart_count, id == 1 ? 0 : 1);
+  }
+}
+
+TEST_F(SiteIdExchangeTest, NodeWithoutStoredIdsPassesNoneOn) {
+  start_unhealthy_node("sin", "sin fra");
+  start_unhealthy_node("fra", "fra sin");
+  run_polls(20);
+  for (const auto& [name, node] : nodes) {
+    EXPECT_THAT(node.record.ids, IsEmpty()) << name;
+    EXPECT_EQ(node.restart_count, 0) << name;
+  }
+}
+
+TEST_F(SiteIdExchangeTest, AnswersNoNodeOfAnotherDeploymentOrTopology) {
+  nodes["sin"].record = {.ids = {{"sin", SiteId{0}}, {"fra", SiteId{2}}}, .is_provisional = false};
+  start_node("sin", "sin fra");
+  nodes["fra"].secret = 2;
+  for (const std::string name : {"fra", "cgk"}) {
+    start_unhealthy_node(name, "sin " + name);
+    nodes.at(name).exchange->poll_peers({});
+    ASSERT_THAT(nodes.at(name).outgoing, SizeIs(1));
+    nodes.at("sin").exchange->handle_datagram(nodes.at(name).outgoing.back().second);
+    EXPECT_THAT(nodes.at("sin").outgoing, IsEmpty()) << name;
+  }
 }
 
 TEST_F(SiteIdExchangeTest, SitesThatJoinAtAFullStopAdoptTheStoredIds) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "relay/simulated_workload.h"
+#include "wire/segment_format.h"
 
 namespace zephyr {
 namespace {
@@ -79,6 +80,13 @@ TEST_F(StaggeredReloadTest, KeepsADefaultCellThatAnAddedSiteWouldChange) {
 TEST_F(StaggeredReloadTest, AcknowledgesAtAnIngestNodeAndMembersThatMissedTheReload) {
   Scenario scenario = workload_.get_scenario();
   scenario.publishers.front().record = true;
+  // Its extent is new after the reload, so its acknowledgements need the changed index.
+  PublisherGroup late_group = scenario.publishers.front();
+  late_group.name = "late";
+  late_group.count = 1;
+  late_group.start = 4s;
+  scenario.publishers.push_back(late_group);
+  constexpr StreamIndex late_stream = 20;
   // An acknowledgement needs a second region.
   scenario.sites[std::to_underlying(get_node('f').site)].region = "s";
   topology_ = scenario.make_topology();
@@ -87,6 +95,18 @@ TEST_F(StaggeredReloadTest, AcknowledgesAtAnIngestNodeAndMembersThatMissedTheRel
   std::ranges::replace(cell.members, get_node('a'), get_node('g'));
   ++cell.version;
   topology_.cells = {cell};
+  std::set<SegmentId> acknowledged_ids;
+  std::optional<SegmentsListed> listing;
+  std::optional<Result<SharedBytes>> fetched_bytes;
+  workload.set_event_observer([&](const CoreEvent& event) {
+    if (const auto* acknowledged = std::get_if<SegmentAcknowledged>(&event)) {
+      acknowledged_ids.insert(acknowledged->id);
+    } else if (const auto* listed = std::get_if<SegmentsListed>(&event)) {
+      listing = *listed;
+    } else if (const auto* fetched = std::get_if<SegmentFetched>(&event)) {
+      fetched_bytes = fetched->bytes;
+    }
+  });
   workload.run_until(3s);
   for (const char site : {'b', 'c', 'd', 'g'}) {
     ASSERT_TRUE(workload.get_simulation().set_topology(get_node(site), topology_));
@@ -97,6 +117,33 @@ TEST_F(StaggeredReloadTest, AcknowledgesAtAnIngestNodeAndMembersThatMissedTheRel
   workload.run_until(9s);
   // Two segments of each stream.
   EXPECT_GE(workload.get_metric(get_node('a'), metric), previous_count + 40);
+
+  Simulation& simulation = workload.get_simulation();
+  for (const NodeId member : cell.members) {
+    EXPECT_EQ(workload.get_metric(member, "storage_index_recovered"), 1);
+  }
+  uint64_t request_count = 0;
+  for (const StreamIndex stream : {StreamIndex{0}, late_stream}) {
+    const StreamName& name = workload.get_stream_name(stream);
+    std::set<SegmentId> expected_ids = acknowledged_ids;
+    std::erase_if(expected_ids, [&](const SegmentId& id) { return id.stream != name.get_id(); });
+    ASSERT_GE(expected_ids.size(), 2);
+    listing.reset();
+    simulation.submit_command(get_node('a'), ListSegments{RequestId{++request_count}, name});
+    simulation.run_for(1s);
+    ASSERT_TRUE(listing && listing->segments);
+    EXPECT_TRUE(listing->has_index_quorum);
+    for (const SegmentId& id : expected_ids) {
+      EXPECT_EQ(std::ranges::count(*listing->segments, id, &SegmentInfo::id), 1);
+      fetched_bytes.reset();
+      simulation.submit_command(get_node('a'), FetchSegment{RequestId{++request_count}, name, id});
+      simulation.run_for(500ms);
+      ASSERT_TRUE(fetched_bytes && *fetched_bytes);
+      // Its checksum covers the whole segment.
+      const Result<SegmentHeader> header = verify_segment((*fetched_bytes)->get_span());
+      EXPECT_TRUE(header && header->id == id);
+    }
+  }
 }
 
 class RegistrarReloadTest : public StaggeredReloadTest,
