@@ -24,12 +24,13 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
   const bool keeps_voting = is_single_step && is_voting();
   const bool is_addition = is_single_step && cell.members.size() > cell_.members.size();
   cell_ = cell;
-  is_member_ = is_cell_member(cell, context_.view.get_local_node());
+  const bool was_member =
+      std::exchange(is_member_, is_cell_member(cell, context_.view.get_local_node()));
   const TimePoint previous_lease_end =
       std::exchange(former_lease_end_, now + context_.config.boot_silence);
   // Every quorum before an addition intersects every quorum after it.
   silence_end_ = is_addition ? previous_lease_end : former_lease_end_;
-  if (!is_single_step) {
+  if (!is_single_step || (was_member && !is_member_)) {
     for (const auto& [stream, entry] : table_.get_entries()) {
       floor_.get_handover().add_stored_entry(cell.region, entry);
     }

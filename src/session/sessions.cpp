@@ -94,9 +94,11 @@ Registrar* Sessions::find_registrar(std::string_view region) {
 
 void Sessions::handle_cell_change(const CellSpec& cell, bool is_single_step, TimePoint now) {
   cell_map_.set_cell(cell);
-  find_registrar(cell.region)->set_membership(cell, is_single_step, now);
+  Registrar& registrar = *find_registrar(cell.region);
+  registrar.set_membership(cell, is_single_step, now);
   claimant_->set_membership(cell, is_single_step);
-  if (!is_single_step) {
+  // If no quorum of the remaining members has recovered, only removed ones may have an entry.
+  if (!is_single_step || !registrar.is_recovered()) {
     floor_->start_survey();
   }
   has_cell_change_ = true;

@@ -148,6 +148,18 @@ TEST_F(CellChangeTest, ReplacesADeadMemberWithoutWhichAnotherCannotRecover) {
   expect_takeover(second_edge);
 }
 
+TEST_F(CellChangeTest, RemovedMembersHandOverEntriesThatNoRemainingMemberHas) {
+  restart_with_members(all_nodes_, 2, {registrar_a, registrar_b});
+  cluster_.run_for(6s);
+  cluster_.obtain_ticket(first_edge, stream);
+  // The second step comes before the first one's new member has recovered.
+  ASSERT_TRUE(cluster_.reload_members(first_edge, 3, {registrar_c, registrar_b}));
+  cluster_.run_for(100ms);
+  ASSERT_TRUE(cluster_.reload_members(first_edge, 4, {registrar_c, third_edge}));
+  cluster_.run_for(5s);
+  expect_takeover(second_edge);
+}
+
 TEST_F(CellChangeTest, RestartIgnoresACellThatTwoReplacementsHaveSuperseded) {
   cluster_.stop_node(third_edge);
   cluster_.stop_node(registrar_a);
