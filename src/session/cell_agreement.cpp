@@ -378,7 +378,7 @@ void CellAgreement::add_former_cell(const CellState& state) {
         return cell.is_provisional && cell.shares_names_with(state) && !cell.is_same_cell(state);
       })) {
     spdlog::info(
-        "region \"{}\" had a cell with {}; the topology file replaces it only once at least half "
+        "region \"{}\" had a cell with {}; the topology file replaces it only once a majority "
         "of those have restarted with that file or left the topology",
         state.spec.region, format_cell(state.spec, context_.view.get_topology()));
   }
@@ -394,15 +394,13 @@ const CellState* CellAgreement::find_newest_former_cell(const CellState& cell) c
   return newest;
 }
 
-bool CellAgreement::intersects_every_quorum(
-    const CellSpec& cell, const std::function<bool(NodeId, const CellReport&)>& predicate) const {
+size_t CellAgreement::count_members(const CellSpec& cell, const MemberPredicate& predicate) const {
   const auto is_counted = [&](NodeId member) {
     const CellReport* report = exchange_.find_report(member);
     return !context_.view.get_topology().find_node(member) ||
            (report && predicate(member, *report));
   };
-  return std::cmp_greater_equal(std::ranges::count_if(cell.members, is_counted),
-                                get_recovery_quorum_size(cell));
+  return std::ranges::count_if(cell.members, is_counted);
 }
 
 void CellAgreement::try_establish_cell(const CellState& cell, TimePoint now) {
@@ -418,9 +416,10 @@ void CellAgreement::try_establish_cell(const CellState& cell, TimePoint now) {
     if (!former.shares_names_with(cell)) {
       continue;
     }
-    if (!intersects_every_quorum(former.spec, [&](NodeId, const CellReport& report) {
+    // Half of the members would not do: the other half could choose another successor.
+    if (count_members(former.spec, [&](NodeId, const CellReport& report) {
           return has_cell(report, cell);
-        })) {
+        }) < get_quorum_size(former.spec)) {
       return;
     }
     established.term =

@@ -77,9 +77,14 @@ class CellAgreement {
   [[nodiscard]] const CellState* find_newest_former_cell(const CellState& cell) const;
   void try_establish_cell(const CellState& cell, TimePoint now);
   void expire_former_cells(TimePoint now);
-  /// Whether every quorum of `cell` has a member that has left the topology or passes `predicate`.
-  [[nodiscard]] bool intersects_every_quorum(
-      const CellSpec& cell, const std::function<bool(NodeId, const CellReport&)>& predicate) const;
+  using MemberPredicate = std::function<bool(NodeId, const CellReport&)>;
+  /// Counts the members of `cell` that have left the topology or pass `predicate`.
+  [[nodiscard]] size_t count_members(const CellSpec& cell, const MemberPredicate& predicate) const;
+  /// Whether every quorum of `cell` has such a member.
+  [[nodiscard]] bool intersects_every_quorum(const CellSpec& cell,
+                                             const MemberPredicate& predicate) const {
+    return count_members(cell, predicate) >= get_recovery_quorum_size(cell);
+  }
   void publish_report();
   void save_cells();
 

@@ -160,6 +160,26 @@ TEST_F(CellChangeTest, RemovedMembersHandOverEntriesThatNoRemainingMemberHas) {
   expect_takeover(second_edge);
 }
 
+TEST_F(CellChangeTest, HalvesOfACellDoNotEachStartASuccessor) {
+  restart_with_members(all_nodes_, 2, {registrar_a, first_edge});
+  ASSERT_TRUE(cluster_.run_until_ready());
+  cluster_.run_for(3s);
+  for (const size_t edge : edges_) {
+    cluster_.disconnect_node(edge, registrars_);
+  }
+  restart_with_members(registrars_, 3, {registrar_a});
+  restart_with_members(edges_, 4, {first_edge});
+  cluster_.run_for(6s);
+  const PublisherId first_publisher = start_claim(registrar_a, 0);
+  const PublisherId second_publisher = start_claim(first_edge, 1);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(cluster_.has_lease(first_publisher) && cluster_.has_lease(second_publisher));
+  cluster_.restore_links();
+  cluster_.run_for(6s);
+  expect_version(4);
+  expect_takeover(second_edge);
+}
+
 TEST_F(CellChangeTest, RestartIgnoresACellThatTwoReplacementsHaveSuperseded) {
   cluster_.stop_node(third_edge);
   cluster_.stop_node(registrar_a);
