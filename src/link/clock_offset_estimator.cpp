@@ -6,7 +6,7 @@ namespace zephyr {
 namespace {
 
 constexpr Duration recent_sample_period = 1s;
-/// A delay that lasts for one to two periods becomes part of the base delay.
+/// A delay of both directions that lasts for one to two periods becomes part of the base delay.
 constexpr Duration base_delay_period = 300s;
 /// Longer than a stall of a host's network, which delays both directions.
 constexpr Duration common_delay_period = 15s;
@@ -71,22 +71,32 @@ ClockOffsetEstimator::ClockOffsetEstimator(double max_drift_ppm, const DelaySamp
       common_delay_(common_delay_period, base_delay_.get_minimum(), now),
       outgoing_(first_sample.outgoing, base_delay_.get_minimum(), now),
       incoming_(first_sample.incoming, base_delay_.get_minimum(), now),
+      asymmetry_(first_sample),
       last_sample_time_(now) {}
 
 void ClockOffsetEstimator::add_sample(const DelaySample& sample, TimePoint now) {
+  const Duration elapsed = std::max(now - std::exchange(last_sample_time_, now), Duration::zero());
+  const double max_step_us = to_seconds(elapsed) * max_drift_ppm_;
+  outgoing_.add_sample(sample.outgoing, now);
+  incoming_.add_sample(sample.incoming, now);
+
   const Duration previous_base_delay = base_delay_.get_minimum();
+  asymmetry_.add_sample(
+      {outgoing_.recent_samples.get_minimum(), incoming_.recent_samples.get_minimum()},
+      previous_base_delay, max_step_us);
   recent_round_trips_.add_sample(sample.get_round_trip_time(), now);
-  base_delay_.add_sample(to_one_way_delay(recent_round_trips_.get_confirmed_minimum()), now);
+  const Duration mean_delay = to_one_way_delay(recent_round_trips_.get_confirmed_minimum());
+  // The asymmetry only keeps the base delay from rising.
+  base_delay_.add_sample(
+      std::max(mean_delay - asymmetry_.get_asymmetry(), std::min(mean_delay, previous_base_delay)),
+      now);
   const Duration base_delay = base_delay_.get_minimum();
   // Each bound has relied on the previous base delay.
   const Duration correction = std::max(previous_base_delay - base_delay, Duration::zero());
-  const Duration elapsed = std::max(now - std::exchange(last_sample_time_, now), Duration::zero());
 
-  outgoing_.add_sample(sample.outgoing, now);
-  incoming_.add_sample(sample.incoming, now);
   const auto update_bound = [&](Direction& direction, const Direction& reverse) {
     direction.max_offset_us += to_microseconds(correction);
-    direction.follow_drift(reverse, base_delay, to_seconds(elapsed) * max_drift_ppm_);
+    direction.follow_drift(reverse, base_delay, max_step_us);
     direction.apply_base_delay(reverse, base_delay);
   };
   update_bound(outgoing_, incoming_);

@@ -3,23 +3,16 @@
 #include <optional>
 
 #include "base/windowed_minimum.h"
+#include "link/asymmetry_estimator.h"
 
 namespace zephyr {
-
-/// Arrival time minus send time of one datagram in each direction. Each time is on its own node's
-/// clock, so `outgoing` includes the clock offset and `incoming` includes its negation.
-struct DelaySample {
-  Duration outgoing{};
-  Duration incoming{};
-
-  [[nodiscard]] Duration get_round_trip_time() const { return outgoing + incoming; }
-};
 
 /// Bounds the clock offset: the neighbor's clock minus the local clock.
 ///
 /// It assumes that neither direction is faster than the base delay, which is half the link's
-/// shortest round trip of the last minutes. The bounds are equal while it is known which direction
-/// has the rest of the round trip. journal/clock-offset.md has the reasons.
+/// shortest round trip of the last minutes, without a delay that only one direction has gained. The
+/// bounds are equal while it is known which direction has the rest of the round trip.
+/// journal/clock-offset.md has the reasons.
 class ClockOffsetEstimator {
  public:
   /// `known_base_delay` comes from earlier sessions on the link. Without it, a queue that delays
@@ -60,6 +53,7 @@ class ClockOffsetEstimator {
   WindowedMinimum common_delay_;
   Direction outgoing_;
   Direction incoming_;
+  AsymmetryEstimator asymmetry_;
   TimePoint last_sample_time_;
 };
 

@@ -149,9 +149,52 @@ TEST_F(DeadlineTranslationTest, IsExactAfterPauseBeyondTheRangeOfTruncatedDeadli
   EXPECT_NEAR(measure_error_ms(601s), 0, 2);
 }
 
-TEST_F(DeadlineTranslationTest, KnownIssueIsExactDuringForwardQueueOfOverTenMinutes) {
+TEST_F(DeadlineTranslationTest, IsExactDuringForwardQueueOfOverTenMinutes) {
+  for (const double drift_ppm : {-250, 0, 390}) {
+    start_link({.delay_ms = 20});
+    link->ends[1].drift_ppm = drift_ppm;
+    set_delays(220, 20);
+    for (int count = 0; count < 3; ++count) {
+      link->run_for(700s);
+      EXPECT_NEAR(measure_error_ms(), 0, 4) << drift_ppm << " ppm, measurement " << count;
+    }
+  }
+}
+
+TEST_F(DeadlineTranslationTest, IsExactDuringLongForwardQueueThatVariesWithJitter) {
+  start_link({.delay_ms = 20});
+  for (int second = 0; second < 1500; ++second) {
+    link->ends[0].outgoing_model.set_conditions(
+        {.delay_ms = 120.0 + std::abs(second % 40 - 20) * 5, .jitter_ms = 20});
+    link->run_for(1s);
+  }
+  EXPECT_LT(measure_error_ms(), 10);
+}
+
+TEST_F(DeadlineTranslationTest, BecomesExactAfterUnequalRisesOfBothDelays) {
+  for (const auto& [forward_ms, reverse_ms] : {std::pair{105, 100}, {150, 100}}) {
+    start_link({.delay_ms = 20});
+    set_delays(forward_ms, reverse_ms);
+    link->run_for(1000s);
+    EXPECT_NEAR(measure_error_ms(), 0, 4) << forward_ms << " ms";
+  }
+}
+
+TEST_F(DeadlineTranslationTest, ErrsByLessThanTheJitterAfterSymmetricRiseAndClockJump) {
+  start_link({.delay_ms = 20});
+  for (auto& end : link->ends) {
+    end.outgoing_model.set_conditions({.delay_ms = 100, .jitter_ms = 20});
+  }
+  link->run_for(30s);
+  link->ends[1].clock_offset += 10s;
+  link->run_for(1500s);
+  EXPECT_NEAR(measure_error_ms(), -10, 12);
+}
+
+TEST_F(DeadlineTranslationTest, KnownIssueIsExactTenMinutesAfterRestartDuringForwardQueue) {
   start_link({.delay_ms = 20});
   set_delays(220, 20);
+  link->restart_end(1);
   link->run_for(700s);
   const double error_ms = measure_error_ms();
   expect_known_issue([&] { EXPECT_LT(error_ms, 10); });
