@@ -45,7 +45,12 @@ export function createAudioDecoderConfig(track: TrackConfiguration): AudioDecode
   switch (track.codec) {
     case "aac":
       return { ...common, codec: "mp4a.40.2", description: track.record };
-    case "opus":
+    case "opus": {
+      // Only the identification header describes multistream packets; RFC 7845, section 5.1.
+      const { 9: numberOfChannels = 0, 18: mappingFamily = 0 } = track.record;
+      const layout = mappingFamily === 0 ? {} : { numberOfChannels, description: track.record };
+      return { ...common, ...layout, codec: track.codec };
+    }
     case "mp3":
       return { ...common, codec: track.codec };
     default:
