@@ -190,10 +190,23 @@ def delay_handshake(address, delay_s):
             thread.join()
 
 
-@pytest.mark.parametrize("options", [{}, {SRTO_PACKETFILTER: b"fec,cols:5"}], ids=["arq", "fec"])
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {SRTO_PACKETFILTER: b"fec,cols:5"},
+        {SRTO_PACKETFILTER: b"fec,cols:5,arq:never"},
+        {SRTO_PACKETFILTER: b"fec,cols:2,rows:-2,layout:even,arq:never"},
+    ],
+    ids=["arq", "fec", "row_parity_only", "column_parity_only"],
+)
 def test_delayed_handshake_delays_no_frame(start_relay, short_stream, options):
     relay = start_relay()
     stream_id = format_stream_id(relay.create_token(STREAM))
+    # A relay's first caller may have to repeat its handshake, which together with the delay would
+    # exceed libsrt's connection timeout of 3 s.
+    with SrtPublisher(relay.get_address("SRT"), stream_id):
+        pass
 
     def read_all_frames(viewer):
         viewer.read(FLV_HEADER_BYTES)

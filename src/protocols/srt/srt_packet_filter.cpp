@@ -14,12 +14,13 @@ constexpr uint32_t handshake_type = control_flag;
 constexpr uint32_t shutdown_type = control_flag | 5;
 constexpr uint32_t message_number_mask = 0x3ffffff;
 constexpr size_t flow_window_offset = 16;
+/// The first byte of a parity packet is the index of its column, or this value.
+constexpr uint8_t row_parity_index = 0xff;
+constexpr size_t max_filter_config_bytes = 512;
 
 /// libsrt's default. The window limits only the data that the relay sends, which is none, but
 /// libsrt allocates 24 bytes for each of its packets.
 constexpr uint32_t max_flow_window_packets = 8192;
-/// A smaller delay is the jitter of the path.
-constexpr Duration min_handshake_delay = 50ms;
 constexpr Duration accept_timeout = 10s;
 
 void limit_flow_window(std::span<uint8_t> handshake) {
@@ -59,13 +60,19 @@ void SrtPacketFilter::remove_descriptor(int descriptor) {
 
 void SrtPacketFilter::add_caller(SRTSOCKET socket) {
   const std::scoped_lock lock(mutex_);
-  CallerEntry& entry = callers_[socket] = {.handshake = last_packet};
+  CallerEntry& entry = callers_[socket] = {
+      .handshake = last_packet, .corrector = {last_packet.timestamp_us, last_packet.read_time_us}};
   entry.caller->handshake_time_us = last_packet.read_time_us;
 }
 
 std::shared_ptr<const SrtCaller> SrtPacketFilter::retain_caller(SRTSOCKET socket) {
+  std::array<char, max_filter_config_bytes + 1> filter_config{};
+  int size = filter_config.size();
+  srt_getsockflag(socket, SRTO_PACKETFILTER, filter_config.data(), &size);
   const std::scoped_lock lock(mutex_);
-  return callers_[socket].caller;
+  CallerEntry& entry = callers_[socket];
+  entry.corrector.set_filter_config(filter_config.data());
+  return entry.caller;
 }
 
 void SrtPacketFilter::remove_unused_callers() {
@@ -98,22 +105,24 @@ bool SrtPacketFilter::filter_packet(int descriptor, const SocketAddress& source,
     entry.caller->has_shut_down = true;
   }
   const bool is_data = (type & control_flag) == 0;
-  const bool is_parity = is_data && (ntohl(header[message_index]) & message_number_mask) == 0;
-  if (is_data && !is_parity && !entry.handshake_delay_us) {
-    const Duration delay(int64_t{last_packet.timestamp_us} - entry.handshake.timestamp_us -
-                         (last_packet.read_time_us - entry.handshake.read_time_us));
-    entry.handshake_delay_us = delay < min_handshake_delay ? 0 : delay.count();
+  const uint32_t sequence = ntohl(header[type_index]);
+  if (is_data && (ntohl(header[message_index]) & message_number_mask) == 0) {
+    const std::optional<uint32_t> parity = entry.corrector.compute_parity_timestamp(
+        sequence, !body.empty() && body[0] == row_parity_index, last_packet.read_time_us);
+    header[timestamp_index] = htonl(parity.value_or(0));
+    return parity.has_value();
   }
-  const uint32_t delay_us = entry.handshake_delay_us.value_or(0);
-  header[timestamp_index] = htonl(last_packet.timestamp_us - delay_us);
-  if (entry.handshake_delay_us && !is_parity) {
-    const auto elapsed_us =
-        static_cast<int32_t>(last_packet.timestamp_us - delay_us - entry.handshake.timestamp_us);
+  const uint32_t timestamp_us =
+      is_data ? entry.corrector.correct_data_timestamp(sequence, last_packet.timestamp_us,
+                                                       last_packet.read_time_us)
+              : entry.corrector.correct_control_timestamp(last_packet.timestamp_us);
+  header[timestamp_index] = htonl(timestamp_us);
+  if (is_data || entry.caller->first_data_time_us != 0) {
+    const auto elapsed_us = static_cast<int32_t>(timestamp_us - entry.handshake.timestamp_us);
     record_packet_time(*entry.caller, std::min(entry.handshake.read_time_us + elapsed_us,
                                                last_packet.read_time_us));
   }
-  // Parity covers the original timestamps, so a rebuilt packet would get an arbitrary one.
-  return !is_parity || delay_us == 0;
+  return true;
 }
 
 }  // namespace zephyr

@@ -8,11 +8,11 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <span>
 
 #include "base/socket_address.h"
 #include "base/time.h"
+#include "protocols/srt/srt_timestamp_corrector.h"
 
 namespace zephyr {
 
@@ -32,8 +32,7 @@ struct SrtCaller {
 /// program defines `recvmsg`, which libsrt then calls. Thread-safe.
 ///
 /// - It caps the flow window of a handshake, by which libsrt allocates memory.
-/// - libsrt schedules delivery by the arrival of the handshake, so a delay of that packet would
-///   delay every message. The filter subtracts the delay from the caller's later timestamps.
+/// - It applies a `SrtTimestampCorrector` to each caller.
 /// - It records a shutdown, and the times of packets that the receive buffer still holds.
 class SrtPacketFilter {
  public:
@@ -49,7 +48,7 @@ class SrtPacketFilter {
 
   /// Must run in libsrt's listen callback, whose thread has just read the handshake of `socket`.
   void add_caller(SRTSOCKET socket);
-  /// Never null. The caller is filtered for as long as the result exists.
+  /// Never null. The caller is filtered for as long as the result exists. `socket` is accepted.
   std::shared_ptr<const SrtCaller> retain_caller(SRTSOCKET socket);
   /// Removes the callers that were released or never accepted.
   void remove_unused_callers();
@@ -68,8 +67,7 @@ class SrtPacketFilter {
 
   struct CallerEntry {
     PacketTiming handshake;
-    /// Measured at the first data packet.
-    std::optional<uint32_t> handshake_delay_us;
+    SrtTimestampCorrector corrector;
     std::shared_ptr<SrtCaller> caller = std::make_shared<SrtCaller>();
   };
 

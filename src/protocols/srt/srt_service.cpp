@@ -125,6 +125,8 @@ class SrtService final : public EdgeService {
     listener_.sockets.push_back(srt_create_socket());
     listener_.set_option(SRTO_RCVSYN, false);
     listener_.set_option(SRTO_REUSEADDR, false);
+    // `SrtTimestampCorrector` follows the caller's clock.
+    listener_.set_option(SRTO_DRIFTTRACER, false);
     listener_.set_option(SRTO_FC, receive_buffer_packets);
     listener_.set_option(SRTO_RCVBUF, receive_buffer_packets * receive_buffer_packet_bytes);
     listener_.set_option(SRTO_RCVLATENCY, static_cast<int32_t>(config_.latency / 1ms));

@@ -1,0 +1,105 @@
+#include "protocols/srt/srt_timestamp_corrector.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace zephyr {
+namespace {
+
+/// A longer delay of every packet in this time is clock drift or a new path, and no backlog.
+constexpr Duration window_duration = 10s;
+/// Exceeds the packets of an FEC matrix, and divides the range of sequence numbers.
+constexpr uint32_t recent_packet_count = 8192;
+
+/// Sequence numbers have 31 bits.
+int32_t subtract_sequences(uint32_t first, uint32_t second) {
+  return static_cast<int32_t>((first - second) << 1) >> 1;
+}
+
+}  // namespace
+
+SrtTimestampCorrector::SrtTimestampCorrector(uint32_t handshake_timestamp,
+                                             int64_t handshake_read_time)
+    : origin_time_(handshake_read_time - handshake_timestamp) {}
+
+void SrtTimestampCorrector::set_filter_config(std::string_view filter_config) {
+  const std::vector<std::string> fields = absl::StrSplit(std::string(filter_config), ',');
+  for (const std::string& field : fields) {
+    const std::pair<std::string, std::string> parameter = absl::StrSplit(field, ':');
+    int32_t value = 0;
+    if (!absl::SimpleAtoi(parameter.second, &value)) {
+      continue;
+    }
+    // A negative number of rows means that only the columns have parity.
+    const auto count = static_cast<uint32_t>(std::abs(int64_t{value}));
+    if (parameter.first == "cols") {
+      column_count_ = count;
+    } else if (parameter.first == "rows") {
+      row_count_ = count;
+    }
+  }
+}
+
+uint32_t SrtTimestampCorrector::correct_data_timestamp(uint32_t sequence, uint32_t timestamp,
+                                                       int64_t read_time) {
+  update_correction(timestamp, read_time);
+  timestamp -= correction_;
+  // A retransmitted or reordered packet must have the timestamp that its parity assumes.
+  const uint32_t age = assign_timestamps(sequence, timestamp);
+  return column_count_ > 0 && age < recent_packet_count
+             ? recent_timestamps_[sequence % recent_packet_count]
+             : timestamp;
+}
+
+void SrtTimestampCorrector::update_correction(uint32_t timestamp, int64_t read_time) {
+  const uint32_t needed_correction = timestamp - get_undelayed_timestamp(read_time);
+  const auto raise_correction = [needed_correction](uint32_t& correction) {
+    correction += std::max(static_cast<int32_t>(needed_correction - correction), 0);
+  };
+  // Both clocks must have advanced: a pause of the relay or a backlog advances only one.
+  if (window_ && Duration(read_time - window_->start_read_time) >= window_duration &&
+      std::chrono::abs(Duration(static_cast<int32_t>(timestamp - window_->start_timestamp))) >=
+          window_duration) {
+    correction_ = std::exchange(window_, std::nullopt)->correction;
+  }
+  window_ = window_.value_or(Window{timestamp, read_time, needed_correction});
+  raise_correction(window_->correction);
+  raise_correction(correction_);
+}
+
+std::optional<uint32_t> SrtTimestampCorrector::compute_parity_timestamp(uint32_t last_sequence,
+                                                                        bool is_row,
+                                                                        int64_t read_time) {
+  const uint32_t age = assign_timestamps(last_sequence, get_undelayed_timestamp(read_time));
+  const uint32_t packet_count = is_row ? column_count_ : row_count_;
+  const uint32_t stride = is_row ? 1 : column_count_;
+  if (column_count_ == 0 || age + uint64_t{packet_count} * stride > recent_packet_count) {
+    return std::nullopt;
+  }
+  uint32_t parity = 0;
+  for (uint32_t index = 0; index < packet_count; ++index) {
+    parity ^= recent_timestamps_[(last_sequence - index * stride) % recent_packet_count];
+  }
+  return parity;
+}
+
+uint32_t SrtTimestampCorrector::assign_timestamps(uint32_t sequence, uint32_t timestamp) {
+  if (recent_timestamps_.empty()) {
+    recent_timestamps_.assign(recent_packet_count, timestamp);
+    last_sequence_ = sequence;
+  }
+  const int32_t step = subtract_sequences(sequence, last_sequence_);
+  if (step <= 0) {
+    return -step;
+  }
+  for (uint32_t index = 0; index < std::min<uint32_t>(step, recent_packet_count); ++index) {
+    recent_timestamps_[(sequence - index) % recent_packet_count] = timestamp;
+  }
+  last_sequence_ = sequence;
+  return 0;
+}
+
+}  // namespace zephyr
