@@ -10,7 +10,12 @@
 
 **Cost.** A stream that has expired everywhere gives 503, not 404, while a former holder is down and the index has its entry.
 
-**Still open.** A listing with other segments omits the extent (`KnownIssueStatesSegmentThatOnlyADownHolderRetains`). Failing it too
-would end replay after one site failure. The index needs to record which holders have deleted; that has not been tried.
+**Further fix.** A listing with other segments still omitted the extent. The deleting holder now leaves the segments expected if it deletes
+early, and another holder is absent and was not replaced by repair. Recording in the index which holders have deleted was rejected: a
+holder that is lost for good never reports, so every expiry after a repaired loss would be stated as a loss.
 
-**Test.** `ListingCheckTest.FailsWhenOneHolderDeletesItsCopyWhileTheOtherIsDown`.
+**Its cost.** The replaced holders are known in memory only. A store that restarts, has the last copy and evicts it states a loss until the index entry
+expires. An extent that is deleted before its first verification is omitted for one round trip to the cell.
+
+**Tests.** `ListingCheckTest.FailsWhenOneHolderDeletesItsCopyWhileTheOtherIsDown`, `StatesSegmentThatOnlyADownHolderRetains` and
+`StatesSegmentAtEveryMoment*`; `ExpiryReportTest.StatesNoLoss*`.

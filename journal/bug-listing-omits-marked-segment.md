@@ -14,8 +14,7 @@ listing that has an index quorum, also while a disk is unrepaired.
 
 **Cost.** HLS of a broadcast that has lost a segment fails for `replacement_delay` after a holder of that extent leaves.
 
-**Not fixed.** Without a quorum, no reachable node may know of the segment. Distrusting every store that has restarted would end
-replay in a deployment of two sites after one site's failure and the other's restart.
+For listings without a quorum, see [bug-empty-disk-hides-down-holder.md](bug-empty-disk-hides-down-holder.md).
 
 **Tests.** `ListingCheckTest.FailsWhenOneHolderIsEmptyAndTheOtherIsDown`, `StatesSegmentAsUnavailableAndThenAsLostUntilItsHolderReturns`
 and `StatesLossOfBothCopies`; `HlsListingTest`; `SegmentListResponderTest`.

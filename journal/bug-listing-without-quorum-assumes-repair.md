@@ -15,8 +15,9 @@ returned since. Reports are kept on disk, so a restart of all survivors does not
 fails listings.
 
 **Failed attempts.** Reports that left within 500 ms were too late for `test_replay_survives_permanent_loss_of_one_holder_after_another`;
-they now leave when the count of single-region segments reaches 0. That test took the target's stored count for the end of the repair,
-which is one verification earlier, and now also waits for the documented count. Requiring a report for every pair would end replay
+they now leave when the count of single-region segments reaches 0. A holder that was lost just after its last copy
+still sent none, so a first report now precedes the copies and names the segments that a listing must have
+(`ListsWithoutQuorumWhenSecondHolderIsLostAsItsCopyIsSynced`). Requiring a report for every pair would end replay
 after an upgrade from a release without reports, so a store that no node remembers needs none.
 
 **Not fixed.** Stores that leave one by one, return beyond a partition and record there look like permanent losses from this side.

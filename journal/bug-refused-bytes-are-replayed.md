@@ -14,9 +14,13 @@ agree on other bytes.
 
 **Cost.** One more round trip to the cell for the first segment of each extent of a resumed session.
 
-**Limit.** The index has no checksums. An edge that reaches neither the index nor a holder stores the other bytes, and replays them
-until it reaches the holders again (`KnownIssueIsolatedNodeReplaysNoOtherBytesUnderAcknowledgedId`). It cannot tell them from a new
-segment; withholding every unverified copy has not been tried.
+**Further fix.** An edge that reached neither the index nor a holder, or had no memory for the segment, stored the other bytes without
+the comparison and replayed them. It now stores nothing until it has compared.
 
-**Tests.** `ReplicationTest.ResumedSessionStoresNoOtherBytesUnderAcknowledgedId` and
-`DiscardsOtherBytesThatAnIsolatedNodeStoredUnderAcknowledgedId`.
+**Its cost.** While the index has no quorum, a resumed session's segments of new extents stay in the edge's memory and in the client's backlog.
+Beyond `max_pending_bytes` the edge reports them as lost, and the client uploads them again.
+
+**Limit.** The index has no checksums. Once every holder has been absent for `replacement_delay`, an upload is taken as the lost segment.
+
+**Tests.** `ReplicationTest.ResumedSessionStoresNoOtherBytesUnderAcknowledgedId`, `IsolatedNodeReplaysNoOtherBytesUnderAcknowledgedId`,
+`StoresNoOtherBytes*` and `DiscardsOtherBytesThatAnIsolatedNodeStoredUnderAcknowledgedId`.

@@ -58,6 +58,10 @@ void print_storage_status(const json& storage) {
   fmt::print("segments: {} lost, {} only in memory, {} only in this region\n",
              storage.at("lost_segments").dump(), unstored_count,
              storage.at("single_region_segments").dump());
+  if (const auto count = storage.value<uint64_t>("unrepairable_segments", 0); count != 0) {
+    fmt::print("{} older segments have no copy in another region, whose retention excludes them\n",
+               count);
+  }
 }
 
 void print_status(const json& network) {

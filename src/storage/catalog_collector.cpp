@@ -35,11 +35,11 @@ void CatalogCollector::start_collection(TimePoint now) {
 bool CatalogCollector::is_complete(bool includes_unseen_stores) const {
   HolderSet unread_stores;
   for (const NodeId node : unread_nodes_) {
-    if (is_reachable(node)) {
+    const bool has_run = departed_nodes_.contains(node) || context_.peers.has_seen_node(node);
+    if (is_reachable(node) || (has_run && unconfirmed_stores_.contains(node))) {
       return false;
     }
-    if (includes_unseen_stores || departed_nodes_.contains(node) ||
-        context_.peers.has_seen_node(node)) {
+    if (includes_unseen_stores || has_run) {
       unread_stores.insert(node);
     }
   }
@@ -75,6 +75,13 @@ void CatalogCollector::request_page(NodeId node, const pb::SegmentId& first, Tim
     for (const uint32_t departed_node : reply.response.departed_nodes()) {
       departed_nodes_.insert(unpack_node_id(departed_node));
     }
+    for (const uint32_t packed : reply.response.unconfirmed_stores()) {
+      if (const NodeId store = unpack_node_id(packed);
+          context_.are_in_different_regions(node, store) &&
+          !reports_.is_pair_repaired(node, store)) {
+        unconfirmed_stores_.insert(store);
+      }
+    }
     if (reply.response.has_next()) {
       request_page(node, reply.response.next(), time);
       return;
@@ -108,9 +115,7 @@ pb::Response read_catalog_page(const StorageContext& context, const SegmentStore
   if (extent != extents.end()) {
     to_proto(extent->first.first_segment, response.mutable_next());
   } else {
-    for (const NodeId node : reports.list_departed_nodes()) {
-      response.add_departed_nodes(pack_node_id(node));
-    }
+    reports.add_absent_stores(response);
   }
   return response;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -74,6 +75,8 @@ inline uint32_t get_segment_offset(uint32_t segment_index) {
   return segment_index % segments_per_extent;
 }
 
+using SegmentsByExtent = absl::btree_map<ExtentId, SegmentSet>;
+
 /// What the index knows about an extent. Every field only grows, `retained_segments` within one
 /// `expiry_count`, so merges commute.
 struct ExtentRecord {
@@ -85,7 +88,8 @@ struct ExtentRecord {
   bool is_expired = false;
   /// The deletions that holders have reported while `retained_segments` was not empty.
   uint32_t expiry_count = 0;
-  /// The segments that holders have reported since the last deletion.
+  /// The segments that holders have reported since the last deletion, or that the deleting holder
+  /// has reported for an absent one.
   SegmentSet retained_segments;
   /// The longest `retention_age` of the nodes that have registered the extent.
   Duration retention_age{};

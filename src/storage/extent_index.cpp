@@ -121,6 +121,9 @@ void ExtentIndex::handle_register(const Caller& caller, const pb::RegisterExtent
   pb::Response response;
   response.set_status(is_recovered_ ? pb::STATUS_OK : pb::STATUS_UNAVAILABLE);
   to_proto(id, entry.record, response.add_extents());
+  // Stands in for a holder that has not registered yet, as it does for the entry's lifetime.
+  response.mutable_extents(0)->set_retention_age_us(
+      std::max(entry.record.retention_age, context_.config.retention_age).count());
   if (change == Change::none && was_synced) {
     context_.rpc.send_response(caller, std::move(response), {}, now);
     return;

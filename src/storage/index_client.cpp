@@ -127,7 +127,10 @@ void register_extent(StorageContext& context, const StreamName& name, const Exte
                      std::function<void(const Registration&, TimePoint)> callback, TimePoint now) {
   record.retention_age = context.config.retention_age;
   const SegmentSet held_segments =
-      std::exchange(record.retained_segments, {}) | record.durable_segments.value_or(SegmentSet());
+      record.retained_segments | record.durable_segments.value_or(SegmentSet());
+  if (!record.is_expired) {
+    record.retained_segments.reset();
+  }
   // `retained_segments` is not monotonic, so it is read before it is written.
   auto update_retention = [&context, name, id, record, held_segments,
                            callback = std::move(callback)](const Registration& registration,
@@ -135,7 +138,7 @@ void register_extent(StorageContext& context, const StreamName& name, const Exte
     const ExtentRecord& indexed = registration.value;
     const bool is_outdated =
         record.is_expired
-            ? indexed.retained_segments.any()
+            ? indexed.retained_segments != held_segments
             : indexed.is_expired && (held_segments & ~indexed.retained_segments).any();
     if (!is_outdated || !registration.has_quorum) {
       callback(registration, time);

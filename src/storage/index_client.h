@@ -26,8 +26,9 @@ using Registration = IndexAnswer<ExtentRecord>;
 using ExtentLookup = IndexAnswer<absl::btree_map<ExtentId, ExtentRecord>>;
 
 /// Merges `record` into the extent's entry at the members of the name's cell. A record with
-/// `is_expired` does not prolong the entry's life. The `retained_segments` and `durable_segments`
-/// of any other record take a second round if another holder has reported the extent's deletion.
+/// `is_expired` does not prolong the entry's life, and replaces its `retained_segments`. The
+/// `retained_segments` and `durable_segments` of any other record take a second round if another
+/// holder has reported the extent's deletion.
 void register_extent(StorageContext& context, const StreamName& name, const ExtentId& id,
                      ExtentRecord record,
                      std::function<void(const Registration&, TimePoint)> callback, TimePoint now);

@@ -56,16 +56,29 @@ ListingCheck check_listing(const StorageContext& context, const RepairReports& r
   if (!lookup.has_quorum) {
     // Any two stores may share an extent that `lookup` lacks. One that no node remembers has never
     // run, or was lost under a release without reports.
+    const auto has_run = [&](NodeId node) {
+      return answers.departed_nodes.contains(node) || context.peers.has_seen_node(node);
+    };
     const auto may_have_run = [&](NodeId node) {
-      return answers.listed_segments.empty() || answers.departed_nodes.contains(node) ||
-             context.peers.has_seen_node(node) ||
+      return answers.listed_segments.empty() || has_run(node) ||
              context.peers.find_absence(node, now) < context.config.replacement_delay;
+    };
+    const auto is_repaired = [&](NodeId first, NodeId second) {
+      return reports.is_pair_repaired(first, second, answers.stream, answers.listed_segments);
     };
     check.hiding_stores =
         find_store_pair(context, answers.silent_stores, [&](NodeId first, NodeId second) {
-          return may_have_run(first) && may_have_run(second) &&
-                 !reports.is_pair_repaired(first, second);
+          return may_have_run(first) && may_have_run(second) && !is_repaired(first, second);
         });
+    for (const auto& [empty_store, stores] : answers.unconfirmed_stores) {
+      for (const NodeId store : stores) {
+        if (answers.silent_stores.contains(store) && has_run(store) &&
+            context.are_in_different_regions(empty_store, store) &&
+            !is_repaired(empty_store, store)) {
+          check.hiding_stores.insert(store);
+        }
+      }
+    }
   }
   for (const auto& [id, record] : lookup.value) {
     if (check.hiding_stores.empty()) {

@@ -7,13 +7,17 @@ namespace zephyr::storage {
 
 /// What the stores answered to the listing of one stream.
 struct StoreAnswers {
-  absl::btree_map<ExtentId, SegmentSet> listed_segments;
+  StreamId stream{};
+  SegmentsByExtent listed_segments;
   /// The extents for which a store has a tombstone.
   absl::btree_set<ExtentId> deleted_extents;
   /// The stores that were asked and did not answer.
   HolderSet silent_stores;
   /// Without a quorum: the absent nodes that an answering store has ever seen.
   HolderSet departed_nodes;
+  /// Without a quorum: for each answering store that has lost its disk, the stores that may have
+  /// the only copies of its former segments.
+  absl::btree_map<NodeId, HolderSet> unconfirmed_stores;
 };
 
 struct ListingCheck {

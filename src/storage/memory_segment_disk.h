@@ -23,6 +23,7 @@ class MemorySegmentDisk final : public SegmentDisk {
   void read_segment(DiskRange range, ReadCallback callback) override;
   void report_corruption(DiskRange /*range*/) override {}
   void erase_segments(std::vector<DiskRange> ranges) override;
+  [[nodiscard]] bool is_new() const override { return scan_count_ <= 1; }
   [[nodiscard]] bool is_writable() const override { return !is_full_; }
 
   [[nodiscard]] bool has_pending_operations() const { return !pending_.empty(); }
@@ -47,13 +48,17 @@ class MemorySegmentDisk final : public SegmentDisk {
 
   /// The durable state. Restoring an earlier value simulates a stale disk; `{}` an empty one.
   [[nodiscard]] const Entries& get_snapshot() const { return entries_; }
-  void restore_snapshot(Entries entries) { entries_ = std::move(entries); }
+  void restore_snapshot(Entries entries) {
+    entries_ = std::move(entries);
+    scan_count_ = entries_.empty() ? 0 : 1;
+  }
 
  private:
   Entries entries_;
   FailureCallback failure_callback_;
   std::vector<std::function<void(TimePoint)>> pending_;
   uint64_t next_location_ = 0;
+  uint64_t scan_count_ = 0;
   bool is_full_ = false;
 };
 

@@ -11,8 +11,29 @@ constexpr std::string_view state_key = "storage/1/repair_reports";
 constexpr Duration update_interval = 500ms;
 /// The age of a report from the disk, so that every sighting makes it void.
 constexpr Duration unknown_age = std::chrono::years(10);
-/// At most about 80 KiB.
-constexpr int max_reports_per_message = 2048;
+/// A message has further reports only below this size.
+constexpr size_t max_reports_bytes = size_t{64} << 10;
+/// About 4 KiB. A store with more exceptions withholds its report.
+constexpr size_t max_dependent_extent_count = 64;
+
+pb::RepairReports::Report encode_report(NodeId replaced_store, NodeId reporter,
+                                        const SegmentsByExtent& dependent_segments) {
+  pb::RepairReports::Report report;
+  report.set_replaced_store(pack_node_id(replaced_store));
+  report.set_reporter(pack_node_id(reporter));
+  for (const auto& [id, segments] : dependent_segments) {
+    to_proto(id, {.durable_segments = segments}, report.add_dependent_extents());
+  }
+  return report;
+}
+
+SegmentsByExtent decode_dependent_segments(const pb::RepairReports::Report& report) {
+  SegmentsByExtent segments;
+  for (const pb::Extent& extent : report.dependent_extents()) {
+    segments[get_extent_id(from_proto(extent.id()))] = from_proto(extent).get_expected_segments();
+  }
+  return segments;
+}
 
 }  // namespace
 
@@ -28,15 +49,10 @@ HolderSet find_store_pair(const StorageContext& context, const HolderSet& stores
   return {};
 }
 
-RepairReports::RepairReports(StorageContext& context, std::function<bool()> is_repaired,
-                             TimePoint now)
-    : context_(context), is_repaired_(std::move(is_repaired)) {
+RepairReports::RepairReports(StorageContext& context, const Repairer& repairer,
+                             const RefillTracker& refill, TimePoint now)
+    : context_(context), repairer_(repairer), refill_(refill) {
   load_state(now);
-  PeerTracker::Changes changes;
-  for (const NodeId node : context.view.get_topology().list_nodes()) {
-    (is_reachable(node) ? changes.arrived_nodes : changes.departed_nodes).insert(node);
-  }
-  handle_peer_changes(changes, now);
 }
 
 void RepairReports::handle_peer_changes(const PeerTracker::Changes& changes, TimePoint now) {
@@ -48,6 +64,12 @@ void RepairReports::handle_peer_changes(const PeerTracker::Changes& changes, Tim
   }
   if (!changes.arrived_nodes.empty() || !changes.departed_nodes.empty()) {
     schedule_update(now);
+  }
+  if (!changes.departed_nodes.empty() && context_.has_two_regions()) {
+    context_.timers.schedule_timer(now + context_.config.replacement_delay, [this](TimePoint time) {
+      report_repairs(/*allows_unfinished_repair=*/true, time);
+      send_reports(time);
+    });
   }
 }
 
@@ -67,20 +89,55 @@ void RepairReports::handle_reports(const Caller& caller, const pb::RepairReports
 }
 
 void RepairReports::report_finished_repair(TimePoint now) {
-  if (is_awaiting_repair_ && is_repaired_()) {
-    report_repairs(now);
+  if (is_awaiting_repair_ && is_repaired()) {
+    report_repairs(/*allows_unfinished_repair=*/false, now);
     send_reports(now);
   }
 }
 
-HolderSet RepairReports::list_departed_nodes() const {
-  HolderSet nodes;
-  for (const NodeId node : seen_nodes_) {
-    if (!is_reachable(node) && context_.find_region(node)) {
-      nodes.insert(node);
+bool RepairReports::is_pair_repaired(NodeId first, NodeId second) const {
+  return std::ranges::any_of(
+      std::array<ReportKey, 2>{{{first, second}, {second, first}}}, [&](const ReportKey& key) {
+        const auto report = reports_.find(key);
+        return report != reports_.end() && report->second.dependent_segments.empty();
+      });
+}
+
+bool RepairReports::is_pair_repaired(NodeId first, NodeId second, StreamId stream,
+                                     const SegmentsByExtent& listed_segments) const {
+  const auto is_ignored = [&](const auto& exception) {
+    const auto listed = listed_segments.find(exception.first);
+    return exception.first.first_segment.stream != stream ||
+           (listed != listed_segments.end() && (exception.second & ~listed->second).none());
+  };
+  return std::ranges::any_of(
+      std::array<ReportKey, 2>{{{first, second}, {second, first}}}, [&](const ReportKey& key) {
+        const auto report = reports_.find(key);
+        return report != reports_.end() &&
+               std::ranges::all_of(report->second.dependent_segments, is_ignored);
+      });
+}
+
+HolderSet RepairReports::list_reporters(NodeId store) const {
+  HolderSet reporters;
+  for (auto report = reports_.lower_bound({store, {}});
+       report != reports_.end() && report->first.first == store; ++report) {
+    if (report->second.dependent_segments.empty()) {
+      reporters.insert(report->first.second);
     }
   }
-  return nodes;
+  return reporters;
+}
+
+void RepairReports::add_absent_stores(pb::Response& response) const {
+  for (const NodeId node : seen_nodes_) {
+    if (!is_reachable(node) && context_.find_region(node)) {
+      response.add_departed_nodes(pack_node_id(node));
+    }
+  }
+  for (const NodeId store : refill_.list_unconfirmed_stores()) {
+    response.add_unconfirmed_stores(pack_node_id(store));
+  }
 }
 
 bool RepairReports::is_reachable(NodeId node) const {
@@ -125,9 +182,13 @@ void RepairReports::merge_reports(const pb::RepairReports& message, TimePoint no
     const ReportKey key{unpack_node_id(report.replaced_store()), unpack_node_id(report.reporter())};
     if (const TimePoint time = now - Duration(report.age_us());
         find_sighting(key.first, now) < time) {
-      const auto [entry, is_new] = reports_.try_emplace(key, time);
-      entry->second = std::max(entry->second, time);
+      Report next{time, decode_dependent_segments(report)};
+      const auto [entry, is_new] = reports_.try_emplace(key, next);
       has_unsaved_changes_ |= is_new;
+      if (entry->second.time < time) {
+        has_unsaved_changes_ |= entry->second.dependent_segments != next.dependent_segments;
+        entry->second = std::move(next);
+      }
     }
   }
   if (has_unsaved_changes_) {
@@ -138,7 +199,7 @@ void RepairReports::merge_reports(const pb::RepairReports& message, TimePoint no
 void RepairReports::erase_void_reports(NodeId node, TimePoint sighting_time) {
   auto report = reports_.lower_bound({node, {}});
   while (report != reports_.end() && report->first.first == node) {
-    const bool is_void = report->second <= sighting_time;
+    const bool is_void = report->second.time <= sighting_time;
     has_unsaved_changes_ |= is_void;
     report = is_void ? reports_.erase(report) : std::next(report);
   }
@@ -150,7 +211,7 @@ void RepairReports::schedule_update(TimePoint now) {
   }
   context_.timers.schedule_timer(now + update_interval, [this](TimePoint time) {
     is_update_scheduled_ = false;
-    if (report_repairs(time)) {
+    if (report_repairs(/*allows_unfinished_repair=*/false, time)) {
       schedule_update(time);
     }
     send_reports(time);
@@ -160,31 +221,39 @@ void RepairReports::schedule_update(TimePoint now) {
   });
 }
 
-bool RepairReports::report_repairs(TimePoint now) {
+bool RepairReports::report_repairs(bool allows_unfinished_repair, TimePoint now) {
   const NodeId local_node = context_.view.get_local_node();
   const std::vector<NodeId> nodes = context_.view.get_topology().list_nodes();
   bool has_new_report = false;
   bool has_unreported_store = false;
+  const HolderSet unconfirmed_stores = refill_.list_unconfirmed_stores();
   for (const NodeId node : nodes) {
-    if (is_reachable(node) || reports_.contains({node, local_node}) ||
-        !context_.are_in_different_regions(node, local_node)) {
+    const auto report = reports_.find({node, local_node});
+    const bool has_report = report != reports_.end();
+    if (is_reachable(node) || !context_.are_in_different_regions(node, local_node) ||
+        (has_report && (report->second.is_final || report->second.dependent_segments.empty()))) {
       continue;
     }
     // Until then, an ingest node with an older view may complete a segment on both stores.
     const Duration delay = context_.config.replacement_delay;
-    if (context_.peers.find_absence(node, now) >= delay &&
-        find_sighting(node, now) < now - delay / 2 && is_repaired_()) {
-      reports_[{node, local_node}] = now;
+    const bool is_due = context_.peers.find_absence(node, now) >= delay &&
+                        find_sighting(node, now) < now - delay / 2 &&
+                        !unconfirmed_stores.contains(node) &&
+                        (is_repaired() || (allows_unfinished_repair && !has_report));
+    auto segments =
+        is_due ? repairer_.list_dependent_segments(node, max_dependent_extent_count) : std::nullopt;
+    has_unreported_store |= !segments || !is_repaired();
+    if (segments) {
+      reports_[{node, local_node}] = {now, std::move(*segments), is_repaired()};
       has_new_report = true;
-    } else {
-      has_unreported_store = true;
     }
   }
   if (has_new_report) {
     has_unsaved_changes_ = true;
     uninformed_nodes_.insert(nodes.begin(), nodes.end());
+    schedule_update(now);
   }
-  is_awaiting_repair_ = has_unreported_store && !is_repaired_();
+  is_awaiting_repair_ = has_unreported_store && !is_repaired();
   return has_unreported_store;
 }
 
@@ -195,19 +264,20 @@ void RepairReports::send_reports(TimePoint now) {
     return;
   }
   std::vector<pb::Request> requests;
-  for (const auto& [key, time] : reports_) {
+  size_t request_bytes = max_reports_bytes;
+  for (const auto& [key, stored] : reports_) {
     const auto [replaced_store, reporter] = key;
     if (reporter != local_node && is_reachable(reporter)) {
       continue;
     }
-    if (requests.empty() ||
-        requests.back().repair_reports().reports_size() == max_reports_per_message) {
+    if (request_bytes >= max_reports_bytes) {
       requests.emplace_back();
+      request_bytes = 0;
     }
     pb::RepairReports::Report& report = *requests.back().mutable_repair_reports()->add_reports();
-    report.set_replaced_store(pack_node_id(replaced_store));
-    report.set_reporter(pack_node_id(reporter));
-    report.set_age_us((now - time).count());
+    report = encode_report(replaced_store, reporter, stored.dependent_segments);
+    report.set_age_us((now - stored.time).count());
+    request_bytes += report.ByteSizeLong();
   }
   for (const NodeId node : nodes) {
     if (node != local_node && is_reachable(node)) {
@@ -237,8 +307,8 @@ void RepairReports::load_state(TimePoint now) {
       seen_nodes_.insert(unpack_node_id(sighting.store()));
     }
     for (const pb::RepairReports::Report& report : state.reports()) {
-      reports_[{unpack_node_id(report.replaced_store()), unpack_node_id(report.reporter())}] =
-          now - unknown_age;
+      reports_[{unpack_node_id(report.replaced_store()), unpack_node_id(report.reporter())}] = {
+          now - unknown_age, decode_dependent_segments(report)};
     }
   });
 }
@@ -248,10 +318,8 @@ void RepairReports::save_state() {
   for (const NodeId node : seen_nodes_) {
     state.add_sightings()->set_store(pack_node_id(node));
   }
-  for (const auto& [key, time] : reports_) {
-    pb::RepairReports::Report& report = *state.add_reports();
-    report.set_replaced_store(pack_node_id(key.first));
-    report.set_reporter(pack_node_id(key.second));
+  for (const auto& [key, report] : reports_) {
+    *state.add_reports() = encode_report(key.first, key.second, report.dependent_segments);
   }
   context_.metadata.commit_writes(
       {{std::string(state_key), serialize_message(state)}},

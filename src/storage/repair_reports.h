@@ -2,7 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
-#include "storage/storage_context.h"
+#include "storage/refill_tracker.h"
+#include "storage/repairer.h"
 
 namespace zephyr::storage {
 
@@ -16,25 +17,39 @@ namespace zephyr::storage {
 /// reports on disk, and pass those of absent stores on to nodes that arrive.
 class RepairReports {
  public:
-  /// `is_repaired` says whether every local segment has a reachable copy in another region.
-  RepairReports(StorageContext& context, std::function<bool()> is_repaired, TimePoint now);
+  RepairReports(StorageContext& context, const Repairer& repairer, const RefillTracker& refill,
+                TimePoint now);
 
+  /// The first call names every node as arrived or departed.
   void handle_peer_changes(const PeerTracker::Changes& changes, TimePoint now);
   void handle_reports(const Caller& caller, const pb::RepairReports& request, TimePoint now);
 
   /// Call it after every input, so that a report leaves before an operator sees the repair's end.
   void report_finished_repair(TimePoint now);
 
-  /// One of the two stores has reported the other's replacement.
-  [[nodiscard]] bool is_pair_repaired(NodeId first, NodeId second) const {
-    return reports_.contains({first, second}) || reports_.contains({second, first});
-  }
-  /// The unreachable nodes that this node has seen in any boot. Others may never have run.
-  [[nodiscard]] HolderSet list_departed_nodes() const;
+  /// One of the two stores has reported the other's replacement, without exceptions.
+  [[nodiscard]] bool is_pair_repaired(NodeId first, NodeId second) const;
+  /// The same, but ignores the exceptions that are of another `stream` or in `listed_segments`.
+  [[nodiscard]] bool is_pair_repaired(NodeId first, NodeId second, StreamId stream,
+                                      const SegmentsByExtent& listed_segments) const;
+  /// The stores that have reported the replacement of `store`, without exceptions.
+  [[nodiscard]] HolderSet list_reporters(NodeId store) const;
+  /// In any boot.
+  [[nodiscard]] bool has_seen_node(NodeId node) const { return seen_nodes_.contains(node); }
+  /// Adds what a caller without an index quorum needs to know about this store's absent partners.
+  void add_absent_stores(pb::Response& response) const;
 
  private:
   /// The replaced store, and the reporter.
   using ReportKey = std::pair<NodeId, NodeId>;
+
+  struct Report {
+    TimePoint time;
+    /// The exceptions: the segments whose repair has not finished, or is impossible.
+    SegmentsByExtent dependent_segments;
+    /// Of this node's report: repair had finished, so no further one follows.
+    bool is_final = false;
+  };
 
   /// From another node, whose response took an unknown part of the call's duration.
   struct Sighting {
@@ -43,6 +58,7 @@ class RepairReports {
     TimePoint latest_time = TimePoint::min();
   };
 
+  [[nodiscard]] bool is_repaired() const { return repairer_.get_single_region_count() == 0; }
   [[nodiscard]] bool is_reachable(NodeId node) const;
   /// The latest time at which this node, or one that has told it, saw `node`.
   [[nodiscard]] std::optional<TimePoint> find_sighting(
@@ -54,17 +70,20 @@ class RepairReports {
   void erase_void_reports(NodeId node, TimePoint sighting_time);
 
   void schedule_update(TimePoint now);
-  /// Returns true if an absent store still lacks this node's report.
-  bool report_repairs(TimePoint now);
+  /// Returns true if an absent store still lacks this node's final report. With
+  /// `allows_unfinished_repair`, a report may precede the copies, so that it is not lost if this
+  /// node fails just after the last one.
+  bool report_repairs(bool allows_unfinished_repair, TimePoint now);
   void send_reports(TimePoint now);
   void send_message(NodeId node, const pb::Request& request, TimePoint now);
   void load_state(TimePoint now);
   void save_state();
 
   StorageContext& context_;
-  std::function<bool()> is_repaired_;
-  /// The time of each report that is not void.
-  absl::btree_map<ReportKey, TimePoint> reports_;
+  const Repairer& repairer_;
+  const RefillTracker& refill_;
+  /// Those that are not void.
+  absl::btree_map<ReportKey, Report> reports_;
   absl::btree_map<NodeId, Sighting> sightings_;
   HolderSet seen_nodes_;
   /// The nodes that get the reports in the next update.

@@ -38,7 +38,7 @@ Repairer::Repairer(StorageContext& context, SegmentStore& store, StoreSelector& 
   schedule_all_verifications(now + startup_delay);
   for (auto& [id, state] : states_) {
     state.counted_segments = get_local_segments(id);
-    update_single_region_count(state);
+    update_single_region_count(id);
   }
 }
 
@@ -47,6 +47,8 @@ void Repairer::handle_extent_change(const ExtentId& id, ExtentChange change, Tim
     case ExtentChange::segment_written:
       schedule_verification(id, now + write_verification_delay);
       states_.at(id).has_new_segments = true;
+      states_.at(id).has_all_holders = false;
+      states_.at(id).released_holders = {};
       break;
     case ExtentChange::segment_lost:
       schedule_verification(id, now);
@@ -63,7 +65,7 @@ void Repairer::handle_extent_change(const ExtentId& id, ExtentChange change, Tim
   if (change != ExtentChange::segment_written) {
     ExtentState& state = states_.at(id);
     state.counted_segments &= get_local_segments(id);
-    update_single_region_count(state);
+    update_single_region_count(id);
   }
 }
 
@@ -82,7 +84,7 @@ void Repairer::handle_inventory_request(const pb::GetInventory& request, NodeId 
         copies.segments.reset();
       }
     }
-    update_single_region_count(state->second);
+    update_single_region_count(id);
     schedule_verification(id, now);
   }
 }
@@ -116,14 +118,15 @@ void Repairer::handle_peer_changes(const PeerTracker::Changes& changes, TimePoin
                                        state.has_lost_segments || state.is_verifying)) {
       enqueue_extent(id, state, now);
     }
-    if (state.is_refused && (changes.has_returned_store || !changes.restarted_nodes.empty())) {
+    if (state.refused_segments.any() &&
+        (changes.has_returned_store || !changes.restarted_nodes.empty())) {
       enqueue_extent(id, state, now);
     }
     // The other holder of an unverified segment is unknown, and may be the failed store.
     if (has_failed_store && (state.has_new_segments || state.is_verifying)) {
       state.counted_segments = get_local_segments(id);
     }
-    update_single_region_count(state);
+    update_single_region_count(id);
   }
   if (changes.departed_nodes.empty()) {
     return;
@@ -156,7 +159,7 @@ void Repairer::schedule_holders_of(const HolderSet& nodes, TimePoint now) {
 void Repairer::schedule_all_verifications(TimePoint time) {
   for (const auto& [id, extent] : store_.get_extents()) {
     schedule_verification(id, time);
-    update_single_region_count(states_.at(id));
+    update_single_region_count(id);
   }
 }
 
@@ -221,6 +224,10 @@ void Repairer::start_verification(const ExtentId& id, TimePoint now) {
   } else {
     record.is_expired = true;
     verification->is_deleted = true;
+    verification->is_retained_elsewhere = may_absent_holder_retain(id, now);
+    if (verification->is_retained_elsewhere) {
+      record.retained_segments.set();
+    }
   }
   const auto handle_registration = [this, verification](const Registration& registration,
                                                         TimePoint time) {
@@ -232,7 +239,7 @@ void Repairer::start_verification(const ExtentId& id, TimePoint now) {
     } else {
       ExtentState& current = states_.at(verification->id);
       current.counted_segments = get_local_segments(verification->id);
-      update_single_region_count(current);
+      update_single_region_count(verification->id);
       finish_verification(*verification, time);
     }
   };
@@ -242,6 +249,9 @@ void Repairer::start_verification(const ExtentId& id, TimePoint now) {
 void Repairer::query_holders(const VerificationPtr& verification, TimePoint now) {
   ExtentState& state = states_.at(verification->id);
   state.holders.insert_all(verification->registration.value.holders);
+  state.has_all_holders |= verification->registration.has_quorum && !state.has_new_segments;
+  state.longest_retention_age =
+      std::max(state.longest_retention_age, verification->registration.value.retention_age);
   pb::Request request = create_inventory_request(verification->id, now);
   request.mutable_get_inventory()->set_has_lost_segments(verification->has_lost_segments);
   for (const NodeId holder : state.holders) {
@@ -290,6 +300,11 @@ void Repairer::record_inventory(Verification& verification, NodeId holder, const
       copies.segments.set(get_segment_offset(index));
       equal_segments.set(get_segment_offset(index), has_checksum);
     }
+  }
+  if (inventory.status() == pb::STATUS_UNAVAILABLE
+          ? states_.at(verification.id).released_holders.contains(holder)
+          : inventory.status() == pb::STATUS_EXPIRED && inventory.segment_indexes().empty()) {
+    verification.released_holders.insert(holder);
   }
   if (!context_.are_in_different_regions(holder, context_.view.get_local_node())) {
     return;
@@ -395,6 +410,14 @@ void Repairer::start_repair(const VerificationPtr& verification, TimePoint now) 
     missing_indexes.clear();
   }
   state.copies = verification->copies;
+  if (extent != nullptr && missing_indexes.empty()) {
+    for (const NodeId holder : state.holders) {
+      if (context_.peers.find_absence(holder, now) >= context_.config.replacement_delay) {
+        verification->released_holders.insert(holder);
+      }
+    }
+  }
+  state.released_holders = state.has_new_segments ? HolderSet() : verification->released_holders;
   for (const uint32_t index : missing_indexes) {
     state.counted_segments.set(get_segment_offset(index));
   }
@@ -402,7 +425,7 @@ void Repairer::start_repair(const VerificationPtr& verification, TimePoint now) 
     state.counted_segments |= copies.segments;
   }
   state.counted_segments &= get_local_segments(verification->id);
-  update_single_region_count(state);
+  update_single_region_count(verification->id);
   const size_t deferred_count = absl::erase_if(missing_indexes, [&](uint32_t index) {
     const auto segment = extent->segments.find(index);
     return segment == extent->segments.end() ||
@@ -530,7 +553,11 @@ void Repairer::finish_verification(const Verification& verification, TimePoint n
   --active_count_;
   ExtentState& state = states_.at(verification.id);
   state.is_verifying = false;
-  state.is_refused = verification.is_refused;
+  state.refused_segments.reset();
+  for (const uint32_t index : verification.missing_indexes) {
+    state.refused_segments.set(get_segment_offset(index), verification.is_refused);
+  }
+  update_single_region_count(verification.id);
   state.blocked_count = verification.is_blocked ? state.blocked_count + 1 : 0;
   const bool has_unreported_loss =
       verification.has_lost_segments && verification.has_unanswered_holder;
@@ -546,8 +573,17 @@ void Repairer::finish_verification(const Verification& verification, TimePoint n
         delay, retry_delay * (1 << std::min(state.blocked_count - 1, max_retry_doubling_count)));
     ++deferred_verification_count_;
   }
-  const bool is_expiry_reported =
-      verification.is_deleted && !verification.is_blocked && !has_unreported_loss;
+  // The index's answer may have named a further holder, or one may have left or returned.
+  const bool is_expiry_outdated =
+      verification.is_deleted && !verification.is_blocked &&
+      store_.find_extent(verification.id) == nullptr &&
+      verification.is_retained_elsewhere != may_absent_holder_retain(verification.id, now);
+  if (is_expiry_outdated) {
+    delay = 0s;
+    state.has_lost_segments = true;
+  }
+  const bool is_expiry_reported = verification.is_deleted && !verification.is_blocked &&
+                                  !has_unreported_loss && !is_expiry_outdated;
   if (store_.find_extent(verification.id) == nullptr &&
       (is_expiry_reported || state.blocked_count >= max_expiry_report_count)) {
     states_.erase(verification.id);
@@ -558,7 +594,36 @@ void Repairer::finish_verification(const Verification& verification, TimePoint n
   arm_timer();
 }
 
-void Repairer::update_single_region_count(ExtentState& state) {
+bool Repairer::may_absent_holder_retain(const ExtentId& id, TimePoint now) const {
+  const ExtentState& state = states_.at(id);
+  return get_extent_age(id, now) < state.longest_retention_age &&
+         std::ranges::any_of(
+             state.holders,
+             [&](NodeId holder) {
+               return context_.find_region(holder) && context_.peers.find_absence(holder, now) &&
+                      !state.released_holders.contains(holder);
+             });
+}
+
+std::optional<SegmentsByExtent> Repairer::list_dependent_segments(NodeId store,
+                                                                  size_t max_extent_count) const {
+  SegmentsByExtent segments;
+  for (const ExtentId& id : single_region_extents_) {
+    const ExtentState& state = states_.at(id);
+    const bool may_be_holder = !state.released_holders.contains(store) &&
+                               (!state.has_all_holders || state.holders.contains(store));
+    if (state.single_region_count == 0 && !may_be_holder) {
+      continue;
+    }
+    if (segments.size() == max_extent_count) {
+      return std::nullopt;
+    }
+    segments[id] = get_single_region_segments(state);
+  }
+  return segments;
+}
+
+SegmentSet Repairer::get_single_region_segments(const ExtentState& state) const {
   SegmentSet segments = state.counted_segments;
   for (const HolderCopies& copies : state.copies) {
     const auto status = context_.view.find_node_status(copies.holder);
@@ -567,8 +632,23 @@ void Repairer::update_single_region_count(ExtentState& state) {
       segments &= ~copies.segments;
     }
   }
-  single_region_count_ += segments.count();
-  single_region_count_ -= std::exchange(state.single_region_count, segments.count());
+  return segments;
+}
+
+void Repairer::update_single_region_count(const ExtentId& id) {
+  ExtentState& state = states_.at(id);
+  const SegmentSet segments = get_single_region_segments(state);
+  const size_t refused_count = (segments & state.refused_segments).count();
+  refused_count_ += refused_count;
+  refused_count_ -= std::exchange(state.refused_count, refused_count);
+  const size_t count = segments.count() - refused_count;
+  single_region_count_ += count;
+  single_region_count_ -= std::exchange(state.single_region_count, count);
+  if (segments.any()) {
+    single_region_extents_.insert(id);
+  } else {
+    single_region_extents_.erase(id);
+  }
 }
 
 SegmentSet Repairer::get_local_segments(const ExtentId& id) const {
@@ -596,6 +676,9 @@ void Repairer::collect_metrics(MetricsSink& sink) const {
   sink.add_gauge("storage_single_region_segments",
                  "Local segments without a known copy at a reachable store in another region.",
                  single_region_count_);
+  sink.add_gauge("storage_unrepairable_segments",
+                 "Local segments of which retention permits no copy in another region.",
+                 refused_count_);
   sink.add_counter("storage_repaired_segments_total",
                    "Segments that this node copied to restore the second region.",
                    repaired_segment_count_);

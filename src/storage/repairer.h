@@ -34,6 +34,13 @@ class Repairer {
   /// The local segments without a known copy at a reachable store in another region. A new segment
   /// is excluded until its extent is verified, or until any node departs or restarts.
   [[nodiscard]] uint64_t get_single_region_count() const { return single_region_count_; }
+  /// Such segments that the retention of every eligible store excludes. Repair has ended for them,
+  /// so `get_single_region_count` leaves them out.
+  [[nodiscard]] uint64_t get_refused_count() const { return refused_count_; }
+  /// The local segments whose only other copy may be at the absent `store`. Empty if they are in
+  /// more than `max_extent_count` extents.
+  [[nodiscard]] std::optional<SegmentsByExtent> list_dependent_segments(
+      NodeId store, size_t max_extent_count) const;
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -53,23 +60,30 @@ class Repairer {
     HolderSet holders;
     /// The stores to which a copy has failed since all eligible stores were last tried.
     HolderSet failed_targets;
+    /// The holders that have deleted their copies, or whose copies repair has replaced.
+    HolderSet released_holders;
     CopyList copies;
     /// The local segments that count as single-region segments unless `copies` has them.
     SegmentSet counted_segments;
+    /// At the last verification, the retention of every eligible store excluded these.
+    SegmentSet refused_segments;
     Duration newest_uptime{};
+    /// Of the holders and the index's members.
+    Duration longest_retention_age{};
     SegmentSet adopted_segments;
     DurableCallback durable_callback;
     TimePoint due_time = never;
     /// Consecutive verifications that found no quorum or no store for a copy.
     uint32_t blocked_count = 0;
     uint32_t single_region_count = 0;
+    uint32_t refused_count = 0;
     bool is_verifying = false;
     /// Written since the last verification started, so `holders` may be incomplete.
     bool has_new_segments = false;
     /// The other holders have not heard of a local loss yet.
     bool has_lost_segments = false;
-    /// At the last verification, the retention of every eligible store excluded the extent.
-    bool is_refused = false;
+    /// A quorum has reported `holders` since the last write.
+    bool has_all_holders = false;
   };
 
   /// One pass over an extent.
@@ -91,6 +105,8 @@ class Repairer {
     /// The stores whose retention admits the extent, and those whose retention excludes it.
     HolderSet accepting_stores;
     HolderSet refusing_stores;
+    /// The next value of `ExtentState::released_holders`.
+    HolderSet released_holders;
     /// Inventory calls, and later copies, that are in progress.
     size_t pending_count = 0;
     /// The longest acceptable wait for the next verification.
@@ -98,6 +114,8 @@ class Repairer {
     bool has_lost_segments = false;
     /// Retention had deleted the local extent at the start.
     bool is_deleted = false;
+    /// The deletion was reported with the segments that an absent holder may retain.
+    bool is_retained_elsewhere = false;
     bool is_refused = false;
     /// A holder that did not answer is expected back.
     bool has_unanswered_holder = false;
@@ -132,7 +150,11 @@ class Repairer {
   void copy_segments(const VerificationPtr& verification, NodeId target, TimePoint now);
   void finish_verification(const Verification& verification, TimePoint now);
 
-  void update_single_region_count(ExtentState& state);
+  /// An absent holder that repair has not replaced may keep the extent for longer than this store.
+  [[nodiscard]] bool may_absent_holder_retain(const ExtentId& id, TimePoint now) const;
+  /// Includes the refused segments.
+  [[nodiscard]] SegmentSet get_single_region_segments(const ExtentState& state) const;
+  void update_single_region_count(const ExtentId& id);
   [[nodiscard]] SegmentSet get_local_segments(const ExtentId& id) const;
   [[nodiscard]] pb::Request create_inventory_request(const ExtentId& id, TimePoint now) const;
   [[nodiscard]] Duration get_extent_age(const ExtentId& id, TimePoint now) const;
@@ -146,6 +168,9 @@ class Repairer {
   TimerQueue::TimerId timer_;
   size_t active_count_ = 0;
   uint64_t single_region_count_ = 0;
+  uint64_t refused_count_ = 0;
+  /// The extents that contribute to either count.
+  absl::btree_set<ExtentId> single_region_extents_;
   uint64_t repaired_segment_count_ = 0;
   uint64_t deferred_verification_count_ = 0;
 };

@@ -15,6 +15,8 @@ constexpr Duration failure_retry_delay = 100ms;
 constexpr Duration selection_retry_delay = 500ms;
 /// A segment is reported if writable stores have failed to sync any copy for this long.
 constexpr Duration first_copy_timeout = 5s;
+/// A call's own timeout starts only when the store's window has room for it.
+constexpr Duration queue_timeout = 5s;
 /// Segments beyond `max_pending_bytes` that wait for the local disk; one group commit.
 constexpr uint64_t max_overflow_bytes = uint64_t{64} << 20;
 constexpr size_t max_remembered_extents = 4;
@@ -59,7 +61,7 @@ void Replicator::replicate_segment(OutgoingSegment segment,
     return;
   }
   if (pending_bytes_ + get_cost_bytes(segment) > context_.config.max_pending_bytes) {
-    write_overflow_segment(segment, std::move(placement), std::move(callback), now);
+    write_overflow_segment(segment, placement, std::move(callback), now);
     return;
   }
   pending_bytes_ += get_cost_bytes(segment);
@@ -96,64 +98,95 @@ void Replicator::deactivate_segment(PendingSegment& pending, TimePoint now) {
 }
 
 void Replicator::admit_segment(const PendingPtr& pending, TimePoint now) {
-  SessionPlacement& placement = *pending->placement;
-  const SegmentId& id = pending->segment.id;
-  if (id.index >= placement.first_unused_index) {
-    placement.first_unused_index = uint64_t{id.index} + 1;
-    send_first_copies(pending, now);
-  } else if (const auto extent = placement.extents.find(get_extent_id(id));
-             extent != placement.extents.end()) {
-    compare_with_durable_copies(pending, extent->second.record, now);
+  const auto handle_result = [this, pending](Conflict conflict, TimePoint time) {
+    if (pending->is_finished) {
+      return;
+    }
+    if (conflict == Conflict::none) {
+      uint64_t& first_unused_index = pending->placement->first_unused_index;
+      first_unused_index = std::max(first_unused_index, uint64_t{pending->segment.id.index} + 1);
+      send_first_copies(pending, time);
+    } else if (conflict == Conflict::found) {
+      report_conflict(pending->segment);
+      finish_segment(*pending, time);
+    } else {
+      set_unstored(*pending, time >= pending->start_time + first_copy_timeout);
+      context_.timers.schedule_timer(time + selection_retry_delay,
+                                     std::bind_front(&Replicator::admit_segment, this, pending));
+    }
+  };
+  check_conflict(pending->segment, pending->placement, handle_result, now);
+}
+
+void Replicator::check_conflict(const OutgoingSegment& segment,
+                                const std::shared_ptr<SessionPlacement>& placement,
+                                ConflictCallback callback, TimePoint now) {
+  const ExtentId id = get_extent_id(segment.id);
+  if (segment.id.index >= placement->first_unused_index) {
+    callback(Conflict::none, now);
+  } else if (const auto extent = placement->extents.find(id); extent != placement->extents.end()) {
+    compare_with_durable_copies(segment, extent->second.record, std::move(callback), now);
   } else {
-    // Without a quorum the segment is stored anyway, and the repairer resolves a conflict later.
-    const auto handle_result = [this, pending](const Registration& registration, TimePoint time) {
-      remember_extent(*pending->placement, get_extent_id(pending->segment.id), registration.value);
-      compare_with_durable_copies(pending, registration.value, time);
+    const auto handle_result = [this, segment, placement, id, callback = std::move(callback)](
+                                   const Registration& registration, TimePoint time) {
+      if (registration.has_quorum) {
+        remember_extent(*placement, id, registration.value);
+        compare_with_durable_copies(segment, registration.value, callback, time);
+      } else {
+        // With one region no segment is acknowledged, and its publisher cannot upload it again.
+        callback(context_.has_two_regions() ? Conflict::unknown : Conflict::none, time);
+      }
     };
-    register_extent(context_, pending->segment.name, get_extent_id(id), {{}, SegmentSet()},
-                    handle_result, now);
+    register_extent(context_, segment.name, id, {{}, SegmentSet()}, handle_result, now);
   }
 }
 
-void Replicator::compare_with_durable_copies(const PendingPtr& pending, const ExtentRecord& record,
+void Replicator::compare_with_durable_copies(const OutgoingSegment& segment,
+                                             const ExtentRecord& record, ConflictCallback callback,
                                              TimePoint now) {
-  const SegmentId& id = pending->segment.id;
+  const SegmentId& id = segment.id;
   if (record.holders.empty() ||
       !record.durable_segments.value_or(SegmentSet()).test(get_segment_offset(id.index))) {
-    send_first_copies(pending, now);
+    callback(Conflict::none, now);
     return;
   }
   struct Comparison {
     size_t pending_count = 0;
     size_t equal_count = 0;
     size_t different_count = 0;
+    /// A holder that did not answer has not been absent for `replacement_delay`.
+    bool has_awaited_holder = false;
   };
   const auto comparison = std::make_shared<Comparison>(record.holders.size());
-  const auto handle_reply = [this, pending, comparison](const Reply& reply, TimePoint time) {
+  const auto handle_reply = [this, segment, comparison, callback = std::move(callback)](
+                                NodeId holder, const Reply& reply, TimePoint time) {
     const pb::Response& inventory = reply.response;
-    const auto position =
-        std::ranges::find(inventory.segment_indexes(), pending->segment.id.index) -
-        inventory.segment_indexes().begin();
+    const auto position = std::ranges::find(inventory.segment_indexes(), segment.id.index) -
+                          inventory.segment_indexes().begin();
     if (position < std::min(inventory.segment_indexes_size(), inventory.segment_checksums_size())) {
       const bool is_equal = inventory.segment_checksums(static_cast<int>(position)) ==
-                            read_segment_checksum(pending->segment.bytes.get_span());
+                            read_segment_checksum(segment.bytes.get_span());
       ++(is_equal ? comparison->equal_count : comparison->different_count);
     }
-    if (--comparison->pending_count != 0 || pending->is_finished) {
+    comparison->has_awaited_holder |=
+        inventory.status() == pb::STATUS_UNAVAILABLE &&
+        context_.peers.find_absence(holder, time) < context_.config.replacement_delay;
+    if (--comparison->pending_count != 0) {
       return;
     }
     // One holder may have a refused copy that the repairer has not discarded yet.
-    if (comparison->different_count == 0 || comparison->equal_count > comparison->different_count) {
-      send_first_copies(pending, time);
+    if (comparison->equal_count > comparison->different_count) {
+      callback(Conflict::none, time);
+    } else if (comparison->different_count != 0) {
+      callback(Conflict::found, time);
     } else {
-      report_conflict(pending->segment);
-      finish_segment(*pending, time);
+      callback(comparison->has_awaited_holder ? Conflict::unknown : Conflict::none, time);
     }
   };
   pb::Request request;
   to_proto(get_extent_id(id).first_segment, request.mutable_get_inventory()->mutable_extent());
   for (const NodeId holder : record.holders) {
-    context_.rpc.start_call(holder, request, {}, {}, handle_reply, now);
+    context_.rpc.start_call(holder, request, {}, {}, std::bind_front(handle_reply, holder), now);
   }
 }
 
@@ -184,11 +217,11 @@ void Replicator::abandon_pending_segments() {
 }
 
 void Replicator::write_overflow_segment(const OutgoingSegment& segment,
-                                        std::shared_ptr<SessionPlacement> placement,
+                                        const std::shared_ptr<SessionPlacement>& placement,
                                         OutcomeCallback callback, TimePoint now) {
   overflow_bytes_ += get_cost_bytes(segment);
-  const auto handle_status = [this, segment, placement = std::move(placement),
-                              callback = std::move(callback)](pb::Status status, TimePoint time) {
+  const auto handle_status = [this, segment, placement, callback = std::move(callback)](
+                                 pb::Status status, TimePoint time) {
     if (status == pb::STATUS_UNAVAILABLE && store_.is_writable() && !is_abandoned_) {
       context_.timers.schedule_timer(time + failure_retry_delay, [=, this](TimePoint retry_time) {
         overflow_bytes_ -= get_cost_bytes(segment);
@@ -206,8 +239,16 @@ void Replicator::write_overflow_segment(const OutgoingSegment& segment,
       callback(segment.id.index, SegmentOutcome::lost);
     }
   };
-  send_segment(context_, context_.view.get_local_node(), segment, TransferPriority::recording,
-               handle_status, now);
+  const auto handle_conflict = [this, segment, handle_status](Conflict conflict, TimePoint time) {
+    if (conflict == Conflict::none) {
+      send_segment(context_, context_.view.get_local_node(), segment, TransferPriority::recording,
+                   handle_status, time);
+    } else {
+      // Only a client that keeps its unacknowledged segments repeats an index.
+      handle_status(conflict == Conflict::found ? pb::STATUS_CONFLICT : pb::STATUS_INVALID, time);
+    }
+  };
+  check_conflict(segment, placement, handle_conflict, now);
 }
 
 void Replicator::advance_segment(const PendingPtr& pending, TimePoint now) {
@@ -303,7 +344,37 @@ void Replicator::start_copy(const PendingPtr& pending, size_t copy_index, NodeId
       schedule_retry(pending, failure_retry_delay, time);
     }
   };
-  send_segment(context_, store, pending->segment, TransferPriority::recording, handle_status, now);
+  std::vector<CallId> calls = send_segment(context_, store, pending->segment,
+                                           TransferPriority::recording, handle_status, now);
+  // Once only: if the ingest node's own link is the limit, every queue is slow.
+  if (store != context_.view.get_local_node() && !pending->is_requeued) {
+    context_.timers.schedule_timer(
+        now + queue_timeout, [this, weak = std::weak_ptr(pending), copy_index,
+                              calls = std::move(calls)](TimePoint time) {
+          if (const PendingPtr current = weak.lock(); current && !current->is_finished) {
+            requeue_copy(current, copy_index, calls, time);
+          }
+        });
+  }
+}
+
+void Replicator::requeue_copy(const PendingPtr& pending, size_t copy_index,
+                              const std::vector<CallId>& calls, TimePoint now) {
+  if (!context_.rpc.is_queued(calls.front())) {
+    return;
+  }
+  const NodeId store = *pending->copies[copy_index].store;
+  if (!selector_.select_store(pending->segment.id.stream, pending->copies[1 - copy_index].store, {},
+                              now, {store})) {
+    return;
+  }
+  for (const CallId id : calls) {
+    context_.rpc.cancel_call(id, now);
+  }
+  selector_.record_failure(store, now);
+  pending->copies[copy_index] = {};
+  pending->is_requeued = true;
+  advance_segment(pending, now);
 }
 
 void Replicator::start_registration(const PendingPtr& pending, const HolderSet& holders,

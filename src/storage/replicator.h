@@ -76,27 +76,41 @@ class Replicator {
     bool is_active = false;
     bool is_registering = false;
     bool is_marked = false;
+    /// A copy has left the queue of one store for that of another.
+    bool is_requeued = false;
     bool is_retry_scheduled = false;
     bool is_finished = false;
   };
   using PendingPtr = std::shared_ptr<PendingSegment>;
 
-  /// Stores a segment that exceeds `max_pending_bytes`. It is lost only if the disk is unwritable.
+  /// Whether other bytes are durable under a segment's id.
+  enum class Conflict : uint8_t { none, found, unknown };
+  using ConflictCallback = std::function<void(Conflict conflict, TimePoint now)>;
+
+  /// Stores a segment that exceeds `max_pending_bytes`. It is lost only if the disk is unwritable,
+  /// or if it may conflict with a durable one.
   void write_overflow_segment(const OutgoingSegment& segment,
-                              std::shared_ptr<SessionPlacement> placement, OutcomeCallback callback,
-                              TimePoint now);
+                              const std::shared_ptr<SessionPlacement>& placement,
+                              OutcomeCallback callback, TimePoint now);
   void start_queued_segments(const std::shared_ptr<SessionPlacement>& placement, TimePoint now);
   /// Ends the first attempt of `pending`, so that the session's next segment can start.
   void deactivate_segment(PendingSegment& pending, TimePoint now);
   /// Sends `pending` to the stores, unless other bytes are durable under its id.
   void admit_segment(const PendingPtr& pending, TimePoint now);
-  void compare_with_durable_copies(const PendingPtr& pending, const ExtentRecord& record,
-                                   TimePoint now);
+  /// `callback` may run before the function returns.
+  void check_conflict(const OutgoingSegment& segment,
+                      const std::shared_ptr<SessionPlacement>& placement, ConflictCallback callback,
+                      TimePoint now);
+  void compare_with_durable_copies(const OutgoingSegment& segment, const ExtentRecord& record,
+                                   ConflictCallback callback, TimePoint now);
   void send_first_copies(const PendingPtr& pending, TimePoint now);
   /// Starts whichever steps are missing, or finishes the segment.
   void advance_segment(const PendingPtr& pending, TimePoint now);
   void start_missing_copies(const PendingPtr& pending, TimePoint now);
   void start_copy(const PendingPtr& pending, size_t copy_index, NodeId store, TimePoint now);
+  /// Replaces the copy's store if none of `calls` has started and another store is usable.
+  void requeue_copy(const PendingPtr& pending, size_t copy_index, const std::vector<CallId>& calls,
+                    TimePoint now);
   /// Also marks the segment as durable if both of its copies are synced.
   void start_registration(const PendingPtr& pending, const HolderSet& holders, TimePoint now);
   void acknowledge_segment(PendingSegment& pending, TimePoint now);

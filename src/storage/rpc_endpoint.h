@@ -59,6 +59,11 @@ class RpcEndpoint {
                     const CallOptions& options, ReplyCallback callback, TimePoint now);
   /// Does nothing if the call has finished.
   void cancel_call(CallId id, TimePoint now);
+  /// True while the call waits for room in its destination's window.
+  [[nodiscard]] bool is_queued(CallId id) const {
+    const auto call = calls_.find(id);
+    return call != calls_.end() && !call->second.deadline;
+  }
 
   void send_response(const Caller& caller, pb::Response response, SharedBytes attachment,
                      TimePoint now);

@@ -75,6 +75,9 @@ class SegmentDisk {
   /// Frees the space. A crash may undo it.
   virtual void erase_segments(std::vector<DiskRange> ranges) = 0;
 
+  /// True if the scan found no sign of an earlier boot.
+  [[nodiscard]] virtual bool is_new() const = 0;
+
   /// False while the disk is full, failing or hung.
   [[nodiscard]] virtual bool is_writable() const = 0;
 };

@@ -33,6 +33,7 @@ void SegmentLister::list_segments(const ListSegments& request, TimePoint now) {
       [this, weak](const Locations& locations, TimePoint time) {
         if (const ListingPtr listing = weak.lock()) {
           listing->locations = locations;
+          listing->answers.stream = listing->request.name.get_id();
           query_holders(listing, time);
         }
       },
@@ -136,6 +137,9 @@ void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Respon
   }
   for (const uint32_t node : page.departed_nodes()) {
     listing.answers.departed_nodes.insert(unpack_node_id(node));
+  }
+  for (const uint32_t store : page.unconfirmed_stores()) {
+    listing.answers.unconfirmed_stores[holder].insert(unpack_node_id(store));
   }
   listing.has_other_name |= page.has_other_name();
   if (page.has_recording_generation()) {

@@ -103,6 +103,8 @@ class SegmentLog final : public SegmentDisk {
     writer_.submit_operation(std::move(ranges));
   }
 
+  [[nodiscard]] bool is_new() const override { return is_new_; }
+
   [[nodiscard]] bool is_writable() const override {
     const bool is_hung = std::chrono::steady_clock::now() > operation_deadline_.load();
     if (is_hung_.exchange(is_hung) != is_hung) {
@@ -151,6 +153,7 @@ class SegmentLog final : public SegmentDisk {
     Records records;
     std::deque<std::future<storage::LogScan>> scans;
     const auto manifest = storage::read_manifest(directory_);
+    is_new_ = !manifest && files_.empty();
     storage::Manifest adopted_salts;
     const auto find_salt = [&](uint64_t number) {
       return manifest && manifest->contains(number) ? std::optional(manifest->at(number))
@@ -467,6 +470,7 @@ class SegmentLog final : public SegmentDisk {
   DamageReport& damage_report_;
   const PostCompletion post_;
   FailureCallback failure_callback_;
+  bool is_new_ = false;
   std::atomic<bool> is_writable_ = true;
   /// Of the writer thread's current operation.
   std::atomic<SteadyTime> operation_deadline_ = SteadyTime::max();

@@ -64,12 +64,14 @@ class SegmentStore {
   /// True if retention deletes an extent whose newest segment has this age.
   [[nodiscard]] bool is_expired(Duration age, TimePoint now) const;
 
+  [[nodiscard]] bool is_disk_new() const { return disk_.is_new(); }
   [[nodiscard]] bool is_writable() const { return disk_.is_writable(); }
   [[nodiscard]] const absl::btree_map<ExtentId, StoredExtent>& get_extents() const {
     return extents_;
   }
   [[nodiscard]] const StoredExtent* find_extent(const ExtentId& id) const;
   [[nodiscard]] ExtentTombstones& get_tombstones() { return tombstones_; }
+  [[nodiscard]] const ExtentTombstones& get_tombstones() const { return tombstones_; }
   /// Of all segments that this boot has seen.
   [[nodiscard]] uint64_t get_highest_generation() const { return highest_generation_; }
   void collect_metrics(MetricsSink& sink) const;

@@ -105,9 +105,10 @@ bool ChunkAssembly::try_add_chunk(size_t offset, ByteSpan chunk) {
   return true;
 }
 
-void send_segment(StorageContext& context, NodeId store, const OutgoingSegment& segment,
-                  TransferPriority priority, std::function<void(pb::Status, TimePoint)> callback,
-                  TimePoint now) {
+std::vector<CallId> send_segment(StorageContext& context, NodeId store,
+                                 const OutgoingSegment& segment, TransferPriority priority,
+                                 std::function<void(pb::Status, TimePoint)> callback,
+                                 TimePoint now) {
   const auto calls = std::make_shared<ChunkCalls>();
   const auto handle_reply = [&context, calls, callback = std::move(callback)](const Reply& reply,
                                                                               TimePoint time) {
@@ -135,6 +136,7 @@ void send_segment(StorageContext& context, NodeId store, const OutgoingSegment& 
         context.rpc.start_call(store, request, segment.bytes.get_slice(offset, count),
                                {chunk_timeout, count, priority}, handle_reply, now));
   }
+  return calls->ids;
 }
 
 void download_segment(StorageContext& context, NodeId store, const StreamName& name,

@@ -36,10 +36,12 @@ struct OutgoingSegment {
   Duration age{};
 };
 
-/// Reports `STATUS_OK` once `store` has synced the segment.
-void send_segment(StorageContext& context, NodeId store, const OutgoingSegment& segment,
-                  TransferPriority priority, std::function<void(pb::Status, TimePoint)> callback,
-                  TimePoint now);
+/// Reports `STATUS_OK` once `store` has synced the segment. Returns the calls of its chunks, in
+/// order.
+std::vector<CallId> send_segment(StorageContext& context, NodeId store,
+                                 const OutgoingSegment& segment, TransferPriority priority,
+                                 std::function<void(pb::Status, TimePoint)> callback,
+                                 TimePoint now);
 
 /// Reports `STATUS_OK` with bytes whose checksum and id have been verified.
 void download_segment(StorageContext& context, NodeId store, const StreamName& name,

@@ -28,12 +28,23 @@ struct Storage::Components {
         media_info_loader(context, store),
         page_scheduler(context, store, std::bind_front(&Components::handle_list, this)),
         repairer(context, store, selector, now),
-        reports(
-            context, [this] { return repairer.get_single_region_count() == 0; }, now),
+        refill(context, boot_id, store, repairer, reports, now),
+        reports(context, repairer, refill, now),
         replicator(context, store, selector, repairer),
         recorder(context, replicator, listener),
         replayer(context, reports, listener) {
+    PeerTracker::Changes changes;
+    for (const NodeId node : topology.list_nodes()) {
+      (context.peers.find_absence(node, now) ? changes.departed_nodes : changes.arrived_nodes)
+          .insert(node);
+    }
+    update_repair_evidence(changes, now);
     update_indexes(now);
+  }
+
+  void update_repair_evidence(const PeerTracker::Changes& changes, TimePoint now) {
+    refill.handle_arrivals(changes.arrived_nodes, now);
+    reports.handle_peer_changes(changes, now);
   }
 
   /// Keeps one replica for each cell of which this node is a member.
@@ -76,9 +87,12 @@ struct Storage::Components {
   void handle_list(const Caller& caller, const pb::ListSegments& request, TimePoint now) {
     const SegmentId first = from_proto(request.first());
     const auto respond = [this, caller, request, stream = first.stream](TimePoint time) {
-      service.handle_list(
-          caller, request, recorder.find_recording_generation(stream),
-          request.requests_departed_nodes() ? reports.list_departed_nodes() : HolderSet(), time);
+      pb::Response response;
+      if (request.requests_departed_nodes()) {
+        reports.add_absent_stores(response);
+      }
+      service.handle_list(caller, request, recorder.find_recording_generation(stream),
+                          std::move(response), time);
     };
     // Only the first page waits, so that the wait does not grow with the recording.
     if (first == SegmentId{first.stream}) {
@@ -115,6 +129,8 @@ struct Storage::Components {
         return page_scheduler.add_request(caller, request.list_segments(), now);
       case pb::Request::kRepairReports:
         return reports.handle_reports(caller, request.repair_reports(), now);
+      case pb::Request::kCheckRefill:
+        return refill.handle_check(caller, request.check_refill(), now);
       case pb::Request::kGetInventory:
         repairer.handle_inventory_request(request.get_inventory(), caller.node, now);
         return service.handle_inventory(caller, request.get_inventory(), now);
@@ -135,6 +151,7 @@ struct Storage::Components {
   MediaInfoLoader media_info_loader;
   PageScheduler page_scheduler;
   Repairer repairer;
+  RefillTracker refill;
   RepairReports reports;
   Replicator replicator;
   Recorder recorder;
@@ -204,12 +221,13 @@ void Storage::handle_network_change(TimePoint now) {
   const PeerTracker::Changes changes = context.peers.update_peers(now);
   context.rpc.handle_departures(changes.departed_nodes, now);
   components_->repairer.handle_peer_changes(changes, now);
-  components_->reports.handle_peer_changes(changes, now);
+  components_->update_repair_evidence(changes, now);
 }
 
 void Storage::advance_time(TimePoint now) {
   components_->context.timers.advance_time(now);
   components_->reports.report_finished_repair(now);
+  components_->refill.save_changes();
 }
 
 TimePoint Storage::get_next_wakeup() const {
@@ -233,7 +251,8 @@ StorageStatus Storage::get_status() const {
   return {.is_store_writable = is_store_writable(),
           .unstored_segment_count = components_->replicator.get_unstored_count(),
           .lost_segment_count = components_->replicator.get_lost_count(),
-          .single_region_segment_count = components_->repairer.get_single_region_count()};
+          .single_region_segment_count = components_->repairer.get_single_region_count(),
+          .unrepairable_segment_count = components_->repairer.get_refused_count()};
 }
 
 void Storage::collect_metrics(MetricsSink& sink) const {

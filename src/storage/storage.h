@@ -29,6 +29,8 @@ struct StorageStatus {
   uint64_t lost_segment_count = 0;
   /// Local segments without a known copy at a reachable store in another region.
   uint64_t single_region_segment_count = 0;
+  /// Further such segments, which the retention of every store in another region excludes.
+  uint64_t unrepairable_segment_count = 0;
 
   bool operator==(const StorageStatus&) const = default;
 };

@@ -167,11 +167,10 @@ void StoreService::send_chunk(const Reader& reader, const SharedBytes& bytes, Ti
 }
 
 void StoreService::handle_list(const Caller& caller, const pb::ListSegments& request,
-                               std::optional<uint64_t> recording_generation,
-                               const HolderSet& departed_nodes, TimePoint now) const {
+                               std::optional<uint64_t> recording_generation, pb::Response response,
+                               TimePoint now) const {
   const SegmentId first = from_proto(request.first());
   const auto& extents = store_.get_extents();
-  pb::Response response;
   response.set_status(pb::STATUS_OK);
   if (recording_generation) {
     response.set_recording_generation(*recording_generation);
@@ -181,9 +180,6 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
   }
   if (const auto ingest = ingest_nodes_.find(first.stream); ingest != ingest_nodes_.end()) {
     response.set_ingest_node(pack_node_id(ingest->second.node));
-  }
-  for (const NodeId node : departed_nodes) {
-    response.add_departed_nodes(pack_node_id(node));
   }
   for (auto extent = extents.lower_bound(get_extent_id(first));
        extent != extents.end() && extent->first.first_segment.stream == first.stream; ++extent) {

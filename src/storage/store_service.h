@@ -14,8 +14,9 @@ class StoreService {
   void handle_write(const Caller& caller, const pb::WriteChunk& request, const SharedBytes& chunk,
                     TimePoint now);
   void handle_read(const Caller& caller, const pb::ReadChunk& request, TimePoint now);
+  /// Adds one page to `response`, and sends it.
   void handle_list(const Caller& caller, const pb::ListSegments& request,
-                   std::optional<uint64_t> recording_generation, const HolderSet& departed_nodes,
+                   std::optional<uint64_t> recording_generation, pb::Response response,
                    TimePoint now) const;
   void handle_inventory(const Caller& caller, const pb::GetInventory& request, TimePoint now) const;
   void collect_metrics(MetricsSink& sink) const;

@@ -79,13 +79,7 @@ def lose_holder(cluster, sites, region, wait_until):
         counts = {s: read_metric(cluster, s, "storage_stored_segments") for s in candidates}
         return next((site for site, count in counts.items() if count == len(SEGMENT_INDEXES)), None)
 
-    def count_unrepaired_segments(site):
-        """The last release has no such metric."""
-        metrics = read_metrics(cluster.get_node(site)["admin_url"])
-        return metrics.get("storage_single_region_segments", 0)
-
     wait_until(lambda: find_holder("east") and find_holder("west"), 60, "two live copies")
-    wait_until(lambda: not any(map(count_unrepaired_segments, sites)), 60, "the end of the repair")
     holder = find_holder(region)
     sites.remove(holder)
     cluster.apply_fault(type="kill_site", site=holder)

@@ -135,17 +135,118 @@ TEST_F(ListingCheckTest, FailsWithoutQuorumWhenRepairHadNoTarget) {
   expect_failed_listing(2);
 }
 
-TEST_F(ListingCheckTest, KnownIssueOmitsNoSegmentOfAnEmptyAndADownHolderWithoutQuorum) {
-  const SegmentId id = record_on_two_pairs();
+TEST_F(ListingCheckTest, FailsWithoutQuorumWhileOneHolderIsEmptyAndTheOtherIsDown) {
+  record_on_two_pairs();
   lose_sites(member_sites);
   cluster.kill_node(remote_site);
   cluster.wipe_node(0);
+  expect_failed_listing(2);
+  cluster.run_for(60s);
+  expect_failed_listing(0);
+  restart_node(0);
+  restart_node(2);
+  expect_failed_listing(2);
+  cluster.kill_node(0);
+  expect_failed_listing(2);
+  cluster.start_node(0);
+  cluster.start_node(remote_site);
+  cluster.run_for(40s);
+  cluster.kill_node(remote_site);
+  EXPECT_TRUE(cluster.check_replay(2, name));
+}
+
+TEST_F(ListingCheckTest, FailsWithoutQuorumWhenHolderDepartsBeforeItRefillsAnEmptyOne) {
+  record_on_two_pairs();
+  lose_sites(member_sites);
+  cluster.get_node(remote_site).is_disk_stalled = true;
+  cluster.kill_node(0);
+  cluster.get_node(0).disk.restore_snapshot({});
+  cluster.start_node(0);
+  cluster.run_for(3s);
+  cluster.kill_node(remote_site);
+  expect_failed_listing(2);
+}
+
+TEST_F(ListingCheckTest, ListsWithoutQuorumWhenReplacedHolderReturnsEmpty) {
+  lose_members_and_holders();
+  cluster.wipe_node(0);
+  cluster.run_for(2s);
+  EXPECT_TRUE(cluster.check_replay(2, name));
+  EXPECT_TRUE(cluster.check_replay(0, name));
+}
+
+TEST_F(ListingCheckTest, FailsWhileRebuiltIndexLacksExtentOfAnEmptyAndADownHolder) {
+  record_on_two_pairs();
+  cluster.kill_node(remote_site);
+  cluster.wipe_node(0);
+  for (const size_t site : member_sites) {
+    cluster.wipe_node(site);
+  }
+  cluster.run_for(10s);
+  expect_failed_listing(2);
+}
+
+TEST_F(ListingCheckTest, KnownIssueOmitsNoSegmentOfAStaleAndADownHolderWithoutQuorum) {
+  cluster.upload_segment(0, make_stream_name("r2.other"), 0, 100);
+  cluster.run_for(1s);
+  const MemorySegmentDisk::Entries backup = cluster.get_node(0).disk.get_snapshot();
+  const SegmentId id = record_on_two_pairs();
+  lose_sites(member_sites);
+  cluster.kill_node(remote_site);
+  cluster.kill_node(0);
+  cluster.get_node(0).disk.restore_snapshot(backup);
+  cluster.start_node(0);
   const SegmentsListed event = cluster.request_listing(2, {.name = name});
   ASSERT_FALSE(event.has_index_quorum);
   const bool is_omitted = event.segments &&
                           std::ranges::count(*event.segments, id, &SegmentInfo::id) == 0 &&
                           std::ranges::count(event.missing_segments, id) == 0;
   expect_known_issue([&] { EXPECT_FALSE(is_omitted); });
+}
+
+TEST_F(ListingCheckTest, ListsWithoutQuorumWhenSecondHolderIsLostAsItsCopyIsSynced) {
+  const SegmentId id = record_on_two_pairs();
+  lose_sites(member_sites);
+  cluster.kill_node(remote_site);
+  while (cluster.find_holders(id).size() < 3) {
+    cluster.run_for(5ms);
+  }
+  cluster.kill_node(0);
+  EXPECT_TRUE(cluster.check_replay(2, name));
+}
+
+TEST_F(ListingCheckTest, FailsWithoutQuorumOnlyForTheStreamThatEveryStoreRefused) {
+  record_on_two_pairs();
+  for (size_t site = 3; site < cluster.get_site_count(); ++site) {
+    if (site != remote_site) {
+      restart_node(site, {.retention_age = 1000s});
+      cluster.run_for(3s);
+    }
+  }
+  cluster.run_for(1000s);
+  const StreamName new_name = make_stream_name("r2.new");
+  cluster.upload_segment(0, new_name, 0, 100);
+  cluster.run_for(20s);
+  lose_sites(member_sites);
+  lose_sites(std::array<size_t, 2>{remote_site, 0});
+  EXPECT_TRUE(cluster.check_replay(2, new_name));
+  expect_failed_listing(2);
+}
+
+TEST_F(ListingCheckTest, ListsWithoutQuorumAfterSizeLimitsLeftManySoleCopies) {
+  for (size_t site = 3; site < cluster.get_site_count(); ++site) {
+    restart_node(site, {.retention_bytes = 5000});
+    cluster.run_for(3s);
+  }
+  for (int index = 0; index < 100; ++index) {
+    cluster.upload_segment(0, make_stream_name(fmt::format("r2.old{}", index)), 0, 2000);
+    cluster.run_for(2s);
+  }
+  remote_site = cluster.find_holders(record_segment(0, 0)).back();
+  cluster.run_for(20s);
+  lose_sites(member_sites);
+  lose_sites(std::array<size_t, 2>{remote_site, 0});
+  EXPECT_TRUE(cluster.check_replay(2, name));
 }
 
 TEST_F(ListingCheckTest, KeepsEvidenceOfRepairWhenEverySurvivorRestarts) {
@@ -267,14 +368,56 @@ TEST_F(ListingCheckTest, FailsWhenOneHolderDeletesItsCopyWhileTheOtherIsDown) {
   expect_failed_listing(1);
 }
 
-TEST_F(ListingCheckTest, KnownIssueStatesSegmentThatOnlyADownHolderRetains) {
+TEST_F(ListingCheckTest, StatesSegmentThatOnlyADownHolderRetains) {
   restart_node(0, {.retention_age = 10s});
   const SegmentId id = record_segment(0, 0);
   cluster.kill_node(cluster.find_holders(id).back());
   record_segment(1, 128);
   cluster.run_for(15s);
   const SegmentsListed event = cluster.request_listing(2, {.name = name});
-  expect_known_issue([&] { EXPECT_THAT(event.missing_segments, ElementsAre(id)); });
+  EXPECT_THAT(event.missing_segments, ElementsAre(id));
+}
+
+TEST_F(ListingCheckTest, StatesSegmentAtEveryMomentOfItsDeletionWhileTheOtherHolderIsDown) {
+  restart_node(0, {.retention_age = 30s});
+  const SegmentId id = record_on_two_pairs();
+  cluster.kill_node(remote_site);
+  cluster.run_for(3s);
+  for (const TimePoint end_time = cluster.now + 20s; cluster.now < end_time;) {
+    const SegmentsListed event = cluster.request_listing(8, {.name = name});
+    ASSERT_EQ(event.segments.value().size() + event.missing_segments.size(), 2);
+  }
+  ASSERT_THAT(cluster.find_holders(id), ElementsAre(remote_site));
+  cluster.start_node(remote_site);
+  EXPECT_TRUE(cluster.check_replay(8, name));
+}
+
+TEST(ExpiryReportTest, StatesNoLossAtCommonRetentionAgeWhileOneHolderIsDown) {
+  StorageCluster cluster({.retention_age = 20s});
+  const StreamName name = make_stream_name("r2.show");
+  const SegmentId id = cluster.upload_segment(0, name, 0, 100);
+  cluster.run_for(1s);
+  cluster.kill_node(cluster.find_holders(id).back());
+  cluster.run_for(15s);
+  cluster.upload_segment(0, name, 128, 100);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.list_segments(1, name).value().size(), 1);
+}
+
+TEST(ExpiryReportTest, StatesNoLossWhenSizeLimitDeletesSegmentOfAReplacedHolder) {
+  StorageCluster cluster({.retention_bytes = 150'000}, 2, 4);
+  const StreamName name = make_stream_name("r0.show");
+  const SegmentId id = cluster.upload_segment(0, name, 0, 100'000);
+  cluster.run_for(1s);
+  const size_t lost_site = cluster.find_holders(id).back();
+  cluster.kill_node(lost_site);
+  for (uint32_t extent = 1; extent < 12; ++extent) {
+    cluster.run_for(60s);
+    cluster.upload_segment(0, name, 128 * extent, 100'000);
+  }
+  cluster.run_for(60s);
+  ASSERT_THAT(cluster.find_holders(id), ElementsAre(lost_site));
+  EXPECT_THAT(cluster.request_listing(1, {.name = name}).missing_segments, IsEmpty());
 }
 
 TEST_F(ListingCheckTest, HolderWithHungDiskDelaysOnlyOneFetch) {

@@ -313,11 +313,13 @@ TEST_F(RepairTest, StopsCopyingWhenEveryStoreHasEvictedTheExtentAndResumesWhenOn
   cluster->run_for(60s);
   const double repaired_count = cluster->get_metric(0, "storage_repaired_segments_total");
   EXPECT_LE(repaired_count, 3 * 5);
-  EXPECT_EQ(get_single_region_count(), 3);
+  EXPECT_EQ(get_single_region_count(), 0);
+  EXPECT_EQ(cluster->get_metric(0, "storage_unrepairable_segments"), 3);
   cluster->run_for(300s);
   EXPECT_EQ(cluster->get_metric(0, "storage_repaired_segments_total"), repaired_count);
   restart_node(8, {});
   cluster->run_for(2s);
+  EXPECT_EQ(cluster->get_metric(0, "storage_unrepairable_segments"), 0);
   EXPECT_EQ(count_copies(), 6);
   EXPECT_EQ(get_single_region_count(), 0);
 }

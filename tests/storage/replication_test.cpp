@@ -2,7 +2,6 @@
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
-#include "known_issue.h"
 #include "storage/storage_cluster.h"
 
 namespace zephyr {
@@ -147,7 +146,7 @@ TEST_F(ReplicationTest, ResumedSessionStoresNoOtherBytesUnderAcknowledgedId) {
 TEST_F(ReplicationTest, DiscardsOtherBytesThatAnIsolatedNodeStoredUnderAcknowledgedId) {
   const SegmentId id = cluster.upload_segment(0, name, 0);
   cluster.run_for(1s);
-  resume_session(1);
+  // A first attempt is stored without a comparison.
   cluster.set_isolated(1, true);
   cluster.upload_segment(1, name, 0, 150'000, /*seed=*/5);
   cluster.run_for(5s);
@@ -160,7 +159,7 @@ TEST_F(ReplicationTest, DiscardsOtherBytesThatAnIsolatedNodeStoredUnderAcknowled
   }
 }
 
-TEST_F(ReplicationTest, KnownIssueIsolatedNodeReplaysNoOtherBytesUnderAcknowledgedId) {
+TEST_F(ReplicationTest, IsolatedNodeReplaysNoOtherBytesUnderAcknowledgedId) {
   const SegmentId id = cluster.upload_segment(0, name, 0);
   cluster.run_for(1s);
   const SharedBytes expected = cluster.fetch_segment(0, name, id).value();
@@ -169,7 +168,60 @@ TEST_F(ReplicationTest, KnownIssueIsolatedNodeReplaysNoOtherBytesUnderAcknowledg
   cluster.upload_segment(1, name, 0, 150'000, /*seed=*/5);
   cluster.run_for(5s);
   const bool has_other_bytes = cluster.fetch_segment(1, name, id).value_or(expected) != expected;
-  expect_known_issue([&] { EXPECT_FALSE(has_other_bytes); });
+  EXPECT_FALSE(has_other_bytes);
+  const SegmentId next_id = cluster.upload_segment(1, name, 1);
+  cluster.run_for(5s);
+  cluster.set_isolated(1, false);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_metric(1, "storage_conflicting_segments_total"), 1);
+  EXPECT_TRUE(cluster.acknowledged_ids.contains(next_id));
+  EXPECT_TRUE(cluster.check_replay(1, name));
+}
+
+TEST_F(ReplicationTest, StoresNoOtherBytesWhileHoldersOfAcknowledgedIdAreAwaited) {
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  const std::vector<size_t> holders = cluster.find_holders(id);
+  for (const size_t site : holders) {
+    cluster.set_isolated(site, true);
+  }
+  resume_session(1);
+  cluster.upload_segment(1, name, 0, 150'000, /*seed=*/5);
+  cluster.run_for(20s);
+  cluster.set_isolated(0, false);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.find_holders(id), holders);
+}
+
+TEST_F(ReplicationTest, StoresNoOtherBytesUnderAcknowledgedIdBeyondPendingLimit) {
+  const SegmentId id = cluster.upload_segment(0, name, 0);
+  cluster.kill_node(1);
+  cluster.get_node(1).config = {.max_pending_bytes = 1000};
+  cluster.start_node(1);
+  cluster.run_for(1s);
+  resume_session(1);
+  cluster.upload_segment(1, name, 0, 150'000, /*seed=*/5);
+  const SegmentId next_id = cluster.upload_segment(1, name, 1);
+  for (int step = 0; step < 300; ++step) {
+    cluster.run_for(10ms);
+    ASSERT_FALSE(cluster.get_node(1).disk.has_intact_segment(id));
+  }
+  EXPECT_TRUE(cluster.acknowledged_ids.contains(next_id));
+}
+
+TEST_F(ReplicationTest, MovesQueuedSegmentsFromSlowStoreToAnother) {
+  const SegmentId first_id = cluster.upload_segment(0, name, 0);
+  cluster.run_for(1s);
+  StorageCluster::Node& slow_node = cluster.get_node(cluster.find_holders(first_id).back());
+  // Each sync takes 2 s.
+  for (uint32_t index = 1; index <= 400; ++index) {
+    cluster.upload_segment(0, name, index, 60'000);
+    slow_node.is_disk_stalled = index % 20 != 0;
+    cluster.run_for(5ms);
+    slow_node.is_disk_stalled = true;
+    cluster.run_for(95ms);
+    ASSERT_GE(cluster.acknowledged_ids.size() + 100, index) << "a backlog of over 10 s";
+  }
 }
 
 TEST_F(ReplicationTest, LimitsLogMessagesAboutConflicts) {

@@ -53,7 +53,8 @@ json describe_storage(const StorageStatus& status) {
   return {{"store_writable", status.is_store_writable},
           {"unstored_segments", status.unstored_segment_count},
           {"lost_segments", status.lost_segment_count},
-          {"single_region_segments", status.single_region_segment_count}};
+          {"single_region_segments", status.single_region_segment_count},
+          {"unrepairable_segments", status.unrepairable_segment_count}};
 }
 
 json describe_link(const Topology& topology, const LinkSnapshot& link) {
