@@ -122,6 +122,7 @@ void Directory::handle_watch(NodeId source, BootId boot_id, const proto::directo
   watcher->interest = {sites, watch.audience(), watch.needs_location()};
   watcher->expiry = sites.empty() ? now : now + watch_lifetime;
   entry->needs_keyframe |= watch.needs_keyframe();
+  entry->is_keyframe_urgent |= watch.is_keyframe_urgent();
   schedule_entry(*entry, now);
 
   if (!sites.empty() && entry->record.state != StreamState::unknown &&

@@ -143,6 +143,11 @@ void Directory::send_expedited_watch(WatchEntry& site_entry, TimePoint now) {
     return;
   }
   site_entry.expedite_end = now + expedite_window;
+  // Viewers of a popular stream resume at all of its sites, so their requests must be merged.
+  if (site_entry.has_location) {
+    site_entry.needs_keyframe = site_entry.is_keyframe_urgent = true;
+    return;
+  }
   for (const NodeId registrar : parent_selector_.select_two_registrars(site_entry.name)) {
     send_temporary_watch(site_entry, {.sites = {view_.get_local_node().site}, .audience = 1},
                          {registrar, WatchLevel::standby}, now);
@@ -222,6 +227,10 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
   TokenBucket budget = entry.report_budget;
   budget.limit_debt(2 * interval, entry.report_time);
   due_time = std::max(due_time, budget.get_ready_time(interval));
+  const bool is_within_budget = due_time <= now;
+  if (entry.is_keyframe_urgent) {
+    due_time = std::min(due_time, entry.next_urgent_report_time);
+  }
   if (due_time > now) {
     return due_time;
   }
@@ -235,6 +244,7 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
     watch.set_needs_keyframe(true);
     entry.keyframe_retry_end = now + keyframe_retry_window;
   }
+  watch.set_is_keyframe_urgent(std::exchange(entry.is_keyframe_urgent, false));
   watch.set_is_expedited(entry.level == WatchLevel::node && now < entry.expedite_end);
   watch.set_needs_location(interest.needs_location);
   watch.set_record_digest(compute_record_digest(entry.record));
@@ -245,7 +255,11 @@ TimePoint Directory::report_interest(WatchEntry& entry, const Interest& interest
   }
   entry.reported = interest;
   entry.report_time = now;
-  budget.consume_tokens(interval, now);
+  if (is_within_budget) {
+    budget.consume_tokens(interval, now);
+  } else {
+    entry.next_urgent_report_time = now + urgent_report_interval;
+  }
   entry.report_budget = budget;
   return get_next_multiple(now + refresh_delay, lazy_report_granularity);
 }

@@ -1,5 +1,7 @@
 #include "directory/parent_selector.h"
 
+#include "directory/watch_timing.h"
+
 namespace zephyr {
 namespace {
 
@@ -8,6 +10,13 @@ namespace {
 constexpr Duration site_report_interval = 125ms;
 constexpr Duration ingest_report_interval = 200ms;
 constexpr Duration in_site_report_interval = 50ms;
+
+/// Each of over six children has room for four reports in 2 s: a burst of two, an urgent one, and
+/// one more.
+Duration compute_child_report_interval(int child_count) {
+  return child_count > 6 ? urgent_report_interval / 2
+                         : site_report_interval * std::max(child_count, 1);
+}
 
 }  // namespace
 
@@ -82,7 +91,7 @@ std::optional<ParentChoice> ParentSelector::select_site_parent(const StreamName&
   }
   std::optional<ParentChoice> choice =
       choose_node(view_.find_stream_owner(parent, name.get_id()), WatchLevel::site,
-                  site_report_interval * std::max<int>(tree.get_child_count(parent), 1));
+                  compute_child_report_interval(tree.get_child_count(parent)));
   if (choice) {
     choice->is_root_site = parent == root->site;
   }

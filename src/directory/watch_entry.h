@@ -66,6 +66,10 @@ struct WatchEntry {
   TimePoint keyframe_retry_end = TimePoint::min();
   /// Until then, a node's reports are expedited, and a site sends no second expedited watch.
   TimePoint expedite_end = TimePoint::min();
+  /// A viewer that has failed over waits for the keyframe of `needs_keyframe`.
+  bool is_keyframe_urgent = false;
+  /// When a report may next exceed `report_budget` for such a viewer.
+  TimePoint next_urgent_report_time = TimePoint::min();
 
   /// `record.ingest_node` is meaningful only if `has_location`.
   StreamRecord record;

@@ -28,6 +28,10 @@ inline constexpr Duration graft_lifetime = 4s;
 inline constexpr Duration keyframe_retry_window = 1500ms;
 inline constexpr Duration expedite_window = keyframe_retry_window;
 
+/// An urgent keyframe request may exceed an entry's report budget once in this interval, which is
+/// the 2 s of the bound on a home site's reports and a margin for jitter.
+inline constexpr Duration urgent_report_interval = 2100ms;
+
 /// The longest sustained interval between reports to a site that is neither the stream's root site
 /// nor its ingest site. The delays of all levels add up in a join.
 inline constexpr Duration max_transit_report_interval = 125ms;

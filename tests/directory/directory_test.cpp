@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "directory/directory_cluster.h"
+#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -158,6 +159,50 @@ TEST(DirectoryCelebrityTest, BoundsTheHomeLoadOfAStarOf90Sites) {
   EXPECT_LE(cluster.get_owner(0).directory.get_home_load().get_peaks().begin()->second, 32);
   EXPECT_THAT(cluster.get_node(0).keyframe_request_count,
               testing::AllOf(testing::Ge(4), testing::Le(8)));
+}
+
+/// `child_count` sites are linked to site 0, which is the registrar and the ingest site. Each of
+/// them has three more sites below it.
+DirectoryCluster create_two_level_cluster(int child_count) {
+  std::vector<TestLink> links;
+  for (int site = 1; site <= 4 * child_count; ++site) {
+    links.push_back({site <= child_count ? 0 : 1 + site % child_count, site, 10ms});
+  }
+  return {1 + 4 * child_count, 1, links};
+}
+
+uint32_t get_home_load_peak(DirectoryCluster& cluster) {
+  return cluster.get_node(0).directory.get_home_load().get_peaks().begin()->second;
+}
+
+TEST(DirectoryCelebrityTest, BoundsTheHomeLoadWhileViewersResumeAtEverySite) {
+  for (int child_count = 1; child_count <= 8; ++child_count) {
+    DirectoryCluster cluster = create_two_level_cluster(child_count);
+    cluster.set_message_faults(0, 20ms);
+    cluster.publish_stream(0, 1);
+    for (int site = 1; site <= 4 * child_count; ++site) {
+      cluster.set_viewer_count(site, 0, 1);
+    }
+    cluster.run_for(5s);
+    for (int step = 0; step < 1000; ++step) {
+      cluster.expedite_watch(1 + step % (4 * child_count), 0);
+      cluster.request_keyframe(1 + step % (4 * child_count), 0);
+      cluster.run_for(6ms);
+    }
+    EXPECT_LE(get_home_load_peak(cluster), 32) << child_count << " children";
+  }
+}
+
+TEST(DirectoryCelebrityTest, KnownIssueBoundsTheHomeLoadWhenViewersResumeAtManyNewSites) {
+  DirectoryCluster cluster = create_two_level_cluster(8);
+  cluster.publish_stream(0, 1);
+  for (int site = 1; site <= 32; ++site) {
+    cluster.set_viewer_count(site, 0, 1);
+    cluster.expedite_watch(site, 0);
+  }
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.get_node(0).destinations.size(), 32);
+  expect_known_issue([&] { EXPECT_LE(get_home_load_peak(cluster), 32); });
 }
 
 /// Sites 0, 1 and 9 form a path and have eight children each. Site 0 is the registrar, site 2 the
