@@ -10,3 +10,7 @@ replaced it.
 applies for about one round trip.
 
 **Tests.** `PartialFailureTest.FirstNodeOfADeadSiteRevivesNoOtherNode`.
+
+**Open.** `KnownIssueFirstNodeOfADeadSiteNeverRevivesAnotherNode` shows that round trip. The neighbor would have to compare the
+returning node's boot id with the advertised one before it counts the channel, but a lane's boot id is mixed with its generation, and
+the first link-state message arrives after the channel is up.

@@ -41,18 +41,35 @@ DatabaseChange LinkStateDatabase::store_provisional_advertisement(Advertisement 
 
 void LinkStateDatabase::handle_peer_state(NodeId peer, bool is_up, TimePoint now) {
   if (!is_up) {
-    up_peers_.erase(peer);
-    unmonitored_up_peers_.erase(peer);
+    if (up_peers_.erase(peer) + unmonitored_up_peers_.erase(peer) > 0) {
+      repeat_flood(peer.site, now);
+    }
   } else if (up_peers_.insert(peer).second) {
     send_digest(peer, now);
   }
 }
 
-void LinkStateDatabase::handle_unmonitored_peer_state(NodeId peer, bool is_up) {
+void LinkStateDatabase::handle_unmonitored_peer_state(NodeId peer, bool is_up, TimePoint now) {
   if (is_up) {
     unmonitored_up_peers_.insert(peer);
   } else {
-    unmonitored_up_peers_.erase(peer);
+    handle_peer_state(peer, false, now);
+  }
+}
+
+void LinkStateDatabase::set_gateways(GatewayMap gateways, TimePoint now) {
+  for (const auto& [site, nodes] : gateways) {
+    if ((gateways_[site] & ~nodes).any() && is_first_gateway(nodes)) {
+      repeat_flood(site, now);
+    }
+  }
+  gateways_ = std::move(gateways);
+}
+
+void LinkStateDatabase::repeat_flood(SiteId site, TimePoint now) {
+  if (site != local_node_.site && advertisements_.contains(local_node_.site)) {
+    pending_floods_[local_node_.site].insert(site);
+    flood_time_ = now;
   }
 }
 
@@ -95,12 +112,12 @@ const Advertisement* LinkStateDatabase::find_advertisement(SiteId site) const {
   return entry == advertisements_.end() ? nullptr : &entry->second;
 }
 
-const Advertisement* LinkStateDatabase::find_flooded_advertisement() const {
-  const Advertisement* stored = find_advertisement(local_node_.site);
-  if (stored != nullptr && stored->stamp.boot_id != provisional_boot_id) {
+const Advertisement* LinkStateDatabase::find_flooded_advertisement(SiteId site) const {
+  const Advertisement* stored = find_advertisement(site);
+  if (stored == nullptr || stored->stamp.boot_id != provisional_boot_id) {
     return stored;
   }
-  return replaced_advertisement_ ? &*replaced_advertisement_ : nullptr;
+  return site == local_node_.site && replaced_advertisement_ ? &*replaced_advertisement_ : nullptr;
 }
 
 bool LinkStateDatabase::is_listed(NodeId node) const {
@@ -120,6 +137,16 @@ void LinkStateDatabase::collect_metrics(MetricsSink& sink) const {
 DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisement, NodeId source,
                                                         TimePoint now) {
   const SiteId site = advertisement.site;
+  if (const Advertisement* flooded = find_flooded_advertisement(site);
+      flooded != nullptr && advertisement.stamp < flooded->stamp) {
+    // Flooding does not return to the originating site, where two nodes may have written at once.
+    if (site == source.site && advertisement.stamp.boot_id != flooded->stamp.boot_id) {
+      proto::link_state::Update update;
+      to_proto(*flooded, update.add_advertisements());
+      send_update(source, update, now);
+    }
+    return DatabaseChange::none;
+  }
   Advertisement& stored = advertisements_.try_emplace(site, Advertisement{site}).first->second;
   if (advertisement.stamp <= stored.stamp) {
     const auto pending = pending_floods_.find(site);
@@ -163,12 +190,15 @@ DatabaseChange LinkStateDatabase::store_advertisement(Advertisement advertisemen
 SiteSet LinkStateDatabase::collect_delegated_sites(NodeIndex source) const {
   SiteSet sites;
   for (const auto& [site, nodes] : gateways_) {
-    const bool has_lower_gateway = (nodes << (nodes.size() - local_node_.index)).any();
-    if (!nodes[source] && nodes[local_node_.index] && !has_lower_gateway) {
+    if (!nodes[source] && is_first_gateway(nodes)) {
       sites.insert(site);
     }
   }
   return sites;
+}
+
+bool LinkStateDatabase::is_first_gateway(const NodeSet& gateways) const {
+  return gateways[local_node_.index] && (gateways << (gateways.size() - local_node_.index)).none();
 }
 
 std::vector<NodeId> LinkStateDatabase::select_flood_peers() const {
@@ -232,8 +262,7 @@ void LinkStateDatabase::answer_digest(NodeId source, const proto::link_state::Di
   }
   proto::link_state::Update update;
   for (const auto& [site, advertisement] : advertisements_) {
-    const Advertisement* flooded =
-        site == local_node_.site ? find_flooded_advertisement() : &advertisement;
+    const Advertisement* flooded = find_flooded_advertisement(site);
     // The stored stamp is compared, so that two provisional advertisements cause no exchange.
     if (flooded != nullptr && peer_stamps[site] < advertisement.stamp) {
       to_proto(*flooded, update.add_advertisements());

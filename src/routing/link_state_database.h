@@ -33,8 +33,8 @@ class LinkStateDatabase {
   /// For monitored peers. A peer that comes up is sent a digest.
   void handle_peer_state(NodeId peer, bool is_up, TimePoint now);
   /// For the other peers, which are flooded to only if no monitored one of their site is up.
-  void handle_unmonitored_peer_state(NodeId peer, bool is_up);
-  void set_gateways(GatewayMap gateways) { gateways_ = std::move(gateways); }
+  void handle_unmonitored_peer_state(NodeId peer, bool is_up, TimePoint now);
+  void set_gateways(GatewayMap gateways, TimePoint now);
 
   DatabaseChange handle_message(NodeId source, ByteSpan payload, TimePoint now);
   void advance_time(TimePoint now);
@@ -42,8 +42,8 @@ class LinkStateDatabase {
 
   [[nodiscard]] const AdvertisementMap& get_advertisements() const { return advertisements_; }
   [[nodiscard]] const Advertisement* find_advertisement(SiteId site) const;
-  /// The newest flooded advertisement of the local site, also while a provisional one replaces it.
-  [[nodiscard]] const Advertisement* find_flooded_advertisement() const;
+  /// The newest flooded advertisement of `site`, also while a provisional one replaces it.
+  [[nodiscard]] const Advertisement* find_flooded_advertisement(SiteId site) const;
   /// The advertisement of the site of `node` names it as live, or there is none yet.
   [[nodiscard]] bool is_listed(NodeId node) const;
   /// The sum over all advertisements. Changes in place.
@@ -60,6 +60,10 @@ class LinkStateDatabase {
   /// The linked sites to which `source`, of the local site, has no channel, and whose first gateway
   /// is the local node.
   [[nodiscard]] SiteSet collect_delegated_sites(NodeIndex source) const;
+  [[nodiscard]] bool is_first_gateway(const NodeSet& gateways) const;
+  /// Queues the local site's advertisement for `site` again, since a failed channel may have lost
+  /// it.
+  void repeat_flood(SiteId site, TimePoint now);
   [[nodiscard]] std::vector<NodeId> select_flood_peers() const;
   void flood_pending(TimePoint now);
   void answer_digest(NodeId source, const proto::link_state::Digest& digest, TimePoint now);

@@ -99,7 +99,7 @@ void Router::handle_channel_report(NodeId peer, const ChannelReport& report, Tim
   if (is_monitored) {
     self.database.handle_peer_state(peer, report.is_up, now);
   } else if (peer.site != self.local_node.site) {
-    self.database.handle_unmonitored_peer_state(peer, report.is_up);
+    self.database.handle_unmonitored_peer_state(peer, report.is_up, now);
   }
   if (is_monitored || peer.site != self.local_node.site) {
     self.advertiser.handle_channel_report(peer, report, now);
@@ -137,7 +137,7 @@ void Router::advance_time(TimePoint now) {
   self.routes.set_advertiser(self.advertiser.find_advertiser());
   if (self.advertiser.get_gateways() != self.routes.get_gateways()) {
     self.routes.set_gateways(self.advertiser.get_gateways());
-    self.database.set_gateways(self.advertiser.get_gateways());
+    self.database.set_gateways(self.advertiser.get_gateways(), now);
   }
   self.database.advance_time(now);
 }

@@ -145,11 +145,15 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
   if (!is_joined_) {
     return DatabaseChange::none;
   }
+  has_been_listed_ |= is_local_boot_listed(database_.find_flooded_advertisement(local_node_.site));
+  // Neighbors of version 0.3.0 confirm a dead site's advertisement once any of its nodes returns.
+  // This applies once per boot, since a live advertiser answers with a newer advertisement.
+  const bool was_site_down = !has_been_listed_ && is_site_restarting(report);
   const bool was_omitted = report.is_omitted;
   membership_.publish_report(std::move(report), advertiser_.value_or(local_node_.index), now);
   gateways_ = membership_.collect_gateways();
   const std::optional<NodeIndex> previous_advertiser =
-      std::exchange(advertiser_, election_.elect_advertiser(now));
+      std::exchange(advertiser_, election_.elect_advertiser(was_site_down, now));
   // The next report tells the site of an omission, and goes to the new advertiser.
   schedule_update(advertiser_ != previous_advertiser || election_.is_omitted() != was_omitted
                       ? now
@@ -242,13 +246,16 @@ bool SiteAdvertiser::is_unconfirmed_minority(TimePoint now) const {
   return !round_trip || now < *loss_time + *round_trip + minority_confirmation_margin;
 }
 
-bool SiteAdvertiser::is_site_restarting(const NodeReport& report) const {
-  const Advertisement* previous = database_.find_advertisement(local_node_.site);
+bool SiteAdvertiser::is_local_boot_listed(const Advertisement* advertisement) const {
   const auto is_local_boot = [&](const NodeStatus& status) {
     return status.boot_id == local_status_.boot_id;
   };
-  if (previous == nullptr || !has_working_link(report) ||
-      collect_nodes(previous, is_local_boot).any()) {
+  return collect_nodes(advertisement, is_local_boot).any();
+}
+
+bool SiteAdvertiser::is_site_restarting(const NodeReport& report) const {
+  const Advertisement* previous = database_.find_advertisement(local_node_.site);
+  if (previous == nullptr || !has_working_link(report) || is_local_boot_listed(previous)) {
     return false;
   }
   SiteSet connected_sites;
@@ -308,6 +315,7 @@ TimePoint SiteAdvertiser::get_origination_time(const Advertisement* previous,
 void SiteAdvertiser::record_origination(const Advertisement* previous, const Advertisement& next,
                                         TimePoint now) {
   last_origination_ = now;
+  has_been_listed_ = true;
   charge_origination(load_budget_, get_load_interval(), now);
   // A change of the load carries the current costs along, for which it does not pay.
   if (previous != nullptr && (has_link_state_difference(*previous, next) ||

@@ -69,6 +69,8 @@ class SiteAdvertiser {
   [[nodiscard]] bool is_cut_off() const;
   /// The node has lost most of its site, and the cause may be its own network.
   [[nodiscard]] bool is_unconfirmed_minority(TimePoint now) const;
+  /// `advertisement` may be null.
+  [[nodiscard]] bool is_local_boot_listed(const Advertisement* advertisement) const;
   /// The neighbors have just advertised every link to this site as down, and the site's
   /// advertisement is from before this node's boot. `report` is the local one.
   [[nodiscard]] bool is_site_restarting(const NodeReport& report) const;
@@ -105,6 +107,8 @@ class SiteAdvertiser {
   /// After a start or a pause, the node waits until this time for its channels to come up.
   TimePoint grace_end_;
   bool is_joined_ = false;
+  /// A flooded advertisement has named this boot.
+  bool has_been_listed_ = false;
   std::optional<TimePoint> last_origination_;
   TokenBucket load_budget_;
   /// For the costs and states of links. Queues change those, and flooding them adds to the queues.

@@ -6,7 +6,7 @@ import tomllib
 import urllib.request
 
 import pytest
-from http_tools import count_durable_segments, read_metrics
+from http_tools import count_durable_segments, fetch_json, read_metrics
 from media_tools import decode_video
 from site_deployment import SiteDeployment, find_free_backbone_address, format_topology
 
@@ -86,6 +86,34 @@ def test_other_sites_keep_their_identity_when_sites_leave_and_join(
     wait_until(lambda: count_durable_segments(node, STREAM) >= segment_count > 0)
     token = relays["mad"].create_token(STREAM, "replay")
     assert decode_video(f"{relays['mad'].get_http_url()}/replay/{STREAM}/index.m3u8?token={token}")
+
+
+def test_upgraded_node_restarts_its_dead_site_beside_older_neighbors(
+    deployment, earlier_binary, wait_until
+):
+    node_counts = {"fra": 1, "lon": 1, "mad": 1, "ams": 2}
+    sites = {
+        name: ("europe", [find_free_backbone_address() for _ in range(node_count)])
+        for name, node_count in node_counts.items()
+    }
+    cell = '[[cells]]\nregion = "europe"\nversion = 1\nmembers = ["fra/0", "lon/0", "mad/0"]\n'
+    deployment.write_topology(format_topology(sites, itertools.combinations(sites, 2)) + cell)
+    for name in ("fra", "lon", "mad"):
+        deployment.start_node(name, binary=earlier_binary)
+    start_nodes(deployment, "ams/0", "ams/1")
+    for name in ("ams/1", "ams/0"):
+        deployment.relays.pop(name).process.kill()
+        deployment.wait_until_connected()
+
+    url = deployment.start_node("ams/1").get_http_url("admin")
+
+    def list_live_nodes():
+        sites = fetch_json(f"{url}/v1/network")["sites"]
+        return [(s["name"], n["index"]) for s in sites for n in s["nodes"] if n["alive"]]
+
+    # The advertisement of ams/0 would apply for 35 s.
+    expected_nodes = {("fra", 0), ("lon", 0), ("mad", 0), ("ams", 1)}
+    wait_until(lambda: set(list_live_nodes()) == expected_nodes, timeout_s=20)
 
 
 def test_site_is_removed_after_an_upgrade(deployment, write_mesh, released_binary):

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/metrics_buffer.h"
+#include "known_issue.h"
 #include "simulator/simulated_publisher.h"
 
 namespace zephyr {
@@ -235,6 +236,22 @@ TEST_F(PartialFailureTest, FirstNodeOfADeadSiteRevivesNoOtherNode) {
   simulation_.restart_node(make_node('c', 1));
   simulation_.run_for(200ms);
   EXPECT_THAT(list_live_nodes('c'), ElementsAre(1));
+}
+
+TEST_F(PartialFailureTest, KnownIssueFirstNodeOfADeadSiteNeverRevivesAnotherNode) {
+  simulation_.run_until(4s);
+  for (int index = 0; index < 6; ++index) {
+    simulation_.kill_node(make_node('d', index));
+  }
+  simulation_.run_for(10s);
+  simulation_.restart_node(make_node('d', 1));
+  int revival_ms = 0;
+  for (int step = 0; step < 2000; ++step) {
+    simulation_.run_for(1ms);
+    revival_ms += list_live_nodes('d').size() > 1 ? 1 : 0;
+  }
+  ASSERT_THAT(list_live_nodes('d'), ElementsAre(1));
+  expect_known_issue([&] { EXPECT_EQ(revival_ms, 0); });
 }
 
 TEST_F(PartialFailureTest, FirstNodeOfADeadSiteDoesNotWaitForADeadNeighbor) {

@@ -23,6 +23,8 @@ INSTANTIATE_TEST_SUITE_P(EachFault, PathFaultCampaignTest,
                                           testing::Range<uint64_t>(1, 4)));
 INSTANTIATE_TEST_SUITE_P(RegressionSeeds, PathFaultCampaignTest,
                          testing::Values(std::tuple(PathFault::random_paths, uint64_t{287}),
+                                         std::tuple(PathFault::random_paths, uint64_t{244}),
+                                         std::tuple(PathFault::split_site, uint64_t{303}),
                                          std::tuple(PathFault::split_site, uint64_t{974})));
 
 }  // namespace
