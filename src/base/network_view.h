@@ -60,6 +60,15 @@ class NetworkView {
   /// Empty unless the node is alive and its site is reachable.
   [[nodiscard]] virtual std::optional<NodeStatus> find_node_status(NodeId node) const = 0;
 
+  /// As `find_node_status`, but also for a node that the local topology lacks, which a message
+  /// reaches through the other nodes of its site.
+  [[nodiscard]] virtual std::optional<NodeStatus> find_advertised_status(NodeId node) const {
+    return find_node_status(node);
+  }
+
+  /// The local node's site has excluded it, so the network takes it for dead.
+  [[nodiscard]] virtual bool is_excluded() const { return false; }
+
   /// Ascending; empty for an unreachable site. Valid until the version changes.
   [[nodiscard]] virtual std::span<const NodeIndex> get_live_nodes(SiteId site) const = 0;
 

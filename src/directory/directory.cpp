@@ -245,7 +245,7 @@ void Directory::advance_time(TimePoint now) {
   for (; !delayed_unwatches_.empty() && delayed_unwatches_.front().due_time <= now;
        delayed_unwatches_.pop_front()) {
     const DelayedUnwatch& unwatch = delayed_unwatches_.front();
-    if (view_.find_node_status(unwatch.parent.node)) {
+    if (view_.find_advertised_status(unwatch.parent.node)) {
       add_watch(unwatch.name, unwatch.level, unwatch.parent, unwatch.generation, now);
     }
   }

@@ -101,7 +101,8 @@ std::optional<ParentChoice> ParentSelector::select_site_parent(const StreamName&
 std::optional<ParentChoice> ParentSelector::choose_node(std::optional<NodeId> node,
                                                         WatchLevel level,
                                                         Duration remote_interval) const {
-  const std::optional<NodeStatus> status = node ? view_.find_node_status(*node) : std::nullopt;
+  const std::optional<NodeStatus> status =
+      node ? view_.find_advertised_status(*node) : std::nullopt;
   if (!status) {
     return std::nullopt;
   }

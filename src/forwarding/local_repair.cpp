@@ -180,26 +180,31 @@ std::optional<Hop> PacketForwarder::select_advertiser_hop(const Packet& packet) 
              : std::nullopt;
 }
 
-void PacketForwarder::relay_around_failed_lane(const std::optional<Hop>& hop,
+bool PacketForwarder::relay_around_failed_lane(const std::optional<Hop>& hop,
                                                const Packet& packet) {
-  if (!hop || hop->status.state == ChannelState::up || !config_.enable_local_repair ||
-      hop->lane.neighbor.site != local_node_.site || !routes_->is_node_live(hop->lane.neighbor)) {
-    return;
+  if (!hop || (hop->status.state == ChannelState::up && !hop->status.has_neighbor_queue) ||
+      !config_.enable_local_repair || hop->lane.neighbor.site != local_node_.site ||
+      !routes_->is_node_live(hop->lane.neighbor)) {
+    return false;
   }
   // The advertiser has a channel to every live node, unless this lane is one of its own.
   std::optional<Hop> relay = select_advertiser_hop(packet);
   if (!relay) {
     relay = neighbors_.select_working_hop(local_node_.site, packet.prefix.flow_id);
   }
-  if (relay && relay->lane.neighbor != hop->lane.neighbor) {
-    header_.clear();
-    ByteWriter writer(header_);
-    write_relay_header(writer, hop->lane.neighbor.index);
-    Packet copy = packet;
-    copy.is_duplicate = true;
-    ++relayed_count_;
-    send_with_header(relay, copy, {});
+  if (!relay || relay->lane.neighbor == hop->lane.neighbor) {
+    return false;
   }
+  // The queue may be in the neighbor's host, and a second copy would lengthen it.
+  const bool replaces_lane = hop->status.state == ChannelState::up;
+  header_.clear();
+  ByteWriter writer(header_);
+  write_relay_header(writer, hop->lane.neighbor.index);
+  Packet copy = packet;
+  copy.is_duplicate |= !replaces_lane;
+  ++relayed_count_;
+  send_with_header(relay, copy, {});
+  return replaces_lane;
 }
 
 // A burst of lost reports also causes a suspicion, and a detour can take far longer than the link.

@@ -84,16 +84,19 @@ void PacketForwarder::send_to_site_nodes(std::span<const NodeIndex> nodes, const
     const bool can_forward = neighbors_.is_working(head) && !routes_->is_node_bypassed(head);
     const size_t count = can_forward ? std::min(group_size, nodes.size()) : 1;
     const std::optional<Hop> hop = select_hop(head, packet);
-    send_to_node(hop, nodes.subspan(1, count - 1), packet);
-    relay_around_failed_lane(hop, packet);
+    // A relay serves the head alone.
+    if (!relay_around_failed_lane(hop, packet) || count > 1) {
+      send_to_node(hop, nodes.subspan(1, count - 1), packet);
+    }
     nodes = nodes.subspan(count);
   }
 }
 
 void PacketForwarder::send_to_neighbor(NodeId neighbor, const Packet& packet) {
   const std::optional<Hop> hop = select_hop(neighbor, packet);
-  send_to_node(hop, {}, packet);
-  relay_around_failed_lane(hop, packet);
+  if (!relay_around_failed_lane(hop, packet)) {
+    send_to_node(hop, {}, packet);
+  }
 }
 
 void PacketForwarder::send_to_node(const std::optional<Hop>& hop,

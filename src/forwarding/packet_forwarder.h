@@ -90,7 +90,8 @@ class PacketForwarder {
   [[nodiscard]] bool is_relay_to_gateway(NodeIndex sender, RouteSpan route) const;
   /// If `hop` is a failed lane to a live node of the local site, sends that node a copy of `packet`
   /// through another one.
-  void relay_around_failed_lane(const std::optional<Hop>& hop, const Packet& packet);
+  /// Returns true if the relayed packet replaces the one on `hop`, whose lane has a queue.
+  bool relay_around_failed_lane(const std::optional<Hop>& hop, const Packet& packet);
   /// Empty unless the lane to the local site's advertiser works.
   [[nodiscard]] std::optional<Hop> select_advertiser_hop(const Packet& packet) const;
   /// Within the budget for copies, a suspect channel also gets a packet that took an alternative.

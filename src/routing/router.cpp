@@ -253,6 +253,20 @@ std::optional<NodeStatus> Router::find_node_status(NodeId node) const {
              : components_->advertiser.get_local_status();
 }
 
+std::optional<NodeStatus> Router::find_advertised_status(NodeId node) const {
+  const Advertisement* advertisement = components_->database.find_advertisement(node.site);
+  if (get_topology().find_node(node) != nullptr || node.site == get_local_node().site ||
+      get_live_nodes(node.site).empty() || advertisement == nullptr ||
+      !advertisement->nodes.contains(node.index)) {
+    return find_node_status(node);
+  }
+  return advertisement->nodes.at(node.index);
+}
+
+bool Router::is_excluded() const {
+  return components_->is_excluded;
+}
+
 std::span<const NodeIndex> Router::get_live_nodes(SiteId site) const {
   return get_routes().get_live_nodes(site);
 }

@@ -104,6 +104,8 @@ class Router final : public NetworkView {
   [[nodiscard]] const Topology& get_topology() const override;
   [[nodiscard]] uint64_t get_version() const override;
   [[nodiscard]] std::optional<NodeStatus> find_node_status(NodeId node) const override;
+  [[nodiscard]] std::optional<NodeStatus> find_advertised_status(NodeId node) const override;
+  [[nodiscard]] bool is_excluded() const override;
   [[nodiscard]] std::span<const NodeIndex> get_live_nodes(SiteId site) const override;
   [[nodiscard]] std::optional<NodeId> find_stream_owner(SiteId site,
                                                         StreamId stream) const override;

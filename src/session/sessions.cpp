@@ -154,6 +154,10 @@ void Sessions::handle_network_change(TimePoint now) {
 }
 
 bool Sessions::can_reach_quorum() const {
+  // A cell's sole member is its own quorum even while no other node talks to it.
+  if (context_->view.is_excluded()) {
+    return false;
+  }
   return std::ranges::any_of(registrars_, [&](const auto& registrar) {
     return !agreement_->awaits_agreement(registrar->get_cell().region) &&
            !agreement_->has_lost_quorum_to_other_regions(registrar->get_cell()) &&

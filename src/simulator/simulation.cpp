@@ -91,6 +91,7 @@ class Simulation::Node final : public DatagramSink, public ShardHost, public Cor
   SimulatedClock clock;
   bool is_isolated = false;
   std::set<NodeId> unreachable_nodes;
+  std::map<NodeId, Duration> path_delays;
   Duration send_delay{};
   Duration receive_delay{};
   double loss_ratio = 0;
@@ -246,6 +247,10 @@ void Simulation::set_node_isolated(NodeId node, bool is_isolated) {
 
 void Simulation::set_accepting_clients(NodeId node, bool is_accepting) {
   get_node(node).core->set_edge_status(is_accepting, 0);
+}
+
+void Simulation::set_path_delay(NodeId source, NodeId destination, Duration delay) {
+  get_node(source).path_delays[destination] = delay;
 }
 
 void Simulation::set_path_failed(NodeId source, NodeId destination, bool is_failed) {
@@ -528,6 +533,9 @@ MutableByteSpan Simulation::transmit_datagram(const Node& source, NodeId destina
     return discard_buffer_;
   }
   *arrival_time += source.send_delay + target.receive_delay;
+  if (const auto path = source.path_delays.find(destination); path != source.path_delays.end()) {
+    *arrival_time += path->second;
+  }
   target.inbox.push_back({*arrival_time, ++datagram_count_, Bytes(size)});
   const MutableByteSpan bytes = target.inbox.back().bytes;
   std::ranges::push_heap(target.inbox, std::greater<>{});

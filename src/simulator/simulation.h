@@ -86,6 +86,8 @@ class Simulation {
   void set_node_isolated(NodeId node, bool is_isolated);
   /// While set, every datagram from `source` to `destination` is lost.
   void set_path_failed(NodeId source, NodeId destination, bool is_failed);
+  /// Delays every later datagram from `source` to `destination`.
+  void set_path_delay(NodeId source, NodeId destination, Duration delay);
   /// Delays every later datagram from and to the node, like a queue in its host's network.
   void set_node_delay(NodeId node, Duration send_delay, Duration receive_delay);
   void set_node_delay(NodeId node, Duration delay) { set_node_delay(node, delay, delay); }

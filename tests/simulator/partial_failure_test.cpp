@@ -49,6 +49,17 @@ links = [
 ]
 )";
 
+/// Each cell has one member.
+constexpr std::string_view two_sites = R"(
+name = "two-sites"
+duration_s = 60
+sites = [
+  {name = "a", region = "ra", latitude = 0, longitude = 0},
+  {name = "b", region = "rb", latitude = 0, longitude = 20, nodes = 3},
+]
+links = [{sites = ["a", "b"], delay_ms = 20, capacity_mbps = 1000}]
+)";
+
 constexpr NodeId make_node(char site, int index = 0) {
   return {static_cast<SiteId>(site - 'a'), static_cast<NodeIndex>(index)};
 }
@@ -205,6 +216,32 @@ TEST_F(PartialFailureTest, NodeThatReachesOnlyAnAdvertiserWithoutLinksForwardsIt
   EXPECT_THAT(isolated_nodes_, IsEmpty());
 }
 
+TEST_F(PartialFailureTest, StreamsAvoidADelayedPathInsideASite) {
+  constexpr size_t stream_count = 24;
+  add_streams(stream_count, make_node('a'), make_node('d', 2));
+  ASSERT_EQ(publish_frames_for(8s), stream_count);
+  // One of the two is not the advertiser.
+  for (const int source_index : {0, 1}) {
+    simulation_.set_path_delay(make_node('d', source_index), make_node('d', 2), 600ms);
+    publish_frames_for(2s);
+    for (int second = 0; second < 10; ++second) {
+      ASSERT_EQ(publish_frames_for(1s), stream_count);
+    }
+    simulation_.set_path_delay(make_node('d', source_index), make_node('d', 2), 0ms);
+  }
+  EXPECT_THAT(isolated_nodes_, IsEmpty());
+}
+
+TEST_F(PartialFailureTest, RootReportsToAnIngestNodeThatItsTopologyLacks) {
+  Topology previous = scenario_.make_topology();
+  previous.sites[2].nodes.pop_back();
+  ASSERT_TRUE(simulation_.set_topology(make_node('b'), previous));
+  constexpr size_t stream_count = 24;
+  add_streams(stream_count, make_node('c', 1), make_node('a'));
+  publish_frames_for(8s);
+  EXPECT_EQ(publish_frames_for(1s), stream_count);
+}
+
 TEST_F(PartialFailureTest, MinorityAdvertisesTheDeathOfTheOtherNodesPromptly) {
   simulation_.run_until(4s);
   for (int index = 0; index < 5; ++index) {
@@ -291,6 +328,32 @@ TEST_F(PartialFailureTest, StreamStateIsKnownWhileAllRegistrarsAreLiveAndRecover
   simulation_.submit_command(make_node('d'), SetViewerCount{*StreamName::parse("r.absent"), 1});
   simulation_.run_for(3s);
   EXPECT_THAT(current_flags_, testing::Not(testing::Contains(false)));
+}
+
+class SoleRegistrarTest : public PartialFailureTest {
+ protected:
+  SoleRegistrarTest() : PartialFailureTest(two_sites) {}
+};
+
+TEST_F(SoleRegistrarTest, IsUnhealthyWhileItsSiteExcludesIt) {
+  const NodeId registrar = make_node('b', 0);
+  simulation_.run_until(4s);
+  for (const bool is_failed : {true, false}) {
+    set_pair_failed(registrar, make_node('b', 1), is_failed);
+    set_pair_failed(registrar, make_node('b', 2), is_failed);
+    simulation_.run_for(3s);
+    EXPECT_EQ(simulation_.find_core(registrar)->is_healthy(), !is_failed);
+  }
+  EXPECT_THAT(isolated_nodes_, ElementsAre(registrar));
+}
+
+TEST_F(SoleRegistrarTest, StaysHealthyAfterTheDeathOfTheOtherNodes) {
+  simulation_.run_until(4s);
+  for (const NodeId node : {make_node('b', 1), make_node('b', 2), make_node('a')}) {
+    simulation_.kill_node(node);
+  }
+  simulation_.run_for(5s);
+  EXPECT_TRUE(simulation_.find_core(make_node('b', 0))->is_healthy());
 }
 
 class OverlappingCellTest : public PartialFailureTest {
