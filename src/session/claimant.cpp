@@ -23,6 +23,9 @@ std::pair<CloseReason, const char*> describe_refusal(session_proto::RefusalReaso
     case session_proto::REFUSAL_NOT_RESUMABLE:
     case session_proto::REFUSAL_UNKNOWN_BROADCAST:
       return {CloseReason::rejected, "the token has expired, and the broadcast is not running"};
+    case session_proto::REFUSAL_DELETED_NAME:
+      return {CloseReason::rejected,
+              "the registrars no longer know the ticket; start a new broadcast"};
     default:
       return {CloseReason::unavailable, "a registrar refused the request"};
   }
@@ -174,6 +177,7 @@ void Claimant::set_membership(const CellSpec& spec, bool is_single_step) {
   for (const uint64_t id : cell.request_ids) {
     Request& request = requests_.at(id);
     request.abstaining_members.reset();
+    request.members_without_ticket.reset();
     const auto old_levels = std::exchange(request.levels, {});
     for (size_t index = 0; index < old_indexes.size(); ++index) {
       request.levels[index] =
@@ -207,7 +211,8 @@ void Claimant::handle_renewal(const std::string& region, NodeId source,
       return;
     }
     for (const uint64_t id : cell.request_ids) {
-      if (std::exchange(requests_.at(id).levels[member_index], 0) != 0) {
+      if (std::exchange(requests_.at(id).levels[member_index], 0) != 0 ||
+          requests_.at(id).members_without_ticket[member_index]) {
         channel->enqueue_request(id);
       }
     }
@@ -240,6 +245,7 @@ void Claimant::handle_answer(Cell& cell, size_t member_index, const session_prot
   }
   Request& request = found->second;
   request.levels[member_index] = std::max(request.levels[member_index], answer.level());
+  request.members_without_ticket.reset(member_index);
   if (request.is_confirmed_by(member_index)) {
     cell.channels[member_index].remove_request(request.id);
   }
@@ -305,6 +311,12 @@ void Claimant::handle_refusal(Cell& cell, size_t member_index,
       if (found->second.abstaining_members.count() < get_recovery_quorum_size(cell.spec)) {
         return;
       }
+    }
+    if (refusal.reason() == session_proto::REFUSAL_DELETED_NAME &&
+        found->second.members_without_ticket.set(member_index).count() <
+            get_recovery_quorum_size(cell.spec)) {
+      cell.channels[member_index].remove_request(refusal.request_id());
+      return;
     }
     const auto [reason, detail] = describe_refusal(refusal.reason());
     const PublisherId publisher = found->second.publisher;

@@ -72,6 +72,11 @@ void EntryTable::mark_changed(const RegistrarEntry& entry) {
   changed_.insert(entry.name.get_id());
 }
 
+void EntryTable::delete_entry(StreamId stream) {
+  entries_.erase(stream);
+  changed_.insert(stream);
+}
+
 RegistrarEntry* EntryTable::find_entry(StreamId stream) {
   const auto entry = entries_.find(stream);
   return entry == entries_.end() ? nullptr : &entry->second;
@@ -97,8 +102,11 @@ void EntryTable::advance_time(TimePoint now) {
   while (!changed_.empty() && writes.size() < max_commit_size) {
     const StreamId stream = changed_.extract(changed_.begin()).value();
     committing_.insert(stream);
-    to_proto(entries_.at(stream), &message);
-    writes.push_back({format_entry_key(key_prefix_, stream), serialize_message(message)});
+    writes.push_back({format_entry_key(key_prefix_, stream), std::nullopt});
+    if (const RegistrarEntry* entry = find_entry(stream)) {
+      to_proto(*entry, &message);
+      writes.back().value = serialize_message(message);
+    }
   }
   store_.commit_writes(std::move(writes), [this](const Result<void>& result, TimePoint end_time) {
     handle_commit(result, end_time);

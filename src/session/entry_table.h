@@ -18,6 +18,10 @@ struct RegistrarEntry {
   uint64_t reserved_generation = 0;
   /// The start nonce of the last ticket request; detects its retransmission. Not stored.
   uint64_t last_start_nonce = 0;
+  /// Not stored.
+  TimePoint last_request_time = TimePoint::min();
+  /// In this boot, a recovered member has sent the epoch of `record`. Not stored.
+  bool is_confirmed = false;
 
   [[nodiscard]] uint64_t get_generation() const {
     return std::max(reserved_generation, record.epoch.generation);
@@ -33,7 +37,7 @@ std::string format_entry_key_prefix(std::string_view region);
 std::optional<RegistrarEntry> parse_stored_entry(std::string_view key, ByteSpan value);
 
 /// A registrar's entries and their group commit: one commit is in flight at a time, and the next
-/// one takes everything that changed meanwhile. Entries are never deleted.
+/// one takes everything that changed meanwhile.
 class EntryTable {
  public:
   using SyncCallback = std::function<void(StreamId stream)>;
@@ -48,6 +52,9 @@ class EntryTable {
   /// Fails if another name has the same id.
   std::expected<RegistrarEntry*, session_proto::RefusalReason> find_or_add_entry(
       const StreamName& name);
+
+  /// Takes effect on disk with the next commit.
+  void delete_entry(StreamId stream);
 
   /// Schedules the entry for the next commit.
   void mark_changed(const RegistrarEntry& entry);

@@ -21,6 +21,7 @@ GenerationFloor::GenerationFloor(SessionContext& context, KeyValueStore& store)
                     [this](std::string_view, ByteSpan) { has_loss_key_ = true; });
   may_lack_entries_ = has_loss_key_ || !state_.registrars().empty();
   context_.generation_floor = state_.floor();
+  context_.deleted_generation = stored_deleted_generation_ = state_.deleted_generation();
   scan_entries();
   start_survey();
 }
@@ -59,11 +60,21 @@ uint64_t GenerationFloor::get_highest_generation() const {
                    context_.listener.get_highest_recorded_generation()});
 }
 
-void GenerationFloor::raise_floor(uint64_t floor) {
-  if (floor > context_.generation_floor) {
-    context_.generation_floor = floor;
+void GenerationFloor::raise_floor(uint64_t floor, uint64_t deleted_generation) {
+  if (floor > context_.generation_floor || deleted_generation > context_.deleted_generation) {
+    context_.generation_floor = std::max({context_.generation_floor, floor, deleted_generation});
+    context_.deleted_generation = std::max(context_.deleted_generation, deleted_generation);
     save_state();
   }
+}
+
+bool GenerationFloor::try_store_deleted_generation(uint64_t generation) {
+  if (generation > context_.deleted_generation) {
+    raise_floor(generation, generation);
+  } else if (generation > stored_deleted_generation_) {
+    save_state();
+  }
+  return generation <= stored_deleted_generation_;
 }
 
 void GenerationFloor::apply_survey() {
@@ -141,11 +152,17 @@ void GenerationFloor::record_registrars() {
 // After a failed commit, the next boot repeats the survey with the same evidence of loss.
 void GenerationFloor::save_state() {
   state_.set_floor(context_.generation_floor);
+  state_.set_deleted_generation(context_.deleted_generation);
   std::vector<KeyValueWrite> writes{{std::string(state_key), serialize_message(state_)}};
   if (!is_surveying_ && std::exchange(has_loss_key_, false)) {
     writes.push_back({std::string(metadata_loss_key), std::nullopt});
   }
-  store_.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
+  store_.commit_writes(std::move(writes), [this, generation = context_.deleted_generation](
+                                              const Result<void>& result, TimePoint) {
+    if (result) {
+      stored_deleted_generation_ = generation;
+    }
+  });
 }
 
 void GenerationFloor::handle_message(NodeId source, const CellSpec& cell,

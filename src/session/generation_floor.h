@@ -18,7 +18,9 @@ class GenerationFloor {
   /// Loads the stored floor and starts the survey.
   GenerationFloor(SessionContext& context, KeyValueStore& store);
 
-  void raise_floor(uint64_t floor);
+  void raise_floor(uint64_t floor, uint64_t deleted_generation = 0);
+  /// Raises `SessionContext::deleted_generation`, and returns whether `generation` is on disk.
+  bool try_store_deleted_generation(uint64_t generation);
   /// Raises the floor to what the survey has found so far.
   void apply_survey();
   void start_survey();
@@ -62,6 +64,7 @@ class GenerationFloor {
   session_proto::FloorState state_;
   EntryHandover handover_{context_};
   std::optional<uint64_t> recorded_view_version_;
+  uint64_t stored_deleted_generation_ = 0;
   bool is_surveying_ = true;
   bool has_loss_key_ = false;
   /// This is not the registrar's first boot. Its disk may have been replaced, damaged or restored

@@ -14,16 +14,19 @@ Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFl
               {.handle_unblocked_stream = [this](StreamId stream) { answer_requests(stream); },
                .handle_edge_removal = [this](const EdgeId& edge,
                                              TimePoint time) { remove_edge(edge, time); }}),
-      orphans_(context.config.orphan_timeout) {
+      orphans_(context.config.orphan_timeout),
+      deleter_(context, table_, floor, std::bind_front(&Registrar::is_unused, this),
+               [this](StreamId stream) { orphans_.remove_orphan(stream); }) {
   set_membership(cell, /*is_single_step=*/false, now);
-  floor.get_handover().set_receiver(
-      cell.region, [this](const auto& entry, TimePoint time) { merge_entry(entry, time); });
+  floor.get_handover().set_receiver(cell.region,
+                                    std::bind_front(&Registrar::merge_undeleted_entry, this));
 }
 
 void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePoint now) {
   const bool keeps_voting = is_single_step && is_voting();
   const bool is_addition = is_single_step && cell.members.size() > cell_.members.size();
   cell_ = cell;
+  deleter_.cancel_batch();
   const bool was_member =
       std::exchange(is_member_, is_cell_member(cell, context_.view.get_local_node()));
   const TimePoint previous_lease_end =
@@ -73,13 +76,20 @@ void Registrar::handle_message(NodeId source, const session_proto::Message& mess
   } else if (message.has_state_reply() && recovery_ &&
              recovery_->accept_reply(source, message.state_reply(), now)) {
     for (const session_proto::Entry& entry : message.state_reply().entries()) {
-      merge_entry(entry, now);
+      if (RegistrarEntry* merged = merge_entry(entry, now)) {
+        merged->is_confirmed |= message.state_reply().is_recovered() &&
+                                merged->record.epoch == from_proto(entry.record()).epoch;
+      }
     }
+  } else if (message.has_deletion_request() && is_voting()) {
+    confirm_deletion(source, message.deletion_request(), now);
+  } else if (message.has_deletion_reply()) {
+    deleter_.handle_reply(source, message.deletion_reply());
   } else if (message.has_orphans() && is_voting()) {
     handle_orphans(source, message.orphans(), now);
   } else if (message.has_updates() && is_voting()) {
     for (const session_proto::Entry& entry : message.updates().entries()) {
-      merge_entry(entry, now);
+      merge_undeleted_entry(entry, now);
     }
   }
 }
@@ -103,7 +113,10 @@ void Registrar::handle_request(const EdgeId& edge, const session_proto::Request&
   const auto entry = table_.find_or_add_entry(*name);
   if (!entry) {
     leases_.add_refusal(edge, request.id(), entry.error());
-  } else if (request.has_reservation()) {
+    return;
+  }
+  (*entry)->last_request_time = now;
+  if (request.has_reservation()) {
     handle_reservation({edge, request.id()}, **entry, request.reservation());
   } else {
     handle_claim({edge, request.id()}, **entry, request.claim(), now);
@@ -117,7 +130,10 @@ void Registrar::handle_reservation(const Requester& requester, RegistrarEntry& e
     return;
   }
   uint64_t generation = reservation.minimum_generation();
-  if (generation == 0 && entry.last_start_nonce != reservation.start_nonce()) {
+  // A second round may have been delayed beyond the deletion of its entry.
+  if (generation > 0 && generation <= context_.deleted_generation && entry.get_generation() == 0) {
+    generation = context_.generation_floor + 1;
+  } else if (generation == 0 && entry.last_start_nonce != reservation.start_nonce()) {
     if (needs_survey()) {
       floor_.apply_survey();
     }
@@ -145,10 +161,12 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
       orphans_.add_orphan(stream, now);
     }
     const FrameSequence end_sequence{claim.end_sequence()};
-    if (claim.phase() == session_proto::PHASE_ENDED) {
-      merge_record(entry, {epoch, StreamState::ended, ingest_node, end_sequence}, now);
-    } else if (end_sequence.value > 0) {
-      merge_record(entry, {epoch, StreamState::live, ingest_node, end_sequence}, now);
+    const bool has_ended = claim.phase() == session_proto::PHASE_ENDED;
+    if ((has_ended || end_sequence.value > 0) && !may_be_deleted(entry, epoch)) {
+      merge_record(
+          entry,
+          {epoch, has_ended ? StreamState::ended : StreamState::live, ingest_node, end_sequence},
+          now);
     }
     leases_.add_answer(requester.edge, requester.request_id, claim.phase());
     return;
@@ -163,6 +181,10 @@ void Registrar::handle_claim(const Requester& requester, RegistrarEntry& entry,
   }
   const bool knows_broadcast = epoch.generation == entry.record.epoch.generation &&
                                epoch.start_nonce == entry.record.epoch.start_nonce;
+  if (may_be_deleted(entry, epoch)) {
+    leases_.add_refusal(requester.edge, requester.request_id, session_proto::REFUSAL_DELETED_NAME);
+    return;
+  }
   if (claim.is_resume_only() && !knows_broadcast && !claim.has_other_vote()) {
     leases_.add_refusal(requester.edge, requester.request_id,
                         session_proto::REFUSAL_UNKNOWN_BROADCAST);
@@ -253,6 +275,24 @@ RegistrarEntry* Registrar::merge_entry(const session_proto::Entry& input, TimePo
   return entry;
 }
 
+RegistrarEntry* Registrar::merge_undeleted_entry(session_proto::Entry input, TimePoint now) {
+  const uint64_t deleted_generation = context_.deleted_generation;
+  const Result<RegistrarEntry> remote = parse_entry(input);
+  if (remote && deleted_generation > 0 && remote->record.epoch.generation <= deleted_generation) {
+    const RegistrarEntry* entry = table_.find_entry(remote->name.get_id());
+    // Otherwise the entry accepts an old ticket already, and merging can only supersede that.
+    if (entry == nullptr || (entry->record.state == StreamState::unknown &&
+                             (entry->reserved_generation == 0 ||
+                              entry->reserved_generation > remote->get_generation()))) {
+      if (remote->reserved_generation <= deleted_generation) {
+        return nullptr;
+      }
+      input.clear_record();
+    }
+  }
+  return merge_entry(input, now);
+}
+
 void Registrar::remove_edge(const EdgeId& edge, TimePoint now) {
   absl::erase_if(reservations_, [&](const auto& item) { return item.second.edge == edge; });
   for (auto holder = holders_.begin(); holder != holders_.end();) {
@@ -289,7 +329,11 @@ void Registrar::send_state(NodeId destination, const session_proto::StateRequest
 
 void Registrar::finish_recovery(TimePoint now) {
   has_inherited_floor_ = recovery_ && recovery_->has_inherited_floor();
+  if (recovery_ && recovery_->has_recovered_quorum()) {
+    delete_unconfirmed_epochs();
+  }
   recovery_.reset();
+  recovery_end_ = now;
   for (const auto& [stream, entry] : table_.get_entries()) {
     const StreamState state = entry.record.state;
     if ((state == StreamState::claimed || state == StreamState::live) &&
@@ -303,11 +347,63 @@ void Registrar::finish_recovery(TimePoint now) {
                get_entry_count());
 }
 
+bool Registrar::is_unused(const RegistrarEntry& entry, TimePoint now) const {
+  return !holders_.contains(entry.name.get_id()) &&
+         std::max(entry.last_request_time, recovery_end_) + context_.config.unused_name_timeout <=
+             now &&
+         table_.is_synced(entry.name.get_id()) && !leases_.is_blocked(entry.name.get_id());
+}
+
+bool Registrar::may_be_deleted(const RegistrarEntry& entry, const Epoch& epoch) const {
+  return epoch.generation <= context_.deleted_generation &&
+         entry.record.state == StreamState::unknown &&
+         epoch.generation != entry.reserved_generation;
+}
+
+void Registrar::confirm_deletion(NodeId source, const session_proto::DeletionRequest& request,
+                                 TimePoint now) {
+  bool is_synced = true;
+  for (const session_proto::Entry& entry : request.entries()) {
+    if (const Result<StreamName> name = StreamName::parse(entry.stream_name())) {
+      merge_undeleted_entry(entry, now);
+      is_synced &= table_.is_synced(name->get_id());
+    }
+  }
+  if (is_synced) {
+    session_proto::Message message;
+    message.mutable_deletion_reply()->set_nonce(request.nonce());
+    context_.send_message(source, cell_, message, now);
+  }
+}
+
+// The members that have answered intersect every quorum, so they lack no accepted epoch.
+void Registrar::delete_unconfirmed_epochs() {
+  std::vector<StreamId> streams;
+  for (const auto& [stream, entry] : table_.get_entries()) {
+    if (!entry.is_confirmed && context_.deleted_generation > 0 &&
+        entry.record.epoch.generation <= context_.deleted_generation &&
+        !holders_.contains(stream)) {
+      streams.push_back(stream);
+    }
+  }
+  for (const StreamId stream : streams) {
+    orphans_.remove_orphan(stream);
+    RegistrarEntry& entry = *table_.find_entry(stream);
+    if (entry.reserved_generation <= context_.deleted_generation) {
+      absl::erase_if(reservations_, [&](const auto& item) { return item.first == stream; });
+      table_.delete_entry(stream);
+    } else {
+      entry.record = {};
+      table_.mark_changed(entry);
+    }
+  }
+}
+
 void Registrar::handle_orphans(NodeId source, const session_proto::EntryList& orphans,
                                TimePoint now) {
   session_proto::Message message;
   for (const session_proto::Entry& input : orphans.entries()) {
-    RegistrarEntry* entry = merge_entry(input, now);
+    RegistrarEntry* entry = merge_undeleted_entry(input, now);
     if (entry != nullptr &&
         (entry->record > from_proto(input.record()) || try_end_orphan(*entry, source, now))) {
       to_proto(*entry, message.mutable_updates()->add_entries());
@@ -374,6 +470,7 @@ void Registrar::advance_time(TimePoint now) {
   }
   if (is_voting()) {
     report_orphans(now);
+    deleter_.advance_time(cell_, now);
   }
   leases_.expire_leases(now);
   leases_.flush_renewals(cell_, now);
@@ -386,7 +483,7 @@ TimePoint Registrar::get_next_wakeup() const {
   if (recovery_) {
     wakeup = std::min(wakeup, can_finish_recovery() ? immediately : recovery_->get_next_wakeup());
   } else if (is_member_) {
-    wakeup = std::min(wakeup, orphans_.get_next_wakeup());
+    wakeup = std::min({wakeup, orphans_.get_next_wakeup(), deleter_.get_next_wakeup()});
   }
   return wakeup;
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "session/cell_agreement.h"
+#include "session/entry_deleter.h"
 #include "session/entry_table.h"
 #include "session/generation_floor.h"
 #include "session/lease_table.h"
@@ -71,10 +72,21 @@ class Registrar {
   /// Revokes the holder if `record` supersedes or ends its epoch.
   void merge_record(RegistrarEntry& entry, StreamRecord record, TimePoint now);
   RegistrarEntry* merge_entry(const session_proto::Entry& input, TimePoint now);
+  /// The same, without those parts of `input` that may be older than a deleted entry of its name.
+  RegistrarEntry* merge_undeleted_entry(session_proto::Entry input, TimePoint now);
   void remove_edge(const EdgeId& edge, TimePoint now);
 
   void send_state(NodeId destination, const session_proto::StateRequest& request, TimePoint now);
   void finish_recovery(TimePoint now);
+
+  [[nodiscard]] bool is_unused(const RegistrarEntry& entry, TimePoint now) const;
+  /// The ticket of `epoch` may be older than a deleted entry of the name.
+  [[nodiscard]] bool may_be_deleted(const RegistrarEntry& entry, const Epoch& epoch) const;
+  void confirm_deletion(NodeId source, const session_proto::DeletionRequest& request,
+                        TimePoint now);
+  /// Forgets the epochs on this member's disk that the others have deleted since, as after a
+  /// restore.
+  void delete_unconfirmed_epochs();
 
   void handle_orphans(NodeId source, const session_proto::EntryList& orphans, TimePoint now);
   /// Returns true if the report completes a quorum and the session has been ended.
@@ -93,10 +105,12 @@ class Registrar {
   /// The same, but for leases whose quorum need not intersect one of `cell_`.
   TimePoint silence_end_;
   std::optional<Recovery> recovery_;
+  TimePoint recovery_end_;
   TimePoint next_readiness_check_ = never;
   EntryTable table_;
   LeaseTable leases_;
   OrphanTracker orphans_;
+  EntryDeleter deleter_;
   absl::flat_hash_map<StreamId, SessionHolder> holders_;
   /// Ticket requests that wait for their entry to be synced.
   absl::btree_set<std::pair<StreamId, Requester>> reservations_;

@@ -41,8 +41,10 @@ struct SessionConfig {
   size_t max_batch_size = 512;
   /// Entries per reply during recovery.
   size_t max_page_bytes = size_t{128} << 10;
-  /// Names per registrar; it refuses further names, because it never deletes an epoch.
+  /// Names per registrar; it refuses further names. From 90% of it, unused names are deleted.
   size_t max_stream_count = 20'000'000;
+  /// A name without a session is unused this long after its last request; above `release_timeout`.
+  Duration unused_name_timeout = 30s;
 
   /// Unix time at this boot: the generation floor where no node knows the earlier generations.
   uint64_t boot_wall_time_ms = 0;

@@ -14,6 +14,7 @@ void SessionContext::send_message(NodeId destination, const CellSpec& cell,
                                   session_proto::Message& message, TimePoint now) const {
   message.set_protocol_version(session_protocol_version);
   message.set_generation_floor(generation_floor);
+  message.set_deleted_generation(deleted_generation);
   const CellState& state = cell_states.at(cell.region);
   to_proto(state, message.mutable_cell_status());
   if (state.is_provisional && cell.version > 0) {

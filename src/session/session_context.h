@@ -33,6 +33,7 @@ struct SessionCounters {
   uint64_t revocations = 0;
   uint64_t expired_revocations = 0;
   uint64_t ended_orphans = 0;
+  uint64_t deleted_entries = 0;
   uint64_t overflows = 0;
   uint64_t failed_commits = 0;
   uint64_t invalid_entries = 0;
@@ -58,6 +59,8 @@ struct SessionContext {
   SessionCounters counters;
   /// Every new generation exceeds it; see `GenerationFloor`.
   uint64_t generation_floor = 0;
+  /// No deleted entry had a higher generation; at most `generation_floor`. See `EntryDeleter`.
+  uint64_t deleted_generation = 0;
   /// Of the local registrars' entries.
   uint64_t highest_generation = 0;
 

@@ -122,7 +122,7 @@ void Sessions::handle_message(NodeId source, ByteSpan payload, TimePoint now) {
     }
     return;
   }
-  floor_->raise_floor(message->generation_floor());
+  floor_->raise_floor(message->generation_floor(), message->deleted_generation());
   if (message->has_cell_report()) {
     if (first_isolation_check_ == never) {
       update_isolation(now);
@@ -251,6 +251,8 @@ void Sessions::collect_metrics(MetricsSink& sink) const {
               counters.expired_revocations);
   add_counter("session_ended_orphans_total", "Sessions ended by a quorum for lack of a holder.",
               counters.ended_orphans);
+  add_counter("session_deleted_entries_total", "Unused names deleted from a nearly full table.",
+              counters.deleted_entries);
   add_counter("session_overflows_total", "Requests refused or dropped by a full table.",
               counters.overflows);
   add_counter("session_failed_commits_total", "Failed writes of registrar entries.",

@@ -47,7 +47,7 @@ MUTATIONS = {
         ),
     ],
     "DoesNotTrustItsDisk": [
-        ("recovery.cpp", "return has_started_ && (", "return has_started_ || ("),
+        ("recovery.cpp", "return has_started_ &&", "return has_started_ ||"),
     ],
     "DoesNotCountItsDiskInTheRecoveryQuorum": [
         ("recovery.cpp", "(recovered_count,", "(recovered_count + 1,"),

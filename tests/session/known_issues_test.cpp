@@ -1,7 +1,5 @@
 // Open bugs of the session protocol, as expected failures.
 
-#include <fmt/format.h>
-
 #include "known_issue.h"
 #include "session/session_fixture.h"
 
@@ -46,24 +44,6 @@ TEST(SessionKnownIssueTest, GenerationRisesWhileTheWallClockIsBehind) {
   cluster.restart_node(second_edge);
   const uint64_t generation = run_broadcast(cluster, second_edge, "show");
   expect_known_issue([&] { EXPECT_GT(generation, earlier_generation); });
-}
-
-TEST(SessionKnownIssueTest, EndedStreamsLeaveRoomForANewName) {
-  constexpr size_t edge = 3;
-  constexpr size_t max_stream_count = 3;
-  SessionCluster cluster(4, 3, {.max_stream_count = max_stream_count});
-  ASSERT_TRUE(cluster.run_until_ready());
-  for (size_t index = 0; index < max_stream_count; ++index) {
-    run_broadcast(cluster, edge, fmt::format("stream{}", index));
-  }
-  cluster.run_for(60s);
-  const PublisherId publisher = cluster.request_ticket(edge, "new");
-  cluster.run_for(1s);
-  const std::optional<PublisherClosed>& closure = cluster.get_history(publisher).closure;
-  expect_known_issue([&] {
-    EXPECT_THAT(closure ? closure->detail : "",
-                testing::Not(testing::HasSubstr("max_stream_count")));
-  });
 }
 
 }  // namespace
