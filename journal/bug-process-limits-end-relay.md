@@ -8,4 +8,5 @@ Found by independent testing of dependencies.
   and SRT's poller tries again. Test: `test_task_limit_does_not_end_relay`, for the shards and SRT. Not covered: the thread that stores changed
   site ids; and an SRT address whose first caller meets the limit is not served until a restart, which the log reports.
 - SIGHUP kills the process while the dynamic loader runs, before any of our code. The unit now restarts it then
-  (`RestartForceExitStatus`), which applies the new configuration. This was not run under systemd.
+  (`RestartForceExitStatus`), which applies the new configuration. This was not run under systemd. Without systemd it stays open
+  (`early_reload_ends_relay`): only the parent process can block a signal before the `exec`.

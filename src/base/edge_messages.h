@@ -49,6 +49,8 @@ struct PublishOptions {
   bool accepts_keyframe_requests = false;
   /// A co-host feed: links prefer parity to retransmission.
   bool prefers_low_delay = false;
+  /// Where the core chooses the boundaries, the publisher uploads the frames that it drops.
+  bool sends_late_frames = false;
 };
 
 /// Answered by `ClaimAccepted` or `PublisherClosed`. The edge has verified the publish token.

@@ -3,6 +3,7 @@
 #include <bit>
 #include <ranges>
 
+#include "client/late_frame_queue.h"
 #include "wire/common_codec.h"
 
 namespace zephyr {
@@ -25,6 +26,7 @@ constexpr Duration max_hold_duration = 400ms;
 
 /// Identifies a dropped frame; the `MessageTraits::tag`.
 struct FrameTag {
+  /// Without `has_segment`, the frame's number in the `LateFrameQueue`.
   uint64_t segment_index : 32;
   uint64_t has_segment : 1;
   uint64_t starts_segment : 1;
@@ -69,6 +71,23 @@ struct Publisher::Session final : ChannelListener {
     return channel.get_connection().get_uplink(now);
   }
 
+  [[nodiscard]] bool has_unsent_late_frames() const {
+    return !has_sent_end && ((upload && upload->has_late_frames) ||
+                             (late_frames && late_frames->has_dropped_frames()));
+  }
+
+  /// True once the edge has confirmed every upload, and has had every frame or its drop notice.
+  /// Over QUIC, a `Close` would overtake the uploads, and a frame can be dropped until it arrives.
+  bool confirm_delivery() {
+    if (late_frames && !std::exchange(has_requested_receipt, true)) {
+      proto::native::ClientMessage message;
+      message.mutable_request_receipt();
+      channel.send_control(message);
+      ++pending_receipt_count;
+    }
+    return pending_receipt_count <= 0;
+  }
+
   Publisher& publisher;
   Attempt attempt;
   std::string edge_address;
@@ -89,6 +108,10 @@ struct Publisher::Session final : ChannelListener {
   std::optional<uint32_t> live_segment;
   TimePoint last_frame_time;
   std::optional<Upload> upload;
+  /// Set if the edge accepts them.
+  std::optional<LateFrameQueue> late_frames;
+  int64_t pending_receipt_count = 0;
+  bool has_requested_receipt = false;
 
   /// The uplink drops all video until the next keyframe.
   bool is_video_suspended = false;
@@ -179,6 +202,7 @@ void Publisher::send_claim(Session& session) {
   claim.set_record(config_.record);
   claim.set_accepts_keyframe_requests(config_.accepts_keyframe_requests);
   claim.set_prefers_low_delay(config_.prefers_low_delay);
+  claim.set_sends_late_frames(true);
   session.channel.send_control(message);
 }
 
@@ -205,6 +229,8 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
     if (is_ending_) {
       advance_backfill(now);
     }
+  } else if (message.has_receipt()) {
+    --session.pending_receipt_count;
   } else if (message.has_closed()) {
     const uint32_t reason = message.closed().reason();
     const std::string& detail = message.closed().detail();
@@ -228,6 +254,9 @@ void Publisher::handle_accepted(Session& session, const proto::native::Accepted&
   was_accepted_ = true;
   is_configuration_due_ = true;
   session.has_edge_segments = accepted.has_edge_segments();
+  if (accepted.accepts_late_frames()) {
+    session.late_frames.emplace();
+  }
   // Segments are kept across an edge that does not record, but not across one that cuts its own.
   is_recording_ = !session.has_edge_segments && (is_recording_ || accepted.is_recording());
   if (!is_recording_) {
@@ -427,6 +456,11 @@ void Publisher::send_live_frame(Session& session, const InputFrame& input,
                                 std::optional<SegmentPosition> position, TimePoint now) {
   const MediaFrame& frame = input.media;
   session.has_sent_video |= frame.track == Track::video;
+  uint32_t tag_index = position ? position->index : 0;
+  if (session.late_frames) {
+    position.reset();
+    tag_index = session.late_frames->add_frame(remove_lower_renditions(frame), now);
+  }
   if (position && position->is_first_frame) {
     complete_live_segment(session, now);
     session.live_segment = position->index;
@@ -437,7 +471,7 @@ void Publisher::send_live_frame(Session& session, const InputFrame& input,
   MessageTraits traits = policy_.create_traits(kind, uplink.estimate_path(now), now);
   traits.channel = std::to_underlying(session.channel.get_id());
   traits.tag =
-      std::bit_cast<uint64_t>(FrameTag{.segment_index = position ? position->index : 0,
+      std::bit_cast<uint64_t>(FrameTag{.segment_index = tag_index,
                                        .has_segment = position.has_value(),
                                        .starts_segment = position && position->is_first_frame,
                                        .has_configuration = frame.configuration != nullptr,
@@ -459,6 +493,10 @@ void Publisher::handle_frame_drop(Session& session, const MessageTraits& traits,
   const auto index = static_cast<uint32_t>(tag.segment_index);
   if (tag.has_segment && session.live_segment == index) {
     session.live_segment.reset();
+  }
+  if (session.late_frames) {
+    session.late_frames->record_drop(index);
+    backfill_timer_.set_expiry(now);
   }
   is_configuration_due_ |= tag.has_configuration && traits.kind == MessageKind::audio;
   if (tag.has_segment && &session == find_sending_session()) {
@@ -549,11 +587,14 @@ void Publisher::complete_live_segment(Session& session, TimePoint now) {
 }
 
 void Publisher::advance_backfill(TimePoint now) {
-  if (is_ending_ && !is_finished_ && backlog_.get_segment_count() == 0) {
+  Session* const session = find_sending_session();
+  if (is_ending_ && !is_finished_ && backlog_.get_segment_count() == 0 &&
+      (session == nullptr || !session->has_unsent_late_frames())) {
     end_stream(now);
-  } else if (Session* const session = find_sending_session()) {
+  } else if (session != nullptr) {
     send_backfill_chunk(*session, now);
-    const bool has_work = session->upload || (is_ending_ && backlog_.get_segment_count() == 0);
+    const bool has_work = session->upload || session->has_unsent_late_frames() ||
+                          (is_ending_ && backlog_.get_segment_count() == 0);
     backfill_timer_.set_expiry(
         std::max(now + Duration(1), has_work ? now : get_next_upload_time()));
   }
@@ -572,7 +613,8 @@ void Publisher::end_stream(TimePoint now) {
   // A pending claim may yet supersede `session`, and would then restart the broadcast.
   const bool has_pending_claim = current_ != nullptr && current_ != session && now < end_deadline_;
   if (session == nullptr || has_pending_claim ||
-      session->get_uplink(now).has_queued_frames(session->channel.get_id())) {
+      session->get_uplink(now).has_queued_frames(session->channel.get_id()) ||
+      !session->confirm_delivery()) {
     backfill_timer_.set_expiry(now + Duration(1));
   } else if (!std::exchange(session->has_sent_end, true)) {
     if (current_ != session) {
@@ -592,6 +634,10 @@ TimePoint Publisher::get_next_upload_time() const {
 
 void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
   std::optional<Upload>& upload = session.upload;
+  if (!upload && session.has_unsent_late_frames()) {
+    upload = Upload{.remaining = session.late_frames->take_upload(name_.get_id()),
+                    .has_late_frames = true};
+  }
   if (policy_.is_backfill_paused(now) || (!upload && now < get_next_upload_time())) {
     return;
   }
@@ -615,6 +661,14 @@ void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
                        chunk);
   upload->remaining = upload->remaining.get_slice(size);
   upload->sent_bytes += size;
+  session.pending_receipt_count += chunk.is_last && session.late_frames ? 1 : 0;
+  if (upload->has_late_frames) {
+    listener_.handle_upload_progress();
+    if (chunk.is_last) {
+      upload.reset();
+    }
+    return;
+  }
   if (const std::pair position(upload->index, upload->sent_bytes); position > upload_position_) {
     upload_position_ = position;
     listener_.handle_upload_progress();

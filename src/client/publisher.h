@@ -117,6 +117,8 @@ class Publisher {
     uint32_t index = 0;
     SharedBytes remaining;
     size_t sent_bytes = 0;
+    /// From a `LateFrameQueue`; `index` is then 0.
+    bool has_late_frames = false;
   };
 
   struct InputFrame {

@@ -25,7 +25,14 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
         context_.config, epoch.attempt % attempts_per_nonce * indexes_per_attempt,
         std::bind_front(&Recorder::schedule_encoding, this, edge_session));
   }
-  if (recordings_.try_emplace(publisher, Recording{session, std::move(segmenter)}).second) {
+  LateFrameMerger* merger = nullptr;
+  if (!mode.has_client_segments && options.sends_late_frames) {
+    auto owned_merger = std::make_unique<LateFrameMerger>(std::move(segmenter), held_bytes_,
+                                                          context_.config.max_pending_bytes / 4);
+    merger = owned_merger.get();
+    segmenter = std::move(owned_merger);
+  }
+  if (recordings_.try_emplace(publisher, Recording{session, std::move(segmenter), merger}).second) {
     open_sessions_.insert(session.get_segment_id(0));
   }
   return mode.is_acknowledged;
@@ -42,11 +49,17 @@ Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now
   if (recording == recordings_.end()) {
     return {};
   }
-  const auto segment = parse_segment(upload.bytes, max_segment_frame_count);
+  auto segment = parse_segment(upload.bytes, max_segment_frame_count);
   if (!segment) {
     return make_error("uploaded segment {} is invalid: {}", upload.index, segment.error().message);
   }
   const Session& session = recording->second.session;
+  if (const FrameSequence first{segment->header.id.start_nonce};
+      recording->second.merger != nullptr &&
+      segment->header.id == create_late_frames_id(session.name.get_id(), first)) {
+    recording->second.merger->add_late_frames(first, std::move(segment->frames), now);
+    return {};
+  }
   const SegmentId id = session.get_segment_id(upload.index);
   if (segment->header.id != id) {
     return make_error("uploaded segment has id {}; expected {} of stream {}",

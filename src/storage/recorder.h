@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "storage/late_frame_merger.h"
 #include "storage/replicator.h"
 #include "storage/segmenter.h"
 #include "storage/storage.h"
@@ -43,6 +44,8 @@ class Recorder {
   struct Recording {
     Session session;
     std::unique_ptr<Segmenter> segmenter;
+    /// `segmenter`, if the publisher sends late frames.
+    LateFrameMerger* merger = nullptr;
   };
 
   void schedule_encoding(const Session& session, uint32_t index, const SegmentBuilder& segment,
@@ -58,6 +61,8 @@ class Recorder {
   absl::btree_multiset<SegmentId> open_sessions_;
   size_t scheduled_encoding_count_ = 0;
   uint64_t discarded_count_ = 0;
+  /// Of all `LateFrameMerger`s.
+  uint64_t held_bytes_ = 0;
 };
 
 }  // namespace zephyr::storage

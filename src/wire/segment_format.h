@@ -20,6 +20,14 @@ inline constexpr size_t max_segment_frame_count = size_t{1} << 16;
 /// of segments), because a new edge does not know how far the previous one got.
 inline constexpr uint32_t indexes_per_attempt = uint32_t{1} << 21;
 
+/// How long an edge that cuts the segments waits for a frame that the publisher's uplink dropped.
+inline constexpr Duration max_late_frame_delay = 30s;
+
+/// Such frames are uploaded in the encoding of a segment. No broadcast has the generation 0.
+inline SegmentId create_late_frames_id(StreamId stream, FrameSequence first_sequence) {
+  return {.stream = stream, .start_nonce = first_sequence.value};
+}
+
 struct SegmentHeader {
   SegmentId id;
   uint32_t frame_count = 0;

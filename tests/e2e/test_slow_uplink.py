@@ -52,3 +52,30 @@ def test_drops_are_logged_and_reported_and_the_recording_is_complete(
     assert all(frame in remaining_frames for frame in decode_video(tmp_path / "live.flv"))
     network.root.run_command([zephyr_binary, "replay", "show", edge, "-o", tmp_path / "replay.flv"])
     assert decode_video(tmp_path / "replay.flv") == expected_frames
+
+
+@pytest.mark.parametrize("transport", ["tcp", "quic"])
+def test_lone_relay_records_dropped_frames(
+    zephyr_binary, network, start_lone_relay, wait_until, noise_clip, tmp_path, transport
+):
+    relay = start_lone_relay(network.root, "auth.anonymous_replay=true")
+    wait_until(lambda: "has recovered" in relay.read_log(), description="the relay accepts claims")
+    edge = f"--edge={relay.get_address('native')}"
+    publisher = network.root.start_process(
+        [zephyr_binary, "shape", "--set=round_trip_ms=60", "--set=uplink_mbps=0.8", "--"]
+        + [zephyr_binary, "publish", "show", noise_clip, edge, f"--transport={transport}"],
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+    publisher_log = publisher.communicate(timeout=120)[1]
+    assert publisher.returncode == 0, publisher_log
+    assert int(re.search(r"(\d+) of 100 video frames and .* sent live", publisher_log)[1]) < 100
+    replay_path, expected_frames = tmp_path / "replay.flv", decode_video(noise_clip)
+
+    def is_recorded_whole():
+        replay = network.root.start_process(
+            [zephyr_binary, "replay", "show", edge, "-o", replay_path]
+        )
+        return replay.wait(30) == 0 and decode_video(replay_path) == expected_frames
+
+    wait_until(is_recorded_whole, timeout_s=15, description="every frame is recorded")

@@ -140,15 +140,16 @@ void NodeCore::hold_frame(PublishFrame&& frame) {
 void NodeCore::admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint now) {
   const StreamId stream = publisher.name.get_id();
   const auto lower_renditions = std::move(frame.media.lower_renditions);
-  // A client's segments keep its own times, so that they equal the ones that it uploads.
-  if (!publisher.options.has_client_segments) {
+  // A client that uploads frames is recorded with its own times, so that the live frames match.
+  const bool uploads_frames =
+      publisher.options.has_client_segments || publisher.options.sends_late_frames;
+  if (!uploads_frames) {
     publisher.timeline.normalize_frame(frame.media, frame.ingest_time);
   }
-  if (publisher.options.record &&
-      (publisher.options.has_client_segments || !frame.media.is_placeholder())) {
+  if (publisher.options.record && (uploads_frames || !frame.media.is_placeholder())) {
     storage_.record_frame(frame, now);
   }
-  if (publisher.options.has_client_segments) {
+  if (uploads_frames) {
     publisher.timeline.normalize_frame(frame.media, frame.ingest_time);
   }
   publisher.configuration_repeater.update_frame(frame.media, frame.ingest_time);
