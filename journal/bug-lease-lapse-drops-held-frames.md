@@ -7,6 +7,7 @@ survives a lapse of 5 to 20 s. RTMP, SRT and WHIP publishers cannot send frames 
 
 **Fix.** Such a publisher's frames are held up to 256 MiB, and until the session resumes or is closed. Viewers still get
 their gap 2 s after the publisher leaves. The cost is up to 1 GiB more memory per node during a lapse. Frames of a session
-that never resumes are still dropped: without a lease, nothing shows that no newer session had been accepted.
+that never resumes are still dropped: without a lease, nothing shows that no newer session had been accepted
+(`KnownIssueRecordsHeldFramesOfASessionThatNeverResumes`).
 
 **Test.** `LongLapseTest.AdmitsEveryHeldFrameWhenTheLeasesResume`.

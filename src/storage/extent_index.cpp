@@ -18,6 +18,7 @@ constexpr size_t max_entry_count = 50'000'000;
 
 constexpr Duration expiry_interval = 1s;
 constexpr size_t expiry_batch_size = 4096;
+constexpr size_t max_checked_stream_count = 64;
 
 /// Holders register an extent at each verification, but that is written only once per interval.
 Duration get_refresh_interval(const StorageConfig& config) {
@@ -118,6 +119,7 @@ void ExtentIndex::handle_register(const Caller& caller, const pb::RegisterExtent
   Entry& entry = entries_[id];
   const bool was_synced = entry.synced_revision == entry.revision;
   const Change change = merge_extent(entry, request.extent(), now);
+  entry.is_confirmed = false;
   pb::Response response;
   response.set_status(is_recovered_ ? pb::STATUS_OK : pb::STATUS_UNAVAILABLE);
   to_proto(id, entry.record, response.add_extents());
@@ -173,6 +175,7 @@ void ExtentIndex::handle_scan(const Caller& caller, const pb::ScanExtents& reque
 
 ExtentIndex::Change ExtentIndex::merge_extent(Entry& entry, const pb::Extent& extent,
                                               TimePoint now) const {
+  entry.is_merged = true;
   const size_t holder_count = entry.record.holders.size();
   const bool has_changed = entry.record.merge_record(from_proto(extent));
   entry.revision += has_changed ? 1 : 0;
@@ -231,6 +234,15 @@ void ExtentIndex::run_recovery_round(TimePoint now) {
       collector_ = std::make_shared<CatalogCollector>(
           context_, reports_, cell_.region, std::bind_front(&ExtentIndex::merge_page, this));
       collector_->start_collection(time);
+    } else if (is_recovered_) {
+      // A quorum lacks these, so they have expired while this member was down.
+      std::vector<ExtentId> ids;
+      for (const auto& [id, entry] : entries_) {
+        if (!entry.is_merged) {
+          ids.push_back(id);
+        }
+      }
+      erase_entries(ids);
     }
   };
   for (const NodeId member : cell_.members) {
@@ -248,25 +260,88 @@ void ExtentIndex::run_recovery_round(TimePoint now) {
 
 void ExtentIndex::expire_entries(ExtentId first, TimePoint now) {
   const Duration uptime = context_.uptime.get_uptime(now);
-  std::vector<KeyValueWrite> writes;
+  std::vector<ExtentId> expired_ids;
   auto entry = entries_.lower_bound(first);
-  for (size_t count = 0; count < expiry_batch_size && entry != entries_.end(); ++count) {
+  for (size_t count = 0; count < expiry_batch_size && entry != entries_.end(); ++count, ++entry) {
     if (entry->second.registered_uptime <
         uptime - get_entry_lifetime(context_.config, entry->second.record)) {
-      writes.push_back({format_key(holders_key_prefix_, entry->first), std::nullopt});
-      writes.push_back({format_key(marks_key_prefix_, entry->second.serial_number), std::nullopt});
-      entry = entries_.erase(entry);
-    } else {
-      ++entry;
+      expired_ids.push_back(entry->first);
+    } else if (!entry->second.is_confirmed && is_overdue(entry->second, now)) {
+      check_overdue_entries(entry->first.first_segment.stream, now);
     }
   }
-  if (!writes.empty()) {
-    context_.metadata.commit_writes(std::move(writes), ignore_commit_result);
-  }
   const ExtentId next = entry == entries_.end() ? ExtentId{} : entry->first;
+  erase_entries(expired_ids);
   context_.timers.schedule_timer(
       now + expiry_interval,
       guard_callback([this, next](TimePoint time) { expire_entries(next, time); }));
+}
+
+bool ExtentIndex::is_overdue(const Entry& entry, TimePoint now) const {
+  StorageConfig config = context_.config;
+  config.retention_age = std::max(config.retention_age, entry.record.retention_age);
+  // Earlier than the members that know of the expiry delete their entries.
+  const Duration max_age =
+      get_refresh_interval(config) + config.get_verification_interval() * 3 / 2;
+  return entry.record.is_retained() &&
+         entry.registered_uptime < context_.uptime.get_uptime(now) - max_age;
+}
+
+void ExtentIndex::check_overdue_entries(StreamId stream, TimePoint now) {
+  if (!is_recovered_ || cell_.members.size() < min_trusted_cell_size ||
+      checked_streams_.size() >= max_checked_stream_count ||
+      !checked_streams_.insert(stream).second) {
+    return;
+  }
+  const auto results = std::make_shared<std::vector<ScanResult>>();
+  const auto member_counts = std::make_shared<absl::btree_map<ExtentId, size_t>>();
+  const auto handle_page = [this, member_counts](const pb::Response& page, TimePoint time) {
+    if (page.is_recovered()) {
+      merge_page(page, time);
+      for (const pb::Extent& extent : page.extents()) {
+        ++(*member_counts)[get_extent_id(from_proto(extent.id()))];
+      }
+    }
+  };
+  const auto record_result = [this, stream, results, member_counts, cell = cell_](ScanResult result,
+                                                                                  TimePoint time) {
+    results->push_back(result);
+    if (results->size() < cell.members.size() - 1) {
+      return;
+    }
+    checked_streams_.erase(stream);
+    const size_t recovered_count = std::ranges::count(*results, ScanResult::recovered);
+    std::vector<ExtentId> ids;
+    for (auto entry = entries_.lower_bound({{.stream = stream}});
+         entry != entries_.end() && entry->first.first_segment.stream == stream; ++entry) {
+      if (is_overdue(entry->second, time)) {
+        const size_t member_count = (*member_counts)[entry->first];
+        entry->second.is_confirmed = member_count != 0;
+        if (recovered_count >= member_count + get_quorum_size(cell)) {
+          ids.push_back(entry->first);
+        }
+      }
+    }
+    erase_entries(ids);
+  };
+  for (const NodeId member : cell_.members) {
+    if (member != context_.view.get_local_node()) {
+      scan_member_extents(context_, cell_, member, stream, guard_callback(handle_page),
+                          guard_callback(record_result), now);
+    }
+  }
+}
+
+void ExtentIndex::erase_entries(const std::vector<ExtentId>& ids) {
+  std::vector<KeyValueWrite> writes;
+  for (const ExtentId& id : ids) {
+    const uint64_t serial_number = entries_.extract(id).mapped().serial_number;
+    writes.push_back({format_key(holders_key_prefix_, id), std::nullopt});
+    writes.push_back({format_key(marks_key_prefix_, serial_number), std::nullopt});
+    if (writes.size() >= 2 * expiry_batch_size || id == ids.back()) {
+      context_.metadata.commit_writes(std::exchange(writes, {}), ignore_commit_result);
+    }
+  }
 }
 
 KeyValueWrite ExtentIndex::encode_holders(const ExtentId& id, const Entry& entry) const {

@@ -36,6 +36,10 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
     uint32_t synced_revision = 0;
     /// Names the entry's second key; 0 until that key is written.
     uint64_t serial_number = 0;
+    /// A holder or another member has sent the entry since this replica was loaded.
+    bool is_merged = false;
+    /// Since its last registration, another member has confirmed the overdue entry.
+    bool is_confirmed = false;
   };
 
   enum class Change : uint8_t { none, marks, entry };
@@ -46,6 +50,13 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   void schedule_recovery(TimePoint time);
   void run_recovery_round(TimePoint now);
   void expire_entries(ExtentId first, TimePoint now);
+  /// No holder has registered the entry in time, and none has reported the extent's deletion.
+  [[nodiscard]] bool is_overdue(const Entry& entry, TimePoint now) const;
+  /// Asks the other members about the overdue entries of `stream`, whose expiry this member may
+  /// have missed. Erases those that a quorum lacks.
+  void check_overdue_entries(StreamId stream, TimePoint now);
+  /// Erases the entries with these `ids`, also from the disk.
+  void erase_entries(const std::vector<ExtentId>& ids);
   void load_entries(TimePoint now);
   [[nodiscard]] KeyValueWrite encode_holders(const ExtentId& id, const Entry& entry) const;
   KeyValueWrite encode_marks(const ExtentId& id, Entry& entry);
@@ -70,6 +81,8 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   std::string marks_key_prefix_;
   uint64_t last_serial_number_ = 0;
   absl::btree_map<ExtentId, Entry> entries_;
+  /// The streams for which `check_overdue_entries` is in progress.
+  std::set<StreamId> checked_streams_;
   bool is_recovered_ = false;
   /// Set by a recovery without a quorum of recovered members, or from a member that is rebuilding.
   std::shared_ptr<CatalogCollector> collector_;

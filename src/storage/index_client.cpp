@@ -157,12 +157,27 @@ void look_up_extents(StorageContext& context, const StreamName& name,
   const CellSpec& cell = context.cells.get_home_cell(name);
   const size_t quorum_size =
       cell.members.size() < min_trusted_cell_size ? SIZE_MAX : get_quorum_size(cell);
+  // A member that has not recovered may have an entry whose expiry it has missed.
+  const auto unrecovered_records = std::make_shared<decltype(ExtentLookup::value)>();
+  auto finish_lookup = [unrecovered_records, callback = std::move(callback)](
+                           const ExtentLookup& lookup, TimePoint time) {
+    if (lookup.has_quorum || unrecovered_records->empty()) {
+      callback(lookup, time);
+      return;
+    }
+    ExtentLookup merged = lookup;
+    for (const auto& [id, record] : *unrecovered_records) {
+      merged.value[id].merge_record(record);
+    }
+    callback(merged, time);
+  };
   const auto round = std::make_shared<QuorumRound<decltype(ExtentLookup::value)>>(
-      cell, quorum_size, std::move(callback));
-  const auto merge_page = [round](const pb::Response& page, TimePoint) {
+      cell, quorum_size, std::move(finish_lookup));
+  const auto merge_page = [round, unrecovered_records](const pb::Response& page, TimePoint) {
     round->raise_live_generation(page.live_generation(), page.is_recovered());
+    auto& records = page.is_recovered() ? round->get_value() : *unrecovered_records;
     for (const pb::Extent& extent : page.extents()) {
-      round->get_value()[get_extent_id(from_proto(extent.id()))].merge_record(from_proto(extent));
+      records[get_extent_id(from_proto(extent.id()))].merge_record(from_proto(extent));
     }
   };
   const auto record_result = [round](ScanResult result, TimePoint time) {

@@ -582,8 +582,10 @@ void Repairer::finish_verification(const Verification& verification, TimePoint n
     delay = 0s;
     state.has_lost_segments = true;
   }
+  // The absent holder is told on its return that it has the last copy.
   const bool is_expiry_reported = verification.is_deleted && !verification.is_blocked &&
-                                  !has_unreported_loss && !is_expiry_outdated;
+                                  !has_unreported_loss && !is_expiry_outdated &&
+                                  !verification.is_retained_elsewhere;
   if (store_.find_extent(verification.id) == nullptr &&
       (is_expiry_reported || state.blocked_count >= max_expiry_report_count)) {
     states_.erase(verification.id);

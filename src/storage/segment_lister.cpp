@@ -142,6 +142,9 @@ void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Respon
     listing.answers.unconfirmed_stores[holder].insert(unpack_node_id(store));
   }
   listing.has_other_name |= page.has_other_name();
+  if (page.has_newest_age_us()) {
+    listing.newest_age = std::min(listing.newest_age, Duration(page.newest_age_us()));
+  }
   if (page.has_recording_generation()) {
     listing.recording_generations.insert(page.recording_generation());
   }
@@ -185,6 +188,14 @@ void SegmentLister::finish_listing(const Listing& listing, TimePoint now) {
   absl::btree_set<uint64_t> generations = listing.recording_generations;
   if (listing.locations->live_generation != 0) {
     generations.insert(listing.locations->live_generation);
+  }
+  // Only a quorum of the registrars knows that no session runs or can resume. One that stays
+  // silent is taken as lost, or no playlist would end after the loss of a cell.
+  const StorageConfig& config = context_.config;
+  if (!listing.locations->has_quorum && !listing.segments.empty() &&
+      context_.cells.get_home_cell(listing.request.name).members.size() >= min_trusted_cell_size &&
+      listing.newest_age < std::max(config.replacement_delay, config.max_segment_duration)) {
+    generations.insert(listing.segments.rbegin()->first.generation);
   }
   for (const SegmentId& id : listing.pending_segments) {
     // A hung disk never finishes its copy of a segment that other stores have.

@@ -39,6 +39,8 @@ class SegmentLister {
     /// A holder has extents of another name with the same stream id.
     bool has_other_name = false;
     absl::btree_set<uint64_t> recording_generations;
+    /// Since the newest segment.
+    Duration newest_age = Duration::max();
     /// The newest segment that each store is writing.
     absl::btree_set<SegmentId> pending_segments;
   };

@@ -191,6 +191,10 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
       response.set_has_other_name(true);
       continue;
     }
+    const int64_t age_us = (context_.uptime.get_uptime(now) - extent->second.newest_uptime).count();
+    if (!response.has_newest_age_us() || age_us < response.newest_age_us()) {
+      response.set_newest_age_us(age_us);
+    }
     for (const auto& [index, segment] : extent->second.segments) {
       pb::ListedSegment& listed = *response.add_segments();
       to_proto(extent->first.get_segment_id(index), listed.mutable_id());

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "metric_sum.h"
 #include "simulator/simulation.h"
 
@@ -184,6 +185,18 @@ TEST_F(TakeoverTest, ReportsTheLastFramesOfASessionThatClosesWithoutLeases) {
   simulation_.submit_command(get_node("sin"), ClosePublisher{PublisherId{0}});
   simulation_.run_for(3s);
   EXPECT_EQ(first_session_gap_end_.value, sessions_[PublisherId{0}].next_sequence.value);
+}
+
+TEST_F(TakeoverTest, KnownIssueRecordsHeldFramesOfASessionThatNeverResumes) {
+  const NodeId edge = get_node("sin");
+  start_watched_sessions("sin", "sin");
+  simulation_.set_node_isolated(edge, true);
+  send_frames_for(2s);
+  simulation_.run_for(40s);
+  simulation_.set_node_isolated(edge, false);
+  simulation_.run_for(10s);
+  expect_known_issue(
+      [&] { EXPECT_EQ(sum_metric(*simulation_.find_core(edge), "unleased_frames_total"), 0); });
 }
 
 /// The parameter says whether the publisher leaves during the lapse.

@@ -466,6 +466,84 @@ TEST(ExpiryReportTest, ReportOutlastsARestartWithoutQuorum) {
   EXPECT_THAT(event.missing_segments, IsEmpty());
 }
 
+/// Member 6 misses the report of a deletion, after which the other members delete their entries.
+class StaleMemberTest : public testing::Test {
+ protected:
+  StaleMemberTest() {
+    cluster.upload_segment(0, name, 0, 100);
+    cluster.run_for(5s);
+  }
+
+  void expect_no_loss_for(Duration duration) {
+    for (const TimePoint end_time = cluster.now + duration; cluster.now < end_time;) {
+      ASSERT_THAT(cluster.request_listing(6, {.name = name}).missing_segments, IsEmpty());
+      cluster.run_for(100ms);
+    }
+  }
+
+  StorageCluster cluster{{.retention_age = 10s}};
+  StreamName name = make_stream_name("r2.show");
+};
+
+TEST_F(StaleMemberTest, StatesNoLossAfterShortIsolation) {
+  cluster.set_isolated(6, true);
+  cluster.run_for(15s);
+  cluster.set_isolated(6, false);
+  expect_no_loss_for(200s);
+}
+
+TEST_F(StaleMemberTest, StatesNoLossAfterLongIsolation) {
+  cluster.set_isolated(6, true);
+  cluster.run_for(200s);
+  cluster.set_isolated(6, false);
+  cluster.run_for(2s);
+  expect_no_loss_for(10s);
+}
+
+TEST_F(StaleMemberTest, StatesNoLossAfterDowntime) {
+  cluster.kill_node(6);
+  cluster.run_for(200s);
+  cluster.start_node(6);
+  expect_no_loss_for(10s);
+  EXPECT_EQ(cluster.get_metric(6, "storage_index_entries"), 0);
+}
+
+TEST_F(StaleMemberTest, KeepsEntryWhoseHoldersAreDown) {
+  for (size_t site = 0; site < 6; ++site) {
+    cluster.kill_node(site);
+  }
+  cluster.run_for(200s);
+  cluster.kill_node(6);
+  cluster.start_node(6);
+  cluster.run_for(200s);
+  for (const size_t site : member_sites) {
+    EXPECT_EQ(cluster.get_metric(site, "storage_index_entries"), 1);
+  }
+}
+
+TEST_F(ListingCheckTest, TakesNoRecentBroadcastForFinishedWithoutQuorum) {
+  record_segment(0, 0);
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  ASSERT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+  for (const size_t site : member_sites) {
+    cluster.set_isolated(site, true);
+  }
+  EXPECT_TRUE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+  cluster.run_for(30s);
+  EXPECT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+}
+
+TEST_F(ListingCheckTest, KnownIssueKeepsBroadcastRunningDuringLongPartition) {
+  record_segment(6, 0);
+  for (const size_t site : member_sites) {
+    cluster.set_isolated(site, true);
+  }
+  cluster.run_for(40s);
+  const SegmentsListed event = cluster.request_listing(1, {.name = name});
+  expect_known_issue(
+      [&] { EXPECT_TRUE(!event.segments || event.segments->at(0).is_stream_recording); });
+}
+
 TEST_F(ListingCheckTest, KeepsEntryForHolderWithLongerRetentionThanTheMembers) {
   for (const size_t site : {0, 6, 7, 8}) {
     restart_node(site, {.retention_age = 5s});

@@ -129,6 +129,21 @@ TEST_F(RepairTest, ReportsCorruptCopyToHolderThatReturnsAfterReplacementDelay) {
   EXPECT_EQ(cluster->count_regions(ids[0]), 2);
 }
 
+TEST_F(RepairTest, ReportsEarlyDeletionToHolderThatReturnsAfterReplacementDelay) {
+  start_cluster();
+  restart_node(0, {.retention_age = 25s});
+  const size_t site = record_segments(0, 1);
+  cluster->run_for(20s);
+  cluster->get_node(site).is_paused = true;
+  cluster->set_isolated(site, true);
+  cluster->run_for(60s);
+  ASSERT_EQ(count_copies(), 1);
+  cluster->get_node(site).is_paused = false;
+  cluster->set_isolated(site, false);
+  cluster->run_for(5s);
+  EXPECT_EQ(cluster->count_regions(ids[0]), 2);
+}
+
 TEST_F(RepairTest, CompletesSegmentWhoseIngestNodeDiedBetweenCopies) {
   start_cluster();
   cluster->get_node(0).is_disk_stalled = true;

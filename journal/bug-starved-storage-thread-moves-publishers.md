@@ -1,0 +1,11 @@
+# A starved storage thread moves every recorded publisher
+
+Found by a measurement; see [storage-thread.md](storage-thread.md).
+
+**Symptom.** Once `max_queued_bytes` wait for the thread, 4.5 s at 2.4 Gbit/s, every recorded publisher is sent to another edge.
+
+**Open.** With bounded memory, a frame that cannot be queued is either refused or missing from the recording, and RTMP, SRT and WHIP publishers cannot
+send it again. Native publishers could stay and upload the skipped segments, but the move is also what relieves a thread that is too slow for good; without it
+they would lose recordings once their backlogs are full. That was not built.
+
+**Test.** `KnownIssueStarvedActorInterruptsNoLiveStream`.
