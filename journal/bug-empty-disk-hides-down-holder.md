@@ -11,8 +11,10 @@ reported that nothing depended on the other holder.
 its repair, or until a node knows a repair report about the pair. Listings and a rebuild of the index treat a silent, unconfirmed store like a silent pair.
 
 **Cost.** The request `CheckRefill`, once to each site at a node's first start, and the metadata key `storage/1/refill`. Without a quorum, a disk that is
-replaced while a store of another region is down and unrepaired fails all listings until that store returns or leaves the topology. The upgrade of
-a store without segments looks like such a replacement.
+replaced while a store of another region is down and unrepaired fails all listings until that store returns or leaves the topology.
+
+**Failed attempt.** A directory without a manifest first counted as new, so the upgrade of a store without segments looked like a replacement, and
+`test_upgrade_reveals_recording_that_last_release_hides` failed in one run of ten. Only a missing directory counts now.
 
 **Still open.** A restored backup or a corrupt copy is no empty disk (`KnownIssueOmitsNoSegmentOfAStaleAndADownHolderWithoutQuorum`).
 Comparing boot ids with the peers would find most backups, but would take each rollback to an older release for one.

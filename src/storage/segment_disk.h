@@ -75,7 +75,7 @@ class SegmentDisk {
   /// Frees the space. A crash may undo it.
   virtual void erase_segments(std::vector<DiskRange> ranges) = 0;
 
-  /// True if the scan found no sign of an earlier boot.
+  /// True if no earlier boot, of any release, has used the disk.
   [[nodiscard]] virtual bool is_new() const = 0;
 
   /// False while the disk is full, failing or hung.

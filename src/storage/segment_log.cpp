@@ -153,7 +153,6 @@ class SegmentLog final : public SegmentDisk {
     Records records;
     std::deque<std::future<storage::LogScan>> scans;
     const auto manifest = storage::read_manifest(directory_);
-    is_new_ = !manifest && files_.empty();
     storage::Manifest adopted_salts;
     const auto find_salt = [&](uint64_t number) {
       return manifest && manifest->contains(number) ? std::optional(manifest->at(number))
@@ -470,7 +469,7 @@ class SegmentLog final : public SegmentDisk {
   DamageReport& damage_report_;
   const PostCompletion post_;
   FailureCallback failure_callback_;
-  bool is_new_ = false;
+  const bool is_new_ = !std::filesystem::exists(directory_);
   std::atomic<bool> is_writable_ = true;
   /// Of the writer thread's current operation.
   std::atomic<SteadyTime> operation_deadline_ = SteadyTime::max();

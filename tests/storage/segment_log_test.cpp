@@ -304,6 +304,14 @@ TEST_F(SegmentLogTest, IsNotWritableWhileAWriteHangs) {
   log.reset();
 }
 
+TEST_F(SegmentLogTest, EmptyDirectoryOfAnOlderReleaseIsNotNew) {
+  reopen_log();
+  EXPECT_TRUE(log->is_new());
+  std::filesystem::remove(directory / "manifest");
+  reopen_log();
+  EXPECT_FALSE(log->is_new());
+}
+
 TEST_F(SegmentLogTest, ChecksTheFreeSpaceWithoutAWrite) {
   reopen_log();
   ASSERT_TRUE(log->is_writable());
