@@ -8,7 +8,6 @@ off since the broadcast's start.
 **Fix.** It now abstains, and votes once the edge reports another registrar's vote. The edge rejects the claim when the abstentions
 intersect every quorum. An ended broadcast is still refused, because every quorum has a member that knows of the end.
 
-**Cost.** One more round trip in that case. A 0.3.0 edge takes the abstention for `unavailable`. A 0.2.0 registrar still ignores
-that the token has expired; only its upgrade changes that.
+**Cost.** One more round trip in that case. A 0.3.0 edge takes the abstention for `unavailable`.
 
 **Test.** `ExpiredTokenFailoverTest.FailsOverThroughARegistrarThatMissedTheBroadcast`.

@@ -25,3 +25,5 @@ datagrams. `test_node_with_contradicting_site_ids_gets_no_link` shows the refusa
 for a site that replaces another.
 
 **Not fixed.** A relay of 5e72855 takes ids from positions. If sites are removed or reordered while it runs, nothing in a later release can correct it.
+It reads no message about ids, and upgraded nodes that followed its shift would misread their stored holder sets. The expected failure is
+`test_site_is_removed_while_oldest_release_runs`.

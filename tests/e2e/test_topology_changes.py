@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+import time
 import tomllib
 import urllib.request
 
@@ -133,6 +134,28 @@ def test_site_is_removed_after_an_upgrade(deployment, write_mesh, released_binar
         path = deployment.get_data_directory(name) / "site-ids.toml"
         ids = {site["name"]: site["id"] for site in tomllib.loads(path.read_text())["sites"]}
         assert (ids["sin"], ids["fra"], ids["lon"]) == (0, 2, 3)
+
+
+class SiteIdMismatchError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=SiteIdMismatchError, reason="0.2.0 takes ids from positions")
+def test_site_is_removed_while_oldest_release_runs(deployment, write_mesh, released_binary):
+    write_mesh("sin", "cgk", "fra", "lon")
+    deployment.start_node("sin", binary=released_binary)
+    start_nodes(deployment, "cgk", "fra", "lon")
+    deployment.stop_node("cgk")
+    write_mesh("sin", "fra", "lon")
+    deployment.reload_nodes()
+
+    network_url = deployment.relays["sin"].get_http_url("admin") + "/v1/network"
+    deadline = time.monotonic() + 20
+    while time.monotonic() < deadline:
+        for site in fetch_json(network_url)["sites"]:
+            if not site["nodes"][0]["alive"]:
+                raise SiteIdMismatchError(f"sin does not reach {site['name']}")
+        time.sleep(0.1)
 
 
 def test_damaged_site_ids_are_replaced_by_those_of_the_peers(deployment, write_mesh, wait_until):
