@@ -1,6 +1,13 @@
 #include "client/replay_reader.h"
 
 namespace zephyr {
+namespace {
+
+std::unexpected<Error> make_missing_error() {
+  return make_error("no reachable store has a copy of the segment");
+}
+
+}  // namespace
 
 ReplayReader::ReplayReader(Client& client, StreamName name, EdgeList edges,
                            ReplayListener& listener, ReplayConfig config)
@@ -21,7 +28,7 @@ void ReplayReader::send_request(const std::string& address, TimePoint now) {
   request_timer_.set_expiry(now + config_.request_timeout);
   tried_addresses_.insert(address);
   proto::native::ClientMessage message;
-  if (segments_) {
+  if (segments_ && relisting_ != Relisting::requested) {
     message.mutable_fetch_segment()->set_stream(name_.get_text());
     message.mutable_fetch_segment()->set_token(config_.token);
     to_proto((*segments_)[next_index_].id, message.mutable_fetch_segment()->mutable_key());
@@ -33,12 +40,18 @@ void ReplayReader::send_request(const std::string& address, TimePoint now) {
 }
 
 void ReplayReader::handle_control(const proto::native::EdgeMessage& message, TimePoint now) {
-  if (is_rejection(message)) {
+  // An older edge rejects a grant for a listing.
+  if (is_rejection(message) && relisting_ != Relisting::requested) {
     close_request();
     listener_.handle_finish(
         make_error("replay of {} was rejected: {}", name_.get_text(), message.closed().detail()));
   } else if (message.has_closed()) {
+    if (segments_ && relisting_ == Relisting::unneeded) {
+      relisting_ = Relisting::due;
+    }
     handle_edge_failure({message.closed().detail()}, now);
+  } else if (message.has_segment_list() && relisting_ == Relisting::requested) {
+    handle_relisting(message.segment_list(), now);
   } else if (message.has_segment_list() && !segments_) {
     if (!message.segment_list().grant().empty()) {
       config_.token = message.segment_list().grant();
@@ -49,6 +62,31 @@ void ReplayReader::handle_control(const proto::native::EdgeMessage& message, Tim
                             entry.size_bytes()});
       is_missing_.push_back(entry.is_missing());
     }
+    start_next_request(now);
+  }
+}
+
+void ReplayReader::handle_relisting(const proto::native::SegmentList& list, TimePoint now) {
+  const auto get_id = [this](const proto::native::SegmentList::Entry& entry) {
+    return from_proto(name_.get_id(), entry.key());
+  };
+  const size_t first_index = next_index_;
+  for (; next_index_ < segments_->size(); ++next_index_) {
+    const SegmentInfo& info = (*segments_)[next_index_];
+    const auto entry = std::ranges::lower_bound(list.entries(), info.id, {}, get_id);
+    if (entry == list.entries().end() || get_id(*entry) != info.id) {
+      listener_.handle_segment(
+          info, make_error("the segment is no longer listed: it has expired, or its only store is "
+                           "unreachable"));
+    } else if (entry->is_missing()) {
+      listener_.handle_segment(info, make_missing_error());
+    } else {
+      break;
+    }
+  }
+  if (next_index_ == first_index) {
+    handle_edge_failure(fetch_error_, now);
+  } else {
     start_next_request(now);
   }
 }
@@ -107,10 +145,18 @@ bool ReplayReader::has_untried_edge(TimePoint now) const {
 void ReplayReader::handle_edge_failure(const Error& error, TimePoint now) {
   close_request();
   first_failure_time_ = first_failure_time_.value_or(now);
-  if (now - *first_failure_time_ < config_.retry_period || has_untried_edge(now)) {
+  if (relisting_ == Relisting::requested) {
+    relisting_ = Relisting::finished;
+  } else {
+    fetch_error_ = error;
+  }
+  if (relisting_ == Relisting::due && !has_untried_edge(now)) {
+    relisting_ = Relisting::requested;
+    selector_.connect_best_edge(now);
+  } else if (now - *first_failure_time_ < config_.retry_period || has_untried_edge(now)) {
     selector_.connect_next_edge(now);
   } else if (segments_) {
-    listener_.handle_segment((*segments_)[next_index_++], std::unexpected(error));
+    listener_.handle_segment((*segments_)[next_index_++], std::unexpected(fetch_error_));
     start_next_request(now);
   } else {
     listener_.handle_finish(
@@ -121,11 +167,11 @@ void ReplayReader::handle_edge_failure(const Error& error, TimePoint now) {
 void ReplayReader::start_next_request(TimePoint now) {
   close_request();
   first_failure_time_.reset();
+  relisting_ = Relisting::unneeded;
   tried_addresses_.clear();
   selector_.record_success();
   for (; next_index_ < segments_->size() && is_missing_[next_index_]; ++next_index_) {
-    listener_.handle_segment((*segments_)[next_index_],
-                             make_error("no reachable store has a copy of the segment"));
+    listener_.handle_segment((*segments_)[next_index_], make_missing_error());
   }
   if (next_index_ < segments_->size()) {
     selector_.connect_best_edge(now);

@@ -37,11 +37,17 @@ class ReplayReader final : private ChannelListener {
   void start_replay(TimePoint now);
 
  private:
+  /// Only a listing tells an expired segment from an unreachable one, so a segment that an edge
+  /// has refused causes one more.
+  enum class Relisting : uint8_t { unneeded, due, requested, finished };
+
   void handle_control(const proto::native::EdgeMessage& message, TimePoint now) override;
   Result<void> handle_data(const NativeMessage& message, TimePoint now) override;
   void handle_edge_failure(const Error& error, TimePoint now) override;
   void handle_edge_unavailable(const std::string& alternate_address, TimePoint now) override;
 
+  /// Skips the current segment and its direct successors as far as `list` has no copy of them.
+  void handle_relisting(const proto::native::SegmentList& list, TimePoint now);
   void check_progress(TimePoint now);
   [[nodiscard]] bool has_untried_edge(TimePoint now) const;
   void send_request(const std::string& address, TimePoint now);
@@ -62,6 +68,9 @@ class ReplayReader final : private ChannelListener {
   size_t next_index_ = 0;
   Bytes received_;
   std::optional<TimePoint> first_failure_time_;
+  Relisting relisting_ = Relisting::unneeded;
+  /// The last failure of a request other than the relisting.
+  Error fetch_error_;
   /// The edges that were asked for the current listing or segment.
   std::set<std::string> tried_addresses_;
 };

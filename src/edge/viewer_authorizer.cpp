@@ -41,14 +41,6 @@ std::string ViewerAuthorizer::create_play_grant(const StreamName& name,
       credential, name, {TokenScope::play, clock_.get_wall_time() + play_grant_lifetime});
 }
 
-Result<void> ViewerAuthorizer::authorize_replay(const StreamName& name, std::string_view token) {
-  if (config_.token_verifier == nullptr) {
-    return {};
-  }
-  return count_viewer_refusal(config_.token_verifier->verify_token(token, TokenScope::replay, name,
-                                                                   clock_.get_wall_time()));
-}
-
 Result<void> ViewerAuthorizer::authorize_replay(const StreamName& name, std::string_view credential,
                                                 std::optional<GenerationRange> generations) {
   if (config_.token_verifier == nullptr) {

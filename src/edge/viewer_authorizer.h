@@ -26,9 +26,8 @@ class ViewerAuthorizer {
   /// `play_grant_lifetime`. Empty if none is needed.
   [[nodiscard]] std::string create_play_grant(const StreamName& name,
                                               std::string_view credential) const;
-  /// Adapters call this before they answer with the result of `list_segments`.
-  Result<void> authorize_replay(const StreamName& name, std::string_view token);
-  /// Adapters call this before `fetch_segment`. `credential` is a replay token or a replay grant.
+  /// Adapters call this before `list_segments` and `fetch_segment`. `credential` is a replay token
+  /// or a replay grant.
   /// Without `generations`, the caller applies `find_replay_grant_generations`.
   Result<void> authorize_replay(const StreamName& name, std::string_view credential,
                                 std::optional<GenerationRange> generations);

@@ -419,7 +419,7 @@ std::expected<void, PublisherClosed> NativeSession::start_request(ChannelId chan
       is_fetch ? worker_.get_authorizer().authorize_replay(
                      *name, fetch.token(),
                      GenerationRange{fetch.key().generation(), fetch.key().generation()})
-               : worker_.get_authorizer().authorize_replay(*name, listing.token());
+               : worker_.get_authorizer().authorize_replay(*name, listing.token(), std::nullopt);
   if (!authorization) {
     return make_refusal(CloseReason::rejected, authorization.error().message);
   }
@@ -470,7 +470,14 @@ void NativeSession::send_listing(ChannelId channel, const StreamName& name, std:
                              &SegmentInfo::id);
   EdgeMessage reply;
   proto::native::SegmentList& list = *reply.mutable_segment_list();
-  list.set_grant(worker_.get_authorizer().create_replay_grant(name, token, segments));
+  // A grant lists only its own broadcasts, and is never renewed.
+  if (const auto generations = worker_.get_authorizer().find_replay_grant_generations(token)) {
+    std::erase_if(segments, [&](const SegmentInfo& info) {
+      return !generations->contains(info.id.generation);
+    });
+  } else {
+    list.set_grant(worker_.get_authorizer().create_replay_grant(name, token, segments));
+  }
   for (const SegmentInfo& info : segments) {
     proto::native::SegmentList::Entry& entry = *list.add_entries();
     to_proto(info.id, entry.mutable_key());

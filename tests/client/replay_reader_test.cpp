@@ -19,9 +19,9 @@ class ReplayReaderTest : public ScriptedEdgeTest, private ReplayListener {
 
   ReplayListener& get_listener() { return *this; }
 
-  void send_list(uint32_t segment_count) {
+  void send_list(uint32_t end_index, uint32_t first_index = 0) {
     send_control("a", [&](auto& message) {
-      for (uint32_t index = 0; index < segment_count; ++index) {
+      for (uint32_t index = first_index; index < end_index; ++index) {
         message.mutable_segment_list()->add_entries()->mutable_key()->set_index(index);
       }
     });
@@ -41,6 +41,11 @@ class ReplayReaderTest : public ScriptedEdgeTest, private ReplayListener {
   void send_segment(const std::string& address, uint32_t index, bool is_corrupt = false) {
     send_bytes(address, encode_reply(address, index, is_corrupt));
     advance_time();
+  }
+
+  void refuse_at_every_edge() {
+    send_closed("a", CloseReason::unavailable);
+    send_closed("b", CloseReason::unavailable);
   }
 
   std::vector<std::string> events;
@@ -84,6 +89,37 @@ TEST_F(ReplayReaderTest, ReportsMissingSegmentsAtOnceAndFetchesTheRest) {
   send_segment("a", 1);
   EXPECT_THAT(events, ElementsAre(HasSubstr("no reachable store"), "1",
                                   HasSubstr("no reachable store"), "finished"));
+}
+
+TEST_F(ReplayReaderTest, SkipsAllExpiredSegmentsAfterOneListing) {
+  send_list(4);
+  refuse_at_every_edge();
+  ASSERT_TRUE(edges["a"].requests.back().has_list_segments());
+  send_list(9, 2);
+  send_segment("a", 2);
+  send_segment("a", 3);
+  EXPECT_THAT(events,
+              ElementsAre(HasSubstr("expired"), HasSubstr("expired"), "2", "3", "finished"));
+}
+
+TEST_F(ReplayReaderTest, RetriesSegmentThatIsStillListed) {
+  send_list(1);
+  refuse_at_every_edge();
+  ASSERT_TRUE(edges["a"].requests.back().has_list_segments());
+  send_list(1);
+  advance_time(client.get_config().retry_delay);
+  send_segment("b", 0);
+  EXPECT_THAT(events, ElementsAre("0", "finished"));
+}
+
+TEST_F(ReplayReaderTest, RetriesSegmentIfOlderEdgeRejectsGrantForListing) {
+  send_list(1);
+  refuse_at_every_edge();
+  ASSERT_TRUE(edges["a"].requests.back().has_list_segments());
+  send_closed("a", CloseReason::rejected);
+  advance_time(client.get_config().retry_delay);
+  send_segment("b", 0);
+  EXPECT_THAT(events, ElementsAre("0", "finished"));
 }
 
 TEST_F(ReplayReaderTest, AcceptsListOfOver16MiB) {

@@ -13,6 +13,7 @@ import urllib.request
 import pytest
 from http_tools import count_durable_segments, fetch_status, fetch_url, read_metrics
 from media_tools import FFMPEG, decode_video
+from native_client import NativeClient, native
 from replay_tools import fetch_playlist, list_segment_urls, sum_durations, wait_for_end
 from scripted_broadcast import ScriptedPublisher, encode_packets
 
@@ -64,6 +65,13 @@ def test_started_replay_outlasts_token_but_not_its_broadcast(
         reload_url.replace(STREAM, "other", 1),
     ):
         assert fetch_status(forbidden_url) == 403, forbidden_url
+
+    with contextlib.closing(NativeClient(cluster.get_node("cgk")["native_address"])) as client:
+        client.open_channel(native.LIST, STREAM.encode(), grant.encode())
+        listing = client.receive_reply(native.SEGMENT_LIST)
+    generations = {entry.get_message(1).get_integer(1) for entry in listing.list_messages(1)}
+    assert len(generations) == 1 and int(later_id.partition("-")[0]) not in generations
+    assert not listing.get_bytes(2), "a grant must not be renewed"
 
 
 def encode_field(number, content):
