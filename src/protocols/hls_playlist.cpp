@@ -220,7 +220,8 @@ std::optional<HlsPlaylistPin> create_playlist_pin(std::span<const SegmentInfo> s
       .discontinuity_sequence = count_discontinuities(entries),
       .is_transport_stream = plan.is_transport_stream,
       .has_track = {anchor.tracks.video.has_value(), anchor.tracks.audio.has_value()},
-      .gaps = list_pinned_gaps(segments)};
+      .gaps = list_pinned_gaps(segments),
+      .gap_digests = format_gap_digests(segments)};
 }
 
 }  // namespace zephyr

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "protocols/hls_timeline.h"
+#include "wire/crc32c.h"
 #include "wire/segment_format.h"
 
 namespace zephyr {
@@ -11,6 +12,9 @@ namespace {
 
 /// About 1 kB of a URL. An older gap is rarely filled.
 constexpr size_t max_pinned_gap_count = 16;
+/// At most 2 kB of a URL.
+constexpr size_t max_digest_count = 512;
+constexpr size_t digest_length = 4;
 constexpr size_t max_served_gap_count = 64;
 /// Beyond this, the oldest pin's gaps are forgotten.
 constexpr size_t max_pin_count = 4096;
@@ -26,6 +30,11 @@ std::vector<HlsPlaylistGap> list_gaps(std::span<const SegmentInfo> segments, siz
   return gaps;
 }
 
+std::string format_gap_digest(const HlsPlaylistGap& gap) {
+  const uint32_t checksum = compute_crc32c(to_byte_span(format_playlist_gaps({&gap, 1})));
+  return fmt::format("{:08x}", checksum).substr(0, digest_length);
+}
+
 void erase_gap_segments(std::span<const HlsPlaylistGap> gaps, const SegmentId& anchor_id,
                         std::vector<SegmentInfo>& segments) {
   for (const auto& [previous_id, next_id] : gaps) {
@@ -37,7 +46,30 @@ void erase_gap_segments(std::span<const HlsPlaylistGap> gaps, const SegmentId& a
   }
 }
 
+/// A playlist can lose entries only at its start (RFC 8216, 6.2.2), but each store has its own
+/// retention. Erases the segments before the newest gap that `digests` does not have.
+void erase_before_new_gap(std::string_view digests, const SegmentId& anchor_id,
+                          std::vector<SegmentInfo>& segments) {
+  const auto end = std::ranges::upper_bound(segments, anchor_id, {}, &SegmentInfo::id);
+  for (const HlsPlaylistGap& gap : list_gaps({segments.begin(), end}, max_digest_count)) {
+    if (!digests.starts_with(format_gap_digest(gap))) {
+      segments.erase(segments.begin(),
+                     std::ranges::lower_bound(segments, gap.next_id, {}, &SegmentInfo::id));
+      return;
+    }
+    digests.remove_prefix(digest_length);
+  }
+}
+
 }  // namespace
+
+std::string format_gap_digests(std::span<const SegmentInfo> segments) {
+  std::string digests;
+  for (const HlsPlaylistGap& gap : list_gaps(segments, max_digest_count)) {
+    digests += format_gap_digest(gap);
+  }
+  return digests;
+}
 
 std::vector<HlsPlaylistGap> list_pinned_gaps(std::span<const SegmentInfo> segments) {
   return list_gaps(segments, max_pinned_gap_count);
@@ -76,6 +108,9 @@ void HlsServedGaps::remove_late_segments(const HlsPlaylistPin& pin,
                  std::ranges::lower_bound(segments, std::min(pin.first_id, pin.anchor_id), {},
                                           &SegmentInfo::id));
   erase_gap_segments(pin.gaps, pin.anchor_id, segments);
+  if (pin.gap_digests) {
+    erase_before_new_gap(*pin.gap_digests, pin.anchor_id, segments);
+  }
   const Key key{pin.anchor_id.stream, format_playlist_pin(pin) + format_playlist_gaps(pin.gaps)};
   const std::scoped_lock lock(mutex_);
   if (const auto entry = gaps_.find(key); entry != gaps_.end()) {

@@ -15,6 +15,10 @@ namespace zephyr {
 /// Returns the newest gaps of `segments`, as many as a URL carries.
 std::vector<HlsPlaylistGap> list_pinned_gaps(std::span<const SegmentInfo> segments);
 
+/// Identifies many more gaps of `segments`, newest first, so that an edge can tell them from one
+/// that a deletion has opened since. The result needs no percent-encoding in a query.
+std::string format_gap_digests(std::span<const SegmentInfo> segments);
+
 /// The result needs no percent-encoding in a query.
 std::string format_playlist_gaps(std::span<const HlsPlaylistGap> gaps);
 std::optional<std::vector<HlsPlaylistGap>> parse_playlist_gaps(StreamId stream,
@@ -24,8 +28,9 @@ std::optional<std::vector<HlsPlaylistGap>> parse_playlist_gaps(StreamId stream,
 /// Thread-safe.
 class HlsServedGaps {
  public:
-  /// Removes from `segments` what the playlist of `pin` has skipped, and records the gaps that
-  /// remain. `segments` are in id order and contain the anchor of `pin`.
+  /// Removes from `segments` what the playlist of `pin` has skipped and what precedes a deleted
+  /// segment, and records the gaps that remain. `segments` are in id order and contain the anchor
+  /// of `pin`.
   void remove_late_segments(const HlsPlaylistPin& pin, std::vector<SegmentInfo>& segments);
 
  private:

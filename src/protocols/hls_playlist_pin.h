@@ -29,6 +29,8 @@ struct HlsPlaylistPin {
   TrackMap<bool> has_track;
   /// In a query parameter of their own, which earlier releases ignore; see `hls_playlist_gaps.h`.
   std::vector<HlsPlaylistGap> gaps;
+  /// The result of `format_gap_digests`, in another parameter. Empty in an earlier release's pin.
+  std::optional<std::string> gap_digests;
 };
 
 /// The result needs no percent-encoding in a query.

@@ -125,6 +125,9 @@ HttpResponse make_redirect(const PlaylistInput& input, const std::optional<HlsPl
   if (pin && !pin->gaps.empty()) {
     parameters.push_back("gaps=" + format_playlist_gaps(pin->gaps));
   }
+  if (pin && pin->gap_digests) {
+    parameters.push_back("digests=" + encode_url_component(*pin->gap_digests));
+  }
   if (!input.grant.empty()) {
     parameters.push_back("token=" + encode_url_component(input.grant));
   }
@@ -189,6 +192,7 @@ class PlaylistRequest final : public ReplayRequest {
         return;
       }
       pin_->gaps = *gaps;
+      pin_->gap_digests = find_query_parameter(target, "digests");
     }
     if (check_authorization(std::nullopt)) {
       request_listing();

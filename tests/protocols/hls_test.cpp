@@ -295,6 +295,47 @@ TEST(HlsPlaylistTest, PinnedEntriesOutlastDeletionOfEarlierSegments) {
   }
 }
 
+/// The entries that an edge without state serves for `pin` once `[first, end)` has been deleted.
+std::map<int, std::string> list_entries_after_deletion(const HlsPlaylistPin& pin,
+                                                       std::vector<SegmentInfo> segments,
+                                                       ptrdiff_t first, ptrdiff_t end) {
+  segments.erase(segments.begin() + first, segments.begin() + end);
+  HlsServedGaps().remove_late_segments(pin, segments);
+  return parse_entries(format_hls_playlist(segments, true, "", pin).value());
+}
+
+TEST(HlsPlaylistTest, PinnedEntriesOutlastDeletionInTheMiddle) {
+  for (const int session_count : {1, 3, 20}) {
+    Recording recording;
+    for (int session = 0; session < session_count; ++session) {
+      recording.start_session();
+      recording.add_frames(6s, true, true);
+    }
+    recording.add_frames(10s, true, true);
+    const std::vector<SegmentInfo>& segments = recording.segments;
+    const HlsPlaylistPin pin = create_playlist_pin(segments).value();
+    const auto expected = list_entries_after_deletion(pin, segments, 0, 0);
+    ASSERT_EQ(expected.size(), segments.size() - 1);
+    for (ptrdiff_t end = 1; end + 3 < std::ssize(segments); ++end) {
+      for (ptrdiff_t first = std::max<ptrdiff_t>(end - 4, 0); first < end; ++first) {
+        const auto entries = list_entries_after_deletion(pin, segments, first, end);
+        ASSERT_THAT(entries, testing::IsSubsetOf(expected)) << first << " to " << end;
+        ASSERT_EQ(std::ssize(entries), std::ssize(expected) - end - 1);
+      }
+    }
+  }
+}
+
+TEST(HlsPlaylistTest, KnownIssuePinnedEntriesOutlastDeletionAfterTheAnchor) {
+  Recording recording;
+  recording.add_frames(6s, true, true);
+  const HlsPlaylistPin pin = create_playlist_pin(recording.segments).value();
+  recording.add_frames(14s, true, true);
+  const auto expected = list_entries_after_deletion(pin, recording.segments, 0, 0);
+  const auto entries = list_entries_after_deletion(pin, recording.segments, 5, 6);
+  expect_known_issue([&] { EXPECT_THAT(entries, testing::IsSubsetOf(expected)); });
+}
+
 TEST(HlsPlaylistTest, PinnedEntriesOutlastLateSegments) {
   Recording recording;
   for (int session = 0; session < 2; ++session) {
