@@ -21,8 +21,10 @@ constexpr Duration min_keyframe_request_interval = 1s;
 constexpr Duration drain_end_margin = 500ms;
 /// The longest usual keyframe interval.
 constexpr Duration max_keyframe_wait = 10s;
-/// After this time, held frames go to the old session while they are still within their deadline.
+/// This long after the claim, held frames go to the old session, unless it is superseded.
 constexpr Duration max_hold_duration = 400ms;
+/// With `max_hold_duration`, this leaves the held frames within their deadline.
+constexpr Duration max_claim_delay = 200ms;
 
 /// Identifies a dropped frame; the `MessageTraits::tag`.
 struct FrameTag {
@@ -134,7 +136,8 @@ Publisher::Publisher(Client& client, StreamName name, EdgeList edges, PublisherL
                     }),
       backfill_timer_(client, std::bind_front(&Publisher::advance_backfill, this)),
       handover_timer_(client, std::bind_front(&Publisher::start_handover, this)),
-      hold_timer_(client, std::bind_front(&Publisher::release_held_frames, this)),
+      claim_timer_(client, std::bind_front(&Publisher::send_delayed_claim, this)),
+      hold_timer_(client, std::bind_front(&Publisher::handle_hold_timeout, this)),
       backlog_(config_.segments),
       policy_({config_.max_bitrate_bps, config_.uplink_allowance, config_.max_send_backlog}) {}
 
@@ -182,6 +185,12 @@ void Publisher::start_session(const std::string& address, TimePoint now) {
   accept_timer_.set_expiry(now + config_.accept_timeout);
   listener_.handle_attempt_start(current_->attempt, address, now);
   update_state(now);
+  claim_timer_.cancel_expiry();
+  if (const Duration delay = compute_claim_delay(now); delay >= Client::tick_interval) {
+    claim_timer_.set_expiry(now + delay);
+    hold_timer_.set_expiry(held_frames_.front().time + delay + max_hold_duration);
+    return;
+  }
   if (!ticket_.empty()) {
     send_claim(*current_);
     return;
@@ -190,6 +199,24 @@ void Publisher::start_session(const std::string& address, TimePoint now) {
   message.mutable_request_ticket()->set_stream(name_.get_text());
   message.mutable_request_ticket()->set_token(config_.token);
   current_->channel.send_control(message);
+}
+
+Duration Publisher::compute_claim_delay(TimePoint now) const {
+  Session* const previous = find_sending_session();
+  if (held_frames_.empty() || previous == nullptr) {
+    return {};
+  }
+  const Duration lead = previous->get_uplink(now).estimate_path(now).queue_delay +
+                        (previous->channel.get_clock().get_round_trip_time() -
+                         current_->channel.get_clock().get_round_trip_time()) /
+                            2;
+  return held_frames_.front().time + std::min(lead, max_claim_delay) - now;
+}
+
+void Publisher::send_delayed_claim(TimePoint /*now*/) {
+  if (current_ != nullptr) {
+    send_claim(*current_);
+  }
 }
 
 void Publisher::send_claim(Session& session) {
@@ -323,6 +350,16 @@ void Publisher::start_handover(TimePoint now) {
   }
 }
 
+void Publisher::handle_hold_timeout(TimePoint now) {
+  // Only the next session can carry the frames, and its video must start with their keyframe.
+  if (const TimePoint deadline = held_frames_.front().time + config_.accept_timeout;
+      find_sending_session() == nullptr && now < deadline) {
+    hold_timer_.set_expiry(deadline);
+  } else {
+    release_held_frames(now);
+  }
+}
+
 void Publisher::release_held_frames(TimePoint now) {
   hold_timer_.cancel_expiry();
   for (InputFrame& input : std::exchange(held_frames_, {})) {
@@ -386,15 +423,15 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
                                current_->handover_time && held_frames_.empty() &&
                                get_message_kind(frame) == MessageKind::keyframe &&
                                selector_.has_healthy_alternative(now) && !awaits_next_edge(now);
-  if (starts_handover) {
-    start_handover(now);
-    hold_timer_.set_expiry(now + max_hold_duration);
-  }
   InputFrame input{std::move(frame), now, is_last_frame};
   if (starts_handover || !held_frames_.empty()) {
     held_frames_.push_back(std::move(input));
   } else {
     process_frame(std::move(input), now);
+  }
+  if (starts_handover) {
+    hold_timer_.set_expiry(now + max_hold_duration);
+    start_handover(now);
   }
   return {};
 }

@@ -131,6 +131,10 @@ class Publisher {
   void start_session(const std::string& address, TimePoint now);
   /// True if the current attempt waits for its acceptance on a working connection to `address`.
   [[nodiscard]] bool is_claiming_at(const std::string& address) const;
+  /// How long the current session's claim must wait in a handover at a keyframe, so that the frames
+  /// before that keyframe reach their edge first.
+  [[nodiscard]] Duration compute_claim_delay(TimePoint now) const;
+  void send_delayed_claim(TimePoint now);
   void send_claim(Session& session);
   void handle_control(Session& session, const proto::native::EdgeMessage& message, TimePoint now);
   void handle_accepted(Session& session, const proto::native::Accepted& accepted, TimePoint now);
@@ -141,6 +145,7 @@ class Publisher {
   void start_handover(TimePoint now);
   /// The next edge is still connecting, and the drain leaves time for another keyframe.
   [[nodiscard]] bool awaits_next_edge(TimePoint now) const;
+  void handle_hold_timeout(TimePoint now);
   void release_held_frames(TimePoint now);
   void retire_current_session(HandoverMode mode);
   void remove_session(Session& session, const Error& cause);
@@ -174,6 +179,7 @@ class Publisher {
   ClientTimer backfill_timer_;
   /// Ends the wait for a keyframe at a draining edge.
   ClientTimer handover_timer_;
+  ClientTimer claim_timer_;
   ClientTimer hold_timer_;
   /// The keyframe that started a handover and the frames after it, until the new session's
   /// acceptance.

@@ -474,5 +474,39 @@ TEST_F(PublisherTest, SendsHeldFramesToDrainingEdgeIfClaimIsSlow) {
   EXPECT_EQ(edges["a"].frames.size(), sent_frames.size());
 }
 
+TEST_F(PublisherTest, HoldsFramesUntilSlowAcceptanceOnceDrainingEdgeIsSuperseded) {
+  start_live_publisher({.changes_edge_at_keyframe = true});
+  send_frames(frames_per_segment - 1);
+  start_draining("a", "", 3s);
+  send_frames(3);
+  send_closed("a", CloseReason::superseded);
+  send_frames(4);
+  accept_claim("b");
+  send_frames(1);
+  ASSERT_EQ(edges["b"].frames.size(), 7);
+  EXPECT_TRUE(edges["b"].frames.front().media.is_keyframe);
+}
+
+TEST_F(PublisherTest, HoldsNoFrameBeyondAcceptTimeout) {
+  start_live_publisher({.changes_edge_at_keyframe = true, .accept_timeout = 1s});
+  send_frames(frames_per_segment - 1);
+  start_draining("a", "", 3s);
+  send_frames(3);
+  send_closed("a", CloseReason::superseded);
+  send_frames(12);
+  EXPECT_EQ(publisher->get_status().video.frame_count, sent_frames.size());
+}
+
+TEST_F(PublisherTest, ClaimDoesNotOvertakeFramesToDistantDrainingEdge) {
+  edges["a"].round_trip_time = 300ms;
+  start_live_publisher({.changes_edge_at_keyframe = true});
+  send_frames(frames_per_segment - 1);
+  start_draining("a", "", 3s);
+  send_frames(2);
+  EXPECT_THAT(edges["b"].requests, IsEmpty());
+  send_frames(1);
+  EXPECT_TRUE(edges["b"].requests.at(0).has_claim());
+}
+
 }  // namespace
 }  // namespace zephyr

@@ -29,6 +29,8 @@ struct ScriptedEdge {
   bool is_unreachable = false;
   /// A new connection completes after this time.
   Duration handshake_duration{};
+  /// The pongs report this round trip, although every message arrives at once.
+  Duration round_trip_time{};
   /// The edge reads this much in each half tick, and sends heartbeats if that leaves a queue.
   size_t max_read_bytes = SIZE_MAX;
 
@@ -182,9 +184,12 @@ class ScriptedEdgeTest : public testing::Test, private Transport {
                request->has_ping()) {
       ++edge.ping_count;
       const auto fill_pong = [&](auto& reply) {
-        reply.mutable_pong()->set_client_time(request->ping().client_time());
+        reply.mutable_pong()->set_client_time(request->ping().client_time() -
+                                              edge.round_trip_time.count());
         reply.mutable_pong()->set_edge_time(
-            (now + ScriptedEdge::clock_offset).time_since_epoch().count());
+            (now + ScriptedEdge::clock_offset - edge.round_trip_time / 2)
+                .time_since_epoch()
+                .count());
       };
       send_control(address, fill_pong, connection_channel);
     } else if (message.channel != connection_channel) {
