@@ -82,6 +82,7 @@ void FlvViewerEncoder::write_configuration(const StreamFrame& frame, OutputBatch
   }
   if (tracks_.has_audio && current.audio_codec != Codec::mp3 && !current.audio_record.empty() &&
       current.audio_record != previous.audio_record) {
+    prepare_audio_record(frame, output);
     write_tag(FlvTagType::audio, timestamp_ms_,
               serialize_record(current.audio_codec, current.audio_record), output);
   }

@@ -37,6 +37,8 @@ class FlvViewerEncoder : public ViewerEncoder {
 
   /// Called once, before the tags of `first_frame`.
   virtual void write_start(const Frame& /*first_frame*/, OutputBatch& /*output*/) {}
+  /// Called before the audio record of `frame` is written.
+  virtual void prepare_audio_record(const StreamFrame& /*frame*/, OutputBatch& /*output*/) {}
   virtual void write_tag(FlvTagType type, uint32_t timestamp_ms, ByteSpan body,
                          OutputBatch& output) = 0;
   /// Writes the tag whose body is `serialize_media_header(frame)` and the payload.

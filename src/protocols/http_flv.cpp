@@ -4,6 +4,7 @@
 
 #include "edge/worker.h"
 #include "protocols/flv_file_encoder.h"
+#include "protocols/flv_silence_generator.h"
 #include "protocols/http_admission.h"
 #include "protocols/recovery_point.h"
 #include "protocols/user_agent.h"
@@ -22,7 +23,9 @@ constexpr Duration close_margin = 10ms;
 class HttpFlvViewer final : public FlvFileEncoder,
                             public std::enable_shared_from_this<HttpFlvViewer> {
  public:
-  using FlvFileEncoder::FlvFileEncoder;
+  HttpFlvViewer(Connection* connection, bool plays_opus, bool is_browser)
+      : FlvFileEncoder(connection, plays_opus),
+        silence_(is_browser ? std::make_unique<FlvSilenceGenerator>() : nullptr) {}
 
   Result<void> subscribe_to_stream(const StreamName& name) {
     Connection& connection = get_connection();
@@ -84,6 +87,13 @@ class HttpFlvViewer final : public FlvFileEncoder,
   void write_media_tag(const StreamFrame& frame, uint32_t timestamp_ms,
                        OutputBatch& output) override {
     const MediaFrame& media = frame.frame->media;
+    if (silence_ && media.track == Track::audio) {
+      silence_->record_frame(
+          {.track = Track::audio, .configuration = frame.configuration, .payload = media.payload},
+          timestamp_ms);
+    } else if (silence_ && !get_tracks().has_audio) {
+      write_silence(silence_->fill_pause(timestamp_ms), output);
+    }
     const uint32_t tag_time_ms =
         media.track == Track::video ? select_video_timestamp(frame, timestamp_ms) : timestamp_ms;
     if (tag_time_ms != timestamp_ms) {
@@ -97,6 +107,18 @@ class HttpFlvViewer final : public FlvFileEncoder,
     write_or_hold(output, [&](OutputBatch& batch) {
       FlvFileEncoder::write_media_tag(frame, timestamp_ms, batch);
     });
+  }
+
+  void prepare_audio_record(const StreamFrame& frame, OutputBatch& output) override {
+    if (silence_) {
+      write_silence(silence_->create_transition(frame.configuration), output);
+    }
+  }
+
+  void write_silence(const std::vector<FlvSilenceGenerator::AudioTag>& tags, OutputBatch& output) {
+    for (const FlvSilenceGenerator::AudioTag& tag : tags) {
+      write_tag(FlvTagType::audio, tag.timestamp_ms, tag.body, output);
+    }
   }
 
   /// mpegts.js bridges an interval by extending the picture before it, but loses that picture at a
@@ -147,6 +169,8 @@ class HttpFlvViewer final : public FlvFileEncoder,
 
   std::unique_ptr<Subscription> subscription_;
   std::unique_ptr<HeldOutput> held_;
+  /// Null unless the viewer is a browser.
+  std::unique_ptr<FlvSilenceGenerator> silence_;
   bool has_started_ = false;
   /// These describe the last video frame.
   std::shared_ptr<const CodecConfiguration> video_configuration_;
@@ -170,9 +194,9 @@ void start_playback(HttpExchange& exchange, const std::vector<std::string>& capt
   if (!name || try_redirect_to_stream_edge(exchange, *name)) {
     return;
   }
+  const std::string_view user_agent = exchange.get_request()[boost::beast::http::field::user_agent];
   const auto viewer = std::make_shared<HttpFlvViewer>(
-      &exchange.get_connection(),
-      can_play_opus(exchange.get_request()[boost::beast::http::field::user_agent]));
+      &exchange.get_connection(), can_play_opus(user_agent), user_agent.starts_with("Mozilla/"));
   if (const auto result = viewer->subscribe_to_stream(*name); !result) {
     exchange.send_response(make_unavailable_response(exchange, result.error().message));
     return;
