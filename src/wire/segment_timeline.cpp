@@ -54,7 +54,9 @@ Duration estimate_next_decode_time(std::span<const MediaFrame> frames) {
 /// An encoder that reorders frames gives the first ones after a pause decode times from before it.
 /// This moves them to the end of the pause, so that the frame that lasts is the one on the screen.
 void delay_early_decode_times(std::vector<MediaFrame>& frames) {
-  constexpr Duration max_reordering_delay = 1s;
+  // A pyramid of B-frames delays the presentation by two frames, however long those last.
+  const Duration max_reordering_delay =
+      std::max<Duration>(1s, 3 * find_median_interval(frames, Track::video).value_or(0s));
   Duration next_presentation_time = Duration::max();
   Duration next_decode_time = estimate_next_decode_time(frames);
   for (MediaFrame& frame : std::views::reverse(frames)) {

@@ -3,6 +3,7 @@
 import collections
 import concurrent.futures
 import dataclasses
+import itertools
 import signal
 import subprocess
 import urllib.request
@@ -316,6 +317,20 @@ def test_boundary_between_reordered_frames_adds_no_time(start_cluster, wait_unti
     audio_times = copy_to_mp4(url, tmp_path / "copy.mp4")["audio"]
     duration_s = packets[-1].decode_time_s - packets[0].decode_time_s
     assert audio_times[-1] - audio_times[0] <= duration_s + TOLERANCE_S
+
+
+def test_reordered_frames_at_low_frame_rate_keep_their_decode_times(
+    start_cluster, browser, wait_until, tmp_path
+):
+    cluster = start_cluster("small")
+    case = Case(20, lambda encode: [encode(20, options="-vf fps=1 -preset veryfast -bf 3 -g 4")])
+    publish_case(cluster, STREAM, case, tmp_path)
+    url = cluster.get_replay_url("fra", STREAM)
+    wait_until(lambda: "#EXT-X-ENDLIST" in fetch_playlist(url))
+    packets = probe_media(url, "-select_streams", "v", "-show_packets")["packets"]
+    times_s = [float(packet["dts_time"]) for packet in packets if "dts_time" in packet]
+    assert {round(end - start, 1) for start, end in itertools.pairwise(times_s)} == {1}
+    assert play_with_hls_js(browser, url, None)["errors"] == []
 
 
 def test_every_segment_of_long_groups_of_pictures_starts_with_keyframe(
