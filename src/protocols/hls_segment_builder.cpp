@@ -286,6 +286,21 @@ void align_last_frames(HlsTrack& track) {
   }
 }
 
+/// hls.js ends a playlist only once its last segment is buffered in both tracks. If the composition
+/// offset puts all of `video` beyond `audio_plan`, this extends that plan to the first picture.
+void extend_audio_to_video(const HlsTrack& video, TrackPlan& audio_plan) {
+  constexpr Duration min_overlap = 10ms;
+  if (video.frames.empty()) {
+    return;
+  }
+  const Duration time =
+      get_presentation_time(std::ranges::min(video.frames, {}, get_presentation_time)) +
+      min_overlap;
+  if (audio_plan.end_time < time) {
+    audio_plan.end_time = time + min_filled_gap;
+  }
+}
+
 /// Lets a browser seek in video with intra refresh.
 void mark_recovery_points(std::vector<MediaFrame>& frames) {
   for (MediaFrame& frame : frames) {
@@ -415,7 +430,11 @@ Result<TrackMap<HlsTrack>> build_hls_tracks(const HlsSegmentPlan& plan,
     }
   }
   for (const Track track : all_tracks) {
-    if (const auto& track_plan = plan.tracks[track]) {
+    if (std::optional<TrackPlan> track_plan = plan.tracks[track]) {
+      static_assert(all_tracks.front() == Track::video);
+      if (track == Track::audio && plan.is_final) {
+        extend_audio_to_video(tracks.video, *track_plan);
+      }
       const Result<MediaFrame> source = find_source_frame(segments.at(track_plan->source), track);
       if (!source) {
         return std::unexpected(source.error());

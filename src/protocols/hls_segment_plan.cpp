@@ -94,6 +94,9 @@ void append_plan_query(const HlsSegmentPlan& plan, std::string& url) {
   if (plan.has_aligned_end) {
     url += "&last=1";
   }
+  if (plan.is_final) {
+    url += "&final=1";
+  }
   separator = "&references=";
   for (const ReferenceSegment& reference : plan.references) {
     append_text(url, std::exchange(separator, ","), reference.id.index);
@@ -105,7 +108,8 @@ Result<HlsSegmentPlan> parse_segment_plan(const SegmentId& first_id, std::string
   HlsSegmentPlan plan{.first_id = first_id,
                       .continues_video = find_query_parameter(target, "continues") == "1",
                       .has_aligned_start = find_query_parameter(target, "first") == "1",
-                      .has_aligned_end = find_query_parameter(target, "last") == "1"};
+                      .has_aligned_end = find_query_parameter(target, "last") == "1",
+                      .is_final = find_query_parameter(target, "final") == "1"};
   for (const std::string& text : split_parameter(target, "start")) {
     const auto time = parse_time(text);
     if (!time || plan.start_times.size() == max_joined_segment_count) {

@@ -53,6 +53,8 @@ struct HlsSegmentPlan {
   /// and the video is presented from or until exactly that time.
   bool has_aligned_start = false;
   bool has_aligned_end = false;
+  /// No segment follows, so the audio must last until the video is presented.
+  bool is_final = false;
 
   /// Returns the joined segments in order, then the references and any other source.
   [[nodiscard]] std::vector<SegmentId> list_segment_ids() const;

@@ -313,6 +313,7 @@ std::vector<HlsPlaylistEntry> plan_hls_segments(std::span<const SegmentInfo> seg
       plan_track(track, sources[track], groups, entries);
     }
   }
+  entries.back().plan.is_final = true;
   assign_references(groups, entries);
   assign_durations(entries);
   return entries;

@@ -333,6 +333,21 @@ def test_reordered_frames_at_low_frame_rate_keep_their_decode_times(
     assert play_with_hls_js(browser, url, None)["errors"] == []
 
 
+def test_hls_js_ends_after_segment_shorter_than_composition_offset(
+    start_cluster, browser, wait_until, tmp_path
+):
+    cluster = start_cluster("small")
+    packets = encode_packets(tmp_path / "source.mp4", 6)
+    keyframes = [p for p in packets if p.track == "video" and p.is_keyframe]
+    with ScriptedPublisher(cluster, "sin", STREAM) as publisher:
+        end_time_s = keyframes[2].decode_time_s + 0.03
+        publisher.send_packets([p for p in packets if p.decode_time_s < end_time_s])
+    url = cluster.get_replay_url("fra", STREAM)
+    wait_until(lambda: "#EXT-X-ENDLIST" in fetch_playlist(url))
+    assert fetch_playlist(url).count("#EXTINF") == 3
+    check_with_hls_js(browser, url, Case(4.1, None))
+
+
 def test_every_segment_of_long_groups_of_pictures_starts_with_keyframe(
     start_cluster, wait_until, tmp_path
 ):
