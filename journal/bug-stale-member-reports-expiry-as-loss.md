@@ -12,6 +12,8 @@ recovery, and once when no holder has registered the entry in time. A lookup wit
 
 **Cost.** One lookup for each stream whose holders have all failed.
 
-**Limit.** A stale member that returns during a restart of its whole cell passes its entries on.
+**Limit.** A stale member that returns during a restart of its whole cell passes its entries on, and so does a backup of the whole cell
+(`KnownIssueStatesNoLossAfterEveryMemberIsRestoredFromABackup`). The stores have dropped their tombstones by then, so nothing tells an expiry from the loss
+of both copies, and stating a loss is the safer error.
 
 **Tests.** `StaleMemberTest`.

@@ -33,19 +33,34 @@ void CatalogCollector::start_collection(TimePoint now) {
 }
 
 bool CatalogCollector::is_complete(bool includes_unseen_stores) const {
+  const auto has_run = [this](NodeId node) {
+    return departed_nodes_.contains(node) || context_.peers.has_seen_node(node);
+  };
   HolderSet unread_stores;
   for (const NodeId node : unread_nodes_) {
-    const bool has_run = departed_nodes_.contains(node) || context_.peers.has_seen_node(node);
-    if (is_reachable(node) || (has_run && unconfirmed_stores_.contains(node))) {
+    if (is_reachable(node) || (has_run(node) && unconfirmed_stores_.contains(node))) {
       return false;
     }
-    if (includes_unseen_stores || has_run) {
+    if (includes_unseen_stores || has_run(node)) {
       unread_stores.insert(node);
     }
   }
-  return find_store_pair(context_, unread_stores,
-                         [this](NodeId first, NodeId second) {
-                           return !reports_.is_pair_repaired(first, second);
+  if (unread_stores.empty()) {
+    return true;
+  }
+  // A catalog names neither the other holders nor the marks, so a store that has departed since its
+  // answer may share an extent with an unread one.
+  HolderSet absent_stores = unread_stores;
+  for (const NodeId node : context_.view.get_topology().list_nodes()) {
+    if (!unread_nodes_.contains(node) && !is_reachable(node)) {
+      absent_stores.insert(node);
+    }
+  }
+  return find_store_pair(context_, absent_stores,
+                         [&](NodeId first, NodeId second) {
+                           return unread_stores.contains(first) &&
+                                  (unread_stores.contains(second) || has_run(first)) &&
+                                  !reports_.is_pair_repaired(first, second);
                          })
       .empty();
 }

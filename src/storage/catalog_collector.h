@@ -20,8 +20,8 @@ class CatalogCollector : public std::enable_shared_from_this<CatalogCollector> {
   /// Continues until every store has answered, including those that are unreachable now.
   void start_collection(TimePoint now);
 
-  /// Every reachable store has answered, and no two of the others could hold both copies of a
-  /// durable segment. A store that no answering node has ever seen counts only if
+  /// Every reachable store has answered, and no unread store could share a durable segment with
+  /// another absent one. A store that no answering node has ever seen counts only if
   /// `includes_unseen_stores`: a deployment may run without some nodes of its topology.
   [[nodiscard]] bool is_complete(bool includes_unseen_stores) const;
 

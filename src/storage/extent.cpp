@@ -1,5 +1,7 @@
 #include "storage/extent.h"
 
+#include "wire/segment_format.h"
+
 namespace zephyr::storage {
 namespace {
 
@@ -36,6 +38,18 @@ bool ExtentRecord::merge_record(const ExtentRecord& other) {
   }
   retention_age = std::max(retention_age, other.retention_age);
   return *this != previous;
+}
+
+std::string format_extent_key(std::string_view prefix, const ExtentId& id) {
+  Bytes key = to_bytes(to_byte_span(prefix));
+  ByteWriter writer(key);
+  write_segment_id(writer, id.first_segment);
+  return std::string(to_string_view(key));
+}
+
+ExtentId parse_extent_key(std::string_view prefix, std::string_view key) {
+  ByteReader reader(to_byte_span(key.substr(prefix.size())));
+  return get_extent_id(read_segment_id(reader));
 }
 
 void to_proto(const ExtentId& id, const ExtentRecord& record, pb::Extent* output) {

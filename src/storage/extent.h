@@ -116,6 +116,10 @@ inline SegmentId from_proto(const pb::SegmentId& id) {
   return {static_cast<StreamId>(id.stream()), id.generation(), id.start_nonce(), id.index()};
 }
 
+/// Metadata keys that end with an extent's id.
+std::string format_extent_key(std::string_view prefix, const ExtentId& id);
+ExtentId parse_extent_key(std::string_view prefix, std::string_view key);
+
 void to_proto(const ExtentId& id, const ExtentRecord& record, pb::Extent* output);
 ExtentRecord from_proto(const pb::Extent& extent);
 

@@ -39,22 +39,10 @@ std::string format_key_prefix(std::string_view table, const CellSpec& cell) {
   return fmt::format("storage/1/{}/{}:{}/", table, cell.region.size(), cell.region);
 }
 
-std::string format_key(const std::string& prefix, const ExtentId& id) {
-  Bytes suffix;
-  ByteWriter writer(suffix);
-  write_segment_id(writer, id.first_segment);
-  return prefix + std::string(to_string_view(suffix));
-}
-
 std::string format_key(const std::string& prefix, uint64_t serial_number) {
   Bytes suffix;
   ByteWriter(suffix).write_uint<8>(serial_number);
   return prefix + std::string(to_string_view(suffix));
-}
-
-ExtentId parse_key(std::string_view prefix, std::string_view key) {
-  ByteReader reader(to_byte_span(key.substr(prefix.size())));
-  return get_extent_id(read_segment_id(reader));
 }
 
 /// Memory keeps the entries, and a peer or a holder restores what a failed write loses.
@@ -74,7 +62,7 @@ ExtentIndex::ExtentIndex(StorageContext& context, const RepairReports& reports, 
 
 void ExtentIndex::load_entries(TimePoint now) {
   context_.metadata.scan_prefix(holders_key_prefix_, [&](std::string_view key, ByteSpan value) {
-    Entry& entry = entries_[parse_key(holders_key_prefix_, key)];
+    Entry& entry = entries_[parse_extent_key(holders_key_prefix_, key)];
     ByteReader reader(value);
     entry.registered_uptime =
         std::min(Duration(reader.read_signed_varint()), context_.uptime.get_uptime(now));
@@ -336,7 +324,7 @@ void ExtentIndex::erase_entries(const std::vector<ExtentId>& ids) {
   std::vector<KeyValueWrite> writes;
   for (const ExtentId& id : ids) {
     const uint64_t serial_number = entries_.extract(id).mapped().serial_number;
-    writes.push_back({format_key(holders_key_prefix_, id), std::nullopt});
+    writes.push_back({format_extent_key(holders_key_prefix_, id), std::nullopt});
     writes.push_back({format_key(marks_key_prefix_, serial_number), std::nullopt});
     if (writes.size() >= 2 * expiry_batch_size || id == ids.back()) {
       context_.metadata.commit_writes(std::exchange(writes, {}), ignore_commit_result);
@@ -351,7 +339,7 @@ KeyValueWrite ExtentIndex::encode_holders(const ExtentId& id, const Entry& entry
   for (const NodeId node : entry.record.holders) {
     writer.write_uint<2>(pack_node_id(node));
   }
-  return {format_key(holders_key_prefix_, id), std::move(value)};
+  return {format_extent_key(holders_key_prefix_, id), std::move(value)};
 }
 
 KeyValueWrite ExtentIndex::encode_marks(const ExtentId& id, Entry& entry) {

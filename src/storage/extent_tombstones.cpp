@@ -13,11 +13,10 @@ constexpr Duration removal_delay = 10s;
 
 ExtentTombstones::ExtentTombstones(StorageContext& context) : context_(context) {
   context.metadata.scan_prefix(key_prefix, [this](std::string_view key, ByteSpan value) {
-    ByteReader key_reader(to_byte_span(key.substr(key_prefix.size())));
     ByteReader reader(value);
     const Duration newest_uptime(reader.read_signed_varint());
     if (const auto name = StreamName::parse(to_string_view(reader.get_remaining()))) {
-      entries_[get_extent_id(read_segment_id(key_reader))] = {*name, newest_uptime};
+      entries_[parse_extent_key(key_prefix, key)] = {*name, newest_uptime};
     }
   });
 }
@@ -47,10 +46,7 @@ void ExtentTombstones::release_tombstone(const ExtentId& id, TimePoint now) {
 }
 
 void ExtentTombstones::commit_entry(const ExtentId& id, std::optional<Bytes> value) {
-  Bytes key = to_bytes(to_byte_span(key_prefix));
-  ByteWriter writer(key);
-  write_segment_id(writer, id.first_segment);
-  context_.metadata.commit_writes({{std::string(to_string_view(key)), std::move(value)}},
+  context_.metadata.commit_writes({{format_extent_key(key_prefix, id), std::move(value)}},
                                   [](const Result<void>&, TimePoint) {});
 }
 

@@ -8,22 +8,37 @@
 
 #include "base/byte_codec.h"
 #include "base/file_descriptor.h"
+#include "wire/segment_format.h"
 
 namespace zephyr::storage {
 namespace {
 
 constexpr std::string_view manifest_name = "manifest";
-constexpr off_t entry_bytes = 2 * sizeof(uint64_t);
+constexpr size_t pair_bytes = 2 * sizeof(uint64_t);
+constexpr off_t entry_bytes = pair_bytes + sizeof(uint32_t);
 
 }  // namespace
 
-std::optional<Manifest> read_manifest(const std::filesystem::path& directory) {
+std::optional<Manifest> read_manifest(const std::filesystem::path& directory,
+                                      DamageReport& damage_report) {
   std::ifstream file(directory / manifest_name, std::ios::binary);
   Manifest salts;
+  bool is_damaged = false;
   for (std::array<char, entry_bytes> entry{}; file.read(entry.data(), entry.size());) {
-    ByteReader reader(to_byte_span({entry.data(), entry.size()}));
+    const ByteSpan bytes = to_byte_span({entry.data(), entry.size()});
+    ByteReader reader(bytes);
     const uint64_t number = reader.read_uint<8>();
-    salts[number] = reader.read_uint<8>();
+    const uint64_t salt = reader.read_uint<8>();
+    if (reader.read_uint<4>() == compute_crc32c(bytes.first(pair_bytes))) {
+      salts[number] = salt;
+    } else {
+      is_damaged = true;
+    }
+  }
+  if (is_damaged && damage_report.try_set_aside_file(
+                        directory / manifest_name,
+                        "the log files of its invalid entries count their age from this boot")) {
+    append_to_manifest(directory, salts);
   }
   return file.is_open() ? std::optional(salts) : std::nullopt;
 }
@@ -34,6 +49,7 @@ void append_to_manifest(const std::filesystem::path& directory, const Manifest& 
   for (const auto& [number, salt] : salts) {
     writer.write_uint<8>(number);
     writer.write_uint<8>(salt);
+    writer.write_uint<4>(compute_crc32c(ByteSpan(entries).last(pair_bytes)));
   }
   const FileDescriptor file(
       open((directory / manifest_name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));

@@ -152,7 +152,7 @@ class SegmentLog final : public SegmentDisk {
   Records scan_files() {
     Records records;
     std::deque<std::future<storage::LogScan>> scans;
-    const auto manifest = storage::read_manifest(directory_);
+    const auto manifest = storage::read_manifest(directory_, damage_report_);
     storage::Manifest adopted_salts;
     const auto find_salt = [&](uint64_t number) {
       return manifest && manifest->contains(number) ? std::optional(manifest->at(number))

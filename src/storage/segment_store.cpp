@@ -8,6 +8,7 @@ namespace zephyr::storage {
 namespace {
 
 constexpr std::string_view eviction_horizon_key = "storage/1/eviction_horizon";
+constexpr std::string_view adoption_key_prefix = "storage/1/adoption/";
 /// Beyond this a slow disk refuses writes, and the senders choose another store.
 constexpr uint64_t max_pending_write_bytes = uint64_t{512} << 20;
 constexpr Duration retention_interval = 1s;
@@ -71,15 +72,40 @@ void SegmentStore::scan_disk(TimePoint now) {
   if (!extents_.empty()) {
     context_.uptime.ensure_checkpoint(now);
   }
+  absl::btree_set<ExtentId> undated_ids;
+  for (const auto& [record, location] : undated_records) {
+    undated_ids.insert(get_extent_id(record.id));
+  }
+  adopt_extents(undated_ids, now);
   for (auto& [record, location] : undated_records) {
     // Salvage may have read a publisher's payload, so the id proves nothing against a record that
     // has a valid header.
     if (check_segment(record.id, record.size_bytes, record.checksum) != pb::STATUS_CONFLICT) {
-      record.recorded_uptime = context_.uptime.get_uptime(now);
+      record.recorded_uptime = adoption_uptimes_.at(get_extent_id(record.id));
       add_record(record, location);
     } else {
       disk_.erase_segments({{location, record.size_bytes}});
     }
+  }
+}
+
+void SegmentStore::adopt_extents(const absl::btree_set<ExtentId>& ids, TimePoint now) {
+  const Duration uptime = context_.uptime.get_uptime(now);
+  std::vector<KeyValueWrite> writes;
+  context_.metadata.scan_prefix(adoption_key_prefix, [&](std::string_view key, ByteSpan value) {
+    if (const ExtentId id = parse_extent_key(adoption_key_prefix, key); ids.contains(id)) {
+      adoption_uptimes_[id] = std::min(uptime, Duration(ByteReader(value).read_signed_varint()));
+    } else {
+      writes.push_back({std::string(key), std::nullopt});
+    }
+  });
+  for (const ExtentId& id : ids) {
+    if (adoption_uptimes_.try_emplace(id, uptime).second) {
+      writes.push_back(encode_duration(format_extent_key(adoption_key_prefix, id), uptime));
+    }
+  }
+  if (!writes.empty()) {
+    context_.metadata.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
   }
 }
 
@@ -341,6 +367,11 @@ void SegmentStore::apply_retention(TimePoint now) {
       --stored_segment_count_;
     }
     tombstones_.add_tombstone(id, {extents_.at(id).name, newest_uptime});
+    // The same records may be restored from a backup.
+    if (adoption_uptimes_.erase(id) != 0) {
+      context_.metadata.commit_writes({{format_extent_key(adoption_key_prefix, id), std::nullopt}},
+                                      [](const Result<void>&, TimePoint) {});
+    }
     extents_.erase(id);
     extents_by_age_.erase(extents_by_age_.begin());
     ++expired_extent_count_;

@@ -87,6 +87,8 @@ class SegmentStore {
   /// Removes the segment from the catalog, not from the disk.
   DiskRange remove_segment(const SegmentId& id);
   void scan_disk(TimePoint now);
+  /// Loads or creates the entries of `adoption_uptimes_` for `ids`, and deletes all others.
+  void adopt_extents(const absl::btree_set<ExtentId>& ids, TimePoint now);
   /// Reads every segment in `intervals`, so that the unreadable ones leave the catalog.
   void handle_disk_failure(const std::vector<LocationInterval>& intervals, TimePoint now);
   void verify_queued_segments(TimePoint now);
@@ -102,6 +104,8 @@ class SegmentStore {
   ExtentTombstones tombstones_{context_};
   absl::btree_map<ExtentId, StoredExtent> extents_;
   absl::btree_set<std::pair<Duration, ExtentId>> extents_by_age_;
+  /// For the extents with records of unknown age: the uptime of the first boot that found them.
+  absl::btree_map<ExtentId, Duration> adoption_uptimes_;
   /// The newest uptime of the last extent that the size limit deleted.
   Duration eviction_horizon_;
   /// Copies that failed a read. Each may be the only one and the failure may be transient, so its

@@ -13,12 +13,6 @@ constexpr std::string_view uptime_key = "storage/2/uptime";
 constexpr std::string_view version_1_uptime_key = "storage/1/uptime";
 constexpr Duration checkpoint_interval = 60s;
 
-KeyValueWrite encode_duration(std::string_view key, Duration value) {
-  Bytes bytes;
-  ByteWriter(bytes).write_signed_varint(value.count());
-  return {std::string(key), std::move(bytes)};
-}
-
 void ignore_commit_result(const Result<void>&, TimePoint) {}
 
 }  // namespace
@@ -65,6 +59,12 @@ std::optional<Duration> load_duration(const KeyValueStore& metadata, std::string
     duration = Duration(ByteReader(value).read_signed_varint());
   });
   return duration;
+}
+
+KeyValueWrite encode_duration(std::string_view key, Duration value) {
+  Bytes bytes;
+  ByteWriter(bytes).write_signed_varint(value.count());
+  return {std::string(key), std::move(bytes)};
 }
 
 void save_duration(KeyValueStore& metadata, std::string_view key, Duration value) {

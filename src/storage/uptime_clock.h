@@ -33,6 +33,7 @@ class UptimeClock {
 
 /// A single duration under `key`. A failed write keeps the previous value.
 std::optional<Duration> load_duration(const KeyValueStore& metadata, std::string_view key);
+KeyValueWrite encode_duration(std::string_view key, Duration value);
 void save_duration(KeyValueStore& metadata, std::string_view key, Duration value);
 
 }  // namespace zephyr::storage

@@ -323,6 +323,22 @@ TEST_F(ListingCheckTest, FailsWhileRebuiltIndexLacksOneExtentOfStream) {
   EXPECT_TRUE(cluster.check_replay(2, name));
 }
 
+TEST_F(ListingCheckTest, FailsWhenStoreThatRebuiltIndexHasReadDepartsBeforeRepair) {
+  record_on_two_pairs();
+  cluster.kill_node(remote_site);
+  for (const size_t site : member_sites) {
+    cluster.kill_node(site);
+    cluster.get_node(site).metadata.restore_snapshot({});
+  }
+  for (const size_t site : member_sites) {
+    cluster.start_node(site);
+  }
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.check_replay(2, name));
+  cluster.kill_node(0);
+  expect_failed_listing(2);
+}
+
 TEST_F(ListingCheckTest, ListsInNewDeploymentOfWhichTwoNodesHaveNeverRun) {
   for (size_t site = 0; site < cluster.get_site_count(); ++site) {
     cluster.kill_node(site);
@@ -506,6 +522,21 @@ TEST_F(StaleMemberTest, StatesNoLossAfterDowntime) {
   cluster.start_node(6);
   expect_no_loss_for(10s);
   EXPECT_EQ(cluster.get_metric(6, "storage_index_entries"), 0);
+}
+
+TEST_F(StaleMemberTest, KnownIssueStatesNoLossAfterEveryMemberIsRestoredFromABackup) {
+  const MemoryKeyValueStore::Entries backup = cluster.get_node(6).metadata.get_snapshot();
+  cluster.run_for(30s);
+  for (const size_t site : member_sites) {
+    cluster.kill_node(site);
+    cluster.get_node(site).metadata.restore_snapshot(backup);
+  }
+  for (const size_t site : member_sites) {
+    cluster.start_node(site);
+  }
+  cluster.run_for(10s);
+  const SegmentsListed event = cluster.request_listing(1, {.name = name});
+  expect_known_issue([&] { EXPECT_THAT(event.missing_segments, IsEmpty()); });
 }
 
 TEST_F(StaleMemberTest, KeepsEntryWhoseHoldersAreDown) {

@@ -208,6 +208,26 @@ TEST_F(RepairTest, RecordFromDiskWithHigherUptimeAgesNoOtherRecord) {
   EXPECT_TRUE(disk.get_snapshot().empty());
 }
 
+TEST_F(RepairTest, RecordWithUnknownUptimeAgesFromItsFirstBoot) {
+  start_cluster({.retention_age = 100s});
+  record_segments(0, 1);
+  MemorySegmentDisk& disk = cluster->get_node(0).disk;
+  MemorySegmentDisk::Entries entries = disk.get_snapshot();
+  entries.begin()->second.record.recorded_uptime = unknown_uptime;
+  // The second round restores the same record after its deletion.
+  for (int round = 0; round < 2; ++round) {
+    cluster->kill_node(0);
+    disk.restore_snapshot(entries);
+    cluster->start_node(0);
+    cluster->run_for(65s);
+    restart_node(0, {.retention_age = 100s});
+    cluster->run_for(30s);
+    EXPECT_EQ(disk.get_snapshot().size(), 1);
+    cluster->run_for(35s);
+    EXPECT_TRUE(disk.get_snapshot().empty());
+  }
+}
+
 TEST_F(RepairTest, SalvagedSegmentDoesNotReplaceRecordWithValidHeader) {
   start_cluster();
   record_segments(0, 1);

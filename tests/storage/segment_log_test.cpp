@@ -312,6 +312,21 @@ TEST_F(SegmentLogTest, EmptyDirectoryOfAnOlderReleaseIsNotNew) {
   EXPECT_FALSE(log->is_new());
 }
 
+TEST_F(SegmentLogTest, SetsADamagedManifestAsideAndKeepsItsValidEntries) {
+  for (uint32_t index = 0; index < 2; ++index) {
+    reopen_log();
+    ASSERT_TRUE(write_segment(index));
+  }
+  overwrite_bytes(8, "damage", directory / "manifest");
+  for (int boot = 0; boot < 2; ++boot) {
+    reopen_log();
+    EXPECT_THAT(damage_report.get_descriptions(),
+                ElementsAre(Key(directory / "manifest.1.damaged")));
+    EXPECT_EQ(uptimes.at(0), unknown_uptime);
+    EXPECT_EQ(uptimes.at(1), -5s);
+  }
+}
+
 TEST_F(SegmentLogTest, ChecksTheFreeSpaceWithoutAWrite) {
   reopen_log();
   ASSERT_TRUE(log->is_writable());
