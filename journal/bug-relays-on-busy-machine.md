@@ -1,23 +1,24 @@
 # Relays that share a busy machine recover slowly (open)
 
-**Found by** `benchmarks/pause_recovery.py`. One run each, seed 43, on six cores that other work shared:
+**Found by** `benchmarks/pause_recovery.py`. It shows with 48 to 68 relays on four cores that other work shares: 0.2.0 was on time again within 1 s in
+seven runs, whereas 0.3.0 and 0.3.1 took 1 to 12 s or never recovered. Both collapse if the link emulator has no higher priority than 64 relays.
 
-| Relays | Version | Recovery, s | Cores | Waiting threads |
-| --- | --- | --- | --- | --- |
-| 67 | 0.2.0 | 1 | 3.6 | 24 |
-| 67 | 0.3.0 | 1 | 4.0 | 32 |
-| 67 | 0.3.1 | 2 | 4.0 | 35 |
-| 92 | 0.2.0 | 1 | 3.8 | 13 |
-| 92 | 0.3.1 | 10; about 2 in a second run | 4.6 | 37 |
+**The loop.** The emulator is always runnable, so its share of the CPUs falls as more relays have work. A stall of it makes every channel suspect. Replays, detours, new
+channels and their parity then give all relays work, which prolongs the stall. Later the delays change routes, and the directory's entries rise 40-fold for seconds.
 
-No run collapsed for good. The run with 10 s shed no frame, so shedding did not cause its relapse.
+**The regression is in the margin, not in the loop.** With all links behind one simulated queue, 0.2.0 and 0.3.1 behave alike:
 
-**The cause is unknown, and no fix was tried.** Leads, with 92 relays:
+| 64 relays | 0.2.0 | 0.3.1 |
+| --- | --- | --- |
+| Recovery from a pause of 1 s, with a queue rate of 1.25, 1.5, 2 and 3 times the load | 13, 6, 3, 1 s | 12, 6, 3, 2 s |
+| Datagrams in a second with stalls of up to 100 ms, over the normal rate | 2.2 | 2.2 |
 
-- The links carried 3.7 times the media, against 2.6 with 0.2.0. Parity was 0.38 times the media, against 0.11.
-  The emulator sent 56% of the packets over 20 ms late, against 5%.
-- The relapse began 8 s after the start of the pause, which equals `standby_report_interval`. The traffic of all links rose from
-  400 to 1,500 Mbit/s for a second. The second run, which sampled the metrics of 23 relays, had no relapse and no padding.
-- In that run, the channels' media bytes doubled for 4 s after the pause, and `egress_dropped_packets_total` rose ten times as fast as before for 10 s.
+Real relays of 0.3.1 need 10 to 30% more CPU time under this load, and about 40% more when idle. The profile is flat. The number of shards, 1 or 16, made no difference.
 
-**Test.** Only the benchmark shows it.
+**Attempts.**
+
+- [Control messages multiplied](bug-control-messages-multiply.md), which 0.3.1 had made ten times worse. That is fixed, and the collapse remains.
+- A suspicion waited 100 ms longer while acknowledgements from other sites were overdue too. The factor 2.2 fell to 2.0 if all sites had to be overdue, to 1.65 with a majority, and to 1.4 with any two.
+  Two real runs of the last variant recovered no faster, and it delays the repair of two simultaneous failures, so it was dropped. The machine's load average was over 100.
+
+**Test.** `NetworkStallTest.KnownIssueStallOfAllLinksAddsLittleTraffic`, an expected failure: a stall of 120 ms multiplies the bytes of half a second by 2.7. Only the benchmark shows the collapse.

@@ -239,12 +239,16 @@ bool PacketForwarder::try_detour(RouteSpan subtree, const ExcludedLinks& exclude
   if (cached_detour.empty()) {
     return false;
   }
+  const RouteDelays delays = compute_route_delays(cached_detour, time_left);
+  // The caller would send a further copy, and so would each node that finds this one late.
+  if (delays.has_late_destination && delays.farthest == 0us) {
+    return false;
+  }
   const RouteTree detour(cached_detour.begin(), cached_detour.end());
   ++detoured_count_;
   visit_children(detour,
                  [&](RouteSpan child) { forward_subtree(child, all_excluded_links, packet, now); });
-  return collect_destinations(detour) == destinations &&
-         !compute_route_delays(detour, time_left).has_late_destination;
+  return collect_destinations(detour) == destinations && !delays.has_late_destination;
 }
 
 void PacketForwarder::replay_packet(const Hop& failed_hop, const OutgoingPacket& pending,

@@ -8,7 +8,6 @@ namespace {
 
 constexpr size_t max_partial_bytes = size_t{256} << 20;
 constexpr size_t max_partial_count = 65'536;
-constexpr size_t max_recent_id_count = 8192;
 
 }  // namespace
 
@@ -78,7 +77,7 @@ void MessageTransport::handle_packet(const Packet& packet, TimePoint now) {
     return;
   }
   const uint64_t id = packet.prefix.flow_id;
-  if (recent_ids_.contains(id) || older_ids_.contains(id)) {
+  if (completed_ids_.contains_id(id)) {
     return;
   }
   if (fragment.count == 1) {
@@ -137,10 +136,7 @@ void MessageTransport::complete_message(const BodyPrefix& prefix, const SharedBy
     ++malformed_count_;
     return;
   }
-  if (recent_ids_.size() == max_recent_id_count) {
-    older_ids_ = std::exchange(recent_ids_, {});
-  }
-  recent_ids_.insert(prefix.flow_id);
+  completed_ids_.insert_id(prefix.flow_id);
   ++received_count_;
   messages_.push_back(
       {prefix.source, static_cast<Service>(content.data()[0]), content.get_slice(1)});

@@ -8,6 +8,7 @@
 
 #include "forwarding/fragment_buffer.h"
 #include "forwarding/packet_forwarder.h"
+#include "forwarding/recent_id_set.h"
 
 namespace zephyr {
 
@@ -53,9 +54,7 @@ class MessageTransport {
   std::deque<std::pair<TimePoint, uint64_t>> partial_deadlines_;
   size_t partial_bytes_ = 0;
 
-  /// Ids of completed messages. The recent set replaces the older one when it is full.
-  absl::flat_hash_set<uint64_t> recent_ids_;
-  absl::flat_hash_set<uint64_t> older_ids_;
+  RecentIdSet completed_ids_;
 
   uint64_t sent_count_ = 0;
   uint64_t received_count_ = 0;

@@ -52,12 +52,32 @@ void PacketForwarder::handle_packet(NodeId previous_hop, const ReceivedPacket& r
     return;
   }
   if (is_routed) {
-    forward_route(header.route, header.excluded_links, *packet, previous_hop, now);
+    if (!is_repeated_control_packet(header, *packet)) {
+      forward_route(header.route, header.excluded_links, *packet, previous_hop, now);
+    }
     return;
   }
   send_to_site_nodes(header.nodes, *packet);
   deliver_locally(*packet, {.is_for_site = header.mode == ForwardingMode::site_owner,
                             .previous_hop = previous_hop});
+}
+
+bool PacketForwarder::is_repeated_control_packet(const OverlayHeader& header,
+                                                 const Packet& packet) {
+  if (packet.traffic_class != TrafficClass::control || !packet.is_message()) {
+    return false;
+  }
+  // A detour or a gateway can return a packet to a node, which must then forward it again.
+  const SiteId next_site = header.route[std::min(header.route.size() - 1, 1UZ)].site;
+  const uint64_t step = uint64_t{std::to_underlying(next_site)} << 8 |
+                        header.excluded_links.size() << 1 | (packet.is_at_gateway ? 1 : 0);
+  const uint64_t hash =
+      std::hash<std::string_view>{}(to_string_view(packet.body.get_span())) ^ mix_bits(step);
+  if (control_packet_hashes_.contains_id(hash)) {
+    return true;
+  }
+  control_packet_hashes_.insert_id(hash);
+  return false;
 }
 
 void PacketForwarder::send_along_route(RouteSpan route, const Packet& packet, TimePoint now) {

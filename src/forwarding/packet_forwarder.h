@@ -4,6 +4,7 @@
 #include <span>
 
 #include "forwarding/forwarding_context.h"
+#include "forwarding/recent_id_set.h"
 #include "link/channel.h"
 
 namespace zephyr {
@@ -84,6 +85,10 @@ class PacketForwarder {
   bool try_detour_or_gateway(const LaneStatus& status, RouteSpan subtree,
                              const ExcludedLinks& excluded_links, const Packet& packet,
                              TimePoint now);
+  /// Records `packet`. True for a control packet that has arrived before with the same next site
+  /// and number of detours. Their replays have no budget, so each suspicion along the route would
+  /// otherwise double the copies.
+  bool is_repeated_control_packet(const OverlayHeader& header, const Packet& packet);
   /// A working lane to a node of the local site that has a channel to `site`.
   [[nodiscard]] std::optional<Hop> select_gateway(SiteId site, const Packet& packet) const;
   /// The local node is the advertiser, and neither it nor `sender` is a gateway to the next site.
@@ -136,6 +141,8 @@ class PacketForwarder {
   /// Not yet recorded in the `ReplayBudget`.
   size_t original_bytes_ = 0;
   TimePoint next_traffic_notice_time_ = TimePoint::min();
+  /// See `is_repeated_control_packet`.
+  RecentIdSet control_packet_hashes_;
   /// Reused for the header of each outgoing packet.
   Bytes header_;
 
