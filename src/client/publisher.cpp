@@ -156,6 +156,9 @@ void Publisher::switch_edge(EdgeList edges, HandoverMode mode, TimePoint now) {
       mode == HandoverMode::keep_sending &&
       is_claiming_at((*edges)[client_.find_healthy_edge(edges, 0, now).value_or(0)]);
   if (!is_repeated) {
+    if (mode == HandoverMode::keep_sending) {
+      protect_edge_recording(now);
+    }
     retire_current_session(mode);
   }
   selector_.set_edges(std::move(edges));
@@ -188,7 +191,7 @@ void Publisher::start_session(const std::string& address, TimePoint now) {
   claim_timer_.cancel_expiry();
   if (const Duration delay = compute_claim_delay(now); delay >= Client::tick_interval) {
     claim_timer_.set_expiry(now + delay);
-    hold_timer_.set_expiry(held_frames_.front().time + delay + max_hold_duration);
+    hold_timer_.set_expiry(*hold_start_time_ + delay + max_hold_duration);
     return;
   }
   if (!ticket_.empty()) {
@@ -203,14 +206,14 @@ void Publisher::start_session(const std::string& address, TimePoint now) {
 
 Duration Publisher::compute_claim_delay(TimePoint now) const {
   Session* const previous = find_sending_session();
-  if (held_frames_.empty() || previous == nullptr) {
+  if (!hold_start_time_ || previous == nullptr) {
     return {};
   }
   const Duration lead = previous->get_uplink(now).estimate_path(now).queue_delay +
                         (previous->channel.get_clock().get_round_trip_time() -
                          current_->channel.get_clock().get_round_trip_time()) /
                             2;
-  return held_frames_.front().time + std::min(lead, max_claim_delay) - now;
+  return *hold_start_time_ + std::min(lead, max_claim_delay) - now;
 }
 
 void Publisher::send_delayed_claim(TimePoint /*now*/) {
@@ -345,14 +348,28 @@ bool Publisher::awaits_next_edge(TimePoint now) const {
 void Publisher::start_handover(TimePoint now) {
   if (current_ != nullptr && current_->handover_time && !current_->has_sent_end &&
       selector_.has_healthy_alternative(now)) {
+    protect_edge_recording(now);
     retire_current_session(HandoverMode::keep_sending);
     selector_.connect_next_edge(now);
   }
 }
 
+void Publisher::start_hold(TimePoint now) {
+  if (!hold_start_time_) {
+    hold_start_time_ = now;
+    hold_timer_.set_expiry(now + max_hold_duration);
+  }
+}
+
+void Publisher::protect_edge_recording(TimePoint now) {
+  if (current_ != nullptr && current_->has_edge_segments) {
+    start_hold(now);
+  }
+}
+
 void Publisher::handle_hold_timeout(TimePoint now) {
-  // Only the next session can carry the frames, and its video must start with their keyframe.
-  if (const TimePoint deadline = held_frames_.front().time + config_.accept_timeout;
+  // Only the next session can carry the frames, which include any keyframe that starts it.
+  if (const TimePoint deadline = *hold_start_time_ + config_.accept_timeout;
       find_sending_session() == nullptr && now < deadline) {
     hold_timer_.set_expiry(deadline);
   } else {
@@ -362,6 +379,7 @@ void Publisher::handle_hold_timeout(TimePoint now) {
 
 void Publisher::release_held_frames(TimePoint now) {
   hold_timer_.cancel_expiry();
+  hold_start_time_.reset();
   for (InputFrame& input : std::exchange(held_frames_, {})) {
     process_frame(std::move(input), now);
   }
@@ -420,18 +438,18 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
   }
   timeline_.normalize_frame(frame, now);
   const bool starts_handover = config_.changes_edge_at_keyframe && current_ != nullptr &&
-                               current_->handover_time && held_frames_.empty() &&
+                               current_->handover_time && !hold_start_time_ &&
                                get_message_kind(frame) == MessageKind::keyframe &&
                                selector_.has_healthy_alternative(now) && !awaits_next_edge(now);
+  if (starts_handover) {
+    start_hold(now);
+    start_handover(now);
+  }
   InputFrame input{std::move(frame), now, is_last_frame};
-  if (starts_handover || !held_frames_.empty()) {
+  if (hold_start_time_) {
     held_frames_.push_back(std::move(input));
   } else {
     process_frame(std::move(input), now);
-  }
-  if (starts_handover) {
-    hold_timer_.set_expiry(now + max_hold_duration);
-    start_handover(now);
   }
   return {};
 }

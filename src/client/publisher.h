@@ -131,8 +131,8 @@ class Publisher {
   void start_session(const std::string& address, TimePoint now);
   /// True if the current attempt waits for its acceptance on a working connection to `address`.
   [[nodiscard]] bool is_claiming_at(const std::string& address) const;
-  /// How long the current session's claim must wait in a handover at a keyframe, so that the frames
-  /// before that keyframe reach their edge first.
+  /// How long the current session's claim must wait during a hold, so that the frames before the
+  /// hold reach their edge first.
   [[nodiscard]] Duration compute_claim_delay(TimePoint now) const;
   void send_delayed_claim(TimePoint now);
   void send_claim(Session& session);
@@ -145,6 +145,10 @@ class Publisher {
   void start_handover(TimePoint now);
   /// The next edge is still connecting, and the drain leaves time for another keyframe.
   [[nodiscard]] bool awaits_next_edge(TimePoint now) const;
+  void start_hold(TimePoint now);
+  /// Holds the frames during a handover if the current edge cuts the segments: no backfill replaces
+  /// those that reach it after its revocation.
+  void protect_edge_recording(TimePoint now);
   void handle_hold_timeout(TimePoint now);
   void release_held_frames(TimePoint now);
   void retire_current_session(HandoverMode mode);
@@ -181,8 +185,8 @@ class Publisher {
   ClientTimer handover_timer_;
   ClientTimer claim_timer_;
   ClientTimer hold_timer_;
-  /// The keyframe that started a handover and the frames after it, until the new session's
-  /// acceptance.
+  /// Set while the frames of a handover wait for the new session's acceptance.
+  std::optional<TimePoint> hold_start_time_;
   std::vector<InputFrame> held_frames_;
   SegmentBacklog backlog_;
   TimelineNormalizer timeline_;

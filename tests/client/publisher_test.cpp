@@ -497,6 +497,30 @@ TEST_F(PublisherTest, HoldsNoFrameBeyondAcceptTimeout) {
   EXPECT_EQ(publisher->get_status().video.frame_count, sent_frames.size());
 }
 
+TEST_F(PublisherTest, HoldsFramesDuringEveryHandoverFromEdgeThatCutsSegments) {
+  start_publisher({"a", "b"});
+  send_control("a", [](auto& message) { message.mutable_ticket()->set_ticket("ticket"); });
+  const auto accept_with_edge_segments = [&](const std::string& address, uint32_t attempt) {
+    send_control(address, [&](auto& message) {
+      to_proto(Epoch{1, 7, attempt}, message.mutable_accepted()->mutable_epoch());
+      message.mutable_accepted()->set_has_edge_segments(true);
+    });
+    send_frames(1);
+  };
+  accept_with_edge_segments("a", 1);
+  start_draining("a");
+  send_frames(2);
+  send_closed("a", CloseReason::superseded);
+  accept_with_edge_segments("b", 2);
+  publisher->switch_edge(make_edge_list({"c"}), HandoverMode::keep_sending, now);
+  send_frames(3);
+  send_closed("b", CloseReason::superseded);
+  accept_with_edge_segments("c", 3);
+  EXPECT_EQ(edges["a"].frames.size(), 1);
+  EXPECT_EQ(edges["b"].frames.size(), 3);
+  EXPECT_EQ(edges["c"].frames.size(), 4);
+}
+
 TEST_F(PublisherTest, ClaimDoesNotOvertakeFramesToDistantDrainingEdge) {
   edges["a"].round_trip_time = 300ms;
   start_live_publisher({.changes_edge_at_keyframe = true});
