@@ -8,6 +8,6 @@
 
 **Fix.** If the old edge cuts the segments, the publisher holds its frames as in a handover at a keyframe.
 
-**Cost.** Those frames reach live viewers up to 400 ms later. Frames that an edge loses by a failure are still not recorded; one region promises no durability.
+**Cost.** Live viewers get that audio up to 400 ms later, and no video from the start of the hold to the next keyframe. Frames that an edge loses by a failure are still not recorded; one region promises no durability.
 
 **Test.** `PublisherTest.HoldsFramesDuringEveryHandoverFromEdgeThatCutsSegments`.

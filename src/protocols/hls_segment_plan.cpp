@@ -76,6 +76,9 @@ void append_plan_query(const HlsSegmentPlan& plan, std::string& url) {
   for (const Duration time : plan.start_times) {
     append_text(url, std::exchange(separator, ","), time.count());
   }
+  if (plan.is_final) {
+    url += "&final=1";
+  }
   for (const Track track : all_tracks) {
     if (const auto& window = plan.tracks[track]) {
       append_text(url, track == Track::video ? "&video=" : "&audio=", window->start_time.count());
@@ -93,9 +96,6 @@ void append_plan_query(const HlsSegmentPlan& plan, std::string& url) {
   }
   if (plan.has_aligned_end) {
     url += "&last=1";
-  }
-  if (plan.is_final) {
-    url += "&final=1";
   }
   separator = "&references=";
   for (const ReferenceSegment& reference : plan.references) {
