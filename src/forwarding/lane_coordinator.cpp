@@ -72,14 +72,18 @@ void LaneCoordinator::review_neighbor(NodeId node, Neighbor& neighbor, TimePoint
   const uint8_t min_lane_count = compute_min_lane_count(node, neighbor);
   const ChannelReport report = combine_reports(
       node, neighbor, std::max(neighbor.settings.active_lane_count, min_lane_count));
-  // Of an in-site channel the router needs only the state.
-  if (std::exchange(neighbor.has_new_status, false) || node.site != context_.local_node.site) {
+  // Of an in-site channel the router needs only the state, and a high loss.
+  const bool was_lossy = std::exchange(neighbor.is_lossy, report.loss_ratio > in_site_lossy_ratio);
+  if (std::exchange(neighbor.has_new_status, false) || node.site != context_.local_node.site ||
+      was_lossy || neighbor.is_lossy) {
     router_.handle_channel_report(node, report, now);
   }
   update_queue_bypass(node, neighbor);
   neighbor.settings.neighbor = node;
   NeighborSettings settings = neighbor.settings;
-  settings.has_queue = neighbor.queue_bypass.is_active();
+  settings.has_queue =
+      neighbor.queue_bypass.is_active() ||
+      (context_.config.forwarding.enable_local_repair && router_.has_faster_gateway(node.site));
   update_lane_counts(settings, report, min_lane_count);
   if (std::exchange(neighbor.settings, settings) != settings) {
     context_.neighbors.apply_settings(settings);

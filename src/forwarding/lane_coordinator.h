@@ -44,6 +44,8 @@ class LaneCoordinator {
     NeighborSettings settings;
     QueueBypass queue_bypass;
     bool has_new_status = false;
+    /// The last report's loss exceeded `in_site_lossy_ratio`.
+    bool is_lossy = false;
 
     [[nodiscard]] const LaneReport* find_first_report() const;
   };

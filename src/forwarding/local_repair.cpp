@@ -91,7 +91,7 @@ bool PacketForwarder::try_working_channels(const std::optional<Hop>& preferred_h
       neighbors_.select_working_hop(subtree.front().site, packet.prefix.flow_id);
   // A sibling that is idle notices a failure of the whole link one round trip later.
   const LaneStatus status = preferred_hop ? preferred_hop->status : LaneStatus{};
-  if (!sibling && status.state != ChannelState::up) {
+  if (!sibling && (status.state != ChannelState::up || status.has_neighbor_queue)) {
     return try_detour_or_gateway(status, subtree, excluded_links, packet, now);
   }
   const bool has_failed =
@@ -121,10 +121,10 @@ bool PacketForwarder::try_detour_or_gateway(const LaneStatus& status, RouteSpan 
   const std::optional<Hop> gateway = select_gateway(subtree.front().site, packet);
   // The gateway may not have noticed yet that the whole link has failed.
   const bool is_suspect = status.state == ChannelState::suspect;
-  const bool is_detoured =
-      (!gateway || is_suspect ||
-       (status.had_session && excluded_links.empty() && try_charge_replay(packet, now))) &&
-      try_detour(subtree, excluded_links, packet, now);
+  const bool is_detoured = (!gateway || is_suspect ||
+                            (status.state != ChannelState::up && status.had_session &&
+                             excluded_links.empty() && try_charge_replay(packet, now))) &&
+                           try_detour(subtree, excluded_links, packet, now);
   if (!gateway || (is_detoured && is_suspect)) {
     return is_detoured;
   }

@@ -37,6 +37,11 @@ bool has_similar_cost(const AdvertisedLink& first, const AdvertisedLink& second)
 
 }  // namespace
 
+bool has_working_link(const Advertisement& advertisement) {
+  return std::ranges::any_of(advertisement.links,
+                             [](const auto& link) { return link.second.is_up; });
+}
+
 std::vector<WorkingLink> collect_working_links(const AdvertisementMap& advertisements) {
   std::vector<WorkingLink> links;
   for (const auto& [site, advertisement] : advertisements) {

@@ -70,6 +70,9 @@ NodeSet collect_nodes(const Advertisement* advertisement, Predicate is_member) {
   return nodes;
 }
 
+/// At least one link is advertised as up.
+bool has_working_link(const Advertisement& advertisement);
+
 /// The links that both ends advertise as up, each once.
 std::vector<WorkingLink> collect_working_links(const AdvertisementMap& advertisements);
 

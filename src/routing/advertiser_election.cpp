@@ -97,10 +97,10 @@ bool AdvertiserElection::should_replace(const Advertisement& current, bool was_s
   }
   const std::map<NodeIndex, NodeReport>& reports = membership_.get_reports();
   const auto order =
-      std::pair(std::ranges::any_of(reports | std::views::values, has_working_link),
+      std::pair(std::ranges::any_of(
+                    reports, [](const auto& report) { return has_working_link(report.second); }),
                 membership_.count_responsive_nodes()) <=>
-      std::pair(std::ranges::any_of(current.links | std::views::values, &AdvertisedLink::is_up),
-                current.nodes.size());
+      std::pair(has_working_link(current), current.nodes.size());
   // Of two equal halves, the one with node 0 has the site's default registrar.
   return order > 0 ||
          (order == 0 && !shares_node && reports.begin()->first < current.nodes.begin()->first);

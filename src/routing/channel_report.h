@@ -6,6 +6,9 @@
 
 namespace zephyr {
 
+/// A node whose channels inside its site lose more than this is bypassed.
+inline constexpr double in_site_lossy_ratio = 0.2;
+
 /// The measurements of one node-to-node channel, in the outgoing direction.
 struct ChannelReport {
   /// False before the first round trip, and after about 200 ms without acknowledgement progress.

@@ -156,6 +156,14 @@ DatabaseChange LinkStateDatabase::install_advertisement(Advertisement advertisem
     }
     return DatabaseChange::none;
   }
+  // Nodes that were cut off have returned. Their advertisement lasts until its writer has heard of
+  // the local node or is replaced, and meanwhile must not isolate the nodes that have links.
+  if (site == local_node_.site && !advertisement.nodes.contains(local_node_.index) &&
+      !has_working_link(advertisement) && has_working_link(stored)) {
+    stored.stamp = {.sequence = advertisement.stamp.sequence, .boot_id = provisional_boot_id};
+    replaced_advertisement_ = std::move(advertisement);
+    return DatabaseChange::measurements;
+  }
   // A node of this site floods to all the others, but the copies of a slow one arrive far apart.
   const auto source_status = advertisement.nodes.find(source.index);
   const bool is_source_slow = site == source.site && source_status != advertisement.nodes.end() &&

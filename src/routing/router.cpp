@@ -171,6 +171,10 @@ bool Router::is_link_shedding(SiteId neighbor) const {
   return edge != nullptr && edge->state.shed_level > 0;
 }
 
+bool Router::has_faster_gateway(SiteId neighbor) const {
+  return components_->advertiser.has_faster_gateway(neighbor);
+}
+
 double Router::get_channel_capacity_bps(NodeId peer) const {
   return components_->advertiser.get_channel_capacity_bps(peer);
 }

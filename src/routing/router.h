@@ -96,6 +96,8 @@ class Router final : public NetworkView {
   /// The capacity that the site advertises towards `neighbor`, if it is below the configured one.
   [[nodiscard]] std::optional<double> find_degraded_capacity_bps(SiteId neighbor) const;
   [[nodiscard]] bool is_link_shedding(SiteId neighbor) const;
+  /// Another node of the site reaches `neighbor` much sooner than this one.
+  [[nodiscard]] bool has_faster_gateway(SiteId neighbor) const;
 
   [[nodiscard]] RoutingSnapshot take_snapshot() const;
   void collect_metrics(MetricsSink& sink) const;

@@ -170,7 +170,7 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     grace_end_ = now + grace_period;
   }
   if (!is_alone && advertiser_ != local_node_.index) {
-    slow_node_selector_ = {};
+    slow_node_selector_.observe_nodes(membership_.get_reports(), now);
     return DatabaseChange::none;
   }
   if (!is_alone && is_in_grace && membership_.get_reports().size() < site_node_count_) {
@@ -219,6 +219,14 @@ bool SiteAdvertiser::has_remote_gateway() const {
   return std::ranges::any_of(membership_.get_reports(), [&](const auto& entry) {
     return entry.first != local_node_.index && has_working_link(entry.second);
   });
+}
+
+bool SiteAdvertiser::has_faster_gateway(SiteId neighbor) const {
+  const auto gateways = gateways_.find(neighbor);
+  const auto report = membership_.get_reports().find(local_node_.index);
+  return gateways != gateways_.end() && !gateways->second[local_node_.index] &&
+         report != membership_.get_reports().end() && report->second.links.contains(neighbor) &&
+         report->second.links.at(neighbor).is_up;
 }
 
 bool SiteAdvertiser::can_reach_gateway() const {
@@ -378,10 +386,12 @@ void SiteAdvertiser::collect_metrics(MetricsSink& sink) const {
 }
 
 NodeReport SiteAdvertiser::build_report() const {
-  NodeReport report{.status = local_status_,
-                    .health = local_health_,
-                    .priority_histogram = local_histogram_,
-                    .is_omitted = election_.is_omitted()};
+  NodeReport report{
+      .status = local_status_,
+      .health = local_health_,
+      .priority_histogram = local_histogram_,
+      .is_omitted = election_.is_omitted(),
+      .advertiser_loss_percent = get_loss_percent(advertiser_.value_or(local_node_.index))};
   std::vector<LinkSample> samples;
   bool has_failed_channel = false;
   for (const auto& [neighbor, link] : links_) {
@@ -403,10 +413,23 @@ NodeReport SiteAdvertiser::build_report() const {
   return report;
 }
 
+uint8_t SiteAdvertiser::get_loss_percent(NodeIndex node) const {
+  const auto channel = channels_.find({local_node_.site, node});
+  return channel != channels_.end() && channel->second.loss_ratio > in_site_lossy_ratio
+             ? static_cast<uint8_t>(100 * std::min(channel->second.loss_ratio, 1.0))
+             : 0;
+}
+
 std::map<NodeIndex, NodeStatus> SiteAdvertiser::update_nodes(const NodeSet& advertised_slow_nodes,
                                                              TimePoint now) {
-  const NodeSet slow_nodes =
-      slow_node_selector_.select_slow_nodes(membership_.get_reports(), advertised_slow_nodes, now);
+  std::map<NodeIndex, uint8_t> path_loss_percents;
+  for (const auto& [node, report] : membership_.get_reports()) {
+    if (node != local_node_.index) {
+      path_loss_percents[node] = std::max(get_loss_percent(node), report.advertiser_loss_percent);
+    }
+  }
+  const NodeSet slow_nodes = slow_node_selector_.select_slow_nodes(
+      membership_.get_reports(), advertised_slow_nodes, now, path_loss_percents);
   std::map<NodeIndex, NodeStatus> nodes;
   for (const auto& [node, report] : membership_.get_reports()) {
     nodes.emplace_hint(nodes.end(), node, report.status)->second.is_slow = slow_nodes[node];

@@ -41,6 +41,8 @@ class SiteAdvertiser {
   /// See `AdvertiserElection::is_excluded`; as of the last `advance_time`.
   [[nodiscard]] bool is_excluded() const { return election_.is_excluded(last_update_); }
   [[nodiscard]] const GatewayMap& get_gateways() const { return gateways_; }
+  /// See `Router::has_faster_gateway`.
+  [[nodiscard]] bool has_faster_gateway(SiteId neighbor) const;
   /// See `Router::get_channel_capacity_bps`.
   [[nodiscard]] double get_channel_capacity_bps(NodeId peer) const;
   /// The advertised capacity towards `neighbor`, if it is below the configured one.
@@ -59,6 +61,8 @@ class SiteAdvertiser {
                                  channels_.lower_bound({site, max_nodes_per_site}));
   }
   [[nodiscard]] NodeReport build_report() const;
+  /// Of the channel to `node` of the local site; 0 for a loss that retransmissions repair in time.
+  [[nodiscard]] uint8_t get_loss_percent(NodeIndex node) const;
   /// The shortest round trip of a channel to another site that is neither suspect nor queued.
   [[nodiscard]] std::optional<Duration> find_responsive_round_trip() const;
   /// Another node of the site reports a working link.

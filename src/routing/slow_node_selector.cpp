@@ -1,6 +1,7 @@
 #include "routing/slow_node_selector.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/overload_thresholds.h"
 
@@ -30,6 +31,10 @@ constexpr size_t nodes_per_slow_node = 4;
 /// a loaded site, a small lag may be the backlog of a failover, which a move would worsen.
 constexpr int load_per_lag = 4;
 
+/// A node that returns from two outages within the first time counts as lagging for the second.
+constexpr Duration flap_window = 30s;
+constexpr Duration flap_lag_duration = 1s;
+
 struct OwnerSummary {
   int count = 0;
   int total_load_percent = 0;
@@ -39,15 +44,15 @@ struct OwnerSummary {
   NodeIndex most_lagging_node = 0;
 };
 
-OwnerSummary summarize_owners(const std::map<NodeIndex, NodeReport>& reports,
+OwnerSummary summarize_owners(const std::map<NodeIndex, NodeHealth>& reports,
                               const NodeSet& slow_nodes) {
   OwnerSummary summary;
   std::vector<std::pair<int, NodeIndex>> lags;
   for (const auto& [index, report] : reports) {
     if (!slow_nodes[index]) {
       ++summary.count;
-      summary.total_load_percent += report.health.core_load_percent;
-      lags.emplace_back(report.health.lag_percent, index);
+      summary.total_load_percent += report.core_load_percent;
+      lags.emplace_back(report.lag_percent, index);
     }
   }
   if (!lags.empty()) {
@@ -59,7 +64,7 @@ OwnerSummary summarize_owners(const std::map<NodeIndex, NodeReport>& reports,
 }
 
 /// Returns the slow node with the least lag if the site may have no further one.
-std::optional<NodeIndex> find_displaced_node(const std::map<NodeIndex, NodeReport>& reports,
+std::optional<NodeIndex> find_displaced_node(const std::map<NodeIndex, NodeHealth>& reports,
                                              const NodeSet& slow_nodes) {
   if (slow_nodes.count() < std::max<size_t>(reports.size() / nodes_per_slow_node, 1)) {
     return std::nullopt;
@@ -67,7 +72,7 @@ std::optional<NodeIndex> find_displaced_node(const std::map<NodeIndex, NodeRepor
   return std::ranges::min_element(reports, {},
                                   [&](const auto& entry) {
                                     return std::pair(!slow_nodes[entry.first],
-                                                     entry.second.health.lag_percent);
+                                                     entry.second.lag_percent);
                                   })
       ->first;
 }
@@ -78,8 +83,50 @@ SlowNodeSelector::Node::Node(TimePoint now) : damper(damper_config) {
   damper.record_health(true, now);
 }
 
-NodeSet SlowNodeSelector::select_slow_nodes(const std::map<NodeIndex, NodeReport>& reports,
-                                            const NodeSet& advertised_nodes, TimePoint now) {
+void SlowNodeSelector::update_presences(const std::map<NodeIndex, NodeReport>& reports,
+                                        TimePoint now) {
+  for (auto& [index, presence] : presences_) {
+    presence.is_live &= reports.contains(index);
+  }
+  for (const auto& [index, report] : reports) {
+    Presence& presence = presences_[index];
+    if (presence.boot_id != report.status.boot_id) {
+      presence = {.boot_id = report.status.boot_id};
+    } else if (!std::exchange(presence.is_live, true)) {
+      presence.is_flapping = now < std::exchange(presence.return_time, now) + flap_window;
+    }
+  }
+}
+
+std::map<NodeIndex, NodeHealth> SlowNodeSelector::assess_health(
+    const std::map<NodeIndex, NodeReport>& reports,
+    const std::map<NodeIndex, uint8_t>& path_loss_percents, TimePoint now) const {
+  // The loss that all paths share is the advertiser's. One path does not tell which end is at
+  // fault.
+  const bool can_attribute_loss = path_loss_percents.size() > 1;
+  const int shared_loss_percent =
+      can_attribute_loss ? std::ranges::min(path_loss_percents | std::views::values) : 0;
+  std::map<NodeIndex, NodeHealth> healths;
+  for (const auto& [index, report] : reports) {
+    const auto path_loss = path_loss_percents.find(index);
+    int loss_percent = shared_loss_percent;
+    if (path_loss != path_loss_percents.end()) {
+      loss_percent = can_attribute_loss && shared_loss_percent == 0 ? path_loss->second : 0;
+    }
+    const Presence& presence = presences_.at(index);
+    const bool is_flapping = presence.is_flapping && now < presence.return_time + flap_lag_duration;
+    NodeHealth& health = healths[index] = report.health;
+    health.lag_percent = is_flapping ? 100 : std::max<int>(health.lag_percent, loss_percent);
+  }
+  return healths;
+}
+
+NodeSet SlowNodeSelector::select_slow_nodes(
+    const std::map<NodeIndex, NodeReport>& node_reports, const NodeSet& advertised_nodes,
+    TimePoint now, const std::map<NodeIndex, uint8_t>& path_loss_percents) {
+  update_presences(node_reports, now);
+  const std::map<NodeIndex, NodeHealth> reports =
+      assess_health(node_reports, path_loss_percents, now);
   NodeSet slow_nodes;
   const auto mark_slow = [&](NodeIndex index) {
     Node& node = nodes_.try_emplace(index, now).first->second;
@@ -102,7 +149,7 @@ NodeSet SlowNodeSelector::select_slow_nodes(const std::map<NodeIndex, NodeReport
     if (slow_nodes[index]) {
       const bool is_lagging =
           owners.count > 0 &&
-          lag_threshold.is_reached(reports.at(index).health.lag_percent, owners.median_lag_percent);
+          lag_threshold.is_reached(reports.at(index).lag_percent, owners.median_lag_percent);
       node.damper.record_health(!is_lagging, now);
       node.is_slow = is_lagging || (are_owners_healthy && node.damper.is_withheld(now));
       slow_nodes[index] = node.is_slow;
@@ -115,8 +162,7 @@ NodeSet SlowNodeSelector::select_slow_nodes(const std::map<NodeIndex, NodeReport
   if (are_owners_healthy && owners.total_load_percent <= max_load_percent * (owners.count - 1) &&
       lag_threshold.is_reached(owners.max_lag_percent, owners.median_lag_percent) &&
       (!displaced_node ||
-       lag_threshold.is_reached(owners.max_lag_percent,
-                                reports.at(*displaced_node).health.lag_percent))) {
+       lag_threshold.is_reached(owners.max_lag_percent, reports.at(*displaced_node).lag_percent))) {
     mark_slow(owners.most_lagging_node);
     if (displaced_node) {
       slow_nodes[*displaced_node] = nodes_.at(*displaced_node).is_slow = false;

@@ -83,6 +83,7 @@ void to_proto(const NodeReport& report, proto::site::NodeReport* output) {
   to_proto(report.status, output->mutable_status());
   output->set_is_omitted(report.is_omitted);
   output->set_has_gateway(report.has_gateway);
+  output->set_advertiser_loss_percent(report.advertiser_loss_percent);
   output->set_lag_percent(report.health.lag_percent);
   output->set_core_load_percent(report.health.core_load_percent);
   report.priority_histogram.encode(output->mutable_load_by_priority_kbps());
@@ -111,7 +112,8 @@ std::optional<NodeReport> from_proto(const proto::site::NodeReport& report) {
       .health = {clamp_percent(report.lag_percent()), clamp_percent(report.core_load_percent())},
       .priority_histogram = PriorityHistogram::decode(report.load_by_priority_kbps()),
       .is_omitted = report.is_omitted(),
-      .has_gateway = report.has_gateway()};
+      .has_gateway = report.has_gateway(),
+      .advertiser_loss_percent = clamp_percent(report.advertiser_loss_percent())};
   for (const proto::site::LinkSample& link : report.links()) {
     if (link.neighbor() > max_site_count || !is_valid_measurement(link.loss_ratio()) ||
         !is_valid_measurement(link.load_bps()) || !is_valid_measurement(link.delivered_bps()) ||

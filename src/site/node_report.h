@@ -44,6 +44,8 @@ struct NodeReport {
   bool is_omitted = false;
   /// The node has no working link, but has a channel to a node of its site that has one.
   bool has_gateway = false;
+  /// The loss of the node's channel to the advertiser, if it is high.
+  uint8_t advertiser_loss_percent = 0;
 };
 
 /// The node has a channel to a live node of at least one linked site.

@@ -17,6 +17,8 @@ constexpr Duration broadcast_interval_per_node = 400ms;
 constexpr Duration peak_node_count_lifetime = 2s;
 /// Channels return one by one, and that of the advertiser may be the last.
 constexpr Duration majority_confirmation_delay = 200ms;
+/// A node whose delay to a linked site exceeds another node's by more than this is no gateway.
+constexpr Duration max_gateway_excess_delay = 200ms;
 
 bool has_structural_difference(const NodeReport& first, const NodeReport& second) {
   return has_structural_difference(first.status, second.status) ||
@@ -41,6 +43,7 @@ bool is_similar_sample(const LinkSample& first, const LinkSample& second) {
 bool is_similar_report(const NodeReport& first, const NodeReport& second) {
   return first.status == second.status && first.priority_histogram == second.priority_histogram &&
          first.health.lag_percent == second.health.lag_percent &&
+         first.advertiser_loss_percent == second.advertiser_loss_percent &&
          std::ranges::equal(first.links | std::views::values, second.links | std::views::values,
                             is_similar_sample);
 }
@@ -54,6 +57,15 @@ bool has_similar_demands(const NodeReport& first, const NodeReport& second, size
       [&](const LinkSample& left, const LinkSample& right) {
         return std::abs(left.demand_ratio - right.demand_ratio) * node_count <= tolerance_ratio;
       });
+}
+
+/// Every node selects the gateways by their delays.
+bool has_similar_delays(const NodeReport& first, const NodeReport& second) {
+  return std::ranges::equal(first.links | std::views::values, second.links | std::views::values,
+                            [](const LinkSample& left, const LinkSample& right) {
+                              return std::chrono::abs(left.delay - right.delay) <=
+                                     max_gateway_excess_delay / 2;
+                            });
 }
 
 /// Returns true if the report is new or differs structurally from the stored one.
@@ -74,6 +86,7 @@ void SiteMembership::publish_report(NodeReport report, NodeIndex advertiser, Tim
   update_majority(now);
   const NodeReport& local_report = reports_.at(local_node_.index);
   const bool is_broadcast = is_changed || now >= next_broadcast_ ||
+                            !has_similar_delays(broadcast_report_, local_report) ||
                             !has_similar_demands(broadcast_report_, local_report, reports_.size());
   if (is_broadcast) {
     next_broadcast_ =
@@ -153,10 +166,20 @@ std::optional<NodeIndex> SiteMembership::select_advertiser(std::optional<BootId>
 }
 
 GatewayMap SiteMembership::collect_gateways() const {
+  std::map<SiteId, Duration> min_delays;
+  for (const auto& [node, report] : reports_) {
+    for (const auto& [neighbor, sample] : report.links) {
+      if (sample.is_up) {
+        Duration& min_delay = min_delays.try_emplace(neighbor, sample.delay).first->second;
+        min_delay = std::min(min_delay, sample.delay);
+      }
+    }
+  }
   GatewayMap gateways;
   for (const auto& [node, report] : reports_) {
     for (const auto& [neighbor, sample] : report.links) {
-      gateways[neighbor][node] = sample.is_up;
+      gateways[neighbor][node] =
+          sample.is_up && sample.delay <= min_delays.at(neighbor) + max_gateway_excess_delay;
     }
   }
   return gateways;

@@ -11,7 +11,8 @@ namespace zephyr {
 /// By node index.
 using NodeSet = std::bitset<max_nodes_per_site>;
 
-/// For each linked site, the nodes of the local site that have a channel to one of its live nodes.
+/// For each linked site, the nodes of the local site that have a channel to one of its live nodes,
+/// without those whose delay to it is far above another's.
 using GatewayMap = std::map<SiteId, NodeSet>;
 
 /// Tracks the live nodes of the local site and exchanges their reports. Another node is live while

@@ -92,6 +92,14 @@ class PartialFailureTest : public testing::Test, public SimulationListener {
     return {nodes.begin(), nodes.end()};
   }
 
+  [[nodiscard]] std::vector<NodeIndex> list_slow_nodes(char site) const {
+    std::vector<NodeIndex> nodes = list_live_nodes(site);
+    std::erase_if(nodes, [&](NodeIndex index) {
+      return !get_view(make_node('a')).find_node_status(make_node(site, index))->is_slow;
+    });
+    return nodes;
+  }
+
   void set_pair_failed(NodeId first, NodeId second, bool is_failed) {
     simulation_.set_path_failed(first, second, is_failed);
     simulation_.set_path_failed(second, first, is_failed);
@@ -240,6 +248,68 @@ TEST_F(PartialFailureTest, RootReportsToAnIngestNodeThatItsTopologyLacks) {
   add_streams(stream_count, make_node('c', 1), make_node('a'));
   publish_frames_for(8s);
   EXPECT_EQ(publish_frames_for(1s), stream_count);
+}
+
+TEST_F(PartialFailureTest, StreamsAvoidADelayedPathAcrossALink) {
+  constexpr size_t stream_count = 24;
+  add_streams(stream_count, make_node('d', 0), make_node('a'));
+  ASSERT_EQ(publish_frames_for(8s), stream_count);
+  simulation_.set_path_delay(make_node('d', 1), make_node('a'), 500ms);
+  publish_frames_for(2s);
+  for (int second = 0; second < 40; ++second) {
+    ASSERT_EQ(publish_frames_for(1s), stream_count) << second;
+  }
+}
+
+TEST_F(PartialFailureTest, LossyNodeIsBypassed) {
+  add_streams(12, make_node('a'), make_node('d', 5));
+  publish_frames_for(8s);
+  // Node 0 is the advertiser.
+  simulation_.set_node_loss(make_node('d', 0), 0.4);
+  publish_frames_for(5s);
+  EXPECT_THAT(list_slow_nodes('d'), ElementsAre(0));
+}
+
+TEST_F(PartialFailureTest, NodeIsBypassedAfterItsSecondOutage) {
+  simulation_.run_until(4s);
+  const auto interrupt_node = [&] {
+    simulation_.set_node_isolated(make_node('d', 0), true);
+    simulation_.run_for(1500ms);
+    simulation_.set_node_isolated(make_node('d', 0), false);
+    simulation_.run_for(2500ms);
+    ASSERT_THAT(list_live_nodes('d'), testing::SizeIs(6));
+  };
+  interrupt_node();
+  EXPECT_THAT(list_slow_nodes('d'), IsEmpty());
+  interrupt_node();
+  EXPECT_THAT(list_slow_nodes('d'), ElementsAre(0));
+  simulation_.run_for(35s);
+  EXPECT_THAT(list_slow_nodes('d'), IsEmpty());
+}
+
+TEST_F(PartialFailureTest, ReturnOfACutOffMajorityDisturbsNoOtherNode) {
+  simulation_.run_until(4s);
+  const auto set_majority_cut_off = [&](bool is_cut_off) {
+    for (int index = 1; index < 6; ++index) {
+      for (const NodeId peer : {make_node('a'), make_node('b'), make_node('d', 0)}) {
+        set_pair_failed(make_node('d', index), peer, is_cut_off);
+      }
+    }
+  };
+  for (int trial = 0; trial < 6; ++trial) {
+    set_majority_cut_off(true);
+    simulation_.run_for(3s);
+    // A new status is advertised at once, so the majority's sequence is the higher one.
+    for (int step = 0; step < 20; ++step) {
+      simulation_.set_accepting_clients(make_node('d', 1), step % 2 == 0);
+      simulation_.run_for(20ms);
+    }
+    isolated_nodes_.clear();
+    set_majority_cut_off(false);
+    simulation_.run_for(4s);
+    EXPECT_FALSE(isolated_nodes_.contains(make_node('d', 0))) << trial;
+    EXPECT_THAT(list_live_nodes('d'), testing::SizeIs(6));
+  }
 }
 
 TEST_F(PartialFailureTest, MinorityAdvertisesTheDeathOfTheOtherNodesPromptly) {
