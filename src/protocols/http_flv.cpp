@@ -16,6 +16,10 @@ namespace {
 constexpr Duration second_track_timeout = 350ms;
 /// Held output is released this long before the connection's own timer closes it.
 constexpr Duration close_margin = 10ms;
+/// These pace a repeated keyframe. mpegts.js holds two frames back, and so lags by two intervals.
+constexpr Duration min_filler_interval = 200ms;
+constexpr Duration max_filler_interval = 1s;
+constexpr double max_filler_bytes_per_second = 128 << 10;
 
 /// The FLV header fixes a browser player's tracks, and a publisher need not announce one that
 /// starts late. If a viewer starts with a session that has one track, its output waits for the
@@ -94,6 +98,13 @@ class HttpFlvViewer final : public FlvFileEncoder,
     } else if (silence_ && !get_tracks().has_audio) {
       write_silence(silence_->fill_pause(timestamp_ms), output);
     }
+    if (silence_ && media.track == Track::video && media.is_keyframe) {
+      keyframe_header_ = serialize_media_header(frame);
+      ByteWriter(keyframe_header_).write_bytes(create_payload_prefix(frame));
+      keyframe_payload_ = media.payload;
+    } else if (!get_tracks().has_video && !keyframe_payload_.empty()) {
+      repeat_keyframe(timestamp_ms, output);
+    }
     const uint32_t tag_time_ms =
         media.track == Track::video ? select_video_timestamp(frame, timestamp_ms) : timestamp_ms;
     if (tag_time_ms != timestamp_ms) {
@@ -118,6 +129,20 @@ class HttpFlvViewer final : public FlvFileEncoder,
   void write_silence(const std::vector<FlvSilenceGenerator::AudioTag>& tags, OutputBatch& output) {
     for (const FlvSilenceGenerator::AudioTag& tag : tags) {
       write_tag(FlvTagType::audio, tag.timestamp_ms, tag.body, output);
+    }
+  }
+
+  /// A browser's player waits for every track of the FLV header, so the last keyframe stands in for
+  /// the video of a session that has none.
+  void repeat_keyframe(uint32_t timestamp_ms, OutputBatch& output) {
+    const Duration interval = std::clamp(
+        from_seconds(static_cast<double>(keyframe_payload_.size()) / max_filler_bytes_per_second),
+        min_filler_interval, max_filler_interval);
+    if (1ms * static_cast<int32_t>(timestamp_ms - video_timestamp_ms_) >= interval) {
+      Bytes body = keyframe_header_;
+      ByteWriter(body).write_bytes(keyframe_payload_.get_span());
+      write_tag(FlvTagType::video, timestamp_ms, body, output);
+      video_timestamp_ms_ = timestamp_ms;
     }
   }
 
@@ -171,6 +196,9 @@ class HttpFlvViewer final : public FlvFileEncoder,
   std::unique_ptr<HeldOutput> held_;
   /// Null unless the viewer is a browser.
   std::unique_ptr<FlvSilenceGenerator> silence_;
+  /// A browser's last keyframe.
+  Bytes keyframe_header_;
+  SharedBytes keyframe_payload_;
   bool has_started_ = false;
   /// These describe the last video frame.
   std::shared_ptr<const CodecConfiguration> video_configuration_;

@@ -157,18 +157,21 @@ def test_mpegts_js_plays_across_jump_and_reset_to_the_end(
     assert 4.5 < browser.execute_script("return video.currentTime") < 9
 
 
-@pytest.mark.parametrize("audio_options", ["-an", "-ar 16000 -ac 1", "-ac 6"])
-def test_mpegts_js_follows_takeover_with_other_audio(
-    relay, start_mpegts_player, browser, wait_until, tmp_path, audio_options
+@pytest.mark.parametrize("options", ["-an", "-vn", "-ar 16000 -ac 1", "-ac 6"])
+def test_mpegts_js_follows_takeover_with_other_tracks(
+    relay, start_mpegts_player, browser, wait_until, tmp_path, options
 ):
     inputs = f"{VIDEO_INPUT} -f lavfi -i anoisesrc"
     first_tags = load_tags(encode_clip(tmp_path / "first.flv", 2, inputs, "-ac 2"))
-    second_tags = load_tags(encode_clip(tmp_path / "second.flv", 3, inputs, audio_options))
+    second_tags = load_tags(encode_clip(tmp_path / "second.flv", 3, inputs, options))
     start_mpegts_player(relay)
     for tags, min_position_s in [(first_tags, 0.5), (second_tags, 3), (first_tags, 5.5)]:
         with RtmpPublisher(relay.create_publish_url(STREAM)) as publisher:
             publisher.send_tags(tags)
-            script = f"return video.currentTime > {min_position_s} || video.error"
+            # Chromium plays the audio for 3 s beyond the end of the video.
+            buffer_end = "video.buffered.end(video.buffered.length - 1)"
+            position = f"video.currentTime && Math.min(video.currentTime, {buffer_end})"
+            script = f"return ({position}) > {min_position_s} || video.error"
             wait_until(functools.partial(browser.execute_script, script), description=script)
     assert browser.execute_script("return video.error?.message") is None
     assert browser.execute_script("return errors") == []
