@@ -11,7 +11,9 @@ claim left at once, so its revocation reached the old edge before the last frame
 **Fix.** Without an old session, the hold lasts until the acceptance, for `accept_timeout` at most. The claim waits for the old uplink's
 queue and half the difference of the round trips, for 200 ms at most.
 
-**Cost.** The held frames are later by that wait. The hold counts against their deadline, so after a claim of over about 500 ms
-only viewers that accept decode-only frames get a picture before the next keyframe.
+**Cost.** The held frames are later by that wait.
+
+**Open.** The hold counts against the deadline, so the keyframe expires during a claim of over about 500 ms
+(`slow_claim_expires_held_keyframe`, expected to fail). Dating it from its release would play it late.
 
 **Tests.** `PublisherTest.HoldsFramesUntilSlowAcceptanceOnceDrainingEdgeIsSuperseded` and the two tests after it.
