@@ -15,6 +15,8 @@ replaced while a store of another region is down and unrepaired fails all listin
 
 **Failed attempt.** A directory without a manifest first counted as new, so the upgrade of a store without segments looked like a replacement, and
 `test_upgrade_reveals_recording_that_last_release_hides` failed in one run of ten. Only a missing directory counts now.
+A delayed first repair report replaced the final one, which left a store unconfirmed for good in 4% of the seeds of `RandomLossSequenceTest`; the two now share a
+series number (`ReorderedReports`).
 
 **Still open.** A restored backup or a corrupt copy is no empty disk (`KnownIssueOmitsNoSegmentOfAStaleAndADownHolderWithoutQuorum`).
 Comparing boot ids with the peers would find most backups, but would take each rollback to an older release for one.

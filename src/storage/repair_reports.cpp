@@ -16,25 +16,6 @@ constexpr size_t max_reports_bytes = size_t{64} << 10;
 /// About 4 KiB. A store with more exceptions withholds its report.
 constexpr size_t max_dependent_extent_count = 64;
 
-pb::RepairReports::Report encode_report(NodeId replaced_store, NodeId reporter,
-                                        const SegmentsByExtent& dependent_segments) {
-  pb::RepairReports::Report report;
-  report.set_replaced_store(pack_node_id(replaced_store));
-  report.set_reporter(pack_node_id(reporter));
-  for (const auto& [id, segments] : dependent_segments) {
-    to_proto(id, {.durable_segments = segments}, report.add_dependent_extents());
-  }
-  return report;
-}
-
-SegmentsByExtent decode_dependent_segments(const pb::RepairReports::Report& report) {
-  SegmentsByExtent segments;
-  for (const pb::Extent& extent : report.dependent_extents()) {
-    segments[get_extent_id(from_proto(extent.id()))] = from_proto(extent).get_expected_segments();
-  }
-  return segments;
-}
-
 }  // namespace
 
 HolderSet find_store_pair(const StorageContext& context, const HolderSet& stores,
@@ -140,6 +121,27 @@ void RepairReports::add_absent_stores(pb::Response& response) const {
   }
 }
 
+pb::RepairReports::Report RepairReports::encode_report(const ReportKey& key, const Report& report) {
+  pb::RepairReports::Report message;
+  message.set_replaced_store(pack_node_id(key.first));
+  message.set_reporter(pack_node_id(key.second));
+  message.set_series(report.series);
+  message.set_is_final(report.is_final);
+  for (const auto& [id, segments] : report.dependent_segments) {
+    to_proto(id, {.durable_segments = segments}, message.add_dependent_extents());
+  }
+  return message;
+}
+
+RepairReports::Report RepairReports::decode_report(const pb::RepairReports::Report& report,
+                                                   TimePoint time) {
+  SegmentsByExtent segments;
+  for (const pb::Extent& extent : report.dependent_extents()) {
+    segments[get_extent_id(from_proto(extent.id()))] = from_proto(extent).get_expected_segments();
+  }
+  return {time, std::move(segments), report.series(), report.is_final()};
+}
+
 bool RepairReports::is_reachable(NodeId node) const {
   return node == context_.view.get_local_node() || context_.view.find_node_status(node);
 }
@@ -182,13 +184,18 @@ void RepairReports::merge_reports(const pb::RepairReports& message, TimePoint no
     const ReportKey key{unpack_node_id(report.replaced_store()), unpack_node_id(report.reporter())};
     if (const TimePoint time = now - Duration(report.age_us());
         find_sighting(key.first, now) < time) {
-      Report next{time, decode_dependent_segments(report)};
+      Report next = decode_report(report, time);
       const auto [entry, is_new] = reports_.try_emplace(key, next);
-      has_unsaved_changes_ |= is_new;
-      if (entry->second.time < time) {
-        has_unsaved_changes_ |= entry->second.dependent_segments != next.dependent_segments;
-        entry->second = std::move(next);
+      Report& stored = entry->second;
+      const bool is_replaced =
+          stored.series == next.series ? next.is_final && !stored.is_final : stored.time < time;
+      if (stored.series == next.series) {
+        stored.time = next.time = std::max(stored.time, time);
       }
+      if (is_replaced) {
+        stored = std::move(next);
+      }
+      has_unsaved_changes_ |= is_new || is_replaced;
     }
   }
   if (has_unsaved_changes_) {
@@ -244,7 +251,8 @@ bool RepairReports::report_repairs(bool allows_unfinished_repair, TimePoint now)
         is_due ? repairer_.list_dependent_segments(node, max_dependent_extent_count) : std::nullopt;
     has_unreported_store |= !segments || !is_repaired();
     if (segments) {
-      reports_[{node, local_node}] = {now, std::move(*segments), is_repaired()};
+      const uint64_t series = has_report ? report->second.series : now.time_since_epoch().count();
+      reports_[{node, local_node}] = {now, std::move(*segments), series, is_repaired()};
       has_new_report = true;
     }
   }
@@ -266,7 +274,7 @@ void RepairReports::send_reports(TimePoint now) {
   std::vector<pb::Request> requests;
   size_t request_bytes = max_reports_bytes;
   for (const auto& [key, stored] : reports_) {
-    const auto [replaced_store, reporter] = key;
+    const NodeId reporter = key.second;
     if (reporter != local_node && is_reachable(reporter)) {
       continue;
     }
@@ -275,7 +283,7 @@ void RepairReports::send_reports(TimePoint now) {
       request_bytes = 0;
     }
     pb::RepairReports::Report& report = *requests.back().mutable_repair_reports()->add_reports();
-    report = encode_report(replaced_store, reporter, stored.dependent_segments);
+    report = encode_report(key, stored);
     report.set_age_us((now - stored.time).count());
     request_bytes += report.ByteSizeLong();
   }
@@ -307,8 +315,8 @@ void RepairReports::load_state(TimePoint now) {
       seen_nodes_.insert(unpack_node_id(sighting.store()));
     }
     for (const pb::RepairReports::Report& report : state.reports()) {
-      reports_[{unpack_node_id(report.replaced_store()), unpack_node_id(report.reporter())}] = {
-          now - unknown_age, decode_dependent_segments(report)};
+      reports_[{unpack_node_id(report.replaced_store()), unpack_node_id(report.reporter())}] =
+          decode_report(report, now - unknown_age);
     }
   });
 }
@@ -319,7 +327,7 @@ void RepairReports::save_state() {
     state.add_sightings()->set_store(pack_node_id(node));
   }
   for (const auto& [key, report] : reports_) {
-    *state.add_reports() = encode_report(key.first, key.second, report.dependent_segments);
+    *state.add_reports() = encode_report(key, report);
   }
   context_.metadata.commit_writes(
       {{std::string(state_key), serialize_message(state)}},

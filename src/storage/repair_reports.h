@@ -47,7 +47,10 @@ class RepairReports {
     TimePoint time;
     /// The exceptions: the segments whose repair has not finished, or is impossible.
     SegmentsByExtent dependent_segments;
-    /// Of this node's report: repair had finished, so no further one follows.
+    /// Equal in the first and the final report about one departure. Their times do not order them,
+    /// because a delayed message makes a report seem newer.
+    uint64_t series = 0;
+    /// Repair had finished.
     bool is_final = false;
   };
 
@@ -57,6 +60,9 @@ class RepairReports {
     TimePoint earliest_time = TimePoint::min();
     TimePoint latest_time = TimePoint::min();
   };
+
+  static pb::RepairReports::Report encode_report(const ReportKey& key, const Report& report);
+  static Report decode_report(const pb::RepairReports::Report& report, TimePoint time);
 
   [[nodiscard]] bool is_repaired() const { return repairer_.get_single_region_count() == 0; }
   [[nodiscard]] bool is_reachable(NodeId node) const;

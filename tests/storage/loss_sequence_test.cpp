@@ -385,6 +385,8 @@ TEST_P(RandomLossSequenceTest, ReplaysEveryAcknowledgedSegment) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomLossSequenceTest, testing::Range<uint64_t>(0, 12));
 // These pass the sighting of an early loss through many nodes.
 INSTANTIATE_TEST_SUITE_P(OldSightings, RandomLossSequenceTest, testing::Values(71, 239));
+// In these, a store's first report about a loss arrives after its final one.
+INSTANTIATE_TEST_SUITE_P(ReorderedReports, RandomLossSequenceTest, testing::Values(17, 140));
 
 }  // namespace
 }  // namespace zephyr
