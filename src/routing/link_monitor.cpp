@@ -104,8 +104,12 @@ void LinkMonitor::update_measurements(const LinkSample& sample) {
   // The threshold shrinks with the spare capacity: only a busy link needs an exact load.
   const double spare_bps =
       link_.capacity_bps - std::max<double>(link_.load_bps, load_bps_.get_mean());
+  const double threshold_bps = std::max(0.01 * link_.capacity_bps, 0.05 * spare_bps);
+  // A failure moves the load to other links, for which it may be large.
+  const double detour_threshold_bps =
+      std::max(0.05 * min_network_capacity_bps_, 0.25 * link_.load_bps);
   update_beyond_threshold<float>(link_.load_bps, load_bps_.get_mean(),
-                                 std::max(0.01 * link_.capacity_bps, 0.05 * spare_bps));
+                                 std::min(threshold_bps, detour_threshold_bps));
 }
 
 }  // namespace zephyr

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+
 #include "base/ewma.h"
 #include "routing/advertisement.h"
 #include "routing/flap_damper.h"
@@ -17,6 +19,8 @@ class LinkMonitor {
 
   const AdvertisedLink& update_link(const LinkSample& sample, double configured_capacity_bps,
                                     TimePoint now);
+  /// The lowest configured capacity of any link of the network.
+  void set_min_network_capacity(double capacity_bps) { min_network_capacity_bps_ = capacity_bps; }
 
  private:
   void update_capacity(const LinkSample& sample, double configured_capacity_bps, Duration elapsed);
@@ -26,6 +30,7 @@ class LinkMonitor {
   const RouterConfig& config_;
   const PriorityHistogram& histogram_;
   AdvertisedLink link_;
+  double min_network_capacity_bps_ = std::numeric_limits<double>::infinity();
   FlapDamper damper_;
   ShedController shed_controller_;
   std::optional<TimePoint> last_update_;

@@ -77,6 +77,10 @@ void SiteAdvertiser::set_topology(const Topology& topology, TimePoint now) {
           .first->second.configured_capacity_bps = link->capacity_mbps * 1e6;
     }
   }
+  for (auto& [neighbor, link] : links_) {
+    link.monitor.set_min_network_capacity(
+        1e6 * std::ranges::min(topology.links, {}, &LinkSpec::capacity_mbps).capacity_mbps);
+  }
   for (auto& [peer, channel] : channels_) {
     if (topology.find_node(peer) == nullptr) {
       handle_channel_report(peer, {}, now);

@@ -1,8 +1,8 @@
-// Open bugs of routing and shedding, as expected failures in the simulator.
+// The failure of a transit site whose best detour has little capacity.
 
 #include <fmt/format.h>
+#include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -45,10 +45,9 @@ uint64_t count_frames_missed_at_transit_failure(int detour_mbps) {
   return workload.get_counts().missed_count - initial_count;
 }
 
-TEST(RoutingKnownIssueTest, TransitFailureLosesNoFrameBesideAnIdlePath) {
+TEST(TransitFailureTest, LosesNoFrameBesideAnIdlePath) {
   ASSERT_EQ(count_frames_missed_at_transit_failure(1000), 0);
-  const uint64_t missed_count = count_frames_missed_at_transit_failure(5);
-  expect_known_issue([&] { EXPECT_EQ(missed_count, 0); });
+  EXPECT_EQ(count_frames_missed_at_transit_failure(5), 0);
 }
 
 }  // namespace
