@@ -312,7 +312,13 @@ void Claimant::handle_refusal(Cell& cell, size_t member_index,
         return;
       }
     }
-    if (refusal.reason() == session_proto::REFUSAL_DELETED_NAME &&
+    // The member may have missed that the broadcast resumed after its end.
+    const bool has_ended = refusal.reason() == session_proto::REFUSAL_NOT_RESUMABLE;
+    if (has_ended && found->second.stage == Stage::accepted) {
+      // The refusal precedes the queued request of the accepted session, which is unconditional.
+      return;
+    }
+    if ((has_ended || refusal.reason() == session_proto::REFUSAL_DELETED_NAME) &&
         found->second.members_without_ticket.set(member_index).count() <
             get_recovery_quorum_size(cell.spec)) {
       cell.channels[member_index].remove_request(refusal.request_id());

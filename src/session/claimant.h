@@ -73,7 +73,8 @@ class Claimant {
     bool is_resume_only = false;
     /// The members that have answered `REFUSAL_UNKNOWN_BROADCAST` and wait for another one's vote.
     std::bitset<max_cell_size> abstaining_members;
-    /// The members that have answered `REFUSAL_DELETED_NAME`. The others can still be a quorum.
+    /// The members that have answered `REFUSAL_DELETED_NAME` or `REFUSAL_NOT_RESUMABLE`. The others
+    /// can still be a quorum.
     std::bitset<max_cell_size> members_without_ticket;
 
     [[nodiscard]] bool is_confirmed_by(size_t member_index) const {

@@ -251,5 +251,43 @@ TEST_F(ExpiredTokenFailoverTest, FailsOverThroughARegistrarThatMissedTheBroadcas
   EXPECT_TRUE(is_accepted) << (closure ? closure->detail : "");
 }
 
+class StaleEndTest : public SessionFixture {
+ protected:
+  /// `registrar_a` has seen the broadcast end, and misses its resumption.
+  void expect_failover(Duration refusal_delay) {
+    cluster_.close_publisher(establish_session(first_edge, 0), /*ends_stream=*/false);
+    cluster_.run_for(15s);
+    cluster_.disconnect_node(second_edge, {registrar_a});
+    cluster_.close_publisher(establish_session(second_edge, 1), /*ends_stream=*/false);
+    cluster_.run_for(50ms);
+    ASSERT_EQ(cluster_.get_state(registrar_a, stream), StreamState::ended);
+    cluster_.pause_node(registrar_a, refusal_delay);
+    const PublisherId publisher =
+        cluster_.claim_stream(third_edge, stream, ticket_, 2, /*is_resume_only=*/true);
+    ASSERT_TRUE(cluster_.run_until_accepted(publisher, 2s));
+    ASSERT_TRUE(keeps_lease_for(publisher, 1s));
+    cluster_.stop_node(registrar_b);
+    EXPECT_TRUE(keeps_lease_for(publisher, 2s));
+  }
+};
+
+TEST_F(StaleEndTest, OneRefusalDoesNotRejectFailover) {
+  expect_failover(0ms);
+}
+
+TEST_F(StaleEndTest, LateRefusalDoesNotCloseSession) {
+  expect_failover(100ms);
+}
+
+TEST_F(ExpiredTokenFailoverTest, RejectsEndedBroadcastWhileOneRegistrarIsDown) {
+  cluster_.close_publisher(establish_session(first_edge, 0), /*ends_stream=*/true);
+  cluster_.run_for(50ms);
+  cluster_.stop_node(registrar_a);
+  const PublisherId publisher =
+      cluster_.claim_stream(second_edge, stream, ticket_, 1, /*is_resume_only=*/true);
+  cluster_.run_for(100ms);
+  EXPECT_EQ(find_close_reason(publisher), CloseReason::rejected);
+}
+
 }  // namespace
 }  // namespace zephyr
