@@ -105,6 +105,7 @@ class EdgeConnection final : private ByteStreamListener {
     std::optional<TimePoint> access_confirmation_time;
   };
 
+  void handle_tcp_handshake() override { access_monitor_.record_round_trip(open_time_); }
   void handle_connect(TimePoint now) override;
   void handle_frame_drop(const MessageTraits& traits, TimePoint now) override;
   void handle_bytes(ByteSpan bytes, TimePoint now) override;

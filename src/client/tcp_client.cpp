@@ -81,6 +81,7 @@ struct TcpSocket : std::enable_shared_from_this<TcpSocket> {
     std::ignore = select_media_congestion_control(socket.native_handle());
     is_connected = true;
     if (tls) {
+      listener->handle_tcp_handshake();
       decrypt_input({});
     } else {
       listener->handle_connect(clock.get_time());

@@ -34,6 +34,8 @@ class ByteStreamListener {
  public:
   virtual ~ByteStreamListener() = default;
 
+  /// A round trip has completed, and `handle_connect` still waits for TLS.
+  virtual void handle_tcp_handshake() {}
   virtual void handle_connect(TimePoint now) = 0;
   virtual void handle_bytes(ByteSpan bytes, TimePoint now) = 0;
   virtual void handle_disconnect(const Error& error, TimePoint now) = 0;

@@ -117,6 +117,8 @@ class RacingTransport::Stream final : public ByteStream {
       return race.transport_.tcp_transport_.open_stream(address, listener, *peer);
     }
 
+    void handle_tcp_handshake() override { race.listener_.handle_tcp_handshake(); }
+
     void handle_connect(TimePoint now) override {
       is_connected = true;
       race.evaluate_attempts(now);
