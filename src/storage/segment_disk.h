@@ -30,6 +30,9 @@ struct SegmentRecord {
   std::optional<MediaInfo> media_info;
   /// Not stored: a scan found the segment's bytes torn, corrupt or unreadable.
   bool is_suspect = false;
+  /// Not stored: the highest `recorded_uptime` in the last file of a scan. An earlier record
+  /// exceeds it if restored metadata has set the clock back in between.
+  Duration last_file_uptime = Duration::max();
 };
 
 struct DiskRange {

@@ -72,6 +72,7 @@ class SegmentLog final : public SegmentDisk {
     }
     Records records = scan_files();
     restore_stream_names(records);
+    set_last_file_uptime(records);
     remove_empty_files();
     update_writability(check_free_space(0));
     writer_.enable_idle_batches();
@@ -183,6 +184,18 @@ class SegmentLog final : public SegmentDisk {
     }
     storage::append_to_manifest(directory_, adopted_salts);
     return records;
+  }
+
+  static void set_last_file_uptime(Records& records) {
+    std::pair<uint64_t, Duration> maximum{0, Duration::min()};
+    for (const auto& [record, location] : records) {
+      if (record.recorded_uptime != unknown_uptime) {
+        maximum = std::max(maximum, {get_file_number(location), record.recorded_uptime});
+      }
+    }
+    for (auto& [record, location] : records) {
+      record.last_file_uptime = maximum.second;
+    }
   }
 
   /// Names each salvaged record after another record of its stream, or leaves it to be set aside.

@@ -65,7 +65,7 @@ void SegmentStore::scan_disk(TimePoint now) {
       undated_records.emplace_back(record, location);
     } else {
       SegmentRecord dated_record = record;
-      dated_record.recorded_uptime = context_.uptime.reconcile_uptime(record.recorded_uptime, now);
+      dated_record.recorded_uptime = context_.uptime.reconcile_uptime(record, now);
       add_record(dated_record, location);
     }
   });

@@ -26,11 +26,11 @@ UptimeClock::UptimeClock(KeyValueStore& metadata, TimerQueue& timers, TimePoint 
   schedule_checkpoint(now);
 }
 
-Duration UptimeClock::reconcile_uptime(Duration uptime, TimePoint now) {
+Duration UptimeClock::reconcile_uptime(const SegmentRecord& record, TimePoint now) {
   if (!has_checkpoint_) {
-    origin_ = std::min(origin_, now - uptime);
+    origin_ = std::min(origin_, now - std::min(record.recorded_uptime, record.last_file_uptime));
   }
-  return std::min(uptime, get_uptime(now));
+  return std::min(record.recorded_uptime, get_uptime(now));
 }
 
 void UptimeClock::ensure_checkpoint(TimePoint now) {

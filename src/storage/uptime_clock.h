@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/key_value_store.h"
+#include "storage/segment_disk.h"
 #include "storage/timer_queue.h"
 
 namespace zephyr::storage {
@@ -13,10 +14,11 @@ class UptimeClock {
 
   [[nodiscard]] Duration get_uptime(TimePoint now) const { return now - origin_; }
 
-  /// At start-up, returns the uptime from which a segment with the stored `uptime` ages. A value
+  /// At start-up, returns the uptime from which the segment of `record` ages. A value
   /// beyond the checkpoint may come from another data directory's clock, so it is limited to the
-  /// checkpoint. Only a clock without a checkpoint is raised to it.
-  Duration reconcile_uptime(Duration uptime, TimePoint now);
+  /// checkpoint. Only a clock without a checkpoint is raised to it, as far as the last file
+  /// confirms.
+  Duration reconcile_uptime(const SegmentRecord& record, TimePoint now);
 
   /// Saves a checkpoint if there is none. Call it when a stored segment depends on this clock.
   void ensure_checkpoint(TimePoint now);

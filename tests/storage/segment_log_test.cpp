@@ -16,7 +16,9 @@
 #include "known_issue.h"
 #include "storage/disk_fixture.h"
 #include "storage/log_record.h"
+#include "storage/memory_key_value_store.h"
 #include "storage/test_segments.h"
+#include "storage/uptime_clock.h"
 
 namespace zephyr {
 namespace {
@@ -234,6 +236,37 @@ TEST_F(SegmentLogTest, IgnoresUptimesInAFileFromAnotherDirectory) {
     EXPECT_EQ(uptimes.at(0), unknown_uptime);
     EXPECT_EQ(uptimes.at(1), -5s);
   }
+}
+
+TEST_F(SegmentLogTest, ClockWithoutCheckpointResumesAtTheLastFile) {
+  MemoryKeyValueStore metadata;
+  storage::TimerQueue timers;
+  const TimePoint now{1000h};
+  std::optional<storage::UptimeClock> clock;
+  const auto boot_without_metadata = [&] {
+    log.reset();
+    log = open_segment_log(directory, {.min_free_bytes = 0}, damage_report, post);
+    clock.emplace(metadata, timers, now);
+    log->scan_segments(
+        [&](const SegmentRecord& record, DiskLocation) { clock->reconcile_uptime(record, now); });
+  };
+  const auto write_at_uptime = [&](uint32_t index, Duration uptime) {
+    const SharedBytes bytes = make_bytes(index);
+    bool is_written = false;
+    log->write_segment(
+        {name, {name.get_id(), 1, 2, index}, static_cast<uint32_t>(bytes.size()), 0, 2s, uptime},
+        bytes, [&](const Result<DiskLocation>&, TimePoint) { is_written = true; });
+    wait_until([&] { return is_written; });
+  };
+  boot_without_metadata();
+  write_at_uptime(0, 100h);
+  boot_without_metadata();
+  EXPECT_EQ(clock->get_uptime(now), 100h);
+  // Restored metadata has set the clock back. The second record is an older repair copy.
+  write_at_uptime(1, 10h);
+  write_at_uptime(2, 1h);
+  boot_without_metadata();
+  EXPECT_EQ(clock->get_uptime(now), 10h);
 }
 
 TEST_F(SegmentLogTest, ReportsAFileThatFailsAgainBeforeItsNextCheck) {
