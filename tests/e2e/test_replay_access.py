@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import dataclasses
 import pathlib
+import re
 import socket
 import struct
 import subprocess
@@ -60,7 +61,7 @@ def test_started_replay_outlasts_token_but_not_its_broadcast(
     later_id = later_url.rpartition("/")[2].partition(".")[0]
     for forbidden_url in (
         later_url.partition("token=")[0] + f"token={grant}",
-        segment_url.replace("&token=", f",{later_id}&token="),
+        re.sub("&audio=[^&]*", rf"\g<0>,{later_id}", segment_url),
         base_url.replace("index.m3u8", f"init.mp4?video={later_id}&token={grant}"),
         reload_url.replace(STREAM, "other", 1),
     ):
