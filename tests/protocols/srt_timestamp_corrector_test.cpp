@@ -13,7 +13,7 @@ class SrtTimestampCorrectorTest : public testing::Test {
   Duration send_packet(Duration path_delay) {
     send_time_ += 10ms;
     const int64_t read_time = (send_time_ + path_delay).count();
-    const Duration sender_time = send_time_ + send_time_ * drift_ppm_ / 1'000'000;
+    const Duration sender_time = send_time_ + source_offset_ + send_time_ * drift_ppm_ / 1'000'000;
     timestamps_.push_back(corrector_.correct_data_timestamp(
         ++sequence_ & sequence_mask, static_cast<uint32_t>(sender_time.count()), read_time));
     return Duration(static_cast<int32_t>(timestamps_.back() - read_time + handshake_delay.count()));
@@ -22,6 +22,7 @@ class SrtTimestampCorrectorTest : public testing::Test {
   static constexpr Duration handshake_delay = 900ms;
   SrtTimestampCorrector corrector_{0, handshake_delay.count()};
   Duration send_time_ = 2s;
+  Duration source_offset_{};
   int drift_ppm_ = 0;
   /// Wraps after 10 packets.
   uint32_t sequence_ = sequence_mask - 10;
@@ -48,6 +49,24 @@ TEST_F(SrtTimestampCorrectorTest, FollowsLongerPath) {
     send_packet(2s);
   }
   EXPECT_EQ(send_packet(2s), 0s);
+}
+
+TEST_F(SrtTimestampCorrectorTest, FollowsSourceTimeThatStepsBack) {
+  for (const Duration offset : {0ms, 1500ms, 0ms, -700ms}) {
+    source_offset_ = offset;
+    EXPECT_EQ(send_packet(20ms), 0s);
+  }
+  // A retransmission of the early packet changes nothing.
+  corrector_.correct_data_timestamp((sequence_ - 2) & sequence_mask, 3'520'000, 2'070'000);
+  EXPECT_EQ(send_packet(20ms), 0s);
+}
+
+// libsrt takes a timestamp near 2^32 for an approaching wrap, and then holds packets for 71 min.
+TEST_F(SrtTimestampCorrectorTest, DatesNoPacketBeforeTheHandshake) {
+  source_offset_ = 5s;
+  send_packet(0s);
+  EXPECT_EQ(corrector_.get_undelayed_timestamp(3'000'000), 2'100'000);
+  EXPECT_EQ(corrector_.correct_data_timestamp((sequence_ - 1) & sequence_mask, 0, 3'000'000), 0);
 }
 
 TEST_F(SrtTimestampCorrectorTest, FollowsSlowClockAcrossTimestampWrap) {

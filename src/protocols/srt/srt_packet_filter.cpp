@@ -106,7 +106,8 @@ bool SrtPacketFilter::filter_packet(int descriptor, const SocketAddress& source,
   }
   const bool is_data = (type & control_flag) == 0;
   const uint32_t sequence = ntohl(header[type_index]);
-  if (is_data && (ntohl(header[message_index]) & message_number_mask) == 0) {
+  if (is_data && entry.corrector.expects_parity() &&
+      (ntohl(header[message_index]) & message_number_mask) == 0) {
     const std::optional<uint32_t> parity = entry.corrector.compute_parity_timestamp(
         sequence, !body.empty() && body[0] == row_parity_index, last_packet.read_time_us);
     header[timestamp_index] = htonl(parity.value_or(0));
@@ -115,7 +116,7 @@ bool SrtPacketFilter::filter_packet(int descriptor, const SocketAddress& source,
   const uint32_t timestamp_us =
       is_data ? entry.corrector.correct_data_timestamp(sequence, last_packet.timestamp_us,
                                                        last_packet.read_time_us)
-              : entry.corrector.correct_control_timestamp(last_packet.timestamp_us);
+              : entry.corrector.get_undelayed_timestamp(last_packet.read_time_us);
   header[timestamp_index] = htonl(timestamp_us);
   if (is_data || entry.caller->first_data_time_us != 0) {
     const auto elapsed_us = static_cast<int32_t>(timestamp_us - entry.handshake.timestamp_us);

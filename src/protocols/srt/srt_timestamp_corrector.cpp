@@ -26,6 +26,7 @@ SrtTimestampCorrector::SrtTimestampCorrector(uint32_t handshake_timestamp,
     : origin_time_(handshake_read_time - handshake_timestamp) {}
 
 void SrtTimestampCorrector::set_filter_config(std::string_view filter_config) {
+  has_filter_config_ = true;
   const std::vector<std::string> fields = absl::StrSplit(std::string(filter_config), ',');
   for (const std::string& field : fields) {
     const std::pair<std::string, std::string> parameter = absl::StrSplit(field, ':');
@@ -45,8 +46,14 @@ void SrtTimestampCorrector::set_filter_config(std::string_view filter_config) {
 
 uint32_t SrtTimestampCorrector::correct_data_timestamp(uint32_t sequence, uint32_t timestamp,
                                                        int64_t read_time) {
-  update_correction(timestamp, read_time);
-  timestamp -= correction_;
+  if (recent_timestamps_.empty() || subtract_sequences(sequence, last_sequence_) > 0) {
+    update_correction(timestamp, read_time);
+  }
+  // libsrt would take a timestamp before 0 for an approaching wrap.
+  const uint32_t undelayed_timestamp = get_undelayed_timestamp(read_time);
+  const auto delay = static_cast<int32_t>(undelayed_timestamp - (timestamp - correction_));
+  timestamp = undelayed_timestamp - static_cast<uint32_t>(std::max<int64_t>(
+                                        std::min<int64_t>(delay, read_time - origin_time_), 0));
   // A retransmitted or reordered packet must have the timestamp that its parity assumes.
   const uint32_t age = assign_timestamps(sequence, timestamp);
   return column_count_ > 0 && age < recent_packet_count
@@ -59,6 +66,13 @@ void SrtTimestampCorrector::update_correction(uint32_t timestamp, int64_t read_t
   const auto raise_correction = [needed_correction](uint32_t& correction) {
     correction += std::max(static_cast<int32_t>(needed_correction - correction), 0);
   };
+  // The caller's clock has stepped back, or the last packet was early: this one has its delay.
+  if (window_ && static_cast<int32_t>(timestamp - last_timestamp_) < 0) {
+    correction_ += needed_correction - (last_timestamp_ - get_undelayed_timestamp(last_read_time_));
+    window_.reset();
+  }
+  last_timestamp_ = timestamp;
+  last_read_time_ = read_time;
   // Both clocks must have advanced: a pause of the relay or a backlog advances only one.
   if (window_ && Duration(read_time - window_->start_read_time) >= window_duration &&
       std::chrono::abs(Duration(static_cast<int32_t>(timestamp - window_->start_timestamp))) >=

@@ -21,9 +21,14 @@ class SrtTimestampCorrector {
   /// `filter_config` is the negotiated `SRTO_PACKETFILTER`, such as `fec,cols:10,rows:5`.
   void set_filter_config(std::string_view filter_config);
 
+  /// True until `set_filter_config` has shown that the caller sends none.
+  [[nodiscard]] bool expects_parity() const { return !has_filter_config_ || column_count_ > 0; }
+
   uint32_t correct_data_timestamp(uint32_t sequence, uint32_t timestamp, int64_t read_time);
-  [[nodiscard]] uint32_t correct_control_timestamp(uint32_t timestamp) const {
-    return timestamp - correction_;
+  /// The timestamp of a packet that is read at `read_time` and met no queue. Control packets get
+  /// it, because a caller's data can have another clock.
+  [[nodiscard]] uint32_t get_undelayed_timestamp(int64_t read_time) const {
+    return static_cast<uint32_t>(read_time - origin_time_);
   }
   /// A parity packet's timestamp is the XOR of those in its row or column, which ends at
   /// `last_sequence`. Empty if these are unknown; libsrt must then not get the packet.
@@ -40,10 +45,6 @@ class SrtTimestampCorrector {
   };
 
   void update_correction(uint32_t timestamp, int64_t read_time);
-  /// The timestamp of a packet that is read at `read_time` and met no queue.
-  [[nodiscard]] uint32_t get_undelayed_timestamp(int64_t read_time) const {
-    return static_cast<uint32_t>(read_time - origin_time_);
-  }
   /// Gives `timestamp` to the packets up to `sequence` that have none, lost ones included. Returns
   /// the number of newer packets.
   uint32_t assign_timestamps(uint32_t sequence, uint32_t timestamp);
@@ -53,7 +54,11 @@ class SrtTimestampCorrector {
   /// Modulo 2^32, as timestamps are.
   uint32_t correction_ = 0;
   std::optional<Window> window_;
+  /// Of the newest data packet, as sent.
+  uint32_t last_timestamp_ = 0;
+  int64_t last_read_time_ = 0;
 
+  bool has_filter_config_ = false;
   /// Both are 0 without FEC.
   uint32_t column_count_ = 0;
   uint32_t row_count_ = 0;
