@@ -116,8 +116,10 @@ bool SrtPacketFilter::filter_packet(int descriptor, const SocketAddress& source,
   const uint32_t timestamp_us =
       is_data ? entry.corrector.correct_data_timestamp(sequence, last_packet.timestamp_us,
                                                        last_packet.read_time_us)
-              : entry.corrector.get_undelayed_timestamp(last_packet.read_time_us);
-  header[timestamp_index] = htonl(timestamp_us);
+              : entry.corrector.correct_control_timestamp(last_packet.timestamp_us);
+  // A caller's data can have another clock, whose correction takes a control packet below 0.
+  header[timestamp_index] = htonl(
+      is_data ? timestamp_us : entry.corrector.get_undelayed_timestamp(last_packet.read_time_us));
   if (is_data || entry.caller->first_data_time_us != 0) {
     const auto elapsed_us = static_cast<int32_t>(timestamp_us - entry.handshake.timestamp_us);
     record_packet_time(*entry.caller, std::min(entry.handshake.read_time_us + elapsed_us,

@@ -25,8 +25,10 @@ class SrtTimestampCorrector {
   [[nodiscard]] bool expects_parity() const { return !has_filter_config_ || column_count_ > 0; }
 
   uint32_t correct_data_timestamp(uint32_t sequence, uint32_t timestamp, int64_t read_time);
-  /// The timestamp of a packet that is read at `read_time` and met no queue. Control packets get
-  /// it, because a caller's data can have another clock.
+  [[nodiscard]] uint32_t correct_control_timestamp(uint32_t timestamp) const {
+    return timestamp - correction_;
+  }
+  /// The timestamp of a packet that is read at `read_time` and met no queue.
   [[nodiscard]] uint32_t get_undelayed_timestamp(int64_t read_time) const {
     return static_cast<uint32_t>(read_time - origin_time_);
   }
