@@ -4,7 +4,7 @@ Found by a review of the tests' history. Each was made strict again, with this r
 
 | Test | Weakness | Now |
 | --- | --- | --- |
-| `run_scenario` | Repeated a saturated run, and passed an inconclusive one | One run on its own cores; an inconclusive one is a skip |
+| `run_scenario` | Repeated a saturated run, and passed an inconclusive one | One run on its own cores; an inconclusive one is a skip, and three with violations fail the phase |
 | `test_audit.py` | No timing, last-frame or edge-list rules | All rules, unless its clients lag for over 5% of the run |
 | The audit's checker | Excused frames after an outage, 400 ms of SRT and 2 s of keyframe wait | Reports each under its own rule; the SRT one occurs in every run |
 | The audit's HTTP-FLV viewers, `node-faults`, `slow-node` | No stream affinity | With it; `test_default_clients.py` adds QUIC and publishers without keyframe requests |
@@ -20,6 +20,10 @@ Found by a review of the tests' history. Each was made strict again, with this r
 | `SiteIdExchangeTest` | Did not count writes and restarts, or check who gets a reply | Does both, and parses no datagram as a link's |
 | An ingest node that missed a cell's reload | Only counted acknowledgements | Also a new extent, the recovery of every index replica, and a replay |
 | Slow viewers of renditions | No `deadline` | No late frame, 99% for the fast viewer; the slow viewers' ratio is an expected failure |
+
+**Not restored.** `congestion_test.cpp` allows 16 advertisements for a flapping link, not 8, and `channel_liveness_test.cpp` 10% of
+retransmissions to a backlogged neighbor, not 5%; the cases that 0.3.0 deleted with their mechanisms are still gone. The fault campaign still checks no `deadline` after a drift or an asymmetric boot, and no listing while a disk is
+unrepaired. The browser's failover is tested against a mock WebSocket, and no longer against its 1 s bound on real relays (826 ms when last run).
 
 **Not fixed: slow viewers.** Behind 1.2 Mbit/s of TCP, viewers that join a stream of 1.5 and 0.45 Mbit/s lost frames for their
 first 3 to 6 s, and one got no frame for 3.8 s. They lost none afterward. No fix was attempted.

@@ -4,6 +4,8 @@ import os
 
 import pytest
 
+MAX_EXCUSED_RUN_COUNT = 2
+
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "timing: the test uses the fixture dedicated_cores")
@@ -12,6 +14,16 @@ def pytest_configure(config):
 def pytest_itemcollected(item):
     if "dedicated_cores" in item.fixturenames:
         item.add_marker("timing")
+
+
+def pytest_sessionfinish(session):
+    """Fail if saturation excuses many violations, as it would after a rise in the relays' cost."""
+    reporter = session.config.pluginmanager.get_plugin("terminalreporter")
+    skips = reporter.stats.get("skipped", []) if reporter else []
+    excused_count = sum("with the violations" in str(report.longrepr) for report in skips)
+    if excused_count > MAX_EXCUSED_RUN_COUNT:
+        reporter.write_line(f"\n{excused_count} saturated runs broke time bounds", red=True)
+        session.exitstatus = pytest.ExitCode.TESTS_FAILED
 
 
 @pytest.fixture

@@ -47,7 +47,9 @@ class Measurements:
 
 def is_flv_edge_failed(viewer: Viewer, faults: list[Fault]) -> bool:
     has_failover = viewer.protocol not in PROTOCOLS_WITHOUT_FAILOVER
-    return not has_failover and any(has_edge_failed(faults, c["edge"]) for c in viewer.connections)
+    # An earlier connection has only redirected the viewer.
+    edges = [connection["edge"] for connection in viewer.connections[-1:]]
+    return not has_failover and any(has_edge_failed(faults, edge) for edge in edges)
 
 
 def is_other_node_failed(faults: list[Fault], edges: list[str]) -> bool:

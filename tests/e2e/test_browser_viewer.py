@@ -193,7 +193,9 @@ def test_viewer_passes_silent_edges_without_waiting_for_their_timeouts(start_rel
     assert run_failover(browser, wait_ms=300, silent_count=5) == ["error", "frame 5000"]
 
 
-def test_viewer_connects_to_next_edge_before_it_leaves_a_silent_one(start_relay, browser):
+def test_viewer_connects_to_next_edge_before_it_leaves_a_silent_one(
+    dedicated_cores, start_relay, browser
+):
     browser.get(start_relay().get_http_url())
     names, times_ms = zip(*browser.execute_async_script(RUN_OUTAGE_SCRIPT, ["near"], 2000))
     assert names == ("near", "error", "far")

@@ -200,7 +200,7 @@ def delay_handshake(address, delay_s):
     ],
     ids=["arq", "fec", "row_parity_only", "column_parity_only"],
 )
-def test_delayed_handshake_delays_no_frame(start_relay, short_stream, options):
+def test_delayed_handshake_delays_no_frame(dedicated_cores, start_relay, short_stream, options):
     relay = start_relay()
     stream_id = format_stream_id(relay.create_token(STREAM))
     # A relay's first caller may have to repeat its handshake, which together with the delay would

@@ -18,7 +18,8 @@ TIMEOUT_S = 200
 TERMINATION_TIMEOUT_S = 10
 # Their outcome does not depend on the machine's speed, so a run without the bug fails the test.
 DETERMINISTIC_SCRIPTS = {
-    "site_reload_refused",
+    "key_removal_ends_running_clients",
+    "seek_beyond_timestamp_wrap",
 }
 
 

@@ -29,7 +29,8 @@ TEST_P(FaultCampaignTest, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultCampaignTest, testing::Range<uint64_t>(1, 25));
-INSTANTIATE_TEST_SUITE_P(RegressionSeeds, FaultCampaignTest, testing::Values(uint64_t{7380}));
+INSTANTIATE_TEST_SUITE_P(RegressionSeeds, FaultCampaignTest,
+                         testing::Values(uint64_t{468}, uint64_t{1402}, uint64_t{7380}));
 
 TEST_F(FaultCampaignTest, RepeatsExactlyForOneSeed) {
   const uint64_t trace_hash = run_fault_campaign(1).trace_hash;
