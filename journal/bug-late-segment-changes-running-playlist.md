@@ -16,4 +16,6 @@ Each edge remembers the later gaps that it has served, for 4,096 pins. The origi
 players keep their reload URL, and stores do not know when a segment became visible. The target duration can rise, and an entry whose
 filler came from a deleted segment gets another source.
 
+A fixed target duration would have to cover an entry of 120 s, and players would then reload every two minutes.
+
 **Test.** `HlsPlaylistTest.PinnedEntriesOutlastLateSegments`.
