@@ -1,12 +1,23 @@
 #include "routing/detour_planner.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace zephyr {
 namespace {
 
 /// Beyond this the detour cache is emptied. An exclusion counts as one entry for each site.
 constexpr size_t max_cache_entry_count = 32'768;
+
+/// A storage message leaves the best path only for this gain, since a longer one costs more links.
+constexpr Duration min_transfer_time_gain = 100ms;
+
+/// For a typical segment of 1 MB.
+Duration estimate_transfer_time(const PathTotals& totals, double spare_bps) {
+  constexpr double segment_bits = 8e6;
+  constexpr double min_spare_bps = 1e3;
+  return totals.cost + from_seconds(segment_bits / std::max(spare_bps, min_spare_bps));
+}
 
 }  // namespace
 
@@ -79,12 +90,47 @@ RouteSpan DetourPlanner::find_path(SiteId destination, size_t path_index) {
   return entry->second;
 }
 
+RouteSpan DetourPlanner::find_storage_path(SiteId destination) {
+  const RouteSpan best_path = find_path(destination, 0);
+  const auto [entry, is_new] = storage_paths_.try_emplace(destination);
+  if (is_new && !best_path.empty()) {
+    entry->second = compute_storage_alternate(best_path, destination);
+  }
+  return entry->second.empty() ? best_path : entry->second;
+}
+
+RouteTree DetourPlanner::compute_storage_alternate(RouteSpan best_path, SiteId destination) const {
+  PathTotals totals;
+  double spare_bps = HUGE_VAL;
+  visit_tree_edges(best_path, [&](SiteId parent, size_t index) {
+    const GraphEdge& edge = *graph_.find_edge(parent, best_path[index].site);
+    totals = totals + edge;
+    spare_bps = std::min(spare_bps, edge.spare_bps);
+    return true;
+  });
+  RouteTree alternate;
+  Duration max_time = estimate_transfer_time(totals, spare_bps) - min_transfer_time_gain;
+  if (max_time <= totals.cost) {
+    return alternate;
+  }
+  for (const WeightedPath& entry :
+       split_spare_capacity(graph_, destination, [](const GraphEdge&) { return true; })) {
+    if (const Duration time = estimate_transfer_time(entry.totals, entry.spare_bps);
+        time < max_time && entry.totals.delay <= relay_frame_deadline) {
+      max_time = time;
+      alternate = to_route_tree(entry.path);
+    }
+  }
+  return alternate;
+}
+
 void DetourPlanner::drop_stale_caches() {
   if (graph_version_ != graph_.get_version() || cache_entry_count_ > max_cache_entry_count) {
     graph_version_ = graph_.get_version();
     exclusions_.clear();
     cache_entry_count_ = 0;
     message_paths_.clear();
+    storage_paths_.clear();
   }
 }
 

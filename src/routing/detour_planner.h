@@ -34,6 +34,10 @@ class DetourPlanner {
   /// Valid until the next call on the planner.
   RouteSpan find_path(SiteId destination, size_t path_index);
 
+  /// The same for a storage message, which gets only the capacity that media leaves. It takes
+  /// a longer path whose spare capacity transfers a segment much sooner.
+  RouteSpan find_storage_path(SiteId destination);
+
  private:
   struct DetourOption {
     RouteTree tree;
@@ -72,6 +76,7 @@ class DetourPlanner {
                                const Exclusion& exclusion, const SiteSet& destinations,
                                double weight) const;
   [[nodiscard]] bool can_carry_demand(RouteSpan tree, const Exclusion& exclusion) const;
+  [[nodiscard]] RouteTree compute_storage_alternate(RouteSpan best_path, SiteId destination) const;
   RouteTree compute_second_path(const SitePath& first_path);
 
   const NetworkGraph& graph_;
@@ -79,6 +84,8 @@ class DetourPlanner {
   std::map<LinkList, Exclusion> exclusions_;
   size_t cache_entry_count_ = 0;
   absl::flat_hash_map<std::pair<SiteId, size_t>, RouteTree> message_paths_;
+  /// Empty where the best path applies.
+  absl::flat_hash_map<SiteId, RouteTree> storage_paths_;
 };
 
 }  // namespace zephyr

@@ -53,6 +53,23 @@ TEST(MessageTest, TwoPathsHideAFailureAndOnePathIsRepaired) {
   EXPECT_EQ(overlay.get_messages(make_node(2)).size(), 2);
 }
 
+Duration measure_storage_delivery_time(double direct_link_mbps) {
+  TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 20}},
+                                  {1, 2, {.delay_ms = 20}},
+                                  {0, 2, {.delay_ms = 10, .capacity_mbps = direct_link_mbps}}});
+  const TimePoint start_time = overlay.get_time();
+  send_test_message(overlay, make_node(0), make_node(2), max_message_bytes,
+                    {.traffic_class = TrafficClass::storage});
+  overlay.run_for(1s);
+  const std::vector<TestMessage>& messages = overlay.get_messages(make_node(2));
+  return messages.empty() ? Duration::max() : messages.front().time - start_time;
+}
+
+TEST(MessageTest, StorageLeavesTheBestPathOnlyIfItHasLittleSpareCapacity) {
+  EXPECT_LT(measure_storage_delivery_time(200), 40ms);
+  EXPECT_LT(measure_storage_delivery_time(4), 100ms);
+}
+
 TEST(MessageTest, CountsAMessageWithoutARoute) {
   TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 10}}});
   const double before = overlay.read_metric(make_node(0), "forwarding_dropped_packets_total");

@@ -1,0 +1,13 @@
+# Recording stalled on a narrow path beside an idle one
+
+**Found by** independent testing of the live core. After a transit site's failure, 85 Mbit/s of recordings took a path of 50 Mbit/s, although one of
+1,000 Mbit/s was 15 ms longer. Under a third of the segments were acknowledged.
+
+**Cause.** Streams are placed by spare capacity, but every message took the path of lowest cost.
+
+**Fix.** A storage message takes the path that transfers a segment soonest, if that saves 100 ms. In the same run, 199 segments were acknowledged while 200 were published.
+Leaving only links that media fills to over half did not help, since the streams had left the narrow link.
+
+**Cost.** Such recordings cross more or longer links. **Limit:** storage load is not advertised, so a path with over about 80 Mbit/s to spare is kept whatever the demand.
+
+**Test.** `MessageTest.StorageLeavesTheBestPathOnlyIfItHasLittleSpareCapacity`.
