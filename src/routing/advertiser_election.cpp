@@ -26,6 +26,17 @@ bool is_link_advertised(const AdvertisementMap& advertisements, SiteId from, Sit
   return link != advertisement->second.links.end() && link->second.is_up;
 }
 
+/// The linked sites to which a node that reports to `membership` has a channel.
+SiteSet collect_gateway_sites(const SiteMembership& membership) {
+  SiteSet sites;
+  for (const auto& [site, gateways] : membership.collect_gateways()) {
+    if (gateways.any()) {
+      sites.insert(site);
+    }
+  }
+  return sites;
+}
+
 /// Starts a timer that is not running if `is_running`, and otherwise stops it.
 void update_timer(TimePoint& timer, bool is_running, TimePoint expiry_time) {
   timer = is_running ? std::min(timer, expiry_time) : never;
@@ -96,11 +107,18 @@ bool AdvertiserElection::should_replace(const Advertisement& current, bool was_s
     return true;
   }
   const std::map<NodeIndex, NodeReport>& reports = membership_.get_reports();
-  const auto order =
-      std::pair(std::ranges::any_of(
-                    reports, [](const auto& report) { return has_working_link(report.second); }),
-                membership_.count_responsive_nodes()) <=>
-      std::pair(has_working_link(current), current.nodes.size());
+  const SiteSet local_neighbors = collect_gateway_sites(membership_);
+  SiteSet rival_neighbors;
+  for (const auto& [neighbor, link] : current.links) {
+    if (link.is_up) {
+      rival_neighbors.insert(neighbor);
+    }
+  }
+  const auto rank_side = [&](const SiteSet& neighbors, size_t node_count) {
+    return std::tuple(reaches_most_sites(neighbors), !neighbors.empty(), node_count);
+  };
+  const auto order = rank_side(local_neighbors, membership_.count_responsive_nodes()) <=>
+                     rank_side(rival_neighbors, current.nodes.size());
   // Of two equal halves, the one with node 0 has the site's default registrar.
   return order > 0 ||
          (order == 0 && !shares_node && reports.begin()->first < current.nodes.begin()->first);
@@ -121,23 +139,35 @@ bool AdvertiserElection::reaches_more_nodes(const Advertisement& current) const 
 }
 
 bool AdvertiserElection::is_confirmed_by_neighbors(const Advertisement& current) const {
-  const AdvertisementMap& advertisements = database_.get_advertisements();
-  SiteSet reached_sites{local_node_.site};
-  for (std::vector<SiteId> pending_sites{local_node_.site}; !pending_sites.empty();) {
-    const SiteId site = pending_sites.back();
+  SiteSet neighbors;
+  for (const auto& [neighbor, link] : current.links) {
+    if (link.is_up && is_link_advertised(database_.get_advertisements(), neighbor, current.site)) {
+      neighbors.insert(neighbor);
+    }
+  }
+  return !(collect_connected_sites(neighbors) & collect_gateway_sites(membership_)).empty();
+}
+
+bool AdvertiserElection::reaches_most_sites(const SiteSet& neighbors) const {
+  return 2 * collect_connected_sites(neighbors).size() >= site_count_;
+}
+
+SiteSet AdvertiserElection::collect_connected_sites(SiteSet sites) const {
+  for (std::vector<SiteId> pending_sites(sites.begin(), sites.end()); !pending_sites.empty();) {
+    const Advertisement* advertisement = database_.find_advertisement(pending_sites.back());
     pending_sites.pop_back();
-    const Advertisement& advertisement = site == current.site ? current : advertisements.at(site);
-    for (const auto& [neighbor, link] : advertisement.links) {
-      if (link.is_up && !reached_sites.contains(neighbor) &&
-          is_link_advertised(advertisements, neighbor, site)) {
-        reached_sites.insert(neighbor);
+    if (advertisement == nullptr) {
+      continue;
+    }
+    for (const auto& [neighbor, link] : advertisement->links) {
+      if (link.is_up && neighbor != local_node_.site && !sites.contains(neighbor) &&
+          is_link_advertised(database_.get_advertisements(), neighbor, advertisement->site)) {
+        sites.insert(neighbor);
         pending_sites.push_back(neighbor);
       }
     }
   }
-  return std::ranges::any_of(membership_.collect_gateways(), [&](const auto& entry) {
-    return entry.second.any() && reached_sites.contains(entry.first);
-  });
+  return sites;
 }
 
 bool AdvertiserElection::has_report(NodeIndex node, const NodeStatus& status) const {

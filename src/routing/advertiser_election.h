@@ -21,6 +21,7 @@ class AdvertiserElection {
   /// Returns the node that should advertise the site; empty while `is_omitted`. The membership
   /// must hold the local report. `was_site_down` is evidence that the advertised nodes are dead.
   std::optional<NodeIndex> elect_advertiser(bool was_site_down, TimePoint now);
+  void set_site_count(size_t site_count) { site_count_ = site_count; }
   /// For a node that has left the site.
   void reset_timers();
 
@@ -40,6 +41,10 @@ class AdvertiserElection {
   [[nodiscard]] bool reaches_more_nodes(const Advertisement& current) const;
   /// Links that both ends advertise as up join the local site to one that a reporting node reaches.
   [[nodiscard]] bool is_confirmed_by_neighbors(const Advertisement& current) const;
+  /// Over half of the other sites are `neighbors`, or reachable from them without the local site.
+  [[nodiscard]] bool reaches_most_sites(const SiteSet& neighbors) const;
+  /// Adds the sites that working links join to `sites` without passing the local site.
+  [[nodiscard]] SiteSet collect_connected_sites(SiteSet sites) const;
   [[nodiscard]] bool has_report(NodeIndex node, const NodeStatus& status) const;
 
   const RouterConfig& config_;
@@ -47,6 +52,7 @@ class AdvertiserElection {
   BootId boot_id_;
   const SiteMembership& membership_;
   const LinkStateDatabase& database_;
+  size_t site_count_ = 1;
   /// Of the site's newest flooded advertisement, and when it was first seen.
   std::optional<AdvertisementStamp> stamp_;
   TimePoint stamp_time_;

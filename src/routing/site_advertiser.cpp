@@ -66,6 +66,7 @@ SiteAdvertiser::SiteAdvertiser(const RouterConfig& config, NodeId local_node, Bo
 void SiteAdvertiser::set_topology(const Topology& topology, TimePoint now) {
   site_node_count_ = topology.find_site(local_node_.site)->nodes.size();
   site_count_ = static_cast<int>(topology.sites.size());
+  election_.set_site_count(topology.sites.size());
   std::erase_if(links_, [&](const auto& entry) {
     return topology.find_link(local_node_.site, entry.first) == nullptr;
   });

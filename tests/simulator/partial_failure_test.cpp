@@ -60,6 +60,26 @@ sites = [
 links = [{sites = ["a", "b"], delay_ms = 20, capacity_mbps = 1000}]
 )";
 
+/// The cell is node 0 of the first three sites, and `e` is linked only to `d`.
+constexpr std::string_view leaf_site = R"(
+name = "leaf-site"
+duration_s = 60
+sites = [
+  {name = "a", region = "r", latitude = 0, longitude = 0},
+  {name = "b", region = "r", latitude = 0, longitude = 1},
+  {name = "c", region = "r", latitude = 0, longitude = 2},
+  {name = "d", region = "r", latitude = 60, longitude = 1, nodes = 3},
+  {name = "e", region = "r", latitude = 70, longitude = 1},
+]
+links = [
+  {sites = ["a", "b"], delay_ms = 5, capacity_mbps = 1000},
+  {sites = ["a", "c"], delay_ms = 5, capacity_mbps = 1000},
+  {sites = ["b", "c"], delay_ms = 5, capacity_mbps = 1000},
+  {sites = ["a", "d"], delay_ms = 20, capacity_mbps = 1000},
+  {sites = ["d", "e"], delay_ms = 20, capacity_mbps = 1000},
+]
+)";
+
 constexpr NodeId make_node(char site, int index = 0) {
   return {static_cast<SiteId>(site - 'a'), static_cast<NodeIndex>(index)};
 }
@@ -424,6 +444,39 @@ TEST_F(SoleRegistrarTest, StaysHealthyAfterTheDeathOfTheOtherNodes) {
   }
   simulation_.run_for(5s);
   EXPECT_TRUE(simulation_.find_core(make_node('b', 0))->is_healthy());
+}
+
+class LeafSiteTest : public PartialFailureTest {
+ protected:
+  LeafSiteTest() : PartialFailureTest(leaf_site) {}
+
+  void expect_stable_nodes(const std::vector<NodeIndex>& expected_nodes) {
+    simulation_.run_for(3s);
+    isolated_nodes_.clear();
+    for (int step = 0; step < 400; ++step) {
+      simulation_.run_for(100ms);
+      ASSERT_EQ(list_live_nodes('d'), expected_nodes) << step;
+      ASSERT_TRUE(simulation_.find_core(make_node('e'))->is_healthy()) << step;
+    }
+    EXPECT_THAT(isolated_nodes_, IsEmpty());
+  }
+};
+
+TEST_F(LeafSiteTest, SideOfASplitThatReachesOnlyTheLeafLoses) {
+  simulation_.run_until(4s);
+  for (const int index : {0, 1}) {
+    set_pair_failed(make_node('d', index), make_node('d', 2), true);
+    set_pair_failed(make_node('d', index), make_node('a'), true);
+  }
+  expect_stable_nodes({2});
+}
+
+TEST_F(LeafSiteTest, LargerSideOfASplitWinsIfBothKeepTheirLinks) {
+  simulation_.run_until(4s);
+  for (const int index : {1, 2}) {
+    set_pair_failed(make_node('d', index), make_node('d', 0), true);
+  }
+  expect_stable_nodes({1, 2});
 }
 
 class OverlappingCellTest : public PartialFailureTest {
