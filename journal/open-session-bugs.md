@@ -1,10 +1,10 @@
 # Session bugs that remain open
 
-Each has an expected failure. These are analyses; no fix was built.
+Each has an expected failure.
 
 | Test | Cause | What a fix needs |
 | --- | --- | --- |
-| `GenerationRisesWhileTheWallClockIsBehind` | Every disk and node that knew the generation is lost or down, and the clock is behind it. | No reachable state differs from that of a deployment without the broadcast. Only waiting for every node could help, which one dead edge would block for ever. |
-| `lease_lapses_on_longer_path` | The edge asks for a longer lease only after a renewal, so the lease resumes after two of the new round trips. | Evidence that the edge still receives. Asking at once delays the takeover from an edge that does not. |
+| `GenerationRisesWhileTheWallClockIsBehind` | Every disk and node that knew the generation is lost or down, and the clock is behind it. | No reachable state differs from that of a deployment without the broadcast. Withholding tickets until every node had answered was tried: one dead node then stopped all new broadcasts after a cell's restart, and three other tests failed, among them the replacement of a dead member. It does not help if every node is restored. |
+| `lease_lapses_on_longer_path` | The edge asks for a longer lease only after a renewal, so the lease resumes after [three of the new one-way delays](bug-lease-lapses-on-longer-path.md). | Earlier evidence that the edge still receives. Asking at once saves one of the three, but delays the takeover from an edge that does not. |
 | `srt_first_keyframe_expires` | The ticket and the claim together take longer than the SRT latency plus the rest of the first frame's deadline. | A message that makes an SRT caller wait, which the protocol lacks. The claim already [starts as early as it can](bug-srt-claim-waits-for-receive-buffer.md). |
 | `DistantNextEdgeStallsViewersForUnderOneSecond` | The stall is the client's 500 ms, a round trip to the quorum, and the longer path to the viewers. | A quorum nearer to the edge; no session can be accepted in less than that round trip. |

@@ -105,6 +105,15 @@ bool LeaseTable::have_edges_reclaimed(TimePoint now) const {
   });
 }
 
+void LeaseTable::handle_network_change() {
+  for (const auto& [edge, lease] : leases_) {
+    const Duration delay = context_.view.find_path_delay(edge.node.site).value_or(0ms);
+    if (2 * (delay - lease.path_delay) > context_.config.get_round_trip_tolerance()) {
+      changed_edges_.insert(edge);
+    }
+  }
+}
+
 void LeaseTable::expire_leases(TimePoint now) {
   if (next_expiry_ > now) {
     return;
@@ -137,6 +146,7 @@ void LeaseTable::expire_leases(TimePoint now) {
 void LeaseTable::flush_renewals(const CellSpec& cell, TimePoint now) {
   for (const EdgeId& edge : std::exchange(changed_edges_, {})) {
     Lease& lease = leases_.at(edge);
+    lease.path_delay = context_.view.find_path_delay(edge.node.site).value_or(0ms);
     do {
       send_renewal(cell, edge, lease, now);
     } while (!lease.answers.empty() || !lease.refusals.empty());

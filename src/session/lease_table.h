@@ -48,6 +48,9 @@ class LeaseTable {
   /// Every edge with a current lease has had its earlier requests answered under its grant.
   [[nodiscard]] bool have_edges_reclaimed(TimePoint now) const;
 
+  /// Renews the leases of edges whose path has become longer. An edge asks for a longer lease only
+  /// after a renewal, and one that answers its next heartbeat would take a round trip.
+  void handle_network_change();
   void expire_leases(TimePoint now);
   void flush_renewals(const CellSpec& cell, TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const {
@@ -68,6 +71,8 @@ class LeaseTable {
     /// On the edge's clock.
     int64_t heartbeat_time_us = std::numeric_limits<int64_t>::min();
     int64_t edge_expiry_us = std::numeric_limits<int64_t>::min();
+    /// To the edge, at the last renewal.
+    Duration path_delay{};
     uint64_t last_sequence = 0;
     bool has_reclaimed = false;
     /// Unacknowledged, in deadline order; at most one per vote.

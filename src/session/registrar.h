@@ -53,6 +53,11 @@ class Registrar {
   }
   [[nodiscard]] bool is_ready() const { return !recovery_ && next_readiness_check_ == never; }
 
+  void handle_network_change() {
+    if (is_voting()) {
+      leases_.handle_network_change();
+    }
+  }
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 

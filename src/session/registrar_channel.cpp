@@ -40,7 +40,10 @@ void RegistrarChannel::apply_renewal(const session_proto::Renewal& renewal,
   }
   answered_heartbeat_time_ =
       std::max(answered_heartbeat_time_, TimePoint(Duration(renewal.heartbeat_time_us())));
-  lease_limit_ = compute_lease();
+  const Duration previous_limit = std::exchange(lease_limit_, compute_lease());
+  // The heartbeats in flight ask for leases that may end before their renewals arrive.
+  needs_acknowledgement_ |=
+      lease_limit_ - context_->config.get_round_trip_tolerance() > previous_limit;
   schedule_retransmissions();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "base/time.h"
@@ -48,6 +49,11 @@ struct SessionConfig {
 
   /// Unix time at this boot: the generation floor where no node knows the earlier generations.
   uint64_t boot_wall_time_ms = 0;
+
+  /// A lease lapses if the round trip grows by more.
+  [[nodiscard]] Duration get_round_trip_tolerance() const {
+    return std::max(lease_margin - heartbeat_interval, heartbeat_interval);
+  }
 
   /// The largest error of each clock's rate, in either direction, that leases tolerate.
   [[nodiscard]] double get_max_clock_drift_ppm() const {

@@ -151,6 +151,9 @@ void Sessions::handle_network_change(TimePoint now) {
     floor_->handle_topology_change();
   }
   agreement_->handle_network_change();
+  for (const auto& registrar : registrars_) {
+    registrar->handle_network_change();
+  }
   if (first_isolation_check_ == boot_recovery_end_ && can_reach_quorum()) {
     first_isolation_check_ = never;
   }

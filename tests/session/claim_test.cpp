@@ -7,6 +7,18 @@ namespace {
 using testing::HasSubstr;
 using ClaimTest = SessionFixture;
 
+TEST_F(ClaimTest, LeaseResumesWithinThreeOneWayDelaysOfALongerPath) {
+  constexpr Duration delay = 300ms;
+  const PublisherId publisher = establish_session(first_edge, 0);
+  // The messages in flight on the old path are lost.
+  cluster_.set_delay_function([](size_t, size_t, const auto&) { return std::nullopt; });
+  cluster_.run_for(50ms);
+  cluster_.set_delay_function({});
+  cluster_.set_path_delay(delay);
+  cluster_.run_for(3 * delay + 10ms);
+  EXPECT_TRUE(keeps_lease_for(publisher, 3s));
+}
+
 TEST_F(ClaimTest, IssuesATicketAndAcceptsAClaimInOneRoundTripEach) {
   const TimePoint start = cluster_.get_time();
   ticket_ = cluster_.obtain_ticket(first_edge, "unprefixed");

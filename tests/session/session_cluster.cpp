@@ -9,7 +9,6 @@ namespace zephyr {
 namespace {
 
 constexpr Duration step_duration = 1ms;
-constexpr Duration default_delay = 10ms;
 
 NodeId to_node_id(size_t node) {
   return {static_cast<SiteId>(node), 0};
@@ -37,7 +36,7 @@ class SessionCluster::Node final : public NetworkView,
   }
   std::span<const NodeIndex> get_live_nodes(SiteId) const override { return {}; }
   std::optional<NodeId> find_stream_owner(SiteId, StreamId) const override { return {}; }
-  std::optional<Duration> find_path_delay(SiteId) const override { return default_delay; }
+  std::optional<Duration> find_path_delay(SiteId) const override { return cluster_.path_delay_; }
   std::optional<Duration> find_base_link_delay(SiteId, SiteId) const override { return {}; }
 
   void send_message(NodeId destination_id, Service, Bytes payload, const SendOptions&,
@@ -53,7 +52,7 @@ class SessionCluster::Node final : public NetworkView,
           cluster_.delay_function_
               ? cluster_.delay_function_(index_, destination,
                                          *parse_message<session_proto::Message>(payload))
-              : default_delay;
+              : cluster_.path_delay_;
       if (delay) {
         cluster_.messages_.emplace(cluster_.now_ + *delay, Message{index_, destination, payload});
       }
@@ -320,6 +319,11 @@ void SessionCluster::isolate_node(size_t node) {
   for (size_t other = 0; other < nodes_.size(); ++other) {
     disconnect_node(node, {other});
   }
+}
+
+void SessionCluster::set_path_delay(Duration delay) {
+  path_delay_ = delay;
+  notify_network_change();
 }
 
 void SessionCluster::restore_links() {

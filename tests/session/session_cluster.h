@@ -70,6 +70,8 @@ class SessionCluster {
   void disconnect_node(size_t node, const std::vector<size_t>& others);
   void isolate_node(size_t node);
   void restore_links();
+  /// Of every path in the views, and of the messages unless there is a delay function.
+  void set_path_delay(Duration delay);
   void set_delay_function(DelayFunction function) { delay_function_ = std::move(function); }
   void set_duplicate_percent(uint64_t percent) { duplicate_percent_ = percent; }
 
@@ -110,6 +112,7 @@ class SessionCluster {
   std::vector<std::unique_ptr<Node>> nodes_;
   std::multimap<TimePoint, Message> messages_;
   std::set<std::pair<size_t, size_t>> failed_links_;
+  Duration path_delay_ = 10ms;
   DelayFunction delay_function_;
   uint64_t duplicate_percent_ = 0;
   uint64_t message_count_ = 0;

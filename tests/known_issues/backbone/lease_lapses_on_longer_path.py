@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Site e has a link of 5 ms to its region, and a link of 150 ms to another continent.
+"""Site e has a link of 5 ms to its region, and a link of 200 ms to another continent.
 
-The first link fails, and the path from e to its viewers and registrars becomes 300 ms long.
+The first link fails, and the path from e to its viewers and registrars becomes 400 ms long.
 Expected: no viewer stalls for over 1 s. With --control, leases have the highest margin.
 """
 
@@ -9,7 +9,7 @@ import asyncio
 
 from core_harness import IS_CONTROL, get_option, get_time, run_reproduction, summarize_viewers
 
-DELAY_MS = get_option("delay-ms", 150)
+DELAY_MS = get_option("delay-ms", 200)
 
 
 async def check_stalls(cluster):
