@@ -19,10 +19,11 @@ Found by a review of the tests' history. Each was made strict again, with this r
 | `SessionCluster` | Every node appeared recovered, so the test of a dead member's replacement passed without its fix | The view has each node's state |
 | `SiteIdExchangeTest` | Did not count writes and restarts, or check who gets a reply | Does both, and parses no datagram as a link's |
 | An ingest node that missed a cell's reload | Only counted acknowledgements | Also a new extent, the recovery of every index replica, and a replay |
+| A neighbor with a backlog | Only urgent packets, with 10% of retransmissions | Also ordinary packets, with the first bound of 5% |
 | Slow viewers of renditions | No `deadline` | No late frame, 99% for the fast viewer; the slow viewers' ratio is an expected failure |
 
-**Not restored.** `congestion_test.cpp` allows 16 advertisements for a flapping link, not 8, and `channel_liveness_test.cpp` 10% of
-retransmissions to a backlogged neighbor, not 5%; the cases that 0.3.0 deleted with their mechanisms are still gone. The fault campaign still checks no `deadline` after a drift or an asymmetric boot, and no listing while a disk is
+**Not restored.** `congestion_test.cpp` allows 16 advertisements for a flapping link, not 8, for twice as many flaps;
+the cases that 0.3.0 deleted with their mechanisms are still gone. The fault campaign still checks no `deadline` after a drift or an asymmetric boot, and no listing while a disk is
 unrepaired. The browser's failover is tested against a mock WebSocket, and no longer against its 1 s bound on real relays (826 ms when last run).
 
 **Not fixed: slow viewers.** Behind 1.2 Mbit/s of TCP, viewers that join a stream of 1.5 and 0.45 Mbit/s lost frames for their

@@ -118,19 +118,30 @@ TEST_F(ChannelTest, DoesNotSuspectNeighborOnHostThatIsShortOfCpu) {
   EXPECT_EQ(get_sender().get_counters().retransmitted_bytes, before.retransmitted_bytes);
 }
 
-TEST_F(ChannelTest, DoesNotRetransmitToNeighborWithGrowingBacklog) {
+struct BacklogCase {
+  Duration packet_lifetime;
+  double max_retransmitted_ratio = 0;
+};
+
+class NeighborBacklogTest : public ChannelTest, public testing::WithParamInterface<BacklogCase> {};
+
+INSTANTIATE_TEST_SUITE_P(Lifetimes, NeighborBacklogTest,
+                         testing::Values(BacklogCase{relay_frame_deadline, 0.05},
+                                         BacklogCase{120ms, 0.1}));
+
+TEST_P(NeighborBacklogTest, DoesNotRetransmitToNeighborWithGrowingBacklog) {
   start_link({.delay_ms = 20});
   link->run_for(1s, [&] { send_packet(1000); });
   const ChannelCounters before = get_sender().get_counters();
   // The neighbor reads half of what arrives.
   link->run_for(800ms, [&] {
-    send_packet(1000, TrafficClass::media, 120ms);
+    send_packet(1000, TrafficClass::media, GetParam().packet_lifetime);
     link->ends[1].backlog_age += SimulatedLink::step_interval / 2;
   });
   const ChannelCounters after = get_sender().get_counters();
   EXPECT_EQ(after.suspicions, before.suspicions);
   EXPECT_LT(after.retransmitted_bytes - before.retransmitted_bytes,
-            (after.offered_bytes - before.offered_bytes) / 10);
+            (after.offered_bytes - before.offered_bytes) * GetParam().max_retransmitted_ratio);
 }
 
 TEST_F(ChannelTest, TimeoutsFollowTheJitterOfTheNeighbor) {
