@@ -40,6 +40,9 @@ void RefillTracker::handle_arrivals(const HolderSet& nodes, TimePoint now) {
         is_new || arrival->second.boot_id != boot_id) {
       arrival->second = {boot_id, reports_.has_seen_node(node), reports_.list_reporters(node)};
     }
+    if (const auto check = early_checks_.extract(node)) {
+      handle_check(check.mapped().first, check.mapped().second, now);
+    }
   }
   if (!nodes.empty()) {
     send_checks(now);
@@ -47,12 +50,12 @@ void RefillTracker::handle_arrivals(const HolderSet& nodes, TimePoint now) {
 }
 
 void RefillTracker::handle_check(const Caller& caller, const pb::CheckRefill& request,
-                                 TimePoint now) const {
+                                 TimePoint now) {
   // The repairer, too, learns of the restart only from the view.
   const auto arrival = arrivals_.find(caller.node);
   if (arrival == arrivals_.end() ||
       std::to_underlying(arrival->second.boot_id) != request.boot_id()) {
-    context_.rpc.send_status(caller, pb::STATUS_INCOMPLETE, now);
+    early_checks_.insert_or_assign(caller.node, std::pair(caller, request));
     return;
   }
   pb::Response response;
@@ -61,6 +64,11 @@ void RefillTracker::handle_check(const Caller& caller, const pb::CheckRefill& re
   status.set_has_seen_earlier_boot(arrival->second.has_seen_earlier_boot);
   if (repairer_.get_single_region_count() == 0) {
     status.add_confirmed_stores(pack_node_id(context_.view.get_local_node()));
+  } else if (const auto dependent_segments =
+                 repairer_.list_dependent_segments(caller.node, max_dependent_extent_count)) {
+    for (const auto& [id, segments] : *dependent_segments) {
+      to_proto(id, {.durable_segments = segments}, status.add_dependent_extents());
+    }
   }
   for (const NodeId node : list_other_nodes()) {
     if (!is_reachable(node) && (arrival->second.reporters.contains(node) ||
@@ -71,7 +79,21 @@ void RefillTracker::handle_check(const Caller& caller, const pb::CheckRefill& re
   context_.rpc.send_response(caller, std::move(response), {}, now);
 }
 
+bool RefillTracker::has_dependent_segments(NodeId store) const {
+  const auto entry = dependent_segments_.find(store);
+  return entry != dependent_segments_.end() &&
+         std::ranges::all_of(entry->second, [this](const auto& extent) {
+           return (extent.second & ~repairer_.get_local_segments(extent.first)).none();
+         });
+}
+
 void RefillTracker::save_changes() {
+  absl::erase_if(dependent_segments_, [this](const auto& entry) {
+    if (has_dependent_segments(entry.first)) {
+      has_unsaved_changes_ |= unconfirmed_stores_.erase(entry.first) != 0;
+    }
+    return !unconfirmed_stores_.contains(entry.first);
+  });
   const bool has_segments = !store_.get_extents().empty();
   has_unsaved_changes_ |= std::exchange(has_segments_, has_segments) != has_segments;
   if (!std::exchange(has_unsaved_changes_, false)) {
@@ -98,7 +120,11 @@ HolderSet RefillTracker::list_unconfirmed_stores() const {
     return list_other_nodes();
   }
   HolderSet stores;
-  stores.insert_all(unconfirmed_stores_);
+  for (const NodeId store : unconfirmed_stores_) {
+    if (!has_dependent_segments(store)) {
+      stores.insert(store);
+    }
+  }
   return stores;
 }
 
@@ -158,6 +184,13 @@ void RefillTracker::handle_reply(NodeId node, const Reply& reply, TimePoint now)
   }
   for (const uint32_t store : status.confirmed_stores()) {
     has_unsaved_changes_ |= unconfirmed_stores_.erase(unpack_node_id(store)) != 0;
+  }
+  if (reply.is_ok()) {
+    dependent_segments_.erase(node);
+  }
+  for (const pb::Extent& extent : status.dependent_extents()) {
+    dependent_segments_[node][get_extent_id(from_proto(extent.id()))] =
+        from_proto(extent).get_expected_segments();
   }
   if (is_refused) {
     has_unsaved_changes_ |= unconfirmed_stores_.erase(node) != 0;

@@ -19,7 +19,7 @@ class RefillTracker {
 
   /// Call it before `RepairReports` learns of `nodes`, which makes the reports about them void.
   void handle_arrivals(const HolderSet& nodes, TimePoint now);
-  void handle_check(const Caller& caller, const pb::CheckRefill& request, TimePoint now) const;
+  void handle_check(const Caller& caller, const pb::CheckRefill& request, TimePoint now);
   /// Call it after every input.
   void save_changes();
 
@@ -40,6 +40,8 @@ class RefillTracker {
   /// The reachable nodes to ask: the unconfirmed stores, or one of each site that has not answered.
   [[nodiscard]] HolderSet list_nodes_to_ask() const;
   [[nodiscard]] HolderSet list_other_nodes() const;
+  /// This store has every segment that `store` has named as lacking its second copy.
+  [[nodiscard]] bool has_dependent_segments(NodeId store) const;
   void record_disk_loss();
   void send_checks(TimePoint now);
   void handle_reply(NodeId node, const Reply& reply, TimePoint now);
@@ -51,6 +53,10 @@ class RefillTracker {
   const RepairReports& reports_;
   absl::btree_map<NodeId, Arrival> arrivals_;
   std::set<NodeId> unconfirmed_stores_;
+  /// The checks from boots that the view does not have yet.
+  absl::btree_map<NodeId, std::pair<Caller, pb::CheckRefill>> early_checks_;
+  /// Named before their repair, so that no confirmation has to follow the last copy.
+  absl::btree_map<NodeId, SegmentsByExtent> dependent_segments_;
   /// The nodes with a call, or its retry delay, in progress.
   std::set<NodeId> asked_nodes_;
   /// The sites that have not seen an earlier boot of this node.

@@ -13,8 +13,6 @@ constexpr Duration update_interval = 500ms;
 constexpr Duration unknown_age = std::chrono::years(10);
 /// A message has further reports only below this size.
 constexpr size_t max_reports_bytes = size_t{64} << 10;
-/// About 4 KiB. A store with more exceptions withholds its report.
-constexpr size_t max_dependent_extent_count = 64;
 
 }  // namespace
 

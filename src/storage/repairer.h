@@ -6,6 +6,9 @@
 
 namespace zephyr::storage {
 
+/// About 4 KiB. A store with more exceptions withholds its report.
+inline constexpr size_t max_dependent_extent_count = 64;
+
 /// Keeps a copy of each local segment in another region. Every store does this for its own
 /// segments, so a store that lost its disk is refilled without knowing what it had.
 class Repairer {
@@ -41,6 +44,7 @@ class Repairer {
   /// more than `max_extent_count` extents.
   [[nodiscard]] std::optional<SegmentsByExtent> list_dependent_segments(
       NodeId store, size_t max_extent_count) const;
+  [[nodiscard]] SegmentSet get_local_segments(const ExtentId& id) const;
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -155,7 +159,6 @@ class Repairer {
   /// Includes the refused segments.
   [[nodiscard]] SegmentSet get_single_region_segments(const ExtentState& state) const;
   void update_single_region_count(const ExtentId& id);
-  [[nodiscard]] SegmentSet get_local_segments(const ExtentId& id) const;
   [[nodiscard]] pb::Request create_inventory_request(const ExtentId& id, TimePoint now) const;
   [[nodiscard]] Duration get_extent_age(const ExtentId& id, TimePoint now) const;
 

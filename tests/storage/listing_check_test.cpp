@@ -167,6 +167,19 @@ TEST_F(ListingCheckTest, FailsWithoutQuorumWhenHolderDepartsBeforeItRefillsAnEmp
   expect_failed_listing(2);
 }
 
+TEST_F(ListingCheckTest, ListsWithoutQuorumWhenHolderIsLostAsItHasRefilledAnEmptyOne) {
+  const SegmentId id = record_on_two_pairs();
+  lose_sites(member_sites);
+  cluster.kill_node(0);
+  cluster.get_node(0).disk.restore_snapshot({});
+  cluster.start_node(0);
+  for (int step = 0; step < 2000 && !cluster.get_node(0).disk.has_intact_segment(id); ++step) {
+    cluster.run_for(5ms);
+  }
+  cluster.kill_node(remote_site);
+  EXPECT_TRUE(cluster.check_replay(2, name));
+}
+
 TEST_F(ListingCheckTest, ListsWithoutQuorumWhenReplacedHolderReturnsEmpty) {
   lose_members_and_holders();
   cluster.wipe_node(0);
