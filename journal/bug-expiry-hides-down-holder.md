@@ -6,16 +6,17 @@
 
 **Cause.** An expiry report clears the retained segments, which only a running holder reports again.
 
-**Fix.** An empty listing fails while a holder of an expired extent is silent.
-
-**Cost.** A stream that has expired everywhere gives 503, not 404, while a former holder is down and the index has its entry.
+**First fix.** An empty listing failed while a holder of an expired extent is silent.
 
 **Further fix.** A listing with other segments still omitted the extent. The deleting holder now leaves the segments expected if it deletes
 early, and another holder is absent and was not replaced by repair. Recording in the index which holders have deleted was rejected: a
 holder that is lost for good never reports, so every expiry after a repaired loss would be stated as a loss.
 
-**Its cost.** The replaced holders are known in memory only. A store that restarts, has the last copy and evicts it states a loss until the index entry
-expires. An extent that is deleted before its first verification is omitted for one round trip to the cell.
+That made the first fix unnecessary, and it was removed: independent testing of storage showed that it answered 503 for every expired recording
+after a repaired loss. The same testing found that a restart forgot the replaced holders, after which each eviction was stated as a loss; they are on disk now, and holders
+pass them on (`ReplacedHolderTest`).
+
+**Its cost.** A metadata key under `storage/1/released_holders/` for each extent with a replaced or evicting holder. An extent that is deleted before its first verification is omitted for one round trip to the cell.
 
 **Tests.** `ListingCheckTest.FailsWhenOneHolderDeletesItsCopyWhileTheOtherIsDown`, `StatesSegmentThatOnlyADownHolderRetains` and
 `StatesSegmentAtEveryMoment*`; `ExpiryReportTest.StatesNoLoss*`.

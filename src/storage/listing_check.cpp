@@ -16,12 +16,7 @@ void check_extent(const StorageContext& context, const ExtentId& id, const Exten
       silent_holders.insert(holder);
     }
   }
-  if (!record.is_retained()) {
-    // A holder that was down at another's deletion could not report that it retains its copy.
-    check.hiding_stores = answers.listed_segments.empty() ? silent_holders : HolderSet();
-    return;
-  }
-  if (silent_holders.empty() && answers.deleted_extents.contains(id)) {
+  if (!record.is_retained() || (silent_holders.empty() && answers.deleted_extents.contains(id))) {
     return;
   }
   // Not even a segment with one copy may be reported as "no recording".

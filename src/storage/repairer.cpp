@@ -1,10 +1,12 @@
 #include "storage/repairer.h"
 
 #include "storage/segment_transfer.h"
+#include "wire/common_codec.h"
 
 namespace zephyr::storage {
 namespace {
 
+constexpr std::string_view released_key_prefix = "storage/1/released_holders/";
 constexpr size_t max_active_verifications = 16;
 constexpr size_t max_copies_per_verification = 4;
 /// The view and the index have settled by then.
@@ -36,6 +38,7 @@ Repairer::Repairer(StorageContext& context, SegmentStore& store, StoreSelector& 
     enqueue_extent(id, state, state.first_due_time);
   }
   schedule_all_verifications(now + startup_delay);
+  load_released_holders();
   for (auto& [id, state] : states_) {
     state.counted_segments = get_local_segments(id);
     update_single_region_count(id);
@@ -48,7 +51,7 @@ void Repairer::handle_extent_change(const ExtentId& id, ExtentChange change, Tim
       schedule_verification(id, now + write_verification_delay);
       states_.at(id).has_new_segments = true;
       states_.at(id).has_all_holders = false;
-      states_.at(id).released_holders = {};
+      set_released_holders(id, {});
       break;
     case ExtentChange::segment_lost:
       schedule_verification(id, now);
@@ -77,6 +80,12 @@ void Repairer::handle_inventory_request(const pb::GetInventory& request, NodeId 
     return;
   }
   state->second.holders.insert(holder);
+  // Retention may delete a repair copy before its first verification.
+  if (ExtentRecord released = from_proto(request.released());
+      (get_local_segments(id) & ~released.retained_segments).none()) {
+    released.holders.insert_all(state->second.released_holders);
+    set_released_holders(id, released.holders);
+  }
   // Uptimes differ, so one holder reaches a common `retention_age` first. That needs no repair.
   if (request.has_lost_segments() && Duration(request.age_us()) < context_.config.retention_age) {
     for (HolderCopies& copies : state->second.copies) {
@@ -254,6 +263,12 @@ void Repairer::query_holders(const VerificationPtr& verification, TimePoint now)
       std::max(state.longest_retention_age, verification->registration.value.retention_age);
   pb::Request request = create_inventory_request(verification->id, now);
   request.mutable_get_inventory()->set_has_lost_segments(verification->has_lost_segments);
+  if (!state.released_holders.empty()) {
+    const SegmentSet segments =
+        verification->is_deleted ? ~SegmentSet() : get_local_segments(verification->id);
+    to_proto(verification->id, {.holders = state.released_holders, .retained_segments = segments},
+             request.mutable_get_inventory()->mutable_released());
+  }
   for (const NodeId holder : state.holders) {
     if (holder == context_.view.get_local_node() || !context_.find_region(holder)) {
       continue;
@@ -412,12 +427,19 @@ void Repairer::start_repair(const VerificationPtr& verification, TimePoint now) 
   state.copies = verification->copies;
   if (extent != nullptr && missing_indexes.empty()) {
     for (const NodeId holder : state.holders) {
-      if (context_.peers.find_absence(holder, now) >= context_.config.replacement_delay) {
+      if (context_.peers.find_absence(holder, now)) {
         verification->released_holders.insert(holder);
       }
     }
   }
-  state.released_holders = state.has_new_segments ? HolderSet() : verification->released_holders;
+  // Without a quorum, the verification may not have known of a released holder.
+  for (const NodeId holder : state.released_holders) {
+    if (!state.holders.contains(holder)) {
+      verification->released_holders.insert(holder);
+    }
+  }
+  set_released_holders(verification->id,
+                       state.has_new_segments ? HolderSet() : verification->released_holders);
   for (const uint32_t index : missing_indexes) {
     state.counted_segments.set(get_segment_offset(index));
   }
@@ -588,12 +610,42 @@ void Repairer::finish_verification(const Verification& verification, TimePoint n
                                   !verification.is_retained_elsewhere;
   if (store_.find_extent(verification.id) == nullptr &&
       (is_expiry_reported || state.blocked_count >= max_expiry_report_count)) {
+    set_released_holders(verification.id, {});
     states_.erase(verification.id);
     store_.get_tombstones().release_tombstone(verification.id, now);
   } else {
     enqueue_extent(verification.id, state, now + delay);
   }
   arm_timer();
+}
+
+void Repairer::load_released_holders() {
+  std::vector<KeyValueWrite> writes;
+  context_.metadata.scan_prefix(released_key_prefix, [&](std::string_view key, ByteSpan value) {
+    if (const auto state = states_.find(parse_extent_key(released_key_prefix, key));
+        state != states_.end()) {
+      state->second.released_holders =
+          from_proto(parse_message<pb::Extent>(value).value_or(pb::Extent())).holders;
+    } else {
+      writes.push_back({std::string(key), std::nullopt});
+    }
+  });
+  if (!writes.empty()) {
+    context_.metadata.commit_writes(std::move(writes), [](const Result<void>&, TimePoint) {});
+  }
+}
+
+void Repairer::set_released_holders(const ExtentId& id, const HolderSet& holders) {
+  if (std::exchange(states_.at(id).released_holders, holders) == holders) {
+    return;
+  }
+  pb::Extent extent;
+  to_proto(id, {.holders = holders}, &extent);
+  extent.clear_id();
+  context_.metadata.commit_writes(
+      {{format_extent_key(released_key_prefix, id),
+        holders.empty() ? std::nullopt : std::optional(serialize_message(extent))}},
+      [](const Result<void>&, TimePoint) {});
 }
 
 bool Repairer::may_absent_holder_retain(const ExtentId& id, TimePoint now) const {

@@ -64,7 +64,8 @@ class Repairer {
     HolderSet holders;
     /// The stores to which a copy has failed since all eligible stores were last tried.
     HolderSet failed_targets;
-    /// The holders that have deleted their copies, or whose copies repair has replaced.
+    /// The holders that have deleted their copies, or whose copies repair has replaced. On disk
+    /// too.
     HolderSet released_holders;
     CopyList copies;
     /// The local segments that count as single-region segments unless `copies` has them.
@@ -154,6 +155,8 @@ class Repairer {
   void copy_segments(const VerificationPtr& verification, NodeId target, TimePoint now);
   void finish_verification(const Verification& verification, TimePoint now);
 
+  void load_released_holders();
+  void set_released_holders(const ExtentId& id, const HolderSet& holders);
   /// An absent holder that repair has not replaced may keep the extent for longer than this store.
   [[nodiscard]] bool may_absent_holder_retain(const ExtentId& id, TimePoint now) const;
   /// Includes the refused segments.

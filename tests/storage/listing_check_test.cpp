@@ -449,6 +449,66 @@ TEST(ExpiryReportTest, StatesNoLossWhenSizeLimitDeletesSegmentOfAReplacedHolder)
   EXPECT_THAT(cluster.request_listing(1, {.name = name}).missing_segments, IsEmpty());
 }
 
+/// A holder is lost and replaced, and then the other two restart and delete their copies early.
+class ReplacedHolderTest : public ListingCheckTest {
+ protected:
+  ReplacedHolderTest() : id(record_segment(0, 0)) {
+    remote_site = cluster.find_holders(id).back();
+    lose_sites(std::array{remote_site});
+    holders = cluster.find_holders(id);
+    std::erase(holders, remote_site);
+  }
+
+  /// `delay` passes between the last restart and the deletion.
+  void expect_empty_listing_after_deletion(Duration delay) {
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      cluster.set_full(site, true);
+    }
+    for (const size_t site : holders) {
+      restart_node(site, {.retention_age = delay});
+    }
+    cluster.run_for(delay + 60s);
+    ASSERT_THAT(cluster.find_holders(id), ElementsAre(remote_site));
+    const auto segments = cluster.list_segments(8, name);
+    ASSERT_TRUE(segments) << segments.error().message;
+    EXPECT_THAT(*segments, IsEmpty());
+  }
+
+  SegmentId id;
+  std::vector<size_t> holders;
+};
+
+TEST_F(ReplacedHolderTest, StatesNoLossOfDeletionJustAfterARestart) {
+  expect_empty_listing_after_deletion(1s);
+}
+
+TEST_F(ReplacedHolderTest, StatesNoLossAfterDeletionOfAnUnverifiedRepairCopy) {
+  constexpr size_t last_site = 8;
+  ASSERT_LT(holders.back(), last_site);
+  for (size_t site = 1; site < last_site; ++site) {
+    cluster.set_full(site, true);
+  }
+  restart_node(0, {.retention_bytes = 5000});
+  cluster.kill_node(holders.back());
+  cluster.get_node(holders.back()).disk.restore_snapshot({});
+  cluster.run_for(33s);
+  ASSERT_TRUE(cluster.get_node(last_site).disk.has_intact_segment(id));
+  // Displaces the source of that copy.
+  cluster.upload_segment(0, make_stream_name("r2.other"), 0, 10'000);
+  cluster.run_for(3s);
+  restart_node(last_site, {.retention_bytes = 1});
+  cluster.run_for(60s);
+  ASSERT_THAT(cluster.find_holders(id), ElementsAre(remote_site));
+  EXPECT_TRUE(cluster.list_segments(8, name));
+}
+
+TEST_F(ReplacedHolderTest, StatesNoLossIfTheReplacementPrecedesTheMetadata) {
+  for (const size_t site : holders) {
+    cluster.get_node(site).metadata.restore_snapshot({});
+  }
+  expect_empty_listing_after_deletion(10s);
+}
+
 TEST_F(ListingCheckTest, HolderWithHungDiskDelaysOnlyOneFetch) {
   const std::array ids{record_segment(0, 0), record_segment(0, 1)};
   cluster.get_node(0).is_disk_stalled = true;
