@@ -14,7 +14,8 @@ its repair, or until a node knows a repair report about the pair. Listings and a
 replaced while a store of another region is down and unrepaired fails all listings until that store returns or leaves the topology.
 
 **Failed attempt.** A directory without a manifest first counted as new, so the upgrade of a store without segments looked like a replacement, and
-`test_upgrade_reveals_recording_that_last_release_hides` failed in one run of ten. Only a missing directory counts now.
+`test_upgrade_reveals_recording_that_last_release_hides` failed in one run of ten. Only a missing directory counts now, or an
+empty one, such as a mount point, beside a missing metadata database; independent testing of storage found that case.
 A delayed first repair report replaced the final one, which left a store unconfirmed for good in 4% of the seeds of `RandomLossSequenceTest`; the two now share a
 series number (`ReorderedReports`).
 

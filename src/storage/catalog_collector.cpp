@@ -38,7 +38,8 @@ bool CatalogCollector::is_complete(bool includes_unseen_stores) const {
   };
   HolderSet unread_stores;
   for (const NodeId node : unread_nodes_) {
-    if (is_reachable(node) || (has_run(node) && unconfirmed_stores_.contains(node))) {
+    if (is_reachable(node) ||
+        (has_run(node) && unconfirmed_stores_.contains(node) && context_.find_region(node))) {
       return false;
     }
     if (includes_unseen_stores || has_run(node)) {

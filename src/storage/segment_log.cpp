@@ -154,6 +154,7 @@ class SegmentLog final : public SegmentDisk {
     Records records;
     std::deque<std::future<storage::LogScan>> scans;
     const auto manifest = storage::read_manifest(directory_, damage_report_);
+    is_new_ |= config_.is_metadata_new && !manifest && files_.empty();
     storage::Manifest adopted_salts;
     const auto find_salt = [&](uint64_t number) {
       return manifest && manifest->contains(number) ? std::optional(manifest->at(number))
@@ -482,7 +483,7 @@ class SegmentLog final : public SegmentDisk {
   DamageReport& damage_report_;
   const PostCompletion post_;
   FailureCallback failure_callback_;
-  const bool is_new_ = !std::filesystem::exists(directory_);
+  bool is_new_ = !std::filesystem::exists(directory_);
   std::atomic<bool> is_writable_ = true;
   /// Of the writer thread's current operation.
   std::atomic<SteadyTime> operation_deadline_ = SteadyTime::max();

@@ -14,6 +14,8 @@ struct SegmentLogConfig {
   uint64_t min_free_bytes = uint64_t{1} << 30;
   /// A new log file starts after this size. Start-up verifies the newest file in full.
   uint64_t max_file_bytes = uint64_t{256} << 20;
+  /// The node had no metadata database, so an empty directory is not that of an older release.
+  bool is_metadata_new = false;
 };
 
 /// Opens the `SegmentDisk` of a real node: append-only files in `directory`, written with

@@ -343,6 +343,9 @@ TEST_F(SegmentLogTest, EmptyDirectoryOfAnOlderReleaseIsNotNew) {
   std::filesystem::remove(directory / "manifest");
   reopen_log();
   EXPECT_FALSE(log->is_new());
+  std::filesystem::remove(directory / "manifest");
+  reopen_log({.is_metadata_new = true});
+  EXPECT_TRUE(log->is_new());
 }
 
 TEST_F(SegmentLogTest, SetsADamagedManifestAsideAndKeepsItsValidEntries) {
