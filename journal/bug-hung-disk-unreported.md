@@ -10,6 +10,7 @@
 
 **Cost.** A disk that takes over 5 s for one group commit of at most 64 MiB refuses further writes until that commit ends.
 
-**Limit.** Repair does not replace the copies on a hung disk until its node is stopped or the disk returns errors.
+**Limit.** Repair does not replace the copies on a hung disk until its node is stopped or the disk returns errors
+(`KnownIssueReplacesCopiesOfHungDisk`); no fix has been tried.
 
 **Test.** `SegmentLogTest.IsNotWritableWhileAWriteHangs`.

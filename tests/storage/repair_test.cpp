@@ -1,3 +1,4 @@
+#include "known_issue.h"
 #include "storage/storage_cluster.h"
 #include "storage/uptime_clock.h"
 
@@ -112,6 +113,15 @@ TEST_F(RepairTest, ReplacesEveryCopyOfFailedDiskAtOnce) {
   cluster->run_for(2s);
   EXPECT_EQ(cluster->get_metric(site, "storage_stored_segments"), 0);
   EXPECT_EQ(count_copies(), 100);
+}
+
+TEST_F(RepairTest, KnownIssueReplacesCopiesOfHungDisk) {
+  start_cluster();
+  const size_t site = record_segments(0, 1);
+  cluster->get_node(site).is_disk_stalled = true;
+  cluster->set_full(site, true);
+  cluster->run_for(300s);
+  expect_known_issue([&] { EXPECT_EQ(count_copies(), 3); });
 }
 
 TEST_F(RepairTest, ReportsCorruptCopyToHolderThatReturnsAfterReplacementDelay) {
