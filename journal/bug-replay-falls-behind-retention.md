@@ -11,6 +11,6 @@ segments that the listing no longer has. A "not found" from the edge would not s
 expired segment times out. The token may have expired, so `ListSegments` now takes a grant, as an HLS playlist does.
 
 **Cost.** One listing for each refused segment. An earlier release's edge rejects the grant, and the reader then retries as before.
-Consecutive segments whose only store stays down for 10 s are skipped together, and reported.
+A [partial listing](bug-replay-skips-restarting-store.md) skips nothing.
 
 **Tests.** `ReplayReaderTest.SkipsAllExpiredSegmentsAfterOneListing`, `test_started_replay_outlasts_token_but_not_its_broadcast`.

@@ -223,6 +223,8 @@ struct SegmentsListed {
   size_t required_segment_count = 0;
   /// If false, the index may not have named every segment whose copy a disk has lost.
   bool has_index_quorum = false;
+  /// A silent store may have the only copy of unexpired segments that the listing omits.
+  bool is_partial = false;
 };
 
 struct SegmentFetched {

@@ -75,9 +75,10 @@ void ReplayReader::handle_relisting(const proto::native::SegmentList& list, Time
     const SegmentInfo& info = (*segments_)[next_index_];
     const auto entry = std::ranges::lower_bound(list.entries(), info.id, {}, get_id);
     if (entry == list.entries().end() || get_id(*entry) != info.id) {
-      listener_.handle_segment(
-          info, make_error("the segment is no longer listed: it has expired, or its only store is "
-                           "unreachable"));
+      if (list.is_partial()) {
+        break;
+      }
+      listener_.handle_segment(info, make_error("the segment has expired or has been lost"));
     } else if (entry->is_missing()) {
       listener_.handle_segment(info, make_missing_error());
     } else {

@@ -46,7 +46,7 @@ class ReplayReader final : private ChannelListener {
   void handle_edge_failure(const Error& error, TimePoint now) override;
   void handle_edge_unavailable(const std::string& alternate_address, TimePoint now) override;
 
-  /// Skips the current segment and its direct successors as far as `list` has no copy of them.
+  /// Skips the current segment and its direct successors as far as `list` rules out a copy.
   void handle_relisting(const proto::native::SegmentList& list, TimePoint now);
   void check_progress(TimePoint now);
   [[nodiscard]] bool has_untried_edge(TimePoint now) const;

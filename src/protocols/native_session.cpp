@@ -470,6 +470,7 @@ void NativeSession::send_listing(ChannelId channel, const StreamName& name, std:
                              &SegmentInfo::id);
   EdgeMessage reply;
   proto::native::SegmentList& list = *reply.mutable_segment_list();
+  list.set_is_partial(listing.is_partial);
   // A grant lists only its own broadcasts, and is never renewed.
   if (const auto generations = worker_.get_authorizer().find_replay_grant_generations(token)) {
     std::erase_if(segments, [&](const SegmentInfo& info) {

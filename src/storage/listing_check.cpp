@@ -19,6 +19,7 @@ void check_extent(const StorageContext& context, const ExtentId& id, const Exten
   if (!record.is_retained() || (silent_holders.empty() && answers.deleted_extents.contains(id))) {
     return;
   }
+  check.is_partial |= !silent_holders.empty() && silent_holders == record.holders;
   // Not even a segment with one copy may be reported as "no recording".
   if (answers.listed_segments.empty() &&
       (missing_segments.any() || silent_holders == record.holders)) {
@@ -49,6 +50,7 @@ ListingCheck check_listing(const StorageContext& context, const RepairReports& r
                            const ExtentLookup& lookup, const StoreAnswers& answers, TimePoint now) {
   ListingCheck check;
   if (!lookup.has_quorum) {
+    check.is_partial = !context.has_two_regions() && !answers.silent_stores.empty();
     // Any two stores may share an extent that `lookup` lacks. One that no node remembers has never
     // run, or was lost under a release without reports.
     const auto has_run = [&](NodeId node) {

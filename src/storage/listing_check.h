@@ -27,6 +27,8 @@ struct ListingCheck {
   std::vector<SegmentId> missing_segments;
   /// The silent holders of `missing_segments` that have not been absent for `replacement_delay`.
   HolderSet awaited_stores;
+  /// See `SegmentsListed::is_partial`.
+  bool is_partial = false;
 };
 
 /// Compares `answers` with the marks of `lookup` and, if that has no quorum, with `reports`.

@@ -205,7 +205,8 @@ void SegmentLister::finish_listing(const Listing& listing, TimePoint now) {
   }
   SegmentsListed event{.request = listing.request.request,
                        .missing_segments = std::move(check.missing_segments),
-                       .has_index_quorum = listing.locations->has_quorum};
+                       .has_index_quorum = listing.locations->has_quorum,
+                       .is_partial = check.is_partial};
   if (!check.awaited_stores.empty()) {
     event.unavailability = describe_hiding_stores(listing, check.awaited_stores);
   }

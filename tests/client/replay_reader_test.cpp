@@ -19,8 +19,9 @@ class ReplayReaderTest : public ScriptedEdgeTest, private ReplayListener {
 
   ReplayListener& get_listener() { return *this; }
 
-  void send_list(uint32_t end_index, uint32_t first_index = 0) {
+  void send_list(uint32_t end_index, uint32_t first_index = 0, bool is_partial = false) {
     send_control("a", [&](auto& message) {
+      message.mutable_segment_list()->set_is_partial(is_partial);
       for (uint32_t index = first_index; index < end_index; ++index) {
         message.mutable_segment_list()->add_entries()->mutable_key()->set_index(index);
       }
@@ -110,6 +111,17 @@ TEST_F(ReplayReaderTest, RetriesSegmentThatIsStillListed) {
   advance_time(client.get_config().retry_delay);
   send_segment("b", 0);
   EXPECT_THAT(events, ElementsAre("0", "finished"));
+}
+
+TEST_F(ReplayReaderTest, RetriesSegmentThatPartialListingOmits) {
+  send_list(3);
+  refuse_at_every_edge();
+  ASSERT_TRUE(edges["a"].requests.back().has_list_segments());
+  send_list(3, 2, /*is_partial=*/true);
+  ASSERT_THAT(events, IsEmpty());
+  advance_time(client.get_config().retry_delay);
+  send_segment("b", 0);
+  EXPECT_THAT(events, ElementsAre("0"));
 }
 
 TEST_F(ReplayReaderTest, RetriesSegmentIfOlderEdgeRejectsGrantForListing) {

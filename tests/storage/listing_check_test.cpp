@@ -71,6 +71,14 @@ class ListingCheckTest : public testing::Test {
   size_t remote_site = 0;
 };
 
+TEST_F(ListingCheckTest, IsNotPartialWhileOneOfTwoHoldersIsDown) {
+  record_segment(0, 0);
+  cluster.kill_node(0);
+  const SegmentsListed event = cluster.request_listing(2, {.name = name});
+  EXPECT_EQ(event.segments.value().size(), 1);
+  EXPECT_FALSE(event.is_partial);
+}
+
 TEST_F(ListingCheckTest, FailsWhenOneHolderIsEmptyAndTheOtherIsDown) {
   const SegmentId id = record_segment(0, 0);
   cluster.kill_node(cluster.find_holders(id).back());

@@ -219,5 +219,32 @@ TEST_P(OneRegionTest, RecordsAndReplaysWithoutAcknowledging) {
 
 INSTANTIATE_TEST_SUITE_P(SiteCounts, OneRegionTest, testing::Values(1, 2, 3));
 
+TEST(OneRegionListingTest, IsPartialWhileTheOnlyStoreOfASegmentIsDown) {
+  // With 2 sites, the store's outage also removes the index quorum.
+  for (const size_t site_count : {2, 3}) {
+    SCOPED_TRACE(site_count);
+    StorageCluster cluster{{}, 1, site_count};
+    const StreamName name = make_stream_name("show");
+    for (const size_t site : {0, 1}) {
+      Storage& storage = *cluster.get_node(site).storage;
+      EXPECT_FALSE(storage.start_recording({}, name, {site + 1, 1}, {}));
+      storage.record_frame({.media = make_keyframe(0s, 50, 0)}, cluster.now);
+      storage.stop_recording({}, cluster.now);
+      cluster.run_for(1s);
+    }
+    cluster.kill_node(0);
+    cluster.run_for(60s);
+    const SegmentsListed partial = cluster.request_listing(1, {.name = name});
+    EXPECT_EQ(partial.segments.value().size(), 1);
+    EXPECT_TRUE(partial.is_partial);
+
+    cluster.start_node(0);
+    cluster.run_for(5s);
+    const SegmentsListed complete = cluster.request_listing(1, {.name = name});
+    EXPECT_EQ(complete.segments.value().size(), 2);
+    EXPECT_FALSE(complete.is_partial);
+  }
+}
+
 }  // namespace
 }  // namespace zephyr
