@@ -12,6 +12,19 @@ constexpr Duration send_granularity = 1ms;
 
 }  // namespace
 
+void ParityEncoder::set_source_capacity(size_t capacity, uint64_t next_sequence, TimePoint now) {
+  if (std::exchange(source_capacity_, capacity) == capacity) {
+    return;
+  }
+  if (group_source_count_ > 0) {
+    close_group(next_sequence, now);
+  }
+  for (OpenBlock& block : spaced_blocks_) {
+    close_block(block, policy_.allocate_spaced_parity(block), now);
+  }
+  spaced_blocks_.clear();
+}
+
 ParityEncoder::Placement ParityEncoder::add_source(const ProtectionRequest& request,
                                                    ByteSpan symbol, uint64_t sequence,
                                                    TimePoint now) {

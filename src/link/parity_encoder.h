@@ -44,6 +44,10 @@ class ParityEncoder {
   /// `policy` must outlive the encoder.
   explicit ParityEncoder(ParityPolicy& policy) : policy_(policy) {}
 
+  /// Call it before `add_source`, with that symbol's capacity; a change closes the open blocks. A
+  /// receiver would take the padding of a recovered, shorter symbol for bytes of its last packet.
+  void set_source_capacity(size_t capacity, uint64_t next_sequence, TimePoint now);
+
   /// Adds a serialized symbol, sent as datagram `sequence`.
   Placement add_source(const ProtectionRequest& request, ByteSpan symbol, uint64_t sequence,
                        TimePoint now);
@@ -81,6 +85,7 @@ class ParityEncoder {
   /// In the order of their latest sources. One for each source of the last spacing.
   std::deque<OpenBlock> spaced_blocks_;
   uint32_t last_block_id_ = 0;
+  size_t source_capacity_ = max_symbol_bytes;
   /// By send time and parity index. Bounded, since parity takes precedence over new sources.
   std::multimap<std::pair<TimePoint, size_t>, ParitySymbol> scheduled_parity_;
 };

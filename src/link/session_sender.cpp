@@ -199,6 +199,7 @@ void SessionSender::send_data(Symbol symbol, TimePoint now) {
                   symbol.write_bytes(bytes.data());
                   ParityEncoder::Placement placement;
                   if (request) {
+                    encoder_.set_source_capacity(symbol.capacity, sequence + 1, now);
                     placement = encoder_.add_source(*request, bytes, sequence, now);
                   }
                   write_block_header(placement.header, output);

@@ -70,6 +70,26 @@ TEST_F(ChannelMtuTest, LosesNoPacketWhileMtuFallsAndRises) {
   }
 }
 
+// The fixture compares the content of each packet.
+TEST_F(ChannelMtuTest, RecoversNoWrongBytesFromParityWhileMtuRises) {
+  start_link({.delay_ms = 120, .loss_percent = 10});
+  for (int cycle = 0; cycle < 40; ++cycle) {
+    for (const size_t size : {base_datagram_bytes, max_datagram_bytes}) {
+      link->ends[0].path_datagram_bytes = size;
+      for (int step = 0; step < 20'000 && get_datagram_bytes() != size; ++step) {
+        send_packet(1250);
+        link->run_for(2ms);
+      }
+      ASSERT_EQ(get_datagram_bytes(), size);
+    }
+    for (int step = 0; step < 100; ++step) {
+      send_packet(1250);
+      link->run_for(2ms);
+    }
+  }
+  EXPECT_GT(get_receiver().get_counters().recovered_symbols, 1000);
+}
+
 TEST_F(ChannelMtuTest, KeepsFullSizeUnderLossAndAfterOutage) {
   for (const double burst_length : {1, 8}) {
     start_link({.delay_ms = 20, .loss_percent = 10, .loss_burst_packets = burst_length});
