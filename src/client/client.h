@@ -115,6 +115,9 @@ class EdgeChannel {
   ~EdgeChannel();
 
   void send_control(const proto::native::ClientMessage& message);
+  /// Takes the connection's next id. Call it before a first request that does not directly follow
+  /// the construction, since an edge opens channels only in the order of their ids.
+  void renew_id() { id_ = connection_.renew_channel(id_); }
 
   [[nodiscard]] ChannelId get_id() const { return id_; }
   [[nodiscard]] EdgeConnection& get_connection() { return connection_; }

@@ -57,6 +57,12 @@ void EdgeConnection::remove_channel(ChannelId channel) {
   }
 }
 
+ChannelId EdgeConnection::renew_channel(ChannelId channel) {
+  ChannelListener& listener = *channels_.at(channel);
+  remove_channel(channel);
+  return add_channel(listener);
+}
+
 Uplink& EdgeConnection::get_uplink(TimePoint now) {
   if (!uplink_ && stream_->estimate_path(now)) {
     uplink_ = std::make_unique<DatagramUplink>(*stream_);

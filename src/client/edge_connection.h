@@ -68,6 +68,8 @@ class EdgeConnection final : private ByteStreamListener {
 
   ChannelId add_channel(ChannelListener& listener);
   void remove_channel(ChannelId channel);
+  /// Moves the listener of `channel`, which has sent nothing, to a new id.
+  ChannelId renew_channel(ChannelId channel);
 
   void advance_time(TimePoint now);
 

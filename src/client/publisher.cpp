@@ -218,6 +218,7 @@ Duration Publisher::compute_claim_delay(TimePoint now) const {
 
 void Publisher::send_delayed_claim(TimePoint /*now*/) {
   if (current_ != nullptr) {
+    current_->channel.renew_id();
     send_claim(*current_);
   }
 }

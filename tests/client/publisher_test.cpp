@@ -532,5 +532,26 @@ TEST_F(PublisherTest, ClaimDoesNotOvertakeFramesToDistantDrainingEdge) {
   EXPECT_TRUE(edges["b"].requests.at(0).has_claim());
 }
 
+TEST_F(PublisherTest, DelayedClaimHasHigherChannelIdThanChannelsOpenedDuringDelay) {
+  edges["a"].round_trip_time = 300ms;
+  start_live_publisher({.changes_edge_at_keyframe = true});
+  send_frames(frames_per_segment - 1);
+  start_draining("a", "", 3s);
+  send_frames(2);
+  const ChannelId other_channel = [&] {
+    struct Listener final : ChannelListener {
+      void handle_control(const proto::native::EdgeMessage& /*message*/,
+                          TimePoint /*now*/) override {}
+      void handle_edge_failure(const Error& /*error*/, TimePoint /*now*/) override {}
+    } listener;
+    return EdgeChannel(client, "b", listener, now).get_id();
+  }();
+  send_frames(1);
+  ASSERT_GT(edges["b"].channel, other_channel);
+  accept_claim("b");
+  send_frames(1);
+  EXPECT_EQ(edges["b"].frames.size(), 3);
+}
+
 }  // namespace
 }  // namespace zephyr
