@@ -1,6 +1,6 @@
 # Chromium's own HLS player stops at a new AAC sample rate
 
-Found by testing before this round's fixes. **Open.**
+Found by testing of 0.3.0. **Open.**
 
 **Symptom.** With `video.src`, a replay stalls where the AAC sample rate changes inside a group of pictures. Its buffer has a hole
 from there to the next keyframe. A change at a keyframe or between sessions plays, and hls.js and ffmpeg play all of them.

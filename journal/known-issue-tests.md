@@ -7,5 +7,5 @@ A plain expected failure would also accept a broken harness. A script therefore 
 `BUG:` line, and `expect_known_issue` covers only the one expectation that the bug breaks. Most scripts are not strict,
 because real relays on a loaded machine can miss a trigger.
 
-`restart_applies_refused_cell` first showed two accepted publishers. Since the later fixes to the registrars, the refused cell
+The former script `restart_applies_refused_cell` first showed two accepted publishers. Since the later fixes to the registrars, the refused cell
 takes effect on every node instead, so the script also checks the cell's version.

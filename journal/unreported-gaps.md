@@ -16,7 +16,7 @@ acknowledgement, which took up to a second or more. Its viewers had left by then
 | The one end notice expired in a stalled transit node (25 cases at 1,000 nodes) | Six expiry notices, also after the end | `ReportsLastFramesOfASessionThatEndsDuringAnOutage` |
 | Frames that waited for a lease were discarded at the close, and the notice omitted them | The notice includes them | `ReportsTheLastFramesOfASessionThatClosesWithoutLeases` |
 | Frames held during a lease lapse waited for the next frame or the close, and expired | They are sent at the renewal | `SendsHeldFramesWithoutWaitingForTheNextFrame` |
-| The ingest node stalls or dies, and the publisher moves (12 cases at 1,000 nodes) | An estimated gap | `ReportsTheFramesThatAStalledIngestNodeNeverSent` |
+| The ingest node stalls or dies, and the publisher moves (12 cases at 1,000 nodes) | An estimated gap | `ReportsTheFramesThatAStalledIngestNodeNeverSent`, since removed |
 
 With these, the next recording run reported all of its 98 lost viewer-frames, the last ones about 0.7 s
 after their send. That run shared the machine with other work; the link emulator was saturated in both.

@@ -170,7 +170,7 @@ def test_mpegts_js_follows_takeover_with_other_tracks(
             publisher.send_tags(tags)
             # Chromium plays the audio for 3 s beyond the end of the video.
             buffer_end = "video.buffered.end(video.buffered.length - 1)"
-            position = f"video.currentTime && Math.min(video.currentTime, {buffer_end})"
+            position = f"video.buffered.length && Math.min(video.currentTime, {buffer_end})"
             script = f"return ({position}) > {min_position_s} || video.error"
             wait_until(functools.partial(browser.execute_script, script), description=script)
     assert browser.execute_script("return video.error?.message") is None

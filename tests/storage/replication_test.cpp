@@ -175,7 +175,9 @@ TEST_F(ReplicationTest, IsolatedNodeReplaysNoOtherBytesUnderAcknowledgedId) {
   cluster.run_for(3s);
   EXPECT_EQ(cluster.get_metric(1, "storage_conflicting_segments_total"), 1);
   EXPECT_TRUE(cluster.acknowledged_ids.contains(next_id));
-  EXPECT_TRUE(cluster.check_replay(1, name));
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    EXPECT_TRUE(cluster.check_replay(site, name));
+  }
 }
 
 TEST_F(ReplicationTest, StoresNoOtherBytesWhileHoldersOfAcknowledgedIdAreAwaited) {

@@ -77,7 +77,9 @@ def run_scenario(deployment):
     )
     deployment.stop_nodes(["sin/0"])
     deployment.start_nodes(["sin/0"])
-    time.sleep(5)
+    deadline = time.monotonic() + 15
+    while time.monotonic() < deadline and any(client.poll() is None for client in clients):
+        time.sleep(0.2)
     for client in clients:
         log_message(client.log_path.read_text().splitlines()[-1])
     ended_count = sum(client.poll() is not None for client in clients)
