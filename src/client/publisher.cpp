@@ -99,6 +99,8 @@ struct Publisher::Session final : ChannelListener {
   bool supports_dropped_frames = false;
   bool accepts_renditions = false;
   bool has_edge_segments = false;
+  /// The claim is unsent, and its delay starts when the connection is established.
+  bool awaits_handshake = false;
   bool is_abandoned = false;
   bool has_sent_end = false;
   bool has_sent_video = false;
@@ -156,9 +158,6 @@ void Publisher::switch_edge(EdgeList edges, HandoverMode mode, TimePoint now) {
       mode == HandoverMode::keep_sending &&
       is_claiming_at((*edges)[client_.find_healthy_edge(edges, 0, now).value_or(0)]);
   if (!is_repeated) {
-    if (mode == HandoverMode::keep_sending) {
-      protect_edge_recording(now);
-    }
     retire_current_session(mode);
   }
   selector_.set_edges(std::move(edges));
@@ -189,19 +188,44 @@ void Publisher::start_session(const std::string& address, TimePoint now) {
   listener_.handle_attempt_start(current_->attempt, address, now);
   update_state(now);
   claim_timer_.cancel_expiry();
-  if (const Duration delay = compute_claim_delay(now); delay >= Client::tick_interval) {
-    claim_timer_.set_expiry(now + delay);
-    hold_timer_.set_expiry(*hold_start_time_ + delay + max_hold_duration);
-    return;
-  }
   if (!ticket_.empty()) {
-    send_claim(*current_);
+    if (!defer_claim(now)) {
+      send_claim(*current_);
+    }
     return;
   }
   proto::native::ClientMessage message;
   message.mutable_request_ticket()->set_stream(name_.get_text());
   message.mutable_request_ticket()->set_token(config_.token);
   current_->channel.send_control(message);
+}
+
+bool Publisher::defer_claim(TimePoint now) {
+  Session* const previous = find_sending_session();
+  const bool protects_recording = previous != nullptr && previous->has_edge_segments;
+  current_->awaits_handshake =
+      protects_recording && !current_->channel.get_connection().is_established();
+  if (current_->awaits_handshake) {
+    claim_timer_.set_expiry(now + Duration(1));
+    return true;
+  }
+  if (protects_recording) {
+    start_hold(now);
+  }
+  const Duration delay = std::max(compute_claim_delay(now), Duration::zero());
+  const bool is_delayed = delay >= Client::tick_interval;
+  if (protects_recording) {
+    // The notice that `previous` is superseded takes a round trip, even if the claim takes no time.
+    const Duration round_trip = previous->channel.get_clock().get_round_trip_time();
+    hold_timer_.set_expiry(std::min(now + delay + round_trip + max_hold_duration,
+                                    *hold_start_time_ + config_.accept_timeout));
+  } else if (is_delayed) {
+    hold_timer_.set_expiry(*hold_start_time_ + delay + max_hold_duration);
+  }
+  if (is_delayed) {
+    claim_timer_.set_expiry(now + delay);
+  }
+  return is_delayed;
 }
 
 Duration Publisher::compute_claim_delay(TimePoint now) const {
@@ -216,8 +240,8 @@ Duration Publisher::compute_claim_delay(TimePoint now) const {
   return *hold_start_time_ + std::min(lead, max_claim_delay) - now;
 }
 
-void Publisher::send_delayed_claim(TimePoint /*now*/) {
-  if (current_ != nullptr) {
+void Publisher::send_delayed_claim(TimePoint now) {
+  if (current_ != nullptr && !(current_->awaits_handshake && defer_claim(now))) {
     current_->channel.renew_id();
     send_claim(*current_);
   }
@@ -316,6 +340,10 @@ void Publisher::handle_session_failure(Session& session, const Error& error, Tim
   remove_session(session, error);
   update_state(now);
   if (is_current) {
+    if (hold_start_time_) {
+      // No claim is in flight, so nothing extends the hold.
+      hold_timer_.set_expiry(*hold_start_time_ + max_hold_duration);
+    }
     selector_.connect_next_edge(now);
   }
 }

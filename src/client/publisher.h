@@ -131,6 +131,9 @@ class Publisher {
   void start_session(const std::string& address, TimePoint now);
   /// True if the current attempt waits for its acceptance on a working connection to `address`.
   [[nodiscard]] bool is_claiming_at(const std::string& address) const;
+  /// Returns true if `claim_timer_` sends the current session's claim. If the previous edge cuts
+  /// the segments, the claim waits for its connection, and frames are held while it is in flight.
+  bool defer_claim(TimePoint now);
   /// How long the current session's claim must wait during a hold, so that the frames before the
   /// hold reach their edge first.
   [[nodiscard]] Duration compute_claim_delay(TimePoint now) const;

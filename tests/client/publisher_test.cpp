@@ -36,7 +36,14 @@ class PublisherTest : public ScriptedEdgeTest, private PublisherListener {
     send_control(address, [&](auto& message) {
       to_proto(Epoch{1, 7, claim.attempt()}, message.mutable_accepted()->mutable_epoch());
       message.mutable_accepted()->set_is_recording(is_recording);
+      message.mutable_accepted()->set_has_edge_segments(has_edge_segments);
     });
+  }
+
+  /// Starts a broadcast at "a", which cuts the segments itself.
+  void start_one_region_publisher() {
+    has_edge_segments = true;
+    start_live_publisher();
   }
 
   void acknowledge_segment(const std::string& address, uint32_t index) {
@@ -83,6 +90,7 @@ class PublisherTest : public ScriptedEdgeTest, private PublisherListener {
   size_t keyframe_request_count = 0;
   size_t upload_progress_count = 0;
   bool is_recording = true;
+  bool has_edge_segments = false;
   const std::shared_ptr<const CodecConfiguration> configuration =
       std::make_shared<const CodecConfiguration>(Codec::h264, Bytes{1}, Codec::aac, Bytes{2});
 
@@ -513,6 +521,7 @@ TEST_F(PublisherTest, HoldsFramesDuringEveryHandoverFromEdgeThatCutsSegments) {
   send_closed("a", CloseReason::superseded);
   accept_with_edge_segments("b", 2);
   publisher->switch_edge(make_edge_list({"c"}), HandoverMode::keep_sending, now);
+  advance_time();
   send_frames(3);
   send_closed("b", CloseReason::superseded);
   accept_with_edge_segments("c", 3);
@@ -551,6 +560,40 @@ TEST_F(PublisherTest, DelayedClaimHasHigherChannelIdThanChannelsOpenedDuringDela
   accept_claim("b");
   send_frames(1);
   EXPECT_EQ(edges["b"].frames.size(), 3);
+}
+
+TEST_F(PublisherTest, HoldOfOneRegionSwitchStartsAfterHandshake) {
+  edges["b"].handshake_duration = 250ms;
+  start_one_region_publisher();
+  publisher->switch_edge(make_edge_list({"b"}), HandoverMode::keep_sending, now);
+  send_frames(6);
+  EXPECT_EQ(edges["a"].frames.size(), 3);
+  send_closed("a", CloseReason::superseded);
+  accept_claim("b");
+  advance_time();
+  EXPECT_EQ(edges["b"].frames.size(), 3);
+}
+
+TEST_F(PublisherTest, HoldOfOneRegionDrainLastsFromDepartureOfClaim) {
+  edges["b"].handshake_duration = 250ms;
+  start_one_region_publisher();
+  start_draining("a");
+  send_frames(6);
+  EXPECT_THAT(edges["a"].frames, IsEmpty());
+  send_frames(1);
+  EXPECT_EQ(edges["a"].frames.size(), 7);
+}
+
+TEST_F(PublisherTest, RefusedClaimsDoNotExtendHoldOfOneRegionSwitch) {
+  start_one_region_publisher();
+  publisher->switch_edge(make_edge_list({"b"}), HandoverMode::keep_sending, now);
+  advance_time();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    send_closed("b", CloseReason::unavailable);
+    send_frames(2);
+    advance_time(50ms);
+  }
+  EXPECT_EQ(edges["a"].frames.size(), 4);
 }
 
 }  // namespace
