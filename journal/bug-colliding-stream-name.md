@@ -20,6 +20,7 @@ matches one session in 65,536. Sessions at an ingest node of an earlier release 
 
 **Still open.** A colliding name can delay or disturb the other's delivery: it can hold a worker's entry until the broadcast starts, and
 one with another home cell can misdirect a node's watch, or be published itself.
+Expected failure: `KnownIssueAdmitsViewerWhileAnotherWaitsForACollidingName`.
 
 **Tests.** `ViewerQuotaTest.ViewerOfCollidingNameGetsNoFrameAndIsEvicted`, `ClaimTest.TagsEpochWithItsName`,
 `ReplayTest.HidesRecordingFromOtherNameWithSameId`.

@@ -11,5 +11,6 @@ November 2024, for version 8. No layout of the segments avoids it.
 would have changed the documented format, and hls.js reads no Opus from it.
 
 **Still open.** Those versions cannot seek in AV1, or in a program that replaces the `User-Agent`.
+Expected failure: `test_older_ffmpeg_seeks_in_av1`.
 
 **Tests.** `test_ffmpeg_starts_at_any_position`, `HlsPlaylistTest.OlderFfmpegGetsTransportStream`. The timeline tests give ffmpeg both formats.

@@ -13,5 +13,6 @@ names the cause. ffmpeg still gets the MP3, as does any player that selects an H
 **Cost.** A player other than ffmpeg that could change codecs loses that audio in the combined playlist.
 
 **Still open.** A pinned MPEG-TS playlist keeps its format when a later broadcast changes the audio codec; the player must open it again.
+Expected failure: `KnownIssuePinnedPlaylistHasNoAacAfterMp3InTransportStream`.
 
 **Tests.** `HlsPlaylistTest.BrowserGetsNoMp3InMp4`; `mp3_then_aac` in `test_replay_timeline.py`.

@@ -21,6 +21,7 @@ still sent none, so a first report now precedes the copies and names the segment
 after an upgrade from a release without reports, so a store that no node remembers needs none.
 
 **Not fixed.** Stores that leave one by one, return beyond a partition and record there look like permanent losses from this side.
+Expected failure: `KnownIssueOmitsNoSegmentOfStoresThatReturnBeyondAPartition`.
 
 **Tests.** `ListingCheckTest.FailsWithoutQuorum*`, `KeepsEvidenceOfRepairWhenEverySurvivorRestarts` and
 `DiscardsEvidenceOfRepairOfStoreThatReturnedWhileEdgeWasDown`; `RandomLossSequenceTest` shows that repaired losses still replay.

@@ -8,5 +8,6 @@ limit. Publishers are exempt. A smaller share would evict a carrier's NAT from a
 Cost: on a full edge, viewers of such an address have to move to another edge; each viewer's connection stays in a `FairShareIndex`.
 
 Still open: clients at two addresses can hold half each, and each connection may buffer about 200 KiB of incomplete requests.
+Expected failure: `test_two_addresses_cannot_hold_every_connection`.
 
 Test: `test_one_address_cannot_hold_every_connection` in `tests/e2e/test_request_floods.py`.

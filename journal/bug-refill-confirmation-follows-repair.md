@@ -10,5 +10,6 @@
 has them. A check that arrives before the view has its sender's boot is answered as soon as it has.
 
 **Cost.** A new field of `RefillStatus`. Beyond 64 extents, or if a third store gets the copies, the confirmation still takes up to 500 ms.
+Expected failure: `KnownIssueListsWhenHolderIsLostAsItHasRefilledManyExtents`.
 
 **Test.** `ListingCheckTest.ListsWithoutQuorumWhenHolderIsLostAsItHasRefilledAnEmptyOne`.

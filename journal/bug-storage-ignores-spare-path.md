@@ -9,5 +9,6 @@
 Leaving only links that media fills to over half did not help, since the streams had left the narrow link.
 
 **Cost.** Such recordings cross more or longer links. **Limit:** storage load is not advertised, so a path with over about 80 Mbit/s to spare is kept whatever the demand.
+Expected failure: `KnownIssueStorageLeavesTheBestPathIfItsDemandExceedsTheCapacity`.
 
 **Test.** `MessageTest.StorageLeavesTheBestPathOnlyIfItHasLittleSpareCapacity`.

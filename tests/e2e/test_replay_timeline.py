@@ -220,6 +220,28 @@ def test_ffmpeg_starts_at_any_position(start_cluster, wait_until, tmp_path, audi
     assert decode_video(copy)[-100:] == checksums[-100:]
 
 
+class EmptyOutputError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=EmptyOutputError, reason="AV1 needs MP4 segments")
+def test_older_ffmpeg_seeks_in_av1(start_cluster, wait_until, tmp_path):
+    cluster = start_cluster("small")
+    with ScriptedPublisher(cluster, "lon", STREAM) as publisher:
+        publisher.send_packets(encode_packets(tmp_path / "source.mp4", 8, AV1))
+    url = cluster.get_replay_url("fra", STREAM)
+    wait_for_end(wait_until, url, 8)
+
+    def count_video_frames(*options: str) -> int:
+        command = FFMPEG + [*options, "-i", url, "-an", "-c", "copy", "-f", "framecrc", "-"]
+        output = subprocess.check_output(command, text=True, timeout=60)
+        return sum(not line.startswith("#") for line in output.splitlines())
+
+    assert count_video_frames() > 0
+    if count_video_frames("-ss", "3") == 0:
+        raise EmptyOutputError("ffmpeg -ss 3 wrote no video frame")
+
+
 @pytest.mark.parametrize(
     "audio, record",
     [

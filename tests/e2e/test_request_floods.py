@@ -112,6 +112,19 @@ def test_one_address_cannot_hold_every_connection(start_relay):
     assert read_metric(relay, "edge_evicted_connections_total") == 10
 
 
+@pytest.mark.xfail(
+    strict=True, raises=ConnectionResetError, reason="no address holds more than half"
+)
+def test_two_addresses_cannot_hold_every_connection(start_relay):
+    relay = start_relay("edge.workers=1", "edge.max_connections=20")
+    flood = [open_flv_request(relay, "show", f"127.0.0.{1 + index % 2}") for index in range(20)]
+    assert [status for status, _ in flood] == [200] * 20
+    address = relay.get_address("HTTP")
+    connection = http.client.HTTPConnection(address, timeout=30, source_address=("127.0.0.3", 0))
+    connection.request("GET", "/live/show.flv")
+    assert connection.getresponse().status == 200
+
+
 def test_whep_offers_that_never_connect_give_way(start_relay, publish_stream):
     relay = start_relay("edge.workers=1", "edge.max_connections=4200")
     publish_stream(relay.create_publish_url("show"))

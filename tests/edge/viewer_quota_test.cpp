@@ -4,6 +4,7 @@
 
 #include "base/session_tag.h"
 #include "edge/virtual_worker.h"
+#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -92,6 +93,15 @@ TEST_F(ViewerQuotaTest, ViewerOfCollidingNameGetsNoFrameAndIsEvicted) {
   EXPECT_EQ(start_broadcast(), 1);
   EXPECT_EQ(client.subscriptions.size(), 1);
   EXPECT_FALSE(has_tag_of_other_name(epoch, name.derive_rendition_name(1)));
+}
+
+TEST_F(ViewerQuotaTest, KnownIssueAdmitsViewerWhileAnotherWaitsForACollidingName) {
+  const StreamName name = *StreamName::parse("e2cd405791ee6d82");
+  const StreamName colliding_name = *StreamName::parse("ffd3356230bef6c1");
+  ASSERT_EQ(name.get_id(), colliding_name.get_id());
+  ASSERT_TRUE(try_subscribe(add_client(1), colliding_name.get_text()));
+  const Result<LiveStream*> stream = worker_.table.open_stream(name);
+  expect_known_issue([&] { EXPECT_TRUE(stream) << stream.error().message; });
 }
 
 TEST_F(ViewerQuotaTest, KeepsAudienceAndOtherAddressesDuringFloodOfConnections) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "forwarding/test_overlay.h"
+#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -68,6 +69,26 @@ Duration measure_storage_delivery_time(double direct_link_mbps) {
 TEST(MessageTest, StorageLeavesTheBestPathOnlyIfItHasLittleSpareCapacity) {
   EXPECT_LT(measure_storage_delivery_time(200), 40ms);
   EXPECT_LT(measure_storage_delivery_time(4), 100ms);
+}
+
+/// Sends 200 storage messages at 200 Mbit/s beside an idle path of 1,000 Mbit/s.
+size_t count_delivered_storage_messages(double direct_link_mbps) {
+  TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 20, .capacity_mbps = 1000}},
+                                  {1, 2, {.delay_ms = 20, .capacity_mbps = 1000}},
+                                  {0, 2, {.delay_ms = 10, .capacity_mbps = direct_link_mbps}}});
+  for (int index = 0; index < 200; ++index) {
+    send_test_message(overlay, make_node(0), make_node(2), 250'000,
+                      {.traffic_class = TrafficClass::storage});
+    overlay.run_for(10ms);
+  }
+  overlay.run_for(500ms);
+  return overlay.get_messages(make_node(2)).size();
+}
+
+TEST(MessageTest, KnownIssueStorageLeavesTheBestPathIfItsDemandExceedsTheCapacity) {
+  ASSERT_EQ(count_delivered_storage_messages(4), 200);
+  const size_t message_count = count_delivered_storage_messages(120);
+  expect_known_issue([&] { EXPECT_EQ(message_count, 200); });
 }
 
 TEST(MessageTest, CountsAMessageWithoutARoute) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "link/simulated_path.h"
 
 namespace zephyr {
@@ -65,6 +66,13 @@ TEST(LossRecoveryTest, RepairsMostLongBurstsThatAlsoTakeTheRetransmission) {
                    .on_time_ratio;
   };
   EXPECT_LT(measure_late_ratio(RecoveryMode::hybrid), measure_late_ratio(RecoveryMode::arq) / 3);
+}
+
+TEST(LossRecoveryTest, KnownIssueRepairsLongBurstsOnALongHopInTime) {
+  const PathResult result =
+      run_path({20, 125, 30}, {.loss_percent = 10, .loss_burst_ms = 20}, {.stream_count = 60}, 10s);
+  ASSERT_GT(result.on_time_ratio, 0.9);
+  expect_known_issue([&] { EXPECT_EQ(result.on_time_ratio, 1); });
 }
 
 TEST(LossRecoveryTest, MeetsTargetTimeWhereRetransmissionMeetsOnlyDeadline) {

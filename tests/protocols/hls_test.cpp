@@ -426,6 +426,15 @@ TEST(HlsPlaylistTest, BrowserGetsNoMp3InMp4) {
               HasSubstr("audio="));
 }
 
+TEST(HlsPlaylistTest, KnownIssuePinnedPlaylistHasNoAacAfterMp3InTransportStream) {
+  const auto segments = list_broadcasts(Codec::h264, {Codec::mp3, Codec::mp3, Codec::aac});
+  const HlsPlaylistPin pin = create_playlist_pin(std::span(segments).first(2)).value();
+  const std::string playlist = format_hls_playlist(segments, false, "", pin).value();
+  ASSERT_THAT(playlist, HasSubstr("1-0000000000000000-0.ts"));
+  // hls.js cannot change its `audio/mpeg` buffer to AAC.
+  expect_known_issue([&] { EXPECT_THAT(playlist, Not(HasSubstr("3-0000000000000000-0.ts"))); });
+}
+
 TEST(HlsSegmentTest, OpusBoxHasSampleRateOfItsEntry) {
   Bytes record = to_bytes(create_opus_record(1));
   record[12] = 16000 & 0xff;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -9,10 +10,8 @@ namespace {
 
 constexpr double load_divisor = 20;
 
-class FailureScenarioTest : public testing::TestWithParam<std::string> {};
-
-TEST_P(FailureScenarioTest, DeliversFramesOnTimeWithoutLongStalls) {
-  Scenario scenario = load_scenario(ZEPHYR_SOURCE_DIR "/scenarios/" + GetParam() + ".toml");
+Scenario load_scaled_scenario(const std::string& name) {
+  Scenario scenario = load_scenario(ZEPHYR_SOURCE_DIR "/scenarios/" + name + ".toml");
   for (PublisherGroup& group : scenario.publishers) {
     group.count /= 10;
     group.min_bitrate_kbps /= load_divisor / 10;
@@ -26,6 +25,13 @@ TEST_P(FailureScenarioTest, DeliversFramesOnTimeWithoutLongStalls) {
   for (ScenarioLink& link : scenario.links) {
     link.conditions.capacity_mbps /= load_divisor;
   }
+  return scenario;
+}
+
+class FailureScenarioTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(FailureScenarioTest, DeliversFramesOnTimeWithoutLongStalls) {
+  const Scenario scenario = load_scaled_scenario(GetParam());
   SimulatedWorkload workload({.step_interval = 1ms}, scenario);
   workload.run_until(scenario.duration);
   EXPECT_GT(workload.get_counts().on_time_count, 1'000'000);
@@ -35,6 +41,17 @@ TEST_P(FailureScenarioTest, DeliversFramesOnTimeWithoutLongStalls) {
 
 INSTANTIATE_TEST_SUITE_P(Scenarios, FailureScenarioTest,
                          testing::Values("gray-failures", "transit-failure"));
+
+TEST(GrayFailureScenarioTest, KnownIssueStallsUnderOneSecondAfterShortTransitPause) {
+  Scenario scenario = load_scaled_scenario("gray-failures");
+  scenario.seed = 2;
+  SimulatedWorkload workload({.step_interval = 1ms}, scenario);
+  // The transit relay pauses for 300 ms at 69 s, and the next fault is at 75 s.
+  workload.run_until(69s);
+  ASSERT_LT(workload.get_max_stall(), 1s);
+  workload.run_until(75s);
+  expect_known_issue([&] { EXPECT_LT(to_milliseconds(workload.get_max_stall()), 1000); });
+}
 
 }  // namespace
 }  // namespace zephyr

@@ -188,6 +188,33 @@ TEST_F(ListingCheckTest, ListsWithoutQuorumWhenHolderIsLostAsItHasRefilledAnEmpt
   EXPECT_TRUE(cluster.check_replay(2, name));
 }
 
+TEST_F(ListingCheckTest, KnownIssueListsWhenHolderIsLostAsItHasRefilledManyExtents) {
+  std::vector<SegmentId> ids = {record_segment(0, 0)};
+  remote_site = cluster.find_holders(ids[0]).back();
+  for (size_t site = 1; site < cluster.get_site_count(); ++site) {
+    cluster.set_full(site, site != remote_site);
+  }
+  // More than `max_dependent_extent_count`.
+  for (uint32_t extent = 1; extent < 70; ++extent) {
+    ids.push_back(record_segment(0, 128 * extent));
+  }
+  cluster.run_for(20s);
+  lose_sites(member_sites);
+  cluster.kill_node(0);
+  cluster.get_node(0).disk.restore_snapshot({});
+  cluster.start_node(0);
+  const auto is_refilled = [&] {
+    return std::ranges::all_of(
+        ids, [&](const SegmentId& id) { return cluster.get_node(0).disk.has_intact_segment(id); });
+  };
+  for (int step = 0; step < 4000 && !is_refilled(); ++step) {
+    cluster.run_for(5ms);
+  }
+  ASSERT_TRUE(is_refilled());
+  cluster.kill_node(remote_site);
+  expect_known_issue([&] { EXPECT_TRUE(cluster.check_replay(2, name)); });
+}
+
 TEST_F(ListingCheckTest, ListsWithoutQuorumWhenReplacedHolderReturnsEmpty) {
   lose_members_and_holders();
   cluster.wipe_node(0);
@@ -217,6 +244,24 @@ TEST_F(ListingCheckTest, KnownIssueOmitsNoSegmentOfAStaleAndADownHolderWithoutQu
   cluster.kill_node(0);
   cluster.get_node(0).disk.restore_snapshot(backup);
   cluster.start_node(0);
+  const SegmentsListed event = cluster.request_listing(2, {.name = name});
+  ASSERT_FALSE(event.has_index_quorum);
+  const bool is_omitted = event.segments &&
+                          std::ranges::count(*event.segments, id, &SegmentInfo::id) == 0 &&
+                          std::ranges::count(event.missing_segments, id) == 0;
+  expect_known_issue([&] { EXPECT_FALSE(is_omitted); });
+}
+
+TEST_F(ListingCheckTest, KnownIssueOmitsNoSegmentOfStoresThatReturnBeyondAPartition) {
+  const std::vector<size_t> survivors = lose_members_and_holders();
+  for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+    if (std::ranges::count(survivors, site) == 0) {
+      cluster.get_node(site).partition_index = 1;
+      cluster.start_node(site);
+    }
+  }
+  cluster.run_for(10s);
+  const SegmentId id = record_segment(0, 256);
   const SegmentsListed event = cluster.request_listing(2, {.name = name});
   ASSERT_FALSE(event.has_index_quorum);
   const bool is_omitted = event.segments &&

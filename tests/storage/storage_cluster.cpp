@@ -69,6 +69,9 @@ StorageCluster::StorageCluster(const StorageConfig& config, size_t region_count,
 }
 
 bool StorageCluster::can_reach(size_t source, size_t destination) const {
+  if (nodes_[source]->partition_index != nodes_[destination]->partition_index) {
+    return false;
+  }
   return source == destination || (nodes_[destination]->storage && !nodes_[source]->is_isolated &&
                                    !nodes_[destination]->is_isolated);
 }

@@ -54,6 +54,8 @@ class StorageCluster {
     /// Replaces the cluster's topology.
     std::optional<Topology> topology;
     bool is_isolated = false;
+    /// Only nodes with the same index reach each other.
+    size_t partition_index = 0;
     /// Runs no timer and sees no change of the view; set it while `is_isolated`.
     bool is_paused = false;
     bool is_disk_stalled = false;
