@@ -63,10 +63,14 @@ OwnerSummary summarize_owners(const std::map<NodeIndex, NodeHealth>& reports,
   return summary;
 }
 
+size_t compute_max_slow_count(size_t node_count) {
+  return std::max<size_t>(node_count / nodes_per_slow_node, 1);
+}
+
 /// Returns the slow node with the least lag if the site may have no further one.
 std::optional<NodeIndex> find_displaced_node(const std::map<NodeIndex, NodeHealth>& reports,
                                              const NodeSet& slow_nodes) {
-  if (slow_nodes.count() < std::max<size_t>(reports.size() / nodes_per_slow_node, 1)) {
+  if (slow_nodes.count() < compute_max_slow_count(reports.size())) {
     return std::nullopt;
   }
   return std::ranges::min_element(reports, {},
@@ -140,6 +144,11 @@ NodeSet SlowNodeSelector::select_slow_nodes(
     if (advertised_nodes[index] || (node != nodes_.end() && node->second.is_slow)) {
       mark_slow(index);
     }
+  }
+  // A successor's own decisions add to the advertised ones, and the site may have lost nodes.
+  while (slow_nodes.count() > compute_max_slow_count(reports.size())) {
+    const NodeIndex index = *find_displaced_node(reports, slow_nodes);
+    slow_nodes[index] = nodes_.at(index).is_slow = false;
   }
 
   const OwnerSummary owners = summarize_owners(reports, slow_nodes);

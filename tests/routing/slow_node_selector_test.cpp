@@ -61,6 +61,12 @@ TEST_F(SlowNodeSelectorTest, ReleasesTheLastLiveNode) {
   EXPECT_EQ(run_with_lags({50}), 0);
 }
 
+TEST_F(SlowNodeSelectorTest, SuccessorKeepsTheLimitIfItsChoiceDiffersFromTheAdvertisedOne) {
+  EXPECT_EQ(run_with_lags({70, 0, 0}), 0b001);
+  slow_nodes = 0b100;
+  EXPECT_EQ(run_with_lags({70, 0, 0}), 0b001);
+}
+
 TEST_F(SlowNodeSelectorTest, SuccessorKeepsTheAdvertisedNodesForAHoldDown) {
   slow_nodes.set(1);
   EXPECT_EQ(run_with_lags({0, 0, 0}, 29s), 0b010);
