@@ -5,4 +5,3 @@ Found by independent testing of storage and of the backbone. No fix has been tri
 | Script | Cause |
 | --- | --- |
 | `pinned_playlist_changes` | A gap after the redirect is known to one process only. |
-| `seek_beyond_timestamp_wrap` | Probably the 33-bit timestamps of MPEG-TS. |
