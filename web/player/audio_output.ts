@@ -1,4 +1,5 @@
 import type { Frame, TrackConfiguration } from "../client/messages";
+import { createAudioBuffer } from "./channel_mix";
 import { createAudioDecoderConfig } from "./decoder_config";
 import { TrackDecoder } from "./track_decoder";
 
@@ -21,7 +22,8 @@ export class AudioOutput {
     this.decoder = new TrackDecoder({
       createDecoder: (track, error) => {
         const config = createAudioDecoderConfig(track);
-        const decoder = new AudioDecoder({ output: this.playSamples.bind(this), error });
+        const output = this.playSamples.bind(this, track.codec);
+        const decoder = new AudioDecoder({ output, error });
         decoder.configure(config);
         this.dueTimesMs = [];
         return decoder;
@@ -58,13 +60,10 @@ export class AudioOutput {
     this.nextStartTimeS = 0;
   }
 
-  private playSamples(samples: AudioData): void {
+  private playSamples(codec: string, samples: AudioData): void {
     const dueTimeMs = this.dueTimesMs.shift() ?? 0;
-    const { sampleRate, numberOfChannels, numberOfFrames: length } = samples;
-    const buffer = new AudioBuffer({ sampleRate, numberOfChannels, length });
-    for (let planeIndex = 0; planeIndex < numberOfChannels; planeIndex += 1) {
-      samples.copyTo(buffer.getChannelData(planeIndex), { planeIndex, format: "f32-planar" });
-    }
+    const { sampleRate } = samples;
+    const buffer = createAudioBuffer(samples, codec);
     samples.close();
     // Resampling each buffer by itself would click at the boundaries.
     if (this.context?.sampleRate !== sampleRate) {
