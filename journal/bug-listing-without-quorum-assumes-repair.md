@@ -21,7 +21,14 @@ still sent none, so a first report now precedes the copies and names the segment
 after an upgrade from a release without reports, so a store that no node remembers needs none.
 
 **Not fixed.** Stores that leave one by one, return beyond a partition and record there look like permanent losses from this side.
+The survivors receive the same messages in both histories, and must list in one of them, so they list in both. Only the returning side could prevent the
+omission, by acknowledging nothing until every node that may hold a report has dropped it. It cannot tell a cut-off node from a dead one either: with three sites, one
+restart that overlaps a permanent loss would end all acknowledgements. That was not built.
 Expected failure: `KnownIssueOmitsNoSegmentOfStoresThatReturnBeyondAPartition`.
+
+Such a listing is no longer presented as complete: without a quorum, any silent store makes it partial, which HLS, the admin API, the native protocol and
+`zephyr replay` state (`IsPartialWhileStoresRecordBeyondAPartition`). The mark also appears after real permanent losses, until their sites leave the topology, and a reader then
+retries an expired segment for 10 s before it skips it.
 
 **Tests.** `ListingCheckTest.FailsWithoutQuorum*`, `KeepsEvidenceOfRepairWhenEverySurvivorRestarts` and
 `DiscardsEvidenceOfRepairOfStoreThatReturnedWhileEdgeWasDown`; `RandomLossSequenceTest` shows that repaired losses still replay.

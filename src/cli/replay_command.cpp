@@ -42,6 +42,11 @@ class ReplayCommand final : private ReplayListener {
   }
 
  private:
+  void handle_partial_listing() override {
+    spdlog::warn("the segment list of {} could be incomplete because a store did not answer",
+                 options_.client.stream_name);
+  }
+
   void handle_segment(const SegmentInfo& info, const Result<SharedBytes>& bytes) override {
     ++segment_count_;
     const Result<Segment> segment = bytes ? parse_segment(*bytes) : std::unexpected(bytes.error());

@@ -56,6 +56,9 @@ void ReplayReader::handle_control(const proto::native::EdgeMessage& message, Tim
     if (!message.segment_list().grant().empty()) {
       config_.token = message.segment_list().grant();
     }
+    if (message.segment_list().is_partial()) {
+      listener_.handle_partial_listing();
+    }
     segments_.emplace();
     for (const auto& entry : message.segment_list().entries()) {
       segments_->push_back({from_proto(name_.get_id(), entry.key()), Duration(entry.duration_us()),

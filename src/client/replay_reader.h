@@ -22,6 +22,8 @@ class ReplayListener {
  public:
   virtual ~ReplayListener() = default;
 
+  /// Before the first segment: a store that did not answer may have segments that the replay omits.
+  virtual void handle_partial_listing() {}
   /// In id order. `bytes` has a valid checksum and the listed id; an error names the last cause.
   virtual void handle_segment(const SegmentInfo& info, const Result<SharedBytes>& bytes) = 0;
   /// The last call. Fails if the segments could not be listed or an edge rejected the token.

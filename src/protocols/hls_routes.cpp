@@ -258,6 +258,9 @@ class PlaylistRequest final : public ReplayRequest {
     if (lost_segment_count_ > 0) {
       response.headers.emplace_back("Zephyr-Lost-Segments", std::to_string(lost_segment_count_));
     }
+    if (is_listing_partial_) {
+      response.headers.emplace_back("Zephyr-Partial-Listing", "true");
+    }
     send_response(response);
   }
 
@@ -277,6 +280,7 @@ class PlaylistRequest final : public ReplayRequest {
       return;
     }
     lost_segment_count_ = missing_count;
+    is_listing_partial_ = listing.is_partial;
     if (segments.empty() && lost_segment_count_ > 0) {
       send_uncached(make_error_response(
           HttpStatus::gone,
@@ -333,6 +337,7 @@ class PlaylistRequest final : public ReplayRequest {
   std::optional<uint64_t> generation_;
   std::optional<HlsPlaylistPin> pin_;
   size_t lost_segment_count_ = 0;
+  bool is_listing_partial_ = false;
 };
 
 using Muxer = std::function<Result<Bytes>(const StoredFrames&)>;

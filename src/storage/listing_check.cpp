@@ -50,7 +50,10 @@ ListingCheck check_listing(const StorageContext& context, const RepairReports& r
                            const ExtentLookup& lookup, const StoreAnswers& answers, TimePoint now) {
   ListingCheck check;
   if (!lookup.has_quorum) {
-    check.is_partial = !context.has_two_regions() && !answers.silent_stores.empty();
+    // Reports describe the past: the silent stores may have returned beyond a partition since.
+    check.is_partial = std::ranges::any_of(answers.silent_stores, [&](NodeId store) {
+      return !context.has_two_regions() || context.find_region(store);
+    });
     // Any two stores may share an extent that `lookup` lacks. One that no node remembers has never
     // run, or was lost under a release without reports.
     const auto has_run = [&](NodeId node) {

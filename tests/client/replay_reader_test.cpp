@@ -54,6 +54,7 @@ class ReplayReaderTest : public ScriptedEdgeTest, private ReplayListener {
   std::optional<ReplayReader> reader;
 
  private:
+  void handle_partial_listing() override { events.emplace_back("partial"); }
   void handle_segment(const SegmentInfo& info, const Result<SharedBytes>& bytes) override {
     events.push_back(bytes ? std::to_string(info.id.index) : bytes.error().message);
   }
@@ -111,6 +112,12 @@ TEST_F(ReplayReaderTest, RetriesSegmentThatIsStillListed) {
   advance_time(client.get_config().retry_delay);
   send_segment("b", 0);
   EXPECT_THAT(events, ElementsAre("0", "finished"));
+}
+
+TEST_F(ReplayReaderTest, StatesPartialListingAndFetchesItsSegments) {
+  send_list(1, 0, /*is_partial=*/true);
+  send_segment("a", 0);
+  EXPECT_THAT(events, ElementsAre("partial", "0", "finished"));
 }
 
 TEST_F(ReplayReaderTest, RetriesSegmentThatPartialListingOmits) {

@@ -79,6 +79,14 @@ TEST_F(HlsListingTest, FailsWhileSegmentIsUnavailableAndStatesItsLossAfterward) 
   EXPECT_THAT(read_response(request_playlist("?generation=2")), StartsWith("HTTP/1.0 410"));
 }
 
+TEST_F(HlsListingTest, StatesPartialListing) {
+  core_.set_listing({.segments = make_segments(3)});
+  EXPECT_THAT(read_response(request_playlist()), Not(HasSubstr("Partial")));
+  core_.set_listing({.segments = make_segments(3), .is_partial = true});
+  EXPECT_THAT(read_response(request_playlist()),
+              AllOf(StartsWith("HTTP/1.0 200"), HasSubstr("Zephyr-Partial-Listing: true\r\n")));
+}
+
 TEST_F(HlsListingTest, LaterBroadcastKeepsOnlyPlaylistOfAllGenerationsOpen) {
   std::vector<SegmentInfo> segments = make_segments(3);
   for (SegmentInfo& segment : segments) {

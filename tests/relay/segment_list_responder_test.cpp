@@ -50,6 +50,10 @@ TEST_F(SegmentListResponderTest, FormatsEachKindOfSegmentOnAnotherThread) {
     "lost_segments": [{"generation": 1, "start_nonce": "000000000000000a", "index": 2}]})"));
 }
 
+TEST_F(SegmentListResponderTest, StatesPartialListing) {
+  EXPECT_EQ(json::parse(fetch_response({.is_partial = true}).body).at("is_partial"), true);
+}
+
 TEST_F(SegmentListResponderTest, FailsWhileSegmentIsUnavailable) {
   EXPECT_EQ(fetch_response({.missing_segments = {{}}, .unavailability = Error{"retry"}}).status,
             503);

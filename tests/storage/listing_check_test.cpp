@@ -60,6 +60,19 @@ class ListingCheckTest : public testing::Test {
     return survivors;
   }
 
+  /// The sites of `lose_members_and_holders` return without a path to the others, and record.
+  SegmentId record_beyond_partition() {
+    const std::vector<size_t> survivors = lose_members_and_holders();
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      if (std::ranges::count(survivors, site) == 0) {
+        cluster.get_node(site).partition_index = 1;
+        cluster.start_node(site);
+      }
+    }
+    cluster.run_for(10s);
+    return record_segment(0, 256);
+  }
+
   void expect_failed_listing(size_t site) {
     const SegmentsListed event = cluster.request_listing(site, {.name = name});
     ASSERT_FALSE(event.segments);
@@ -252,16 +265,19 @@ TEST_F(ListingCheckTest, KnownIssueOmitsNoSegmentOfAStaleAndADownHolderWithoutQu
   expect_known_issue([&] { EXPECT_FALSE(is_omitted); });
 }
 
-TEST_F(ListingCheckTest, KnownIssueOmitsNoSegmentOfStoresThatReturnBeyondAPartition) {
-  const std::vector<size_t> survivors = lose_members_and_holders();
+TEST_F(ListingCheckTest, IsPartialWhileStoresRecordBeyondAPartition) {
+  record_beyond_partition();
+  EXPECT_TRUE(cluster.request_listing(2, {.name = name}).is_partial);
   for (size_t site = 0; site < cluster.get_site_count(); ++site) {
-    if (std::ranges::count(survivors, site) == 0) {
-      cluster.get_node(site).partition_index = 1;
-      cluster.start_node(site);
-    }
+    cluster.get_node(site).partition_index = 0;
   }
-  cluster.run_for(10s);
-  const SegmentId id = record_segment(0, 256);
+  cluster.announce_change();
+  EXPECT_FALSE(cluster.request_listing(2, {.name = name}).is_partial);
+  EXPECT_TRUE(cluster.check_replay(2, name));
+}
+
+TEST_F(ListingCheckTest, KnownIssueOmitsNoSegmentOfStoresThatReturnBeyondAPartition) {
+  const SegmentId id = record_beyond_partition();
   const SegmentsListed event = cluster.request_listing(2, {.name = name});
   ASSERT_FALSE(event.has_index_quorum);
   const bool is_omitted = event.segments &&

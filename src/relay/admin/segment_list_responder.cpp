@@ -38,10 +38,11 @@ AdminResponse create_response(const SegmentsListed& event) {
     lost_list += '}';
   }
   return {.body = fmt::format(
-              R"({{"segments":[{}],"single_region_segments":[{}]{}}})"
+              R"({{"segments":[{}],"single_region_segments":[{}]{}{}}})"
               "\n",
               durable_list, single_region_list,
-              lost_list.empty() ? "" : fmt::format(R"(,"lost_segments":[{}])", lost_list))};
+              lost_list.empty() ? "" : fmt::format(R"(,"lost_segments":[{}])", lost_list),
+              event.is_partial ? R"(,"is_partial":true)" : "")};
 }
 
 }  // namespace
