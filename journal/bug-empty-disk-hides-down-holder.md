@@ -19,8 +19,21 @@ empty one, such as a mount point, beside a missing metadata database; independen
 A delayed first repair report replaced the final one, which left a store unconfirmed for good in 4% of the seeds of `RandomLossSequenceTest`; the two now share a
 series number (`ReorderedReports`).
 
-**Still open.** A restored backup or a corrupt copy is no empty disk (`KnownIssueOmitsNoSegmentOfAStaleAndADownHolderWithoutQuorum`).
-Comparing boot ids with the peers would find most backups, but would take each rollback to an older release for one.
+**Restored backups.** A backup is no empty disk, so it hid the down holder in the same way. The end of a store's log never falls otherwise. Each store now announces
+it to one node of each site and to its own metadata, and a boot with a lower end counts as the loss of a disk. It costs at most eight calls and two metadata commits
+per second while a store writes, and one call to each site at a boot. Catalogs and listings without a quorum wait up to 1 s for those answers.
+
+| Rejected by counterexample | Why |
+| --- | --- |
+| Compare boot ids with the peers | It misses a backup of the last boot, and takes each rollback to an older release for one. |
+| Distrust every restarted store | After a power failure from which one site never returns, nothing could confirm the others. |
+| Count the writes in the metadata | A lost database beside intact segments would look like a backup. |
+
+**Corrupt copies.** Without a quorum a store also names its suspect copies, except torn ones, and the listing states them as missing.
+
+**Limit.** If no reachable node has an announcement that is newer than the backup, as with two sites, the state equals that of a store which was stopped at the time
+of the backup. The listing then omits the segments, and is marked as partial.
 
 **Tests.** `ListingCheckTest.FailsWithoutQuorumWhileOneHolderIsEmptyAndTheOtherIsDown`, `FailsWithoutQuorumWhenHolderDepartsBeforeItRefillsAnEmptyOne`,
-`FailsWhileRebuiltIndexLacksExtentOfAnEmptyAndADownHolder` and `ListsWithoutQuorumWhenReplacedHolderReturnsEmpty`.
+`OmitsNoSegmentOfAStaleAndADownHolderWithoutQuorum`, `FailsWithoutQuorumWhileOneHolderIsRestoredAndTheOtherIsDown`,
+`StatesSegmentWithoutQuorumWhileOneCopyIsCorruptAndTheOtherIsDown`, `FailsWhileRebuiltIndexLacksExtentOfAnEmptyAndADownHolder` and `ListsWithoutQuorumWhenReplacedHolderReturnsEmpty`.

@@ -9,7 +9,7 @@
 **Fix.** As in a repair report, the answer names the segments that still lack their second copy, and the store confirms the repair itself once it
 has them. A check that arrives before the view has its sender's boot is answered as soon as it has.
 
-**Cost.** A new field of `RefillStatus`. Beyond 64 extents, or if a third store gets the copies, the confirmation still takes up to 500 ms.
-Expected failure: `KnownIssueListsWhenHolderIsLostAsItHasRefilledManyExtents`.
+**Cost.** A new field of `RefillStatus`. The names were first limited to 64 extents, which left the bug for larger stores; they are now read once, in pages. If a third
+store gets the copies, the confirmation still takes up to 500 ms.
 
-**Test.** `ListingCheckTest.ListsWithoutQuorumWhenHolderIsLostAsItHasRefilledAnEmptyOne`.
+**Tests.** `ListingCheckTest.ListsWithoutQuorumWhenHolderIsLostAsItHasRefilledAnEmptyOne` and `ListsWhenHolderIsLostAsItHasRefilledManyExtents`.

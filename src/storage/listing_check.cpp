@@ -3,13 +3,34 @@
 namespace zephyr::storage {
 namespace {
 
+SegmentSet get_unlisted_segments(const StoreAnswers& answers, const ExtentId& id) {
+  const auto listed = answers.listed_segments.find(id);
+  return listed == answers.listed_segments.end() ? ~SegmentSet() : ~listed->second;
+}
+
+void add_missing_segments(const StorageContext& context, const ExtentId& id,
+                          const SegmentSet& missing_segments, const HolderSet& silent_holders,
+                          TimePoint now, ListingCheck& check) {
+  if (missing_segments.none()) {
+    return;
+  }
+  for (uint32_t offset = 0; offset < segments_per_extent; ++offset) {
+    if (missing_segments.test(offset)) {
+      check.missing_segments.push_back(id.get_segment_id(id.first_segment.index + offset));
+    }
+  }
+  for (const NodeId holder : silent_holders) {
+    if (context.peers.find_absence(holder, now) < context.config.replacement_delay) {
+      check.awaited_stores.insert(holder);
+    }
+  }
+}
+
 /// Adds to `check` what the stores' answers lack of one extent.
 void check_extent(const StorageContext& context, const ExtentId& id, const ExtentRecord& record,
                   const StoreAnswers& answers, TimePoint now, ListingCheck& check) {
-  const auto listed = answers.listed_segments.find(id);
-  const SegmentSet unlisted_segments =
-      listed == answers.listed_segments.end() ? ~SegmentSet() : ~listed->second;
-  const SegmentSet missing_segments = record.get_expected_segments() & unlisted_segments;
+  const SegmentSet missing_segments =
+      record.get_expected_segments() & get_unlisted_segments(answers, id);
   HolderSet silent_holders;
   for (const NodeId holder : record.holders) {
     if (answers.silent_stores.contains(holder)) {
@@ -29,18 +50,27 @@ void check_extent(const StorageContext& context, const ExtentId& id, const Exten
     check.hiding_stores =
         find_store_pair(context, silent_holders, [](NodeId, NodeId) { return true; });
   }
-  if (missing_segments.none()) {
+  add_missing_segments(context, id, missing_segments, silent_holders, now, check);
+}
+
+/// Adds the segments of which `store` has a suspect copy, and a silent store may have the other.
+void check_suspects(const StorageContext& context, NodeId store, const StoreAnswers& answers,
+                    TimePoint now, ListingCheck& check) {
+  HolderSet silent_stores;
+  for (const NodeId other : answers.silent_stores) {
+    if (context.are_in_different_regions(store, other)) {
+      silent_stores.insert(other);
+    }
+  }
+  if (silent_stores.empty()) {
     return;
   }
-  for (uint32_t offset = 0; offset < segments_per_extent; ++offset) {
-    if (missing_segments.test(offset)) {
-      check.missing_segments.push_back(id.get_segment_id(id.first_segment.index + offset));
-    }
+  if (answers.listed_segments.empty()) {
+    check.hiding_stores = silent_stores;
   }
-  for (const NodeId holder : silent_holders) {
-    if (context.peers.find_absence(holder, now) < context.config.replacement_delay) {
-      check.awaited_stores.insert(holder);
-    }
+  for (const auto& [id, segments] : answers.suspect_segments.at(store)) {
+    add_missing_segments(context, id, segments & get_unlisted_segments(answers, id), silent_stores,
+                         now, check);
   }
 }
 
@@ -85,6 +115,12 @@ ListingCheck check_listing(const StorageContext& context, const RepairReports& r
       check_extent(context, id, record, answers, now, check);
     }
   }
+  for (const auto& [store, segments] : answers.suspect_segments) {
+    check_suspects(context, store, answers, now, check);
+  }
+  std::vector<SegmentId>& ids = check.missing_segments;
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
   return check;
 }
 

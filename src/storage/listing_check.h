@@ -18,12 +18,15 @@ struct StoreAnswers {
   /// Without a quorum: for each answering store that has lost its disk, the stores that may have
   /// the only copies of its former segments.
   absl::btree_map<NodeId, HolderSet> unconfirmed_stores;
+  /// Without a quorum: the corrupt or unreadable copies of each answering store.
+  absl::btree_map<NodeId, SegmentsByExtent> suspect_segments;
 };
 
 struct ListingCheck {
   /// If not empty, the listing fails, because these silent stores may have segments that it lacks.
   HolderSet hiding_stores;
-  /// The unexpired segments that the index marks as durable and no store has listed, in id order.
+  /// The unexpired segments that no store has listed, although the index marks them as durable or a
+  /// store has a suspect copy. In id order.
   std::vector<SegmentId> missing_segments;
   /// The silent holders of `missing_segments` that have not been absent for `replacement_delay`.
   HolderSet awaited_stores;

@@ -24,6 +24,9 @@ class MemorySegmentDisk final : public SegmentDisk {
   void report_corruption(DiskRange /*range*/) override {}
   void erase_segments(std::vector<DiskRange> ranges) override;
   [[nodiscard]] bool is_new() const override { return scan_count_ <= 1; }
+  [[nodiscard]] DiskLocation get_end_location() const override {
+    return static_cast<DiskLocation>(next_location_);
+  }
   [[nodiscard]] bool is_writable() const override { return !is_full_; }
 
   [[nodiscard]] bool has_pending_operations() const { return !pending_.empty(); }
@@ -51,6 +54,7 @@ class MemorySegmentDisk final : public SegmentDisk {
   void restore_snapshot(Entries entries) {
     entries_ = std::move(entries);
     scan_count_ = entries_.empty() ? 0 : 1;
+    next_location_ = entries_.empty() ? 0 : std::to_underlying(entries_.rbegin()->first) + 1;
   }
 
  private:

@@ -245,12 +245,12 @@ bool RepairReports::report_repairs(bool allows_unfinished_repair, TimePoint now)
                         find_sighting(node, now) < now - delay / 2 &&
                         !unconfirmed_stores.contains(node) &&
                         (is_repaired() || (allows_unfinished_repair && !has_report));
-    auto segments =
-        is_due ? repairer_.list_dependent_segments(node, max_dependent_extent_count) : std::nullopt;
-    has_unreported_store |= !segments || !is_repaired();
-    if (segments) {
+    DependencyPage page = is_due ? repairer_.list_dependent_segments(node) : DependencyPage();
+    const bool can_report = is_due && !page.next;
+    has_unreported_store |= !can_report || !is_repaired();
+    if (can_report) {
       const uint64_t series = has_report ? report->second.series : now.time_since_epoch().count();
-      reports_[{node, local_node}] = {now, std::move(*segments), series, is_repaired()};
+      reports_[{node, local_node}] = {now, std::move(page.segments), series, is_repaired()};
       has_new_report = true;
     }
   }

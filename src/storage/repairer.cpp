@@ -659,22 +659,23 @@ bool Repairer::may_absent_holder_retain(const ExtentId& id, TimePoint now) const
              });
 }
 
-std::optional<SegmentsByExtent> Repairer::list_dependent_segments(NodeId store,
-                                                                  size_t max_extent_count) const {
-  SegmentsByExtent segments;
-  for (const ExtentId& id : single_region_extents_) {
+DependencyPage Repairer::list_dependent_segments(NodeId store, const ExtentId& first) const {
+  DependencyPage page;
+  for (const ExtentId& id : std::ranges::subrange(single_region_extents_.lower_bound(first),
+                                                  single_region_extents_.end())) {
     const ExtentState& state = states_.at(id);
     const bool may_be_holder = !state.released_holders.contains(store) &&
                                (!state.has_all_holders || state.holders.contains(store));
     if (state.single_region_count == 0 && !may_be_holder) {
       continue;
     }
-    if (segments.size() == max_extent_count) {
-      return std::nullopt;
+    if (page.segments.size() == max_dependent_extent_count) {
+      page.next = id;
+      break;
     }
-    segments[id] = get_single_region_segments(state);
+    page.segments[id] = get_single_region_segments(state);
   }
-  return segments;
+  return page;
 }
 
 SegmentSet Repairer::get_single_region_segments(const ExtentState& state) const {

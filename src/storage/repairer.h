@@ -9,6 +9,13 @@ namespace zephyr::storage {
 /// About 4 KiB. A store with more exceptions withholds its report.
 inline constexpr size_t max_dependent_extent_count = 64;
 
+struct DependencyPage {
+  /// At most `max_dependent_extent_count` extents.
+  SegmentsByExtent segments;
+  /// The start of the next page; empty on the last page.
+  std::optional<ExtentId> next;
+};
+
 /// Keeps a copy of each local segment in another region. Every store does this for its own
 /// segments, so a store that lost its disk is refilled without knowing what it had.
 class Repairer {
@@ -40,10 +47,9 @@ class Repairer {
   /// Such segments that the retention of every eligible store excludes. Repair has ended for them,
   /// so `get_single_region_count` leaves them out.
   [[nodiscard]] uint64_t get_refused_count() const { return refused_count_; }
-  /// The local segments whose only other copy may be at the absent `store`. Empty if they are in
-  /// more than `max_extent_count` extents.
-  [[nodiscard]] std::optional<SegmentsByExtent> list_dependent_segments(
-      NodeId store, size_t max_extent_count) const;
+  /// The local segments, from `first` on, whose only other copy may be at the absent `store`.
+  [[nodiscard]] DependencyPage list_dependent_segments(NodeId store,
+                                                       const ExtentId& first = {}) const;
   [[nodiscard]] SegmentSet get_local_segments(const ExtentId& id) const;
   void collect_metrics(MetricsSink& sink) const;
 

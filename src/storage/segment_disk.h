@@ -30,6 +30,8 @@ struct SegmentRecord {
   std::optional<MediaInfo> media_info;
   /// Not stored: a scan found the segment's bytes torn, corrupt or unreadable.
   bool is_suspect = false;
+  /// Not stored: a scan found no evidence that the write of the segment has finished.
+  bool may_be_torn = false;
   /// Not stored: the highest `recorded_uptime` in the last file of a scan. An earlier record
   /// exceeds it if restored metadata has set the clock back in between.
   Duration last_file_uptime = Duration::max();
@@ -80,6 +82,10 @@ class SegmentDisk {
 
   /// True if no earlier boot, of any release, has used the disk.
   [[nodiscard]] virtual bool is_new() const = 0;
+
+  /// Exceeds the location of every synced write. Neither a restart nor an erasure lowers it, so a
+  /// lower value reveals a replaced disk or a restored backup.
+  [[nodiscard]] virtual DiskLocation get_end_location() const = 0;
 
   /// False while the disk is full, failing or hung.
   [[nodiscard]] virtual bool is_writable() const = 0;

@@ -141,6 +141,10 @@ void SegmentLister::merge_page(Listing& listing, NodeId holder, const pb::Respon
   for (const uint32_t store : page.unconfirmed_stores()) {
     listing.answers.unconfirmed_stores[holder].insert(unpack_node_id(store));
   }
+  for (const pb::Extent& extent : page.suspect_extents()) {
+    listing.answers.suspect_segments[holder][get_extent_id(from_proto(extent.id()))] =
+        from_proto(extent).get_expected_segments();
+  }
   listing.has_other_name |= page.has_other_name();
   if (page.has_newest_age_us()) {
     listing.newest_age = std::min(listing.newest_age, Duration(page.newest_age_us()));

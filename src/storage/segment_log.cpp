@@ -106,6 +106,8 @@ class SegmentLog final : public SegmentDisk {
 
   [[nodiscard]] bool is_new() const override { return is_new_; }
 
+  [[nodiscard]] DiskLocation get_end_location() const override { return end_location_; }
+
   [[nodiscard]] bool is_writable() const override {
     const bool is_hung = std::chrono::steady_clock::now() > operation_deadline_.load();
     if (is_hung_.exchange(is_hung) != is_hung) {
@@ -155,6 +157,14 @@ class SegmentLog final : public SegmentDisk {
     std::deque<std::future<storage::LogScan>> scans;
     const auto manifest = storage::read_manifest(directory_, damage_report_);
     is_new_ |= config_.is_metadata_new && !manifest && files_.empty();
+    if (manifest && !manifest->empty()) {
+      file_number_ = std::max(file_number_, manifest->rbegin()->first);
+    }
+    std::error_code error;
+    const uint64_t last_file_bytes = std::filesystem::file_size(get_path(file_number_), error);
+    // Retention may have removed the last file.
+    end_location_ =
+        error ? pack_location(file_number_ + 1, 0) : pack_location(file_number_, last_file_bytes);
     storage::Manifest adopted_salts;
     const auto find_salt = [&](uint64_t number) {
       return manifest && manifest->contains(number) ? std::optional(manifest->at(number))
@@ -376,6 +386,7 @@ class SegmentLog final : public SegmentDisk {
       state.last_record_offset = get_file_offset(locations.back());
       state.last_record_size_bytes = storage::log_header_bytes + group.back().bytes.size();
       state.is_last_record_valid = true;
+      end_location_ = pack_location(file_number_, file_->get_size());
     }
     return locations;
   }
@@ -484,6 +495,7 @@ class SegmentLog final : public SegmentDisk {
   const PostCompletion post_;
   FailureCallback failure_callback_;
   bool is_new_ = !std::filesystem::exists(directory_);
+  std::atomic<DiskLocation> end_location_{};
   std::atomic<bool> is_writable_ = true;
   /// Of the writer thread's current operation.
   std::atomic<SteadyTime> operation_deadline_ = SteadyTime::max();

@@ -51,7 +51,7 @@ void SegmentStore::scan_disk(TimePoint now) {
     highest_generation_ = std::max(highest_generation_, record.id.generation);
     if (record.is_suspect) {
       ++corrupt_segment_count_;
-      suspects_.emplace(location, record);
+      add_suspect(record, location);
       return;
     }
     // Repair has replaced the earlier, corrupt copy.
@@ -139,6 +139,31 @@ void SegmentStore::verify_queued_segments(TimePoint now) {
   }
 }
 
+void SegmentStore::add_suspect(const SegmentRecord& record, DiskLocation location) {
+  suspects_[location] = record;
+  suspects_by_id_.emplace(record.id, location);
+}
+
+void SegmentStore::remove_suspect(DiskLocation location) {
+  suspects_by_id_.erase({suspects_.extract(location).mapped().id, location});
+}
+
+SegmentsByExtent SegmentStore::list_suspect_segments(const StreamName& name,
+                                                     size_t max_extent_count, TimePoint now) const {
+  SegmentsByExtent segments;
+  for (auto entry = suspects_by_id_.lower_bound({{name.get_id()}, {}});
+       entry != suspects_by_id_.end() && entry->first.stream == name.get_id() &&
+       segments.size() < max_extent_count;
+       ++entry) {
+    const SegmentRecord& record = suspects_.at(entry->second);
+    if (!record.may_be_torn && record.name == name &&
+        !is_expired(context_.uptime.get_uptime(now) - record.recorded_uptime, now)) {
+      segments[get_extent_id(record.id)].set(get_segment_offset(record.id.index));
+    }
+  }
+  return segments;
+}
+
 void SegmentStore::review_suspect(DiskLocation first, TimePoint now) {
   const auto schedule_review = [this](DiskLocation next, TimePoint review_time) {
     context_.timers.schedule_timer(review_time,
@@ -155,7 +180,7 @@ void SegmentStore::review_suspect(DiskLocation first, TimePoint now) {
   if (find_segment(record.id) != nullptr ||
       is_expired(context_.uptime.get_uptime(now) - record.recorded_uptime, now)) {
     disk_.erase_segments({range});
-    suspects_.erase(suspect);
+    remove_suspect(range.location);
     schedule_review(next, now + 1ms);
     return;
   }
@@ -164,7 +189,7 @@ void SegmentStore::review_suspect(DiskLocation first, TimePoint now) {
                              find_segment(record.id) == nullptr &&
                              !pending_writes_.contains(record.id);
     if (is_restored) {
-      suspects_.erase(range.location);
+      remove_suspect(range.location);
       insert_segment(record, range.location);
       report_change_(get_extent_id(record.id), ExtentChange::segment_written, time);
     }
@@ -256,13 +281,9 @@ void SegmentStore::load_segment(const SegmentId& id, LoadCallback callback, Time
             spdlog::warn("the copy of segment {} of stream {} is corrupt or unreadable",
                          format_segment_id(id), name.get_text());
           }
-          suspects_[expected.range.location] = {name,
-                                                id,
-                                                expected.range.size_bytes,
-                                                expected.checksum,
-                                                expected.duration,
-                                                expected.recorded_uptime,
-                                                expected.media_info};
+          add_suspect({name, id, expected.range.size_bytes, expected.checksum, expected.duration,
+                       expected.recorded_uptime, expected.media_info},
+                      expected.range.location);
           disk_.report_corruption(remove_segment(id));
           report_change_(get_extent_id(id), ExtentChange::segment_lost, time);
         }

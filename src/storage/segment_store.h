@@ -61,10 +61,17 @@ class SegmentStore {
   /// The newest segment of `stream` with a write in progress.
   [[nodiscard]] std::optional<SegmentId> find_pending_segment(StreamId stream) const;
 
+  /// The unexpired segments of `name` whose synced copies are corrupt or unreadable, in at most
+  /// `max_extent_count` extents.
+  [[nodiscard]] SegmentsByExtent list_suspect_segments(const StreamName& name,
+                                                       size_t max_extent_count,
+                                                       TimePoint now) const;
+
   /// True if retention deletes an extent whose newest segment has this age.
   [[nodiscard]] bool is_expired(Duration age, TimePoint now) const;
 
   [[nodiscard]] bool is_disk_new() const { return disk_.is_new(); }
+  [[nodiscard]] DiskLocation get_end_location() const { return disk_.get_end_location(); }
   [[nodiscard]] bool is_writable() const { return disk_.is_writable(); }
   [[nodiscard]] const absl::btree_map<ExtentId, StoredExtent>& get_extents() const {
     return extents_;
@@ -92,6 +99,8 @@ class SegmentStore {
   /// Reads every segment in `intervals`, so that the unreadable ones leave the catalog.
   void handle_disk_failure(const std::vector<LocationInterval>& intervals, TimePoint now);
   void verify_queued_segments(TimePoint now);
+  void add_suspect(const SegmentRecord& record, DiskLocation location);
+  void remove_suspect(DiskLocation location);
   /// Rereads or erases the first suspect copy at or after `first`, then continues with the next.
   void review_suspect(DiskLocation first, TimePoint now);
   void finish_write(const SegmentRecord& record, const Result<DiskLocation>& location,
@@ -111,6 +120,7 @@ class SegmentStore {
   /// Copies that failed a read. Each may be the only one and the failure may be transient, so its
   /// bytes stay on the disk until repair has replaced it or retention has ended.
   absl::btree_map<DiskLocation, SegmentRecord> suspects_;
+  absl::btree_set<std::pair<SegmentId, DiskLocation>> suspects_by_id_;
   /// Segments in failed parts of the disk that have not been read since the failure.
   absl::btree_set<SegmentId> unverified_ids_;
   size_t verification_read_count_ = 0;

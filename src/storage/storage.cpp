@@ -104,6 +104,11 @@ struct Storage::Components {
 
   void handle_request(const Caller& caller, const pb::Request& request,
                       const SharedBytes& attachment, TimePoint now) {
+    // These responses state whether the store has lost segments. The caller repeats its request.
+    if ((request.has_scan_catalog() || request.list_segments().requests_departed_nodes()) &&
+        refill.is_boot_check_pending(caller.node, now)) {
+      return;
+    }
     switch (request.kind_case()) {
       case pb::Request::kRegisterExtent:
         if (ExtentIndex* index = find_index(request.register_extent().cell())) {
@@ -227,7 +232,7 @@ void Storage::handle_network_change(TimePoint now) {
 void Storage::advance_time(TimePoint now) {
   components_->context.timers.advance_time(now);
   components_->reports.report_finished_repair(now);
-  components_->refill.save_changes();
+  components_->refill.save_changes(now);
 }
 
 TimePoint Storage::get_next_wakeup() const {

@@ -15,6 +15,8 @@ constexpr Duration cache_lifetime = 3s;
 /// An ingest node is forgotten after this long without a new segment.
 constexpr Duration ingest_node_lifetime = 2min;
 constexpr int page_segment_count = 2048;
+/// A listing states no further ones, and is partial in any case.
+constexpr size_t max_suspect_extent_count = 256;
 
 /// Two names can have the same `StreamId`, and a token is valid for only one of them.
 bool has_other_name(const StoredExtent& extent, const std::string& requested_name) {
@@ -206,6 +208,13 @@ void StoreService::handle_list(const Caller& caller, const pb::ListSegments& req
         write_media_info(writer, *segment.media_info);
         listed.set_media_info(encoded.data(), encoded.size());
       }
+    }
+  }
+  if (const auto name = StreamName::parse(request.stream_name());
+      name && request.requests_departed_nodes() && first == SegmentId{first.stream}) {
+    for (const auto& [id, segments] :
+         store_.list_suspect_segments(*name, max_suspect_extent_count, now)) {
+      to_proto(id, {.durable_segments = segments}, response.add_suspect_extents());
     }
   }
   const auto& tombstones = store_.get_tombstones().get_entries();

@@ -201,7 +201,7 @@ TEST_F(ListingCheckTest, ListsWithoutQuorumWhenHolderIsLostAsItHasRefilledAnEmpt
   EXPECT_TRUE(cluster.check_replay(2, name));
 }
 
-TEST_F(ListingCheckTest, KnownIssueListsWhenHolderIsLostAsItHasRefilledManyExtents) {
+TEST_F(ListingCheckTest, ListsWhenHolderIsLostAsItHasRefilledManyExtents) {
   std::vector<SegmentId> ids = {record_segment(0, 0)};
   remote_site = cluster.find_holders(ids[0]).back();
   for (size_t site = 1; site < cluster.get_site_count(); ++site) {
@@ -225,7 +225,7 @@ TEST_F(ListingCheckTest, KnownIssueListsWhenHolderIsLostAsItHasRefilledManyExten
   }
   ASSERT_TRUE(is_refilled());
   cluster.kill_node(remote_site);
-  expect_known_issue([&] { EXPECT_TRUE(cluster.check_replay(2, name)); });
+  EXPECT_TRUE(cluster.check_replay(2, name));
 }
 
 TEST_F(ListingCheckTest, ListsWithoutQuorumWhenReplacedHolderReturnsEmpty) {
@@ -247,7 +247,7 @@ TEST_F(ListingCheckTest, FailsWhileRebuiltIndexLacksExtentOfAnEmptyAndADownHolde
   expect_failed_listing(2);
 }
 
-TEST_F(ListingCheckTest, KnownIssueOmitsNoSegmentOfAStaleAndADownHolderWithoutQuorum) {
+TEST_F(ListingCheckTest, OmitsNoSegmentOfAStaleAndADownHolderWithoutQuorum) {
   cluster.upload_segment(0, make_stream_name("r2.other"), 0, 100);
   cluster.run_for(1s);
   const MemorySegmentDisk::Entries backup = cluster.get_node(0).disk.get_snapshot();
@@ -262,7 +262,82 @@ TEST_F(ListingCheckTest, KnownIssueOmitsNoSegmentOfAStaleAndADownHolderWithoutQu
   const bool is_omitted = event.segments &&
                           std::ranges::count(*event.segments, id, &SegmentInfo::id) == 0 &&
                           std::ranges::count(event.missing_segments, id) == 0;
-  expect_known_issue([&] { EXPECT_FALSE(is_omitted); });
+  EXPECT_FALSE(is_omitted);
+}
+
+TEST_F(ListingCheckTest, FailsWithoutQuorumWhileOneHolderIsRestoredAndTheOtherIsDown) {
+  cluster.upload_segment(0, make_stream_name("r2.other"), 0, 100);
+  cluster.run_for(2s);
+  const MemorySegmentDisk::Entries segments = cluster.get_node(0).disk.get_snapshot();
+  const MemoryKeyValueStore::Entries metadata = cluster.get_node(0).metadata.get_snapshot();
+  record_on_two_pairs();
+  lose_sites(member_sites);
+  for (size_t site = 0; site < member_sites[0]; ++site) {
+    cluster.kill_node(site);
+  }
+  cluster.get_node(0).disk.restore_snapshot(segments);
+  cluster.get_node(0).metadata.restore_snapshot(metadata);
+  for (size_t site = 0; site < member_sites[0]; ++site) {
+    if (site != remote_site) {
+      cluster.start_node(site);
+    }
+  }
+  expect_failed_listing(0);
+  cluster.run_for(60s);
+  restart_node(0);
+  expect_failed_listing(2);
+  cluster.start_node(remote_site);
+  cluster.run_for(40s);
+  cluster.kill_node(remote_site);
+  EXPECT_TRUE(cluster.check_replay(2, name));
+}
+
+TEST_F(ListingCheckTest, RestoredHolderAnswersNoListingBeforeItsBootCheck) {
+  cluster.upload_segment(0, make_stream_name("r2.other"), 0, 100);
+  cluster.run_for(2s);
+  const MemorySegmentDisk::Entries segments = cluster.get_node(0).disk.get_snapshot();
+  record_on_two_pairs();
+  lose_sites(member_sites);
+  cluster.kill_node(remote_site);
+  cluster.kill_node(0);
+  cluster.get_node(0).disk.restore_snapshot(segments);
+  cluster.get_node(0).metadata.restore_snapshot({});
+  cluster.filter = [](size_t source, size_t) -> std::optional<Duration> {
+    return source == 0 ? 200ms : 0ms;
+  };
+  cluster.start_node(0);
+  expect_failed_listing(1);
+}
+
+TEST_F(ListingCheckTest, ListsWithoutQuorumWhenOneHolderRestartsAndTheOtherIsDown) {
+  record_on_two_pairs();
+  lose_sites(member_sites);
+  cluster.kill_node(remote_site);
+  restart_node(0);
+  EXPECT_TRUE(cluster.check_replay(2, name));
+  cluster.kill_node(0);
+  cluster.get_node(0).metadata.restore_snapshot({});
+  cluster.start_node(0);
+  EXPECT_TRUE(cluster.check_replay(2, name));
+}
+
+TEST_F(ListingCheckTest, StatesSegmentWithoutQuorumWhileOneCopyIsCorruptAndTheOtherIsDown) {
+  const SegmentId id = record_on_two_pairs();
+  lose_sites(member_sites);
+  cluster.kill_node(remote_site);
+  ASSERT_TRUE(cluster.get_node(0).disk.corrupt_segment(id));
+  ASSERT_FALSE(cluster.fetch_segment(0, name, id));
+  const SegmentsListed early = cluster.request_listing(2, {.name = name});
+  EXPECT_THAT(early.missing_segments, ElementsAre(id));
+  EXPECT_TRUE(early.unavailability);
+  cluster.run_for(40s);
+  const SegmentsListed late = cluster.request_listing(2, {.name = name});
+  EXPECT_EQ(late.segments.value().size(), 1);
+  EXPECT_THAT(late.missing_segments, ElementsAre(id));
+  EXPECT_FALSE(late.unavailability);
+  cluster.start_node(remote_site);
+  cluster.run_for(40s);
+  EXPECT_TRUE(cluster.check_replay(2, name));
 }
 
 TEST_F(ListingCheckTest, IsPartialWhileStoresRecordBeyondAPartition) {

@@ -222,6 +222,28 @@ TEST_F(SegmentLogTest, ReportsNewestFileThatIsCutAtARecordBoundary) {
   EXPECT_THAT(damage_report.get_descriptions(), ElementsAre(Key(first_file)));
 }
 
+TEST_F(SegmentLogTest, EndLocationFallsOnlyWhenSyncedRecordsAreLost) {
+  write_three_segments();
+  const DiskLocation end_location = log->get_end_location();
+  EXPECT_GT(end_location, ranges.at(2).location);
+  reopen_log();
+  EXPECT_EQ(log->get_end_location(), end_location);
+
+  log.reset();
+  std::filesystem::resize_file(first_file, storage::log_block_bytes + 2 * record_bytes);
+  std::filesystem::remove(summary_file);
+  reopen_log();
+  EXPECT_LT(log->get_end_location(), end_location);
+
+  log->erase_segments({ranges.at(0), ranges.at(1)});
+  reopen_log();
+  ASSERT_FALSE(std::filesystem::exists(first_file));
+  const DiskLocation empty_end_location = log->get_end_location();
+  EXPECT_GE(empty_end_location, end_location);
+  ASSERT_TRUE(write_segment(3));
+  EXPECT_GT(log->get_end_location(), empty_end_location);
+}
+
 TEST_F(SegmentLogTest, IgnoresUptimesInAFileFromAnotherDirectory) {
   reopen_log();
   ASSERT_TRUE(write_segment(0));
