@@ -10,7 +10,9 @@
 
 **Cost.** A disk that takes over 5 s for one group commit of at most 64 MiB refuses further writes until that commit ends.
 
-**Limit.** Repair does not replace the copies on a hung disk until its node is stopped or the disk returns errors
-(`KnownIssueReplacesCopiesOfHungDisk`); no fix has been tried.
+**Its copies still counted,** because the store answered inventories from memory. Once a write, a read or a check has been hung for `replacement_delay`, the store
+reports empty inventories, tells the other holders, and fails its pending reads, which would otherwise occupy every verification. The catalog stays, so the copies
+count again when the disk answers. Making them suspect would have stated them as lost, and reread the whole disk. A disk that recovers later leaves third copies.
 
-**Test.** `SegmentLogTest.IsNotWritableWhileAWriteHangs`.
+**Tests.** `SegmentLogTest.IsNotWritableWhileAWriteHangs`, `RepairTest.ReplacesCopiesOfHungDisk`, `CountsCopiesOfHungDiskAgainWhenItAnswers` and
+`HungReadsOfOneRepairBlockNoOtherReplacement`.

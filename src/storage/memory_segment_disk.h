@@ -27,7 +27,8 @@ class MemorySegmentDisk final : public SegmentDisk {
   [[nodiscard]] DiskLocation get_end_location() const override {
     return static_cast<DiskLocation>(next_location_);
   }
-  [[nodiscard]] bool is_writable() const override { return !is_full_; }
+  [[nodiscard]] bool is_hung() const override { return is_hung_; }
+  [[nodiscard]] bool is_writable() const override { return !is_full_ && !is_hung_; }
 
   [[nodiscard]] bool has_pending_operations() const { return !pending_.empty(); }
 
@@ -39,6 +40,9 @@ class MemorySegmentDisk final : public SegmentDisk {
 
   /// While full, every write fails.
   void set_full(bool is_full) { is_full_ = is_full; }
+
+  /// Only reports the state. The caller withholds `complete_operations`.
+  void set_hung(bool is_hung) { is_hung_ = is_hung; }
 
   /// Loses every segment while the process runs, and reports the failure.
   void simulate_media_failure();
@@ -64,6 +68,7 @@ class MemorySegmentDisk final : public SegmentDisk {
   uint64_t next_location_ = 0;
   uint64_t scan_count_ = 0;
   bool is_full_ = false;
+  bool is_hung_ = false;
 };
 
 }  // namespace zephyr

@@ -313,7 +313,7 @@ void Repairer::record_inventory(Verification& verification, NodeId holder, const
           index, std::pair(holder, inventory.segment_checksums(position)));
     } else {
       copies.segments.set(get_segment_offset(index));
-      equal_segments.set(get_segment_offset(index), has_checksum);
+      equal_segments.set(get_segment_offset(index), has_checksum && store_.is_readable());
     }
   }
   if (inventory.status() == pb::STATUS_UNAVAILABLE
@@ -456,7 +456,9 @@ void Repairer::start_repair(const VerificationPtr& verification, TimePoint now) 
              context_.uptime.get_uptime(now) - segment->second.recorded_uptime < min_repair_age));
   });
   verification->needs_retry = deferred_count != 0;
-  if (missing_indexes.empty()) {
+  verification->is_blocked |=
+      !store_.is_readable() && (!missing_indexes.empty() || state.adopted_segments.any());
+  if (missing_indexes.empty() || !store_.is_readable()) {
     state.failed_targets = {};
     finish_verification(*verification, now);
     return;

@@ -87,6 +87,9 @@ class SegmentDisk {
   /// lower value reveals a replaced disk or a restored backup.
   [[nodiscard]] virtual DiskLocation get_end_location() const = 0;
 
+  /// True while a write, a read or a periodic check does not return.
+  [[nodiscard]] virtual bool is_hung() const = 0;
+
   /// False while the disk is full, failing or hung.
   [[nodiscard]] virtual bool is_writable() const = 0;
 };

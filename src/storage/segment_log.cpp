@@ -108,6 +108,11 @@ class SegmentLog final : public SegmentDisk {
 
   [[nodiscard]] DiskLocation get_end_location() const override { return end_location_; }
 
+  [[nodiscard]] bool is_hung() const override {
+    return std::chrono::steady_clock::now() >
+           std::min(operation_deadline_.load(), read_deadline_.load());
+  }
+
   [[nodiscard]] bool is_writable() const override {
     const bool is_hung = std::chrono::steady_clock::now() > operation_deadline_.load();
     if (is_hung_.exchange(is_hung) != is_hung) {
@@ -473,12 +478,14 @@ class SegmentLog final : public SegmentDisk {
     });
   }
 
-  void apply_reads(std::vector<Read>& batch) const {
+  void apply_reads(std::vector<Read>& batch) {
     for (Read& read : batch) {
+      read_deadline_ = std::chrono::steady_clock::now() + max_operation_duration;
       post_([callback = std::move(read.callback), bytes = read_range(read.range)](TimePoint now) {
         callback(bytes, now);
       });
     }
+    read_deadline_ = SteadyTime::max();
   }
 
   [[nodiscard]] Result<SharedBytes> read_range(const DiskRange& range) const {
@@ -499,6 +506,7 @@ class SegmentLog final : public SegmentDisk {
   std::atomic<bool> is_writable_ = true;
   /// Of the writer thread's current operation.
   std::atomic<SteadyTime> operation_deadline_ = SteadyTime::max();
+  std::atomic<SteadyTime> read_deadline_ = SteadyTime::max();
   /// The last logged state.
   mutable std::atomic<bool> is_hung_ = false;
 

@@ -204,6 +204,9 @@ pb::Status SegmentStore::check_segment(const SegmentId& id, uint32_t size_bytes,
     return pb::STATUS_NOT_FOUND;
   }
   const bool is_equal = segment->checksum == checksum && segment->range.size_bytes == size_bytes;
+  if (is_equal && !is_readable_) {
+    return pb::STATUS_UNAVAILABLE;
+  }
   return is_equal ? pb::STATUS_OK : pb::STATUS_CONFLICT;
 }
 
@@ -226,7 +229,7 @@ void SegmentStore::write_segment(const SegmentRecord& record, SharedBytes bytes,
   if (try_join_write(record.id, record.checksum, callback)) {
     return;
   }
-  if (!disk_.is_writable() || pending_writes_.contains(record.id) ||
+  if (!is_writable() || pending_writes_.contains(record.id) ||
       pending_write_bytes_ + bytes.size() > max_pending_write_bytes) {
     ++refused_write_count_;
     callback(pb::STATUS_UNAVAILABLE, now);
@@ -262,33 +265,43 @@ void SegmentStore::load_segment(const SegmentId& id, LoadCallback callback, Time
     callback(pb::STATUS_NOT_FOUND, {}, now);
     return;
   }
-  disk_.read_segment(
-      segment->range, [this, id, expected = *segment, callback = std::move(callback)](
-                          const Result<SharedBytes>& bytes, TimePoint time) {
-        if (!bytes) {
-          callback(pb::STATUS_UNAVAILABLE, {}, time);
-          return;
-        }
-        if (is_intact_copy(*bytes, id, expected.checksum)) {
-          callback(pb::STATUS_OK, *bytes, time);
-          return;
-        }
-        // Retention or another read may have removed this copy in the meantime.
-        if (const StoredSegment* current = find_segment(id);
-            current != nullptr && current->range.location == expected.range.location) {
-          const StreamName& name = find_extent(get_extent_id(id))->name;
-          if (++corrupt_segment_count_ <= max_logged_corruption_count) {
-            spdlog::warn("the copy of segment {} of stream {} is corrupt or unreadable",
-                         format_segment_id(id), name.get_text());
-          }
-          add_suspect({name, id, expected.range.size_bytes, expected.checksum, expected.duration,
-                       expected.recorded_uptime, expected.media_info},
-                      expected.range.location);
-          disk_.report_corruption(remove_segment(id));
-          report_change_(get_extent_id(id), ExtentChange::segment_lost, time);
-        }
-        callback(pb::STATUS_NOT_FOUND, {}, time);
-      });
+  if (!is_readable_) {
+    context_.timers.schedule_timer(
+        now, std::bind_front(std::move(callback), pb::STATUS_UNAVAILABLE, SharedBytes()));
+    return;
+  }
+  pending_loads_[++load_count_] = std::move(callback);
+  disk_.read_segment(segment->range, [this, id, expected = *segment, serial_number = load_count_](
+                                         const Result<SharedBytes>& bytes, TimePoint time) {
+    const auto load = pending_loads_.extract(serial_number);
+    if (load.empty()) {
+      return;
+    }
+    const LoadCallback& finish_load = load.mapped();
+    if (!bytes) {
+      finish_load(pb::STATUS_UNAVAILABLE, {}, time);
+      return;
+    }
+    if (is_intact_copy(*bytes, id, expected.checksum)) {
+      finish_load(pb::STATUS_OK, *bytes, time);
+      return;
+    }
+    // Retention or another read may have removed this copy in the meantime.
+    if (const StoredSegment* current = find_segment(id);
+        current != nullptr && current->range.location == expected.range.location) {
+      const StreamName& name = find_extent(get_extent_id(id))->name;
+      if (++corrupt_segment_count_ <= max_logged_corruption_count) {
+        spdlog::warn("the copy of segment {} of stream {} is corrupt or unreadable",
+                     format_segment_id(id), name.get_text());
+      }
+      add_suspect({name, id, expected.range.size_bytes, expected.checksum, expected.duration,
+                   expected.recorded_uptime, expected.media_info},
+                  expected.range.location);
+      disk_.report_corruption(remove_segment(id));
+      report_change_(get_extent_id(id), ExtentChange::segment_lost, time);
+    }
+    finish_load(pb::STATUS_NOT_FOUND, {}, time);
+  });
 }
 
 void SegmentStore::discard_segment(const SegmentId& id, TimePoint now) {
@@ -371,7 +384,26 @@ DiskRange SegmentStore::remove_segment(const SegmentId& id) {
   return range;
 }
 
+void SegmentStore::update_readability(TimePoint now) {
+  hang_start_time_ = disk_.is_hung() ? std::optional(hang_start_time_.value_or(now)) : std::nullopt;
+  const bool was_readable =
+      std::exchange(is_readable_, !hang_start_time_ ||
+                                      now - *hang_start_time_ < context_.config.replacement_delay);
+  if (is_readable_ || !was_readable) {
+    return;
+  }
+  spdlog::error("the segment log's disk has been hung for {:.0f} s; repair replaces its copies",
+                to_seconds(now - *hang_start_time_));
+  for (const auto& [serial_number, callback] : std::exchange(pending_loads_, {})) {
+    callback(pb::STATUS_UNAVAILABLE, {}, now);
+  }
+  for (const auto& [id, extent] : extents_) {
+    report_change_(id, ExtentChange::segment_lost, now);
+  }
+}
+
 void SegmentStore::apply_retention(TimePoint now) {
+  update_readability(now);
   const StorageConfig& config = context_.config;
   const Duration previous_horizon = eviction_horizon_;
   std::vector<DiskRange> ranges;

@@ -36,7 +36,8 @@ class SegmentStore {
                TimePoint now);
 
   /// `STATUS_OK` if these bytes are synced, `STATUS_CONFLICT` if other bytes are, and
-  /// `STATUS_NOT_FOUND` if none are.
+  /// `STATUS_NOT_FOUND` if none are. `STATUS_UNAVAILABLE` replaces `STATUS_OK` unless
+  /// `is_readable`.
   [[nodiscard]] pb::Status check_segment(const SegmentId& id, uint32_t size_bytes,
                                          uint32_t checksum) const;
 
@@ -72,7 +73,10 @@ class SegmentStore {
 
   [[nodiscard]] bool is_disk_new() const { return disk_.is_new(); }
   [[nodiscard]] DiskLocation get_end_location() const { return disk_.get_end_location(); }
-  [[nodiscard]] bool is_writable() const { return disk_.is_writable(); }
+  /// False while the disk has been hung for `replacement_delay`. Its copies then stay in the
+  /// catalog, but do not count as copies.
+  [[nodiscard]] bool is_readable() const { return is_readable_; }
+  [[nodiscard]] bool is_writable() const { return disk_.is_writable() && is_readable_; }
   [[nodiscard]] const absl::btree_map<ExtentId, StoredExtent>& get_extents() const {
     return extents_;
   }
@@ -105,6 +109,8 @@ class SegmentStore {
   void review_suspect(DiskLocation first, TimePoint now);
   void finish_write(const SegmentRecord& record, const Result<DiskLocation>& location,
                     TimePoint now);
+  /// Fails the pending loads and reports each extent when the store becomes unreadable.
+  void update_readability(TimePoint now);
   void apply_retention(TimePoint now);
 
   StorageContext& context_;
@@ -126,6 +132,11 @@ class SegmentStore {
   size_t verification_read_count_ = 0;
   uint64_t highest_generation_ = 0;
   absl::btree_map<SegmentId, PendingWrite> pending_writes_;
+  /// By serial number.
+  absl::btree_map<uint64_t, LoadCallback> pending_loads_;
+  uint64_t load_count_ = 0;
+  std::optional<TimePoint> hang_start_time_;
+  bool is_readable_ = true;
   uint64_t pending_write_bytes_ = 0;
   uint64_t stored_bytes_ = 0;
   uint64_t stored_segment_count_ = 0;

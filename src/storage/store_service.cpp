@@ -232,8 +232,8 @@ void StoreService::handle_inventory(const Caller& caller, const pb::GetInventory
   pb::Response response;
   response.set_status(store_.is_expired(Duration(request.age_us()), now) ? pb::STATUS_EXPIRED
                                                                          : pb::STATUS_OK);
-  if (const StoredExtent* extent =
-          store_.find_extent(get_extent_id(from_proto(request.extent())))) {
+  if (const StoredExtent* extent = store_.find_extent(get_extent_id(from_proto(request.extent())));
+      extent != nullptr && store_.is_readable()) {
     for (const auto& [index, segment] : extent->segments) {
       response.add_segment_indexes(index);
       response.add_segment_checksums(segment.checksum);

@@ -1,4 +1,3 @@
-#include "known_issue.h"
 #include "storage/storage_cluster.h"
 #include "storage/uptime_clock.h"
 
@@ -115,13 +114,50 @@ TEST_F(RepairTest, ReplacesEveryCopyOfFailedDiskAtOnce) {
   EXPECT_EQ(count_copies(), 100);
 }
 
-TEST_F(RepairTest, KnownIssueReplacesCopiesOfHungDisk) {
+TEST_F(RepairTest, ReplacesCopiesOfHungDisk) {
   start_cluster();
   const size_t site = record_segments(0, 1);
-  cluster->get_node(site).is_disk_stalled = true;
-  cluster->set_full(site, true);
-  cluster->run_for(300s);
-  expect_known_issue([&] { EXPECT_EQ(count_copies(), 3); });
+  cluster->set_hung(site, true);
+  cluster->run_for(29s);
+  EXPECT_EQ(count_copies(), 2);
+  cluster->run_for(4s);
+  EXPECT_EQ(count_copies(), 3);
+  cluster->kill_node(0);
+  EXPECT_TRUE(cluster->check_replay(site, name));
+}
+
+TEST_F(RepairTest, CountsCopiesOfHungDiskAgainWhenItAnswers) {
+  start_cluster();
+  const size_t site = record_segments(0, 3);
+  for (size_t other = 1; other < cluster->get_site_count(); ++other) {
+    cluster->set_full(other, other != site);
+  }
+  cluster->set_hung(site, true);
+  cluster->run_for(100s);
+  EXPECT_EQ(get_single_region_count(), 3);
+  cluster->set_hung(site, false);
+  cluster->run_for(5s);
+  EXPECT_EQ(get_single_region_count(), 0);
+  cluster->kill_node(0);
+  EXPECT_TRUE(cluster->check_replay(1, name));
+}
+
+TEST_F(RepairTest, HungReadsOfOneRepairBlockNoOtherReplacement) {
+  start_cluster();
+  const size_t site = record_segments(0, 1);
+  for (size_t other = 3; other < cluster->get_site_count(); ++other) {
+    cluster->set_full(other, other != site);
+  }
+  // More than the verifications that run at a time.
+  for (uint32_t extent = 0; extent < 20; ++extent) {
+    cluster->upload_segment(1, make_stream_name("r2.other"), 128 * extent, 100);
+  }
+  cluster->run_for(20s);
+  cluster->set_full(8, false);
+  cluster->set_hung(site, true);
+  cluster->wipe_node(1);
+  cluster->run_for(35s);
+  EXPECT_EQ(count_copies(), 3);
 }
 
 TEST_F(RepairTest, ReportsCorruptCopyToHolderThatReturnsAfterReplacementDelay) {

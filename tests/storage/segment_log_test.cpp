@@ -353,6 +353,7 @@ TEST_F(SegmentLogTest, IsNotWritableWhileAWriteHangs) {
     std::this_thread::sleep_for(50ms);
   }
   EXPECT_FALSE(log->is_writable());
+  EXPECT_TRUE(log->is_hung());
   const FileDescriptor reader(open(summary_file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   wait_until([&] { return is_written; });
   EXPECT_TRUE(log->is_writable());

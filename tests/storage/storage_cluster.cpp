@@ -137,6 +137,12 @@ void StorageCluster::set_full(size_t site, bool is_full) {
   announce_change();
 }
 
+void StorageCluster::set_hung(size_t site, bool is_hung) {
+  get_node(site).is_disk_stalled = is_hung;
+  get_node(site).disk.set_hung(is_hung);
+  announce_change();
+}
+
 void StorageCluster::announce_change() {
   for (const auto& node : nodes_) {
     if (node->storage && !node->is_paused) {

@@ -82,6 +82,7 @@ class StorageCluster {
   void wipe_node(size_t site);
   void set_isolated(size_t site, bool is_isolated);
   void set_full(size_t site, bool is_full);
+  void set_hung(size_t site, bool is_hung);
   /// Tells every running node that the view or `topology` has changed.
   void announce_change();
 
