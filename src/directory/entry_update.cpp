@@ -200,6 +200,11 @@ void Directory::update_parent(WatchEntry& entry, TimePoint now) {
   entry.may_report_to_ingest_site =
       !parent || !entry.has_location || parent->node.site == entry.record.ingest_node.site;
   entry.is_root_site = parent && parent->level == WatchLevel::root;
+  // The stream's tree already serves the sites whose joins are complete. A graft at the new parent
+  // would double their traffic, on links that placement has not chosen.
+  if (entry.level == WatchLevel::site && !entry.reported.needs_location) {
+    entry.unreported_grafts |= entry.reported.sites;
+  }
   entry.reported = {};
   entry.needs_keyframe |= now < entry.keyframe_retry_end;
   entry.report_budget = {};

@@ -98,7 +98,8 @@ struct WatchEntry {
   /// Site level: the nodes that the owner feeds, and the sites that it feeds through grafts.
   absl::InlinedVector<NodeIndex, 8> receivers;
   std::vector<SiteExpiry> grafts;
-  /// Sites grafted here or below since the last report, which sites above must not graft again.
+  /// Sites that were grafted here or below, or have changed their parent, since the last report.
+  /// Sites above must not graft them.
   SiteSet unreported_grafts;
 
   /// Ingest level: destinations that no watcher names any more.

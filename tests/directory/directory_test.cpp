@@ -121,6 +121,29 @@ TEST_F(DirectoryTest, GraftsOnceAtTheNearestReceivingSite) {
   EXPECT_TRUE(cluster.get_owner(1).grafts.empty());
 }
 
+TEST_F(DirectoryTest, GraftsNoSiteThatOnlyChangesItsParent) {
+  cluster.publish_stream(5, 1);
+  for (const int site : {0, 2, 4}) {
+    cluster.set_viewer_count(site, 0, 1);
+  }
+  cluster.run_for(5s);
+  cluster.fail_site(1);
+  cluster.run_for(500ms);
+  EXPECT_TRUE(cluster.get_owner(4).grafts.empty());
+  EXPECT_TRUE(cluster.get_owner(0).grafts.empty());
+}
+
+TEST_F(DirectoryTest, GraftsASiteWhoseParentFailsDuringItsJoin) {
+  cluster.publish_stream(5, 1);
+  cluster.set_viewer_count(4, 0, 1);
+  cluster.run_for(5s);
+  cluster.set_viewer_count(2, 0, 1);
+  cluster.run_for(8ms);
+  cluster.fail_site(1);
+  cluster.run_for(500ms);
+  EXPECT_EQ(cluster.get_owner(4).grafts, SiteSet{get_site(2)});
+}
+
 TEST_F(DirectoryTest, ConvergesOverALossyReorderingNetwork) {
   cluster.set_message_faults(0.3, 200ms);
   cluster.publish_stream(5, 1);

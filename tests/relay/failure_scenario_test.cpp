@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -42,7 +41,7 @@ TEST_P(FailureScenarioTest, DeliversFramesOnTimeWithoutLongStalls) {
 INSTANTIATE_TEST_SUITE_P(Scenarios, FailureScenarioTest,
                          testing::Values("gray-failures", "transit-failure"));
 
-TEST(GrayFailureScenarioTest, KnownIssueStallsUnderOneSecondAfterShortTransitPause) {
+TEST(GrayFailureScenarioTest, StallsUnderOneSecondAfterShortTransitPause) {
   Scenario scenario = load_scaled_scenario("gray-failures");
   scenario.seed = 2;
   SimulatedWorkload workload({.step_interval = 1ms}, scenario);
@@ -50,7 +49,7 @@ TEST(GrayFailureScenarioTest, KnownIssueStallsUnderOneSecondAfterShortTransitPau
   workload.run_until(69s);
   ASSERT_LT(workload.get_max_stall(), 1s);
   workload.run_until(75s);
-  expect_known_issue([&] { EXPECT_LT(to_milliseconds(workload.get_max_stall()), 1000); });
+  EXPECT_LT(to_milliseconds(workload.get_max_stall()), 1000);
 }
 
 }  // namespace
