@@ -10,6 +10,9 @@ namespace {
 
 /// About 3 s of video and audio, which exceeds the difference between the delays of two encoders.
 constexpr size_t max_queued_frame_count = 256;
+/// While one track pauses, ffmpeg holds the main output for 10 s (`max_interleave_delta`) and
+/// continues to write the lower ones. This is 17 s at 240 frames per second.
+constexpr size_t max_queued_lower_frame_count = 4096;
 /// FLV rounds times to milliseconds.
 constexpr Duration time_tolerance = 2ms;
 /// A picture of a lower rendition goes with the main input's next one, up to this much later.
@@ -70,9 +73,11 @@ void RenditionInput::advance_inputs() {
     is_complete &= !needs_pictures || align_source(source, time);
   }
   // A single input is read only on demand, so that its writer feels the backpressure.
-  const size_t max_frame_count =
+  const size_t max_main_frame_count =
       lower_sources.empty() ? size_t{is_frame_requested_} : max_queued_frame_count;
   for (Source& source : sources_) {
+    const size_t max_frame_count =
+        &source == &main ? max_main_frame_count : max_queued_lower_frame_count;
     if (!source.has_ended && source.frames.size() < max_frame_count &&
         !std::exchange(source.is_reading, true)) {
       source.input->read_frame();

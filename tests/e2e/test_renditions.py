@@ -144,6 +144,28 @@ def test_released_relay_gets_only_the_top_rendition(
     assert frames and set(frames) <= set(decode_video(top))
 
 
+def test_publishes_while_ffmpeg_holds_the_main_output_for_its_audio(
+    zephyr_binary, start_relay, start_process, tmp_path
+):
+    source = SOURCE.replace("rate=25", "rate=120")
+    top = encode_file(tmp_path / "top.flv", f"{source} -f lavfi -i sine=d=0.2 {TOP_OPTIONS} -t 4")
+    relay = start_relay("auth.anonymous_publish=true", "auth.anonymous_replay=true")
+    edge = f"--edge={relay.get_address('native')}"
+    pipes = [tmp_path / "top.pipe", tmp_path / "low.pipe"]
+    for pipe in pipes:
+        os.mkfifo(pipe)
+    publisher = start_process(
+        [zephyr_binary, "publish", STREAM, edge, pipes[0], "--rendition", pipes[1]]
+    )
+    start_process(
+        FFMPEG + ["-y", "-re", "-i", top, "-c", "copy", "-f", "flv", pipes[0]]
+        + ["-c", "copy", "-an", "-f", "flv", pipes[1]]
+    )  # fmt: skip
+    assert publisher.wait(timeout=60) == 0
+    subprocess.check_call([zephyr_binary, "replay", STREAM, edge, "-o", tmp_path / "replay.flv"])
+    assert decode_video(tmp_path / "replay.flv") == decode_video(top)
+
+
 def run_slow_viewers(run_scenario, tmp_path, events, *arguments, start_s=0):
     """Return the report, and the slow viewers' frame counts by rendition."""
     path = tmp_path / "scenario.toml"
