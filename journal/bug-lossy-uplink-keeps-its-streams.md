@@ -1,9 +1,14 @@
-# A node with a lossy uplink keeps its streams
+# A node with a lossy uplink damages the streams that it owns
 
-Found by independent testing of the overlay. **Open**; no fix has been tried.
+Found by independent testing of the overlay. One of three nodes lost 80% of the datagrams from other sites, and viewers at a healthy node
+lost 7 to 22% of their frames. The simulator showed the same for the datagrams to other sites.
 
-One of three nodes loses 80% of the datagrams from other sites, and viewers at a healthy node lose 7 to 22% of their frames.
+**Cause.** Forwarding assumed that all channels of a link share their loss.
 
-**Cause.** Only loss to the advertiser counts as lag, and `try_working_channels` assumes that siblings share a channel's loss.
+**Fix.** The bypass of a queueing neighbor and the choice of gateways now compare loss too. Both wait for the 600 ms of the loss bypass,
+in which idle channels notice a loss of the whole link. The node keeps its streams, and exchanges their packets inside its site.
+On real relays the longest stall is 0.71 s, and no later frame is lost.
 
-**Test.** `lossy_uplink_keeps_its_streams`, an expected failure.
+**Cost.** One more hop inside the site, and a report to all of its nodes when a loss changes by 10 points.
+
+**Tests.** `PartialFailureTest.StreamsAvoidANodeThatLosesDatagramsFromOtherSites` and `...ToOtherSites`.

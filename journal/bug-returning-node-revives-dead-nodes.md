@@ -6,11 +6,12 @@ another node of their site started.
 **Cause.** The old advertisement applies again once a link is up, and the node waited 1 s for the others before it
 replaced it.
 
-**Fix.** It does not wait if every live neighbor advertises the link as down or just recovered. The old advertisement still
-applies for about one round trip.
+**Fix.** It does not wait if every live neighbor advertises the link as down or just recovered. A neighbor whose channel has
+a new boot id in its handshake also keeps a link that is down from coming up under the advertisement that names the previous one.
 
-**Tests.** `PartialFailureTest.FirstNodeOfADeadSiteRevivesNoOtherNode`.
+**Cost.** A restarted site is reachable one round trip later.
 
-**Open.** `KnownIssueFirstNodeOfADeadSiteNeverRevivesAnotherNode` shows that round trip. The neighbor would have to compare the
-returning node's boot id with the advertised one before it counts the channel, but a lane's boot id is mixed with its generation, and
-the first link-state message arrives after the channel is up.
+**Tests.** `PartialFailureTest.FirstNodeOfADeadSiteRevivesNoOtherNode`, `DeadSiteTest.FirstNodeNeverRevivesAnotherNode`.
+
+**Open.** A neighbor that has restarted meanwhile knows no previous boot id: `KnownIssueFirstNodeRevivesNoOtherNodeAtARestartedNeighbor`.
+It cannot use the advertised one alone, since a reopened lane has another boot id too, and a working link would stay down.

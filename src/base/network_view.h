@@ -68,6 +68,8 @@ class NetworkView {
 
   /// The local node's site has excluded it, so the network takes it for dead.
   [[nodiscard]] virtual bool is_excluded() const { return false; }
+  /// A lasting queue makes the local node's frames late, and other nodes do not have it.
+  [[nodiscard]] virtual bool is_delayed() const { return false; }
 
   /// Ascending; empty for an unreachable site. Valid until the version changes.
   [[nodiscard]] virtual std::span<const NodeIndex> get_live_nodes(SiteId site) const = 0;

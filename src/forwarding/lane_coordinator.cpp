@@ -72,18 +72,23 @@ void LaneCoordinator::review_neighbor(NodeId node, Neighbor& neighbor, TimePoint
   const uint8_t min_lane_count = compute_min_lane_count(node, neighbor);
   const ChannelReport report = combine_reports(
       node, neighbor, std::max(neighbor.settings.active_lane_count, min_lane_count));
-  // Of an in-site channel the router needs only the state, and a high loss.
+  // Of an in-site channel the router needs only the state, and a high loss or delay.
   const bool was_lossy = std::exchange(neighbor.is_lossy, report.loss_ratio > in_site_lossy_ratio);
+  const bool was_delayed =
+      std::exchange(neighbor.is_delayed, report.round_trip > max_gateway_excess_delay);
   if (std::exchange(neighbor.has_new_status, false) || node.site != context_.local_node.site ||
-      was_lossy || neighbor.is_lossy) {
+      was_lossy || neighbor.is_lossy || was_delayed || neighbor.is_delayed) {
     router_.handle_channel_report(node, report, now);
   }
   update_queue_bypass(node, neighbor);
   neighbor.settings.neighbor = node;
   NeighborSettings settings = neighbor.settings;
+  // During a `LossBypass`, the other channels may not have noticed a loss of the whole link yet.
   settings.has_queue =
       neighbor.queue_bypass.is_active() ||
-      (context_.config.forwarding.enable_local_repair && router_.has_faster_gateway(node.site));
+      (context_.config.forwarding.enable_local_repair &&
+       (settings.has_queue || !context_.neighbors.get_status({node}).is_lossy) &&
+       (router_.has_faster_gateway(node.site) || has_less_lossy_sibling(node, report.loss_ratio)));
   update_lane_counts(settings, report, min_lane_count);
   if (std::exchange(neighbor.settings, settings) != settings) {
     context_.neighbors.apply_settings(settings);
@@ -122,8 +127,13 @@ ChannelReport LaneCoordinator::combine_reports(NodeId node, const Neighbor& neig
       best_state = state;
       report.delay = measurements.delay;
       report.min_round_trip = 2 * measurements.base_delay;
+      report.round_trip = measurements.round_trip_time;
+      report.queue_delay = lane.report.queue_sample.delay;
       report.jitter = measurements.jitter;
       report.loss_ratio = measurements.loss_ratio;
+    }
+    if (index == 0) {
+      report.session_boot_id = lane.report.session_boot_id;
     }
     const double load_bps = get_load_bps(measurements);
     report.burst_duration = std::max(report.burst_duration, measurements.burst_duration);
@@ -166,6 +176,17 @@ void LaneCoordinator::update_queue_bypass(NodeId node, Neighbor& neighbor) {
   }
   neighbor.queue_bypass.update_queue(report->queue_sample, sibling_samples);
   queue_bypass_count_ += neighbor.queue_bypass.is_active() && !was_active ? 1 : 0;
+}
+
+bool LaneCoordinator::has_less_lossy_sibling(NodeId node, double loss_ratio) const {
+  return node.site != context_.local_node.site && loss_ratio > max_tolerated_loss_ratio &&
+         std::ranges::any_of(list_neighbors(node.site), [&](const auto& entry) {
+           const LaneReport* const report = entry.second.find_first_report();
+           return entry.first != node && report != nullptr &&
+                  context_.neighbors.is_working(entry.first) &&
+                  router_.get_routes().is_node_live(entry.first) &&
+                  has_excess_loss(loss_ratio, report->measurements.loss_ratio);
+         });
 }
 
 void LaneCoordinator::update_lane_counts(NeighborSettings& settings, const ChannelReport& report,
@@ -249,6 +270,18 @@ void LaneCoordinator::advance_time(TimePoint now) {
   }
 }
 
+Duration LaneCoordinator::compute_min_link_queue_delay() const {
+  std::optional<Duration> delay;
+  for (const auto& [node, neighbor] : neighbors_) {
+    const LaneReport* const report = neighbor.find_first_report();
+    if (node.site != context_.local_node.site && report != nullptr &&
+        context_.neighbors.get_status(report->lane).state != ChannelState::down) {
+      delay = std::min(delay.value_or(Duration::max()), report->queue_sample.delay);
+    }
+  }
+  return delay.value_or(0us);
+}
+
 Duration LaneCoordinator::compute_site_round_trip(TimePoint now) const {
   absl::InlinedVector<Duration, max_nodes_per_site> round_trips;
   for (const auto& [node, neighbor] : list_neighbors(context_.local_node.site)) {
@@ -259,7 +292,8 @@ Duration LaneCoordinator::compute_site_round_trip(TimePoint now) const {
     }
   }
   if (round_trips.size() < 2) {
-    return {};
+    return round_trips.empty() ? 0us
+                               : std::min(round_trips.front(), compute_min_link_queue_delay());
   }
   std::ranges::sort(round_trips);
   return round_trips[(round_trips.size() - 1) / 2];

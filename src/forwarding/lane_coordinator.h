@@ -26,8 +26,8 @@ class LaneCoordinator {
   /// Publishes the `NodeConditions` if they have changed. It needs no wake-up of its own.
   void advance_time(TimePoint now);
 
-  /// The lower median over the recently active in-site channels. It is 0 with fewer than two,
-  /// since one channel does not tell which end is slow.
+  /// The lower median over the recently active in-site channels. One channel does not tell which
+  /// end is slow, so it counts only up to the queue that all channels to other sites have too.
   [[nodiscard]] Duration compute_site_round_trip(TimePoint now) const;
   void collect_metrics(MetricsSink& sink) const;
 
@@ -46,6 +46,8 @@ class LaneCoordinator {
     bool has_new_status = false;
     /// The last report's loss exceeded `in_site_lossy_ratio`.
     bool is_lossy = false;
+    /// Its round trip exceeded `max_gateway_excess_delay`.
+    bool is_delayed = false;
 
     [[nodiscard]] const LaneReport* find_first_report() const;
   };
@@ -60,6 +62,10 @@ class LaneCoordinator {
                                               uint8_t active_lane_count) const;
   void review_neighbor(NodeId node, Neighbor& neighbor, TimePoint now);
   void update_queue_bypass(NodeId node, Neighbor& neighbor);
+  /// Another node of the linked site of `node` is reachable with far less than `loss_ratio`.
+  [[nodiscard]] bool has_less_lossy_sibling(NodeId node, double loss_ratio) const;
+  /// The shortest queue of the channels to other sites that are not down; 0 without any.
+  [[nodiscard]] Duration compute_min_link_queue_delay() const;
   void update_lane_counts(NeighborSettings& settings, const ChannelReport& report,
                           uint8_t min_lane_count) const;
   void divide_capacity(NodeId node, Neighbor& neighbor);

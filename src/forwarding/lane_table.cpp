@@ -289,11 +289,11 @@ void LaneTable::report_measurements(Lane& lane, bool is_forced, TimePoint now) {
   lane.reported_round_trip = measurements.round_trip_time;
   lane.next_report = now + min_report_interval;
   const QueueSample queue_sample = channel.get_queue_sample();
-  context_.outbox.post_to_control(LaneReport{lane.id, now, is_probing, measurements, queue_sample,
-                                             channel.find_known_base_delay()},
-                                  has_new_probing || QueueBypass::is_long_queue(queue_sample)
-                                      ? Urgency::prompt
-                                      : Urgency::deferred);
+  context_.outbox.post_to_control(
+      LaneReport{lane.id, now, is_probing, measurements, queue_sample,
+                 channel.find_neighbor_boot_id(), channel.find_known_base_delay()},
+      has_new_probing || QueueBypass::is_long_queue(queue_sample) ? Urgency::prompt
+                                                                  : Urgency::deferred);
 }
 
 void LaneTable::repair_lane(Lane& lane, TimePoint now) {

@@ -45,7 +45,7 @@ struct NeighborSettings {
   uint8_t active_lane_count = 1;
   /// The lanes from 1 to below this index stay open without traffic.
   uint8_t open_lane_count = 1;
-  /// See `QueueBypass`.
+  /// See `QueueBypass`. Also set if another node of either site has far less delay or loss.
   bool has_queue = false;
 
   bool operator==(const NeighborSettings&) const = default;
@@ -95,6 +95,7 @@ struct LaneReport {
   bool is_probing = false;
   ChannelMeasurements measurements;
   QueueSample queue_sample;
+  std::optional<BootId> session_boot_id;
   std::optional<Duration> known_base_delay;
 };
 

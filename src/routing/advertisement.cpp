@@ -42,6 +42,28 @@ bool has_working_link(const Advertisement& advertisement) {
                              [](const auto& link) { return link.second.is_up; });
 }
 
+const AdvertisedLink* find_advertised_link(const AdvertisementMap& advertisements, SiteId from,
+                                           SiteId to) {
+  const auto advertisement = advertisements.find(from);
+  if (advertisement == advertisements.end()) {
+    return nullptr;
+  }
+  const auto link = advertisement->second.links.find(to);
+  return link != advertisement->second.links.end() && link->second.is_up ? &link->second : nullptr;
+}
+
+bool has_link_within_delay(const AdvertisementMap& advertisements, SiteId site,
+                           Duration max_delay) {
+  const auto is_within_delay = [&](SiteId from, SiteId to) {
+    const AdvertisedLink* link = find_advertised_link(advertisements, from, to);
+    return link != nullptr && link->delay <= max_delay;
+  };
+  return advertisements.contains(site) &&
+         std::ranges::any_of(advertisements.at(site).links, [&](const auto& link) {
+           return is_within_delay(site, link.first) && is_within_delay(link.first, site);
+         });
+}
+
 std::vector<WorkingLink> collect_working_links(const AdvertisementMap& advertisements) {
   std::vector<WorkingLink> links;
   for (const auto& [site, advertisement] : advertisements) {

@@ -17,15 +17,6 @@ constexpr Duration exclusion_delay = 250ms;
 /// Added to the refresh interval of advertisements for the time that flooding takes.
 constexpr Duration refresh_margin = 5s;
 
-bool is_link_advertised(const AdvertisementMap& advertisements, SiteId from, SiteId to) {
-  const auto advertisement = advertisements.find(from);
-  if (advertisement == advertisements.end()) {
-    return false;
-  }
-  const auto link = advertisement->second.links.find(to);
-  return link != advertisement->second.links.end() && link->second.is_up;
-}
-
 /// The linked sites to which a node that reports to `membership` has a channel.
 SiteSet collect_gateway_sites(const SiteMembership& membership) {
   SiteSet sites;
@@ -141,7 +132,8 @@ bool AdvertiserElection::reaches_more_nodes(const Advertisement& current) const 
 bool AdvertiserElection::is_confirmed_by_neighbors(const Advertisement& current) const {
   SiteSet neighbors;
   for (const auto& [neighbor, link] : current.links) {
-    if (link.is_up && is_link_advertised(database_.get_advertisements(), neighbor, current.site)) {
+    if (link.is_up &&
+        find_advertised_link(database_.get_advertisements(), neighbor, current.site) != nullptr) {
       neighbors.insert(neighbor);
     }
   }
@@ -161,7 +153,8 @@ SiteSet AdvertiserElection::collect_connected_sites(SiteSet sites) const {
     }
     for (const auto& [neighbor, link] : advertisement->links) {
       if (link.is_up && neighbor != local_node_.site && !sites.contains(neighbor) &&
-          is_link_advertised(database_.get_advertisements(), neighbor, advertisement->site)) {
+          find_advertised_link(database_.get_advertisements(), neighbor, advertisement->site) !=
+              nullptr) {
         sites.insert(neighbor);
         pending_sites.push_back(neighbor);
       }

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/ids.h"
 #include "base/time.h"
 
 namespace zephyr {
@@ -19,6 +20,10 @@ struct ChannelReport {
   Duration delay{};
   /// The minimum round-trip time over the last seconds.
   Duration min_round_trip{};
+  /// Smoothed.
+  Duration round_trip{};
+  /// See `QueueSample::delay`.
+  Duration queue_delay{};
   Duration jitter{};
   /// Datagram loss before repair, 0 to 1.
   double loss_ratio = 0;
@@ -34,6 +39,8 @@ struct ChannelReport {
   double demand_bps = 0;
   /// Set only while the channel has measured a bottleneck: the rate that it got through.
   std::optional<double> bottleneck_bps;
+  /// From the handshake of lane 0. It is the neighbor's boot id unless that has reopened the lane.
+  std::optional<BootId> session_boot_id;
 };
 
 }  // namespace zephyr

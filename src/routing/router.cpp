@@ -26,6 +26,9 @@ struct Router::Components {
     if (std::exchange(is_excluded, advertiser.is_excluded()) != advertiser.is_excluded()) {
       change = DatabaseChange::structure;
     }
+    if (std::exchange(is_delayed, advertiser.is_delayed()) != advertiser.is_delayed()) {
+      change = DatabaseChange::structure;
+    }
     if (change == DatabaseChange::none) {
       return;
     }
@@ -52,6 +55,7 @@ struct Router::Components {
   DetourPlanner detours;
   /// As applied to `routes`.
   bool is_excluded = false;
+  bool is_delayed = false;
 };
 
 Router::Router(RouterConfig config, Topology topology, NodeId local_node, BootId boot_id,
@@ -269,6 +273,10 @@ std::optional<NodeStatus> Router::find_advertised_status(NodeId node) const {
 
 bool Router::is_excluded() const {
   return components_->is_excluded;
+}
+
+bool Router::is_delayed() const {
+  return components_->is_delayed;
 }
 
 std::span<const NodeIndex> Router::get_live_nodes(SiteId site) const {

@@ -25,6 +25,10 @@ constexpr Duration max_responsive_queue_delay = 80ms;
 /// link's channel suspect, and the advertisement of a majority that is alive arrives.
 constexpr Duration minority_confirmation_margin = 200ms;
 
+/// A shorter queue ends before the clients have moved. Within this time the neighbors'
+/// advertisements also show whether their other links have it too.
+constexpr Duration delay_confirmation_period = 2s;
+
 /// Smaller changes of a node's edge load and `PriorityHistogram` are not advertised.
 constexpr double node_load_threshold = 0.15;
 
@@ -120,6 +124,12 @@ void SiteAdvertiser::handle_channel_report(NodeId peer, const ChannelReport& rep
   if (peer.site == local_node_.site) {
     membership_.set_channel_suspect(peer.index, report.is_suspect);
   }
+  if (const Advertisement* advertisement = database_.find_advertisement(peer.site);
+      report.session_boot_id != channel.session_boot_id && report.session_boot_id &&
+      advertisement != nullptr && advertisement->nodes.contains(peer.index) &&
+      advertisement->nodes.at(peer.index).boot_id == channel.session_boot_id) {
+    outdated_stamps_[peer] = advertisement->stamp;
+  }
   channel = report;
 }
 
@@ -140,7 +150,12 @@ DatabaseChange SiteAdvertiser::advance_time(TimePoint now) {
     advertiser_.reset();
     membership_.withdraw_report();
     election_.reset_timers();
+    delay_confirmation_time_ = never;
   }
+  delay_confirmation_time_ =
+      is_delayed_in_site() || is_delayed_on_links()
+          ? std::min(delay_confirmation_time_, now + delay_confirmation_period)
+          : never;
   // A node joins once it can carry traffic, since streams move to it as soon as it is live.
   NodeReport report = build_report();
   const bool is_in_grace = now < grace_end_ && !is_site_restarting(report);
@@ -257,6 +272,35 @@ bool SiteAdvertiser::is_unconfirmed_minority(TimePoint now) const {
   }
   const std::optional<Duration> round_trip = find_responsive_round_trip();
   return !round_trip || now < *loss_time + *round_trip + minority_confirmation_margin;
+}
+
+bool SiteAdvertiser::is_delayed_in_site() const {
+  const auto channel = channels_.find({local_node_.site, advertiser_.value_or(local_node_.index)});
+  return channel != channels_.end() && channel->second.round_trip > max_gateway_excess_delay &&
+         collect_nodes(database_.find_advertisement(local_node_.site),
+                       &NodeStatus::is_slow)[local_node_.index];
+}
+
+bool SiteAdvertiser::is_delayed_on_links() const {
+  const auto has_timely_link = [&](SiteId site) {
+    return has_link_within_delay(database_.get_advertisements(), site, config_.max_path_delay);
+  };
+  // A queue becomes part of a channel's base delay after some minutes.
+  return !has_timely_link(local_node_.site) &&
+         std::ranges::any_of(channels_, [&](const auto& entry) {
+           const auto& [peer, channel] = entry;
+           return channel.is_up &&
+                  (is_delayed() || channel.queue_delay > max_responsive_queue_delay) &&
+                  has_timely_link(peer.site);
+         });
+}
+
+bool SiteAdvertiser::has_outdated_advertisement(NodeId peer) const {
+  const auto stamp = outdated_stamps_.find(peer);
+  return stamp != outdated_stamps_.end() &&
+         database_.find_advertisement(peer.site)->stamp == stamp->second &&
+         find_advertised_link(database_.get_advertisements(), local_node_.site, peer.site) ==
+             nullptr;
 }
 
 bool SiteAdvertiser::is_local_boot_listed(const Advertisement* advertisement) const {
@@ -404,7 +448,7 @@ NodeReport SiteAdvertiser::build_report() const {
     for (const auto& [peer, channel] : list_channels(neighbor)) {
       LinkSample& sample = samples.emplace_back(to_sample(channel, link.configured_capacity_bps));
       // A node that its site's advertisement omits may not reach the nodes that it names.
-      const bool is_listed = database_.is_listed(peer);
+      const bool is_listed = database_.is_listed(peer) && !has_outdated_advertisement(peer);
       sample.is_up &= is_listed;
       has_failed_channel |= is_listed && !channel.is_up;
     }
@@ -415,6 +459,7 @@ NodeReport SiteAdvertiser::build_report() const {
   if (has_failed_channel && !has_working_link(report) && can_reach_gateway()) {
     report.status.is_accepting_clients = false;
   }
+  report.status.is_accepting_clients &= !is_delayed();
   return report;
 }
 
@@ -428,13 +473,18 @@ uint8_t SiteAdvertiser::get_loss_percent(NodeIndex node) const {
 std::map<NodeIndex, NodeStatus> SiteAdvertiser::update_nodes(const NodeSet& advertised_slow_nodes,
                                                              TimePoint now) {
   std::map<NodeIndex, uint8_t> path_loss_percents;
+  std::optional<NodeIndex> delayed_node;
   for (const auto& [node, report] : membership_.get_reports()) {
     if (node != local_node_.index) {
       path_loss_percents[node] = std::max(get_loss_percent(node), report.advertiser_loss_percent);
+      if (membership_.get_reports().size() == 2 &&
+          channels_.at({local_node_.site, node}).round_trip > max_gateway_excess_delay) {
+        delayed_node = node;
+      }
     }
   }
   const NodeSet slow_nodes = slow_node_selector_.select_slow_nodes(
-      membership_.get_reports(), advertised_slow_nodes, now, path_loss_percents);
+      membership_.get_reports(), advertised_slow_nodes, now, path_loss_percents, delayed_node);
   std::map<NodeIndex, NodeStatus> nodes;
   for (const auto& [node, report] : membership_.get_reports()) {
     nodes.emplace_hint(nodes.end(), node, report.status)->second.is_slow = slow_nodes[node];

@@ -40,6 +40,8 @@ class SiteAdvertiser {
   [[nodiscard]] std::optional<NodeIndex> find_advertiser() const;
   /// See `AdvertiserElection::is_excluded`; as of the last `advance_time`.
   [[nodiscard]] bool is_excluded() const { return election_.is_excluded(last_update_); }
+  /// See `NetworkView::is_delayed`; as of the last `advance_time`.
+  [[nodiscard]] bool is_delayed() const { return last_update_ >= delay_confirmation_time_; }
   [[nodiscard]] const GatewayMap& get_gateways() const { return gateways_; }
   /// See `Router::has_faster_gateway`.
   [[nodiscard]] bool has_faster_gateway(SiteId neighbor) const;
@@ -73,6 +75,12 @@ class SiteAdvertiser {
   [[nodiscard]] bool is_cut_off() const;
   /// The node has lost most of its site, and the cause may be its own network.
   [[nodiscard]] bool is_unconfirmed_minority(TimePoint now) const;
+  /// The node is slow, and has a long round trip to its site's advertiser.
+  [[nodiscard]] bool is_delayed_in_site() const;
+  /// Queues make every link of the site miss the deadline, while a neighbor has one that does not.
+  [[nodiscard]] bool is_delayed_on_links() const;
+  /// The link to the site of `peer` is down, and its advertisement precedes a restart of `peer`.
+  [[nodiscard]] bool has_outdated_advertisement(NodeId peer) const;
   /// `advertisement` may be null.
   [[nodiscard]] bool is_local_boot_listed(const Advertisement* advertisement) const;
   /// The neighbors have just advertised every link to this site as down, and the site's
@@ -105,7 +113,10 @@ class SiteAdvertiser {
   uint32_t site_node_count_ = 1;
   int site_count_ = 1;
   std::map<NodeId, ChannelReport> channels_;
+  /// For each restarted peer, the stamp of its site's advertisement that named the previous boot.
+  std::map<NodeId, AdvertisementStamp> outdated_stamps_;
   std::map<SiteId, Link> links_;
+  TimePoint delay_confirmation_time_ = never;
   TimePoint update_time_;
   TimePoint last_update_;
   /// After a start or a pause, the node waits until this time for its channels to come up.

@@ -125,12 +125,17 @@ std::map<NodeIndex, NodeHealth> SlowNodeSelector::assess_health(
   return healths;
 }
 
-NodeSet SlowNodeSelector::select_slow_nodes(
-    const std::map<NodeIndex, NodeReport>& node_reports, const NodeSet& advertised_nodes,
-    TimePoint now, const std::map<NodeIndex, uint8_t>& path_loss_percents) {
+NodeSet SlowNodeSelector::select_slow_nodes(const std::map<NodeIndex, NodeReport>& node_reports,
+                                            const NodeSet& advertised_nodes, TimePoint now,
+                                            const std::map<NodeIndex, uint8_t>& path_loss_percents,
+                                            std::optional<NodeIndex> delayed_node) {
   update_presences(node_reports, now);
-  const std::map<NodeIndex, NodeHealth> reports =
-      assess_health(node_reports, path_loss_percents, now);
+  std::map<NodeIndex, NodeHealth> reports = assess_health(node_reports, path_loss_percents, now);
+  // No third node can relay around that path, so one node must own all streams.
+  if (delayed_node && summarize_owners(reports, NodeSet().set(*delayed_node)).max_lag_percent <
+                          lag_threshold.percent) {
+    reports.at(*delayed_node).lag_percent = 100;
+  }
   NodeSet slow_nodes;
   const auto mark_slow = [&](NodeIndex index) {
     Node& node = nodes_.try_emplace(index, now).first->second;

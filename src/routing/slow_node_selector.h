@@ -13,9 +13,11 @@ class SlowNodeSelector {
  public:
   /// `advertised_nodes` are slow in the current advertisement, which may be a predecessor's.
   /// `path_loss_percents` has the loss between the advertiser and each other node.
+  /// `delayed_node` is the only other node, if the round trip to it is long.
   NodeSet select_slow_nodes(const std::map<NodeIndex, NodeReport>& reports,
                             const NodeSet& advertised_nodes, TimePoint now,
-                            const std::map<NodeIndex, uint8_t>& path_loss_percents = {});
+                            const std::map<NodeIndex, uint8_t>& path_loss_percents = {},
+                            std::optional<NodeIndex> delayed_node = {});
   /// In place of `select_slow_nodes` on the other nodes, so that a successor knows earlier outages.
   void observe_nodes(const std::map<NodeIndex, NodeReport>& reports, TimePoint now) {
     nodes_.clear();

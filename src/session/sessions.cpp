@@ -163,8 +163,9 @@ void Sessions::handle_network_change(TimePoint now) {
 }
 
 bool Sessions::can_reach_quorum() const {
-  // A cell's sole member is its own quorum even while no other node talks to it.
-  if (context_->view.is_excluded()) {
+  // A cell's sole member is its own quorum even while no other node talks to it. A delayed node
+  // still votes and grants claims, but its clients should move too.
+  if (context_->view.is_excluded() || context_->view.is_delayed()) {
     return false;
   }
   return std::ranges::any_of(registrars_, [&](const auto& registrar) {

@@ -92,6 +92,7 @@ class Simulation::Node final : public DatagramSink, public ShardHost, public Cor
   bool is_isolated = false;
   std::set<NodeId> unreachable_nodes;
   std::map<NodeId, Duration> path_delays;
+  std::map<NodeId, double> path_loss_ratios;
   Duration send_delay{};
   Duration receive_delay{};
   double loss_ratio = 0;
@@ -247,6 +248,10 @@ void Simulation::set_node_isolated(NodeId node, bool is_isolated) {
 
 void Simulation::set_accepting_clients(NodeId node, bool is_accepting) {
   get_node(node).core->set_edge_status(is_accepting, 0);
+}
+
+void Simulation::set_path_loss(NodeId source, NodeId destination, double loss_ratio) {
+  get_node(source).path_loss_ratios[destination] = loss_ratio;
 }
 
 void Simulation::set_path_delay(NodeId source, NodeId destination, Duration delay) {
@@ -523,8 +528,12 @@ MutableByteSpan Simulation::transmit_datagram(const Node& source, NodeId destina
   while (!target.core && !target.inbox.empty() && target.inbox.front().arrival_time <= time_) {
     target.pop_datagram();
   }
-  if (const double loss_ratio = std::max(source.loss_ratio, target.loss_ratio);
-      loss_ratio > 0 && to_unit_interval(random_()) < loss_ratio) {
+  double loss_ratio = std::max(source.loss_ratio, target.loss_ratio);
+  if (const auto path = source.path_loss_ratios.find(destination);
+      path != source.path_loss_ratios.end()) {
+    loss_ratio = std::max(loss_ratio, path->second);
+  }
+  if (loss_ratio > 0 && to_unit_interval(random_()) < loss_ratio) {
     arrival_time.reset();
   }
   if (!arrival_time || source.unreachable_nodes.contains(destination) ||

@@ -88,6 +88,8 @@ class Simulation {
   void set_path_failed(NodeId source, NodeId destination, bool is_failed);
   /// Delays every later datagram from `source` to `destination`.
   void set_path_delay(NodeId source, NodeId destination, Duration delay);
+  /// Drops this share of the datagrams from `source` to `destination`.
+  void set_path_loss(NodeId source, NodeId destination, double loss_ratio);
   /// Delays every later datagram from and to the node, like a queue in its host's network.
   void set_node_delay(NodeId node, Duration send_delay, Duration receive_delay);
   void set_node_delay(NodeId node, Duration delay) { set_node_delay(node, delay, delay); }

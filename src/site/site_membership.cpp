@@ -17,8 +17,6 @@ constexpr Duration broadcast_interval_per_node = 400ms;
 constexpr Duration peak_node_count_lifetime = 2s;
 /// Channels return one by one, and that of the advertiser may be the last.
 constexpr Duration majority_confirmation_delay = 200ms;
-/// A node whose delay to a linked site exceeds another node's by more than this is no gateway.
-constexpr Duration max_gateway_excess_delay = 200ms;
 
 bool has_structural_difference(const NodeReport& first, const NodeReport& second) {
   return has_structural_difference(first.status, second.status) ||
@@ -68,6 +66,15 @@ bool has_similar_delays(const NodeReport& first, const NodeReport& second) {
                             });
 }
 
+/// The same for their losses.
+bool has_similar_losses(const NodeReport& first, const NodeReport& second) {
+  return std::ranges::equal(first.links | std::views::values, second.links | std::views::values,
+                            [](const LinkSample& left, const LinkSample& right) {
+                              return std::abs(left.loss_ratio - right.loss_ratio) <=
+                                     max_tolerated_loss_ratio / 2;
+                            });
+}
+
 /// Returns true if the report is new or differs structurally from the stored one.
 bool store_report(std::map<NodeIndex, NodeReport>& reports, NodeIndex node, NodeReport report) {
   const auto [entry, is_new] = reports.try_emplace(node);
@@ -87,6 +94,7 @@ void SiteMembership::publish_report(NodeReport report, NodeIndex advertiser, Tim
   const NodeReport& local_report = reports_.at(local_node_.index);
   const bool is_broadcast = is_changed || now >= next_broadcast_ ||
                             !has_similar_delays(broadcast_report_, local_report) ||
+                            !has_similar_losses(broadcast_report_, local_report) ||
                             !has_similar_demands(broadcast_report_, local_report, reports_.size());
   if (is_broadcast) {
     next_broadcast_ =
@@ -176,10 +184,24 @@ GatewayMap SiteMembership::collect_gateways() const {
     }
   }
   GatewayMap gateways;
+  std::map<SiteId, double> min_loss_ratios;
   for (const auto& [node, report] : reports_) {
     for (const auto& [neighbor, sample] : report.links) {
       gateways[neighbor][node] =
           sample.is_up && sample.delay <= min_delays.at(neighbor) + max_gateway_excess_delay;
+      if (gateways[neighbor][node]) {
+        double& min_loss_ratio =
+            min_loss_ratios.try_emplace(neighbor, sample.loss_ratio).first->second;
+        min_loss_ratio = std::min(min_loss_ratio, sample.loss_ratio);
+      }
+    }
+  }
+  for (const auto& [node, report] : reports_) {
+    for (const auto& [neighbor, sample] : report.links) {
+      if (gateways[neighbor][node] &&
+          has_excess_loss(sample.loss_ratio, min_loss_ratios.at(neighbor))) {
+        gateways[neighbor].reset(node);
+      }
     }
   }
   return gateways;

@@ -11,8 +11,18 @@ namespace zephyr {
 /// By node index.
 using NodeSet = std::bitset<max_nodes_per_site>;
 
+/// A node whose delay to a linked site exceeds another node's by more than this is no gateway.
+inline constexpr Duration max_gateway_excess_delay = 200ms;
+/// A path between two sites is used up to this loss, whatever that of the other nodes' paths.
+inline constexpr double max_tolerated_loss_ratio = 0.2;
+
+/// True if a path with `loss_ratio` should yield to one between other nodes of the same two sites.
+constexpr bool has_excess_loss(double loss_ratio, double alternate_loss_ratio) {
+  return loss_ratio > max_tolerated_loss_ratio && loss_ratio > 3 * alternate_loss_ratio;
+}
+
 /// For each linked site, the nodes of the local site that have a channel to one of its live nodes,
-/// without those whose delay to it is far above another's.
+/// without those whose delay or loss to it is far above another's.
 using GatewayMap = std::map<SiteId, NodeSet>;
 
 /// Tracks the live nodes of the local site and exchanges their reports. Another node is live while

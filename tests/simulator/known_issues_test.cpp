@@ -91,10 +91,22 @@ TEST_F(FailoverKnownIssueTest, QueueingNodeDeliversOrMovesItsPublisher) {
   send_frames_for(10s);
   delivered_count_ = 0;
   send_frames_for(frame_count * frame_interval);
-  expect_known_issue([&] {
-    EXPECT_TRUE(is_notified_ || delivered_count_ >= frame_count * 99 / 100)
-        << delivered_count_ << " of " << frame_count << " frames arrived";
-  });
+  EXPECT_TRUE(is_notified_ || delivered_count_ >= frame_count * 99 / 100)
+      << delivered_count_ << " of " << frame_count << " frames arrived";
+}
+
+TEST_F(FailoverKnownIssueTest, QueueingNodeMovesItsPublisherWithinOneSecond) {
+  // The queue grows gradually, since a step would take the links down for one round trip.
+  for (Duration delay = 20ms; delay <= 500ms; delay += 20ms) {
+    simulation_.set_node_delay(edge_, delay, 0ms);
+    send_frames_for(2 * frame_interval);
+  }
+  while (!is_notified_ && simulation_.get_time() < 20s) {
+    send_frames_for(frame_interval);
+  }
+  ASSERT_TRUE(is_notified_);
+  expect_known_issue(
+      [&] { EXPECT_LT(to_milliseconds(simulation_.get_time() - last_delivery_time_), 1000); });
 }
 
 }  // namespace

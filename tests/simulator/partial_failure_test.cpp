@@ -95,6 +95,8 @@ class PartialFailureTest : public testing::Test, public SimulationListener {
     }
     if (const auto* delivered = std::get_if<FrameDelivered>(&event)) {
       delivered_streams_.insert(delivered->frame->stream);
+    } else if (std::holds_alternative<GapReported>(event)) {
+      ++gap_count_;
     } else if (const auto* change = std::get_if<ConnectivityChanged>(&event);
                change != nullptr && change->is_isolated) {
       isolated_nodes_.insert(node);
@@ -151,12 +153,21 @@ class PartialFailureTest : public testing::Test, public SimulationListener {
     return delivered_streams_.size();
   }
 
+  void expect_complete_delivery(Duration duration) {
+    gap_count_ = 0;
+    for (Duration time{}; time < duration; time += 500ms) {
+      ASSERT_EQ(publish_frames_for(500ms), publishers_.size()) << to_seconds(time);
+    }
+    EXPECT_EQ(gap_count_, 0);
+  }
+
   Scenario scenario_;
   Simulation simulation_{{.step_interval = 1ms}, scenario_, 1, *this};
   SafetyChecker checker_;
   RandomSource random_{1};
   std::deque<SimulatedPublisher> publishers_;
   std::set<StreamId> delivered_streams_;
+  size_t gap_count_ = 0;
   /// The nodes that have told their clients to move.
   std::set<NodeId> isolated_nodes_;
   /// `is_current` of each `StreamStateChanged`.
@@ -281,6 +292,84 @@ TEST_F(PartialFailureTest, StreamsAvoidADelayedPathAcrossALink) {
   }
 }
 
+TEST_F(PartialFailureTest, StreamsAvoidANodeThatLosesDatagramsFromOtherSites) {
+  add_streams(24, make_node('a'), make_node('d', 0));
+  publish_frames_for(8s);
+  for (const char site : {'a', 'b'}) {
+    simulation_.set_path_loss(make_node(site), make_node('d', 1), 0.8);
+  }
+  publish_frames_for(3s);
+  expect_complete_delivery(30s);
+  EXPECT_THAT(isolated_nodes_, IsEmpty());
+}
+
+TEST_F(PartialFailureTest, StreamsAvoidANodeThatLosesDatagramsToOtherSites) {
+  add_streams(24, make_node('d', 0), make_node('a'));
+  publish_frames_for(8s);
+  for (const char site : {'a', 'b'}) {
+    simulation_.set_path_loss(make_node('d', 1), make_node(site), 0.8);
+  }
+  publish_frames_for(3s);
+  expect_complete_delivery(30s);
+  EXPECT_THAT(isolated_nodes_, IsEmpty());
+}
+
+TEST_F(PartialFailureTest, SiteOfTwoNodesWithADelayedPathUsesOneOfThem) {
+  add_streams(12, make_node('a'), make_node('c', 0));
+  publish_frames_for(8s);
+  simulation_.set_path_delay(make_node('c', 1), make_node('c', 0), 600ms);
+  publish_frames_for(3s);
+  expect_complete_delivery(40s);
+  EXPECT_THAT(isolated_nodes_, ElementsAre(make_node('c', 1)));
+  EXPECT_FALSE(simulation_.find_core(make_node('c', 1))->is_healthy());
+
+  simulation_.set_path_delay(make_node('c', 1), make_node('c', 0), 0ms);
+  expect_complete_delivery(3s);
+  EXPECT_TRUE(simulation_.find_core(make_node('c', 1))->is_healthy());
+}
+
+class QueueingNodeTest : public PartialFailureTest, public testing::WithParamInterface<NodeId> {};
+
+TEST_P(QueueingNodeTest, AloneIsUnhealthyUntilItsQueueEnds) {
+  const NodeId node = GetParam();
+  add_streams(12, make_node('a'), {node.site, static_cast<NodeIndex>(1 - node.index)});
+  publish_frames_for(8s);
+  for (const bool is_send_queue : {true, false}) {
+    simulation_.set_node_delay(node, is_send_queue ? 500ms : 0ms, is_send_queue ? 0ms : 500ms);
+    publish_frames_for(5s);
+    expect_complete_delivery(10s);
+    for (const NodeId other : scenario_.list_nodes()) {
+      EXPECT_EQ(simulation_.find_core(other)->is_healthy(), other != node) << is_send_queue;
+    }
+    simulation_.set_node_delay(node, 0ms);
+    publish_frames_for(3s);
+    EXPECT_TRUE(simulation_.find_core(node)->is_healthy());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, QueueingNodeTest,
+                         testing::Values(make_node('c', 0), make_node('c', 1), make_node('d', 0),
+                                         make_node('d', 1)));
+
+TEST_F(PartialFailureTest, QueueOnEveryLinkMakesNoNodeUnhealthy) {
+  add_streams(12, make_node('a'), make_node('d'));
+  publish_frames_for(8s);
+  for (const NodeId source : scenario_.list_nodes()) {
+    for (const NodeId destination : scenario_.list_nodes()) {
+      simulation_.set_path_delay(source, destination,
+                                 source.site == destination.site ? 0ms : 600ms);
+    }
+  }
+  // The delay step first takes the links down for one round trip.
+  publish_frames_for(2500ms);
+  isolated_nodes_.clear();
+  publish_frames_for(15s);
+  EXPECT_THAT(isolated_nodes_, IsEmpty());
+  for (const NodeId node : scenario_.list_nodes()) {
+    EXPECT_TRUE(simulation_.find_core(node)->is_healthy());
+  }
+}
+
 TEST_F(PartialFailureTest, LossyNodeIsBypassed) {
   add_streams(12, make_node('a'), make_node('d', 5));
   publish_frames_for(8s);
@@ -365,19 +454,37 @@ TEST_F(PartialFailureTest, FirstNodeOfADeadSiteRevivesNoOtherNode) {
   EXPECT_THAT(list_live_nodes('c'), ElementsAre(1));
 }
 
-TEST_F(PartialFailureTest, KnownIssueFirstNodeOfADeadSiteNeverRevivesAnotherNode) {
-  simulation_.run_until(4s);
-  for (int index = 0; index < 6; ++index) {
-    simulation_.kill_node(make_node('d', index));
+class DeadSiteTest : public PartialFailureTest {
+ protected:
+  void SetUp() override {
+    simulation_.run_until(4s);
+    for (int index = 0; index < 6; ++index) {
+      simulation_.kill_node(make_node('d', index));
+    }
+    simulation_.run_for(10s);
   }
-  simulation_.run_for(10s);
-  simulation_.restart_node(make_node('d', 1));
-  int revival_ms = 0;
-  for (int step = 0; step < 2000; ++step) {
-    simulation_.run_for(1ms);
-    revival_ms += list_live_nodes('d').size() > 1 ? 1 : 0;
+
+  /// Restarts one node, and returns for how many milliseconds another one counts as live.
+  int measure_revival_ms() {
+    simulation_.restart_node(make_node('d', 1));
+    int revival_ms = 0;
+    for (int step = 0; step < 2000; ++step) {
+      simulation_.run_for(1ms);
+      revival_ms += list_live_nodes('d').size() > 1 ? 1 : 0;
+    }
+    EXPECT_THAT(list_live_nodes('d'), ElementsAre(1));
+    return revival_ms;
   }
-  ASSERT_THAT(list_live_nodes('d'), ElementsAre(1));
+};
+
+TEST_F(DeadSiteTest, FirstNodeNeverRevivesAnotherNode) {
+  EXPECT_EQ(measure_revival_ms(), 0);
+}
+
+TEST_F(DeadSiteTest, KnownIssueFirstNodeRevivesNoOtherNodeAtARestartedNeighbor) {
+  simulation_.restart_node(make_node('a'));
+  simulation_.run_for(5s);
+  const int revival_ms = measure_revival_ms();
   expect_known_issue([&] { EXPECT_EQ(revival_ms, 0); });
 }
 
