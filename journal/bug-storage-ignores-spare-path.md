@@ -8,7 +8,9 @@
 **Fix.** A storage message takes the path that transfers a segment soonest, if that saves 100 ms. In the same run, 199 segments were acknowledged while 200 were published.
 Leaving only links that media fills to over half did not help, since the streams had left the narrow link.
 
-**Cost.** Such recordings cross more or longer links. **Limit:** storage load is not advertised, so a path with over about 80 Mbit/s to spare is kept whatever the demand.
-Expected failure: `KnownIssueStorageLeavesTheBestPathIfItsDemandExceedsTheCapacity`.
+That kept a path with over about 80 Mbit/s to spare whatever the demand. The estimate now includes the sender's own earlier messages on each link, so its excess takes other paths.
 
-**Test.** `MessageTest.StorageLeavesTheBestPathOnlyIfItHasLittleSpareCapacity`.
+**Cost.** Such recordings cross more or longer links. **Limit:** storage load is not advertised, so a sender does not see that of other nodes.
+Expected failure: `KnownIssueStorageLeavesALinkThatSeveralSendersExceedTogether`.
+
+**Tests.** `MessageTest.StorageLeavesTheBestPathOnlyIfItHasLittleSpareCapacity` and `StorageLeavesTheBestPathIfItsDemandExceedsTheCapacity`.

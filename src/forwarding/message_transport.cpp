@@ -57,7 +57,7 @@ void MessageTransport::send_message(NodeId destination, Service service, Bytes p
   for (size_t path_index = 0; path_index < (options.use_two_paths ? 2 : 1); ++path_index) {
     const RouteSpan cached_path =
         options.traffic_class == TrafficClass::storage && !options.use_two_paths
-            ? planner_.find_storage_path(destination.site)
+            ? planner_.find_storage_path(destination.site, payload.size(), storage_backlogs_, now)
             : planner_.find_path(destination.site, path_index);
     if (cached_path.empty() && path_index > 0) {
       break;

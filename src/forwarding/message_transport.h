@@ -43,6 +43,7 @@ class MessageTransport {
   ForwardingConfig config_;
   NodeId local_node_;
   DetourPlanner& planner_;
+  StorageBacklogs storage_backlogs_;
   PacketForwarder& forwarder_;
   uint64_t id_flag_;
   /// Message ids are this counter, hashed; it starts at a value derived from the node and its boot.

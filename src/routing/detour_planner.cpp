@@ -12,11 +12,29 @@ constexpr size_t max_cache_entry_count = 32'768;
 /// A storage message leaves the best path only for this gain, since a longer one costs more links.
 constexpr Duration min_transfer_time_gain = 100ms;
 
+/// Links drop older storage messages.
+constexpr Duration max_storage_backlog = 1s;
+
+Duration compute_sending_time(double size_bytes, double spare_bps) {
+  constexpr double min_spare_bps = 1e3;
+  return from_seconds(8 * size_bytes / std::max(spare_bps, min_spare_bps));
+}
+
 /// For a typical segment of 1 MB.
 Duration estimate_transfer_time(const PathTotals& totals, double spare_bps) {
-  constexpr double segment_bits = 8e6;
-  constexpr double min_spare_bps = 1e3;
-  return totals.cost + from_seconds(segment_bits / std::max(spare_bps, min_spare_bps));
+  constexpr double segment_bytes = 1e6;
+  return totals.cost + compute_sending_time(segment_bytes, spare_bps);
+}
+
+Duration get_longest_backlog(RouteSpan path, const StorageBacklogs& backlogs, TimePoint now) {
+  TimePoint end_time = now;
+  visit_tree_edges(path, [&](SiteId parent, size_t index) {
+    if (const auto backlog = backlogs.find({parent, path[index].site}); backlog != backlogs.end()) {
+      end_time = std::max(end_time, backlog->second);
+    }
+    return true;
+  });
+  return end_time - now;
 }
 
 }  // namespace
@@ -90,38 +108,56 @@ RouteSpan DetourPlanner::find_path(SiteId destination, size_t path_index) {
   return entry->second;
 }
 
-RouteSpan DetourPlanner::find_storage_path(SiteId destination) {
-  const RouteSpan best_path = find_path(destination, 0);
-  const auto [entry, is_new] = storage_paths_.try_emplace(destination);
-  if (is_new && !best_path.empty()) {
-    entry->second = compute_storage_alternate(best_path, destination);
+RouteSpan DetourPlanner::find_storage_path(SiteId destination, size_t size_bytes,
+                                           StorageBacklogs& backlogs, TimePoint now) {
+  RouteSpan path = find_path(destination, 0);
+  if (path.empty()) {
+    return path;
   }
-  return entry->second.empty() ? best_path : entry->second;
-}
-
-RouteTree DetourPlanner::compute_storage_alternate(RouteSpan best_path, SiteId destination) const {
   PathTotals totals;
   double spare_bps = HUGE_VAL;
-  visit_tree_edges(best_path, [&](SiteId parent, size_t index) {
-    const GraphEdge& edge = *graph_.find_edge(parent, best_path[index].site);
+  visit_tree_edges(path, [&](SiteId parent, size_t index) {
+    const GraphEdge& edge = *graph_.find_edge(parent, path[index].site);
     totals = totals + edge;
     spare_bps = std::min(spare_bps, edge.spare_bps);
     return true;
   });
-  RouteTree alternate;
-  Duration max_time = estimate_transfer_time(totals, spare_bps) - min_transfer_time_gain;
-  if (max_time <= totals.cost) {
-    return alternate;
-  }
-  for (const WeightedPath& entry :
-       split_spare_capacity(graph_, destination, [](const GraphEdge&) { return true; })) {
-    if (const Duration time = estimate_transfer_time(entry.totals, entry.spare_bps);
-        time < max_time && entry.totals.delay <= relay_frame_deadline) {
-      max_time = time;
-      alternate = to_route_tree(entry.path);
+  Duration min_time =
+      estimate_transfer_time(totals, spare_bps) + get_longest_backlog(path, backlogs, now);
+  if (min_time > totals.cost + min_transfer_time_gain) {
+    for (const StoragePath& alternate : get_storage_alternates(destination)) {
+      if (const Duration time =
+              alternate.transfer_time + get_longest_backlog(alternate.tree, backlogs, now);
+          time < min_time) {
+        min_time = time;
+        path = alternate.tree;
+      }
     }
   }
-  return alternate;
+  visit_tree_edges(path, [&](SiteId parent, size_t index) {
+    const GraphEdge& edge = *graph_.find_edge(parent, path[index].site);
+    TimePoint& end_time = backlogs.try_emplace({edge.from, edge.to}, now).first->second;
+    end_time = std::min(std::max(end_time, now) + compute_sending_time(size_bytes, edge.spare_bps),
+                        now + max_storage_backlog);
+    return true;
+  });
+  return path;
+}
+
+const std::vector<DetourPlanner::StoragePath>& DetourPlanner::get_storage_alternates(
+    SiteId destination) {
+  const auto [paths, is_new] = storage_paths_.try_emplace(destination);
+  if (is_new) {
+    for (const WeightedPath& entry :
+         split_spare_capacity(graph_, destination, [](const GraphEdge&) { return true; })) {
+      if (entry.totals.delay <= relay_frame_deadline) {
+        paths->second.push_back(
+            {to_route_tree(entry.path),
+             estimate_transfer_time(entry.totals, entry.spare_bps) + min_transfer_time_gain});
+      }
+    }
+  }
+  return paths->second;
 }
 
 void DetourPlanner::drop_stale_caches() {

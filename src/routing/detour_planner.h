@@ -8,6 +8,9 @@
 
 namespace zephyr {
 
+/// When each directed link has carried one sender's storage messages, at its spare capacity.
+using StorageBacklogs = absl::flat_hash_map<std::pair<SiteId, SiteId>, TimePoint>;
+
 /// Computes and caches the routes that belong to no stream: detours for local repair and paths for
 /// messages. The caches last for one version of the graph.
 class DetourPlanner {
@@ -35,8 +38,10 @@ class DetourPlanner {
   RouteSpan find_path(SiteId destination, size_t path_index);
 
   /// The same for a storage message, which gets only the capacity that media leaves. It takes
-  /// a longer path whose spare capacity transfers a segment much sooner.
-  RouteSpan find_storage_path(SiteId destination);
+  /// a longer path whose spare capacity transfers a segment much sooner, behind the `backlogs` of
+  /// its links, and adds `size_bytes` to those.
+  RouteSpan find_storage_path(SiteId destination, size_t size_bytes, StorageBacklogs& backlogs,
+                              TimePoint now);
 
  private:
   struct DetourOption {
@@ -44,6 +49,12 @@ class DetourPlanner {
     Duration delay{};
     /// 0 for an option that is used only if no other fits the time left.
     double weight = 0;
+  };
+
+  struct StoragePath {
+    RouteTree tree;
+    /// Without a backlog. An alternate's includes the gain that it must achieve.
+    Duration transfer_time{};
   };
 
   using LinkList = absl::InlinedVector<DirectedLink, 4>;
@@ -76,7 +87,7 @@ class DetourPlanner {
                                const Exclusion& exclusion, const SiteSet& destinations,
                                double weight) const;
   [[nodiscard]] bool can_carry_demand(RouteSpan tree, const Exclusion& exclusion) const;
-  [[nodiscard]] RouteTree compute_storage_alternate(RouteSpan best_path, SiteId destination) const;
+  const std::vector<StoragePath>& get_storage_alternates(SiteId destination);
   RouteTree compute_second_path(const SitePath& first_path);
 
   const NetworkGraph& graph_;
@@ -84,8 +95,7 @@ class DetourPlanner {
   std::map<LinkList, Exclusion> exclusions_;
   size_t cache_entry_count_ = 0;
   absl::flat_hash_map<std::pair<SiteId, size_t>, RouteTree> message_paths_;
-  /// Empty where the best path applies.
-  absl::flat_hash_map<SiteId, RouteTree> storage_paths_;
+  absl::flat_hash_map<SiteId, std::vector<StoragePath>> storage_paths_;
 };
 
 }  // namespace zephyr

@@ -85,10 +85,26 @@ size_t count_delivered_storage_messages(double direct_link_mbps) {
   return overlay.get_messages(make_node(2)).size();
 }
 
-TEST(MessageTest, KnownIssueStorageLeavesTheBestPathIfItsDemandExceedsTheCapacity) {
-  ASSERT_EQ(count_delivered_storage_messages(4), 200);
-  const size_t message_count = count_delivered_storage_messages(120);
-  expect_known_issue([&] { EXPECT_EQ(message_count, 200); });
+TEST(MessageTest, StorageLeavesTheBestPathIfItsDemandExceedsTheCapacity) {
+  EXPECT_EQ(count_delivered_storage_messages(4), 200);
+  EXPECT_EQ(count_delivered_storage_messages(120), 200);
+}
+
+TEST(MessageTest, KnownIssueStorageLeavesALinkThatSeveralSendersExceedTogether) {
+  TestOverlay overlay({1, 1, 1, 1}, {{0, 1, {.delay_ms = 20, .capacity_mbps = 1000}},
+                                     {1, 2, {.delay_ms = 20, .capacity_mbps = 1000}},
+                                     {0, 2, {.delay_ms = 10, .capacity_mbps = 120}},
+                                     {3, 0, {.delay_ms = 5, .capacity_mbps = 1000}}});
+  // 91 Mbit/s from each sender.
+  for (int index = 0; index < 100; ++index) {
+    for (const NodeId source : {make_node(0), make_node(3)}) {
+      send_test_message(overlay, source, make_node(2), 250'000,
+                        {.traffic_class = TrafficClass::storage});
+    }
+    overlay.run_for(22ms);
+  }
+  overlay.run_for(500ms);
+  expect_known_issue([&] { EXPECT_EQ(overlay.get_messages(make_node(2)).size(), 200); });
 }
 
 TEST(MessageTest, CountsAMessageWithoutARoute) {
