@@ -12,8 +12,11 @@ recovery, and once when no holder has registered the entry in time. A lookup wit
 
 **Cost.** One lookup for each stream whose holders have all failed.
 
-**Limit.** A stale member that returns during a restart of its whole cell passes its entries on, and so does a backup of the whole cell
-(`KnownIssueStatesNoLossAfterEveryMemberIsRestoredFromABackup`). The stores have dropped their tombstones by then, so nothing tells an expiry from the loss
+**A whole cell.** A backup of every member passed its entries on, as did a stale member during a restart of its cell, and the stores had dropped their tombstones. They now keep
+the ids of deleted extents for another `retention_age`, at most 72 h, under `storage/1/released_tombstone/`. A rebuild reads them with the catalogs, and expires an entry
+that every holder has deleted. Listings do not use them, because one holder's early deletion would hide the loss of the other's copy.
+
+**Limit.** Bounded state cannot cover a backup of any age (`KnownIssueStatesNoLossAfterRestoringABackupOlderThanTheRetention`). Nothing then tells an expiry from the loss
 of both copies, and stating a loss is the safer error.
 
 **Tests.** `StaleMemberTest`.

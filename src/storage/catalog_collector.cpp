@@ -121,18 +121,30 @@ pb::Response read_catalog_page(const StorageContext& context, const SegmentStore
   pb::Response response;
   response.set_status(pb::STATUS_OK);
   const auto& extents = store.get_extents();
+  const auto& deletions = store.get_tombstones().get_released_ids();
   auto extent = extents.lower_bound({from_proto(request.first())});
-  for (size_t count = 0; count < page_extent_count && extent != extents.end(); ++count, ++extent) {
+  auto deletion = deletions.lower_bound({from_proto(request.first())});
+  const ExtentRecord record{.holders = {context.view.get_local_node()}};
+  for (size_t count = 0; extent != extents.end() || deletion != deletions.end(); ++count) {
+    const bool is_deletion_next =
+        extent == extents.end() || (deletion != deletions.end() && deletion->first < extent->first);
+    const ExtentId id = is_deletion_next ? deletion->first : extent->first;
+    if (count == page_extent_count) {
+      to_proto(id.first_segment, response.mutable_next());
+      return response;
+    }
+    deletion = deletions.upper_bound(id);
+    if (is_deletion_next) {
+      to_proto(id, record, response.add_deleted_extents());
+      continue;
+    }
     if (context.cells.has_other_regions(request.region_digest()) ||
         context.cells.get_home_cell(extent->second.name).region == request.region()) {
-      to_proto(extent->first, {.holders = {context.view.get_local_node()}}, response.add_extents());
+      to_proto(id, record, response.add_extents());
     }
+    ++extent;
   }
-  if (extent != extents.end()) {
-    to_proto(extent->first.first_segment, response.mutable_next());
-  } else {
-    reports.add_absent_stores(response);
-  }
+  reports.add_absent_stores(response);
   return response;
 }
 

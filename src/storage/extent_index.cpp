@@ -108,6 +108,7 @@ void ExtentIndex::handle_register(const Caller& caller, const pb::RegisterExtent
   const bool was_synced = entry.synced_revision == entry.revision;
   const Change change = merge_extent(entry, request.extent(), now);
   entry.is_confirmed = false;
+  deleting_holders_.erase(id);
   pb::Response response;
   response.set_status(is_recovered_ ? pb::STATUS_OK : pb::STATUS_UNAVAILABLE);
   to_proto(id, entry.record, response.add_extents());
@@ -183,6 +184,21 @@ void ExtentIndex::merge_page(const pb::Response& page, TimePoint now) {
     if (Entry& entry = entries_[id]; merge_extent(entry, extent, now) != Change::none) {
       writes.push_back(encode_holders(id, entry));
       writes.push_back(encode_marks(id, entry));
+    }
+  }
+  for (const pb::Extent& extent : page.deleted_extents()) {
+    const auto entry = entries_.find(get_extent_id(from_proto(extent.id())));
+    if (entry == entries_.end() || !entry->second.record.is_retained()) {
+      continue;
+    }
+    ExtentRecord& record = entry->second.record;
+    HolderSet& holders = deleting_holders_[entry->first];
+    holders.insert_all(from_proto(extent).holders);
+    if (std::ranges::includes(holders, record.holders)) {
+      deleting_holders_.erase(entry->first);
+      record.merge_record({.is_expired = true, .expiry_count = record.expiry_count + 1});
+      ++entry->second.revision;
+      writes.push_back(encode_marks(entry->first, entry->second));
     }
   }
   if (!writes.empty()) {
@@ -323,6 +339,7 @@ void ExtentIndex::check_overdue_entries(StreamId stream, TimePoint now) {
 void ExtentIndex::erase_entries(const std::vector<ExtentId>& ids) {
   std::vector<KeyValueWrite> writes;
   for (const ExtentId& id : ids) {
+    deleting_holders_.erase(id);
     const uint64_t serial_number = entries_.extract(id).mapped().serial_number;
     writes.push_back({format_extent_key(holders_key_prefix_, id), std::nullopt});
     writes.push_back({format_key(marks_key_prefix_, serial_number), std::nullopt});

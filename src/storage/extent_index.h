@@ -81,6 +81,8 @@ class ExtentIndex : public std::enable_shared_from_this<ExtentIndex> {
   std::string marks_key_prefix_;
   uint64_t last_serial_number_ = 0;
   absl::btree_map<ExtentId, Entry> entries_;
+  /// For retained entries, the holders whose catalogs have the extent as deleted.
+  absl::btree_map<ExtentId, HolderSet> deleting_holders_;
   /// The streams for which `check_overdue_entries` is in progress.
   std::set<StreamId> checked_streams_;
   bool is_recovered_ = false;

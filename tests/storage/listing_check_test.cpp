@@ -707,6 +707,17 @@ class StaleMemberTest : public testing::Test {
     cluster.run_for(5s);
   }
 
+  void restore_members(const MemoryKeyValueStore::Entries& backup) {
+    for (const size_t site : member_sites) {
+      cluster.kill_node(site);
+      cluster.get_node(site).metadata.restore_snapshot(backup);
+    }
+    for (const size_t site : member_sites) {
+      cluster.start_node(site);
+    }
+    cluster.run_for(10s);
+  }
+
   void expect_no_loss_for(Duration duration) {
     for (const TimePoint end_time = cluster.now + duration; cluster.now < end_time;) {
       ASSERT_THAT(cluster.request_listing(6, {.name = name}).missing_segments, IsEmpty());
@@ -741,17 +752,32 @@ TEST_F(StaleMemberTest, StatesNoLossAfterDowntime) {
   EXPECT_EQ(cluster.get_metric(6, "storage_index_entries"), 0);
 }
 
-TEST_F(StaleMemberTest, KnownIssueStatesNoLossAfterEveryMemberIsRestoredFromABackup) {
+TEST_F(StaleMemberTest, StatesNoLossAfterEveryMemberIsRestoredFromABackup) {
   const MemoryKeyValueStore::Entries backup = cluster.get_node(6).metadata.get_snapshot();
   cluster.run_for(30s);
-  for (const size_t site : member_sites) {
-    cluster.kill_node(site);
-    cluster.get_node(site).metadata.restore_snapshot(backup);
-  }
-  for (const size_t site : member_sites) {
-    cluster.start_node(site);
-  }
-  cluster.run_for(10s);
+  cluster.kill_node(0);
+  cluster.start_node(0);
+  restore_members(backup);
+  expect_no_loss_for(1s);
+}
+
+TEST_F(StaleMemberTest, RestoredMembersExpectSegmentUntilEveryHolderHasDeletedIt) {
+  const MemoryKeyValueStore::Entries backup = cluster.get_node(6).metadata.get_snapshot();
+  cluster.run_for(30s);
+  cluster.kill_node(0);
+  restore_members(backup);
+  EXPECT_FALSE(cluster.list_segments(1, name));
+  cluster.start_node(0);
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.list_segments(1, name));
+}
+
+TEST_F(StaleMemberTest, KnownIssueStatesNoLossAfterRestoringABackupOlderThanTheRetention) {
+  const MemoryKeyValueStore::Entries backup = cluster.get_node(6).metadata.get_snapshot();
+  cluster.run_for(30s);
+  cluster.upload_segment(0, name, 128, 100);
+  cluster.run_for(30s);
+  restore_members(backup);
   const SegmentsListed event = cluster.request_listing(1, {.name = name});
   expect_known_issue([&] { EXPECT_THAT(event.missing_segments, IsEmpty()); });
 }
