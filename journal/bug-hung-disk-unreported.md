@@ -10,7 +10,8 @@
 
 **Cost.** A disk that takes over 5 s for one group commit of at most 64 MiB refuses further writes until that commit ends.
 
-**Its copies still counted,** because the store answered inventories from memory. Once a write, a read or a check has been hung for `replacement_delay`, the store
+**Its copies still counted,** because the store answered inventories from memory. A hung write, read or check now starts a read of one segment, since a frozen file system still serves its copies.
+If that read has not returned after `replacement_delay`, the store
 reports empty inventories, tells the other holders, and fails its pending reads, which would otherwise occupy every verification. The catalog stays, so the copies
 count again when the disk answers. Making them suspect would have stated them as lost, and reread the whole disk. A disk that recovers later leaves third copies.
 

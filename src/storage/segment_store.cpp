@@ -384,8 +384,25 @@ DiskRange SegmentStore::remove_segment(const SegmentId& id) {
   return range;
 }
 
+void SegmentStore::probe_disk() {
+  for (const auto& [id, extent] : extents_) {
+    if (!extent.segments.empty()) {
+      is_probe_pending_ = true;
+      disk_.read_segment(extent.segments.begin()->second.range,
+                         [this](const Result<SharedBytes>&, TimePoint) {
+                           is_probe_pending_ = false;
+                           hang_start_time_.reset();
+                         });
+      return;
+    }
+  }
+}
+
 void SegmentStore::update_readability(TimePoint now) {
   hang_start_time_ = disk_.is_hung() ? std::optional(hang_start_time_.value_or(now)) : std::nullopt;
+  if (hang_start_time_ && !is_probe_pending_) {
+    probe_disk();
+  }
   const bool was_readable =
       std::exchange(is_readable_, !hang_start_time_ ||
                                       now - *hang_start_time_ < context_.config.replacement_delay);

@@ -73,7 +73,7 @@ class SegmentStore {
 
   [[nodiscard]] bool is_disk_new() const { return disk_.is_new(); }
   [[nodiscard]] DiskLocation get_end_location() const { return disk_.get_end_location(); }
-  /// False while the disk has been hung for `replacement_delay`. Its copies then stay in the
+  /// False while reads have been hung for `replacement_delay`. Its copies then stay in the
   /// catalog, but do not count as copies.
   [[nodiscard]] bool is_readable() const { return is_readable_; }
   [[nodiscard]] bool is_writable() const { return disk_.is_writable() && is_readable_; }
@@ -109,6 +109,8 @@ class SegmentStore {
   void review_suspect(DiskLocation first, TimePoint now);
   void finish_write(const SegmentRecord& record, const Result<DiskLocation>& location,
                     TimePoint now);
+  /// Restarts the wait of `is_readable` if a read returns, as on a frozen file system.
+  void probe_disk();
   /// Fails the pending loads and reports each extent when the store becomes unreadable.
   void update_readability(TimePoint now);
   void apply_retention(TimePoint now);
@@ -137,6 +139,7 @@ class SegmentStore {
   uint64_t load_count_ = 0;
   std::optional<TimePoint> hang_start_time_;
   bool is_readable_ = true;
+  bool is_probe_pending_ = false;
   uint64_t pending_write_bytes_ = 0;
   uint64_t stored_bytes_ = 0;
   uint64_t stored_segment_count_ = 0;

@@ -142,6 +142,16 @@ TEST_F(RepairTest, CountsCopiesOfHungDiskAgainWhenItAnswers) {
   EXPECT_TRUE(cluster->check_replay(1, name));
 }
 
+TEST_F(RepairTest, ServesCopiesOfDiskWhoseWritesHangAndWhoseReadsReturn) {
+  start_cluster();
+  const size_t site = record_segments(0, 1);
+  cluster->get_node(site).disk.set_hung(true);
+  cluster->run_for(40s);
+  EXPECT_EQ(count_copies(), 2);
+  cluster->kill_node(0);
+  EXPECT_TRUE(cluster->check_replay(1, name));
+}
+
 TEST_F(RepairTest, HungReadsOfOneRepairBlockNoOtherReplacement) {
   start_cluster();
   const size_t site = record_segments(0, 1);
