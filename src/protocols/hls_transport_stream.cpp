@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "protocols/libav_codec.h"
+#include "protocols/nal_units.h"
 #include "protocols/opus_format.h"
 #include "protocols/parameter_sets.h"
 
@@ -23,6 +24,7 @@ constexpr int nominal_channel_count = 2;
 constexpr int nominal_samples_per_frame = 1024;
 /// Fixed, so that a track keeps its packet identifier when another one appears.
 constexpr int first_packet_identifier = 0x100;
+constexpr uint8_t h264_idr_slice = 5;
 
 Result<void> check_libav_code(int code) {
   if (code >= 0) {
@@ -33,11 +35,37 @@ Result<void> check_libav_code(int code) {
   return make_error("cannot write the segment as MPEG-TS: {}", text.data());
 }
 
+/// Returns the payload of `frame` in the form that libavformat needs for MPEG-TS.
+SharedBytes convert_payload(MediaFrame frame,
+                            const std::shared_ptr<const CodecConfiguration>& configuration) {
+  const ByteSpan payload = frame.payload.get_span();
+  if (frame.track == Track::audio && payload.size() == 1) {
+    // The muxer refuses such packets. No AAC frame of that size has samples.
+    return SharedBytes(configuration->audio_codec == Codec::opus
+                           ? to_bytes(encode_opus_frame_count(payload[0]))
+                           : Bytes());
+  }
+  const auto is_idr_slice = [](ByteSpan unit) {
+    return get_nal_unit_type(Codec::h264, unit[0]) == h264_idr_slice;
+  };
+  if (frame.track != Track::video || !frame.is_keyframe ||
+      configuration->video_codec != Codec::h264 ||
+      std::ranges::any_of(list_h264_units(configuration->video_record, frame), is_idr_slice)) {
+    return frame.payload;
+  }
+  // The muxer inserts parameter sets before IDR pictures, but not before recovery points.
+  frame.configuration = configuration;
+  Bytes output = encode_missing_parameter_sets(frame);
+  ByteWriter(output).write_bytes(payload);
+  return SharedBytes(std::move(output));
+}
+
 /// Muxes frames of one codec configuration.
 class TransportStreamMuxer {
  public:
   TransportStreamMuxer(const CodecConfiguration& configuration, Bytes& output)
-      : context_(check_allocation(avformat_alloc_context())),
+      : configuration_(std::make_shared<const CodecConfiguration>(configuration)),
+        context_(check_allocation(avformat_alloc_context())),
         packet_(check_allocation(av_packet_alloc())) {
     context_->oformat = av_guess_format("mpegts", nullptr, nullptr);
     context_->avoid_negative_ts = AVFMT_AVOID_NEG_TS_DISABLED;
@@ -115,13 +143,14 @@ class TransportStreamMuxer {
 
   int write_frame(const MediaFrame& frame) {
     TrackState& track = tracks_[std::to_underlying(frame.track)];
-    if (track.stream == nullptr || frame.payload.empty()) {
+    const SharedBytes payload = convert_payload(frame, configuration_);
+    if (track.stream == nullptr || payload.empty()) {
       return 0;
     }
-    if (const int code = av_new_packet(packet_, static_cast<int>(frame.payload.size())); code < 0) {
+    if (const int code = av_new_packet(packet_, static_cast<int>(payload.size())); code < 0) {
       return code;
     }
-    std::copy_n(frame.payload.data(), frame.payload.size(), packet_->data);
+    std::copy_n(payload.data(), payload.size(), packet_->data);
     const auto to_ticks = [&](Duration time) {
       return av_rescale_q(time.count(), {1, Duration::period::den}, track.stream->time_base);
     };
@@ -136,6 +165,7 @@ class TransportStreamMuxer {
     return code;
   }
 
+  std::shared_ptr<const CodecConfiguration> configuration_;
   AVFormatContext* context_;
   AVPacket* packet_;
   std::array<TrackState, 2> tracks_;

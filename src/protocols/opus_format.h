@@ -34,4 +34,11 @@ inline Duration get_opus_packet_duration(ByteSpan packet) {
   return frame_duration * (count_code == 0 ? 1 : 2);
 }
 
+/// Returns the code 3 equivalent (RFC 6716, section 3.2.5) of a packet that has only its
+/// `table_of_contents`, as in discontinuous transmission.
+constexpr std::array<uint8_t, 2> encode_opus_frame_count(uint8_t table_of_contents) {
+  return {static_cast<uint8_t>(table_of_contents | 3),
+          static_cast<uint8_t>((table_of_contents & 3) == 0 ? 1 : 2)};
+}
+
 }  // namespace zephyr

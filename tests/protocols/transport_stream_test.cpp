@@ -168,6 +168,34 @@ TEST(TransportStreamTest, SplitsAudioPacketsIntoTimedUnits) {
   }
 }
 
+TEST(TransportStreamTest, CarriesOpusPacketsWithoutFrameData) {
+  const auto configuration = std::make_shared<const CodecConfiguration>(CodecConfiguration{
+      .audio_codec = Codec::opus, .audio_record = to_bytes(create_opus_record(2))});
+  // One and two empty frames of 20 ms.
+  for (const Bytes& packet : {Bytes{0xfc}, Bytes{0xfd}}) {
+    std::vector<MediaFrame> source(3);
+    for (int index = 0; index < std::ssize(source); ++index) {
+      source[index] = {.track = Track::audio,
+                       .decode_time = index * get_opus_packet_duration(packet),
+                       .configuration = configuration,
+                       .payload = SharedBytes(packet)};
+    }
+    const std::vector<MediaFrame> frames = demux_frames(mux_transport_stream(source).value());
+    ASSERT_EQ(frames.size(), source.size());
+    EXPECT_EQ(get_opus_packet_duration(frames.back().payload.get_span()),
+              get_opus_packet_duration(packet));
+  }
+}
+
+TEST(TransportStreamTest, WritesParameterSetsBeforeRecoveryPoint) {
+  MediaFrame frame = make_h264_frame(false, 10, 0);
+  frame.is_keyframe = true;
+  frame.configuration = make_h264_frame(true, 10, 0).configuration;
+  const Bytes stream = mux_transport_stream({&frame, 1}).value();
+  EXPECT_THAT(std::string(to_string_view(stream)),
+              testing::AllOf(HasSubstr("\x01\x67\x42\xe0\x1f"), HasSubstr("\x01\x68\xce")));
+}
+
 TEST(AudioUnitsTest, LeavesIncompleteUnitAndConsumesInvalidHeader) {
   const Bytes bytes = {0x7f, 0xe0, 2, 0xfc, 1, 0x7f, 0xe0, 3, 0xfc};
   ByteSpan stream = bytes;
