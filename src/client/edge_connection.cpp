@@ -143,6 +143,7 @@ bool EdgeConnection::check_silence(Duration ping_delay, TimePoint now) {
   std::optional<TimePoint>& confirmation_time = suspicion_->access_confirmation_time;
   if (!confirmation_time && access_monitor_.has_round_trip_after(*unanswered_ping_time_)) {
     confirmation_time = now;
+    stream_->probe_path();
   }
   if (confirmation_time && has_timed_out && now - *confirmation_time >= round_trip + reply_margin &&
       !stream_->is_repairing_loss(config_.silence_timeout + round_trip)) {

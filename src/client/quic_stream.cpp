@@ -174,7 +174,8 @@ struct QuicStreamState : std::enable_shared_from_this<QuicStreamState> {
     if (!media || failure) {
       return;
     }
-    has_activity = true;
+    // An edge that receives nothing keeps sending keepalives, but no feedback.
+    has_activity |= alarm_time == never || is_tunneled() || last_mile::is_feedback_packet(packet);
     receive_time = arrival_time;
     const Result<void> result = media->handle_packet(
         packet, arrival_time, [&](ByteSpan message) { deliver_message(message, arrival_time); });
@@ -358,6 +359,11 @@ class SessionStream final : public QuicStream {
     const uint64_t unsent_bytes = queue.get_unsent_bytes(last_mile::Lane::live) +
                                   queue.get_unsent_bytes(last_mile::Lane::bulk);
     return state_->queued_bytes - std::min(unsent_bytes, state_->queued_bytes);
+  }
+
+  void probe_path() override {
+    state_->probe_time = {};
+    state_->schedule_iteration();
   }
 
   [[nodiscard]] bool has_pending_input() override {

@@ -39,7 +39,8 @@ class ByteStreamListener {
   virtual void handle_connect(TimePoint now) = 0;
   virtual void handle_bytes(ByteSpan bytes, TimePoint now) = 0;
   virtual void handle_disconnect(const Error& error, TimePoint now) = 0;
-  /// A packet arrived from the edge, whether or not it completed a message.
+  /// A packet arrived from an edge that receives this client, whether or not it completed a
+  /// message.
   virtual void handle_activity(TimePoint /*now*/) {}
   /// A frame from `ByteStream::send_frame` was replaced by `ClientMessage.dropped_frame`. The edge
   /// may have received it nevertheless.
@@ -78,6 +79,8 @@ class ByteStream {
 
   /// The peer's reply is overdue, so later streams should prefer another path to the same address.
   virtual void report_silence() {}
+  /// The access link works again or still, so a silent path should be probed without backoff.
+  virtual void probe_path() {}
 
   /// True if a lost packet blocks the stream, and the peer's host was heard within `max_silence`.
   [[nodiscard]] virtual bool is_repairing_loss(Duration /*max_silence*/) { return false; }

@@ -85,6 +85,12 @@ class RacingTransport::Stream final : public ByteStream {
     }
   }
 
+  void probe_path() override {
+    if (winner_) {
+      winner_->probe_path();
+    }
+  }
+
   [[nodiscard]] bool is_repairing_loss(Duration max_silence) override {
     return winner_ && winner_->is_repairing_loss(max_silence);
   }

@@ -13,7 +13,7 @@ Feedback& get_feedback_buffer() {
 
 Result<void> MediaSession::handle_packet(ByteSpan packet, TimePoint arrival_time,
                                          MessageSink deliver_message) {
-  if (!packet.empty() && packet.front() == std::to_underlying(PacketType::feedback)) {
+  if (is_feedback_packet(packet)) {
     Feedback& feedback = get_feedback_buffer();
     if (!parse_feedback(packet, feedback) || !sender_.handle_feedback(feedback, arrival_time)) {
       return make_error("feedback of {} bytes is truncated or names unsent packets", packet.size());

@@ -33,6 +33,10 @@ enum class PacketType : uint8_t {
   alarm = 6
 };
 
+inline bool is_feedback_packet(ByteSpan packet) {
+  return !packet.empty() && packet.front() == std::to_underlying(PacketType::feedback);
+}
+
 /// These two never reach a `MediaSession`. An edge echoes a client's probe. It sends an alarm to a
 /// native client whose packets have stopped arriving.
 inline constexpr std::array<uint8_t, 1> probe_packet{std::to_underlying(PacketType::probe)};

@@ -3,6 +3,7 @@
 import re
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -127,6 +128,25 @@ def test_publisher_keeps_its_session_when_udp_is_blocked(
     log = publisher.communicate(timeout=60)[1]
     assert publisher.returncode == 0, log
     assert "edge 127.0.0.1:7401:" not in log, log
+
+
+def test_viewer_leaves_an_edge_that_no_longer_receives_its_packets(
+    zephyr_binary, dedicated_cores, network, host, start_lone_relay, noise_clip, wait_for_delivery
+):
+    start_lone_relay(host)
+    publish_clip(host, noise_clip)
+    phone = network.add_host()
+    for _ in range(2):
+        network.connect_hosts(host, phone, round_trip_ms=50, downlink_mbps=2)
+    command = [zephyr_binary, "watch", STREAM, "--transport=quic", "--duration-s=20"]
+    command += ["--edge=10.0.1.1:7401", "--edge=10.0.2.1:7401"]
+    viewer = phone.start_process(command, stderr=subprocess.PIPE, text=True)
+    wait_for_delivery()
+    host.filter_packets("input", "ip daddr 10.0.1.1 drop")
+    start_time = time.monotonic()
+    assert any("edge 10.0.1.1:7401: silent" in line for line in viewer.stderr)
+    # The stall starts only when the edge has sent its congestion window.
+    assert time.monotonic() - start_time < 1.5
 
 
 @pytest.mark.parametrize("has_impostor", [False, True])
