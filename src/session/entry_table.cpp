@@ -72,6 +72,12 @@ void EntryTable::mark_changed(const RegistrarEntry& entry) {
   changed_.insert(entry.name.get_id());
 }
 
+void EntryTable::clear_confirmations() {
+  for (auto& [stream, entry] : entries_) {
+    entry.is_confirmed = false;
+  }
+}
+
 void EntryTable::delete_entry(StreamId stream) {
   entries_.erase(stream);
   changed_.insert(stream);

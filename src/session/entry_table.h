@@ -20,7 +20,7 @@ struct RegistrarEntry {
   uint64_t last_start_nonce = 0;
   /// Not stored.
   TimePoint last_request_time = TimePoint::min();
-  /// In this boot, a recovered member has sent the epoch of `record`. Not stored.
+  /// The last recovery has shown that no later entry of the name was deleted. Not stored.
   bool is_confirmed = false;
 
   [[nodiscard]] uint64_t get_generation() const {
@@ -55,6 +55,9 @@ class EntryTable {
 
   /// Takes effect on disk with the next commit.
   void delete_entry(StreamId stream);
+
+  /// Resets `is_confirmed` of every entry.
+  void clear_confirmations();
 
   /// Schedules the entry for the next commit.
   void mark_changed(const RegistrarEntry& entry);

@@ -60,6 +60,18 @@ bool Recovery::has_inherited_floor() const {
                                 get_recovery_quorum_size(cell_));
 }
 
+std::optional<StreamRecord> Recovery::add_epoch_holder(NodeId source, StreamId stream,
+                                                       const StreamRecord& record,
+                                                       bool has_local_epoch) {
+  PendingEpoch& pending = pending_epochs_[stream];
+  pending.record = std::max(pending.record, record);
+  pending.holders.set(std::ranges::find(peers_, source, &Peer::node) - peers_.begin());
+  if (pending.holders.count() + (has_local_epoch ? 1 : 0) < get_quorum_size(cell_)) {
+    return std::nullopt;
+  }
+  return pending_epochs_.extract(stream).mapped().record;
+}
+
 void Recovery::advance_time(TimePoint now) {
   has_started_ = now >= start_time_;
   for (Peer& peer : peers_) {

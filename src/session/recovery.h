@@ -1,5 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <bitset>
+
 #include "session/session_context.h"
 
 namespace zephyr {
@@ -21,6 +25,11 @@ class Recovery {
   /// A quorum of other members has kept the cell's entries and its generation floor.
   [[nodiscard]] bool has_inherited_floor() const;
 
+  /// Counts `source` as a holder of an epoch of `stream`. Returns the highest of the holders'
+  /// records once they are a quorum, which includes this member if `has_local_epoch`.
+  std::optional<StreamRecord> add_epoch_holder(NodeId source, StreamId stream,
+                                               const StreamRecord& record, bool has_local_epoch);
+
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;
 
@@ -37,12 +46,19 @@ class Recovery {
     bool has_sent_recovered_state = false;
   };
 
+  struct PendingEpoch {
+    StreamRecord record;
+    /// By index in `peers_`.
+    std::bitset<max_cell_size> holders;
+  };
+
   SessionContext& context_;
   CellSpec cell_;
   TimePoint start_time_;
   bool has_started_ = false;
   uint64_t nonce_;
   std::vector<Peer> peers_;
+  absl::flat_hash_map<StreamId, PendingEpoch> pending_epochs_;
 };
 
 }  // namespace zephyr

@@ -40,6 +40,7 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
   }
   if (is_member_ && !keeps_voting) {
     recovery_.emplace(context_, cell_, silence_end_);
+    table_.clear_confirmations();
   } else {
     recovery_.reset();
   }
@@ -76,10 +77,7 @@ void Registrar::handle_message(NodeId source, const session_proto::Message& mess
   } else if (message.has_state_reply() && recovery_ &&
              recovery_->accept_reply(source, message.state_reply(), now)) {
     for (const session_proto::Entry& entry : message.state_reply().entries()) {
-      if (RegistrarEntry* merged = merge_entry(entry, now)) {
-        merged->is_confirmed |= message.state_reply().is_recovered() &&
-                                merged->record.epoch == from_proto(entry.record()).epoch;
-      }
+      merge_recovery_entry(source, message.state_reply().is_recovered(), entry, now);
     }
   } else if (message.has_deletion_request() && is_voting()) {
     confirm_deletion(source, message.deletion_request(), now);
@@ -293,6 +291,36 @@ RegistrarEntry* Registrar::merge_undeleted_entry(session_proto::Entry input, Tim
   return merge_entry(input, now);
 }
 
+void Registrar::merge_recovery_entry(NodeId source, bool is_source_recovered,
+                                     session_proto::Entry input, TimePoint now) {
+  const StreamRecord record = from_proto(input.record());
+  const bool has_epoch = record.state != StreamState::unknown;
+  std::optional<StreamRecord> quorum_record;
+  if (has_epoch && !is_source_recovered) {
+    if (const Result<StreamName> name = StreamName::parse(input.stream_name())) {
+      const bool has_local_epoch = find_record(name->get_id()).has_value();
+      if (!has_local_epoch || !table_.find_entry(name->get_id())->is_confirmed) {
+        quorum_record =
+            recovery_.value().add_epoch_holder(source, name->get_id(), record, has_local_epoch);
+      }
+      // Storing it would make this member count as another holder.
+      if (!has_local_epoch && record.epoch.generation <= context_.deleted_generation) {
+        input.clear_record();
+      }
+    }
+  }
+  if (RegistrarEntry* entry = merge_entry(input, now)) {
+    if (quorum_record) {
+      merge_record(*entry, *quorum_record, now);
+    }
+    // A refused claim leaves an entry with neither an epoch nor a reservation.
+    const bool confirms_reservation =
+        input.reserved_generation() > 0 && entry->record.state == StreamState::unknown;
+    entry->is_confirmed |=
+        quorum_record.has_value() || (is_source_recovered && (has_epoch || confirms_reservation));
+  }
+}
+
 void Registrar::remove_edge(const EdgeId& edge, TimePoint now) {
   absl::erase_if(reservations_, [&](const auto& item) { return item.second.edge == edge; });
   for (auto holder = holders_.begin(); holder != holders_.end();) {
@@ -329,7 +357,7 @@ void Registrar::send_state(NodeId destination, const session_proto::StateRequest
 
 void Registrar::finish_recovery(TimePoint now) {
   has_inherited_floor_ = recovery_ && recovery_->has_inherited_floor();
-  if (recovery_ && recovery_->has_recovered_quorum()) {
+  if (cell_.members.size() > 1) {
     delete_unconfirmed_epochs();
   }
   recovery_.reset();
@@ -376,7 +404,7 @@ void Registrar::confirm_deletion(NodeId source, const session_proto::DeletionReq
   }
 }
 
-// The members that have answered intersect every quorum, so they lack no accepted epoch.
+// Forgetting an epoch is safe: `may_be_deleted` then refuses every ticket up to its generation.
 void Registrar::delete_unconfirmed_epochs() {
   std::vector<StreamId> streams;
   for (const auto& [stream, entry] : table_.get_entries()) {

@@ -79,6 +79,10 @@ class Registrar {
   RegistrarEntry* merge_entry(const session_proto::Entry& input, TimePoint now);
   /// The same, without those parts of `input` that may be older than a deleted entry of its name.
   RegistrarEntry* merge_undeleted_entry(session_proto::Entry input, TimePoint now);
+  /// The same for an entry of a state reply. An epoch that may be older than a deleted entry needs
+  /// a recovered member or a quorum with an epoch of its name, since only a minority is restored.
+  void merge_recovery_entry(NodeId source, bool is_source_recovered, session_proto::Entry input,
+                            TimePoint now);
   void remove_edge(const EdgeId& edge, TimePoint now);
 
   void send_state(NodeId destination, const session_proto::StateRequest& request, TimePoint now);

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "known_issue.h"
 #include "session/session_fixture.h"
 
 namespace zephyr {
@@ -34,6 +33,12 @@ class EntryDeletionTest : public SessionFixture {
     const PublisherId publisher = start_claim(second_edge, attempt);
     EXPECT_FALSE(cluster_.run_until_accepted(publisher));
     EXPECT_EQ(find_close_reason(publisher), CloseReason::rejected);
+  }
+
+  void restart_registrars() {
+    for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
+      cluster_.restart_node(registrar);
+    }
   }
 
   size_t name_count_ = 0;
@@ -94,7 +99,7 @@ TEST_F(EntryDeletionTest, RestoredMemberForgetsADeletedName) {
   expect_rejection(1);
 }
 
-TEST_F(EntryDeletionTest, KnownIssueRestoredMemberForgetsADeletedNameWhenItsCellRestarts) {
+TEST_F(EntryDeletionTest, RestoredMemberForgetsADeletedNameWhenItsCellRestarts) {
   establish_session(first_edge, 0);
   const MemoryKeyValueStore::Entries backup = cluster_.get_disk(registrar_c).get_snapshot();
   run_broadcast(stream);
@@ -103,13 +108,61 @@ TEST_F(EntryDeletionTest, KnownIssueRestoredMemberForgetsADeletedNameWhenItsCell
   cluster_.stop_node(first_edge);
   cluster_.stop_node(registrar_c);
   cluster_.get_disk(registrar_c).restore_snapshot(backup);
-  for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
-    cluster_.restart_node(registrar);
-  }
+  restart_registrars();
   ASSERT_TRUE(cluster_.run_until_ready());
-  // With the older epoch, the cell would vote for its superseded ticket.
-  expect_known_issue(
-      [&] { EXPECT_EQ(cluster_.get_state(registrar_a, stream), StreamState::unknown); });
+  for (const size_t registrar : {registrar_a, registrar_b, registrar_c}) {
+    EXPECT_EQ(cluster_.get_state(registrar, stream), StreamState::unknown);
+  }
+  expect_rejection(1);
+}
+
+TEST_F(EntryDeletionTest, InterruptedRecoveryStoresNoRestoredEpoch) {
+  establish_session(first_edge, 0);
+  const MemoryKeyValueStore::Entries backup = cluster_.get_disk(registrar_c).get_snapshot();
+  run_broadcast(stream);
+  fill_tables();
+  cluster_.obtain_ticket(second_edge, stream);
+  cluster_.stop_node(registrar_c);
+  cluster_.get_disk(registrar_c).restore_snapshot(backup);
+  cluster_.set_delay_function([](size_t source, size_t, const session_proto::Message& message) {
+    return source == registrar_b && message.has_state_reply() ? std::nullopt
+                                                              : std::optional<Duration>(10ms);
+  });
+  restart_registrars();
+  cluster_.run_for(5s);
+  ASSERT_FALSE(cluster_.get_sessions(registrar_a).is_recovered());
+  cluster_.set_delay_function({});
+  restart_registrars();
+  ASSERT_TRUE(cluster_.run_until_ready());
+  expect_rejection(1);
+}
+
+TEST_F(EntryDeletionTest, RefusedClaimConfirmsNoRestoredReservation) {
+  cluster_.run_for(100ms);
+  const MemoryKeyValueStore::Entries backup = cluster_.get_disk(registrar_c).get_snapshot();
+  run_broadcast(stream);
+  fill_tables();
+  ASSERT_EQ(cluster_.get_state(registrar_a, stream), StreamState::unknown);
+  expect_rejection(1);
+  cluster_.stop_node(registrar_c);
+  cluster_.get_disk(registrar_c).restore_snapshot(backup);
+  cluster_.restart_node(registrar_b);
+  cluster_.restart_node(registrar_c);
+  ASSERT_TRUE(cluster_.run_until_ready());
+  expect_rejection(2);
+}
+
+TEST_F(EntryDeletionTest, RunningBroadcastResumesAfterCellRestartWithOneEmptyDisk) {
+  establish_session(first_edge, 0);
+  fill_tables();
+  ASSERT_GT(cluster_.get_metric(registrar_a, "session_deleted_entries_total"), 0);
+  cluster_.stop_node(first_edge);
+  cluster_.stop_node(registrar_c);
+  cluster_.get_disk(registrar_c).restore_snapshot({});
+  restart_registrars();
+  ASSERT_TRUE(cluster_.run_until_ready());
+  cluster_.stop_node(registrar_a);
+  establish_session(second_edge, 1);
 }
 
 TEST_F(EntryDeletionTest, RemovedMemberHandsOverNoDeletedName) {

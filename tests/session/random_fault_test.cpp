@@ -13,13 +13,22 @@ namespace {
 constexpr size_t node_count = 7;
 constexpr std::array<std::string_view, 2> stream_names{"home.phone", "unprefixed"};
 
+SessionConfig create_config(uint64_t seed, bool deletes_names) {
+  SessionConfig config{.max_batch_size = 1 + seed % 4, .max_page_bytes = 1};
+  if (deletes_names) {
+    config.max_stream_count = stream_names.size();
+    config.unused_name_timeout = 2s;
+  }
+  return config;
+}
+
 class RandomSchedule {
  public:
-  explicit RandomSchedule(uint64_t seed)
-      : random_(seed),
+  RandomSchedule(uint64_t seed, bool deletes_names)
+      : deletes_names_(deletes_names),
+        random_(seed),
         members_(seed % 3 == 0 ? 5 : 3),
-        cluster_(node_count, members_.size(),
-                 {.max_batch_size = 1 + seed % 4, .max_page_bytes = 1}) {
+        cluster_(node_count, members_.size(), create_config(seed, deletes_names)) {
     std::iota(members_.begin(), members_.end(), 0);
     cluster_.set_duplicate_percent(10);
     cluster_.set_delay_function([this](size_t, size_t, const auto&) -> std::optional<Duration> {
@@ -80,8 +89,10 @@ class RandomSchedule {
     if (action < 2 || starts_.empty()) {
       starts_.push_back(cluster_.request_ticket(node, stream_names[draw_number(2)]));
     } else if (action < 9 || claims_.empty()) {
-      // One of the last three starts, with an attempt that may be outdated.
-      const size_t age = draw_number(std::min<size_t>(starts_.size(), 3));
+      // One of the last three starts, or any if names are deleted, with an attempt that may be
+      // outdated.
+      const size_t age =
+          draw_number(deletes_names_ ? starts_.size() : std::min<size_t>(starts_.size(), 3));
       const PublisherHistory start = cluster_.get_history(starts_[starts_.size() - 1 - age]);
       if (!start.ticket.empty()) {
         claims_.push_back(cluster_.claim_stream(node, start.name.get_text(), start.ticket,
@@ -123,9 +134,38 @@ class RandomSchedule {
       case 9:
         replace_member(node);
         break;
+      case 10:
+        cluster_.restore_links();
+        if (deletes_names_) {
+          restart_cell_after_deletion();
+        }
+        break;
       default:
         cluster_.restore_links();
     }
+  }
+
+  void restart_cell_after_deletion() {
+    for (const size_t member : members_) {
+      cluster_.get_disk(member).set_full(false);
+      if (!cluster_.is_running(member)) {
+        cluster_.restart_node(member);
+      }
+    }
+    for (const PublisherId claim : claims_) {
+      if (!cluster_.get_history(claim).is_gone) {
+        cluster_.close_publisher(claim, /*ends_stream=*/true);
+      }
+    }
+    cluster_.run_for(10s);
+    restart_with_stale_disk(members_[0]);
+    restart_with_stale_disk(members_[1]);
+    for (const size_t member : members_) {
+      if (draw_number(6) != 0) {
+        cluster_.restart_node(member);
+      }
+    }
+    cluster_.run_for(1ms * draw_number(6000));
   }
 
   /// Stays within the fault limit: only a minority lacks data at one time.
@@ -157,6 +197,7 @@ class RandomSchedule {
     }
   }
 
+  bool deletes_names_;
   std::mt19937_64 random_;
   std::vector<size_t> members_;
   uint32_t version_ = 1;
@@ -167,16 +208,24 @@ class RandomSchedule {
   std::array<MemoryKeyValueStore::Entries, node_count> snapshots_;
 };
 
-TEST(RandomFaultTest, KeepsOneLeaseHolderAndRecovers) {
+void run_schedules(bool deletes_names) {
   constexpr uint64_t seed_count = 40;
   const uint64_t batch =
       GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
   for (uint64_t seed = batch * seed_count; seed < (batch + 1) * seed_count; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    RandomSchedule schedule(seed);
-    schedule.run_faults(60s);
+    RandomSchedule schedule(seed, deletes_names);
+    schedule.run_faults(deletes_names ? 150s : 60s);
     schedule.expect_recovery();
   }
+}
+
+TEST(RandomFaultTest, KeepsOneLeaseHolderAndRecovers) {
+  run_schedules(/*deletes_names=*/false);
+}
+
+TEST(RandomFaultTest, KeepsOneLeaseHolderWhileNamesAreDeleted) {
+  run_schedules(/*deletes_names=*/true);
 }
 
 }  // namespace
