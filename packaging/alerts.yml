@@ -58,6 +58,12 @@ groups:
         labels: {severity: critical, promise: single_publisher}
         annotations:
           summary: "{{ $labels.instance }} reaches no registrar quorum and accepts no publisher."
+      - alert: ZephyrCellWithoutQuorum
+        expr: min by (region) (zephyr_registrar_quorum_reachable) == 0
+        for: 30s
+        labels: {severity: critical, promise: single_publisher}
+        annotations:
+          summary: Nodes reach no quorum of the cell {{ $labels.region }} and accept no publisher of its streams.
       - alert: ZephyrNodeLagging
         expr: zephyr_core_lag_ratio >= 0.1
         for: 1m

@@ -163,16 +163,18 @@ void Sessions::handle_network_change(TimePoint now) {
 }
 
 bool Sessions::can_reach_quorum() const {
+  return std::ranges::any_of(registrars_, [&](const auto& registrar) {
+    return can_reach_cell_quorum(registrar->get_cell());
+  });
+}
+
+bool Sessions::can_reach_cell_quorum(const CellSpec& cell) const {
   // A cell's sole member is its own quorum even while no other node talks to it. A delayed node
   // still votes and grants claims, but its clients should move too.
-  if (context_->view.is_excluded() || context_->view.is_delayed()) {
-    return false;
-  }
-  return std::ranges::any_of(registrars_, [&](const auto& registrar) {
-    return !agreement_->awaits_agreement(registrar->get_cell().region) &&
-           !agreement_->has_lost_quorum_to_other_regions(registrar->get_cell()) &&
-           cell_map_.has_quorum(registrar->get_cell(), context_->view);
-  });
+  return !context_->view.is_excluded() && !context_->view.is_delayed() &&
+         !agreement_->awaits_agreement(cell.region) &&
+         !agreement_->has_lost_quorum_to_other_regions(cell) &&
+         cell_map_.has_quorum(cell, context_->view);
 }
 
 void Sessions::update_isolation(TimePoint now) {
@@ -283,6 +285,8 @@ void Sessions::collect_metrics(MetricsSink& sink) const {
     const MetricLabels labels{{"region", registrar->get_cell().region}};
     sink.add_gauge("registrar_entries", "Stream names that the local registrar stores.",
                    static_cast<double>(registrar->get_entry_count()), labels);
+    sink.add_gauge("registrar_quorum_reachable", "1 while the node reaches a quorum of the cell.",
+                   can_reach_cell_quorum(registrar->get_cell()) ? 1 : 0, labels);
     sink.add_gauge("registrar_cell_version", "Version of the membership in use.",
                    registrar->get_cell().version, labels);
   }

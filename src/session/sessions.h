@@ -76,6 +76,7 @@ class Sessions {
  private:
   Registrar* find_registrar(std::string_view region);
   void handle_cell_change(const CellSpec& cell, bool is_single_step, TimePoint now);
+  [[nodiscard]] bool can_reach_cell_quorum(const CellSpec& cell) const;
   void update_isolation(TimePoint now);
   void advance_survey(TimePoint now);
 

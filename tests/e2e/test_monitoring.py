@@ -40,9 +40,19 @@ def test_alert_fires_for_overdue_streams_without_gaps(tmp_path, overdue_per_thou
     check_alert_count(tmp_path, series, alert_count)
 
 
-def check_alert_count(tmp_path, increments, alert_count):
+@pytest.mark.parametrize(("increment", "alert_count"), [(1, 0), (0, 1)])
+def test_alert_fires_for_one_cell_without_quorum(tmp_path, increment, alert_count):
+    series = {
+        "session_isolated": 0,
+        'registrar_quorum_reachable{region="asia"}': 1,
+        'registrar_quorum_reachable{region="europe"}': increment,
+    }
+    check_alert_count(tmp_path, series, alert_count, "single_publisher")
+
+
+def check_alert_count(tmp_path, increments, alert_count, promise="deadline"):
     """Each counter of increments rises by its value every 15 s."""
-    query = 'count(ALERTS{promise="deadline", alertstate="firing"}) or vector(0)'
+    query = f'count(ALERTS{{promise="{promise}", alertstate="firing"}}) or vector(0)'
     case = {
         "interval": "15s",
         "input_series": [

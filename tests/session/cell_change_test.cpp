@@ -76,6 +76,18 @@ TEST_F(CellChangeTest, AnAddedRegionAcceptsNoSessionBesideTheRunningCell) {
   EXPECT_TRUE(cluster_.run_until_accepted(cluster_.claim_stream(third_edge, name, ticket, 2)));
 }
 
+TEST_F(CellChangeTest, ReportsTheQuorumOfEachCell) {
+  for (const size_t node : all_nodes_) {
+    cluster_.get_topology(node).cells.push_back({"away", 1, {{SiteId{first_edge}, 0}}});
+  }
+  restart_with_members(all_nodes_, 1, registrars_);
+  cluster_.run_for(6s);
+  EXPECT_EQ(cluster_.get_metric(second_edge, "registrar_quorum_reachable"), 2);
+  cluster_.stop_node(first_edge);
+  EXPECT_EQ(cluster_.get_metric(second_edge, "registrar_quorum_reachable"), 1);
+  EXPECT_TRUE(cluster_.get_sessions(second_edge).can_reach_quorum());
+}
+
 TEST_F(CellChangeTest, AnEdgeThatMissedAChangeOfRegionsIsIsolated) {
   const std::vector<size_t> nodes{registrar_a, registrar_b, registrar_c, first_edge, second_edge};
   for (const size_t node : nodes) {
