@@ -10,7 +10,17 @@
 
 **Cost.** A broadcast that ends just before its cell loses the quorum is open again for up to that time.
 
-**Still open.** A longer partition, which from the edge equals the permanent loss of those sites; replay must end then
-(`KnownIssueKeepsBroadcastRunningDuringLongPartition`). The stores would need a record of each broadcast's end.
+**Longer partitions.** An edge cannot tell them from the permanent loss of those sites, after which finished recordings must still end. So only
+the broadcasts that the cut interrupted stay open (`InterruptedBroadcasts`): a store notes those whose ingest node leaves within 12 s of a segment,
+and an ingest node those whose native publisher leaves it. Both need a quorum of the cell to have left within `replacement_delay`; sites that
+fail one after another, and the loss of one site, thus keep no playlist open. With two regions of three relays and a cut of 44 s, three of three playlists
+ended before, and none after.
 
-**Test.** `ListingCheckTest.TakesNoRecentBroadcastForFinishedWithoutQuorum`.
+The cost: after the permanent loss of a quorum at once, the playlists of the broadcasts that were running, or had ended within 12 s, lack their end and
+their last HLS segment until the cell is replaced. `zephyr replay` has every segment.
+
+**Still open.** The note is in memory, so a restart of its node during the partition loses it
+(`KnownIssueKeepsBroadcastRunningAfterRestartDuringPartition`). Storing it was not tried. Members that are cut off one by one count as lost.
+
+**Tests.** In `ListingCheckTest`: `TakesNoRecentBroadcastForFinishedWithoutQuorum`, `KeepsBroadcastRunningDuringLongPartition`,
+`KeepsBroadcastRunningThatCanResumeBeyondAPartition`, `EndsBroadcastWhoseIngestNodeIsTheSecondLostMember`.

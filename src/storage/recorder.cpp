@@ -78,6 +78,17 @@ void Recorder::stop_recording(PublisherId publisher, TimePoint now) {
   }
 }
 
+void Recorder::collect_interrupted_broadcast(PublisherId publisher,
+                                             InterruptedBroadcasts& broadcasts,
+                                             TimePoint now) const {
+  // Only a publisher that keeps its ticket counts its attempts.
+  if (const auto recording = recordings_.find(publisher);
+      recording != recordings_.end() && recording->second.session.epoch.attempt > 0) {
+    const Session& session = recording->second.session;
+    broadcasts.add_broadcast(session.name, session.epoch.generation, now);
+  }
+}
+
 std::optional<uint64_t> Recorder::find_recording_generation(StreamId stream) const {
   return std::max(find_newest_generation(open_sessions_, stream),
                   replicator_.find_unsent_generation(stream));

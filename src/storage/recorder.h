@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "storage/interrupted_broadcasts.h"
 #include "storage/late_frame_merger.h"
 #include "storage/replicator.h"
 #include "storage/segmenter.h"
@@ -22,6 +23,9 @@ class Recorder {
   void record_frame(const PublishFrame& frame, TimePoint now);
   Result<void> upload_segment(const UploadSegment& upload, TimePoint now);
   void stop_recording(PublisherId publisher, TimePoint now);
+  /// Adds the broadcast of `publisher` if it can resume at another edge.
+  void collect_interrupted_broadcast(PublisherId publisher, InterruptedBroadcasts& broadcasts,
+                                     TimePoint now) const;
   [[nodiscard]] bool has_pending_segments() const {
     return scheduled_encoding_count_ != 0 || replicator_.has_pending_segments();
   }

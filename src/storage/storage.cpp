@@ -91,7 +91,9 @@ struct Storage::Components {
       if (request.requests_departed_nodes()) {
         reports.add_absent_stores(response);
       }
-      service.handle_list(caller, request, recorder.find_recording_generation(stream),
+      service.handle_list(caller, request,
+                          std::max(recorder.find_recording_generation(stream),
+                                   interrupted_broadcasts.find_generation(stream)),
                           std::move(response), time);
     };
     // Only the first page waits, so that the wait does not grow with the recording.
@@ -149,6 +151,7 @@ struct Storage::Components {
   /// The topology that `context.cells` was built from.
   Topology topology;
   StorageContext context;
+  InterruptedBroadcasts interrupted_broadcasts{context};
   StoreSelector selector;
   SegmentStore store;
   Scrubber scrubber;
@@ -187,6 +190,8 @@ Result<void> Storage::upload_segment(const UploadSegment& upload, TimePoint now)
 }
 
 void Storage::stop_recording(PublisherId publisher, TimePoint now) {
+  components_->recorder.collect_interrupted_broadcast(publisher,
+                                                      components_->interrupted_broadcasts, now);
   components_->recorder.stop_recording(publisher, now);
 }
 
@@ -224,6 +229,10 @@ void Storage::handle_network_change(TimePoint now) {
     components_->reload_topology(now);
   }
   const PeerTracker::Changes changes = context.peers.update_peers(now);
+  components_->interrupted_broadcasts.handle_network_change(now);
+  if (!changes.departed_nodes.empty()) {
+    components_->service.collect_interrupted_broadcasts(components_->interrupted_broadcasts, now);
+  }
   context.rpc.handle_departures(changes.departed_nodes, now);
   components_->repairer.handle_peer_changes(changes, now);
   components_->update_repair_evidence(changes, now);

@@ -63,7 +63,7 @@ void StoreService::handle_write(const Caller& caller, const pb::WriteChunk& requ
     return;
   }
   if (age == 0s && caller.node != context_.view.get_local_node()) {
-    record_ingest_node(id.stream, caller.node, now);
+    record_ingest_node(*name, id.generation, caller.node, now);
   }
   store_.write_segment(
       {*name, id, request.size_bytes(), segment->header.checksum, segment->header.duration,
@@ -103,13 +103,25 @@ std::expected<SharedBytes, pb::Status> StoreService::assemble_segment(const Uplo
   return bytes;
 }
 
-void StoreService::record_ingest_node(StreamId stream, NodeId node, TimePoint now) {
+void StoreService::record_ingest_node(const StreamName& name, uint64_t generation, NodeId node,
+                                      TimePoint now) {
+  const StreamId stream = name.get_id();
   IngestNode& entry = ingest_nodes_[stream];
   context_.timers.cancel_timer(entry.expiry_timer);
-  entry = {node,
+  entry = {node, name, generation, now,
            context_.timers.schedule_timer(now + ingest_node_lifetime, [this, stream](TimePoint) {
              ingest_nodes_.erase(stream);
            })};
+}
+
+void StoreService::collect_interrupted_broadcasts(InterruptedBroadcasts& broadcasts,
+                                                  TimePoint now) const {
+  for (const auto& [stream, ingest] : ingest_nodes_) {
+    if (now - ingest.segment_time < 2 * context_.config.max_segment_duration &&
+        context_.peers.find_absence(ingest.node, now)) {
+      broadcasts.add_broadcast(ingest.name, ingest.generation, now);
+    }
+  }
 }
 
 void StoreService::erase_upload(const UploadKey& key) {

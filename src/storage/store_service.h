@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/interrupted_broadcasts.h"
 #include "storage/segment_cache.h"
 #include "storage/segment_store.h"
 #include "storage/segment_transfer.h"
@@ -19,6 +20,8 @@ class StoreService {
                    std::optional<uint64_t> recording_generation, pb::Response response,
                    TimePoint now) const;
   void handle_inventory(const Caller& caller, const pb::GetInventory& request, TimePoint now) const;
+  /// Adds the broadcasts whose ingest node has become unreachable between two of their segments.
+  void collect_interrupted_broadcasts(InterruptedBroadcasts& broadcasts, TimePoint now) const;
   void collect_metrics(MetricsSink& sink) const;
 
  private:
@@ -32,6 +35,9 @@ class StoreService {
 
   struct IngestNode {
     NodeId node;
+    StreamName name;
+    uint64_t generation = 0;
+    TimePoint segment_time;
     TimerQueue::TimerId expiry_timer;
   };
 
@@ -40,7 +46,7 @@ class StoreService {
   /// Returns the segment if `chunk` completes it, and otherwise the status to respond with.
   std::expected<SharedBytes, pb::Status> assemble_segment(const UploadKey& key, size_t offset,
                                                           ByteSpan chunk, TimePoint now);
-  void record_ingest_node(StreamId stream, NodeId node, TimePoint now);
+  void record_ingest_node(const StreamName& name, uint64_t generation, NodeId node, TimePoint now);
   void erase_upload(const UploadKey& key);
   void finish_load(const SegmentId& id, pb::Status status, const SharedBytes& bytes, TimePoint now);
   void send_chunk(const Reader& reader, const SharedBytes& bytes, TimePoint now) const;

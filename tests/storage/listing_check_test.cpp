@@ -807,12 +807,49 @@ TEST_F(ListingCheckTest, TakesNoRecentBroadcastForFinishedWithoutQuorum) {
   EXPECT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
 }
 
-TEST_F(ListingCheckTest, KnownIssueKeepsBroadcastRunningDuringLongPartition) {
+TEST_F(ListingCheckTest, KeepsBroadcastRunningDuringLongPartition) {
   record_segment(6, 0);
   for (const size_t site : member_sites) {
     cluster.set_isolated(site, true);
   }
   cluster.run_for(40s);
+  EXPECT_TRUE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+  cluster.get_node(6).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  for (const size_t site : member_sites) {
+    cluster.set_isolated(site, false);
+  }
+  cluster.run_for(1s);
+  EXPECT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+}
+
+TEST_F(ListingCheckTest, KeepsBroadcastRunningThatCanResumeBeyondAPartition) {
+  ASSERT_TRUE(cluster.get_node(0).storage->start_recording(
+      static_cast<PublisherId>(name.get_id()), name,
+      {.generation = 1, .start_nonce = 7, .attempt = 1}, {.has_client_segments = true}));
+  record_segment(0, 0);
+  for (const size_t site : member_sites) {
+    cluster.set_isolated(site, true);
+  }
+  cluster.run_for(1s);
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.run_for(40s);
+  EXPECT_TRUE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+}
+
+TEST_F(ListingCheckTest, EndsBroadcastWhoseIngestNodeIsTheSecondLostMember) {
+  lose_sites(std::array<size_t, 1>{7});
+  record_segment(6, 0);
+  lose_sites(std::array<size_t, 1>{6});
+  EXPECT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+}
+
+TEST_F(ListingCheckTest, KnownIssueKeepsBroadcastRunningAfterRestartDuringPartition) {
+  const size_t holder_site = cluster.find_holders(record_segment(6, 0)).front();
+  for (const size_t site : member_sites) {
+    cluster.set_isolated(site, true);
+  }
+  restart_node(holder_site);
+  cluster.run_for(100s);
   const SegmentsListed event = cluster.request_listing(1, {.name = name});
   expect_known_issue(
       [&] { EXPECT_TRUE(!event.segments || event.segments->at(0).is_stream_recording); });
