@@ -12,7 +12,8 @@ names the cause. ffmpeg still gets the MP3, as does any player that selects an H
 
 **Cost.** A player other than ffmpeg that could change codecs loses that audio in the combined playlist.
 
-**Still open.** A pinned MPEG-TS playlist keeps its format when a later broadcast changes the audio codec; the player must open it again.
-Expected failure: `KnownIssuePinnedPlaylistHasNoAacAfterMp3InTransportStream`.
+**A pinned MPEG-TS playlist** cannot change its format, so hls.js failed at a later change of the audio codec. It now keeps its first audio codec for players other than
+ffmpeg, with silence in place of another. An MPEG-TS segment has only the audio codec of its source. The cost is the later audio, until the player opens the original URL.
 
-**Tests.** `HlsPlaylistTest.BrowserGetsNoMp3InMp4`; `mp3_then_aac` in `test_replay_timeline.py`.
+**Tests.** `HlsPlaylistTest.BrowserGetsNoMp3InMp4` and `PinnedTransportStreamKeepsItsAudioCodecForBrowsers`; `mp3_then_aac` and
+`test_reloaded_playlist_plays_past_a_change_from_mp3` in `test_replay_timeline.py`.

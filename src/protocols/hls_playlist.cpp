@@ -92,6 +92,8 @@ struct PlaylistPlan {
   std::vector<HlsPlaylistEntry> entries;
   bool is_transport_stream = true;
   bool omits_mp3 = false;
+  /// A pin has fixed MPEG-TS, in which hls.js follows no change of the audio codec.
+  bool omits_later_audio_codecs = false;
 };
 
 /// `segments` all have their `media_info`.
@@ -103,7 +105,16 @@ PlaylistPlan plan_playlist(std::span<const SegmentInfo> segments,
   plan.omits_mp3 = !plan.is_transport_stream && !player.plays_mp3_from_mp4 &&
                    has_codec(plan.entries, Track::audio, Codec::mp3);
   if (plan.omits_mp3) {
-    plan.entries = plan_hls_segments(segments, pin, Codec::mp3);
+    plan.entries = plan_hls_segments(segments, pin, std::array{Codec::mp3});
+  }
+  if (plan.is_transport_stream && !player.plays_mp3_from_mp4 && !plan.entries.empty()) {
+    std::vector<Codec> other_codecs{Codec::aac, Codec::mp3, Codec::opus};
+    std::erase(other_codecs, plan.entries.front().source_tracks.audio.codec);
+    plan.omits_later_audio_codecs = std::ranges::any_of(
+        other_codecs, [&](Codec codec) { return has_codec(plan.entries, Track::audio, codec); });
+    if (plan.omits_later_audio_codecs) {
+      plan.entries = plan_hls_segments(segments, pin, other_codecs);
+    }
   }
   return plan;
 }
@@ -196,6 +207,9 @@ Result<std::string> format_hls_playlist(std::span<const SegmentInfo> segments, b
     text +=
         "# The MP3 audio is omitted: the other codecs need MP4, and browsers play no MP3 from it. "
         "Select one broadcast with generation=, or use ffmpeg.\n";
+  }
+  if (plan.omits_later_audio_codecs && !is_running) {
+    text += "# Silence replaces the audio after its change of codec. Open the URL without pin=.\n";
   }
   text += is_running ? "" : "#EXT-X-ENDLIST\n";
   return text;

@@ -320,13 +320,11 @@ HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
   std::shared_ptr<const CodecConfiguration> compared_configuration;
   bool has_other_record = false;
   std::erase_if(frames, [&](const MediaFrame& frame) {
-    if (!is_video && !has_fixed_audio_configuration) {
-      return !is_hls_codec(Track::audio, get_codec(frame));
-    }
     if (get_codec(frame) != get_codec(source)) {
       return true;
     }
-    if (!is_video && frame.configuration != compared_configuration) {
+    if (!is_video && has_fixed_audio_configuration &&
+        frame.configuration != compared_configuration) {
       compared_configuration = frame.configuration;
       has_other_record = frame.configuration->audio_record != source.configuration->audio_record;
     }

@@ -37,7 +37,8 @@ Result<MediaFrame> find_source_frame(std::span<const MediaFrame> frames, Track t
 /// because a player stalls or skips where one track has no frame. Silence fills a pause of the
 /// audio. The last picture stays during a pause of the video, and a keyframe is repeated only where
 /// there is none to hold or the pause is long. `segments` has all of `plan.list_segment_ids()`.
-/// If `has_fixed_audio_configuration`, silence replaces audio that does not match its source.
+/// Silence replaces audio in another codec than its source, and with
+/// `has_fixed_audio_configuration` also audio with another record.
 Result<TrackMap<HlsTrack>> build_hls_tracks(const HlsSegmentPlan& plan,
                                             const StoredFrames& segments,
                                             bool has_fixed_audio_configuration);

@@ -271,11 +271,11 @@ bool is_consecutive(const SegmentId& previous, const SegmentId& next) {
 
 std::vector<HlsPlaylistEntry> plan_hls_segments(std::span<const SegmentInfo> segments,
                                                 const std::optional<HlsPlaylistPin>& pin,
-                                                Codec omitted_audio_codec) {
+                                                std::span<const Codec> omitted_audio_codecs) {
   std::vector<PlacedSegment> placed = place_segments(segments);
   for (PlacedSegment& segment : placed) {
     Codec& codec = segment.info.audio.codec;
-    codec = codec == omitted_audio_codec ? Codec::none : codec;
+    codec = std::ranges::count(omitted_audio_codecs, codec) > 0 ? Codec::none : codec;
   }
   if (pin) {
     move_to_anchor(*pin, placed);

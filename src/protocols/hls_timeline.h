@@ -21,10 +21,10 @@ struct HlsPlaylistEntry {
 /// timeline, and joins them into HLS segments that start with a keyframe. Every entry has every
 /// track of the recording. Appending to `segments` changes only the last entry, unless it adds a
 /// track. A `pin` fixes the tracks and the timeline. Returns no entry if HLS carries none of the
-/// codecs. Audio in `omitted_audio_codec` is treated as a codec that HLS does not carry.
+/// codecs. Audio in `omitted_audio_codecs` is treated as a codec that HLS does not carry.
 std::vector<HlsPlaylistEntry> plan_hls_segments(
     std::span<const SegmentInfo> segments, const std::optional<HlsPlaylistPin>& pin = std::nullopt,
-    Codec omitted_audio_codec = Codec::none);
+    std::span<const Codec> omitted_audio_codecs = {});
 
 /// True if `next` directly follows `previous` in one session.
 bool is_consecutive(const SegmentId& previous, const SegmentId& next);

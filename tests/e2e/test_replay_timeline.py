@@ -545,3 +545,21 @@ def test_reloaded_playlist_keeps_entries_when_audio_appears(start_cluster, wait_
         publisher.send_packets([p for p in packets if p.decode_time_s >= 7])
     assert wait_for_end(wait_until, reload_url, 14).startswith(running_playlist)
     assert "audio=" in wait_for_end(wait_until, url, 14)
+
+
+@pytest.mark.parametrize("audio", ["aac", "libopus"])
+def test_reloaded_playlist_plays_past_a_change_from_mp3(
+    start_cluster, browser, wait_until, tmp_path, audio
+):
+    cluster = start_cluster("small")
+    first_packets = encode_packets(tmp_path / "source.mp4", 7, audio="libmp3lame")
+    later_packets = encode_packets(tmp_path / "source.mp4", 5, audio=audio)
+    url = cluster.get_replay_url("cgk", STREAM)
+    with ScriptedPublisher(cluster, "sin", STREAM) as publisher:
+        publisher.send_packets(first_packets)
+        wait_until(lambda: sum_durations(fetch_playlist(url)) > 3)
+        with urllib.request.urlopen(url, timeout=30) as response:
+            reload_url, running_playlist = response.url, response.read().decode()
+        publisher.send_packets(shift_packets(later_packets, 7.1))
+    assert running_playlist.partition("#EXTINF")[2] in wait_for_end(wait_until, reload_url, 12.2)
+    check_with_hls_js(browser, reload_url, Case(12.2, None))

@@ -426,13 +426,20 @@ TEST(HlsPlaylistTest, BrowserGetsNoMp3InMp4) {
               HasSubstr("audio="));
 }
 
-TEST(HlsPlaylistTest, KnownIssuePinnedPlaylistHasNoAacAfterMp3InTransportStream) {
-  const auto segments = list_broadcasts(Codec::h264, {Codec::mp3, Codec::mp3, Codec::aac});
-  const HlsPlaylistPin pin = create_playlist_pin(std::span(segments).first(2)).value();
-  const std::string playlist = format_hls_playlist(segments, false, "", pin).value();
-  ASSERT_THAT(playlist, HasSubstr("1-0000000000000000-0.ts"));
-  // hls.js cannot change its `audio/mpeg` buffer to AAC.
-  expect_known_issue([&] { EXPECT_THAT(playlist, Not(HasSubstr("3-0000000000000000-0.ts"))); });
+TEST(HlsPlaylistTest, PinnedTransportStreamKeepsItsAudioCodecForBrowsers) {
+  for (const Codec codec : {Codec::aac, Codec::opus}) {
+    const auto segments = list_broadcasts(Codec::h264, {Codec::mp3, Codec::mp3, codec});
+    const HlsPlaylistPin pin = create_playlist_pin(std::span(segments).first(2)).value();
+    const auto get_last_audio_source = [&](std::string_view user_agent) {
+      const std::string playlist =
+          format_hls_playlist(segments, false, "", pin, parse_hls_player(user_agent)).value();
+      const std::string suffix = playlist.substr(playlist.find("3-0000000000000000-0.ts"));
+      const auto plan = parse_segment_plan(segments[2].id, suffix.substr(0, suffix.find('\n')));
+      return plan.value().tracks.audio.value().source;
+    };
+    EXPECT_EQ(get_last_audio_source(""), segments[1].id);
+    EXPECT_EQ(get_last_audio_source("Lavf/59.27.100"), segments[2].id);
+  }
 }
 
 TEST(HlsSegmentTest, OpusBoxHasSampleRateOfItsEntry) {
