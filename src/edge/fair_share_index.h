@@ -59,6 +59,7 @@ class FairShareIndex {
   }
 
   [[nodiscard]] size_t get_item_count() const { return item_count_; }
+  [[nodiscard]] size_t get_address_count() const { return addresses_.size(); }
 
  private:
   using ItemList = boost::intrusive::list<Item, boost::intrusive::base_hook<Hook>>;

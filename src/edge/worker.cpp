@@ -107,14 +107,18 @@ void Worker::post_connection(int descriptor, const HandlerFactory& create_handle
       });
 }
 
-Connection* Worker::find_majority_connection(ClientKey newcomer) const {
+Connection* Worker::find_excess_connection(ClientKey newcomer) const {
   Connection* connection = viewer_connections_.find_largest_holder_item();
-  if (connection == nullptr || connection->get_client_key() == newcomer) {
+  if (connection == nullptr) {
     return nullptr;
   }
   const size_t count =
       viewer_connections_.get_share({connection->get_client_key(), connection}).address_count;
-  return count > (get_share(config_.max_connection_count) + 1) / 2 ? connection : nullptr;
+  // Each publisher counts as an address.
+  const size_t address_count = viewer_connections_.get_address_count() + connections_.size() -
+                               viewer_connections_.get_item_count();
+  const size_t newcomer_count = viewer_connections_.get_share({newcomer}).address_count + 1;
+  return count > std::max(address_count, newcomer_count) ? connection : nullptr;
 }
 
 bool Worker::try_reserve_connection(int descriptor) {
@@ -123,7 +127,7 @@ bool Worker::try_reserve_connection(int descriptor) {
   }
   Connection* victim = idle_connections_.find_largest_holder_item();
   if (victim == nullptr) {
-    victim = find_majority_connection(read_client_key(descriptor));
+    victim = find_excess_connection(read_client_key(descriptor));
   }
   if (victim != nullptr) {
     statistics_.evicted_connections.add();

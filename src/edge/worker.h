@@ -106,9 +106,9 @@ class Worker {
   /// At the limit, evicts a connection in favor of `descriptor`. Returns false if none may be
   /// evicted.
   bool try_reserve_connection(int descriptor);
-  /// Returns the oldest of `viewer_connections_` of an address other than `newcomer` that holds
-  /// more than half of this worker's connections, or null.
-  [[nodiscard]] Connection* find_majority_connection(ClientKey newcomer) const;
+  /// Returns the oldest of `viewer_connections_` of the address that holds the most, if they
+  /// outnumber both this worker's addresses and what `newcomer` would hold. Otherwise null.
+  [[nodiscard]] Connection* find_excess_connection(ClientKey newcomer) const;
   void run_event_loop();
   void run_handlers(TimePoint end_time);
   void read_sockets();

@@ -107,14 +107,11 @@ def test_one_address_cannot_hold_every_connection(start_relay):
     others = [open_flv_request(relay, "show", f"127.0.0.{2 + index}") for index in range(10)]
     assert [status for status, _ in others] == [200] * 10
     assert [connection.recv(1) for _, connection in flood[:10]] == [b""] * 10
-    # No address holds more than half now, so the full edge keeps its clients.
+    # No address has more connections than there are addresses, so the full edge keeps its clients.
     assert is_refused("127.0.0.100")
     assert read_metric(relay, "edge_evicted_connections_total") == 10
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ConnectionResetError, reason="no address holds more than half"
-)
 def test_two_addresses_cannot_hold_every_connection(start_relay):
     relay = start_relay("edge.workers=1", "edge.max_connections=20")
     flood = [open_flv_request(relay, "show", f"127.0.0.{1 + index % 2}") for index in range(20)]
