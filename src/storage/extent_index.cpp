@@ -222,23 +222,28 @@ void ExtentIndex::run_recovery_round(TimePoint now) {
   const auto has_rebuilding_peer = std::make_shared<bool>(false);
   const auto record_result = [this, results, has_rebuilding_peer, peer_count,
                               round = recovery_round_](ScanResult result, TimePoint time) {
-    if (round != recovery_round_ || is_recovered_) {
+    if (round != recovery_round_) {
       return;
     }
     results->push_back(result);
     const bool is_round_over = results->size() == peer_count;
     const size_t recovered_count = std::ranges::count(*results, ScanResult::recovered);
-    // The second rule ends a restart of the whole cell, in which no member is recovered yet.
-    is_recovered_ = recovered_count >= get_recovery_quorum_size(cell_) ||
-                    (is_round_over && std::ranges::count(*results, ScanResult::failed) == 0);
-    if (is_round_over && !is_recovered_) {
-      schedule_recovery(time + recovery_retry_interval);
-    } else if (is_recovered_ &&
-               (recovered_count < get_quorum_size(cell_) || *has_rebuilding_peer)) {
-      collector_ = std::make_shared<CatalogCollector>(
-          context_, reports_, cell_.region, std::bind_front(&ExtentIndex::merge_page, this));
-      collector_->start_collection(time);
-    } else if (is_recovered_) {
+    // In a cell of even size, this takes one more answer than the recovery.
+    const bool has_complete_quorum =
+        recovered_count >= get_quorum_size(cell_) && !*has_rebuilding_peer;
+    if (!is_recovered_) {
+      // The second rule ends a restart of the whole cell, in which no member is recovered yet.
+      is_recovered_ = recovered_count >= get_recovery_quorum_size(cell_) ||
+                      (is_round_over && std::ranges::count(*results, ScanResult::failed) == 0);
+      if (is_round_over && !is_recovered_) {
+        schedule_recovery(time + recovery_retry_interval);
+      } else if (is_recovered_ && !has_complete_quorum) {
+        collector_ = std::make_shared<CatalogCollector>(
+            context_, reports_, cell_.region, std::bind_front(&ExtentIndex::merge_page, this));
+        collector_->start_collection(time);
+      }
+    }
+    if (has_complete_quorum) {
       // A quorum lacks these, so they have expired while this member was down.
       std::vector<ExtentId> ids;
       for (const auto& [id, entry] : entries_) {

@@ -26,17 +26,32 @@ void add_missing_segments(const StorageContext& context, const ExtentId& id,
   }
 }
 
+/// With one region the index names holders but marks no segment. A silent holder has the gaps in
+/// the listed segments of its extent, or else at least their successor.
+SegmentSet estimate_sole_copies(const SegmentSet& unlisted_segments) {
+  size_t listed_end = segments_per_extent;
+  while (listed_end > 0 && unlisted_segments.test(listed_end - 1)) {
+    --listed_end;
+  }
+  const SegmentSet gaps = unlisted_segments & ~(~SegmentSet() << listed_end);
+  return gaps.any() ? gaps : SegmentSet(1) << listed_end;
+}
+
 /// Adds to `check` what the stores' answers lack of one extent.
 void check_extent(const StorageContext& context, const ExtentId& id, const ExtentRecord& record,
                   const StoreAnswers& answers, TimePoint now, ListingCheck& check) {
-  const SegmentSet missing_segments =
-      record.get_expected_segments() & get_unlisted_segments(answers, id);
   HolderSet silent_holders;
   for (const NodeId holder : record.holders) {
     if (answers.silent_stores.contains(holder)) {
       silent_holders.insert(holder);
     }
   }
+  const SegmentSet unlisted_segments = get_unlisted_segments(answers, id);
+  const bool has_silent_sole_copy = !context.has_two_regions() && !silent_holders.empty() &&
+                                    record.get_expected_segments().none();
+  const SegmentSet missing_segments = has_silent_sole_copy
+                                          ? estimate_sole_copies(unlisted_segments)
+                                          : record.get_expected_segments() & unlisted_segments;
   if (!record.is_retained() || (silent_holders.empty() && answers.deleted_extents.contains(id))) {
     return;
   }

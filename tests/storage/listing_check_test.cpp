@@ -2,6 +2,7 @@
 
 #include "known_issue.h"
 #include "storage/storage_cluster.h"
+#include "storage/uptime_clock.h"
 
 // An incomplete listing is never presented as complete.
 namespace zephyr {
@@ -565,6 +566,34 @@ TEST_F(ListingCheckTest, StatesSegmentAtEveryMomentOfItsDeletionWhileTheOtherHol
   EXPECT_TRUE(cluster.check_replay(8, name));
 }
 
+/// The parameter is the index of the second segment, in the same extent or in another.
+class OneRegionListingTest : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(OneRegionListingTest, StatesSegmentOfADownStore) {
+  StorageCluster cluster({}, 1, 5);
+  const StreamName name = make_stream_name("r0.show");
+  const std::array ids{cluster.upload_segment(0, name, 0, 100),
+                       cluster.upload_segment(1, name, GetParam(), 100)};
+  cluster.run_for(1s);
+  for (const size_t site : {0, 1}) {
+    cluster.kill_node(site);
+    const SegmentsListed early = cluster.request_listing(2, {.name = name});
+    EXPECT_THAT(early.missing_segments, ElementsAre(ids[site]));
+    EXPECT_TRUE(early.unavailability);
+    cluster.run_for(30s);
+    const SegmentsListed late = cluster.request_listing(2, {.name = name});
+    EXPECT_EQ(late.segments.value().size(), 1);
+    EXPECT_THAT(late.missing_segments, ElementsAre(ids[site]));
+    EXPECT_FALSE(late.unavailability);
+    cluster.start_node(site);
+    cluster.run_for(5s);
+  }
+  cluster.kill_node(3);
+  EXPECT_EQ(cluster.list_segments(2, name).value().size(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Indexes, OneRegionListingTest, testing::Values(1, 128));
+
 TEST(ExpiryReportTest, StatesNoLossAtCommonRetentionAgeWhileOneHolderIsDown) {
   StorageCluster cluster({.retention_age = 20s});
   const StreamName name = make_stream_name("r2.show");
@@ -752,6 +781,22 @@ TEST_F(StaleMemberTest, StatesNoLossAfterDowntime) {
   EXPECT_EQ(cluster.get_metric(6, "storage_index_entries"), 0);
 }
 
+TEST_F(StaleMemberTest, RestoredMemberOfACellOfFourErasesExpiredEntry) {
+  CellSpec cell{.region = "r2", .version = 1};
+  for (const size_t site : {5, 6, 7, 8}) {
+    cell.members.push_back(StorageCluster::get_node_id(site));
+  }
+  cluster.topology.cells.push_back(cell);
+  cluster.announce_change();
+  const MemoryKeyValueStore::Entries backup = cluster.get_node(6).metadata.get_snapshot();
+  cluster.run_for(200s);
+  cluster.kill_node(6);
+  cluster.get_node(6).metadata.restore_snapshot(backup);
+  cluster.start_node(6);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_metric(6, "storage_index_entries"), 0);
+}
+
 TEST_F(StaleMemberTest, StatesNoLossAfterEveryMemberIsRestoredFromABackup) {
   const MemoryKeyValueStore::Entries backup = cluster.get_node(6).metadata.get_snapshot();
   cluster.run_for(30s);
@@ -778,6 +823,22 @@ TEST_F(StaleMemberTest, KnownIssueStatesNoLossAfterRestoringABackupOlderThanTheR
   cluster.upload_segment(0, name, 128, 100);
   cluster.run_for(30s);
   restore_members(backup);
+  const SegmentsListed event = cluster.request_listing(1, {.name = name});
+  expect_known_issue([&] { EXPECT_THAT(event.missing_segments, IsEmpty()); });
+}
+
+TEST_F(StaleMemberTest, KnownIssueStatesNoLossOfSegmentThatTheOldestReleaseHasDeleted) {
+  // Release 0.2.0 advances only this uptime key, and neither records nor reports a deletion.
+  for (const size_t site : cluster.find_holders(*cluster.acknowledged_ids.begin())) {
+    StorageCluster::Node& node = cluster.get_node(site);
+    cluster.kill_node(site);
+    storage::save_duration(node.metadata, "storage/1/uptime", 60s);
+    node.metadata.complete_operations(cluster.now);
+    node.disk.erase_segments({{node.disk.get_snapshot().begin()->first}});
+    node.disk.complete_operations(cluster.now);
+    cluster.start_node(site);
+  }
+  cluster.run_for(30s);
   const SegmentsListed event = cluster.request_listing(1, {.name = name});
   expect_known_issue([&] { EXPECT_THAT(event.missing_segments, IsEmpty()); });
 }

@@ -1,6 +1,7 @@
 #include "storage/storage_cluster.h"
 
 #include "metric_sum.h"
+#include "storage/recording_mode.h"
 
 namespace zephyr {
 namespace {
@@ -158,7 +159,8 @@ SegmentId StorageCluster::upload_segment(size_t site, const StreamName& name, ui
   const SharedBytes bytes = make_segment(id, payload_bytes, seed);
   uploaded_bytes_.emplace(id, bytes);
   Storage& storage = *get_node(site).storage;
-  EXPECT_TRUE(storage.start_recording(publisher, name, {1, 7}, {.has_client_segments = true}));
+  EXPECT_EQ(storage.start_recording(publisher, name, {1, 7}, {.has_client_segments = true}),
+            storage::has_two_regions(get_node(site).get_topology()));
   EXPECT_TRUE(storage.upload_segment({publisher, index, bytes}, now));
   return id;
 }
