@@ -9,8 +9,16 @@ Following the difference of the directions instead accumulated 28 ms of error in
 
 **Cost.** After both delays have risen on a link with 20 ms of jitter and a clock has jumped, frames looked 18 ms older for the rest of the test.
 
-**Open.** A session that starts during the queue has only the link's earlier base delay and a longer round trip. A route that has become longer in both
-directions gives the same samples (`RecoversFromWrongKnownBaseDelay`), and keeping the earlier value there would make every frame look older for good.
-Telling them apart needs the asymmetry of an earlier session or of another channel, which the handshake does not carry.
+**New sessions.** A session that started during the queue had only the earlier base delay and a longer round trip, as on a route that has become longer in both
+directions, so the error returned after 10 minutes. Hellos now carry the known asymmetry and the previous session's clock offset. The offset reveals even a queue that began
+between the sessions, unless a monotonic clock has restarted. A channel also follows the asymmetry that the node's monitored channels to that site measure later.
 
-**Tests.** `DeadlineTranslationTest.IsExactDuringForwardQueueOfOverTenMinutes` had an error of 100 ms. `KnownIssueIsExactTenMinutesAfterRestartDuringForwardQueue` is an expected failure.
+That costs 2 to 13 bytes in a hello, sent only to a neighbor whose nonce announces support. In such a session, frames of the other direction look older by the whole queue
+for as long as it lasts; before, that fell to half after 10 minutes.
+
+**Open.** If the queue begins during a reboot and no other channel crosses it, delays of 220 and 20 ms give exactly the samples of 120 and 120 ms with a clock offset that is 100 ms higher.
+No estimator can tell them apart. Assuming the queue would make every frame on a longer route look older for good (`RecoversFromWrongKnownBaseDelay`), and stop its streams.
+A channel that opens within 2 s of the start of a queue in the sender's own host has the same error, because its hello precedes the measurement.
+
+**Tests.** `DeadlineTranslationTest.IsExactDuringForwardQueueOfOverTenMinutes`, `IsExactTenMinutesAfterRestartDuringForwardQueue` and `IsExactTenMinutesAfterRebootsDuringMeasuredForwardQueue`
+had errors of 100 ms, and `MediaPathTest.KeepsIngestTimeTenMinutesAfterChannelOpensDuringOneWayQueue` one of 70 ms. `KnownIssueIsExactTenMinutesAfterQueueBeginsDuringReboot` is an expected failure.

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 
+#include "link/asymmetry_estimator.h"
 #include "routing/capacity_share.h"
 
 namespace zephyr {
@@ -60,8 +61,9 @@ void LaneCoordinator::handle_status_change(const LaneStatusChange& change, TimeP
 void LaneCoordinator::handle_report(const LaneReport& report, TimePoint now) {
   Neighbor& neighbor = neighbors_[report.lane.neighbor];
   LaneReport& stored = neighbor.lanes[report.lane.index].report;
-  has_new_conditions_ |=
-      report.is_probing != stored.is_probing || report.known_base_delay != stored.known_base_delay;
+  has_new_conditions_ |= report.is_probing != stored.is_probing ||
+                         report.known_base_delay != stored.known_base_delay ||
+                         report.asymmetry != stored.asymmetry;
   stored = report;
   if (neighbor.has_new_status || &stored == neighbor.find_first_report()) {
     review_neighbor(report.lane.neighbor, neighbor, now);
@@ -259,6 +261,8 @@ void LaneCoordinator::advance_time(TimePoint now) {
         Duration& lowest_delay =
             conditions.base_delays.try_emplace(node.site, *delay).first->second;
         lowest_delay = std::min(lowest_delay, *delay);
+        Duration& asymmetry = conditions.asymmetries[node.site];
+        asymmetry = select_larger_magnitude(asymmetry, lane.report.asymmetry);
       }
     }
   }

@@ -19,6 +19,8 @@ constexpr size_t small_flush_bytes = 2 * max_datagram_bytes;
 
 /// A longer one-way delay between two nodes of one site may be a queue in either direction.
 constexpr Duration in_site_base_delay = 1ms;
+/// Each change of a reported asymmetry is a message to every shard.
+constexpr Duration asymmetry_resolution = 4ms;
 
 }  // namespace
 
@@ -78,6 +80,9 @@ void LaneTable::set_conditions(NodeConditions conditions) {
   for (const auto& lane : lanes_) {
     if (!lane->status.had_session) {
       apply_base_delay(*lane);
+    } else if (const auto asymmetry = conditions_.asymmetries.find(lane->id.neighbor.site);
+               asymmetry != conditions_.asymmetries.end()) {
+      lane->channel->set_link_asymmetry(asymmetry->second);
     }
   }
 }
@@ -207,7 +212,7 @@ void LaneTable::apply_base_delay(Lane& lane) const {
     lane.channel->set_known_base_delay(in_site_base_delay);
   } else if (const auto delay = conditions_.base_delays.find(lane.id.neighbor.site);
              delay != conditions_.base_delays.end()) {
-    lane.channel->set_known_base_delay(delay->second);
+    lane.channel->set_known_base_delay(delay->second, conditions_.asymmetries.at(delay->first));
   }
 }
 
@@ -291,7 +296,8 @@ void LaneTable::report_measurements(Lane& lane, bool is_forced, TimePoint now) {
   const QueueSample queue_sample = channel.get_queue_sample();
   context_.outbox.post_to_control(
       LaneReport{lane.id, now, is_probing, measurements, queue_sample,
-                 channel.find_neighbor_boot_id(), channel.find_known_base_delay()},
+                 channel.find_neighbor_boot_id(), channel.find_known_base_delay(),
+                 channel.get_asymmetry() / asymmetry_resolution * asymmetry_resolution},
       has_new_probing || QueueBypass::is_long_queue(queue_sample) ? Urgency::prompt
                                                                   : Urgency::deferred);
 }

@@ -68,6 +68,7 @@ struct NodeConditions {
   /// See `Channel::set_probe_backoff` and `Channel::set_known_base_delay`.
   int probe_backoff = 1;
   std::map<SiteId, Duration> base_delays;
+  std::map<SiteId, Duration> asymmetries;
 
   bool operator==(const NodeConditions&) const = default;
 };
@@ -97,6 +98,7 @@ struct LaneReport {
   QueueSample queue_sample;
   std::optional<BootId> session_boot_id;
   std::optional<Duration> known_base_delay;
+  Duration asymmetry{};
 };
 
 /// A shard has forwarded a packet along a route.

@@ -8,6 +8,8 @@ namespace {
 
 /// Smaller changes are jitter.
 constexpr double min_delay_change_us = 2000;
+/// Covers the drift between two sessions.
+constexpr Duration clock_continuity_tolerance = 50ms;
 
 }  // namespace
 
@@ -25,9 +27,20 @@ void AsymmetryEstimator::Direction::set_delay(Duration sample, Duration new_dela
   offset_us = static_cast<double>((sample - delay).count());
 }
 
-AsymmetryEstimator::AsymmetryEstimator(const DelaySample& first_sample) {
-  outgoing_.set_delay(first_sample.outgoing, first_sample.get_round_trip_time() / 2);
-  incoming_.set_delay(first_sample.incoming, first_sample.get_round_trip_time() / 2);
+AsymmetryEstimator::AsymmetryEstimator(const DelaySample& first_sample, Duration base_delay,
+                                       const KnownAsymmetry& known_asymmetry) {
+  const Duration mean_delay = first_sample.get_round_trip_time() / 2;
+  const Duration max_asymmetry = std::max(mean_delay - base_delay, Duration::zero());
+  Duration asymmetry = known_asymmetry.asymmetry;
+  if (known_asymmetry.clock_offset) {
+    const Duration measured = first_sample.outgoing - *known_asymmetry.clock_offset - mean_delay;
+    // A negative delay means that a monotonic clock has restarted.
+    asymmetry = std::chrono::abs(measured) <= mean_delay + clock_continuity_tolerance ? measured
+                                                                                      : asymmetry;
+  }
+  asymmetry = std::clamp(asymmetry, -max_asymmetry, max_asymmetry);
+  outgoing_.set_delay(first_sample.outgoing, mean_delay + asymmetry);
+  incoming_.set_delay(first_sample.incoming, mean_delay - asymmetry);
 }
 
 void AsymmetryEstimator::add_sample(const DelaySample& minimum, Duration base_delay,

@@ -1,23 +1,42 @@
 #pragma once
 
+#include <optional>
+
 #include "link/delay_sample.h"
 
 namespace zephyr {
+
+/// The results of earlier sessions on the link.
+struct KnownAsymmetry {
+  Duration asymmetry{};
+  /// Of the previous session with the same neighbor. Unless a host has rebooted, it also reveals an
+  /// asymmetry that began between the sessions.
+  std::optional<Duration> clock_offset;
+};
+
+/// Of two asymmetries, the one that keeps the base delay lower, so that no frame looks younger.
+inline Duration select_larger_magnitude(Duration first, Duration second) {
+  return std::chrono::abs(first) < std::chrono::abs(second) ? second : first;
+}
 
 /// Finds how much of a longer round trip only one direction has gained. A change of a direction's
 /// samples that is faster than clock drift is a change of its delay.
 class AsymmetryEstimator {
  public:
-  /// Both directions start with half of the round trip.
-  explicit AsymmetryEstimator(const DelaySample& first_sample);
+  /// Starts with `known_asymmetry`, reduced so that neither direction is faster than `base_delay`.
+  AsymmetryEstimator(const DelaySample& first_sample, Duration base_delay,
+                     const KnownAsymmetry& known_asymmetry);
 
   /// `minimum` holds each direction's lowest recent sample. The clock offset has changed by at most
   /// `max_drift_us` since the last call, and neither direction is faster than `base_delay`.
   void add_sample(const DelaySample& minimum, Duration base_delay, double max_drift_us);
 
-  /// Half of the difference between the two delays; not negative.
-  [[nodiscard]] Duration get_asymmetry() const {
-    return std::chrono::abs(outgoing_.delay - incoming_.delay) / 2;
+  /// Half of the outgoing delay minus half of the incoming delay.
+  [[nodiscard]] Duration get_asymmetry() const { return (outgoing_.delay - incoming_.delay) / 2; }
+
+  /// The neighbor's clock minus the local clock.
+  [[nodiscard]] Duration get_clock_offset() const {
+    return Duration(static_cast<int64_t>((outgoing_.offset_us - incoming_.offset_us) / 2));
   }
 
  private:

@@ -40,7 +40,8 @@ class Channel::Implementation {
 
   void receive_hello(ByteSpan datagram, TimePoint arrival_time, TimePoint now) {
     if (session_) {
-      handshake_.set_known_base_delay(session_->get_known_base_delay());
+      handshake_.set_known_base_delay(session_->get_known_base_delay(),
+                                      session_->get_known_asymmetry());
     }
     const auto result = handshake_.receive_hello(datagram, arrival_time);
     if (!result) {
@@ -198,13 +199,24 @@ void Channel::set_capacity(double capacity_bps, std::optional<double> degraded_l
   implementation_->configured_capacity_bps_ = std::max(capacity_bps, min_capacity_bps);
 }
 
-void Channel::set_known_base_delay(Duration delay) {
-  implementation_->handshake_.set_known_base_delay(delay);
+void Channel::set_known_base_delay(Duration delay, Duration asymmetry) {
+  implementation_->handshake_.set_known_base_delay(delay, {asymmetry});
 }
 
 std::optional<Duration> Channel::find_known_base_delay() const {
   const std::optional<LinkSession>& session = implementation_->session_;
   return session ? std::optional(session->get_known_base_delay()) : std::nullopt;
+}
+
+Duration Channel::get_asymmetry() const {
+  return implementation_->session_ ? implementation_->session_->get_known_asymmetry().asymmetry
+                                   : 0us;
+}
+
+void Channel::set_link_asymmetry(Duration asymmetry) {
+  if (implementation_->session_) {
+    implementation_->session_->set_link_asymmetry(asymmetry);
+  }
 }
 
 void Channel::set_usage(ChannelUsage usage) {

@@ -87,9 +87,13 @@ class Channel {
 
   /// Gives a new channel the link's one-way delay without queues, so that it does not take a queue
   /// for a clock offset. Too low a value makes packets look older for up to 10 minutes.
-  void set_known_base_delay(Duration delay);
+  void set_known_base_delay(Duration delay, Duration asymmetry = {});
   /// That value for another channel of the same link; empty without a session.
   [[nodiscard]] std::optional<Duration> find_known_base_delay() const;
+  /// The `asymmetry` for such channels: half of the outgoing minus half of the incoming delay.
+  [[nodiscard]] Duration get_asymmetry() const;
+  /// Passes a later `asymmetry` to a session that may have started before any channel measured it.
+  void set_link_asymmetry(Duration asymmetry);
 
   /// Multiplies the interval between the probes for an overdue acknowledgement.
   void set_probe_backoff(int factor);

@@ -61,7 +61,8 @@ void ClockOffsetEstimator::Direction::apply_base_delay(const Direction& reverse,
 }
 
 ClockOffsetEstimator::ClockOffsetEstimator(double max_drift_ppm, const DelaySample& first_sample,
-                                           std::optional<Duration> known_base_delay, TimePoint now)
+                                           std::optional<Duration> known_base_delay,
+                                           const KnownAsymmetry& known_asymmetry, TimePoint now)
     : max_drift_ppm_(max_drift_ppm),
       recent_round_trips_(confirmation_period, first_sample.get_round_trip_time(), now),
       base_delay_(base_delay_period,
@@ -71,7 +72,7 @@ ClockOffsetEstimator::ClockOffsetEstimator(double max_drift_ppm, const DelaySamp
       common_delay_(common_delay_period, base_delay_.get_minimum(), now),
       outgoing_(first_sample.outgoing, base_delay_.get_minimum(), now),
       incoming_(first_sample.incoming, base_delay_.get_minimum(), now),
-      asymmetry_(first_sample),
+      asymmetry_(first_sample, base_delay_.get_minimum(), known_asymmetry),
       last_sample_time_(now) {}
 
 void ClockOffsetEstimator::add_sample(const DelaySample& sample, TimePoint now) {
@@ -86,10 +87,11 @@ void ClockOffsetEstimator::add_sample(const DelaySample& sample, TimePoint now) 
       previous_base_delay, max_step_us);
   recent_round_trips_.add_sample(sample.get_round_trip_time(), now);
   const Duration mean_delay = to_one_way_delay(recent_round_trips_.get_confirmed_minimum());
+  const Duration asymmetry =
+      std::chrono::abs(select_larger_magnitude(asymmetry_.get_asymmetry(), link_asymmetry_));
   // The asymmetry only keeps the base delay from rising.
   base_delay_.add_sample(
-      std::max(mean_delay - asymmetry_.get_asymmetry(), std::min(mean_delay, previous_base_delay)),
-      now);
+      std::max(mean_delay - asymmetry, std::min(mean_delay, previous_base_delay)), now);
   const Duration base_delay = base_delay_.get_minimum();
   // Each bound has relied on the previous base delay.
   const Duration correction = std::max(previous_base_delay - base_delay, Duration::zero());

@@ -16,9 +16,11 @@ namespace zephyr {
 class ClockOffsetEstimator {
  public:
   /// `known_base_delay` comes from earlier sessions on the link. Without it, a queue that delays
-  /// every sample in one direction shifts both bounds by half its length.
+  /// every sample in one direction shifts both bounds by half its length. Without
+  /// `known_asymmetry` it does so once `known_base_delay` has expired.
   ClockOffsetEstimator(double max_drift_ppm, const DelaySample& first_sample,
-                       std::optional<Duration> known_base_delay, TimePoint now);
+                       std::optional<Duration> known_base_delay,
+                       const KnownAsymmetry& known_asymmetry, TimePoint now);
 
   void add_sample(const DelaySample& sample, TimePoint now);
 
@@ -29,6 +31,12 @@ class ClockOffsetEstimator {
   /// The `known_base_delay` for a new session: the delay that both directions have had for the last
   /// 15 to 30 s.
   [[nodiscard]] Duration get_known_base_delay() const { return common_delay_.get_minimum(); }
+  /// The `known_asymmetry` for a new session; see `AsymmetryEstimator`.
+  [[nodiscard]] KnownAsymmetry get_known_asymmetry() const {
+    return {asymmetry_.get_asymmetry(), asymmetry_.get_clock_offset()};
+  }
+  /// The asymmetry that other channels of the link measure also keeps the base delay from rising.
+  void set_link_asymmetry(Duration asymmetry) { link_asymmetry_ = asymmetry; }
 
  private:
   /// One component of the samples, and the upper bound of the offset that it includes.
@@ -54,6 +62,7 @@ class ClockOffsetEstimator {
   Direction outgoing_;
   Direction incoming_;
   AsymmetryEstimator asymmetry_;
+  Duration link_asymmetry_{};
   TimePoint last_sample_time_;
 };
 

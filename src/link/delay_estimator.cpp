@@ -21,8 +21,9 @@ void DelayEstimator::MovingAverage::add_sample(Duration sample, double weight) {
 }
 
 DelayEstimator::DelayEstimator(double max_drift_ppm, const DelaySample& first_sample,
-                               std::optional<Duration> known_base_delay, TimePoint now)
-    : clock_offset_(max_drift_ppm, first_sample, known_base_delay, now),
+                               std::optional<Duration> known_base_delay,
+                               const KnownAsymmetry& known_asymmetry, TimePoint now)
+    : clock_offset_(max_drift_ppm, first_sample, known_base_delay, known_asymmetry, now),
       recent_delays_(minimum_period, first_sample.outgoing - clock_offset_.get_min_offset(), now),
       recent_round_trips_(minimum_period, first_sample.get_round_trip_time(), now),
       min_round_trip_(round_trip_minimum_period, first_sample.get_round_trip_time(), now) {

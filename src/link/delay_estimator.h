@@ -11,9 +11,11 @@ class DelayEstimator {
  public:
   /// See `ClockOffsetEstimator` for the parameters.
   DelayEstimator(double max_drift_ppm, const DelaySample& first_sample,
-                 std::optional<Duration> known_base_delay, TimePoint now);
+                 std::optional<Duration> known_base_delay, const KnownAsymmetry& known_asymmetry,
+                 TimePoint now);
 
   void add_sample(const DelaySample& sample, TimePoint now);
+  void set_link_asymmetry(Duration asymmetry) { clock_offset_.set_link_asymmetry(asymmetry); }
 
   [[nodiscard]] const ClockOffsetEstimator& get_clock_offset() const { return clock_offset_; }
   [[nodiscard]] Duration get_round_trip_time() const { return to_duration(round_trip_.value_us); }

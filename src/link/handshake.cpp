@@ -30,6 +30,29 @@ std::optional<Duration> select_base_delay(std::optional<Duration> local_delay, B
   return std::min(Duration(header->truncated_sequence), local_delay.value_or(Duration::max()));
 }
 
+/// Versions before 0.3.1 reject a hello with a `KnownAsymmetry`, and their nonces are no multiples
+/// of 4.
+bool accepts_asymmetry(uint64_t nonce) {
+  return nonce != 0 && nonce % 4 == 0;
+}
+
+/// Negates the values, which converts them to those of the receiving end.
+void write_asymmetry(ByteWriter& writer, const KnownAsymmetry& known) {
+  writer.write_signed_varint(-known.asymmetry.count());
+  writer.write_uint<1>(known.clock_offset ? 1 : 0);
+  if (known.clock_offset) {
+    writer.write_signed_varint(-known.clock_offset->count());
+  }
+}
+
+KnownAsymmetry read_asymmetry(ByteReader& reader) {
+  KnownAsymmetry known{.asymmetry = Duration(reader.read_signed_varint())};
+  if (reader.read_uint<1>() != 0) {
+    known.clock_offset = Duration(reader.read_signed_varint());
+  }
+  return known;
+}
+
 }  // namespace
 
 Handshake::Handshake(const ChannelIdentity& identity, DatagramSink& sink, TimePoint now)
@@ -49,8 +72,8 @@ void Handshake::renew_nonce(TimePoint now) {
   writer.write_uint<8>(std::to_underlying(identity_.local_boot_id));
   writer.write_uint<8>(unused_nonce_);
   write_time(writer, now);
-  // Even, which announces key rotation, and never 0.
-  unused_nonce_ = ByteReader(compute_tag(input, identity_.neighbor)).read_uint<8>() << 2 | 2;
+  // Even, which announces key rotation, and valid for `accepts_asymmetry`.
+  unused_nonce_ = ByteReader(compute_tag(input, identity_.neighbor)).read_uint<8>() << 3 | 4;
 }
 
 Digest Handshake::compute_tag(ByteSpan content, NodeId destination) const {
@@ -81,6 +104,9 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
                     .echoed_nonce = reader.read_uint<8>(),
                     .echoed_send_time = read_time(reader),
                     .echoed_arrival_time = read_time(reader)};
+  const bool has_asymmetry =
+      accepts_asymmetry(hello.nonce) && accepts_asymmetry(hello.echoed_nonce);
+  const KnownAsymmetry received = has_asymmetry ? read_asymmetry(reader) : KnownAsymmetry{};
   const ByteSpan tag = reader.get_remaining();
   const Digest expected_tag =
       compute_tag(datagram.first(datagram.size() - tag.size()), identity_.local_node);
@@ -111,7 +137,10 @@ Result<std::optional<SessionParameters>> Handshake::receive_hello(ByteSpan datag
         .rotates_keys = hello.nonce % 2 == 0,
         .first_sample = {.outgoing = hello.echoed_arrival_time - hello.echoed_send_time,
                          .incoming = arrival_time - hello.send_time},
-        .known_base_delay = select_base_delay(known_base_delay_, datagram)};
+        .known_base_delay = select_base_delay(known_base_delay_, datagram),
+        .known_asymmetry = {
+            select_larger_magnitude(known_asymmetry_.asymmetry, received.asymmetry),
+            known_asymmetry_.clock_offset ? known_asymmetry_.clock_offset : received.clock_offset}};
   }
   // A restarted neighbor answers the session's hello with another nonce. If it holds an outdated
   // session itself, it requests no reply.
@@ -137,6 +166,9 @@ void Handshake::send_hello(Hello hello, TimePoint now) {
   writer.write_uint<8>(hello.echoed_nonce);
   write_time(writer, hello.echoed_send_time);
   write_time(writer, hello.echoed_arrival_time);
+  if (accepts_asymmetry(hello.echoed_nonce)) {
+    write_asymmetry(writer, known_asymmetry_);
+  }
   const Digest tag = compute_tag(content, identity_.neighbor);
   writer.write_bytes(ByteSpan(tag).first(aead_tag_bytes));
   std::ranges::copy(content, sink_.allocate_datagram(identity_.neighbor, content.size()).begin());

@@ -17,6 +17,8 @@ struct SessionParameters {
   DelaySample first_sample;
   /// The lower one of the two ends' values; see `ClockOffsetEstimator`.
   std::optional<Duration> known_base_delay;
+  /// Combines the values of the two ends.
+  KnownAsymmetry known_asymmetry;
 };
 
 /// Agrees on session keys by exchanging nonces in authenticated hello datagrams. A hello starts a
@@ -28,8 +30,11 @@ class Handshake {
   /// Returns the parameters of a new session, nothing for a hello that starts none, or an error.
   Result<std::optional<SessionParameters>> receive_hello(ByteSpan datagram, TimePoint arrival_time);
 
-  /// Each hello carries it, so that a neighbor that has restarted learns it.
-  void set_known_base_delay(Duration delay) { known_base_delay_ = delay; }
+  /// Hellos carry both values, so that a neighbor that has restarted learns them.
+  void set_known_base_delay(Duration delay, const KnownAsymmetry& asymmetry) {
+    known_base_delay_ = delay;
+    known_asymmetry_ = asymmetry;
+  }
 
   /// Called when the neighbor has used the session's keys; ends the periodic hellos.
   void confirm_session() { is_confirmed_ = true; }
@@ -61,6 +66,7 @@ class Handshake {
   ChannelIdentity identity_;
   DatagramSink& sink_;
   std::optional<Duration> known_base_delay_;
+  KnownAsymmetry known_asymmetry_;
   uint64_t unused_nonce_ = 0;
   /// The hello that identifies the current session.
   std::optional<Hello> session_;

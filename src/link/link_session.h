@@ -36,6 +36,10 @@ class LinkSession {
   [[nodiscard]] TimePoint get_next_send_time() const { return sender_.get_next_send_time(); }
   [[nodiscard]] ChannelState get_state() const { return failure_detector_.get_state(); }
   [[nodiscard]] const DelayEstimator& get_delay_estimator() const { return delay_; }
+  void set_link_asymmetry(Duration asymmetry) { delay_.set_link_asymmetry(asymmetry); }
+  [[nodiscard]] KnownAsymmetry get_known_asymmetry() const {
+    return delay_.get_clock_offset().get_known_asymmetry();
+  }
   [[nodiscard]] Duration get_known_base_delay() const {
     return delay_.get_clock_offset().get_known_base_delay();
   }

@@ -282,5 +282,23 @@ TEST(MediaPathTest, KeepsIngestTimeOnChannelThatOpensDuringOneWayQueue) {
   }
 }
 
+TEST(MediaPathTest, KeepsIngestTimeTenMinutesAfterChannelOpensDuringOneWayQueue) {
+  TestOverlay overlay({4, 4}, {{0, 1, {.delay_ms = 20}}});
+  const double channel_count = overlay.read_metric(make_node(0), "channels");
+  overlay.get_link(0, 1).set_conditions({.delay_ms = 160});
+  const RouteSnapshot& routes = overlay.get_backbone(make_node(0)).get_router().get_routes();
+  uint64_t number = 1;
+  while (routes.is_monitored(*routes.find_stream_owner(SiteId{1}, StreamId{mix_bits(number)}))) {
+    ++number;
+  }
+  const StreamId stream{mix_bits(number)};
+  overlay.start_stream(stream, make_node(0), {make_node(1)}, 100);
+  overlay.run_for(700s);
+  ASSERT_GT(overlay.read_metric(make_node(0), "channels"), channel_count);
+  const StreamLog& log = overlay.get_log(make_node(1), stream);
+  EXPECT_GT(log.sequences.size(), 20'000);
+  EXPECT_LT(log.max_ingest_time_error, 6ms);
+}
+
 }  // namespace
 }  // namespace zephyr

@@ -191,9 +191,44 @@ TEST_F(DeadlineTranslationTest, ErrsByLessThanTheJitterAfterSymmetricRiseAndCloc
   EXPECT_NEAR(measure_error_ms(), -10, 12);
 }
 
-TEST_F(DeadlineTranslationTest, KnownIssueIsExactTenMinutesAfterRestartDuringForwardQueue) {
+TEST_F(DeadlineTranslationTest, IsExactTenMinutesAfterRebootsDuringMeasuredForwardQueue) {
   start_link({.delay_ms = 20});
   set_delays(220, 20);
+  link->run_for(3s);
+  for (const size_t end : {1, 0, 1}) {
+    link->ends[end].clock_offset += 100s;
+    link->restart_end(end);
+    link->run_for(700s);
+    EXPECT_NEAR(measure_error_ms(), 0, 4) << "end " << end;
+  }
+}
+
+TEST_F(DeadlineTranslationTest, DiscardsInheritedAsymmetryWhenTheQueueDrains) {
+  start_link({.delay_ms = 20});
+  set_delays(20, 220);
+  link->run_for(3s);
+  link->restart_end(1);
+  link->run_for(3s);
+  set_delays(20, 20);
+  link->run_for(3s);
+  set_delays(120, 120);
+  link->restart_end(0);
+  link->run_for(700s);
+  EXPECT_NEAR(measure_error_ms(), 0, 4);
+}
+
+TEST_F(DeadlineTranslationTest, IsExactTenMinutesAfterRestartDuringForwardQueue) {
+  start_link({.delay_ms = 20});
+  set_delays(220, 20);
+  link->restart_end(1);
+  link->run_for(700s);
+  EXPECT_NEAR(measure_error_ms(), 0, 4);
+}
+
+TEST_F(DeadlineTranslationTest, KnownIssueIsExactTenMinutesAfterQueueBeginsDuringReboot) {
+  start_link({.delay_ms = 20});
+  set_delays(220, 20);
+  link->ends[1].clock_offset += 100s;
   link->restart_end(1);
   link->run_for(700s);
   const double error_ms = measure_error_ms();
