@@ -17,7 +17,8 @@ constexpr Duration max_thin_interval = 8ms;
 
 }  // namespace
 
-Duration BatchInterval::update_interval(double utilization, double small_flushes_per_second) {
+Duration BatchInterval::update_interval(double utilization, double small_flushes_per_second,
+                                        double cpu_wait_ratio) {
   if (small_flushes_per_second > high_flushes_per_second) {
     thin_interval_ =
         std::min(from_seconds(to_seconds(thin_interval_) * thin_interval_step), max_thin_interval);
@@ -27,7 +28,12 @@ Duration BatchInterval::update_interval(double utilization, double small_flushes
   }
   const int factor = std::clamp(static_cast<int>(utilization / overload::batch_utilization_step), 1,
                                 overload::max_batch_factor);
-  return std::max(min_interval_ * factor, thin_interval_);
+  const double contention =
+      std::min((cpu_wait_ratio - overload::min_batch_cpu_wait_ratio) /
+                   (overload::max_batch_cpu_wait_ratio - overload::min_batch_cpu_wait_ratio),
+               1.0);
+  return std::max({min_interval_ * factor, thin_interval_,
+                   from_seconds(contention * to_seconds(max_thin_interval))});
 }
 
 }  // namespace zephyr

@@ -15,7 +15,8 @@ class BatchInterval {
 
   /// Call it for each sample of the thread's `LoopMonitor`, and use the result until the next one.
   /// For the second argument see `LaneTable::get_small_flush_count`.
-  Duration update_interval(double utilization, double small_flushes_per_second);
+  Duration update_interval(double utilization, double small_flushes_per_second,
+                           double cpu_wait_ratio = 0);
 
  private:
   Duration min_interval_;

@@ -124,7 +124,9 @@ void ShardLoop::sample_load(TimePoint now) {
   const double flushes_per_second = static_cast<double>(std::exchange(small_flush_count_, 0)) /
                                     to_seconds(now - monitor_.get_sample_time());
   monitor_.take_sample(scheduler_clock_.read_times(), now);
-  batch_interval_ = batching_.update_interval(monitor_.get_load().utilization, flushes_per_second);
+  const LoopLoad load = monitor_.get_load();
+  batch_interval_ =
+      batching_.update_interval(load.utilization, flushes_per_second, load.cpu_wait_ratio);
 }
 
 void ShardLoop::poll_sockets(TimePoint now, TimePoint deadline) {
