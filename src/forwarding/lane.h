@@ -22,9 +22,11 @@ struct LaneStatus {
   /// See `LossBypass` and `QueueBypass`.
   bool is_lossy = false;
   bool has_neighbor_queue = false;
+  /// Suspect, but still in use; see `NodeConditions::has_common_stall`.
+  bool is_repair_deferred = false;
 
   [[nodiscard]] bool is_working() const {
-    return state == ChannelState::up && !is_lossy && !has_neighbor_queue;
+    return (state == ChannelState::up || is_repair_deferred) && !is_lossy && !has_neighbor_queue;
   }
   bool operator==(const LaneStatus&) const = default;
 };

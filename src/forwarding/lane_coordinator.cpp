@@ -15,6 +15,10 @@ constexpr Duration backlog_drain_time = 100ms;
 /// Overdue acknowledgements from several sites at once point to an overloaded host or network, to
 /// which probes at the full rate would add.
 constexpr int max_probe_backoff = 6;
+/// A common stall needs this many overdue channels beside those of one site, and this fraction of
+/// all channels to other sites. Random loss of reports rarely causes as many.
+constexpr size_t min_stalled_channel_count = 2;
+constexpr size_t stalled_channel_divisor = 8;
 
 constexpr Duration max_round_trip_age = 200ms;
 constexpr Duration dormancy_delay = 3s;
@@ -48,9 +52,9 @@ void LaneCoordinator::handle_status_change(const LaneStatusChange& change, TimeP
   context_.neighbors.apply_change(change);
   Neighbor& neighbor = neighbors_[change.lane.neighbor];
   neighbor.has_new_status = true;
+  has_new_conditions_ = true;
   if (!change.status.is_open) {
     neighbor.lanes.erase(change.lane.index);
-    has_new_conditions_ = true;
     review_neighbor(change.lane.neighbor, neighbor, now);
     if (neighbor.lanes.empty()) {
       neighbors_.erase(change.lane.neighbor);
@@ -247,7 +251,7 @@ void LaneCoordinator::advance_time(TimePoint now) {
   if (!std::exchange(has_new_conditions_, false) && is_dormant == conditions_.is_dormant) {
     return;
   }
-  NodeConditions conditions{.is_dormant = is_dormant};
+  NodeConditions conditions{.is_dormant = is_dormant, .has_common_stall = has_common_stall()};
   SiteSet probed_sites;
   for (const auto& [node, neighbor] : neighbors_) {
     for (const auto& [index, lane] : neighbor.lanes) {
@@ -284,6 +288,29 @@ Duration LaneCoordinator::compute_min_link_queue_delay() const {
     }
   }
   return delay.value_or(0us);
+}
+
+bool LaneCoordinator::has_common_stall() const {
+  std::optional<SiteId> site;
+  size_t site_overdue_count = 0;
+  size_t max_site_overdue_count = 0;
+  size_t overdue_count = 0;
+  size_t channel_count = 0;
+  for (const auto& [node, neighbor] : neighbors_) {
+    const LaneReport* const report = neighbor.find_first_report();
+    if (node.site == context_.local_node.site || report == nullptr) {
+      continue;
+    }
+    ++channel_count;
+    if (report->is_probing ||
+        context_.neighbors.get_status(report->lane).state == ChannelState::suspect) {
+      site_overdue_count = std::exchange(site, node.site) == node.site ? site_overdue_count + 1 : 1;
+      max_site_overdue_count = std::max(max_site_overdue_count, site_overdue_count);
+      ++overdue_count;
+    }
+  }
+  return overdue_count - max_site_overdue_count >=
+         std::max(min_stalled_channel_count, channel_count / stalled_channel_divisor);
 }
 
 Duration LaneCoordinator::compute_site_round_trip(TimePoint now) const {

@@ -68,6 +68,8 @@ class LaneCoordinator {
   [[nodiscard]] Duration compute_min_link_queue_delay() const;
   void update_lane_counts(NeighborSettings& settings, const ChannelReport& report,
                           uint8_t min_lane_count) const;
+  /// See `NodeConditions`.
+  [[nodiscard]] bool has_common_stall() const;
   void divide_capacity(NodeId node, Neighbor& neighbor);
 
   Router& router_;

@@ -72,7 +72,8 @@ void LaneTable::set_capacity(const LaneCapacity& capacity) {
 }
 
 void LaneTable::set_conditions(NodeConditions conditions) {
-  if (conditions.is_dormant != conditions_.is_dormant) {
+  if (conditions.is_dormant != conditions_.is_dormant ||
+      conditions.has_common_stall != conditions_.has_common_stall) {
     request_review();
   }
   conditions_ = std::move(conditions);
@@ -262,7 +263,10 @@ bool LaneTable::update_status(Lane& lane) {
       .state = lane.channel->get_state(),
       .had_session = lane.channel->find_neighbor_boot_id().has_value(),
       .is_lossy = lane.loss_bypass.is_active(),
-      .has_neighbor_queue = context_.neighbors.get_settings(lane.id.neighbor).has_queue};
+      .has_neighbor_queue = context_.neighbors.get_settings(lane.id.neighbor).has_queue,
+      .is_repair_deferred = conditions_.has_common_stall && lane.status.is_working() &&
+                            lane.channel->get_state() == ChannelState::suspect &&
+                            lane.id.neighbor.site != context_.local_node.site};
   const LaneStatus previous = std::exchange(lane.status, status);
   if (status != previous) {
     publish_status(lane.id, status);

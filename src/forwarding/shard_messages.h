@@ -65,6 +65,9 @@ struct LaneCapacity {
 struct NodeConditions {
   /// The node has forwarded no packet for a while.
   bool is_dormant = false;
+  /// Several links have overdue acknowledgements. No single failure causes that, but a stalled host
+  /// or switch does, and local repair would prolong its stall.
+  bool has_common_stall = false;
   /// See `Channel::set_probe_backoff` and `Channel::set_known_base_delay`.
   int probe_backoff = 1;
   std::map<SiteId, Duration> base_delays;

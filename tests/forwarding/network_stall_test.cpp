@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "forwarding/test_overlay.h"
-#include "known_issue.h"
 
 namespace zephyr {
 namespace {
@@ -95,7 +94,7 @@ TEST(NetworkStallTest, SendsNoMessageOnADetourThatExceedsItsLifetime) {
   EXPECT_EQ(count_detours_at_link_failure(15ms), 0);
 }
 
-TEST(NetworkStallTest, KnownIssueStallOfAllLinksAddsLittleTraffic) {
+TEST(NetworkStallTest, StallOfAllLinksAddsLittleTraffic) {
   RingNetwork network;
   for (int site = 0; site < site_count; ++site) {
     network.overlay.start_stream(static_cast<StreamId>(site + 1), make_node(site),
@@ -110,7 +109,21 @@ TEST(NetworkStallTest, KnownIssueStallOfAllLinksAddsLittleTraffic) {
   };
   const double normal_bytes = count_sent_bytes(0ms);
   const double traffic_ratio = count_sent_bytes(120ms) / normal_bytes;
-  expect_known_issue([&] { EXPECT_LT(traffic_ratio, 1.5); });
+  EXPECT_LT(traffic_ratio, 1.5);
+}
+
+TEST(NetworkStallTest, RepairsTwoSimultaneousLinkFailures) {
+  constexpr NodeId viewer = make_node(2);
+  RingNetwork network;
+  network.overlay.start_stream(test_stream, source, {viewer});
+  network.overlay.run_for(2s);
+  network.overlay.set_link_failed(0, 1, true);
+  network.overlay.set_link_failed(0, 2, true);
+  network.overlay.run_for(1s);
+  network.overlay.finish_streams();
+  const StreamLog& log = network.overlay.get_log(viewer);
+  EXPECT_EQ(log.sequences.size(), network.overlay.get_sent_frame_count());
+  EXPECT_LT(log.max_stall, 350ms);
 }
 
 }  // namespace
