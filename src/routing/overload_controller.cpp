@@ -49,7 +49,12 @@ void OverloadController::update_lag(Duration delay, Duration elapsed) {
 }
 
 ResourceDemand OverloadController::estimate_demand(const LoopLoad& load, Duration elapsed) {
-  std::shift_left(recent_delays_.begin(), recent_delays_.end(), 1);
+  // A pause within an iteration is in two samples, as its length and as the wait of the input.
+  const bool follows_pause =
+      std::exchange(is_sample_late_, elapsed > max_lag_sample) && !is_sample_late_;
+  if (!follows_pause) {
+    std::shift_left(recent_delays_.begin(), recent_delays_.end(), 1);
+  }
   recent_delays_.back() = load.queue_delay;
   std::array sorted_delays = recent_delays_;
   std::ranges::sort(sorted_delays);
@@ -61,15 +66,16 @@ ResourceDemand OverloadController::estimate_demand(const LoopLoad& load, Duratio
   served_ratio_.add_sample(
       (1 - std::clamp(growth, load.drop_ratio > 0 ? 0.0 : -1.0, 1.0)) * (1 - load.drop_ratio),
       Ewma::compute_weight(elapsed, served_ratio_time_constant));
-  const double drain_ratio =
-      to_seconds(std::max(standing_delay_ - overload::tolerated_delay, 0us)) /
-      to_seconds(overload::drain_time);
+  // Older input has expired, and takes little time.
+  const Duration backlog = std::min<Duration>(standing_delay_, relay_frame_deadline);
+  const double drain_ratio = to_seconds(std::max(backlog - overload::tolerated_delay, 0us)) /
+                             to_seconds(overload::drain_time);
   return {
       .demand_ratio = load.utilization * (1 + drain_ratio) /
                       std::max(served_ratio_.get_mean(), std::numeric_limits<double>::epsilon()),
       .target_ratio = std::lerp(overload::target_utilization,
                                 overload::competing_target_utilization, load.cpu_wait_ratio),
-      .queue_delay = standing_delay_};
+      .queue_delay = backlog};
 }
 
 }  // namespace zephyr

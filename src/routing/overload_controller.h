@@ -54,6 +54,8 @@ class OverloadController {
   /// The last queueing delays, and their median, which one pause does not raise.
   std::array<Duration, 3> recent_delays_{};
   Duration standing_delay_{};
+  /// The last sample spans a pause.
+  bool is_sample_late_ = false;
   /// The share of its input that the thread serves.
   Ewma served_ratio_{1};
 };

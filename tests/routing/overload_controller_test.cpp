@@ -208,5 +208,35 @@ TEST_F(OverloadControllerTest, LimitsTheLagOfOnePause) {
   EXPECT_EQ(controller.get_health().lag_percent, 7);
 }
 
+TEST_F(OverloadControllerTest, PauseWithinAnIterationShedsNothing) {
+  for (const Duration pause_duration : {400ms, 1500ms, 20'000ms}) {
+    run_for(5s, 0.6);
+    // The first sample has the length of the iteration, and the second the wait of the input.
+    now += pause_duration;
+    for (int index = 0; index < 2; ++index, now += step) {
+      controller.record_load({.core{.utilization = 0.75, .queue_delay = pause_duration}}, {}, now);
+      ASSERT_EQ(controller.get_shed_level(), 0) << to_milliseconds(pause_duration) << " ms";
+    }
+  }
+}
+
+TEST_F(OverloadControllerTest, RestoresEveryStreamSoonAfterAVeryOldBacklog) {
+  run_for(5s, 0.3);
+  for (int index = 0; index < 3; ++index, now += step) {
+    controller.record_load({.core{.utilization = 1, .queue_delay = 20s}}, {}, now);
+  }
+  ASSERT_GT(controller.get_shed_level(), 0);
+  run_for(2s, 0.3);
+  EXPECT_EQ(controller.get_shed_level(), 0);
+}
+
+TEST_F(OverloadControllerTest, VeryOldBacklogOfLightlyLoadedThreadShedsNothing) {
+  run_for(5s, 0.05);
+  for (int index = 0; index < 3; ++index, now += step) {
+    controller.record_load({.core{.utilization = 0.4, .queue_delay = 20s}}, {}, now);
+    ASSERT_EQ(controller.get_shed_level(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace zephyr
