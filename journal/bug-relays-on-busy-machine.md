@@ -1,24 +1,28 @@
-# Relays that share a busy machine recover slowly (open)
+# Relays that shared a busy machine collapsed
 
-**Found by** `benchmarks/pause_recovery.py`. It shows with 48 to 68 relays on four cores that other work shares: 0.2.0 was on time again within 1 s in
-seven runs, whereas 0.3.0 and 0.3.1 took 1 to 12 s or never recovered. Both collapse if the link emulator has no higher priority than 64 relays.
+**Found by** `benchmarks/pause_recovery.py`. With 360 relays on 32 cores, or 92 on six, 0.2.0 was on time and recovered, whereas later versions lost frames even before the pause.
 
-**The loop.** The emulator is always runnable, so its share of the CPUs falls as more relays have work. A stall of it makes every channel suspect. Replays, detours, new
-channels and their parity then give all relays work, which prolongs the stall. Later the delays change routes, and the directory's entries rise 40-fold for seconds.
+| 92 relays on six cores | 0.2.0 | Before | After |
+| --- | --- | --- | --- |
+| Cores of the control threads before any viewer joins, at about 650 wake-ups per relay and second | 3.1 | 4.1 | |
+| Cores of all relays | 4.1 to 4.2 | 5.0 to 5.2 | 4.0 |
+| Threads that wait for a CPU | 22 to 26 | 57 to 60 | 13 to 17 |
+| Replays per relay in the worst second without a pause; it forwards about 800 packets | 6 | 3,100 | |
+| Seconds until 99% are on time | 0 to 1 | 9, or never | 1 |
 
-**The regression is in the margin, not in the loop.** With all links behind one simulated queue, 0.2.0 and 0.3.1 behave alike:
+**Causes.**
 
-| 64 relays | 0.2.0 | 0.3.1 |
-| --- | --- | --- |
-| Recovery from a pause of 1 s, with a queue rate of 1.25, 1.5, 2 and 3 times the load | 13, 6, 3, 1 s | 12, 6, 3, 2 s |
-| Datagrams in a second with stalls of up to 100 ms, over the normal rate | 2.2 | 2.2 |
+- A relay woke for nearly every datagram as long as its own utilization was low, and since sharding each wake-up costs about 30% more. Together the relays took all CPU time, and delayed the link emulator.
+- Such a delay made every channel suspect. Replays, detours, gateways and new channels multiplied the packets by six, which prolonged the delay.
 
-Real relays of 0.3.1 need 10 to 30% more CPU time under this load, and about 40% more when idle. The profile is flat. The number of shards, 1 or 16, made no difference.
+**Fix.** The batch interval grows to 8 ms with a thread's wait for a CPU, so contention now lowers the load. That alone removed the collapse of 92 relays, but 120 still
+had bursts of 2,200 replays per second. A suspect channel now stays in use while several links are overdue, which left about 300 at most with 108 relays.
 
-**Attempts.**
+An earlier attempt postponed the suspicion itself, and showed no gain on a machine whose other load hid the effect. Deferring only while another link is already suspect left a
+factor of 2.0 in the test below.
 
-- [Control messages multiplied](bug-control-messages-multiply.md), which 0.3.1 had made ten times worse. That is fixed, and the collapse remains.
-- A suspicion waited 100 ms longer while acknowledgements from other sites were overdue too. The factor 2.2 fell to 2.0 if all sites had to be overdue, to 1.65 with a majority, and to 1.4 with any two.
-  Two real runs of the last variant recovered no faster, and it delays the repair of two simultaneous failures, so it was dropped. The machine's load average was over 100.
+**Cost.** Up to 8 ms per hop on a host that is short of CPUs. If two links of a node fail at once, local repair starts when one of them is down, at least 140 ms later than before.
+The run of 360 relays was not repeated. 80 sites of one node on six cores behave as with 0.2.0.
 
-**Test.** `NetworkStallTest.KnownIssueStallOfAllLinksAddsLittleTraffic`, an expected failure: a stall of 120 ms multiplies the bytes of half a second by 2.7. Only the benchmark shows the collapse.
+**Tests.** `NetworkStallTest.StallOfAllLinksAddsLittleTraffic`: a stall of 120 ms multiplied the bytes of half a second by 2.7, and now by 1.3.
+`RepairsTwoSimultaneousLinkFailures` bounds the cost. `BatchIntervalTest.GrowsOnlyWhileTheThreadWaitsForACpu`.
