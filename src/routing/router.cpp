@@ -169,10 +169,13 @@ std::optional<double> Router::find_degraded_capacity_bps(SiteId neighbor) const 
   return components_->advertiser.find_degraded_capacity_bps(neighbor);
 }
 
-bool Router::is_link_shedding(SiteId neighbor) const {
+bool Router::needs_capacity_probe(SiteId neighbor) const {
   const GraphEdge* const edge =
       components_->graph.find_edge(components_->local_node.site, neighbor);
-  return edge != nullptr && edge->state.shed_level > 0;
+  // Placement fills a degraded link beyond this, unless no further stream fits its estimate.
+  constexpr double max_probed_utilization = 0.5;
+  return edge != nullptr &&
+         (edge->state.shed_level > 0 || edge->get_utilization() < max_probed_utilization);
 }
 
 bool Router::has_faster_gateway(SiteId neighbor) const {

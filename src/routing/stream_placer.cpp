@@ -304,10 +304,16 @@ void StreamPlacer::commit_tree(const Review& review, RouteTree tree) {
   const SiteId root = graph_.get_local_site();
   const TreeBuilder old_tree = to_builder(root, state.full_tree);
   const TreeBuilder new_tree = to_builder(root, tree);
+  // Viewers that fail over add a destination to the streams of all nodes of the site at once.
+  // Unlike for a moved subtree, no advertisement shows that load beforehand.
+  const bool has_new_destination = !(review.destinations - state.destinations).empty();
+  const double added_load_bps =
+      get_rate_bps(state) *
+      static_cast<double>(has_new_destination ? view_.get_live_nodes(root).size() : 1);
   visit_tree_edges(tree, [&](SiteId parent, size_t index) {
     const SiteId site = tree[index].site;
     if (!old_tree.contains(site) || old_tree.get_parent(site) != parent) {
-      pending_load_bps_[graph_.find_edge(parent, site)->index] += get_rate_bps(state);
+      pending_load_bps_[graph_.find_edge(parent, site)->index] += added_load_bps;
     }
     return true;
   });

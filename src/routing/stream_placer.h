@@ -97,7 +97,7 @@ class StreamPlacer {
   uint64_t seed_;
   uint64_t graph_version_ = 0;
   std::map<SiteId, std::vector<WeightedPath>> splits_;
-  /// By edge index: load that this node has placed too recently for advertisements to show it.
+  /// By edge index: load that was placed too recently for advertisements to show it.
   std::vector<double> pending_load_bps_;
   /// Of the streams ingested here.
   std::optional<Ewma> mean_rate_bps_;

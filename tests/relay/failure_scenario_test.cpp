@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "relay/simulated_workload.h"
 
 namespace zephyr {
@@ -40,6 +41,22 @@ TEST_P(FailureScenarioTest, DeliversFramesOnTimeWithoutLongStalls) {
 
 INSTANTIATE_TEST_SUITE_P(Scenarios, FailureScenarioTest,
                          testing::Values("gray-failures", "transit-failure"));
+
+TEST(TransitFailureScenarioTest, KnownIssueLosesNoFrameIfTheDetoursAreBusy) {
+  uint64_t missed_count = 0;
+  for (const uint64_t seed : {5, 8, 11}) {
+    Scenario scenario = load_scaled_scenario("transit-failure");
+    scenario.seed = seed;
+    scenario.events.clear();
+    SimulatedWorkload workload({.step_interval = 1ms}, scenario);
+    workload.run_until(13s);
+    const uint64_t initial_count = workload.get_counts().missed_count;
+    workload.apply_event(parse_json_event(R"({"type": "kill_site", "site": "fra"})", scenario));
+    workload.run_until(15s);
+    missed_count += workload.get_counts().missed_count - initial_count;
+  }
+  expect_known_issue([&] { EXPECT_EQ(missed_count, 0); });
+}
 
 TEST(GrayFailureScenarioTest, StallsUnderOneSecondAfterShortTransitPause) {
   Scenario scenario = load_scaled_scenario("gray-failures");

@@ -50,5 +50,30 @@ TEST(TransitFailureTest, LosesNoFrameBesideAnIdlePath) {
   EXPECT_EQ(count_frames_missed_at_transit_failure(5), 0);
 }
 
+TEST(TransitFailureTest, DegradedLinkThatFitsNoStreamNoticesItsRecovery) {
+  Scenario scenario = create_transit_scenario(1000);
+  scenario.publishers[0].count = 2;
+  scenario.publishers[0].min_bitrate_kbps = scenario.publishers[0].max_bitrate_kbps = 4000;
+  SimulatedWorkload workload({.step_interval = 1ms}, scenario);
+  const SiteId source = *scenario.find_site("src");
+  const SiteId hub = *scenario.find_site("hub");
+  const auto set_capacity = [&](int capacity_mbps) {
+    workload.apply_event(parse_json_event(
+        fmt::format(R"({{"type": "set_link", "sites": ["src", "hub"], "capacity_mbps": {}}})",
+                    capacity_mbps),
+        scenario));
+  };
+  const Router& router =
+      workload.get_simulation().find_core({source, 0})->get_backbone().get_router();
+  workload.run_until(6s);
+  set_capacity(3);
+  workload.run_until(12s);
+  ASSERT_NE(router.find_degraded_capacity_bps(hub), std::nullopt);
+  set_capacity(1000);
+  // Padding starts at most 10 s after the last queue.
+  workload.run_until(24s);
+  EXPECT_EQ(router.find_degraded_capacity_bps(hub), std::nullopt);
+}
+
 }  // namespace
 }  // namespace zephyr

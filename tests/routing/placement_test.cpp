@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "known_issue.h"
 #include "routing/router_network.h"
 #include "routing/tree_builder.h"
 
@@ -67,6 +68,42 @@ TEST(PlacementTest, SplitsStreamsThatStartTogetherBySpareCapacity) {
   network.add_streams(60, to_node(0), {to_site(1)}, 2e6);
   network.run_for(3s);
   EXPECT_LT(network.take_peak_utilization(), 1);
+}
+
+TEST(PlacementTest, SplitsStreamsThatGainADestinationAtAllNodesOfASite) {
+  RouterNetwork network({4, 1, 1}, {{0, 1, 50ms, 80}, {0, 2, 40ms}, {2, 1, 40ms}});
+  network.add_streams(15, to_node(0), {to_site(1)}, 2e6);
+  for (int index = 0; index < 4; ++index) {
+    network.add_streams(18, to_node(0, index), {to_site(0)}, 2e6);
+  }
+  network.run_for(5s);
+  network.take_peak_utilization();
+  for (RouterNetwork::Stream& stream : network.streams) {
+    stream.demand.destinations.insert(to_site(1));
+  }
+  network.run_for(3s);
+  EXPECT_LT(network.take_peak_utilization(), 1);
+}
+
+TEST(PlacementTest, KnownIssueMovesOneOfFewStreamsBeforeTheirLinkSheds) {
+  int shed_run_count = 0;
+  for (int run = 0; run < 100; ++run) {
+    RouterNetwork network = make_triangle(20);
+    // The random numbers of a stream depend on its start time.
+    network.run_for(run * 100ms);
+    network.add_streams(2, to_node(0), {to_site(1)}, 6e6);
+    network.run_for(5s);
+    network.get_direction(0, 1).bottleneck_bps = 10e6;
+    bool is_shed = false;
+    for (int step = 0; step < 30; ++step) {
+      network.run_for(100ms);
+      for (const RouterNetwork::Stream& stream : network.streams) {
+        is_shed |= !stream.placement.shed_destinations.empty();
+      }
+    }
+    shed_run_count += is_shed ? 1 : 0;
+  }
+  expect_known_issue([&] { EXPECT_EQ(shed_run_count, 0); });
 }
 
 TEST(PlacementTest, LeavesAFailedLinkAtOnceAndReturnsGradually) {
