@@ -11,4 +11,7 @@ the cell has not issued waits. Refusing all such tickets would have ended every 
 
 **Test.** `CellMoveTest.RefusesATicketThatALaterBroadcastHasSuperseded`.
 
-**What remains.** If every former member is removed or still down, nobody has the entry, and the ticket resumes. An entry that arrives later revokes it.
+**Removed members.** Independent testing of operations removed a name's home region, and its superseded ticket resumed. If a quorum of a former cell has left the
+topology, a recovering registrar now raises the [deleted generation](bug-registrar-never-deletes-names.md) above all earlier ones, and discards the entries that were
+handed over, because the remaining members may have missed the takeover. The cost: running broadcasts of the moved names have to start anew
+(`RemovedQuorumTest.RefusesASupersededTicket`).

@@ -481,6 +481,15 @@ bool CellAgreement::has_former_cell(const std::string& region) const {
   });
 }
 
+bool CellAgreement::has_lost_former_entries(const std::string& region) const {
+  const CellState& cell = context_.cell_states.at(region);
+  return !cell.is_provisional && std::ranges::any_of(former_cells_, [&](const FormerCell& former) {
+    return former.state.shares_names_with(cell) &&
+           count_members(former.state.spec, [](NodeId, const CellReport&) { return false; }) >=
+               get_quorum_size(former.state.spec);
+  });
+}
+
 void CellAgreement::publish_report() {
   CellReport report{.is_stored = is_stored_};
   for (const auto& [region, cell] : context_.cell_states) {

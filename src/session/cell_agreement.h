@@ -44,6 +44,8 @@ class CellAgreement {
   [[nodiscard]] bool has_lost_quorum_to_other_regions(const CellSpec& cell) const;
   /// A former cell may still have a quorum, or the only copy of an entry, for names of `region`.
   [[nodiscard]] bool has_former_cell(const std::string& region) const;
+  /// A quorum of such a cell has left the topology, so no handover has all of its entries.
+  [[nodiscard]] bool has_lost_former_entries(const std::string& region) const;
 
   void advance_time(TimePoint now);
   [[nodiscard]] TimePoint get_next_wakeup() const;

@@ -92,6 +92,12 @@ void GenerationFloor::apply_survey() {
   raise_floor(surveyed_generation_);
 }
 
+void GenerationFloor::delete_earlier_generations() {
+  may_lack_entries_ = true;
+  apply_survey();
+  raise_floor(context_.generation_floor, context_.generation_floor);
+}
+
 void GenerationFloor::finish_survey() {
   is_surveying_ = false;
   next_requests_.clear();

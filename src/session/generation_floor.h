@@ -23,6 +23,8 @@ class GenerationFloor {
   bool try_store_deleted_generation(uint64_t generation);
   /// Raises the floor to what the survey has found so far.
   void apply_survey();
+  /// Raises `deleted_generation` above every generation of the earlier boots.
+  void delete_earlier_generations();
   void start_survey();
   void finish_survey();
   [[nodiscard]] bool is_surveying() const { return is_surveying_; }

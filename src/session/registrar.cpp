@@ -19,7 +19,7 @@ Registrar::Registrar(SessionContext& context, KeyValueStore& store, GenerationFl
                [this](StreamId stream) { orphans_.remove_orphan(stream); }) {
   set_membership(cell, /*is_single_step=*/false, now);
   floor.get_handover().set_receiver(cell.region,
-                                    std::bind_front(&Registrar::merge_undeleted_entry, this));
+                                    std::bind_front(&Registrar::merge_moved_entry, this));
 }
 
 void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePoint now) {
@@ -41,6 +41,7 @@ void Registrar::set_membership(const CellSpec& cell, bool is_single_step, TimePo
   if (is_member_ && !keeps_voting) {
     recovery_.emplace(context_, cell_, silence_end_);
     table_.clear_confirmations();
+    has_deleted_moved_names_ = false;
   } else {
     recovery_.reset();
   }
@@ -254,6 +255,9 @@ void Registrar::merge_record(RegistrarEntry& entry, StreamRecord record, TimePoi
       orphans_.add_orphan(stream, now);
     }
   }
+  if (is_voting() && (record.state == StreamState::ended || record.end_sequence.value > 0)) {
+    releases_.add_release(stream, now);
+  }
   context_.listener.handle_record_change(entry.name, record, now);
 }
 
@@ -289,6 +293,14 @@ RegistrarEntry* Registrar::merge_undeleted_entry(session_proto::Entry input, Tim
     }
   }
   return merge_entry(input, now);
+}
+
+void Registrar::merge_moved_entry(const session_proto::Entry& input, TimePoint now) {
+  const size_t previous_count = get_entry_count();
+  const RegistrarEntry* entry = merge_undeleted_entry(input, now);
+  if (recovery_ && entry != nullptr && get_entry_count() > previous_count) {
+    moved_streams_.push_back(entry->name.get_id());
+  }
 }
 
 void Registrar::merge_recovery_entry(NodeId source, bool is_source_recovered,
@@ -362,6 +374,7 @@ void Registrar::finish_recovery(TimePoint now) {
   }
   recovery_.reset();
   recovery_end_ = now;
+  moved_streams_ = std::vector<StreamId>();
   for (const auto& [stream, entry] : table_.get_entries()) {
     const StreamState state = entry.record.state;
     if ((state == StreamState::claimed || state == StreamState::live) &&
@@ -427,6 +440,14 @@ void Registrar::delete_unconfirmed_epochs() {
   }
 }
 
+void Registrar::delete_moved_names() {
+  floor_.delete_earlier_generations();
+  for (const StreamId stream : std::exchange(moved_streams_, {})) {
+    orphans_.remove_orphan(stream);
+    table_.delete_entry(stream);
+  }
+}
+
 void Registrar::handle_orphans(NodeId source, const session_proto::EntryList& orphans,
                                TimePoint now) {
   session_proto::Message message;
@@ -487,6 +508,10 @@ std::optional<StreamRecord> Registrar::find_record(StreamId stream) const {
 void Registrar::advance_time(TimePoint now) {
   floor_.record_registrar_boots();
   if (recovery_) {
+    if (agreement_.has_lost_former_entries(cell_.region) &&
+        !std::exchange(has_deleted_moved_names_, true)) {
+      delete_moved_names();
+    }
     recovery_->advance_time(now);
     if (can_finish_recovery()) {
       finish_recovery(now);
@@ -499,6 +524,7 @@ void Registrar::advance_time(TimePoint now) {
   if (is_voting()) {
     report_orphans(now);
     deleter_.advance_time(cell_, now);
+    releases_.send_missed_entries(cell_, now);
   }
   leases_.expire_leases(now);
   leases_.flush_renewals(cell_, now);
@@ -511,7 +537,8 @@ TimePoint Registrar::get_next_wakeup() const {
   if (recovery_) {
     wakeup = std::min(wakeup, can_finish_recovery() ? immediately : recovery_->get_next_wakeup());
   } else if (is_member_) {
-    wakeup = std::min({wakeup, orphans_.get_next_wakeup(), deleter_.get_next_wakeup()});
+    wakeup = std::min({wakeup, orphans_.get_next_wakeup(), deleter_.get_next_wakeup(),
+                       releases_.get_next_wakeup()});
   }
   return wakeup;
 }

@@ -9,6 +9,7 @@
 #include "session/lease_table.h"
 #include "session/orphan_tracker.h"
 #include "session/recovery.h"
+#include "session/release_log.h"
 
 namespace zephyr {
 
@@ -53,7 +54,10 @@ class Registrar {
   }
   [[nodiscard]] bool is_ready() const { return !recovery_ && next_readiness_check_ == never; }
 
-  void handle_network_change() {
+  void handle_network_change(TimePoint now) {
+    if (is_member_) {
+      releases_.update_peers(cell_, now);
+    }
     if (is_voting()) {
       leases_.handle_network_change();
     }
@@ -79,7 +83,8 @@ class Registrar {
   RegistrarEntry* merge_entry(const session_proto::Entry& input, TimePoint now);
   /// The same, without those parts of `input` that may be older than a deleted entry of its name.
   RegistrarEntry* merge_undeleted_entry(session_proto::Entry input, TimePoint now);
-  /// The same for an entry of a state reply. An epoch that may be older than a deleted entry needs
+  void merge_moved_entry(const session_proto::Entry& input, TimePoint now);
+  /// Merges an entry of a state reply. An epoch that may be older than a deleted entry needs
   /// a recovered member or a quorum with an epoch of its name, since only a minority is restored.
   void merge_recovery_entry(NodeId source, bool is_source_recovered, session_proto::Entry input,
                             TimePoint now);
@@ -96,6 +101,8 @@ class Registrar {
   /// Forgets the epochs on this member's disk that the others have deleted since, as after a
   /// restore.
   void delete_unconfirmed_epochs();
+  /// Treats the names of former cells as deleted, because their newest entries may be lost.
+  void delete_moved_names();
 
   void handle_orphans(NodeId source, const session_proto::EntryList& orphans, TimePoint now);
   /// Returns true if the report completes a quorum and the session has been ended.
@@ -107,6 +114,9 @@ class Registrar {
   GenerationFloor& floor_;
   const CellAgreement& agreement_;
   bool has_inherited_floor_ = false;
+  /// The names that a handover has added during this recovery.
+  std::vector<StreamId> moved_streams_;
+  bool has_deleted_moved_names_ = false;
   CellSpec cell_;
   bool is_member_ = false;
   /// Until this time, leases from an earlier boot or membership may still be valid.
@@ -120,6 +130,7 @@ class Registrar {
   LeaseTable leases_;
   OrphanTracker orphans_;
   EntryDeleter deleter_;
+  ReleaseLog releases_{context_, table_};
   absl::flat_hash_map<StreamId, SessionHolder> holders_;
   /// Ticket requests that wait for their entry to be synced.
   absl::btree_set<std::pair<StreamId, Requester>> reservations_;

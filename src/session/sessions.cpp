@@ -152,7 +152,7 @@ void Sessions::handle_network_change(TimePoint now) {
   }
   agreement_->handle_network_change();
   for (const auto& registrar : registrars_) {
-    registrar->handle_network_change();
+    registrar->handle_network_change(now);
   }
   if (first_isolation_check_ == boot_recovery_end_ && can_reach_quorum()) {
     first_isolation_check_ = never;

@@ -1,5 +1,7 @@
 #include "storage/index_client.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <numeric>
 
 namespace zephyr::storage {
@@ -14,36 +16,46 @@ void to_proto(const CellMap& cells, const CellSpec& cell, pb::Cell* output) {
   output->set_region_digest(cells.get_region_digest());
 }
 
-/// Collects one answer from each member of a cell, until `quorum_size` have voted or all answered.
+/// Collects one answer from each member of a cell, until `quorum_size` have voted with the same
+/// live generation, or all have answered.
 template <typename Value>
 class QuorumRound {
  public:
   using Callback = std::function<void(const IndexAnswer<Value>&, TimePoint)>;
 
   QuorumRound(const CellSpec& cell, size_t quorum_size, Callback callback)
-      : missing_vote_count_(quorum_size),
+      : quorum_size_(quorum_size),
         missing_answer_count_(cell.members.size()),
         callback_(std::move(callback)) {}
 
   Value& get_value() { return answer_.value; }
-  void raise_live_generation(uint64_t generation, bool is_voter) {
-    answer_.live_generation = std::max(answer_.live_generation, generation);
-    voted_generation_ = std::max(voted_generation_, is_voter ? generation : 0);
-  }
 
-  void record_answer(bool is_vote, TimePoint now) {
-    answer_.has_quorum = is_vote && --missing_vote_count_ == 0;
-    if (callback_ && (answer_.has_quorum || --missing_answer_count_ == 0)) {
-      // A member that has just booted may have missed the end of a broadcast.
-      answer_.live_generation = answer_.has_quorum ? voted_generation_ : answer_.live_generation;
+  void record_answer(bool is_vote, TimePoint now, uint64_t live_generation = 0) {
+    answer_.live_generation = std::max(answer_.live_generation, live_generation);
+    if (is_vote) {
+      voted_generations_.insert(std::ranges::upper_bound(voted_generations_, live_generation),
+                                live_generation);
+    }
+    answer_.has_quorum = voted_generations_.size() >= quorum_size_;
+    if (answer_.has_quorum) {
+      // Every quorum has a member that knows a running broadcast, but any member may have missed
+      // its end. So the quorum with the lowest generations decides.
+      answer_.live_generation = voted_generations_[quorum_size_ - 1];
+    }
+    const bool is_decided =
+        answer_.has_quorum &&
+        std::cmp_greater_equal(std::ranges::count(voted_generations_, answer_.live_generation),
+                               quorum_size_);
+    if (callback_ && (--missing_answer_count_ == 0 || is_decided)) {
       std::exchange(callback_, {})(answer_, now);
     }
   }
 
  private:
-  size_t missing_vote_count_;
+  size_t quorum_size_;
   size_t missing_answer_count_;
-  uint64_t voted_generation_ = 0;
+  /// In ascending order.
+  absl::InlinedVector<uint64_t, max_cell_size> voted_generations_;
   Callback callback_;
   IndexAnswer<Value> answer_;
 };
@@ -174,17 +186,23 @@ void look_up_extents(StorageContext& context, const StreamName& name,
   const auto round = std::make_shared<QuorumRound<decltype(ExtentLookup::value)>>(
       cell, quorum_size, std::move(finish_lookup));
   const auto merge_page = [round, unrecovered_records](const pb::Response& page, TimePoint) {
-    round->raise_live_generation(page.live_generation(), page.is_recovered());
     auto& records = page.is_recovered() ? round->get_value() : *unrecovered_records;
     for (const pb::Extent& extent : page.extents()) {
       records[get_extent_id(from_proto(extent.id()))].merge_record(from_proto(extent));
     }
   };
-  const auto record_result = [round](ScanResult result, TimePoint time) {
-    round->record_answer(result == ScanResult::recovered, time);
-  };
   for (const NodeId member : cell.members) {
-    scan_member_extents(context, cell, member, name.get_id(), merge_page, record_result, now);
+    const auto live_generation = std::make_shared<uint64_t>();
+    scan_member_extents(
+        context, cell, member, name.get_id(),
+        [merge_page, live_generation](const pb::Response& page, TimePoint time) {
+          *live_generation = std::max(*live_generation, page.live_generation());
+          merge_page(page, time);
+        },
+        [round, live_generation](ScanResult result, TimePoint time) {
+          round->record_answer(result == ScanResult::recovered, time, *live_generation);
+        },
+        now);
   }
 }
 

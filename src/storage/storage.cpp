@@ -121,7 +121,7 @@ struct Storage::Components {
         if (const ExtentIndex* index = find_index(request.scan_extents().cell())) {
           return index->handle_scan(
               caller, request.scan_extents(),
-              listener.find_live_generation(from_proto(request.scan_extents().first()).stream),
+              listener.find_live_generation(from_proto(request.scan_extents().first()).stream, now),
               now);
         }
         break;
@@ -246,6 +246,10 @@ void Storage::advance_time(TimePoint now) {
 
 TimePoint Storage::get_next_wakeup() const {
   return components_->context.timers.get_next_wakeup();
+}
+
+std::optional<Duration> Storage::find_absence(NodeId node, TimePoint now) const {
+  return components_->context.peers.find_absence(node, now);
 }
 
 bool Storage::is_store_writable() const {

@@ -48,7 +48,8 @@ class StorageListener {
   virtual void handle_segments_listed(SegmentsListed event) = 0;
   virtual void handle_segment_fetched(SegmentFetched event) = 0;
   /// The generation of the session that a local registrar knows to be running.
-  [[nodiscard]] virtual std::optional<uint64_t> find_live_generation(StreamId /*stream*/) const {
+  [[nodiscard]] virtual std::optional<uint64_t> find_live_generation(StreamId /*stream*/,
+                                                                     TimePoint /*now*/) const {
     return std::nullopt;
   }
 };
@@ -101,6 +102,8 @@ class Storage {
 
   /// For `NodeStatus::is_store_writable`; cheap.
   [[nodiscard]] bool is_store_writable() const;
+  /// Empty if `node` is reachable.
+  [[nodiscard]] std::optional<Duration> find_absence(NodeId node, TimePoint now) const;
   /// Of the local segments; 0 for none.
   [[nodiscard]] uint64_t get_highest_generation() const;
 

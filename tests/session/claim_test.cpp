@@ -115,6 +115,20 @@ TEST_F(ClaimTest, UnacceptedResumeOnlyClaimEndsNoBroadcast) {
   EXPECT_EQ(cluster_.get_state(registrar_a, stream), StreamState::live);
 }
 
+TEST_F(ClaimTest, ReturningRegistrarLearnsOfAnEndThatTheEdgeNoLongerRepeats) {
+  const PublisherId publisher = establish_session(first_edge, 1);
+  // The release is lost before the other members detect the absence.
+  cluster_.disconnect_node(first_edge, {registrar_c});
+  cluster_.close_publisher(publisher, /*ends_stream=*/true);
+  cluster_.run_for(1s);
+  cluster_.isolate_node(registrar_c);
+  cluster_.pause_node(registrar_c, 20s);
+  cluster_.run_for(20s);
+  cluster_.restore_links();
+  cluster_.run_for(100ms);
+  EXPECT_EQ(cluster_.get_state(registrar_c, stream), StreamState::ended);
+}
+
 TEST_F(ClaimTest, ResumesTheSameEpochAfterALapse) {
   const PublisherId publisher = establish_session(first_edge, 0);
   cluster_.isolate_node(first_edge);

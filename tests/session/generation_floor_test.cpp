@@ -130,6 +130,30 @@ TEST_F(CellMoveTest, RefusesATicketThatALaterBroadcastHasSuperseded) {
   EXPECT_EQ(find_close_reason(publisher), CloseReason::superseded);
 }
 
+class RemovedQuorumTest : public CellMoveTest, public testing::WithParamInterface<ptrdiff_t> {};
+
+TEST_P(RemovedQuorumTest, RefusesASupersededTicket) {
+  establish_session(first_edge, 1);
+  cluster_.stop_node(registrar_c);
+  ASSERT_EQ(start_broadcast(stream), 2);
+  move_cell({});
+  for (size_t node = GetParam(); node <= third_edge; ++node) {
+    auto& sites = cluster_.get_topology(node).sites;
+    sites.erase(sites.begin(), sites.begin() + GetParam());
+    cluster_.restart_node(node);
+  }
+  cluster_.run_for(6s);
+  const PublisherId publisher = start_claim(second_edge, 2);
+  EXPECT_FALSE(cluster_.run_until_accepted(publisher));
+  EXPECT_EQ(find_close_reason(publisher), CloseReason::rejected);
+  ticket_ = cluster_.obtain_ticket(first_edge, stream);
+  establish_session(first_edge, 1);
+  cluster_.stop_node(first_edge);
+  establish_session(second_edge, 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(RemovedMemberCounts, RemovedQuorumTest, testing::Values(2, 3));
+
 TEST_F(CellMoveTest, RefusesASupersededTicketWhileEveryFormerMemberIsDown) {
   establish_session(first_edge, 1);
   ASSERT_EQ(start_broadcast(stream), 2);

@@ -197,6 +197,21 @@ TEST_F(StorageActorTest, BroadcastWithoutTicketEndsWithTheBootOfItsIngestNode) {
   }
 }
 
+TEST_F(StorageActorTest, BroadcastWithoutTicketRunsWhileItsPausedIngestNodeCanResume) {
+  start_session();
+  send_frames(50);
+  simulation.pause_node(ingest_node, 60s);
+  for (const Duration delay : {4s, 20s}) {
+    simulation.run_for(delay);
+    const RequestId request{static_cast<uint64_t>(delay.count())};
+    simulation.submit_command(viewer_node, ListSegments{request, name});
+    simulation.run_for(1s);
+    const SegmentsListed listing = get_events<SegmentsListed>().back();
+    ASSERT_EQ(listing.request, request);
+    EXPECT_EQ(listing.segments.value().at(0).is_stream_recording, delay == 4s);
+  }
+}
+
 TEST_F(StorageActorTest, ListingTellsOfLaterBroadcastThatHasNoSegmentYet) {
   start_session();
   send_frames(50);

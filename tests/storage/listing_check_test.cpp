@@ -868,6 +868,27 @@ TEST_F(ListingCheckTest, TakesNoRecentBroadcastForFinishedWithoutQuorum) {
   EXPECT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
 }
 
+TEST_F(ListingCheckTest, BroadcastRunsUnlessAQuorumDeniesIt) {
+  record_segment(0, 0);
+  cluster.get_node(0).storage->stop_recording(static_cast<PublisherId>(name.get_id()), cluster.now);
+  cluster.get_node(6).live_generation = 1;
+  EXPECT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+  cluster.get_node(8).live_generation = 1;
+  EXPECT_TRUE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+  cluster.kill_node(8);
+  EXPECT_TRUE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+}
+
+TEST(TwoSiteListingTest, KnownIssueKeepsBroadcastRunningWhileItsSoleRegistrarIsCutOff) {
+  StorageCluster cluster({}, /*region_count=*/2, /*sites_per_region=*/1);
+  const StreamName name = make_stream_name("r0.show");
+  cluster.upload_segment(0, name, 0, 100);
+  cluster.run_for(1s);
+  cluster.set_isolated(0, true);
+  const bool is_running = cluster.list_segments(1, name).value().at(0).is_stream_recording;
+  expect_known_issue([&] { EXPECT_TRUE(is_running); });
+}
+
 TEST_F(ListingCheckTest, KeepsBroadcastRunningDuringLongPartition) {
   record_segment(6, 0);
   for (const size_t site : member_sites) {

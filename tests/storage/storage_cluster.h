@@ -45,6 +45,9 @@ class StorageCluster {
     void handle_segment_fetched(SegmentFetched event) override {
       fetched.push_back(std::move(event.bytes));
     }
+    [[nodiscard]] std::optional<uint64_t> find_live_generation(StreamId, TimePoint) const override {
+      return live_generation;
+    }
 
     StorageCluster& cluster;
     size_t site;
@@ -53,6 +56,8 @@ class StorageCluster {
     std::optional<StorageConfig> config;
     /// Replaces the cluster's topology.
     std::optional<Topology> topology;
+    /// What the local registrar reports for every stream.
+    std::optional<uint64_t> live_generation;
     bool is_isolated = false;
     /// Only nodes with the same index reach each other.
     size_t partition_index = 0;

@@ -180,7 +180,7 @@ std::optional<BootId> StorageActor::find_boot_id(NodeId node) const {
       [](const NodeStatus& status) { return status.boot_id; });
 }
 
-std::optional<uint64_t> StorageActor::find_live_generation(StreamId stream) const {
+std::optional<uint64_t> StorageActor::find_live_generation(StreamId stream, TimePoint now) const {
   const auto entry = open_sessions_.find(stream);
   if (entry == open_sessions_.end()) {
     return std::nullopt;
@@ -189,8 +189,12 @@ std::optional<uint64_t> StorageActor::find_live_generation(StreamId stream) cons
   // Only a publisher that keeps its ticket counts its attempts; an edge claims with attempt 0.
   const bool is_resumable = record.epoch.attempt > 0;
   const std::optional<BootId> boot_id = find_boot_id(record.ingest_node);
-  const bool is_held =
-      record.end_sequence.value == 0 && boot_id && boot_id == entry->second.ingest_boot_id;
+  const std::optional<BootId> ingest_boot_id = entry->second.ingest_boot_id;
+  // A quorum ends the session of an absent node within this time; a lone member never does.
+  const bool may_hold_session =
+      boot_id ? boot_id == ingest_boot_id
+              : storage_.find_absence(record.ingest_node, now) < SessionConfig{}.reclaim_timeout;
+  const bool is_held = record.end_sequence.value == 0 && ingest_boot_id && may_hold_session;
   return is_resumable || is_held ? std::optional(record.epoch.generation) : std::nullopt;
 }
 

@@ -72,7 +72,8 @@ class StorageActor final : StorageListener, KeyValueStore {
                               SegmentOutcome outcome) override;
   void handle_segments_listed(SegmentsListed event) override;
   void handle_segment_fetched(SegmentFetched event) override;
-  [[nodiscard]] std::optional<uint64_t> find_live_generation(StreamId stream) const override;
+  [[nodiscard]] std::optional<uint64_t> find_live_generation(StreamId stream,
+                                                             TimePoint now) const override;
 
   // KeyValueStore: `metadata_`, with the callbacks on the actor's thread.
   void scan_prefix(std::string_view prefix, const Visitor& visitor) const override;
