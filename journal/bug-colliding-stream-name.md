@@ -20,6 +20,8 @@ matches one session in 65,536. Sessions at an ingest node of an earlier release 
 
 **Still open.** A colliding name can delay or disturb the other's delivery: it can hold a worker's entry until the broadcast starts, and
 one with another home cell can misdirect a node's watch, or be published itself.
+Admitting both names at a worker would not suffice: a node has one watch per id, at the home cell of one name, so the other viewer would wait
+without an error. The directory would have to watch by name, which was not tried.
 Expected failure: `KnownIssueAdmitsViewerWhileAnotherWaitsForACollidingName`.
 
 **Tests.** `ViewerQuotaTest.ViewerOfCollidingNameGetsNoFrameAndIsEvicted`, `ClaimTest.TagsEpochWithItsName`,

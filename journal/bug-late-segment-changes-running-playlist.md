@@ -16,6 +16,10 @@ Each edge remembers the later gaps that it has served, for 4,096 pins. The origi
 players keep their reload URL, and stores do not know when a segment became visible. The target duration can rise, and an entry whose
 filler came from a deleted segment gets another source.
 
-A fixed target duration would have to cover an entry of 120 s, and players would then reload every two minutes.
+No stateless edge can keep such a gap. If a cut hid one segment from the first edge only, the second edge gets the same URL and the same listing as
+without the cut, and the two cases need different answers. A fix needs the edges to agree on each entry before one serves it, which was not tried.
+
+A fixed target duration has to cover an entry of 120 s, since later keyframe intervals are unknown. That was tried through a proxy: after a pause of the
+publisher of 2.5 s, ffmpeg did not reload the playlist for 60 s, instead of 2.3 s.
 
 **Test.** `HlsPlaylistTest.PinnedEntriesOutlastLateSegments`.
