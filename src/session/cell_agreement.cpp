@@ -257,13 +257,32 @@ void CellAgreement::merge_older_release_cell(NodeId source, CellState& remote, T
   exchange_.handle_older_release_cell(source, remote);
   // The sender derives its default cell from the file and adopts no other of version 0, so the
   // kept cell yields, provided that enough of its members will follow.
-  if (rivals_kept_cell(remote) &&
+  if (rivals_kept_cell(remote) && !is_recovery_blocked(remote) &&
       intersects_every_quorum(local.spec, [&](NodeId member, const CellReport&) {
         return member == source || !exchange_.is_report_missing(member);
       })) {
     ++remote.term;
   }
   merge_cell(remote, now);
+}
+
+bool CellAgreement::is_recovery_blocked(const CellState& cell) const {
+  const CellState& local = context_.cell_states.at(cell.spec.region);
+  bool has_upgraded_member = false;
+  bool has_unavailable_member = false;
+  for (const NodeId member : cell.spec.members) {
+    const CellReport* report = exchange_.find_report(member);
+    if (!context_.view.find_node_status(member)) {
+      has_unavailable_member = true;
+    } else if (!exchange_.is_report_missing(member)) {
+      has_upgraded_member = true;
+    } else if (is_cell_member(local.spec, member)) {
+      // An older release that has refused the reload uses `local` until it restarts.
+      has_unavailable_member |= !report || !has_cell(*report, cell);
+    }
+  }
+  // Without an upgraded member, `cell` may have recovered already, and `local` must stop voting.
+  return has_unavailable_member && has_upgraded_member;
 }
 
 bool CellAgreement::rivals_kept_cell(const CellState& remote) const {

@@ -66,6 +66,8 @@ class CellAgreement {
   [[nodiscard]] bool precedes_provisional_cell(const CellState& former) const;
   void merge_report(NodeId source, const CellReport& report, TimePoint now);
   void merge_older_release_cell(NodeId source, CellState& remote, TimePoint now);
+  /// Whether `cell`, which an older release uses, lacks a member for its first recovery.
+  [[nodiscard]] bool is_recovery_blocked(const CellState& cell) const;
   void merge_cell(const CellState& remote, TimePoint now);
   /// Whether `remote` is the file's default cell, and this node has kept another one in its place.
   [[nodiscard]] bool rivals_kept_cell(const CellState& remote) const;

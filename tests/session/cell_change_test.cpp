@@ -337,6 +337,60 @@ TEST_F(MixedReleaseTest, KeptDefaultCellYieldsToANodeThatWasRolledBack) {
   expect_cell(expected);
 }
 
+/// A reload has kept the default cell, although the file has `third_edge` for `registrar_c`.
+class KeptCellTest : public MixedReleaseTest {
+ protected:
+  void SetUp() override {
+    MixedReleaseTest::SetUp();
+    restart_with_members(all_nodes_, 0, registrars_);
+    publisher_ = establish_session(first_edge, 0);
+    for (const size_t node : all_nodes_) {
+      ASSERT_TRUE(cluster_.reload_members(node, 0, {registrar_a, registrar_b, third_edge}));
+    }
+    cluster_.run_for(1s);
+  }
+
+  PublisherId publisher_{};
+};
+
+TEST_F(KeptCellTest, StaysWhileAMemberOfTheConfiguredCellIsDown) {
+  cluster_.stop_node(third_edge);
+  cluster_.start_older_release(second_edge);
+  cluster_.announce_cell(second_edge, registrar_a);
+  EXPECT_TRUE(keeps_lease_for(publisher_, 6s));
+  expect_takeover(registrar_c);
+
+  cluster_.restart_node(third_edge);
+  cluster_.run_for(1s);
+  cluster_.announce_cell(second_edge, registrar_a);
+  cluster_.run_for(5s);
+  expect_cell(cluster_.get_cell(second_edge));
+  expect_takeover(first_edge);
+}
+
+TEST_F(KeptCellTest, StaysWhileAnOlderMemberOfTheConfiguredCellUsesIt) {
+  roll_back_nodes({registrar_b}, 0, registrars_);
+  cluster_.start_older_release(third_edge);
+  cluster_.announce_cell(third_edge, registrar_a);
+  EXPECT_TRUE(keeps_lease_for(publisher_, 6s));
+
+  roll_back_nodes({registrar_b}, 0, {registrar_a, registrar_b, third_edge});
+  cluster_.announce_cell(registrar_b, registrar_a);
+  cluster_.run_for(1s);
+  expect_cell(cluster_.get_cell(third_edge));
+}
+
+TEST_F(KeptCellTest, EndsIfOlderNodesMayHaveAQuorumOfTheConfiguredCell) {
+  for (const size_t registrar : registrars_) {
+    ASSERT_TRUE(cluster_.reload_members(registrar, 0, edges_));
+  }
+  roll_back_nodes(edges_, 0, edges_);
+  cluster_.stop_node(third_edge);
+  cluster_.announce_cell(second_edge, registrar_a);
+  cluster_.run_for(1s);
+  EXPECT_EQ(cluster_.get_cell(registrar_b), cluster_.get_cell(second_edge));
+}
+
 /// The edges start for the first time, cut off from the registrars, as the file's default cell.
 class NewCellTest : public CellChangeTest {
  protected:
