@@ -49,6 +49,12 @@ bool CatalogCollector::is_complete(bool includes_unseen_stores) const {
   if (unread_stores.empty()) {
     return true;
   }
+  // A single store has all of a recording from before the second region was added.
+  if (includes_unseen_stores &&
+      (std::ranges::any_of(unread_stores, has_run) ||
+       !find_stores_of_unseen_regions(context_, unread_stores, has_run).empty())) {
+    return false;
+  }
   // A catalog names neither the other holders nor the marks, so a store that has departed since its
   // answer may share an extent with an unread one.
   HolderSet absent_stores = unread_stores;

@@ -22,7 +22,8 @@ class CatalogCollector : public std::enable_shared_from_this<CatalogCollector> {
 
   /// Every reachable store has answered, and no unread store could share a durable segment with
   /// another absent one. A store that no answering node has ever seen counts only if
-  /// `includes_unseen_stores`: a deployment may run without some nodes of its topology.
+  /// `includes_unseen_stores`: a deployment may run without some nodes of its topology. That flag
+  /// also requires the catalog of each store that may have the only copy of a recording.
   [[nodiscard]] bool is_complete(bool includes_unseen_stores) const;
 
  private:

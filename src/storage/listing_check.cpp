@@ -115,6 +115,16 @@ ListingCheck check_listing(const StorageContext& context, const RepairReports& r
         find_store_pair(context, answers.silent_stores, [&](NodeId first, NodeId second) {
           return may_have_run(first) && may_have_run(second) && !is_repaired(first, second);
         });
+    // A single store has all of a recording from before this node's region was added.
+    if (answers.listed_segments.empty() && check.hiding_stores.empty()) {
+      check.hiding_stores = find_stores_of_unseen_regions(context, answers.silent_stores, has_run);
+      for (const NodeId store : answers.silent_stores) {
+        if (has_run(store) && !reports.has_seen_node(store) &&
+            context.are_in_different_regions(context.view.get_local_node(), store)) {
+          check.hiding_stores.insert(store);
+        }
+      }
+    }
     for (const auto& [empty_store, stores] : answers.unconfirmed_stores) {
       for (const NodeId store : stores) {
         if (answers.silent_stores.contains(store) && has_run(store) &&

@@ -23,7 +23,8 @@ RefillTracker::RefillTracker(StorageContext& context, BootId boot_id, const Segm
     state = parse_message<pb::RefillState>(value).value_or(pb::RefillState());
   });
   const bool is_empty = store.get_extents().empty() && store.get_tombstones().get_entries().empty();
-  is_unchecked_ = state ? state->is_unchecked() : store.is_disk_new();
+  // One region runs no check, and a later check would take this boot for one with another disk.
+  is_unchecked_ = state ? state->is_unchecked() : store.is_disk_new() && context.has_two_regions();
   has_unsaved_changes_ = !state;
   if (state) {
     has_segments_ = state->has_segments();

@@ -28,6 +28,20 @@ HolderSet find_store_pair(const StorageContext& context, const HolderSet& stores
   return {};
 }
 
+HolderSet find_stores_of_unseen_regions(const StorageContext& context, const HolderSet& stores,
+                                        const std::function<bool(NodeId)>& has_run) {
+  HolderSet result;
+  for (const NodeId store : stores) {
+    const std::optional<std::string_view> region = context.find_region(store);
+    if (region && std::ranges::none_of(context.view.get_topology().list_nodes(), [&](NodeId node) {
+          return context.find_region(node) == region && has_run(node);
+        })) {
+      result.insert(store);
+    }
+  }
+  return result;
+}
+
 RepairReports::RepairReports(StorageContext& context, const Repairer& repairer,
                              const RefillTracker& refill, TimePoint now)
     : context_(context), repairer_(repairer), refill_(refill) {
@@ -40,6 +54,10 @@ void RepairReports::handle_peer_changes(const PeerTracker::Changes& changes, Tim
     seen_nodes_.insert(node);
     uninformed_nodes_.insert(node);
     erase_void_reports(node, now);
+  }
+  // A region that is added later learns from `seen_nodes_` which stores have run.
+  if (!context_.has_two_regions() && std::exchange(has_unsaved_changes_, false)) {
+    save_state();
   }
   if (!changes.arrived_nodes.empty() || !changes.departed_nodes.empty()) {
     schedule_update(now);

@@ -11,6 +11,12 @@ namespace zephyr::storage {
 [[nodiscard]] HolderSet find_store_pair(const StorageContext& context, const HolderSet& stores,
                                         const std::function<bool(NodeId, NodeId)>& is_match);
 
+/// Returns the `stores` in whose region no node passes `has_run`. Such a region may have recorded
+/// alone before the others were added.
+[[nodiscard]] HolderSet find_stores_of_unseen_regions(const StorageContext& context,
+                                                      const HolderSet& stores,
+                                                      const std::function<bool(NodeId)>& has_run);
+
 /// The evidence, without an index quorum, that two silent stores do not hold the only copies of a
 /// segment. A store reports to all nodes when its segments have been repaired after the departure
 /// of another store. The report is void once any node has seen that other store again. Nodes keep

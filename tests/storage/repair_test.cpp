@@ -497,6 +497,58 @@ TEST(RegionChangeTest, NodeThatMissedTheChangeListsNoRecordingAsEmpty) {
   EXPECT_TRUE(!segments || segments->size() == 1);
 }
 
+/// Region r0 has recorded `name` at site 0, and has stopped. Then r1 starts for the first time.
+/// The parameter is the number of sites per region.
+class AddedRegionTest : public testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override {
+    for (size_t site = 0; site < cluster.get_site_count(); ++site) {
+      cluster.kill_node(site);
+      cluster.get_node(site).metadata.restore_snapshot({});
+    }
+    const Topology two_regions = cluster.topology;
+    cluster.topology.sites.resize(GetParam());
+    start_sites(0, GetParam());
+    for (size_t site = 0; site < GetParam(); ++site) {
+      cluster.kill_node(site);
+    }
+    // `upload_segment` requires two regions in the topology.
+    cluster.topology = two_regions;
+    start_sites(0, 1);
+    const SegmentId id = cluster.upload_segment(0, name, 0);
+    cluster.run_for(2s);
+    ASSERT_EQ(cluster.find_holders(id), std::vector<size_t>{0});
+    cluster.kill_node(0);
+    start_sites(GetParam(), cluster.get_site_count());
+  }
+
+  void start_sites(size_t first_site, size_t end_site) {
+    for (size_t site = first_site; site < end_site; ++site) {
+      cluster.start_node(site);
+    }
+    cluster.run_for(40s);
+  }
+
+  StorageCluster cluster{{}, 2, GetParam()};
+  StreamName name = make_stream_name("r1.show");
+};
+
+TEST_P(AddedRegionTest, ListingFailsUntilTheEarlierHolderStarts) {
+  const size_t added_site = GetParam();
+  EXPECT_FALSE(cluster.list_segments(added_site, name));
+  start_sites(1, added_site);
+  EXPECT_FALSE(cluster.list_segments(added_site, name));
+  for (size_t site = 1; site < added_site; ++site) {
+    const SegmentsListed listing = cluster.request_listing(site, {.name = name});
+    EXPECT_TRUE(!listing.segments || listing.is_partial) << "site " << site;
+  }
+  start_sites(0, 1);
+  EXPECT_EQ(cluster.list_segments(added_site, name).value().size(), 1);
+  EXPECT_TRUE(cluster.list_segments(added_site, make_stream_name("r1.other")).value().empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(RegionSizes, AddedRegionTest, testing::Values(1, 3));
+
 /// One random fault at a time, with continuous uploads over a lossy network.
 class RandomFaultTest : public testing::TestWithParam<uint64_t> {};
 
