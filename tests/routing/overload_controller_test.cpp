@@ -7,6 +7,7 @@
 
 #include "base/loop_monitor.h"
 #include "base/overload_thresholds.h"
+#include "known_issue.h"
 #include "routing/shed_controller.h"
 
 namespace zephyr {
@@ -236,6 +237,19 @@ TEST_F(OverloadControllerTest, VeryOldBacklogOfLightlyLoadedThreadShedsNothing) 
     controller.record_load({.core{.utilization = 0.4, .queue_delay = 20s}}, {}, now);
     ASSERT_EQ(controller.get_shed_level(), 0);
   }
+}
+
+TEST_F(OverloadControllerTest, KnownIssueShedsBeforeInputExpiresWhenOtherProcessesTakeTheCpu) {
+  run_for(5s, 0.6);
+  load.cpu_wait_ratio = 0.8;
+  Duration max_delay{};
+  for (Duration time{}; time < 5s; time += step) {
+    run_for(step, 0.6 / (1 - load.cpu_wait_ratio));
+    max_delay = std::max(max_delay, delay);
+  }
+  ASSERT_GT(controller.get_shed_level(), 0);
+  expect_known_issue(
+      [&] { EXPECT_LT(to_milliseconds(max_delay), to_milliseconds(relay_frame_deadline)); });
 }
 
 }  // namespace
