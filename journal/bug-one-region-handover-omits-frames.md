@@ -6,8 +6,7 @@
 
 **Cause.** From its revocation to the next acceptance, the frames went to the old session. With one region there is no backfill.
 
-**Fix.** If the old edge cuts the segments, the publisher holds its frames as in a handover at a keyframe.
+**Fix.** [Backfill with one region](bug-one-region-omits-dropped-frames.md), which has the cost. Holding the frames during the handover
+[lost others](bug-one-region-switch-loses-held-frames.md).
 
-**Cost.** Live viewers get that audio up to 400 ms later, and no video from the start of the hold to the next keyframe. Frames that an edge loses by a failure are still not recorded; one region promises no durability.
-
-**Test.** `PublisherTest.HoldsFramesDuringEveryHandoverFromEdgeThatCutsSegments`.
+**Test.** `PublisherTest.OneRegionGetsEverySegmentAfterRapidSwitches`.

@@ -1,16 +1,20 @@
-# With one region, frames that a slow uplink dropped were never recorded
+# With one region, frames that missed the edge were never recorded
 
-Found by a review of the documents. After a dip of 4 s, a recording had 755 of 878 frames, and `zephyr publish` exited with 0.
+Found by a review of the documents, and in further forms by independent testing of the clients. After a dip of 4 s, a recording had 755 of
+878 frames, and `zephyr publish` exited with 0. So it did after a reconnect, and after calls of `switch_edge` in quick succession.
 
-**Cause.** Backfill replaces unacknowledged segments. With one region the edge cuts the segments and acknowledges none, so nothing was uploaded.
+**Cause.** Backfill replaces unacknowledged segments. With one region the edge cut the segments and acknowledged none, so nothing was uploaded.
+The indexes also jumped at each new session, so HLS omitted the video up to the next keyframe.
 
-**Fix.** The library uploads the dropped frames (`LateFrameQueue`), and the recorder puts them back in order before it cuts (`LateFrameMerger`).
-Segments that the client cuts were the alternative; they would lose the open segment of a publisher that dies, and the audio of one whose uplink stays slow.
+**Failed attempt.** The client uploaded single dropped frames, for which the edge kept the later ones in memory. That covered one session only,
+[lost 30 s at a crash](bug-edge-crash-loses-held-frames.md), and confirmed uploads that a lapse of the leases then discarded.
 
-**Cost.** Four optional fields in the native protocol; both ends need the new release. Behind a missing frame the recording waits in memory for up to 30 s,
-[which a crash of the edge loses](bug-edge-crash-loses-held-frames.md), and by which a running playlist lags. The end of a broadcast takes one more round trip, and waits for the upload.
+**Fix.** The client cuts and keeps the segments as with several regions, and `segment_stored` releases them. No application sees that message as
+an acknowledgement. Alone, this would lose the live frames of a publisher that dies before its upload, which 0.3.0 records. So the edge also
+stores each incomplete segment under a second id, which a replay uses if the first has no segment.
 
-**Limit.** The frames are still lost if the uplink stays slow for over 30 s, or the session ends first (`one_region_reconnect_omits_frames`).
-The next edge cannot tell which frames the previous one has recorded; no fix for that was tried. One region promises no durability.
+**Cost.** Three optional fields in the native protocol and one in the listing request. Incomplete segments take disk space until retention, so a
+slow uplink's recording up to twice its size. The end of a broadcast waits for the last upload and sync. A running playlist lacks a segment until its upload.
+Stores hide the second ids from a relay of 0.3.0, but a store that is rolled back lists them as another broadcast.
 
-**Tests.** `test_lone_relay_records_dropped_frames`, `LateFrameMergerTest`.
+**Tests.** `StoredSegmentTest`, `PublisherTest.OneRegionBroadcastEndsOnceEverySegmentIsStored`, `test_lone_relay_records_dropped_frames`.

@@ -7,10 +7,8 @@
 **Cause.** The hold's 400 ms included the setup of the next connection. Its timeout sent every held frame to the old session, which the
 claim in flight superseded before they arrived.
 
-**Fix.** If the old edge cuts the segments, the claim waits until its connection is established. The hold of `switch_edge` starts only then,
-and every such hold lasts 400 ms plus a round trip from the claim's departure. A failed attempt withdraws that extension.
+**Failed attempt.** The hold started after the handshake. If the old path was dead, the 8 to 15 frames before that were lost instead.
 
-**Cost.** The claim leaves up to one tick and the claim delay after the handshake. In a drain, frames can be held for the handshake
-and a round trip longer. A claim that takes the registrars about 400 ms can still meet the timeout.
+**Fix.** The hold is removed in favor of [backfill](bug-one-region-omits-dropped-frames.md).
 
-**Tests.** `PublisherTest.HoldOfOneRegionSwitchStartsAfterHandshake` and the two tests after it.
+**Test.** `PublisherTest.OneRegionGetsEverySegmentAfterRapidSwitches`.

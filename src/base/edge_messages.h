@@ -49,8 +49,8 @@ struct PublishOptions {
   bool accepts_keyframe_requests = false;
   /// A co-host feed: links prefer parity to retransmission.
   bool prefers_low_delay = false;
-  /// Where the core chooses the boundaries, the publisher uploads the frames that it drops.
-  bool sends_late_frames = false;
+  /// The publisher can keep its segments until `SegmentAcknowledged::has_single_copy`.
+  bool accepts_stored_segments = false;
 };
 
 /// Answered by `ClaimAccepted` or `PublisherClosed`. The edge has verified the publish token.
@@ -166,8 +166,8 @@ struct ClaimAccepted {
   Epoch epoch;
   /// False if no acknowledgement will come: recording is disabled, or there is only one region.
   bool is_recording = false;
-  /// The frames are recorded in segments whose boundaries and indexes the edge chooses.
-  bool has_edge_segments = false;
+  /// See `RecordingMode`.
+  bool confirms_stored_segments = false;
 };
 
 enum class CloseReason : uint8_t {
@@ -194,6 +194,8 @@ struct KeyframeRequested {
 struct SegmentAcknowledged {
   PublisherId publisher{};
   SegmentId id;
+  /// One store has synced it instead, so it is not durable. Needs `confirms_stored_segments`.
+  bool has_single_copy = false;
 };
 
 struct SegmentInfo {
@@ -208,6 +210,8 @@ struct SegmentInfo {
   bool is_generation_finished = false;
   /// Empty if no holder has reported it.
   std::optional<MediaInfo> media_info;
+  /// It has only the frames that reached the edge live, until the publisher uploads it.
+  bool is_incomplete = false;
 };
 
 struct SegmentsListed {

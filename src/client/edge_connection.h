@@ -93,7 +93,6 @@ class EdgeConnection final : private ByteStreamListener {
   [[nodiscard]] const EdgeClock& get_clock() const { return clock_; }
   [[nodiscard]] size_t get_channel_count() const { return channels_.size(); }
   [[nodiscard]] ConnectionUse get_use() const { return use_; }
-  [[nodiscard]] bool is_established() const { return handshake_duration_.has_value(); }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   /// True from an overdue ping until the next input or the failure.
   [[nodiscard]] bool is_suspected() const { return suspicion_.has_value(); }

@@ -3,7 +3,6 @@
 #include <bit>
 #include <ranges>
 
-#include "client/late_frame_queue.h"
 #include "wire/common_codec.h"
 
 namespace zephyr {
@@ -28,7 +27,6 @@ constexpr Duration max_claim_delay = 200ms;
 
 /// Identifies a dropped frame; the `MessageTraits::tag`.
 struct FrameTag {
-  /// Without `has_segment`, the frame's number in the `LateFrameQueue`.
   uint64_t segment_index : 32;
   uint64_t has_segment : 1;
   uint64_t starts_segment : 1;
@@ -73,23 +71,6 @@ struct Publisher::Session final : ChannelListener {
     return channel.get_connection().get_uplink(now);
   }
 
-  [[nodiscard]] bool has_unsent_late_frames() const {
-    return !has_sent_end && ((upload && upload->has_late_frames) ||
-                             (late_frames && late_frames->has_dropped_frames()));
-  }
-
-  /// True once the edge has confirmed every upload, and has had every frame or its drop notice.
-  /// Over QUIC, a `Close` would overtake the uploads, and a frame can be dropped until it arrives.
-  bool confirm_delivery() {
-    if (late_frames && !std::exchange(has_requested_receipt, true)) {
-      proto::native::ClientMessage message;
-      message.mutable_request_receipt();
-      channel.send_control(message);
-      ++pending_receipt_count;
-    }
-    return pending_receipt_count <= 0;
-  }
-
   Publisher& publisher;
   Attempt attempt;
   std::string edge_address;
@@ -98,9 +79,11 @@ struct Publisher::Session final : ChannelListener {
   std::optional<Epoch> epoch;
   bool supports_dropped_frames = false;
   bool accepts_renditions = false;
+  bool confirms_stored_segments = false;
+  /// An edge of version 0.3.0 or older in one region. It stores uploads, but confirms none.
   bool has_edge_segments = false;
-  /// The claim is unsent, and its delay starts when the connection is established.
-  bool awaits_handshake = false;
+  /// Frames keep their positions after a drop, because the edge stores incomplete segments.
+  bool marks_every_frame = false;
   bool is_abandoned = false;
   bool has_sent_end = false;
   bool has_sent_video = false;
@@ -112,10 +95,6 @@ struct Publisher::Session final : ChannelListener {
   std::optional<uint32_t> live_segment;
   TimePoint last_frame_time;
   std::optional<Upload> upload;
-  /// Set if the edge accepts them.
-  std::optional<LateFrameQueue> late_frames;
-  int64_t pending_receipt_count = 0;
-  bool has_requested_receipt = false;
 
   /// The uplink drops all video until the next keyframe.
   bool is_video_suspended = false;
@@ -188,44 +167,19 @@ void Publisher::start_session(const std::string& address, TimePoint now) {
   listener_.handle_attempt_start(current_->attempt, address, now);
   update_state(now);
   claim_timer_.cancel_expiry();
+  if (const Duration delay = compute_claim_delay(now); delay >= Client::tick_interval) {
+    claim_timer_.set_expiry(now + delay);
+    hold_timer_.set_expiry(*hold_start_time_ + delay + max_hold_duration);
+    return;
+  }
   if (!ticket_.empty()) {
-    if (!defer_claim(now)) {
-      send_claim(*current_);
-    }
+    send_claim(*current_);
     return;
   }
   proto::native::ClientMessage message;
   message.mutable_request_ticket()->set_stream(name_.get_text());
   message.mutable_request_ticket()->set_token(config_.token);
   current_->channel.send_control(message);
-}
-
-bool Publisher::defer_claim(TimePoint now) {
-  Session* const previous = find_sending_session();
-  const bool protects_recording = previous != nullptr && previous->has_edge_segments;
-  current_->awaits_handshake =
-      protects_recording && !current_->channel.get_connection().is_established();
-  if (current_->awaits_handshake) {
-    claim_timer_.set_expiry(now + Duration(1));
-    return true;
-  }
-  if (protects_recording) {
-    start_hold(now);
-  }
-  const Duration delay = std::max(compute_claim_delay(now), Duration::zero());
-  const bool is_delayed = delay >= Client::tick_interval;
-  if (protects_recording) {
-    // The notice that `previous` is superseded takes a round trip, even if the claim takes no time.
-    const Duration round_trip = previous->channel.get_clock().get_round_trip_time();
-    hold_timer_.set_expiry(std::min(now + delay + round_trip + max_hold_duration,
-                                    *hold_start_time_ + config_.accept_timeout));
-  } else if (is_delayed) {
-    hold_timer_.set_expiry(*hold_start_time_ + delay + max_hold_duration);
-  }
-  if (is_delayed) {
-    claim_timer_.set_expiry(now + delay);
-  }
-  return is_delayed;
 }
 
 Duration Publisher::compute_claim_delay(TimePoint now) const {
@@ -240,8 +194,8 @@ Duration Publisher::compute_claim_delay(TimePoint now) const {
   return *hold_start_time_ + std::min(lead, max_claim_delay) - now;
 }
 
-void Publisher::send_delayed_claim(TimePoint now) {
-  if (current_ != nullptr && !(current_->awaits_handshake && defer_claim(now))) {
+void Publisher::send_delayed_claim(TimePoint /*now*/) {
+  if (current_ != nullptr) {
     current_->channel.renew_id();
     send_claim(*current_);
   }
@@ -257,7 +211,7 @@ void Publisher::send_claim(Session& session) {
   claim.set_record(config_.record);
   claim.set_accepts_keyframe_requests(config_.accepts_keyframe_requests);
   claim.set_prefers_low_delay(config_.prefers_low_delay);
-  claim.set_sends_late_frames(true);
+  claim.set_accepts_stored_segments(true);
   session.channel.send_control(message);
 }
 
@@ -274,18 +228,15 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
     }
   } else if (message.has_segment_acknowledged() && session.epoch) {
     const uint32_t index = message.segment_acknowledged().index();
-    if (backlog_.find_segment(index) != nullptr) {
-      next_repetition_time_ = TimePoint::min();
-      upload_position_ = {};
-      backfill_timer_.set_expiry(now);
-    }
-    backlog_.remove_segment(index);
+    release_segment(index, now);
     listener_.handle_segment_acknowledged(session.attempt, session.get_segment_id(index), now);
     if (is_ending_) {
       advance_backfill(now);
     }
-  } else if (message.has_receipt()) {
-    --session.pending_receipt_count;
+  } else if (message.has_segment_stored()) {
+    if (release_segment(message.segment_stored().index(), now)) {
+      listener_.handle_upload_progress();
+    }
   } else if (message.has_closed()) {
     const uint32_t reason = message.closed().reason();
     const std::string& detail = message.closed().detail();
@@ -301,6 +252,17 @@ void Publisher::handle_control(Session& session, const proto::native::EdgeMessag
   }
 }
 
+bool Publisher::release_segment(uint32_t index, TimePoint now) {
+  if (backlog_.find_segment(index) == nullptr) {
+    return false;
+  }
+  next_repetition_time_ = TimePoint::min();
+  upload_position_ = {};
+  backfill_timer_.set_expiry(now);
+  backlog_.remove_segment(index);
+  return true;
+}
+
 void Publisher::handle_accepted(Session& session, const proto::native::Accepted& accepted,
                                 TimePoint now) {
   session.epoch = from_proto(accepted.epoch());
@@ -308,12 +270,12 @@ void Publisher::handle_accepted(Session& session, const proto::native::Accepted&
   session.accepts_renditions = accepted.accepts_renditions();
   was_accepted_ = true;
   is_configuration_due_ = true;
-  session.has_edge_segments = accepted.has_edge_segments();
-  if (accepted.accepts_late_frames()) {
-    session.late_frames.emplace();
-  }
+  session.confirms_stored_segments = accepted.confirms_stored_segments();
+  has_two_regions_ |= accepted.is_recording();
+  session.has_edge_segments = !has_two_regions_ && !accepted.has_confirms_stored_segments();
   // Segments are kept across an edge that does not record, but not across one that cuts its own.
-  is_recording_ = !session.has_edge_segments && (is_recording_ || accepted.is_recording());
+  is_recording_ = !session.has_edge_segments &&
+                  (is_recording_ || accepted.is_recording() || session.confirms_stored_segments);
   if (!is_recording_) {
     backlog_.skip_edge_segments(session.attempt);
   }
@@ -340,10 +302,6 @@ void Publisher::handle_session_failure(Session& session, const Error& error, Tim
   remove_session(session, error);
   update_state(now);
   if (is_current) {
-    if (hold_start_time_) {
-      // No claim is in flight, so nothing extends the hold.
-      hold_timer_.set_expiry(*hold_start_time_ + max_hold_duration);
-    }
     selector_.connect_next_edge(now);
   }
 }
@@ -377,22 +335,8 @@ bool Publisher::awaits_next_edge(TimePoint now) const {
 void Publisher::start_handover(TimePoint now) {
   if (current_ != nullptr && current_->handover_time && !current_->has_sent_end &&
       selector_.has_healthy_alternative(now)) {
-    protect_edge_recording(now);
     retire_current_session(HandoverMode::keep_sending);
     selector_.connect_next_edge(now);
-  }
-}
-
-void Publisher::start_hold(TimePoint now) {
-  if (!hold_start_time_) {
-    hold_start_time_ = now;
-    hold_timer_.set_expiry(now + max_hold_duration);
-  }
-}
-
-void Publisher::protect_edge_recording(TimePoint now) {
-  if (current_ != nullptr && current_->has_edge_segments) {
-    start_hold(now);
   }
 }
 
@@ -471,7 +415,8 @@ Result<void> Publisher::send_frame(MediaFrame frame, TimePoint now, bool is_last
                                get_message_kind(frame) == MessageKind::keyframe &&
                                selector_.has_healthy_alternative(now) && !awaits_next_edge(now);
   if (starts_handover) {
-    start_hold(now);
+    hold_start_time_ = now;
+    hold_timer_.set_expiry(now + max_hold_duration);
     start_handover(now);
   }
   InputFrame input{std::move(frame), now, is_last_frame};
@@ -540,14 +485,10 @@ void Publisher::send_live_frame(Session& session, const InputFrame& input,
                                 std::optional<SegmentPosition> position, TimePoint now) {
   const MediaFrame& frame = input.media;
   session.has_sent_video |= frame.track == Track::video;
-  uint32_t tag_index = position ? position->index : 0;
-  if (session.late_frames) {
-    position.reset();
-    tag_index = session.late_frames->add_frame(remove_lower_renditions(frame), now);
-  }
   if (position && position->is_first_frame) {
     complete_live_segment(session, now);
     session.live_segment = position->index;
+    session.marks_every_frame = session.confirms_stored_segments;
   }
   const MessageKind kind = get_message_kind(frame);
   session.is_video_suspended = session.is_video_suspended && kind != MessageKind::keyframe;
@@ -555,14 +496,14 @@ void Publisher::send_live_frame(Session& session, const InputFrame& input,
   MessageTraits traits = policy_.create_traits(kind, uplink.estimate_path(now), now);
   traits.channel = std::to_underlying(session.channel.get_id());
   traits.tag =
-      std::bit_cast<uint64_t>(FrameTag{.segment_index = tag_index,
+      std::bit_cast<uint64_t>(FrameTag{.segment_index = position ? position->index : 0,
                                        .has_segment = position.has_value(),
                                        .starts_segment = position && position->is_first_frame,
                                        .has_configuration = frame.configuration != nullptr,
                                        .keyframe_count = keyframe_count_});
   PublishedFrame content{
       session.channel.get_clock().estimate_arrival_time(input.time) + config_.uplink_allowance,
-      session.live_segment ? position : std::nullopt,
+      session.live_segment || session.marks_every_frame ? position : std::nullopt,
       session.accepts_renditions ? frame : remove_lower_renditions(frame)};
   uplink.send_frame({std::move(content), traits, session.supports_dropped_frames}, now);
   session.last_frame_time = now;
@@ -577,10 +518,6 @@ void Publisher::handle_frame_drop(Session& session, const MessageTraits& traits,
   const auto index = static_cast<uint32_t>(tag.segment_index);
   if (tag.has_segment && session.live_segment == index) {
     session.live_segment.reset();
-  }
-  if (session.late_frames) {
-    session.late_frames->record_drop(index);
-    backfill_timer_.set_expiry(now);
   }
   is_configuration_due_ |= tag.has_configuration && traits.kind == MessageKind::audio;
   if (tag.has_segment && &session == find_sending_session()) {
@@ -671,14 +608,11 @@ void Publisher::complete_live_segment(Session& session, TimePoint now) {
 }
 
 void Publisher::advance_backfill(TimePoint now) {
-  Session* const session = find_sending_session();
-  if (is_ending_ && !is_finished_ && backlog_.get_segment_count() == 0 &&
-      (session == nullptr || !session->has_unsent_late_frames())) {
+  if (is_ending_ && !is_finished_ && backlog_.get_segment_count() == 0) {
     end_stream(now);
-  } else if (session != nullptr) {
+  } else if (Session* const session = find_sending_session()) {
     send_backfill_chunk(*session, now);
-    const bool has_work = session->upload || session->has_unsent_late_frames() ||
-                          (is_ending_ && backlog_.get_segment_count() == 0);
+    const bool has_work = session->upload || (is_ending_ && backlog_.get_segment_count() == 0);
     backfill_timer_.set_expiry(
         std::max(now + Duration(1), has_work ? now : get_next_upload_time()));
   }
@@ -697,8 +631,7 @@ void Publisher::end_stream(TimePoint now) {
   // A pending claim may yet supersede `session`, and would then restart the broadcast.
   const bool has_pending_claim = current_ != nullptr && current_ != session && now < end_deadline_;
   if (session == nullptr || has_pending_claim ||
-      session->get_uplink(now).has_queued_frames(session->channel.get_id()) ||
-      !session->confirm_delivery()) {
+      session->get_uplink(now).has_queued_frames(session->channel.get_id())) {
     backfill_timer_.set_expiry(now + Duration(1));
   } else if (!std::exchange(session->has_sent_end, true)) {
     if (current_ != session) {
@@ -718,10 +651,6 @@ TimePoint Publisher::get_next_upload_time() const {
 
 void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
   std::optional<Upload>& upload = session.upload;
-  if (!upload && session.has_unsent_late_frames()) {
-    upload = Upload{.remaining = session.late_frames->take_upload(name_.get_id()),
-                    .has_late_frames = true};
-  }
   if (policy_.is_backfill_paused(now) || (!upload && now < get_next_upload_time())) {
     return;
   }
@@ -745,14 +674,6 @@ void Publisher::send_backfill_chunk(Session& session, TimePoint now) {
                        chunk);
   upload->remaining = upload->remaining.get_slice(size);
   upload->sent_bytes += size;
-  session.pending_receipt_count += chunk.is_last && session.late_frames ? 1 : 0;
-  if (upload->has_late_frames) {
-    listener_.handle_upload_progress();
-    if (chunk.is_last) {
-      upload.reset();
-    }
-    return;
-  }
   if (const std::pair position(upload->index, upload->sent_bytes); position > upload_position_) {
     upload_position_ = position;
     listener_.handle_upload_progress();

@@ -58,7 +58,8 @@ class PublisherListener {
   virtual void handle_segment_acknowledged(Attempt, const SegmentId&, TimePoint /*now*/) {}
   /// The backlog overflowed, and the segment may be missing from the recording.
   virtual void handle_segment_discarded(uint32_t /*index*/) {}
-  /// The backfill has advanced. Repeated uploads count only after an acknowledgement.
+  /// The backfill has advanced, or a deployment with one region has stored a segment. Repeated
+  /// uploads count only after an acknowledgement.
   virtual void handle_upload_progress() {}
 
   /// The remaining calls are for logs and histories.
@@ -100,8 +101,9 @@ class Publisher {
   /// Starts a session at the best of `edges`, as after a change of network.
   void switch_edge(EdgeList edges, HandoverMode mode, TimePoint now);
 
-  /// Waits for the outstanding acknowledgements, ends the stream and calls `handle_finish`. The
-  /// result is an error if the broadcast has neither an acknowledged recording nor an edge.
+  /// Waits until every segment is acknowledged, or stored if there is one region, ends the stream
+  /// and calls `handle_finish`. The result is an error if the broadcast has neither a recording nor
+  /// an edge.
   void end_broadcast(TimePoint now);
 
   /// For later attempts. Without it, an expired token resumes the broadcast only until the
@@ -117,8 +119,6 @@ class Publisher {
     uint32_t index = 0;
     SharedBytes remaining;
     size_t sent_bytes = 0;
-    /// From a `LateFrameQueue`; `index` is then 0.
-    bool has_late_frames = false;
   };
 
   struct InputFrame {
@@ -131,9 +131,6 @@ class Publisher {
   void start_session(const std::string& address, TimePoint now);
   /// True if the current attempt waits for its acceptance on a working connection to `address`.
   [[nodiscard]] bool is_claiming_at(const std::string& address) const;
-  /// Returns true if `claim_timer_` sends the current session's claim. If the previous edge cuts
-  /// the segments, the claim waits for its connection, and frames are held while it is in flight.
-  bool defer_claim(TimePoint now);
   /// How long the current session's claim must wait during a hold, so that the frames before the
   /// hold reach their edge first.
   [[nodiscard]] Duration compute_claim_delay(TimePoint now) const;
@@ -141,6 +138,9 @@ class Publisher {
   void send_claim(Session& session);
   void handle_control(Session& session, const proto::native::EdgeMessage& message, TimePoint now);
   void handle_accepted(Session& session, const proto::native::Accepted& accepted, TimePoint now);
+  /// The edge has acknowledged the segment, or confirmed it as stored. Returns false for a
+  /// repetition.
+  bool release_segment(uint32_t index, TimePoint now);
   void handle_session_failure(Session& session, const Error& error, TimePoint now);
   void handle_edge_unavailable(Session& session, const std::string& alternate_address,
                                TimePoint now);
@@ -148,10 +148,6 @@ class Publisher {
   void start_handover(TimePoint now);
   /// The next edge is still connecting, and the drain leaves time for another keyframe.
   [[nodiscard]] bool awaits_next_edge(TimePoint now) const;
-  void start_hold(TimePoint now);
-  /// Holds the frames during a handover if the current edge cuts the segments: no backfill replaces
-  /// those that reach it after its revocation.
-  void protect_edge_recording(TimePoint now);
   void handle_hold_timeout(TimePoint now);
   void release_held_frames(TimePoint now);
   void retire_current_session(HandoverMode mode);
@@ -215,7 +211,10 @@ class Publisher {
   /// Until when `end_stream` waits for a session.
   TimePoint end_deadline_ = never;
   bool was_accepted_ = false;
+  /// Segments are cut and kept.
   bool is_recording_ = false;
+  /// An edge has announced acknowledgements.
+  bool has_two_regions_ = false;
   bool is_ending_ = false;
   bool is_finished_ = false;
 };

@@ -273,7 +273,10 @@ class PlaylistRequest final : public ReplayRequest {
       return grant_generations.value_or(GenerationRange{}).contains(id.generation) &&
              id.generation == generation_.value_or(id.generation);
     };
-    std::erase_if(segments, [&](const SegmentInfo& segment) { return !is_selected(segment.id); });
+    std::erase_if(segments, [&](const SegmentInfo& segment) {
+      // An upload can replace an incomplete segment, and a running playlist only appends.
+      return !is_selected(segment.id) || (segment.is_incomplete && !segment.is_generation_finished);
+    });
     const size_t missing_count = std::ranges::count_if(listing.missing_segments, is_selected);
     if (missing_count > 0 && listing.unavailability) {
       send_uncached(make_error_response(HttpStatus::service_unavailable, *listing.unavailability));

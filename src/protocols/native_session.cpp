@@ -54,17 +54,8 @@ class NativeSession::PublisherChannel final : public PublicationListener {
     }
     if (index->has_value()) {
       publication->upload_segment(**index, SharedBytes(std::exchange(upload_, {})));
-      send_receipt();
     }
     return {};
-  }
-
-  void send_receipt() {
-    if (accepts_late_frames_) {
-      EdgeMessage message;
-      message.mutable_receipt();
-      session_.send_control(channel_, message);
-    }
   }
 
   void handle_ticket(const TicketIssued& event) override {
@@ -79,9 +70,7 @@ class NativeSession::PublisherChannel final : public PublicationListener {
     EdgeMessage message;
     to_proto(event.epoch, message.mutable_accepted()->mutable_epoch());
     message.mutable_accepted()->set_is_recording(event.is_recording);
-    message.mutable_accepted()->set_has_edge_segments(event.has_edge_segments);
-    accepts_late_frames_ = sends_late_frames && event.has_edge_segments;
-    message.mutable_accepted()->set_accepts_late_frames(accepts_late_frames_);
+    message.mutable_accepted()->set_confirms_stored_segments(event.confirms_stored_segments);
     message.mutable_accepted()->set_accepts_renditions(true);
     message.mutable_accepted()->set_supports_dropped_frames(true);
     session_.send_control(channel_, message);
@@ -99,21 +88,20 @@ class NativeSession::PublisherChannel final : public PublicationListener {
 
   void handle_segment_acknowledged(const SegmentAcknowledged& event) override {
     EdgeMessage message;
-    to_proto(event.id, message.mutable_segment_acknowledged());
+    to_proto(event.id, event.has_single_copy ? message.mutable_segment_stored()
+                                             : message.mutable_segment_acknowledged());
     session_.send_control(channel_, message);
   }
 
   std::unique_ptr<Publication> publication;
   /// The token that opened the channel.
   std::string opening_token;
-  bool sends_late_frames = false;
 
  private:
   NativeSession& session_;
   ChannelId channel_;
   FrameSequence next_sequence_;
   Bytes upload_;
-  bool accepts_late_frames_ = false;
 };
 
 NativeSession::NativeSession(Worker& worker, WriteTarget& target, NativeCarrier& carrier,
@@ -236,11 +224,6 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
         entry->second->skip_frame();
       }
       return {};
-    case ClientMessage::kRequestReceipt:
-      if (const auto entry = publishers_.find(channel); entry != publishers_.end()) {
-        entry->second->send_receipt();
-      }
-      return {};
     case ClientMessage::kRequestTicket: {
       const auto& request = message.request_ticket();
       const auto publication =
@@ -258,14 +241,13 @@ std::expected<void, PublisherClosed> NativeSession::handle_channel_control(
       if (!publication) {
         return std::unexpected(publication.error());
       }
-      publishers_.at(channel)->sends_late_frames = claim.sends_late_frames();
       (*publication)
           ->claim_stream(to_bytes(to_byte_span(claim.ticket())), claim.attempt(),
                          {.record = claim.record(),
                           .has_client_segments = true,
                           .accepts_keyframe_requests = claim.accepts_keyframe_requests(),
                           .prefers_low_delay = claim.prefers_low_delay(),
-                          .sends_late_frames = claim.sends_late_frames()});
+                          .accepts_stored_segments = claim.accepts_stored_segments()});
       return {};
     }
     case ClientMessage::kListSegments:

@@ -1,5 +1,7 @@
 #include "storage/listing_check.h"
 
+#include "wire/segment_format.h"
+
 namespace zephyr::storage {
 namespace {
 
@@ -11,7 +13,8 @@ SegmentSet get_unlisted_segments(const StoreAnswers& answers, const ExtentId& id
 void add_missing_segments(const StorageContext& context, const ExtentId& id,
                           const SegmentSet& missing_segments, const HolderSet& silent_holders,
                           TimePoint now, ListingCheck& check) {
-  if (missing_segments.none()) {
+  // Repair marks an incomplete segment once a region is added, but it is never acknowledged.
+  if (missing_segments.none() || is_incomplete_id(id.first_segment)) {
     return;
   }
   for (uint32_t offset = 0; offset < segments_per_extent; ++offset) {

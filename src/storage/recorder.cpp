@@ -11,13 +11,15 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
   if (!mode.is_recorded) {
     return false;
   }
-  const Session session{publisher, name, epoch, std::make_shared<SessionPlacement>()};
+  const Session session{publisher, name, epoch, std::make_shared<SessionPlacement>(),
+                        mode.confirms_stored_segments()};
   std::unique_ptr<Segmenter> segmenter;
   if (mode.has_client_segments) {
     // Clients count attempts from 1. An earlier attempt may have used any index.
     session.placement->first_unused_index = epoch.attempt > 1 ? UINT64_MAX : 0;
     segmenter = std::make_unique<ClientSegmenter>(
-        std::bind_front(&Recorder::schedule_encoding, this, session), discarded_count_);
+        std::bind_front(&Recorder::schedule_encoding, this, session), discarded_count_,
+        session.confirms_stored_segments ? create_incomplete_sink(session) : nullptr);
   } else {
     Session edge_session = session;
     edge_session.epoch.start_nonce += epoch.attempt / attempts_per_nonce;
@@ -25,17 +27,20 @@ bool Recorder::start_recording(PublisherId publisher, const StreamName& name, co
         context_.config, epoch.attempt % attempts_per_nonce * indexes_per_attempt,
         std::bind_front(&Recorder::schedule_encoding, this, edge_session));
   }
-  LateFrameMerger* merger = nullptr;
-  if (!mode.has_client_segments && options.sends_late_frames) {
-    auto owned_merger = std::make_unique<LateFrameMerger>(std::move(segmenter), held_bytes_,
-                                                          context_.config.max_pending_bytes / 4);
-    merger = owned_merger.get();
-    segmenter = std::move(owned_merger);
-  }
-  if (recordings_.try_emplace(publisher, Recording{session, std::move(segmenter), merger}).second) {
+  if (recordings_.try_emplace(publisher, Recording{session, std::move(segmenter)}).second) {
     open_sessions_.insert(session.get_segment_id(0));
   }
   return mode.is_acknowledged;
+}
+
+Segmenter::Sink Recorder::create_incomplete_sink(Session session) {
+  session.epoch.generation |= incomplete_generation_bit;
+  session.placement = std::make_shared<SessionPlacement>();
+  return [this, session](uint32_t index, const SegmentBuilder& segment, TimePoint now) {
+    if (recordings_.at(session.publisher).stored_index != index) {
+      schedule_encoding(session, index, segment, now);
+    }
+  };
 }
 
 void Recorder::record_frame(const PublishFrame& frame, TimePoint now) {
@@ -49,17 +54,11 @@ Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now
   if (recording == recordings_.end()) {
     return {};
   }
-  auto segment = parse_segment(upload.bytes, max_segment_frame_count);
+  const auto segment = parse_segment(upload.bytes, max_segment_frame_count);
   if (!segment) {
     return make_error("uploaded segment {} is invalid: {}", upload.index, segment.error().message);
   }
   const Session& session = recording->second.session;
-  if (const FrameSequence first{segment->header.id.start_nonce};
-      recording->second.merger != nullptr &&
-      segment->header.id == create_late_frames_id(session.name.get_id(), first)) {
-    recording->second.merger->add_late_frames(first, std::move(segment->frames), now);
-    return {};
-  }
   const SegmentId id = session.get_segment_id(upload.index);
   if (segment->header.id != id) {
     return make_error("uploaded segment has id {}; expected {} of stream {}",
@@ -110,10 +109,21 @@ void Recorder::schedule_encoding(const Session& session, uint32_t index,
 void Recorder::submit_segment(const Session& session, const SegmentId& id, SharedBytes bytes,
                               TimePoint now) {
   const auto report_outcome = [this, session](uint32_t index, SegmentOutcome outcome) {
-    if (outcome == SegmentOutcome::acknowledged && recordings_.contains(session.publisher)) {
-      listener_.handle_segment_acknowledged({session.publisher, session.get_segment_id(index)});
+    const SegmentId reported_id = session.get_segment_id(index);
+    if (is_incomplete_id(reported_id)) {
+      return;
     }
-    listener_.handle_segment_outcome(session.name, session.epoch, index, outcome);
+    const auto recording = recordings_.find(session.publisher);
+    if (outcome != SegmentOutcome::stored) {
+      if (outcome == SegmentOutcome::acknowledged && recording != recordings_.end()) {
+        listener_.handle_segment_acknowledged({session.publisher, reported_id});
+      }
+      listener_.handle_segment_outcome(session.name, session.epoch, index, outcome);
+    } else if (session.confirms_stored_segments && recording != recordings_.end()) {
+      recording->second.stored_index = std::max(recording->second.stored_index.value_or(0), index);
+      listener_.handle_segment_acknowledged(
+          {session.publisher, reported_id, /*has_single_copy=*/true});
+    }
   };
   replicator_.replicate_segment({session.name, id, std::move(bytes)}, session.placement,
                                 report_outcome, now);

@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "storage/interrupted_broadcasts.h"
-#include "storage/late_frame_merger.h"
 #include "storage/replicator.h"
 #include "storage/segmenter.h"
 #include "storage/storage.h"
@@ -39,6 +38,7 @@ class Recorder {
     StreamName name;
     Epoch epoch;
     std::shared_ptr<SessionPlacement> placement;
+    bool confirms_stored_segments = false;
 
     [[nodiscard]] SegmentId get_segment_id(uint32_t index) const {
       return {name.get_id(), epoch.generation, epoch.start_nonce, index};
@@ -48,10 +48,12 @@ class Recorder {
   struct Recording {
     Session session;
     std::unique_ptr<Segmenter> segmenter;
-    /// `segmenter`, if the publisher sends late frames.
-    LateFrameMerger* merger = nullptr;
+    /// The highest index that has been confirmed as stored.
+    std::optional<uint32_t> stored_index;
   };
 
+  /// Stores the live frames of the segments that the publisher of `session` has yet to upload.
+  Segmenter::Sink create_incomplete_sink(Session session);
   void schedule_encoding(const Session& session, uint32_t index, const SegmentBuilder& segment,
                          TimePoint now);
   void submit_segment(const Session& session, const SegmentId& id, SharedBytes bytes,
@@ -65,8 +67,6 @@ class Recorder {
   absl::btree_multiset<SegmentId> open_sessions_;
   size_t scheduled_encoding_count_ = 0;
   uint64_t discarded_count_ = 0;
-  /// Of all `LateFrameMerger`s.
-  uint64_t held_bytes_ = 0;
 };
 
 }  // namespace zephyr::storage

@@ -13,6 +13,11 @@ struct RecordingMode {
   /// Segments will be acknowledged, which needs two regions.
   bool is_acknowledged = false;
   bool has_client_segments = false;
+
+  /// The publisher learns when a segment has its only copy. Incomplete segments are stored too.
+  [[nodiscard]] bool confirms_stored_segments() const {
+    return has_client_segments && !is_acknowledged;
+  }
 };
 
 namespace storage {
@@ -31,9 +36,10 @@ inline RecordingMode select_recording_mode(const StorageConfig& config, const To
   if (!options.record || !config.is_recording_enabled) {
     return {};
   }
-  // A client keeps the segments that it chooses until they are acknowledged.
+  // A client keeps the segments that it chooses until they are acknowledged or confirmed.
   const bool is_acknowledged = has_two_regions(topology);
-  const bool has_client_segments = options.has_client_segments && is_acknowledged;
+  const bool has_client_segments =
+      options.has_client_segments && (is_acknowledged || options.accepts_stored_segments);
   return {true, is_acknowledged, has_client_segments};
 }
 

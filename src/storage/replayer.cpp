@@ -16,6 +16,20 @@ constexpr Duration fetch_retry_delay = 250ms;
 /// Far above the timeout of a download, which each further attempt at a hung disk costs.
 constexpr Duration avoidance_duration = 1min;
 
+/// Returns the segment with the id that clients know.
+Result<SharedBytes> assign_complete_id(const SharedBytes& bytes) {
+  const Result<Segment> segment = parse_segment(bytes);
+  if (!segment) {
+    return std::unexpected(segment.error());
+  }
+  SegmentBuilder builder;
+  for (const MediaFrame& frame : segment->frames) {
+    // A builder has accepted these frames before.
+    std::ignore = builder.try_add_frame(frame);
+  }
+  return builder.encode_segment(get_complete_id(segment->header.id));
+}
+
 }  // namespace
 
 Replayer::Replayer(StorageContext& context, const RepairReports& reports, StorageListener& listener)
@@ -34,7 +48,7 @@ void Replayer::fetch_segment(const FetchSegment& request, TimePoint now) {
                     max_fetch_requests)});
     return;
   }
-  SegmentId id = request.id;
+  SegmentId id = get_complete_id(request.id);
   // The name decides which stream a client may read.
   id.stream = request.name.get_id();
   const FetchKey key{id, request.name.get_text()};
@@ -93,6 +107,7 @@ void Replayer::start_waiting_fetches(TimePoint now) {
 
 void Replayer::start_round(const FetchPtr& fetch, const Locations& locations, TimePoint now) {
   const NetworkView& view = context_.view;
+  fetch->locations = locations;
   if (const auto extent = locations->value.find(get_extent_id(fetch->id));
       extent != locations->value.end()) {
     const ExtentRecord& record = extent->second;
@@ -129,7 +144,7 @@ void Replayer::try_next_holder(const FetchPtr& fetch, TimePoint now) {
             segment_cache_.find_segment(fetch->id) == nullptr) {
           segment_cache_.insert_segment(fetch->id, bytes, time);
         }
-        finish_round(fetch, bytes, time);
+        finish_round(fetch, is_incomplete_id(fetch->id) ? assign_complete_id(bytes) : bytes, time);
         return;
       }
       if (status == pb::STATUS_UNAVAILABLE) {
@@ -143,16 +158,19 @@ void Replayer::try_next_holder(const FetchPtr& fetch, TimePoint now) {
     } else {
       download_segment(context_, holder, fetch->name, fetch->id, handle_result, now);
     }
+  } else if (fetch->is_proof_of_absence && !fetch->is_expected && !is_incomplete_id(fetch->id)) {
+    fetch->id = get_incomplete_id(fetch->id);
+    start_round(fetch, fetch->locations, now);
   } else if (fetch->is_proof_of_absence) {
     finish_round(fetch,
                  make_error("stream {} has no segment {}{}", fetch->name.get_text(),
-                            format_segment_id(fetch->id),
+                            format_segment_id(get_complete_id(fetch->id)),
                             fetch->is_expected ? ": every copy has been lost" : ""),
                  now);
   } else if (now >= fetch->deadline) {
     finish_round(fetch,
                  make_error("no reachable store has segment {} of stream {}; retry later",
-                            format_segment_id(fetch->id), fetch->name.get_text()),
+                            format_segment_id(get_complete_id(fetch->id)), fetch->name.get_text()),
                  now);
   } else {
     finish_round(fetch, std::nullopt, now);
@@ -164,6 +182,8 @@ void Replayer::finish_round(const FetchPtr& fetch, const std::optional<Result<Sh
   --active_round_count_;
   fetch->is_round_active = false;
   fetch->holders.clear();
+  fetch->locations.reset();
+  fetch->id = get_complete_id(fetch->id);
   if (result) {
     answer_requests(std::exchange(fetch->requests, std::exchange(fetch->late_requests, {})),
                     *result);

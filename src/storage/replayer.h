@@ -25,6 +25,7 @@ class Replayer {
   /// The requests for one segment share a fetch, which runs in rounds over the holders.
   struct Fetch {
     StreamName name;
+    /// Becomes the incomplete id for the rest of a round that has proved the segment's absence.
     SegmentId id;
     std::vector<RequestId> requests;
     /// Requests that join after the first round has started may be newer than the segment, so they
@@ -36,13 +37,15 @@ class Replayer {
     uint64_t queue_position = 0;
     /// The holders that this round has not tried yet; the nearest is last.
     std::vector<NodeId> holders;
+    /// Of the active round.
+    Locations locations;
     bool is_round_active = false;
     /// This round's holders come from a new lookup, and all that were tried said "not found".
     bool is_proof_of_absence = false;
     /// The index marks the segment as durable and unexpired.
     bool is_expected = false;
 
-    [[nodiscard]] FetchKey get_key() const { return {id, name.get_text()}; }
+    [[nodiscard]] FetchKey get_key() const { return {get_complete_id(id), name.get_text()}; }
     [[nodiscard]] bool has_requests() const { return !requests.empty() || !late_requests.empty(); }
   };
   using FetchPtr = std::shared_ptr<Fetch>;

@@ -133,7 +133,7 @@ void Replicator::check_conflict(const OutgoingSegment& segment,
         remember_extent(*placement, id, registration.value);
         compare_with_durable_copies(segment, registration.value, callback, time);
       } else {
-        // With one region no segment is acknowledged, and its publisher cannot upload it again.
+        // With one region no segment is durable, so the index knows of no conflict.
         callback(context_.has_two_regions() ? Conflict::unknown : Conflict::none, time);
       }
     };
@@ -419,10 +419,12 @@ void Replicator::finish_single_copy(const PendingPtr& pending, NodeId store, Tim
     schedule_retry(pending, selection_retry_delay, now);
   } else {
     finish_segment(*pending, now);
+    pending->callback(pending->segment.id.index, SegmentOutcome::stored);
   }
 }
 
 void Replicator::defer_second_copy(const SegmentId& id, OutcomeCallback callback, TimePoint now) {
+  callback(id.index, SegmentOutcome::stored);
   if (!context_.has_two_regions()) {
     return;
   }

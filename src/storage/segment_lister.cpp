@@ -84,6 +84,7 @@ void SegmentLister::request_page(const ListingPtr& listing, const Range& range, 
   to_proto(range.first, request.mutable_list_segments()->mutable_first());
   request.mutable_list_segments()->set_stream_name(listing->request.name.get_text());
   request.mutable_list_segments()->set_requests_departed_nodes(!listing->locations->has_quorum);
+  request.mutable_list_segments()->set_requests_incomplete_segments(true);
   context_.rpc.start_call(
       range.holder, std::move(request), {}, {},
       [this, weak = std::weak_ptr(listing), range](const Reply& reply, TimePoint time) {
@@ -172,7 +173,22 @@ bool SegmentLister::try_refuse_size(const Listing& listing, size_t segment_count
   return true;
 }
 
-void SegmentLister::finish_listing(const Listing& listing, TimePoint now) {
+void SegmentLister::merge_incomplete_segments(Listing& listing) {
+  auto& segments = listing.segments;
+  while (!segments.empty() && is_incomplete_id(segments.rbegin()->first)) {
+    ListedSegment listed = segments.extract(std::prev(segments.end())).mapped();
+    listed.info.id = get_complete_id(listed.info.id);
+    listed.info.is_durable = false;
+    listed.info.is_incomplete = true;
+    // The publisher of an open session will upload the segment.
+    if (!listing.recording_generations.contains(listed.info.id.generation)) {
+      segments.try_emplace(listed.info.id, listed);
+    }
+  }
+}
+
+void SegmentLister::finish_listing(Listing& listing, TimePoint now) {
+  merge_incomplete_segments(listing);
   // The index then describes the other name's recording, of which nothing is missing.
   if (listing.has_other_name && listing.segments.empty()) {
     send_result(

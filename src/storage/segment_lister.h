@@ -64,7 +64,9 @@ class SegmentLister {
   void merge_page(Listing& listing, NodeId holder, const pb::Response& page) const;
   /// Ends `listing` and returns true if `segment_count` exceeds the limit of its request.
   bool try_refuse_size(const Listing& listing, size_t segment_count);
-  void finish_listing(const Listing& listing, TimePoint now);
+  /// Gives each incomplete segment the id of the complete one, or removes it if that is listed.
+  static void merge_incomplete_segments(Listing& listing);
+  void finish_listing(Listing& listing, TimePoint now);
   [[nodiscard]] Error describe_hiding_stores(const Listing& listing, const HolderSet& stores) const;
   void send_result(SegmentsListed event);
 

@@ -10,19 +10,26 @@ constexpr Duration boundary_tolerance = 100ms;
 
 void ClientSegmenter::add_frame(const PublishFrame& frame, TimePoint now) {
   const auto& position = frame.segment;
-  if (std::exchange(next_sequence_, frame.sequence + 1) != frame.sequence || !position) {
-    close_segment(false, now);
+  has_missing_frame_ |= std::exchange(next_sequence_, frame.sequence + 1) != frame.sequence;
+  if (frame.media.configuration) {
+    configuration_ = frame.media.configuration;
   }
-  if (!position) {
+  if (!position ||
+      (!incomplete_sink_ && !position->is_first_frame && open_index_ != position->index)) {
+    close_segment(false, now);
     return;
   }
-  if (position->is_first_frame) {
-    close_segment(open_index_ == position->index - 1, now);
+  MediaFrame media = frame.media;
+  if (position->is_first_frame || open_index_ != position->index) {
+    close_segment(position->is_first_frame && open_index_ == position->index - 1, now);
     open_index_ = position->index;
+    has_missing_frame_ = !position->is_first_frame;
+    if (has_missing_frame_) {
+      media.configuration = configuration_;
+    }
   }
-  if (open_index_ != position->index || !builder_.try_add_frame(frame.media)) {
-    close_segment(false, now);
-  } else if (position->is_last_frame) {
+  has_missing_frame_ |= !builder_.try_add_frame(media);
+  if (position->is_last_frame) {
     close_segment(true, now);
   }
 }
@@ -31,14 +38,17 @@ void ClientSegmenter::finish_session(TimePoint now) {
   close_segment(false, now);
 }
 
-void ClientSegmenter::close_segment(bool is_complete, TimePoint now) {
+void ClientSegmenter::close_segment(bool has_last_frame, TimePoint now) {
   if (!open_index_) {
     return;
   }
-  if (is_complete) {
+  if (has_last_frame && !has_missing_frame_) {
     sink_(*open_index_, builder_, now);
   } else {
     ++discarded_count_;
+    if (incomplete_sink_) {
+      incomplete_sink_(*open_index_, builder_, now);
+    }
   }
   open_index_.reset();
   builder_ = {};

@@ -21,23 +21,29 @@ class Segmenter {
 };
 
 /// Follows the publisher's `SegmentPosition`s. A segment is complete at its last frame, or at the
-/// first frame of the next index. An incomplete or oversized one is discarded and counted.
+/// first frame of the next index. An incomplete or oversized one is counted, and goes to
+/// `incomplete_sink` if that is set.
 class ClientSegmenter final : public Segmenter {
  public:
-  ClientSegmenter(Sink sink, uint64_t& discarded_count)
-      : sink_(std::move(sink)), discarded_count_(discarded_count) {}
+  ClientSegmenter(Sink sink, uint64_t& discarded_count, Sink incomplete_sink = {})
+      : sink_(std::move(sink)),
+        incomplete_sink_(std::move(incomplete_sink)),
+        discarded_count_(discarded_count) {}
 
   void add_frame(const PublishFrame& frame, TimePoint now) override;
   void finish_session(TimePoint now) override;
 
  private:
-  void close_segment(bool is_complete, TimePoint now);
+  void close_segment(bool has_last_frame, TimePoint now);
 
   Sink sink_;
+  Sink incomplete_sink_;
   uint64_t& discarded_count_;
   SegmentBuilder builder_;
   std::optional<uint32_t> open_index_;
+  bool has_missing_frame_ = false;
   FrameSequence next_sequence_;
+  std::shared_ptr<const CodecConfiguration> configuration_;
 };
 
 /// Cuts at keyframes, by decode time. Each segment starts with a codec configuration.

@@ -19,6 +19,8 @@ enum class SegmentOutcome : uint8_t {
   store_failed,
   /// No store has the segment, and the memory is full or the node stops.
   lost,
+  /// Synced by one store only. Never passed to `StorageListener::handle_segment_outcome`.
+  stored,
 };
 
 struct StorageStatus {

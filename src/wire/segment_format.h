@@ -20,12 +20,22 @@ inline constexpr size_t max_segment_frame_count = size_t{1} << 16;
 /// of segments), because a new edge does not know how far the previous one got.
 inline constexpr uint32_t indexes_per_attempt = uint32_t{1} << 21;
 
-/// How long an edge that cuts the segments waits for a frame that the publisher's uplink dropped.
-inline constexpr Duration max_late_frame_delay = 30s;
+/// The live frames of an incomplete segment are stored under its id with this bit in the
+/// generation, which leaves the id itself to the publisher's upload. Clients never see the bit.
+inline constexpr uint64_t incomplete_generation_bit = uint64_t{1} << 63;
 
-/// Such frames are uploaded in the encoding of a segment. No broadcast has the generation 0.
-inline SegmentId create_late_frames_id(StreamId stream, FrameSequence first_sequence) {
-  return {.stream = stream, .start_nonce = first_sequence.value};
+inline bool is_incomplete_id(const SegmentId& id) {
+  return id.generation >= incomplete_generation_bit;
+}
+
+inline SegmentId get_incomplete_id(SegmentId id) {
+  id.generation |= incomplete_generation_bit;
+  return id;
+}
+
+inline SegmentId get_complete_id(SegmentId id) {
+  id.generation &= ~incomplete_generation_bit;
+  return id;
 }
 
 struct SegmentHeader {

@@ -36,14 +36,20 @@ class PublisherTest : public ScriptedEdgeTest, private PublisherListener {
     send_control(address, [&](auto& message) {
       to_proto(Epoch{1, 7, claim.attempt()}, message.mutable_accepted()->mutable_epoch());
       message.mutable_accepted()->set_is_recording(is_recording);
-      message.mutable_accepted()->set_has_edge_segments(has_edge_segments);
+      message.mutable_accepted()->set_confirms_stored_segments(confirms_stored_segments);
     });
   }
 
-  /// Starts a broadcast at "a", which cuts the segments itself.
   void start_one_region_publisher() {
-    has_edge_segments = true;
+    is_recording = false;
+    confirms_stored_segments = true;
     start_live_publisher();
+  }
+
+  void confirm_stored_segment(const std::string& address, uint32_t index) {
+    send_control(address,
+                 [&](auto& message) { message.mutable_segment_stored()->set_index(index); });
+    advance_time(frame_interval);
   }
 
   void acknowledge_segment(const std::string& address, uint32_t index) {
@@ -89,14 +95,18 @@ class PublisherTest : public ScriptedEdgeTest, private PublisherListener {
   std::vector<uint32_t> discarded_indexes;
   size_t keyframe_request_count = 0;
   size_t upload_progress_count = 0;
+  size_t acknowledgement_count = 0;
   bool is_recording = true;
-  bool has_edge_segments = false;
+  bool confirms_stored_segments = false;
   const std::shared_ptr<const CodecConfiguration> configuration =
       std::make_shared<const CodecConfiguration>(Codec::h264, Bytes{1}, Codec::aac, Bytes{2});
 
  private:
   void handle_accept(const Epoch& /*epoch*/, bool /*is_recording*/, TimePoint /*now*/) override {}
   void handle_keyframe_request() override { ++keyframe_request_count; }
+  void handle_segment_acknowledged(Attempt, const SegmentId&, TimePoint /*now*/) override {
+    ++acknowledgement_count;
+  }
   void handle_upload_progress() override { ++upload_progress_count; }
   void handle_finish(const Result<void>& outcome) override { result = outcome; }
   void handle_segment_discarded(uint32_t index) override { discarded_indexes.push_back(index); }
@@ -265,12 +275,11 @@ TEST_F(PublisherTest, NumbersSegmentsAfterThoseThatAnEdgeHasCut) {
 }
 
 TEST_F(PublisherTest, UploadsOnlyEarlierFramesOnceToEdgeThatCutsSegments) {
-  start_live_publisher();
+  start_one_region_publisher();
   send_frames(frames_per_segment);
   reset_connection("a");
   send_control("b", [](auto& message) {
     to_proto(Epoch{1, 7, 2}, message.mutable_accepted()->mutable_epoch());
-    message.mutable_accepted()->set_has_edge_segments(true);
   });
   send_frames(2 * frames_per_segment + 1);
   publisher->end_broadcast(now);
@@ -505,29 +514,35 @@ TEST_F(PublisherTest, HoldsNoFrameBeyondAcceptTimeout) {
   EXPECT_EQ(publisher->get_status().video.frame_count, sent_frames.size());
 }
 
-TEST_F(PublisherTest, HoldsFramesDuringEveryHandoverFromEdgeThatCutsSegments) {
-  start_publisher({"a", "b"});
-  send_control("a", [](auto& message) { message.mutable_ticket()->set_ticket("ticket"); });
-  const auto accept_with_edge_segments = [&](const std::string& address, uint32_t attempt) {
-    send_control(address, [&](auto& message) {
-      to_proto(Epoch{1, 7, attempt}, message.mutable_accepted()->mutable_epoch());
-      message.mutable_accepted()->set_has_edge_segments(true);
-    });
-    send_frames(1);
-  };
-  accept_with_edge_segments("a", 1);
-  start_draining("a");
-  send_frames(2);
-  send_closed("a", CloseReason::superseded);
-  accept_with_edge_segments("b", 2);
-  publisher->switch_edge(make_edge_list({"c"}), HandoverMode::keep_sending, now);
-  advance_time();
-  send_frames(3);
-  send_closed("b", CloseReason::superseded);
-  accept_with_edge_segments("c", 3);
-  EXPECT_EQ(edges["a"].frames.size(), 1);
-  EXPECT_EQ(edges["b"].frames.size(), 3);
-  EXPECT_EQ(edges["c"].frames.size(), 4);
+TEST_F(PublisherTest, OneRegionGetsEverySegmentAfterRapidSwitches) {
+  start_one_region_publisher();
+  send_frames(frames_per_segment + 5);
+  for (const std::string address : {"b", "c", "d"}) {
+    publisher->switch_edge(make_edge_list({address}), HandoverMode::keep_sending, now);
+    send_frames(5);
+  }
+  accept_claim("d");
+  publisher->end_broadcast(now);
+  advance_time(1s);
+  EXPECT_EQ(edges["d"].segments[0], encode_expected_segment(0));
+  EXPECT_EQ(edges["d"].segments[1], encode_expected_segment(1));
+}
+
+TEST_F(PublisherTest, OneRegionBroadcastEndsOnceEverySegmentIsStored) {
+  start_one_region_publisher();
+  send_frames(frames_per_segment + 5);
+  confirm_stored_segment("a", 0);
+  reset_connection("a");
+  send_frames(frames_per_segment - 5);
+  accept_claim("b");
+  publisher->end_broadcast(now);
+  advance_time(1s);
+  ASSERT_THAT(edges["b"].segments, ElementsAre(Key(1)));
+  EXPECT_EQ(edges["b"].segments[1], encode_expected_segment(1));
+  EXPECT_FALSE(edges["b"].requests.back().has_close());
+  confirm_stored_segment("b", 1);
+  EXPECT_TRUE(edges["b"].requests.back().close().ends_stream());
+  EXPECT_EQ(acknowledgement_count, 0);
 }
 
 TEST_F(PublisherTest, ClaimDoesNotOvertakeFramesToDistantDrainingEdge) {
@@ -560,40 +575,6 @@ TEST_F(PublisherTest, DelayedClaimHasHigherChannelIdThanChannelsOpenedDuringDela
   accept_claim("b");
   send_frames(1);
   EXPECT_EQ(edges["b"].frames.size(), 3);
-}
-
-TEST_F(PublisherTest, HoldOfOneRegionSwitchStartsAfterHandshake) {
-  edges["b"].handshake_duration = 250ms;
-  start_one_region_publisher();
-  publisher->switch_edge(make_edge_list({"b"}), HandoverMode::keep_sending, now);
-  send_frames(6);
-  EXPECT_EQ(edges["a"].frames.size(), 3);
-  send_closed("a", CloseReason::superseded);
-  accept_claim("b");
-  advance_time();
-  EXPECT_EQ(edges["b"].frames.size(), 3);
-}
-
-TEST_F(PublisherTest, HoldOfOneRegionDrainLastsFromDepartureOfClaim) {
-  edges["b"].handshake_duration = 250ms;
-  start_one_region_publisher();
-  start_draining("a");
-  send_frames(6);
-  EXPECT_THAT(edges["a"].frames, IsEmpty());
-  send_frames(1);
-  EXPECT_EQ(edges["a"].frames.size(), 7);
-}
-
-TEST_F(PublisherTest, RefusedClaimsDoNotExtendHoldOfOneRegionSwitch) {
-  start_one_region_publisher();
-  publisher->switch_edge(make_edge_list({"b"}), HandoverMode::keep_sending, now);
-  advance_time();
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    send_closed("b", CloseReason::unavailable);
-    send_frames(2);
-    advance_time(50ms);
-  }
-  EXPECT_EQ(edges["a"].frames.size(), 4);
 }
 
 }  // namespace

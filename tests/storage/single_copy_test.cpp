@@ -219,6 +219,106 @@ TEST_P(OneRegionTest, RecordsAndReplaysWithoutAcknowledging) {
 
 INSTANTIATE_TEST_SUITE_P(SiteCounts, OneRegionTest, testing::Values(1, 2, 3));
 
+/// A native publisher at site 0 of one region. Each segment has three frames.
+class StoredSegmentTest : public testing::Test {
+ protected:
+  StoredSegmentTest() { start_session(0, 1); }
+
+  Storage& get_storage(size_t site) { return *cluster.get_node(site).storage; }
+
+  void start_session(size_t site, uint32_t attempt) {
+    EXPECT_FALSE(get_storage(site).start_recording(
+        {}, name, {1, 7, attempt}, {.has_client_segments = true, .accepts_stored_segments = true}));
+  }
+
+  static MediaFrame create_frame(uint32_t sequence) {
+    return make_keyframe(100ms * sequence, 50, sequence);
+  }
+
+  void send_frames(std::initializer_list<uint32_t> sequences) {
+    for (const uint32_t sequence : sequences) {
+      get_storage(0).record_frame(
+          {.sequence = {sequence},
+           .media = create_frame(sequence),
+           .segment = SegmentPosition{.index = sequence / 3, .is_first_frame = sequence % 3 == 0}},
+          cluster.now);
+    }
+    cluster.run_for(1s);
+  }
+
+  void stop_session() {
+    get_storage(0).stop_recording({}, cluster.now);
+    cluster.run_for(1s);
+  }
+
+  SharedBytes encode_segment(std::initializer_list<uint32_t> sequences) {
+    SegmentBuilder builder;
+    for (const uint32_t sequence : sequences) {
+      EXPECT_TRUE(builder.try_add_frame(create_frame(sequence)));
+    }
+    return builder.encode_segment({name.get_id(), 1, 7, *sequences.begin() / 3});
+  }
+
+  /// Returns the sequence numbers of the frames that site 2 replays.
+  std::vector<int64_t> replay_frames() {
+    std::vector<int64_t> sequences;
+    const std::vector<SegmentInfo> listing = get_value_or_throw(cluster.list_segments(2, name));
+    for (const SegmentInfo& info : listing) {
+      const SharedBytes bytes = get_value_or_throw(cluster.fetch_segment(2, name, info.id));
+      const Segment segment = get_value_or_throw(parse_segment(bytes));
+      EXPECT_EQ(segment.header.id, info.id);
+      EXPECT_EQ(bytes.size(), info.size_bytes);
+      EXPECT_EQ(info.id.generation, 1);
+      EXPECT_FALSE(info.is_durable);
+      for (const MediaFrame& frame : segment.frames) {
+        sequences.push_back(frame.decode_time / 100ms);
+      }
+    }
+    return sequences;
+  }
+
+  StorageCluster cluster{{}, 1, 3};
+  StreamName name = make_stream_name("show");
+};
+
+TEST_F(StoredSegmentTest, ConfirmsOnlyCompleteSegmentsAndAcknowledgesNone) {
+  send_frames({0, 1, 2, 3, 5, 6});
+  EXPECT_THAT(cluster.stored_ids, ElementsAre(SegmentId{name.get_id(), 1, 7, 0}));
+  EXPECT_THAT(cluster.acknowledged_ids, IsEmpty());
+  EXPECT_THAT(cluster.outcomes, IsEmpty());
+  EXPECT_THAT(replay_frames(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(StoredSegmentTest, ReplaysEveryLiveFrameOfAPublisherThatNeverReturns) {
+  send_frames({0, 2, 4, 5, 6, 7, 8, 9});
+  stop_session();
+  EXPECT_THAT(replay_frames(), ElementsAre(0, 2, 4, 5, 6, 7, 8, 9));
+  EXPECT_THAT(cluster.fetch_segment(2, name, {name.get_id(), 1, 7, 4}).error().message,
+              HasSubstr("has no segment 1-0000000000000007-4"));
+}
+
+TEST_F(StoredSegmentTest, EdgeCrashLosesOnlyTheOpenSegment) {
+  send_frames({0, 2, 3, 5, 6});
+  cluster.kill_node(0);
+  cluster.start_node(0);
+  cluster.run_for(5s);
+  EXPECT_THAT(replay_frames(), ElementsAre(0, 2, 3, 5));
+  EXPECT_EQ(get_storage(0).get_highest_generation(), 1);
+}
+
+TEST_F(StoredSegmentTest, UploadsAtAnyEdgeReplaceIncompleteSegments) {
+  send_frames({0, 2, 3});
+  ASSERT_TRUE(get_storage(0).upload_segment({{}, 0, encode_segment({0, 1, 2})}, cluster.now));
+  cluster.run_for(1s);
+  stop_session();
+  EXPECT_THAT(replay_frames(), ElementsAre(0, 1, 2, 3));
+  start_session(1, 2);
+  ASSERT_TRUE(get_storage(1).upload_segment({{}, 1, encode_segment({3, 4, 5})}, cluster.now));
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.stored_ids.size(), 2);
+  EXPECT_THAT(replay_frames(), ElementsAre(0, 1, 2, 3, 4, 5));
+}
+
 TEST(OneRegionListingTest, IsPartialWhileTheOnlyStoreOfASegmentIsDown) {
   // With 2 sites, the store's outage also removes the index quorum.
   for (const size_t site_count : {2, 3}) {

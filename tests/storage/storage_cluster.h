@@ -35,7 +35,7 @@ class StorageCluster {
     void send_message(NodeId destination, Service service, Bytes payload,
                       const SendOptions& options, TimePoint now) override;
     void handle_segment_acknowledged(const SegmentAcknowledged& event) override {
-      cluster.acknowledged_ids.insert(event.id);
+      (event.has_single_copy ? cluster.stored_ids : cluster.acknowledged_ids).insert(event.id);
     }
     void handle_segment_outcome(const StreamName&, const Epoch&, uint32_t segment_index,
                                 SegmentOutcome outcome) override {
@@ -114,6 +114,8 @@ class StorageCluster {
   /// Returns an extra delay for a message, or nothing to drop it. The view does not notice.
   std::function<std::optional<Duration>(size_t source, size_t destination)> filter;
   std::set<SegmentId> acknowledged_ids;
+  /// Confirmed with one copy.
+  std::set<SegmentId> stored_ids;
   /// The segment indexes that each outcome was reported for, in order.
   std::map<SegmentOutcome, std::vector<uint32_t>> outcomes;
   std::mt19937_64 random;

@@ -140,16 +140,15 @@ void NodeCore::hold_frame(PublishFrame&& frame) {
 void NodeCore::admit_frame(Publisher& publisher, PublishFrame& frame, TimePoint now) {
   const StreamId stream = publisher.name.get_id();
   const auto lower_renditions = std::move(frame.media.lower_renditions);
-  // A client that uploads frames is recorded with its own times, so that the live frames match.
-  const bool uploads_frames =
-      publisher.options.has_client_segments || publisher.options.sends_late_frames;
-  if (!uploads_frames) {
+  // A client's segments keep its own times, so that they equal the ones that it uploads.
+  if (!publisher.options.has_client_segments) {
     publisher.timeline.normalize_frame(frame.media, frame.ingest_time);
   }
-  if (publisher.options.record && (uploads_frames || !frame.media.is_placeholder())) {
+  if (publisher.options.record &&
+      (publisher.options.has_client_segments || !frame.media.is_placeholder())) {
     storage_.record_frame(frame, now);
   }
-  if (uploads_frames) {
+  if (publisher.options.has_client_segments) {
     publisher.timeline.normalize_frame(frame.media, frame.ingest_time);
   }
   publisher.configuration_repeater.update_frame(frame.media, frame.ingest_time);
@@ -313,11 +312,10 @@ void NodeCore::handle_claim_accepted(PublisherId id, const Epoch& epoch, TimePoi
   start_stream(id, publisher.name.get_id(), now);
   const RecordingMode mode = storage_.start_recording(id, publisher.name, epoch, publisher.options);
   publisher.options.record = mode.is_recorded;
-  // A client that gets no acknowledgements marks no segments.
+  // A client that gets neither acknowledgements nor confirmations marks no segments.
   publisher.options.has_client_segments = mode.has_client_segments;
-  events_.post_event(publisher.worker,
-                     ClaimAccepted{id, epoch, mode.is_acknowledged,
-                                   mode.is_recorded && !mode.has_client_segments});
+  events_.post_event(publisher.worker, ClaimAccepted{id, epoch, mode.is_acknowledged,
+                                                     mode.confirms_stored_segments()});
   events_.handle_publication_event({PublicationEventType::started, publisher.name, epoch});
 }
 
