@@ -16,7 +16,10 @@ and an ingest node those whose native publisher leaves it. Both need a quorum of
 fail one after another, and the loss of one site, thus keep no playlist open. With two regions of three relays and a cut of 44 s, three of three playlists
 ended before, and none after.
 
-The cost: after the permanent loss of a quorum at once, the playlists of the broadcasts that were running, or had ended within 12 s, lack their end and
+Independent testing then found that broadcasts which had ended within those 12 s stayed open too. The ingest node now tells its stores of the end, in one request that
+earlier releases refuse and do not send (`LossOfTheCellReopensNoBroadcastThatHasJustEnded`).
+
+The cost: after the permanent loss of a quorum at once, the playlists of the broadcasts that were running lack their end and
 their last HLS segment until the cell is replaced. `zephyr replay` has every segment.
 
 **Still open.** The note is in memory, so a restart of its node during the partition loses it

@@ -69,22 +69,32 @@ Result<void> Recorder::upload_segment(const UploadSegment& upload, TimePoint now
   return {};
 }
 
-void Recorder::stop_recording(PublisherId publisher, TimePoint now) {
+void Recorder::stop_recording(PublisherId publisher, bool ends_stream,
+                              InterruptedBroadcasts& broadcasts, TimePoint now) {
   if (const auto recording = recordings_.find(publisher); recording != recordings_.end()) {
     recording->second.segmenter->finish_session(now);
     open_sessions_.erase(open_sessions_.find(recording->second.session.get_segment_id(0)));
+    const Session& session = recording->second.session;
+    // Only a publisher that keeps its ticket counts its attempts, and can resume.
+    if (ends_stream || session.epoch.attempt == 0) {
+      // Follows the encoding of the last segment, which may select the stores.
+      context_.timers.schedule_timer(now,
+                                     std::bind_front(&Recorder::send_broadcast_end, this, session));
+    } else {
+      broadcasts.add_broadcast(session.name, session.epoch.generation, now);
+    }
     recordings_.erase(recording);
   }
 }
 
-void Recorder::collect_interrupted_broadcast(PublisherId publisher,
-                                             InterruptedBroadcasts& broadcasts,
-                                             TimePoint now) const {
-  // Only a publisher that keeps its ticket counts its attempts.
-  if (const auto recording = recordings_.find(publisher);
-      recording != recordings_.end() && recording->second.session.epoch.attempt > 0) {
-    const Session& session = recording->second.session;
-    broadcasts.add_broadcast(session.name, session.epoch.generation, now);
+void Recorder::send_broadcast_end(const Session& session, TimePoint now) {
+  pb::Request request;
+  request.mutable_end_broadcast()->set_stream_name(session.name.get_text());
+  request.mutable_end_broadcast()->set_generation(session.epoch.generation);
+  for (const NodeId store : session.placement->stores) {
+    if (store != context_.view.get_local_node()) {
+      context_.rpc.start_call(store, request, {}, {}, [](const Reply&, TimePoint) {}, now);
+    }
   }
 }
 

@@ -21,10 +21,9 @@ class Recorder {
                        const PublishOptions& options);
   void record_frame(const PublishFrame& frame, TimePoint now);
   Result<void> upload_segment(const UploadSegment& upload, TimePoint now);
-  void stop_recording(PublisherId publisher, TimePoint now);
-  /// Adds the broadcast of `publisher` if it can resume at another edge.
-  void collect_interrupted_broadcast(PublisherId publisher, InterruptedBroadcasts& broadcasts,
-                                     TimePoint now) const;
+  /// Tells the stores that the broadcast has ended, or else adds it to `broadcasts`.
+  void stop_recording(PublisherId publisher, bool ends_stream, InterruptedBroadcasts& broadcasts,
+                      TimePoint now);
   [[nodiscard]] bool has_pending_segments() const {
     return scheduled_encoding_count_ != 0 || replicator_.has_pending_segments();
   }
@@ -56,6 +55,7 @@ class Recorder {
   Segmenter::Sink create_incomplete_sink(Session session);
   void schedule_encoding(const Session& session, uint32_t index, const SegmentBuilder& segment,
                          TimePoint now);
+  void send_broadcast_end(const Session& session, TimePoint now);
   void submit_segment(const Session& session, const SegmentId& id, SharedBytes bytes,
                       TimePoint now);
 

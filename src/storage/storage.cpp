@@ -130,6 +130,8 @@ struct Storage::Components {
             caller, read_catalog_page(context, store, reports, request.scan_catalog()), {}, now);
       case pb::Request::kWriteChunk:
         return service.handle_write(caller, request.write_chunk(), attachment, now);
+      case pb::Request::kEndBroadcast:
+        return service.handle_broadcast_end(caller, request.end_broadcast(), now);
       case pb::Request::kReadChunk:
         return service.handle_read(caller, request.read_chunk(), now);
       case pb::Request::kListSegments:
@@ -189,10 +191,9 @@ Result<void> Storage::upload_segment(const UploadSegment& upload, TimePoint now)
   return components_->recorder.upload_segment(upload, now);
 }
 
-void Storage::stop_recording(PublisherId publisher, TimePoint now) {
-  components_->recorder.collect_interrupted_broadcast(publisher,
-                                                      components_->interrupted_broadcasts, now);
-  components_->recorder.stop_recording(publisher, now);
+void Storage::stop_recording(PublisherId publisher, TimePoint now, bool ends_stream) {
+  components_->recorder.stop_recording(publisher, ends_stream, components_->interrupted_broadcasts,
+                                       now);
 }
 
 bool Storage::has_pending_segments() const {

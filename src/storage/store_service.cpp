@@ -108,16 +108,34 @@ void StoreService::record_ingest_node(const StreamName& name, uint64_t generatio
   const StreamId stream = name.get_id();
   IngestNode& entry = ingest_nodes_[stream];
   context_.timers.cancel_timer(entry.expiry_timer);
-  entry = {node, name, generation, now,
+  entry = {node,
+           name,
+           generation,
+           now,
+           entry.ended_generation,
            context_.timers.schedule_timer(now + ingest_node_lifetime, [this, stream](TimePoint) {
              ingest_nodes_.erase(stream);
            })};
 }
 
+void StoreService::handle_broadcast_end(const Caller& caller, const pb::EndBroadcast& request,
+                                        TimePoint now) {
+  const auto name = StreamName::parse(request.stream_name());
+  if (name) {
+    if (!ingest_nodes_.contains(name->get_id())) {
+      record_ingest_node(*name, request.generation(), caller.node, now);
+    }
+    uint64_t& ended_generation = ingest_nodes_.at(name->get_id()).ended_generation;
+    ended_generation = std::max(ended_generation, request.generation());
+  }
+  context_.rpc.send_status(caller, name ? pb::STATUS_OK : pb::STATUS_INVALID, now);
+}
+
 void StoreService::collect_interrupted_broadcasts(InterruptedBroadcasts& broadcasts,
                                                   TimePoint now) const {
   for (const auto& [stream, ingest] : ingest_nodes_) {
-    if (now - ingest.segment_time < 2 * context_.config.max_segment_duration &&
+    if (ingest.generation > ingest.ended_generation &&
+        now - ingest.segment_time < 2 * context_.config.max_segment_duration &&
         context_.peers.find_absence(ingest.node, now)) {
       broadcasts.add_broadcast(ingest.name, ingest.generation, now);
     }

@@ -14,6 +14,7 @@ class StoreService {
 
   void handle_write(const Caller& caller, const pb::WriteChunk& request, const SharedBytes& chunk,
                     TimePoint now);
+  void handle_broadcast_end(const Caller& caller, const pb::EndBroadcast& request, TimePoint now);
   void handle_read(const Caller& caller, const pb::ReadChunk& request, TimePoint now);
   /// Adds one page to `response`, and sends it.
   void handle_list(const Caller& caller, const pb::ListSegments& request,
@@ -38,6 +39,7 @@ class StoreService {
     StreamName name;
     uint64_t generation = 0;
     TimePoint segment_time;
+    uint64_t ended_generation = 0;
     TimerQueue::TimerId expiry_timer;
   };
 

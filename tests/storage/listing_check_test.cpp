@@ -918,6 +918,22 @@ TEST_F(ListingCheckTest, KeepsBroadcastRunningThatCanResumeBeyondAPartition) {
   EXPECT_TRUE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
 }
 
+TEST_F(ListingCheckTest, LossOfTheCellReopensNoBroadcastThatHasJustEnded) {
+  const auto publisher = static_cast<PublisherId>(name.get_id());
+  Storage& storage = *cluster.get_node(6).storage;
+  ASSERT_TRUE(storage.start_recording(publisher, name,
+                                      {.generation = 1, .start_nonce = 7, .attempt = 1},
+                                      {.has_client_segments = true}));
+  cluster.upload_segment(6, name, 0);
+  storage.stop_recording(publisher, cluster.now, /*ends_stream=*/true);
+  cluster.run_for(1s);
+  for (const size_t site : member_sites) {
+    cluster.kill_node(site);
+  }
+  cluster.run_for(40s);
+  EXPECT_FALSE(cluster.list_segments(1, name).value().at(0).is_stream_recording);
+}
+
 TEST_F(ListingCheckTest, EndsBroadcastWhoseIngestNodeIsTheSecondLostMember) {
   lose_sites(std::array<size_t, 1>{7});
   record_segment(6, 0);

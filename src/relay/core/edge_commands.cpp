@@ -348,7 +348,7 @@ void NodeCore::release_publisher(PublisherId id, PublicationEventType cause, Tim
   total_held_bytes_ -= entry.mapped().held_bytes;
   events_.handle_publication_event({cause, entry.mapped().name, *entry.mapped().epoch});
   if (entry.mapped().options.record) {
-    storage_.stop_recording(id);
+    storage_.stop_recording(id, cause == PublicationEventType::ended);
   }
   const bool is_final =
       cause == PublicationEventType::ended || cause == PublicationEventType::disconnected;

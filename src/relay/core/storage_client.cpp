@@ -57,8 +57,8 @@ void StorageClient::upload_segment(const UploadSegment& upload) {
   recording_position_ = queue_position_;
 }
 
-void StorageClient::stop_recording(PublisherId publisher) {
-  queue_command(StopRecording{publisher});
+void StorageClient::stop_recording(PublisherId publisher, bool ends_stream) {
+  queue_command(StopRecording{publisher, ends_stream});
   recording_position_ = queue_position_;
 }
 

@@ -34,7 +34,7 @@ class StorageClient {
                                 const PublishOptions& options);
   void record_frame(const PublishFrame& frame, TimePoint now);
   void upload_segment(const UploadSegment& upload);
-  void stop_recording(PublisherId publisher);
+  void stop_recording(PublisherId publisher, bool ends_stream);
   void abandon_pending_segments();
 
   /// The listener lacks the immediate events of a call of the five functions above.

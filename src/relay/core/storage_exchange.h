@@ -16,6 +16,7 @@ struct StartRecording {
 
 struct StopRecording {
   PublisherId publisher{};
+  bool ends_stream = false;
 };
 
 struct AbandonSegments {};
