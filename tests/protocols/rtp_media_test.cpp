@@ -350,6 +350,36 @@ TEST_F(RtpMediaTest, KeepsLengthOfPauseInWhichAudioClockStopped) {
   EXPECT_LE(std::chrono::abs(get_last_time_step()), frame_interval);
 }
 
+TEST_F(RtpMediaTest, KeepsLengthOfPauseOfBothTracksWithoutSenderReports) {
+  receive_packets(send_video(true));
+  Duration audio_time{};
+  receive_audio(audio_time);
+  for (const Duration pause : {600ms, 1500ms, 30'000ms}) {
+    now_ += pause;
+    media_time_ += pause;
+    for (int index = 0; index < 7; ++index) {
+      receive_packets(send_video(false));
+      receive_audio(audio_time += frame_interval);
+    }
+    EXPECT_EQ(get_last_time_step(), 0ms) << pause;
+  }
+}
+
+TEST_F(RtpMediaTest, KeepsAudioTimesWhileBacklogOfStallDrainsSlowly) {
+  receive_packets(send_video(true));
+  // A static picture: the last video frame precedes the stall by 1 s.
+  now_ += 1s;
+  media_time_ += 1s;
+  receive_audio(0ms);
+  now_ += 3s;
+  for (int index = 1; index <= 50; ++index) {
+    now_ -= frame_interval / 2;
+    receive_packets(send_video(false));
+    receive_audio(index * frame_interval);
+    ASSERT_EQ(get_last_time_step(), 0ms) << index;
+  }
+}
+
 TEST_F(RtpMediaTest, KeepsAudioTimesAcrossUplinkStall) {
   receive_packets(send_video(true));
   receive_audio(0ms);
@@ -457,6 +487,93 @@ TEST_F(RtpMediaTest, CountsLossOfSimulcastLayerAtNextKeyframe) {
   EXPECT_EQ(receiver.count_unpublished_frames(), 1);
   receive_layer_frame(send_video(true));
   EXPECT_THAT(lost_frame_counts_, ElementsAre(0, 1));
+}
+
+/// Layer 0 has 32x32 pixels, and layer 1 has 64x64.
+class SimulcastReceiverTest : public testing::Test {
+ protected:
+  static constexpr uint8_t extension_id = 4;
+  static constexpr uint16_t keyframe_sequence = 2;
+
+  SimulcastReceiverTest() {
+    const std::array parameter_sets = {"6742c00ad9096c0440000003004000000c83c48992",
+                                       "6742c00ad90426c044000003000400000300c83c489920"};
+    for (const uint8_t layer : {0, 1}) {
+      receive_unit(layer, 0, 0ms, parameter_sets.at(layer));
+      receive_unit(layer, 1, 0ms, "68cb83cb20");
+      receive_unit(layer, keyframe_sequence, 0ms, "6588840af2628000a7bc");
+    }
+    decode_times_ = {};
+  }
+
+  static RtpFormats create_formats() {
+    RtpFormats result = formats;
+    result[0]->simulcast.layer_ids = {"a", "b"};
+    result[0]->simulcast.layer_id.id = extension_id;
+    return result;
+  }
+
+  void receive_unit(uint8_t layer, uint16_t sequence, Duration time, const std::string& unit_hex) {
+    const Bytes unit = parse_hex(unit_hex);
+    Bytes packet(rtp_header_size + unit.size());
+    write_rtp_packet(
+        {sequence >= keyframe_sequence, 102, sequence, to_rtp_timestamp(Track::video, time), layer},
+        {ByteSpan(unit)}, packet);
+    packet[0] |= 0x10;
+    packet.insert(packet.begin() + rtp_header_size,
+                  {0xbe, 0xde, 0, 1, extension_id << 4, static_cast<uint8_t>('a' + layer), 0, 0});
+    ASSERT_TRUE(receiver_.handle_rtp(packet, now_));
+  }
+
+  void receive_picture(uint8_t layer, int index) {
+    receive_unit(layer, keyframe_sequence + index, index * frame_interval, "419a");
+  }
+
+  Result<void> record_frame(const BuiltFrame& frame, TimePoint /*ingest_time*/) {
+    for (const size_t layer : {0, 1}) {
+      if (!(layer == 1 ? frame.media : frame.media.lower_renditions->at(0)).is_placeholder()) {
+        decode_times_.at(layer).push_back(frame.media.decode_time);
+      }
+    }
+    return {};
+  }
+
+  TimePoint now_{1h};
+  /// Of the published pictures, by layer.
+  std::array<std::vector<Duration>, 2> decode_times_;
+  RtpReceiver receiver_{
+      create_formats(),
+      {std::bind_front(&SimulcastReceiverTest::record_frame, this), [](const Bytes&) {}}};
+};
+
+TEST_F(SimulcastReceiverTest, KeepsDecodeTimesIfBacklogOfLowerLayerIsRepairedFirst) {
+  std::vector<Duration> expected_times{frame_interval};
+  for (int index = 2; index <= 50; ++index) {
+    receive_picture(0, index);
+    receive_picture(1, index);
+    expected_times.push_back(index * frame_interval);
+  }
+  receive_picture(0, 1);
+  now_ += 30ms;
+  receive_picture(1, 1);
+  EXPECT_THAT(decode_times_, ElementsAre(expected_times, expected_times));
+}
+
+TEST_F(SimulcastReceiverTest, LowerLayerWaitsForRetransmissionUntilTimeout) {
+  receive_picture(1, 2);
+  receive_picture(0, 1);
+  receive_picture(0, 2);
+  ASSERT_TRUE(receiver_.handle_timer(now_ += RtpReceiver::max_video_wait / 2));
+  receive_picture(1, 4);
+  EXPECT_THAT(decode_times_[0], IsEmpty());
+  ASSERT_TRUE(receiver_.handle_timer(now_ += RtpReceiver::max_video_wait / 2));
+  EXPECT_THAT(decode_times_[0], ElementsAre(frame_interval));
+}
+
+TEST_F(SimulcastReceiverTest, TopLayerDoesNotWaitForLowerLayer) {
+  receive_picture(0, 2);
+  receive_picture(1, 1);
+  EXPECT_THAT(decode_times_[1], ElementsAre(frame_interval));
 }
 
 }  // namespace

@@ -66,6 +66,19 @@ TEST_F(SimulcastMergerTest, PromotesLayersAtKeyframeAfterTopLayerPauses) {
   EXPECT_FALSE(merger_.needs_keyframe());
 }
 
+TEST_F(SimulcastMergerTest, DecodeTimesDoNotFallAtBacklogOfDelayedLayer) {
+  add_frames("CBA");
+  add_frames("ABC");
+  std::vector<MediaFrame> frames;
+  for (const uint32_t layer : {2, 1, 0}) {
+    for (Duration time = 100ms; time <= 2s; time += 100ms) {
+      merger_.add_frame(layer, {.decode_time = time}, 100 * (layer + 1), now_, frames);
+    }
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(frames, {}, &MediaFrame::decode_time));
+  EXPECT_EQ(frames.back().decode_time, 2s);
+}
+
 TEST(UnreferencedPictureTest, ReadsFirstSlice) {
   const auto is_unreferenced = [](Codec codec, const Bytes& units, uint8_t layer_count = 1) {
     Bytes record(22, 3);

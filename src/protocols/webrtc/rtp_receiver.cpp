@@ -155,7 +155,8 @@ uint64_t RtpReceiver::count_unpublished_frames() const {
       timestamps.insert(*layer.pending_timestamp);
     }
     video_frame_count =
-        std::max(video_frame_count, layer.builder.get_lost_frame_count() + timestamps.size());
+        std::max(video_frame_count, layer.builder.get_lost_frame_count() + timestamps.size() +
+                                        layer.queued_frames.size());
   }
   return builder_.get_lost_frame_count() + video_frame_count + lost_audio_count_;
 }
@@ -167,6 +168,11 @@ Result<void> RtpReceiver::release_packets(TimePoint now) {
       if (Result<void> result = append_video_packet(layer, *packet); !result) {
         return result;
       }
+    }
+  }
+  while (VideoLayer* const layer = find_next_layer(now)) {
+    if (Result<void> result = merge_layer_frame(*layer); !result) {
+      return result;
     }
   }
   while (std::optional<OrderedPacket> packet = audio_.buffer.pop_packet(now)) {
@@ -187,13 +193,22 @@ Result<void> RtpReceiver::release_packets(TimePoint now) {
 
 Duration RtpReceiver::convert_audio_timestamp(const OrderedPacket& packet) {
   Duration time = audio_.source->convert_timestamp(packet.header.timestamp);
-  if (last_audio_ && last_audio_->video_time && video_time_ &&
-      last_audio_->next_video_arrival_time <= packet.arrival_time - max_burst_duration) {
+  if (last_audio_ && last_audio_->video_time && video_time_) {
     // Chromium's audio clock stops while its sender has no track. An uplink stall also delays the
-    // packets, but no video arrives in its middle.
-    const Duration elapsed = std::min(packet.arrival_time - last_audio_->arrival_time,
-                                      *video_time_ - *last_audio_->video_time);
-    if (const Duration pause = elapsed - (time - last_audio_->decode_time);
+    // packets, but the video leads the audio only within the burst that ends the stall.
+    const Duration audio_step = time - last_audio_->decode_time;
+    const Duration delay = packet.arrival_time - last_audio_->arrival_time - audio_step;
+    // Later video overtakes a packet that waits in the reorder buffer.
+    const bool is_video_time_comparable =
+        last_audio_->next_video_arrival_time <= packet.arrival_time - max_burst_duration &&
+        packet.arrival_time >= ingest_time_;
+    if (delay >= min_audio_pause && !is_video_time_comparable) {
+      // A later packet decides. Video that lagged before the interval must not lengthen the pause.
+      last_audio_->video_time = std::max(*last_audio_->video_time, last_audio_->decode_time);
+      return time;
+    }
+    if (const Duration pause =
+            std::min(delay, *video_time_ - *last_audio_->video_time - audio_step);
         pause >= min_audio_pause) {
       audio_.source->skip_pause(pause);
       time += pause;
@@ -268,31 +283,61 @@ Result<void> RtpReceiver::publish_video_frame(VideoLayer& layer, MediaFrame fram
     last_audio_->next_video_arrival_time =
         std::min(last_audio_->next_video_arrival_time, ingest_time_);
   }
-  return merger_ ? merge_layer_frame(layer, std::move(frame))
-                 : publish_frame(Codec::h264, std::move(frame));
+  if (!merger_) {
+    return publish_frame(Codec::h264, std::move(frame));
+  }
+  enqueue_layer_frame(layer, std::move(frame));
+  return {};
 }
 
-Result<void> RtpReceiver::merge_layer_frame(VideoLayer& layer, MediaFrame frame) {
+void RtpReceiver::enqueue_layer_frame(VideoLayer& layer, MediaFrame frame) {
   std::optional<BuiltFrame> built = layer.builder.build_frame(Codec::h264, std::move(frame));
   if (!built) {
     ++skipped_count_;
-    return {};
+    return;
   }
   if (built->media.is_keyframe) {
     // The renditions share their sequence numbers, so one gap covers the losses of all layers.
-    uint64_t lost_frame_count = built->lost_frame_count;
     for (VideoLayer& entry : layers_) {
-      lost_frame_count = std::max(lost_frame_count, entry.builder.take_lost_frame_count());
+      built->lost_frame_count =
+          std::max(built->lost_frame_count, entry.builder.take_lost_frame_count());
     }
-    builder_.add_lost_frames(lost_frame_count);
   }
-  if (built->media.is_keyframe && built->media.configuration != layer.configuration) {
-    layer.configuration = built->media.configuration;
-    const PictureSize size = parse_picture_size(built->media);
+  layer.queued_frames.push_back({std::move(*built), ingest_time_ + max_video_wait});
+}
+
+RtpReceiver::VideoLayer* RtpReceiver::find_next_layer(TimePoint now) {
+  VideoLayer& next = *std::ranges::min_element(layers_, {}, [](const VideoLayer& layer) {
+    return layer.queued_frames.empty() ? Duration::max()
+                                       : layer.queued_frames.front().frame.media.decode_time;
+  });
+  if (next.queued_frames.empty()) {
+    return nullptr;
+  }
+  const bool awaits_higher_layer = now < next.queued_frames.front().merge_deadline &&
+                                   std::ranges::any_of(
+                                       layers_,
+                                       [&](const VideoLayer& layer) {
+                                         return layer.pixel_count > next.pixel_count &&
+                                                layer.queued_frames.empty() &&
+                                                layer.buffer.has_packets();
+                                       });
+  return awaits_higher_layer ? nullptr : &next;
+}
+
+Result<void> RtpReceiver::merge_layer_frame(VideoLayer& layer) {
+  BuiltFrame built = std::move(layer.queued_frames.front().frame);
+  layer.queued_frames.pop_front();
+  if (built.media.is_keyframe) {
+    builder_.add_lost_frames(built.lost_frame_count);
+  }
+  if (built.media.is_keyframe && built.media.configuration != layer.configuration) {
+    layer.configuration = built.media.configuration;
+    const PictureSize size = parse_picture_size(built.media);
     layer.pixel_count = uint32_t{size.width} * size.height;
   }
   std::vector<MediaFrame> frames;
-  merger_->add_frame(&layer - layers_.data(), std::move(built->media), layer.pixel_count,
+  merger_->add_frame(&layer - layers_.data(), std::move(built.media), layer.pixel_count,
                      ingest_time_, frames);
   for (MediaFrame& merged : frames) {
     if (merged.configuration) {

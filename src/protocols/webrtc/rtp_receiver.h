@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "protocols/frame_builder.h"
@@ -66,6 +67,12 @@ class RtpReceiver {
     std::optional<RtpSource> source;
   };
 
+  struct QueuedFrame {
+    BuiltFrame frame;
+    /// From this time on, `frame` does not wait for a higher layer.
+    TimePoint merge_deadline;
+  };
+
   /// The video of a publisher without simulcast, or one simulcast layer.
   struct VideoLayer : TrackState {
     VideoLayer() : TrackState{RtpReorderBuffer(max_video_wait)} {}
@@ -90,6 +97,8 @@ class RtpReceiver {
     FrameBuilder builder;
     std::shared_ptr<const CodecConfiguration> configuration;
     uint32_t pixel_count = 0;
+    /// The output of `builder`, which `merger_` takes in the decode order of all layers.
+    std::deque<QueuedFrame> queued_frames;
   };
 
   /// Returns false if the packet belongs to another track or source.
@@ -102,7 +111,12 @@ class RtpReceiver {
   Result<void> append_video_packet(VideoLayer& layer, const OrderedPacket& packet);
   Result<void> complete_video_frame(VideoLayer& layer);
   Result<void> publish_video_frame(VideoLayer& layer, MediaFrame frame, uint32_t timestamp);
-  Result<void> merge_layer_frame(VideoLayer& layer, MediaFrame frame);
+  void enqueue_layer_frame(VideoLayer& layer, MediaFrame frame);
+  /// Returns the layer with the earliest queued frame. Returns null if there is none, or if a
+  /// retransmission may still complete an earlier frame of a higher layer.
+  VideoLayer* find_next_layer(TimePoint now);
+  /// Consumes the first of `layer.queued_frames`.
+  Result<void> merge_layer_frame(VideoLayer& layer);
   Result<void> publish_frame(Codec codec, MediaFrame frame);
   /// Sends the NACKs and the keyframe requests that are due.
   void send_requests(TimePoint now);
@@ -124,6 +138,7 @@ class RtpReceiver {
   uint32_t last_ssrc_ = 0;
   FrameBuilder builder_;
 
+  /// Of the last packet, or of the one before an interval that may still prove to be a pause.
   std::optional<AudioPosition> last_audio_;
   /// The decode time of the last video frame.
   std::optional<Duration> video_time_;

@@ -41,6 +41,8 @@ class RtpReorderBuffer {
   /// Returns the timestamps of the frames that have a waiting packet.
   [[nodiscard]] std::set<uint32_t> collect_timestamps() const;
 
+  [[nodiscard]] bool has_packets() const { return !packets_.empty(); }
+
  private:
   Duration max_wait_;
   std::map<int64_t, OrderedPacket> packets_;

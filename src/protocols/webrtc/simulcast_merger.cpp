@@ -54,6 +54,8 @@ MediaFrame SimulcastMerger::merge_pending_frames() {
     lower_frames->push_back(get_frame(rendition));
   }
   MediaFrame frame = get_frame(0);
+  // The ingest node would take the backlog of a delayed layer for a timestamp reset.
+  frame.decode_time = last_decode_time_ = std::max(frame.decode_time, last_decode_time_);
   frame.lower_renditions = std::move(lower_frames);
   for (Layer& layer : layers_) {
     layer.pending_frame.reset();

@@ -20,7 +20,7 @@ class SimulcastMerger {
   explicit SimulcastMerger(size_t layer_count) : layers_(layer_count) {}
 
   /// `frame` is decodable after the earlier frames of `layer_index`; `pixel_count` is its picture
-  /// size. Appends the completed frames to `output`.
+  /// size. Appends the completed frames to `output`; their decode times never fall.
   void add_frame(size_t layer_index, MediaFrame frame, uint32_t pixel_count, TimePoint now,
                  std::vector<MediaFrame>& output);
 
@@ -43,6 +43,7 @@ class SimulcastMerger {
   std::vector<Layer> layers_;
   /// By rendition: the index of its layer.
   std::array<std::optional<size_t>, max_rendition_count> sources_;
+  Duration last_decode_time_ = Duration::min();
   bool needs_keyframe_ = false;
 };
 
