@@ -15,6 +15,7 @@
 #include "protocols/hls_transport_stream.h"
 #include "protocols/http_admission.h"
 #include "protocols/url_query.h"
+#include "protocols/user_agent.h"
 #include "wire/segment_format.h"
 
 namespace zephyr {
@@ -513,8 +514,13 @@ void serve_segment(const std::shared_ptr<BackgroundResponder>& responder, bool i
     exchange.send_response(make_error_response(HttpStatus::bad_request, plan.error()));
     return;
   }
-  const auto mux = [is_mp4, plan = *plan](const StoredFrames& segments) -> Result<Bytes> {
-    const auto tracks = build_hls_tracks(plan, segments, /*has_fixed_audio_configuration=*/is_mp4);
+  // hls.js reads the channel layout only from the first ADTS header after a discontinuity.
+  const bool has_fixed_channel_layout = is_browser_user_agent(
+      std::string(exchange.get_request()[boost::beast::http::field::user_agent]));
+  const auto mux = [is_mp4, has_fixed_channel_layout,
+                    plan = *plan](const StoredFrames& segments) -> Result<Bytes> {
+    const auto tracks = build_hls_tracks(plan, segments, /*has_fixed_audio_configuration=*/is_mp4,
+                                         has_fixed_channel_layout);
     if (!tracks) {
       return std::unexpected(tracks.error());
     }

@@ -311,9 +311,28 @@ void mark_recovery_points(std::vector<MediaFrame>& frames) {
   }
 }
 
+/// Removes the AAC frames that a decoder cannot read with the channel layout of `source`. Mono and
+/// stereo are interchangeable.
+void remove_incompatible_layouts(std::vector<MediaFrame>& frames, const MediaFrame& source) {
+  const auto count_channels = [](const MediaFrame& frame) {
+    return std::max<uint8_t>(parse_audio_format(frame).channel_count, 2);
+  };
+  const uint8_t source_channel_count = count_channels(source);
+  std::shared_ptr<const CodecConfiguration> compared_configuration;
+  bool is_incompatible = false;
+  std::erase_if(frames, [&](const MediaFrame& frame) {
+    if (frame.configuration != compared_configuration) {
+      compared_configuration = frame.configuration;
+      is_incompatible =
+          get_codec(frame) == Codec::aac && count_channels(frame) != source_channel_count;
+    }
+    return is_incompatible;
+  });
+}
+
 HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
                      const StoredFrames& segments, const MediaFrame& source,
-                     bool has_fixed_audio_configuration) {
+                     bool has_fixed_audio_configuration, bool has_fixed_channel_layout) {
   const bool is_video = source.track == Track::video;
   std::vector<MediaFrame> frames = collect_frames(plan, segments, source);
   // Consecutive frames share their configuration, so each record is compared once.
@@ -330,6 +349,9 @@ HlsTrack build_track(const HlsSegmentPlan& plan, const TrackPlan& track_plan,
     }
     return has_other_record;
   });
+  if (has_fixed_channel_layout && get_codec(source) == Codec::aac) {
+    remove_incompatible_layouts(frames, source);
+  }
   if (is_video && !frames.empty()) {
     if (auto references = collect_references(plan, segments, source); !references.empty()) {
       prepend_references(std::move(references), frames);
@@ -417,7 +439,8 @@ Result<MediaFrame> find_source_frame(std::span<const MediaFrame> frames, Track t
 
 Result<TrackMap<HlsTrack>> build_hls_tracks(const HlsSegmentPlan& plan,
                                             const StoredFrames& segments,
-                                            bool has_fixed_audio_configuration) {
+                                            bool has_fixed_audio_configuration,
+                                            bool has_fixed_channel_layout) {
   TrackMap<HlsTrack> tracks;
   if (plan.start_times.empty()) {
     for (const MediaFrame& frame : segments.at(plan.first_id)) {
@@ -437,8 +460,8 @@ Result<TrackMap<HlsTrack>> build_hls_tracks(const HlsSegmentPlan& plan,
       if (!source) {
         return std::unexpected(source.error());
       }
-      tracks[track] =
-          build_track(plan, *track_plan, segments, *source, has_fixed_audio_configuration);
+      tracks[track] = build_track(plan, *track_plan, segments, *source,
+                                  has_fixed_audio_configuration, has_fixed_channel_layout);
     }
   }
   if (count_repeated_record_bytes(tracks) > max_hls_segment_bytes) {

@@ -39,8 +39,10 @@ Result<MediaFrame> find_source_frame(std::span<const MediaFrame> frames, Track t
 /// there is none to hold or the pause is long. `segments` has all of `plan.list_segment_ids()`.
 /// Silence replaces audio in another codec than its source, and with
 /// `has_fixed_audio_configuration` also audio with another record.
+/// `has_fixed_channel_layout` does so only for AAC with an incompatible channel layout.
 Result<TrackMap<HlsTrack>> build_hls_tracks(const HlsSegmentPlan& plan,
                                             const StoredFrames& segments,
-                                            bool has_fixed_audio_configuration);
+                                            bool has_fixed_audio_configuration,
+                                            bool has_fixed_channel_layout = false);
 
 }  // namespace zephyr

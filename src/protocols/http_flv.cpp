@@ -224,7 +224,7 @@ void start_playback(HttpExchange& exchange, const std::vector<std::string>& capt
   }
   const std::string_view user_agent = exchange.get_request()[boost::beast::http::field::user_agent];
   const auto viewer = std::make_shared<HttpFlvViewer>(
-      &exchange.get_connection(), can_play_opus(user_agent), user_agent.starts_with("Mozilla/"));
+      &exchange.get_connection(), can_play_opus(user_agent), is_browser_user_agent(user_agent));
   if (const auto result = viewer->subscribe_to_stream(*name); !result) {
     exchange.send_response(make_unavailable_response(exchange, result.error().message));
     return;

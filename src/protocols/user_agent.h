@@ -13,4 +13,8 @@ using ProductVersion = std::pair<int, int>;
 std::optional<ProductVersion> parse_user_agent_version(std::string_view user_agent,
                                                        std::string_view prefix);
 
+inline bool is_browser_user_agent(std::string_view user_agent) {
+  return user_agent.starts_with("Mozilla/");
+}
+
 }  // namespace zephyr

@@ -355,6 +355,24 @@ def test_reordered_frames_at_low_frame_rate_keep_their_decode_times(
     assert play_with_hls_js(browser, url, None)["errors"] == []
 
 
+def test_hls_js_follows_new_channel_layouts_between_keyframes(
+    start_cluster, browser, wait_until, tmp_path
+):
+    cluster = start_cluster("small")
+    stereo, surround = (
+        encode_packets(tmp_path / f"{count}.mp4", 10, options=f"-bf 0 -ac {count}")
+        for count in (2, 6)
+    )
+    # One change is in the first half of its segment, and the other in the second half.
+    packets = remove_packets(stereo, "audio", 2.5, 7.5)
+    packets += [p for p in surround if p.track == "audio" and 2.5 < p.decode_time_s < 7.5]
+    with ScriptedPublisher(cluster, "lon", STREAM) as publisher:
+        publisher.send_packets(sorted(packets, key=lambda packet: packet.decode_time_s))
+    url = cluster.get_replay_url("fra", STREAM)
+    wait_for_end(wait_until, url, 10)
+    check_with_hls_js(browser, url, Case(10, None))
+
+
 def test_hls_js_ends_after_segment_shorter_than_composition_offset(
     start_cluster, browser, wait_until, tmp_path
 ):

@@ -442,6 +442,24 @@ TEST(HlsPlaylistTest, PinnedTransportStreamKeepsItsAudioCodecForBrowsers) {
   }
 }
 
+TEST(HlsSegmentTest, KnownIssueBrowserGetsAllAudioOfSegmentWithTwoChannelLayouts) {
+  Recording recording;
+  recording.add_frames(2s, true, true);
+  recording.close_segment();
+  const HlsSegmentPlan plan = plan_hls_segments(recording.segments).at(0).plan;
+  const auto count_frames = [&](uint8_t last_channel_count, bool has_fixed_channel_layout) {
+    recording.frames.at(plan.first_id).back().configuration =
+        make_audio_frame(Codec::aac, {0x11, static_cast<uint8_t>(0x80 | last_channel_count << 3)})
+            .configuration;
+    return std::ssize(build_hls_tracks(plan, recording.frames, false, has_fixed_channel_layout)
+                          .value()
+                          .audio.frames);
+  };
+  EXPECT_EQ(count_frames(6, false), recording.audio_frame_count);
+  EXPECT_EQ(count_frames(1, true), recording.audio_frame_count);
+  expect_known_issue([&] { EXPECT_EQ(count_frames(6, true), recording.audio_frame_count); });
+}
+
 TEST(HlsSegmentTest, OpusBoxHasSampleRateOfItsEntry) {
   Bytes record = to_bytes(create_opus_record(1));
   record[12] = 16000 & 0xff;
