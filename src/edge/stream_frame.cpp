@@ -11,6 +11,8 @@ namespace {
 /// interleaving error of audio and video, so both tracks keep rising.
 constexpr Duration min_session_time_step = 100ms;
 constexpr Duration max_session_time_step = 1h;
+/// A resumed session whose decode times exceed the elapsed time by more than this has jumped.
+constexpr Duration max_resume_time_error = 1s;
 
 }  // namespace
 
@@ -46,13 +48,24 @@ void StreamFrameBuilder::prefetch_configuration() const {
   }
 }
 
+bool StreamFrameBuilder::continues_timeline(const Frame& frame) const {
+  const Duration time = frame.media.decode_time + decode_time_offset_;
+  return frame.epoch.generation == epoch_->generation &&
+         frame.epoch.start_nonce == epoch_->start_nonce &&
+         time >
+             last_decode_times_[std::to_underlying(frame.media.track)].value_or(max_decode_time_) &&
+         time - max_decode_time_ <= frame.ingest_time - last_ingest_time_ + max_resume_time_error;
+}
+
 Duration StreamFrameBuilder::rebase_decode_time(const Frame& frame) {
   if (!epoch_) {
     decode_time_offset_ = std::max(-frame.media.decode_time, Duration::zero());
   } else if (frame.epoch != *epoch_) {
-    const auto step = std::chrono::floor<std::chrono::milliseconds>(std::clamp(
-        frame.ingest_time - last_ingest_time_, min_session_time_step, max_session_time_step));
-    decode_time_offset_ = max_decode_time_ + step - frame.media.decode_time;
+    if (!continues_timeline(frame)) {
+      const auto step = std::chrono::floor<std::chrono::milliseconds>(std::clamp(
+          frame.ingest_time - last_ingest_time_, min_session_time_step, max_session_time_step));
+      decode_time_offset_ = max_decode_time_ + step - frame.media.decode_time;
+    }
     configuration_ = nullptr;
     is_track_behind_.fill(true);
   }

@@ -50,6 +50,9 @@ class StreamFrameBuilder {
   void prefetch_configuration() const;
 
  private:
+  /// True if `frame`, the first of its session, continues the broadcast and decode times of
+  /// `epoch_`.
+  [[nodiscard]] bool continues_timeline(const Frame& frame) const;
   Duration rebase_decode_time(const Frame& frame);
 
   std::optional<Epoch> epoch_;

@@ -69,5 +69,19 @@ TEST_F(FlvViewerEncoderTest, KeepsTrackRisingThatStartsBehindTheOtherInNewSessio
                                  "audio at 1100"));
 }
 
+TEST_F(FlvViewerEncoderTest, KeepsTimestampsAcrossHandoverOfOneBroadcast) {
+  send_frame(1, {.track = Track::audio, .decode_time = 20ms});
+  send_frame(0, {.is_keyframe = true, .decode_time = 33ms}, {1, 0, 1});
+  send_frame(1, {.track = Track::audio, .decode_time = 40ms}, {1, 0, 1});
+  EXPECT_THAT(tags_, ElementsAre("audio at 20", "video at 33", "audio at 40"));
+}
+
+TEST_F(FlvViewerEncoderTest, RemovesResetAndJumpOfResumedSession) {
+  send_frame(1, {.decode_time = 900ms});
+  send_frame(0, {.is_keyframe = true}, {1, 0, 1});
+  send_frame(0, {.is_keyframe = true, .decode_time = 1h}, {1, 0, 2});
+  EXPECT_THAT(tags_, ElementsAre("video at 900", "video at 1000", "video at 1100"));
+}
+
 }  // namespace
 }  // namespace zephyr
