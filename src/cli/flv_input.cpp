@@ -10,6 +10,14 @@ namespace zephyr {
 namespace {
 
 constexpr size_t tag_size_field_bytes = 4;
+constexpr std::string_view file_signature = "FLV";
+
+/// A tag of an unknown type is valid if its stream id is 0.
+bool is_valid_tag_header(ByteSpan header) {
+  const auto type = static_cast<FlvTagType>(header.front());
+  return type == FlvTagType::video || type == FlvTagType::audio || type == FlvTagType::script ||
+         ByteReader(header.last(3)).read_uint<3>() == 0;
+}
 
 }  // namespace
 
@@ -45,7 +53,8 @@ void FlvInput::read_frame() {
 void FlvInput::read_bytes(size_t count, void (FlvInput::*next_step)()) {
   boost::asio::async_read(
       descriptor_, boost::asio::dynamic_buffer(buffer_), boost::asio::transfer_exactly(count),
-      [this, next_step](const boost::system::error_code& error, size_t /*size*/) {
+      [this, next_step](const boost::system::error_code& error, size_t size) {
+        read_byte_count_ += size;
         if (!error) {
           (this->*next_step)();
         } else if (error != boost::asio::error::eof || !has_file_header_) {
@@ -60,7 +69,7 @@ void FlvInput::read_bytes(size_t count, void (FlvInput::*next_step)()) {
 }
 
 void FlvInput::parse_file_header() {
-  if (!to_string_view(buffer_).starts_with("FLV")) {
+  if (!to_string_view(buffer_).starts_with(file_signature)) {
     throw_error("{} is not FLV; convert it with `ffmpeg -re -i FILE -c copy -f flv -`", name_);
   }
   has_file_header_ = true;
@@ -68,6 +77,16 @@ void FlvInput::parse_file_header() {
 }
 
 void FlvInput::parse_tag_header() {
+  if (to_string_view(buffer_).starts_with(file_signature)) {
+    read_bytes(flv_file_header_size - flv_tag_header_size, &FlvInput::parse_file_header);
+    return;
+  }
+  if (!is_valid_tag_header(buffer_)) {
+    result_ = make_error("{} has no valid FLV tag at byte {}; the rest of it was not published",
+                         name_, read_byte_count_ - flv_tag_header_size);
+    handle_frame_(std::nullopt);
+    return;
+  }
   const size_t body_size = ByteReader(ByteSpan(buffer_).subspan(1)).read_uint<3>();
   read_bytes(body_size + tag_size_field_bytes, &FlvInput::parse_tag);
 }

@@ -9,6 +9,7 @@
 namespace zephyr {
 
 /// Reads the frames of an FLV file or pipe on an event loop. Errors are thrown, also from the loop.
+/// The input may be a concatenation of FLV files.
 class FlvInput {
  public:
   /// Gets no frame at the end of the input.
@@ -22,6 +23,8 @@ class FlvInput {
   void read_frame();
 
   [[nodiscard]] bool is_regular_file() const { return is_regular_file_; }
+  /// An error if the input ended at an invalid tag header.
+  [[nodiscard]] Result<void> get_result() const { return result_; }
 
  private:
   /// Appends `count` bytes to `buffer_` and calls `next_step`, unless the input ends first.
@@ -35,6 +38,8 @@ class FlvInput {
   FrameCallback handle_frame_;
   FlvDemuxer demuxer_;
   Bytes buffer_;
+  uint64_t read_byte_count_ = 0;
+  Result<void> result_;
   bool is_regular_file_ = false;
   bool has_file_header_ = false;
 };

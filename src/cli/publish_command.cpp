@@ -68,6 +68,7 @@ class PublishCommand final : private PublisherListener {
       throw_error("{} segments overflowed the backlog and may be missing from the recording",
                   discarded_segment_count_);
     }
+    input_.check_results();
   }
 
  private:
@@ -121,6 +122,7 @@ class PublishCommand final : private PublisherListener {
 
   void end_broadcast() {
     if (!first_frame_) {
+      input_.check_results();
       throw_error("read no frame of a supported codec; encode with `-c:v libx264 -c:a aac`");
     }
     if (!std::exchange(is_ending_, true)) {

@@ -44,6 +44,12 @@ void RenditionInput::read_frame() {
   boost::asio::post(context_, [this] { advance_inputs(); });
 }
 
+void RenditionInput::check_results() const {
+  for (const Source& source : sources_) {
+    get_value_or_throw(source.input->get_result());
+  }
+}
+
 void RenditionInput::handle_source_frame(Source& source, std::optional<MediaFrame> frame) {
   source.is_reading = false;
   source.has_ended = !frame;
@@ -55,8 +61,12 @@ void RenditionInput::handle_source_frame(Source& source, std::optional<MediaFram
     source.first_decode_time = frame->decode_time;
     source.first_composition_offset = frame->composition_offset;
   }
-  if (frame && (is_main || frame->track == Track::video)) {
-    source.frames.push_back(std::move(*frame));
+  if (frame && frame->track == Track::video) {
+    MediaFrame normalized{.decode_time = frame->decode_time - *source.first_decode_time};
+    source.video_timeline.normalize_frame(normalized, TimePoint());
+    source.frames.push_back({std::move(*frame), normalized.decode_time});
+  } else if (frame && is_main) {
+    source.frames.push_back({std::move(*frame)});
   }
   advance_inputs();
 }
@@ -64,10 +74,9 @@ void RenditionInput::handle_source_frame(Source& source, std::optional<MediaFram
 void RenditionInput::advance_inputs() {
   Source& main = sources_.front();
   const auto lower_sources = sources_ | std::views::drop(1);
-  const bool needs_pictures =
-      !lower_sources.empty() && !main.frames.empty() && main.frames.front().track == Track::video;
-  const Duration time =
-      needs_pictures ? main.frames.front().decode_time - *main.first_decode_time : Duration::zero();
+  const bool needs_pictures = !lower_sources.empty() && !main.frames.empty() &&
+                              main.frames.front().media.track == Track::video;
+  const Duration time = needs_pictures ? main.frames.front().elapsed_time : Duration::zero();
   bool is_complete = !main.frames.empty() || main.has_ended;
   for (Source& source : lower_sources) {
     is_complete &= !needs_pictures || align_source(source, time);
@@ -90,12 +99,12 @@ void RenditionInput::advance_inputs() {
     handle_frame_(std::nullopt);
     return;
   }
-  MediaFrame frame = std::move(main.frames.front());
+  MediaFrame frame = std::move(main.frames.front().media);
   main.frames.pop_front();
-  if (needs_pictures) {
+  if (!lower_sources.empty()) {
     auto lower_frames = std::make_shared<std::vector<MediaFrame>>();
     for (Source& source : lower_sources) {
-      lower_frames->push_back(take_lower_frame(source, time));
+      lower_frames->push_back(needs_pictures ? take_lower_frame(source, time) : MediaFrame{});
     }
     frame.lower_renditions = std::move(lower_frames);
   }
@@ -104,9 +113,8 @@ void RenditionInput::advance_inputs() {
 
 bool RenditionInput::align_source(Source& source, Duration time) {
   while (!source.frames.empty()) {
-    const MediaFrame& frame = source.frames.front();
-    if (frame.decode_time - *source.first_decode_time >= time - max_picture_delay &&
-        (frame.is_keyframe || !source.needs_keyframe)) {
+    const auto& [frame, elapsed_time] = source.frames.front();
+    if (elapsed_time >= time - max_picture_delay && (frame.is_keyframe || !source.needs_keyframe)) {
       source.is_lagging = source.needs_keyframe = false;
       return true;
     }
@@ -125,10 +133,10 @@ MediaFrame RenditionInput::take_lower_frame(Source& source, Duration time) {
   if (source.frames.empty()) {
     return {};
   }
-  if (source.frames.front().decode_time - *source.first_decode_time > time + time_tolerance) {
+  if (source.frames.front().elapsed_time > time + time_tolerance) {
     return {.is_disposable = true};
   }
-  MediaFrame frame = std::move(source.frames.front());
+  MediaFrame frame = std::move(source.frames.front().media);
   source.frames.pop_front();
   // An encoder with fewer B-frames presents each picture sooner after its decode time.
   frame.composition_offset +=

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/timeline_normalizer.h"
 #include "cli/flv_input.h"
 
 namespace zephyr {
@@ -19,12 +20,22 @@ class RenditionInput {
   void read_frame();
 
   [[nodiscard]] bool is_regular_file() const { return sources_.front().input->is_regular_file(); }
+  /// Throws the error of an input that ended at invalid data.
+  void check_results() const;
 
  private:
+  struct QueuedFrame {
+    MediaFrame media;
+    /// For video: the decode time since the input's first picture, without resets.
+    Duration elapsed_time{};
+  };
+
   struct Source {
     std::string name;
     std::optional<FlvInput> input;
-    std::deque<MediaFrame> frames;
+    std::deque<QueuedFrame> frames;
+    /// Forward steps stay, since they are equal in all inputs.
+    TimelineNormalizer video_timeline{std::chrono::years(1)};
     /// Of the first video frame.
     std::optional<Duration> first_decode_time;
     Duration first_composition_offset{};

@@ -147,6 +147,25 @@ def test_jump_and_reset_leave_continuous_synchronized_timeline(
     assert abs(last_times_ms[VIDEO] - last_times_ms[AUDIO]) <= 2
 
 
+def publish_bytes(relay, path, content):
+    """Run `zephyr publish` on a file with `content`. Return the completed process."""
+    path.write_bytes(content)
+    command = build_native_command(relay, "publish", path, "--token", relay.create_token(STREAM))
+    return subprocess.run(command, capture_output=True, text=True, timeout=30, check=False)
+
+
+@pytest.mark.parametrize("is_corrupt", [False, True])
+def test_publish_reads_concatenated_files_and_fails_at_invalid_tag(relay, tmp_path, is_corrupt):
+    clip = encode_clip(tmp_path / "clip.flv", 1)
+    content = clip.read_bytes()
+    frame_count = sum(len(list_frame_times_ms(load_tags(clip), kind)) for kind in (VIDEO, AUDIO))
+    separator = b"invalid tag header" if is_corrupt else b""
+    result = publish_bytes(relay, tmp_path / "input.flv", content + separator + content)
+    assert f"published {frame_count * (1 if is_corrupt else 2)} frames" in result.stderr
+    assert (f"no valid FLV tag at byte {len(content)}" in result.stderr) == is_corrupt
+    assert result.returncode == int(is_corrupt)
+
+
 def test_mpegts_js_plays_across_jump_and_reset_to_the_end(
     relay, start_mpegts_player, browser, wait_until, tmp_path
 ):
