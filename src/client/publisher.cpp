@@ -432,6 +432,7 @@ void Publisher::process_frame(InputFrame input, TimePoint now) {
   MediaFrame& frame = input.media;
   // Before the backlog, because a segment's live frames must equal its upload.
   attach_configuration(frame);
+  attach_rendition_count(frame);
   Session* const sending_session = find_sending_session();
   std::optional<SegmentPosition> position;
   if (is_recording_) {
@@ -478,6 +479,15 @@ void Publisher::attach_configuration(MediaFrame& frame) {
   }
   if (frame.track == Track::audio && std::exchange(is_configuration_due_, false)) {
     frame.configuration = configuration_;
+  }
+}
+
+void Publisher::attach_rendition_count(MediaFrame& frame) {
+  if (frame.track == Track::video) {
+    lower_rendition_count_ = frame.lower_renditions ? frame.lower_renditions->size() : 0;
+  } else if (lower_rendition_count_ > 0) {
+    frame.lower_renditions =
+        std::make_shared<const std::vector<MediaFrame>>(lower_rendition_count_);
   }
 }
 

@@ -156,6 +156,9 @@ class Publisher {
 
   /// Adds the configuration to the first audio frame after the edge may have missed it.
   void attach_configuration(MediaFrame& frame);
+  /// Gives audio an empty frame for each lower rendition of the video, so that a session that
+  /// resumes between keyframes has all renditions from its first frame.
+  void attach_rendition_count(MediaFrame& frame);
   void process_frame(InputFrame input, TimePoint now);
   void send_live_frame(Session& session, const InputFrame& input,
                        std::optional<SegmentPosition> position, TimePoint now);
@@ -197,6 +200,7 @@ class Publisher {
   /// The latest one of any frame.
   std::shared_ptr<const CodecConfiguration> configuration_;
   bool is_configuration_due_ = false;
+  size_t lower_rendition_count_ = 0;
 
   std::string ticket_;
   Attempt last_attempt_ = 0;

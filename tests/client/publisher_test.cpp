@@ -230,6 +230,21 @@ TEST_F(PublisherTest, SendsLowerRenditionsOnlyToEdgeThatAcceptsThem) {
   EXPECT_TRUE(edges["b"].frames.at(0).media.lower_renditions);
 }
 
+TEST_F(PublisherTest, FirstAudioFrameOfResumedSessionHasRenditionCount) {
+  start_live_publisher();
+  ASSERT_TRUE(publisher->send_frame(
+      {.is_keyframe = true, .lower_renditions = std::make_shared<const std::vector<MediaFrame>>(2)},
+      now));
+  publisher->switch_edge(make_edge_list({"b"}), HandoverMode::keep_sending, now);
+  advance_time();
+  send_control("b",
+               [](auto& message) { message.mutable_accepted()->set_accepts_renditions(true); });
+  send_audio_frames(1);
+  const auto& lower_frames = edges["b"].frames.at(0).media.lower_renditions;
+  ASSERT_TRUE(lower_frames);
+  EXPECT_EQ(lower_frames->size(), 2);
+}
+
 TEST_F(PublisherTest, ReportsSegmentsThatOverflowBacklog) {
   start_live_publisher({.segments = {.max_bytes = 150'000}});
   send_frames(4 * frames_per_segment + 1);
