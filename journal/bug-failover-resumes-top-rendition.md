@@ -16,4 +16,5 @@ first frame, in case the session lacks it. If a relay on the path does not know 
 **Tests.** `ViewerTest.ResumesWithItsRendition` and `HandoverInLowerRenditionEndsAtFirstFrameOfNewEdge`, `RenditionTest.ResumesInTheViewersRendition` and the three tests after it.
 
 **Open.** At a drain, a QUIC viewer on about 1 Mbit/s still had no frame for 1.03 s in one of five runs. The suspected cause is the
-new session's initial estimate of 6 Mbit/s, under which the edge sends frames that arrive late.
+new session's initial estimate of 6 Mbit/s, under which the edge sends frames that arrive late. `drain_stalls_slow_quic_viewer` showed
+1.05 s in one of three runs; the median of its 18 viewers was about 0.65 s, against 0.05 s on a fast downlink.

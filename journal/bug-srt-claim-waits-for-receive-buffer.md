@@ -15,6 +15,8 @@ If the ticket took 100 ms or more, the claim starts that long before the first m
 Each connection is polled every 10 ms until its claim.
 
 **Still open.** The keyframe expires if two quorum round trips and the path to the viewer exceed the latency plus the deadline
-(`srt_first_keyframe_expires`). A caller that closes before its ticket is read cannot be told from an abandoned one, and is discarded with a warning.
+(`srt_first_keyframe_expires`). A caller that closes before its ticket is read cannot be told from an abandoned one, and is discarded with a warning
+(`srt_early_close_discards_media`). Recording it without a claim would put a finished generation after a running broadcast, and so end that playlist.
+Not tried: withholding the handshake's reply until the ticket is read, for which the program would have to replace libsrt's `sendmsg`.
 
 **Tests.** `test_first_keyframe_outlasts_claim_at_distant_quorum`, `test_file_that_is_sent_at_once_is_recorded`.
