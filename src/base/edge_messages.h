@@ -229,6 +229,8 @@ struct SegmentsListed {
   bool has_index_quorum = false;
   /// A silent store may have the only copy of unexpired segments that the listing omits.
   bool is_partial = false;
+  /// Set if the index has not reported whether a session of this stream runs.
+  std::shared_ptr<const StreamName> stream_without_session_state;
 };
 
 struct SegmentFetched {

@@ -30,6 +30,13 @@ class QuorumRound {
 
   Value& get_value() { return answer_.value; }
 
+  void record_voter_release(const pb::Response& page) {
+    // Release 0.3.0 is recognized by its marks.
+    answer_.lacks_session_state |=
+        page.is_recovered() && !page.has_live_generation() &&
+        std::ranges::none_of(page.extents(), &pb::Extent::has_durable_segments);
+  }
+
   void record_answer(bool is_vote, TimePoint now, uint64_t live_generation = 0) {
     answer_.live_generation = std::max(answer_.live_generation, live_generation);
     if (is_vote) {
@@ -186,6 +193,7 @@ void look_up_extents(StorageContext& context, const StreamName& name,
   const auto round = std::make_shared<QuorumRound<decltype(ExtentLookup::value)>>(
       cell, quorum_size, std::move(finish_lookup));
   const auto merge_page = [round, unrecovered_records](const pb::Response& page, TimePoint) {
+    round->record_voter_release(page);
     auto& records = page.is_recovered() ? round->get_value() : *unrecovered_records;
     for (const pb::Extent& extent : page.extents()) {
       records[get_extent_id(from_proto(extent.id()))].merge_record(from_proto(extent));

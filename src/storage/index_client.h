@@ -20,6 +20,8 @@ struct IndexAnswer {
   /// Of a lookup: the generation of the stream's running session, or 0. After a failover, no holder
   /// knows of that session until it has stored a segment.
   uint64_t live_generation = 0;
+  /// Of a lookup: a member of release 0.2.0 may have voted, which sends no `live_generation`.
+  bool lacks_session_state = false;
 };
 
 using Registration = IndexAnswer<ExtentRecord>;

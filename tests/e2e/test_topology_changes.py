@@ -1,9 +1,11 @@
 """Sites and nodes leave and join a deployment whose topology file has no `id` keys."""
 
+import contextlib
 import itertools
 import shutil
 import time
 import tomllib
+import urllib.error
 import urllib.request
 
 import pytest
@@ -134,6 +136,36 @@ def test_site_is_removed_after_an_upgrade(deployment, write_mesh, released_binar
         path = deployment.get_data_directory(name) / "site-ids.toml"
         ids = {site["name"]: site["id"] for site in tomllib.loads(path.read_text())["sites"]}
         assert (ids["sin"], ids["fra"], ids["lon"]) == (0, 2, 3)
+
+
+def test_upgraded_edge_ends_a_playlist_only_with_its_broadcast(
+    deployment, write_mesh, released_binary, publish_stream, wait_until
+):
+    write_mesh("sin", "cgk", "fra", "lon")
+    for name in ("sin", "fra", "lon"):
+        deployment.start_node(name, binary=released_binary)
+    start_nodes(deployment, "cgk")
+    edge = deployment.relays["cgk"]
+    publisher = publish_stream(deployment.relays["fra"].create_publish_url(STREAM))
+    token = edge.create_token(STREAM, "replay")
+
+    def fetch_playlist():
+        with contextlib.suppress(urllib.error.HTTPError):
+            url = f"{edge.get_http_url()}/replay/{STREAM}/index.m3u8?token={token}"
+            with urllib.request.urlopen(url, timeout=30) as response:
+                return response.read()
+        return b""
+
+    def has_running_playlist():
+        playlist = fetch_playlist()
+        assert b"#EXT-X-ENDLIST" not in playlist
+        return b"#EXTINF" in playlist
+
+    wait_until(has_running_playlist)
+    # This viewer joins the subscription that the listing has started.
+    check_live_playback(edge)
+    publisher.terminate()
+    wait_until(lambda: b"#EXT-X-ENDLIST" in fetch_playlist(), timeout_s=60)
 
 
 class SiteIdMismatchError(Exception):

@@ -13,6 +13,7 @@
 #include "relay/core/configuration_repeater.h"
 #include "relay/core/core_event_sink.h"
 #include "relay/core/rendition_splitter.h"
+#include "relay/core/session_state_lookup.h"
 #include "relay/core/storage_client.h"
 #include "relay/core/worker_fan_out.h"
 #include "session/sessions.h"
@@ -229,6 +230,7 @@ class NodeCore final : BackboneListener, DirectoryHost, SessionListener, Storage
   Backbone backbone_;
   ReferenceFrameRepair reference_frame_repair_{backbone_};
   Directory directory_;
+  SessionStateLookup session_state_lookup_{directory_, fan_out_};
   Sessions sessions_;
   StorageClient storage_;
 };
