@@ -337,6 +337,15 @@ TEST_F(MixedReleaseTest, KeptDefaultCellYieldsToANodeThatWasRolledBack) {
   expect_cell(expected);
 }
 
+TEST_F(MixedReleaseTest, KnownIssueOlderNodeThatRestartsWithARefusedCellDoesNotSpreadIt) {
+  roll_back_nodes({registrar_a, registrar_b}, 1, registrars_);
+  ASSERT_FALSE(cluster_.reload_members(first_edge, 2, {registrar_a, first_edge, second_edge}));
+  roll_back_nodes({registrar_c}, 2, {registrar_a, first_edge, second_edge});
+  cluster_.announce_cell(registrar_c, first_edge);
+  cluster_.run_for(1s);
+  expect_known_issue([&] { EXPECT_EQ(cluster_.get_cell(first_edge).version, 1); });
+}
+
 /// A reload has kept the default cell, although the file has `third_edge` for `registrar_c`.
 class KeptCellTest : public MixedReleaseTest {
  protected:
