@@ -33,6 +33,8 @@ void RenditionSwitcher::update_candidate(LiveStream& current, const DownlinkBudg
   is_first_frame_overdue_ = !current.get_newest_position() && now >= first_frame_deadline_;
   if (is_fallback_) {
     set_candidate(current.open_rendition(0), now);
+    // If `current` resumes, the selection must replace this candidate before its next keyframe.
+    next_selection_time_ = TimePoint::min();
     return;
   }
   if (now < next_selection_time_) {

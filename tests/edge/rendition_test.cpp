@@ -120,6 +120,19 @@ TEST_F(RenditionTest, FollowsNewSessionWithOrWithoutRenditions) {
   expect_rising_decode_times(viewer);
 }
 
+TEST_F(RenditionTest, KeepsRenditionAtFirstKeyframeOfNewSession) {
+  ShapedViewer& viewer = broadcast_.add_viewer(0.9);
+  broadcast_.run_for(9s);
+  ASSERT_EQ(viewer.get_rendition(), 2);
+  const int64_t switch_count = broadcast_.worker.statistics.rendition_switches.get();
+  // The durations vary the phase of the selection interval.
+  for (int index = 0; index < 10; ++index) {
+    broadcast_.start_session(3);
+    broadcast_.run_for(1900ms + index * 10ms);
+  }
+  EXPECT_EQ(broadcast_.worker.statistics.rendition_switches.get(), switch_count);
+}
+
 TEST_F(RenditionTest, StreamsOfOneConnectionTakeRenditionsThatFitTogether) {
   ShapedViewer& viewer = broadcast_.add_viewer(20);
   std::optional<SecondChannel> second(std::in_place, viewer, broadcast_.worker);
