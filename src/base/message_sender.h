@@ -25,7 +25,8 @@ inline constexpr size_t max_message_bytes = size_t{256} << 10;
 
 struct SendOptions {
   TrafficClass traffic_class = TrafficClass::control;
-  /// The overlay stops transmitting and repairing the message after this time.
+  /// The overlay stops transmitting and repairing the message after this time. For the control
+  /// class, the delay of each hop counts only up to `relay_frame_deadline`.
   Duration lifetime = 1s;
   /// Sends copies over two different first hops, so that one failure delays nothing.
   bool use_two_paths = false;

@@ -297,6 +297,8 @@ void PacketForwarder::send_with_header(const std::optional<Hop>& hop, const Pack
                              .is_transit = packet.prefix.source.site != local_node_.site,
                              .is_replay = options.is_replay || packet.is_duplicate,
                              .is_duplicate = packet.is_duplicate,
+                             .is_control_message = packet.is_message() &&
+                                                   packet.traffic_class == TrafficClass::control,
                              .header = {header_.begin(), header_.end()},
                              .payload = packet.body}});
 }

@@ -129,6 +129,10 @@ bool Channel::send_packet(OutgoingPacket packet, TimePoint now) {
     ++self.counters_.expired_packets;
     return false;
   }
+  if (packet.is_control_message && self.session_) {
+    const Duration delay = self.session_->get_delay_estimator().get_minimum_delay();
+    packet.deadline += std::max(delay - relay_frame_deadline, Duration::zero());
+  }
   packet.deadline = std::min(packet.deadline, now + max_packet_lifetime);
   if (!packet.is_replay && packet.traffic_class != TrafficClass::storage &&
       packet.path_coding != PathCoding::parity) {

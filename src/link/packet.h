@@ -44,6 +44,9 @@ struct OutgoingPacket {
   bool is_replay = false;
   /// Another copy takes a detour, so local repair sends no further one.
   bool is_duplicate = false;
+  /// The channel postpones `deadline` by the part of its delay that exceeds `relay_frame_deadline`.
+  /// The neighbor keeps its roles while the channel is up, so it must receive such packets.
+  bool is_control_message = false;
   absl::InlinedVector<uint8_t, 48> header;
   SharedBytes payload;
 

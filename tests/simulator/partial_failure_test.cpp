@@ -351,6 +351,41 @@ INSTANTIATE_TEST_SUITE_P(Nodes, QueueingNodeTest,
                          testing::Values(make_node('c', 0), make_node('c', 1), make_node('d', 0),
                                          make_node('d', 1)));
 
+/// The parameter is a cell member whose inbound delay exceeds the lifetime of a message.
+class DelayedRegistrarTest : public PartialFailureTest,
+                             public testing::WithParamInterface<NodeId> {};
+
+TEST_P(DelayedRegistrarTest, RunningStreamsBetweenOtherSitesContinue) {
+  add_streams(12, make_node('a'), make_node('d'));
+  publish_frames_for(8s);
+  simulation_.set_node_delay(GetParam(), 0ms, 1200ms);
+  expect_complete_delivery(40s);
+}
+
+TEST_P(DelayedRegistrarTest, NewStreamsBetweenOtherSitesStart) {
+  simulation_.run_until(8s);
+  simulation_.set_node_delay(GetParam(), 0ms, 1200ms);
+  simulation_.run_for(15s);
+  add_streams(12, make_node('a'), make_node('d'));
+  publish_frames_for(5s);
+  expect_complete_delivery(2s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, DelayedRegistrarTest,
+                         testing::Values(make_node('b'), make_node('c', 0)));
+
+TEST_F(PartialFailureTest, AdvertiserOfTwoNodesWithALongInboundDelayIsUnhealthy) {
+  add_streams(12, make_node('a'), make_node('c', 1));
+  publish_frames_for(8s);
+  simulation_.set_node_delay(make_node('c', 0), 0ms, 1500ms);
+  publish_frames_for(10s);
+  for (int round = 0; round < 6; ++round) {
+    EXPECT_FALSE(simulation_.find_core(make_node('c', 0))->is_healthy()) << round;
+    EXPECT_TRUE(simulation_.find_core(make_node('c', 1))->is_healthy()) << round;
+    expect_complete_delivery(5s);
+  }
+}
+
 TEST_F(PartialFailureTest, QueueOnEveryLinkMakesNoNodeUnhealthy) {
   add_streams(12, make_node('a'), make_node('d'));
   publish_frames_for(8s);
