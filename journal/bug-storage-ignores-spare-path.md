@@ -10,6 +10,8 @@ Leaving only links that media fills to over half did not help, since the streams
 
 That kept a path with over about 80 Mbit/s to spare whatever the demand. The estimate now includes the sender's own earlier messages on each link, so its excess takes other paths.
 With 210 Mbit/s of recordings and a best path of 120 Mbit/s, the acknowledgement p99 of real relays fell from 41 s to 0.33 s, in one run each.
+Independent testing then found that bursts of 24 Mbit/s on average left a healthy link of 100 Mbit/s, and damaged live video on a silently degraded one. A backlog now
+counts only once it lasts longer than the interval between segments (`StorageKeepsTheBestPathForBurstsThatFitItOnAverage`), which makes that p99 1.4 s.
 
 **Cost.** Such recordings cross more or longer links. **Limit:** storage load is not advertised, so a sender does not see that of other nodes.
 Expected failure: `KnownIssueStorageLeavesALinkThatSeveralSendersExceedTogether`.

@@ -14,6 +14,8 @@ constexpr Duration min_transfer_time_gain = 100ms;
 
 /// Links drop older storage messages.
 constexpr Duration max_storage_backlog = 1s;
+/// The usual interval between segments. A shorter backlog is a burst that fits the link on average.
+constexpr Duration max_storage_burst_duration = 2s;
 
 Duration compute_sending_time(double size_bytes, double spare_bps) {
   constexpr double min_spare_bps = 1e3;
@@ -29,8 +31,10 @@ Duration estimate_transfer_time(const PathTotals& totals, double spare_bps) {
 Duration get_longest_backlog(RouteSpan path, const StorageBacklogs& backlogs, TimePoint now) {
   TimePoint end_time = now;
   visit_tree_edges(path, [&](SiteId parent, size_t index) {
-    if (const auto backlog = backlogs.find({parent, path[index].site}); backlog != backlogs.end()) {
-      end_time = std::max(end_time, backlog->second);
+    if (const auto backlog = backlogs.find({parent, path[index].site});
+        backlog != backlogs.end() &&
+        backlog->second.end_time - backlog->second.start_time > max_storage_burst_duration) {
+      end_time = std::max(end_time, backlog->second.end_time);
     }
     return true;
   });
@@ -136,7 +140,8 @@ RouteSpan DetourPlanner::find_storage_path(SiteId destination, size_t size_bytes
   }
   visit_tree_edges(path, [&](SiteId parent, size_t index) {
     const GraphEdge& edge = *graph_.find_edge(parent, path[index].site);
-    TimePoint& end_time = backlogs.try_emplace({edge.from, edge.to}, now).first->second;
+    auto& [start_time, end_time] = backlogs[{edge.from, edge.to}];
+    start_time = end_time < now ? now : start_time;
     end_time = std::min(std::max(end_time, now) + compute_sending_time(size_bytes, edge.spare_bps),
                         now + max_storage_backlog);
     return true;

@@ -8,8 +8,12 @@
 
 namespace zephyr {
 
-/// When each directed link has carried one sender's storage messages, at its spare capacity.
-using StorageBacklogs = absl::flat_hash_map<std::pair<SiteId, SiteId>, TimePoint>;
+/// The latest period in which one sender's storage messages fill a link's spare capacity.
+struct StorageBacklog {
+  TimePoint start_time;
+  TimePoint end_time = TimePoint::min();
+};
+using StorageBacklogs = absl::flat_hash_map<std::pair<SiteId, SiteId>, StorageBacklog>;
 
 /// Computes and caches the routes that belong to no stream: detours for local repair and paths for
 /// messages. The caches last for one version of the graph.

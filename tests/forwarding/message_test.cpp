@@ -90,6 +90,24 @@ TEST(MessageTest, StorageLeavesTheBestPathIfItsDemandExceedsTheCapacity) {
   EXPECT_EQ(count_delivered_storage_messages(120), 200);
 }
 
+TEST(MessageTest, StorageKeepsTheBestPathForBurstsThatFitItOnAverage) {
+  TestOverlay overlay({1, 1, 1}, {{0, 1, {.delay_ms = 20, .capacity_mbps = 1000}},
+                                  {1, 2, {.delay_ms = 20, .capacity_mbps = 1000}},
+                                  {0, 2, {.delay_ms = 10, .capacity_mbps = 100}}});
+  for (size_t burst = 0; burst < 3; ++burst) {
+    for (int index = 0; index < 24; ++index) {
+      send_test_message(overlay, make_node(0), make_node(2), 250'000,
+                        {.traffic_class = TrafficClass::storage});
+      overlay.run_for(2ms);
+    }
+    overlay.run_for(252ms);
+    // The direct link carries at most 15 messages in 300 ms.
+    EXPECT_LE(overlay.get_messages(make_node(2)).size(), 24 * burst + 15);
+    overlay.run_for(1700ms);
+    EXPECT_EQ(overlay.get_messages(make_node(2)).size(), 24 * (burst + 1));
+  }
+}
+
 TEST(MessageTest, KnownIssueStorageLeavesALinkThatSeveralSendersExceedTogether) {
   TestOverlay overlay({1, 1, 1, 1}, {{0, 1, {.delay_ms = 20, .capacity_mbps = 1000}},
                                      {1, 2, {.delay_ms = 20, .capacity_mbps = 1000}},
