@@ -128,13 +128,12 @@ void RefillTracker::save_changes(TimePoint now) {
     while (!segments.empty() && has_local_copies(*segments.begin())) {
       segments.erase(segments.begin());
     }
-  }
-  absl::erase_if(dependent_segments_, [this](const auto& entry) {
-    if (has_dependent_segments(entry.first)) {
-      has_unsaved_changes_ |= unconfirmed_stores_.erase(entry.first) != 0;
+    if (segments.empty()) {
+      has_unsaved_changes_ |= unconfirmed_stores_.erase(store) != 0;
     }
-    return !unconfirmed_stores_.contains(entry.first);
-  });
+  }
+  absl::erase_if(dependent_segments_,
+                 [this](const auto& entry) { return !unconfirmed_stores_.contains(entry.first); });
   const bool has_segments = !store_.get_extents().empty();
   has_unsaved_changes_ |= std::exchange(has_segments_, has_segments) != has_segments;
   if (!std::exchange(has_unsaved_changes_, false)) {
